@@ -1,0 +1,53 @@
+// Package blob is the contract of the store that holds blocks and
+// checkpoints. The packages below this one implement it.
+package blob
+
+import (
+	"context"
+	"errors"
+)
+
+// MaxObjectBytes bounds one object.
+const MaxObjectBytes = 256 << 20
+
+// ToEnd as a length reads the rest of the object.
+const ToEnd = -1
+
+// Store holds immutable objects. A name is never used for other bytes, even
+// after it was deleted.
+type Store interface {
+	// Put returns once the object is durable, and is safe to repeat. It may go
+	// on reading data after it returns, so the caller must not change it.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get returns exactly the range asked for, verified, in a slice that the
+	// caller owns.
+	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// List returns up to limit names with the prefix, in order, above after.
+	List(ctx context.Context, prefix, after string, limit int) (Listing, error)
+	// Delete removes objects. Names that are already gone are no error.
+	Delete(ctx context.Context, names []string) error
+}
+
+// Listing is one page of names.
+type Listing struct {
+	Names []string
+	// More is set if names may follow the last one.
+	More bool
+	// Incomplete is set if objects in this range may have been left out.
+	Incomplete bool
+}
+
+var (
+	// ErrNotFound means that every holder was asked and none has the object.
+	ErrNotFound = errors.New("blob not found")
+	// ErrUnavailable means that too few nodes answered. Try again later.
+	ErrUnavailable = errors.New("blob service unavailable")
+	// ErrConflict means that the name already holds other bytes.
+	ErrConflict = errors.New("blob name holds other bytes")
+	// ErrDamaged means that no intact copy could be read.
+	ErrDamaged = errors.New("blob damaged")
+	// ErrFull means that too few disks have room. Try again later.
+	ErrFull = errors.New("blob service full")
+	// ErrInvalid means a bad name, size or range. Do not send it again.
+	ErrInvalid = errors.New("invalid blob request")
+)

@@ -1,0 +1,86 @@
+// Package log is the contract of the replicated log: one ordered log per
+// shard, each running a state machine that it is handed. The packages below
+// this one implement it.
+package log
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// MaxRecordBytes bounds one record.
+const MaxRecordBytes = 4 << 20
+
+// Machine is the state of one log. Its methods are never called concurrently,
+// and must not keep the slices that they are given.
+type Machine interface {
+	// Check refuses a record that Apply could not read, before it is ordered.
+	Check(record []byte) error
+	// Apply must be a pure function of the records so far. An error means that
+	// this build cannot read the record, and the replica must not go past it.
+	Apply(pos order.Position, at order.Time, record []byte) (verdict []byte, err error)
+	// Inspect answers a question without changing the state.
+	Inspect(question []byte) ([]byte, error)
+	// Snapshot appends the whole state to dst.
+	Snapshot(dst []byte) []byte
+	// Restore replaces the state with a snapshot.
+	Restore(snapshot []byte) error
+}
+
+// Appended reports a committed record.
+type Appended struct {
+	Position order.Position
+	Time     order.Time
+	Verdict  []byte
+	// Resent is set if an earlier try of this call may have reached the log
+	// too, at a lower position or a higher one.
+	Resent bool
+}
+
+// Page is every record in the range (After, Through].
+type Page struct {
+	After, Through order.Position
+	Entries        []order.Entry
+}
+
+// Log is what the roles see. Calls retry across replicas until ctx ends.
+type Log interface {
+	// Append returns once a majority has fsynced the record. It may order the
+	// record more than once, so machines must make repeats harmless. After an
+	// error the outcome is unknown.
+	Append(ctx context.Context, shard order.Shard, record []byte) (Appended, error)
+	// Committed returns a committed position at or above every one that any
+	// call had returned when this one began. A quorum confirms it.
+	Committed(ctx context.Context, shard order.Shard) (order.Position, error)
+	// Inspect asks the machine a question, at a position as fresh as Committed.
+	Inspect(ctx context.Context, shard order.Shard, question []byte) ([]byte, order.Position, error)
+	// Read returns about maxBytes of committed records above after, or a *GapError.
+	Read(ctx context.Context, shard order.Shard, after order.Position, maxBytes int) (Page, error)
+	// Follow delivers contiguous pages above after, one call at a time, until
+	// stop is called or it has delivered a *GapError. It rides out failures of
+	// nodes. Subscriptions share goroutines, so deliver must not wait on I/O.
+	Follow(shard order.Shard, after order.Position, deliver func(Page, error)) (stop func())
+	// Trim gives up the records at or below through.
+	Trim(ctx context.Context, shard order.Shard, through order.Position) error
+}
+
+// GapError says that the records asked for were trimmed. Start again from a
+// checkpoint at or above Trimmed.
+type GapError struct {
+	Shard   order.Shard
+	Trimmed order.Position
+}
+
+func (e *GapError) Error() string {
+	return fmt.Sprintf("log %d is trimmed through %d: start from a checkpoint", e.Shard, e.Trimmed)
+}
+
+var (
+	// ErrUnavailable means that no quorum answered in time. Try again later.
+	ErrUnavailable = errors.New("log unavailable")
+	// ErrRefused means that the request is malformed. Do not send it again.
+	ErrRefused = errors.New("log refused the request")
+)
