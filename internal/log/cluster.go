@@ -1,0 +1,24 @@
+package log
+
+// Member is one log node.
+type Member struct {
+	// Name identifies the node for good.
+	Name string
+	// Addr is where others reach it.
+	Addr string
+	// Host is its failure domain. A log's replicas are spread over hosts.
+	Host string
+	// Draining asks the node to hand its replicas to others.
+	Draining bool
+}
+
+// Cluster is what is fixed when the logs are created. Every node and client
+// must be given the same.
+type Cluster struct {
+	// Shards is the number of data logs. The control log comes on top.
+	Shards int
+	// Replicas is the number of copies of each log: 1, 3 or 5.
+	Replicas int
+	// Founders are the nodes whose disks were formatted.
+	Founders []Member
+}
