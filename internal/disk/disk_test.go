@@ -1,0 +1,83 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func content(t *testing.T, d Dir, name string) []byte {
+	t.Helper()
+	f, err := d.Open(name)
+	must(t, err)
+	defer f.Close()
+	size, err := f.Size()
+	must(t, err)
+	b := make([]byte, size)
+	_, err = f.ReadAt(b, 0)
+	must(t, err)
+	return b
+}
+
+func TestFakeAndRealAgree(t *testing.T) {
+	onDisk, err := OpenDir(filepath.Join(t.TempDir(), "a", "b"))
+	must(t, err)
+	for _, d := range []Dir{onDisk, NewFake(rand.New(rand.NewPCG(1, 1)))} {
+		f, err := d.Create("tmp")
+		must(t, err)
+		_, err = f.WriteAt([]byte("abcdef"), 2)
+		must(t, errors.Join(err, f.Truncate(5), f.Reserve(7), f.Sync(), f.Close(), d.Rename("tmp", "x"), d.Sync()))
+		if got := content(t, d, "x"); string(got) != "\x00\x00abc\x00\x00" {
+			t.Errorf("%T holds %q", d, got)
+		}
+		if names, _ := d.List(); !slices.Equal(names, []string{"x"}) {
+			t.Errorf("%T lists %q", d, names)
+		}
+		must(t, d.Remove("x"))
+		if _, err := d.Open("x"); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%T opens a removed file: %v", d, err)
+		}
+	}
+	if _, err := onDisk.Create("../escape"); !errors.Is(err, fs.ErrInvalid) {
+		t.Errorf("a name left the folder: %v", err)
+	}
+}
+
+func TestCrashKeepsWhatWasSyncedAndTearsTheRest(t *testing.T) {
+	d := NewFake(rand.New(rand.NewPCG(1, 1)))
+	f, _ := d.Create("x")
+	safe, unsafe := bytes.Repeat([]byte{1}, 700), bytes.Repeat([]byte{2}, 4000)
+	_, err := f.WriteAt(safe, 0)
+	must(t, errors.Join(err, f.Sync(), d.Sync()))
+	_, err = f.WriteAt(unsafe, 700)
+	must(t, err)
+	seen := map[string]bool{}
+	for range 200 {
+		got := content(t, d.Crash(), "x")
+		if !bytes.HasPrefix(got, safe) {
+			t.Fatal("synced bytes were lost")
+		}
+		switch bytes.Count(got, []byte{2}) {
+		case 0:
+			seen["none"] = true
+		case len(unsafe):
+			seen["all"] = true
+		default:
+			seen["torn"] = true
+		}
+	}
+	if len(seen) != 3 {
+		t.Errorf("saw only %v", seen)
+	}
+}

@@ -1,0 +1,140 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+)
+
+// OpenDir returns the folder at path, durably creating it if need be.
+func OpenDir(path string) (Dir, error) {
+	path = filepath.Clean(path)
+	if err := mkdirDurably(path); err != nil {
+		return nil, err
+	}
+	return osDir(path), nil
+}
+
+func mkdirDurably(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	if err := mkdirDurably(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return classify(err)
+	}
+	return osDir(parent).Sync()
+}
+
+type osDir string
+
+func (d osDir) path(name string) (string, error) {
+	if !filepath.IsLocal(name) || strings.ContainsRune(name, filepath.Separator) {
+		return "", fmt.Errorf("file name %q: %w", name, fs.ErrInvalid)
+	}
+	return filepath.Join(string(d), name), nil
+}
+
+func (d osDir) open(name string, flags int) (File, error) {
+	path, err := d.path(name)
+	if err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, classify(err)
+	}
+	return osFile{f}, nil
+}
+
+func (d osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
+
+func (d osDir) Rename(from, to string) error {
+	fromPath, fromErr := d.path(from)
+	toPath, toErr := d.path(to)
+	if err := errors.Join(fromErr, toErr); err != nil {
+		return err
+	}
+	return classify(os.Rename(fromPath, toPath))
+}
+
+func (d osDir) Remove(name string) error {
+	path, err := d.path(name)
+	if err != nil {
+		return err
+	}
+	return os.Remove(path)
+}
+
+func (d osDir) List() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	var names []string
+	for _, e := range entries {
+		if !e.IsDir() {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
+func (d osDir) Sync() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (d osDir) Free() (int64, error) {
+	var st syscall.Statfs_t
+	if err := syscall.Statfs(string(d), &st); err != nil {
+		return 0, err
+	}
+	return int64(st.Bavail) * int64(st.Bsize), nil
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(p, offset)
+	return n, classify(err)
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// Sync never reports ErrFull, whatever the cause: it must not be tried again.
+func (f osFile) Sync() error { return syncData(f.File) }
+
+func (f osFile) Reserve(size int64) error {
+	err := allocate(f.File, size)
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return classify(err)
+	}
+	have, err := f.Size()
+	zeros := make([]byte, 1<<20)
+	for ; err == nil && have < size; have += int64(len(zeros)) {
+		_, err = f.WriteAt(zeros[:min(int64(len(zeros)), size-have)], have)
+	}
+	return err
+}
+
+func classify(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}

@@ -1,0 +1,201 @@
+// Package logtest is a log.Log in memory, for testing what is built on the log.
+package logtest
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// Call describes a call to the hook. Record is set for an append.
+type Call struct {
+	Method string
+	Shard  order.Shard
+	Record []byte
+	// Done is false before the call takes effect, and true after.
+	Done bool
+}
+
+// Log runs each shard's machine in the caller's goroutine.
+type Log struct {
+	mu         sync.Mutex
+	newMachine func(order.Shard) log.Machine
+	shards     map[order.Shard]*shardLog
+	hook       func(context.Context, Call) error
+}
+
+type shardLog struct {
+	machine       log.Machine
+	entries       []order.Entry
+	last, trimmed order.Position
+	clock         order.Time
+	changed       chan struct{} // closed and replaced by each append
+}
+
+var _ log.Log = (*Log)(nil)
+
+// New returns empty logs that stamp records with time.Now.
+func New(newMachine func(order.Shard) log.Machine) *Log {
+	return &Log{newMachine: newMachine, shards: map[order.Shard]*shardLog{}}
+}
+
+// SetHook has hook called before and after each call, with no lock held. It
+// may block, and an error from it fails the call: after the effect, that is a
+// lost reply. Followers retry their reads.
+func (l *Log) SetHook(hook func(context.Context, Call) error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hook = hook
+}
+
+func (l *Log) shard(id order.Shard) *shardLog {
+	if l.shards[id] == nil {
+		l.shards[id] = &shardLog{machine: l.newMachine(id), changed: make(chan struct{})}
+	}
+	return l.shards[id]
+}
+
+func (l *Log) do(ctx context.Context, call Call, effect func(*shardLog) error) error {
+	l.mu.Lock()
+	hook := l.hook
+	l.mu.Unlock()
+	if hook != nil {
+		if err := hook(ctx, call); err != nil {
+			return err
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("%w: %w", log.ErrUnavailable, err)
+	}
+	l.mu.Lock()
+	err := effect(l.shard(call.Shard))
+	l.mu.Unlock()
+	if err != nil || hook == nil {
+		return err
+	}
+	call.Done = true
+	return hook(ctx, call)
+}
+
+// Append implements log.Log.
+func (l *Log) Append(ctx context.Context, shard order.Shard, record []byte) (out log.Appended, err error) {
+	err = l.do(ctx, Call{Method: "Append", Shard: shard, Record: record}, func(s *shardLog) error {
+		if err := s.machine.Check(record); err != nil {
+			return fmt.Errorf("%w: %w", log.ErrRefused, err)
+		}
+		// The real log's own entries leave gaps, so leave some here too.
+		s.last += 1 + order.Position(len(record)%2)
+		s.clock = max(s.clock, order.TimeOf(time.Now()))
+		verdict, err := s.machine.Apply(s.last, s.clock, record)
+		if err != nil {
+			return err
+		}
+		s.entries = append(s.entries, order.Entry{Position: s.last, Time: s.clock, Record: slices.Clone(record), Verdict: verdict})
+		close(s.changed)
+		s.changed = make(chan struct{})
+		out = log.Appended{Position: s.last, Time: s.clock, Verdict: verdict}
+		return nil
+	})
+	if err != nil {
+		return log.Appended{}, err
+	}
+	return out, nil
+}
+
+// Committed implements log.Log.
+func (l *Log) Committed(ctx context.Context, shard order.Shard) (pos order.Position, err error) {
+	err = l.do(ctx, Call{Method: "Committed", Shard: shard}, func(s *shardLog) error {
+		pos = s.last
+		return nil
+	})
+	return pos, err
+}
+
+// Inspect implements log.Log.
+func (l *Log) Inspect(ctx context.Context, shard order.Shard, question []byte) (answer []byte, pos order.Position, err error) {
+	err = l.do(ctx, Call{Method: "Inspect", Shard: shard}, func(s *shardLog) (err error) {
+		pos = s.last
+		answer, err = s.machine.Inspect(question)
+		return err
+	})
+	return answer, pos, err
+}
+
+// Read implements log.Log.
+func (l *Log) Read(ctx context.Context, shard order.Shard, after order.Position, maxBytes int) (page log.Page, err error) {
+	err = l.do(ctx, Call{Method: "Read", Shard: shard}, func(s *shardLog) error {
+		if after < s.trimmed {
+			return &log.GapError{Shard: shard, Trimmed: s.trimmed}
+		}
+		page = log.Page{After: after, Through: max(after, s.last), Entries: s.above(after)}
+		for i, e := range page.Entries {
+			if maxBytes -= len(e.Record); maxBytes <= 0 {
+				page.Through, page.Entries = e.Position, page.Entries[:i+1]
+				break
+			}
+		}
+		return nil
+	})
+	return page, err
+}
+
+func (s *shardLog) above(pos order.Position) []order.Entry {
+	return s.entries[sort.Search(len(s.entries), func(i int) bool { return s.entries[i].Position > pos }):]
+}
+
+// Follow implements log.Log.
+func (l *Log) Follow(shard order.Shard, after order.Position, deliver func(log.Page, error)) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for l.awaitAbove(ctx, shard, after) {
+			page, err := l.Read(ctx, shard, after, 1<<20)
+			if _, gap := err.(*log.GapError); gap {
+				deliver(log.Page{}, err)
+				return
+			}
+			if err != nil {
+				time.Sleep(10 * time.Millisecond)
+				continue
+			}
+			deliver(page, nil)
+			after = page.Through
+		}
+	}()
+	return stop
+}
+
+func (l *Log) awaitAbove(ctx context.Context, shard order.Shard, after order.Position) bool {
+	l.mu.Lock()
+	s := l.shard(shard)
+	last, changed := s.last, s.changed
+	l.mu.Unlock()
+	if last <= after {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Trim implements log.Log.
+func (l *Log) Trim(ctx context.Context, shard order.Shard, through order.Position) error {
+	return l.do(ctx, Call{Method: "Trim", Shard: shard}, func(s *shardLog) error {
+		s.trimmed = max(s.trimmed, min(through, s.last))
+		s.entries = slices.Clone(s.above(s.trimmed))
+		return nil
+	})
+}
+
+// Len returns the number of untrimmed records in a shard.
+func (l *Log) Len(shard order.Shard) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.shard(shard).entries)
+}
