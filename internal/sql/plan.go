@@ -1,0 +1,189 @@
+// Package sql gives SQL text its meaning. Parse checks a statement, Bind turns
+// it into a Plan for one now() and one set of parameters, and Expr.Eval computes
+// any expression of the plan. It does no I/O. docs/sql.md describes the dialect.
+package sql
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// TimeField is the name of the field that every event has.
+const TimeField = "time"
+
+// NoLimit is the Limit of a plan that returns all of its rows.
+const NoLimit = -1
+
+// Plan is a query ready to run. It is immutable and safe for concurrent use.
+//
+// It has two parts. The scan part (Filter, Keys, Aggs) is evaluated over
+// events, with slot i holding the field Fields[i]. The result part (Having,
+// Columns, OrderBy) is evaluated over the rows that the scan gives, whose slots
+// are the values of Keys followed by the values of Aggs.
+type Plan struct {
+	// Dataset is empty for a SELECT without FROM, which scans one event that
+	// has no fields.
+	Dataset string
+	Now     int64 // nanoseconds since the Unix epoch
+
+	// An event is selected if its time is in Range and Filter is nil or true.
+	Range  Range
+	Filter *Expr
+	// Fields are the fields that the scan part reads. TimeField is among them
+	// only if it is needed for more than Range.
+	Fields []string
+	// Named are all the fields that the text names, TimeField aside, even those
+	// that were simplified away. Warn about any that the dataset lacks.
+	Named []string
+
+	// If Grouped, the scan gives one row for each distinct value of Keys, and
+	// exactly one row if there are no Keys. Otherwise it gives a row for each
+	// event, and Aggs is empty.
+	Grouped bool
+	Keys    []*Expr
+	Aggs    []*Agg
+	// Star says that a column is *, so each row also needs all of its event's
+	// fields. Such a plan is never Grouped.
+	Star bool
+
+	Having  *Expr // nil keeps all rows
+	Columns []Column
+	// Distinct drops repeated rows of Columns, before Offset and Limit. A plain
+	// SELECT DISTINCT without * is planned as Grouped instead.
+	Distinct bool
+	OrderBy  []SortKey
+	Offset   int64
+	Limit    int64 // or NoLimit
+
+	// Fingerprint is equal for two plans only if their scans compute the same
+	// from the same events. It leaves out Dataset and Range, so that a sliding
+	// window shares cached results. For a plan that is not Grouped it covers the
+	// result part too, since the scan may keep only the top rows.
+	Fingerprint Fingerprint
+
+	sites []site // what each bit of Warnings stands for
+}
+
+// Fingerprint identifies a scan. It is a cryptographic hash.
+type Fingerprint [32]byte
+
+// Column is one item of the select list. Expr is nil for *, which stands for
+// TimeField and then the other fields in the order of their names.
+type Column struct {
+	Name string
+	Expr *Expr
+}
+
+// SortKey is one item of ORDER BY. NullsFirst is where NULLs go in the final
+// order, whatever Desc says.
+type SortKey struct {
+	Expr       *Expr
+	Desc       bool
+	NullsFirst bool
+}
+
+// AggFunc names an aggregate function.
+type AggFunc uint8
+
+// The aggregates. Sum, Avg, PercentileCont and ApproxPercentile take only
+// numbers; the others take values of every type. All skip NULLs.
+const (
+	AggCountRows AggFunc = iota // count(*)
+	AggCount
+	AggCountDistinct
+	AggSum
+	AggAvg
+	AggMin
+	AggMax
+	AggPercentileDisc
+	AggPercentileCont
+	AggApproxPercentile
+	AggApproxCountDistinct
+)
+
+var aggNames = [...]string{"count", "count", "count_distinct", "sum", "avg", "min", "max",
+	"percentile_disc", "percentile_cont", "approx_percentile", "approx_count_distinct"}
+
+func (f AggFunc) String() string { return aggNames[f] }
+
+// Agg is one aggregate. No two in a plan are the same.
+type Agg struct {
+	Func   AggFunc
+	Arg    *Expr // nil for AggCountRows
+	Filter *Expr // FILTER (WHERE ...), or nil
+
+	Fraction float64 // of a percentile, from 0 to 1
+	Desc     bool    // WITHIN GROUP (ORDER BY x DESC)
+
+	// Warn is raised when the aggregate skips a value of the wrong type.
+	Warn Warnings
+}
+
+// Range is the times from Min to Max inclusive, in nanoseconds since the Unix epoch.
+type Range struct{ Min, Max int64 }
+
+// AllTime and NoTime are the widest Range and an empty one.
+var (
+	AllTime = Range{math.MinInt64, math.MaxInt64}
+	NoTime  = Range{math.MaxInt64, math.MinInt64}
+)
+
+// Empty reports whether r holds no time.
+func (r Range) Empty() bool { return r.Min > r.Max }
+
+// Contains reports whether t is in r.
+func (r Range) Contains(t int64) bool { return r.Min <= t && t <= r.Max }
+
+// Covers reports whether every time from first to last is in r.
+func (r Range) Covers(first, last int64) bool { return r.Min <= first && last <= r.Max }
+
+// Overlaps reports whether any time from first to last is in r.
+func (r Range) Overlaps(first, last int64) bool { return max(r.Min, first) <= min(r.Max, last) }
+
+// Intersect returns the times that are in both r and s.
+func (r Range) Intersect(s Range) Range { return Range{max(r.Min, s.Min), min(r.Max, s.Max)} }
+
+// Condition is a delete's WHERE. It matches an event whose time is in Range
+// and for which Filter is nil or true. It is immutable.
+type Condition struct {
+	Range  Range
+	Filter *Expr
+	Fields []string // what Filter's slots hold
+}
+
+// Covered returns the times at which every event matches, if there are any.
+func (c *Condition) Covered() (Range, bool) {
+	if c.Filter != nil || c.Range.Empty() {
+		return NoTime, false
+	}
+	return c.Range, true
+}
+
+// Error says why SQL is bad or unsupported, in words for whoever wrote it.
+// Every error from this package is an *Error.
+type Error struct{ Message string }
+
+func (e *Error) Error() string { return e.Message }
+
+func errorf(format string, args ...any) *Error { return &Error{fmt.Sprintf(format, args...)} }
+
+// Statement is a parsed query. It is immutable, so it can be cached and bound
+// many times, concurrently.
+type Statement struct{}
+
+// Parse parses one SELECT.
+func Parse(text string) (*Statement, error) { return nil, errorf("no parser yet") }
+
+// Dataset returns the dataset after FROM, or "" if there is none.
+func (s *Statement) Dataset() string { return "" }
+
+// Bind plans the statement with now() at the given nanoseconds since the Unix
+// epoch, and with values for $1, $2 and so on.
+func (s *Statement) Bind(now int64, params ...value.Value) (*Plan, error) {
+	return nil, errorf("no planner yet")
+}
+
+// ParseCondition parses the condition of a delete.
+func ParseCondition(text string) (*Condition, error) { return nil, errorf("no parser yet") }
