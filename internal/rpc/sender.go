@@ -1,0 +1,247 @@
+package rpc
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// copyBytes is the size up to which copying a part beats another iovec.
+	copyBytes = 2 << 10
+	// smallBytes is the largest message that goes ahead of the streams.
+	smallBytes = 64 << 10
+	// chunkBytes is how much of a stream is sent before others get a turn.
+	chunkBytes = 256 << 10
+	// maxStreams is how many large messages take turns on one connection.
+	maxStreams = 8
+	// stallTimeout ends a connection whose peer has stopped reading.
+	stallTimeout = 30 * time.Second
+)
+
+// batch gathers frames for one vectored write.
+type batch struct {
+	copied []byte
+	refs   []ref
+	sent   []func()
+	iovecs net.Buffers
+}
+
+// ref is a part that is written from where it lies, after copied[:at].
+type ref struct {
+	at   int
+	data []byte
+}
+
+func (b *batch) add(h header, parts [][]byte) {
+	b.copied = h.append(b.copied)
+	for _, p := range parts {
+		if len(p) <= copyBytes {
+			b.copied = append(b.copied, p...)
+		} else {
+			b.refs = append(b.refs, ref{len(b.copied), p})
+		}
+	}
+}
+
+func (b *batch) flush(nc net.Conn) error {
+	defer b.reset()
+	from := 0
+	for _, r := range b.refs {
+		if r.at > from {
+			b.iovecs = append(b.iovecs, b.copied[from:r.at])
+		}
+		b.iovecs, from = append(b.iovecs, r.data), r.at
+	}
+	if from < len(b.copied) {
+		b.iovecs = append(b.iovecs, b.copied[from:])
+	}
+	all := b.iovecs
+	_, err := b.iovecs.WriteTo(nc) // consumes the slice
+	b.iovecs = all
+	return err
+}
+
+func (b *batch) reset() {
+	for _, sent := range b.sent {
+		sent()
+	}
+	clear(b.refs)
+	clear(b.sent)
+	clear(b.iovecs)
+	b.copied, b.refs, b.sent, b.iovecs = b.copied[:0], b.refs[:0], b.sent[:0], b.iovecs[:0]
+	if cap(b.copied) > chunkBytes {
+		b.copied = nil
+	}
+}
+
+// stream is a large message that goes out a chunk at a time.
+type stream struct {
+	header header
+	rest   [][]byte
+	sent   func()
+}
+
+// cut takes the next frame off the stream, appending its body to parts.
+func (s *stream) cut(parts [][]byte) (header, [][]byte) {
+	for room := chunkBytes; len(s.rest) > 0; s.rest = s.rest[1:] {
+		p := s.rest[0]
+		if len(p) > room {
+			parts, s.rest[0] = append(parts, p[:room]), p[room:]
+			break
+		}
+		parts, room = append(parts, p), room-len(p)
+	}
+	h := s.header
+	s.header = header{kind: kindMore, id: h.id}
+	return h, parts
+}
+
+// sender owns the writing half of a multiplexed connection. Whatever is queued
+// while one write is under way shares the next.
+type sender struct {
+	nc   net.Conn
+	wake chan struct{}
+
+	mu      sync.Mutex
+	small   batch
+	streams []*stream
+	backlog int // bytes queued and not yet handed to the writer
+	closed  bool
+}
+
+func newSender(nc net.Conn) *sender { return &sender{nc: nc, wake: make(chan struct{}, 1)} }
+
+// send queues a message without blocking; callers bound the queue by looking at
+// queuedBytes. It calls sent, if not nil, once the parts are no longer needed.
+func (s *sender) send(h header, parts [][]byte, sent func()) {
+	size := sizeOf(parts)
+	h.total = uint32(size)
+	if size <= smallBytes {
+		h.describe(parts)
+	}
+	s.mu.Lock()
+	switch {
+	case s.closed:
+		if sent != nil {
+			defer sent()
+		}
+	case size > smallBytes:
+		s.streams = append(s.streams, &stream{h, slices.Clone(parts), sent})
+	default:
+		s.small.add(h, parts)
+		if sent != nil {
+			s.small.sent = append(s.small.sent, sent)
+		}
+	}
+	s.backlog += size + headerBytes
+	s.mu.Unlock()
+	s.signal()
+}
+
+func (s *sender) signal() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *sender) queuedBytes() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.backlog
+}
+
+// abandon drops what is left of a call's large message.
+func (s *sender) abandon(id uint64) {
+	s.mu.Lock()
+	defer s.signal()
+	defer s.mu.Unlock()
+	i := slices.IndexFunc(s.streams, func(st *stream) bool { return st.header.id == id })
+	if i < 0 {
+		return
+	}
+	st := s.streams[i]
+	s.backlog -= sizeOf(st.rest) + headerBytes
+	if st.sent != nil {
+		// A chunk of it may be in the write that is under way.
+		s.small.sent = append(s.small.sent, st.sent)
+	}
+	s.streams = slices.Delete(s.streams, i, i+1)
+}
+
+func (s *sender) close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	s.nc.Close()
+	s.signal()
+}
+
+// run writes until the sender is closed or a write fails, which closes the
+// connection and so stops its reader too.
+func (s *sender) run() {
+	var (
+		out     batch
+		chunk   [][]byte
+		renewAt time.Time
+	)
+	for range s.wake {
+		var h header
+		s.mu.Lock()
+		out, s.small = s.small, out
+		if s.closed {
+			for _, st := range s.streams {
+				if st.sent != nil {
+					out.sent = append(out.sent, st.sent)
+				}
+			}
+			s.streams = nil
+			s.mu.Unlock()
+			out.reset()
+			return
+		}
+		s.backlog -= len(out.copied)
+		for _, r := range out.refs {
+			s.backlog -= len(r.data)
+		}
+		if len(s.streams) > 0 {
+			h, chunk = s.nextChunk(&out, chunk[:0])
+			s.signal()
+		}
+		s.mu.Unlock()
+		if h.kind != 0 {
+			h.describe(chunk)
+			out.add(h, chunk)
+			clear(chunk)
+		}
+		if now := time.Now(); now.After(renewAt) {
+			s.nc.SetWriteDeadline(now.Add(stallTimeout))
+			renewAt = now.Add(time.Second)
+		}
+		if out.flush(s.nc) != nil {
+			s.close()
+		}
+	}
+}
+
+// nextChunk cuts a frame from the first stream, and moves that stream behind
+// the others that are taking turns.
+func (s *sender) nextChunk(out *batch, parts [][]byte) (header, [][]byte) {
+	st := s.streams[0]
+	h, parts := st.cut(parts)
+	s.backlog -= sizeOf(parts)
+	if len(st.rest) > 0 {
+		turn := min(len(s.streams), maxStreams)
+		copy(s.streams, s.streams[1:turn])
+		s.streams[turn-1] = st
+		return h, parts
+	}
+	s.backlog -= headerBytes
+	s.streams = slices.Delete(s.streams, 0, 1)
+	if st.sent != nil {
+		out.sent = append(out.sent, st.sent)
+	}
+	return h, parts
+}
