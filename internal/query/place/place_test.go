@@ -1,0 +1,73 @@
+package place
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+func fleet(n int) []Node {
+	nodes := make([]Node, n)
+	for i := range nodes {
+		nodes[i] = Node{Name: fmt.Sprint("query-", i), Host: fmt.Sprint("host-", i%5)}
+	}
+	return nodes
+}
+
+func TestLosingATenthMovesOnlyItsShards(t *testing.T) {
+	const shards = 16384
+	nodes := fleet(100)
+	before, after := NewTable(nodes), NewTable(nodes[:90])
+	load, moved := map[string]int{}, 0
+	for s := range order.Shard(shards) {
+		was, is := *before.Rank(s)[0], *after.Rank(s)[0]
+		load[was.Name]++
+		if was != is {
+			moved++
+			if slices.Contains(nodes[:90], was) {
+				t.Fatalf("shard %d left %s, which is still there", s, was.Name)
+			}
+		}
+	}
+	if moved < shards*8/100 || moved > shards*12/100 {
+		t.Errorf("%d of %d shards moved", moved, shards)
+	}
+	for name, n := range load {
+		if n < 110 || n > 220 {
+			t.Errorf("%s has %d shards, the mean is 164", name, n)
+		}
+	}
+}
+
+func TestRanksAreDistinctAndSpreadOverHosts(t *testing.T) {
+	for size := range 12 {
+		nodes := fleet(size)
+		table := NewTable(nodes)
+		slices.Reverse(nodes)
+		reversed := NewTable(nodes)
+		for s := range order.Shard(200) {
+			ranked, seen := table.Rank(s), map[string]bool{}
+			for i, n := range ranked {
+				seen[n.Name] = true
+				if *n != *reversed.Rank(s)[i] {
+					t.Fatal("the rank depends on the order of members")
+				}
+			}
+			if len(seen) != min(size, Depth) {
+				t.Fatalf("%d nodes gave %d distinct ranks", size, len(seen))
+			}
+			if size > 1 && ranked[0].Host == ranked[1].Host {
+				t.Fatalf("both replicas of shard %d are on %s", s, ranked[0].Host)
+			}
+		}
+	}
+}
+
+func BenchmarkRankAmong1500(b *testing.B) {
+	table := NewTable(fleet(1500))
+	for s := order.Shard(0); b.Loop(); s++ {
+		table.rank(s)
+	}
+}

@@ -1,0 +1,249 @@
+// Package sched shares a node between tenants: Scheduler hands out the
+// processors, and Gate bounds how many queries are under way.
+package sched
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Tenant is whoever fairness is measured over.
+type Tenant uint64
+
+// shortJob is the processor time after which a job counts as long. Nothing
+// needs to be known of a query in advance: every job starts short.
+const shortJob = 30 * time.Millisecond
+
+// class indexes the two queues.
+type class int
+
+const (
+	short class = iota
+	long
+)
+
+// Scheduler hands out slots, one for each goroutine that may compute.
+//
+// Short jobs go before long ones, and long ones never fill every slot. One long
+// job may always run, so none starves. Within a class the tenant that has used
+// least goes first, and within a tenant the oldest job.
+type Scheduler struct {
+	slots, longSlots int
+	now              func() time.Time
+
+	mu      sync.Mutex
+	running [2]int
+	// waiting holds, by class, the tenants that have a waiter in that class.
+	waiting [2][]*tenant
+	tenants map[Tenant]*tenant
+	// floor is the use of the tenant last served. A tenant that was idle starts
+	// from there, so idleness earns no credit.
+	floor time.Duration
+	jobs  uint64
+}
+
+type tenant struct {
+	id      Tenant
+	jobs    int
+	used    time.Duration
+	waiters [2][]*Slot // oldest job first
+}
+
+// New returns a scheduler with that many slots. now must be monotonic.
+func New(slots int, now func() time.Time) *Scheduler {
+	s := &Scheduler{slots: slots, longSlots: slots, now: now, tenants: map[Tenant]*tenant{}}
+	if slots > 2 {
+		s.longSlots = slots - 1
+	}
+	return s
+}
+
+// Slots is the most goroutines that it pays one job to run.
+func (s *Scheduler) Slots() int { return s.slots }
+
+// Job is one query's work on this node.
+type Job struct {
+	s      *Scheduler
+	tenant *tenant
+	serial uint64
+	used   time.Duration
+}
+
+// Begin starts a job, which the caller must End.
+func (s *Scheduler) Begin(id Tenant) *Job {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tenants[id]
+	if t == nil {
+		t = &tenant{id: id, used: s.floor}
+		s.tenants[id] = t
+	}
+	t.jobs++
+	s.jobs++
+	return &Job{s: s, tenant: t, serial: s.jobs}
+}
+
+// End finishes the job, once its slots are released, and returns the time for
+// which it held them.
+func (j *Job) End() time.Duration {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	if j.tenant.jobs--; j.tenant.jobs == 0 {
+		delete(j.s.tenants, j.tenant.id)
+	}
+	return j.used
+}
+
+// Slot is one goroutine's right to compute. It must be released around any
+// wait for I/O.
+type Slot struct {
+	job     *Job
+	granted chan struct{}
+	class   class
+	held    bool
+	since   time.Time
+}
+
+// Slot returns a slot that is not held yet.
+func (j *Job) Slot() *Slot { return &Slot{job: j, granted: make(chan struct{}, 1)} }
+
+// Acquire waits for the slot's turn. It does nothing if the slot is held.
+func (l *Slot) Acquire(ctx context.Context) error {
+	if l.held {
+		return nil
+	}
+	s := l.job.s
+	s.mu.Lock()
+	s.enqueue(l)
+	s.dispatch()
+	s.mu.Unlock()
+	return l.await(ctx)
+}
+
+// Release gives the slot up. It does nothing if the slot is not held.
+func (l *Slot) Release() {
+	if !l.held {
+		return
+	}
+	s := l.job.s
+	spent := s.now().Sub(l.since)
+	s.mu.Lock()
+	s.release(l, spent)
+	s.dispatch()
+	s.mu.Unlock()
+}
+
+// quantum is how long a slot is kept before Yield offers it to others.
+const quantum = 2 * time.Millisecond
+
+// Yield lets a more deserving job run. It is cheap enough to call for every
+// block. After an error the slot is not held.
+func (l *Slot) Yield(ctx context.Context) error {
+	if !l.held {
+		return l.Acquire(ctx)
+	}
+	s := l.job.s
+	spent := s.now().Sub(l.since)
+	if spent < quantum {
+		return nil
+	}
+	s.mu.Lock()
+	s.release(l, spent)
+	s.enqueue(l)
+	s.dispatch()
+	s.mu.Unlock()
+	return l.await(ctx)
+}
+
+func (l *Slot) await(ctx context.Context) error {
+	s := l.job.s
+	select {
+	case <-l.granted:
+		l.held, l.since = true, s.now()
+		if ctx.Err() == nil {
+			return nil
+		}
+		l.Release()
+	case <-ctx.Done():
+		s.mu.Lock()
+		if !s.dequeue(l) {
+			<-l.granted
+			s.release(l, 0)
+			s.dispatch()
+		}
+		s.mu.Unlock()
+	}
+	return context.Cause(ctx)
+}
+
+func (s *Scheduler) release(l *Slot, spent time.Duration) {
+	l.held = false
+	s.running[l.class]--
+	l.job.used += spent
+	l.job.tenant.used += spent
+}
+
+func (s *Scheduler) enqueue(l *Slot) {
+	l.class = short
+	if l.job.used > shortJob {
+		l.class = long
+	}
+	t := l.job.tenant
+	queue := t.waiters[l.class]
+	if len(queue) == 0 {
+		s.waiting[l.class] = append(s.waiting[l.class], t)
+	}
+	at := len(queue)
+	for at > 0 && queue[at-1].job.serial > l.job.serial {
+		at--
+	}
+	t.waiters[l.class] = slices.Insert(queue, at, l)
+}
+
+// dequeue reports whether the slot was waiting.
+func (s *Scheduler) dequeue(l *Slot) bool {
+	t := l.job.tenant
+	at := slices.Index(t.waiters[l.class], l)
+	if at < 0 {
+		return false
+	}
+	t.waiters[l.class] = slices.Delete(t.waiters[l.class], at, at+1)
+	if len(t.waiters[l.class]) == 0 {
+		at = slices.Index(s.waiting[l.class], t)
+		s.waiting[l.class] = slices.Delete(s.waiting[l.class], at, at+1)
+	}
+	return true
+}
+
+// dispatch grants slots until none is free or nobody may have one.
+func (s *Scheduler) dispatch() {
+	for {
+		c, ok := s.nextClass()
+		if !ok {
+			return
+		}
+		t := slices.MinFunc(s.waiting[c], func(a, b *tenant) int { return int(a.used - b.used) })
+		if c == short {
+			s.floor = max(s.floor, t.used)
+		}
+		l := t.waiters[c][0]
+		s.dequeue(l)
+		s.running[c]++
+		l.granted <- struct{}{}
+	}
+}
+
+func (s *Scheduler) nextClass() (class, bool) {
+	// A long job cannot be stopped in the middle of a block, so short ones do
+	// not count the slots that long ones hold. The Go runtime shares the
+	// processors until those blocks end, and then the long jobs wait.
+	if len(s.waiting[short]) > 0 && s.running[short] < s.slots {
+		return short, true
+	}
+	if len(s.waiting[long]) == 0 {
+		return 0, false
+	}
+	return long, s.running[long] == 0 || s.running[short]+s.running[long] < s.longSlots
+}

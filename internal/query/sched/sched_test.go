@@ -1,0 +1,113 @@
+package sched
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// compute holds a slot for steps of one quantum each, and returns the time that took.
+func compute(ctx context.Context, j *Job, steps int) (done int, took time.Duration) {
+	start, slot := time.Now(), j.Slot()
+	defer slot.Release()
+	for ; done < steps && slot.Yield(ctx) == nil; done++ {
+		time.Sleep(quantum)
+	}
+	return done, time.Since(start)
+}
+
+func TestTenantsShareEquallyHoweverManyJobsTheyRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(2, time.Now)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		var mu sync.Mutex
+		var wg sync.WaitGroup
+		steps := map[Tenant]int{}
+		for id, jobs := range map[Tenant]int{1: 2, 2: 20} {
+			for range jobs {
+				wg.Go(func() {
+					j := s.Begin(id)
+					defer j.End()
+					n, _ := compute(ctx, j, 1e9)
+					mu.Lock()
+					steps[id] += n
+					mu.Unlock()
+				})
+			}
+		}
+		wg.Wait()
+		if steps[1]*10 < steps[2]*9 || steps[2]*10 < steps[1]*9 {
+			t.Errorf("steps by tenant: %v", steps)
+		}
+		if s.running != [2]int{} || len(s.tenants) != 0 {
+			t.Errorf("left behind: %v slots, %d tenants", s.running, len(s.tenants))
+		}
+	})
+}
+
+func TestShortJobsDoNotWaitForLongOnesNorStarveThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(1, time.Now)
+		var wg sync.WaitGroup
+		finished := make(chan struct{})
+		for range 5 {
+			wg.Go(func() { compute(t.Context(), s.Begin(1), 500) })
+		}
+		go func() { wg.Wait(); close(finished) }()
+		time.Sleep(time.Second)
+		for {
+			select {
+			case <-finished:
+				return
+			default:
+			}
+			if _, took := compute(t.Context(), s.Begin(1), 3); took != 3*quantum {
+				t.Fatalf("a short job took %v", took)
+			}
+		}
+	})
+}
+
+func TestGateQueuesThenSheds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, ctx := NewGate(100, time.Second), t.Context()
+		if err := g.Enter(ctx, 1, 1); err != nil {
+			t.Fatal(err)
+		}
+		results := make(chan error, queueFactor)
+		for range queueFactor {
+			go func() { results <- g.Enter(ctx, 1, 1) }()
+		}
+		synctest.Wait()
+		start := time.Now()
+		if err := g.Enter(ctx, 1, 1); !errors.Is(err, ErrBusy) || time.Since(start) > 0 {
+			t.Errorf("past a full queue: %v after %v", err, time.Since(start))
+		}
+		g.Leave(1)
+		if err := <-results; err != nil {
+			t.Errorf("the next in line: %v", err)
+		}
+		for range queueFactor - 1 {
+			if err := <-results; !errors.Is(err, ErrBusy) {
+				t.Errorf("out of patience: %v", err)
+			}
+		}
+		g.Leave(1)
+		if g.inside != 0 || len(g.tenants) != 0 {
+			t.Errorf("left behind: %d queries, %d tenants", g.inside, len(g.tenants))
+		}
+	})
+}
+
+func TestOneTenantCannotFillTheGate(t *testing.T) {
+	g := NewGate(10, time.Second)
+	for g.Enter(t.Context(), 1, 1000) == nil {
+	}
+	if err := g.Enter(t.Context(), 2, 1000); err != nil {
+		t.Error(err)
+	}
+}
