@@ -1,0 +1,169 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// Tag names a value derived from a block. It must cover all that the value
+// depends on besides the block.
+type Tag struct {
+	Digest [32]byte
+	Serial uint64
+}
+
+type kind uint8
+
+const (
+	kindHead    kind = iota // *head
+	kindBytes               // a column's []byte, between fetching and decoding
+	kindColumn              // *block.Column
+	kindFetched             // a note that a column was fetched before
+	kindFile                // a column's file
+	kindDerived
+)
+
+type key struct {
+	tag  Tag
+	kind kind
+}
+
+func columnKey(k kind, column int) key { return key{Tag{Serial: uint64(column)}, k} }
+
+// Block is all that is cached of one block.
+type Block struct {
+	cache  *Cache
+	ref    Ref
+	liveAt order.Position
+
+	mu      sync.Mutex
+	items   map[key]*item
+	flights map[key]*flight
+	dropped bool
+}
+
+// Derived returns what Keep was given, or nil.
+func (b *Block) Derived(tag Tag) any { return b.get(key{tag, kindDerived}) }
+
+// Keep caches an immutable value derived from the block.
+func (b *Block) Keep(tag Tag, value any, bytes int) { b.put(key{tag, kindDerived}, value, bytes, hot) }
+
+func (b *Block) get(k key) any {
+	b.mu.Lock()
+	it := b.items[k]
+	b.mu.Unlock()
+	if it == nil {
+		return nil
+	}
+	if !it.hit.Load() {
+		it.hit.Store(true)
+	}
+	return it.value
+}
+
+// put reports whether the cache took the value. It keeps the first of two.
+func (b *Block) put(k key, value any, bytes int, r ringID) bool {
+	c := b.cache
+	it := &item{owner: b, key: k, value: value, bytes: int64(bytes) + itemOverhead, ring: r}
+	if r != onDisk && it.bytes > c.memoryBytes/4 {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b.mu.Lock()
+	taken := !b.dropped && b.items[k] == nil
+	if taken {
+		if b.items == nil {
+			b.items = map[key]*item{}
+		}
+		b.items[k] = it
+		c.rings[r].add(it)
+	}
+	b.mu.Unlock()
+	c.shrink()
+	return taken
+}
+
+func (b *Block) forget(k key) {
+	b.cache.mu.Lock()
+	defer b.cache.mu.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if it := b.items[k]; it != nil {
+		b.cache.remove(it)
+	}
+}
+
+func (b *Block) drop() {
+	b.cache.mu.Lock()
+	defer b.cache.mu.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.dropped = true
+	for _, it := range b.items {
+		b.cache.remove(it)
+	}
+}
+
+// flight is one load that others may wait for.
+type flight struct {
+	done  chan struct{}
+	value any
+	err   error
+}
+
+// errAbandoned means that a load ended for its own caller's reasons, which say
+// nothing about the block.
+var errAbandoned = errors.New("load abandoned")
+
+// load returns the item, and runs fill for it unless somebody else is doing so.
+func (b *Block) load(ctx context.Context, k key, r ringID, fill func() (any, int, error)) (any, error) {
+	for {
+		b.mu.Lock()
+		if it := b.items[k]; it != nil {
+			b.mu.Unlock()
+			return it.value, nil
+		}
+		f := b.flights[k]
+		if f == nil {
+			f = &flight{done: make(chan struct{}), err: errAbandoned}
+			if b.flights == nil {
+				b.flights = map[key]*flight{}
+			}
+			b.flights[k] = f
+			b.mu.Unlock()
+			return b.fly(ctx, f, k, r, fill)
+		}
+		b.mu.Unlock()
+		select {
+		case <-f.done:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		if f.err != errAbandoned {
+			return f.value, f.err
+		}
+	}
+}
+
+func (b *Block) fly(ctx context.Context, f *flight, k key, r ringID, fill func() (any, int, error)) (any, error) {
+	defer func() { // Also after a panic, which must not strand the waiters.
+		b.mu.Lock()
+		if delete(b.flights, k); len(b.flights) == 0 {
+			b.flights = nil
+		}
+		b.mu.Unlock()
+		close(f.done)
+	}()
+	value, bytes, err := fill()
+	if err == nil {
+		b.put(k, value, bytes, r)
+	}
+	if err == nil || ctx.Err() == nil {
+		f.value, f.err = value, err
+	}
+	return value, err
+}
