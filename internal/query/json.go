@@ -1,0 +1,65 @@
+package query
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// MarshalJSON returns what AppendJSON appends.
+func (a *Answer) MarshalJSON() ([]byte, error) { return a.AppendJSON(nil), nil }
+
+// AppendJSON appends the answer as the public API has it. It spares large
+// answers the reflection and second pass of encoding/json.
+func (a *Answer) AppendJSON(dst []byte) []byte {
+	dst = appendList(append(dst, `{"columns":`...), a.Columns, func(dst []byte, c Column) []byte {
+		dst = appendText(append(dst, `{"name":`...), c.Name)
+		return append(appendText(append(dst, `,"type":`...), c.Type), '}')
+	})
+	dst = appendList(append(dst, `,"rows":`...), a.Rows, func(dst []byte, row []value.Value) []byte {
+		return appendList(dst, row, value.AppendJSON)
+	})
+	dst = appendByShard(append(dst, `,"positions":`...), a.Positions, appendUint)
+	dst = appendByShard(append(dst, `,"expired":`...), a.Expired, func(dst []byte, e Expiry) []byte {
+		dst = appendUint(append(dst, `{"position":`...), e.Position)
+		return append(value.AppendJSON(append(dst, `,"before":`...), value.Time(e.Before.UnixNano())), '}')
+	})
+	dst = value.AppendJSON(append(dst, `,"now":`...), value.Time(a.Now.UnixNano()))
+	dst = strconv.AppendBool(append(dst, `,"partial":`...), a.Partial)
+	dst = appendList(append(dst, `,"missing_shards":`...), a.MissingShards, appendUint)
+	dst = appendList(append(dst, `,"warnings":`...), a.Warnings, appendText)
+	stats, _ := json.Marshal(a.Stats) // Finite numbers cannot fail.
+	return append(append(append(dst, `,"stats":`...), stats...), '}')
+}
+
+func appendText(dst []byte, s string) []byte { return value.AppendJSON(dst, value.String(s)) }
+
+func appendUint[T ~uint32 | ~uint64](dst []byte, n T) []byte {
+	return strconv.AppendUint(dst, uint64(n), 10)
+}
+
+func appendList[T any](dst []byte, list []T, one func([]byte, T) []byte) []byte {
+	dst = append(dst, '[')
+	for i, v := range list {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = one(dst, v)
+	}
+	return append(dst, ']')
+}
+
+func appendByShard[T any](dst []byte, m map[order.Shard]T, one func([]byte, T) []byte) []byte {
+	dst = append(dst, '{')
+	for i, s := range slices.Sorted(maps.Keys(m)) {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = one(append(appendUint(append(dst, '"'), s), `":`...), m[s])
+	}
+	return append(dst, '}')
+}
