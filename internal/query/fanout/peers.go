@@ -1,0 +1,163 @@
+package fanout
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/query/place"
+)
+
+const (
+	// silentAfter is how long a ping may go unanswered before others are asked.
+	silentAfter = 100 * time.Millisecond
+	pingTimeout = 5 * time.Second
+	// retryEvery spaces the pings to a node that is down.
+	retryEvery = 500 * time.Millisecond
+	// shunFor is how long a node that cannot reach the log or the blobs is avoided.
+	shunFor = 10 * time.Second
+
+	// A hedge that loses costs as much as this many tries earn. One that wins
+	// is free, so a slow node is always worked around, while a cluster that is
+	// slow all over does not double its own load.
+	triesPerHedge = 20
+	maxAllowance  = 20 * triesPerHedge
+)
+
+// Peers is what one node knows about the others. It has no heartbeat: a node is
+// pinged only while a query waits for it or would like to use it.
+type Peers struct {
+	self  place.Node
+	ping  func(ctx context.Context, addr string) error
+	table atomic.Pointer[place.Table]
+
+	hedges, hedgesWon, failovers atomic.Int64
+
+	mu        sync.Mutex
+	health    map[string]*health
+	allowance int
+}
+
+type health struct {
+	pinging bool
+	// pinged is when the ping under way began, or else when the last one ended.
+	pinged       time.Time
+	down         bool
+	shunnedUntil time.Time
+}
+
+// NewPeers returns a node's view of a cluster that holds only itself.
+func NewPeers(self string, ping func(ctx context.Context, addr string) error) *Peers {
+	p := &Peers{self: place.Node{Name: self}, ping: ping, allowance: maxAllowance}
+	p.SetMembers(nil)
+	return p
+}
+
+// SetMembers replaces the nodes that shards are assigned to.
+func (p *Peers) SetMembers(members []place.Node) {
+	p.table.Store(place.NewTable(members))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.health = map[string]*health{}
+}
+
+// Counts returns how many second tries have raced a first, how many of those
+// won, and how many tries failed outright.
+func (p *Peers) Counts() (hedges, won, failovers int64) {
+	return p.hedges.Load(), p.hedgesWon.Load(), p.failovers.Load()
+}
+
+func (p *Peers) of(n *place.Node) *health {
+	h := p.health[n.Name]
+	if h == nil {
+		h = &health{}
+		p.health[n.Name] = h
+	}
+	return h
+}
+
+func (h *health) silent() bool { return h.down || h.pinging && time.Since(h.pinged) >= silentAfter }
+
+// suspect reports whether a new try should go elsewhere.
+func (p *Peers) suspect(n *place.Node) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h := p.health[n.Name]
+	if h == nil {
+		return false
+	}
+	if h.down {
+		p.probe(n, h, retryEvery)
+	}
+	return h.silent() || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
+}
+
+// silent tells a node that is dead, paused or cut off from one that is working.
+func (p *Peers) silent(n *place.Node) bool {
+	if n.Name == p.self.Name {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h := p.of(n)
+	p.probe(n, h, checkEvery)
+	return h.silent()
+}
+
+// probe starts a ping, unless one is under way or ended lately. p.mu is held.
+func (p *Peers) probe(n *place.Node, h *health, every time.Duration) {
+	if h.pinging || time.Since(h.pinged) < every {
+		return
+	}
+	h.pinging, h.pinged = true, time.Now()
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+		defer cancel()
+		err := p.ping(ctx, n.Addr)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		h.pinging, h.pinged, h.down = false, time.Now(), err != nil
+	}()
+}
+
+func (p *Peers) failed(n *place.Node) {
+	p.failovers.Add(1)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if n.Name != p.self.Name {
+		p.of(n).down = true
+	}
+}
+
+func (p *Peers) shun(n *place.Node) {
+	p.failovers.Add(1)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.of(n).shunnedUntil = time.Now().Add(shunFor)
+}
+
+func (p *Peers) earn() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.allowance = min(p.allowance+1, maxAllowance)
+}
+
+func (p *Peers) spend() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.allowance < triesPerHedge {
+		return false
+	}
+	p.allowance -= triesPerHedge
+	return true
+}
+
+func (p *Peers) hedgeWon(paid bool) {
+	p.hedgesWon.Add(1)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if paid {
+		p.allowance = min(p.allowance+triesPerHedge, maxAllowance)
+	}
+}

@@ -1,0 +1,112 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// checkEvery is how often a node that owes a reply is asked if it is alive.
+const checkEvery = 50 * time.Millisecond
+
+// race is a try, and perhaps a second one for the same shards.
+type race[R any] struct {
+	*gather[R]
+	try  Try
+	past history // with try's node
+
+	first, second chan outcome[R] // second is nil until it starts
+	// paid is set if the second try came out of the allowance for hedging.
+	paid bool
+}
+
+// settle accounts for all of try's shards, with other nodes' help if need be.
+func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-chan struct{}) outcome[R] {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // Stops the loser.
+	r := &race[R]{gather: g, try: try, past: past.with(try.Node), first: make(chan outcome[R], 1)}
+	g.peers.earn()
+	go func() {
+		reply, failed, err := g.Ask(ctx, try)
+		r.first <- outcome[R]{Result[R]{[]R{reply}, failed}, err}
+	}()
+
+	check := time.NewTicker(checkEvery)
+	defer check.Stop()
+	var fallback *outcome[R] // a second try that fell short
+	for {
+		select {
+		case o := <-r.first:
+			return r.afterFirst(ctx, o, fallback)
+		case o := <-r.second:
+			if o.complete() {
+				g.peers.hedgeWon(r.paid)
+				return o
+			}
+			fallback = &o
+		case <-slow:
+			if slow = nil; r.second == nil && r.hasRival() && g.peers.spend() {
+				r.paid = true
+				r.hedge(ctx)
+			}
+		case <-check.C:
+			switch silent := g.peers.silent(try.Node); {
+			case silent && fallback != nil:
+				return *fallback
+			case silent && r.second == nil && r.hasRival():
+				r.hedge(ctx)
+			}
+		case <-ctx.Done():
+			return outcome[R]{err: context.Cause(ctx)}
+		}
+	}
+}
+
+func (r *race[R]) hasRival() bool { return r.choose(r.try.Shards[0], r.past) != nil }
+
+func (r *race[R]) hedge(ctx context.Context) {
+	r.peers.hedges.Add(1)
+	r.second = make(chan outcome[R], 1)
+	go func() {
+		result, err := r.elsewhere(ctx, r.try.Shards, r.past)
+		r.second <- outcome[R]{result, err}
+	}()
+}
+
+// afterFirst decides, given the first try's outcome and the second's if it is in.
+func (r *race[R]) afterFirst(ctx context.Context, first outcome[R], second *outcome[R]) outcome[R] {
+	if ctx.Err() != nil {
+		return outcome[R]{err: context.Cause(ctx)}
+	}
+	nodeFailed := errors.Is(first.err, ErrNodeFailed)
+	if first.complete() || first.err != nil && !nodeFailed {
+		return first
+	}
+	if nodeFailed {
+		r.peers.failed(r.try.Node)
+	}
+	if r.second != nil {
+		if second == nil {
+			o := <-r.second
+			second = &o
+		}
+		if nodeFailed || second.err == nil && len(second.Missing) < len(first.Missing) {
+			return *second
+		}
+		return first
+	}
+	if nodeFailed {
+		result, err := r.elsewhere(ctx, r.try.Shards, r.past)
+		return outcome[R]{result, err}
+	}
+	if r.try.Relay || r.past.unreadable {
+		return first // Two nodes have given these shards up.
+	}
+	r.past.unreadable = true
+	rest, err := r.elsewhere(ctx, first.Missing, r.past)
+	if err == nil && len(rest.Missing) == 0 {
+		r.peers.shun(r.try.Node) // Others can read what it cannot.
+	}
+	rest.Replies = append(rest.Replies, first.Replies...)
+	return outcome[R]{rest, err}
+}
