@@ -1,0 +1,107 @@
+package shard
+
+import "slices"
+
+// accepts holds the invariant behind exactly-once: at any moment at most one
+// shard accepts a key, and that shard has every receipt remembered for it.
+func (c *Catalog) accepts(id DatasetID, d *Dataset, key Key) bool {
+	if c.layout.Owner(id, key, d.Route.To) != c.shard {
+		return false
+	}
+	if !d.Route.Changing() {
+		return true
+	}
+	giver := c.layout.Owner(id, key, d.Route.From)
+	return giver == c.shard || contains(d.opened, giver)
+}
+
+func (r *Configure) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	// Comparing versions keeps a delayed copy from undoing a later change.
+	if !c.isHome(r.Dataset) || r.Settings.Version != d.Settings.Version+1 {
+		return void(Stale)
+	}
+	if r.Width != d.Route.To {
+		if d.Route.Changing() {
+			return void(Busy)
+		}
+		d.Route, d.opened = Route{d.Route.Change + 1, d.Route.To, r.Width}, nil
+		// Queries must read a new shard before it can take a batch.
+		d.Span = max(d.Span, c.layout.Span(r.Width))
+	}
+	d.Exists, d.Settings = true, r.Settings
+	return c.commit(r.Dataset, d)
+}
+
+func (r *Adopt) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	if r.Route.Change < d.Route.Change {
+		return void(Stale)
+	}
+	// A change begins only when the one before has finished, so hearing of a
+	// later one, or of this one's end, makes the list of givers needless.
+	if r.Route.Change > d.Route.Change || !r.Route.Changing() {
+		d.Route, d.opened = r.Route, nil
+	}
+	if r.Settings.Version > d.Settings.Version {
+		d.Settings = r.Settings
+	}
+	return c.commit(r.Dataset, d)
+}
+
+// awaited reports whether the receipts are still to come. Once a shard accepts
+// the keys its own table is the newer one, and a late copy must not touch it.
+func (r *Open) awaited(d *Dataset) bool {
+	return r.Route.Change > d.Route.Change ||
+		r.Route.Change == d.Route.Change && d.Route.Changing() && !contains(d.opened, r.Giver)
+}
+
+func (r *Open) apply(c *Catalog) Verdict {
+	awaited := r.awaited(c.lookup(r.Dataset))
+	v := r.Adopt.apply(c)
+	if awaited && r.Last {
+		d := c.datasets[r.Dataset]
+		i, _ := slices.BinarySearch(d.opened, r.Giver)
+		d.opened = slices.Insert(slices.Clone(d.opened), i, r.Giver)
+	}
+	return v
+}
+
+func (r *Settle) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	if !c.isHome(r.Dataset) || r.Version != d.Settings.Version || !d.Unsettled() {
+		return void(Stale)
+	}
+	d.Settled, d.Route.From, d.opened = r.Version, d.Route.To, nil
+	return c.commit(r.Dataset, d)
+}
+
+func (r *Narrow) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	if !c.isHome(r.Dataset) || r.Change != d.Route.Change || d.Route.Changing() ||
+		r.Span < c.layout.Span(d.Route.To) || r.Span >= d.Span {
+		return void(Stale)
+	}
+	d.Span = r.Span
+	return c.commit(r.Dataset, d)
+}
+
+func (r *Drop) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	if !d.Exists || r.Version != d.Settings.Version || d.Unsettled() || d.Route.To != 1 || len(d.Blocks) > 0 {
+		return void(Stale)
+	}
+	// Versions, change numbers and keys stay, so that whatever is still in
+	// flight cannot be mistaken for part of a new dataset of the same name.
+	d.Exists, d.Span = false, 1
+	return c.commit(r.Dataset, d)
+}
+
+func (r *Enlist) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	if d.Listed {
+		return void(Stale)
+	}
+	d.Listed = true
+	return c.commit(r.Dataset, d)
+}

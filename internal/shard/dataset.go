@@ -1,0 +1,234 @@
+package shard
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// MaxFields is how many field names a shard lists for one dataset.
+const MaxFields = 16384
+
+// BlockID counts the blocks that a shard has added. It is never reused.
+type BlockID uint64
+
+// Upload describes a block that has been put in the blob store.
+type Upload struct {
+	Blob             BlobID
+	Rows, Bytes      uint32
+	HeaderBytes      uint32     // how much of the blob's start is needed to open it
+	MinTime, MaxTime order.Time // both inclusive
+	Level            uint8      // 0 from ingest; the compactor chooses the rest
+}
+
+// Block is a live block. It never changes.
+type Block struct {
+	Upload
+	ID BlockID
+	// Stamp is the position up to which no delete or expiry hides any row here.
+	Stamp order.Position
+	Added order.Time
+}
+
+// Interval is the times from From up to but not including To.
+type Interval struct{ From, To order.Time }
+
+// Always covers every event.
+var Always = Interval{math.MinInt64, math.MaxInt64}
+
+func (i Interval) covers(u *Upload) bool { return i.From <= u.MinTime && u.MaxTime < i.To }
+
+// Predicate is a delete that some live block has not had applied yet.
+type Predicate struct {
+	Position order.Position
+	Time     order.Time
+	Where    string   // an SQL condition
+	Covers   Interval // every event in here matches Where; may be empty
+}
+
+// Expiry is the latest retention delete. Before never falls, so it hides all
+// that the earlier ones did. Position is zero if there has been none.
+type Expiry struct {
+	Position order.Position
+	Before   order.Time
+}
+
+// Types is a set of the types that a field has held.
+type Types uint8
+
+// The members of Types.
+const (
+	Boolean Types = 1 << iota
+	Number
+	String
+)
+
+// Field is a name that events have used.
+type Field struct {
+	Name  string
+	Types Types
+}
+
+// Settings are chosen in the home shard, and copied to the others.
+type Settings struct {
+	Version   uint64
+	Retention time.Duration // zero keeps events for ever
+	Autoscale bool
+	Requested Width // what the user last asked for; autoscaling stays at or above it
+}
+
+// DefaultSettings are those of a dataset that its first batch created.
+var DefaultSettings = Settings{Autoscale: true, Requested: 1}
+
+// Route is the latest change of width that a shard knows of. From equals To
+// once the shard knows that the change is finished.
+type Route struct {
+	Change   uint64
+	From, To Width
+}
+
+// Changing reports whether keys may still be on their way to new shards.
+func (r Route) Changing() bool { return r.From != r.To }
+
+// Standing is the small part of a dataset's state, which writers ask for.
+type Standing struct {
+	Settings Settings
+	Route    Route
+
+	// These mean something only in the home shard.
+	Exists bool
+	// Span is the size of the read set: see [Layout.ReadSet].
+	Span uint32
+	// Settled is the latest Settings.Version that the whole read set holds.
+	Settled uint64
+
+	// Listed means something only in the tenant's directory shard.
+	Listed bool
+}
+
+// Unsettled reports whether a change of settings or width is unfinished.
+func (s Standing) Unsettled() bool { return s.Settled != s.Settings.Version }
+
+// Dataset is one shard's part of a dataset. A copy is a snapshot: the elements
+// of its slices never change, and must not be changed.
+type Dataset struct {
+	Standing
+	Blocks  []*Block    // by ID
+	Deletes []Predicate // by Position
+	Expiry  Expiry
+
+	Fields []Field // by Name; starts afresh when the last block goes
+	// FieldsTruncated is set if there are more than MaxFields.
+	FieldsTruncated bool
+	// RowsIngested only grows, so two readings give a rate.
+	RowsIngested uint64
+
+	fieldsSince order.Position // the record that started Fields; zero if empty
+	opened      []order.Shard  // givers whose keys have arrived in this Route.Change
+	forgotten   order.Position // the latest delete dropped from Deletes
+	// hidden lists blocks that left because all their rows were deleted, so
+	// that a compaction which read them can still commit.
+	hidden []hiddenBlock // by ID
+}
+
+type hiddenBlock struct {
+	id BlockID
+	at order.Position
+}
+
+func newDataset() *Dataset {
+	return &Dataset{Standing: Standing{Settings: DefaultSettings, Route: Route{From: 1, To: 1}, Span: 1}}
+}
+
+// DeletesFor returns the deletes that must be applied to b's rows.
+func (d *Dataset) DeletesFor(b *Block) []Predicate {
+	i := len(d.Deletes)
+	for i > 0 && d.Deletes[i-1].Position > b.Stamp {
+		i--
+	}
+	return d.Deletes[i:]
+}
+
+// ExpiredIn reports whether retention hides rows of b: those below Expiry.Before.
+func (d *Dataset) ExpiredIn(b *Block) bool {
+	return b.Stamp < d.Expiry.Position && b.MinTime < d.Expiry.Before
+}
+
+// Block returns a live block, or nil.
+func (d *Dataset) Block(id BlockID) *Block {
+	if i, ok := d.find(id); ok {
+		return d.Blocks[i]
+	}
+	return nil
+}
+
+// HasField reports whether events in this shard may have the field.
+func (d *Dataset) HasField(name string) bool {
+	_, ok := slices.BinarySearchFunc(d.Fields, name, compareField)
+	return ok || d.FieldsTruncated
+}
+
+func compareField(f Field, name string) int { return cmp.Compare(f.Name, name) }
+
+func (d *Dataset) find(id BlockID) (int, bool) {
+	return slices.BinarySearchFunc(d.Blocks, id, func(b *Block, id BlockID) int { return cmp.Compare(b.ID, id) })
+}
+
+func (d *Dataset) wasHidden(id BlockID) bool {
+	_, ok := slices.BinarySearchFunc(d.hidden, id, func(h hiddenBlock, id BlockID) int { return cmp.Compare(h.id, id) })
+	return ok
+}
+
+// whollyHidden reports whether b's time range proves that no row is visible.
+func (d *Dataset) whollyHidden(b *Block) bool {
+	if d.ExpiredIn(b) && b.MaxTime < d.Expiry.Before {
+		return true
+	}
+	return slices.ContainsFunc(d.DeletesFor(b), func(p Predicate) bool { return p.Covers.covers(&b.Upload) })
+}
+
+// addFields merges a sorted list into Fields.
+func (d *Dataset) addFields(fields []Field) {
+	var added []Field
+	merged, shared := d.Fields, true
+	for _, f := range fields {
+		i, known := slices.BinarySearchFunc(merged, f.Name, compareField)
+		switch {
+		case known && f.Types&^merged[i].Types != 0:
+			if shared {
+				merged, shared = slices.Clone(merged), false
+			}
+			merged[i].Types |= f.Types
+		case known:
+		case len(merged)+len(added) < MaxFields:
+			added = append(added, f)
+		default:
+			d.FieldsTruncated = true
+		}
+	}
+	if len(added) > 0 {
+		merged = slices.Concat(merged, added)
+		slices.SortFunc(merged, func(a, b Field) int { return compareField(a, b.Name) })
+	}
+	d.Fields = merged
+}
+
+// tidy drops what the live blocks no longer need.
+func (d *Dataset) tidy() {
+	if len(d.Blocks) == 0 {
+		d.Blocks, d.Fields, d.FieldsTruncated, d.fieldsSince = nil, nil, false, 0
+	}
+	if len(d.Deletes) == 0 {
+		return
+	}
+	oldest := order.Position(math.MaxUint64)
+	for _, b := range d.Blocks {
+		oldest = min(oldest, b.Stamp)
+	}
+	for len(d.Deletes) > 0 && d.Deletes[0].Position <= oldest {
+		d.forgotten, d.Deletes = d.Deletes[0].Position, d.Deletes[1:]
+	}
+}

@@ -1,0 +1,325 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// formatVersion leads every record and image: see docs/formats/shard.md.
+const formatVersion = 1
+
+// ErrTooNew means that a later build wrote this. Skipping it could give a wrong
+// answer, so the reader must stop until it is upgraded.
+var ErrTooNew = errors.New("written in a newer format: upgrade this node")
+
+type kind uint8
+
+// These numbers are stored, so add only at the end of each group.
+const (
+	kindData kind = iota + 1
+	kindCompaction
+	kindRestamp
+	kindDelete
+	kindExpire
+	kindConfigure
+	kindAdopt
+	kindOpen
+	kindSettle
+	kindNarrow
+	kindDrop
+	kindEnlist
+	kindPurge
+	kindMark
+	kindCheckpoint
+	kindPin
+	kindEvict
+	kindRelease
+	kindCollected
+)
+
+const (
+	kindAskStanding kind = iota + 128
+	kindAskHandover
+	kindAskListed
+	kindAskStart
+	kindAskImage
+	kindAskOrphans
+)
+
+func (*Data) kind() kind        { return kindData }
+func (*Compaction) kind() kind  { return kindCompaction }
+func (*Restamp) kind() kind     { return kindRestamp }
+func (*Delete) kind() kind      { return kindDelete }
+func (*Expire) kind() kind      { return kindExpire }
+func (*Configure) kind() kind   { return kindConfigure }
+func (*Adopt) kind() kind       { return kindAdopt }
+func (*Open) kind() kind        { return kindOpen }
+func (*Settle) kind() kind      { return kindSettle }
+func (*Narrow) kind() kind      { return kindNarrow }
+func (*Drop) kind() kind        { return kindDrop }
+func (*Enlist) kind() kind      { return kindEnlist }
+func (*Purge) kind() kind       { return kindPurge }
+func (*Mark) kind() kind        { return kindMark }
+func (*Checkpoint) kind() kind  { return kindCheckpoint }
+func (*Pin) kind() kind         { return kindPin }
+func (*Evict) kind() kind       { return kindEvict }
+func (*Release) kind() kind     { return kindRelease }
+func (*Collected) kind() kind   { return kindCollected }
+func (*AskStanding) kind() kind { return kindAskStanding }
+func (*AskHandover) kind() kind { return kindAskHandover }
+func (*AskListed) kind() kind   { return kindAskListed }
+func (*AskStart) kind() kind    { return kindAskStart }
+func (*AskImage) kind() kind    { return kindAskImage }
+func (*AskOrphans) kind() kind  { return kindAskOrphans }
+
+type message interface{ kind() kind }
+
+func blank[T any, P interface {
+	*T
+	message
+}]() message {
+	return P(new(T))
+}
+
+var blanks = func() (byKind [256]func() message) {
+	for _, f := range []func() message{
+		blank[Data], blank[Compaction], blank[Restamp], blank[Delete], blank[Expire], blank[Configure],
+		blank[Adopt], blank[Open], blank[Settle], blank[Narrow], blank[Drop], blank[Enlist], blank[Purge],
+		blank[Mark], blank[Checkpoint], blank[Pin], blank[Evict], blank[Release], blank[Collected],
+		blank[AskStanding], blank[AskHandover], blank[AskListed], blank[AskStart], blank[AskImage], blank[AskOrphans],
+	} {
+		byKind[f().kind()] = f
+	}
+	return byKind
+}()
+
+// open reads the version and the kind, and returns a blank of that kind.
+func open[T message](b []byte) (m T, body []byte, err error) {
+	if len(b) < 2 {
+		return m, nil, wire.ErrMalformed
+	}
+	if b[0] != formatVersion || blanks[b[1]] == nil {
+		return m, nil, fmt.Errorf("version %d, kind %d: %w", b[0], b[1], ErrTooNew)
+	}
+	m, ok := blanks[b[1]]().(T)
+	if !ok {
+		return m, nil, wire.ErrMalformed
+	}
+	return m, b[2:], nil
+}
+
+// Encode returns the bytes to append to the log.
+func Encode(r Record) []byte {
+	return encode(append(make([]byte, 0, 160), formatVersion, byte(r.kind())), r.code)
+}
+
+// Decode reads a record, and refuses one that breaks its type's rules.
+func Decode(b []byte) (Record, error) {
+	r, body, err := open[Record](b)
+	if err != nil {
+		return nil, fmt.Errorf("shard record: %w", err)
+	}
+	if err := decode(body, r.code); err != nil {
+		return nil, fmt.Errorf("%T: %w", r, err)
+	}
+	return r, nil
+}
+
+func (v Verdict) encode() []byte { return encode(make([]byte, 0, 16), v.code) }
+
+func (r *Data) code(c *codec) {
+	r.Dataset.code(c)
+	list(c, &r.Batches, func(c *codec, b *Batch) {
+		c.raw(b.Key[:])
+		c.flag(&b.Keyed)
+		signed(c, &b.KeyTime)
+		number(c, &b.Content)
+	})
+	codeUpload(c, &r.Block)
+	signed(c, &r.KeyWindow)
+	codeFields(c, &r.Fields)
+	number(c, &r.FieldsSince)
+	c.require(len(r.Batches) > 0 && r.KeyWindow > 0 && distinctKeys(r.Batches))
+}
+
+func distinctKeys(batches []Batch) bool {
+	if len(batches) < 2 {
+		return true
+	}
+	seen := make(map[Key]bool, len(batches))
+	for _, b := range batches {
+		seen[b.Key] = true
+	}
+	return len(seen) == len(batches)
+}
+
+func (r *Compaction) code(c *codec) {
+	r.Dataset.code(c)
+	number(c, &r.Stamp)
+	codeAscending(c, &r.Inputs)
+	list(c, &r.Outputs, codeUpload)
+	c.flag(&r.Strict)
+}
+
+func (r *Restamp) code(c *codec) {
+	r.Dataset.code(c)
+	number(c, &r.Stamp)
+	codeAscending(c, &r.Blocks)
+}
+
+func (r *Delete) code(c *codec) {
+	r.Dataset.code(c)
+	c.text(&r.Where)
+	r.Covers.code(c)
+	c.raw(r.Key[:])
+	signed(c, &r.KeyTime)
+	signed(c, &r.KeyWindow)
+	number(c, &r.Origin)
+}
+
+func (r *Configure) code(c *codec) {
+	r.Dataset.code(c)
+	r.Settings.code(c)
+	r.Width.code(c)
+}
+
+func (r *Adopt) code(c *codec) {
+	r.Dataset.code(c)
+	r.Settings.code(c)
+	r.Route.code(c)
+}
+
+func (r *Open) code(c *codec) {
+	r.Adopt.code(c)
+	number(c, &r.Giver)
+	list(c, &r.Receipts, codeReceipt)
+	signed(c, &r.Horizon)
+	c.flag(&r.Last)
+	c.require(r.Route.Changing())
+}
+
+func (r *Settle) code(c *codec) {
+	r.Dataset.code(c)
+	number(c, &r.Version)
+}
+
+func (r *Narrow) code(c *codec) {
+	r.Dataset.code(c)
+	number(c, &r.Change)
+	number(c, &r.Span)
+}
+
+func (r *Drop) code(c *codec) {
+	r.Dataset.code(c)
+	number(c, &r.Version)
+}
+
+func (r *Expire) code(c *codec)     { r.Dataset.code(c) }
+func (r *Enlist) code(c *codec)     { r.Dataset.code(c) }
+func (r *Purge) code(c *codec)      { r.Dataset.code(c) }
+func (*Mark) code(*codec)           {}
+func (r *Checkpoint) code(c *codec) { codeCheckpoint(c, r) }
+func (r *Collected) code(c *codec)  { number(c, &r.Through) }
+
+func (r *Pin) code(c *codec) {
+	c.text(&r.Reader)
+	number(c, &r.Position)
+}
+
+func (r *Evict) code(c *codec) {
+	c.text(&r.Reader)
+	number(c, &r.Renewed)
+}
+
+func (r *Release) code(c *codec) {
+	signed(c, &r.Grace)
+	c.require(r.Grace >= 0)
+}
+
+func (d *DatasetID) code(c *codec) {
+	number(c, &d.Tenant)
+	c.text(&d.Name)
+}
+
+func (w *Width) code(c *codec) {
+	number(c, w)
+	c.require(w.Valid())
+}
+
+func (i *Interval) code(c *codec) {
+	signed(c, &i.From)
+	signed(c, &i.To)
+}
+
+func (s *Settings) code(c *codec) {
+	number(c, &s.Version)
+	signed(c, &s.Retention)
+	c.flag(&s.Autoscale)
+	s.Requested.code(c)
+	c.require(s.Retention >= 0)
+}
+
+func (r *Route) code(c *codec) {
+	number(c, &r.Change)
+	r.From.code(c)
+	r.To.code(c)
+}
+
+func codeBlob(c *codec, b *BlobID) {
+	number(c, &b.Era)
+	c.raw(b.Unique[:])
+}
+
+func codeUpload(c *codec, u *Upload) {
+	codeBlob(c, &u.Blob)
+	number(c, &u.Rows)
+	number(c, &u.Bytes)
+	number(c, &u.HeaderBytes)
+	signed(c, &u.MinTime)
+	signed(c, &u.MaxTime)
+	number(c, &u.Level)
+	c.require(u.Rows > 0 && u.MinTime <= u.MaxTime)
+}
+
+func codeCheckpoint(c *codec, p *Checkpoint) {
+	number(c, &p.At)
+	codeBlob(c, &p.Blob)
+	c.raw(p.Digest[:])
+}
+
+func codeReceipt(c *codec, r *Receipt) {
+	c.raw(r.Key[:])
+	number(c, &r.Content)
+	number(c, &r.Shard)
+	number(c, &r.Position)
+	signed(c, &r.Kept)
+}
+
+func codeFields(c *codec, fields *[]Field) {
+	list(c, fields, func(c *codec, f *Field) {
+		c.text(&f.Name)
+		number(c, &f.Types)
+	})
+	for i := 1; c.decoding && i < len(*fields); i++ {
+		c.require((*fields)[i-1].Name < (*fields)[i].Name)
+	}
+}
+
+// codeAscending codes a strictly rising list by its steps.
+func codeAscending[T BlockID | order.Shard](c *codec, p *[]T) {
+	var previous T
+	list(c, p, func(c *codec, v *T) {
+		step := *v - previous
+		if number(c, &step); c.decoding {
+			*v = previous + step
+		}
+		previous = *v
+	})
+	if c.decoding {
+		c.require(slices.IsSorted(*p) && len(slices.Compact(slices.Clone(*p))) == len(*p))
+	}
+}

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+const (
+	// maxKeyLead is how far in the future a UUIDv7 key may be.
+	maxKeyLead = 5 * time.Minute
+	// minDeleteWindow keeps a short key window from letting a slow retry of a
+	// delete count as a new one.
+	minDeleteWindow = time.Hour
+)
+
+// keyTable remembers receipts in the order that they came.
+type keyTable struct {
+	first    uint64 // how many have been forgotten; numbers receipts[0]
+	receipts []Receipt
+	index    map[Key]uint64
+}
+
+func (t *keyTable) find(key Key) (Receipt, bool) {
+	n, ok := t.index[key]
+	if !ok {
+		return Receipt{}, false
+	}
+	return t.receipts[n-t.first], true
+}
+
+func (t *keyTable) add(r Receipt) {
+	if t.index == nil {
+		t.index = map[Key]uint64{}
+	}
+	t.index[r.Key] = t.end()
+	t.receipts = append(t.receipts, r)
+}
+
+func (t *keyTable) end() uint64 { return t.first + uint64(len(t.receipts)) }
+
+// current reports whether receipt n has not been replaced by a later one.
+func (t *keyTable) current(n uint64) bool { return t.index[t.receipts[n-t.first].Key] == n }
+
+// forget drops receipts kept from before horizon, and returns the highest
+// Content among them.
+func (t *keyTable) forget(horizon order.Time) (highest uint64) {
+	for ; len(t.receipts) > 0 && t.receipts[0].Kept < horizon; t.first++ {
+		if t.current(t.first) {
+			delete(t.index, t.receipts[0].Key)
+		}
+		highest = max(highest, t.receipts[0].Content)
+		t.receipts = t.receipts[1:]
+	}
+	if len(t.receipts) == 0 {
+		t.receipts, t.index = nil, nil
+	}
+	return highest
+}
+
+// memory is what only the log's replicas know of a dataset.
+type memory struct {
+	// batches has every key of this shard whose Kept is at or above horizon. A
+	// UUIDv7 key's Kept is never below its own time, so one that is at or above
+	// horizon and not found is new.
+	batches keyTable
+	horizon order.Time
+
+	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it
+	// holds origins, in both Key and Content.
+	deletes       keyTable
+	deleteHorizon order.Time
+	deleteWindow  time.Duration
+	// lostOrigin is the highest origin forgotten.
+	lostOrigin order.Position
+}
+
+func (m *memory) forget(now order.Time, window time.Duration, home bool) {
+	// A shard that has only been handed keys does not know the window yet.
+	if window > 0 {
+		m.horizon = max(m.horizon, now.Add(-window))
+		m.batches.forget(m.horizon)
+	}
+	if m.deleteWindow == 0 {
+		return
+	}
+	if home {
+		m.deleteHorizon = max(m.deleteHorizon, now.Add(-m.deleteWindow))
+		m.deletes.forget(m.deleteHorizon)
+		return
+	}
+	// Twice as long, so that a repeat which the home shard knows is known here.
+	m.lostOrigin = max(m.lostOrigin, order.Position(m.deletes.forget(now.Add(-2*m.deleteWindow))))
+}
+
+func outOfWindow(keyTime, horizon, now order.Time) bool {
+	return keyTime != 0 && (keyTime < horizon || keyTime > now.Add(maxKeyLead))
+}
+
+func (m *memory) conflicts(batches []Batch, now order.Time) (out []Conflict) {
+	for i, b := range batches {
+		if !b.Keyed {
+			continue
+		}
+		switch r, known := m.batches.find(b.Key); {
+		case known && r.Content == b.Content:
+			out = append(out, Conflict{uint32(i), Duplicate, r.Shard, r.Position})
+		case known:
+			out = append(out, Conflict{Batch: uint32(i), Clash: Reused})
+		case outOfWindow(b.KeyTime, m.horizon, now):
+			out = append(out, Conflict{Batch: uint32(i), Clash: Expired})
+		}
+	}
+	return out
+}
+
+func (m *memory) takeOver(r *Open, now order.Time) {
+	m.horizon = max(m.horizon, r.Horizon)
+	for _, receipt := range r.Receipts {
+		// The window restarts, since this shard's clock may be ahead of the giver's.
+		receipt.Kept = max(receipt.Kept, now)
+		m.batches.add(receipt)
+	}
+}
+
+// identity is the key and content under which a delete is remembered.
+func (r *Delete) identity() (key Key, content uint64) {
+	if r.Origin == 0 {
+		return r.Key, xxh3.HashString(r.Where)
+	}
+	binary.LittleEndian.PutUint64(key[:], uint64(r.Origin))
+	return key, uint64(r.Origin)
+}
+
+// judgeDelete returns the verdict on a delete that is not news.
+func (m *memory) judgeDelete(r *Delete, now order.Time) (v Verdict, decided bool) {
+	key, content := r.identity()
+	switch first, known := m.deletes.find(key); {
+	case known && first.Content == content:
+		return Verdict{First: first.Position, Span: uint32(first.Shard)}, true
+	case known:
+		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Reused}}}, true
+	case r.Origin == 0 && outOfWindow(r.KeyTime, max(m.deleteHorizon, now.Add(-r.KeyWindow)), now):
+		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Expired}}}, true
+	case r.Origin != 0 && r.Origin <= m.lostOrigin:
+		return void(Stale), true
+	}
+	return Verdict{}, false
+}

@@ -1,0 +1,185 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// maxMarks is how many recent marks can still become checkpoints.
+const maxMarks = 8
+
+// Machine is a shard's state on the log's replicas.
+type Machine struct {
+	catalog  *Catalog
+	memories map[DatasetID]*memory
+	// uploads has the first verdict on each record that named a blob of an open
+	// era, void ones too: a writer that was told no has gone again elsewhere.
+	uploads map[BlobID]firstVerdict
+	marks   []Checkpoint // without blobs
+}
+
+type firstVerdict struct {
+	position order.Position
+	verdict  []byte
+}
+
+// NewMachine returns the state before a shard's first record.
+func NewMachine(layout Layout, shard order.Shard) *Machine {
+	return &Machine{catalog: NewCatalog(layout, shard)}
+}
+
+// Check refuses a record that Apply could not read.
+func (m *Machine) Check(record []byte) error {
+	_, err := Decode(record)
+	return err
+}
+
+// Apply judges the next record, and returns an encoded [Verdict].
+func (m *Machine) Apply(pos order.Position, at order.Time, encoded []byte) ([]byte, error) {
+	record, err := Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	m.catalog.Position, m.catalog.Time = pos, at
+
+	name, uploads := uploadOf(record)
+	if !uploads {
+		return m.judge(record).encode(), nil
+	}
+	if name.Era < m.catalog.OpenEra {
+		return void(EraClosed).encode(), nil
+	}
+	if first, repeat := m.uploads[name]; repeat {
+		v, err := DecodeVerdict(first.verdict)
+		v.First = first.position
+		return v.encode(), err
+	}
+	verdict := m.judge(record).encode()
+	if m.uploads == nil {
+		m.uploads = map[BlobID]firstVerdict{}
+	}
+	m.uploads[name] = firstVerdict{pos, verdict}
+	return verdict, nil
+}
+
+// uploadOf returns the oldest blob that a record would add.
+func uploadOf(record Record) (name BlobID, ok bool) {
+	switch r := record.(type) {
+	case *Data:
+		return r.Block.Blob, true
+	case *Checkpoint:
+		return r.Blob, true
+	case *Compaction:
+		for _, u := range r.Outputs {
+			if !ok || u.Blob.Era < name.Era {
+				name, ok = u.Blob, true
+			}
+		}
+	}
+	return name, ok
+}
+
+func (m *Machine) judge(record Record) Verdict {
+	c := m.catalog
+	switch r := record.(type) {
+	case *Data:
+		return m.data(r)
+	case *Delete:
+		return m.delete(r)
+	case *Open:
+		if r.awaited(c.lookup(r.Dataset)) {
+			m.memory(r.Dataset).takeOver(r, c.Time)
+		}
+	case *Purge:
+		delete(m.memories, r.Dataset)
+	case *Mark:
+		v := r.apply(c)
+		m.marks = append(m.marks[max(0, len(m.marks)+1-maxMarks):], Checkpoint{At: c.Position, Digest: v.Digest})
+		return v
+	case *Checkpoint:
+		i := slices.IndexFunc(m.marks, func(mark Checkpoint) bool { return mark.At == r.At })
+		if i < 0 {
+			return void(Stale)
+		}
+		if m.marks[i].Digest != r.Digest {
+			return void(WrongDigest)
+		}
+	case *Release:
+		defer m.sweep()
+	}
+	return record.apply(c)
+}
+
+func (m *Machine) data(r *Data) Verdict {
+	c := m.catalog
+	if o := r.admit(c, c.lookup(r.Dataset)); o != Applied {
+		return void(o)
+	}
+	mem := m.memory(r.Dataset)
+	mem.forget(c.Time, r.KeyWindow, c.isHome(r.Dataset))
+	if conflicts := mem.conflicts(r.Batches, c.Time); conflicts != nil {
+		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
+	}
+	for _, b := range r.Batches {
+		if b.Keyed {
+			mem.batches.add(Receipt{b.Key, b.Content, c.shard, c.Position, max(c.Time, b.KeyTime)})
+		}
+	}
+	return r.apply(c)
+}
+
+func (m *Machine) delete(r *Delete) Verdict {
+	c := m.catalog
+	if r.Origin == 0 && c.datasets[r.Dataset] == nil {
+		return void(NoDataset)
+	}
+	mem := m.memory(r.Dataset)
+	mem.deleteWindow = max(r.KeyWindow, minDeleteWindow)
+	if v, decided := mem.judgeDelete(r, c.Time); decided {
+		return v
+	}
+	v := r.apply(c)
+	if v.Outcome == Applied {
+		key, content := r.identity()
+		mem.deletes.add(Receipt{key, content, order.Shard(v.Span), c.Position, max(c.Time, r.KeyTime)})
+	}
+	return v
+}
+
+func (m *Machine) memory(id DatasetID) *memory {
+	if m.memories[id] == nil {
+		if m.memories == nil {
+			m.memories = map[DatasetID]*memory{}
+		}
+		m.memories[id] = &memory{}
+	}
+	return m.memories[id]
+}
+
+// sweep forgets what has aged out, also in datasets that have gone quiet.
+func (m *Machine) sweep() {
+	c := m.catalog
+	maps.DeleteFunc(m.uploads, func(name BlobID, _ firstVerdict) bool { return name.Era < c.OpenEra })
+	if len(m.uploads) == 0 {
+		m.uploads = nil
+	}
+	for id, mem := range m.memories {
+		mem.forget(c.Time, c.KeyWindow, c.isHome(id))
+	}
+}
+
+// Snapshot appends the whole state to dst.
+func (m *Machine) Snapshot(dst []byte) []byte { return encode(dst, m.code) }
+
+// Restore replaces the state with a snapshot.
+func (m *Machine) Restore(snapshot []byte) error {
+	fresh := NewMachine(m.catalog.layout, m.catalog.shard)
+	if err := decode(snapshot, fresh.code); err != nil {
+		return fmt.Errorf("shard %d snapshot: %w", m.catalog.shard, err)
+	}
+	*m = *fresh
+	return nil
+}

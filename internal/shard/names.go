@@ -1,0 +1,135 @@
+// Package shard is what one shard's log means: its records, the state that
+// they build, and the verdict on each. It reads no clock and does no I/O.
+//
+// Anyone may append anything at any time. Replay decides whether it counts,
+// and a writer acts only on the verdict.
+//
+// The state has two layers. A [Catalog] holds datasets, blocks, deletes, pins
+// and checkpoints, and every reader keeps one. A [Machine] runs on the log's
+// replicas, and adds the memory that tells repeats from news: keys and blob
+// names. Readers take that part of each verdict on trust, and check the rest.
+package shard
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// TenantID is given out by the control log and never reused.
+type TenantID uint64
+
+// DatasetID names a dataset across the cluster.
+type DatasetID struct {
+	Tenant TenantID
+	Name   string
+}
+
+func (d DatasetID) String() string { return fmt.Sprintf("%d/%s", d.Tenant, d.Name) }
+
+func (d DatasetID) compare(o DatasetID) int {
+	return cmp.Or(cmp.Compare(d.Tenant, o.Tenant), cmp.Compare(d.Name, o.Name))
+}
+
+// Key stands for an idempotency key, and picks a batch's partition.
+type Key [16]byte
+
+// KeyOf hashes an idempotency key. Two keys that collide would drop a batch,
+// so the hash is a cryptographic one.
+func KeyOf(key string) Key {
+	sum := sha256.Sum256([]byte(key))
+	return Key(sum[:16])
+}
+
+// Width is a number of partitions: a power of two up to MaxWidth.
+type Width uint32
+
+// MaxWidth is the most partitions that a dataset can have.
+const MaxWidth Width = 8192
+
+// Valid reports whether a dataset can have w partitions.
+func (w Width) Valid() bool { return w >= 1 && w <= MaxWidth && w&(w-1) == 0 }
+
+// Layout places datasets on a cluster's shards. It is fixed for the cluster's life.
+type Layout struct{ Shards uint32 }
+
+// Home is the shard of partition 0, which also holds the dataset's settings.
+func (l Layout) Home(d DatasetID) order.Shard {
+	return order.Shard(xxh3.HashStringSeed(d.Name, uint64(d.Tenant)) % uint64(l.Shards))
+}
+
+// Directory is the shard that lists a tenant's datasets.
+func (l Layout) Directory(t TenantID) order.Shard { return l.Home(DatasetID{Tenant: t}) }
+
+// Partition is the shard of partition p.
+func (l Layout) Partition(d DatasetID, p uint32) order.Shard {
+	return order.Shard((uint32(l.Home(d)) + p) % l.Shards)
+}
+
+// Owner is the shard in which all tries under a key meet, at a width.
+func (l Layout) Owner(d DatasetID, key Key, w Width) order.Shard {
+	return l.Partition(d, binary.LittleEndian.Uint32(key[:])&uint32(w-1))
+}
+
+// Span is how many shards w partitions take up.
+func (l Layout) Span(w Width) uint32 { return min(uint32(w), l.Shards) }
+
+// ReadSet lists the span shards that start at the dataset's home.
+func (l Layout) ReadSet(d DatasetID, span uint32) []order.Shard {
+	home, shards := uint32(l.Home(d)), make([]order.Shard, span)
+	for i := range shards {
+		shards[i] = order.Shard((home + uint32(i)) % l.Shards)
+	}
+	return shards
+}
+
+// Era is the second in which an uploader believes that it named a blob. A
+// shard closes eras by a record, and after that no record can add their blobs.
+// That record, not any clock, is what makes an orphan safe to collect.
+type Era uint32
+
+// EraOf returns the era that t falls in.
+func EraOf(t order.Time) Era { return Era(max(0, t) / order.Time(time.Second)) }
+
+// BlobID names a block or a checkpoint within a shard.
+type BlobID struct {
+	Era    Era
+	Unique [12]byte // random
+}
+
+// BlobPrefix starts the name of every blob that a shard can own.
+const BlobPrefix = "s/"
+
+// Name is the blob's name in the store.
+func (b BlobID) Name(s order.Shard) string {
+	return fmt.Sprintf("%s%05x/%08x/%x", BlobPrefix, uint32(s), uint32(b.Era), b.Unique[:])
+}
+
+// ParseBlobName undoes [BlobID.Name].
+func ParseBlobName(name string) (s order.Shard, b BlobID, ok bool) {
+	parts := strings.Split(name, "/")
+	if len(parts) != 4 {
+		return 0, BlobID{}, false
+	}
+	// Any mistake here fails the comparison below.
+	number, _ := strconv.ParseUint(parts[1], 16, 32)
+	era, _ := strconv.ParseUint(parts[2], 16, 32)
+	unique, _ := hex.DecodeString(parts[3])
+	s, b.Era = order.Shard(number), Era(era)
+	copy(b.Unique[:], unique)
+	return s, b, b.Name(s) == name
+}
+
+// Digest is a hash of an encoded [Catalog].
+type Digest [16]byte
+
+func digestOf(image []byte) Digest { return xxh3.Hash128(image).Bytes() }

@@ -1,0 +1,194 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// Record is one of the pointer types in this file. Each is safe to order any
+// number of times, however late.
+type Record interface {
+	kind() kind
+	code(*codec)
+	// apply changes the catalog if, and only if, the outcome is Applied.
+	apply(*Catalog) Verdict
+}
+
+// Batch identifies the events of one request.
+type Batch struct {
+	// Key picks the shard. A batch without an idempotency key has a random one.
+	Key Key
+	// Keyed is set if Key is to be remembered.
+	Keyed bool
+	// KeyTime is the age that a UUIDv7 key tells (at least 1), or zero.
+	KeyTime order.Time
+	// Content is a hash of the decompressed body.
+	Content uint64
+}
+
+// Data adds one fresh block, which holds all the events of its batches. No two
+// of them may share a key. It counts for all of them or for none.
+//
+// Outcomes: Applied, WrongShard, StaleFields, KeyConflict, EraClosed.
+type Data struct {
+	Dataset   DatasetID
+	Batches   []Batch
+	Block     Upload
+	KeyWindow time.Duration
+	// Fields, sorted by name, are the block's fields other than time. With
+	// FieldsSince from an earlier verdict, those which applied records with
+	// that same FieldsSince have listed may be left out. With zero, none may.
+	Fields      []Field
+	FieldsSince order.Position
+}
+
+// Compaction swaps blocks for others that hold the same visible rows.
+//
+// Outcomes: Applied, InputGone, DeleteForgotten, DeleteRaced, EraClosed.
+type Compaction struct {
+	Dataset DatasetID
+	// Stamp is the position at which the inputs were live, and up to which
+	// deletes were applied to the outputs.
+	Stamp   order.Position
+	Inputs  []BlockID // ascending
+	Outputs []Upload
+	// Strict voids the record if a delete above Stamp may have hit an input.
+	Strict bool
+}
+
+// Restamp says that no delete up to Stamp hides any row of these blocks, which
+// lets a delete be forgotten without rewriting what it did not touch.
+type Restamp struct {
+	Dataset DatasetID
+	Stamp   order.Position
+	Blocks  []BlockID // ascending
+}
+
+// Delete hides matching rows. It goes to the home shard first, with a Key and
+// no Origin. That verdict fixes the Span, and its Position is the Origin for
+// the copies that go to the rest of that span.
+//
+// Outcomes: Applied, NoDataset, Busy, KeyConflict, Stale.
+type Delete struct {
+	Dataset   DatasetID
+	Where     string
+	Covers    Interval
+	Key       Key
+	KeyTime   order.Time
+	KeyWindow time.Duration
+	Origin    order.Position
+}
+
+// Expire applies retention. It carries neither a time nor a period: both come
+// from the log, so a worker with a wrong clock or old settings does no harm.
+//
+// Outcomes: Applied, Stale.
+type Expire struct{ Dataset DatasetID }
+
+// Configure changes settings and width in the home shard, creating the dataset
+// if need be. Settings.Version must be one above the current one.
+//
+// Outcomes: Applied, Stale, Busy.
+type Configure struct {
+	Dataset  DatasetID
+	Settings Settings
+	Width    Width
+}
+
+// Adopt copies the home shard's settings and route to another shard. It is
+// also the fence: from here on the shard refuses the keys that are leaving it.
+//
+// Outcomes: Applied, Stale.
+type Adopt struct {
+	Dataset  DatasetID
+	Settings Settings
+	Route    Route
+}
+
+// Open hands a fenced giver's receipts to the shard that takes those keys. It
+// may come in parts. The shard accepts the keys after the Last, which must not
+// be sent until the others are applied.
+//
+// Outcomes: Applied, Stale.
+type Open struct {
+	Adopt
+	Giver    order.Shard
+	Receipts []Receipt
+	// Horizon is how far back the giver had forgotten.
+	Horizon order.Time
+	Last    bool
+}
+
+// Settle tells the home shard that the whole read set holds a version of the
+// settings, and that every key has reached its shard.
+type Settle struct {
+	Dataset DatasetID
+	Version uint64
+}
+
+// Narrow takes shards out of the read set. They must have been seen empty
+// after the given change had finished, when nothing could be added to them.
+type Narrow struct {
+	Dataset DatasetID
+	Change  uint64
+	Span    uint32
+}
+
+// Drop makes a dataset not exist. It must have one partition, settled at
+// Version, and no blocks in any shard.
+type Drop struct {
+	Dataset DatasetID
+	Version uint64
+}
+
+// Enlist names a dataset in its tenant's directory shard, before it is created.
+type Enlist struct{ Dataset DatasetID }
+
+// Purge forgets all about a dataset whose tenant was dropped.
+type Purge struct{ Dataset DatasetID }
+
+// Mark has everyone who replays it hash the catalog and compare with the
+// verdict. The catalog as it stands here may become a checkpoint.
+type Mark struct{}
+
+// Checkpoint names a blob that holds the catalog at a Mark, and was read back.
+//
+// Outcomes: Applied, Stale, WrongDigest, EraClosed.
+type Checkpoint struct {
+	At     order.Position
+	Blob   BlobID
+	Digest Digest
+}
+
+// Pin holds trimming and collection at or below a position, for a reader that
+// still needs what follows it. A position below the floor pins the floor.
+//
+// Outcomes: Applied, Busy.
+type Pin struct {
+	Reader   string
+	Position order.Position
+}
+
+// Evict removes a reader's pin, unless it was renewed after Renewed.
+type Evict struct {
+	Reader  string
+	Renewed order.Position
+}
+
+// Release raises the floor as far as checkpoints and pins allow, and closes the
+// eras that lie more than Grace in the past.
+type Release struct{ Grace time.Duration }
+
+// Collected says that garbage removed at or below Through has been deleted.
+type Collected struct{ Through order.Position }
+
+// Receipt is what a shard remembers of a keyed batch.
+type Receipt struct {
+	Key      Key
+	Content  uint64
+	Shard    order.Shard
+	Position order.Position
+	// Kept is the time from which the key window runs.
+	Kept order.Time
+}

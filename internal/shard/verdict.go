@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// Outcome says whether a record counted. All but Applied leave it void.
+type Outcome uint8
+
+// The outcomes. Their numbers are stored, so add only at the end.
+const (
+	Applied Outcome = iota
+	// Stale: the record rests on a state that has passed. Read again.
+	Stale
+	// Busy: something unfinished is in the way. Finish it, or wait.
+	Busy
+	// NoDataset: there is nothing to delete from.
+	NoDataset
+	// WrongShard: a key does not belong here, or not yet. Ask the home shard.
+	WrongShard
+	// StaleFields: send the block again with all of its fields listed.
+	StaleFields
+	// KeyConflict: see Verdict.Conflicts. The other batches may go again.
+	KeyConflict
+	// EraClosed: the blob was named too long ago. The shard no longer knows
+	// whether an earlier copy of this record counted.
+	EraClosed
+	// InputGone: another compaction took an input, or all were deleted.
+	InputGone
+	// DeleteForgotten: the outputs would need a delete that has been dropped.
+	DeleteForgotten
+	// DeleteRaced: a strict compaction met a delete.
+	DeleteRaced
+	// WrongDigest: the checkpoint is not the state that the log had.
+	WrongDigest
+	outcomes
+)
+
+var outcomeNames = [outcomes]string{
+	"applied", "stale", "busy", "no_dataset", "wrong_shard", "stale_fields", "key_conflict",
+	"era_closed", "input_gone", "delete_forgotten", "delete_raced", "wrong_digest",
+}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// Abandoned reports whether the record's blobs can never become live, so that
+// their uploader may delete them. To go again, upload under a new name.
+func (o Outcome) Abandoned() bool { return o != Applied && o != EraClosed }
+
+// Clash says why a key stopped a record.
+type Clash uint8
+
+// The ways in which a key can stop a record.
+const (
+	// Duplicate: the same content was saved before, at Shard and Position.
+	Duplicate Clash = iota
+	// Reused: other content was saved under this key.
+	Reused
+	// Expired: the key's own age says that it may have been forgotten.
+	Expired
+)
+
+// Conflict is the verdict on one batch's key.
+type Conflict struct {
+	Batch    uint32 // index in Data.Batches
+	Clash    Clash
+	Shard    order.Shard
+	Position order.Position
+}
+
+// Verdict is what the log's replicas made of a record.
+type Verdict struct {
+	Outcome Outcome
+	// First is set if this record repeats an earlier one, to that one's
+	// position. The repeat changed nothing, and the rest is the first verdict.
+	First order.Position
+
+	Conflicts   []Conflict     // with KeyConflict
+	FieldsSince order.Position // of Data
+	Span        uint32         // of a Delete in the home shard
+	Raced       bool           // of a Compaction: a delete hit its inputs meanwhile
+	Digest      Digest         // of a Mark
+}
+
+// At returns where the record took effect, given where this copy was ordered.
+func (v *Verdict) At(ordered order.Position) order.Position {
+	if v.First != 0 {
+		return v.First
+	}
+	return ordered
+}
+
+func (v *Verdict) changedState() bool { return v.Outcome == Applied && v.First == 0 }
+
+func void(o Outcome) Verdict { return Verdict{Outcome: o} }
+
+// DecodeVerdict reads the verdict that the log returned.
+func DecodeVerdict(b []byte) (Verdict, error) {
+	var v Verdict
+	c := decoder(b)
+	v.code(&c)
+	if err := c.done(); err != nil {
+		return Verdict{}, fmt.Errorf("verdict: %w", err)
+	}
+	return v, nil
+}
+
+func (v *Verdict) code(c *codec) {
+	number(c, &v.Outcome)
+	c.require(v.Outcome < outcomes)
+	number(c, &v.First)
+	list(c, &v.Conflicts, func(c *codec, k *Conflict) {
+		number(c, &k.Batch)
+		number(c, &k.Clash)
+		number(c, &k.Shard)
+		number(c, &k.Position)
+	})
+	number(c, &v.FieldsSince)
+	number(c, &v.Span)
+	c.flag(&v.Raced)
+	hasDigest := v.Digest != Digest{}
+	if c.flag(&hasDigest); hasDigest {
+		c.raw(v.Digest[:])
+	}
+}
