@@ -1,0 +1,163 @@
+package oracle
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/lanternwatch/shardlog/bench/workload"
+)
+
+// ErrUndecided means that a write of unknown outcome may be in the answer.
+// Sending it again under its key until it is acknowledged avoids this.
+var ErrUndecided = errors.New("a write whose outcome is unknown may be in the answer")
+
+// CheckRows computes a read's answer at the positions that it reports, and compares.
+// Any error other than ErrUndecided and ctx's means that the answer is wrong.
+func (l *Ledger) CheckRows(ctx context.Context, r *Read) error {
+	want, err := l.expect(ctx, r)
+	if err != nil {
+		return err
+	}
+	if err := compare(want, r.Answer.Rows); err != nil {
+		return l.describe(r, err)
+	}
+	return nil
+}
+
+func (l *Ledger) expect(ctx context.Context, r *Read) ([]row, error) {
+	for _, d := range l.deletes {
+		if d.Outcome == Unknown && !d.Sent.After(r.Returned) {
+			return nil, ErrUndecided
+		}
+	}
+	s := newScan(&r.Query, r.Answer.Now)
+	var erased []workload.Condition
+	for i := range l.writes {
+		w := &l.writes[i]
+		if w.Outcome == Unknown && !w.Sent.After(r.Returned) {
+			return nil, ErrUndecided
+		}
+		shard, pos := w.Receipt.Shard, w.Receipt.Position
+		reported, read := r.Answer.Positions[shard]
+		if w.Outcome != Saved || !read || pos > reported {
+			continue
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		erased = erased[:0]
+		for _, d := range l.deletes {
+			if at, ok := d.Positions[shard]; ok && pos < at && at <= reported {
+				erased = append(erased, d.Where)
+			}
+		}
+		from := s.from
+		if e, ok := r.Answer.Expired[shard]; ok && pos < e.Position {
+			from = max(from, ceilMilli(e.Before))
+		}
+		s.add(&w.Batch, from, erased)
+	}
+	return s.rows(), nil
+}
+
+// survives reports whether a batch has an event that no delete matches and retention must keep until then.
+func (l *Ledger) survives(w *Write, then time.Time) bool {
+	from := int64(math.MinInt64)
+	if l.Retention > 0 {
+		from = then.Add(clockSlack - l.Retention).UnixMilli()
+	}
+	var erased []workload.Condition
+	for _, d := range l.deletes {
+		erased = append(erased, d.Where)
+	}
+	total := workload.Total()
+	s := newScan(&total, then)
+	s.add(&w.Batch, from, erased)
+	return s.groups[groupKey{}].rows > 0
+}
+
+// ceilMilli returns the first whole millisecond that is not before t. Events have whole milliseconds.
+func ceilMilli(t time.Time) int64 { return t.Add(time.Millisecond - 1).UnixMilli() }
+
+type groupKey struct{ bucket, by workload.Code }
+
+// A scan evaluates a query one event at a time.
+type scan struct {
+	query    *workload.Query
+	from, to int64 // the events wanted are in [from, to)
+	groups   map[groupKey]*group
+}
+
+func newScan(q *workload.Query, now time.Time) *scan {
+	s := &scan{query: q, from: math.MinInt64, to: math.MaxInt64, groups: map[groupKey]*group{}}
+	if q.To != 0 {
+		s.from, s.to = q.From, q.To
+	}
+	if q.Window > 0 {
+		s.from = max(s.from, now.Add(-q.Window).UnixMilli()+1)
+	}
+	if q.UpToNow {
+		s.to = min(s.to, now.UnixMilli()+1)
+	}
+	if q.Bucket == 0 && q.By == nil {
+		s.groups[groupKey{}] = newGroup(q) // has a row even with no events
+	}
+	return s
+}
+
+func (s *scan) add(b *workload.Batch, from int64, erased []workload.Condition) {
+	if b.Latest() < from {
+		return
+	}
+	q, width := s.query, workload.Code(s.query.Bucket.Milliseconds())
+	var e workload.Event
+	var last *group
+	var lastKey groupKey
+events:
+	for row := range b.Rows {
+		b.Event(row, &e)
+		for _, c := range q.Where {
+			if !holds(c, e.Get(c.Field)) {
+				continue events
+			}
+		}
+		at := e.Get(workload.Time)
+		if int64(at) < from || int64(at) >= s.to || anyHolds(erased, &e) {
+			continue
+		}
+		var key groupKey
+		if width > 0 {
+			key.bucket = at - at%width
+		}
+		if q.By != nil {
+			key.by = e.Get(q.By)
+		}
+		if last == nil || key != lastKey {
+			if last, lastKey = s.groups[key], key; last == nil {
+				last = newGroup(q)
+				s.groups[key] = last
+			}
+		}
+		last.add(q, &e)
+	}
+}
+
+func holds(c workload.Condition, value workload.Code) bool {
+	return value == c.Value || value > c.Value && c.Op == workload.AtLeast
+}
+
+func anyHolds(conditions []workload.Condition, e *workload.Event) bool {
+	var field *workload.Field
+	var value workload.Code
+	for _, c := range conditions {
+		if c.Field != field {
+			field, value = c.Field, e.Get(c.Field)
+		}
+		if holds(c, value) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,146 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A Query is an aggregation in a form that can be both written as SQL and evaluated.
+// Its columns are the time bucket and By, where present, and then the aggregates.
+type Query struct {
+	Kind string // what it measures, such as "ratio"
+
+	Window   time.Duration // if set, only events after now() - Window
+	UpToNow  bool          // leaves out events after now()
+	From, To int64         // if To is set, only events in [From, To), in Unix milliseconds
+	Where    []Condition
+
+	Bucket     time.Duration
+	By         *Field
+	Aggregates []Aggregate
+	Top        int // if set, only this many rows, by the first aggregate; otherwise all, by their keys
+}
+
+// A Condition compares a field with a value. Only numbers may use AtLeast.
+type Condition struct {
+	Field *Field
+	Op    Op
+	Value Code
+}
+
+// An Op is a comparison, as SQL writes it.
+type Op string
+
+const (
+	Equal   Op = "="
+	AtLeast Op = ">="
+)
+
+// SQL writes the condition.
+func (c Condition) SQL() string {
+	return c.Field.Name + " " + string(c.Op) + " " + c.Field.literal(c.Value)
+}
+
+// A Func is an aggregate function.
+type Func uint8
+
+const (
+	Count Func = iota
+	Ratio      // the share of events that meet Filter
+	Sum
+	Avg
+	Min
+	Max
+	Percentile
+	Distinct
+)
+
+// An Aggregate is one computed column.
+type Aggregate struct {
+	Func   Func
+	Field  *Field    // nil for Count and Ratio
+	Filter Condition // for Ratio
+	P      float64   // for Percentile
+	Approx bool      // for Percentile and Distinct
+}
+
+func (a Aggregate) sql() string {
+	switch {
+	case a.Func == Count:
+		return "count(*)"
+	case a.Func == Ratio:
+		return "count(*) FILTER (WHERE " + a.Filter.SQL() + ") / count(*)"
+	case a.Func == Percentile && a.Approx:
+		return fmt.Sprintf("approx_percentile(%s, %v)", a.Field.Name, a.P)
+	case a.Func == Percentile:
+		return fmt.Sprintf("percentile_disc(%v) WITHIN GROUP (ORDER BY %s)", a.P, a.Field.Name)
+	case a.Func == Distinct && a.Approx:
+		return "approx_count_distinct(" + a.Field.Name + ")"
+	case a.Func == Distinct:
+		return "count(DISTINCT " + a.Field.Name + ")"
+	}
+	return [...]string{Sum: "sum", Avg: "avg", Min: "min", Max: "max"}[a.Func] + "(" + a.Field.Name + ")"
+}
+
+// Approximate returns the query with estimates for its percentiles and distinct counts.
+func (q Query) Approximate() Query {
+	if f := q.Aggregates[0].Func; f != Percentile && f != Distinct {
+		return q
+	}
+	q.Kind = "approx " + q.Kind
+	q.Aggregates = slices.Clone(q.Aggregates)
+	for i := range q.Aggregates {
+		q.Aggregates[i].Approx = true
+	}
+	return q
+}
+
+// SQL writes the query. Its rows always have one possible order.
+func (q *Query) SQL() string {
+	var columns, keys []string
+	if q.Bucket > 0 {
+		columns = append(columns, "date_bin('"+interval(q.Bucket)+"', time, '1970-01-01') AS t")
+	}
+	if q.By != nil {
+		columns = append(columns, q.By.Name)
+	}
+	for i := range columns {
+		keys = append(keys, strconv.Itoa(i+1))
+	}
+	for i, a := range q.Aggregates {
+		columns = append(columns, a.sql()+" AS v"+strconv.Itoa(i))
+	}
+	text := "SELECT " + strings.Join(columns, ", ") + " FROM " + Dataset
+	if where := q.conditions(); len(where) > 0 {
+		text += " WHERE " + strings.Join(where, " AND ")
+	}
+	switch list := strings.Join(keys, ", "); {
+	case q.Top > 0:
+		text += fmt.Sprintf(" GROUP BY %s ORDER BY v0 DESC, %s LIMIT %d", list, list, q.Top)
+	case len(keys) > 0:
+		text += " GROUP BY " + list + " ORDER BY " + list
+	}
+	return text
+}
+
+func (q *Query) conditions() (where []string) {
+	if q.Window > 0 {
+		where = append(where, "time > now() - interval '"+interval(q.Window)+"'")
+	}
+	if q.UpToNow {
+		where = append(where, "time <= now()")
+	}
+	if q.To != 0 {
+		stamp := func(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }
+		where = append(where, "time >= '"+stamp(q.From)+"'", "time < '"+stamp(q.To)+"'")
+	}
+	for _, c := range q.Where {
+		where = append(where, c.SQL())
+	}
+	return where
+}
+
+func interval(d time.Duration) string { return fmt.Sprintf("%d minutes", d/time.Minute) }
