@@ -7,11 +7,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
 // Config describes the logs to reach.
 type Config struct {
 	Cluster log.Cluster
+	// RPC holds the cluster's credentials and the way to dial.
+	RPC rpc.Config
 }
 
 // Client implements log.Log, with one connection to each log node that it uses.

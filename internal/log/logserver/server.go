@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
 // Config describes one log node.
@@ -19,6 +21,10 @@ type Config struct {
 	// Name is this node's name among the members.
 	Name    string
 	Cluster log.Cluster
+	// RPC holds the cluster's credentials and the way to dial.
+	RPC rpc.Config
+	// Listener accepts peers and clients. Run closes it.
+	Listener net.Listener
 	// Dir holds the write-ahead log and nothing else.
 	Dir disk.Dir
 	// Machine returns the empty state of a log, order.Control included.
