@@ -21,6 +21,8 @@ const (
 	MaxNameBytes = 256
 	// MaxTextBytes bounds the distinct strings of one column, once decoded.
 	MaxTextBytes = 1 << 28
+	// MaxBytes bounds an encoded block.
+	MaxBytes = 1 << 28
 
 	// TimeField is the name of the column that every block has.
 	TimeField = "time"
@@ -69,6 +71,14 @@ const (
 
 // ErrDamaged means that the bytes are not what was written. Read another copy.
 var ErrDamaged = errors.New("block damaged")
+
+// ErrTooLarge means that the events would pass one of a block's bounds. Put
+// fewer of them together.
+var ErrTooLarge = errors.New("too much for one block")
+
+func tooLarge(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrTooLarge, fmt.Sprintf(format, args...))
+}
 
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))

@@ -1,9 +1,30 @@
 package block
 
-import "errors"
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+	"unsafe"
+)
 
 // PrefixBytes is how much of a block's start HeaderBytes needs.
 const PrefixBytes = 16
+
+const (
+	magic   = "SLB"
+	version = 1
+
+	maxColumns     = 1 + MaxFields*int(numKinds-1)
+	minEntryBytes  = 10
+	maxHeaderBytes = maxColumns * (MaxNameBytes + 48)
+
+	// A column's values and text may number at most freeExpansion, plus
+	// maxExpansion for each of its bytes. Writers pad to keep to that, so that a
+	// few hostile bytes cannot make a reader allocate much.
+	freeExpansion = 1 << 14
+	maxExpansion  = 256
+)
 
 // Header is a block's directory. It is immutable, safe to share, and keeps no
 // reference to the bytes that it was read from.
@@ -15,7 +36,16 @@ type Header struct {
 	MinTime, MaxTime int64
 	// Sorted is set if time never falls from one row to the next.
 	Sorted bool
+	// TextBytes is the sum of the columns' TextBytes.
+	TextBytes int64
+
+	// Entries stay encoded: a query wants a few of several hundred.
+	raw    []byte
+	places []place
 }
+
+// place locates a column's entry in the header, and its bytes in the block.
+type place struct{ entry, offset uint32 }
 
 // ColumnInfo describes a column without reading it.
 type ColumnInfo struct {
@@ -29,28 +59,196 @@ type ColumnInfo struct {
 	MinInt, MaxInt int64
 	// MinFloat and MaxFloat bound a Float column, inclusive.
 	MinFloat, MaxFloat float64
+	// Entries is the length of a String column's Dict, and TextBytes the length
+	// of its strings spelled out.
+	Entries, TextBytes int
+}
+
+// entry is a column's line in the header.
+type entry struct {
+	name          []byte
+	kind          Kind
+	count, length int
+	checksum      uint32
+
+	// Numbers are base plus a code of at most span. Times are then multiplied
+	// by 10^scale and floats divided by it, unless scale is rawScale.
+	scale uint8
+	base  int64
+	span  uint64
+
+	entries, textBytes int
+}
+
+func (e *entry) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, uint64(len(e.name)))
+	dst = append(dst, e.name...)
+	dst = append(dst, byte(e.kind))
+	dst = binary.AppendUvarint(dst, uint64(e.count))
+	dst = binary.AppendUvarint(dst, uint64(e.length))
+	dst = binary.LittleEndian.AppendUint32(dst, e.checksum)
+	if e.kind == String {
+		dst = binary.AppendUvarint(dst, uint64(e.entries))
+		return binary.AppendUvarint(dst, uint64(e.textBytes))
+	}
+	dst = append(dst, e.scale)
+	dst = binary.AppendVarint(dst, e.base)
+	return binary.AppendUvarint(dst, e.span)
+}
+
+func (e *entry) read(c *cursor) {
+	*e = entry{name: c.take(c.count(MaxNameBytes))}
+	e.kind = Kind(c.byte())
+	e.count = c.count(MaxRows)
+	e.length = c.count(MaxBytes)
+	e.checksum = c.uint32()
+	if e.kind == String {
+		e.entries = c.count(e.count)
+		e.textBytes = c.count(MaxTextBytes)
+		return
+	}
+	e.scale = c.byte()
+	e.base = c.varint()
+	e.span = c.uvarint()
+}
+
+func (e *entry) top() int64 { return e.base + int64(e.span) }
+
+func (e *entry) minLength() int {
+	return (e.count + e.textBytes - freeExpansion + maxExpansion - 1) / maxExpansion
+}
+
+// valid reports whether every value that the entry allows is one of its kind.
+func (e *entry) valid(rows int) bool {
+	if e.count == 0 || e.count > rows || e.length < e.minLength() || e.top() < e.base {
+		return false
+	}
+	switch e.kind {
+	case Time:
+		return e.count == rows && e.scale <= maxTimeScale &&
+			e.base >= math.MinInt64/intPowers[e.scale] && e.top() <= math.MaxInt64/intPowers[e.scale]
+	case Bool:
+		return e.scale == 0 && e.base >= 0 && e.top() <= 1
+	case Int:
+		return e.scale == 0
+	case Float:
+		if e.scale == rawScale {
+			return e.base >= floatKey(-math.MaxFloat64) && e.top() <= floatKey(math.MaxFloat64)
+		}
+		return e.scale <= MaxScale && e.base >= -maxExact && e.top() <= maxExact
+	}
+	return e.kind == String && e.entries > 0
 }
 
 // HeaderBytes returns the length of the header, given at least PrefixBytes of
 // the block's start.
-func HeaderBytes(prefix []byte) (int, error) { return 0, errors.ErrUnsupported }
+func HeaderBytes(prefix []byte) (int, error) {
+	if len(prefix) < PrefixBytes || string(prefix[:3]) != magic {
+		return 0, damaged("not a block")
+	}
+	if prefix[3] != version {
+		return 0, damaged("format version %d, and this build reads %d", prefix[3], version)
+	}
+	n := int(binary.LittleEndian.Uint32(prefix[8:]))
+	if n <= PrefixBytes || n > maxHeaderBytes {
+		return 0, damaged("header of %d bytes", n)
+	}
+	return n, nil
+}
 
 // ReadHeader verifies and reads the header at the start of data, which may go
 // on past it.
-func ReadHeader(data []byte) (*Header, error) { return nil, errors.ErrUnsupported }
+func ReadHeader(data []byte) (*Header, error) {
+	n, err := HeaderBytes(data)
+	if err != nil {
+		return nil, err
+	}
+	if n > len(data) {
+		return nil, damaged("header cut short")
+	}
+	if checksum(data[8:n]) != binary.LittleEndian.Uint32(data[4:]) {
+		return nil, damaged("header fails its checksum")
+	}
+	h := &Header{Rows: int(binary.LittleEndian.Uint32(data[12:])), Bytes: int64(n), raw: slices.Clone(data[:n])}
+	c := cursor{data: h.raw, at: PrefixBytes}
+	h.Sorted = c.count(1) == 1
+	h.places = make([]place, c.count(min(maxColumns, n/minEntryBytes)))
+	h.readEntries(&c)
+	if c.failed() {
+		return nil, damaged("header: %s", c.failure)
+	}
+	info := h.Info(TimeColumn)
+	h.MinTime, h.MaxTime = info.MinInt, info.MaxInt
+	return h, nil
+}
+
+func (h *Header) readEntries(c *cursor) {
+	var e entry
+	var lastName []byte
+	var lastKind Kind
+	for i := 0; i < len(h.places) && !c.failed(); i++ {
+		h.places[i] = place{uint32(c.at), uint32(h.Bytes)}
+		e.read(c)
+		h.Bytes += int64(e.length)
+		h.TextBytes += int64(e.textBytes)
+		isTime := i == TimeColumn
+		if !e.valid(h.Rows) || h.Bytes > MaxBytes || isTime != (e.kind == Time) || isTime != (string(e.name) == TimeField) {
+			c.fail("impossible column")
+		}
+		if i > 1 && string(e.name) <= string(lastName) && (string(e.name) != string(lastName) || e.kind <= lastKind) {
+			c.fail("columns out of order")
+		}
+		lastName, lastKind = e.name, e.kind
+	}
+	if len(h.places) == 0 || c.at != len(c.data) {
+		c.fail("wrong number of columns")
+	}
+}
 
 // NumColumns counts the columns: time, then the others by name and kind.
-func (h *Header) NumColumns() int { return 0 }
+func (h *Header) NumColumns() int { return len(h.places) }
 
-// Info describes column i.
-func (h *Header) Info(i int) ColumnInfo { return ColumnInfo{} }
+func (h *Header) entry(i int) (e entry) {
+	e.read(&cursor{data: h.raw, at: int(h.places[i].entry)})
+	return e
+}
+
+func (h *Header) name(i int) string {
+	c := cursor{data: h.raw, at: int(h.places[i].entry)}
+	return viewString(c.take(c.count(MaxNameBytes)))
+}
+
+// Info describes column i. Its Name shares the header's memory.
+func (h *Header) Info(i int) ColumnInfo {
+	e := h.entry(i)
+	info := ColumnInfo{
+		Name: viewString(e.name), Kind: e.kind, Count: e.count,
+		Offset: int64(h.places[i].offset), Length: int64(e.length),
+		Entries: e.entries, TextBytes: e.textBytes,
+	}
+	if e.kind == Float {
+		info.MinFloat, info.MaxFloat = toFloat(e.base, e.scale), toFloat(e.top(), e.scale)
+	} else {
+		info.MinInt, info.MaxInt = e.base*intPowers[e.scale], e.top()*intPowers[e.scale]
+	}
+	return info
+}
 
 // Find returns the columns [first, end) that hold a field, at most one of each
 // kind. The range is empty if no row has the field.
-func (h *Header) Find(name string) (first, end int) { return 0, 0 }
+func (h *Header) Find(name string) (first, end int) {
+	if name == TimeField {
+		return TimeColumn, TimeColumn + 1
+	}
+	first = 1 + sort.Search(len(h.places)-1, func(i int) bool { return h.name(i+1) >= name })
+	for end = first; end < len(h.places) && h.name(end) == name; {
+		end++
+	}
+	return first, end
+}
 
 // Size is the memory that the header holds, in bytes.
-func (h *Header) Size() int { return 0 }
+func (h *Header) Size() int { return int(unsafe.Sizeof(*h)) + cap(h.raw) + 8*cap(h.places) }
 
-// Decode verifies and decodes column i, given exactly the range that Info names.
-func (h *Header) Decode(i int, data []byte) (*Column, error) { return nil, errors.ErrUnsupported }
+// viewString is for bytes that will never change again.
+func viewString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

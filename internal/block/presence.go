@@ -1,6 +1,7 @@
 package block
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -72,4 +73,52 @@ func (p *Presence) size() int {
 		return 0
 	}
 	return int(unsafe.Sizeof(*p)) + 8*cap(p.Bits) + 4*cap(p.List) + 4*cap(p.ranks)
+}
+
+// isListed decides between the two forms, on disk and in memory alike. A listed
+// row takes 32 bits of memory, and a bitmap with its ranks 1.5 for every row.
+func isListed(count, rows int) bool { return count < rows/21 }
+
+func (e *encoder) putPresence(rows []uint32, count int) {
+	switch {
+	case count == e.rows:
+	case isListed(count, e.rows):
+		putUints(e, rows, 0, uint64(e.rows-1))
+	default:
+		e.plane = resize(e.plane, (e.rows+7)/8)
+		bitmap := e.plane
+		clear(bitmap)
+		for _, row := range rows {
+			bitmap[row>>3] |= 1 << (row & 7)
+		}
+		e.putPlane(bitmap)
+	}
+}
+
+func (d *decoder) presence(count, rows int) *Presence {
+	if count == rows {
+		return nil
+	}
+	if isListed(count, rows) {
+		list := readUints[uint32](d, count, uint64(rows-1))
+		for i := 1; i < len(list); i++ {
+			if list[i] <= list[i-1] {
+				d.fail("rows out of order")
+			}
+		}
+		return &Presence{List: list}
+	}
+	words := (rows + 63) / 64
+	d.plane = resize(d.plane, 8*words)
+	clear(d.plane[8*words-8:])
+	d.readPlane(d.plane[:(rows+7)/8])
+	p := &Presence{Bits: make([]uint64, words), ranks: make([]uint32, words+1)}
+	for w := range p.Bits {
+		p.Bits[w] = binary.LittleEndian.Uint64(d.plane[8*w:])
+		p.ranks[w+1] = p.ranks[w] + uint32(bits.OnesCount64(p.Bits[w]))
+	}
+	if int(p.ranks[words]) != count || bits.Len64(p.Bits[words-1]) > rows-64*(words-1) {
+		d.fail("wrong rows marked present")
+	}
+	return p
 }

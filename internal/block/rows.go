@@ -1,6 +1,6 @@
 package block
 
-import "errors"
+import "fmt"
 
 // Row is one event in its plainest form, for tests and tools.
 type Row struct {
@@ -10,7 +10,41 @@ type Row struct {
 }
 
 // Build encodes rows, in the order given.
-func Build(rows []Row, effort Effort) ([]byte, error) { return nil, errors.ErrUnsupported }
+func Build(rows []Row, effort Effort) ([]byte, error) {
+	var b Builder
+	if err := b.addRows(rows); err != nil {
+		return nil, err
+	}
+	return b.Encode(effort)
+}
+
+func (b *Builder) addRows(rows []Row) error {
+	for i, row := range rows {
+		for name, value := range row.Fields {
+			f, err := b.Field([]byte(name))
+			if err != nil {
+				return err
+			}
+			switch v := value.(type) {
+			case nil:
+			case bool:
+				f.AddBool(uint32(i), v)
+			case int:
+				f.AddInt(uint32(i), int64(v))
+			case int64:
+				f.AddInt(uint32(i), v)
+			case float64:
+				f.AddFloat(uint32(i), v)
+			case string:
+				f.AddText(uint32(i), []byte(v))
+			default:
+				return fmt.Errorf("field %q holds a %T", name, value)
+			}
+		}
+		b.EndRow(row.Time)
+	}
+	return nil
+}
 
 // Block is a whole block in memory.
 type Block struct {
@@ -29,6 +63,9 @@ func Open(data []byte) (*Block, error) {
 	}
 	return &Block{h, data}, nil
 }
+
+// Data returns the block's bytes, which are read-only.
+func (b *Block) Data() []byte { return b.data }
 
 // Column decodes column i, anew on each call.
 func (b *Block) Column(i int) (*Column, error) {

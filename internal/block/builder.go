@@ -1,0 +1,216 @@
+package block
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/lanternwatch/shardlog/internal/intern"
+)
+
+// uniqueAfter is how many values a field may have without a repeat before it
+// stops looking for repeats.
+const uniqueAfter = 256
+
+// Builder gathers events as columns. Its memory follows the number of values,
+// however sparse the fields. The zero Builder is empty.
+type Builder struct {
+	times []int64
+	names intern.Table
+	// fields[i] has name i. Those past the last name are empty and wait for reuse.
+	fields []*Field
+}
+
+// Field takes one field's values. Each must be for a later row than the last,
+// and every such row must have been ended before the block is encoded.
+type Field struct {
+	numbers numbers
+	// guess is the scale at which the last float was a decimal.
+	guess uint8
+
+	// Once direct is set, entries is simply the values, and codes is not kept.
+	direct          bool
+	textRows, codes []uint32
+	entries         intern.Table
+
+	bools numbers
+}
+
+// Rows counts the rows ended so far, and so is the number of the next.
+func (b *Builder) Rows() int { return len(b.times) }
+
+// Fields counts the names that Field was given.
+func (b *Builder) Fields() int { return b.names.Len() }
+
+// EndRow gives the next row its time.
+func (b *Builder) EndRow(time int64) { b.times = append(b.times, time) }
+
+// Field finds or adds a field, which is valid until Reset.
+func (b *Builder) Field(name []byte) (*Field, error) {
+	if len(name) > MaxNameBytes || string(name) == TimeField {
+		return nil, fmt.Errorf("a field cannot be named %q", name)
+	}
+	return b.field(name), nil
+}
+
+func (b *Builder) field(name []byte) *Field {
+	id := b.names.Intern(name)
+	if int(id) == len(b.fields) {
+		b.fields = append(b.fields, new(Field))
+	}
+	return b.fields[id]
+}
+
+// AddBool adds a boolean.
+func (f *Field) AddBool(row uint32, v bool) {
+	var n int64
+	if v {
+		n = 1
+	}
+	f.bools.add(row, n, 0)
+}
+
+// AddInt adds an integer.
+func (f *Field) AddInt(row uint32, v int64) { f.numbers.add(row, v, 0) }
+
+// AddDecimal adds the float nearest to digits / 10^scale, without computing it.
+// digits is at most 2^53 in size, and scale at most MaxScale.
+func (f *Field) AddDecimal(row uint32, digits int64, scale uint8) { f.numbers.add(row, digits, scale) }
+
+// AddFloat adds a finite number.
+func (f *Field) AddFloat(row uint32, v float64) {
+	if n, ok := wholeNumber(v); ok {
+		f.AddInt(row, n)
+		return
+	}
+	// Only short decimals are worth finding, since a long one widens the column.
+	const mostPlaces, mostDigits = 9, 1e14
+	for scale := max(f.guess, 1); scale <= mostPlaces; scale++ {
+		digits := math.RoundToEven(v * float64(intPowers[scale]))
+		if math.Abs(digits) > mostDigits {
+			break
+		}
+		if toFloat(int64(digits), scale) == v {
+			f.guess = scale
+			f.AddDecimal(row, int64(digits), scale)
+			return
+		}
+	}
+	f.numbers.add(row, floatKey(v), rawScale)
+}
+
+// AddText adds a copy of a string, which must be valid UTF-8. It may read, and
+// ignore, bytes between the length of s and its capacity.
+func (f *Field) AddText(row uint32, s []byte) {
+	f.textRows = append(f.textRows, row)
+	if f.direct {
+		f.entries.Add(s)
+		return
+	}
+	code := f.entries.Intern(s)
+	f.codes = append(f.codes, code)
+	if len(f.codes) == uniqueAfter && code == uniqueAfter-1 {
+		f.direct = true
+	}
+}
+
+// Append adds all of other's rows, and leaves other as it was.
+func (b *Builder) Append(other *Builder) {
+	first := uint32(len(b.times))
+	b.times = append(b.times, other.times...)
+	var recode []uint32
+	for id, from := range other.fields[:other.Fields()] {
+		to := b.field(other.names.At(uint32(id)))
+		to.numbers.append(&from.numbers, first)
+		to.bools.append(&from.bools, first)
+		switch {
+		case from.direct:
+			for i, row := range from.textRows {
+				to.AddText(first+row, from.entries.At(uint32(i)))
+			}
+		case to.direct || len(from.codes) == from.entries.Len():
+			for i, row := range from.textRows {
+				to.AddText(first+row, from.entries.At(from.codes[i]))
+			}
+		default:
+			recode = resize(recode, from.entries.Len())
+			for i := range recode {
+				recode[i] = to.entries.Intern(from.entries.At(uint32(i)))
+			}
+			for _, code := range from.codes {
+				to.codes = append(to.codes, recode[code])
+			}
+			to.textRows = appendRows(to.textRows, from.textRows, first)
+		}
+	}
+}
+
+func (n *numbers) append(from *numbers, first uint32) {
+	n.rows = appendRows(n.rows, from.rows, first)
+	n.vals = append(n.vals, from.vals...)
+	n.scales = append(n.scales, from.scales...)
+}
+
+func appendRows(dst, rows []uint32, first uint32) []uint32 {
+	dst = append(dst, rows...)
+	added := dst[len(dst)-len(rows):]
+	for i := range added {
+		added[i] += first
+	}
+	return dst
+}
+
+// Encode returns the block, and leaves the builder as it was.
+func (b *Builder) Encode(effort Effort) ([]byte, error) {
+	if len(b.times) == 0 {
+		return nil, errors.New("a block needs at least one row")
+	}
+	if len(b.times) > MaxRows {
+		return nil, tooLarge("more than %d rows", MaxRows)
+	}
+	e := newEncoder(effort)
+	defer e.release()
+	e.rows = len(b.times)
+	e.putTimes(b.times)
+	for _, id := range b.byName() {
+		name, f := b.names.At(id), b.fields[id]
+		e.putInts(name, Bool, f.bools.rows, f.bools.vals, 0)
+		e.putNumbers(name, &f.numbers)
+		e.putTexts(name, f.textRows, f.codes, &f.entries.List, idShape{})
+	}
+	return e.finish()
+}
+
+func (b *Builder) byName() []uint32 {
+	ids := make([]uint32, b.Fields())
+	for i := range ids {
+		ids[i] = uint32(i)
+	}
+	slices.SortFunc(ids, func(x, y uint32) int { return bytes.Compare(b.names.At(x), b.names.At(y)) })
+	return ids
+}
+
+// Reset empties the builder and keeps its memory.
+func (b *Builder) Reset() {
+	for _, f := range b.fields[:b.Fields()] {
+		f.numbers.reset()
+		f.bools.reset()
+		f.entries.Reset()
+		f.guess, f.direct, f.textRows, f.codes = 0, false, f.textRows[:0], f.codes[:0]
+	}
+	b.times = b.times[:0]
+	b.names.Reset()
+}
+
+// Size is the memory that the builder holds, in bytes, in use or not.
+func (b *Builder) Size() int {
+	size := 8*cap(b.times) + b.names.Size()
+	for _, f := range b.fields {
+		size += int(unsafe.Sizeof(*f)) + f.numbers.size() + f.bools.size() +
+			4*(cap(f.textRows)+cap(f.codes)) + f.entries.Size()
+	}
+	return size
+}

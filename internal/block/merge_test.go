@@ -1,0 +1,115 @@
+package block
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func mustMerge(t testing.TB, inputs []MergeInput, cuts []int64, maxRows int, effort Effort) []*Block {
+	t.Helper()
+	m, err := NewMerge(inputs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	blocks, err := m.Write(cuts, maxRows, effort)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return blocks
+}
+
+func TestMergeKeepsExactlyTheRowsNotDropped(t *testing.T) {
+	for seed := range uint64(150) {
+		r := rand.New(rand.NewPCG(seed, 7))
+		var inputs []MergeInput
+		var want []Row
+		var cuts []int64
+		for range 1 + r.IntN(6) {
+			rows := randomRows(r, seed, randomSize(r))
+			in := MergeInput{Block: mustBuild(t, rows, Effort(r.IntN(2))), Drop: make([]uint64, (len(rows)+63)/64)}
+			share := []float64{0, 0, 0.3, 1}[r.IntN(4)]
+			for i, row := range rows {
+				if r.Float64() < share {
+					in.Drop[i/64] |= 1 << (i % 64)
+				} else {
+					want = append(want, row)
+				}
+			}
+			if inputs = append(inputs, in); r.IntN(2) == 0 {
+				cuts = append(cuts, rows[r.IntN(len(rows))].Time)
+			}
+		}
+		slices.SortStableFunc(want, func(a, b Row) int { return cmp.Compare(a.Time, b.Time) })
+		maxRows := []int{100, 1000, MaxRows}[r.IntN(3)]
+		blocks := mustMerge(t, inputs, cuts, maxRows, Effort(seed%2))
+		wantRows(t, blocks, want)
+		for _, b := range blocks {
+			straddles := slices.ContainsFunc(cuts, func(cut int64) bool { return b.MinTime < cut && cut <= b.MaxTime })
+			if !b.Sorted || b.Rows > maxRows || straddles {
+				t.Fatalf("seed %d: block of %d rows over [%d, %d], cuts %v", seed, b.Rows, b.MinTime, b.MaxTime, cuts)
+			}
+		}
+	}
+}
+
+func TestMergeChoosesDictionariesByWhatRepeats(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 8))
+	var inputs []MergeInput
+	var all []Row
+	for range 40 {
+		rows := make([]Row, 300)
+		for i := range rows {
+			rows[i] = Row{int64(len(all) + i), map[string]any{
+				"across": fmt.Sprint("user ", i), "id": makers[19](r, i), "text": makers[14](r, i),
+			}}
+		}
+		rows[1].Fields["id"], rows[1].Fields["text"] = rows[0].Fields["id"], rows[0].Fields["text"]
+		inputs, all = append(inputs, MergeInput{Block: mustBuild(t, rows, Fast)}), append(all, rows...)
+	}
+	blocks := mustMerge(t, inputs, nil, MaxRows, Small)
+	wantRows(t, blocks, all)
+	for i, want := range []int{300, len(all), len(all)} {
+		if info := blocks[0].Info(i + 1); info.Entries != want {
+			t.Errorf("%s has %d entries, want %d", info.Name, info.Entries, want)
+		}
+	}
+}
+
+func TestMergeErasesDroppedRows(t *testing.T) {
+	in := mustBuild(t, []Row{
+		{1, map[string]any{"who": "kept"}}, {2, map[string]any{"who": "secret", "private": 1}}, {3, map[string]any{"who": "kept"}},
+	}, Fast)
+	out := mustMerge(t, []MergeInput{{in, []uint64{0b010}}}, nil, MaxRows, Fast)[0]
+	for _, word := range []string{"secret", "private"} {
+		if !bytes.Contains(in.Data(), []byte(word)) || bytes.Contains(out.Data(), []byte(word)) {
+			t.Errorf("%q should be in the input and not the output", word)
+		}
+	}
+}
+
+func TestMergeRefusesTooManyFields(t *testing.T) {
+	var inputs []MergeInput
+	for _, prefix := range strings.Fields("a b") {
+		fields := map[string]any{}
+		for i := range MaxFields/2 + 1 {
+			fields[fmt.Sprint(prefix, i)] = 1
+		}
+		inputs = append(inputs, MergeInput{Block: mustBuild(t, []Row{{1, fields}}, Fast)})
+	}
+	m, err := NewMerge(inputs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := m.Write(nil, MaxRows, Fast); !errors.Is(err, ErrTooLarge) {
+		t.Fatalf("got %v", err)
+	}
+	if blocks, err := m.Write(nil, 1, Fast); err != nil || len(blocks) != 2 {
+		t.Fatalf("in smaller blocks: %d, %v", len(blocks), err)
+	}
+}

@@ -1,0 +1,265 @@
+package block
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+
+	"github.com/klauspost/compress/huff0"
+)
+
+// A stream of unsigned integers starts with one byte: its width in bits, or
+// one of the markers below followed by more.
+const (
+	// Differences from the integer before, after the first.
+	markDeltas = 0xfe
+	// One plane for each byte of the width, lowest first.
+	markPlanes = 0xfd
+
+	// A packed integer must lie within one unaligned 64-bit load.
+	maxPackedWidth = 56
+	// Below these counts a trick costs more than it saves.
+	minDeltas = 16
+	minCoded  = 256
+)
+
+// A plane is cut into chunks, each in one of these forms.
+const (
+	chunkRaw = iota
+	chunkRepeat
+	chunkHuffman
+
+	chunkBytes = 1 << 16
+)
+
+// putUints writes vals minus base, which are at most span. Nothing is written
+// if that is zero.
+func putUints[T int64 | uint32](e *encoder, vals []T, base T, span uint64) {
+	if span == 0 {
+		return
+	}
+	if len(vals) >= minDeltas && ascends(vals) {
+		e.deltas = resize(e.deltas, len(vals)-1)
+		var all uint64
+		for i := range e.deltas {
+			e.deltas[i] = int64(vals[i+1] - vals[i])
+			all |= uint64(e.deltas[i])
+		}
+		e.body = binary.AppendUvarint(append(e.body, markDeltas), uint64(vals[0]-base))
+		putWidth(e, e.deltas, 0, bits.Len64(all))
+		return
+	}
+	putWidth(e, vals, base, bits.Len64(span))
+}
+
+func ascends[T int64 | Uint](vals []T) bool {
+	for i := 1; i < len(vals); i++ {
+		if vals[i] < vals[i-1] {
+			return false
+		}
+	}
+	return true
+}
+
+func putWidth[T int64 | uint32](e *encoder, vals []T, base T, width int) {
+	if width > maxPackedWidth {
+		width = 64
+	}
+	start, packedBytes := len(e.body), (len(vals)*width+7)/8
+	if e.effort == Small && len(vals) >= minCoded && width > 1 {
+		e.body = append(e.body, markPlanes, byte(width))
+		e.plane = resize(e.plane, len(vals))
+		plane := e.plane
+		for shift := 0; shift < width; shift += 8 {
+			for i, v := range vals {
+				plane[i] = byte(uint64(v-base) >> (shift & 63))
+			}
+			e.putPlane(plane)
+		}
+		// Packed bits are quicker to read, so planes must win clearly.
+		if len(e.body)-start < packedBytes-packedBytes/16 {
+			return
+		}
+		e.body = e.body[:start]
+	}
+	e.body = append(e.body, byte(width))
+	pack(e.extend(packedBytes+8), vals, base, uint(width))
+	e.body = e.body[:len(e.body)-8]
+}
+
+// pack needs eight spare bytes at the end of out.
+func pack[T int64 | uint32](out []byte, vals []T, base T, width uint) {
+	if width == 64 {
+		for i, v := range vals {
+			binary.LittleEndian.PutUint64(out[8*i:], uint64(v-base))
+		}
+		return
+	}
+	var pending uint64
+	var held, at uint
+	for _, v := range vals {
+		pending |= uint64(v-base) << (held & 63)
+		held += width
+		binary.LittleEndian.PutUint64(out[at:at+8], pending)
+		at += held >> 3
+		pending >>= held & 56
+		held &= 7
+	}
+}
+
+func (e *encoder) putPlane(plane []byte) {
+	for len(plane) > 0 {
+		chunk := plane[:min(len(plane), chunkBytes)]
+		plane = plane[len(chunk):]
+		if e.effort == Small && len(chunk) >= minCoded {
+			e.huffman.Reuse = huff0.ReusePolicyNone
+			e.huffman.WantLogLess = 5
+			coded, _, err := huff0.Compress4X(chunk, &e.huffman)
+			if err == nil {
+				e.body = binary.AppendUvarint(append(e.body, chunkHuffman), uint64(len(coded)))
+				e.body = append(e.body, coded...)
+				continue
+			}
+			if errors.Is(err, huff0.ErrUseRLE) {
+				e.body = append(e.body, chunkRepeat, chunk[0])
+				continue
+			}
+		}
+		e.body = append(append(e.body, chunkRaw), chunk...)
+	}
+}
+
+// uints reads n integers of at most span into the narrowest type.
+func (d *decoder) uints(n int, span uint64) Uints {
+	switch {
+	case span < 1<<8:
+		return Uints{U8: readUints[uint8](d, n, span)}
+	case span < 1<<16:
+		return Uints{U16: readUints[uint16](d, n, span)}
+	case span < 1<<32:
+		return Uints{U32: readUints[uint32](d, n, span)}
+	}
+	return Uints{U64: readUints[uint64](d, n, span)}
+}
+
+func readUints[T Uint](d *decoder, n int, span uint64) []T {
+	out := make([]T, n)
+	fillUints(d, out, span)
+	return out
+}
+
+// fillUints fills out, which must be zeroed, or fails if an integer is above span.
+func fillUints[T Uint](d *decoder, out []T, span uint64) {
+	if span == 0 {
+		return
+	}
+	mark := d.byte()
+	if mark != markDeltas {
+		if readWidth(d, out, mark) > span {
+			d.fail("code out of range")
+		}
+		return
+	}
+	sum := d.uvarint()
+	out[0] = T(sum)
+	readWidth(d, out[1:], d.byte())
+	var overflow, carry uint64
+	for i := 1; i < len(out); i++ {
+		sum, carry = bits.Add64(sum, uint64(out[i]), 0)
+		overflow |= carry
+		out[i] = T(sum)
+	}
+	if overflow != 0 || sum > span {
+		d.fail("code out of range")
+	}
+}
+
+// readWidth fills out, which must be zeroed, and returns the largest integer.
+func readWidth[T Uint](d *decoder, out []T, mark byte) uint64 {
+	width := uint(mark)
+	if mark == markPlanes {
+		width = uint(d.byte())
+	}
+	if width > uint(bits.Len64(uint64(^T(0)))) || width > maxPackedWidth && width != 64 {
+		d.fail("bad width")
+		return 0
+	}
+	if mark != markPlanes {
+		in := d.take((len(out)*int(width) + 7) / 8)
+		if len(in) == 0 {
+			return 0
+		}
+		return unpack(out, in, width)
+	}
+	d.plane = resize(d.plane, len(out))
+	plane := d.plane
+	var top uint64
+	for shift := uint(0); shift < width; shift += 8 {
+		d.readPlane(plane)
+		for i := range out {
+			v := uint64(out[i]) | uint64(plane[i])<<(shift&63)
+			out[i] = T(v)
+			top = max(top, v)
+		}
+	}
+	return top
+}
+
+func unpack[T Uint](out []T, in []byte, width uint) (top uint64) {
+	mask := uint64(1)<<width - 1
+	var bit uint
+	var tail [24]byte
+	for len(out) > 0 {
+		// Take the integers whose loads stay inside in, then pad what is left.
+		n := len(out)
+		if len(in) < 16 {
+			copy(tail[:], in)
+			in = tail[:]
+		} else {
+			n = min(n, int(uint(len(in)-8)*8/width)+1)
+		}
+		for i := range out[:n] {
+			at := bit >> 3
+			v := binary.LittleEndian.Uint64(in[at:at+8]) >> (bit & 7) & mask
+			out[i] = T(v)
+			top = max(top, v)
+			bit += width
+		}
+		out, in, bit = out[n:], in[bit>>3:], bit&7
+	}
+	return top
+}
+
+func (d *decoder) readPlane(plane []byte) {
+	for len(plane) > 0 && !d.failed() {
+		n := min(len(plane), chunkBytes)
+		chunk := plane[:n:n]
+		plane = plane[n:]
+		switch d.byte() {
+		case chunkRaw:
+			copy(chunk, d.take(n))
+		case chunkRepeat:
+			b := d.byte()
+			for i := range chunk {
+				chunk[i] = b
+			}
+		case chunkHuffman:
+			d.readHuffman(chunk, d.take(d.count(n)))
+		default:
+			d.fail("bad chunk")
+		}
+	}
+}
+
+func (d *decoder) readHuffman(chunk, coded []byte) {
+	table, coded, err := huff0.ReadTable(coded, &d.huffman)
+	if err != nil {
+		d.fail("bad Huffman table")
+		return
+	}
+	// The capacity tells the library how many bytes to expect.
+	out, err := table.Decoder().Decompress4X(chunk[:0], coded)
+	if err != nil || len(out) != len(chunk) {
+		d.fail("bad Huffman data")
+	}
+}
