@@ -23,9 +23,11 @@ type Question interface {
 // AskStanding asks how a dataset stands in one shard.
 type AskStanding struct {
 	Dataset DatasetID
+	Key     Key
 
 	Standing Standing
 	Blocks   uint32
+	Accepts  bool // whether the shard takes batches with that Key
 }
 
 // AskHandover asks a fenced shard for a page of the receipts that are leaving it.
@@ -102,16 +104,21 @@ func (m *Machine) Inspect(question []byte) ([]byte, error) {
 	return encode(nil, q.reply), nil
 }
 
-func (q *AskStanding) ask(c *codec) { q.Dataset.code(c) }
+func (q *AskStanding) ask(c *codec) {
+	q.Dataset.code(c)
+	c.raw(q.Key[:])
+}
 
 func (q *AskStanding) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
 	q.Standing, q.Blocks = d.Standing, uint32(len(d.Blocks))
+	q.Accepts = m.catalog.accepts(q.Dataset, d, q.Key)
 }
 
 func (q *AskStanding) reply(c *codec) {
 	q.Standing.code(c)
 	number(c, &q.Blocks)
+	c.flag(&q.Accepts)
 }
 
 func (q *AskHandover) ask(c *codec) {

@@ -1,0 +1,156 @@
+// Package dataset writes to shard logs. It holds the protocols that take more
+// than one record: saving a block, deleting across shards, changing settings and
+// width, and dropping. Every step is safe to repeat and any node can finish
+// what another began, so nothing here needs to survive a crash.
+package dataset
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// fanOut bounds the calls that one operation has in flight. It is wide because
+// the log batches them, and batches wait while 8,192 shards are opened.
+const fanOut = 1024
+
+// Config is what a Client needs.
+type Config struct {
+	Log       log.Log
+	Blobs     blob.Store
+	Layout    shard.Layout
+	KeyWindow time.Duration
+	Now       func() time.Time
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	Config
+	// skew is the log's clock less ours, as last seen.
+	skew atomic.Int64
+
+	mu    sync.Mutex
+	known map[shard.DatasetID]*knowledge
+}
+
+// New returns a client that has no background work until it is used.
+func New(cfg Config) *Client {
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	return &Client{Config: cfg, known: map[shard.DatasetID]*knowledge{}}
+}
+
+// Result is a committed record's verdict.
+type Result struct {
+	shard.Verdict
+	// Position is where the record took effect: for a repeat, the first copy's.
+	Position order.Position
+	// Resent is set if there may be other copies of the record.
+	Resent bool
+}
+
+// Append orders a record. After an error the outcome is unknown.
+func (c *Client) Append(ctx context.Context, to order.Shard, r shard.Record) (Result, error) {
+	a, err := c.Log.Append(ctx, to, shard.Encode(r))
+	if err != nil {
+		return Result{}, fmt.Errorf("appending to shard %d: %w", to, err)
+	}
+	c.skew.Store(int64(a.Time - order.TimeOf(c.Now())))
+	v, err := shard.DecodeVerdict(a.Verdict)
+	return Result{v, v.At(a.Position), a.Resent}, err
+}
+
+// LogTime estimates the log's clock, so that a node whose own is hours off
+// still does its work at sensible times. Nothing rests on it for safety.
+func (c *Client) LogTime() order.Time { return order.TimeOf(c.Now()) + order.Time(c.skew.Load()) }
+
+// NewBlob names an upload whose record should be appended within about lead.
+func (c *Client) NewBlob(lead time.Duration) shard.BlobID {
+	b := shard.BlobID{Era: shard.EraOf(c.LogTime().Add(lead))}
+	rand.Read(b.Unique[:])
+	return b
+}
+
+// Discard deletes blobs that can never become live. If it fails they are left
+// for the collector's search for orphans.
+func (c *Client) Discard(ctx context.Context, s order.Shard, blobs ...shard.BlobID) {
+	names := make([]string, len(blobs))
+	for i, b := range blobs {
+		names[i] = b.Name(s)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 250*time.Millisecond)
+	defer cancel()
+	_ = c.Blobs.Delete(ctx, names)
+}
+
+// Standing reads a dataset's settings from its home shard.
+func (c *Client) Standing(ctx context.Context, id shard.DatasetID) (shard.Standing, error) {
+	q := shard.AskStanding{Dataset: id}
+	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q)
+	return q.Standing, err
+}
+
+// List returns the names of a tenant's datasets, in order.
+func (c *Client) List(ctx context.Context, tenant shard.TenantID) ([]string, error) {
+	q := shard.AskListed{Tenant: tenant}
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Directory(tenant), &q); err != nil {
+		return nil, err
+	}
+	exists := make([]bool, len(q.Names))
+	err := forEach(q.Names, func(i int, name string) error {
+		s, err := c.Standing(ctx, shard.DatasetID{Tenant: tenant, Name: name})
+		exists[i] = s.Exists
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	names := []string{}
+	for i, name := range q.Names {
+		if exists[i] {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+// enlist comes before creation, so that no dataset exists unlisted.
+func (c *Client) enlist(ctx context.Context, id shard.DatasetID) error {
+	_, err := c.Append(ctx, c.Layout.Directory(id.Tenant), &shard.Enlist{Dataset: id})
+	return err
+}
+
+// errOvertaken means that another node has moved on. Read the state again.
+var errOvertaken = errors.New("overtaken by another change")
+
+// step appends a record that can fail only by being overtaken.
+func (c *Client) step(ctx context.Context, to order.Shard, r shard.Record) error {
+	result, err := c.Append(ctx, to, r)
+	if err == nil && result.Outcome != shard.Applied {
+		return errOvertaken
+	}
+	return err
+}
+
+// forEach tries every item even if some fail: one dead shard should not hold
+// up the work on the others.
+func forEach[T any](items []T, do func(int, T) error) error {
+	var g errgroup.Group
+	g.SetLimit(fanOut)
+	for i, item := range items {
+		g.Go(func() error { return do(i, item) })
+	}
+	return g.Wait()
+}

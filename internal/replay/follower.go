@@ -1,0 +1,202 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// pullAfter is how long a waiter trusts a silent subscription before it reads
+	// the records itself. The subscription may be to a node that has stopped.
+	pullAfter   = 25 * time.Millisecond
+	pullTimeout = time.Second
+	pullBytes   = 1 << 20
+	// restartAfter spaces out tries at a shard that cannot be replayed.
+	restartAfter = 500 * time.Millisecond
+)
+
+var errEnded = errors.New("no longer following the shard")
+
+// follower replays one shard.
+type follower struct {
+	reader *Reader
+	shard  order.Shard
+
+	mu      sync.Mutex
+	catalog *shard.Catalog // nil while starting
+	through order.Position // catalog reflects every record up to here
+	stop    func()         // ends the subscription
+	failure error          // why catalog is nil, if known
+	ended   bool
+	pulling bool
+	moved   chan struct{} // if anyone waits: closed when the above change
+	image   *Image        // if set, filled in at each mark
+	holds   []order.Position
+	pin     pinState
+}
+
+func (f *follower) wake() {
+	if f.moved != nil {
+		close(f.moved)
+		f.moved = nil
+	}
+}
+
+func (f *follower) end() {
+	f.mu.Lock()
+	stop := f.stop
+	f.ended, f.catalog, f.stop = true, nil, nil
+	f.wake()
+	f.mu.Unlock()
+	if stop != nil {
+		stop()
+	}
+}
+
+func (f *follower) capture(into *Image) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.image = into
+}
+
+func (f *follower) release(pos order.Position) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if i := slices.Index(f.holds, pos); i >= 0 {
+		f.holds = slices.Delete(f.holds, i, i+1)
+	}
+}
+
+// await calls then, under the lock, once the catalog has reached pos.
+func (f *follower) await(ctx context.Context, pos order.Position, then func(*follower)) error {
+	for {
+		f.mu.Lock()
+		switch {
+		case f.ended:
+			f.mu.Unlock()
+			return errEnded
+		case f.catalog != nil && f.through >= pos:
+			then(f)
+			f.mu.Unlock()
+			return nil
+		case f.moved == nil:
+			f.moved = make(chan struct{})
+		}
+		moved, through, failure := f.moved, f.through, f.failure
+		f.mu.Unlock()
+
+		select {
+		case <-moved:
+		case <-time.After(pullAfter):
+			f.reader.spawn(f.pull)
+		case <-ctx.Done():
+			return fmt.Errorf("shard %d is replayed to %d of %d: %w", f.shard, through, pos, errors.Join(ctx.Err(), failure))
+		}
+	}
+}
+
+func (f *follower) pull() {
+	f.mu.Lock()
+	catalog, after := f.catalog, f.through
+	if catalog == nil || f.pulling {
+		f.mu.Unlock()
+		return
+	}
+	f.pulling = true
+	f.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(f.reader.ctx, pullTimeout)
+	defer cancel()
+	page, err := f.reader.cfg.Log.Read(ctx, f.shard, after, pullBytes)
+	// A gap may mean only that the subscription has moved on meanwhile.
+	f.mu.Lock()
+	f.pulling = false
+	current := f.through == after
+	f.mu.Unlock()
+	if _, gap := errors.AsType[*log.GapError](err); err == nil || gap && current {
+		f.deliver(catalog, page, err)
+	}
+}
+
+// deliver replays a page into catalog, unless that has been discarded.
+func (f *follower) deliver(catalog *shard.Catalog, page log.Page, err error) {
+	f.mu.Lock()
+	if f.catalog != catalog {
+		f.mu.Unlock()
+		return
+	}
+	before := f.through
+	if err == nil {
+		err = f.replay(page)
+	}
+	if err != nil {
+		f.discard(err)
+	}
+	changed, due := err == nil && catalog.Position > before, f.pinDue()
+	f.wake()
+	f.mu.Unlock()
+
+	if due {
+		f.reader.notePin(f)
+	}
+	if changed && f.reader.cfg.Changed != nil {
+		f.reader.cfg.Changed(f.shard)
+	}
+}
+
+func (f *follower) replay(page log.Page) error {
+	if page.After > f.through {
+		return fmt.Errorf("the log skipped from %d to %d", f.through, page.After)
+	}
+	count := 0
+	for _, e := range page.Entries {
+		if e.Position <= f.through {
+			continue // a pull got here first
+		}
+		record, err := f.catalog.Replay(e)
+		if err != nil {
+			return err
+		}
+		count++
+		switch r := record.(type) {
+		case *shard.Mark:
+			if f.image != nil {
+				f.image.At = e.Position
+				f.image.Bytes, f.image.Digest = f.catalog.Image()
+			}
+		case *shard.Evict:
+			if r.Reader == f.reader.cfg.Name && e.Position > f.pin.record {
+				f.pin = pinState{}
+			}
+		}
+	}
+	f.through = max(f.through, page.Through)
+	f.reader.replayed.Add(float64(count))
+	return nil
+}
+
+// discard gives up the catalog, and starts again in the background.
+func (f *follower) discard(cause error) {
+	reason, delay := "gap", time.Duration(0)
+	if _, gap := errors.AsType[*log.GapError](cause); !gap {
+		reason, delay = "diverged", restartAfter
+		f.reader.cfg.Logger.Error("not serving a shard until it replays cleanly", "shard", f.shard, "error", cause)
+	}
+	f.reader.restarts.WithLabelValues(reason).Inc()
+	stop := f.stop
+	f.catalog, f.failure, f.stop = nil, cause, nil
+	f.reader.spawn(func() {
+		if stop != nil {
+			stop()
+		}
+		f.start(delay)
+	})
+}

@@ -1,0 +1,110 @@
+package replay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	pinPeriod      = 2 * time.Second
+	hurryPinPeriod = 300 * time.Millisecond
+	pinTimeout     = time.Second
+)
+
+// pinState is a follower's own view of its pin. The catalog's may be far behind.
+type pinState struct {
+	position order.Position
+	record   order.Position // where it was set; zero if there is no pin
+	// caughtUp is where the log ended when the follower started.
+	caughtUp order.Position
+}
+
+// pinDue reports whether the pin is missing, or is or may be in trimming's way.
+// Otherwise it is left alone, so that an idle shard gets no records.
+func (f *follower) pinDue() bool {
+	switch c := f.catalog; {
+	case f.ended:
+		return f.pin.record != 0
+	case c == nil || c.Changed == 0 && f.pin.record == 0:
+		return false
+	case f.pin.record == 0 || f.through < f.pin.caughtUp:
+		return true
+	default:
+		return len(c.Checkpoints) > 0 && f.pin.position < c.Checkpoints[len(c.Checkpoints)-1].At
+	}
+}
+
+func (r *Reader) notePin(f *follower) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pinsDue[f] = struct{}{}
+}
+
+func (r *Reader) movePins() {
+	period := pinPeriod
+	if r.cfg.Hurry {
+		period = hurryPinPeriod
+	}
+	for {
+		select {
+		case <-time.After(period):
+		case <-r.ctx.Done():
+			return
+		}
+		r.mu.Lock()
+		due := r.pinsDue
+		r.pinsDue = map[*follower]struct{}{}
+		r.mu.Unlock()
+
+		var g errgroup.Group
+		g.SetLimit(maxCalls)
+		for f := range due {
+			g.Go(func() error { f.movePin(r.ctx); return nil })
+		}
+		_ = g.Wait()
+	}
+}
+
+// movePin renews the pin even where a snapshot in use keeps it from advancing:
+// that tells a reader which is busy from one which has stopped.
+func (f *follower) movePin(ctx context.Context) {
+	f.mu.Lock()
+	due, ended, pin, needed := f.pinDue(), f.ended, f.pin, f.through
+	if len(f.holds) > 0 {
+		needed = slices.Min(f.holds)
+	}
+	f.mu.Unlock()
+	switch {
+	case !due:
+	case ended:
+		ctx, cancel := context.WithTimeout(ctx, pinTimeout)
+		defer cancel()
+		// If this fails, the pin is evicted once it is in the way.
+		_, _ = f.reader.cfg.Log.Append(ctx, f.shard, shard.Encode(&shard.Evict{Reader: f.reader.cfg.Name, Renewed: pin.record}))
+	default:
+		f.setPin(ctx, needed, false)
+		f.reader.notePin(f)
+	}
+}
+
+func (f *follower) setPin(ctx context.Context, pos order.Position, starting bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
+	defer cancel()
+	a, err := f.reader.cfg.Log.Append(ctx, f.shard, shard.Encode(&shard.Pin{Reader: f.reader.cfg.Name, Position: pos}))
+	if err != nil {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.pin.position, f.pin.record = pos, a.Position
+	if starting {
+		f.pin.caughtUp = a.Position
+	}
+	return true
+}

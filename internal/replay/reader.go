@@ -1,0 +1,228 @@
+// Package replay follows shards. It pins a shard's log, loads a checkpoint,
+// replays what follows, and hands out snapshots that are as fresh as a quorum
+// says. After a gap or a digest that differs it starts again from a checkpoint.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// maxCalls bounds the shards that are starting, and those that are pinning.
+const maxCalls = 256
+
+// Config is what a Reader needs.
+type Config struct {
+	Log    log.Log
+	Blobs  blob.Store
+	Layout shard.Layout
+	// Name is the pin's owner. A node keeps it across restarts, so that it takes
+	// over its old pins.
+	Name string
+	// Hurry moves pins several times a second instead of every few seconds.
+	Hurry bool
+	// Changed, if set, is called after records have changed a shard's catalog.
+	// It must not block.
+	Changed func(order.Shard)
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Reader follows any number of shards. An idle one costs no goroutine.
+type Reader struct {
+	cfg      Config
+	ctx      context.Context
+	close    context.CancelFunc
+	work     sync.WaitGroup
+	starting chan struct{}
+
+	replayed prometheus.Counter
+	restarts *prometheus.CounterVec
+	loads    *prometheus.CounterVec
+
+	mu        sync.Mutex
+	followers map[order.Shard]*follower
+	// pinsDue has the followers whose pins may need a record.
+	pinsDue map[*follower]struct{}
+}
+
+// New returns a reader that follows nothing yet. Close it.
+func New(cfg Config) *Reader {
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	metrics := promauto.With(cfg.Metrics)
+	r := &Reader{
+		cfg: cfg, starting: make(chan struct{}, maxCalls),
+		followers: map[order.Shard]*follower{}, pinsDue: map[*follower]struct{}{},
+		replayed: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "shardlog_replayed_records_total", Help: "Log records replayed."}),
+		restarts: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlog_replay_restarts_total", Help: "Shards started again from a checkpoint."}, []string{"reason"}),
+		loads: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlog_checkpoint_loads_total", Help: "Tries to load a shard's starting state."}, []string{"outcome"}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlog_followed_shards", Help: "Shards that this node replays."},
+		func() float64 { return float64(len(r.Following())) })
+	r.ctx, r.close = context.WithCancel(context.Background())
+	r.work.Go(r.movePins)
+	return r
+}
+
+// Close stops following. Pins stay until the node returns or is evicted.
+func (r *Reader) Close() {
+	r.mu.Lock()
+	r.close()
+	followers := slices.Collect(maps.Values(r.followers))
+	r.mu.Unlock()
+	for _, f := range followers {
+		f.end()
+	}
+	r.work.Wait()
+}
+
+// spawn runs work in the background, unless the reader is closed.
+func (r *Reader) spawn(work func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() == nil {
+		r.work.Go(work)
+	}
+}
+
+// Follow starts following a shard, if the reader does not already.
+func (r *Reader) Follow(s order.Shard) { r.follower(s) }
+
+func (r *Reader) follower(s order.Shard) *follower {
+	r.mu.Lock()
+	f, known := r.followers[s]
+	if !known {
+		f = &follower{reader: r, shard: s}
+		r.followers[s] = f
+	}
+	r.mu.Unlock()
+	if !known {
+		r.spawn(func() { f.start(0) })
+	}
+	return f
+}
+
+// Following lists the shards being followed.
+func (r *Reader) Following() []order.Shard {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Keys(r.followers))
+}
+
+// Drop stops following a shard and gives up its pin.
+func (r *Reader) Drop(s order.Shard) {
+	r.mu.Lock()
+	f := r.followers[s]
+	delete(r.followers, s)
+	r.mu.Unlock()
+	if f != nil {
+		f.end()
+		r.notePin(f)
+	}
+}
+
+// Snapshot is a dataset as it stood in one shard at one position.
+type Snapshot struct {
+	shard.Dataset
+	Position order.Position
+	// Time is the stamp of the last record.
+	Time order.Time
+	from *follower
+}
+
+// Release lets the snapshot's blocks be collected. Call it exactly once. Until
+// then they go only if the reader is evicted, and reading them is then an error.
+func (s *Snapshot) Release() { s.from.release(s.Position) }
+
+// Fresh returns a snapshot that covers every record committed before the call.
+// So it is never behind one that any node returned before the call, either.
+func (r *Reader) Fresh(ctx context.Context, s order.Shard, id shard.DatasetID) (*Snapshot, error) {
+	r.Follow(s)
+	committed, err := r.cfg.Log.Committed(ctx, s)
+	if err != nil {
+		return nil, fmt.Errorf("shard %d: %w", s, err)
+	}
+	return r.AtLeast(ctx, s, id, committed)
+}
+
+// AtLeast returns a snapshot at or above a committed position.
+func (r *Reader) AtLeast(ctx context.Context, s order.Shard, id shard.DatasetID, pos order.Position) (snap *Snapshot, err error) {
+	err = r.await(ctx, s, pos, func(f *follower) {
+		snap = &Snapshot{f.catalog.Dataset(id), f.through, f.catalog.Time, f}
+		f.holds = append(f.holds, f.through)
+	})
+	return snap, err
+}
+
+// Await returns once the shard has been replayed up to a committed position.
+func (r *Reader) Await(ctx context.Context, s order.Shard, pos order.Position) error {
+	return r.await(ctx, s, pos, func(*follower) {})
+}
+
+func (r *Reader) await(ctx context.Context, s order.Shard, pos order.Position, then func(*follower)) error {
+	for r.ctx.Err() == nil {
+		if err := r.follower(s).await(ctx, pos, then); !errors.Is(err, errEnded) {
+			return err
+		}
+	}
+	return errEnded
+}
+
+// Peek shows look a followed shard's catalog as it is, with no I/O, and reports
+// whether there was one. look may keep the catalog's snapshots but not itself.
+func (r *Reader) Peek(s order.Shard, look func(*shard.Catalog)) bool {
+	r.mu.Lock()
+	f := r.followers[s]
+	r.mu.Unlock()
+	if f == nil {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.catalog != nil {
+		look(f.catalog)
+	}
+	return f.catalog != nil
+}
+
+// Image is a catalog as it stood at a mark, found equal to the log's own.
+type Image struct {
+	At     order.Position
+	Bytes  []byte
+	Digest shard.Digest
+}
+
+// Mark appends a mark, and returns the image at it or at a later one.
+func (r *Reader) Mark(ctx context.Context, s order.Shard) (Image, error) {
+	var image Image
+	f := r.follower(s)
+	f.capture(&image)
+	marked, err := r.cfg.Log.Append(ctx, s, shard.Encode(&shard.Mark{}))
+	if err == nil {
+		err = r.Await(ctx, s, marked.Position)
+	}
+	f.capture(nil)
+	if err == nil && image.At < marked.Position {
+		err = fmt.Errorf("shard %d: replay started again beyond the mark", s)
+	}
+	return image, err
+}

@@ -1,0 +1,114 @@
+package replay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	askTimeout   = 3 * time.Second
+	loadTimeout  = 5 * time.Second
+	imageTimeout = 30 * time.Second
+)
+
+// start tries until the follower has a catalog and a subscription, or has ended.
+func (f *follower) start(delay time.Duration) {
+	r := f.reader
+	for ; ; delay = restartAfter {
+		select {
+		case <-time.After(delay):
+		case <-r.ctx.Done():
+			return
+		}
+		r.starting <- struct{}{}
+		catalog, err := f.load(r.ctx)
+		<-r.starting
+
+		f.mu.Lock()
+		ended := f.ended
+		if f.failure = err; err == nil && !ended {
+			f.catalog, f.through = catalog, catalog.Position
+			f.wake()
+		}
+		after := f.through
+		f.mu.Unlock()
+		if err != nil && !ended {
+			continue
+		}
+		r.notePin(f)
+		if ended {
+			return
+		}
+
+		stop := r.cfg.Log.Follow(f.shard, after, func(page log.Page, err error) { f.deliver(catalog, page, err) })
+		f.mu.Lock()
+		current := f.catalog == catalog
+		if current {
+			f.stop = stop
+		}
+		f.mu.Unlock()
+		if !current {
+			stop()
+		} else if after > 0 && r.cfg.Changed != nil {
+			r.cfg.Changed(f.shard)
+		}
+		return
+	}
+}
+
+func (f *follower) askStart(ctx context.Context) (q shard.AskStart, err error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	_, err = shard.Ask(ctx, f.reader.cfg.Log, f.shard, &q)
+	return q, err
+}
+
+// load returns the newest starting state that can be read.
+func (f *follower) load(ctx context.Context) (*shard.Catalog, error) {
+	cfg := f.reader.cfg
+	start, err := f.askStart(ctx)
+	// Pinning keeps collection from taking the checkpoint while it is read. It is
+	// only for progress, so a log that cannot take appends does not stop reads.
+	if err == nil && !start.Untouched && f.setPin(ctx, 0, true) {
+		start, err = f.askStart(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, checkpoint := range slices.Backward(start.Checkpoints[max(0, len(start.Checkpoints)-2):]) {
+		catalog, err := f.loadCheckpoint(ctx, checkpoint)
+		if err == nil {
+			f.reader.loads.WithLabelValues("loaded").Inc()
+			return catalog, nil
+		}
+		f.reader.loads.WithLabelValues("unreadable").Inc()
+		cfg.Logger.Warn("cannot read a checkpoint", "shard", f.shard, "position", checkpoint.At, "error", err)
+	}
+	if start.Floor == 0 {
+		return shard.NewCatalog(cfg.Layout, f.shard), nil
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
+	defer cancel()
+	var q shard.AskImage
+	if _, err := shard.Ask(ctx, cfg.Log, f.shard, &q); err != nil {
+		return nil, err
+	}
+	f.reader.loads.WithLabelValues("from_log").Inc()
+	return shard.LoadCatalog(cfg.Layout, f.shard, q.Image, q.Digest)
+}
+
+func (f *follower) loadCheckpoint(ctx context.Context, checkpoint shard.Checkpoint) (*shard.Catalog, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	image, err := f.reader.cfg.Blobs.Get(ctx, checkpoint.Blob.Name(f.shard), 0, blob.ToEnd)
+	if err != nil {
+		return nil, err
+	}
+	return shard.LoadCatalog(f.reader.cfg.Layout, f.shard, image, checkpoint.Digest)
+}
