@@ -1,0 +1,209 @@
+package engine
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// maxSearches is the longest IN list that is searched for string by string.
+const maxSearches = 8
+
+// comparison is the fast predicate for a field against constants: a range of
+// numbers, times or booleans, or a few strings. It decides the rows of one
+// column, and leaves the field's other columns to the general predicate.
+type comparison struct {
+	general      evaluated
+	slot         int
+	of           value.Type
+	lower, upper bound
+	strings      []string
+	outside      bool // passes the values that do not match
+
+	// The rest is for the current block.
+	index  int // of the column, or -1 if none is of the right type
+	mixed  bool
+	column *block.Column
+	codes  codeRange
+	// matches is the ascending places of the strings in a Direct column.
+	matches []int
+}
+
+func newComparison(general evaluated) (*comparison, bool) {
+	e := general.expr
+	if e.Op != sql.OpIn && (e.Op < sql.OpEq || e.Op > sql.OpGe) || len(e.Args) < 2 ||
+		e.Args[0].Op != sql.OpSlot || e.Args[1].Op != sql.OpConst {
+		return nil, false
+	}
+	v := e.Args[1].Value
+	c := &comparison{general: general, slot: e.Args[0].Slot, of: v.Type(), outside: (e.Op == sql.OpNe) == general.want}
+	switch {
+	case c.of == value.TypeString:
+		for _, arg := range e.Args[1:] {
+			if arg.Value.Kind() != value.KindString {
+				return nil, false
+			}
+			c.strings = append(c.strings, arg.Value.Str())
+		}
+		return c, len(c.strings) <= maxSearches && (e.Op == sql.OpIn || e.Op == sql.OpEq || e.Op == sql.OpNe)
+	case len(e.Args) > 2 || v.IsNull() || v.Kind() == value.KindBig:
+		return nil, false
+	case e.Op == sql.OpLt || e.Op == sql.OpLe:
+		c.upper = bound{v, e.Op == sql.OpLe}
+	case e.Op == sql.OpGt || e.Op == sql.OpGe:
+		c.lower = bound{v, e.Op == sql.OpGe}
+	default:
+		c.lower, c.upper = bound{v, true}, bound{v, true}
+	}
+	return c, true
+}
+
+var typeOfColumn = [...]value.Type{block.Time: value.TypeTime, block.Bool: value.TypeBool,
+	block.Int: value.TypeNumber, block.Float: value.TypeNumber, block.String: value.TypeString}
+
+func (c *comparison) bind(s *scanner) outlook {
+	c.general.memo.forget()
+	f := &s.fields[c.slot]
+	c.index, c.column, c.mixed = -1, nil, f.end-f.first > 1
+	quiet, most, passing, open := true, 0, 0, false
+	for i := f.first; i < f.end; i++ {
+		info := s.Header.Info(i)
+		if typeOfColumn[info.Kind] != c.of {
+			quiet = false
+			continue
+		}
+		if info.Count > most {
+			c.index, most = i, info.Count
+		}
+		switch c.judge(&info) {
+		case everyRow:
+			passing += info.Count
+		case someRows:
+			open = true
+		}
+	}
+	if quiet && !open && (passing == 0 || passing == s.Header.Rows) {
+		return decided(passing > 0)
+	}
+	return outlook{quiet: quiet}
+}
+
+// judge says how many of a column's values pass, going by its least and greatest.
+func (c *comparison) judge(info *block.ColumnInfo) share {
+	var least, greatest value.Value
+	switch info.Kind {
+	case block.String:
+		return someRows
+	case block.Time:
+		least, greatest = value.Time(info.MinInt), value.Time(info.MaxInt)
+	case block.Bool:
+		least, greatest = value.Bool(info.MinInt == 1), value.Bool(info.MaxInt == 1)
+	case block.Int:
+		least, greatest = value.Int(info.MinInt), value.Int(info.MaxInt)
+	case block.Float:
+		least, greatest = value.Float(info.MinFloat), value.Float(info.MaxFloat)
+	}
+	switch {
+	case !c.lower.admits(greatest, 1) || !c.upper.admits(least, -1):
+		return decided(c.outside).keeps
+	case c.lower.admits(least, 1) && c.upper.admits(greatest, -1):
+		return decided(!c.outside).keeps
+	}
+	return someRows
+}
+
+// prepare fetches the column and finds what to look for in it.
+func (c *comparison) prepare(s *scanner) bool {
+	if !s.load(c.general.expr.Slots) {
+		return false
+	}
+	f := &s.fields[c.slot]
+	column := f.columns[c.index-f.first]
+	c.column, c.codes = column, noCodes
+	switch {
+	case column.Direct:
+		c.findMatches(s)
+	case column.Kind == block.String && len(c.strings) > 1:
+		c.index = -1 // The memo is as quick as anything for several codes.
+	case column.Kind == block.String:
+		if code := column.Dict.Index(c.strings[0], 0); code >= 0 {
+			c.codes = codeRange{lo: uint64(code), hi: uint64(code)}
+		}
+	case column.Floats == nil:
+		c.codes = codesBetween(column, c.lower, c.upper)
+	}
+	c.codes.outside = c.outside
+	return true
+}
+
+func (c *comparison) findMatches(s *scanner) {
+	from, _ := c.column.Index(s.from)
+	to, _ := c.column.Index(s.to)
+	c.matches = c.matches[:0]
+	for _, want := range c.strings {
+		for i := c.column.Dict.Index(want, from); i >= 0 && i < to; i = c.column.Dict.Index(want, i+1) {
+			c.matches = append(c.matches, i)
+		}
+	}
+	slices.Sort(c.matches)
+}
+
+func (c *comparison) keep(s *scanner, rows selection) selection {
+	if c.index >= 0 && c.column == nil && !c.prepare(s) {
+		return nil
+	}
+	if c.index < 0 {
+		return c.general.keep(s, rows)
+	}
+	l := s.locate(c.column, rows)
+	passed := c.keepLocated(s, l)
+	if !c.mixed || len(l.rows) == len(rows) {
+		return passed
+	}
+	others := c.general.keep(s, s.without(rows, l.rows))
+	if len(others) == 0 {
+		return passed
+	}
+	return s.without(rows, s.without(s.without(rows, passed), others))
+}
+
+func (c *comparison) keepLocated(s *scanner, l located) selection {
+	switch {
+	case len(l.rows) == 0:
+		return nil
+	case c.column.Floats != nil:
+		return s.keepFloats(l, c.lower.float(1), c.upper.float(-1), c.outside)
+	case !c.column.Direct:
+		return s.keepCodes(l, c.codes)
+	}
+	out := s.buffer()[:0]
+	next, _ := slices.BinarySearch(c.matches, l.first)
+	for _, match := range c.matches[next:] {
+		if match-l.first >= chunkRows {
+			break
+		}
+		i, selected := slices.BinarySearch(l.at, uint16(match-l.first))
+		if selected && (len(out) == 0 || out[len(out)-1] != l.rows[i]) {
+			out = append(out, l.rows[i])
+		}
+	}
+	if c.outside {
+		return s.without(l.rows, out)
+	}
+	return out
+}
+
+// float returns the outermost float64 that a bound on numbers admits.
+func (b bound) float(side int) float64 {
+	if b.value.IsNull() {
+		return math.Inf(-side)
+	}
+	f := b.value.Float()
+	if !b.admits(value.Float(f), side) {
+		return math.Nextafter(f, math.Inf(side))
+	}
+	return f
+}

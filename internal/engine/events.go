@@ -1,0 +1,402 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"unsafe"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// timeOrder says whether time is the first thing that events are sorted by.
+type timeOrder uint8
+
+const (
+	notByTime timeOrder = iota
+	newestFirst
+	oldestFirst
+)
+
+// event is a row of a plan that is not grouped. Events sort by order, then
+// newest first, then by data, so which of them a LIMIT keeps is always the same.
+type event struct {
+	order []value.Value // for ORDER BY
+	time  int64
+	// data is the values of the plan's keys and then, for *, a name and a value
+	// for each field, by name. Until it is filled in, row says where to look.
+	data   []byte
+	row    int
+	filled bool
+}
+
+func (e *event) size() int {
+	n := int(unsafe.Sizeof(*e)) + cap(e.data)
+	for _, v := range e.order {
+		n += v.Size()
+	}
+	return n
+}
+
+// events is the state of a plan that is not grouped: the first events in its
+// order, as many as OFFSET and LIMIT need. A scan reads only the columns that
+// it sorts by until it knows which of a block's rows it will keep.
+type events struct {
+	partial *Partial
+	plan    *sql.Plan
+	needed  int
+	byTime  timeOrder
+	// orderKeys is the plan's keys that ORDER BY reads.
+	orderKeys []int
+
+	kept  []event
+	bytes int
+	// bar is the last of needed events, once there have been that many.
+	bar    event
+	hasBar bool
+	// tidy is how many were kept when they were last trimmed.
+	tidy int
+
+	keys, order []value.Value // scratch
+}
+
+func newEvents(p *Partial) *events {
+	plan := p.plan
+	e := &events{partial: p, plan: plan, needed: rowsNeeded(plan), byTime: newestFirst,
+		keys: make([]value.Value, len(plan.Keys)), order: make([]value.Value, len(plan.OrderBy))}
+	for _, key := range plan.OrderBy {
+		e.orderKeys = append(e.orderKeys, key.Expr.Slots...)
+	}
+	slices.Sort(e.orderKeys)
+	e.orderKeys = slices.Compact(e.orderKeys)
+	if len(plan.OrderBy) > 0 {
+		switch first := plan.OrderBy[0]; {
+		case first.Expr.Op != sql.OpSlot || !plan.Keys[first.Expr.Slot].IsTime():
+			e.byTime = notByTime
+		case !first.Desc:
+			e.byTime = oldestFirst
+		}
+	}
+	return e
+}
+
+func (e *events) size() int { return e.bytes }
+
+func (e *events) reset() {
+	clear(e.kept)
+	e.kept, e.bytes, e.bar, e.hasBar, e.tidy = e.kept[:0], 0, event{}, false, 0
+}
+
+func (e *events) wanted() sql.Range {
+	r := sql.AllTime
+	switch {
+	case e.needed == 0:
+		return sql.NoTime
+	case e.hasBar && e.byTime == newestFirst:
+		r.Min = e.bar.time
+	case e.hasBar && e.byTime == oldestFirst:
+		r.Max = e.bar.time
+	}
+	return r
+}
+
+// compareHeads compares all but the events' data.
+func (e *events) compareHeads(a, b event) int {
+	return cmp.Or(compareRows(e.plan.OrderBy, a.order, b.order), cmp.Compare(b.time, a.time))
+}
+
+// offer keeps an event, whose order is to be worked out from e.keys, unless
+// enough better ones are known.
+func (e *events) offer(next event, w *sql.Warnings) {
+	for i, key := range e.plan.OrderBy {
+		e.order[i] = key.Expr.Eval(e.keys, w)
+	}
+	if next.order = e.order; e.needed == 0 || e.hasBar && e.compareHeads(next, e.bar) > 0 {
+		return
+	}
+	next.order, next.data = slices.Clone(next.order), bytes.Clone(next.data)
+	for i, v := range next.order {
+		next.order[i] = own(v)
+	}
+	e.kept = append(e.kept, next)
+	e.bytes += next.size()
+}
+
+// crowded reports whether enough events have come since the last trim to pay for another.
+func (e *events) crowded() bool {
+	return len(e.kept) >= 2*max(e.needed, e.tidy)+16 || !e.hasBar && e.tidy < e.needed && len(e.kept) >= e.needed
+}
+
+// trim drops events that cannot be among the needed. Where their data must
+// decide, it can do so only if all are filled, and otherwise keeps them.
+func (e *events) trim(filled bool) {
+	slices.SortFunc(e.kept, func(a, b event) int {
+		if c := e.compareHeads(a, b); c != 0 || !filled {
+			return c
+		}
+		return bytes.Compare(a.data, b.data)
+	})
+	if e.plan.Distinct && filled {
+		e.kept = slices.CompactFunc(e.kept, func(a, b event) bool { return a.time == b.time && bytes.Equal(a.data, b.data) })
+	}
+	if len(e.kept) >= e.needed && e.needed > 0 && (filled || !e.plan.Distinct) {
+		e.bar, e.hasBar = e.kept[e.needed-1], true
+		end := e.needed
+		for !filled && end < len(e.kept) && e.compareHeads(e.kept[end], e.bar) == 0 {
+			end++
+		}
+		e.kept = slices.Delete(e.kept, end, len(e.kept))
+	}
+	e.tidy, e.bytes = len(e.kept), 0
+	for i := range e.kept {
+		e.bytes += e.kept[i].size()
+	}
+}
+
+func (e *events) scan(s *scanner, filter predicate) {
+	if s.span = s.span.Intersect(e.wanted()); s.span.Empty() {
+		return
+	}
+	start := len(e.kept) // Those before it are filled, until a trim mixes them up.
+	s.each(filter, e.byTime != oldestFirst, func(rows selection) bool {
+		more := e.offerRows(s, rows, &start)
+		// Too many ties, or repeats, that only their data can sort out.
+		if e.tidy > e.needed+chunkRows && e.fill(s, start) {
+			e.trim(true)
+			start = len(e.kept)
+		}
+		return e.partial.charge(0) && more
+	})
+	if len(e.kept) > max(e.needed, start) {
+		e.trim(false)
+		start = 0
+	}
+	if start < len(e.kept) && e.fill(s, start) && len(e.kept) >= e.needed {
+		e.trim(true)
+	}
+}
+
+// offerRows reports whether any later chunk could have an event to keep.
+func (e *events) offerRows(s *scanner, rows selection, start *int) bool {
+	time := s.column(timeColumn)
+	for _, key := range e.orderKeys {
+		s.load(e.plan.Keys[key].Slots)
+	}
+	if s.err != nil {
+		return false
+	}
+	rows = e.dropHopeless(s, rows)
+	wanted := e.wanted()
+	for i := range rows {
+		r := rows[i]
+		if e.byTime != oldestFirst {
+			r = rows[len(rows)-1-i]
+		}
+		row := s.base + int(r)
+		t := time.Int(row)
+		if !wanted.Contains(t) {
+			if s.Header.Sorted {
+				return false
+			}
+			continue
+		}
+		for _, key := range e.orderKeys {
+			e.keys[key] = s.eval(e.plan.Keys[key], r)
+		}
+		if e.offer(event{time: t, row: row}, &s.warnings); e.crowded() {
+			e.trim(false)
+			*start, wanted = 0, e.wanted()
+		}
+	}
+	return true
+}
+
+// dropHopeless is a shortcut for the slowest requests and the like: when events
+// sort first by a field, it drops the rows whose number is worse than the bar's.
+func (e *events) dropHopeless(s *scanner, rows selection) selection {
+	if !e.hasBar || e.byTime != notByTime || len(e.orderKeys) != 1 || len(e.plan.OrderBy) != 1 {
+		return rows
+	}
+	first, key := e.plan.OrderBy[0], e.plan.Keys[e.orderKeys[0]]
+	if first.Expr.Op != sql.OpSlot || key.Op != sql.OpSlot || !e.bar.order[0].IsNumber() {
+		return rows
+	}
+	lower, upper := bound{value: e.bar.order[0]}, bound{}
+	if first.Desc {
+		lower, upper = upper, lower
+	}
+	for _, c := range s.fields[key.Slot].parts() {
+		switch {
+		case typeOfColumn[c.Kind] != value.TypeNumber:
+		case c.Floats != nil:
+			rows = s.without(rows, s.keepFloats(s.locate(c, rows), lower.float(1), upper.float(-1), false))
+		default:
+			rows = s.without(rows, s.keepCodes(s.locate(c, rows), codesBetween(c, lower, upper)))
+		}
+	}
+	return rows
+}
+
+// fill reads the data of the events from start on that lack it, a column at a
+// time, and reports whether it could.
+func (e *events) fill(s *scanner, start int) bool {
+	var empty []*event
+	for i := start; i < len(e.kept); i++ {
+		if !e.kept[i].filled {
+			empty = append(empty, &e.kept[i])
+		}
+	}
+	if len(empty) == 0 || e.partial.err != nil {
+		return e.partial.err == nil
+	}
+	// each appends to every event's data, keeping within the budget.
+	each := func(appendTo func(data []byte, row int) []byte) {
+		for i, ev := range empty {
+			before := cap(ev.data)
+			ev.data, ev.filled = appendTo(ev.data, ev.row), true
+			e.bytes += cap(ev.data) - before
+			if i%64 == 0 {
+				if e.partial.fail(s.ctx.Err()); !e.partial.charge(0) {
+					s.err = e.partial.err
+					return
+				}
+			}
+		}
+	}
+	base := s.base
+	for _, key := range e.plan.Keys {
+		if s.load(key.Slots) {
+			each(func(data []byte, row int) []byte {
+				s.base = row
+				return s.appendValue(data, key, 0)
+			})
+		}
+	}
+	s.base = base
+	for i := timeColumn + 1; e.plan.Star && i < s.Header.NumColumns(); i++ {
+		c, name := s.column(i), s.Header.Info(i).Name
+		if c == nil {
+			break
+		}
+		each(func(data []byte, row int) []byte {
+			if at, ok := c.Index(row); ok {
+				return s.appendValueAt(value.AppendBinary(data, value.String(name)), c, at)
+			}
+			return data
+		})
+	}
+	for _, ev := range empty {
+		ev.filled = true // also if the plan wants nothing of it
+	}
+	return s.err == nil
+}
+
+func (e *events) append(dst []byte, _ bool) []byte {
+	if len(e.kept) > e.needed {
+		e.trim(true)
+	}
+	dst = wire.AppendUvarint(dst, len(e.kept))
+	for i := range e.kept {
+		dst = wire.AppendBytes(wire.AppendUint64(dst, uint64(e.kept[i].time)), e.kept[i].data)
+	}
+	return dst
+}
+
+// decode sets e.keys from an event's data, and calls field for each field of *.
+func (e *events) decode(data []byte, field func(name string, v value.Value)) (ok bool) {
+	for i := range e.keys {
+		if e.keys[i], data, ok = readValue(data); !ok {
+			return false
+		}
+	}
+	for len(data) > 0 && field != nil {
+		var name, v value.Value
+		if name, data, ok = readValue(data); !ok || name.Kind() != value.KindString {
+			return false
+		}
+		if v, data, ok = readValue(data); !ok {
+			return false
+		}
+		field(name.Str(), v)
+	}
+	return true
+}
+
+func (e *events) merge(in *input) {
+	var check func(string, value.Value)
+	if !in.trusted {
+		check = func(string, value.Value) {}
+	}
+	for i := range in.Count(9) {
+		next := event{time: int64(in.Uint64()), data: in.Bytes(), filled: true}
+		if !e.wanted().Contains(next.time) {
+			continue
+		}
+		if !e.decode(next.data, check) || i%64 == 63 && !e.partial.charge(0) {
+			in.Fail()
+			return
+		}
+		if e.offer(next, &e.partial.warnings); e.crowded() {
+			e.trim(true)
+		}
+	}
+}
+
+func (e *events) finish(ctx context.Context, out *output) error {
+	e.trim(true)
+	// Trimming has dropped the repeats, so the offset can be taken at once.
+	kept := e.kept[min(out.offset, int64(len(e.kept))):]
+	out.offset = 0
+	places := e.layOut(kept, out)
+	star := make([]value.Value, 1+len(places))
+	for i := range kept {
+		if err := out.check(ctx, uint32(i), 0); err != nil {
+			return err
+		}
+		clear(star)
+		star[0] = value.Time(kept[i].time)
+		e.decode(kept[i].data, func(name string, v value.Value) { star[places[name]] = v })
+		row := make([]value.Value, 0, len(out.Columns))
+		for _, c := range e.plan.Columns {
+			if c.Expr == nil {
+				row = append(row, star...)
+			} else {
+				row = append(row, c.Expr.Eval(e.keys, &out.warnings))
+			}
+		}
+		out.add(row)
+	}
+	return nil
+}
+
+// layOut sets the columns of a plan with *, and returns each field's place
+// among those that * stands for.
+func (e *events) layOut(kept []event, out *output) map[string]int {
+	if !e.plan.Star {
+		return nil
+	}
+	places := map[string]int{}
+	for _, name := range out.shape.Fields {
+		places[name] = 0
+	}
+	for i := range kept {
+		e.decode(kept[i].data, func(name string, _ value.Value) { places[name] = 0 })
+	}
+	delete(places, sql.TimeField)
+	star := []ResultColumn{{sql.TimeField, value.TypeTime}}
+	for _, name := range slices.Sorted(maps.Keys(places)) {
+		places[name], star = len(star), append(star, ResultColumn{Name: name})
+	}
+	for _, c := range e.plan.Columns {
+		if c.Expr == nil {
+			out.Columns = append(out.Columns, star...)
+		} else {
+			out.Columns = append(out.Columns, ResultColumn{c.Name, c.Expr.Type})
+		}
+	}
+	return places
+}

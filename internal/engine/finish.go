@@ -1,0 +1,158 @@
+package engine
+
+import (
+	"context"
+	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// Result is an answer's columns, rows and warnings.
+type Result struct {
+	Columns  []ResultColumn
+	Rows     [][]value.Value
+	Warnings []string
+}
+
+// ResultColumn describes a column. Its Type is TypeAny if the values are of
+// several types, or if there are none and the query does not settle it.
+type ResultColumn struct {
+	Name string
+	Type value.Type
+}
+
+// Shape is what Finish needs besides the plan.
+type Shape struct {
+	// MaxRows is the most rows that the result may have, or zero for any number.
+	MaxRows int
+	// Fields are the dataset's, which * lists even if no returned event has them.
+	Fields []string
+}
+
+// Finish returns the plan's result over all that the partial holds. Rows that
+// ORDER BY leaves tied are ordered by their keys if they are groups, and newest
+// first if they are events. The result shares the partial's memory and stays
+// charged to it, so Release is the only call that may follow.
+func (p *Partial) Finish(ctx context.Context, shape Shape) (*Result, error) {
+	if p.plan.Dataset == "" {
+		b, err := loneEvent()
+		if p.fail(err); err == nil {
+			p.fail(p.Scan(ctx, Block{Header: b.Header, Columns: b}, p.plan.Range))
+		}
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	out := &output{partial: p, shape: shape, warnings: p.warnings, offset: p.plan.Offset}
+	out.Rows = [][]value.Value{}
+	if !p.plan.Star {
+		for _, c := range p.plan.Columns {
+			out.Columns = append(out.Columns, ResultColumn{c.Name, c.Expr.Type})
+		}
+	}
+	p.fail(p.state.finish(ctx, out))
+	p.fail(tooLarge(out.warnings))
+	if !p.charge(out.bytes) {
+		return nil, p.err
+	}
+	out.settleTypes()
+	out.Warnings = p.plan.Explain(out.warnings)
+	return &out.Result, nil
+}
+
+// loneEvent is what a SELECT without FROM scans.
+var loneEvent = sync.OnceValues(func() (*block.Block, error) {
+	data, err := block.Build([]block.Row{{}}, block.Fast)
+	if err != nil {
+		return nil, err
+	}
+	return block.Open(data)
+})
+
+// output takes sorted rows and applies DISTINCT, OFFSET and LIMIT.
+type output struct {
+	Result
+	partial  *Partial
+	shape    Shape
+	warnings sql.Warnings
+	offset   int64 // rows still to pass over
+	bytes    int
+	seen     map[string]struct{}
+	key      []byte
+}
+
+// check says whether to go on at the given step of a loop, which is using
+// scratch bytes. Aggregates can be slow to work out, so it looks often.
+func (o *output) check(ctx context.Context, step uint32, scratch int) error {
+	if step%64 != 0 || !o.partial.charge(o.bytes+scratch) {
+		return o.partial.err
+	}
+	return ctx.Err()
+}
+
+func (o *output) full() bool { return int64(len(o.Rows)) == o.partial.plan.Limit }
+
+// skip passes over the next row, if that can be done without looking at it.
+func (o *output) skip() bool {
+	if o.offset == 0 || o.partial.plan.Distinct {
+		return false
+	}
+	o.offset--
+	return true
+}
+
+func (o *output) add(row []value.Value) {
+	if o.partial.plan.Distinct && o.repeats(row) {
+		return
+	}
+	if o.offset > 0 {
+		o.offset--
+		return
+	}
+	if most := o.shape.MaxRows; most > 0 && len(o.Rows) == most {
+		o.partial.fail(fault.New(fault.QueryTooLarge, "the result has more than %d rows; add a LIMIT or narrow the query", most))
+		return
+	}
+	for _, v := range row {
+		o.bytes += v.Size()
+	}
+	o.Rows = append(o.Rows, row)
+}
+
+func (o *output) repeats(row []value.Value) bool {
+	o.key = o.key[:0]
+	for _, v := range row {
+		o.key = value.AppendKey(o.key, v)
+	}
+	if _, ok := o.seen[string(o.key)]; ok {
+		return true
+	}
+	if o.seen == nil {
+		o.seen = map[string]struct{}{}
+	}
+	o.seen[string(o.key)] = struct{}{}
+	o.bytes += len(o.key) + 32
+	return false
+}
+
+// settleTypes gives a column that could hold anything the type of its values,
+// if they have just one.
+func (o *output) settleTypes() {
+	for i := range o.Columns {
+		c := &o.Columns[i]
+		if c.Type != value.TypeAny {
+			continue
+		}
+		for _, row := range o.Rows {
+			if t := row[i].Type(); c.Type == value.TypeAny {
+				c.Type = t
+			} else if t != value.TypeAny && t != c.Type {
+				c.Type = value.TypeAny
+				break
+			}
+		}
+	}
+}

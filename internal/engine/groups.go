@@ -1,0 +1,178 @@
+package engine
+
+import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// groups is the state of a plan with GROUP BY or aggregates. A group is known
+// by its key's number in the table. A plan with no keys always has group 0.
+type groups struct {
+	partial    *Partial
+	table      keyTable
+	memo       memo
+	aggregates []aggregate
+	ids        []uint32 // scratch for merge
+}
+
+// aggregate is one of the plan's, with its FILTER.
+type aggregate struct {
+	aggregator
+	filter predicate
+	keeps  share // of the current block
+}
+
+func newGroups(p *Partial) *groups {
+	g := &groups{partial: p, memo: newMemo(p.plan.Keys...), aggregates: make([]aggregate, len(p.plan.Aggs))}
+	for i, agg := range p.plan.Aggs {
+		g.aggregates[i] = aggregate{aggregator: newAggregator(p, agg), filter: compileFilter(agg.Filter)}
+	}
+	g.grow()
+	return g
+}
+
+func (g *groups) keyed() bool { return len(g.partial.plan.Keys) > 0 }
+
+func (g *groups) len() int {
+	if g.keyed() {
+		return g.table.len()
+	}
+	return 1
+}
+
+// grow gives every aggregate a state for each group.
+func (g *groups) grow() {
+	for _, a := range g.aggregates {
+		a.grow(g.len())
+	}
+}
+
+func (g *groups) reset() {
+	g.table.reset()
+	for _, a := range g.aggregates {
+		a.reset()
+	}
+	g.grow()
+}
+
+func (g *groups) size() int {
+	n := g.table.size()
+	for _, a := range g.aggregates {
+		n += a.size()
+	}
+	return n
+}
+
+func (g *groups) scan(s *scanner, filter predicate) {
+	bound := false
+	s.each(filter, false, func(rows selection) bool {
+		if !bound {
+			g.bind(s)
+			bound = true
+		}
+		g.add(s, rows)
+		return g.partial.charge(0)
+	})
+}
+
+func (g *groups) bind(s *scanner) {
+	g.memo.forget()
+	for i := range g.aggregates {
+		a := &g.aggregates[i]
+		if a.keeps = everyRow; a.filter != nil {
+			a.keeps = a.filter.bind(s).keeps
+		}
+		a.bind()
+	}
+}
+
+func (g *groups) add(s *scanner, rows selection) {
+	var groupOf *perRow
+	if g.keyed() {
+		groupOf = &s.groupOf
+		ok := g.memo.classify(s, rows, groupOf, func(fresh selection) {
+			s.internRows(g.partial, &g.table, g.partial.plan.Keys, fresh, groupOf)
+			g.grow()
+		})
+		if !ok {
+			return
+		}
+	}
+	taken := s.taken
+	for i := range g.aggregates {
+		a, passed := &g.aggregates[i], rows
+		if a.keeps == someRows {
+			passed = a.filter.keep(s, rows)
+		}
+		if a.keeps != noRows && len(passed) > 0 && s.err == nil {
+			a.add(s, passed, groupOf)
+		}
+		s.taken = taken
+	}
+}
+
+func (g *groups) append(dst []byte, compact bool) []byte {
+	if g.keyed() {
+		dst = g.table.append(dst)
+	}
+	for _, a := range g.aggregates {
+		dst = a.append(dst, compact)
+	}
+	return dst
+}
+
+var onlyGroup = []uint32{0}
+
+func (g *groups) merge(in *input) {
+	p, ids := g.partial, onlyGroup
+	if g.keyed() {
+		g.ids = g.table.merge(p, in, len(p.plan.Keys), g.ids)
+		ids = g.ids
+	}
+	for _, a := range g.aggregates {
+		// Many groups may be new at once, so charge one aggregate at a time.
+		if a.grow(g.len()); in.Err() != nil || p.err != nil || len(ids) > batchKeys && !p.charge(0) {
+			return
+		}
+		a.merge(in, ids)
+	}
+}
+
+// finish works out, for each group, only what HAVING and ORDER BY need, and the
+// rest only for the groups that are returned.
+func (g *groups) finish(ctx context.Context, out *output) error {
+	plan := g.partial.plan
+	row := groupRow{groups: g, values: make([]value.Value, len(plan.Keys)+len(plan.Aggs))}
+	top := newTopGroups(plan)
+	for id := range uint32(g.len()) {
+		if err := out.check(ctx, id, top.size()); err != nil {
+			return err
+		}
+		row.moveTo(id)
+		if plan.Having == nil || row.eval(plan.Having, &out.warnings).Bool() {
+			top.offer(&row, &out.warnings)
+		}
+		if row.err != nil {
+			return row.err
+		}
+	}
+	for i, ranked := range top.sorted() {
+		if err := out.check(ctx, uint32(i), top.size()); err != nil || out.full() {
+			return err
+		}
+		if out.skip() {
+			continue
+		}
+		row.moveTo(ranked.group)
+		values := make([]value.Value, len(plan.Columns))
+		for c, column := range plan.Columns {
+			values[c] = row.eval(column.Expr, &out.warnings)
+		}
+		if row.err != nil {
+			return row.err
+		}
+		out.add(values)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package engine
+
+import (
+	"context"
+	"math/bits"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// RowSet is some of a block's rows: row r is bit r%64 of word r/64. It is either
+// nil, for no rows, or long enough for the whole block.
+type RowSet []uint64
+
+// Has reports whether row is in the set.
+func (s RowSet) Has(row int) bool { return s != nil && s[row>>6]>>(row&63)&1 != 0 }
+
+// Count is the number of rows in the set.
+func (s RowSet) Count() int {
+	n := 0
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// Hide returns b.Hidden plus the rows that match any of the conditions. It does
+// not change b.Hidden, and returns that very set if no other row matches.
+func Hide(ctx context.Context, b Block, conditions ...*sql.Condition) (RowSet, error) {
+	copied := false
+	for _, c := range conditions {
+		if !c.Range.Overlaps(b.Header.MinTime, b.Header.MaxTime) {
+			continue
+		}
+		s := newScanner(ctx, b, c.Fields, c.Range)
+		s.each(compileFilter(c.Filter), false, func(rows selection) bool {
+			if !copied {
+				hidden := make(RowSet, (b.Header.Rows+63)/64)
+				copy(hidden, b.Hidden)
+				b.Hidden, copied = hidden, true
+			}
+			for _, r := range rows {
+				row := s.base + int(r)
+				b.Hidden[row>>6] |= 1 << (row & 63)
+			}
+			return true
+		})
+		// A delete is already in the log and cannot be refused any more, so a
+		// string that grew too long counts as NULL here, on every node alike.
+		err := s.err
+		s.release()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return b.Hidden, nil
+}
+
+// AppendColumns appends the columns that scanning a block for plan may read, so
+// that a caller can fetch them together. It leaves out those that only * needs.
+func AppendColumns(dst []int, plan *sql.Plan, b Block, within sql.Range) []int {
+	h := b.Header
+	needsTime := !plan.Grouped || !within.Covers(h.MinTime, h.MaxTime)
+	for _, name := range plan.Fields {
+		if name == sql.TimeField {
+			needsTime = true
+			continue
+		}
+		for i, end := h.Find(name); i < end; i++ {
+			dst = append(dst, i)
+		}
+	}
+	if needsTime {
+		dst = append(dst, timeColumn)
+	}
+	return dst
+}

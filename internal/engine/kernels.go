@@ -1,0 +1,220 @@
+package engine
+
+import (
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// The loops that run once for every row. None branches on the data, and each
+// has a variant for rows without gaps where that was measured to pay. They are
+// kept from being inlined, which would cost them their registers.
+
+// bound is one end of a range of values. NULL leaves that end open.
+type bound struct {
+	value     value.Value
+	inclusive bool
+}
+
+// admits reports whether v, of the bound's type, is on the inner side of it.
+// side is 1 for a lower bound and -1 for an upper one.
+func (b bound) admits(v value.Value, side int) bool {
+	c, closed := value.Compare(v, b.value)
+	return !closed || c == side || c == 0 && b.inclusive
+}
+
+// codeRange is the codes from lo to hi inclusive, or if outside is set, all the
+// others. If lo is above hi there are none between them.
+type codeRange struct {
+	lo, hi  uint64
+	outside bool
+}
+
+var noCodes = codeRange{lo: 1}
+
+// codesBetween returns the codes of c whose values are within the bounds.
+func codesBetween(c *block.Column, lower, upper bound) codeRange {
+	first, last := uint64(0), c.MaxCode
+	if !lower.admits(valueOfCode(c, last), 1) || !upper.admits(valueOfCode(c, first), -1) {
+		return noCodes
+	}
+	for hi := last; first < hi && !lower.value.IsNull(); {
+		if mid := first + (hi-first)/2; lower.admits(valueOfCode(c, mid), 1) {
+			hi = mid
+		} else {
+			first = mid + 1
+		}
+	}
+	for lo := uint64(0); lo < last && !upper.value.IsNull(); {
+		if mid := last - (last-lo)/2; upper.admits(valueOfCode(c, mid), -1) {
+			lo = mid
+		} else {
+			last = mid - 1
+		}
+	}
+	return codeRange{lo: first, hi: last}
+}
+
+// keepCodes returns the rows whose code is in r.
+func (s *scanner) keepCodes(l located, r codeRange) selection {
+	if r.lo > r.hi {
+		return l.rows[:len(l.rows)*oneIf(r.outside)]
+	}
+	out := s.buffer()
+	switch codes := &l.column.Codes; {
+	case codes.U8 != nil:
+		return keepCodes(out, codes.U8[l.first:], l.rows, l.at, r)
+	case codes.U16 != nil:
+		return keepCodes(out, codes.U16[l.first:], l.rows, l.at, r)
+	case codes.U32 != nil:
+		return keepCodes(out, codes.U32[l.first:], l.rows, l.at, r)
+	default:
+		return keepCodes(out, codes.U64[l.first:], l.rows, l.at, r)
+	}
+}
+
+//go:noinline
+func keepCodes[T block.Uint](out *[chunkRows]uint16, codes []T, rows, at selection, r codeRange) selection {
+	// One unsigned comparison tests a range, which may wrap round to make the
+	// outside of another.
+	lo, width := r.lo, r.hi-r.lo
+	if r.outside {
+		if width+1 == 0 {
+			return nil
+		}
+		lo, width = r.hi+1, ^width-1
+	}
+	var n uint
+	if at.solid() {
+		for i, code := range codes[:len(rows)] {
+			out[n%chunkRows] = rows[i]
+			n += uint(oneIf(uint64(code)-lo <= width))
+		}
+		return out[:n]
+	}
+	for i, v := range at[:len(rows)] {
+		out[n%chunkRows] = rows[i]
+		n += uint(oneIf(uint64(codes[v])-lo <= width))
+	}
+	return out[:n]
+}
+
+// keepFloats returns the rows whose float is from lo to hi inclusive, or else those whose is not.
+func (s *scanner) keepFloats(l located, lo, hi float64, outside bool) selection {
+	out, n, flip := s.buffer(), 0, oneIf(outside)
+	floats := l.column.Floats[l.first:]
+	for i, v := range l.at {
+		out[n%chunkRows] = l.rows[i]
+		n += oneIf(floats[v] >= lo)&oneIf(floats[v] <= hi) ^ flip
+	}
+	return out[:n]
+}
+
+// addCodes adds offset + code*stride to the signature of each row.
+func addCodes(to *perRow, l located, offset, stride uint32) {
+	switch codes := &l.column.Codes; {
+	case codes.U8 != nil:
+		addCodesOf(to, codes.U8[l.first:], l.rows, l.at, offset, stride)
+	case codes.U16 != nil:
+		addCodesOf(to, codes.U16[l.first:], l.rows, l.at, offset, stride)
+	case codes.U32 != nil:
+		addCodesOf(to, codes.U32[l.first:], l.rows, l.at, offset, stride)
+	default:
+		addCodesOf(to, codes.U64[l.first:], l.rows, l.at, offset, stride)
+	}
+}
+
+//go:noinline
+func addCodesOf[T block.Uint](to *perRow, codes []T, rows, at selection, offset, stride uint32) {
+	if rows.solid() && at.solid() {
+		to := to[:len(rows)]
+		for i, code := range codes[:len(to)] {
+			to[i] += offset + uint32(code)*stride
+		}
+		return
+	}
+	for i, v := range at[:len(rows)] {
+		to[rows[i]%chunkRows] += offset + uint32(codes[v])*stride
+	}
+}
+
+// intsOf returns Base + code*Step for each row: the values of an Int or a Time
+// column, or the scaled ones of a Float column that has codes.
+func (s *scanner) intsOf(l located) []int64 {
+	out, c := s.ints[:len(l.at)], l.column
+	step := int64(1)
+	if c.Kind == block.Time {
+		step = c.Step
+	}
+	switch codes := &c.Codes; {
+	case codes.U8 != nil:
+		widen(out, codes.U8[l.first:], l.at, c.Base, step)
+	case codes.U16 != nil:
+		widen(out, codes.U16[l.first:], l.at, c.Base, step)
+	case codes.U32 != nil:
+		widen(out, codes.U32[l.first:], l.at, c.Base, step)
+	default:
+		widen(out, codes.U64[l.first:], l.at, c.Base, step)
+	}
+	return out
+}
+
+//go:noinline
+func widen[T block.Uint](out []int64, codes []T, at selection, base, step int64) {
+	if at.solid() {
+		for i, code := range codes[:len(out)] {
+			out[i] = base + int64(code)*step
+		}
+		return
+	}
+	for i, v := range at[:len(out)] {
+		out[i] = base + int64(codes[v])*step
+	}
+}
+
+// floatsOf returns the nearest float64 to each row's number or time. The caller
+// must not change them.
+func (s *scanner) floatsOf(l located) []float64 {
+	out, c := s.floats[:len(l.at)], l.column
+	switch {
+	case c.Floats != nil && l.at.solid():
+		return c.Floats[l.first:][:len(out)]
+	case c.Floats != nil:
+		for i, v := range l.at {
+			out[i] = c.Floats[l.first+int(v)]
+		}
+	case c.Kind == block.Float:
+		divisor := c.Divisor
+		for i, n := range s.intsOf(l)[:len(out)] {
+			out[i] = float64(n) / divisor
+		}
+	default:
+		for i, n := range s.intsOf(l)[:len(out)] {
+			out[i] = float64(n)
+		}
+	}
+	return out
+}
+
+// groupsOf returns the group of each row, or nil if groupOf is nil, which
+// stands for a plan with only one group.
+func (s *scanner) groupsOf(groupOf *perRow, rows selection) []uint32 {
+	switch {
+	case groupOf == nil:
+		return nil
+	case rows.solid():
+		return groupOf[:len(rows)]
+	}
+	out := s.groups[:len(rows)]
+	for i, r := range rows {
+		out[i] = groupOf[r%chunkRows]
+	}
+	return out
+}
+
+// groupAt returns element i of what groupsOf returned.
+func groupAt(groups []uint32, i int) uint32 {
+	if groups == nil {
+		return 0
+	}
+	return groups[i]
+}

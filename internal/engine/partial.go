@@ -1,0 +1,260 @@
+// Package engine runs plans over blocks. It does no I/O.
+//
+// A Partial accumulates one plan's result. Scan adds a block's rows to it, the
+// Merge methods add other partials, and Finish turns it into an answer. The
+// answer depends only on which events went in, not on their order or on how
+// they were cut into blocks and partials.
+//
+// All meaning comes from sql.Expr.Eval. A scan saves work in two ways: it
+// evaluates an expression once for all rows that have the same codes (memo.go),
+// and it runs the commonest comparisons and aggregates on a column's codes
+// directly (kernels.go). docs/formats/partial.md has the encoding.
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// Block is what a scan reads.
+type Block struct {
+	Header *block.Header
+	// Columns is asked for a column only once a row needs it.
+	Columns Columns
+	// Hidden is the rows that deletes and retention have removed.
+	Hidden RowSet
+}
+
+// Columns gives a block's decoded columns by index. *block.Block is one.
+type Columns interface {
+	Column(i int) (*block.Column, error)
+}
+
+// Budget is charged for a partial's memory.
+type Budget interface {
+	// Grow charges n bytes, or returns them if n is negative. They count as
+	// charged even after an error, which the partial passes on unchanged.
+	Grow(n int64) error
+}
+
+// ErrMalformed means that bytes are not an encoded partial of this plan.
+var ErrMalformed = errors.New("malformed partial result")
+
+const (
+	formatVersion = 1
+	// fingerprintBytes is how much of the plan's fingerprint an encoding carries.
+	fingerprintBytes = 8
+	// chargeUnit is the step in which memory is charged, so that most small
+	// blocks cost no call to a budget that other threads share.
+	chargeUnit = 16 << 10
+	// maxPartialBytes keeps every offset and id within 32 bits.
+	maxPartialBytes = 1<<32 - 1<<29
+)
+
+// state is what a partial has accumulated: groups, or events.
+type state interface {
+	// scan adds the rows of the scanner's block that pass filter.
+	scan(s *scanner, filter predicate)
+	append(dst []byte, compact bool) []byte
+	merge(in *input)
+	finish(ctx context.Context, out *output) error
+	reset()
+	size() int
+}
+
+// input is an encoded partial that is being merged.
+type input struct {
+	wire.Reader
+	// trusted bytes came from Freeze in this process. Others are also put
+	// through the checks that cost more than merging does.
+	trusted bool
+}
+
+// Partial is a plan's result over the events that it has been given so far. It
+// is for one goroutine at a time. After an error it may hold part of what was
+// being added, so it gives that error until Reset.
+type Partial struct {
+	plan     *sql.Plan
+	filter   predicate // nil if the plan has none
+	state    state
+	warnings sql.Warnings
+	in       input
+
+	budget  Budget
+	charged int
+	err     error
+}
+
+// NewPartial returns an empty partial. A nil budget sets no limit.
+func NewPartial(plan *sql.Plan, budget Budget) *Partial {
+	p := &Partial{plan: plan, budget: budget, filter: compileFilter(plan.Filter)}
+	if plan.Grouped {
+		p.state = newGroups(p)
+	} else {
+		p.state = newEvents(p)
+	}
+	return p
+}
+
+// Reset empties the partial and keeps its buffers, which makes it much cheaper
+// than a new one for scanning and freezing one block after another.
+func (p *Partial) Reset() {
+	p.state.reset()
+	p.warnings, p.err = 0, nil
+	p.charge(0)
+}
+
+// Release returns the partial's memory to its budget. Do not use it afterwards.
+func (p *Partial) Release() {
+	if p.budget != nil && p.charged > 0 {
+		_ = p.budget.Grow(int64(-p.charged)) // Returning memory cannot fail.
+	}
+	p.state, p.charged = nil, 0
+}
+
+// Size is the memory that the partial is using, in bytes.
+func (p *Partial) Size() int { return p.state.size() }
+
+// charge brings the budget up to date with the state plus extra bytes of
+// scratch space, and reports whether work may go on.
+func (p *Partial) charge(extra int) bool {
+	size := (p.state.size() + extra + chargeUnit - 1) / chargeUnit * chargeUnit
+	if size != p.charged && p.budget != nil {
+		p.fail(p.budget.Grow(int64(size - p.charged)))
+	}
+	p.charged = size
+	if size > maxPartialBytes {
+		p.fail(fault.New(fault.QueryTooLarge, "the query needs more than %d bytes in one place", maxPartialBytes))
+	}
+	return p.err == nil
+}
+
+func (p *Partial) fail(err error) {
+	if p.err == nil {
+		p.err = err
+	}
+}
+
+// Scan adds the rows of b that are not hidden, pass the plan's filter and have
+// a time within the given range. That range stands in for the plan's own, so a
+// caller can cover a whole block or one slice of time for its cache. A slice of
+// a sorted block costs only its own rows.
+func (p *Partial) Scan(ctx context.Context, b Block, within sql.Range) error {
+	if p.err != nil || !within.Overlaps(b.Header.MinTime, b.Header.MaxTime) {
+		return p.err
+	}
+	s := newScanner(ctx, b, p.plan.Fields, within)
+	defer s.release()
+	p.state.scan(s, p.filter)
+	p.warnings |= s.warnings
+	p.fail(s.err)
+	p.fail(tooLarge(p.warnings))
+	p.charge(0)
+	return p.err
+}
+
+func tooLarge(w sql.Warnings) error {
+	if w&sql.TooLarge != 0 {
+		return fault.New(fault.QueryTooLarge, "an expression builds a string that is too long")
+	}
+	return nil
+}
+
+// Wanted returns the times at which an event could still change the result. It
+// narrows as a query for the latest or earliest events fills up, so go through
+// the blocks in the order that NewestFirst gives and skip those outside it.
+func (p *Partial) Wanted() sql.Range {
+	if e, ok := p.state.(*events); ok {
+		return e.wanted()
+	}
+	return sql.AllTime
+}
+
+// NewestFirst reports whether blocks are best scanned from the latest back.
+func (p *Partial) NewestFirst() bool {
+	e, ok := p.state.(*events)
+	return ok && e.byTime != oldestFirst
+}
+
+// Frozen is an immutable, compact partial for a cache. Any number of goroutines
+// may merge it into partials of plans with the same Fingerprint.
+type Frozen struct{ data []byte }
+
+// Size is the memory that f holds, in bytes.
+func (f Frozen) Size() int { return cap(f.data) }
+
+// Bytes returns f as Append would have written it. Do not change them.
+func (f Frozen) Bytes() []byte { return f.data }
+
+var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Freeze returns a copy of what the partial holds now.
+func (p *Partial) Freeze() (Frozen, error) { return p.freeze(true) }
+
+func (p *Partial) freeze(compact bool) (Frozen, error) {
+	if p.err != nil {
+		return Frozen{}, p.err
+	}
+	const maxKept = 16 << 20
+	buf := encodeBuffers.Get().(*[]byte)
+	*buf = p.append((*buf)[:0], compact)
+	f := Frozen{bytes.Clone(*buf)}
+	if cap(*buf) <= maxKept {
+		encodeBuffers.Put(buf)
+	}
+	return f, nil
+}
+
+// Append encodes the partial for MergeBytes on another node.
+func (p *Partial) Append(dst []byte) ([]byte, error) {
+	if p.err != nil {
+		return dst, p.err
+	}
+	return p.append(dst, true), nil
+}
+
+func (p *Partial) append(dst []byte, compact bool) []byte {
+	dst = append(append(dst, formatVersion), p.plan.Fingerprint[:fingerprintBytes]...)
+	return p.state.append(wire.AppendUvarint(dst, p.warnings), compact)
+}
+
+// Merge adds what other holds.
+func (p *Partial) Merge(other *Partial) error {
+	f, err := other.freeze(false)
+	p.fail(err)
+	return p.MergeFrozen(f)
+}
+
+// MergeFrozen adds what f holds.
+func (p *Partial) MergeFrozen(f Frozen) error { return p.merge(f.data, true) }
+
+// MergeBytes adds a partial that Append wrote, or fails with ErrMalformed. The
+// partial may go on referring to data, so the caller must not reuse it.
+func (p *Partial) MergeBytes(data []byte) error { return p.merge(data, false) }
+
+func (p *Partial) merge(data []byte, trusted bool) error {
+	if p.err != nil {
+		return p.err
+	}
+	in := &p.in
+	*in = input{*wire.NewReader(data), trusted}
+	if in.Byte() != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.plan.Fingerprint[:fingerprintBytes]) {
+		p.fail(fmt.Errorf("%w: it is of another plan or version", ErrMalformed))
+		return p.err
+	}
+	p.warnings |= sql.Warnings(in.Uvarint())
+	p.state.merge(in)
+	if in.Done() != nil {
+		p.fail(ErrMalformed)
+	}
+	p.charge(0)
+	return p.err
+}

@@ -1,0 +1,339 @@
+package engine
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+const (
+	// chunkRows is how many rows are worked on at once: few enough that the
+	// buffers stay in the CPU's nearest caches.
+	chunkRows  = 2048
+	timeColumn = block.TimeColumn
+)
+
+// selection is rows of the current chunk, counted from its start and ascending.
+// It is never changed in place.
+type selection []uint16
+
+// perRow holds something for the selected rows of a chunk, indexed by row.
+type perRow [chunkRows]uint32
+
+var allRows = func() selection {
+	rows := make(selection, chunkRows)
+	for i := range rows {
+		rows[i] = uint16(i)
+	}
+	return rows
+}()
+
+// solid reports whether rows is 0, 1, 2 and so on without a gap.
+func (rows selection) solid() bool { return len(rows) == 0 || int(rows[len(rows)-1]) == len(rows)-1 }
+
+// field is where one slot's values are in the current block.
+type field struct {
+	first, end int // column indexes
+	loaded     bool
+	columns    [4]*block.Column // one for each kind but time
+}
+
+func (f *field) parts() []*block.Column { return f.columns[:f.end-f.first] }
+
+// scanner walks through one block. It also owns all scratch space, and is
+// pooled, so that a scan allocates only for its results.
+type scanner struct {
+	ctx context.Context
+	Block
+	// span is the times that are both asked for and within the block's.
+	span   sql.Range
+	fields []field
+	time   *block.Column
+
+	warnings sql.Warnings
+	// err stops the scan. Whoever sets it selects no rows from then on.
+	err error
+
+	from, to int // the rows that may be in span
+	base     int // the current chunk's first row
+	row      []value.Value
+
+	selections []*[chunkRows]uint16
+	taken      int // how many of selections are in use
+	memos      memoArena
+	keys       keyBatch
+	signatures perRow
+	groupOf    perRow
+	classOf    perRow
+	groups     perRow // indexed by place in a selection, as are the rest
+	present    [chunkRows]uint32
+	ints       [chunkRows]int64
+	floats     [chunkRows]float64
+	text       []byte
+}
+
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
+
+func newScanner(ctx context.Context, b Block, names []string, within sql.Range) *scanner {
+	s := scanners.Get().(*scanner)
+	s.ctx, s.Block, s.warnings, s.err = ctx, b, 0, nil
+	s.span = within.Intersect(sql.Range{Min: b.Header.MinTime, Max: b.Header.MaxTime})
+	s.row = slices.Grow(s.row[:0], len(names))[:len(names)]
+	s.fields = s.fields[:0]
+	for _, name := range names {
+		f := field{first: timeColumn, end: timeColumn + 1}
+		if name != sql.TimeField {
+			f.first, f.end = b.Header.Find(name)
+		}
+		s.fields = append(s.fields, f)
+	}
+	return s
+}
+
+// release drops every reference to the block, so that the pool pins no columns.
+func (s *scanner) release() {
+	clear(s.fields)
+	clear(s.row)
+	s.ctx, s.Block, s.time = nil, Block{}, nil
+	s.memos.reset()
+	scanners.Put(s)
+}
+
+// column fetches column i, or returns nil and stops the scan.
+func (s *scanner) column(i int) *block.Column {
+	if i == timeColumn && s.time != nil {
+		return s.time
+	}
+	if s.err != nil {
+		return nil
+	}
+	c, err := s.Columns.Column(i)
+	if err != nil {
+		s.err = err
+		return nil
+	}
+	if i == timeColumn {
+		s.time = c
+	}
+	return c
+}
+
+// load fetches the columns of some slots, and reports whether it could.
+func (s *scanner) load(slots []int) bool {
+	for _, slot := range slots {
+		f := &s.fields[slot]
+		for i := f.first; i < f.end && !f.loaded; i++ {
+			if f.columns[i-f.first] = s.column(i); s.err != nil {
+				return false
+			}
+		}
+		f.loaded = true
+	}
+	return s.err == nil
+}
+
+// absent reports whether no row of the block has any of the slots.
+func (s *scanner) absent(slots []int) bool {
+	for _, slot := range slots {
+		if f := &s.fields[slot]; f.first < f.end {
+			return false
+		}
+	}
+	return true
+}
+
+// buffer returns room for a selection, good until the end of the chunk.
+func (s *scanner) buffer() *[chunkRows]uint16 {
+	if s.taken == len(s.selections) {
+		s.selections = append(s.selections, new([chunkRows]uint16))
+	}
+	s.taken++
+	return s.selections[s.taken-1]
+}
+
+// each calls visit, until it returns false, with the rows of each chunk that
+// are in span, are not hidden and pass filter.
+func (s *scanner) each(filter predicate, backwards bool, visit func(selection) bool) {
+	if filter != nil {
+		switch filter.bind(s).keeps {
+		case noRows:
+			return
+		case everyRow:
+			filter = nil
+		}
+	}
+	inSpan, testTime := s.narrow()
+	chunks := (s.to - s.from + chunkRows - 1) / chunkRows
+	for i := 0; i < chunks && s.err == nil; i++ {
+		if s.err = s.ctx.Err(); s.err != nil {
+			return
+		}
+		s.base, s.taken = s.from+i*chunkRows, 0
+		if backwards {
+			s.base = s.from + (chunks-1-i)*chunkRows
+		}
+		rows := allRows[:min(chunkRows, s.to-s.base)]
+		if testTime {
+			rows = s.keepCodes(s.locate(s.time, rows), inSpan)
+		}
+		if s.Hidden != nil {
+			rows = s.dropHidden(rows)
+		}
+		if filter != nil && len(rows) > 0 {
+			rows = filter.keep(s, rows)
+		}
+		if len(rows) > 0 && s.err == nil && !visit(rows) {
+			return
+		}
+	}
+}
+
+// narrow sets from and to, and says whether each row's time must still be tested.
+func (s *scanner) narrow() (inSpan codeRange, test bool) {
+	h := s.Header
+	s.from, s.to = 0, h.Rows
+	if s.span.Covers(h.MinTime, h.MaxTime) {
+		return codeRange{}, false
+	}
+	t := s.column(timeColumn)
+	switch {
+	case t == nil || s.span.Empty():
+		s.to = 0
+	case h.Sorted:
+		s.from = sort.Search(h.Rows, func(i int) bool { return t.Int(i) >= s.span.Min })
+		s.to = sort.Search(h.Rows, func(i int) bool { return t.Int(i) > s.span.Max })
+	default:
+		return codesBetween(t, bound{value.Time(s.span.Min), true}, bound{value.Time(s.span.Max), true}), true
+	}
+	return codeRange{}, false
+}
+
+func (s *scanner) dropHidden(rows selection) selection {
+	if len(rows) == 0 {
+		return nil
+	}
+	var some uint64
+	for _, word := range s.Hidden[s.base>>6 : (s.base+int(rows[len(rows)-1]))>>6+1] {
+		some |= word
+	}
+	if some == 0 {
+		return rows
+	}
+	out, n := s.buffer(), 0
+	for _, r := range rows {
+		row := s.base + int(r)
+		out[n%chunkRows] = r
+		n += int(^s.Hidden[row>>6] >> (row & 63) & 1)
+	}
+	return out[:n]
+}
+
+// located is the selected rows that have a value in a column. The value of
+// rows[i] is the column's number first+at[i].
+type located struct {
+	column   *block.Column
+	rows, at selection
+	first    int
+}
+
+func (s *scanner) locate(c *block.Column, rows selection) located {
+	if c.Present == nil || len(rows) == 0 {
+		return located{c, rows, rows, min(s.base, c.Count)}
+	}
+	first, _ := c.Present.Index(s.base)
+	kept := s.buffer()
+	if rows.solid() {
+		present := c.Present.AppendRows(s.present[:0], s.base, s.base+len(rows))
+		for i, row := range present {
+			kept[i%chunkRows] = uint16(int(row) - s.base)
+		}
+		return located{c, kept[:len(present)], allRows[:len(present)], first}
+	}
+	at, n := s.buffer(), 0
+	for _, r := range rows {
+		i, ok := c.Present.Index(s.base + int(r))
+		kept[n%chunkRows], at[n%chunkRows] = r, uint16(i-first)
+		n += oneIf(ok)
+	}
+	return located{c, kept[:n], at[:n], first}
+}
+
+// find returns the column and the place in it of a loaded slot's value in row
+// r, or nil if it has none.
+func (s *scanner) find(slot int, r uint16) (*block.Column, int) {
+	for _, c := range s.fields[slot].parts() {
+		if i, ok := c.Index(s.base + int(r)); ok {
+			return c, i
+		}
+	}
+	return nil, 0
+}
+
+// eval computes e, whose slots must be loaded, for row r. A string may share a
+// column's memory.
+func (s *scanner) eval(e *sql.Expr, r uint16) value.Value {
+	if e.Op == sql.OpSlot {
+		return valueAt(s.find(e.Slot, r))
+	}
+	for _, slot := range e.Slots {
+		s.row[slot] = valueAt(s.find(slot, r))
+	}
+	return e.Eval(s.row, &s.warnings)
+}
+
+// valueAt returns value i of c, or NULL if c is nil.
+func valueAt(c *block.Column, i int) value.Value {
+	switch {
+	case c == nil:
+		return value.Null
+	case c.Kind == block.String:
+		return value.String(c.Text(i))
+	case c.Floats != nil:
+		return value.Float(c.Floats[i])
+	}
+	return valueOfCode(c, c.Codes.At(i))
+}
+
+// valueOfCode returns what a code stands for in any column but one of strings.
+// It never falls as the code rises.
+func valueOfCode(c *block.Column, code uint64) value.Value {
+	switch c.Kind {
+	case block.Time:
+		return value.Time(c.Base + int64(code)*c.Step)
+	case block.Bool:
+		return value.Bool(code == 1)
+	case block.Int:
+		return value.Int(c.Base + int64(code))
+	}
+	return value.Float(float64(c.Base+int64(code)) / c.Divisor)
+}
+
+// without returns the rows that are not among some, which is a subset of them.
+func (s *scanner) without(rows, some selection) selection {
+	if len(some) == 0 {
+		return rows
+	}
+	var drop [chunkRows]uint8
+	for _, r := range some {
+		drop[r%chunkRows] = 1
+	}
+	out, n := s.buffer(), 0
+	for _, r := range rows {
+		out[n%chunkRows] = r
+		n += int(drop[r%chunkRows] ^ 1)
+	}
+	return out[:n]
+}
+
+// oneIf compiles to an instruction that does not branch.
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,247 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// hashSeed differs from process to process, so nobody can send keys that collide.
+var hashSeed = maphash.MakeSeed()
+
+const (
+	// batchKeys and batchBytes bound how many keys are looked up together.
+	batchKeys  = 256
+	batchBytes = 1 << 20
+	// cachedSlots is the size up to which a table is taken to be in the CPU's cache.
+	cachedSlots = 1 << 14
+)
+
+// keyTable numbers distinct byte strings from zero, in the order they came. It
+// holds no pointers, so the collector never looks through it.
+type keyTable struct {
+	// data is the keys, each behind its length, as they are encoded too.
+	data   []byte
+	starts []uint32
+	// slots is an open hash table, at most half full. A slot is the top half of
+	// the key's hash and then its number plus one, and is found by its top bits.
+	slots []uint64
+	shift uint8
+	// touched keeps the compiler from dropping the loads of warm.
+	touched uint64
+}
+
+func (t *keyTable) len() int { return len(t.starts) }
+
+func (t *keyTable) size() int { return len(t.data) + (4+3*8)*len(t.starts) }
+
+func (t *keyTable) key(id uint32) []byte {
+	b := t.data[t.starts[id]:]
+	if b[0] < 0x80 {
+		return b[1 : 1+int(b[0])]
+	}
+	n, size := binary.Uvarint(b)
+	return b[size:][:n]
+}
+
+func (t *keyTable) reset() {
+	if len(t.slots) > 1024 && len(t.slots) > 32*len(t.starts) {
+		t.slots = nil // Clearing it would cost more than the next small block.
+	}
+	if len(t.starts) > 0 {
+		clear(t.slots)
+	}
+	t.data, t.starts = t.data[:0], t.starts[:0]
+}
+
+// reserve makes room for n more keys.
+func (t *keyTable) reserve(n int) {
+	need := 2 * (len(t.starts) + n)
+	if need <= len(t.slots) {
+		return
+	}
+	old, width := t.slots, bits.Len(uint(need-1)|15)
+	t.slots, t.shift = make([]uint64, 1<<width), uint8(64-width)
+	t.starts = slices.Grow(t.starts, len(t.slots)/2-len(t.starts))
+	mask := uint64(len(t.slots) - 1)
+	for _, slot := range old {
+		if slot != 0 {
+			at := slot >> t.shift
+			for t.slots[at] != 0 {
+				at = (at + 1) & mask
+			}
+			t.slots[at] = slot
+		}
+	}
+}
+
+// intern sets ids to the numbers of keys, adding those that are new.
+func (t *keyTable) intern(keys [][]byte, ids []uint32) {
+	t.reserve(len(keys))
+	for i, key := range keys {
+		ids[i] = uint32(maphash.Bytes(hashSeed, key))
+	}
+	if len(t.slots) > cachedSlots {
+		t.warm(ids[:len(keys)])
+	}
+	mask := uint64(len(t.slots) - 1)
+	for i, key := range keys {
+		hash := uint64(ids[i]) << 32
+		for at := hash >> (t.shift & 63); ; at = (at + 1) & mask {
+			slot := t.slots[at]
+			if slot == 0 {
+				ids[i] = t.add(key)
+				t.slots[at] = hash | uint64(ids[i]+1)
+				break
+			}
+			if (slot^hash)>>32 == 0 && bytes.Equal(t.key(uint32(slot)-1), key) {
+				ids[i] = uint32(slot) - 1
+				break
+			}
+		}
+	}
+}
+
+func (t *keyTable) add(key []byte) uint32 {
+	if need := len(key) + binary.MaxVarintLen32; cap(t.data)-len(t.data) < need {
+		t.data = slices.Grow(t.data, len(t.data)+need) // append alone would grow by only a quarter.
+	}
+	t.starts = append(t.starts, uint32(len(t.data)))
+	t.data = wire.AppendBytes(t.data, key)
+	return uint32(len(t.starts) - 1)
+}
+
+// warm reads what looking up the hashes will read, one step for all of them at
+// a time, so that their cache misses overlap instead of following each other.
+func (t *keyTable) warm(hashes []uint32) {
+	if len(t.starts) == 0 {
+		return
+	}
+	var found [batchKeys]uint32
+	for i, hash := range hashes {
+		slot := t.slots[uint64(hash)<<32>>(t.shift&63)]
+		found[i] = (uint32(slot) - 1) * uint32(oneIf(uint32(slot>>32) == hash)&oneIf(slot != 0))
+	}
+	for i, id := range found[:len(hashes)] {
+		found[i] = t.starts[id]
+	}
+	var sum uint64
+	for _, start := range found[:len(hashes)] {
+		sum += uint64(t.data[start])
+	}
+	t.touched = sum
+}
+
+func (t *keyTable) append(dst []byte) []byte {
+	return append(wire.AppendUvarint(dst, len(t.starts)), t.data...)
+}
+
+// merge interns the keys that append wrote, each of width values, and returns
+// their numbers in ids[:0]. It stops early if the partial has failed.
+func (t *keyTable) merge(p *Partial, in *input, width int, ids []uint32) []uint32 {
+	n := in.Count(1)
+	ids = slices.Grow(ids[:0], n)[:n]
+	var batch [batchKeys / 4][]byte
+	for done := 0; done < n; done += len(batch) {
+		keys := batch[:min(len(batch), n-done)]
+		for i := range keys {
+			if keys[i] = in.Bytes(); !in.trusted && !holdsValues(keys[i], width) {
+				in.Fail()
+			}
+		}
+		if in.Err() != nil || done%4096 == 4096-len(batch) && !p.charge(0) {
+			return nil
+		}
+		t.intern(keys, ids[done:])
+	}
+	return ids
+}
+
+func holdsValues(b []byte, n int) bool {
+	for ok := true; n > 0; n-- {
+		if _, b, ok = readValue(b); !ok {
+			return false
+		}
+	}
+	return len(b) == 0
+}
+
+// readValue is value.Decode, except that a short string shares b's memory,
+// which must not change while the value is in use.
+func readValue(b []byte) (v value.Value, rest []byte, ok bool) {
+	if len(b) > 2 && value.Kind(b[0]) == value.KindString && b[1] < 0x80 && int(b[1]) <= len(b)-2 {
+		return value.String(unsafe.String(&b[2], b[1])), b[2+b[1]:], true
+	}
+	v, rest, err := value.Decode(b)
+	return v, rest, err == nil
+}
+
+// keyBatch is scratch space for the keys of some rows.
+type keyBatch struct {
+	data []byte
+	ends [batchKeys]int
+	keys [batchKeys][]byte
+	ids  [batchKeys]uint32
+}
+
+// appendValue encodes what e comes to for row r.
+func (s *scanner) appendValue(dst []byte, e *sql.Expr, r uint16) []byte {
+	if e.Op != sql.OpSlot {
+		return value.AppendBinary(dst, s.eval(e, r))
+	}
+	c, i := s.find(e.Slot, r)
+	return s.appendValueAt(dst, c, i)
+}
+
+func (s *scanner) appendValueAt(dst []byte, c *block.Column, i int) []byte {
+	if c == nil || c.Kind != block.String || !c.Dict.Packed() {
+		return value.AppendBinary(dst, valueAt(c, i))
+	}
+	if !c.Direct {
+		i = int(c.Codes.At(i))
+	}
+	s.text = c.Dict.Append(s.text[:0], i)
+	return value.AppendBinary(dst, value.String(unsafe.String(unsafe.SliceData(s.text), len(s.text))))
+}
+
+// encodeKeys encodes what the expressions come to for as many of the first rows
+// as make a batch. The keys are good until the next call.
+func (s *scanner) encodeKeys(exprs []*sql.Expr, rows selection) [][]byte {
+	b := &s.keys
+	data, n := b.data[:0], 0
+	for ; n < min(len(rows), batchKeys) && len(data) < batchBytes; n++ {
+		for _, e := range exprs {
+			data = s.appendValue(data, e, rows[n])
+		}
+		b.ends[n] = len(data)
+	}
+	start := 0
+	for i, end := range b.ends[:n] {
+		b.keys[i], start = data[start:end], end
+	}
+	b.data = data
+	return b.keys[:n]
+}
+
+// internRows sets idOf for each row to the number in t of what the expressions come to.
+func (s *scanner) internRows(p *Partial, t *keyTable, exprs []*sql.Expr, rows selection, idOf *perRow) {
+	for len(rows) > 0 && s.err == nil {
+		keys := s.encodeKeys(exprs, rows)
+		t.intern(keys, s.keys.ids[:])
+		for i, r := range rows[:len(keys)] {
+			idOf[r%chunkRows] = s.keys.ids[i]
+		}
+		rows = rows[len(keys):]
+		if len(s.keys.data) >= batchBytes && !p.charge(0) {
+			s.err = p.err
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package engine
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// rowsNeeded returns how many of the first rows OFFSET and LIMIT can reach.
+func rowsNeeded(plan *sql.Plan) int {
+	const all = math.MaxInt / 4
+	if plan.Limit == sql.NoLimit {
+		return all
+	}
+	return int(min(min(plan.Offset, all)+min(plan.Limit, all), all))
+}
+
+// compareRows orders two rows by their values for keys, and then by any further
+// values, ascending.
+func compareRows(keys []sql.SortKey, a, b []value.Value) int {
+	for i := range a {
+		c := value.Order(a[i], b[i])
+		if c == 0 {
+			continue
+		}
+		if i < len(keys) {
+			// Order puts NULL last.
+			reverse := keys[i].Desc
+			if a[i].IsNull() || b[i].IsNull() {
+				reverse = keys[i].NullsFirst
+			}
+			if reverse {
+				return -c
+			}
+		}
+		return c
+	}
+	return 0
+}
+
+// groupRow is one group's keys and aggregates, each worked out when first needed.
+type groupRow struct {
+	groups *groups
+	group  uint32
+	values []value.Value
+	// hasKeys and hasAggregate say which values are the current group's.
+	hasKeys      bool
+	hasAggregate []bool
+	err          error
+}
+
+func (r *groupRow) moveTo(group uint32) {
+	r.group, r.hasKeys = group, false
+	r.hasAggregate = append(r.hasAggregate[:0], make([]bool, len(r.groups.aggregates))...)
+}
+
+func (r *groupRow) keys() []value.Value {
+	keys := r.values[:len(r.values)-len(r.hasAggregate)]
+	if !r.hasKeys && len(keys) > 0 {
+		b := r.groups.table.key(r.group)
+		for i := range keys {
+			keys[i], b, _ = readValue(b) // It was checked on its way in.
+		}
+		r.hasKeys = true
+	}
+	return keys
+}
+
+func (r *groupRow) eval(e *sql.Expr, w *sql.Warnings) value.Value {
+	for _, slot := range e.Slots {
+		switch i := slot - (len(r.values) - len(r.hasAggregate)); {
+		case i < 0:
+			r.keys()
+		case !r.hasAggregate[i] && r.err == nil:
+			r.values[slot], r.err = r.groups.aggregates[i].result(r.group, w)
+			r.hasAggregate[i] = true
+		}
+	}
+	if e.Op == sql.OpSlot {
+		return r.values[e.Slot]
+	}
+	return e.Eval(r.values, w)
+}
+
+// rankedGroup is a group with its values for ORDER BY and then its keys, which
+// break ties and order the groups of a query that does not say how.
+type rankedGroup struct {
+	group uint32
+	order []value.Value
+}
+
+// topGroups keeps the groups that sort first. It gathers twice as many as are
+// needed and then drops the later half, whose best is a bar for all to come.
+type topGroups struct {
+	orderBy []sql.SortKey
+	needed  int
+	width   int
+	kept    []rankedGroup
+	bar     []value.Value
+	next    []value.Value
+	spare   []value.Value // room for the values of groups to come
+}
+
+func newTopGroups(plan *sql.Plan) *topGroups {
+	t := &topGroups{orderBy: plan.OrderBy, needed: rowsNeeded(plan), width: len(plan.OrderBy) + len(plan.Keys)}
+	if plan.Distinct {
+		t.needed = math.MaxInt / 4 // Any number of the first may turn out to be repeats.
+	}
+	return t
+}
+
+func (t *topGroups) size() int { return len(t.kept) * (t.width + 1) * value.Null.Size() }
+
+func (t *topGroups) offer(row *groupRow, w *sql.Warnings) {
+	t.next = t.next[:0]
+	for _, key := range t.orderBy {
+		t.next = append(t.next, row.eval(key.Expr, w))
+	}
+	if t.bar != nil && compareRows(t.orderBy, t.next, t.bar) > 0 {
+		return
+	}
+	t.next = append(t.next, row.keys()...)
+	if t.bar != nil && compareRows(t.orderBy, t.next, t.bar) > 0 {
+		return
+	}
+	if len(t.spare) < t.width {
+		t.spare = make([]value.Value, t.width*min(len(t.kept)+4, 256))
+	}
+	copy(t.spare, t.next)
+	t.kept, t.spare = append(t.kept, rankedGroup{row.group, t.spare[:t.width]}), t.spare[t.width:]
+	if len(t.kept) >= 2*t.needed+32 {
+		t.sorted()
+	}
+}
+
+func (t *topGroups) sorted() []rankedGroup {
+	slices.SortFunc(t.kept, func(a, b rankedGroup) int { return compareRows(t.orderBy, a.order, b.order) })
+	if len(t.kept) > t.needed {
+		t.bar, t.kept = t.kept[t.needed].order, t.kept[:t.needed]
+	}
+	return t.kept
+}

@@ -1,0 +1,282 @@
+// Package exact has aggregates of numbers that lose nothing: sums, and bags of
+// values that can be asked for any rank. Their results depend only on which
+// numbers went in, never on their order, their encoding or how partial states
+// were merged.
+package exact
+
+import (
+	"math"
+	"math/big"
+	"math/bits"
+	"unsafe"
+
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// fractionBits is the precision of sum.fraction. It holds every float64 of at
+// least 2^-11 in size.
+const fractionBits = 63
+
+// sum is whole + fraction/2^63 + the wide accumulator, if it has one. Each
+// addend puts less than 2^63 into either part, so neither can overflow.
+type sum struct {
+	whole, fraction int128
+	count           uint64
+	wide            uint32 // one more than an index into Sums.wides, or zero
+	// rounded is set once an addend is not a whole number within int64.
+	rounded bool
+}
+
+// Sums is one exact sum for each of a number of groups. The zero value has none.
+type Sums struct {
+	sums  []sum
+	wides []*wide
+}
+
+// Grow adds empty sums until there are n.
+func (s *Sums) Grow(n int) {
+	if n > len(s.sums) {
+		s.sums = append(s.sums, make([]sum, n-len(s.sums))...)
+	}
+}
+
+// Reset drops all groups and keeps their memory.
+func (s *Sums) Reset() { s.sums, s.wides = s.sums[:0], nil }
+
+// Size is the memory in use, in bytes.
+func (s *Sums) Size() int {
+	return len(s.sums)*int(unsafe.Sizeof(sum{})) + len(s.wides)*int(unsafe.Sizeof(wide{}))
+}
+
+// AddInt adds v to group g.
+func (s *Sums) AddInt(g uint32, v int64) {
+	a := &s.sums[g]
+	a.whole.add(v)
+	a.count++
+}
+
+// AddFloat adds x, which must be finite, to group g.
+func (s *Sums) AddFloat(g uint32, x float64) {
+	if x == math.MinInt64 {
+		s.AddInt(g, math.MinInt64)
+		return
+	}
+	a := &s.sums[g]
+	a.count++
+	if w, f, ok := split(x); ok {
+		a.whole.add(w)
+		a.fraction.add(f)
+		a.rounded = a.rounded || f != 0
+		return
+	}
+	a.rounded = true
+	s.wideOf(a).addFloat(x)
+}
+
+// split returns x as w + f/2^63, if that is exact.
+func split(x float64) (w, f int64, ok bool) {
+	w = int64(x)
+	r := (x - float64(w)) * (1 << fractionBits)
+	f = int64(r)
+	return w, f, float64(f) == r && math.Abs(x) < 1<<63
+}
+
+// AddInts adds values[i] to groups[i], or to group 0 if groups is nil.
+func (s *Sums) AddInts(groups []uint32, values []int64) {
+	if groups == nil {
+		total := s.sums[0].whole
+		for _, v := range values {
+			total.add(v)
+		}
+		s.sums[0].whole = total
+		s.sums[0].count += uint64(len(values))
+		return
+	}
+	sums := s.sums
+	for i, g := range groups[:len(values)] {
+		a := &sums[g]
+		a.whole.add(values[i])
+		a.count++
+	}
+}
+
+// AddFloats adds values[i] to groups[i], or to group 0 if groups is nil.
+func (s *Sums) AddFloats(groups []uint32, values []float64) {
+	var g uint32
+	for i, x := range values {
+		if groups != nil {
+			g = groups[i]
+		}
+		w, f, ok := split(x)
+		if !ok {
+			s.AddFloat(g, x)
+			continue
+		}
+		a := &s.sums[g]
+		a.whole.add(w)
+		a.fraction.add(f)
+		a.count++
+		if !a.rounded {
+			a.rounded = f != 0
+		}
+	}
+}
+
+func (s *Sums) wideOf(a *sum) *wide {
+	if a.wide == 0 {
+		s.wides = append(s.wides, new(wide))
+		a.wide = uint32(len(s.wides))
+	}
+	return s.wides[a.wide-1]
+}
+
+// Count is how many numbers went into group g.
+func (s *Sums) Count(g uint32) uint64 { return s.sums[g].count }
+
+// Whole reports whether all of group g's addends were whole numbers within int64.
+func (s *Sums) Whole(g uint32) bool { return !s.sums[g].rounded }
+
+// Int returns the sum of a Whole group: as small if it fits, or else as large.
+func (s *Sums) Int(g uint32) (small int64, large *big.Int) {
+	w := s.sums[g].whole
+	if w.fitsInt64() {
+		return int64(w.lo), nil
+	}
+	return 0, w.big()
+}
+
+// Float returns group g's sum rounded once, to nearest and ties to even. It is
+// infinite if float64 cannot hold it.
+func (s *Sums) Float(g uint32) float64 {
+	a := &s.sums[g]
+	if a.wide == 0 {
+		return roundFixed(a.whole, a.fraction)
+	}
+	f, _ := s.rat(a).Float64()
+	return f
+}
+
+// Mean returns Float divided by Count, which must not be zero. It is finite
+// even if the sum is not.
+func (s *Sums) Mean(g uint32) float64 {
+	a := &s.sums[g]
+	if f := s.Float(g); !math.IsInf(f, 0) {
+		return f / float64(a.count)
+	}
+	r := s.rat(a)
+	f, _ := r.Quo(r, new(big.Rat).SetUint64(a.count)).Float64()
+	return f
+}
+
+// rat returns a sum that has a wide accumulator.
+func (s *Sums) rat(a *sum) *big.Rat {
+	n := s.wides[a.wide-1].big()
+	n.Add(n, new(big.Int).Lsh(a.whole.big(), wideScale))
+	n.Add(n, new(big.Int).Lsh(a.fraction.big(), wideScale-fractionBits))
+	return new(big.Rat).SetFrac(n, new(big.Int).Lsh(big.NewInt(1), wideScale))
+}
+
+// roundFixed rounds whole + fraction/2^63 to the nearest float64.
+func roundFixed(whole, fraction int128) float64 {
+	// Carry, leaving whole + low/2^64 as one 192-bit two's complement number.
+	whole.add128(int128{fraction.lo>>63 | fraction.hi<<1, uint64(int64(fraction.hi) >> 63)})
+	hi, mid, low := whole.hi, whole.lo, fraction.lo<<1
+	sign := 1.0
+	if int64(hi) < 0 {
+		var borrow uint64
+		low, borrow = bits.Sub64(0, low, 0)
+		mid, borrow = bits.Sub64(0, mid, borrow)
+		hi, _ = bits.Sub64(0, hi, borrow)
+		sign = -1
+	}
+	if hi|mid|low == 0 {
+		return 0
+	}
+	exp := 64
+	for hi == 0 {
+		hi, mid, low, exp = mid, low, 0, exp-64
+	}
+	// Keep the top 64 bits and let the last stand for all below it. The
+	// conversion then rounds as if it saw them all.
+	shift := bits.LeadingZeros64(hi)
+	top := hi<<shift | mid>>(64-shift)
+	if mid<<shift|low != 0 {
+		top |= 1
+	}
+	return sign * math.Ldexp(float64(top), exp-shift)
+}
+
+// The parts that an encoded sum has, besides its count and whole part.
+const (
+	hasFraction = 1 << iota
+	hasWide
+	hasLargeWhole
+	partBits = iota
+)
+
+// Append encodes group g.
+func (s *Sums) Append(dst []byte, g uint32) []byte {
+	a := &s.sums[g]
+	head := a.count << partBits
+	if a.rounded {
+		head |= hasFraction
+	}
+	if a.wide != 0 {
+		head |= hasWide
+	}
+	if a.whole.fitsInt64() {
+		dst = wire.AppendVarint(wire.AppendUvarint(dst, head), int64(a.whole.lo))
+	} else {
+		dst = a.whole.append(wire.AppendUvarint(dst, head|hasLargeWhole))
+	}
+	if a.rounded {
+		dst = a.fraction.append(dst)
+	}
+	if a.wide != 0 {
+		dst = s.wides[a.wide-1].append(dst)
+	}
+	return dst
+}
+
+// Merge adds a sum that Append wrote to group g.
+func (s *Sums) Merge(g uint32, r *wire.Reader) {
+	a := &s.sums[g]
+	head := r.Uvarint()
+	a.count += head >> partBits
+	if head&hasLargeWhole == 0 {
+		a.whole.add(r.Varint())
+	} else {
+		a.whole.add128(readInt128(r))
+	}
+	if head&hasFraction != 0 {
+		a.rounded = true
+		a.fraction.add128(readInt128(r))
+	}
+	if head&hasWide != 0 {
+		s.wideOf(a).merge(r)
+	}
+}
+
+// int128 is in two's complement.
+type int128 struct{ lo, hi uint64 }
+
+func (a *int128) add(v int64) { a.add128(int128{uint64(v), uint64(v >> 63)}) }
+
+func (a *int128) add128(b int128) {
+	lo, carry := bits.Add64(a.lo, b.lo, 0)
+	hi, _ := bits.Add64(a.hi, b.hi, carry)
+	a.lo, a.hi = lo, hi
+}
+
+func (a int128) fitsInt64() bool { return int64(a.hi) == int64(a.lo)>>63 }
+
+func (a int128) big() *big.Int {
+	n := big.NewInt(int64(a.hi))
+	return n.Add(n.Lsh(n, 64), new(big.Int).SetUint64(a.lo))
+}
+
+func (a int128) append(dst []byte) []byte {
+	return wire.AppendVarint(wire.AppendUint64(dst, a.lo), int64(a.hi))
+}
+
+func readInt128(r *wire.Reader) int128 { return int128{r.Uint64(), uint64(r.Varint())} }
