@@ -1,6 +1,10 @@
 package sql
 
-import "github.com/lanternwatch/shardlog/internal/value"
+import (
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/value"
+)
 
 // Op is what an Expr does. The common operators have an Op of their own so that
 // a scan can run them column-wise; Eval can run them all.
@@ -36,6 +40,8 @@ const (
 	OpMod
 
 	OpCall // any other function, operator or cast, with up to three Args; some accept NULL
+
+	opAggregate // only while planning
 )
 
 // Expr is a node of an expression. It is immutable and safe for concurrent use.
@@ -55,18 +61,34 @@ type Expr struct {
 	Slots []int
 	// Warn is raised when this node turns an unsuitable value into NULL.
 	Warn Warnings
+
+	fn     *function // OpCall
+	set    *valueSet // OpIn
+	agg    *Agg      // opAggregate
+	source site      // OpSlot in the result part: the key or aggregate that fills it
+	// aggregated says that an aggregate lies below. Only such nodes compute with
+	// integers past int64; those over events round them to float64.
+	aggregated bool
+
+	// The rest matter only while planning.
+	id       int  // unique within a builder
+	depth    int  // of the tree
+	weight   int  // cost of the tree, counting shared nodes each time
+	temporal bool // may give a time or an interval
+	clamped  bool // a constant time beyond int64, held at its limit: good only for comparing
 }
 
 // IsTime reports whether e is just the event's time.
 func (e *Expr) IsTime() bool { return e.Op == OpSlot && e.Name == TimeField }
 
-// Eval computes e over row, and adds any warnings to w. It reads only the
-// elements of row that Slots lists. Over events it never gives a Big.
-func (e *Expr) Eval(row []value.Value, w *Warnings) value.Value { return value.Null }
+func (e *Expr) isConst() bool { return e.Op == OpConst }
 
-// Apply computes an operator from OpNot on, given its arguments' values. Pass
-// NULL for those that it does not have.
-func (e *Expr) Apply(a, b, c value.Value, w *Warnings) value.Value { return value.Null }
+func (e *Expr) isNull() bool { return e.Op == OpConst && e.Value.IsNull() }
+
+// isText reports whether e is a quoted literal, which may stand for any type.
+func (e *Expr) isText() bool { return e.Op == OpConst && e.Value.Kind() == value.KindString }
+
+func (e *Expr) isCall(name string) bool { return e.Op == OpCall && e.Name == name }
 
 // Grid cuts time into buckets that start at Origin plus a multiple of Width.
 // Both are nanoseconds, and 0 <= Origin < Width.
@@ -85,8 +107,93 @@ func (g Grid) Floor(t int64) int64 {
 // bucket of a grid, so that it need be evaluated only once per bucket, at any
 // time in it. Neighbouring buckets may have the same value: the grid of
 // date_trunc('month', time) is days.
-func (e *Expr) Grid() (Grid, bool) { return Grid{}, false }
+func (e *Expr) Grid() (Grid, bool) {
+	if e.Op == OpCall && e.fn.grid != nil && e.Args[0].IsTime() {
+		return e.fn.grid(e), true
+	}
+	var all Grid
+	for _, arg := range e.Args {
+		if arg.isConst() {
+			continue
+		}
+		g, ok := arg.Grid()
+		if !ok {
+			return Grid{}, false
+		}
+		if all.Width != 0 {
+			// The coarsest grid that has the boundaries of both.
+			g.Width = gcd(gcd(all.Width, g.Width), max(all.Origin, g.Origin)-min(all.Origin, g.Origin))
+			g.Origin %= g.Width
+		}
+		all = g
+	}
+	return all, all.Width != 0
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
 
 // String returns e in a canonical form that resembles SQL. Expressions over the
 // same slots with the same String compute the same.
-func (e *Expr) String() string { return e.Name }
+func (e *Expr) String() string {
+	var out strings.Builder
+	e.write(&out)
+	return out.String()
+}
+
+var symbols = [...]string{OpAnd: "AND", OpOr: "OR", OpEq: "=", OpNe: "<>", OpLt: "<", OpLe: "<=", OpGt: ">", OpGe: ">=",
+	OpAdd: "+", OpSub: "-", OpMul: "*", OpDiv: "/", OpMod: "%"}
+
+var prefixes = [...]string{OpCase: "case", OpCoalesce: "coalesce", OpIsNull: "isnull", OpNot: "NOT "}
+
+func (e *Expr) write(out *strings.Builder) {
+	list := func(open string, args []*Expr, separator string) {
+		out.WriteString(open)
+		for i, arg := range args {
+			if i > 0 {
+				out.WriteString(separator)
+			}
+			arg.write(out)
+		}
+		out.WriteByte(')')
+	}
+	switch e.Op {
+	case OpConst:
+		out.WriteString(literal(e.Value))
+	case OpSlot:
+		if e.source != nil {
+			out.WriteString(e.source.String())
+		} else {
+			out.WriteString(`"` + strings.ReplaceAll(e.Name, `"`, `""`) + `"`)
+		}
+	case opAggregate:
+		out.WriteString(e.agg.String())
+	case OpIn:
+		out.WriteByte('(')
+		e.Args[0].write(out)
+		list(" IN (", e.Args[1:], ", ")
+		out.WriteByte(')')
+	case OpCall:
+		list(e.Name+"(", e.Args, ", ")
+	case OpCase, OpCoalesce, OpIsNull, OpNot:
+		list(prefixes[e.Op]+"(", e.Args, ", ")
+	default:
+		list("(", e.Args, " "+symbols[e.Op]+" ")
+	}
+}
+
+func literal(v value.Value) string {
+	switch v.Kind() {
+	case value.KindString:
+		return "'" + strings.ReplaceAll(v.Str(), "'", "''") + "'"
+	case value.KindTime:
+		return "timestamp '" + v.String() + "'"
+	case value.KindInterval:
+		return "interval '" + v.String() + "'"
+	}
+	return v.String()
+}

@@ -6,8 +6,6 @@ package sql
 import (
 	"fmt"
 	"math"
-
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // TimeField is the name of the field that every event has.
@@ -121,6 +119,24 @@ type Agg struct {
 	Warn Warnings
 }
 
+// String returns a in the canonical form of Expr.String.
+func (a *Agg) String() string {
+	arg := "*"
+	if a.Arg != nil {
+		arg = a.Arg.String()
+	}
+	if a.Desc {
+		arg += " DESC"
+	}
+	if a.Func >= AggPercentileDisc && a.Func <= AggApproxPercentile {
+		arg += fmt.Sprint(", ", a.Fraction)
+	}
+	if a.Filter != nil {
+		return fmt.Sprintf("%s(%s) FILTER (WHERE %s)", a.Func, arg, a.Filter)
+	}
+	return fmt.Sprintf("%s(%s)", a.Func, arg)
+}
+
 // Range is the times from Min to Max inclusive, in nanoseconds since the Unix epoch.
 type Range struct{ Min, Max int64 }
 
@@ -168,22 +184,3 @@ type Error struct{ Message string }
 func (e *Error) Error() string { return e.Message }
 
 func errorf(format string, args ...any) *Error { return &Error{fmt.Sprintf(format, args...)} }
-
-// Statement is a parsed query. It is immutable, so it can be cached and bound
-// many times, concurrently.
-type Statement struct{}
-
-// Parse parses one SELECT.
-func Parse(text string) (*Statement, error) { return nil, errorf("no parser yet") }
-
-// Dataset returns the dataset after FROM, or "" if there is none.
-func (s *Statement) Dataset() string { return "" }
-
-// Bind plans the statement with now() at the given nanoseconds since the Unix
-// epoch, and with values for $1, $2 and so on.
-func (s *Statement) Bind(now int64, params ...value.Value) (*Plan, error) {
-	return nil, errorf("no planner yet")
-}
-
-// ParseCondition parses the condition of a delete.
-func ParseCondition(text string) (*Condition, error) { return nil, errorf("no parser yet") }

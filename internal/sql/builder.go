@@ -1,0 +1,379 @@
+package sql
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// Limits on what a statement may expand to. BETWEEN, CASE x and aliases repeat
+// their operands, so a short text can stand for a huge tree.
+const (
+	maxDepth   = 1000
+	nodeWeight = 128     // a node's weight; a constant's is its size
+	maxWeight  = 4 << 20 // of one expression, and of a whole plan
+	maxSpent   = 64 << 20
+)
+
+// builder makes typed expressions and folds their constants. It makes each
+// distinct expression once, so two are the same just if their pointers are.
+//
+// Its methods report bad SQL by panicking with an *Error, which catch recovers.
+type builder struct {
+	nodes map[string]*Expr
+	key   []byte // scratch
+	spent int    // bytes held by nodes, constants and patterns
+}
+
+func (b *builder) fail(format string, args ...any) { panic(errorf(format, args...)) }
+
+// catch is deferred to turn a builder's failure into an error.
+func catch(err *error) {
+	switch failure := recover().(type) {
+	case nil:
+	case *Error:
+		*err = failure
+	default:
+		panic(failure)
+	}
+}
+
+func (b *builder) spend(bytes int) {
+	if b.spent += bytes; b.spent > maxSpent {
+		b.fail("the query's expressions are too large")
+	}
+}
+
+// intern returns the one node that is like e.
+func (b *builder) intern(e Expr) *Expr {
+	key := append(b.key[:0], byte(e.Op), byte(e.Type))
+	key = value.AppendBinary(key, e.Value)
+	key = value.AppendBinary(key, value.String(e.Name))
+	key = value.AppendBinary(key, value.Bool(e.clamped))
+	for _, arg := range e.Args {
+		key = binary.AppendUvarint(key, uint64(arg.id))
+	}
+	b.key = key
+	b.spend(2*len(key) + 2*nodeWeight)
+	if known := b.nodes[string(key)]; known != nil {
+		return known
+	}
+	e.id, e.weight = len(b.nodes), nodeWeight+len(e.Name)
+	if e.isConst() {
+		e.weight = e.Value.Size()
+	}
+	for _, arg := range e.Args {
+		e.depth = max(e.depth, arg.depth+1)
+		e.weight += arg.weight
+		e.aggregated = e.aggregated || arg.aggregated
+		e.temporal = e.temporal || e.Type == tAny && arg.temporal
+	}
+	e.temporal = e.temporal || e.Type == tTime || e.Type == tInterval
+	if e.depth > maxDepth {
+		b.fail("an expression is nested too deeply")
+	}
+	if e.weight > maxWeight {
+		b.fail("an expression is too large")
+	}
+	if b.nodes == nil {
+		b.nodes = make(map[string]*Expr, 32)
+	}
+	made := e
+	b.nodes[string(key)] = &made
+	return &made
+}
+
+func (b *builder) constant(v value.Value) *Expr {
+	return b.intern(Expr{Op: OpConst, Type: v.Type(), Value: v})
+}
+
+func (b *builder) null(t value.Type) *Expr { return b.intern(Expr{Op: OpConst, Type: t}) }
+
+func (b *builder) field(name string) *Expr {
+	e := Expr{Op: OpSlot, Name: name}
+	if name == TimeField {
+		e.Type = tTime
+	}
+	return b.intern(e)
+}
+
+// usable refuses a constant that is only good for comparing.
+func (b *builder) usable(e *Expr) *Expr {
+	if e.clamped {
+		b.fail("a time is out of range: only the years 1678 to 2261 can be computed with")
+	}
+	return e
+}
+
+// overEvents returns e for use beside fields, where an integer past int64 is
+// the nearest float64, as it is in an event.
+func (b *builder) overEvents(e *Expr) *Expr {
+	if e.isConst() && e.Value.Kind() == value.KindBig {
+		return b.constant(value.Float(e.Value.Float()))
+	}
+	return e
+}
+
+// operator makes an operator's node, or the constant that it comes to.
+func (b *builder) operator(e Expr) *Expr {
+	constant, aggregated := true, false
+	for _, arg := range e.Args {
+		constant, aggregated = constant && arg.isConst(), aggregated || arg.aggregated
+	}
+	strict := e.Op >= OpNot && (e.fn == nil || !e.fn.acceptsNull)
+	if strict && slices.ContainsFunc(e.Args, (*Expr).isNull) {
+		return b.null(e.Type)
+	}
+	comparing := e.Op == OpIn || e.Op >= OpEq && e.Op <= OpGe
+	e.Args = slices.Clone(e.Args)
+	for i, arg := range e.Args {
+		if !comparing || i > 0 && e.Args[0].clamped {
+			b.usable(arg)
+		}
+		if !constant && !aggregated {
+			e.Args[i] = b.overEvents(arg)
+		}
+	}
+	if e.Op == OpIn {
+		e.set = newValueSet(e.Args[1:])
+	}
+	if constant {
+		// What would warn is left to run, so that the answer carries the warning.
+		var w Warnings
+		trial := e
+		trial.aggregated, trial.Warn = true, 1
+		if v := trial.Eval(nil, &w); w&TooLarge != 0 {
+			b.fail("a constant string is too large")
+		} else if w == 0 && v.IsNull() {
+			return b.null(e.Type)
+		} else if w == 0 {
+			return b.constant(v)
+		}
+	}
+	return b.intern(e)
+}
+
+// coerce checks that e can be of type want, and reads a quoted literal as one.
+func (b *builder) coerce(e *Expr, want value.Type, context string) *Expr {
+	switch {
+	case want == tAny || e.Type == want || e.Type == tAny:
+		return e
+	case e.isText():
+		return b.parseLiteral(e.Value.Str(), want)
+	}
+	b.fail("%s needs a value of type %s, but %s is of type %s", context, want, abbreviate(e.String()), e.Type)
+	return nil
+}
+
+func (b *builder) parseLiteral(text string, want value.Type) *Expr {
+	v := casts[want].eval(value.String(text), value.Null, value.Null)
+	if v.IsNull() {
+		if t, ok := parseTime(text); ok && want == tTime {
+			return b.clampedTime(t.After(latest))
+		}
+		b.fail("%s is not a valid %s", abbreviate(literal(value.String(text))), want)
+	}
+	return b.constant(v)
+}
+
+// only returns e with values of any other type than want counted as NULL.
+func (b *builder) only(e *Expr, want value.Type, context string) *Expr {
+	switch e = b.coerce(e, want, context); {
+	case e.Type == want:
+		return e
+	case want == tBool:
+		return b.compare(OpEq, e, b.constant(value.Bool(true)))
+	}
+	same := func(a, _, _ value.Value) value.Value { return a }
+	return b.call("as_"+want.String(), &function{params: takes(want), result: want, eval: same}, e)
+}
+
+func (b *builder) call(name string, f *function, args ...*Expr) *Expr {
+	missing := len(f.params) - len(args)
+	if missing < 0 || missing > len(f.optional) {
+		b.fail("%s can't take %d arguments", name, len(args))
+	}
+	all := make([]*Expr, len(f.params))
+	for i, want := range f.params {
+		if i < len(args) {
+			all[i] = b.coerce(args[i], want, name)
+		} else {
+			all[i] = b.constant(f.optional[len(f.optional)-len(f.params)+i])
+		}
+	}
+	result := f.result
+	if result == tAny {
+		result = commonType(all)
+	}
+	return b.operator(Expr{Op: OpCall, Name: name, Type: result, Args: all, fn: f})
+}
+
+// commonType returns the type that all of exprs but NULLs have, or TypeAny.
+func commonType(exprs []*Expr) value.Type {
+	common, first := tAny, true
+	for _, e := range exprs {
+		if e.isNull() && e.Type == tAny {
+			continue
+		}
+		if !first && e.Type != common {
+			return tAny
+		}
+		common, first = e.Type, false
+	}
+	return common
+}
+
+// logic makes an AND or an OR.
+func (b *builder) logic(op Op, args ...*Expr) *Expr {
+	neutral, decisive := value.Bool(op == OpAnd), value.Bool(op == OpOr)
+	var kept []*Expr
+	for _, arg := range args {
+		if arg = b.only(arg, tBool, symbols[op]); !arg.isConst() || arg.Value != neutral {
+			kept = append(kept, arg)
+		}
+	}
+	switch {
+	case slices.ContainsFunc(kept, func(e *Expr) bool { return e.isConst() && e.Value == decisive }):
+		return b.constant(decisive)
+	case len(kept) == 0:
+		return b.constant(neutral)
+	case len(kept) == 1:
+		return kept[0]
+	}
+	return b.operator(Expr{Op: op, Type: tBool, Args: kept})
+}
+
+func (b *builder) not(e *Expr) *Expr {
+	return b.operator(Expr{Op: OpNot, Type: tBool, Args: []*Expr{b.only(e, tBool, "NOT")}})
+}
+
+func (b *builder) notIf(negate bool, e *Expr) *Expr {
+	if negate {
+		return b.not(e)
+	}
+	return e
+}
+
+func (b *builder) isNull(e *Expr) *Expr {
+	return b.operator(Expr{Op: OpIsNull, Type: tBool, Args: []*Expr{e}})
+}
+
+// comparable reads a quoted literal as the other side's type, and refuses two
+// sides that could never compare.
+func (b *builder) comparable(left, right *Expr) (*Expr, *Expr) {
+	switch {
+	case left.Type == right.Type || left.Type == tAny || right.Type == tAny:
+	case right.isText():
+		right = b.parseLiteral(right.Value.Str(), left.Type)
+	case left.isText():
+		left = b.parseLiteral(left.Value.Str(), right.Type)
+	default:
+		b.fail("can't compare %s, of type %s, with %s, of type %s",
+			abbreviate(left.String()), left.Type, abbreviate(right.String()), right.Type)
+	}
+	return left, right
+}
+
+// mirrored gives the comparison with its sides swapped, and negated its opposite.
+var (
+	mirrored = [...]Op{OpEq: OpEq, OpNe: OpNe, OpLt: OpGt, OpLe: OpGe, OpGt: OpLt, OpGe: OpLe}
+	negated  = [...]Op{OpEq: OpNe, OpNe: OpEq, OpLt: OpGe, OpLe: OpGt, OpGt: OpLe, OpGe: OpLt}
+)
+
+func (b *builder) compare(op Op, left, right *Expr) *Expr {
+	left, right = b.comparable(left, right)
+	if left.isConst() && !right.isConst() || left.clamped {
+		op, left, right = mirrored[op], right, left
+	}
+	return b.operator(Expr{Op: op, Type: tBool, Args: []*Expr{left, right}})
+}
+
+func (b *builder) in(e *Expr, list []*Expr) *Expr {
+	args := []*Expr{e}
+	var alternatives []*Expr
+	for _, item := range list {
+		if left, right := b.comparable(e, item); left == e && right.isConst() && len(list) > 1 {
+			args = append(args, right)
+		} else {
+			alternatives = append(alternatives, b.compare(OpEq, left, right))
+		}
+	}
+	if len(args) > 1 {
+		alternatives = append(alternatives, b.operator(Expr{Op: OpIn, Type: tBool, Args: args}))
+	}
+	return b.logic(OpOr, alternatives...)
+}
+
+// arithmetic makes left op right.
+func (b *builder) arithmetic(op Op, left, right *Expr) *Expr {
+	left, right = b.operand(op, left, right), b.operand(op, right, left)
+	// Fields hold no times, so in arithmetic they can only be numbers.
+	typeOf := func(e *Expr) value.Type {
+		if e.Type == tAny && !e.temporal && !e.isNull() {
+			return tNumber
+		}
+		return e.Type
+	}
+	result := tAny
+	if l, r := typeOf(left), typeOf(right); l == tNumber && r == tNumber {
+		result = tNumber
+	} else if l != tAny && r != tAny {
+		if result = temporalResult(op, l, r); result == tAny {
+			b.fail("there is no operator %s %s %s for %s and %s; a cast may help",
+				l, symbols[op], r, abbreviate(left.String()), abbreviate(right.String()))
+		}
+	}
+	e := b.operator(Expr{Op: op, Type: result, Args: []*Expr{left, right}})
+	if result == tTime && !e.isConst() && left.isConst() && right.isConst() && left.Type == tTime {
+		sign, _ := value.Compare(right.Value, value.Interval(0, 0))
+		return b.clampedTime((sign > 0) == (op == OpAdd)) // as in now() - interval '1000 years'
+	}
+	return e
+}
+
+// operand reads a quoted literal as the type that makes sense beside other.
+func (b *builder) operand(op Op, e, other *Expr) *Expr {
+	if !e.isText() {
+		return e
+	}
+	want := tNumber
+	if (op == OpAdd || op == OpSub) && (other.Type == tTime || other.Type == tInterval) {
+		want = tInterval
+		if _, isTime := parseTime(e.Value.Str()); isTime {
+			want = tTime
+		}
+	}
+	return b.parseLiteral(e.Value.Str(), want)
+}
+
+// alike reads the quoted literals among alternative results as times or
+// intervals if another of them is one. Other types may be mixed freely.
+func (b *builder) alike(results []*Expr) []*Expr {
+	i := slices.IndexFunc(results, func(e *Expr) bool { return e.Type == tTime || e.Type == tInterval })
+	if i < 0 {
+		return results
+	}
+	results = slices.Clone(results)
+	for j, e := range results {
+		if e.isText() {
+			results[j] = b.parseLiteral(e.Value.Str(), results[i].Type)
+		}
+	}
+	return results
+}
+
+// choose makes a CASE. results has one more element than conditions, the ELSE.
+func (b *builder) choose(conditions, results []*Expr) *Expr {
+	results = b.alike(results)
+	args := make([]*Expr, 0, 2*len(results))
+	for i, condition := range conditions {
+		args = append(args, b.only(condition, tBool, "WHEN"), results[i])
+	}
+	return b.operator(Expr{Op: OpCase, Type: commonType(results), Args: append(args, results[len(conditions)])})
+}
+
+func (b *builder) coalesce(args ...*Expr) *Expr {
+	args = b.alike(args)
+	return b.operator(Expr{Op: OpCoalesce, Type: commonType(args), Args: args})
+}

@@ -1,0 +1,198 @@
+package sql
+
+import "github.com/lanternwatch/shardlog/internal/value"
+
+// Eval computes e over row, and adds any warnings to w. It reads only the
+// elements of row that Slots lists. Over events it never gives a Big.
+//
+// Evaluation can't fail, which lets a delete mean the same wherever and
+// whenever it is applied.
+func (e *Expr) Eval(row []value.Value, w *Warnings) value.Value {
+	switch e.Op {
+	case OpConst:
+		return e.Value
+	case OpSlot:
+		return row[e.Slot]
+	case OpAnd, OpOr:
+		decisive := e.Op == OpOr
+		result := value.Bool(!decisive)
+		for _, arg := range e.Args {
+			if v := arg.Eval(row, w); v.IsNull() {
+				result = v
+			} else if v.Bool() == decisive {
+				return v
+			}
+		}
+		return result
+	case OpCase:
+		args := e.Args
+		for ; len(args) > 1; args = args[2:] {
+			if args[0].Eval(row, w).Bool() {
+				return args[1].Eval(row, w)
+			}
+		}
+		return args[0].Eval(row, w)
+	case OpCoalesce:
+		for _, arg := range e.Args {
+			if v := arg.Eval(row, w); !v.IsNull() {
+				return v
+			}
+		}
+		return value.Null
+	case OpIsNull:
+		return value.Bool(e.Args[0].Eval(row, w).IsNull())
+	case OpIn:
+		return e.in(e.Args[0].Eval(row, w), w)
+	}
+	var args [3]value.Value
+	for i, arg := range e.Args {
+		args[i] = arg.Eval(row, w)
+	}
+	return e.Apply(args[0], args[1], args[2], w)
+}
+
+// Apply computes an operator from OpNot on, given its arguments' values. Pass
+// NULL for those that it does not have.
+func (e *Expr) Apply(a, b, c value.Value, w *Warnings) value.Value {
+	switch {
+	case e.Op == OpCall:
+		return e.call(a, b, c, w)
+	case a.IsNull():
+		return a
+	case e.Op == OpNot:
+		return value.Bool(!a.Bool())
+	case b.IsNull():
+		return b
+	case e.Op <= OpGe:
+		if order, ok := value.Compare(a, b); ok {
+			return value.Bool(e.Op.holds(order))
+		}
+	case e.Op >= OpDiv && b == value.Int(0) && (a.IsNumber() || a.Kind() == value.KindInterval):
+		return value.Null // by definition, so without a warning
+	default:
+		if v := e.fit(arithmetic(e.Op, a, b)); !v.IsNull() {
+			return v
+		}
+	}
+	*w |= e.Warn
+	return value.Null
+}
+
+// holds reports whether a comparison is true of operands in the given order.
+func (op Op) holds(order int) bool {
+	switch op {
+	case OpEq:
+		return order == 0
+	case OpNe:
+		return order != 0
+	case OpLt:
+		return order < 0
+	case OpLe:
+		return order <= 0
+	case OpGt:
+		return order > 0
+	}
+	return order >= 0
+}
+
+// fit rounds a Big where e may not give one.
+func (e *Expr) fit(v value.Value) value.Value {
+	if v.Kind() == value.KindBig && !e.aggregated {
+		return value.Float(v.Float())
+	}
+	return v
+}
+
+// function is a scalar function. Expr.call sees to NULLs and wrong types, so
+// eval gets only values that match params.
+type function struct {
+	params []value.Type // TypeAny accepts every type
+	result value.Type   // TypeAny: that of the arguments
+	eval   evalFunc
+	// optional are values for the last params, where a call leaves them out.
+	optional []value.Value
+	// acceptsNull has eval called even if an argument is NULL.
+	acceptsNull bool
+	onNull      nullMeaning
+	// grid, if set, gives the buckets in which a call on the event's time is constant.
+	grid func(call *Expr) Grid
+	// rising says that the result never falls as the first argument, a time, rises.
+	rising bool
+}
+
+type evalFunc = func(a, b, c value.Value) value.Value
+
+// nullMeaning is what a function means when it returns NULL.
+type nullMeaning uint8
+
+const (
+	outOfRange nullMeaning = iota // raises the expression's warning
+	justNull
+	tooLarge // raises TooLarge
+)
+
+func (e *Expr) call(a, b, c value.Value, w *Warnings) value.Value {
+	f := e.fn
+	if !f.acceptsNull {
+		types := [3]value.Type{a.Type(), b.Type(), c.Type()}
+		wrong := false
+		for i, want := range f.params {
+			if types[i] == value.TypeAny {
+				return value.Null
+			}
+			wrong = wrong || want != value.TypeAny && types[i] != want
+		}
+		if wrong {
+			*w |= e.Warn
+			return value.Null
+		}
+	}
+	v := e.fit(f.eval(a, b, c))
+	if v.IsNull() {
+		*w |= [...]Warnings{outOfRange: e.Warn, justNull: 0, tooLarge: TooLarge}[f.onNull]
+	}
+	return v
+}
+
+// valueSet is the constants of an IN list.
+type valueSet struct {
+	members map[value.Value]struct{}
+	types   uint8 // a bit for each value.Type present; TypeAny's stands for NULL
+	// inexact says that a member may equal a value that it is not == to.
+	inexact bool
+}
+
+func newValueSet(constants []*Expr) *valueSet {
+	s := &valueSet{members: make(map[value.Value]struct{}, len(constants))}
+	for _, c := range constants {
+		s.members[c.Value] = struct{}{}
+		s.types |= 1 << c.Value.Type()
+		s.inexact = s.inexact || c.Value.Kind() == value.KindBig || c.Value.Kind() == value.KindInterval
+	}
+	return s
+}
+
+// in gives what v = a OR v = b OR ... would.
+func (e *Expr) in(v value.Value, w *Warnings) value.Value {
+	if v.IsNull() {
+		return v
+	}
+	if _, found := e.set.members[v]; found {
+		return value.Bool(true)
+	}
+	if e.set.inexact || v.Kind() == value.KindBig {
+		for _, member := range e.Args[1:] {
+			if order, ok := value.Compare(v, member.Value); ok && order == 0 {
+				return value.Bool(true)
+			}
+		}
+	}
+	others := e.set.types &^ (1 << v.Type())
+	if others == 0 {
+		return value.Bool(false)
+	}
+	if others != 1<<value.TypeAny {
+		*w |= e.Warn
+	}
+	return value.Null
+}

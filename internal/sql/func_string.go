@@ -1,0 +1,255 @@
+package sql
+
+import (
+	"crypto/md5"
+	"encoding/hex"
+	"math"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// maxBuiltBytes bounds a string that a function builds, unless its input was longer still.
+const maxBuiltBytes = 1 << 20
+
+// fits reports whether a string of the given size may be built from input.
+func fits(size int, input string) bool { return size <= max(maxBuiltBytes, len(input)) }
+
+var (
+	oneString  = takes(tString)
+	twoStrings = takes(tString, tString)
+	space      = []value.Value{value.String(" ")}
+)
+
+var stringFunctions = map[string]*function{
+	"lower":   overStrings(strings.ToLower),
+	"upper":   overStrings(strings.ToUpper),
+	"initcap": overStrings(initcap),
+	"reverse": overStrings(func(s string) string {
+		runes := []rune(s)
+		slices.Reverse(runes)
+		return string(runes)
+	}),
+	"md5": overStrings(func(s string) string {
+		sum := md5.Sum([]byte(s))
+		return hex.EncodeToString(sum[:])
+	}),
+	"length":       measuring(utf8.RuneCountInString),
+	"octet_length": measuring(func(s string) int { return len(s) }),
+	"ascii": measuring(func(s string) int {
+		for _, r := range s {
+			return int(r)
+		}
+		return 0
+	}),
+	"chr": {params: takes(tNumber), result: tString, eval: func(a, _, _ value.Value) value.Value {
+		if n, ok := count(a); ok && n > 0 && utf8.ValidRune(rune(n)) {
+			return value.String(string(rune(n)))
+		}
+		return value.Null
+	}},
+	"btrim": trimming(strings.Trim),
+	"ltrim": trimming(strings.TrimLeft),
+	"rtrim": trimming(strings.TrimRight),
+	"starts_with": {params: twoStrings, result: tBool, eval: func(s, prefix, _ value.Value) value.Value {
+		return value.Bool(strings.HasPrefix(s.Str(), prefix.Str()))
+	}},
+	"ends_with": {params: twoStrings, result: tBool, eval: func(s, suffix, _ value.Value) value.Value {
+		return value.Bool(strings.HasSuffix(s.Str(), suffix.Str()))
+	}},
+	"strpos": {params: twoStrings, result: tNumber, eval: func(s, part, _ value.Value) value.Value {
+		before, _, found := strings.Cut(s.Str(), part.Str())
+		if !found {
+			return value.Int(0)
+		}
+		return value.Int(int64(utf8.RuneCountInString(before)) + 1)
+	}},
+	"substr": {params: takes(tString, tNumber, tNumber), optional: []value.Value{value.Int(math.MaxInt64)}, result: tString, eval: substr},
+	"left": cutting(func(s string, n int) string {
+		if n < 0 {
+			n += utf8.RuneCountInString(s)
+		}
+		return s[:runeOffset(s, n)]
+	}),
+	"right": cutting(func(s string, n int) string {
+		if n < 0 {
+			return s[runeOffset(s, -n):]
+		}
+		return s[runeOffset(s, utf8.RuneCountInString(s)-n):]
+	}),
+	"split_part": {params: takes(tString, tString, tNumber), result: tString, eval: splitPart},
+	"replace":    {params: takes(tString, tString, tString), result: tString, onNull: tooLarge, eval: replace},
+	"translate":  {params: takes(tString, tString, tString), result: tString, eval: translate},
+	"repeat": {params: takes(tString, tNumber), result: tString, onNull: tooLarge, eval: func(s, times, _ value.Value) value.Value {
+		n := roughCount(times)
+		if !fits(n*len(s.Str()), s.Str()) {
+			return value.Null
+		}
+		return value.String(strings.Repeat(s.Str(), n))
+	}},
+	"lpad": padding(func(s, fill string) string { return fill + s }),
+	"rpad": padding(func(s, fill string) string { return s + fill }),
+	"typeof": {params: takes(tAny), result: tString, eval: func(a, _, _ value.Value) value.Value {
+		return value.String(a.Type().String())
+	}},
+}
+
+// concatenate is ||, which writes out values of every type as casting to text does.
+var concatenate = &function{params: takes(tAny, tAny), result: tString, onNull: tooLarge,
+	eval: func(a, b, _ value.Value) value.Value {
+		// A little may be added to even the longest of an event's strings.
+		left, right := a.String(), b.String()
+		if !fits(len(left)+len(right), "") && min(len(left), len(right)) > 1024 {
+			return value.Null
+		}
+		return value.String(left + right)
+	}}
+
+func overStrings(f func(string) string) *function {
+	return &function{params: oneString, result: tString, eval: func(s, _, _ value.Value) value.Value {
+		return value.String(f(s.Str()))
+	}}
+}
+
+func measuring(f func(string) int) *function {
+	return &function{params: oneString, result: tNumber, eval: func(s, _, _ value.Value) value.Value {
+		return value.Int(int64(f(s.Str())))
+	}}
+}
+
+// maxCharacterSet bounds the sets given to trim and translate, which are
+// searched once for each character of the input.
+const maxCharacterSet = 1024
+
+func trimming(f func(s, cutset string) string) *function {
+	return &function{params: twoStrings, optional: space, result: tString, eval: func(s, cutset, _ value.Value) value.Value {
+		if len(cutset.Str()) > maxCharacterSet {
+			return value.Null
+		}
+		return value.String(f(s.Str(), cutset.Str()))
+	}}
+}
+
+func cutting(f func(s string, n int) string) *function {
+	return &function{params: takes(tString, tNumber), result: tString, eval: func(s, length, _ value.Value) value.Value {
+		if n, ok := count(length); ok {
+			return value.String(f(s.Str(), n))
+		}
+		return value.Null
+	}}
+}
+
+func padding(attach func(s, fill string) string) *function {
+	eval := func(a, length, with value.Value) value.Value {
+		s, n, fill := a.Str(), roughCount(length), with.Str()
+		missing := n - utf8.RuneCountInString(s)
+		if missing <= 0 || fill == "" {
+			return value.String(s[:runeOffset(s, n)])
+		}
+		perFill := utf8.RuneCountInString(fill)
+		if !fits(len(s)+missing/perFill*len(fill), "") {
+			return value.Null
+		}
+		return value.String(attach(s, strings.Repeat(fill, missing/perFill)+fill[:runeOffset(fill, missing%perFill)]))
+	}
+	return &function{params: takes(tString, tNumber, tString), optional: space, result: tString, onNull: tooLarge, eval: eval}
+}
+
+// count returns a whole number, held within a range that no string's length
+// reaches and where sums and products can't overflow.
+func count(v value.Value) (int, bool) {
+	return int(max(-math.MaxInt32, min(v.Int(), math.MaxInt32))), v.Kind() == value.KindInt
+}
+
+// roughCount returns any number as a count from zero up.
+func roughCount(v value.Value) int { return int(max(0, min(math.Round(v.Float()), math.MaxInt32))) }
+
+// runeOffset returns the length in bytes of the first n characters of s.
+func runeOffset(s string, n int) int {
+	for i := range s {
+		if n <= 0 {
+			return i
+		}
+		n--
+	}
+	return len(s)
+}
+
+func substr(a, start, length value.Value) value.Value {
+	first, ok := count(start)
+	if !ok || length.Kind() != value.KindInt || length.Int() < 0 {
+		return value.Null
+	}
+	// Positions before the first character use up some of the length.
+	if start.Int() < 1 {
+		length = value.Int(max(length.Int()+start.Int(), 1) - 1)
+	}
+	n, _ := count(length)
+	s := a.Str()[runeOffset(a.Str(), first-1):]
+	if n < len(s) {
+		s = s[:runeOffset(s, n)]
+	}
+	return value.String(s)
+}
+
+func splitPart(a, b, c value.Value) value.Value {
+	s, separator := a.Str(), b.Str()
+	n, ok := count(c)
+	switch {
+	case !ok || n == 0:
+		return value.Null
+	case separator == "" && (n == 1 || n == -1):
+		return a
+	case separator == "":
+		return value.String("")
+	case n < 0:
+		n += strings.Count(s, separator) + 2
+	}
+	for part := range strings.SplitSeq(s, separator) {
+		if n--; n == 0 {
+			return value.String(part)
+		}
+	}
+	return value.String("")
+}
+
+func replace(a, b, c value.Value) value.Value {
+	s, from, to := a.Str(), b.Str(), c.Str()
+	if from == "" {
+		return a
+	}
+	if growth := len(to) - len(from); growth > 0 && !fits(len(s)+growth*strings.Count(s, from), s) {
+		return value.Null
+	}
+	return value.String(strings.ReplaceAll(s, from, to))
+}
+
+func translate(s, b, c value.Value) value.Value {
+	if max(len(b.Str()), len(c.Str())) > maxCharacterSet {
+		return value.Null
+	}
+	from, to := []rune(b.Str()), []rune(c.Str())
+	return value.String(strings.Map(func(r rune) rune {
+		switch i := slices.Index(from, r); {
+		case i < 0:
+			return r
+		case i < len(to):
+			return to[i]
+		}
+		return -1
+	}, s.Str()))
+}
+
+func initcap(s string) string {
+	inWord := false
+	return strings.Map(func(r rune) rune {
+		first := !inWord
+		if inWord = unicode.IsLetter(r) || unicode.IsDigit(r); first {
+			return unicode.ToUpper(r)
+		}
+		return unicode.ToLower(r)
+	}, s)
+}

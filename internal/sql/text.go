@@ -1,0 +1,146 @@
+package sql
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// MaxTextBytes is the longest statement or condition.
+const MaxTextBytes = 1 << 20
+
+// PostgreSQL's parser is C, and writing out its tree recurses without a check,
+// so a deep tree would overflow the stack and kill the process. Every level of a
+// tree takes at least one token that is not a name, a constant or a comma, so
+// counting those bounds the depth whatever the grammar allows.
+const (
+	maxStructureTokens = 4096
+	maxTokens          = 200_000
+	maxBrackets        = 256
+)
+
+// maxParserName is the length at which the parser silently cuts a name short.
+const maxParserName = 63
+
+// prepare checks that text is safe to parse, and rewrites the names that the
+// parser would get wrong.
+func (s *Statement) prepare(text string) (string, error) {
+	switch {
+	case len(text) > MaxTextBytes:
+		return "", errorf("the SQL is longer than %d bytes", MaxTextBytes)
+	case !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0:
+		// C would stop reading at a NUL, and a delete could lose its last condition.
+		return "", errorf("the SQL holds a NUL or is not valid UTF-8")
+	}
+	scanned, err := pg.Scan(text)
+	if err != nil {
+		return "", parserError(err)
+	}
+	if err := checkSize(scanned.Tokens); err != nil {
+		return "", err
+	}
+	var out strings.Builder
+	done := 0
+	for i, token := range scanned.Tokens {
+		word := text[token.Start:max(token.Start, min(token.End, int32(len(text))))]
+		switch {
+		case token.Token == pg.Token_PARAM:
+			var n int
+			if _, err := fmt.Sscanf(word, "$%d", &n); err != nil || n < 1 || n > maxParams {
+				return "", errorf("parameters are numbered from $1 to $%d", maxParams)
+			}
+			s.params = max(s.params, n)
+			continue
+		case token.Token == pg.Token_UIDENT && len(word) > maxParserName:
+			return "", errorf(`a name written as U&"..." may be at most %d bytes long`, maxParserName)
+		case token.Token == pg.Token_IDENT && len(word) > maxParserName:
+			word = s.standIn(unquote(word))
+		case isFieldKeyword(scanned.Tokens, i):
+			word = strings.ToLower(word)
+		default:
+			continue
+		}
+		out.WriteString(text[done:token.Start] + ` "` + word + `" `)
+		done = int(token.End)
+	}
+	return out.String() + text[done:], nil
+}
+
+func checkSize(tokens []*pg.ScanToken) error {
+	structure, brackets := 0, 0
+	for i, token := range tokens {
+		switch token.Token {
+		case pg.Token_IDENT, pg.Token_SCONST, pg.Token_ICONST, pg.Token_FCONST, pg.Token_PARAM,
+			pg.Token_ASCII_44, pg.Token_SQL_COMMENT, pg.Token_C_COMMENT:
+			continue
+		case pg.Token_ASCII_45: // the sign of a number in a list
+			if i > 0 && tokens[i-1].Token == pg.Token_ASCII_44 && i+1 < len(tokens) &&
+				(tokens[i+1].Token == pg.Token_ICONST || tokens[i+1].Token == pg.Token_FCONST) {
+				continue
+			}
+		case pg.Token_ASCII_40:
+			if brackets++; brackets > maxBrackets {
+				return errorf("the SQL is nested too deeply: at most %d levels of brackets", maxBrackets)
+			}
+		case pg.Token_ASCII_41:
+			brackets--
+			continue
+		}
+		structure++
+	}
+	if structure > maxStructureTokens || len(tokens) > maxTokens {
+		return errorf("the SQL is too complex: at most %d operators and keywords, and %d tokens; IN is cheaper than many ORs",
+			maxStructureTokens, maxTokens)
+	}
+	return nil
+}
+
+// isFieldKeyword reports whether token i is a keyword that can only be meant as
+// a name: the start of a dotted one, as in group.id, or user, which in
+// PostgreSQL would silently be the name of the login.
+func isFieldKeyword(tokens []*pg.ScanToken, i int) bool {
+	if tokens[i].KeywordKind == pg.KeywordKind_NO_KEYWORD {
+		return false
+	}
+	return tokens[i].Token == pg.Token_USER || i+1 < len(tokens) && tokens[i+1].Token == pg.Token_ASCII_46
+}
+
+// unquote returns the name that an identifier stands for. As in PostgreSQL, only
+// ASCII letters fold.
+func unquote(word string) string {
+	if word[0] == '"' {
+		return strings.ReplaceAll(word[1:len(word)-1], `""`, `"`)
+	}
+	return strings.Map(func(r rune) rune {
+		if r >= 'A' && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, word)
+}
+
+// standIn returns a short name to give the parser in place of a long one.
+func (s *Statement) standIn(name string) string {
+	sum := sha256.Sum256([]byte(name))
+	short := fmt.Sprintf("long name %x", sum[:16])
+	if s.longNames == nil {
+		s.longNames = map[string]string{}
+	}
+	s.longNames[short] = name
+	return short
+}
+
+// identifier returns the name that the user wrote, given the one that was parsed.
+func (s *Statement) identifier(parsed string) string {
+	if name, ok := s.longNames[parsed]; ok {
+		return name
+	}
+	return parsed
+}
+
+func parserError(err error) error {
+	return errorf("%s", abbreviate(strings.ToValidUTF8(err.Error(), "?")))
+}

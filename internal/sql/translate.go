@@ -1,0 +1,356 @@
+package sql
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// translator turns PostgreSQL's parse tree into expressions. Whatever it does
+// not know, it refuses.
+type translator struct {
+	builder
+	statement *Statement
+	now       value.Value // NULL where now() is not allowed
+	params    []value.Value
+
+	// noAggregates names the clause being translated if it may hold no aggregate.
+	noAggregates string
+	// aliases are the output names that the clause being translated may use.
+	aliases map[string]*Expr
+
+	named         []string // fields met so far, with repeats
+	usedAggregate bool
+	nesting       int
+}
+
+func (t *translator) exprs(nodes []*pg.Node) []*Expr {
+	exprs := make([]*Expr, len(nodes))
+	for i, n := range nodes {
+		exprs[i] = t.expr(n)
+	}
+	return exprs
+}
+
+func (t *translator) expr(node *pg.Node) *Expr {
+	if t.nesting++; t.nesting > maxDepth {
+		t.fail("an expression is nested too deeply")
+	}
+	defer func() { t.nesting-- }()
+	switch n := node.GetNode().(type) {
+	case *pg.Node_AConst:
+		return t.literal(n.AConst)
+	case *pg.Node_ParamRef:
+		if i := int(n.ParamRef.Number); i >= 1 && i <= len(t.params) {
+			return t.constant(t.params[i-1])
+		}
+		t.fail("there is no value for the parameter $%d", n.ParamRef.Number)
+	case *pg.Node_ColumnRef:
+		return t.reference(t.fieldName(n.ColumnRef))
+	case *pg.Node_AExpr:
+		return t.infix(n.AExpr)
+	case *pg.Node_BoolExpr:
+		args := t.exprs(n.BoolExpr.Args)
+		switch n.BoolExpr.Boolop {
+		case pg.BoolExprType_AND_EXPR:
+			return t.logic(OpAnd, args...)
+		case pg.BoolExprType_OR_EXPR:
+			return t.logic(OpOr, args...)
+		}
+		return t.not(args[0])
+	case *pg.Node_NullTest:
+		return t.notIf(n.NullTest.Nulltesttype == pg.NullTestType_IS_NOT_NULL, t.isNull(t.expr(n.NullTest.Arg)))
+	case *pg.Node_BooleanTest:
+		return t.booleanTest(n.BooleanTest)
+	case *pg.Node_CaseExpr:
+		return t.caseExpr(n.CaseExpr)
+	case *pg.Node_CoalesceExpr:
+		return t.coalesce(t.exprs(n.CoalesceExpr.Args)...)
+	case *pg.Node_MinMaxExpr:
+		return t.extreme(n.MinMaxExpr.Op == pg.MinMaxOp_IS_GREATEST, t.exprs(n.MinMaxExpr.Args))
+	case *pg.Node_TypeCast:
+		return t.cast(n.TypeCast)
+	case *pg.Node_FuncCall:
+		return t.funcCall(n.FuncCall)
+	case *pg.Node_SqlvalueFunction:
+		return t.keywordValue(n.SqlvalueFunction.Op)
+	case *pg.Node_CollateClause:
+		if name := t.builtinName(n.CollateClause.Collname); name != "C" && name != "POSIX" && name != "default" {
+			t.fail("the collation %q is not supported: strings are ordered by their bytes", name)
+		}
+		return t.expr(n.CollateClause.Arg)
+	}
+	t.fail("%s not supported", describe(node))
+	return nil
+}
+
+// describe names a kind of expression that is not supported, with its verb.
+func describe(node *pg.Node) string {
+	switch node.GetNode().(type) {
+	case *pg.Node_SubLink:
+		return "subqueries are"
+	case *pg.Node_AArrayExpr:
+		return "arrays, except in ANY and ALL, are"
+	case *pg.Node_AIndirection:
+		return "subscripts are"
+	case *pg.Node_RowExpr:
+		return "row values are"
+	case *pg.Node_GroupingSet, *pg.Node_GroupingFunc:
+		return "GROUPING SETS, ROLLUP and CUBE are"
+	case *pg.Node_NamedArgExpr:
+		return "named arguments are"
+	}
+	return fmt.Sprintf("this kind of expression (%s) is", strings.TrimPrefix(fmt.Sprintf("%T", node.GetNode()), "*pg_query.Node_"))
+}
+
+func (t *translator) literal(n *pg.A_Const) *Expr {
+	switch v := n.Val.(type) {
+	case nil:
+		return t.null(tAny)
+	case *pg.A_Const_Ival:
+		return t.constant(value.Int(int64(v.Ival.Ival)))
+	case *pg.A_Const_Boolval:
+		return t.constant(value.Bool(v.Boolval.Boolval))
+	case *pg.A_Const_Sval:
+		return t.constant(value.String(v.Sval.Sval))
+	case *pg.A_Const_Fval:
+		text := strings.ReplaceAll(v.Fval.Fval, "_", "")
+		if strings.ContainsAny(text, "xXoObB") && len(text) < maxLiteralBytes {
+			if n, ok := new(big.Int).SetString(text, 0); ok {
+				text = n.String()
+			}
+		}
+		return t.parseLiteral(text, tNumber)
+	}
+	t.fail("bit strings are not supported")
+	return nil
+}
+
+// builtinName returns the name of a function, an operator or a type.
+func (t *translator) builtinName(parts []*pg.Node) string {
+	if len(parts) == 2 && parts[0].GetString_().GetSval() == "pg_catalog" {
+		parts = parts[1:]
+	}
+	return t.dotted(parts)
+}
+
+func (t *translator) dotted(parts []*pg.Node) string {
+	names := make([]string, len(parts))
+	for i, part := range parts {
+		if part.GetAStar() != nil {
+			t.fail("* is only allowed alone in the select list, and in count(*)")
+		}
+		names[i] = t.statement.identifier(part.GetString_().GetSval())
+	}
+	return strings.Join(names, ".")
+}
+
+// fieldName joins a dotted name. The dataset's own name does not qualify a
+// field, since http.status must mean the same in a dataset called http. An
+// alias does, and so does public.dataset.
+func (t *translator) fieldName(n *pg.ColumnRef) string {
+	parts, s := n.Fields, t.statement
+	first := s.identifier(parts[0].GetString_().GetSval())
+	if len(parts) > 1 && s.alias != "" && first == s.alias {
+		parts = parts[1:]
+	} else if len(parts) > 2 && s.schema != "" && first == s.schema && parts[1].GetString_().GetSval() == s.dataset {
+		parts = parts[2:]
+	}
+	return t.dotted(parts)
+}
+
+func (t *translator) reference(name string) *Expr {
+	if e := t.aliases[name]; e != nil {
+		return e
+	}
+	if t.statement.dataset == "" && !t.statement.isCondition {
+		t.fail("the field %q needs a FROM clause", name)
+	}
+	t.named = append(t.named, name)
+	return t.field(name)
+}
+
+func (t *translator) currentTime() *Expr {
+	if t.now.IsNull() {
+		t.fail("now() is not allowed in a delete; write the time out")
+	}
+	return t.constant(t.now)
+}
+
+func (t *translator) keywordValue(op pg.SQLValueFunctionOp) *Expr {
+	switch op {
+	case pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP, pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP:
+		return t.currentTime()
+	case pg.SQLValueFunctionOp_SVFOP_CURRENT_DATE:
+		return t.bucket(t.currentTime(), value.Day, 0)
+	}
+	t.fail("%s is not supported", keywordName(op))
+	return nil
+}
+
+func keywordName(op pg.SQLValueFunctionOp) string {
+	return strings.ToLower(strings.TrimPrefix(op.String(), "SVFOP_"))
+}
+
+func (t *translator) booleanTest(n *pg.BooleanTest) *Expr {
+	e, no := t.only(t.expr(n.Arg), tBool, "IS"), t.constant(value.Bool(false))
+	switch test := n.Booltesttype; test {
+	case pg.BoolTestType_IS_TRUE, pg.BoolTestType_IS_NOT_TRUE:
+		return t.notIf(test == pg.BoolTestType_IS_NOT_TRUE, t.coalesce(e, no))
+	case pg.BoolTestType_IS_FALSE, pg.BoolTestType_IS_NOT_FALSE:
+		return t.notIf(test == pg.BoolTestType_IS_NOT_FALSE, t.coalesce(t.not(e), no))
+	default:
+		return t.notIf(test == pg.BoolTestType_IS_NOT_UNKNOWN, t.isNull(e))
+	}
+}
+
+func (t *translator) caseExpr(n *pg.CaseExpr) *Expr {
+	var subject *Expr
+	if n.Arg != nil {
+		subject = t.expr(n.Arg)
+	}
+	var conditions, results []*Expr
+	for _, arm := range n.Args {
+		condition := t.expr(arm.GetCaseWhen().Expr)
+		if subject != nil {
+			condition = t.compare(OpEq, subject, condition)
+		}
+		conditions, results = append(conditions, condition), append(results, t.expr(arm.GetCaseWhen().Result))
+	}
+	if n.Defresult == nil {
+		return t.choose(conditions, append(results, t.null(tAny)))
+	}
+	return t.choose(conditions, append(results, t.expr(n.Defresult)))
+}
+
+func (t *translator) infix(n *pg.A_Expr) *Expr {
+	symbol := t.builtinName(n.Name)
+	if n.Lexpr == nil {
+		return t.prefix(symbol, t.expr(n.Rexpr))
+	}
+	left := t.expr(n.Lexpr)
+	switch n.Kind {
+	case pg.A_Expr_Kind_AEXPR_OP:
+		return t.binary(symbol, left, t.expr(n.Rexpr))
+	case pg.A_Expr_Kind_AEXPR_LIKE, pg.A_Expr_Kind_AEXPR_ILIKE:
+		escaped := n.Rexpr.GetFuncCall()
+		if len(escaped.GetArgs()) != 2 || t.builtinName(escaped.Funcname) != "like_escape" {
+			return t.binary(symbol, left, t.expr(n.Rexpr))
+		}
+		escape := t.expr(escaped.Args[1])
+		if !escape.isText() || utf8.RuneCountInString(escape.Value.Str()) > 1 {
+			t.fail("ESCAPE needs a constant of one character, or none")
+		}
+		return t.notIf(symbol[0] == '!', t.like(left, t.expr(escaped.Args[0]), escape.Value.Str(), n.Kind == pg.A_Expr_Kind_AEXPR_ILIKE))
+	case pg.A_Expr_Kind_AEXPR_IN:
+		return t.notIf(symbol == "<>", t.in(left, t.exprs(n.Rexpr.GetList().GetItems())))
+	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
+		return t.quantified(symbol, left, t.array(n.Rexpr), n.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL)
+	case pg.A_Expr_Kind_AEXPR_DISTINCT, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT:
+		left, right := t.comparable(left, t.expr(n.Rexpr))
+		return t.notIf(n.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT, t.call("not_distinct", notDistinct, left, right))
+	case pg.A_Expr_Kind_AEXPR_NULLIF:
+		left, right := t.comparable(left, t.expr(n.Rexpr))
+		return t.choose([]*Expr{t.compare(OpEq, left, right)}, []*Expr{t.null(tAny), left})
+	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
+		ends := t.exprs(n.Rexpr.GetList().GetItems())
+		between := t.logic(OpAnd, t.compare(OpGe, left, ends[0]), t.compare(OpLe, left, ends[1]))
+		if strings.HasSuffix(symbol, "SYMMETRIC") {
+			between = t.logic(OpOr, between, t.logic(OpAnd, t.compare(OpGe, left, ends[1]), t.compare(OpLe, left, ends[0])))
+		}
+		return t.notIf(strings.HasPrefix(symbol, "NOT"), between)
+	}
+	t.fail("SIMILAR TO is not supported; use LIKE or ~")
+	return nil
+}
+
+var notDistinct = &function{params: takes(tAny, tAny), result: tBool, acceptsNull: true,
+	eval: func(a, b, _ value.Value) value.Value {
+		order, ok := value.Compare(a, b)
+		return value.Bool(ok && order == 0 || a.IsNull() && b.IsNull())
+	}}
+
+func (b *builder) prefix(symbol string, e *Expr) *Expr {
+	switch symbol {
+	case "-":
+		return b.arithmetic(OpMul, e, b.constant(value.Int(-1)))
+	case "+":
+		return b.arithmetic(OpMul, e, b.constant(value.Int(1)))
+	case "@":
+		return b.call("abs", mathFunctions["abs"], e)
+	case "|/":
+		return b.call("sqrt", mathFunctions["sqrt"], e)
+	}
+	b.fail("the prefix operator %s is not supported", symbol)
+	return nil
+}
+
+// operatorFunctions are the operators that are another way to call a function.
+var operatorFunctions = map[string]string{"^": "power", "&": "bitand", "|": "bitor", "#": "bitxor", "^@": "starts_with"}
+
+func (b *builder) binary(symbol string, left, right *Expr) *Expr {
+	if op := Op(max(0, slices.Index(symbols[:], symbol))); op >= OpAdd {
+		return b.arithmetic(op, left, right)
+	} else if op >= OpEq {
+		return b.compare(op, left, right)
+	}
+	switch positive, negate := strings.CutPrefix(symbol, "!"); positive {
+	case "~":
+		return b.notIf(negate, b.matches(left, right, ""))
+	case "~*":
+		return b.notIf(negate, b.matches(left, right, "i"))
+	case "~~", "~~*":
+		return b.notIf(negate, b.like(left, right, `\`, positive == "~~*"))
+	}
+	switch name := operatorFunctions[symbol]; {
+	case name != "":
+		return b.call(name, plainFunction(name), left, right)
+	case symbol == "||":
+		return b.call("concat", concatenate, left, right)
+	case symbol == "->" || symbol == "->>":
+		b.fail("the operator %s is not supported: nested objects have dotted names, such as http.status", symbol)
+	}
+	b.fail("the operator %s is not supported", symbol)
+	return nil
+}
+
+// quantified is left op ANY (list), or ALL.
+func (b *builder) quantified(symbol string, left *Expr, list []*Expr, all bool) *Expr {
+	if symbol == "=" && !all || symbol == "<>" && all {
+		return b.notIf(all, b.in(left, list))
+	}
+	tests := make([]*Expr, len(list))
+	for i, item := range list {
+		tests[i] = b.binary(symbol, left, item)
+	}
+	if all {
+		return b.logic(OpAnd, tests...)
+	}
+	return b.logic(OpOr, tests...)
+}
+
+// array returns the elements of ARRAY[...], which may be cast as a whole.
+func (t *translator) array(node *pg.Node) []*Expr {
+	cast := node.GetTypeCast()
+	if cast != nil {
+		node = cast.Arg
+	}
+	if node.GetAArrayExpr() == nil || cast != nil && len(cast.TypeName.ArrayBounds) != 1 {
+		t.fail("ANY and ALL need a list written as ARRAY[a, b]")
+	}
+	elements := node.GetAArrayExpr().Elements
+	if cast == nil {
+		return t.exprs(elements)
+	}
+	list := make([]*Expr, len(elements))
+	for i, element := range elements {
+		list[i] = t.cast(&pg.TypeCast{Arg: element, TypeName: &pg.TypeName{Names: cast.TypeName.Names, Typmods: cast.TypeName.Typmods}})
+	}
+	return list
+}
