@@ -1,0 +1,107 @@
+package cluster
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A node is probed only once a call to it fails or is slow. Regular probes from
+// every generator to 1,500 nodes would be a load of their own.
+const (
+	suspectAfter = 500 * time.Millisecond
+	probeTimeout = time.Second
+	probeGap     = 250 * time.Millisecond
+)
+
+// A balancer spreads calls over the nodes of one role, as a load balancer would.
+type balancer struct {
+	ctx      context.Context // ends the probes
+	client   *http.Client
+	backends []*backend
+	up       atomic.Int64
+}
+
+type backend struct {
+	url           string
+	down, probing atomic.Bool
+
+	mu      sync.Mutex
+	calls   context.Context // ends when the node is found dead, to free the calls that wait on it
+	abandon context.CancelFunc
+}
+
+func newBalancer(ctx context.Context, client *http.Client, nodes []Node) *balancer {
+	b := &balancer{ctx: ctx, client: client}
+	for _, n := range nodes {
+		be := &backend{url: n.HTTP}
+		be.calls, be.abandon = context.WithCancel(ctx)
+		b.backends = append(b.backends, be)
+	}
+	b.up.Store(int64(len(nodes)))
+	return b
+}
+
+// pick returns a random live node other than avoid, or any node if there is none.
+func (b *balancer) pick(avoid *backend) *backend {
+	for range 8 {
+		if be := b.backends[rand.IntN(len(b.backends))]; be != avoid && !be.down.Load() {
+			return be
+		}
+	}
+	for _, be := range b.backends {
+		if !be.down.Load() {
+			return be
+		}
+	}
+	return b.backends[rand.IntN(len(b.backends))]
+}
+
+// watch returns the context for one call to a node, and a function to call afterwards.
+func (b *balancer) watch(ctx context.Context, be *backend) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	be.mu.Lock()
+	unhook := context.AfterFunc(be.calls, cancel)
+	be.mu.Unlock()
+	slow := time.AfterFunc(suspectAfter, func() { b.suspect(be) })
+	return ctx, func() { slow.Stop(); unhook(); cancel() }
+}
+
+// suspect probes a node until it is ready, and keeps calls away from it meanwhile.
+func (b *balancer) suspect(be *backend) {
+	if be.probing.Swap(true) {
+		return
+	}
+	defer be.probing.Store(false)
+	for b.ctx.Err() == nil {
+		status := b.probe(be)
+		if status == http.StatusOK {
+			if be.down.Swap(false) {
+				b.up.Add(1)
+			}
+			Sleep(b.ctx.Done(), time.Now().Add(probeGap))
+			return
+		}
+		if !be.down.Swap(true) {
+			b.up.Add(-1)
+		}
+		if status == 0 && b.up.Load() > 0 { // with nowhere else to go, waiting is best
+			be.mu.Lock()
+			be.abandon()
+			be.calls, be.abandon = context.WithCancel(b.ctx)
+			be.mu.Unlock()
+		}
+		Sleep(b.ctx.Done(), time.Now().Add(probeGap))
+	}
+}
+
+// probe returns the status of /readyz, or 0 for no reply.
+func (b *balancer) probe(be *backend) int {
+	ctx, cancel := context.WithTimeout(b.ctx, probeTimeout)
+	defer cancel()
+	reply, _ := exchange(ctx, b.client, be.url, &Request{Method: http.MethodGet, Path: "/readyz"})
+	return reply.Status
+}

@@ -1,0 +1,194 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// A Request is one call of the HTTP API.
+type Request struct {
+	Method, Path string
+	Token        string
+	Key          string // the Idempotency-Key
+	Type         string // the Content-Type; JSON if empty
+	Encoding     string
+	Body         []byte
+}
+
+// A Reply is the last reply to a request, and what happened to the tries before it.
+type Reply struct {
+	Status int // 0 if no node replied
+	Body   []byte
+	// Refusal is the first error that a node replied with, even if a later try worked.
+	Refusal error
+	// Unsure says that some try ended with an unknown outcome.
+	Unsure     bool
+	retryAfter time.Duration
+}
+
+// An Error is an error reply.
+type Error struct {
+	Status  int
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%d %s: %s", e.Status, e.Code, e.Message) }
+
+// A Client calls ingest and query nodes directly. It is safe for concurrent use.
+type Client struct {
+	Cluster       *Cluster
+	http          *http.Client
+	ingest, query *balancer
+	stop          context.CancelFunc
+}
+
+// NewClient returns a client, which must be closed.
+func NewClient(c *Cluster) *Client {
+	ctx, stop := context.WithCancel(context.Background())
+	client := &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		MaxIdleConnsPerHost: 512,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}}
+	return &Client{c, client, newBalancer(ctx, client, c.Find("ingest")), newBalancer(ctx, client, c.Find("query")), stop}
+}
+
+// Close ends the client's probes and connections.
+func (c *Client) Close() {
+	c.stop()
+	c.http.CloseIdleConnections()
+}
+
+// Call sends a request until some node replies, or ctx ends. It returns an *Error unless that reply is a 200.
+func (c *Client) Call(ctx context.Context, r *Request) (Reply, error) {
+	nodes := c.ingest
+	if r.Method == http.MethodGet || r.Path == "/v1/query" {
+		nodes = c.query
+	}
+	var failed *backend
+	unsure := false
+	for try := 0; ; try++ {
+		be := nodes.pick(failed)
+		callCtx, done := nodes.watch(ctx, be)
+		reply, err := exchange(callCtx, c.http, be.url, r)
+		done()
+		var dial *net.OpError
+		neverSent := errors.As(err, &dial) && dial.Op == "dial"
+		unsure = unsure || reply.Status >= 500 || reply.Status == 0 && !neverSent
+		reply.Unsure = unsure
+		if reply.Status == 0 || reply.Status == http.StatusServiceUnavailable {
+			go nodes.suspect(be)
+		}
+		if reply.Status != 0 {
+			reply.Refusal = err
+			return reply, err
+		}
+		failed = be
+		if !Sleep(ctx.Done(), time.Now().Add(time.Duration(min(try, 10))*10*time.Millisecond)) || ctx.Err() != nil {
+			return reply, fmt.Errorf("no reply: %w", errors.Join(ctx.Err(), err))
+		}
+	}
+}
+
+// Insist is Call, repeated after each 429 or 5xx until ctx ends. If giveUp is
+// set, it also stops then, provided that no try can have been saved.
+func (c *Client) Insist(ctx context.Context, r *Request, giveUp time.Time) (Reply, error) {
+	var earlier Reply
+	for {
+		reply, err := c.Call(ctx, r)
+		reply.Unsure = reply.Unsure || earlier.Unsure
+		if earlier.Refusal != nil {
+			reply.Refusal = earlier.Refusal
+		}
+		if reply.Status != http.StatusTooManyRequests && reply.Status < 500 {
+			return reply, err
+		}
+		next := time.Now().Add(reply.retryAfter + rand.N(200*time.Millisecond))
+		if !reply.Unsure && !giveUp.IsZero() && next.After(giveUp) || !Sleep(ctx.Done(), next) {
+			return reply, err
+		}
+		earlier = reply
+	}
+}
+
+// JSON insists on a call with a JSON body (none if in is nil), and decodes the reply into out, if set.
+func (c *Client) JSON(ctx context.Context, method, path, token string, in, out any) error {
+	r := &Request{Method: method, Path: path, Token: token}
+	var err error
+	if in != nil {
+		if r.Body, err = json.Marshal(in); err != nil {
+			return err
+		}
+	}
+	reply, err := c.Insist(ctx, r, time.Time{})
+	if err == nil && out != nil {
+		err = json.Unmarshal(reply.Body, out)
+	}
+	if err != nil {
+		return fmt.Errorf("%s %s: %w", method, path, err)
+	}
+	return nil
+}
+
+// NewTenant creates a tenant, and returns a token with every scope.
+func (c *Client) NewTenant(ctx context.Context, name string) (string, error) {
+	path, admin := "/v1/tenants/"+name, c.Cluster.AdminToken
+	if err := c.JSON(ctx, http.MethodPut, path, admin, struct{}{}, nil); err != nil {
+		return "", err
+	}
+	var made struct{ Token string }
+	err := c.JSON(ctx, http.MethodPost, path+"/tokens", admin, map[string]any{"scopes": []string{"ingest", "query", "manage"}}, &made)
+	return made.Token, err
+}
+
+// exchange makes one try. The reply's status is 0 unless all of it arrived.
+func exchange(ctx context.Context, client *http.Client, url string, r *Request) (Reply, error) {
+	req, err := http.NewRequestWithContext(ctx, r.Method, url+r.Path, bytes.NewReader(r.Body))
+	if err != nil {
+		return Reply{}, err
+	}
+	req.GetBody = nil // a retry inside net/http would hide a try of unknown outcome
+	set := func(name, value string) {
+		if value != "" {
+			req.Header[name] = []string{value}
+		}
+	}
+	set("Content-Type", "application/json")
+	set("Content-Type", r.Type)
+	set("Content-Encoding", r.Encoding)
+	set("Idempotency-Key", r.Key)
+	if r.Token != "" {
+		set("Authorization", "Bearer "+r.Token)
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return Reply{}, err
+	}
+	defer resp.Body.Close()
+	body := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), 1<<20)+bytes.MinRead))
+	if _, err := body.ReadFrom(resp.Body); err != nil {
+		return Reply{}, err
+	}
+	reply := Reply{Status: resp.StatusCode, Body: body.Bytes()}
+	if reply.Status == http.StatusOK {
+		return reply, nil
+	}
+	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
+	reply.retryAfter = time.Duration(seconds) * time.Second
+	var refusal struct{ Error Error }
+	if json.Unmarshal(reply.Body, &refusal) != nil {
+		refusal.Error.Message = fmt.Sprintf("%.200s", reply.Body)
+	}
+	refusal.Error.Status = reply.Status
+	return reply, &refusal.Error
+}

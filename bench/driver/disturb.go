@@ -1,0 +1,92 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/lanternwatch/shardlog/bench/cluster"
+	"github.com/lanternwatch/shardlog/bench/report"
+	"github.com/lanternwatch/shardlog/bench/workload"
+)
+
+// culprit returns the rank of the tenant that causes a disturbance, or 0.
+func (d *driver) culprit(x report.Disturbance) int {
+	switch x.Kind {
+	case report.Burst:
+		return int(x.Number(float64(d.allTenants/2 + 1)))
+	case report.Monster:
+		return int(x.Number(1))
+	}
+	return 0
+}
+
+// surge returns the factor on a tenant's events at a time.
+func (d *driver) surge(t *tenant, at time.Time) float64 {
+	factor := 1.0
+	for _, x := range d.Plan.Disturbances {
+		switch {
+		case at.Before(d.at(x.At)) || !at.Before(d.at(x.At+x.For)):
+		case x.Kind == report.Overload:
+			factor *= x.Number(2)
+		case x.Kind == report.Burst && d.culprit(x) == t.Rank:
+			factor *= burstFactor
+		}
+	}
+	return factor
+}
+
+// disturb carries out the run's nth disturbance, unless producers do that through surge.
+func (d *driver) disturb(ctx context.Context, n int, x report.Disturbance) {
+	if !d.await(ctx, d.at(x.At)) {
+		return
+	}
+	note := func(format string, args ...any) {
+		text := x.String() + ": " + fmt.Sprintf(format, args...)
+		d.Logf("%s", text)
+		d.update(func(r *report.Result) { r.Notes = append(r.Notes, text) })
+	}
+	if d.Slice == 0 && (x.Kind == report.Kill || x.Kind == report.Pause) {
+		nodes := d.client.Cluster.Find(x.Target)
+		name := nodes[n%len(nodes)].Name
+		note("on %s", name)
+		if err := d.signal(ctx, x, name); err != nil {
+			note("FAILED: %v", err)
+			d.update(func(r *report.Result) { r.Skipped = append(r.Skipped, x) })
+		}
+	}
+	for _, t := range d.tenants {
+		if x.Kind == report.Monster && d.culprit(x) == t.Rank {
+			note("%v", d.monster(ctx, t, d.at(x.At+x.For)))
+		}
+	}
+}
+
+func (d *driver) signal(ctx context.Context, x report.Disturbance, node string) error {
+	process, err := d.client.Cluster.Process(node)
+	if err != nil {
+		return err
+	}
+	if x.Kind == report.Kill {
+		return process.Kill()
+	}
+	if err := process.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	cluster.Sleep(ctx.Done(), d.at(x.At+x.For))
+	return process.Signal(syscall.SIGCONT)
+}
+
+// monster keeps the monstrous query running until a time, and counts its replies by HTTP status.
+func (d *driver) monster(ctx context.Context, t *tenant, until time.Time) map[string]int {
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	outcomes := map[string]int{}
+	for ctx.Err() == nil {
+		reply, _ := d.client.Call(ctx, t.queryRequest(workload.Monster, patience))
+		outcomes[fmt.Sprintf("status %d", reply.Status)]++
+		cluster.Sleep(ctx.Done(), time.Now().Add(50*time.Millisecond))
+	}
+	return outcomes
+}

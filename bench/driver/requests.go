@@ -1,0 +1,152 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/bench/cluster"
+	"github.com/lanternwatch/shardlog/bench/oracle"
+	"github.com/lanternwatch/shardlog/bench/report"
+	"github.com/lanternwatch/shardlog/bench/workload"
+)
+
+func (t *tenant) batch(producer, rows int, from, to time.Time) workload.Batch {
+	return workload.Batch{Tenant: t.Tenant, Seq: t.nextSeq.Add(1), Producer: producer, Rows: rows, Start: from.UnixMilli(), End: to.UnixMilli()}
+}
+
+// fill sends each tenant's history, oldest first, as fast as the cluster takes it.
+func (d *driver) fill(ctx context.Context) error {
+	type job struct {
+		tenant *tenant
+		batch  workload.Batch
+	}
+	var jobs []job
+	d.historyEnd = time.Now()
+	for _, t := range d.tenants {
+		t.historyRows = int64(d.HistoryRows * t.Rate / d.Plan.Rate)
+		d.result.HistoryRows += t.historyRows
+		timeOf := func(row int64) time.Time {
+			return d.historyEnd.Add(-seconds(d.HistorySpan.Seconds() * (1 - float64(row)/float64(t.historyRows))))
+		}
+		for row := int64(0); row < t.historyRows; row += workload.MaxBatch {
+			next, producer := min(row+workload.MaxBatch, t.historyRows), int(row/workload.MaxBatch%workload.Producers)
+			jobs = append(jobs, job{t, t.batch(producer, int(next-row), timeOf(row), timeOf(next))})
+		}
+	}
+	slices.SortFunc(jobs, func(a, b job) int { return cmp.Compare(a.batch.End, b.batch.End) })
+	d.Logf("filling in %s rows of history for %d tenants", report.Count(float64(d.result.HistoryRows)), len(d.tenants))
+	senders, sendCtx := errgroup.WithContext(ctx)
+	senders.SetLimit(8 * runtime.GOMAXPROCS(0))
+	for _, j := range jobs {
+		if sendCtx.Err() != nil {
+			break
+		}
+		senders.Go(func() error {
+			ctx, cancel := context.WithTimeout(sendCtx, 5*time.Minute)
+			defer cancel()
+			_, _, err := d.send(ctx, j.tenant, j.batch, time.Time{})
+			return err
+		})
+	}
+	if err := cmp.Or(senders.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	d.Logf("filled at %s events/s", report.Count(float64(d.result.HistoryRows)/time.Since(d.historyEnd).Seconds()))
+	return nil
+}
+
+// sendLive sends a batch of the run. One that was refused is a miss even if a later try saved it.
+func (d *driver) sendLive(ctx context.Context, t *tenant, b workload.Batch, due time.Time) error {
+	reply, size, err := d.send(ctx, t, b, due.Add(patience))
+	d.update(func(r *report.Result) {
+		r.SentEvents += int64(b.Rows)
+		r.SentBytes += int64(size)
+		if err == nil {
+			r.Seconds[d.second(due)].Events += int64(b.Rows)
+		}
+	})
+	return cmp.Or(reply.Refusal, err)
+}
+
+// send insists on a batch, records its outcome, and returns the size of its body.
+func (d *driver) send(ctx context.Context, t *tenant, b workload.Batch, giveUp time.Time) (cluster.Reply, int, error) {
+	encoder, body := d.encoders.Get().(*workload.Encoder), d.bodies.Get().(*[]byte)
+	*body, _ = encoder.Encode(*body, &b)
+	d.encoders.Put(encoder)
+	w, size := oracle.Write{Batch: b, Sent: time.Now()}, len(*body)
+	reply, err := d.client.Insist(ctx, &cluster.Request{
+		Method: http.MethodPost, Path: datasetPath + "/events", Token: t.token, Key: newKey(),
+		Type: "application/x-ndjson", Encoding: "zstd", Body: *body,
+	}, giveUp)
+	w.Acked, w.Outcome = time.Now(), outcome(reply)
+	if err == nil && (json.Unmarshal(reply.Body, &w.Receipt) != nil || w.Receipt.Events != b.Rows) {
+		d.wrong(fmt.Errorf("%s: a batch of %d events got the receipt %.200s", t.Name, b.Rows, reply.Body))
+	}
+	t.ledger.AddWrite(w)
+	if err == nil && !reply.Unsure && reply.Refusal == nil {
+		d.bodies.Put(body) // after any other end, net/http may still be reading it
+	}
+	return reply, size, err
+}
+
+func newKey() string { return uuid.Must(uuid.NewV7()).String() }
+
+func outcome(reply cluster.Reply) oracle.Outcome {
+	switch {
+	case reply.Status == http.StatusOK:
+		return oracle.Saved
+	case reply.Unsure:
+		return oracle.Unknown
+	}
+	return oracle.Refused
+}
+
+func (d *driver) sendDelete(ctx context.Context, t *tenant, where workload.Condition) error {
+	body, _ := json.Marshal(map[string]string{"where": where.SQL()}) // strings always encode
+	record := oracle.Delete{Where: where, Sent: time.Now()}
+	reply, err := d.client.Insist(ctx, &cluster.Request{
+		Method: http.MethodPost, Path: datasetPath + "/deletes", Token: t.token, Key: newKey(), Body: body,
+	}, time.Time{})
+	record.Acked, record.Outcome = time.Now(), outcome(reply)
+	var receipt struct {
+		Positions map[oracle.Shard]oracle.Position
+	}
+	if err == nil && (json.Unmarshal(reply.Body, &receipt) != nil || len(receipt.Positions) == 0) {
+		d.wrong(fmt.Errorf("%s: a delete got the reply %.200s", t.Name, reply.Body))
+	}
+	record.Positions = receipt.Positions
+	t.ledger.AddDelete(record)
+	return cmp.Or(reply.Refusal, err)
+}
+
+func (t *tenant) queryRequest(sql string, timeout time.Duration) *cluster.Request {
+	body, _ := json.Marshal(map[string]string{"sql": sql, "timeout": timeout.String()}) // strings always encode
+	return &cluster.Request{Method: http.MethodPost, Path: "/v1/query", Token: t.token, Body: body}
+}
+
+// ask sends a query to another node only if one does not reply. A refusal is final.
+func (d *driver) ask(ctx context.Context, t *tenant, q workload.Query) (*oracle.Read, error) {
+	read := &oracle.Read{Query: q, Sent: time.Now()}
+	reply, err := d.client.Call(ctx, t.queryRequest(q.SQL(), patience))
+	read.Returned = time.Now()
+	if err != nil {
+		return nil, fmt.Errorf("%w (%s)", err, q.SQL())
+	}
+	if err = json.Unmarshal(reply.Body, &read.Answer); err != nil || read.Answer.Partial {
+		err = fmt.Errorf("%s: the answer to %q is unreadable or partial: %.300s", t.Name, q.SQL(), reply.Body)
+		d.wrong(err)
+		return nil, err
+	}
+	t.ledger.AddRead(read)
+	d.update(func(r *report.Result) { r.Checks.Answers++ })
+	return read, nil
+}

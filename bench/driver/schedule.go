@@ -1,0 +1,166 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/bench/cluster"
+	"github.com/lanternwatch/shardlog/bench/report"
+	"github.com/lanternwatch/shardlog/bench/workload"
+)
+
+var errBacklog = errors.New("too many of the tenant's requests are unanswered")
+
+// schedule starts everything that a tenant does. No schedule waits for a reply.
+func (d *driver) schedule(ctx context.Context, t *tenant) {
+	phases := t.Rand("phases")
+	for p := range workload.Producers {
+		phase := phases.Float64()
+		d.running.Go(func() { d.produce(ctx, t, p, phase) })
+	}
+	d.running.Go(func() { d.erase(ctx, t) })
+	if d.Plan.QueryScale == 0 {
+		return
+	}
+	alerts := t.Alerts()
+	d.running.Go(func() { d.alert(ctx, t, alerts) })
+	d.running.Go(func() { d.explore(ctx, t) })
+	for _, board := range t.Dashboards() {
+		d.running.Go(func() { d.refresh(ctx, t, board) })
+	}
+}
+
+// await waits until a request is due, and reports false if the run is over by then.
+func (d *driver) await(ctx context.Context, due time.Time) bool {
+	return due.Before(d.end) && cluster.Sleep(ctx.Done(), due) && ctx.Err() == nil
+}
+
+// begin runs a request in one of the slots, or counts it as missed if they are all taken.
+func (d *driver) begin(t *tenant, slots chan struct{}, class report.Class, due time.Time, request func() error) {
+	select {
+	case slots <- struct{}{}:
+		d.running.Go(func() {
+			d.record(t, report.Lag, due, nil)
+			d.record(t, class, due, request())
+			<-slots
+		})
+	default:
+		d.record(t, class, due, errBacklog)
+	}
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// produce sends what one producer gathers, once a second or when its batch is full.
+func (d *driver) produce(ctx context.Context, t *tenant, producer int, phase float64) {
+	pace := func(at time.Time) (rate, period float64) {
+		rate = t.Rate * d.Plan.EventScale * d.surge(t, at) / workload.Producers
+		return rate, min(1, workload.MaxBatch/rate)
+	}
+	_, period := pace(d.start)
+	from, owed := d.start.Add(-seconds(phase*period)), phase
+	for {
+		rate, period := pace(from)
+		due := from.Add(seconds(period))
+		if !d.await(ctx, due) {
+			return
+		}
+		owed += rate * period
+		if rows := min(int(owed), workload.MaxBatch); rows > 0 {
+			owed -= float64(rows)
+			b := t.batch(producer, rows, from, due)
+			d.begin(t, t.batches, report.Ack, due, func() error { return d.sendLive(ctx, t, b, due) })
+		}
+		from = due
+	}
+}
+
+func (d *driver) alert(ctx context.Context, t *tenant, alerts []workload.Alert) {
+	slices.SortFunc(alerts, func(a, b workload.Alert) int { return cmp.Compare(a.Offset, b.Offset) })
+	owed := 0.0
+	for minute := d.start.Add(-time.Duration(d.start.Unix()%60) * time.Second); ; minute = minute.Add(time.Minute) {
+		for _, a := range alerts {
+			due := minute.Add(a.Offset)
+			if due.Before(d.start) {
+				continue
+			}
+			if !d.await(ctx, due) {
+				return
+			}
+			for owed += d.Plan.QueryScale; owed >= 1; owed-- {
+				d.beginQuery(ctx, t, report.Alert, due, a.Query, a.Query.Window)
+			}
+		}
+	}
+}
+
+func (d *driver) refresh(ctx context.Context, t *tenant, board workload.Dashboard) {
+	scaled := func(span time.Duration) time.Duration { return seconds(span.Seconds() / d.Plan.QueryScale) }
+	for due := d.start.Add(scaled(board.Phase)); d.await(ctx, due); due = due.Add(scaled(board.Period)) {
+		for _, panel := range board.Panels {
+			class := report.ShortPanel
+			if panel.Range == 0 {
+				class = report.LongPanel
+			}
+			d.beginQuery(ctx, t, class, due, panel.At(due), panel.Range)
+		}
+	}
+}
+
+func (d *driver) explore(ctx context.Context, t *tenant) {
+	rng, seen := t.Rand("first-time"), map[string]bool{}
+	for due := d.start; ; {
+		if due = due.Add(seconds(rng.ExpFloat64() / t.FirstTimeRate / d.Plan.QueryScale)); !d.await(ctx, due) {
+			return
+		}
+		q := t.FirstTime(rng)
+		for seen[q.SQL()] {
+			q = t.FirstTime(rng)
+		}
+		seen[q.SQL()] = true
+		class := report.FirstTime
+		if d.rowsWithin(t, q.Window, due) > 1e9 {
+			class = report.HugeFirstTime
+		}
+		d.beginQuery(ctx, t, class, due, q, q.Window)
+	}
+}
+
+func (d *driver) erase(ctx context.Context, t *tenant) {
+	rng := t.Rand("deletes")
+	for due := d.start; d.DeleteGap > 0; {
+		if due = due.Add(seconds(rng.ExpFloat64() * d.DeleteGap.Seconds())); !d.await(ctx, due) {
+			return
+		}
+		where := workload.Erasure(rng)
+		d.begin(t, t.batches, report.Erasure, due, func() error { return d.sendDelete(ctx, t, where) })
+	}
+}
+
+// beginQuery asks a query that looks back over span (0 for all history).
+func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration) {
+	if d.rowsWithin(t, span, due) > workload.ApproxPast {
+		q = q.Approximate()
+	}
+	d.begin(t, t.queries, class, due, func() error {
+		ctx, cancel := context.WithTimeout(ctx, patience+time.Second)
+		defer cancel()
+		read, err := d.ask(ctx, t, q)
+		if err == nil {
+			d.keep(t, class, due, read)
+		}
+		return err
+	})
+}
+
+// rowsWithin estimates how many rows a tenant has in the span before now (0 for all history).
+func (d *driver) rowsWithin(t *tenant, span time.Duration, now time.Time) float64 {
+	live, history := now.Sub(d.start), d.HistorySpan
+	if span > 0 {
+		live, history = min(live, span), min(history, max(0, span-now.Sub(d.historyEnd)))
+	}
+	return t.Rate*d.Plan.EventScale*live.Seconds() + float64(t.historyRows)*history.Seconds()/d.HistorySpan.Seconds()
+}

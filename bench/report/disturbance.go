@@ -1,0 +1,80 @@
+package report
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+)
+
+// The kinds of disturbance, and what their Target is.
+const (
+	Kill     = "kill"     // a role or a node's name
+	Pause    = "pause"    // likewise
+	Mark     = "mark"     // a label for a fault that something else injects
+	Burst    = "burst"    // the rank of the tenant that jumps 50x; the median one by default
+	Monster  = "monster"  // the rank of the tenant that asks; the largest by default
+	Overload = "overload" // the factor on every tenant's events; 2 by default
+)
+
+// A Disturbance is something that happens some seconds after the warm-up.
+type Disturbance struct {
+	Kind   string `json:"kind"`
+	Target string `json:"target"`
+	At     int    `json:"at"`
+	For    int    `json:"for"`
+}
+
+var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
+
+// ParseDisturbance reads KIND[:TARGET]@AT[+FOR], such as "pause:log@1m+20s". FOR is 30s by default.
+func ParseDisturbance(text string) (Disturbance, error) {
+	parts := disturbanceSyntax.FindStringSubmatch(text)
+	if parts == nil {
+		return Disturbance{}, fmt.Errorf("%q is not KIND[:TARGET]@AT[+FOR], such as kill:log@60s or burst@1m+30s", text)
+	}
+	at, err := time.ParseDuration(parts[3])
+	length := 30 * time.Second
+	if err == nil && parts[4] != "" {
+		length, err = time.ParseDuration(parts[4])
+	}
+	d := Disturbance{parts[1], parts[2], int(at.Seconds()), int(length.Seconds())}
+	if err == nil && !d.fault() && d.Target != "" && d.Number(0) <= 0 {
+		err = fmt.Errorf("the target of %q must be a positive number", text)
+	}
+	if d.Kind == Kill || d.Kind == Mark {
+		d.For = 0
+	}
+	return d, err
+}
+
+// Number returns the target as a number, or fallback if there is none.
+func (d Disturbance) Number(fallback float64) float64 {
+	if n, err := strconv.ParseFloat(d.Target, 64); err == nil {
+		return n
+	}
+	return fallback
+}
+
+func (d Disturbance) String() string {
+	if d.Target == "" {
+		return fmt.Sprintf("%s@%ds", d.Kind, d.At)
+	}
+	return fmt.Sprintf("%s:%s@%ds", d.Kind, d.Target, d.At)
+}
+
+func (d Disturbance) fault() bool { return d.Kind == Kill || d.Kind == Pause || d.Kind == Mark }
+
+// recoverWithin is how many seconds a fault may put the limits out of force.
+const recoverWithin = 10
+
+// Excuses reports whether the limits are out of force for a cohort, in a second counted from the warm-up's end.
+func (d Disturbance) Excuses(second int, cohort Cohort) bool {
+	switch {
+	case d.fault():
+		return second >= d.At && second < d.At+recoverWithin
+	case d.Kind == Overload || cohort&Noisy != 0:
+		return second >= d.At && second < d.At+d.For+recoverWithin
+	}
+	return false
+}

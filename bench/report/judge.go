@@ -1,0 +1,230 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Status is how a run did against a limit.
+type Status string
+
+const (
+	Held    Status = "held"
+	Missed  Status = "MISSED"
+	Unknown Status = "unknown" // there was nothing to judge by
+)
+
+func heldIf(ok bool) Status {
+	if ok {
+		return Held
+	}
+	return Missed
+}
+
+// A Verdict is the outcome for one limit.
+type Verdict struct {
+	Limit    string `json:"limit"`
+	Measured string `json:"measured"`
+	Status   Status `json:"status"`
+}
+
+type waitLimit struct {
+	class Class
+	p     float64
+	most  time.Duration
+}
+
+var waitLimits = []waitLimit{
+	{Alert, 0.99, 100 * time.Millisecond},
+	{Alert, 0.999, time.Second},
+	{ShortPanel, 0.99, 250 * time.Millisecond},
+	{LongPanel, 0.99, 2 * time.Second},
+	{FirstTime, 0.5, time.Second},
+	{FirstTime, 0.99, 10 * time.Second},
+	{Ack, 0.99, 500 * time.Millisecond},
+}
+
+const leastAnswered = 0.999
+
+// A selection picks requests by when they were due, in seconds after the warm-up, and by tenant.
+type selection func(second int, cohort Cohort) bool
+
+type waits [classes]Histogram
+
+func (r *Result) waits(pick selection) *waits {
+	var w waits
+	for i := range r.Seconds {
+		for cohort := range Cohort(cohorts) {
+			if pick(i-r.Plan.Warmup, cohort) {
+				for class := range w {
+					w[class].merge(r.Seconds[i].Waits[class][cohort])
+				}
+			}
+		}
+	}
+	return &w
+}
+
+func between(from, to int) selection {
+	return func(second int, _ Cohort) bool { return second >= from && second < to }
+}
+
+// judged picks the requests that the limits apply to.
+func (r *Result) judged(second int, cohort Cohort) bool {
+	return second >= 0 && !slices.ContainsFunc(r.Plan.Disturbances, func(d Disturbance) bool { return d.Excuses(second, cohort) })
+}
+
+func (r *Result) judgedTop(second int, cohort Cohort) bool {
+	return cohort&Top != 0 && r.judged(second, cohort)
+}
+
+// answered returns the share of queries or of writes that was answered, whichever is lower.
+func (w *waits) answered() float64 {
+	share := func(of []Histogram) float64 {
+		var all Histogram
+		for _, h := range of {
+			all.merge(h)
+		}
+		return 1 - float64(all[Never])/float64(max(1, all.count()))
+	}
+	return min(share(w[:Ack]), share(w[Ack:Lag]))
+}
+
+func (w *waits) hold() bool {
+	return w.answered() >= leastAnswered &&
+		!slices.ContainsFunc(waitLimits, func(l waitLimit) bool { return w[l.class].quantile(l.p) > l.most })
+}
+
+// Judge returns a verdict on every limit that applies to the run.
+func (r *Result) Judge() []Verdict {
+	verdicts := []Verdict{r.judgeAnswers()}
+	all, top := r.waits(r.judged), r.waits(r.judgedTop)
+	for _, l := range waitLimits {
+		got, gotTop := all[l.class].quantile(l.p), top[l.class].quantile(l.p)
+		v := Verdict{
+			Limit:    fmt.Sprintf("%s p%.3g<=%s", l.class, 100*l.p, short(l.most)),
+			Measured: short(got) + ", top10 " + short(gotTop),
+			Status:   heldIf(max(got, gotTop) <= l.most),
+		}
+		if all[l.class].count() == 0 {
+			v.Status = Unknown
+		}
+		verdicts = append(verdicts, v)
+	}
+	verdicts = append(verdicts, Verdict{
+		"answered>=99.9%", fmt.Sprintf("%.2f%%, top10 %.2f%%", 100*all.answered(), 100*top.answered()),
+		heldIf(min(all.answered(), top.answered()) >= leastAnswered),
+	})
+	verdicts = append(verdicts, r.judgeLevels()...)
+	for _, d := range r.Plan.Disturbances {
+		switch d.Kind {
+		case Burst, Monster:
+			verdicts = append(verdicts, r.judgeIsolation(d))
+		case Overload:
+			verdicts = append(verdicts, r.judgeOverload(d))
+		default:
+			verdicts = append(verdicts, r.judgeRecovery(d, d.At))
+		}
+	}
+	return verdicts
+}
+
+func (r *Result) judgeAnswers() Verdict {
+	c, sampled := r.Checks, 0
+	for _, n := range c.Rows {
+		sampled += n
+	}
+	v := Verdict{
+		Limit: "wrong/lost/doubled/stale=0",
+		Measured: fmt.Sprintf("%d (positions of all %d answers, rows of %d in %d kinds, %d/%d totals, %d undecided)",
+			c.Wrong, c.Answers, sampled, len(c.Rows), c.Totals, r.Tenants, c.Undecided),
+		Status: heldIf(c.Wrong == 0),
+	}
+	if c.Wrong == 0 && (c.Totals < r.Tenants || sampled == 0 || len(r.Slices) < r.Plan.Generators) {
+		v.Status = Unknown
+	}
+	return v
+}
+
+// judgeRecovery finds the first second from which the limits hold, both over the
+// next 3 seconds and over the next 30 (or up to the next disturbance).
+func (r *Result) judgeRecovery(d Disturbance, from int) Verdict {
+	end := r.Plan.Duration
+	for _, other := range r.Plan.Disturbances {
+		if other.At > from {
+			end = min(end, other.At)
+		}
+	}
+	v := Verdict{Limit: fmt.Sprintf("%s back in %ds", d, recoverWithin), Measured: "not back", Status: Missed}
+	if slices.Contains(r.Skipped, d) {
+		return Verdict{v.Limit, "not injected", Unknown}
+	}
+	for s := from; s+3 <= end; s++ {
+		if r.waits(between(s, s+3)).hold() && r.waits(between(s, min(end, s+30))).hold() {
+			v.Measured, v.Status = fmt.Sprintf("%ds", s-from), heldIf(s-from <= recoverWithin)
+			return v
+		}
+	}
+	if end-from < recoverWithin+3 {
+		v.Status = Unknown
+	}
+	return v
+}
+
+func (r *Result) judgeOverload(d Disturbance) Verdict {
+	v := r.judgeRecovery(d, d.At+d.For)
+	var events int64
+	for _, s := range r.Seconds[r.Plan.Warmup+d.At:][:d.For] {
+		events += s.Events
+	}
+	during := r.waits(between(d.At, d.At+d.For))
+	v.Measured += fmt.Sprintf(" after it; in it %s/s saved, %.0f%% of batches refused", Count(float64(events)/float64(max(1, d.For))),
+		100*float64(during[Ack][Never])/float64(max(1, during[Ack].count())))
+	return v
+}
+
+// judgeIsolation compares the other tenants' p99 during a disturbance with theirs
+// outside all disturbances. A class with too few requests to have a p99 is left out.
+func (r *Result) judgeIsolation(d Disturbance) Verdict {
+	during := r.waits(func(s int, c Cohort) bool { return c&Noisy == 0 && s >= d.At && s < d.At+d.For })
+	calm := r.waits(func(s int, c Cohort) bool { return c&Noisy == 0 && r.judged(s, Noisy) })
+	v := Verdict{Limit: d.String() + " others' p99<=2x", Status: Unknown}
+	var parts []string
+	for _, class := range []Class{Alert, ShortPanel, LongPanel, FirstTime, Ack} {
+		if min(during[class].count(), calm[class].count()) < 100 {
+			continue
+		}
+		was, is := calm[class].quantile(0.99), during[class].quantile(0.99)
+		parts = append(parts, fmt.Sprintf("%s %s>%s", class, short(was), short(is)))
+		if v.Status != Missed {
+			v.Status = heldIf(is <= 2*was && is < Never)
+		}
+	}
+	v.Measured = strings.Join(parts, ", ")
+	return v
+}
+
+func short(d time.Duration) string {
+	switch {
+	case d == 0:
+		return "-"
+	case d >= Never:
+		return "refused"
+	case d >= time.Second:
+		return fmt.Sprintf("%.3gs", d.Seconds())
+	}
+	return fmt.Sprintf("%.3gms", d.Seconds()*1e3)
+}
+
+// Count writes a number in three digits and a suffix.
+func Count(n float64) string {
+	for _, suffix := range []string{"", "k", "M", "G"} {
+		if n < 999.5 {
+			return fmt.Sprintf("%.3g%s", n, suffix)
+		}
+		n /= 1000
+	}
+	return fmt.Sprintf("%.3gT", n)
+}

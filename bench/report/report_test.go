@@ -1,0 +1,101 @@
+package report
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// run makes a result of 100 s with 200 alerts a second, one of them from a top tenant.
+func run(t *testing.T, disturbance string, wait func(second int, cohort Cohort) time.Duration) *Result {
+	p := Plan{Warmup: 5, Duration: 100, Generators: 1}
+	if disturbance != "" {
+		d, err := ParseDisturbance(disturbance)
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.Disturbances = append(p.Disturbances, d)
+	}
+	r := NewResult(p)
+	for i := range r.Seconds {
+		r.Seconds[i].Waits[Alert][Top].Add(wait(i-p.Warmup, Top))
+		for range 199 {
+			r.Seconds[i].Waits[Alert][0].Add(wait(i-p.Warmup, 0))
+		}
+	}
+	return r
+}
+
+func during(from, to int, wait time.Duration) func(int, Cohort) time.Duration {
+	return func(second int, _ Cohort) time.Duration {
+		if second >= from && second < to {
+			return wait
+		}
+		return 10 * ms
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	slowTop := func(_ int, c Cohort) time.Duration { return 10*ms + time.Duration(c)*200*ms }
+	for name, c := range map[string]struct {
+		disturbance, limit string
+		wait               func(int, Cohort) time.Duration
+		want               Status
+	}{
+		"at the limit":         {"", "alert p99<", during(0, 100, 100*ms), Held},
+		"just past it":         {"", "alert p99<", during(0, 100, 100*ms+1), Missed},
+		"a slow warm-up":       {"", "alert p99<", during(-5, 0, time.Second), Held},
+		"slow top tenants":     {"", "alert p99<", slowTop, Missed},
+		"refusals are slow":    {"", "alert p99<", during(0, 2, Never), Missed},
+		"refusals count":       {"", "answered", during(0, 1, Never), Missed},
+		"no requests":          {"", "ack", during(0, 0, 0), Unknown},
+		"nothing checked":      {"", "wrong", during(0, 0, 0), Unknown},
+		"a fault is excused":   {"kill:log@20s", "alert p99<", during(20, 30, Never), Held},
+		"back in time":         {"kill:log@20s", "kill", during(20, 30, Never), Held},
+		"back too late":        {"kill:log@20s", "kill", during(20, 31, Never), Missed},
+		"trouble that follows": {"pause:log@20s", "pause", during(28, 35, time.Second), Missed},
+		"a burst doubles":      {"burst@20s", "burst", during(20, 50, 20*ms), Held},
+		"a burst triples":      {"burst@20s", "burst", during(20, 50, 30*ms), Missed},
+	} {
+		var got Verdict
+		for _, v := range run(t, c.disturbance, c.wait).Judge() {
+			if strings.HasPrefix(v.Limit, c.limit) {
+				got = v
+			}
+		}
+		if got.Status != c.want {
+			t.Errorf("%s: got %+v, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestSteadyGrowthIsNotLevel(t *testing.T) {
+	if v := judgeLevel("x", []float64{2, 3, 4, 5, 6, 7}, 0); v.Status != Missed {
+		t.Errorf("growth: %+v", v)
+	}
+	if v := judgeLevel("x", []float64{0, 5, 9, 3, 4, 9}, 0); v.Status != Held {
+		t.Errorf("sawtooth: %+v", v)
+	}
+}
+
+func TestSavedResultsMerge(t *testing.T) {
+	a, b := run(t, "", during(0, 0, 0)), run(t, "", during(0, 3, time.Second))
+	a.Slices, b.Slices, b.Checks.Wrong = []int{0}, []int{1}, 1
+	text, err := json.Marshal(b.File())
+	var saved File
+	if err != nil || json.Unmarshal(text, &saved) != nil {
+		t.Fatal("the result did not survive saving", err)
+	}
+	if err := a.Merge(saved.Result); err != nil {
+		t.Fatal(err)
+	}
+	if got := a.File().Waits["alert"]; got.Requests != 40_000 || got.P99 != 1000 || a.Judge()[0].Status != Missed {
+		t.Errorf("got %+v and %+v", got, a.Judge()[0])
+	}
+	if a.Merge(saved.Result) == nil {
+		t.Error("one slice was merged twice")
+	}
+}

@@ -1,0 +1,199 @@
+// Package report holds what a run of the standard load measured, merges the
+// results of several generators, and judges them against the limits. It does no I/O.
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/bench/cluster"
+)
+
+// A Class is a kind of request with limits of its own.
+type Class int
+
+const (
+	Alert Class = iota
+	ShortPanel
+	LongPanel
+	FirstTime
+	HugeFirstTime // over more than a billion rows, which no limit covers
+	Ack
+	Erasure
+	Lag // not a request: how late the generator began each one
+	classes
+)
+
+func (c Class) String() string {
+	return [...]string{"alert", "panel<=1h", "long panel", "first-time", "first-time>1G", "ack", "delete", "generator lag"}[c]
+}
+
+// A Cohort is a set of flags on a tenant.
+type Cohort int
+
+const (
+	Top     Cohort = 1 << iota // one of the ten largest
+	Noisy                      // makes a burst or a monstrous query at some time
+	cohorts = 4
+)
+
+// The metrics that a result holds besides CPU and memory.
+const (
+	MetricLogRecords  = "shardlog_log_retained_records"
+	MetricBlobs       = "shardlog_blob_objects"
+	MetricBlobBytes   = "shardlog_blob_bytes"
+	MetricCompactions = "shardlog_compactions_total"
+	MetricCheckpoints = "shardlog_checkpoints_total"
+	MetricTrimmed     = "shardlog_log_trimmed_records_total"
+	MetricCollected   = "shardlog_blobs_collected_total"
+)
+
+// A Plan is what all generators of one run agree on. Times are in seconds.
+type Plan struct {
+	Seed         uint64        `json:"seed"`
+	Rate         float64       `json:"rate"`
+	EventScale   float64       `json:"event_scale"` // 1 in the standard load
+	QueryScale   float64       `json:"query_scale"` // likewise
+	Start        int64         `json:"start"`       // of the warm-up, in Unix time
+	Warmup       int           `json:"warmup"`
+	Duration     int           `json:"duration"`
+	Generators   int           `json:"generators"`
+	Copies       int           `json:"copies"` // of each blob
+	Cores        int           `json:"cores"`  // given to the cluster; 0 if not known
+	Disturbances []Disturbance `json:"disturbances"`
+}
+
+// LevelGap returns the seconds between two samples of the datasets.
+func (p *Plan) LevelGap() int { return max(1, p.Duration/30) }
+
+// A Result is what one generator, or several, measured.
+type Result struct {
+	Plan        Plan     `json:"plan"`
+	Slices      []int    `json:"slices"` // the generators that are in it
+	Tenants     int      `json:"tenants"`
+	HistoryRows int64    `json:"history_rows"`
+	Seconds     []Second `json:"seconds"` // from the start of the warm-up, by when requests were due
+	Levels      []Level  `json:"levels"`  // every LevelGap, from the end of the warm-up
+	Usage       []Usage  `json:"usage"`   // from the end of the warm-up to the end; the first generator's only
+	Final       Level    `json:"final"`   // after the run
+	FinalRows   int64    `json:"final_rows"`
+	Checks      Checks   `json:"checks"`
+
+	Errors       map[string]Failure `json:"errors"`  // by class and code
+	Skipped      []Disturbance      `json:"skipped"` // faults that could not be injected
+	Notes        []string           `json:"notes"`
+	GeneratorCPU float64            `json:"generator_cpu_seconds"` // in warm-up and run, as are the next two
+	SentEvents   int64              `json:"sent_events"`
+	SentBytes    int64              `json:"sent_bytes"`
+}
+
+// A Second holds the requests that were due in it.
+type Second struct {
+	Waits  [classes][cohorts]Histogram `json:"waits"`
+	Events int64                       `json:"events"` // that were acknowledged, sooner or later
+}
+
+// A Level is the size of all datasets.
+type Level struct {
+	Blocks  int64 `json:"blocks"`
+	Bytes   int64 `json:"bytes"`
+	Tenants int   `json:"tenants"` // that were counted
+}
+
+// Usage is the cluster's usage some seconds after the warm-up.
+type Usage struct {
+	Second int `json:"second"`
+	cluster.Usage
+}
+
+// A Failure counts one kind of error.
+type Failure struct {
+	Count   int    `json:"count"`
+	Example string `json:"example"`
+}
+
+// Checks says what the oracle looked at, and what it found.
+type Checks struct {
+	Answers    int            `json:"answers"`   // all, whose positions were checked
+	Rows       map[string]int `json:"rows"`      // answers whose rows were checked, by kind of query
+	Totals     int            `json:"totals"`    // tenants whose final count was checked
+	Undecided  int            `json:"undecided"` // answers that could not be checked
+	Expiring   int            `json:"expiring"`  // tenants whose final count reported a retention delete
+	Wrong      int            `json:"wrong"`
+	Violations []string       `json:"violations"` // the first few
+}
+
+// MaxViolations bounds Checks.Violations for one generator.
+const MaxViolations = 20
+
+// NewResult returns an empty result.
+func NewResult(p Plan) *Result {
+	return &Result{
+		Plan:    p,
+		Seconds: make([]Second, p.Warmup+p.Duration),
+		Levels:  make([]Level, p.Duration/p.LevelGap()),
+		Checks:  Checks{Rows: map[string]int{}},
+		Errors:  map[string]Failure{},
+	}
+}
+
+// Merge adds another generator's result.
+func (r *Result) Merge(o *Result) error {
+	if !reflect.DeepEqual(r.Plan, o.Plan) || len(r.Seconds) != len(o.Seconds) || len(r.Levels) != len(o.Levels) {
+		return fmt.Errorf("these are different runs: %+v and %+v", r.Plan, o.Plan)
+	}
+	for _, slice := range o.Slices {
+		if slices.Contains(r.Slices, slice) {
+			return fmt.Errorf("slice %d is given twice", slice)
+		}
+		r.Slices = append(r.Slices, slice)
+	}
+	for i := range o.Seconds {
+		r.Seconds[i].merge(&o.Seconds[i])
+	}
+	for i, level := range o.Levels {
+		r.Levels[i].Add(level)
+	}
+	for kind, f := range o.Errors {
+		r.Errors[kind] = Failure{r.Errors[kind].Count + f.Count, cmp.Or(r.Errors[kind].Example, f.Example)}
+	}
+	r.Final.Add(o.Final)
+	r.Checks.merge(&o.Checks)
+	r.Usage, r.Notes = append(r.Usage, o.Usage...), append(r.Notes, o.Notes...)
+	r.Skipped = append(r.Skipped, o.Skipped...)
+	r.Tenants += o.Tenants
+	r.HistoryRows += o.HistoryRows
+	r.FinalRows += o.FinalRows
+	r.GeneratorCPU += o.GeneratorCPU
+	r.SentEvents += o.SentEvents
+	r.SentBytes += o.SentBytes
+	return nil
+}
+
+// Add counts more datasets.
+func (l *Level) Add(o Level) {
+	*l = Level{l.Blocks + o.Blocks, l.Bytes + o.Bytes, l.Tenants + o.Tenants}
+}
+
+func (s *Second) merge(o *Second) {
+	s.Events += o.Events
+	for class := range o.Waits {
+		for cohort, h := range o.Waits[class] {
+			s.Waits[class][cohort].merge(h)
+		}
+	}
+}
+
+func (c *Checks) merge(o *Checks) {
+	c.Answers += o.Answers
+	c.Totals += o.Totals
+	c.Undecided += o.Undecided
+	c.Expiring += o.Expiring
+	c.Wrong += o.Wrong
+	c.Violations = append(c.Violations, o.Violations...)
+	for kind, n := range o.Rows {
+		c.Rows[kind] += n
+	}
+}

@@ -1,0 +1,224 @@
+// Command standard runs the standard load against a cluster, checks the answers,
+// and prints each limit as held or missed. See bench/README.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/lanternwatch/shardlog/bench/cluster"
+	"github.com/lanternwatch/shardlog/bench/driver"
+	"github.com/lanternwatch/shardlog/bench/report"
+)
+
+// A count is a number that may end in k, M or G.
+type count float64
+
+func (c *count) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseFloat(strings.NewReplacer("k", "e3", "M", "e6", "G", "e9").Replace(string(text)), 64)
+	*c = count(n)
+	return err
+}
+
+type output struct {
+	JSON   string `name:"json" placeholder:"FILE" help:"Also write the result there, with a timeline by the second."`
+	Strict bool   `help:"Fail unless every limit held. Without it, only a wrong answer fails."`
+}
+
+type runCommand struct {
+	Rate        count         `default:"100k" help:"Events a second, over all generators."`
+	Duration    time.Duration `default:"5m" help:"How long to measure."`
+	Warmup      time.Duration `default:"1m" help:"Load before that; in a minute every alert has run once."`
+	History     *count        `help:"Rows to fill in first. By default, one minute's worth."`
+	HistorySpan time.Duration `default:"2h" help:"The time that they are spread over."`
+	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, pause:ROLE, burst[:RANK], monster[:RANK], overload[:FACTOR], or mark for a fault made elsewhere. AT counts from the end of the warm-up."`
+	output
+
+	Cluster  string   `group:"Cluster" type:"existingfile" help:"The cluster.json of a running cluster. Without it, one is started."`
+	Binary   string   `group:"Cluster" help:"The shardlog to start. By default it is built."`
+	Dir      string   `group:"Cluster" help:"Where to put its data and log, and keep them. By default a temporary folder."`
+	Cores    string   `group:"Cluster" placeholder:"0-9" help:"Its cores."`
+	GenCores string   `group:"Cluster" placeholder:"10-11" help:"The generator's cores."`
+	Copies   int      `group:"Cluster" default:"3" help:"Its copies of each blob, for counting uncollected ones."`
+	UpFlags  []string `arg:"" optional:"" help:"After --, flags for shardlog up."`
+
+	Generators int    `group:"Several generators" default:"1" help:"How many share the tenants."`
+	Slice      int    `group:"Several generators" help:"Which one this is, from 0."`
+	Seed       uint64 `group:"Several generators" help:"Decides the data and the tenants' names. By default a new one."`
+	StartAt    int64  `group:"Several generators" placeholder:"UNIX" help:"When the warm-up begins. The history must be in by then."`
+
+	ShortRetention time.Duration `group:"Details" default:"90m" help:"Retention of every second tenant. It cuts into the history, and is short enough to run each minute."`
+	LongRetention  time.Duration `group:"Details" default:"336h" help:"Retention of the others, the largest among them."`
+	DeleteGap      time.Duration `group:"Details" default:"10m" help:"Mean time between two deletes of one tenant."`
+	Partitions     int           `group:"Details" help:"Partitions that each dataset starts with. Autoscaling stays on."`
+	Sample         int           `group:"Details" default:"25" help:"Answers to keep for the oracle, for each class and kind of query."`
+	CheckFor       time.Duration `group:"Details" default:"20s" help:"How long the oracle may spend on them, after the run."`
+	EventScale     float64       `group:"Details" default:"1" help:"Not standard: scales each tenant's events, to try many tenants lightly."`
+	QueryScale     float64       `group:"Details" default:"1" help:"Not standard: scales each tenant's queries."`
+}
+
+func (c *runCommand) Validate() error {
+	switch {
+	case c.Rate < 1 || c.Duration < time.Second || c.Warmup < 0 || c.HistorySpan <= 0 || c.EventScale <= 0 || c.QueryScale < 0:
+		return errors.New("rates and times must be positive")
+	case c.Slice < 0 || c.Slice >= c.Generators:
+		return errors.New("--slice must be below --generators")
+	case c.Generators > 1 && (c.Seed == 0 || c.StartAt == 0 || c.Cluster == ""):
+		return errors.New("several generators need the same --cluster, --seed and --start-at")
+	case c.GenCores != "" && c.Cores == "" && c.Cluster == "":
+		return errors.New("--gen-cores needs --cores, or the cluster would share them")
+	}
+	return nil
+}
+
+func (c *runCommand) config() (driver.Config, error) {
+	cfg := driver.Config{
+		Plan: report.Plan{
+			Seed: c.Seed, Rate: float64(c.Rate), EventScale: c.EventScale, QueryScale: c.QueryScale,
+			Start: c.StartAt, Warmup: int(c.Warmup.Seconds()), Duration: int(c.Duration.Seconds()),
+			Generators: c.Generators, Copies: c.Copies, Cores: cluster.CountCores(c.Cores),
+		},
+		Slice:       c.Slice,
+		HistoryRows: 60 * float64(c.Rate) * c.EventScale, HistorySpan: c.HistorySpan,
+		Retention:  [2]time.Duration{c.ShortRetention, c.LongRetention},
+		Partitions: c.Partitions, DeleteGap: c.DeleteGap,
+		SamplePerKind: c.Sample, CheckFor: c.CheckFor,
+		Logf: log.Printf,
+	}
+	if c.Seed == 0 {
+		cfg.Plan.Seed = 1 + rand.Uint64N(1<<32)
+	}
+	if c.History != nil {
+		cfg.HistoryRows = float64(*c.History)
+	}
+	for _, text := range c.Disturb {
+		d, err := report.ParseDisturbance(text)
+		if err != nil {
+			return cfg, err
+		}
+		cfg.Plan.Disturbances = append(cfg.Plan.Disturbances, d)
+	}
+	return cfg, nil
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	cfg, err := c.config()
+	if err != nil {
+		return err
+	}
+	target, stop, err := c.reach(ctx)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	if err := cluster.PinSelf(c.GenCores); err != nil {
+		return err
+	}
+	result, err := driver.Run(ctx, target, cfg)
+	if err != nil {
+		return err
+	}
+	return c.show(result)
+}
+
+// reach returns the running cluster, or starts one.
+func (c *runCommand) reach(ctx context.Context) (target *cluster.Cluster, stop func(), err error) {
+	if c.Cluster != "" {
+		target, err = cluster.Load(c.Cluster)
+		return target, func() {}, err
+	}
+	dir, remove := c.Dir, func() {}
+	if dir != "" {
+		err = os.MkdirAll(dir, 0o700)
+	} else if dir, err = os.MkdirTemp("", "shardlog-bench-"); err == nil {
+		remove = func() { os.RemoveAll(dir) }
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	log.Printf("starting a cluster in %s", dir)
+	target, down, err := cluster.Start(ctx, cluster.Options{Binary: c.Binary, Dir: dir, Cores: c.Cores, Flags: c.UpFlags})
+	if err != nil {
+		remove()
+		return nil, nil, err
+	}
+	return target, func() { down(); remove() }, nil
+}
+
+type mergeCommand struct {
+	Files []string `arg:"" type:"existingfile" help:"The --json files of one run's generators."`
+	output
+}
+
+func (c *mergeCommand) Run() error {
+	var merged *report.Result
+	for _, path := range c.Files {
+		var file report.File
+		text, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(text, &file)
+		}
+		if err == nil && file.Result == nil {
+			err = errors.New("not a result of the standard load")
+		}
+		if err == nil {
+			if merged == nil {
+				merged = report.NewResult(file.Result.Plan)
+			}
+			err = merged.Merge(file.Result)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return c.show(merged)
+}
+
+func (o *output) show(r *report.Result) error {
+	fmt.Print(r.Details(), "\n", r.Summary())
+	if o.JSON != "" {
+		text, err := json.Marshal(r.File())
+		if err == nil {
+			err = os.WriteFile(o.JSON, text, 0o644)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if r.Checks.Wrong > 0 {
+		return errors.New("some answers were wrong")
+	}
+	for _, v := range r.Judge() {
+		if o.Strict && v.Status != report.Held {
+			return errors.New("not every limit held")
+		}
+	}
+	return nil
+}
+
+func main() {
+	var cli struct {
+		Run   runCommand   `cmd:"" default:"withargs" help:"Run the standard load."`
+		Merge mergeCommand `cmd:"" help:"Merge and judge the results of several generators."`
+	}
+	log.SetFlags(log.Ltime)
+	debug.SetGCPercent(400) // the generator's own collections would show up as waits
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command := kong.Parse(&cli, kong.Description("The standard load, with its answers checked and its limits judged."),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	command.FatalIfErrorf(command.Run())
+}
