@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // TenantID is a tenant's number, which is never reused.
-type TenantID uint64
+type TenantID = shard.TenantID
 
 // Tenant is who asks.
 type Tenant struct {
@@ -37,10 +38,11 @@ type Request struct {
 	NoResultCache bool
 }
 
-// Bounds on a query's time.
+// Bounds on a query's time and on its result.
 const (
 	DefaultTimeout = 30 * time.Second
 	MaxTimeout     = 15 * time.Minute
+	MaxRows        = 1_000_000
 )
 
 // Answer is the exact result of a query at the positions that it reports.
@@ -88,7 +90,7 @@ type Description struct {
 	Retention time.Duration
 	// Shards is sorted, and is what an answer's positions list.
 	Shards []order.Shard
-	// Fields is sorted by name.
+	// Fields is time, if there are events, and then the others by name.
 	Fields []Field
 	// Blocks, Bytes and Rows are of live blocks, hidden rows included.
 	Blocks, Bytes, Rows int64

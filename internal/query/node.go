@@ -1,19 +1,64 @@
-// Package query is the query role.
+// Package query is the query role. The node that a client asks coordinates: it
+// plans the query, has each shard read by one node, and merges the replies.
+// Every node is also a leaf for the others.
+//
+//	place   which nodes a shard prefers
+//	fanout  one whole reply per shard, despite failures
+//	leaf    fresh snapshots of shards, and the messages between nodes
+//	scan    snapshots to a partial result: deletes, read-ahead, cached results
+//	cache   blocks and what is derived from them
+//	sched   processors and admission, fairly between tenants
+//	budget  the working memory of queries
+//
+// docs/queries.md is the operator's view.
 package query
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/query/budget"
+	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/fanout"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/place"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const (
+	defaultMemoryBytes       = 2 << 30
+	defaultCacheDiskBytes    = 4 << 30
+	defaultConcurrentQueries = 64
+
+	// Percentages of the memory budget. The rest is for catalogs, buffers, and
+	// the room that the garbage collector needs.
+	cacheShare   = 40
+	workingShare = 35
+
+	// maxQueries bounds the queries that clients have under way on one node, and
+	// maxQueueWait how long one waits for others of its tenant to finish.
+	maxQueries   = 2048
+	maxQueueWait = 2 * time.Second
+
+	statementTextBytes = 1 << 20
+	maxGuesses         = 1 << 16
 )
 
 // Member is a query node: its Name, Host and advertised rpc Addr.
@@ -53,37 +98,89 @@ type Config struct {
 
 // Node answers queries. It is safe for concurrent use, and every error from its
 // methods is a *fault.Error.
-type Node struct{}
+type Node struct {
+	name    string
+	layout  shard.Layout
+	now     func() time.Time
+	logger  *slog.Logger
+	metrics *metrics
+	stopped atomic.Bool
+
+	pool     *rpc.Pool
+	peers    *fanout.Peers
+	datasets *dataset.Client
+	shards   *replay.Reader
+	cache    *cache.Cache
+	leaf     *leaf.Leaf
+
+	gate   *sched.Gate
+	cpu    *sched.Scheduler
+	memory *budget.Pool
+	// queryMemory is a query's limit unless its tenant has another.
+	queryMemory int64
+
+	statements *memo.Map[statementKey, *sql.Statement]
+	// spans and waits are guesses, which save time and decide nothing.
+	spans *memo.Map[shard.DatasetID, uint32]
+	waits *memo.Map[queryKind, time.Duration]
+}
 
 // New registers the node's handlers with cfg.Server. The caller must Run it.
-func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Node, error) {
-	return &Node{}, nil
+func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node, error) {
+	if cfg.Name == "" || cfg.Shards <= 0 || cfg.Log == nil || cfg.Blobs == nil || cfg.Server == nil || cfg.Peers == nil {
+		return nil, errors.New("a query node needs a name, a shard count, a log, a blob store, a server and a pool")
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	memoryBytes := cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
+	n := &Node{
+		name: cfg.Name, layout: shard.Layout{Shards: uint32(cfg.Shards)}, now: cfg.Now, logger: logger, pool: cfg.Peers,
+		gate:       sched.NewGate(maxQueries, maxQueueWait),
+		cpu:        sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
+		memory:     budget.NewPool(memoryBytes / 100 * workingShare),
+		statements: memo.New[statementKey, *sql.Statement](statementTextBytes),
+		spans:      memo.New[shard.DatasetID, uint32](maxGuesses),
+		waits:      memo.New[queryKind, time.Duration](maxGuesses),
+	}
+	n.queryMemory = n.memory.Largest() * 2 / 3
+	n.peers = fanout.NewPeers(cfg.Name, n.ping)
+	n.peers.SetMembers(cfg.Members)
+	n.datasets = dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now})
+	n.shards = replay.New(replay.Config{
+		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
+	})
+	n.cache = cache.New(cache.Config{
+		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
+	}, logger)
+	n.leaf = leaf.New(leaf.Config{
+		Layout: n.layout, Log: cfg.Log, Shards: n.shards, Cache: n.cache,
+		Scanner: scan.New(n.cache, cfg.Blobs, n.cpu.Slots()), Assigned: n.peers.Assigned, Hurry: cfg.Hurry,
+	}, logger)
+	n.metrics = newMetrics(n, registry)
+	cfg.Server.Handle(methodRead, n.handleRead)
+	cfg.Server.Handle(methodPing, n.handlePing)
+	return n, nil
 }
 
 // Run does the node's upkeep until ctx ends, and then releases what it holds.
 func (n *Node) Run(ctx context.Context) error {
-	<-ctx.Done()
+	n.leaf.Run(ctx)
+	n.stopped.Store(true)
+	n.shards.Close()
+	n.cache.Close()
 	return nil
 }
 
-// Ready returns nil if the node should be sent queries, or else why not.
-func (n *Node) Ready() error { return nil }
+// Ready returns nil if the node should be sent queries, or else why not. A node
+// loads nothing before it is asked, so it is ready from the start.
+func (n *Node) Ready() error {
+	if n.stopped.Load() {
+		return errors.New("the query node has stopped")
+	}
+	return nil
+}
 
 // SetMembers replaces the nodes that shards are assigned to. Leave out those
 // that are draining. A node that is left out still answers.
-func (n *Node) SetMembers(members []Member) {}
-
-// Query runs a query, and gives it up when ctx ends.
-func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (*Answer, error) {
-	return nil, fault.New(fault.Unavailable, "queries are not built yet")
-}
-
-// Describe reports on a dataset, as freshly as a query would.
-func (n *Node) Describe(ctx context.Context, tenant Tenant, dataset string) (*Description, error) {
-	return nil, fault.New(fault.Unavailable, "queries are not built yet")
-}
-
-// Datasets returns the names of the tenant's datasets, sorted.
-func (n *Node) Datasets(ctx context.Context, tenant Tenant) ([]string, error) {
-	return nil, fault.New(fault.Unavailable, "queries are not built yet")
-}
+func (n *Node) SetMembers(members []Member) { n.peers.SetMembers(members) }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // Tag names a value derived from a block. It must cover all that the value
@@ -36,7 +37,8 @@ func columnKey(k kind, column int) key { return key{Tag{Serial: uint64(column)},
 // Block is all that is cached of one block.
 type Block struct {
 	cache  *Cache
-	ref    Ref
+	shard  order.Shard
+	upload shard.Upload
 	liveAt order.Position
 
 	mu      sync.Mutex
@@ -50,6 +52,9 @@ func (b *Block) Derived(tag Tag) any { return b.get(key{tag, kindDerived}) }
 
 // Keep caches an immutable value derived from the block.
 func (b *Block) Keep(tag Tag, value any, bytes int) { b.put(key{tag, kindDerived}, value, bytes, hot) }
+
+// Forget drops a derived value that a newer one has superseded.
+func (b *Block) Forget(tag Tag) { b.forget(key{tag, kindDerived}) }
 
 func (b *Block) get(k key) any {
 	b.mu.Lock()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // Config sizes a Cache.
@@ -27,8 +28,7 @@ type Config struct {
 
 // Scope is one dataset's part of one shard.
 type Scope struct {
-	Tenant  uint64
-	Dataset string
+	Dataset shard.DatasetID
 	Shard   order.Shard
 }
 
@@ -86,7 +86,7 @@ type Group struct {
 	Scope Scope
 
 	mu     sync.Mutex
-	blocks map[string]*Block
+	blocks map[shard.BlockID]*Block
 	// retired is set once the cache has forgotten the group. Nobody would ever
 	// sweep it again, so it must keep nothing.
 	retired bool
@@ -104,7 +104,7 @@ func (c *Cache) Group(scope Scope) *Group {
 	c.groupsMu.Lock()
 	defer c.groupsMu.Unlock()
 	if g = c.groups[scope]; g == nil {
-		g = &Group{cache: c, Scope: scope, blocks: map[string]*Block{}, used: true}
+		g = &Group{cache: c, Scope: scope, blocks: map[shard.BlockID]*Block{}, used: true}
 		c.groups[scope] = g
 	}
 	return g
@@ -117,22 +117,15 @@ func (c *Cache) Groups() []*Group {
 	return slices.Collect(maps.Values(c.groups))
 }
 
-// Ref is what the log says about a block.
-type Ref struct {
-	Blob  string
-	Bytes int64
-	Rows  int
-}
-
 // Block returns the entry for a block that is live at the position.
-func (g *Group) Block(ref Ref, at order.Position) *Block {
+func (g *Group) Block(meta *shard.Block, at order.Position) *Block {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.used = true
-	b := g.blocks[ref.Blob]
+	b := g.blocks[meta.ID]
 	if b == nil {
-		b = &Block{cache: g.cache, ref: ref, liveAt: at, dropped: g.retired}
-		g.blocks[ref.Blob] = b
+		b = &Block{cache: g.cache, shard: g.Scope.Shard, upload: meta.Upload, liveAt: at, dropped: g.retired}
+		g.blocks[meta.ID] = b
 	}
 	return b
 }
@@ -148,13 +141,13 @@ func (g *Group) Used() bool {
 
 // Retain drops the blocks that had left the live set by the position, and
 // forgets the group if none remains. Queries that are reading them carry on.
-func (g *Group) Retain(at order.Position, live func(blob string) bool) {
+func (g *Group) Retain(at order.Position, live func(shard.BlockID) bool) {
 	var dead []*Block
 	g.mu.Lock()
-	for name, b := range g.blocks {
-		if b.liveAt <= at && !live(name) {
+	for id, b := range g.blocks {
+		if b.liveAt <= at && !live(id) {
 			dead = append(dead, b)
-			delete(g.blocks, name)
+			delete(g.blocks, id)
 		}
 	}
 	retire := len(g.blocks) == 0 && !g.retired
@@ -172,4 +165,4 @@ func (g *Group) Retain(at order.Position, live func(blob string) bool) {
 }
 
 // Drop drops every block of the group.
-func (g *Group) Drop() { g.Retain(^order.Position(0), func(string) bool { return false }) }
+func (g *Group) Drop() { g.Retain(^order.Position(0), func(shard.BlockID) bool { return false }) }

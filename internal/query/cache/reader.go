@@ -13,8 +13,6 @@ const (
 	// wholeBytes is the largest block that is fetched in one piece. Between them,
 	// the queries that meet a fresh block read most of its columns.
 	wholeBytes = 512 << 10
-	// headerGuess is enough for the header of a block with a few hundred fields.
-	headerGuess = 32 << 10
 	// parallelColumns bounds the fetches under way for one block.
 	parallelColumns = 8
 )
@@ -55,6 +53,14 @@ func (r *Reader) Header() *block.Header {
 	return r.head.header
 }
 
+// OpenBytes is how much Open fetches.
+func (b *Block) OpenBytes() int64 {
+	if b.upload.Bytes <= wholeBytes {
+		return int64(b.upload.Bytes)
+	}
+	return int64(b.upload.HeaderBytes)
+}
+
 // Open gets the header.
 func (r *Reader) Open(ctx context.Context, from Getter) error {
 	if r.head != nil {
@@ -72,18 +78,8 @@ func (r *Reader) Open(ctx context.Context, from Getter) error {
 }
 
 func (b *Block) fetchHead(ctx context.Context, from Getter) (*head, error) {
-	length := b.ref.Bytes
-	if length > wholeBytes {
-		length = headerGuess
-	}
-	data, err := b.fetch(ctx, from, 0, length)
-	if err != nil {
-		return nil, err
-	}
-	need, err := block.HeaderBytes(data)
-	if err == nil && need > len(data) {
-		data, err = b.fetch(ctx, from, 0, min(int64(need), b.ref.Bytes))
-	}
+	size, rows := int64(b.upload.Bytes), int(b.upload.Rows)
+	data, err := b.fetch(ctx, from, 0, b.OpenBytes())
 	if err != nil {
 		return nil, err
 	}
@@ -91,18 +87,18 @@ func (b *Block) fetchHead(ctx context.Context, from Getter) (*head, error) {
 	if err != nil {
 		return nil, err
 	}
-	if header.Bytes != b.ref.Bytes || header.Rows != b.ref.Rows {
+	if header.Bytes != size || header.Rows != rows {
 		return nil, fmt.Errorf("%w: it has %d rows in %d bytes, and the log says %d in %d",
-			block.ErrDamaged, header.Rows, header.Bytes, b.ref.Rows, b.ref.Bytes)
+			block.ErrDamaged, header.Rows, header.Bytes, rows, size)
 	}
-	if int64(len(data)) < b.ref.Bytes {
+	if int64(len(data)) < size {
 		data = nil
 	}
 	return &head{header, data}, nil
 }
 
 func (b *Block) fetch(ctx context.Context, from Getter, offset, length int64) ([]byte, error) {
-	data, err := from.Get(ctx, b.ref.Blob, offset, length)
+	data, err := from.Get(ctx, b.upload.Blob.Name(b.shard), offset, length)
 	if err != nil {
 		return nil, err
 	}

@@ -2,10 +2,12 @@ package fanout
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/place"
 )
 
@@ -62,10 +64,19 @@ func (p *Peers) SetMembers(members []place.Node) {
 	p.health = map[string]*health{}
 }
 
-// Counts returns how many second tries have raced a first, how many of those
-// won, and how many tries failed outright.
-func (p *Peers) Counts() (hedges, won, failovers int64) {
-	return p.hedges.Load(), p.hedgesWon.Load(), p.failovers.Load()
+// Assigned reports whether this node is the first or second choice for a shard.
+func (p *Peers) Assigned(s order.Shard) bool {
+	ranked := p.table.Load().Rank(s)
+	return slices.ContainsFunc(ranked[:min(2, len(ranked))], func(n *place.Node) bool { return n.Name == p.self.Name })
+}
+
+// Counts are since the start: second tries that raced a first, those of them
+// that won, and tries that failed by their node's fault.
+type Counts struct{ Hedges, HedgesWon, Failovers int64 }
+
+// Counts returns the figures.
+func (p *Peers) Counts() Counts {
+	return Counts{p.hedges.Load(), p.hedgesWon.Load(), p.failovers.Load()}
 }
 
 func (p *Peers) of(n *place.Node) *health {

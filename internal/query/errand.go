@@ -1,0 +1,155 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/budget"
+	"github.com/lanternwatch/shardlog/internal/query/fanout"
+	"github.com/lanternwatch/shardlog/internal/query/guard"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// errand is one request's stay on this node, as coordinator, relay or leaf.
+type errand struct {
+	node   *Node
+	req    leaf.Request
+	plan   *sql.Plan // nil unless req.Op is Scan
+	cpu    *sched.Job
+	memory *budget.Account
+}
+
+func (n *Node) begin(req leaf.Request, plan *sql.Plan) *errand {
+	return &errand{
+		node: n, req: req, plan: plan,
+		cpu: n.cpu.Begin(sched.Tenant(req.Dataset.Tenant)), memory: n.memory.Open(req.MemoryBytes),
+	}
+}
+
+func (e *errand) end() {
+	e.memory.Close()
+	e.node.metrics.busySeconds.Add(e.cpu.End().Seconds())
+}
+
+// piece is a reply whose partial result, if it came from afar, is still encoded.
+type piece struct {
+	*leaf.Reply
+	encoded []byte
+}
+
+type pieces = fanout.Result[piece]
+
+// gather has the shards read by the nodes that they are assigned to.
+func (e *errand) gather(ctx context.Context, op leaf.Op, shards []order.Shard) (pieces, error) {
+	return fanout.Gather(ctx, e.node.peers, fanout.Query[piece]{
+		Patience: e.req.Patience, Usual: e.req.Usual, Direct: e.req.Relay,
+		Ask: func(ctx context.Context, try fanout.Try) (p piece, failed []order.Shard, err error) {
+			req := e.req
+			req.Op, req.Shards, req.Relay, req.Patience = op, try.Shards, try.Relay, try.Patience
+			err = guard.Run(func() error {
+				if try.Node.Name == e.node.name {
+					p.Reply, err = e.serve(ctx, &req)
+				} else {
+					p, err = e.call(ctx, try.Node.Addr, &req)
+				}
+				return err
+			})
+			if err != nil {
+				return piece{}, nil, err
+			}
+			return p, p.Failed, nil
+		},
+	}, shards)
+}
+
+// serve does a request on this node.
+func (e *errand) serve(ctx context.Context, req *leaf.Request) (*leaf.Reply, error) {
+	if !req.Relay {
+		return e.node.leaf.Serve(ctx, req, leaf.Means{Plan: e.plan, CPU: e.cpu, Memory: e.memory})
+	}
+	relay := *e
+	relay.req = *req
+	got, err := relay.gather(ctx, req.Op, req.Shards)
+	if err != nil {
+		return nil, err
+	}
+	return relay.merge(ctx, got, req.Shards)
+}
+
+// merge joins pieces into one reply for the shards.
+func (e *errand) merge(ctx context.Context, got pieces, shards []order.Shard) (*leaf.Reply, error) {
+	total := &leaf.Reply{Failed: got.Missing}
+	slot := e.cpu.Slot()
+	defer slot.Release()
+	// This node's own result goes first: it is in the form that is merged into.
+	if i := slices.IndexFunc(got.Replies, func(p piece) bool { return p.Partial != nil }); i > 0 {
+		got.Replies[0], got.Replies[i] = got.Replies[i], got.Replies[0]
+	}
+	for _, p := range got.Replies {
+		total.Absorb(p.Reply)
+		if p.Partial == nil && p.encoded == nil {
+			continue
+		}
+		if err := slot.Yield(ctx); err != nil {
+			return nil, err
+		}
+		if err := e.mergePartial(total, p); err != nil {
+			return nil, err
+		}
+	}
+	return total, checkCover(total, shards)
+}
+
+// mergePartial leaves only the total charged to the query's memory.
+func (e *errand) mergePartial(total *leaf.Reply, p piece) error {
+	switch {
+	case total.Partial == nil && p.Partial != nil:
+		total.Partial = p.Partial
+		return nil
+	case p.Partial != nil:
+		defer p.Partial.Release()
+		return total.Partial.Merge(p.Partial)
+	case total.Partial == nil:
+		total.Partial = engine.NewPartial(e.plan, e.memory)
+	}
+	_ = e.memory.Grow(-int64(len(p.encoded))) // Shrinking cannot fail.
+	return total.Partial.MergeBytes(p.encoded)
+}
+
+// checkCover is the last guard against a shard counted twice or not at all.
+func checkCover(reply *leaf.Reply, shards []order.Shard) error {
+	covered := append(make([]order.Shard, 0, len(shards)), reply.Failed...)
+	for _, r := range reply.Read {
+		covered = append(covered, r.Shard)
+	}
+	slices.Sort(covered)
+	if !slices.Equal(covered, slices.Sorted(slices.Values(shards))) {
+		return fault.New(fault.Internal, "the replies do not cover each shard once")
+	}
+	return nil
+}
+
+// classify turns any error into one that is fit for a client.
+func (n *Node) classify(err error) *fault.Error {
+	if p, ok := errors.AsType[*guard.Panic](err); ok {
+		n.metrics.panics.Inc()
+		n.logger.Error("a query panicked", "panic", p.Value, "stack", string(p.Stack))
+		return fault.New(fault.Internal, "the query met a bug, which has been logged")
+	}
+	if _, ok := errors.AsType[*sql.Error](err); ok {
+		return fault.New(fault.BadQuery, "%w", err)
+	}
+	switch {
+	case errors.Is(err, budget.ErrTooLarge):
+		return fault.New(fault.QueryTooLarge, "%w: narrow it, group by less, or use the approx_ functions", err)
+	case errors.Is(err, budget.ErrBusy), errors.Is(err, sched.ErrBusy):
+		return fault.New(fault.OverLimit, "%w", err)
+	}
+	return fault.From(err)
+}

@@ -1,0 +1,156 @@
+package leaf
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// Append encodes the request.
+func (q *Request) Append(dst []byte) []byte {
+	dst = append(dst, byte(q.Op))
+	dst = wire.AppendUvarint(dst, q.Dataset.Tenant)
+	dst = wire.AppendString(dst, q.Dataset.Name)
+	dst = appendShards(dst, q.Shards)
+	dst = wire.AppendVarint(dst, q.Patience)
+	dst = wire.AppendBool(dst, q.Relay)
+	dst = wire.AppendVarint(dst, q.Usual)
+	dst = wire.AppendString(dst, q.SQL)
+	dst = wire.AppendVarint(dst, q.Now)
+	dst = wire.AppendVarint(dst, q.MemoryBytes)
+	dst = wire.AppendBool(dst, q.NoResultCache)
+	for _, v := range q.Params {
+		dst = value.AppendBinary(dst, v)
+	}
+	return dst
+}
+
+// DecodeRequest reads what Request.Append wrote.
+func DecodeRequest(b []byte) (*Request, error) {
+	r := wire.NewReader(b)
+	q := &Request{
+		Op:            Op(r.Byte()),
+		Dataset:       shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()},
+		Shards:        readShards(r),
+		Patience:      time.Duration(r.Varint()),
+		Relay:         r.Bool(),
+		Usual:         time.Duration(r.Varint()),
+		SQL:           r.Text(),
+		Now:           r.Varint(),
+		MemoryBytes:   r.Varint(),
+		NoResultCache: r.Bool(),
+	}
+	if q.Op > Scan {
+		r.Fail()
+	}
+	for rest := r.Rest(); len(rest) > 0; {
+		v, after, err := value.Decode(rest)
+		if err != nil {
+			return nil, err
+		}
+		q.Params, rest = append(q.Params, v), after
+	}
+	return q, r.Done()
+}
+
+// Append encodes the reply. plan is nil unless the request was a Scan.
+func (p *Reply) Append(dst []byte, plan *sql.Plan) ([]byte, error) {
+	dst = append(dst, fingerprint(plan)...)
+	dst = wire.AppendUvarint(dst, len(p.Read))
+	for _, s := range p.Read {
+		dst = wire.AppendUvarint(dst, s.Shard)
+		dst = wire.AppendUvarint(dst, s.Position)
+		dst = wire.AppendUvarint(dst, s.Expiry.Position)
+		dst = wire.AppendVarint(dst, s.Expiry.Before)
+	}
+	dst = appendShards(dst, p.Failed)
+	if dst = wire.AppendBool(dst, p.Home != nil); p.Home != nil {
+		dst = wire.AppendUvarint(dst, p.Home.Position)
+		dst = wire.AppendBool(dst, p.Home.Exists)
+		dst = wire.AppendUvarint(dst, p.Home.Span)
+		dst = wire.AppendUvarint(dst, p.Home.Width)
+		dst = wire.AppendBool(dst, p.Home.Autoscale)
+		dst = wire.AppendVarint(dst, p.Home.Retention)
+	}
+	for _, n := range []int64{p.Contents.Blocks, p.Contents.Bytes, p.Contents.Rows,
+		p.Stats.RowsScanned, p.Stats.BlocksScanned, p.Stats.BlocksCached} {
+		dst = wire.AppendVarint(dst, n)
+	}
+	dst = wire.AppendUvarint(dst, len(p.Contents.Fields))
+	for name, types := range p.Contents.Fields {
+		dst = append(wire.AppendString(dst, name), byte(types))
+	}
+	dst = wire.AppendUvarint(dst, len(p.Known))
+	for _, known := range p.Known {
+		dst = wire.AppendBool(dst, known)
+	}
+	if dst = wire.AppendBool(dst, p.Partial != nil); p.Partial != nil {
+		return p.Partial.Append(dst)
+	}
+	return dst, nil
+}
+
+// DecodeReply reads what Reply.Append wrote. It leaves the partial result
+// encoded, as that is work to be scheduled; partial is nil if there is none.
+func DecodeReply(b []byte, plan *sql.Plan) (p *Reply, partial []byte, err error) {
+	r, want := wire.NewReader(b), fingerprint(plan)
+	if string(r.Raw(len(want))) != string(want) {
+		return nil, nil, errors.New("the node planned the query differently: is it another version?")
+	}
+	p = &Reply{Read: make([]Reading, r.Count(4))}
+	for i := range p.Read {
+		p.Read[i] = Reading{
+			Shard: order.Shard(r.Uvarint32()), Position: order.Position(r.Uvarint()),
+			Expiry: shard.Expiry{Position: order.Position(r.Uvarint()), Before: order.Time(r.Varint())},
+		}
+	}
+	p.Failed = readShards(r)
+	if r.Bool() {
+		p.Home = &Home{
+			Position: order.Position(r.Uvarint()), Exists: r.Bool(), Span: r.Uvarint32(),
+			Width: shard.Width(r.Uvarint32()), Autoscale: r.Bool(), Retention: time.Duration(r.Varint()),
+		}
+	}
+	p.Contents = Contents{Blocks: r.Varint(), Bytes: r.Varint(), Rows: r.Varint()}
+	p.Stats = scan.Stats{RowsScanned: r.Varint(), BlocksScanned: r.Varint(), BlocksCached: r.Varint()}
+	for range r.Count(2) {
+		p.Contents.addField(r.Text(), shard.Types(r.Byte()))
+	}
+	for range r.Count(1) {
+		p.Known = append(p.Known, r.Bool())
+	}
+	if r.Bool() {
+		partial = r.Rest()
+	}
+	return p, partial, r.Done()
+}
+
+// fingerprint lets a node refuse a partial result that means something else.
+func fingerprint(plan *sql.Plan) []byte {
+	if plan == nil {
+		return nil
+	}
+	dst := append(make([]byte, 0, 32), plan.Fingerprint[:16]...)
+	return wire.AppendUint64(wire.AppendUint64(dst, uint64(plan.Range.Min)), uint64(plan.Range.Max))
+}
+
+func appendShards(dst []byte, shards []order.Shard) []byte {
+	dst = wire.AppendUvarint(dst, len(shards))
+	for _, s := range shards {
+		dst = wire.AppendUvarint(dst, s)
+	}
+	return dst
+}
+
+func readShards(r *wire.Reader) (shards []order.Shard) {
+	for range r.Count(1) {
+		shards = append(shards, order.Shard(r.Uvarint32()))
+	}
+	return shards
+}

@@ -1,0 +1,105 @@
+package leaf
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// sweepEvery is how long a block stays cached after it has left the live set.
+	// That is how deleted rows are erased from the caches.
+	sweepEvery      = 2 * time.Second
+	hurrySweepEvery = 500 * time.Millisecond
+	// idleAfter is how long a shard is followed, and a dataset's blocks in it are
+	// cached, with nobody asking. A node that is cut off from the log can serve
+	// no query, so this also bounds how long it keeps deleted rows.
+	idleAfter = 30 * time.Minute
+	// strayAfter takes its place for a shard that is served in another's stead.
+	strayAfter = time.Minute
+)
+
+// follow notes that the shards are wanted, and starts loading any that are new.
+func (l *Leaf) follow(shards []order.Shard) {
+	now := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range shards {
+		if _, following := l.asked[s]; !following {
+			l.cfg.Shards.Follow(s)
+		}
+		l.asked[s] = now
+	}
+}
+
+// swept is what the last sweep saw of a group.
+type swept struct {
+	changed order.Position
+	used    time.Time
+}
+
+// Run drops what is no longer needed, until ctx ends.
+func (l *Leaf) Run(ctx context.Context) {
+	period := sweepEvery
+	if l.cfg.Hurry {
+		period = hurrySweepEvery
+	}
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	var last map[*cache.Group]swept
+	for {
+		select {
+		case now := <-ticker.C:
+			l.unfollowIdle(now)
+			last = l.sweep(now, last)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *Leaf) unfollowIdle(now time.Time) {
+	for _, s := range l.cfg.Shards.Following() {
+		l.mu.Lock()
+		idle := now.Sub(l.asked[s])
+		drop := idle > idleAfter || idle > strayAfter && !l.cfg.Assigned(s)
+		if drop {
+			delete(l.asked, s)
+		}
+		l.mu.Unlock()
+		if drop {
+			l.cfg.Shards.Drop(s)
+		}
+	}
+}
+
+func (l *Leaf) sweep(now time.Time, last map[*cache.Group]swept) map[*cache.Group]swept {
+	next := make(map[*cache.Group]swept, len(last))
+	for _, g := range l.cfg.Cache.Groups() {
+		was, known := last[g]
+		is := was
+		// A query on an old snapshot may have brought dead blocks back.
+		used := g.Used() || !known
+		if used {
+			is.used = now
+		}
+		var live shard.Dataset
+		var at order.Position
+		followed := l.cfg.Shards.Peek(g.Scope.Shard, func(c *shard.Catalog) {
+			// No block comes or goes between the last record and the snapshots'
+			// positions, which may lie a little beyond it.
+			live, at, is.changed = c.Dataset(g.Scope.Dataset), c.Position, c.Changed
+		})
+		switch {
+		case !followed || now.Sub(is.used) > idleAfter:
+			g.Drop()
+		case used || is.changed != was.changed:
+			g.Retain(at, func(id shard.BlockID) bool { return live.Block(id) != nil })
+		}
+		next[g] = is
+	}
+	return next
+}

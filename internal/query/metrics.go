@@ -1,0 +1,77 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/query/cache"
+)
+
+// metrics have no label for tenants or shards, of which there are thousands.
+type metrics struct {
+	queries                           *prometheus.CounterVec
+	seconds                           prometheus.Histogram
+	rows, blocksScanned, blocksCached prometheus.Counter
+	busySeconds, panics               prometheus.Counter
+}
+
+func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
+	f := promauto.With(registry)
+	opts := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Namespace: "shardlog", Subsystem: "query", Name: name, Help: help}
+	}
+	counter := func(name, help string, read func() int64) {
+		f.NewCounterFunc(opts(name, help), func() float64 { return float64(read()) })
+	}
+	gauge := func(name, help string, read func() int64) {
+		f.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), func() float64 { return float64(read()) })
+	}
+	stats := func() cache.Stats { return n.cache.Stats() }
+	gauge("memory_bytes", "Working memory of the queries under way.", n.memory.Used)
+	gauge("cache_memory_bytes", "Memory that the cache holds.", func() int64 { return stats().MemoryBytes })
+	gauge("cache_disk_bytes", "Disk that the cache holds.", func() int64 { return stats().DiskBytes })
+	counter("cache_disk_hits_total", "Columns read from the disk cache.", func() int64 { return stats().DiskHits })
+	counter("cache_evictions_total", "Cache entries dropped for lack of room.", func() int64 { return stats().Evictions })
+	counter("fetches_total", "Reads from the blob service.", func() int64 { return stats().Fetches })
+	counter("fetched_bytes_total", "Bytes read from the blob service.", func() int64 { return stats().FetchedBytes })
+	counter("hedges_total", "Second tries begun while the first was under way.", func() int64 { return n.peers.Counts().Hedges })
+	counter("hedges_won_total", "Second tries that beat the first.", func() int64 { return n.peers.Counts().HedgesWon })
+	counter("failovers_total", "Tries that failed by their node's fault.", func() int64 { return n.peers.Counts().Failovers })
+	counter("rescans_total", "Scans begun again because a block could not be read.", n.leaf.Rescans)
+	counter("unreadable_shards_total", "Times that this node gave a shard up.", n.leaf.Unreadable)
+	return &metrics{
+		queries: f.NewCounterVec(opts("requests_total", "Queries that clients sent to this node, by outcome."), []string{"outcome"}),
+		seconds: f.NewHistogram(prometheus.HistogramOpts{
+			Name: "shardlog_query_duration_seconds", Help: "Time from a query's arrival to its outcome.",
+			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2, 5, 10, 30},
+		}),
+		rows:          f.NewCounter(opts("rows_scanned_total", "Rows scanned for this node's answers.")),
+		blocksScanned: f.NewCounter(opts("blocks_scanned_total", "Blocks scanned for this node's answers.")),
+		blocksCached:  f.NewCounter(opts("blocks_cached_total", "Cached results of blocks in this node's answers.")),
+		busySeconds:   f.NewCounter(opts("busy_seconds_total", "Time for which queries held this node's processors.")),
+		panics:        f.NewCounter(opts("panics_total", "Queries that met a bug.")),
+	}
+}
+
+func (m *metrics) observe(client context.Context, a *Answer, err error, took time.Duration) {
+	outcome := "ok"
+	switch {
+	case err != nil && client.Err() == context.Canceled:
+		outcome = "cancelled"
+	case err != nil:
+		outcome = string(fault.From(err).Code)
+	case a.Partial:
+		outcome = "partial"
+	}
+	m.queries.WithLabelValues(outcome).Inc()
+	m.seconds.Observe(took.Seconds())
+	if err == nil {
+		m.rows.Add(float64(a.Stats.RowsScanned))
+		m.blocksScanned.Add(float64(a.Stats.BlocksScanned))
+		m.blocksCached.Add(float64(a.Stats.BlocksCached))
+	}
+}

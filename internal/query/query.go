@@ -1,0 +1,184 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/guard"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// How long a shard may stay unreadable before it is named. The most outlasts a
+// log's election. Below the least, a hiccup would pass for an outage, so a query
+// with less time than that times out instead.
+const (
+	minPatience = 500 * time.Millisecond
+	maxPatience = 4 * time.Second
+)
+
+var errTimeout = fault.New(fault.Timeout, "the query ran past its timeout")
+
+// Query runs a query, and gives it up when ctx ends.
+func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {
+	start := time.Now()
+	err = n.admit(ctx, tenant, req.Timeout, func(ctx context.Context, patience time.Duration) error {
+		answer, err = n.query(ctx, tenant, req, patience)
+		return err
+	})
+	elapsed := time.Since(start)
+	n.metrics.observe(ctx, answer, err, elapsed)
+	if err != nil {
+		return nil, err
+	}
+	answer.Stats.ElapsedMS = float64(elapsed.Microseconds()) / 1000
+	return answer, nil
+}
+
+// admit runs a client's call within its tenant's limit and its time.
+func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, call func(context.Context, time.Duration) error) error {
+	if timeout < 0 {
+		return fault.New(fault.BadRequest, "the timeout is negative")
+	}
+	timeout = min(cmp.Or(timeout, DefaultTimeout), MaxTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
+	defer cancel()
+	id := sched.Tenant(tenant.ID)
+	err := n.gate.Enter(ctx, id, cmp.Or(tenant.Limits.ConcurrentQueries, defaultConcurrentQueries))
+	if err == nil {
+		defer n.gate.Leave(id)
+		err = guard.Run(func() error { return call(ctx, min(max(timeout*2/3, minPatience), maxPatience)) })
+	}
+	if err == nil {
+		return nil
+	}
+	if f := n.classify(err); ctx.Err() == nil {
+		return f
+	}
+	return fault.From(context.Cause(ctx)) // Whatever else went wrong followed from this.
+}
+
+func (n *Node) query(ctx context.Context, tenant Tenant, req Request, patience time.Duration) (*Answer, error) {
+	now := n.now().UnixNano()
+	plan, err := n.plan(tenant.ID, req.SQL, now, req.Params)
+	if err != nil {
+		return nil, err
+	}
+	kind := kindOf(tenant.ID, plan, req.NoResultCache)
+	usual, _ := n.waits.Get(kind)
+	e := n.begin(leaf.Request{
+		Op: leaf.Scan, Dataset: kind.dataset, Patience: patience, Usual: usual,
+		SQL: req.SQL, Params: req.Params, Now: now,
+		MemoryBytes: cmp.Or(tenant.Limits.QueryMemoryBytes, n.queryMemory), NoResultCache: req.NoResultCache,
+	}, plan)
+	defer e.end()
+	if plan.Dataset == "" {
+		return e.answer(ctx, &leaf.Reply{})
+	}
+
+	start := time.Now()
+	reply, err := e.readAll(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(reply.Failed) == 0:
+		n.waits.Put(kind, nextUsual(usual, time.Since(start)), 1)
+	case !req.AllowPartial || len(reply.Read) == 0:
+		return nil, missing(reply.Failed)
+	}
+	return e.answer(ctx, reply)
+}
+
+type statementKey struct {
+	tenant TenantID
+	text   string
+}
+
+// plan parses a text once for as long as it keeps coming.
+func (n *Node) plan(tenant TenantID, text string, now int64, params []value.Value) (*sql.Plan, error) {
+	key := statementKey{tenant, text}
+	statement, ok := n.statements.Get(key)
+	if !ok {
+		var err error
+		if statement, err = sql.Parse(text); err != nil {
+			return nil, err
+		}
+		n.statements.Put(key, statement, len(text)+64)
+	}
+	return statement.Bind(now, params...)
+}
+
+// answer finishes the query from the reply for all of its shards.
+func (e *errand) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error) {
+	slot := e.cpu.Slot()
+	if err := slot.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer slot.Release()
+	if reply.Partial == nil {
+		reply.Partial = engine.NewPartial(e.plan, e.memory)
+	}
+	result, err := reply.Partial.Finish(ctx, engine.Shape{MaxRows: MaxRows, Fields: slices.Sorted(maps.Keys(reply.Contents.Fields))})
+	if err != nil {
+		return nil, err
+	}
+	a := &Answer{
+		Rows: result.Rows, Warnings: result.Warnings,
+		Positions: make(map[order.Shard]order.Position, len(reply.Read)), Expired: map[order.Shard]Expiry{},
+		Now:     time.Unix(0, e.plan.Now).UTC(),
+		Partial: len(reply.Failed) > 0, MissingShards: slices.Sorted(slices.Values(reply.Failed)),
+		Stats: Stats{RowsScanned: reply.Stats.RowsScanned, BlocksScanned: reply.Stats.BlocksScanned, BlocksCached: reply.Stats.BlocksCached},
+	}
+	for _, c := range result.Columns {
+		a.Columns = append(a.Columns, Column{c.Name, c.Type.ColumnName()})
+	}
+	for _, r := range reply.Read {
+		a.Positions[r.Shard] = r.Position
+		if r.Expiry.Position != 0 {
+			a.Expired[r.Shard] = Expiry{r.Expiry.Position, r.Expiry.Before.Std()}
+		}
+	}
+	where := "the dataset"
+	if a.Partial {
+		where = "the shards that were read"
+	}
+	for i, known := range reply.Known {
+		if !known {
+			a.Warnings = append(a.Warnings, fmt.Sprintf(`no event in %s has the field "%s", so it is NULL`, where, e.plan.Named[i]))
+		}
+	}
+	return a, nil
+}
+
+// queryKind is shared by queries that should take about as long as each other.
+type queryKind struct {
+	dataset     shard.DatasetID
+	fingerprint sql.Fingerprint
+	windowBits  int
+	uncached    bool
+}
+
+func kindOf(tenant TenantID, plan *sql.Plan, uncached bool) queryKind {
+	window := max(min(plan.Range.Max, plan.Now), 0) - max(plan.Range.Min, 0)
+	return queryKind{shard.DatasetID{Tenant: tenant, Name: plan.Dataset}, plan.Fingerprint, bits.Len64(uint64(max(window, 0))), uncached}
+}
+
+// nextUsual falls fast, since a first run is cold, and rises slowly, so that a
+// slow node is not taken for the new normal.
+func nextUsual(usual, took time.Duration) time.Duration {
+	if usual == 0 {
+		return took
+	}
+	return min((usual+3*took)/4, usual+usual/4)
+}

@@ -1,0 +1,76 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+)
+
+// readAll does the errand on every shard of its dataset.
+//
+// Only the home shard can say which those are, and only a snapshot taken for
+// this very query is sure to list the shards of all acknowledged batches. Asking
+// it first would cost a round trip, so the last known span is read at once, home
+// included, and the home's reply then says whether that was right.
+func (e *errand) readAll(ctx context.Context) (*leaf.Reply, error) {
+	id, layout := e.req.Dataset, e.node.layout
+	span, guessed := e.node.spans.Get(id)
+	if !guessed {
+		got, err := e.gather(ctx, leaf.Locate, layout.ReadSet(id, 1))
+		if err != nil {
+			return nil, err
+		}
+		if span, err = e.trueSpan(got); err != nil {
+			return nil, err
+		}
+	}
+	for {
+		got, err := e.gather(ctx, e.req.Op, layout.ReadSet(id, span))
+		if err != nil {
+			return nil, err
+		}
+		asked := span
+		if span, err = e.trueSpan(got); err != nil {
+			return nil, err
+		}
+		if span < asked {
+			continue // It shrank, and the replies cannot be taken apart.
+		}
+		shards := layout.ReadSet(id, span)
+		if span > asked {
+			rest, err := e.gather(ctx, e.req.Op, shards[asked:])
+			if err != nil {
+				return nil, err
+			}
+			got.Add(rest)
+		}
+		return e.merge(ctx, got, shards)
+	}
+}
+
+// trueSpan finds the home shard's word among the replies, and remembers it.
+func (e *errand) trueSpan(got pieces) (uint32, error) {
+	var home *leaf.Home
+	for _, p := range got.Replies {
+		home = home.Later(p.Home)
+	}
+	if home == nil {
+		// Not even a partial answer can be given, as it could not name the rest.
+		f := missing(got.Missing)
+		f.Message = "the shard that lists the dataset's shards cannot be read: try again"
+		return 0, f
+	}
+	if !home.Exists {
+		e.node.spans.Put(e.req.Dataset, 1, 1)
+		return 0, fault.New(fault.NotFound, "there is no dataset named %q", e.req.Dataset.Name)
+	}
+	e.node.spans.Put(e.req.Dataset, home.Span, 1)
+	return home.Span, nil
+}
+
+func missing(shards []order.Shard) *fault.Error {
+	return fault.Missing(slices.Sorted(slices.Values(shards)))
+}

@@ -1,0 +1,183 @@
+package scan
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/guard"
+)
+
+const (
+	// rowsPerWorker is about a millisecond of scanning. Less is not worth
+	// another goroutine and another partial result to merge.
+	rowsPerWorker = 1 << 18
+	// maxFetchers bounds the blocks that one scan fetches at once.
+	maxFetchers = 32
+	// maxReadAhead bounds the bytes that one scan has fetched and not yet used.
+	maxReadAhead = 32 << 20
+)
+
+// run is one call to Scan.
+type run struct {
+	*Scanner
+	*Job
+	store *patientStore
+
+	failing atomic.Bool // whether failures has any
+
+	mu       sync.Mutex
+	total    *engine.Partial
+	stats    Stats
+	failures map[order.Shard]Failure
+}
+
+// wave is the plumbing for a set of tasks. Fetchers take cold tasks and make
+// them ready without holding a processor; workers take ready ones.
+type wave struct {
+	*run
+	cold, ready chan *task
+	window      *semaphore.Weighted
+	windowBytes int64
+}
+
+// do evaluates the tasks into r.total.
+func (r *run) do(ctx context.Context, tasks []task) error {
+	w := &wave{run: r, cold: make(chan *task, len(tasks)), ready: make(chan *task, len(tasks))}
+	w.windowBytes = min(maxReadAhead, r.Memory.Limit()/4+1)
+	w.window = semaphore.NewWeighted(w.windowBytes)
+	work := 0
+	for i := range tasks {
+		t := &tasks[i]
+		if r.prepare(t) {
+			w.ready <- t
+		} else {
+			w.cold <- t
+		}
+		if t.known != nil {
+			work += t.known.Size()
+		} else {
+			work += int(t.meta.Rows)
+		}
+	}
+	close(w.cold)
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// Each goroutine's first error stops them all.
+	stopping := func(f func(context.Context) error) func() {
+		return func() {
+			if err := guard.Run(func() error { return f(ctx) }); err != nil {
+				cancel(err)
+			}
+		}
+	}
+	var all, fetchers sync.WaitGroup
+	if n := min(len(w.cold), maxFetchers); n == 0 {
+		close(w.ready)
+	} else {
+		for range n {
+			fetchers.Go(stopping(w.fetchAll))
+		}
+		all.Go(func() { fetchers.Wait(); close(w.ready) })
+	}
+	for range min(r.workers, len(tasks), 1+work/rowsPerWorker) - 1 {
+		all.Go(stopping(w.work))
+	}
+	stopping(w.work)()
+	all.Wait()
+	return context.Cause(ctx)
+}
+
+func (w *wave) fetchAll(ctx context.Context) error {
+	for t := range w.cold {
+		if w.failed(t) {
+			continue
+		}
+		if err := w.fetch(ctx, t); err == nil {
+			w.ready <- t
+		} else if err = w.drop(ctx, t, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *wave) fetch(ctx context.Context, t *task) error {
+	// A small block comes whole with its header, and a large one's columns are
+	// known only from its header. Either way there is one reservation, since
+	// waiting for a second while holding the first could deadlock.
+	if n := t.entry.OpenBytes(); n == int64(t.meta.Bytes) {
+		if err := w.reserve(ctx, t, n); err != nil {
+			return err
+		}
+	}
+	if err := t.reader.Open(ctx, w.store); err != nil {
+		return unreadable{err}
+	}
+	if t.reader.Whole() {
+		return nil
+	}
+	columns, bytes := w.columns(t), int64(0)
+	for _, i := range columns {
+		bytes += t.reader.Header().Info(i).Length
+	}
+	if err := w.reserve(ctx, t, bytes); err != nil {
+		return err
+	}
+	if err := t.reader.Fetch(ctx, w.store, columns); err != nil {
+		return unreadable{err}
+	}
+	return nil
+}
+
+func (w *wave) reserve(ctx context.Context, t *task, bytes int64) error {
+	bytes = min(bytes, w.windowBytes)
+	if err := w.window.Acquire(ctx, bytes); err != nil {
+		return err
+	}
+	t.readAhead = bytes
+	return w.Memory.Grow(bytes)
+}
+
+// drop lets go of a task. An error that is the block's own fails its shard, and
+// any other is returned.
+func (w *wave) drop(ctx context.Context, t *task, err error) error {
+	if t.readAhead > 0 {
+		w.window.Release(t.readAhead)
+		_ = w.Memory.Grow(-t.readAhead) // Shrinking cannot fail.
+	}
+	s, meta := t.view.Shard, t.meta
+	*t = task{}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if err == nil || !isUnreadable(err) {
+		return err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.failures == nil {
+		w.failures = map[order.Shard]Failure{}
+	}
+	if w.failures[s].Err == nil {
+		w.failures[s] = Failure{meta.ID, fmt.Errorf("block %s: %w", meta.Blob.Name(s), err)}
+	}
+	w.failing.Store(true)
+	return nil
+}
+
+// failed reports whether the task's shard is lost anyway.
+func (r *run) failed(t *task) bool {
+	if !r.failing.Load() {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.failures[t.view.Shard].Err != nil
+}

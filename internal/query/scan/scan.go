@@ -1,0 +1,131 @@
+// Package scan evaluates a plan over snapshots of shards. It picks the blocks,
+// applies deletes and expiry, reads ahead, and spreads the work over processors.
+package scan
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/budget"
+	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/memo"
+	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// View is one shard's part of a dataset, at a position.
+type View struct {
+	Shard    order.Shard
+	Position order.Position
+	shard.Dataset
+}
+
+// Job is one query's work on this node.
+type Job struct {
+	Dataset shard.DatasetID
+	Plan    *sql.Plan
+	CPU     *sched.Job
+	Memory  *budget.Account
+	// Patience is how long to wait for a blob.
+	Patience      time.Duration
+	NoResultCache bool
+}
+
+// Stats count what went into a result.
+type Stats struct{ RowsScanned, BlocksScanned, BlocksCached int64 }
+
+// Add adds other to s.
+func (s *Stats) Add(other Stats) {
+	s.RowsScanned += other.RowsScanned
+	s.BlocksScanned += other.BlocksScanned
+	s.BlocksCached += other.BlocksCached
+}
+
+// Result is the outcome of a scan.
+type Result struct {
+	// Partial is the caller's to change, and stays charged to the job's memory.
+	// It is nil if no block had anything to add, and if there are Failures.
+	Partial *engine.Partial
+	Stats   Stats
+	// Failures says why shards could not be read. Their other rows were mixed in
+	// with the rest, so nothing is kept: scan again without them.
+	Failures map[order.Shard]Failure
+}
+
+// Failure is the first block of a shard that could not be read.
+type Failure struct {
+	Block shard.BlockID
+	Err   error
+}
+
+// Scanner is safe for concurrent use.
+type Scanner struct {
+	cache      *cache.Cache
+	blobs      cache.Getter
+	workers    int
+	conditions *memo.Map[conditionKey, *sql.Condition]
+}
+
+// New returns a scanner that gives one job at most that many goroutines to compute on.
+func New(c *cache.Cache, blobs cache.Getter, workers int) *Scanner {
+	return &Scanner{cache: c, blobs: blobs, workers: workers, conditions: memo.New[conditionKey, *sql.Condition](conditionBytes)}
+}
+
+// Scan evaluates the job's plan over exactly the visible rows of the views. An
+// error is the query's, not a shard's.
+func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, error) {
+	r := &run{Scanner: s, Job: job, store: &patientStore{store: s.blobs, patience: job.Patience}}
+	tasks := r.tasks(views)
+	// A query for the newest few events should not read all of history. So the
+	// likeliest blocks go first, in growing waves, until no other can matter.
+	wave := len(tasks)
+	if !job.Plan.Grouped && job.Plan.Limit != sql.NoLimit {
+		wave, r.total = firstWave, engine.NewPartial(job.Plan, job.Memory)
+		if r.total.NewestFirst() {
+			slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(b.meta.MaxTime, a.meta.MaxTime) })
+		} else {
+			slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(a.meta.MinTime, b.meta.MinTime) })
+		}
+	}
+	for ; len(tasks) > 0; wave *= 2 {
+		wave = min(wave, len(tasks))
+		if err := r.do(ctx, tasks[:wave]); err != nil {
+			return Result{}, err
+		}
+		if tasks = tasks[wave:]; r.total != nil {
+			tasks = narrow(tasks, r.total.Wanted())
+		}
+	}
+	if len(r.failures) > 0 {
+		if r.total != nil {
+			r.total.Release()
+		}
+		return Result{Failures: r.failures}, nil
+	}
+	return Result{Partial: r.total, Stats: r.stats}, nil
+}
+
+const firstWave = 2
+
+// narrow keeps the tasks that have times in the range.
+func narrow(tasks []task, wanted sql.Range) []task {
+	return slices.DeleteFunc(tasks, func(t task) bool {
+		return !t.window.Intersect(wanted).Overlaps(int64(t.meta.MinTime), int64(t.meta.MaxTime))
+	})
+}
+
+// unreadable marks an error as the fault of a block, and so of its shard.
+type unreadable struct{ error }
+
+func (u unreadable) Unwrap() error { return u.error }
+
+func isUnreadable(err error) bool {
+	_, ok := errors.AsType[unreadable](err)
+	return ok
+}

@@ -1,0 +1,61 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/query/cache"
+)
+
+const (
+	// slowestByte stretches the patience for a large read: 4 MB a second.
+	slowestByte = 250 * time.Nanosecond
+	retryPause  = 50 * time.Millisecond
+)
+
+// patientStore is one scan's way to the blob service. It rides out brief
+// failures, and makes sure that a lasting one is reported after one wait, not
+// after one for each block.
+type patientStore struct {
+	store    cache.Getter
+	patience time.Duration
+
+	successes atomic.Int64
+	// down is set once a read has run out of patience with none succeeding meanwhile.
+	down atomic.Bool
+}
+
+func (s *patientStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if s.down.Load() {
+		return nil, blob.ErrUnavailable
+	}
+	before := s.successes.Load()
+	waiting, cancel := context.WithTimeout(ctx, s.patience+time.Duration(length)*slowestByte)
+	defer cancel()
+	for {
+		data, err := s.store.Get(waiting, name, offset, length)
+		switch {
+		case err == nil:
+			s.successes.Add(1)
+			return data, nil
+		case errors.Is(err, blob.ErrNotFound), errors.Is(err, blob.ErrDamaged), errors.Is(err, blob.ErrInvalid):
+			return nil, err
+		}
+		select {
+		case <-time.After(retryPause):
+			continue
+		case <-waiting.Done():
+		}
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+		if s.successes.Load() == before {
+			s.down.Store(true)
+		}
+		return nil, fmt.Errorf("%w: %v", blob.ErrUnavailable, err)
+	}
+}

@@ -1,0 +1,153 @@
+package scan
+
+import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/sched"
+)
+
+// worker is one goroutine that computes. It gathers blocks of any shards into
+// one partial result, which costs far less than one for each block or shard.
+type worker struct {
+	*wave
+	slot    *sched.Slot
+	source  source
+	partial *engine.Partial
+	scratch *engine.Partial // for a block whose result is cached
+	stats   Stats
+}
+
+func (v *wave) work(ctx context.Context) error {
+	w := &worker{wave: v, slot: v.CPU.Slot()}
+	w.source = source{ctx: ctx, slot: w.slot, store: v.store}
+	defer w.slot.Release()
+	for t := w.next(); t != nil; t = w.next() {
+		err := w.slot.Yield(ctx)
+		if err == nil && !w.failed(t) {
+			err = w.evaluate(ctx, t)
+		}
+		if err != nil && w.partial != nil {
+			// It would give this error for every block from now on. Its rows
+			// are no loss, as a scan with a failure has no result.
+			w.partial.Reset()
+		}
+		if err = w.drop(ctx, t, err); err != nil {
+			return err
+		}
+	}
+	return w.handIn(ctx)
+}
+
+// next gives up the processor only if it has to wait.
+func (w *worker) next() *task {
+	select {
+	case t := <-w.ready:
+		return t
+	default:
+		w.slot.Release()
+		return <-w.ready
+	}
+}
+
+func (w *worker) evaluate(ctx context.Context, t *task) error {
+	w.source.reader = &t.reader
+	if len(t.pending) > 0 {
+		if err := w.applyPending(ctx, t); err != nil {
+			return err
+		}
+		w.lookUp(t)
+	} else if t.keep {
+		w.lookUp(t) // Panels come in bunches: another may have done it by now.
+	}
+	if w.partial == nil {
+		w.partial = engine.NewPartial(w.Plan, w.Memory)
+	}
+	if t.known != nil {
+		w.stats.BlocksCached++
+		return w.partial.MergeFrozen(*t.known)
+	}
+	w.stats.BlocksScanned++
+	w.stats.RowsScanned += int64(t.meta.Rows)
+	b := w.source.block(t.hidden.rows)
+	if !t.keep {
+		return w.partial.Scan(ctx, b, t.window)
+	}
+	if w.scratch == nil {
+		w.scratch = engine.NewPartial(w.Plan, w.Memory)
+	}
+	defer w.scratch.Reset()
+	if err := w.scratch.Scan(ctx, b, t.window); err != nil {
+		return err
+	}
+	result, err := w.scratch.Freeze()
+	if err != nil {
+		return err
+	}
+	w.remember(t, &result)
+	return w.partial.MergeFrozen(result)
+}
+
+// handIn adds the worker's result to the run's. It merges outside the lock, so
+// workers that finish together merge in pairs, side by side.
+func (w *worker) handIn(ctx context.Context) error {
+	if w.scratch != nil {
+		w.scratch.Release()
+	}
+	for w.partial != nil {
+		w.mu.Lock()
+		other := w.total
+		if w.total = nil; other == nil {
+			w.total, w.partial = w.partial, nil
+			w.run.stats.Add(w.stats)
+		}
+		w.mu.Unlock()
+		if other == nil {
+			break
+		}
+		if err := w.slot.Yield(ctx); err != nil {
+			return err
+		}
+		if other.Size() > w.partial.Size() {
+			w.partial, other = other, w.partial
+		}
+		if err := w.partial.Merge(other); err != nil {
+			return err
+		}
+		other.Release()
+	}
+	return nil
+}
+
+// source is the engine's view of a block. If the engine wants what was not read
+// ahead, or was evicted since, the worker gives up its processor while it waits.
+type source struct {
+	ctx    context.Context
+	slot   *sched.Slot
+	store  cache.Getter
+	reader *cache.Reader
+}
+
+func (s *source) block(hidden engine.RowSet) engine.Block {
+	return engine.Block{Header: s.reader.Header(), Columns: s, Hidden: hidden}
+}
+
+func (s *source) Column(i int) (*block.Column, error) {
+	c, err := s.reader.Column(s.ctx, i)
+	if c == nil && err == nil {
+		s.slot.Release()
+		err = s.reader.Fetch(s.ctx, s.store, []int{i})
+		if err := s.slot.Acquire(s.ctx); err != nil {
+			return nil, err
+		}
+		if err == nil {
+			c, err = s.reader.Column(s.ctx, i)
+		}
+	}
+	if err != nil {
+		return nil, unreadable{err}
+	}
+	return c, nil
+}
