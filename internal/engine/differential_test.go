@@ -1,0 +1,163 @@
+package engine
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+var datasets = flag.Uint64("datasets", 12, "how many generated datasets to compare with the reference")
+
+// cutIntoBlocks shuffles events into blocks, some sorted and some with hidden rows besides.
+func cutIntoBlocks(t *testing.T, rng *rand.Rand, events []block.Row, most int) []Block {
+	events = slices.Clone(events)
+	rng.Shuffle(len(events), func(i, j int) { events[i], events[j] = events[j], events[i] })
+	if rng.IntN(3) == 0 { // This gives blocks narrow ranges, which their headers can rule out.
+		name := pick(rng, "small", "mostly", "ms", "flag")
+		slices.SortStableFunc(events, func(a, b block.Row) int { return value.Order(valueOf(a.Fields[name]), valueOf(b.Fields[name])) })
+	}
+	var blocks []Block
+	for len(events) > 0 {
+		rows := slices.Clone(events[:min(most/2+1+rng.IntN(most), len(events))])
+		events = events[len(rows):]
+		for _, decoy := range randomRows(rng, rng.IntN(2)*rng.IntN(len(rows)/4+2)) {
+			decoy.Fields["decoy"] = true
+			rows = slices.Insert(rows, rng.IntN(len(rows)+1), decoy)
+		}
+		if rng.IntN(2) == 0 {
+			slices.SortStableFunc(rows, func(a, b block.Row) int { return cmp.Compare(a.Time, b.Time) })
+		}
+		b := blockOf(t, rows...)
+		var err error
+		if b.Hidden, err = Hide(t.Context(), b, conditionOf(t, "decoy")); err != nil {
+			t.Fatal(err)
+		}
+		blocks = append(blocks, b)
+	}
+	return blocks
+}
+
+func conditionOf(t *testing.T, text string) *sql.Condition {
+	t.Helper()
+	c, err := sql.ParseCondition(text)
+	if err != nil {
+		t.Fatalf("%s: %v", text, err)
+	}
+	return c
+}
+
+// run takes each block to the answer by one of the ways that a query node has.
+func run(t *testing.T, rng *rand.Rand, plan *sql.Plan, blocks []Block, shape Shape) (*Result, error) {
+	total, node, scratch := NewPartial(plan, nil), NewPartial(plan, nil), NewPartial(plan, nil)
+	for _, b := range blocks {
+		within := plan.Range
+		if rng.IntN(3) == 0 {
+			cut := epoch + rng.Int64N(600)*value.Second
+			_ = node.Scan(t.Context(), b, within.Intersect(sql.Range{Min: cut, Max: sql.AllTime.Max}))
+			within.Max = min(within.Max, cut-1)
+		}
+		into := pick(rng, total, node)
+		if rng.IntN(3) == 0 {
+			_ = into.Scan(t.Context(), b, within)
+			continue
+		}
+		scratch.Reset()
+		_ = scratch.Scan(t.Context(), b, within)
+		frozen, err := scratch.Freeze()
+		if err != nil {
+			return nil, err
+		}
+		_ = into.MergeFrozen(frozen)
+	}
+	if rng.IntN(2) == 0 {
+		_ = total.Merge(node)
+	} else if data, err := node.Append(nil); err != nil {
+		return nil, err
+	} else {
+		_ = total.MergeBytes(data)
+	}
+	return total.Finish(t.Context(), shape) // It reports any earlier error.
+}
+
+func TestAgreesWithReferenceHoweverEventsAreCut(t *testing.T) {
+	var shape Shape
+	for _, f := range fieldMakers {
+		shape.Fields = append(shape.Fields, f.name)
+	}
+	slices.Sort(shape.Fields)
+	for seed := range *datasets {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 7))
+			events := randomRows(rng, []int{30, 300, 1000, 3 * chunkRows}[seed%4])
+			cuts := [][]Block{cutIntoBlocks(t, rng, events, 2*len(events)), cutIntoBlocks(t, rng, events, len(events)/4), cutIntoBlocks(t, rng, events, 1+len(events)/40)}
+			for range 40 + 20_000/len(events) {
+				text := queryMaker{rng}.query()
+				ref := reference{plan: planOf(t, text)}
+				want := ref.answer(events, shape.Fields)
+				if ref.overflow {
+					continue
+				}
+				for _, blocks := range cuts {
+					got, err := run(t, rng, ref.plan, blocks, shape)
+					if err != nil {
+						t.Fatalf("%s: %v", text, err)
+					}
+					compareAnswers(t, text, &ref, got, want)
+				}
+			}
+		})
+	}
+}
+
+func compareAnswers(t *testing.T, text string, ref *reference, got *Result, want [][]value.Value) {
+	t.Helper()
+	for i := range min(len(got.Rows), len(want)) {
+		if !slices.Equal(got.Rows[i], want[i]) {
+			t.Fatalf("%s\nrow %d is %.900v\n    want %.900v", text, i, fmt.Sprint(got.Rows[i]), fmt.Sprint(want[i]))
+		}
+	}
+	if len(got.Rows) != len(want) {
+		t.Fatalf("%s\n%d rows, want %d", text, len(got.Rows), len(want))
+	}
+	// Rows that are left out of the answer need not be looked at closely enough to warn.
+	all, plan := ref.plan.Explain(ref.warnings), ref.plan
+	complete := plan.Limit == sql.NoLimit && plan.Offset == 0 && plan.Having == nil
+	if complete && !slices.Equal(got.Warnings, all) || slices.ContainsFunc(got.Warnings, func(w string) bool { return !slices.Contains(all, w) }) {
+		t.Fatalf("%s\nwarnings %q\n    want %q", text, got.Warnings, all)
+	}
+}
+
+func TestHideAgreesWithEval(t *testing.T) {
+	for seed := range *datasets {
+		rng := rand.New(rand.NewPCG(seed, 8))
+		rows := randomRows(rng, []int{5, 200, 2*chunkRows + 1}[seed%3])
+		b := blockOf(t, rows...)
+		for range 60 {
+			texts := []string{queryMaker{rng}.condition(2), queryMaker{rng}.condition(0)}
+			first, second := conditionOf(t, texts[0]), conditionOf(t, texts[1])
+			b.Hidden = nil
+			b.Hidden, _ = Hide(t.Context(), b, first)
+			before := slices.Clone(b.Hidden)
+			both, err := Hide(t.Context(), b, second)
+			if err != nil || !slices.Equal(before, b.Hidden) {
+				t.Fatalf("error %v, or the given set was changed", err)
+			}
+			for i, row := range rows {
+				matches := func(c *sql.Condition) bool {
+					return c.Range.Contains(row.Time) && (c.Filter == nil || c.Filter.Eval(slotsOf(c.Fields, row), new(sql.Warnings)).Bool())
+				}
+				if b.Hidden.Has(i) != matches(first) || both.Has(i) != (matches(first) || matches(second)) {
+					t.Fatalf("seed %d: %q are wrong about %v", seed, texts, row)
+				}
+			}
+		}
+	}
+}
