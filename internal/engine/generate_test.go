@@ -99,7 +99,7 @@ func (q queryMaker) scalar() string {
 	case 2:
 		return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", q.condition(1), q.field(), pick(q.Rand, "0", "NULL"))
 	case 3:
-		return pick(q.Rand, "lower", "length", "abs") + "(" + q.field() + ")"
+		return fmt.Sprintf(pick(q.Rand, "coalesce(lower(%s), small)", "length(%s)", "abs(%s)"), q.field())
 	}
 	return q.field()
 }

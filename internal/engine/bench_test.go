@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+var largeBlocks = flag.Int("large-blocks", 4, "how many blocks of a million rows the benchmarks scan")
+
+// benchQueries are the eight of docs/benchmarks.md and some other common shapes.
+var benchQueries = []struct{ name, text string }{
+	{"Q1", "SELECT count(*) FROM e WHERE status >= 500"},
+	{"Q2", "SELECT date_trunc('minute', time) m, service, count(*), avg(duration_ms) FROM e GROUP BY m, service"},
+	{"Q3", "SELECT endpoint, sum(bytes) b FROM e WHERE region = 'region-1' GROUP BY endpoint ORDER BY b DESC LIMIT 10"},
+	{"Q4", "SELECT service, percentile_disc(0.99) WITHIN GROUP (ORDER BY duration_ms) FROM e GROUP BY service"},
+	{"Q4a", "SELECT service, approx_percentile(duration_ms, 0.99) FROM e GROUP BY service"},
+	{"Q5", "SELECT region, count(DISTINCT user_id) FROM e GROUP BY region"},
+	{"Q5a", "SELECT region, approx_count_distinct(user_id) FROM e GROUP BY region"},
+	{"Q6", "SELECT user_id, count(*) c FROM e GROUP BY user_id ORDER BY c DESC LIMIT 10"},
+	{"Q7", "SELECT count(*) FROM e WHERE trace_id = 'b43df51b4b8850e5'"},
+	{"Q8", "SELECT count(*) FROM e WHERE service = 'service-03' AND level = 'error'"},
+	{"ratio", "SELECT count(*) FILTER (WHERE status >= 500) / count(*), max(duration_ms) FROM e WHERE service = 'service-01'"},
+	{"sparse", "SELECT region, sum(retries) FROM e WHERE retries > 1 GROUP BY region"},
+	{"case", "SELECT service, sum(CASE WHEN status >= 500 THEN 1 ELSE 0 END) FROM e WHERE endpoint LIKE '%1%' GROUP BY 1"},
+	{"arithmetic", "SELECT avg(duration_ms / 1000), sum(bytes / duration_ms) FROM e"},
+	{"latest", "SELECT * FROM e ORDER BY time DESC LIMIT 100"},
+	{"slowest", "SELECT * FROM e ORDER BY duration_ms DESC LIMIT 100"},
+}
+
+// narrowBlocks makes blocks of web requests, at 5,500 a second.
+func narrowBlocks(b *testing.B, blocks, rows int, sorted bool) []Block {
+	rng := rand.New(rand.NewPCG(1, 1))
+	services, endpoints, users := rand.NewZipf(rng, 1.2, 1, 49), rand.NewZipf(rng, 1.1, 1, 499), rand.NewZipf(rng, 1.05, 1, 999_999)
+	var all []Block
+	var builder block.Builder
+	var text []byte
+	field := func(name string) *block.Field {
+		f, _ := builder.Field([]byte(name))
+		return f
+	}
+	for n := range blocks {
+		builder.Reset()
+		for row := range uint32(rows) {
+			addText := func(name, format string, v any) {
+				text = fmt.Appendf(text[:0], format, v)
+				field(name).AddText(row, text)
+			}
+			status, level := int64(200), "info"
+			if p := rng.Float64(); p < 0.015 {
+				status, level = 500+rng.Int64N(4), "error"
+			} else if p < 0.055 {
+				status, level = 404, "warn"
+			}
+			addText("service", "service-%02d", services.Uint64())
+			addText("region", "region-%d", rng.IntN(8))
+			addText("endpoint", "/api/v1/resource-%03d", endpoints.Uint64())
+			addText("user_id", "user-%d", users.Uint64())
+			addText("trace_id", "%016x", rng.Uint64())
+			addText("level", "%s", level)
+			field("status").AddInt(row, status)
+			field("bytes").AddInt(row, int64(math.Exp(7+rng.NormFloat64())))
+			field("duration_ms").AddDecimal(row, int64(1000*math.Exp(3+rng.NormFloat64())), 3)
+			if rng.IntN(3) == 0 {
+				field("retries").AddInt(row, rng.Int64N(4))
+			}
+			millis := int64(n*rows+int(row)) * 10 / 55
+			if !sorted {
+				millis += rng.Int64N(500) - int64(oneIf(rng.IntN(50) == 0))*rng.Int64N(600_000)
+			}
+			builder.EndRow(epoch + millis*value.Second/1000)
+		}
+		data, err := builder.Encode(block.Fast)
+		if err != nil {
+			b.Fatal(err)
+		}
+		all = append(all, openBlock(b, data))
+	}
+	slices.Reverse(all)
+	return all
+}
+
+// benchmark runs each query to its answer in three ways: straight through, while
+// filling a cache with each block's frozen partial, and from that cache.
+func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
+	blocks := sync.OnceValue(func() []Block { return makeBlocks(b) })
+	ctx := context.Background()
+	for _, q := range benchQueries {
+		plan := planOf(b, q.text)
+		var cache []Frozen
+		fill := func(total *Partial) {
+			scratch := NewPartial(plan, nil)
+			cache = cache[:0]
+			for _, block := range blocks() {
+				scratch.Reset()
+				_ = scratch.Scan(ctx, block, sql.AllTime)
+				f, err := scratch.Freeze()
+				if err != nil {
+					b.Fatal(err)
+				}
+				cache = append(cache, f)
+				_ = total.MergeFrozen(f)
+			}
+		}
+		measure(b, q.name+"/scan", plan, blocks, nil, func(total *Partial) {
+			for _, block := range blocks() {
+				_ = total.Scan(ctx, block, sql.AllTime)
+			}
+		})
+		measure(b, q.name+"/fill", plan, blocks, nil, fill)
+		measure(b, q.name+"/cached", plan, blocks, &cache, func(total *Partial) {
+			if cache == nil {
+				fill(NewPartial(plan, nil))
+			}
+			for _, f := range cache {
+				_ = total.MergeFrozen(f)
+			}
+		})
+	}
+}
+
+func measure(b *testing.B, name string, plan *sql.Plan, blocks func() []Block, cache *[]Frozen, accumulate func(*Partial)) {
+	b.Run(name, func(b *testing.B) {
+		once := func() {
+			total := NewPartial(plan, nil)
+			accumulate(total)
+			if _, err := total.Finish(context.Background(), Shape{}); err != nil {
+				b.Fatal(err)
+			}
+			total.Release()
+		}
+		once() // This decodes the columns.
+		for b.Loop() {
+			once()
+		}
+		perBlock := float64(b.Elapsed()) / float64(b.N*len(blocks()))
+		b.ReportMetric(perBlock/1000, "µs/block")
+		b.ReportMetric(perBlock/float64(blocks()[0].Header.Rows), "ns/row")
+		if cache != nil {
+			b.ReportMetric(float64((*cache)[0].Size()), "B/frozen")
+		}
+	})
+}
+
+func BenchmarkTinyBlocks(b *testing.B) {
+	benchmark(b, func(b *testing.B) []Block { return narrowBlocks(b, 200, 130, false) })
+}
+
+func BenchmarkSmallBlocks(b *testing.B) {
+	benchmark(b, func(b *testing.B) []Block { return narrowBlocks(b, 200, 5000, false) })
+}
+
+func BenchmarkLargeBlocks(b *testing.B) {
+	benchmark(b, func(b *testing.B) []Block { return narrowBlocks(b, *largeBlocks, 1_000_000, true) })
+}
