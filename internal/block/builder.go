@@ -64,6 +64,12 @@ func (b *Builder) field(name []byte) *Field {
 	return b.fields[id]
 }
 
+// Has reports whether the last value added was for row.
+func (f *Field) Has(row uint32) bool {
+	last := func(rows []uint32) bool { return len(rows) > 0 && rows[len(rows)-1] == row }
+	return last(f.numbers.rows) || last(f.textRows) || last(f.bools.rows)
+}
+
 // AddBool adds a boolean.
 func (f *Field) AddBool(row uint32, v bool) {
 	var n int64

@@ -1,0 +1,384 @@
+package event
+
+import (
+	"encoding/hex"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event/ipc"
+)
+
+// Nulls, dictionaries and views let a small stream stand for any amount of data,
+// so the walk is charged for what it keeps and for what it visits.
+const (
+	maxUnfoldedBytes = 8 * MaxBodyBytes
+	maxVisits        = 4 * MaxBodyBytes
+	valueBytes       = 16
+	reserveStep      = 256 << 10
+)
+
+// arrowWalk reads a stream row by row. Its methods that can fail return false,
+// and set stop if the fault is not an event's.
+type arrowWalk struct {
+	*parser
+	// columnKeys has the key of each column that is a struct's, once it is known.
+	columnKeys []columnKey
+
+	reserve                              func(int) error
+	held, reserved, decompressed, visits int
+	stop                                 error
+}
+
+// columnKey records its parent since a column under a map has many.
+type columnKey struct{ parent, id keyID }
+
+func (p *parser) parseArrow(data []byte, reserve func(int) error) (err error) {
+	w := &arrowWalk{parser: p, reserve: reserve}
+	defer func() {
+		if r := recover(); ipc.Malformed(r) {
+			err = &Error{int(p.row) + 1, "invalid Arrow stream: it is cut short, or points outside itself"}
+		} else if r != nil {
+			panic(r)
+		}
+	}()
+	for r := ipc.NewReader(data, w); p.reason == "" && w.stop == nil; {
+		switch batch, err := r.Next(); {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			p.fail("invalid Arrow stream: %v", err)
+		default:
+			w.batch(batch, r.Columns())
+		}
+	}
+	if w.stop != nil {
+		return w.stop
+	}
+	return &Error{int(p.row) + 1, p.reason}
+}
+
+func (w *arrowWalk) batch(batch *ipc.Array, columns int) {
+	if w.columnKeys == nil {
+		w.columnKeys = make([]columnKey, columns)
+	}
+	if int(w.row)+batch.Len > block.MaxRows {
+		w.stop = ErrTooLarge
+		return
+	}
+	for i := range batch.Len {
+		if w.Hold(valueBytes) != nil || !w.members(batch, i, 0, 1) || !w.endEvent() {
+			return
+		}
+	}
+}
+
+// Decompress implements ipc.Budget.
+func (w *arrowWalk) Decompress(bytes int) error {
+	if w.decompressed += bytes; w.decompressed > MaxBodyBytes {
+		w.stop = ErrTooLarge
+		return w.stop
+	}
+	return w.Hold(bytes)
+}
+
+// Hold implements ipc.Budget.
+func (w *arrowWalk) Hold(bytes int) error {
+	if w.held += bytes; w.held > w.reserved {
+		w.reserveMore()
+	}
+	return w.stop
+}
+
+func (w *arrowWalk) reserveMore() {
+	more := w.held - w.reserved + reserveStep
+	if w.held > maxUnfoldedBytes {
+		w.stop = ErrTooLarge
+	} else if w.reserved += more; w.reserve != nil && w.stop == nil {
+		w.stop = w.reserve(more)
+	}
+}
+
+func (w *arrowWalk) visit(n int) bool {
+	if w.visits += n; w.visits > maxVisits {
+		w.stop = ErrTooLarge
+	}
+	return w.stop == nil
+}
+
+func (w *arrowWalk) validText(text []byte) bool {
+	if plainRun(text, 0) == len(text) || utf8.Valid(text) {
+		return true
+	}
+	w.fail("invalid UTF-8")
+	return false
+}
+
+// members adds the members of a struct or a map, like those of a JSON object.
+func (w *arrowWalk) members(a *ipc.Array, i int, parent keyID, depth int) bool {
+	if depth > MaxDepth {
+		w.tooDeep()
+		return false
+	}
+	if a.Type == ipc.Map {
+		return w.eachEntry(a, i, func(name []byte, values *ipc.Array, at int) bool {
+			id := w.child(parent, name)
+			return id != 0 && w.member(values, at, id, depth)
+		})
+	}
+	for _, c := range a.Children {
+		k := &w.columnKeys[c.ID]
+		if k.id == 0 || k.parent != parent {
+			if !w.visit(len(c.Name)) || !w.validText(c.Name) {
+				return false
+			}
+			*k = columnKey{parent, w.child(parent, c.Name)}
+		}
+		if k.id == 0 || !w.member(c, i, k.id, depth) {
+			return false
+		}
+	}
+	return w.visit(len(a.Children))
+}
+
+func (w *arrowWalk) eachEntry(a *ipc.Array, i int, each func(name []byte, values *ipc.Array, at int) bool) bool {
+	for from, to := a.Items(i); from < to; from++ {
+		entry, at := a.Children[0].Resolve(from)
+		var names *ipc.Array
+		var nameAt int
+		if entry != nil {
+			names, nameAt = entry.Children[0].Resolve(at)
+		}
+		if names == nil || names.Type != ipc.Text {
+			w.fail("the keys of a map must be strings")
+			return false
+		}
+		name := names.Text(nameAt)
+		if !w.visit(1+len(name)) || !w.validText(name) || !each(name, entry.Children[1], at) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *arrowWalk) member(a *ipc.Array, i int, id keyID, depth int) bool {
+	k := &w.keys[id]
+	if k.seen == w.row+1 {
+		w.givenTwice(id)
+		return false
+	}
+	k.seen = w.row + 1
+	switch a, i = a.Resolve(i); {
+	case a == nil:
+		return true
+	case k.isTime:
+		return w.timeMember(a, i)
+	case a.Type == ipc.Struct || a.Type == ipc.Map:
+		return w.members(a, i, id, depth+1)
+	}
+	f := w.fieldFor(id)
+	return f != nil && w.Hold(valueBytes) == nil && w.add(f, a, i, depth)
+}
+
+func (w *arrowWalk) add(f *block.Field, a *ipc.Array, i, depth int) bool {
+	w.text = w.text[:0]
+	switch a.Type {
+	case ipc.Bool:
+		f.AddBool(w.row, a.Bool(i))
+	case ipc.Int:
+		f.AddInt(w.row, a.Int(i))
+	case ipc.Uint:
+		if n := a.Uint(i); n <= math.MaxInt64 {
+			f.AddInt(w.row, int64(n))
+		} else {
+			f.AddFloat(w.row, float64(n))
+		}
+	case ipc.Float:
+		v := a.Float(i)
+		if v-v != 0 {
+			w.notFinite()
+			return false
+		}
+		f.AddFloat(w.row, v)
+	case ipc.Decimal:
+		return w.appendJSON(a, i, depth) && w.addLiteral(f, w.text)
+	case ipc.List:
+		if !w.appendJSON(a, i, depth) {
+			return false
+		}
+		f.AddText(w.row, w.text)
+	default:
+		text, ok := w.textOf(a, i)
+		if !ok {
+			return false
+		}
+		f.AddText(w.row, text)
+	}
+	return true
+}
+
+// textOf spells the types that become strings. The text is valid until w.scratch
+// is next used.
+func (w *arrowWalk) textOf(a *ipc.Array, i int) ([]byte, bool) {
+	switch a.Type {
+	case ipc.Text:
+		text := a.Text(i)
+		return text, w.Hold(len(text)) == nil && w.validText(text)
+	case ipc.Bytes:
+		if w.Hold(2*len(a.Bytes(i))) != nil {
+			return nil, false
+		}
+		return hex.AppendEncode(nil, a.Bytes(i)), true
+	}
+	n, layout := a.Int(i), time.RFC3339Nano
+	if a.Type == ipc.Date {
+		layout = time.DateOnly
+	}
+	var t time.Time
+	if perSecond := 1e9 / a.Unit; perSecond > 0 {
+		t = time.Unix(n/perSecond, n%perSecond*a.Unit)
+	} else {
+		t = time.Unix(n*(a.Unit/1e9), 0)
+	}
+	w.scratch = t.UTC().AppendFormat(w.scratch[:0], layout)
+	return w.scratch, w.Hold(len(w.scratch)) == nil
+}
+
+func (w *arrowWalk) timeMember(a *ipc.Array, i int) bool {
+	switch a.Type {
+	case ipc.Timestamp, ipc.Date:
+		return w.setTime(a.Int(i), a.Unit)
+	case ipc.Int:
+		return w.setTimeInt(a.Int(i))
+	case ipc.Text:
+		return w.visit(len(a.Text(i))/8) && w.setTimeText(a.Text(i))
+	case ipc.Uint, ipc.Float, ipc.Decimal:
+		w.text = w.text[:0]
+		return w.appendJSON(a, i, 1) && w.setTimeNumber(w.text)
+	}
+	w.badTimeType()
+	return false
+}
+
+// appendJSON appends to w.text a value that lies inside depth levels.
+func (w *arrowWalk) appendJSON(a *ipc.Array, i, depth int) bool {
+	if a, i = a.Resolve(i); a == nil {
+		w.text = append(w.text, "null"...)
+		return w.Hold(valueBytes) == nil
+	}
+	before := len(w.text)
+	switch a.Type {
+	case ipc.Bool:
+		w.text = strconv.AppendBool(w.text, a.Bool(i))
+	case ipc.Int:
+		w.text = strconv.AppendInt(w.text, a.Int(i), 10)
+	case ipc.Uint:
+		w.text = strconv.AppendUint(w.text, a.Uint(i), 10)
+	case ipc.Float:
+		v, format := a.Float(i), byte('f')
+		if v-v != 0 {
+			w.notFinite()
+			return false
+		}
+		if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {
+			format = 'e'
+		}
+		w.text = strconv.AppendFloat(w.text, v, format, -1, 64)
+	case ipc.Decimal:
+		w.text = appendDecimal(w.text, a, i)
+	case ipc.List, ipc.Struct, ipc.Map:
+		return w.Hold(valueBytes) == nil && w.appendNested(a, i, depth+1)
+	default:
+		text, ok := w.textOf(a, i)
+		return ok && w.appendQuoted(text)
+	}
+	return w.Hold(2*(len(w.text)-before+1)) == nil
+}
+
+func (w *arrowWalk) appendNested(a *ipc.Array, i, depth int) bool {
+	if depth > MaxDepth {
+		w.tooDeep()
+		return false
+	}
+	item := func(values *ipc.Array, at int) bool {
+		ok := w.appendJSON(values, at, depth)
+		w.text = append(w.text, ',')
+		return ok
+	}
+	named := func(name []byte, values *ipc.Array, at int) bool {
+		ok := w.validText(name) && w.appendQuoted(name)
+		w.text = append(w.text, ':')
+		return ok && item(values, at)
+	}
+	ok, brackets := true, "{}"
+	if a.Type == ipc.List {
+		brackets = "[]"
+	}
+	w.text = append(w.text, brackets[0])
+	switch a.Type {
+	case ipc.List:
+		for from, to := a.Items(i); ok && from < to; from++ {
+			ok = item(a.Children[0], from)
+		}
+	case ipc.Map:
+		ok = w.eachEntry(a, i, named)
+	default:
+		for _, c := range a.Children {
+			ok = ok && named(c.Name, c, i)
+		}
+	}
+	if last := len(w.text) - 1; w.text[last] == ',' {
+		w.text = w.text[:last]
+	}
+	w.text = append(w.text, brackets[1])
+	return ok
+}
+
+func (w *arrowWalk) appendQuoted(text []byte) bool {
+	const longestEscape = len(`\u0000`)
+	if w.Hold(2*len(text)+valueBytes) != nil {
+		return false
+	}
+	w.text = append(w.text, '"')
+	for _, c := range text {
+		switch {
+		case c == '"' || c == '\\':
+			w.text = append(w.text, '\\', c)
+		case c >= ' ':
+			w.text = append(w.text, c)
+		case w.Hold(2*longestEscape) != nil:
+			return false
+		case c == '\b' || c == '\t' || c == '\n' || c == '\f' || c == '\r':
+			w.text = append(w.text, '\\', "btn.fr"[c-'\b'])
+		default:
+			w.text = hex.AppendEncode(append(w.text, `\u00`...), []byte{c})
+		}
+	}
+	w.text = append(w.text, '"')
+	return true
+}
+
+// appendDecimal leaves out trailing zeros, so that a whole number stays exact.
+func appendDecimal(dst []byte, a *ipc.Array, i int) []byte {
+	n, scale, start := a.Unscaled(i), a.Scale, len(dst)
+	if dst = n.Append(dst, 10); n.Sign() == 0 {
+		return dst
+	}
+	for ; scale > 0 && dst[len(dst)-1] == '0'; scale-- {
+		dst = dst[:len(dst)-1]
+	}
+	if n.Sign() < 0 {
+		start++
+	}
+	switch point := len(dst) - scale; {
+	case scale == 0:
+		return dst
+	case scale > 0 && point > start:
+		return slices.Insert(dst, point, '.')
+	}
+	return strconv.AppendInt(append(dst, 'e'), int64(-scale), 10)
+}

@@ -1,0 +1,328 @@
+package event
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+)
+
+// jsonState is the scanner's part of the parser. Its functions take an index
+// into data and return the one after what they read.
+type jsonState struct {
+	data []byte
+	// lines is set if a newline ends the event instead of being white space.
+	lines bool
+	// guesses[2*id] is what has followed that key, and guesses[2*id+1] what has
+	// come first inside it. Producers repeat a few layouts, so a guess is nearly
+	// always right, and then a key costs one comparison.
+	guesses []guess
+	// text holds the last string that had escapes.
+	text []byte
+}
+
+type guess [2]keyID
+
+// literal is how a key was spelled, from its opening quote through the colon.
+type literal struct {
+	// words are its first 16 bytes, under masks.
+	words, masks [2]uint64
+	at, length   uint32
+}
+
+// noLiteral matches nothing.
+var noLiteral = literal{words: [2]uint64{1}}
+
+func newLiteral(data []byte, from, to int) literal {
+	var head [16]byte
+	n := copy(head[:], data[from:to])
+	return literal{
+		words: [2]uint64{binary.LittleEndian.Uint64(head[:]), binary.LittleEndian.Uint64(head[8:])},
+		masks: [2]uint64{1<<(8*min(n, 8)) - 1, 1<<(8*max(n-8, 0)) - 1},
+		at:    uint32(from), length: uint32(to - from),
+	}
+}
+
+func (l *literal) startsWith(a, b uint64) bool {
+	return (a&l.masks[0]^l.words[0])|(b&l.masks[1]^l.words[1]) == 0
+}
+
+// at returns zero past the end, which is valid nowhere in JSON.
+func (p *parser) at(i int) byte {
+	if uint(i) < uint(len(p.data)) {
+		return p.data[i]
+	}
+	return 0
+}
+
+func (p *parser) skipSpace(i int) int {
+	for ; i < len(p.data); i++ {
+		if c := p.data[i]; c > ' ' || c != ' ' && c != '\t' && c != '\r' && (c != '\n' || p.lines) {
+			break
+		}
+	}
+	return i
+}
+
+func (p *parser) expected(what string, i int) int {
+	if i >= len(p.data) || p.data[i] == '\n' {
+		return p.fail("invalid JSON: expected %s, but the event ends", what)
+	}
+	return p.fail("invalid JSON: expected %s, not %q", what, p.data[i:i+1])
+}
+
+var byteOrderMark = []byte("\xef\xbb\xbf")
+
+func (p *parser) parseLines(data []byte) error {
+	p.data, p.lines = bytes.TrimPrefix(data, byteOrderMark), true
+	for i, line := 0, 1; i < len(p.data); i, line = i+1, line+1 {
+		if i = p.skipSpace(i); i == len(p.data) || p.data[i] == '\n' {
+			continue
+		}
+		if i = p.event(i); i >= 0 && i < len(p.data) && p.data[i] != '\n' {
+			i = p.expected("the end of the line", i)
+		}
+		if i < 0 {
+			return &Error{line, p.reason}
+		}
+	}
+	return nil
+}
+
+func (p *parser) parseDocument(data []byte) error {
+	p.data, p.lines = bytes.TrimPrefix(data, byteOrderMark), false
+	i, line := p.skipSpace(0), 1
+	switch {
+	case i == len(p.data):
+	case p.data[i] != '[':
+		i = p.event(i)
+	case p.at(p.skipSpace(i+1)) == ']':
+		i = p.skipSpace(p.skipSpace(i+1) + 1)
+	default:
+		for i = p.event(p.skipSpace(i + 1)); p.at(i) == ','; line++ {
+			i = p.event(p.skipSpace(i + 1))
+		}
+		if p.at(i) == ']' {
+			i = p.skipSpace(i + 1)
+		} else if i >= 0 {
+			i = p.expected("',' or ']'", i)
+		}
+	}
+	if i >= 0 && i < len(p.data) {
+		i = p.expected("the end of the body", i)
+	}
+	if i < 0 {
+		return &Error{line, p.reason}
+	}
+	return nil
+}
+
+// event also reads the white space that follows.
+func (p *parser) event(i int) int {
+	if p.at(i) != '{' {
+		return p.expected("an object", i)
+	}
+	if i = p.object(i, 0, 1); i < 0 || !p.endEvent() {
+		return -1
+	}
+	return p.skipSpace(i)
+}
+
+func (p *parser) object(i int, parent keyID, depth int) int {
+	if depth > MaxDepth {
+		return p.tooDeep()
+	}
+	if i = p.skipSpace(i + 1); p.at(i) == '}' {
+		return i + 1
+	}
+	data, slot := p.data, 2*parent+1
+	for {
+		var id keyID
+		if i+16 <= len(data) {
+			head := data[i : i+16]
+			a, b := binary.LittleEndian.Uint64(head), binary.LittleEndian.Uint64(head[8:])
+			if g := p.guesses[slot]; p.keys[g[0]].startsWith(a, b) {
+				id = g[0]
+			} else if p.keys[g[1]].startsWith(a, b) {
+				id = g[1]
+			}
+		}
+		k := &p.keys[id]
+		if id != 0 && (k.length <= 16 || bytes.HasPrefix(data[i:], data[k.at:k.at+k.length])) {
+			i += int(k.length)
+		} else {
+			if id, i = p.unguessedKey(i, parent, slot); i < 0 {
+				return i
+			}
+			k = &p.keys[id]
+		}
+		if k.seen == p.row+1 {
+			return p.givenTwice(id)
+		}
+		k.seen, slot = p.row+1, 2*id
+
+		if i = p.value(p.skipSpace(i), id, k, depth); i < 0 {
+			return i
+		}
+		switch i = p.skipSpace(i); p.at(i) {
+		case ',':
+			i = p.skipSpace(i + 1)
+		case '}':
+			return i + 1
+		default:
+			return p.expected("',' or '}'", i)
+		}
+	}
+}
+
+func (p *parser) unguessedKey(from int, parent, slot keyID) (keyID, int) {
+	text, i := p.keyText(from)
+	if i < 0 {
+		return 0, i
+	}
+	id := p.child(parent, text)
+	if id == 0 {
+		return 0, -1
+	}
+	if k := &p.keys[id]; int(k.length) != i-from {
+		k.literal = newLiteral(p.data, from, i)
+	}
+	if g := &p.guesses[slot]; g[0] != id {
+		*g = guess{id, g[0]}
+	}
+	return id, i
+}
+
+// keyText reads through the colon.
+func (p *parser) keyText(i int) ([]byte, int) {
+	if p.at(i) != '"' {
+		return nil, p.expected("a quoted name", i)
+	}
+	text, i := p.string(i)
+	if i < 0 {
+		return nil, i
+	}
+	if i = p.skipSpace(i); p.at(i) != ':' {
+		return nil, p.expected("':'", i)
+	}
+	return text, i + 1
+}
+
+func (p *parser) value(i int, id keyID, k *key, depth int) int {
+	c := p.at(i)
+	switch {
+	case c == 'n':
+		return p.word(i, "null")
+	case k.isTime:
+		return p.timeValue(i)
+	case c == '{':
+		return p.object(i, id, depth+1)
+	}
+	f := k.field
+	if f != nil && !p.aliased {
+		p.values++
+	} else if f = p.fieldFor(id); f == nil {
+		return -1
+	}
+	switch c {
+	case '"':
+		text, end := p.string(i)
+		f.AddText(p.row, text)
+		return end
+	case 't':
+		f.AddBool(p.row, true)
+		return p.word(i, "true")
+	case 'f':
+		f.AddBool(p.row, false)
+		return p.word(i, "false")
+	case '[':
+		return p.array(i, f, depth)
+	}
+	return p.number(i, f)
+}
+
+func (p *parser) word(i int, word string) int {
+	if len(p.data)-i < len(word) || string(p.data[i:i+len(word)]) != word {
+		return p.expected("a value", i)
+	}
+	return i + len(word)
+}
+
+func (p *parser) array(i int, f *block.Field, depth int) int {
+	end := p.skipValue(i, depth)
+	if end >= 0 {
+		f.AddText(p.row, p.data[i:end])
+	}
+	return end
+}
+
+// skipValue checks a value that lies inside depth levels, and keeps nothing.
+func (p *parser) skipValue(i, depth int) int {
+	switch c := p.at(i); c {
+	case '"':
+		_, i = p.string(i)
+		return i
+	case 't':
+		return p.word(i, "true")
+	case 'f':
+		return p.word(i, "false")
+	case 'n':
+		return p.word(i, "null")
+	case '[':
+		return p.skipMembers(i, depth+1, ']')
+	case '{':
+		return p.skipMembers(i, depth+1, '}')
+	}
+	return p.skipNumber(i)
+}
+
+func (p *parser) skipMembers(i, depth int, closer byte) int {
+	if depth > MaxDepth {
+		return p.tooDeep()
+	}
+	if i = p.skipSpace(i + 1); p.at(i) == closer {
+		return i + 1
+	}
+	for {
+		if closer == '}' {
+			if _, i = p.keyText(i); i < 0 {
+				return i
+			}
+		}
+		if i = p.skipValue(p.skipSpace(i), depth); i < 0 {
+			return i
+		}
+		switch i = p.skipSpace(i); p.at(i) {
+		case ',':
+			i = p.skipSpace(i + 1)
+		case closer:
+			return i + 1
+		default:
+			return p.expected("',' or '"+string(closer)+"'", i)
+		}
+	}
+}
+
+func (p *parser) timeValue(i int) int {
+	var end int
+	var ok bool
+	switch c := p.at(i); {
+	case c == '"':
+		var text []byte
+		if text, end = p.string(i); end >= 0 {
+			ok = p.setTimeText(text)
+		}
+	case c == '-' || isDigit(c):
+		if end = p.skipNumber(i); end >= 0 {
+			ok = p.setTimeNumber(p.data[i:end])
+		}
+	case c == '{' && p.at(p.skipSpace(i+1)) == '}':
+		return p.skipSpace(i+1) + 1
+	default:
+		p.badTimeType()
+	}
+	if !ok {
+		return -1
+	}
+	return end
+}

@@ -1,0 +1,160 @@
+package event
+
+import (
+	"bytes"
+	"strconv"
+	"unsafe"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+)
+
+func isDigit(c byte) bool { return c-'0' < 10 }
+
+// digitRun adds the digits from i on to n, wrapping if there are too many.
+func digitRun(data []byte, i int, n int64) (int64, int) {
+	for ; i < len(data) && isDigit(data[i]); i++ {
+		n = n*10 + int64(data[i]-'0')
+	}
+	return n, i
+}
+
+// number takes short integers and decimals without any floating point.
+func (p *parser) number(start int, f *block.Field) int {
+	const intDigits, floatDigits = 18, 15
+	first, sign := start, int64(1)
+	if p.at(first) == '-' {
+		first, sign = first+1, -1
+	}
+	n, i := digitRun(p.data, first, 0)
+	if whole := i - first; whole == 1 || whole > 1 && p.data[first] != '0' {
+		if c := p.at(i); c == '.' {
+			n, end := digitRun(p.data, i+1, n)
+			if places := end - i - 1; places > 0 && whole+places <= floatDigits && p.at(end)|0x20 != 'e' {
+				f.AddDecimal(p.row, sign*n, uint8(places))
+				return end
+			}
+		} else if whole <= intDigits && c|0x20 != 'e' {
+			f.AddInt(p.row, sign*n)
+			return i
+		}
+	}
+	end := p.skipNumber(start)
+	if end < 0 || !p.addLiteral(f, p.data[start:end]) {
+		return -1
+	}
+	return end
+}
+
+func (p *parser) skipNumber(start int) int {
+	i := start
+	if p.at(i) == '-' {
+		i++
+	}
+	switch c := p.at(i); {
+	case c == '0':
+		i++
+	case isDigit(c):
+		_, i = digitRun(p.data, i, 0)
+	case c == 'N' || c == 'I':
+		return p.notFinite()
+	default:
+		return p.expected("a value", i)
+	}
+	if p.at(i) == '.' {
+		if i++; !isDigit(p.at(i)) {
+			return p.expected("a digit", i)
+		}
+		_, i = digitRun(p.data, i, 0)
+	}
+	if p.at(i)|0x20 == 'e' {
+		if i++; p.at(i) == '+' || p.at(i) == '-' {
+			i++
+		}
+		if !isDigit(p.at(i)) {
+			return p.expected("a digit", i)
+		}
+		_, i = digitRun(p.data, i, 0)
+	}
+	return i
+}
+
+func (p *parser) notFinite() int { return p.fail("NaN and infinities are not allowed") }
+
+// addLiteral adds any valid JSON number.
+func (p *parser) addLiteral(f *block.Field, literal []byte) bool {
+	const intChars = 20
+	if len(literal) > maxDigits {
+		literal = p.split(literal).append(nil)
+	}
+	text := unsafe.String(&literal[0], len(literal))
+	if len(text) <= intChars && isInteger(literal) {
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+			f.AddInt(p.row, n)
+			return true
+		}
+	}
+	v, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		p.fail("a number is too large for float64, and infinities are not allowed")
+		return false
+	}
+	f.AddFloat(p.row, v)
+	return true
+}
+
+func isInteger(literal []byte) bool {
+	_, end := digitRun(literal, 1, 0)
+	return end == len(literal)
+}
+
+// maxDigits is more than can affect the rounding of a float64, and less than
+// the 800 past which strconv misplaces the point.
+const maxDigits = 780
+
+// decimal is 0.digits times 10^point. It has no leading zero, so zero has no digits.
+type decimal struct {
+	negative bool
+	digits   []byte
+	point    int
+}
+
+// split takes a valid JSON number apart. Digits past maxDigits become a single
+// 1 if any is not zero. The digits are valid until p.scratch is next used.
+func (p *parser) split(literal []byte) decimal {
+	var d decimal
+	literal, d.negative = bytes.CutPrefix(literal, []byte("-"))
+	digits, inFraction, i := p.scratch[:0], false, 0
+	for ; i < len(literal) && literal[i]|0x20 != 'e'; i++ {
+		c := literal[i]
+		if c == '.' {
+			inFraction = true
+			continue
+		}
+		if !inFraction {
+			d.point++
+		}
+		switch {
+		case c == '0' && len(digits) == 0:
+			d.point--
+		case len(digits) < maxDigits:
+			digits = append(digits, c)
+		case c != '0' && len(digits) == maxDigits:
+			digits = append(digits, '1')
+		}
+	}
+	if i < len(literal) {
+		// Out of range gives the nearest int32, which is as good as the truth.
+		exponent, _ := strconv.ParseInt(string(literal[i+1:]), 10, 32)
+		d.point += int(exponent)
+	}
+	d.digits, p.scratch = digits, digits
+	return d
+}
+
+func (d decimal) append(dst []byte) []byte {
+	if d.negative {
+		dst = append(dst, '-')
+	}
+	dst = append(append(dst, "0."...), d.digits...)
+	return strconv.AppendInt(append(dst, "0e"...), int64(d.point), 10)
+}
