@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -108,7 +109,7 @@ func (k *knowledge) noteListed(s order.Shard, fields []shard.Field, since order.
 		n, ok := k.numbers[f.Name]
 		if !ok {
 			n = len(k.numbers)
-			k.numbers[f.Name] = n
+			k.numbers[strings.Clone(f.Name)] = n // the name may be part of a block's header
 		}
 		if n >= len(l.types) {
 			l.types = append(l.types, make([]shard.Types, n+1-len(l.types))...)

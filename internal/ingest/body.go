@@ -1,0 +1,183 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/fault"
+)
+
+const (
+	// maxSentBytes leaves room for what compression adds to data that it cannot shrink.
+	maxSentBytes = event.MaxBodyBytes + 1<<20
+	// firstReadBytes is all that a sender gets on its word alone.
+	firstReadBytes = 16 << 10
+	// usualRatio is more than events usually shrink by.
+	usualRatio = 12
+)
+
+var errBodyTooLarge = fault.New(fault.TooLarge, "a body may be %d MiB once decompressed", event.MaxBodyBytes>>20)
+
+// buffer is pooled bytes that count against a holding.
+type buffer struct {
+	held *holding
+	data []byte
+}
+
+// grow makes room for n bytes in all, and keeps the contents.
+func (b *buffer) grow(n int) error {
+	if err := b.held.grow(roundBytes(n)); err != nil {
+		return err
+	}
+	data := append(getBytes(n), b.data...)
+	b.free()
+	b.data = data
+	return nil
+}
+
+func (b *buffer) free() {
+	if b.data != nil {
+		b.held.adjust(-cap(b.data))
+		putBytes(b.data)
+		b.data = nil
+	}
+}
+
+// fill reads to the end of r, which may have limit bytes, and probably has no
+// more than expected. Errors that are not r's are faults.
+func (b *buffer) fill(r io.Reader, first, expected, limit int) error {
+	for {
+		if len(b.data) == cap(b.data) {
+			// The extra byte is for the read that finds the end.
+			n := min(max(4*len(b.data), first), limit+1)
+			if len(b.data) <= expected {
+				n = min(n, expected+1)
+			}
+			if err := b.grow(n); err != nil {
+				return err
+			}
+		}
+		n, err := r.Read(b.data[len(b.data):cap(b.data)])
+		switch b.data = b.data[:len(b.data)+n]; {
+		case len(b.data) > limit:
+			return errBodyTooLarge
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+}
+
+func isFault(err error) bool {
+	_, ok := errors.AsType[*fault.Error](err)
+	return ok
+}
+
+func receive(body *buffer, r Request) error {
+	limit := maxSentBytes
+	if r.Encoding == Identity {
+		limit = event.MaxBodyBytes
+	}
+	if r.Length > int64(limit) {
+		return errBodyTooLarge
+	}
+	expected := limit
+	if r.Length > 0 {
+		expected = int(r.Length)
+	}
+	body.held.startUpload(r.Interrupt, time.Now())
+	err := body.fill(r.Body, firstReadBytes, expected, limit)
+	switch interrupted := body.held.endUpload(); {
+	case interrupted:
+		return fault.New(fault.OverLimit, "the body came too slowly: send it again, or in smaller batches")
+	case err != nil && !isFault(err):
+		// Not a 400: the sender should try again, and may not be at fault.
+		return fault.New(fault.Unavailable, "the body did not arrive whole: %w", err)
+	}
+	return err
+}
+
+// decompress replaces the body's contents.
+func decompress(body *buffer, encoding Encoding) error {
+	if encoding == Identity {
+		return nil
+	}
+	packed := *body
+	defer packed.free()
+	body.data = nil
+	var err error
+	switch encoding {
+	case Gzip:
+		err = gunzip(body, packed.data)
+	case Zstd:
+		err = unzstd(body, packed.data)
+	default:
+		return fault.New(fault.UnsupportedMediaType, "unknown encoding")
+	}
+	if err != nil && !isFault(err) {
+		return fault.New(fault.BadRequest, "the body cannot be decompressed: %w", err)
+	}
+	return err
+}
+
+var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+func gunzip(body *buffer, packed []byte) error {
+	r, source := gzipReaders.Get().(*gzip.Reader), bytes.NewReader(packed)
+	defer gzipReaders.Put(r)
+	defer source.Reset(nil)
+	if err := r.Reset(source); err != nil {
+		return err
+	}
+	return body.fill(r, usualRatio*len(packed), event.MaxBodyBytes, event.MaxBodyBytes)
+}
+
+// zstdReader decodes straight into the body, which so is its only window. Its
+// options are constants that the library accepts, so that returns no error.
+var zstdReader = sync.OnceValue(func() *zstd.Decoder {
+	r, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true),
+		zstd.WithDecoderMaxWindow(1<<31))
+	return r
+})
+
+func unzstd(body *buffer, packed []byte) error {
+	// The decoder is quickest with room to write past the end.
+	const slack = 16
+	size := usualRatio * len(packed)
+	if h := new(zstd.Header); h.Decode(packed) == nil && h.HasFCS {
+		if h.FrameContentSize > event.MaxBodyBytes {
+			return errBodyTooLarge
+		}
+		size = int(h.FrameContentSize)
+	}
+	for {
+		size = min(size, event.MaxBodyBytes)
+		if err := body.grow(size + slack); err != nil {
+			return err
+		}
+		out, err := zstdReader().DecodeAll(packed, body.data)
+		switch tooSmall := errors.Is(err, zstd.ErrDecoderSizeExceeded); {
+		case len(out) > event.MaxBodyBytes || tooSmall && size == event.MaxBodyBytes:
+			return errBodyTooLarge
+		case tooSmall:
+			size = 4 * cap(body.data)
+			body.free()
+		case err != nil:
+			return err
+		default:
+			if len(out) > 0 && &out[0] != &body.data[:1][0] {
+				copy(body.data[:len(out)], out) // it moved after all
+			}
+			body.data = body.data[:len(out)]
+			return nil
+		}
+	}
+}

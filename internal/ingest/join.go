@@ -1,0 +1,167 @@
+package ingest
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/dataset"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// A group that reaches any of these goes at once: its fixed costs are spread
+// thinly enough.
+const (
+	fullRows    = 4096
+	fullBytes   = 4 << 20
+	fullBatches = 256
+)
+
+// busySaves is how many blocks a lane has on their way before the next one waits
+// for one of them, gathering batches meanwhile.
+const busySaves = 2
+
+// joiner puts batches for one dataset and shard into shared blocks. The first
+// batch of a group saves it, in its own goroutine.
+type joiner struct {
+	maxWait time.Duration
+	save    func(shard.DatasetID, order.Shard, []*batch) (dataset.Saved, error)
+
+	mu      sync.Mutex
+	streams map[shard.DatasetID]*stream
+}
+
+// stream is one dataset's batches at this node.
+type stream struct {
+	pace
+	unanswered int
+	lanes      map[order.Shard]*lane
+}
+
+// lane is one shard's part of a stream.
+type lane struct {
+	open     *group
+	saving   int
+	lastCame time.Time
+}
+
+// group is the batches of one block.
+type group struct {
+	batches             []*batch
+	rows, bytes, fields int
+	// patient is set if it waits its full time, and not just for the lane.
+	patient bool
+	// closed is closed when no more may join, and done once there is an outcome.
+	closed, done chan struct{}
+
+	saved dataset.Saved
+	err   error
+}
+
+func newJoiner(maxWait time.Duration, save func(shard.DatasetID, order.Shard, []*batch) (dataset.Saved, error)) *joiner {
+	return &joiner{maxWait: maxWait, save: save, streams: map[shard.DatasetID]*stream{}}
+}
+
+// join returns a group that has its outcome, and the batch's place in it. It
+// cannot be cancelled, since the group reads the batch until then.
+func (j *joiner) join(id shard.DatasetID, to order.Shard, b *batch, alone bool) (*group, int) {
+	j.mu.Lock()
+	s, l := j.lane(id, to)
+	g, place := j.enter(s, l, b, alone, time.Now())
+	j.mu.Unlock()
+	if place == 0 {
+		j.lead(id, to, s, l, g)
+	}
+	<-g.done
+	return g, place
+}
+
+func (j *joiner) lane(id shard.DatasetID, to order.Shard) (*stream, *lane) {
+	s := j.streams[id]
+	if s == nil {
+		s = &stream{lanes: map[order.Shard]*lane{}}
+		j.streams[id] = s
+	}
+	if s.lanes[to] == nil {
+		s.lanes[to] = new(lane)
+	}
+	return s, s.lanes[to]
+}
+
+func (j *joiner) enter(s *stream, l *lane, b *batch, alone bool, now time.Time) (*group, int) {
+	patient := s.arrive(now, s.unanswered > 0) && now.Sub(l.lastCame) < 2*j.maxWait
+	s.unanswered++
+	l.lastCame = now
+	g := l.open
+	if g == nil || alone || !g.admits(b) {
+		g = &group{patient: patient, closed: make(chan struct{}), done: make(chan struct{})}
+		if l.open == nil && !alone && j.maxWait > 0 {
+			l.open = g
+		}
+	}
+	g.batches, g.patient = append(g.batches, b), g.patient && patient
+	g.rows, g.bytes, g.fields = g.rows+b.events.Rows(), g.bytes+b.bodyBytes, g.fields+b.events.Fields()
+	full := g.rows >= fullRows || g.bytes >= fullBytes || len(g.batches) >= fullBatches || g.fields > event.MaxBatchFields/2
+	if g != l.open || full || l.canSend() {
+		l.close(g)
+	}
+	return g, len(g.batches) - 1
+}
+
+// admits keeps out a large batch, which would only be copied for nothing, and a
+// second try under one key, which a record cannot hold.
+func (g *group) admits(b *batch) bool {
+	return b.events.Rows() < fullRows && b.bodyBytes < fullBytes && g.fields+b.events.Fields() <= event.MaxBatchFields &&
+		!slices.ContainsFunc(g.batches, func(other *batch) bool { return other.Key == b.Key })
+}
+
+func (l *lane) canSend() bool { return l.open != nil && !l.open.patient && l.saving < busySaves }
+
+func (l *lane) close(g *group) {
+	if l.open == g {
+		l.open = nil
+	}
+	l.saving++
+	close(g.closed)
+}
+
+func (j *joiner) lead(id shard.DatasetID, to order.Shard, s *stream, l *lane, g *group) {
+	timer := time.NewTimer(max(j.maxWait, 0))
+	defer timer.Stop()
+	select {
+	case <-g.closed:
+	case <-timer.C:
+		j.mu.Lock()
+		if l.open == g {
+			l.close(g)
+		}
+		j.mu.Unlock()
+	}
+	// Even a panic must release the others, and not as "nothing was saved".
+	g.err = errors.New("saving the block failed")
+	defer func() {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		s.unanswered -= len(g.batches)
+		if l.saving--; l.canSend() {
+			l.close(l.open)
+		}
+		close(g.done)
+	}()
+	g.saved, g.err = j.save(id, to, g.batches)
+}
+
+func (j *joiner) sweep(now time.Time) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	maps.DeleteFunc(j.streams, func(_ shard.DatasetID, s *stream) bool {
+		maps.DeleteFunc(s.lanes, func(_ order.Shard, l *lane) bool {
+			return l.open == nil && l.saving == 0 && now.Sub(l.lastCame) > paceCycle
+		})
+		return len(s.lanes) == 0
+	})
+}

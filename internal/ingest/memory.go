@@ -1,0 +1,130 @@
+package ingest
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// slowUpload is how long a body may take when others want its memory, and
+	// stalledUpload how long it may take at all.
+	slowUpload    = 3 * time.Second
+	stalledUpload = 5 * time.Minute
+	// evictEvery keeps a storm of refusals from searching the uploads each time.
+	evictEvery = 100 * time.Millisecond
+)
+
+var errNoMemory = fault.New(fault.OverLimit, "the node has no memory to spare for this tenant: send the batch again shortly")
+
+// memory shares a budget between tenants, and never makes anyone wait.
+//
+// A request may grow while its tenant's other requests hold no more than would be
+// left free. So k tenants that each want everything get a (k+1)th each, and the
+// last share is there for those who want little.
+type memory struct {
+	limit int
+
+	mu        sync.Mutex
+	used      int
+	tenants   map[shard.TenantID]int
+	uploads   map[*holding]upload
+	lastEvict time.Time
+}
+
+// upload is a body that is still arriving.
+type upload struct {
+	since     time.Time
+	interrupt func()
+}
+
+// holding is one request's memory. Its fields are guarded by the memory's lock.
+type holding struct {
+	of          *memory
+	tenant      shard.TenantID
+	bytes       int
+	interrupted bool
+}
+
+func newMemory(limit int) *memory {
+	return &memory{limit: limit, tenants: map[shard.TenantID]int{}, uploads: map[*holding]upload{}}
+}
+
+func (m *memory) open(tenant shard.TenantID) *holding { return &holding{of: m, tenant: tenant} }
+
+func (m *memory) inUse() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.used
+}
+
+// grow asks for memory before it is allocated.
+func (h *holding) grow(bytes int) error {
+	m := h.of
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if alone := m.used == h.bytes; alone || m.tenants[h.tenant]-h.bytes <= m.limit-m.used-bytes {
+		h.add(bytes)
+		return nil
+	}
+	if now := time.Now(); now.Sub(m.lastEvict) >= evictEvery {
+		m.lastEvict = now
+		m.evict(func(other *holding, u upload) bool {
+			// One tenant's flood must not cut off another's few slow senders.
+			return now.Sub(u.since) > slowUpload && m.tenants[other.tenant] >= m.tenants[h.tenant]
+		})
+	}
+	return errNoMemory
+}
+
+// adjust records memory that was freed, or that is already allocated.
+func (h *holding) adjust(bytes int) {
+	h.of.mu.Lock()
+	defer h.of.mu.Unlock()
+	h.add(bytes)
+}
+
+func (h *holding) close() { h.adjust(-h.bytes) }
+
+func (h *holding) add(bytes int) {
+	m := h.of
+	h.bytes += bytes
+	m.used += bytes
+	if m.tenants[h.tenant] += bytes; m.tenants[h.tenant] == 0 {
+		delete(m.tenants, h.tenant)
+	}
+}
+
+func (h *holding) startUpload(interrupt func(), now time.Time) {
+	if interrupt != nil {
+		h.of.mu.Lock()
+		defer h.of.mu.Unlock()
+		h.of.uploads[h] = upload{now, interrupt}
+	}
+}
+
+func (h *holding) endUpload() (interrupted bool) {
+	h.of.mu.Lock()
+	defer h.of.mu.Unlock()
+	delete(h.of.uploads, h)
+	return h.interrupted
+}
+
+// evict interrupts under the lock, so that none comes after endUpload.
+func (m *memory) evict(pick func(*holding, upload) bool) {
+	for h, u := range m.uploads {
+		if pick(h, u) {
+			h.interrupted = true
+			u.interrupt()
+			delete(m.uploads, h)
+		}
+	}
+}
+
+func (m *memory) sweep(now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.evict(func(_ *holding, u upload) bool { return now.Sub(u.since) > stalledUpload })
+}

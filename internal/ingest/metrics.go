@@ -1,0 +1,56 @@
+package ingest
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwatch/shardlog/internal/fault"
+)
+
+type metrics struct {
+	batches                               *prometheus.CounterVec
+	events, bodyBytes, blocks, blockBytes prometheus.Counter
+	seconds                               prometheus.Histogram
+	// warnings keeps an outage from flooding the node's log.
+	warnings rate.Sometimes
+}
+
+func newMetrics(reg prometheus.Registerer, m *memory) *metrics {
+	with := promauto.With(reg)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: "shardlog_ingest_" + name, Help: help})
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlog_ingest_memory_bytes", Help: "Memory held by batches in progress."},
+		func() float64 { return float64(m.inUse()) })
+	return &metrics{
+		batches: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlog_ingest_batches_total", Help: "Batches answered: saved, duplicate, or an error code.",
+		}, []string{"outcome"}),
+		events:     counter("events_total", "Events saved, without duplicates."),
+		bodyBytes:  counter("body_bytes_total", "Bytes of bodies, once decompressed."),
+		blocks:     counter("blocks_total", "Blocks saved."),
+		blockBytes: counter("block_bytes_total", "Bytes of the blocks saved."),
+		seconds: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "shardlog_ingest_seconds", Help: "Time from the start of a batch to its receipt.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
+		}),
+		warnings: rate.Sometimes{Interval: 5 * time.Second},
+	}
+}
+
+func (m *metrics) answered(r Receipt, err error, took time.Duration) {
+	if err != nil {
+		m.batches.WithLabelValues(string(fault.From(err).Code)).Inc()
+		return
+	}
+	m.seconds.Observe(took.Seconds())
+	if r.Duplicate {
+		m.batches.WithLabelValues("duplicate").Inc()
+		return
+	}
+	m.batches.WithLabelValues("saved").Inc()
+	m.events.Add(float64(r.Events))
+}

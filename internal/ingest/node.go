@@ -1,0 +1,147 @@
+// Package ingest is the role that writes. A batch is received, decompressed and
+// parsed, perhaps joined with others for the same shard, and saved as one block.
+// Its receipt rests on the log's verdict alone, so a node keeps nothing that has
+// to survive it. Errors are of package fault.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/dataset"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Config describes an ingest node.
+type Config struct {
+	Log   log.Log
+	Blobs blob.Store
+	// Shards is the cluster's number of shards.
+	Shards int
+	// KeyWindow is an hour by default.
+	KeyWindow time.Duration
+
+	// MemoryBytes is the process's budget, 1 GiB by default. Batches may take
+	// half; the rest is the garbage collector's room. A batch that needs more than
+	// that is served only when it is alone.
+	MemoryBytes int64
+	// Processors is how many batches are parsed at once, GOMAXPROCS by default.
+	Processors int
+	// JoinWait is the longest that a batch waits for others to share its block,
+	// 150 ms by default. If it is negative, each batch is a block.
+	JoinWait time.Duration
+	// SaveTimeout is how long the blob service and the log may take over a small
+	// block before its senders are told to try again, 15 s by default.
+	SaveTimeout time.Duration
+
+	// Now is the wall clock behind times of arrival, time.Now by default.
+	Now func() time.Time
+}
+
+// Tenant is who a call is for.
+type Tenant struct {
+	ID shard.TenantID
+	// EventsPerSecond limits what this node accepts. Zero is no limit.
+	EventsPerSecond int64
+}
+
+// Encoding is how a body is compressed.
+type Encoding uint8
+
+// The encodings.
+const (
+	Identity Encoding = iota
+	Gzip
+	Zstd
+)
+
+// Request is one batch.
+type Request struct {
+	Dataset string
+	// Key is the idempotency key, or empty.
+	Key      string
+	Format   event.Format
+	Encoding Encoding
+	Body     io.Reader
+	// Length is the body's, if it is known and so above zero.
+	Length int64
+	// Interrupt, if set, makes reads of Body fail, also one that is blocked. It
+	// must not block. It is how the node takes memory back from a slow sender,
+	// and is never called once the node has finished with Body.
+	Interrupt func()
+}
+
+// Receipt says where a batch was saved.
+type Receipt struct {
+	Events    int            `json:"events"`
+	Shard     order.Shard    `json:"shard"`
+	Position  order.Position `json:"position"`
+	Duplicate bool           `json:"duplicate"`
+}
+
+// Node is safe for concurrent use.
+type Node struct {
+	cfg      Config
+	logger   *slog.Logger
+	datasets *dataset.Client
+	memory   *memory
+	turns    *turns
+	rates    rates
+	joiner   *joiner
+	metrics  *metrics
+}
+
+// New returns a node that serves at once. A nil Registerer is allowed.
+func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
+	cfg.KeyWindow = cmp.Or(cfg.KeyWindow, time.Hour)
+	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 1<<30)
+	cfg.Processors = cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0))
+	cfg.JoinWait = cmp.Or(cfg.JoinWait, 150*time.Millisecond)
+	cfg.SaveTimeout = cmp.Or(cfg.SaveTimeout, 15*time.Second)
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	n := &Node{
+		cfg: cfg, logger: logger,
+		datasets: dataset.New(dataset.Config{
+			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)},
+			KeyWindow: cfg.KeyWindow, Now: cfg.Now,
+		}),
+		memory: newMemory(int(cfg.MemoryBytes / 2)),
+		turns:  newTurns(cfg.Processors),
+	}
+	n.joiner = newJoiner(cfg.JoinWait, n.saveGroup)
+	n.metrics = newMetrics(reg, n.memory)
+	return n
+}
+
+// Run forgets idle tenants and datasets and cuts off stalled senders, until ctx
+// ends. Calls in progress are left to finish.
+func (n *Node) Run(ctx context.Context) error {
+	tick := time.NewTicker(5 * time.Second)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case now := <-tick.C:
+			n.memory.sweep(now)
+			n.rates.sweep(now)
+			n.joiner.sweep(now)
+		}
+	}
+}
+
+// Ready is always nil: a node has nothing to load, and each call finds out for
+// itself whether its shard can be reached.
+func (n *Node) Ready() error { return nil }
