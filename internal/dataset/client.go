@@ -63,13 +63,30 @@ type Result struct {
 
 // Append orders a record. After an error the outcome is unknown.
 func (c *Client) Append(ctx context.Context, to order.Shard, r shard.Record) (Result, error) {
-	a, err := c.Log.Append(ctx, to, shard.Encode(r))
+	a, err := c.Clocked().Append(ctx, to, shard.Encode(r))
 	if err != nil {
 		return Result{}, fmt.Errorf("appending to shard %d: %w", to, err)
 	}
-	c.skew.Store(int64(a.Time - order.TimeOf(c.Now())))
 	v, err := shard.DecodeVerdict(a.Verdict)
 	return Result{v, v.At(a.Position), a.Resent}, err
+}
+
+// Clocked returns the log, made so that every append corrects LogTime.
+func (c *Client) Clocked() log.Log { return clocked{c.Log, c} }
+
+type clocked struct {
+	log.Log
+	client *Client
+}
+
+func (l clocked) Append(ctx context.Context, to order.Shard, record []byte) (log.Appended, error) {
+	sent := l.client.Now()
+	a, err := l.Log.Append(ctx, to, record)
+	// After a slow reply, the stamp says little about what time it is now.
+	if now := l.client.Now(); err == nil && now.Sub(sent) < time.Second {
+		l.client.skew.Store(int64(a.Time - order.TimeOf(now)))
+	}
+	return a, err
 }
 
 // LogTime estimates the log's clock, so that a node whose own is hours off

@@ -1,0 +1,35 @@
+package compactor
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	compactions        *prometheus.CounterVec
+	races, rows, bytes prometheus.Counter
+	wasted, restamped  prometheus.Counter
+	debt               prometheus.Gauge
+}
+
+func newMetrics(reg prometheus.Registerer) metrics {
+	with := promauto.With(reg)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: "shardlog_compaction_" + name, Help: help})
+	}
+	m := metrics{
+		compactions: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlog_compactions_total", Help: "Compactions: committed, or why not."}, []string{"outcome"}),
+		races:     counter("delete_races_total", "Compactions whose inputs a delete hit while they ran."),
+		rows:      counter("rows_total", "Rows written by compactions that committed."),
+		bytes:     counter("bytes_total", "Bytes written by compactions that committed."),
+		wasted:    counter("wasted_rows_total", "Rows written by compactions that were void."),
+		restamped: counter("restamped_blocks_total", "Blocks found to have no deleted rows."),
+		debt: with.NewGauge(prometheus.GaugeOpts{
+			Name: "shardlog_compaction_debt_blocks", Help: "Blocks whose compaction is due and has not begun."}),
+	}
+	m.compactions.WithLabelValues(committed)
+	return m
+}
+
+const committed = "committed"

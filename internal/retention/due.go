@@ -1,0 +1,86 @@
+package retention
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/crew"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	never = order.Time(math.MaxInt64)
+	// busyRecords is how many records since a checkpoint make a shard busy.
+	busyRecords = 64
+	// strayRecords is how many of upkeep's own records are worth a checkpoint.
+	strayRecords = 1024
+	// blocksPerRound stretches the rounds of a shard whose checkpoints are large.
+	blocksPerRound = 5000
+	maxStretch     = 30
+	// keySlack covers UUIDv7 keys from the future, which are kept for longer.
+	keySlack = 6 * time.Minute
+)
+
+// nextExpiry returns when a retention delete would next be of use.
+func (t timing) nextExpiry(d *shard.Dataset) order.Time {
+	retention := d.Settings.Retention
+	if retention == 0 || len(d.Blocks) == 0 {
+		return never
+	}
+	if d.Expiry.Position == 0 {
+		return d.Blocks[0].Added // so that answers show retention to be in force
+	}
+	oldest := never
+	for _, b := range d.Blocks {
+		oldest = min(oldest, b.MinTime)
+	}
+	period := t.expire
+	if t.expireShare != 0 {
+		period = max(period, retention/t.expireShare)
+	}
+	before := max(oldest+1, d.Expiry.Before.Add(period))
+	if before > never.Add(-retention) {
+		return never
+	}
+	return before.Add(retention)
+}
+
+func sinceCheckpoint(u *shard.Upkeep) order.Position {
+	if len(u.Checkpoints) == 0 {
+		return u.Position
+	}
+	return u.Position - u.Checkpoints[len(u.Checkpoints)-1].At
+}
+
+func needsCheckpoint(u *shard.Upkeep) bool {
+	return u.Covered() < u.Changed || sinceCheckpoint(u) > strayRecords
+}
+
+// nextRound returns when a shard next needs upkeep. One in which nothing has
+// changed for two checkpoints needs none.
+func (t timing) nextRound(v crew.View) order.Time {
+	if needsCheckpoint(&v.Upkeep) || v.Floor < v.Covered() ||
+		slices.ContainsFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }) {
+		period, blocks := t.round, 0
+		if sinceCheckpoint(&v.Upkeep) < busyRecords {
+			period = t.quietRound
+		}
+		for _, d := range v.Datasets {
+			blocks += len(d.Blocks)
+		}
+		last := v.Released
+		if last == 0 && len(v.Pins) > 0 {
+			last = v.Pins[0].Time
+		}
+		return last.Add(period * time.Duration(min(1+blocks/blocksPerRound, maxStretch)))
+	}
+	// Two last rounds let the log's replicas forget blob names, and then keys.
+	for _, wait := range []time.Duration{2 * t.grace, v.KeyWindow + keySlack} {
+		if at := v.ChangedAt.Add(wait); v.Released < at {
+			return at.Add(t.round)
+		}
+	}
+	return never
+}

@@ -1,0 +1,125 @@
+package retention
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/crew"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// settleAfter is how long whoever began a change is left to finish it.
+	settleAfter = 3 * time.Second
+	rateWindow  = 3 * time.Second
+	// headroom is how much more than the present load a new width can take.
+	headroom = 1.5
+	// A load that leaps past surge times the limit is likely still rising, and
+	// is partly hidden by refusals. Growing far at once moves the keys only once.
+	surge, surgeHeadroom = 8, 16
+	// slack is how far below the limit load must stay for a dataset to shrink.
+	slack = 8
+)
+
+// home is what a worker remembers of a dataset whose home shard it follows.
+type home struct {
+	version  uint64
+	seen     order.Time // when it first saw that version of the settings
+	narrowed order.Time
+	scaler   scaler
+}
+
+func (n *Node) lookAtHome(ctx context.Context, v crew.View, d crew.Dataset, now order.Time, turn int, due func(order.Time) bool) {
+	s, h := v.Shard, n.homes[d.ID]
+	if h == nil || h.version != d.Settings.Version {
+		h = &home{version: d.Settings.Version, seen: now, narrowed: now}
+		n.homes[d.ID] = h
+	}
+	if d.Unsettled() {
+		if due(h.seen.Add(settleAfter)) {
+			n.start(ctx, chore{"settle", s, d.ID}, func(ctx context.Context) error {
+				_, err := n.client.Settle(ctx, d.ID)
+				return err
+			})
+		}
+		return
+	}
+	if d.Span > n.cfg.Layout.Span(d.Route.To) && due(h.narrowed.Add(n.timing.quietRound)) {
+		h.narrowed = now
+		n.start(ctx, chore{"narrow", s, d.ID}, func(ctx context.Context) error { return n.client.Narrow(ctx, d.ID, d.Standing) })
+	}
+	if !d.Settings.Autoscale || turn > 0 {
+		return
+	}
+	if d.Route.To > d.Settings.Requested {
+		n.crew.LookAgain(s, rateWindow) // silence is a load too
+	}
+	limits := scaleLimits{n.cfg.Layout, n.cfg.PartitionRate, n.timing.shrink}
+	if width := h.scaler.observe(limits, &d.Dataset, v.Time, now); width != d.Route.To {
+		direction := "grow"
+		if width < d.Route.To {
+			direction = "shrink"
+		}
+		n.start(ctx, chore{"resize", s, d.ID}, func(ctx context.Context) error {
+			n.resizes.WithLabelValues(direction).Inc()
+			n.logger.Info("autoscaling", "dataset", d.ID, "from", d.Route.To, "to", width)
+			return n.client.Resize(ctx, d.ID, d.Settings, width)
+		})
+	}
+}
+
+type scaleLimits struct {
+	layout shard.Layout
+	rate   float64
+	shrink time.Duration
+}
+
+// scaler picks a width from the home shard's load. Keys spread evenly, so that
+// one shard is a fair sample of them all.
+type scaler struct {
+	rows uint64
+	at   order.Time
+	// Since lowSince the load has been low, and at most peak.
+	lowSince order.Time
+	peak     float64
+}
+
+// observe takes a reading, which was true at replayed. Measuring from there and
+// not from now keeps a replay that is catching up from looking like a surge.
+func (s *scaler) observe(l scaleLimits, d *shard.Dataset, replayed, now order.Time) shard.Width {
+	width, elapsed := d.Route.To, time.Duration(now-s.at)
+	if s.at == 0 {
+		*s = scaler{rows: d.RowsIngested, at: replayed, lowSince: now}
+		return width
+	}
+	if elapsed < rateWindow {
+		return width
+	}
+	rate := float64(d.RowsIngested-s.rows) / elapsed.Seconds()
+	s.rows, s.at, s.peak = d.RowsIngested, replayed, max(s.peak, rate)
+	span := float64(l.layout.Span(width))
+	switch {
+	case rate > surge*l.rate:
+		return max(width, l.widthFor(rate*span*surgeHeadroom))
+	case rate > l.rate:
+		return max(width, l.widthFor(rate*span*headroom))
+	case rate > l.rate/slack:
+		s.lowSince, s.peak = now, 0
+	case now > s.lowSince.Add(l.shrink):
+		peak := s.peak
+		s.lowSince, s.peak = now, 0
+		return min(width, max(d.Settings.Requested, l.widthFor(peak*span*2*headroom)))
+	}
+	return width
+}
+
+// widthFor stops at the first width that fills every shard: more would not help.
+func (l scaleLimits) widthFor(rate float64) shard.Width {
+	width, wanted := shard.Width(1), math.Min(rate/l.rate, float64(l.layout.Shards))
+	for width < shard.MaxWidth && float64(width) < wanted {
+		width *= 2
+	}
+	return width
+}

@@ -1,0 +1,259 @@
+// Package retention is the role that keeps shards from growing: it applies
+// retention, writes checkpoints, evicts readers that have stopped, trims logs
+// and collects blobs. In a dataset's home shard it also finishes changes that
+// others left undone, and scales the dataset with its load.
+//
+// It decides only when. Whether a step is safe is for replay to say, so any
+// number may run, and one that wakes from a long pause does no harm.
+package retention
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/crew"
+	"github.com/lanternwatch/shardlog/internal/dataset"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	tick        = 200 * time.Millisecond
+	maxChores   = 256
+	choreLimit  = 30 * time.Second
+	failureRest = time.Second
+	// DefaultPartitionRate is the events a second at which a partition splits.
+	DefaultPartitionRate = 100_000
+)
+
+// timing is when work is done.
+type timing struct {
+	round      time.Duration // between a busy shard's checkpoints
+	quietRound time.Duration // and between those of a shard with few records
+	evict      time.Duration // how long a pin in the way may go unrenewed
+	grace      time.Duration // how long an upload has to be committed
+	expire     time.Duration // least time between a dataset's retention deletes
+	// expireShare, if set, makes that at least this fraction of the retention.
+	expireShare time.Duration
+	orphans     time.Duration // between searches for orphans
+	shrink      time.Duration // how long load must stay low before a dataset shrinks
+}
+
+var (
+	defaultTiming = timing{
+		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, grace: 5 * time.Minute,
+		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, shrink: 30 * time.Minute,
+	}
+	hurryTiming = timing{
+		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, grace: 8 * time.Second,
+		expire: time.Second, orphans: 3 * time.Second, shrink: 20 * time.Second,
+	}
+)
+
+// Config is what a retention worker needs.
+type Config struct {
+	Name    string
+	Members []crew.Member
+	Log     log.Log
+	Blobs   blob.Store
+	Layout  shard.Layout
+	Hurry   bool
+	// PartitionRate is the events a second at which a partition splits.
+	PartitionRate float64
+	// Dropped reports whether a tenant is known for certain to have been dropped.
+	// Its data is then destroyed. Call TenantsChanged when the answers change.
+	Dropped func(shard.TenantID) bool
+	Now     func() time.Time
+}
+
+// Node is a retention worker.
+type Node struct {
+	cfg     Config
+	timing  timing
+	crew    *crew.Crew
+	client  *dataset.Client
+	logger  *slog.Logger
+	running atomic.Bool
+	work    sync.WaitGroup
+
+	checkpoints, collected, orphans, evictions, expiries prometheus.Counter
+	resizes                                              *prometheus.CounterVec
+
+	// homes belongs to Run's goroutine.
+	homes map[shard.DatasetID]*home
+
+	mu     sync.Mutex
+	chores map[chore]bool // in progress
+}
+
+// chore is work that is not started twice at once.
+type chore struct {
+	what    string
+	shard   order.Shard
+	dataset shard.DatasetID
+}
+
+// New returns a worker that has begun to replay its shards. Run it.
+func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
+	cfg.PartitionRate = cmp.Or(cfg.PartitionRate, DefaultPartitionRate)
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	n := &Node{
+		cfg: cfg, timing: defaultTiming, logger: logger,
+		client:      dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now}),
+		checkpoints: counter("shardlog_checkpoints_total", "Checkpoints committed."),
+		collected:   counter("shardlog_blobs_collected_total", "Blobs deleted, orphans included."),
+		orphans:     counter("shardlog_orphans_collected_total", "Blobs deleted that no record had committed."),
+		evictions:   counter("shardlog_readers_evicted_total", "Pins removed because their reader had stopped."),
+		expiries:    counter("shardlog_retention_deletes_total", "Retention deletes committed."),
+		resizes: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlog_autoscale_total", Help: "Changes of width that autoscaling asked for."}, []string{"direction"}),
+		homes: map[shard.DatasetID]*home{}, chores: map[chore]bool{},
+	}
+	if cfg.Hurry {
+		n.timing = hurryTiming
+	}
+	n.crew = crew.New(replay.Config{
+		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
+	}, cfg.Members)
+	return n
+}
+
+// SetMembers names all the retention workers.
+func (n *Node) SetMembers(members []crew.Member) { n.crew.SetMembers(members) }
+
+// TenantsChanged has the worker look for the data of dropped tenants.
+func (n *Node) TenantsChanged() {
+	for _, s := range n.crew.Reader.Following() {
+		n.crew.LookAgain(s, n.timing.round)
+	}
+}
+
+// Ready reports whether the node is at work.
+func (n *Node) Ready() error {
+	if !n.running.Load() {
+		return errors.New("not running")
+	}
+	return nil
+}
+
+// Run works until ctx ends.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.crew.Reader.Close()
+	defer n.work.Wait()
+	n.running.Store(true)
+	defer n.running.Store(false)
+	n.work.Go(func() { n.searchForOrphans(ctx) })
+
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			for _, view := range n.crew.Due() {
+				n.look(ctx, view)
+			}
+		}
+	}
+}
+
+// look starts whatever is due in a shard, and asks to see it again for the rest.
+func (n *Node) look(ctx context.Context, v crew.View) {
+	now, turn := n.client.LogTime(), n.crew.Turn(v.Shard, v.Pins)
+	// A stand-by leaves a live worker ahead of it time to do the chore.
+	due := func(at order.Time) bool {
+		if at == never {
+			return false
+		}
+		wait := time.Duration(at-now) + time.Duration(turn)*2*n.timing.round
+		if wait > 0 {
+			n.crew.LookAgain(v.Shard, wait)
+		}
+		return wait <= 0
+	}
+	for _, d := range v.Datasets {
+		if n.cfg.Dropped != nil && n.cfg.Dropped(d.ID.Tenant) {
+			delete(n.homes, d.ID)
+			n.start(ctx, chore{"purge", v.Shard, d.ID}, func(ctx context.Context) error {
+				_, err := n.append(ctx, v.Shard, &shard.Purge{Dataset: d.ID})
+				return err
+			})
+			continue
+		}
+		if due(n.timing.nextExpiry(&d.Dataset)) {
+			n.start(ctx, chore{"expire", v.Shard, d.ID}, func(ctx context.Context) error { return n.expire(ctx, v.Shard, d.ID) })
+		}
+		if d.Exists {
+			n.lookAtHome(ctx, v, d, now, turn, due)
+		}
+	}
+	if due(n.timing.nextRound(v)) {
+		n.start(ctx, chore{what: "upkeep", shard: v.Shard}, func(ctx context.Context) error { return n.round(ctx, v) })
+	}
+}
+
+func (n *Node) start(ctx context.Context, c chore, do func(context.Context) error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.chores[c] {
+		return
+	}
+	if len(n.chores) >= maxChores {
+		n.crew.LookAgain(c.shard, 0)
+		return
+	}
+	n.chores[c] = true
+	n.work.Go(func() {
+		limited, cancel := context.WithTimeout(ctx, choreLimit)
+		defer cancel()
+		if err := do(limited); err != nil && ctx.Err() == nil {
+			n.logger.Warn("a chore failed, and will be tried again", "chore", c.what, "shard", c.shard, "error", err)
+			sleep(ctx, failureRest)
+		}
+		n.mu.Lock()
+		delete(n.chores, c)
+		n.mu.Unlock()
+		n.crew.LookAgain(c.shard, 0)
+	})
+}
+
+// append returns once the record has been replayed here, so that the next look
+// at the shard sees it.
+func (n *Node) append(ctx context.Context, s order.Shard, r shard.Record) (applied bool, err error) {
+	result, err := n.client.Append(ctx, s, r)
+	if err == nil {
+		err = n.crew.Reader.Await(ctx, s, result.Position)
+	}
+	return err == nil && result.Outcome == shard.Applied, err
+}
+
+func (n *Node) expire(ctx context.Context, s order.Shard, id shard.DatasetID) error {
+	applied, err := n.append(ctx, s, &shard.Expire{Dataset: id})
+	if applied {
+		n.expiries.Inc()
+	}
+	return err
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
