@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/query/guard"
 )
 
 const (
@@ -131,13 +132,14 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 		if got[n] = b.get(columnKey(kindColumn, i)); got[n] != nil {
 			continue
 		}
-		group.Go(func() (err error) {
+		fetch := func() (err error) {
 			got[n], err = b.load(ctx, columnKey(kindBytes, i), bulk, func() (any, int, error) {
 				data, err := b.fetchColumn(ctx, from, i, header.Info(i))
 				return data, cap(data), err
 			})
 			return err
-		})
+		}
+		group.Go(func() error { return guard.Run(fetch) })
 	}
 	if err := group.Wait(); err != nil {
 		return err

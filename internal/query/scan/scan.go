@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/budget"
 	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/guard"
 	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -127,5 +128,6 @@ func (u unreadable) Unwrap() error { return u.error }
 
 func isUnreadable(err error) bool {
 	_, ok := errors.AsType[unreadable](err)
-	return ok
+	_, bug := errors.AsType[*guard.Panic](err)
+	return ok && !bug
 }

@@ -1,0 +1,248 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.uber.org/goleak"
+
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+var tenant = Tenant{ID: 7}
+
+// cluster is query nodes on real sockets, over a log and a blob store in memory.
+// The test plays ingest and compactor for one dataset.
+type cluster struct {
+	testing.TB
+	layout shard.Layout
+	id     shard.DatasetID
+	log    *logtest.Log
+	blobs  *blobtest.Store
+	writer *dataset.Client
+	reader *replay.Reader
+	nodes  []*Node
+	// unplug stops a node's server, as if its process had died.
+	unplug []func()
+}
+
+func newCluster(t testing.TB, nodes, shards int, tweaks ...func(*Config)) *cluster {
+	c := &cluster{TB: t, layout: shard.Layout{Shards: uint32(shards)}, blobs: blobtest.NewStore()}
+	c.id = shard.DatasetID{Tenant: tenant.ID, Name: "d"}
+	c.log = logtest.New(func(s order.Shard) log.Machine { return shard.NewMachine(c.layout, s) })
+	c.writer = dataset.New(dataset.Config{Log: c.log, Blobs: c.blobs, Layout: c.layout, KeyWindow: time.Hour, Now: time.Now})
+	c.reader = replay.New(replay.Config{Log: c.log, Blobs: c.blobs, Layout: c.layout, Name: "test"})
+	t.Cleanup(c.reader.Close)
+
+	var members []Member
+	var listeners []net.Listener
+	for i := range nodes {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		c.must(err)
+		listeners = append(listeners, l)
+		members = append(members, Member{Name: fmt.Sprint("query-", i), Host: fmt.Sprint(i), Addr: l.Addr().String()})
+	}
+	logger, transport := slog.New(slog.DiscardHandler), rpc.Config{Cluster: "test", Secret: "secret"}
+	for i, m := range members {
+		cfg := Config{
+			Name: m.Name, Members: members, Shards: shards, Log: c.log, Blobs: c.blobs, Hurry: true,
+			Server: rpc.NewServer(transport, logger), Peers: rpc.NewPool(transport),
+		}
+		for _, tweak := range tweaks {
+			tweak(&cfg)
+		}
+		n, err := New(cfg, logger, prometheus.NewRegistry())
+		c.must(err)
+		var running sync.WaitGroup
+		serving, unplug := context.WithCancel(t.Context())
+		running.Go(func() { _ = cfg.Server.Serve(serving, listeners[i]) })
+		running.Go(func() { _ = n.Run(t.Context()) })
+		t.Cleanup(func() { cfg.Peers.Close(); running.Wait() })
+		c.nodes, c.unplug = append(c.nodes, n), append(c.unplug, unplug)
+	}
+	return c
+}
+
+func (c *cluster) must(err error) {
+	c.Helper()
+	if err != nil {
+		c.Fatal(err)
+	}
+}
+
+func (c *cluster) resize(width shard.Width) error {
+	standing, err := c.writer.Configure(c.Context(), c.id, dataset.Change{Partitions: &width})
+	if err != nil {
+		return err
+	}
+	return c.writer.Narrow(c.Context(), c.id, standing)
+}
+
+// event has the fields k and v.
+type event struct{ time, k, v int64 }
+
+func events(n int, first int64) []event {
+	list := make([]event, n)
+	for i := range list {
+		list[i] = event{first + int64(i), int64(i % 10), int64(i)}
+	}
+	return list
+}
+
+func encode(list []event) ([]byte, shard.Upload, error) {
+	rows := make([]block.Row, len(list))
+	for i, e := range list {
+		rows[i] = block.Row{Time: e.time, Fields: map[string]any{"k": e.k, "v": e.v}}
+	}
+	data, err := block.Build(rows, block.Fast)
+	if err != nil {
+		return nil, shard.Upload{}, err
+	}
+	header, err := block.ReadHeader(data)
+	if err != nil {
+		return nil, shard.Upload{}, err
+	}
+	headerBytes, err := block.HeaderBytes(data)
+	return data, shard.Upload{
+		Rows: uint32(len(list)), Bytes: uint32(len(data)), HeaderBytes: uint32(headerBytes),
+		MinTime: order.Time(header.MinTime), MaxTime: order.Time(header.MaxTime),
+	}, err
+}
+
+type receipt struct {
+	shard    order.Shard
+	position order.Position
+}
+
+func (c *cluster) trySend(list []event) (receipt, error) {
+	data, upload, err := encode(list)
+	for key := shard.KeyOf(fmt.Sprint(rand.Uint64())); err == nil; {
+		var to order.Shard
+		var saved dataset.Saved
+		if to, err = c.writer.Route(c.Context(), c.id, key); err != nil {
+			break
+		}
+		saved, err = c.writer.Save(c.Context(), c.id, to, dataset.Block{
+			Bytes: data, Upload: upload, Batches: []shard.Batch{{Key: key}},
+			Fields: []shard.Field{{Name: "k", Types: shard.Number}, {Name: "v", Types: shard.Number}},
+		})
+		if saved.Position != 0 {
+			return receipt{to, saved.Position}, nil
+		}
+	}
+	return receipt{}, err
+}
+
+func (c *cluster) send(list []event) receipt {
+	c.Helper()
+	r, err := c.trySend(list)
+	c.must(err)
+	return r
+}
+
+// deleteKey deletes the events with that k.
+func (c *cluster) deleteKey(k int64) (map[order.Shard]order.Position, error) {
+	return c.writer.Delete(c.Context(), c.id, dataset.Deletion{Where: fmt.Sprint("k = ", k)})
+}
+
+func (c *cluster) snapshot(s order.Shard) *replay.Snapshot {
+	c.Helper()
+	snap, err := c.reader.Fresh(c.Context(), s, c.id)
+	c.must(err)
+	snap.Release()
+	return snap
+}
+
+// compact merges all of a shard's blocks, and returns the names of the old ones.
+func (c *cluster) compact(s order.Shard) (replaced []string, err error) {
+	ctx := context.WithoutCancel(c.Context())
+	snap, err := c.reader.Fresh(ctx, s, c.id)
+	if err != nil || len(snap.Blocks) == 0 {
+		return nil, err
+	}
+	defer snap.Release()
+	record := &shard.Compaction{Dataset: c.id, Stamp: snap.Position}
+	var kept []event
+	for _, b := range snap.Blocks {
+		visible, err := c.visible(ctx, &snap.Dataset, s, b)
+		if err != nil {
+			return nil, err
+		}
+		kept, record.Inputs, replaced = append(kept, visible...), append(record.Inputs, b.ID), append(replaced, b.Blob.Name(s))
+	}
+	if len(kept) > 0 {
+		data, upload, err := encode(kept)
+		upload.Blob, upload.Level = c.writer.NewBlob(0), 1
+		if err = errors.Join(err, c.blobs.Put(ctx, upload.Blob.Name(s), data)); err != nil {
+			return nil, err
+		}
+		record.Outputs = []shard.Upload{upload}
+	}
+	if result, err := c.writer.Append(ctx, s, record); err != nil || result.Outcome != shard.Applied {
+		return nil, err
+	}
+	return replaced, nil
+}
+
+func (c *cluster) visible(ctx context.Context, d *shard.Dataset, s order.Shard, b *shard.Block) (list []event, err error) {
+	data, err := c.blobs.Get(ctx, b.Blob.Name(s), 0, int64(b.Bytes))
+	if err != nil {
+		return nil, err
+	}
+	opened, err := block.Open(data)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := opened.ReadRows()
+	for _, r := range rows {
+		e := event{r.Time, r.Fields["k"].(int64), r.Fields["v"].(int64)}
+		deleted := slices.ContainsFunc(d.DeletesFor(b), func(p shard.Predicate) bool { return p.Where == fmt.Sprint("k = ", e.k) })
+		if !deleted && !(d.ExpiredIn(b) && e.time < int64(d.Expiry.Before)) {
+			list = append(list, e)
+		}
+	}
+	return list, err
+}
+
+func (c *cluster) try(req Request) (*Answer, error) {
+	return c.nodes[0].Query(c.Context(), tenant, req)
+}
+
+// expect checks the rows that the first node answers with.
+func (c *cluster) expect(text, rows string) *Answer {
+	c.Helper()
+	a, err := c.try(Request{SQL: text})
+	c.must(err)
+	if got := fmt.Sprint(a.Rows); got != rows {
+		c.Errorf("%s gave %s, want %s", text, got, rows)
+	}
+	return a
+}
+
+func (c *cluster) eventually(what string, holds func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatal("never: ", what)
+		}
+	}
+}

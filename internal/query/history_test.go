@@ -1,0 +1,163 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+type positions = map[order.Shard]order.Position
+
+// history is what clients sent and got back.
+type history struct {
+	mu      sync.Mutex
+	batches map[receipt][]event
+	deletes []deletion
+	answers []observed
+	// acknowledged and reported are the floors for a query that starts now.
+	acknowledged, reported positions
+}
+
+type deletion struct {
+	k  int64
+	at positions
+}
+
+type observed struct {
+	from, to int64
+	*Answer
+}
+
+func raise(floor, to positions) {
+	for s, p := range to {
+		floor[s] = max(floor[s], p)
+	}
+}
+
+// exact applies the rule behind every answer.
+func (h *history) exact(o observed) string {
+	var count, sum int64
+	for r, list := range h.batches {
+		if r.position > o.Positions[r.shard] {
+			continue
+		}
+		for _, e := range list {
+			if e.time >= o.from && e.time < o.to && !slices.ContainsFunc(h.deletes, func(d deletion) bool {
+				return d.k == e.k && r.position < d.at[r.shard] && d.at[r.shard] <= o.Positions[r.shard]
+			}) {
+				count, sum = count+1, sum+e.v
+			}
+		}
+	}
+	return fmt.Sprintf("[[%d %d]]", count, sum)
+}
+
+func (h *history) ask(c *cluster, n *Node) error {
+	h.mu.Lock()
+	acknowledged, reported := maps.Clone(h.acknowledged), maps.Clone(h.reported)
+	h.mu.Unlock()
+	o := observed{from: rand.Int64N(2) * rand.Int64N(500), to: 2000 - rand.Int64N(2)*rand.Int64N(1500)}
+	text := fmt.Sprintf("SELECT count(*), coalesce(sum(v), 0) FROM d WHERE time >= %s AND time < %s", stamp(o.from), stamp(o.to))
+	var err error
+	if o.Answer, err = n.Query(c.Context(), tenant, Request{SQL: text}); fault.Is(err, fault.ShardsUnavailable) {
+		return nil // Collection here is quicker than any retry.
+	} else if err != nil {
+		return err
+	}
+	for s, p := range acknowledged {
+		if o.Positions[s] < max(p, reported[s]) {
+			return fmt.Errorf("shard %d at %d, after %d was acknowledged and %d reported", s, o.Positions[s], p, reported[s])
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.answers = append(h.answers, o)
+	raise(h.reported, o.Positions)
+	return nil
+}
+
+// Queries race writes, deletes, growth, compaction, a collector that ignores
+// pins, a change of members and the death of a node.
+func TestEveryAnswerIsExactFreshAndMonotonic(t *testing.T) {
+	c := newCluster(t, 4, 16)
+	c.must(c.resize(1))
+	h := &history{batches: map[receipt][]event{}, acknowledged: positions{}, reported: positions{}}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var actors sync.WaitGroup
+	repeat := func(pause time.Duration, act func() error) {
+		actors.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(pause) {
+				if err := act(); err != nil {
+					t.Error(err)
+					stop()
+				}
+			}
+		})
+	}
+	repeat(2*time.Millisecond, func() error {
+		list := events(1+rand.IntN(20), rand.Int64N(1000))
+		r, err := c.trySend(list)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.batches[r] = list
+		raise(h.acknowledged, positions{r.shard: r.position})
+		return err
+	})
+	repeat(60*time.Millisecond, func() error {
+		k := rand.Int64N(20)
+		at, err := c.deleteKey(k)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.deletes = append(h.deletes, deletion{k, at})
+		raise(h.acknowledged, at)
+		return err
+	})
+	repeat(5*time.Millisecond, func() error {
+		replaced, err := c.compact(order.Shard(rand.IntN(16)))
+		if err != nil {
+			return err
+		}
+		return c.blobs.Delete(t.Context(), replaced)
+	})
+	for _, n := range c.nodes {
+		repeat(2*time.Millisecond, func() error { return h.ask(c, n) })
+	}
+
+	answered := func(n int) func() bool {
+		return func() bool {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			return len(h.answers) >= n || ctx.Err() != nil
+		}
+	}
+	for i, width := range []shard.Width{2, 8, 16} {
+		c.eventually("answers come", answered(300*(i+1)))
+		c.must(c.resize(width))
+	}
+	c.unplug[1]()
+	c.nodes[2].SetMembers(nil)
+	c.eventually("answers come", answered(1500))
+	stop()
+	actors.Wait()
+
+	var cached int64
+	for _, o := range h.answers {
+		if got, want := fmt.Sprint(o.Rows), h.exact(o); got != want {
+			t.Fatalf("got %s, want %s, at %v", got, want, o.Positions)
+		}
+		cached += o.Stats.BlocksCached
+	}
+	if cached == 0 || c.nodes[0].peers.Counts().Failovers == 0 {
+		t.Errorf("%d cached results were used; %+v", cached, c.nodes[0].peers.Counts())
+	}
+}
