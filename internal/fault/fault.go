@@ -31,6 +31,7 @@ const (
 	QueryTooLarge        Code = "query_too_large"
 	NumericOverflow      Code = "numeric_overflow"
 	OverLimit            Code = "over_limit"
+	RequestTimeout       Code = "request_timeout"
 )
 
 // Codes after which the outcome is unknown: the client sends the same request again.

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// The calls in this file need the admin token.
+
+// The scopes of a token.
+const (
+	ScopeIngest = "ingest"
+	ScopeQuery  = "query"
+	ScopeManage = "manage"
+)
+
+// Limits bound what a tenant may take of each node. In a change, nil keeps a
+// limit and zero lifts it.
+type Limits struct {
+	EventsPerSecond   *int64 `json:"events_per_second,omitempty"`
+	ConcurrentQueries *int64 `json:"concurrent_queries,omitempty"`
+	QueryMemoryBytes  *int64 `json:"query_memory_bytes,omitempty"`
+}
+
+// Tenant owns datasets and tokens.
+type Tenant struct {
+	Name   string `json:"name"`
+	Limits Limits `json:"limits"`
+}
+
+// Token is a tenant's credential.
+type Token struct {
+	ID string `json:"id"`
+	// Token is shown only once, when it is made.
+	Token   string    `json:"token,omitempty"`
+	Scopes  []string  `json:"scopes"`
+	Created time.Time `json:"created,omitzero"`
+}
+
+// Member is a node as the cluster knows it. Addresses are host:port.
+type Member struct {
+	Name     string `json:"name"`
+	Role     string `json:"role"`
+	Host     string `json:"host"`
+	RPC      string `json:"rpc,omitempty"`
+	HTTP     string `json:"http"`
+	Postgres string `json:"postgres,omitempty"`
+}
+
+// NodeStatus is a member and how it is doing.
+type NodeStatus struct {
+	Member
+	// Status is "active" or "draining".
+	Status string `json:"status"`
+	Ready  bool   `json:"ready"`
+	// Problem says why it is not ready.
+	Problem string `json:"problem,omitempty"`
+	// Detail is a storage node's own account of itself.
+	Detail map[string]any `json:"detail,omitempty"`
+}
+
+// ClusterStatus describes a cluster.
+type ClusterStatus struct {
+	Shards   int `json:"shards"`
+	Replicas int `json:"replicas"`
+	// ControlProblem is set if the list of nodes could not be confirmed as current.
+	ControlProblem string       `json:"control_problem,omitempty"`
+	Nodes          []NodeStatus `json:"nodes"`
+}
+
+func tenantPath(tenant string) string { return "/v1/tenants/" + url.PathEscape(tenant) }
+
+func nodePath(name string) string { return "/v1/cluster/nodes/" + url.PathEscape(name) }
+
+// remove counts "not found" as success if an earlier try may be the cause.
+func (c *Client) remove(ctx context.Context, path string) error {
+	err := c.callJSON(ctx, call{method: http.MethodDelete, path: path}, nil, nil)
+	if e, ok := errors.AsType[*Error](err); ok && e.Code == "not_found" && errors.Is(err, ErrOutcomeUnknown) {
+		return nil
+	}
+	return err
+}
+
+// PutTenant creates a tenant if need be, and changes its limits.
+func (c *Client) PutTenant(ctx context.Context, name string, change Limits) (Tenant, error) {
+	var t Tenant
+	err := c.callJSON(ctx, call{method: http.MethodPut, path: tenantPath(name)}, change, &t)
+	return t, err
+}
+
+// Tenants lists the tenants.
+func (c *Client) Tenants(ctx context.Context) ([]Tenant, error) {
+	var reply struct{ Tenants []Tenant }
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/tenants"}, nil, &reply)
+	return reply.Tenants, err
+}
+
+// DropTenant deletes a tenant with its tokens and data.
+func (c *Client) DropTenant(ctx context.Context, name string) error {
+	return c.remove(ctx, tenantPath(name))
+}
+
+// CreateToken makes a token. If a reply is lost, a token that nobody knows may stay in the list.
+func (c *Client) CreateToken(ctx context.Context, tenant string, scopes ...string) (Token, error) {
+	var t Token
+	err := c.callJSON(ctx, call{method: http.MethodPost, path: tenantPath(tenant) + "/tokens"}, map[string]any{"scopes": scopes}, &t)
+	return t, err
+}
+
+// Tokens lists a tenant's tokens, without their secrets.
+func (c *Client) Tokens(ctx context.Context, tenant string) ([]Token, error) {
+	var reply struct{ Tokens []Token }
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: tenantPath(tenant) + "/tokens"}, nil, &reply)
+	return reply.Tokens, err
+}
+
+// RevokeToken ends a token on every connected node within seconds.
+func (c *Client) RevokeToken(ctx context.Context, tenant, id string) error {
+	return c.remove(ctx, tenantPath(tenant)+"/tokens/"+url.PathEscape(id))
+}
+
+// Status asks every node how it is doing.
+func (c *Client) Status(ctx context.Context) (ClusterStatus, error) {
+	var s ClusterStatus
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/cluster"}, nil, &s)
+	return s, err
+}
+
+// AddNode admits a node, or ends its draining.
+func (c *Client) AddNode(ctx context.Context, m Member) error {
+	return c.callJSON(ctx, call{method: http.MethodPut, path: nodePath(m.Name)}, m, nil)
+}
+
+// DrainNode has a node hand its work and data to others.
+func (c *Client) DrainNode(ctx context.Context, name string) error {
+	return c.callJSON(ctx, call{method: http.MethodPost, path: nodePath(name) + "/drain"}, nil, nil)
+}
+
+// RemoveNode forgets a node that is drained, or dead for good.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	return c.remove(ctx, nodePath(name))
+}
+
+// Vouch gives an operator's word that a log node's disk is no older than it
+// should be. Acknowledged events are lost if the word is wrong.
+func (c *Client) Vouch(ctx context.Context, name string) error {
+	return c.callJSON(ctx, call{method: http.MethodPost, path: nodePath(name) + "/vouch"}, nil, nil)
+}

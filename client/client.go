@@ -1,0 +1,249 @@
+// Package client talks to a Shardlog cluster. Every call is retried across the
+// given addresses until it has a definite answer or its context ends, and every
+// batch and delete carries a UUIDv7 key, so a retry never counts twice.
+//
+//	c, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:7400"}, Token: token})
+//	w := c.NewWriter("requests", client.WriterConfig{})
+//	err = w.Write(ctx, map[string]any{"service": "checkout", "status": 200})
+//	err = w.Close(ctx)
+//	answer, err := c.Query(ctx, client.Query{SQL: "SELECT count(*) FROM requests"})
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// Config says where a cluster is and who is calling.
+type Config struct {
+	// URLs are addresses that take any call, as that of `shardlog up` does, or
+	// the ingest nodes' if QueryURLs is set.
+	URLs []string
+	// QueryURLs, if set, are where the calls that read go.
+	QueryURLs []string
+	Token     string
+	// TryTimeout bounds one try at a write, and is added to a query's own
+	// timeout. The default is 15 s.
+	TryTimeout time.Duration
+	// RetryFor is how long a call keeps being retried. The default is 2 minutes.
+	// Keep it within the cluster's key window.
+	RetryFor time.Duration
+	// HTTPClient replaces the default one, to set up TLS for example.
+	HTTPClient *http.Client
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	cfg           Config
+	writes, reads *endpoints
+}
+
+// endpoints sticks to one address until it fails.
+type endpoints struct {
+	urls    []string
+	current atomic.Uint32
+}
+
+func newEndpoints(urls []string) (*endpoints, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("shardlog: no URL was given")
+	}
+	e := &endpoints{}
+	for _, raw := range urls {
+		if u, err := url.Parse(raw); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("shardlog: %q is not a URL like http://host:port", raw)
+		}
+		e.urls = append(e.urls, strings.TrimRight(raw, "/"))
+	}
+	e.current.Store(rand.Uint32N(uint32(len(urls))))
+	return e, nil
+}
+
+// New returns a client. It connects when it is first used.
+func New(cfg Config) (*Client, error) {
+	cfg.TryTimeout = cmp.Or(cfg.TryTimeout, 15*time.Second)
+	cfg.RetryFor = cmp.Or(cfg.RetryFor, 2*time.Minute)
+	if cfg.HTTPClient == nil {
+		cfg.HTTPClient = sharedHTTPClient
+	}
+	if len(cfg.QueryURLs) == 0 {
+		cfg.QueryURLs = cfg.URLs
+	}
+	writes, err := newEndpoints(cfg.URLs)
+	if err != nil {
+		return nil, err
+	}
+	reads, err := newEndpoints(cfg.QueryURLs)
+	if err != nil {
+		return nil, err
+	}
+	return &Client{cfg: cfg, writes: writes, reads: reads}, nil
+}
+
+var sharedHTTPClient = &http.Client{Transport: &http.Transport{
+	Proxy:               http.ProxyFromEnvironment,
+	MaxIdleConnsPerHost: 64,
+	IdleConnTimeout:     time.Minute,
+}}
+
+// WithToken returns a client of the same cluster that calls as someone else.
+func (c *Client) WithToken(token string) *Client {
+	other := *c
+	other.cfg.Token = token
+	return &other
+}
+
+// Error is a refusal by the cluster.
+type Error struct {
+	Status int `json:"-"`
+	// Code is one of the API's codes, such as "bad_event".
+	Code          string `json:"code"`
+	Message       string `json:"message"`
+	MissingShards []int  `json:"missing_shards"`
+
+	retryAfter time.Duration
+}
+
+func (e *Error) Error() string { return e.Code + ": " + e.Message }
+
+// ErrOutcomeUnknown is in the chain of an error from a write that may have
+// taken effect all the same. Sending it again under the same key is safe.
+var ErrOutcomeUnknown = errors.New("it may or may not have been saved")
+
+// call is one request, which may be sent many times.
+type call struct {
+	method, path string
+	header       http.Header
+	body         []byte
+	isRead       bool
+	// extraTime is how long the cluster was told that it may take.
+	extraTime time.Duration
+}
+
+func (c *Client) callJSON(ctx context.Context, k call, request, reply any) error {
+	if request != nil {
+		var err error
+		if k.body, err = json.Marshal(request); err != nil {
+			return err
+		}
+		if k.header == nil {
+			k.header = http.Header{}
+		}
+		k.header.Set("Content-Type", "application/json")
+	}
+	k.isRead = k.isRead || k.method == http.MethodGet
+	return c.do(ctx, k, reply)
+}
+
+func (c *Client) do(ctx context.Context, k call, reply any) error {
+	to := c.writes
+	if k.isRead {
+		to = c.reads
+	}
+	giveUp := time.Now().Add(c.cfg.RetryFor)
+	mayHaveWritten := false
+	for tries, backoff := 1, 25*time.Millisecond; ; tries++ {
+		at := to.current.Load()
+		err := c.try(ctx, to.urls[int(at)%len(to.urls)], k, reply)
+		if err == nil {
+			return nil
+		}
+		refusal, refused := errors.AsType[*Error](err)
+		mayHaveWritten = mayHaveWritten || !k.isRead && (!refused || refusal.Status >= 500)
+		if !refused || refusal.passes(k) {
+			to.current.CompareAndSwap(at, at+1)
+			var wait time.Duration
+			if tries%len(to.urls) == 0 { // every address has had its turn
+				wait, backoff = backoff, min(2*backoff, 2*time.Second)
+				if refused {
+					wait = max(wait, refusal.retryAfter)
+				}
+				wait += rand.N(wait / 2)
+			}
+			if time.Now().Add(wait).Before(giveUp) && sleep(ctx, wait) {
+				continue
+			}
+		}
+		if ctx.Err() != nil && !errors.Is(err, ctx.Err()) {
+			err = fmt.Errorf("%w, after %w", ctx.Err(), err)
+		}
+		if mayHaveWritten {
+			err = fmt.Errorf("%w (%w)", err, ErrOutcomeUnknown)
+		}
+		return err
+	}
+}
+
+// passes reports whether the same request may yet succeed. A query that ran
+// out of its own time would only do so again.
+func (e *Error) passes(k call) bool {
+	if k.isRead && e.Code == "timeout" {
+		return false
+	}
+	return e.Status >= 500 || e.Status == http.StatusTooManyRequests || e.Status == http.StatusRequestTimeout
+}
+
+func (c *Client) try(ctx context.Context, base string, k call, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, c.cfg.TryTimeout+k.extraTime)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, k.method, base+k.path, bytes.NewReader(k.body))
+	if err != nil {
+		return err
+	}
+	// Without GetBody, net/http never resends by itself, so do sees every try.
+	req.GetBody = nil
+	if k.header != nil {
+		req.Header = k.header.Clone()
+	}
+	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	resp, err := c.cfg.HTTPClient.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return err
+	}
+	if resp.StatusCode != http.StatusOK {
+		return parseError(resp, body)
+	}
+	if reply == nil {
+		return nil
+	}
+	dec := json.NewDecoder(bytes.NewReader(body))
+	dec.UseNumber()
+	return dec.Decode(reply)
+}
+
+func parseError(resp *http.Response, body []byte) *Error {
+	var reply struct{ Error Error }
+	if json.Unmarshal(body, &reply) != nil || reply.Error.Code == "" {
+		reply.Error = Error{Code: "http", Message: resp.Status} // from a load balancer, say
+	}
+	reply.Error.Status = resp.StatusCode
+	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
+		reply.Error.retryAfter = time.Duration(seconds) * time.Second
+	}
+	return &reply.Error
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

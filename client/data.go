@@ -1,0 +1,189 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/klauspost/compress/zstd"
+)
+
+// The formats that a batch may have.
+const (
+	NDJSON = "application/x-ndjson"
+	JSON   = "application/json"
+	Arrow  = "application/vnd.apache.arrow.stream"
+)
+
+// Batch is events that are saved whole or not at all.
+type Batch struct {
+	// Body is not compressed: Send does that.
+	Body []byte
+	// ContentType is NDJSON by default.
+	ContentType string
+	// Key is a new one by default. Give one to resend a batch across calls.
+	Key string
+}
+
+// Receipt says where a batch was saved.
+type Receipt struct {
+	Events   int    `json:"events"`
+	Shard    int    `json:"shard"`
+	Position uint64 `json:"position"`
+	// Duplicate says that an earlier try had saved it.
+	Duplicate bool `json:"duplicate"`
+}
+
+// NewKey returns a UUIDv7. The cluster refuses such a key once it could have
+// forgotten it, so even a very late retry cannot count twice.
+func NewKey() string { return uuid.Must(uuid.NewV7()).String() }
+
+const compressAboveBytes = 1024
+
+var compressor = sync.OnceValue(func() *zstd.Encoder {
+	enc, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithLowerEncoderMem(true))
+	if err != nil {
+		panic(err) // only bad options cause one
+	}
+	return enc
+})
+
+func datasetPath(dataset string) string { return "/v1/datasets/" + url.PathEscape(dataset) }
+
+// Send saves one batch. See Writer for a stream of events.
+func (c *Client) Send(ctx context.Context, dataset string, b Batch) (Receipt, error) {
+	if b.Key == "" {
+		b.Key = NewKey()
+	}
+	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/events", body: b.Body, header: http.Header{
+		"Content-Type":    {cmp.Or(b.ContentType, NDJSON)},
+		"Idempotency-Key": {b.Key},
+	}}
+	if len(b.Body) > compressAboveBytes {
+		k.body = compressor().EncodeAll(b.Body, make([]byte, 0, len(b.Body)/4))
+		k.header.Set("Content-Encoding", "zstd")
+	}
+	var r Receipt
+	err := c.do(ctx, k, &r)
+	return r, err
+}
+
+// Delete removes the events that match a SQL condition, and returns the
+// delete's position in each shard. An empty key means a new one.
+func (c *Client) Delete(ctx context.Context, dataset, where, key string) (map[int]uint64, error) {
+	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", header: http.Header{
+		"Idempotency-Key": {cmp.Or(key, NewKey())},
+	}}
+	var reply struct{ Positions map[int]uint64 }
+	err := c.callJSON(ctx, k, map[string]string{"where": where}, &reply)
+	return reply.Positions, err
+}
+
+// Query is a question about one dataset.
+type Query struct {
+	SQL string
+	// AllowPartial accepts an answer that lacks shards. Check Answer.Partial.
+	AllowPartial bool
+	// Timeout is 30 s by default.
+	Timeout time.Duration
+}
+
+// Answer is exact over the events at or below Positions.
+type Answer struct {
+	Columns []Column `json:"columns"`
+	// Rows hold nil, bool, string and json.Number, which keeps large sums exact.
+	Rows          [][]any        `json:"rows"`
+	Positions     map[int]uint64 `json:"positions"`
+	Expired       map[int]Expiry `json:"expired"`
+	Now           time.Time      `json:"now"`
+	Partial       bool           `json:"partial"`
+	MissingShards []int          `json:"missing_shards"`
+	Warnings      []string       `json:"warnings"`
+	Stats         Stats          `json:"stats"`
+}
+
+// Column has the type "time", "string", "number", "boolean" or "mixed".
+type Column struct {
+	Name string `json:"name"`
+	Type string `json:"type"`
+}
+
+// Expiry is a shard's latest retention delete.
+type Expiry struct {
+	Position uint64    `json:"position"`
+	Before   time.Time `json:"before"`
+}
+
+// Stats says what a query cost.
+type Stats struct {
+	RowsScanned   int64   `json:"rows_scanned"`
+	BlocksScanned int64   `json:"blocks_scanned"`
+	BlocksCached  int64   `json:"blocks_cached"`
+	ElapsedMS     float64 `json:"elapsed_ms"`
+}
+
+// Query runs a query.
+func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
+	timeout := cmp.Or(q.Timeout, 30*time.Second)
+	k := call{method: http.MethodPost, path: "/v1/query", isRead: true, extraTime: timeout}
+	request := map[string]any{"sql": q.SQL, "allow_partial": q.AllowPartial, "timeout": timeout.String()}
+	var a Answer
+	if err := c.callJSON(ctx, k, request, &a); err != nil {
+		return nil, err
+	}
+	return &a, nil
+}
+
+// Settings of a dataset. In a change, a zero field keeps its value.
+type Settings struct {
+	Partitions int `json:"partitions,omitempty"`
+	// Retention is a duration such as "336h", or "forever".
+	Retention string `json:"retention,omitempty"`
+	Autoscale *bool  `json:"autoscale,omitempty"`
+}
+
+// Dataset describes a dataset.
+type Dataset struct {
+	Name string `json:"name"`
+	Settings
+	Shards []int   `json:"shards"`
+	Fields []Field `json:"fields"`
+	Blocks int64   `json:"blocks"`
+	Bytes  int64   `json:"bytes"`
+}
+
+// Field is a name that events have used, with every type that they gave it.
+type Field struct {
+	Name  string   `json:"name"`
+	Types []string `json:"types"`
+}
+
+// Configure creates a dataset if need be, and returns its settings once they are in force.
+func (c *Client) Configure(ctx context.Context, dataset string, change Settings) (Settings, error) {
+	var s Settings
+	err := c.callJSON(ctx, call{method: http.MethodPut, path: datasetPath(dataset), extraTime: time.Minute}, change, &s)
+	return s, err
+}
+
+// Describe returns a dataset's settings, fields and size.
+func (c *Client) Describe(ctx context.Context, dataset string) (Dataset, error) {
+	var d Dataset
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: datasetPath(dataset)}, nil, &d)
+	return d, err
+}
+
+// Datasets lists the names of the tenant's datasets.
+func (c *Client) Datasets(ctx context.Context) ([]string, error) {
+	var reply struct{ Datasets []string }
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/datasets"}, nil, &reply)
+	return reply.Datasets, err
+}
+
+// DropDataset deletes a dataset and all of its events.
+func (c *Client) DropDataset(ctx context.Context, dataset string) error {
+	return c.remove(ctx, datasetPath(dataset))
+}

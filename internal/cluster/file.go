@@ -1,0 +1,248 @@
+// Package cluster is the cluster file: what every node must know before it can
+// talk to any other. The file lives outside the nodes' folders, so a node can
+// start on an empty disk. docs/formats/cluster-file.md describes it.
+package cluster
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+)
+
+// Version is the format of the file that this build reads and writes.
+const Version = 1
+
+// MaxShards bounds a cluster's shard count.
+const MaxShards = 1 << 16
+
+const minSecretBytes = 16
+
+// Role is the one job of a node.
+type Role string
+
+// The six roles.
+const (
+	Log       Role = "log"
+	Blob      Role = "blob"
+	Ingest    Role = "ingest"
+	Query     Role = "query"
+	Compactor Role = "compactor"
+	Retention Role = "retention"
+)
+
+// Roles lists every role, the ones that hold the data first.
+var Roles = []Role{Log, Blob, Ingest, Query, Compactor, Retention}
+
+// Stores reports whether the role's folder holds data that cannot be recomputed.
+func (r Role) Stores() bool { return r == Log || r == Blob }
+
+// File describes a cluster. Shards, Replicas, KeyWindow and the founding nodes'
+// names, roles and hosts are fixed for the cluster's life.
+type File struct {
+	Version int    `json:"version"`
+	ID      string `json:"id"`
+	// Secret is what nodes prove to each other that they know.
+	Secret     string   `json:"secret"`
+	AdminToken string   `json:"admin_token"`
+	Shards     int      `json:"shards"`
+	Replicas   int      `json:"replicas"`
+	KeyWindow  Duration `json:"key_window"`
+	// Hurry makes background work come round within seconds.
+	Hurry bool `json:"hurry,omitempty"`
+	// BlobStore is an s3:// URL that stands in for blob nodes.
+	BlobStore string `json:"blob_store,omitempty"`
+	Nodes     []Node `json:"nodes"`
+}
+
+// Member is what other nodes know of a node.
+type Member struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// Host is the failure domain: copies of one thing go to different hosts.
+	Host     string `json:"host"`
+	RPC      string `json:"rpc,omitempty"`
+	HTTP     string `json:"http"`
+	Postgres string `json:"postgres,omitempty"`
+}
+
+// Node is a member and what only the node itself needs.
+type Node struct {
+	Member
+	Dir string `json:"dir"`
+	// RPCListen is where to listen, if peers reach RPC through a proxy or NAT.
+	RPCListen string `json:"rpc_listen,omitempty"`
+	// Joins marks a node that came after the founding. It is a member only
+	// once it has been added through the API.
+	Joins bool `json:"joins,omitempty"`
+}
+
+// Duration is a time.Duration that is written as "1h30m".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}
+
+// Load reads and validates a cluster file.
+func Load(path string) (*File, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	dec := json.NewDecoder(bytes.NewReader(data))
+	dec.DisallowUnknownFields()
+	var f File
+	if err = dec.Decode(&f); err == nil {
+		err = f.Validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cluster file %s: %w", path, err)
+	}
+	return &f, nil
+}
+
+// Save validates the file and writes it as WriteJSON does.
+func (f *File) Save(path string) error {
+	if err := f.Validate(); err != nil {
+		return err
+	}
+	return WriteJSON(path, f)
+}
+
+// WriteJSON replaces a file durably, whole or not at all, readable by its owner only.
+func WriteJSON(path string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	tmp, err := os.CreateTemp(filepath.Dir(path), ".writing-*")
+	if err != nil {
+		return err
+	}
+	_, err = tmp.Write(append(data, '\n'))
+	if err = errors.Join(err, tmp.Sync(), tmp.Close()); err == nil {
+		err = Rename(tmp.Name(), path)
+	}
+	if err != nil {
+		os.Remove(tmp.Name())
+	}
+	return err
+}
+
+// Rename renames a file durably within its folder.
+func Rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(to))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Node finds a node by name.
+func (f *File) Node(name string) (Node, error) {
+	i := slices.IndexFunc(f.Nodes, func(n Node) bool { return n.Name == name })
+	if i < 0 {
+		return Node{}, fmt.Errorf("the cluster file has no node %q", name)
+	}
+	return f.Nodes[i], nil
+}
+
+// Founders returns the members that the cluster began with.
+func (f *File) Founders() []Member {
+	var members []Member
+	for _, n := range f.Nodes {
+		if !n.Joins {
+			members = append(members, n.Member)
+		}
+	}
+	return members
+}
+
+// Validate reports the first thing that would keep the cluster from working.
+func (f *File) Validate() error {
+	switch {
+	case f.Version != Version:
+		return fmt.Errorf("version is %d, and this build reads %d", f.Version, Version)
+	case f.ID == "":
+		return errors.New("id is missing")
+	case len(f.Secret) < minSecretBytes || len(f.AdminToken) < minSecretBytes:
+		return fmt.Errorf("secret and admin_token need at least %d characters each", minSecretBytes)
+	case f.Shards < 1 || f.Shards > MaxShards:
+		return fmt.Errorf("shards must be from 1 to %d", MaxShards)
+	case f.Replicas != 1 && f.Replicas != 3 && f.Replicas != 5:
+		return errors.New("replicas must be 3 or 5, or 1 for a cluster that survives no lost disk")
+	case f.KeyWindow <= 0:
+		return errors.New("key_window must be positive")
+	}
+	names := map[string]bool{}
+	for _, n := range f.Nodes {
+		if err := n.Validate(); err != nil {
+			return err
+		}
+		if names[n.Name] {
+			return fmt.Errorf("two nodes are named %s", n.Name)
+		}
+		if n.Dir == "" {
+			return fmt.Errorf("node %s has no dir", n.Name)
+		}
+		names[n.Name] = true
+	}
+	return f.validateSpread()
+}
+
+func (f *File) validateSpread() error {
+	hosts := map[Role]map[string]bool{Log: {}, Blob: {}}
+	for _, m := range f.Founders() {
+		if m.Role.Stores() {
+			hosts[m.Role][m.Host] = true
+		}
+	}
+	if f.BlobStore != "" && len(hosts[Blob]) > 0 {
+		return errors.New("a cluster with a blob_store has no blob nodes")
+	}
+	for _, role := range []Role{Log, Blob} {
+		if n := len(hosts[role]); n < f.Replicas && (role == Log || f.BlobStore == "") {
+			return fmt.Errorf("%d replicas need %s nodes on %[1]d hosts, and there are %[3]d", f.Replicas, role, n)
+		}
+	}
+	return nil
+}
+
+var nodeName = regexp.MustCompile(`^[a-z0-9][a-z0-9_.-]{0,62}$`)
+
+// Validate checks a member by itself.
+func (m Member) Validate() error {
+	switch {
+	case !nodeName.MatchString(m.Name):
+		return fmt.Errorf("node name %q must match %s", m.Name, nodeName)
+	case !slices.Contains(Roles, m.Role):
+		return fmt.Errorf("node %s: role must be one of %v", m.Name, Roles)
+	case m.Host == "":
+		return fmt.Errorf("node %s has no host", m.Name)
+	}
+	if _, _, err := net.SplitHostPort(m.HTTP); err != nil {
+		return fmt.Errorf("node %s: http must be host:port", m.Name)
+	}
+	if _, _, err := net.SplitHostPort(m.RPC); err != nil && m.Role.servesPeers() {
+		return fmt.Errorf("node %s: rpc must be host:port", m.Name)
+	}
+	return nil
+}
+
+func (r Role) servesPeers() bool { return r.Stores() || r == Query || r == Ingest }

@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strconv"
+	"time"
+)
+
+// Shape is what an operator chooses about a new cluster.
+type Shape struct {
+	Shards    int
+	Replicas  int
+	KeyWindow time.Duration
+	Hurry     bool
+	BlobStore string
+	Counts    map[Role]int
+}
+
+// New returns a cluster with fresh secrets whose nodes keep their data under
+// dir. Each is its own failure domain, and none has an address yet.
+func New(shape Shape, dir string) *File {
+	f := &File{
+		Version:    Version,
+		ID:         rand.Text(),
+		Secret:     rand.Text() + rand.Text(),
+		AdminToken: "sla_" + rand.Text(),
+		Shards:     shape.Shards,
+		Replicas:   shape.Replicas,
+		KeyWindow:  Duration(shape.KeyWindow),
+		Hurry:      shape.Hurry,
+		BlobStore:  shape.BlobStore,
+	}
+	for _, role := range Roles {
+		if role == Blob && shape.BlobStore != "" {
+			continue
+		}
+		for i := range shape.Counts[role] {
+			name := fmt.Sprintf("%s-%d", role, i+1)
+			f.Nodes = append(f.Nodes, Node{
+				Member: Member{Name: name, Role: role, Host: name},
+				Dir:    filepath.Join(dir, name),
+			})
+		}
+	}
+	return f
+}
+
+// Spread deals the nodes out to hosts in turn, so that a role's nodes share a
+// host only if they outnumber the hosts. Each host's ports count up from firstPort.
+func (f *File) Spread(hosts []string, firstPort int) {
+	used := map[string]int{}
+	for i := range f.Nodes {
+		host := hosts[i%len(hosts)]
+		f.Nodes[i].Host = host
+		for _, addr := range f.Nodes[i].Addresses() {
+			*addr = net.JoinHostPort(host, strconv.Itoa(firstPort+used[host]))
+			used[host]++
+		}
+	}
+}
+
+// Addresses points at each address that the node listens on.
+func (n *Node) Addresses() []*string {
+	addrs := []*string{&n.HTTP}
+	switch {
+	case n.RPCListen != "":
+		addrs = append(addrs, &n.RPCListen)
+	case n.Role.servesPeers():
+		addrs = append(addrs, &n.RPC)
+	}
+	if n.Role == Query {
+		addrs = append(addrs, &n.Postgres)
+	}
+	return addrs
+}
+
+// MinMemory is the least that a node is given by default, however many share
+// its machine. A budget is a ceiling, and of very many nodes most are idle.
+const MinMemory = 256 << 20
+
+var memoryWeight = map[Role]int64{Log: 2, Blob: 1, Ingest: 2, Query: 4, Compactor: 2, Retention: 1}
+
+// MemoryShare divides a machine's memory among the nodes that run on it, and
+// returns the part of the given one.
+func (f *File) MemoryShare(self Node, machineBytes int64) int64 {
+	machine := func(n Node) string {
+		host, _, _ := net.SplitHostPort(n.HTTP)
+		if ip := net.ParseIP(host); ip != nil && ip.IsLoopback() {
+			return "localhost"
+		}
+		return host
+	}
+	var total int64
+	for _, n := range f.Nodes {
+		if machine(n) == machine(self) {
+			total += memoryWeight[n.Role]
+		}
+	}
+	// The rest is for the page cache, which blob reads live on.
+	usable := machineBytes / 10 * 6
+	return max(usable/max(total, 1)*memoryWeight[self.Role], MinMemory)
+}

@@ -1,0 +1,184 @@
+package control
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+const (
+	appendTimeout = 10 * time.Second
+	// keptRecords is how far a view may lag and still follow, not reload.
+	keptRecords = 2048
+)
+
+// Admin changes the control state. When a method returns nil, the change is
+// durable, and Sync on any node will show it.
+type Admin struct {
+	view     *View
+	replicas int
+	// trimmed is how far this process has trimmed the log.
+	trimmed atomic.Uint64
+}
+
+// NewAdmin returns an Admin for a cluster that keeps so many copies.
+func NewAdmin(view *View, replicas int) *Admin { return &Admin{view: view, replicas: replicas} }
+
+// PutTenant creates a tenant if need be, and changes its limits.
+func (a *Admin) PutTenant(ctx context.Context, name string, limits LimitsChange) (Tenant, error) {
+	if err := checkTenantName(name); err != nil {
+		return Tenant{}, err
+	}
+	if l := limits.applyTo(Limits{}); min(l.EventsPerSecond, l.ConcurrentQueries, l.QueryMemoryBytes) < 0 {
+		return Tenant{}, fault.New(fault.BadRequest, "a limit must be positive, or 0 for none")
+	}
+	if err := a.submit(ctx, record{Op: opPutTenant, Tenant: name, Limits: limits}); err != nil {
+		return Tenant{}, err
+	}
+	if err := a.view.Sync(ctx); err != nil {
+		return Tenant{}, err
+	}
+	tenant, ok := a.view.Tenant(name)
+	if !ok {
+		return Tenant{}, fault.New(fault.Unavailable, "tenant %q was dropped meanwhile", name)
+	}
+	return tenant, nil
+}
+
+// DropTenant revokes a tenant's tokens and gives up its data, which retention workers then erase.
+func (a *Admin) DropTenant(ctx context.Context, name string) error {
+	if err := checkTenantName(name); err != nil {
+		return err
+	}
+	return a.submit(ctx, record{Op: opDropTenant, Tenant: name})
+}
+
+// CreateToken returns a new token and its id. Only the token's hash is kept.
+func (a *Admin) CreateToken(ctx context.Context, tenant string, scopes []Scope) (id, token string, err error) {
+	if err := checkTenantName(tenant); err != nil {
+		return "", "", err
+	}
+	unknown := func(s Scope) bool { return s != ScopeIngest && s != ScopeQuery && s != ScopeManage }
+	if len(scopes) == 0 || slices.ContainsFunc(scopes, unknown) {
+		return "", "", fault.New(fault.BadRequest, `scopes must list some of "ingest", "query" and "manage"`)
+	}
+	id, token = strings.ToLower(rand.Text()[:16]), "slt_"+rand.Text()
+	scopes = slices.Compact(slices.Sorted(slices.Values(scopes)))
+	err = a.submit(ctx, record{Op: opAddToken, Tenant: tenant, TokenID: id, TokenHash: hashToken(token), Scopes: scopes})
+	if err != nil {
+		return "", "", err
+	}
+	return id, token, nil
+}
+
+// RevokeToken ends a token.
+func (a *Admin) RevokeToken(ctx context.Context, tenant, id string) error {
+	if err := checkTenantName(tenant); err != nil {
+		return err
+	}
+	return a.submit(ctx, record{Op: opRevokeToken, Tenant: tenant, TokenID: id})
+}
+
+// AddMember admits a node, or ends its draining.
+func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
+	if err := m.Validate(); err != nil {
+		return fault.New(fault.BadRequest, "%w", err)
+	}
+	return a.setMember(ctx, m.Name, func(old Member, others []Member) (Member, error) {
+		isFounder := slices.ContainsFunc(a.view.founders, func(f cluster.Member) bool { return f.Name == m.Name })
+		switch {
+		case old.Status == Removed:
+			return old, fault.New(fault.Conflict, "%s was removed: a new node needs a new name", m.Name)
+		case old.Name != "" && (old.Role != m.Role || old.Host != m.Host):
+			return old, fault.New(fault.Conflict, "%s cannot change its role or host", m.Name)
+		case isFounder && old.Member != m:
+			return old, fault.New(fault.Conflict, "%s is a founder: its addresses are those in the cluster file", m.Name)
+		}
+		return Member{Member: m, Status: Active}, nil
+	})
+}
+
+// Retire sets a member to Draining or Removed, unless that would leave too few for its role.
+func (a *Admin) Retire(ctx context.Context, name string, status Status) error {
+	return a.setMember(ctx, name, func(old Member, others []Member) (Member, error) {
+		if old.Name == "" || old.Status == Removed && status != Removed {
+			return old, fault.New(fault.NotFound, "there is no node %q", name)
+		}
+		hosts := map[string]bool{}
+		for _, m := range others {
+			if m.Role == old.Role && m.Status == Active {
+				hosts[m.Host] = true
+			}
+		}
+		needed := 1
+		if old.Role.Stores() {
+			needed = a.replicas
+		}
+		if len(hosts) < needed {
+			return old, fault.New(fault.Conflict, "%s nodes must stay on %d hosts: add one first", old.Role, needed)
+		}
+		old.Status = status
+		return old, nil
+	})
+}
+
+// setMember appends what decide makes of a member, which is zero if unknown.
+// The record is void if any member has changed since decide looked.
+func (a *Admin) setMember(ctx context.Context, name string, decide func(old Member, others []Member) (Member, error)) error {
+	if err := a.view.Sync(ctx); err != nil {
+		return err
+	}
+	others, version := a.view.members()
+	var old Member
+	if i := slices.IndexFunc(others, func(m Member) bool { return m.Name == name }); i >= 0 {
+		old = others[i]
+		others = slices.Delete(others, i, i+1)
+	}
+	member, err := decide(old, others)
+	if err != nil || member == old {
+		return err
+	}
+	return a.submit(ctx, record{Op: opSetMember, Member: member, MembersSeen: version})
+}
+
+func (a *Admin) submit(ctx context.Context, r record) error {
+	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
+	defer cancel()
+	after, err := a.view.log.Committed(ctx, order.Control)
+	if err != nil {
+		return fault.New(fault.Unavailable, "cannot reach the control log: %v", err)
+	}
+	r.Version, r.Request, r.After = formatVersion, rand.Text(), after
+	appended, err := a.view.log.Append(ctx, order.Control, encode(r))
+	if err != nil {
+		return fault.New(fault.Unavailable, "cannot write the control log: %v", err)
+	}
+	a.trim(ctx, appended.Position)
+	var v verdict
+	if err := decodeStrictly(appended.Verdict, &v); err != nil {
+		return fault.New(fault.Internal, "control verdict: %w", err)
+	}
+	if v.Code != "" {
+		return fault.New(v.Code, "%s", v.Message)
+	}
+	return nil
+}
+
+// trim is the job of whoever makes the log grow. It needs no pins, since a view
+// that meets the gap just asks for the replicas' state again.
+func (a *Admin) trim(ctx context.Context, end order.Position) {
+	last := a.trimmed.Load()
+	if uint64(end) < last+2*keptRecords || !a.trimmed.CompareAndSwap(last, uint64(end-keptRecords)) {
+		return
+	}
+	if err := a.view.log.Trim(ctx, order.Control, end-keptRecords); err != nil {
+		a.view.logger.Warn("the control log stays long for now", "error", err)
+	}
+}

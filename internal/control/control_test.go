@@ -1,0 +1,164 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+func logNode(name string) cluster.Member {
+	return cluster.Member{Name: name, Role: cluster.Log, Host: name, RPC: name + ":1", HTTP: name + ":2"}
+}
+
+var founders = []cluster.Member{logNode("a"), logNode("b"), logNode("c")}
+
+func newLog() *logtest.Log {
+	return logtest.New(func(order.Shard) log.Machine { return NewMachine() })
+}
+
+func runView(t *testing.T, l log.Log, onMembers func([]Member)) *View {
+	v := NewView(l, founders, slog.New(slog.DiscardHandler))
+	var running sync.WaitGroup
+	running.Go(func() { v.Run(t.Context(), Watchers{Members: []func([]Member){onMembers}}) })
+	t.Cleanup(running.Wait)
+	return v
+}
+
+func ignore([]Member) {}
+
+func wantCode(t *testing.T, err error, code fault.Code) {
+	t.Helper()
+	if code == "" && err != nil || code != "" && !fault.Is(err, code) {
+		t.Fatalf("got %v, want %q", err, code)
+	}
+}
+
+func TestTokenLife(t *testing.T) {
+	ctx, l := t.Context(), newLog()
+	admin, other := NewAdmin(runView(t, l, ignore), 3), runView(t, l, ignore)
+	_, _, err := admin.CreateToken(ctx, "acme", []Scope{ScopeQuery})
+	wantCode(t, err, fault.NotFound)
+	tenant, err := admin.PutTenant(ctx, "acme", LimitsChange{EventsPerSecond: new(int64(7))})
+	wantCode(t, err, "")
+	id, token, err := admin.CreateToken(ctx, "acme", []Scope{ScopeQuery})
+	wantCode(t, err, "")
+
+	grant, err := other.Authenticate(ctx, token)
+	if err != nil || grant.Tenant != tenant || tenant.Limits.EventsPerSecond != 7 {
+		t.Fatalf("a new token gave %+v, %v on another node", grant, err)
+	}
+	if again, _ := admin.PutTenant(ctx, "acme", LimitsChange{}); again != tenant {
+		t.Fatalf("a repeat changed %+v to %+v", tenant, again)
+	}
+	if snapshot, _, _ := l.Inspect(ctx, order.Control, nil); bytes.Contains(snapshot, []byte(token[4:])) {
+		t.Fatal("the token is stored in the clear")
+	}
+
+	l.SetHook(func(context.Context, logtest.Call) error { return log.ErrUnavailable })
+	_, err = other.Authenticate(ctx, token)
+	wantCode(t, err, "")
+	_, err = other.Authenticate(ctx, "unseen")
+	wantCode(t, err, fault.Unavailable)
+	l.SetHook(nil)
+
+	wantCode(t, admin.RevokeToken(ctx, "acme", id), "")
+	wantCode(t, other.Sync(ctx), "")
+	_, err = other.Authenticate(ctx, token)
+	wantCode(t, err, fault.Unauthorized)
+}
+
+func TestLateRepeatsChangeNothing(t *testing.T) {
+	ctx, l := t.Context(), newLog()
+	view := runView(t, l, ignore)
+	admin := NewAdmin(view, 3)
+	tenant, _ := admin.PutTenant(ctx, "acme", LimitsChange{})
+	_, token, _ := admin.CreateToken(ctx, "acme", []Scope{ScopeQuery})
+	wantCode(t, admin.DropTenant(ctx, "acme"), "")
+	namesake, _ := admin.PutTenant(ctx, "acme", LimitsChange{})
+	history, err := l.Read(ctx, order.Control, 0, 1<<20)
+	wantCode(t, err, "")
+
+	repeatAll := func() {
+		t.Helper()
+		for _, e := range history.Entries {
+			_, err := l.Append(ctx, order.Control, e.Record)
+			wantCode(t, err, "")
+			wantCode(t, view.Sync(ctx), "")
+			_, err = view.Authenticate(ctx, token)
+			wantCode(t, err, fault.Unauthorized)
+			if now, _ := view.Tenant("acme"); now != namesake {
+				t.Fatalf("a repeat of %s made the tenant %+v", e.Record, now)
+			}
+		}
+	}
+	repeatAll()
+	for i := range 3 * keptRecords {
+		_, err := admin.PutTenant(ctx, fmt.Sprint("t", i%10), LimitsChange{})
+		wantCode(t, err, "")
+	}
+	repeatAll()
+
+	if n := l.Len(order.Control); n > 2*keptRecords+2*len(history.Entries) {
+		t.Errorf("the log keeps %d records", n)
+	}
+	late := runView(t, l, ignore)
+	wantCode(t, late.Sync(ctx), "")
+	if !late.Dropped(tenant.ID) || late.Dropped(namesake.ID) || late.Dropped(1000) {
+		t.Error("a view that began after trimming is wrong about which tenants were dropped")
+	}
+}
+
+func TestMembers(t *testing.T) {
+	ctx, told := t.Context(), make(chan []Member, 10)
+	admin := NewAdmin(runView(t, newLog(), func(m []Member) { told <- m }), 3)
+	wantTold := func(first Status) {
+		t.Helper()
+		select {
+		case m := <-told:
+			if len(m) != 4 || m[0].Status != first || m[3] != (Member{logNode("d"), Active}) {
+				t.Fatalf("told %+v", m)
+			}
+		case <-time.After(time.Minute):
+			t.Fatal("not told")
+		}
+	}
+	wantCode(t, admin.Retire(ctx, "a", Draining), fault.Conflict)
+	wantCode(t, admin.Retire(ctx, "z", Draining), fault.NotFound)
+	wantCode(t, admin.AddMember(ctx, logNode("d")), "")
+	wantTold(Active)
+	wantCode(t, admin.Retire(ctx, "a", Draining), "")
+	wantTold(Draining)
+	wantCode(t, admin.Retire(ctx, "b", Removed), fault.Conflict)
+	wantCode(t, admin.Retire(ctx, "a", Removed), "")
+	wantTold(Removed)
+	wantCode(t, admin.Retire(ctx, "a", Removed), "")
+	wantCode(t, admin.AddMember(ctx, logNode("a")), fault.Conflict)
+	// Two operators each saw a spare node; the second decided on an old list.
+	wantCode(t, admin.submit(ctx, record{Op: opSetMember, Member: Member{logNode("b"), Removed}}), fault.Unavailable)
+}
+
+func FuzzMachine(f *testing.F) {
+	f.Add(encode(record{Version: 1, Request: "r", Op: opPutTenant, Tenant: "a"}))
+	f.Add(encode(record{Version: 1, Request: "r", Op: opSetMember, Member: Member{logNode("a"), Active}}))
+	f.Add(encode(record{Version: 2, Request: "r", Op: opDropTenant}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, restored := NewMachine(), NewMachine()
+		if _, err := m.Apply(1, 1, data); (err == nil) != (m.Check(data) == nil) {
+			t.Fatalf("Check disagrees with Apply, which says %v", err)
+		}
+		wantCode(t, restored.Restore(m.Snapshot(nil)), "")
+		if !bytes.Equal(restored.Snapshot(nil), m.Snapshot(nil)) {
+			t.Fatal("the snapshot does not restore the state")
+		}
+	})
+}

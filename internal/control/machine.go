@@ -1,0 +1,136 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	rememberedRequests = 1024
+	maxTokensPerTenant = 1000
+)
+
+// Machine is the control log's state. It implements log.Machine.
+type Machine struct {
+	state
+	// encoded caches the snapshot, which every node asks for as it starts.
+	encoded []byte
+}
+
+// NewMachine returns the state before the first record.
+func NewMachine() *Machine {
+	return &Machine{state: state{
+		Version: formatVersion,
+		Members: map[string]Member{},
+		Tenants: map[string]Tenant{},
+		Dropped: map[shard.TenantID]bool{},
+		Tokens:  map[string]Token{},
+	}}
+}
+
+// Check implements log.Machine.
+func (m *Machine) Check(data []byte) error {
+	_, err := decodeRecord(data)
+	return err
+}
+
+// Apply implements log.Machine. A request takes effect at most once, however
+// late a copy of it comes: a stray "put tenant" must not undo a later drop.
+func (m *Machine) Apply(pos order.Position, at order.Time, data []byte) ([]byte, error) {
+	r, err := decodeRecord(data)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(m.Recent, func(q request) bool { return q.ID == r.Request }); i >= 0 {
+		return encode(m.Recent[i].Verdict), nil
+	}
+	if r.After < m.Forgotten {
+		return encode(refuse(fault.Unavailable, "the request took so long that its outcome is unknown: send it again")), nil
+	}
+	v := m.change(pos, at, r)
+	m.encoded = nil
+	m.Recent = append(m.Recent, request{ID: r.Request, Position: pos, Verdict: v})
+	if len(m.Recent) > rememberedRequests {
+		m.Forgotten, m.Recent = m.Recent[0].Position, m.Recent[1:]
+	}
+	return encode(v), nil
+}
+
+func (m *Machine) change(pos order.Position, at order.Time, r record) verdict {
+	if r.Op == opSetMember {
+		if r.MembersSeen != m.MembersVersion {
+			return refuse(fault.Unavailable, "the members changed meanwhile: send the request again")
+		}
+		m.Members[r.Member.Name], m.MembersVersion = r.Member, pos
+		return verdict{}
+	}
+	tenant, exists := m.Tenants[r.Tenant]
+	if !exists && r.Op != opPutTenant {
+		return refuse(fault.NotFound, "there is no tenant %q", r.Tenant)
+	}
+	switch r.Op {
+	case opPutTenant:
+		if !exists {
+			m.LastTenant++
+			tenant = Tenant{ID: m.LastTenant, Name: r.Tenant}
+		}
+		tenant.Limits = r.Limits.applyTo(tenant.Limits)
+		m.Tenants[r.Tenant] = tenant
+	case opDropTenant:
+		delete(m.Tenants, r.Tenant)
+		m.Dropped[tenant.ID] = true
+		maps.DeleteFunc(m.Tokens, func(_ string, t Token) bool { return t.Tenant == r.Tenant })
+	case opAddToken:
+		if len(m.tokensOf(r.Tenant)) >= maxTokensPerTenant {
+			return refuse(fault.Conflict, "tenant %q has %d tokens: revoke some", r.Tenant, maxTokensPerTenant)
+		}
+		m.Tokens[r.TokenHash] = Token{ID: r.TokenID, Tenant: r.Tenant, Scopes: r.Scopes, Created: at}
+	case opRevokeToken:
+		before := len(m.Tokens)
+		maps.DeleteFunc(m.Tokens, func(_ string, t Token) bool { return t.Tenant == r.Tenant && t.ID == r.TokenID })
+		if len(m.Tokens) == before {
+			return refuse(fault.NotFound, "tenant %q has no such token", r.Tenant)
+		}
+	}
+	return verdict{}
+}
+
+// tokensOf returns a tenant's tokens in no order.
+func (s *state) tokensOf(tenant string) []Token {
+	var tokens []Token
+	for _, t := range s.Tokens {
+		if t.Tenant == tenant {
+			tokens = append(tokens, t)
+		}
+	}
+	return tokens
+}
+
+// Inspect implements log.Machine. The answer to any question is the snapshot.
+func (m *Machine) Inspect([]byte) ([]byte, error) { return m.Snapshot(nil), nil }
+
+// Snapshot implements log.Machine.
+func (m *Machine) Snapshot(dst []byte) []byte {
+	if m.encoded == nil {
+		m.encoded = encode(m.state)
+	}
+	return append(dst, m.encoded...)
+}
+
+// Restore implements log.Machine.
+func (m *Machine) Restore(snapshot []byte) error {
+	var s state
+	if err := decodeStrictly(snapshot, &s); err != nil {
+		return fmt.Errorf("control snapshot: %w", err)
+	}
+	if s.Version != formatVersion || s.Members == nil || s.Tenants == nil || s.Dropped == nil || s.Tokens == nil {
+		return fmt.Errorf("control snapshot of version %d is not one that this build wrote", s.Version)
+	}
+	*m = Machine{state: s}
+	return nil
+}

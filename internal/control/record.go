@@ -1,0 +1,86 @@
+package control
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// formatVersion covers records and snapshots. See docs/formats/control.md.
+const formatVersion = 1
+
+type op string
+
+const (
+	opPutTenant   op = "put_tenant"
+	opDropTenant  op = "drop_tenant"
+	opAddToken    op = "add_token"
+	opRevokeToken op = "revoke_token"
+	opSetMember   op = "set_member"
+)
+
+type record struct {
+	Version int `json:"version"`
+	// Request is random, and the same in every copy of this record.
+	Request string `json:"request"`
+	// After is a position that was committed before the first copy was sent.
+	After order.Position `json:"after"`
+	Op    op             `json:"op"`
+
+	Tenant    string       `json:"tenant,omitempty"`
+	Limits    LimitsChange `json:"limits,omitzero"`
+	TokenID   string       `json:"token_id,omitempty"`
+	TokenHash string       `json:"token_hash,omitempty"`
+	Scopes    []Scope      `json:"scopes,omitempty"`
+	Member    Member       `json:"member,omitzero"`
+	// MembersSeen is the members' version that the sender's checks were made against.
+	MembersSeen order.Position `json:"members_seen,omitempty"`
+}
+
+// verdict is a refusal, or empty.
+type verdict struct {
+	Code    fault.Code `json:"code,omitempty"`
+	Message string     `json:"message,omitempty"`
+}
+
+func refuse(code fault.Code, format string, args ...any) verdict {
+	return verdict{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func decodeRecord(data []byte) (record, error) {
+	var r record
+	if err := decodeStrictly(data, &r); err != nil {
+		return r, fmt.Errorf("control record: %w", err)
+	}
+	if r.Version != formatVersion {
+		return r, fmt.Errorf("control record has version %d: upgrade this node", r.Version)
+	}
+	if r.Request == "" {
+		return r, errors.New("control record has no request id")
+	}
+	switch r.Op {
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember:
+		return r, nil
+	}
+	return r, fmt.Errorf("control record has unknown op %q: upgrade this node", r.Op)
+}
+
+// decodeStrictly refuses unknown fields, which a newer build would have acted on.
+func decodeStrictly(data []byte, v any) error {
+	dec := json.NewDecoder(bytes.NewReader(data))
+	dec.DisallowUnknownFields()
+	return dec.Decode(v)
+}
+
+// encode is deterministic, since encoding/json sorts map keys.
+func encode(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // this package's types always encode
+	}
+	return data
+}

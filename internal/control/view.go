@@ -1,0 +1,277 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	syncTimeout  = 3 * time.Second
+	loadTimeout  = 10 * time.Second
+	maxLoadPause = time.Second
+)
+
+// View is one node's copy of the control state. It is safe for concurrent use.
+type View struct {
+	log      log.Log
+	founders []cluster.Member
+	logger   *slog.Logger
+
+	mu       sync.RWMutex
+	machine  *Machine
+	loaded   bool
+	position order.Position
+	// advanced is closed and replaced whenever position moves.
+	advanced chan struct{}
+}
+
+// NewView returns a view that knows only the founders until Run has loaded more.
+func NewView(l log.Log, founders []cluster.Member, logger *slog.Logger) *View {
+	return &View{log: l, founders: founders, logger: logger, machine: NewMachine(), advanced: make(chan struct{})}
+}
+
+// Watchers hear of changes, one call at a time.
+type Watchers struct {
+	// Members are given each list that differs from the last, or from the founders.
+	Members []func([]Member)
+	// Drops are called once View.Dropped is true of more tenants.
+	Drops []func()
+}
+
+// Run follows the control log until ctx ends.
+func (v *View) Run(ctx context.Context, watchers Watchers) {
+	var toldMembers order.Position
+	var toldDrops int
+	tell := func() {
+		v.mu.RLock()
+		version, drops := v.machine.MembersVersion, len(v.machine.Dropped)
+		v.mu.RUnlock()
+		if version != toldMembers {
+			for _, watch := range watchers.Members {
+				watch(v.Members())
+			}
+		}
+		if drops != toldDrops {
+			for _, watch := range watchers.Drops {
+				watch()
+			}
+		}
+		toldMembers, toldDrops = version, drops
+	}
+	const minPause = 20 * time.Millisecond
+	for pause := minPause; ctx.Err() == nil; pause = min(2*pause, maxLoadPause) {
+		err := v.load(ctx)
+		if err == nil {
+			err = v.follow(ctx, tell)
+		}
+		if _, trimmed := errors.AsType[*log.GapError](err); trimmed {
+			pause = minPause
+		} else if ctx.Err() == nil && pause == maxLoadPause {
+			v.logger.Warn("cannot follow the control log", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause/2 + rand.N(pause/2)):
+		}
+	}
+}
+
+func (v *View) load(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	snapshot, pos, err := v.log.Inspect(ctx, order.Control, nil)
+	if err != nil {
+		return err
+	}
+	m := NewMachine()
+	if err := m.Restore(snapshot); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.machine, v.loaded = m, true
+	v.advance(pos)
+	return nil
+}
+
+func (v *View) advance(pos order.Position) {
+	v.position = pos
+	close(v.advanced)
+	v.advanced = make(chan struct{})
+}
+
+func (v *View) progress() (pos order.Position, loaded bool, advanced <-chan struct{}) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.position, v.loaded, v.advanced
+}
+
+// follow calls tell from its own goroutine, since the log's must not wait.
+func (v *View) follow(ctx context.Context, tell func()) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	pos, _, advanced := v.progress()
+	stop := v.log.Follow(order.Control, pos, func(page log.Page, err error) {
+		if err == nil {
+			err = v.apply(page)
+		}
+		if err != nil {
+			fail(err)
+		}
+	})
+	defer stop()
+	for {
+		tell()
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-advanced:
+			_, _, advanced = v.progress()
+		}
+	}
+}
+
+func (v *View) apply(page log.Page) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if page.After > v.position {
+		return fmt.Errorf("control log skipped from %d to %d", v.position, page.After)
+	}
+	for _, e := range page.Entries {
+		if e.Position <= v.position {
+			continue
+		}
+		if _, err := v.machine.Apply(e.Position, e.Time, e.Record); err != nil {
+			return err
+		}
+		v.position = e.Position
+	}
+	v.advance(max(v.position, page.Through))
+	return nil
+}
+
+// Ready returns nil once the view has been loaded. It stays ready while the log is down.
+func (v *View) Ready() error {
+	if _, loaded, _ := v.progress(); !loaded {
+		return errors.New("waiting for the control log")
+	}
+	return nil
+}
+
+// Sync returns once the view holds every change acknowledged before the call.
+func (v *View) Sync(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	committed, err := v.log.Committed(ctx, order.Control)
+	for err == nil {
+		pos, loaded, advanced := v.progress()
+		if loaded && pos >= committed {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case <-advanced:
+		}
+	}
+	return fault.New(fault.Unavailable, "cannot read the control log: %v", err)
+}
+
+// Grant is what a token allows. Scopes is read-only.
+type Grant struct {
+	Tenant Tenant
+	Scopes []Scope
+}
+
+// Authenticate finds a token's grant. A token that the view lacks may have been
+// made a moment ago, so it is called wrong only after a quorum has confirmed
+// that the view is current; without one the error is fault.Unavailable.
+func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
+	hash := hashToken(token)
+	if g, ok := v.grant(hash); ok {
+		return g, nil
+	}
+	if err := v.Sync(ctx); err != nil {
+		return Grant{}, fault.New(fault.Unavailable, "this node cannot verify the token now: try again")
+	}
+	if g, ok := v.grant(hash); ok {
+		return g, nil
+	}
+	return Grant{}, fault.New(fault.Unauthorized, "the token is unknown or was revoked")
+}
+
+func (v *View) grant(hash string) (Grant, bool) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	t, ok := v.machine.Tokens[hash]
+	return Grant{Tenant: v.machine.Tenants[t.Tenant], Scopes: t.Scopes}, ok
+}
+
+// Tenant finds a tenant by name.
+func (v *View) Tenant(name string) (Tenant, bool) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	t, ok := v.machine.Tenants[name]
+	return t, ok
+}
+
+// Tenants lists the tenants by name.
+func (v *View) Tenants() []Tenant {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(v.machine.Tenants), func(a, b Tenant) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Dropped reports whether a tenant is gone for good, so that its data may be
+// erased. A stale view errs towards false: an id that it has not seen is not dropped.
+func (v *View) Dropped(id shard.TenantID) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.machine.Dropped[id]
+}
+
+// Tokens lists a tenant's tokens, oldest first.
+func (v *View) Tokens(tenant string) []Token {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	tokens := v.machine.tokensOf(tenant)
+	slices.SortFunc(tokens, func(a, b Token) int { return cmp.Or(cmp.Compare(a.Created, b.Created), cmp.Compare(a.ID, b.ID)) })
+	return tokens
+}
+
+// Members lists every node that is or was a member: the founders in their
+// order, then the others by name.
+func (v *View) Members() []Member {
+	members, _ := v.members()
+	return members
+}
+
+func (v *View) members() ([]Member, order.Position) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	changed := maps.Clone(v.machine.Members)
+	members := make([]Member, 0, len(v.founders)+len(changed))
+	for _, f := range v.founders {
+		// A founder's address is the cluster file's to change.
+		members = append(members, Member{Member: f, Status: cmp.Or(changed[f.Name].Status, Active)})
+		delete(changed, f.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(changed)) {
+		members = append(members, changed[name])
+	}
+	return members, v.machine.MembersVersion
+}
