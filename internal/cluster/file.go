@@ -245,4 +245,4 @@ func (m Member) Validate() error {
 	return nil
 }
 
-func (r Role) servesPeers() bool { return r.Stores() || r == Query || r == Ingest }
+func (r Role) servesPeers() bool { return r.Stores() || r == Query }

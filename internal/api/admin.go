@@ -1,0 +1,156 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/fault"
+)
+
+// done is the reply of a call that has nothing more to say.
+type done struct{}
+
+type tenantReply struct {
+	Name   string         `json:"name"`
+	Limits control.Limits `json:"limits"`
+}
+
+func (s *server) routeAdminWrites() {
+	s.handleAdmin("PUT /v1/tenants/{tenant}", s.putTenant)
+	s.handleAdmin("DELETE /v1/tenants/{tenant}", func(r *http.Request) (any, error) {
+		return done{}, s.admin.DropTenant(r.Context(), r.PathValue("tenant"))
+	})
+	s.handleAdmin("POST /v1/tenants/{tenant}/tokens", s.createToken)
+	s.handleAdmin("DELETE /v1/tenants/{tenant}/tokens/{id}", func(r *http.Request) (any, error) {
+		return done{}, s.admin.RevokeToken(r.Context(), r.PathValue("tenant"), r.PathValue("id"))
+	})
+	s.handleAdmin("PUT /v1/cluster/nodes/{node}", s.addNode)
+	s.handleAdmin("POST /v1/cluster/nodes/{node}/drain", func(r *http.Request) (any, error) {
+		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Draining)
+	})
+	s.handleAdmin("DELETE /v1/cluster/nodes/{node}", func(r *http.Request) (any, error) {
+		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Removed)
+	})
+	s.handleAdmin("POST /v1/cluster/nodes/{node}/vouch", s.vouch)
+}
+
+func (s *server) routeAdminReads() {
+	s.handleAdmin("GET /v1/tenants", s.listTenants)
+	s.handleAdmin("GET /v1/tenants/{tenant}/tokens", s.listTokens)
+	s.handleAdmin("GET /v1/cluster", s.clusterStatus)
+}
+
+func (s *server) putTenant(r *http.Request) (any, error) {
+	var change control.LimitsChange
+	if err := readJSON(r, &change); err != nil {
+		return nil, err
+	}
+	t, err := s.admin.PutTenant(r.Context(), r.PathValue("tenant"), change)
+	return tenantReply{t.Name, t.Limits}, err
+}
+
+func (s *server) listTenants(r *http.Request) (any, error) {
+	if err := s.View.Sync(r.Context()); err != nil {
+		return nil, err
+	}
+	list := []tenantReply{}
+	for _, t := range s.View.Tenants() {
+		list = append(list, tenantReply{t.Name, t.Limits})
+	}
+	return map[string]any{"tenants": list}, nil
+}
+
+func (s *server) createToken(r *http.Request) (any, error) {
+	var body struct {
+		Scopes []control.Scope `json:"scopes"`
+	}
+	if err := readJSON(r, &body); err != nil {
+		return nil, err
+	}
+	id, token, err := s.admin.CreateToken(r.Context(), r.PathValue("tenant"), body.Scopes)
+	return map[string]any{"id": id, "token": token, "scopes": body.Scopes}, err
+}
+
+func (s *server) listTokens(r *http.Request) (any, error) {
+	if err := s.View.Sync(r.Context()); err != nil {
+		return nil, err
+	}
+	tenant := r.PathValue("tenant")
+	if _, ok := s.View.Tenant(tenant); !ok {
+		return nil, fault.New(fault.NotFound, "there is no tenant %.63q", tenant)
+	}
+	list := []any{}
+	for _, t := range s.View.Tokens(tenant) {
+		list = append(list, map[string]any{"id": t.ID, "scopes": t.Scopes, "created": t.Created.Std()})
+	}
+	return map[string]any{"tokens": list}, nil
+}
+
+func (s *server) addNode(r *http.Request) (any, error) {
+	var m cluster.Member
+	if err := readJSON(r, &m); err != nil {
+		return nil, err
+	}
+	m.Name = r.PathValue("node")
+	if m.Role == cluster.Blob && s.Cluster.BlobStore != "" {
+		return nil, fault.New(fault.Conflict, "a cluster with a blob_store has no blob nodes")
+	}
+	return m, s.admin.AddMember(r.Context(), m)
+}
+
+// vouch goes by the members that this node knows, since the control log may be
+// among those that wait for the operator's word.
+func (s *server) vouch(r *http.Request) (any, error) {
+	members := s.View.Members()
+	i := slices.IndexFunc(members, func(m control.Member) bool {
+		return m.Name == r.PathValue("node") && m.Role == cluster.Log && m.Status != control.Removed
+	})
+	if i < 0 {
+		return nil, fault.New(fault.NotFound, "there is no such log node")
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := callNode(ctx, http.MethodPost, members[i].Member, "/v1/node/vouch", s.Cluster.AdminToken); err != nil {
+		return nil, fault.New(fault.Unavailable, "%s: %v", members[i].Name, err)
+	}
+	return done{}, nil
+}
+
+type memberStatus struct {
+	control.Member
+	nodeStatus
+}
+
+// clusterStatus answers even while the control log is down, when it is needed most.
+func (s *server) clusterStatus(r *http.Request) (any, error) {
+	reply := struct {
+		Shards         int            `json:"shards"`
+		Replicas       int            `json:"replicas"`
+		ControlProblem string         `json:"control_problem,omitempty"`
+		Nodes          []memberStatus `json:"nodes"`
+	}{Shards: s.Cluster.Shards, Replicas: s.Cluster.Replicas}
+	if err := s.View.Sync(r.Context()); err != nil {
+		reply.ControlProblem = fault.From(err).Message
+	}
+	for _, m := range s.View.Members() {
+		if m.Status != control.Removed {
+			reply.Nodes = append(reply.Nodes, memberStatus{Member: m})
+		}
+	}
+	forEachNode(r.Context(), len(reply.Nodes), func(ctx context.Context, i int) {
+		n := &reply.Nodes[i]
+		body, err := callNode(ctx, http.MethodGet, n.Member.Member, "/v1/node", s.Cluster.AdminToken)
+		if err == nil {
+			err = json.Unmarshal(body, &n.nodeStatus)
+		}
+		if err != nil {
+			n.Problem = err.Error()
+		}
+	})
+	return reply, nil
+}

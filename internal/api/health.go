@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/fault"
+)
+
+const (
+	probeTimeout   = 2 * time.Second
+	probesAtOnce   = 64
+	probeIdleAfter = 10 * time.Second
+)
+
+type nodeStatus struct {
+	Ready   bool   `json:"ready"`
+	Problem string `json:"problem,omitempty"`
+	Detail  any    `json:"detail,omitempty"`
+}
+
+// routeNode adds the calls that every node answers about itself.
+func (s *server) routeNode() {
+	ok := map[string]string{"status": "ok"}
+	s.handle("GET /healthz", func(*http.Request) (any, error) { return ok, nil })
+	s.handle("GET /readyz", func(*http.Request) (any, error) { return ok, s.Ready() })
+	s.handleAdmin("GET /v1/node", func(*http.Request) (any, error) {
+		status := nodeStatus{Ready: true}
+		if err := s.Ready(); err != nil {
+			status = nodeStatus{Problem: fault.From(err).Message}
+		}
+		if s.Detail != nil {
+			status.Detail = s.Detail()
+		}
+		return status, nil
+	})
+	if s.Vouch != nil {
+		s.handleAdmin("POST /v1/node/vouch", func(r *http.Request) (any, error) {
+			s.log.Warn("an operator vouches for this node's disk")
+			return done{}, s.Vouch(r.Context())
+		})
+	}
+}
+
+// ErrNotReady means that a node answered, and said no.
+var ErrNotReady = errors.New("not ready")
+
+var nodeClient = &http.Client{Transport: &http.Transport{IdleConnTimeout: probeIdleAfter, DisableCompression: true}}
+
+// Probe returns nil if the node is ready.
+func Probe(ctx context.Context, m cluster.Member) error {
+	_, err := callNode(ctx, http.MethodGet, m, "/readyz", "")
+	return err
+}
+
+// ProbeAll returns what Probe says of each member.
+func ProbeAll(ctx context.Context, members []cluster.Member) []error {
+	errs := make([]error, len(members))
+	forEachNode(ctx, len(members), func(ctx context.Context, i int) { errs[i] = Probe(ctx, members[i]) })
+	return errs
+}
+
+func forEachNode(ctx context.Context, n int, ask func(ctx context.Context, i int)) {
+	var g errgroup.Group
+	g.SetLimit(probesAtOnce)
+	for i := range n {
+		g.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+			defer cancel()
+			ask(ctx, i)
+			return nil
+		})
+	}
+	_ = g.Wait() // none fails
+}
+
+func callNode(ctx context.Context, method string, m cluster.Member, path, token string) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, method, "http://"+m.HTTP+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	resp, err := nodeClient.Do(req)
+	if e, ok := errors.AsType[*url.Error](err); ok {
+		return nil, fmt.Errorf("no answer: %w", e.Err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := ReadSmall(resp.Body)
+	if err != nil || resp.StatusCode == http.StatusOK {
+		return body, err
+	}
+	var reply errorReply
+	if json.Unmarshal(body, &reply) != nil {
+		reply.Error.Message = resp.Status
+	}
+	return nil, fmt.Errorf("%w: %s", ErrNotReady, reply.Error.Message)
+}

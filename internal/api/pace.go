@@ -1,0 +1,177 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/fault"
+)
+
+// IdleTimeout is how long a connection may sit between requests.
+const IdleTimeout = 3 * time.Minute
+
+const (
+	headerTimeout  = 10 * time.Second
+	maxHeaderBytes = 32 << 10
+	// A client may keep a node waiting for patience in all, and earns that
+	// back by sending at minBytesPerSecond. No fixed timeout would suit both a
+	// 64 MiB body and a client that sends a byte now and then.
+	patience          = 15 * time.Second
+	minBytesPerSecond = 8 << 10
+	// Replies are written in pieces, each with its own deadline.
+	writePieceBytes = 128 << 10
+	// net/http discards this much of an unread body by itself.
+	smallBodyBytes = 256 << 10
+	drainTimeout   = 5 * time.Second
+	maxDrainBytes  = 256 << 20
+)
+
+// NewHTTPServer returns a server on which no client can hold a connection by being slow.
+func NewHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w)}
+			if r.ContentLength != 0 {
+				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience}
+				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
+				r = r.WithContext(r.Context()) // net/http needs its own request's Body as it was
+				r.Body = x.body
+			}
+			h.ServeHTTP(x, r)
+			x.finish()
+		}),
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       IdleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+}
+
+// exchange is one request's ResponseWriter. Setting a deadline fails only on a
+// connection that is closed, which the next read or write reports.
+type exchange struct {
+	http.ResponseWriter
+	control     *http.ResponseController
+	body        *pacedBody
+	bodyIsLarge bool
+	status      int
+	mustDrain   bool
+}
+
+func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
+
+func (x *exchange) WriteHeader(status int) {
+	if status >= http.StatusOK {
+		x.status = status
+		if x.body != nil && x.body.stop() != io.EOF {
+			_ = x.control.SetReadDeadline(time.Now().Add(drainTimeout))
+			if x.mustDrain = x.bodyIsLarge; x.mustDrain || x.body.failure() != nil {
+				x.Header().Set("Connection", "close")
+			}
+		}
+	}
+	x.ResponseWriter.WriteHeader(status)
+}
+
+func (x *exchange) Write(p []byte) (written int, err error) {
+	if x.status == 0 {
+		x.WriteHeader(http.StatusOK)
+	}
+	for written < len(p) && err == nil {
+		_ = x.control.SetWriteDeadline(time.Now().Add(patience))
+		var n int
+		n, err = x.ResponseWriter.Write(p[written:min(written+writePieceBytes, len(p))])
+		written += n
+	}
+	return written, err
+}
+
+// finish lets a client that was refused early send the rest of its body. Many
+// read nothing until then, and would see a reset instead of the reason.
+func (x *exchange) finish() {
+	if x.mustDrain && x.body.failure() == nil && x.control.Flush() == nil {
+		_, _ = io.CopyN(io.Discard, x.body.src, maxDrainBytes) // the connection closes either way
+	}
+}
+
+// pacedBody counts only the time spent waiting for the client, not the time
+// that the node takes between reads.
+type pacedBody struct {
+	src       io.Reader
+	control   *http.ResponseController
+	allowance time.Duration
+
+	// A proxy's transport reads from a goroutine of its own.
+	mu  sync.Mutex
+	end error
+}
+
+var errReplied = errors.New("the request was answered already")
+
+func (b *pacedBody) Read(p []byte) (int, error) {
+	began := time.Now()
+	b.mu.Lock()
+	end := b.end
+	if end == nil {
+		_ = b.control.SetReadDeadline(began.Add(b.allowance))
+	}
+	b.mu.Unlock()
+	if end != nil {
+		return 0, end
+	}
+	n, err := b.src.Read(p)
+	b.allowance = min(patience, b.allowance-time.Since(began)+time.Duration(n)*time.Second/minBytesPerSecond)
+	switch {
+	case err == nil:
+		return n, nil
+	case err == io.EOF: // net/http has lifted the deadline
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		err = fault.New(fault.RequestTimeout, "the body came too slowly: send at least %d bytes a second", minBytesPerSecond)
+	default:
+		err = fault.New(fault.RequestTimeout, "the body did not arrive whole: %v", err)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.end == nil {
+		b.end = err
+	}
+	return n, b.end
+}
+
+// interrupt fails every read, also one that is waiting.
+func (b *pacedBody) interrupt() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.end == nil {
+		b.end = fault.New(fault.OverLimit, "the body came too slowly for a busy node: send it again, or in smaller batches")
+		_ = b.control.SetReadDeadline(time.Now())
+	}
+}
+
+// Close leaves the rest of the body to finish and to net/http.
+func (b *pacedBody) Close() error { return nil }
+
+// stop refuses further reads, and returns what ended the body.
+func (b *pacedBody) stop() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.end == nil {
+		b.end = errReplied
+	}
+	return b.end
+}
+
+// failure is why the body could not be read, if the client is to blame.
+func (b *pacedBody) failure() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.end == io.EOF || b.end == errReplied {
+		return nil
+	}
+	return b.end
+}

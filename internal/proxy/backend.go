@@ -1,0 +1,135 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+)
+
+const (
+	probeEvery = 250 * time.Millisecond
+	// Idle, healthy nodes take turns at being probed, so that the cost does not
+	// grow with their number.
+	idleProbesPerRound = 2
+	// A node that is silent for suspectAfter gets no new calls, and after
+	// abandonAfter those that wait on it are given up.
+	suspectAfter = 500 * time.Millisecond
+	abandonAfter = 3 * time.Second
+)
+
+var errSilent = errors.New("the node has stopped answering")
+
+// health ranks nodes: lower is better. Even a silent one is tried if no other is left.
+type health int32
+
+const (
+	ready health = iota
+	notReady
+	silent
+)
+
+type backend struct {
+	member   cluster.Member
+	health   atomic.Int32
+	inFlight atomic.Int32
+	probing  atomic.Bool
+
+	mu sync.Mutex
+	// calls ends when the node is given up on, and is then replaced.
+	calls   context.Context
+	abandon context.CancelFunc
+}
+
+func newBackend(m cluster.Member) *backend {
+	b := &backend{member: m}
+	b.calls, b.abandon = context.WithCancel(context.Background())
+	return b
+}
+
+func (b *backend) set(h health) { b.health.Store(int32(h)) }
+
+func (b *backend) send(t http.RoundTripper, r *http.Request) (*http.Response, error) {
+	b.mu.Lock()
+	calls := b.calls
+	b.mu.Unlock()
+	ctx, cancel := context.WithCancelCause(r.Context())
+	stop := context.AfterFunc(calls, func() { cancel(errSilent) })
+	// The reply's body is read after this returns, so let go only when the client's call ends.
+	context.AfterFunc(r.Context(), func() { stop() })
+
+	b.inFlight.Add(1)
+	defer b.inFlight.Add(-1)
+	reply, err := t.RoundTrip(r.WithContext(ctx))
+	if neverConnected(err) && r.Context().Err() == nil {
+		b.set(silent)
+	}
+	return reply, err
+}
+
+func (b *backend) probe(ctx context.Context) {
+	defer b.probing.Store(false)
+	suspect := time.AfterFunc(suspectAfter, func() { b.set(silent) })
+	probeCtx, cancel := context.WithTimeout(ctx, abandonAfter)
+	defer cancel()
+	err := api.Probe(probeCtx, b.member)
+	suspect.Stop()
+	switch {
+	case err == nil:
+		b.set(ready)
+	case errors.Is(err, api.ErrNotReady):
+		b.set(notReady)
+	default:
+		b.set(silent)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.abandon()
+		b.calls, b.abandon = context.WithCancel(context.Background())
+	}
+}
+
+// pool is the nodes of one role.
+type pool struct{ backends []*backend }
+
+// pick returns the less busy of two random ready nodes, or else the healthiest
+// that is left. It returns nil once all have been tried.
+func (p *pool) pick(tried []*backend) *backend {
+	if len(p.backends) == 0 {
+		return nil
+	}
+	var best *backend
+	start, candidates := rand.N(len(p.backends)), 0
+	for i := 0; i < len(p.backends) && candidates < 2; i++ {
+		b := p.backends[(start+i)%len(p.backends)]
+		if slices.Contains(tried, b) {
+			continue
+		}
+		h := b.health.Load()
+		if health(h) == ready {
+			candidates++
+		}
+		if best == nil || h < best.health.Load() || h == best.health.Load() && b.inFlight.Load() < best.inFlight.Load() {
+			best = b
+		}
+	}
+	return best
+}
+
+func (p *pool) probeSome(ctx context.Context, round int) {
+	turns := (len(p.backends) + idleProbesPerRound - 1) / idleProbesPerRound
+	for i, b := range p.backends {
+		due := i%turns == round%turns || b.inFlight.Load() > 0 || health(b.health.Load()) != ready
+		if due && b.probing.CompareAndSwap(false, true) {
+			go b.probe(ctx)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package proxy
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func serve(t testing.TB, h http.Handler) string {
+	s := httptest.NewUnstartedServer(nil)
+	s.Config = api.NewHTTPServer(h, quiet)
+	s.Start()
+	t.Cleanup(s.Close)
+	return s.Listener.Addr().String()
+}
+
+// front returns the URL of a proxy whose every backend has both roles.
+func front(t testing.TB, watch bool, addrs ...string) string {
+	var members []cluster.Member
+	for _, addr := range addrs {
+		members = append(members, cluster.Member{Role: cluster.Ingest, HTTP: addr}, cluster.Member{Role: cluster.Query, HTTP: addr})
+	}
+	p := New(members, quiet)
+	if watch {
+		go p.Watch(t.Context())
+	}
+	return "http://" + serve(t, p)
+}
+
+func post(t testing.TB, url string, body []byte) (int, string) {
+	resp, err := http.Post(url, "text/plain", bytes.NewReader(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(resp.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return resp.StatusCode, string(reply)
+}
+
+var echo = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	w.Write(body)
+})
+
+const writePath = "/v1/datasets/d/events"
+
+func TestWritesPassOverADeadNode(t *testing.T) {
+	url, body := front(t, false, "127.0.0.1:1", serve(t, echo)), strings.Repeat("event\n", 100_000)
+	for range 30 {
+		if status, reply := post(t, url+writePath, []byte(body)); status != 200 || reply != body {
+			t.Fatalf("got %d and %d bytes", status, len(reply))
+		}
+	}
+}
+
+func TestOnlyReadsAreResentAfterALostReply(t *testing.T) {
+	var calls atomic.Int32
+	h := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+		echo(w, r)
+	})
+	url := front(t, false, serve(t, h), serve(t, h))
+	if status, _ := post(t, url+writePath, []byte("x")); status != 503 || calls.Load() != 1 {
+		t.Errorf("a write got %d after %d tries", status, calls.Load())
+	}
+	calls.Store(0)
+	if status, reply := post(t, url+"/v1/query", []byte("x")); status != 200 || reply != "x" {
+		t.Errorf("a read got %d %q", status, reply)
+	}
+}
+
+func TestReadsLeaveAPausedNode(t *testing.T) {
+	var stuck atomic.Int32
+	paused := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/query" {
+			stuck.Add(1)
+		}
+		<-t.Context().Done()
+	}))
+	url := front(t, true, paused, serve(t, echo))
+	for range 100 {
+		if status, reply := post(t, url+"/v1/query", []byte("x")); status != 200 || reply != "x" {
+			t.Fatalf("got %d %q", status, reply)
+		}
+	}
+	if stuck.Load() > 1 {
+		t.Errorf("%d reads went to the paused node", stuck.Load())
+	}
+}
+
+func TestEarlyRefusalReachesAClientThatIsStillSending(t *testing.T) {
+	url := front(t, false, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "0")
+		w.WriteHeader(413)
+	})))
+	for _, size := range []int{10, 200 << 10, 20 << 20} {
+		for range 5 {
+			if status, reply := post(t, url+writePath, make([]byte, size)); status != 413 {
+				t.Fatalf("%d bytes: got %d %s", size, status, reply)
+			}
+		}
+	}
+}
+
+// The difference between the two is what the proxy costs.
+func BenchmarkBatch(b *testing.B) {
+	sink := serve(b, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }))
+	body := make([]byte, 64<<10)
+	for name, url := range map[string]string{"direct": "http://" + sink, "proxied": front(b, true, sink)} {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(int64(len(body)))
+			for b.Loop() {
+				post(b, url+writePath, body)
+			}
+		})
+	}
+}

@@ -1,0 +1,82 @@
+// Package harness runs real clusters for black-box tests. It knows only the
+// binary and the public contract. A package that uses it needs
+//
+//	func TestMain(m *testing.M) { harness.Main(m) }
+//
+// Under -race the nodes are built with the race detector too, and a race or a
+// panic in any of them fails the test.
+package harness
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+var (
+	binDir   string
+	buildsMu sync.Mutex
+	builds   = map[string]func() (string, error){}
+)
+
+// Main runs a package's tests, and removes what was built for them.
+func Main(m *testing.M) {
+	var err error
+	if binDir, err = os.MkdirTemp("", "shardlog-bin-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	code := m.Run()
+	os.RemoveAll(binDir)
+	os.Exit(code)
+}
+
+// Binary builds shardlog with the build tags, once per process, and returns its
+// path. Without tags, SHARDLOG_BINARY names one to use instead.
+func Binary(t testing.TB, tags ...string) string {
+	t.Helper()
+	if path := os.Getenv("SHARDLOG_BINARY"); path != "" && len(tags) == 0 {
+		return path
+	}
+	if binDir == "" {
+		t.Fatal("this package's TestMain must call harness.Main")
+	}
+	key := strings.Join(tags, ",")
+	buildsMu.Lock()
+	if builds[key] == nil {
+		builds[key] = sync.OnceValues(func() (string, error) { return build(key) })
+	}
+	once := builds[key]
+	buildsMu.Unlock()
+	path, err := once()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func build(tags string) (string, error) {
+	path := filepath.Join(binDir, cmp.Or(tags, "plain"), "shardlog")
+	args := []string{"build", "-buildvcs=false", "-o", path, "-tags", tags}
+	if Race() {
+		args = append(args, "-race")
+	}
+	out, err := exec.Command("go", append(args, "github.com/lanternwatch/shardlog/cmd/shardlog")...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("build shardlog: %w\n%s", err, out)
+	}
+	return path, nil
+}
+
+// Race reports whether the tests, and so the nodes, run under the race detector.
+func Race() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
