@@ -13,8 +13,9 @@ const MaxObjectBytes = 256 << 20
 // ToEnd as a length reads the rest of the object.
 const ToEnd = -1
 
-// Store holds immutable objects. A name is never used for other bytes, even
-// after it was deleted.
+// Store holds immutable objects. A name is never used for other bytes, and is
+// dead once deleted: a later Put of it may fail or be undone, and after a fault
+// the old object may come back until it is deleted again.
 type Store interface {
 	// Put returns once the object is durable, and is safe to repeat. It may go
 	// on reading data after it returns, so the caller must not change it.
@@ -31,14 +32,26 @@ type Store interface {
 // Listing is one page of names.
 type Listing struct {
 	Names []string
-	// More is set if names may follow the last one.
+	// More is set if names may follow the last one, even on a short page.
 	More bool
 	// Incomplete is set if objects in this range may have been left out.
 	Incomplete bool
 }
 
+// Member is one node of our own blob service.
+type Member struct {
+	Name string
+	// Host is the failure domain: no two copies of an object share one.
+	Host string
+	// Addr is where the node answers calls.
+	Addr string
+	// Draining nodes still serve, while they hand their copies to the others.
+	Draining bool
+}
+
 var (
-	// ErrNotFound means that every holder was asked and none has the object.
+	// ErrNotFound means that the object is not there, on the word of enough
+	// nodes that one of them would have it.
 	ErrNotFound = errors.New("blob not found")
 	// ErrUnavailable means that too few nodes answered. Try again later.
 	ErrUnavailable = errors.New("blob service unavailable")

@@ -1,0 +1,193 @@
+package blobclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+)
+
+const (
+	// deleteStandIns is how many nodes past its homes hear of an object's delete.
+	// They are where strays usually are; any others learn of it from the homes.
+	deleteStandIns = 2
+	deleteTimeout  = 30 * time.Second
+)
+
+// gather sends each node its request and hands the answers to record, on the
+// caller's goroutine. Once settled says that the answers so far will do, the
+// remaining nodes get only a little longer, and none if they seem to be down.
+func (c *Client) gather(ctx context.Context, v *view, method string, requests map[placement.Node][]byte,
+	record func(placement.Node, []byte, error), settled func() bool) {
+	type answer struct {
+		node  placement.Node
+		reply []byte
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, waiting := make(chan answer, len(requests)), make([]placement.Node, 0, len(requests))
+	for n, req := range requests {
+		waiting = append(waiting, n)
+		go func() {
+			reply, err := c.call(ctx, v.nodes[n].addr, method, req)
+			answers <- answer{n, reply, err}
+		}()
+	}
+	alive := func(n placement.Node) bool { return !c.pool.Suspect(v.nodes[n].addr) }
+	for lastCall := (<-chan time.Time)(nil); len(waiting) > 0; {
+		select {
+		case <-lastCall:
+			return
+		case a := <-answers:
+			waiting = slices.DeleteFunc(waiting, func(n placement.Node) bool { return n == a.node })
+			record(a.node, a.reply, a.err)
+		}
+		if lastCall == nil && settled() {
+			lastCall = time.After(patience)
+		}
+		if lastCall != nil && !slices.ContainsFunc(waiting, alive) {
+			return
+		}
+	}
+}
+
+// List implements blob.Store, by merging a page from every node.
+func (c *Client) List(parent context.Context, prefix, after string, limit int) (blob.Listing, error) {
+	if err := blob.CheckLimit(limit); err != nil {
+		return blob.Listing{}, err
+	}
+	v := c.view.Load()
+	// Twice a node's fair share nearly always fills the page.
+	share := 2*min(limit, 1<<20)*v.Replicas/len(v.nodes) + 16
+	req := protocol.List{Prefix: prefix, After: after, Limit: min(limit, share, protocol.MaxNames)}.Encode()
+	requests := map[placement.Node][]byte{}
+	for n := range v.nodes {
+		requests[placement.Node(n)] = req
+	}
+
+	var pages []protocol.ListReply
+	var errs []error
+	doubtful := len(v.nodes)
+	complete := func() bool { return doubtful < v.Majority() }
+	ctx, cancel := context.WithTimeout(parent, protocol.SearchTimeout)
+	defer cancel()
+	began := time.Now()
+	c.gather(ctx, v, protocol.MethodList, requests, func(_ placement.Node, b []byte, err error) {
+		var page protocol.ListReply
+		if err == nil {
+			page, err = protocol.DecodeListReply(b)
+		}
+		if err != nil {
+			errs = append(errs, err)
+			return
+		}
+		if pages = append(pages, page); v.believes(page.Standing) && time.Since(began) < protocol.SearchTimeout {
+			doubtful--
+		}
+	}, func() bool { return len(v.nodes)-len(pages) < v.Majority() })
+	if err := parent.Err(); err != nil {
+		return blob.Listing{}, err
+	}
+	if len(pages) == 0 {
+		return blob.Listing{}, unavailable("list "+prefix, errs)
+	}
+	listing := merge(pages, limit)
+	listing.Incomplete = !complete()
+	return listing, nil
+}
+
+// merge stops where the first page that has more to come does, since that node
+// may have any name past its last.
+func merge(pages []protocol.ListReply, limit int) (listing blob.Listing) {
+	for _, page := range pages {
+		listing.Names = append(listing.Names, page.Names...)
+	}
+	slices.Sort(listing.Names)
+	listing.Names = slices.Compact(listing.Names)
+	end := min(len(listing.Names), limit)
+	for _, page := range pages {
+		if page.More {
+			last, _ := slices.BinarySearch(listing.Names, page.Names[len(page.Names)-1])
+			end, listing.More = min(end, last+1), true
+		}
+	}
+	listing.Names, listing.More = listing.Names[:end], listing.More || end < len(listing.Names)
+	return listing
+}
+
+// Delete implements blob.Store. It succeeds once a majority of nodes know of
+// each delete. They tell a node that missed it when it offers them the object.
+func (c *Client) Delete(ctx context.Context, names []string) error {
+	if err := blob.CheckNames(names); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(names, protocol.MaxNames) {
+		if err := c.deleteBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) deleteBatch(parent context.Context, names []string) error {
+	v := c.view.Load()
+	targets, byNode := map[placement.Group][]placement.Node{}, map[placement.Node]protocol.Names{}
+	for _, name := range names {
+		g := placement.GroupOf(name)
+		if targets[g] == nil {
+			targets[g] = v.deleteTargets(g)
+		}
+		for _, n := range targets[g] {
+			byNode[n] = append(byNode[n], name)
+		}
+	}
+	requests := map[placement.Node][]byte{}
+	for n, names := range byNode {
+		requests[n] = names.Encode()
+	}
+
+	told := make([]bool, len(v.nodes))
+	var errs []error
+	enough := func() bool {
+		for _, nodes := range targets {
+			count := 0
+			for _, n := range nodes {
+				if told[n] {
+					count++
+				}
+			}
+			if count < v.Majority() {
+				return false
+			}
+		}
+		return true
+	}
+	ctx, cancel := context.WithTimeout(parent, deleteTimeout)
+	defer cancel()
+	c.gather(ctx, v, protocol.MethodDelete, requests, func(n placement.Node, _ []byte, err error) {
+		if told[n] = err == nil; err != nil {
+			errs = append(errs, err)
+		}
+	}, enough)
+	if enough() {
+		return nil
+	}
+	if err := parent.Err(); err != nil {
+		return err
+	}
+	return unavailable("delete", errs)
+}
+
+func (v *view) deleteTargets(g placement.Group) []placement.Node {
+	targets := slices.Clone(v.Homes(g))
+	for range deleteStandIns {
+		if n, ok := v.StandIn(g, nil, func(n placement.Node) bool { return slices.Contains(targets, n) }); ok {
+			targets = append(targets, n)
+		}
+	}
+	return targets
+}

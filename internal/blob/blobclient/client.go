@@ -1,0 +1,120 @@
+// Package blobclient is the blob.Store over our own blob nodes. It does the
+// replicating: it sends each copy to its node and counts the answers.
+package blobclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+// Config describes the service to a client.
+type Config struct {
+	RPC rpc.Config
+	// Members is the founding list, good until SetMembers.
+	Members  []blob.Member
+	Replicas int
+}
+
+// Client is safe for concurrent use, and one is enough for a process. It does
+// not retry what the whole service could not do.
+type Client struct {
+	pool   *rpc.Pool
+	logger *slog.Logger
+	view   atomic.Pointer[view]
+	viewMu sync.Mutex
+
+	hedges, abandoned prometheus.Counter
+}
+
+var _ blob.Store = (*Client)(nil)
+
+// view is a member list and what the client has seen of each node.
+type view struct {
+	*placement.Map
+	nodes []*node
+}
+
+type node struct {
+	addr string
+	// slowUntil is set when another node answered a read that this one was sitting on.
+	slowUntil atomic.Int64 // Unix nanoseconds
+	// lateBytes is the data of finished puts that this node has yet to answer.
+	lateBytes atomic.Int64
+}
+
+// New returns a client that must be closed. It dials only when it has a call to
+// make. The registerer may be nil.
+func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Client, error) {
+	if err := placement.Check(cfg.Members, cfg.Replicas); err != nil {
+		return nil, err
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "shardlog_blob_client_" + name, Help: help})
+	}
+	c := &Client{
+		pool: rpc.NewPool(cfg.RPC), logger: logger,
+		hedges:    counter("hedged_reads_total", "Reads sent to another node because the first was slow."),
+		abandoned: counter("abandoned_copies_total", "Copies left to repair because their node was too far behind."),
+	}
+	c.view.Store(newView(placement.New(cfg.Members, cfg.Replicas), nil))
+	return c, nil
+}
+
+func newView(m *placement.Map, old []*node) *view {
+	known := map[string]*node{}
+	for _, n := range old {
+		known[n.addr] = n
+	}
+	v := &view{Map: m}
+	for _, member := range m.Members {
+		if known[member.Addr] == nil {
+			known[member.Addr] = &node{addr: member.Addr}
+		}
+		v.nodes = append(v.nodes, known[member.Addr])
+	}
+	return v
+}
+
+// SetMembers replaces the list of blob nodes.
+func (c *Client) SetMembers(members []blob.Member) {
+	c.viewMu.Lock()
+	defer c.viewMu.Unlock()
+	old := c.view.Load()
+	c.view.Store(newView(old.With(members), old.nodes))
+}
+
+// Close fails the calls under way. Copies that were still on their way are left
+// to repair.
+func (c *Client) Close() { c.pool.Close() }
+
+func (c *Client) call(ctx context.Context, addr, method string, req ...[]byte) ([]byte, error) {
+	reply, err := c.pool.Call(ctx, addr, method, req...)
+	return reply, protocol.FromWire(err)
+}
+
+// believes reports whether a node's lack of an object is evidence. If its member
+// list is not ours, there may be nodes that we never asked.
+func (v *view) believes(s protocol.Standing) bool { return s.Sure && s.Members == v.Fingerprint }
+
+// patience is how long to wait for the last few nodes once the others have
+// settled the answer.
+const patience = 200 * time.Millisecond
+
+// unavailable keeps the nodes' errors as text only: what one node said must not
+// pass for what the service says.
+func unavailable(what string, causes []error) error {
+	return fmt.Errorf("%w: %s: %v", blob.ErrUnavailable, what, errors.Join(causes[:min(len(causes), 5)]...))
+}

@@ -1,0 +1,216 @@
+package blobclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+)
+
+const (
+	// A read goes to a second node after hedgeAfter, plus the time that its
+	// bytes would take at hedgeBytesPerSecond.
+	hedgeAfter          = 20 * time.Millisecond
+	hedgeBytesPerSecond = 50 << 20
+	// slowFor is how long a node that lost to a hedge is asked last.
+	slowFor = time.Second
+	// readTimeout ends a read from nodes whose processes live but whose disks hang.
+	readTimeout = 2 * time.Minute
+)
+
+// Get implements blob.Store. It asks the object's homes one by one, hedging
+// against a slow one, and if none has it, every other node.
+func (c *Client) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if err := blob.CheckName(name); err != nil {
+		return nil, err
+	}
+	if _, err := blob.RangeEnd(blob.MaxObjectBytes, offset, length); err != nil {
+		return nil, err
+	}
+	reply, err := c.find(ctx, protocol.Get{Name: name, Offset: offset, Length: length})
+	if err == nil && reply.Outcome == protocol.SizeOnly {
+		length = reply.Size - offset
+		reply, err = c.find(ctx, protocol.Get{Name: name, Offset: offset, Length: length})
+	}
+	if err != nil {
+		return nil, err
+	}
+	if length == blob.ToEnd {
+		length = reply.Size - offset
+	}
+	data := reply.Span.Data[offset-reply.Span.Start:][:length:length]
+	if len(data) < len(reply.Span.Data)*7/8 { // a cache would hold the slack too
+		data = bytes.Clone(data)
+	}
+	return data, nil
+}
+
+// search is one hunt for a range of one object.
+type search struct {
+	client  *Client
+	view    *view
+	request protocol.Get
+	answers chan answer
+	began   time.Time
+
+	homes    []*node // in the order in which they are asked
+	asked    map[string]bool
+	waiting  map[string]bool
+	referred []string
+	// doubtful counts the answers that don't rule out a copy on that node.
+	doubtful, damaged int
+	errs              []error
+}
+
+type answer struct {
+	addr  string
+	reply protocol.GetReply
+	err   error
+}
+
+func (c *Client) find(parent context.Context, request protocol.Get) (protocol.GetReply, error) {
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	s := &search{
+		client: c, view: c.view.Load(), request: request, answers: make(chan answer), began: time.Now(),
+		asked: map[string]bool{}, waiting: map[string]bool{},
+	}
+	s.orderHomes()
+	hedge := hedgeAfter + time.Duration(max(request.Length, 0))*time.Second/hedgeBytesPerSecond
+	timer := time.NewTimer(hedge)
+	defer timer.Stop()
+	for s.askNext(ctx); len(s.waiting) > 0; {
+		select {
+		case <-ctx.Done():
+			return protocol.GetReply{}, ctx.Err()
+		case <-timer.C:
+			if s.askNext(ctx) {
+				c.hedges.Inc()
+			} else if s.absent() || time.Since(s.began) > readTimeout {
+				return protocol.GetReply{}, s.failure()
+			}
+			hedge = min(2*hedge, protocol.SearchTimeout/4)
+		case a := <-s.answers:
+			if s.record(a) {
+				return a.reply, a.err
+			}
+			s.askNext(ctx)
+		}
+		timer.Reset(hedge)
+	}
+	if err := ctx.Err(); err != nil {
+		return protocol.GetReply{}, err
+	}
+	return protocol.GetReply{}, s.failure()
+}
+
+// orderHomes spreads objects over their homes, but sends all readers of one
+// object to the same node, whose page cache then serves them.
+func (s *search) orderHomes() {
+	group := placement.GroupOf(s.request.Name)
+	homes := s.view.Homes(group)
+	var shunned []*node
+	for i := range homes {
+		n := s.view.nodes[homes[(i+int(group))%len(homes)]]
+		if n.slowUntil.Load() > s.began.UnixNano() || s.client.pool.Suspect(n.addr) {
+			shunned = append(shunned, n)
+		} else {
+			s.homes = append(s.homes, n)
+		}
+	}
+	s.homes = append(s.homes, shunned...)
+}
+
+// askNext asks one more home or, when those are used up, everyone else. It
+// reports whether there was anyone left to ask.
+func (s *search) askNext(ctx context.Context) bool {
+	before := len(s.asked)
+	if before < len(s.homes) {
+		s.ask(ctx, s.homes[before].addr)
+		return true
+	}
+	if len(s.waiting) >= s.view.Majority() && before == len(s.homes) {
+		return false // the homes are only slow, and one of them should have it
+	}
+	for _, n := range s.view.nodes {
+		s.ask(ctx, n.addr)
+	}
+	for _, addr := range s.referred {
+		s.ask(ctx, addr)
+	}
+	s.referred = nil
+	return len(s.asked) > before
+}
+
+func (s *search) ask(ctx context.Context, addr string) {
+	if s.asked[addr] {
+		return
+	}
+	s.asked[addr], s.waiting[addr] = true, true
+	go func() {
+		a := answer{addr: addr}
+		var b []byte
+		if b, a.err = s.client.call(ctx, addr, protocol.MethodGet, s.request.Encode()); a.err == nil {
+			a.reply, a.err = protocol.DecodeGetReply(b, s.request)
+		}
+		select {
+		case s.answers <- a:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// record reports whether the answer ends the search.
+func (s *search) record(a answer) bool {
+	delete(s.waiting, a.addr)
+	switch {
+	case errors.Is(a.err, blob.ErrInvalid):
+		return true
+	case errors.Is(a.err, blob.ErrDamaged):
+		s.damaged++
+		fallthrough
+	case a.err != nil:
+		s.doubtful++
+		s.errs = append(s.errs, a.err)
+	case a.reply.Outcome != protocol.Absent:
+		for _, n := range s.homes {
+			if n.addr == a.addr {
+				break
+			}
+			if s.waiting[n.addr] {
+				n.slowUntil.Store(time.Now().Add(slowFor).UnixNano())
+			}
+		}
+		return true
+	default:
+		s.referred = slices.Concat(s.referred, a.reply.Holders)
+		if !s.view.believes(a.reply.Standing) {
+			s.doubtful++
+			s.errs = append(s.errs, fmt.Errorf("%s lacks it, but is catching up", a.addr))
+		}
+	}
+	return false
+}
+
+// absent reports whether the object is proved not to exist: it would have a
+// majority of its copies somewhere, and too few nodes are left to hide them.
+func (s *search) absent() bool {
+	return len(s.asked) >= len(s.view.nodes) && s.damaged == 0 &&
+		s.doubtful+len(s.waiting) < s.view.Majority() && time.Since(s.began) < protocol.SearchTimeout
+}
+
+func (s *search) failure() error {
+	switch {
+	case s.absent():
+		return fmt.Errorf("%w: %s", blob.ErrNotFound, s.request.Name)
+	case s.damaged > 0 && s.damaged == s.doubtful && len(s.waiting) == 0:
+		return fmt.Errorf("%w: every copy of %s", blob.ErrDamaged, s.request.Name)
+	}
+	return unavailable("get "+s.request.Name, s.errs)
+}

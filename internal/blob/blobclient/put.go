@@ -1,0 +1,209 @@
+package blobclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+)
+
+const (
+	// maxLateBytes bounds the memory that one slow node can make us hold for
+	// puts that have returned. Past it, their copies are left to repair.
+	maxLateBytes = 128 << 20
+	// lateOverheadBytes is about what a waiting call costs beside its data.
+	lateOverheadBytes = 16 << 10
+	// copyTimeout ends a call to a node whose process lives but whose disk hangs.
+	copyTimeout = 2 * time.Minute
+)
+
+// Put implements blob.Store. It returns once a majority of copies are fsynced,
+// and goes on sending the rest.
+func (c *Client) Put(ctx context.Context, name string, data []byte) error {
+	if err := blob.CheckPut(name, data); err != nil {
+		return err
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	object := checksum.Seal(name, data)
+	p := &put{client: c, view: c.view.Load(), name: name, group: placement.GroupOf(name)}
+	p.request = protocol.Put{Name: name, Object: object}.Encode()
+	p.cost = int64(len(data)) + lateOverheadBytes
+	p.answers = make(chan *attempt, 2*p.view.Replicas)
+	for _, n := range p.targets() {
+		p.send(n)
+	}
+	for p.waiting > 0 && !p.durable() {
+		select {
+		case a := <-p.answers:
+			p.record(a)
+		case <-ctx.Done():
+			p.leave(false)
+			return ctx.Err()
+		}
+	}
+	if p.durable() {
+		p.leave(true)
+		return nil
+	}
+	if p.conflicts >= p.view.Majority() {
+		p.retract(ctx, object.Sum())
+	}
+	return p.failure()
+}
+
+// put is one call of Put.
+type put struct {
+	client  *Client
+	view    *view
+	name    string
+	group   placement.Group
+	request [][]byte
+	cost    int64
+	answers chan *attempt // has room for every attempt
+
+	attempts                                     []*attempt
+	waiting, waitingHomes                        int
+	stored, storedAtHome, conflicts, refusedFull int
+	errs                                         []error
+}
+
+// attempt is one copy on its way to one node.
+type attempt struct {
+	node     placement.Node
+	cancel   context.CancelFunc
+	err      error
+	recorded bool
+	// claimed is set by whichever comes first: the node's answer, or Put
+	// returning and charging the node for the wait.
+	claimed atomic.Bool
+}
+
+func (p *put) suspect(n placement.Node) bool { return p.client.pool.Suspect(p.view.nodes[n].addr) }
+
+func (p *put) isHome(n placement.Node) bool { return slices.Contains(p.view.Homes(p.group), n) }
+
+// targets passes over homes that seem to be down, if others can stand in.
+func (p *put) targets() []placement.Node {
+	if chosen := p.view.Choose(p.group, p.suspect); len(chosen) == p.view.Replicas {
+		return chosen
+	}
+	return p.view.Homes(p.group)
+}
+
+func (p *put) send(n placement.Node) {
+	ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
+	a, node := &attempt{node: n, cancel: cancel}, p.view.nodes[n]
+	p.attempts = append(p.attempts, a)
+	if p.waiting++; p.isHome(n) {
+		p.waitingHomes++
+	}
+	go func() {
+		defer cancel()
+		_, a.err = p.client.call(ctx, node.addr, protocol.MethodPut, p.request...)
+		if a.claimed.Swap(true) {
+			node.lateBytes.Add(-p.cost)
+		}
+		p.answers <- a
+	}()
+}
+
+func (p *put) record(a *attempt) {
+	a.recorded = true
+	home := p.isHome(a.node)
+	if p.waiting--; home {
+		p.waitingHomes--
+	}
+	switch {
+	case a.err == nil:
+		if p.stored++; home {
+			p.storedAtHome++
+		}
+		return
+	case errors.Is(a.err, blob.ErrConflict):
+		p.conflicts++
+	case errors.Is(a.err, blob.ErrFull):
+		p.refusedFull++
+	}
+	p.errs = append(p.errs, fmt.Errorf("%s: %w", p.view.Members[a.node].Name, a.err))
+	if p.conflicts == 0 && len(p.attempts) < cap(p.answers) {
+		p.tryAnother()
+	}
+}
+
+// tryAnother replaces a failed copy, on a host that has none.
+func (p *put) tryAnother() {
+	var alive []placement.Node
+	for _, a := range p.attempts {
+		if !a.recorded || a.err == nil {
+			alive = append(alive, a.node)
+		}
+	}
+	tried := func(n placement.Node) bool {
+		return slices.ContainsFunc(p.attempts, func(a *attempt) bool { return a.node == n })
+	}
+	n, ok := p.view.StandIn(p.group, alive, func(n placement.Node) bool { return tried(n) || p.suspect(n) })
+	if !ok {
+		n, ok = p.view.StandIn(p.group, alive, tried)
+	}
+	if ok {
+		p.send(n)
+	}
+}
+
+// durable counts stand-ins only once the homes have had their say, since only
+// the homes would know if the name is taken.
+func (p *put) durable() bool {
+	majority := p.view.Majority()
+	return p.storedAtHome >= majority || p.stored >= majority && p.waitingHomes == 0 && p.conflicts == 0
+}
+
+// leave lets the unanswered copies go on if they are wanted and their node is
+// not too far behind. A node that is not behind may have one of any size.
+func (p *put) leave(wanted bool) {
+	for _, a := range p.attempts {
+		if a.claimed.Swap(true) {
+			continue
+		}
+		late := p.view.nodes[a.node].lateBytes.Add(p.cost)
+		if !wanted {
+			a.cancel()
+		} else if late > max(maxLateBytes, p.cost) {
+			a.cancel()
+			p.client.abandoned.Inc()
+		}
+	}
+}
+
+// retract takes the other bytes back from the nodes that had no copy to compare
+// them with. If that fails, repair finds them outvoted.
+func (p *put) retract(ctx context.Context, sum checksum.Sum) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.SearchTimeout)
+	defer cancel()
+	req := protocol.Retract{Name: p.name, Sum: sum}.Encode()
+	for _, a := range p.attempts {
+		if a.err == nil {
+			if _, err := p.client.call(ctx, p.view.nodes[a.node].addr, protocol.MethodRetract, req); err != nil {
+				p.client.logger.Warn("cannot take back a conflicting copy", "name", p.name, "error", err)
+			}
+		}
+	}
+}
+
+func (p *put) failure() error {
+	switch {
+	case p.conflicts > 0:
+		return fmt.Errorf("%w: put %s: %v", blob.ErrConflict, p.name, errors.Join(p.errs...))
+	case p.refusedFull > 0 && p.stored+p.refusedFull >= p.view.Majority():
+		return fmt.Errorf("%w: put %s: %v", blob.ErrFull, p.name, errors.Join(p.errs...))
+	}
+	return unavailable(fmt.Sprintf("put %s made %d of the %d copies it needs", p.name, p.stored, p.view.Majority()), p.errs)
+}

@@ -1,0 +1,136 @@
+package blobserver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/blob/volume"
+)
+
+const (
+	// fetchWorkers is enough for small copies to share fsyncs.
+	fetchWorkers = 128
+	// fetchMemoryBytes bounds the copies on their way here. A larger one comes alone.
+	fetchMemoryBytes = 128 << 20
+	// leastCostBytes is what a tiny object counts for against a rate.
+	leastCostBytes = 8 << 10
+	fetchTimeout   = 2 * time.Minute
+)
+
+// fetcher bounds repair. Copies are always pulled, never pushed, so that the
+// node that needs one gets it once and at its own pace, however many offer it.
+type fetcher struct {
+	rate   byteRate
+	memory *semaphore.Weighted
+	byName *singleflight.Group
+}
+
+func newFetcher(bytesPerSecond int) fetcher {
+	return fetcher{newByteRate(bytesPerSecond), semaphore.NewWeighted(fetchMemoryBytes), new(singleflight.Group)}
+}
+
+type byteRate struct{ limiter *rate.Limiter }
+
+func newByteRate(perSecond int) byteRate {
+	return byteRate{rate.NewLimiter(rate.Limit(perSecond), max(perSecond/10, 1))}
+}
+
+func (r byteRate) wait(ctx context.Context, size uint32) error {
+	for left := max(int(size), leastCostBytes); left > 0; left -= r.limiter.Burst() {
+		if err := r.limiter.WaitN(ctx, min(left, r.limiter.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// obtainAll fetches whichever of the copies this node lacks. It stops at the
+// first failure that is not about one copy alone; the rest are then Lacking.
+func (s *Server) obtainAll(ctx context.Context, from string, entries []protocol.Entry) ([]protocol.Verdict, error) {
+	verdicts := make([]protocol.Verdict, len(entries))
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(fetchWorkers)
+	for i, e := range entries {
+		if verdicts[i] = s.judge(e); verdicts[i] == protocol.Lacking && !e.Damaged {
+			workers.Go(func() (err error) {
+				verdicts[i], err = s.obtain(ctx, from, e)
+				return err
+			})
+		}
+	}
+	return verdicts, workers.Wait()
+}
+
+// judge says how a peer's copy compares with what is here.
+func (s *Server) judge(e protocol.Entry) protocol.Verdict {
+	switch own, ok := s.volume.Stat(e.Name); {
+	case s.volume.Deleted(e.Name):
+		return protocol.Deleted
+	case ok && own.Sum != e.Sum:
+		return protocol.Conflicting
+	case ok && !own.Damaged:
+		return protocol.Held
+	}
+	return protocol.Lacking
+}
+
+// obtain waits out any other fetch of the name, since that one may fail for
+// reasons of its own source.
+func (s *Server) obtain(ctx context.Context, from string, e protocol.Entry) (verdict protocol.Verdict, err error) {
+	for ran := false; !ran; {
+		s.fetcher.byName.Do(e.Name, func() (any, error) {
+			ran = true
+			if verdict = s.judge(e); verdict == protocol.Lacking {
+				verdict, err = s.fetch(ctx, from, e)
+			}
+			return nil, nil
+		})
+	}
+	return verdict, err
+}
+
+func (s *Server) fetch(ctx context.Context, from string, e protocol.Entry) (protocol.Verdict, error) {
+	if err := s.fetcher.rate.wait(ctx, e.Size); err != nil {
+		return protocol.Lacking, err
+	}
+	weight := min(max(int64(e.Size), leastCostBytes), fetchMemoryBytes)
+	if err := s.fetcher.memory.Acquire(ctx, weight); err != nil {
+		return protocol.Lacking, err
+	}
+	defer s.fetcher.memory.Release(weight)
+
+	req := protocol.Get{Name: e.Name, Length: int64(e.Size)}
+	b, err := s.call(ctx, fetchTimeout, from, protocol.MethodGet, req.Encode())
+	if errors.Is(err, blob.ErrDamaged) {
+		return protocol.Lacking, nil // the source knows now, and another peer will serve
+	}
+	if err != nil {
+		return protocol.Lacking, err
+	}
+	reply, err := protocol.DecodeGetReply(b, req)
+	if err != nil {
+		return protocol.Lacking, err
+	}
+	if reply.Outcome != protocol.Found || reply.Size != int64(e.Size) || reply.Span.Sum() != e.Sum {
+		return protocol.Gone, nil
+	}
+	switch err := s.volume.Restore(e.Name, reply.Span); {
+	case errors.Is(err, volume.ErrDeleted):
+		return protocol.Deleted, nil
+	case errors.Is(err, blob.ErrConflict):
+		return protocol.Conflicting, nil
+	case err != nil:
+		return protocol.Lacking, err
+	}
+	s.metrics.repairedCopies.Inc()
+	s.metrics.repairedBytes.Add(float64(e.Size))
+	return protocol.Held, nil
+}

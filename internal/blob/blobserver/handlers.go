@@ -1,0 +1,163 @@
+package blobserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/blob/volume"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+func (s *Server) newRPCServer() *rpc.Server {
+	server := rpc.NewServer(s.cfg.RPC, s.logger)
+	for method, handle := range map[string]rpc.BorrowingHandler{
+		protocol.MethodPut:       s.handlePut,
+		protocol.MethodGet:       s.handleGet,
+		protocol.MethodList:      s.handleList,
+		protocol.MethodDelete:    s.handleDelete,
+		protocol.MethodRetract:   s.handleRetract,
+		protocol.MethodCompare:   s.handleCompare,
+		protocol.MethodInventory: s.handleInventory,
+		protocol.MethodOffer:     s.handleOffer,
+	} {
+		succeeded, failed := s.metrics.calls.WithLabelValues(method, "ok"), s.metrics.calls.WithLabelValues(method, "error")
+		server.HandleBorrowing(method, func(ctx context.Context, req []byte) (rpc.Reply, error) {
+			reply, err := handle(ctx, req)
+			if err != nil {
+				failed.Inc()
+				return reply, protocol.ToWire(err)
+			}
+			succeeded.Inc()
+			return reply, nil
+		})
+	}
+	return server
+}
+
+func replyOf(b []byte) rpc.Reply { return rpc.Reply{Parts: [][]byte{b}} }
+
+func (s *Server) handlePut(_ context.Context, req []byte) (rpc.Reply, error) {
+	m, err := protocol.DecodePut(req)
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	if !m.Object.Intact(m.Name) {
+		return rpc.Reply{}, fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
+	}
+	return rpc.Reply{}, s.volume.Put(m.Name, m.Object)
+}
+
+func (s *Server) handleGet(_ context.Context, req []byte) (rpc.Reply, error) {
+	m, err := protocol.DecodeGet(req)
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	if m.Length == blob.ToEnd && m.Offset >= 0 {
+		if e, ok := s.volume.Stat(m.Name); ok && int64(e.Size)-m.Offset > protocol.MaxUnsizedBytes {
+			return rpc.Reply{Parts: protocol.GetReply{Outcome: protocol.SizeOnly, Size: int64(e.Size)}.Encode()}, nil
+		}
+	}
+	before := s.peers.standing()
+	r, err := s.volume.Read(m.Name, m.Offset, m.Length)
+	if errors.Is(err, blob.ErrNotFound) {
+		roster := s.peers.roster.Load()
+		absent := protocol.GetReply{Outcome: protocol.Absent, Standing: s.standingSince(before)}
+		for _, n := range roster.holders[placement.GroupOf(m.Name)] {
+			absent.Holders = append(absent.Holders, roster.Members[n].Addr)
+		}
+		return rpc.Reply{Parts: absent.Encode()}, nil
+	}
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	found := protocol.GetReply{Outcome: protocol.Found, Size: r.Size, Span: r.Span}
+	return rpc.Reply{Parts: found.Encode(), Sent: r.Release}, nil
+}
+
+// standingSince is sure only if the node was so before and after it looked: a
+// refill may end, or a hand-off begin, in between.
+func (s *Server) standingSince(before protocol.Standing) protocol.Standing {
+	after := s.peers.standing()
+	after.Sure = after.Sure && before.Sure
+	return after
+}
+
+func (s *Server) handleList(_ context.Context, req []byte) (rpc.Reply, error) {
+	m, err := protocol.DecodeList(req)
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	before := s.peers.standing()
+	entries := s.volume.List(m.Prefix, m.After, m.Limit+1)
+	reply := protocol.ListReply{Standing: s.standingSince(before), More: len(entries) > m.Limit}
+	for _, e := range entries[:min(len(entries), m.Limit)] {
+		reply.Names = append(reply.Names, e.Name)
+	}
+	return replyOf(reply.Encode()), nil
+}
+
+func (s *Server) handleDelete(_ context.Context, req []byte) (rpc.Reply, error) {
+	names, err := protocol.DecodeNames(req)
+	if err == nil {
+		s.volume.Delete(names)
+	}
+	return rpc.Reply{}, err
+}
+
+func (s *Server) handleRetract(_ context.Context, req []byte) (rpc.Reply, error) {
+	m, err := protocol.DecodeRetract(req)
+	if err == nil {
+		s.volume.Drop([]volume.Entry{{Name: m.Name, Sum: m.Sum}})
+	}
+	return rpc.Reply{}, err
+}
+
+func (s *Server) handleCompare(_ context.Context, req []byte) (rpc.Reply, error) {
+	m, err := protocol.DecodeCompare(req)
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	reply := protocol.CompareReply{Blank: s.peers.blank.Load()}
+	if tallies := s.volume.Tallies(); combinedDigest(tallies, &m.Groups) != m.Digest {
+		for g := range m.Groups.All() {
+			t := tallies[g]
+			reply.Groups = append(reply.Groups, protocol.GroupDigest{Group: g, Digest: t.Digest, Copies: int(t.Copies - t.Damaged)})
+		}
+	}
+	return replyOf(reply.Encode()), nil
+}
+
+func (s *Server) handleInventory(_ context.Context, req []byte) (rpc.Reply, error) {
+	m, err := protocol.DecodeInventory(req)
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	entries := s.selectEntries(&m.Groups, m.After, "", protocol.MaxNames)
+	return replyOf(protocol.InventoryReply{Entries: entries, More: len(entries) == protocol.MaxNames}.Encode()), nil
+}
+
+func (s *Server) handleOffer(ctx context.Context, req []byte) (rpc.Reply, error) {
+	m, err := protocol.DecodeOffer(req)
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	verdicts, _ := s.obtainAll(ctx, m.From, m.Entries) // a failure shows as Lacking
+	reply := make([]byte, len(verdicts))
+	// The caller may drop its copy on our word, so give it under the lock that
+	// orders our own drops with changes to the roster.
+	s.peers.withRoster(func(r *roster) {
+		for i, e := range m.Entries {
+			if verdicts[i] == protocol.Held && r.mine.Has(placement.GroupOf(e.Name)) {
+				if own, ok := s.volume.Stat(e.Name); ok && own.Sum == e.Sum && !own.Damaged {
+					verdicts[i] = protocol.Kept
+				}
+			}
+			reply[i] = byte(verdicts[i])
+		}
+	})
+	return replyOf(reply), nil
+}

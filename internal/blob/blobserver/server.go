@@ -1,0 +1,155 @@
+// Package blobserver runs one node of the blob service.
+//
+// A node stores whatever a client sends it and serves whatever it has; clients
+// do the replicating. In the background each node compares its copies with its
+// peers', fetches what it lacks, and hands on what belongs elsewhere. Objects
+// never change, so none of this needs agreement. See docs/blob-service.md.
+package blobserver
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/volume"
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+// Config describes one blob node.
+type Config struct {
+	// Name is this node's name among the members.
+	Name string
+	// Dir holds this node's copies. It may be empty, or an old copy of itself.
+	Dir disk.Dir
+	// Listener is where calls arrive. Run closes it.
+	Listener net.Listener
+	RPC      rpc.Config
+	// Members is the founding list, good until SetMembers.
+	Members  []blob.Member
+	Replicas int
+	// Hurry makes repair, scrubbing and erasing come round within seconds.
+	Hurry bool
+	// Pace overrides the defaults that Hurry picks, where it is not zero.
+	Pace Pace
+}
+
+// Pace decides when background work is done, never whether it is safe.
+type Pace struct {
+	// CompareEvery is the pause between comparisons with one peer.
+	CompareEvery time.Duration
+	// RebuildAfter is how long a peer may be away before others stand in for it.
+	RebuildAfter time.Duration
+	// EraseAfter is how long the bytes of a deleted object may stay on disk.
+	EraseAfter time.Duration
+	// ScrubEvery is the pause between passes over all copies.
+	ScrubEvery time.Duration
+	// RepairBytesPerSecond bounds what this node fetches from its peers.
+	RepairBytesPerSecond int
+	// ScrubBytesPerSecond bounds what the scrub reads.
+	ScrubBytesPerSecond int
+}
+
+var (
+	usualPace   = Pace{10 * time.Second, 5 * time.Minute, 5 * time.Minute, 10 * time.Minute, 128 << 20, 16 << 20}
+	hurriedPace = Pace{500 * time.Millisecond, 5 * time.Second, 3 * time.Second, time.Second, 512 << 20, 128 << 20}
+)
+
+func (c Config) pace() Pace {
+	p, d := c.Pace, usualPace
+	if c.Hurry {
+		d = hurriedPace
+	}
+	return Pace{
+		CompareEvery:         cmp.Or(p.CompareEvery, d.CompareEvery),
+		RebuildAfter:         cmp.Or(p.RebuildAfter, d.RebuildAfter),
+		EraseAfter:           cmp.Or(p.EraseAfter, d.EraseAfter),
+		ScrubEvery:           cmp.Or(p.ScrubEvery, d.ScrubEvery),
+		RepairBytesPerSecond: cmp.Or(p.RepairBytesPerSecond, d.RepairBytesPerSecond),
+		ScrubBytesPerSecond:  cmp.Or(p.ScrubBytesPerSecond, d.ScrubBytesPerSecond),
+	}
+}
+
+// Server is one blob node.
+type Server struct {
+	cfg     Config
+	pace    Pace
+	logger  *slog.Logger
+	metrics *metrics
+	volume  *volume.Volume
+	peers   *peers
+	pool    *rpc.Pool // open while Run runs
+	fetcher fetcher
+}
+
+// New reads the node's disk. The registerer may be nil.
+func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Server, error) {
+	if err := placement.Check(cfg.Members, cfg.Replicas); err != nil {
+		return nil, err
+	}
+	formatted, err := checkIdentity(cfg.Dir, cfg.RPC.Cluster, cfg.Name)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{cfg: cfg, pace: cfg.pace(), logger: logger}
+	if s.volume, err = volume.Open(volume.Config{Dir: cfg.Dir, EraseAfter: s.pace.EraseAfter}, logger); err != nil {
+		return nil, err
+	}
+	s.peers = newPeers(cfg.Name, placement.New(cfg.Members, cfg.Replicas), !formatted, s.pace, logger)
+	s.fetcher = newFetcher(s.pace.RepairBytesPerSecond)
+	s.metrics = newMetrics(s, registerer)
+	logger.Info("opened the blob volume", "copies", s.volume.Stats().Copies, "formatted", formatted)
+	return s, nil
+}
+
+// Run serves until ctx ends. A disk error fails the calls that it touches, and
+// does not stop the node. Run may be called once.
+func (s *Server) Run(ctx context.Context) error {
+	s.pool = rpc.NewPool(s.cfg.RPC)
+	defer s.pool.Close()
+	tasks, ctx := errgroup.WithContext(ctx)
+	checked := make(chan struct{})
+	tasks.Go(func() error { return s.newRPCServer().Serve(ctx, s.cfg.Listener) })
+	tasks.Go(func() error { s.scrub(ctx, checked); return nil })
+	tasks.Go(func() error { s.repair(ctx, checked); return nil })
+	tasks.Go(func() error { s.handOff(ctx); return nil })
+	tasks.Go(func() error { s.upkeep(ctx); return nil })
+	err := tasks.Wait()
+	if closeErr := s.volume.Close(); closeErr != nil {
+		s.logger.Warn("recent deletes may have to be repeated", "error", closeErr)
+	}
+	return err
+}
+
+// Ready returns nil once this node and each peer that it can reach have given
+// each other what they lacked. Only then is it safe to take down the next node.
+// Puts and gets are served before that.
+func (s *Server) Ready() error { return s.peers.ready() }
+
+// SetMembers replaces the list of blob nodes. Copies move off a node that is
+// draining, and those of a node that is left out are rebuilt.
+func (s *Server) SetMembers(members []blob.Member) { s.peers.setMembers(members) }
+
+func (s *Server) upkeep(ctx context.Context) {
+	for sleep(ctx, min(time.Second, s.pace.EraseAfter/4)) {
+		if err := s.volume.Upkeep(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("cannot reclaim space", "error", err)
+		}
+	}
+}
+
+// sleep reports whether ctx outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,123 @@
+package blobserver
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+)
+
+// Status is a node's view of itself, for operators.
+type Status struct {
+	// Objects and Bytes count the copies here. DeadBytes awaits reclaiming.
+	Objects   int   `json:"objects"`
+	Bytes     int64 `json:"bytes"`
+	DeadBytes int64 `json:"dead_bytes"`
+	// ShortOfCopies counts the objects of this node's groups that lacked a good
+	// copy somewhere at the last comparison. Each holder counts such an object,
+	// so a sum over nodes overstates it.
+	ShortOfCopies int `json:"short_of_copies"`
+	// Damaged counts the copies here that await repair.
+	Damaged int `json:"damaged"`
+	// Misplaced counts the copies here that are to move elsewhere.
+	Misplaced int `json:"misplaced"`
+	// Drained is set once a draining node holds nothing, and can be removed.
+	Drained bool `json:"drained"`
+	// Sure is set if this node's lack of an object counts as evidence.
+	Sure     bool `json:"sure"`
+	DiskFull bool `json:"disk_full"`
+	// Why says what keeps the node from being ready.
+	Why string `json:"why,omitempty"`
+	// Unreachable names the peers that did not answer when last called.
+	Unreachable []string `json:"unreachable,omitempty"`
+}
+
+// Status reports the node's state.
+func (s *Server) Status() Status {
+	r, stats, tallies := s.peers.roster.Load(), s.volume.Stats(), s.volume.Tallies()
+	status := Status{
+		Objects: stats.Copies, Bytes: stats.Bytes, DeadBytes: stats.DeadBytes, Damaged: stats.Damaged,
+		Drained:  r.member && r.Members[r.self].Draining && r.mine.Empty() && stats.Copies == 0,
+		Sure:     s.peers.standing().Sure,
+		DiskFull: stats.Full,
+	}
+	if err := s.Ready(); err != nil {
+		status.Why = err.Error()
+	}
+	away, gaps := s.peers.away(r), s.peers.gaps()
+	for i, member := range r.Members {
+		if away[i] {
+			status.Unreachable = append(status.Unreachable, member.Name)
+		}
+	}
+	for g := range placement.Group(placement.Groups) {
+		holders, t := r.holders[g], tallies[g]
+		switch {
+		case !r.mine.Has(g):
+			status.Misplaced += int(t.Copies)
+		case len(holders) < r.Replicas || slices.ContainsFunc(holders, func(n placement.Node) bool { return away[n] }):
+			status.ShortOfCopies += int(t.Copies)
+		default:
+			status.ShortOfCopies += max(gaps[g], int(t.Damaged))
+		}
+	}
+	return status
+}
+
+type metrics struct {
+	calls                         *prometheus.CounterVec
+	repairedCopies, repairedBytes prometheus.Counter
+	handedOff                     prometheus.Counter
+	scrubbedBytes, scrubPasses    prometheus.Counter
+}
+
+func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
+	if registerer != nil {
+		registerer.MustRegister(collector{s})
+	}
+	factory := promauto.With(registerer)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	return &metrics{
+		calls: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: metricPrefix + "calls_total", Help: "Calls answered."}, []string{"method", "outcome"}),
+		repairedCopies: counter("repaired_copies_total", "Copies fetched from peers."),
+		repairedBytes:  counter("repaired_bytes_total", "Bytes fetched from peers."),
+		handedOff:      counter("handed_off_copies_total", "Copies dropped because other nodes keep them."),
+		scrubbedBytes:  counter("scrubbed_bytes_total", "Bytes read by the scrub."),
+		scrubPasses:    counter("scrub_passes_total", "Passes of the scrub over all copies."),
+	}
+}
+
+const metricPrefix = "shardlog_blob_"
+
+// collector reads the status once per scrape.
+type collector struct{ server *Server }
+
+func (c collector) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, out) }
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	status, stats := c.server.Status(), c.server.volume.Stats()
+	emit := func(kind prometheus.ValueType, name, help string, value int64) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), kind, float64(value))
+	}
+	flag := map[bool]int64{true: 1}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	emit(gauge, "objects", "Copies on this node.", int64(status.Objects))
+	emit(gauge, "bytes", "Data in the copies on this node.", status.Bytes)
+	emit(gauge, "dead_bytes", "Space of deleted copies that is not yet reclaimed.", status.DeadBytes)
+	emit(gauge, "objects_short_of_copies", "Objects of this node's groups that lack a good copy somewhere.", int64(status.ShortOfCopies))
+	emit(gauge, "damaged_copies", "Copies on this node that await repair.", int64(status.Damaged))
+	emit(gauge, "misplaced_copies", "Copies on this node that are to move elsewhere.", int64(status.Misplaced))
+	emit(gauge, "unreachable_peers", "Peers that did not answer when last called.", int64(len(status.Unreachable)))
+	emit(gauge, "sure", "1 if this node's lack of an object counts as evidence.", flag[status.Sure])
+	emit(gauge, "disk_full", "1 if the last write was refused for lack of room.", flag[status.DiskFull])
+	emit(counter, "fsyncs_total", "Fsyncs of files.", stats.Syncs)
+	emit(counter, "disk_errors_total", "Failed disk operations.", stats.DiskErrors)
+	emit(counter, "damage_found_total", "Damaged copies found.", c.server.volume.DamageFound())
+	emit(counter, "moved_bytes_total", "Bytes copied between segments to reclaim space.", stats.MovedBytes)
+	emit(counter, "erased_bytes_total", "Deleted bytes overwritten in place.", stats.ErasedBytes)
+}

@@ -1,0 +1,5 @@
+package blobtest
+
+import "testing"
+
+func TestContract(t *testing.T) { Contract(t, NewStore()) }

@@ -1,0 +1,275 @@
+// Package protocol is the calls that blob clients and nodes make to blob nodes.
+// Each message has an Encode method and a Decode function. Decoded byte slices
+// point into their input.
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// The methods that clients call. Nodes call MethodGet too.
+const (
+	MethodPut     = "blob.put"     // Put
+	MethodGet     = "blob.get"     // Get, answered by GetReply
+	MethodList    = "blob.list"    // List, answered by ListReply
+	MethodDelete  = "blob.delete"  // Names
+	MethodRetract = "blob.retract" // Retract
+)
+
+// MaxNames bounds the names or entries in one message.
+const MaxNames = 8192
+
+// SearchTimeout bounds a round of questions whose answers, put together, are to
+// show that an object is absent or that a listing is complete.
+const SearchTimeout = 3 * time.Second
+
+// The position of an error here is its code on the wire, so only append.
+var wireErrors = []error{blob.ErrInvalid, blob.ErrConflict, blob.ErrDamaged, blob.ErrFull}
+
+// ToWire gives a handler's error the code of its kind.
+func ToWire(err error) error {
+	if errors.Is(err, wire.ErrMalformed) {
+		err = fmt.Errorf("%w: %w", blob.ErrInvalid, err)
+	}
+	for i, kind := range wireErrors {
+		if errors.Is(err, kind) {
+			return &rpc.Error{Code: rpc.CodeUser + rpc.Code(i), Message: err.Error()}
+		}
+	}
+	return err
+}
+
+// FromWire undoes ToWire.
+func FromWire(err error) error {
+	if i := int(rpc.CodeOf(err)) - int(rpc.CodeUser); i >= 0 && i < len(wireErrors) {
+		return remoteError{err.Error(), wireErrors[i]}
+	}
+	return err
+}
+
+type remoteError struct {
+	message string
+	kind    error
+}
+
+func (e remoteError) Error() string { return e.message }
+func (e remoteError) Unwrap() error { return e.kind }
+
+// Put asks a node to store a whole object durably.
+type Put struct {
+	Name   string
+	Object checksum.Span
+}
+
+// Encode leaves the data where it is.
+func (m Put) Encode() [][]byte {
+	head := make([]byte, 0, len(m.Name)+len(m.Object.Table)+8)
+	return [][]byte{wire.AppendBytes(wire.AppendString(head, m.Name), m.Object.Table), m.Object.Data}
+}
+
+// DecodePut does not verify the object.
+func DecodePut(b []byte) (Put, error) {
+	r := wire.NewReader(b)
+	m := Put{Name: r.Text(), Object: checksum.Span{Table: r.Bytes(), Data: r.Rest()}}
+	return m, r.Done()
+}
+
+// Get asks for a range, as blob.Store.Get does.
+type Get struct {
+	Name           string
+	Offset, Length int64
+}
+
+// MaxUnsizedBytes is the most that a node returns for blob.ToEnd. Past that it
+// answers with the size, so that the reader knows how long to wait before hedging.
+const MaxUnsizedBytes = 1 << 20
+
+// Encode returns the message's bytes.
+func (m Get) Encode() []byte {
+	b := wire.AppendString(make([]byte, 0, len(m.Name)+16), m.Name)
+	return wire.AppendVarint(wire.AppendVarint(b, m.Offset), m.Length)
+}
+
+// DecodeGet is the inverse of Encode.
+func DecodeGet(b []byte) (Get, error) {
+	r := wire.NewReader(b)
+	m := Get{Name: r.Text(), Offset: r.Varint(), Length: r.Varint()}
+	return m, r.Done()
+}
+
+// Standing is how far a node's lack of an object can be believed.
+type Standing struct {
+	// Sure is set if the node has what it acknowledged, even if its disk was
+	// lost or old, and is not in the middle of moving copies away.
+	Sure bool
+	// Members is the fingerprint of the node's member list.
+	Members uint64
+}
+
+func (s Standing) append(b []byte) []byte {
+	return wire.AppendUint64(wire.AppendBool(b, s.Sure), s.Members)
+}
+
+func readStanding(r *wire.Reader) Standing { return Standing{Sure: r.Bool(), Members: r.Uint64()} }
+
+// Outcome says which fields of a GetReply are set.
+type Outcome byte
+
+// The outcomes of a Get that is no error.
+const (
+	Found    Outcome = iota + 1 // Size and Span
+	SizeOnly                    // Size
+	Absent                      // Standing and Holders
+)
+
+// GetReply answers a Get.
+type GetReply struct {
+	Outcome Outcome
+	Size    int64
+	// Span is the range, widened to whole chunks.
+	Span     checksum.Span
+	Standing Standing
+	// Holders are the addresses at which this node would look, for the sake of a
+	// client whose member list is old.
+	Holders []string
+}
+
+// Encode leaves the data where it is.
+func (m GetReply) Encode() [][]byte {
+	b := append(make([]byte, 0, 32+len(m.Span.Table)), byte(m.Outcome))
+	if m.Outcome == Absent {
+		return [][]byte{Names(m.Holders).append(m.Standing.append(b))}
+	}
+	b = wire.AppendVarint(wire.AppendVarint(b, m.Size), m.Span.Start)
+	return [][]byte{wire.AppendBytes(b, m.Span.Table), m.Span.Data}
+}
+
+// DecodeGetReply also verifies that any data is the writer's, and covers the
+// range that was asked for.
+func DecodeGetReply(b []byte, asked Get) (GetReply, error) {
+	r := wire.NewReader(b)
+	m := GetReply{Outcome: Outcome(r.Byte())}
+	switch m.Outcome {
+	case Absent:
+		m.Standing, m.Holders = readStanding(r), readNames(r)
+	case Found, SizeOnly:
+		m.Size, m.Span = r.Varint(), checksum.Span{Start: r.Varint(), Table: r.Bytes(), Data: r.Rest()}
+	default:
+		r.Fail()
+	}
+	if err := r.Done(); err != nil || m.Outcome != Found {
+		return m, err
+	}
+	end, err := blob.RangeEnd(m.Size, asked.Offset, asked.Length)
+	from, to := checksum.Widen(m.Size, asked.Offset, end)
+	if err != nil || m.Span.Start != from || int64(len(m.Span.Data)) != to-from || !m.Span.Intact(asked.Name) {
+		return GetReply{}, fmt.Errorf("%w: on its way from the node", blob.ErrDamaged)
+	}
+	return m, nil
+}
+
+// List asks for a node's own names, as blob.Store.List does.
+type List struct {
+	Prefix, After string
+	Limit         int
+}
+
+// Encode returns the message's bytes.
+func (m List) Encode() []byte {
+	return wire.AppendUvarint(wire.AppendString(wire.AppendString(nil, m.Prefix), m.After), m.Limit)
+}
+
+// DecodeList is the inverse of Encode.
+func DecodeList(b []byte) (List, error) {
+	r := wire.NewReader(b)
+	m := List{Prefix: r.Text(), After: r.Text(), Limit: int(r.Uvarint32())}
+	if m.Limit < 1 || m.Limit > MaxNames {
+		r.Fail()
+	}
+	return m, r.Done()
+}
+
+// ListReply answers a List.
+type ListReply struct {
+	Standing Standing
+	Names    Names
+	More     bool
+}
+
+// Encode returns the message's bytes.
+func (m ListReply) Encode() []byte {
+	return wire.AppendBool(m.Names.append(m.Standing.append(nil)), m.More)
+}
+
+// DecodeListReply is the inverse of Encode.
+func DecodeListReply(b []byte) (ListReply, error) {
+	r := wire.NewReader(b)
+	m := ListReply{Standing: readStanding(r), Names: readNames(r), More: r.Bool()}
+	if m.More && len(m.Names) == 0 {
+		r.Fail()
+	}
+	return m, r.Done()
+}
+
+// Names is a list of names.
+type Names []string
+
+// Encode returns the message's bytes.
+func (m Names) Encode() []byte { return m.append(nil) }
+
+func (m Names) append(b []byte) []byte {
+	b = wire.AppendUvarint(b, len(m))
+	for _, name := range m {
+		b = wire.AppendString(b, name)
+	}
+	return b
+}
+
+// DecodeNames is the inverse of Encode.
+func DecodeNames(b []byte) (Names, error) {
+	r := wire.NewReader(b)
+	m := readNames(r)
+	return m, r.Done()
+}
+
+func readNames(r *wire.Reader) Names {
+	m := make(Names, readCount(r))
+	for i := range m {
+		m[i] = r.Text()
+	}
+	return m
+}
+
+func readCount(r *wire.Reader) int {
+	n := r.Count(1)
+	if n > MaxNames {
+		r.Fail()
+		return 0
+	}
+	return n
+}
+
+// Retract takes back a copy from a put that a majority refused as a conflict.
+type Retract struct {
+	Name string
+	Sum  checksum.Sum
+}
+
+// Encode returns the message's bytes.
+func (m Retract) Encode() []byte {
+	return wire.AppendUint32(wire.AppendString(nil, m.Name), uint32(m.Sum))
+}
+
+// DecodeRetract is the inverse of Encode.
+func DecodeRetract(b []byte) (Retract, error) {
+	r := wire.NewReader(b)
+	m := Retract{Name: r.Text(), Sum: checksum.Sum(r.Uint32())}
+	return m, r.Done()
+}

@@ -1,0 +1,173 @@
+package protocol
+
+import (
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// The methods that nodes call on each other.
+const (
+	MethodCompare   = "blob.compare"   // Compare, answered by CompareReply
+	MethodInventory = "blob.inventory" // Inventory, answered by InventoryReply
+	MethodOffer     = "blob.offer"     // Offer, answered by one Verdict byte per entry
+)
+
+// Compare asks for the digests of some groups.
+type Compare struct {
+	Groups placement.Set
+	// Digest is the caller's digests of those groups, XORed together.
+	Digest uint64
+}
+
+// Encode returns the message's bytes.
+func (m *Compare) Encode() []byte { return append(wire.AppendUint64(nil, m.Digest), m.Groups[:]...) }
+
+// DecodeCompare is the inverse of Encode.
+func DecodeCompare(b []byte) (*Compare, error) {
+	r := wire.NewReader(b)
+	m := &Compare{Digest: r.Uint64()}
+	copy(m.Groups[:], r.Raw(len(m.Groups)))
+	return m, r.Done()
+}
+
+// GroupDigest sums up a node's undamaged copies of one group.
+type GroupDigest struct {
+	Group  placement.Group
+	Digest uint64
+	Copies int
+}
+
+// CompareReply answers a Compare.
+type CompareReply struct {
+	// Blank is set if the node started on an empty folder and has yet to be
+	// refilled from one that did not.
+	Blank bool
+	// Groups is empty if the combined digests are equal.
+	Groups []GroupDigest
+}
+
+// Encode returns the message's bytes.
+func (m CompareReply) Encode() []byte {
+	b := wire.AppendUvarint(wire.AppendBool(nil, m.Blank), len(m.Groups))
+	for _, g := range m.Groups {
+		b = wire.AppendUvarint(wire.AppendUint64(wire.AppendUvarint(b, g.Group), g.Digest), g.Copies)
+	}
+	return b
+}
+
+// DecodeCompareReply is the inverse of Encode.
+func DecodeCompareReply(b []byte) (CompareReply, error) {
+	r := wire.NewReader(b)
+	m := CompareReply{Blank: r.Bool(), Groups: make([]GroupDigest, readCount(r))}
+	for i := range m.Groups {
+		group := r.Uvarint()
+		if group >= placement.Groups {
+			r.Fail()
+		}
+		m.Groups[i] = GroupDigest{Group: placement.Group(group), Digest: r.Uint64(), Copies: int(r.Uvarint32())}
+	}
+	return m, r.Done()
+}
+
+// Entry describes one copy.
+type Entry struct {
+	Name    string
+	Size    uint32
+	Sum     checksum.Sum
+	Damaged bool
+}
+
+func appendEntries(b []byte, entries []Entry) []byte {
+	b = wire.AppendUvarint(b, len(entries))
+	for _, e := range entries {
+		b = wire.AppendUvarint(wire.AppendString(b, e.Name), e.Size)
+		b = wire.AppendBool(wire.AppendUint32(b, uint32(e.Sum)), e.Damaged)
+	}
+	return b
+}
+
+func readEntries(r *wire.Reader) []Entry {
+	entries := make([]Entry, readCount(r))
+	for i := range entries {
+		entries[i] = Entry{Name: r.Text(), Size: r.Uvarint32(), Sum: checksum.Sum(r.Uint32()), Damaged: r.Bool()}
+		if entries[i].Size > blob.MaxObjectBytes {
+			r.Fail()
+		}
+	}
+	return entries
+}
+
+// Inventory asks for a page of a node's copies in some groups, in name order.
+type Inventory struct {
+	Groups placement.Set
+	After  string
+}
+
+// Encode returns the message's bytes.
+func (m *Inventory) Encode() []byte { return append(wire.AppendString(nil, m.After), m.Groups[:]...) }
+
+// DecodeInventory is the inverse of Encode.
+func DecodeInventory(b []byte) (*Inventory, error) {
+	r := wire.NewReader(b)
+	m := &Inventory{After: r.Text()}
+	copy(m.Groups[:], r.Raw(len(m.Groups)))
+	return m, r.Done()
+}
+
+// InventoryReply answers an Inventory.
+type InventoryReply struct {
+	Entries []Entry
+	More    bool
+}
+
+// Encode returns the message's bytes.
+func (m InventoryReply) Encode() []byte {
+	return wire.AppendBool(appendEntries(nil, m.Entries), m.More)
+}
+
+// DecodeInventoryReply is the inverse of Encode.
+func DecodeInventoryReply(b []byte) (InventoryReply, error) {
+	r := wire.NewReader(b)
+	m := InventoryReply{Entries: readEntries(r), More: r.Bool()}
+	if m.More && len(m.Entries) == 0 {
+		r.Fail()
+	}
+	return m, r.Done()
+}
+
+// Offer asks a node to fetch whichever of these copies it lacks.
+type Offer struct {
+	// From is the address of the node that has them.
+	From    string
+	Entries []Entry
+}
+
+// Encode returns the message's bytes.
+func (m Offer) Encode() []byte { return appendEntries(wire.AppendString(nil, m.From), m.Entries) }
+
+// DecodeOffer is the inverse of Encode.
+func DecodeOffer(b []byte) (Offer, error) {
+	r := wire.NewReader(b)
+	m := Offer{From: r.Text(), Entries: readEntries(r)}
+	return m, r.Done()
+}
+
+// Verdict is what became of an offered copy.
+type Verdict byte
+
+const (
+	// Lacking means that the node has no good copy and could not get one.
+	Lacking Verdict = iota
+	// Kept means that it has a durable copy, and means to keep it.
+	Kept
+	// Held means that it has a durable copy, but thinks it belongs elsewhere.
+	Held
+	// Deleted means that it knows the object to be deleted.
+	Deleted
+	// Conflicting means that it has other bytes under that name.
+	Conflicting
+	// Gone means that the offering node no longer had the copy.
+	Gone
+)

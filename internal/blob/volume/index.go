@@ -1,0 +1,137 @@
+package volume
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+)
+
+const (
+	locationBytes = 23
+	leafBytes     = 2048
+)
+
+// index is an ordered map from names to locations. Entries are packed into
+// byte slices, so one costs 24 bytes beside its name, and the garbage collector
+// has no pointers to follow.
+type index struct {
+	leaves []leaf // in order, none empty
+}
+
+// leaf is a sorted run of entries: name length, name, location.
+type leaf []byte
+
+func (l leaf) name(at int) []byte { return l[at+1 : at+1+int(l[at])] }
+func (l leaf) next(at int) int    { return at + 1 + int(l[at]) + locationBytes }
+
+func (l leaf) location(at int) location {
+	b, le := l[at+1+int(l[at]):][:locationBytes], binary.LittleEndian
+	return location{
+		file: fileID(le.Uint64(b)), offset: le.Uint32(b[8:]), size: le.Uint32(b[12:]),
+		sum: checksum.Sum(le.Uint32(b[16:])), group: placement.Group(le.Uint16(b[20:])),
+		large: b[22]&1 != 0, damaged: b[22]&2 != 0,
+	}
+}
+
+func (l leaf) setLocation(at int, loc location) {
+	b, le := l[at+1+int(l[at]):][:locationBytes], binary.LittleEndian
+	le.PutUint64(b, uint64(loc.file))
+	le.PutUint32(b[8:], loc.offset)
+	le.PutUint32(b[12:], loc.size)
+	le.PutUint32(b[16:], uint32(loc.sum))
+	le.PutUint16(b[20:], uint16(loc.group))
+	b[22] = 0
+	if loc.large {
+		b[22] |= 1
+	}
+	if loc.damaged {
+		b[22] |= 2
+	}
+}
+
+// find returns where the name is, or where it would go.
+func (x *index) find(name string) (i, at int, found bool) {
+	if len(x.leaves) == 0 {
+		return 0, 0, false
+	}
+	i = sort.Search(len(x.leaves)-1, func(i int) bool { return string(x.leaves[i+1].name(0)) > name })
+	l := x.leaves[i]
+	for at < len(l) && string(l.name(at)) < name {
+		at = l.next(at)
+	}
+	return i, at, at < len(l) && string(l.name(at)) == name
+}
+
+func (x *index) get(name string) (location, bool) {
+	i, at, found := x.find(name)
+	if !found {
+		return location{}, false
+	}
+	return x.leaves[i].location(at), true
+}
+
+func (x *index) set(name string, loc location) (old location, had bool) {
+	i, at, found := x.find(name)
+	if found {
+		old = x.leaves[i].location(at)
+		x.leaves[i].setLocation(at, loc)
+		return old, true
+	}
+	if len(x.leaves) == 0 {
+		x.leaves = []leaf{nil}
+	}
+	l, size := x.leaves[i], 1+len(name)+locationBytes
+	if len(l)+size > cap(l) {
+		l = append(make(leaf, 0, len(l)+size+leafBytes/8), l...)
+	}
+	l = l[:len(l)+size]
+	copy(l[at+size:], l[at:])
+	l[at] = byte(len(name))
+	copy(l[at+1:], name)
+	l.setLocation(at, loc)
+	x.leaves[i] = l
+	if len(l) > leafBytes {
+		middle := 0
+		for middle < len(l)/2 {
+			middle = l.next(middle)
+		}
+		x.leaves = slices.Replace(x.leaves, i, i+1, slices.Clone(l[:middle]), slices.Clone(l[middle:]))
+	}
+	return location{}, false
+}
+
+func (x *index) remove(name string) (old location, had bool) {
+	i, at, found := x.find(name)
+	if !found {
+		return location{}, false
+	}
+	l := x.leaves[i]
+	old = l.location(at)
+	l = append(l[:at], l[l.next(at):]...)
+	switch {
+	case len(l) == 0:
+		x.leaves = slices.Delete(x.leaves, i, i+1)
+	case i > 0 && len(x.leaves[i-1])+len(l) <= leafBytes/2:
+		x.leaves = slices.Replace(x.leaves, i-1, i+1, slices.Concat(x.leaves[i-1], l))
+	case len(l) < cap(l)/2:
+		x.leaves[i] = slices.Clone(l)
+	default:
+		x.leaves[i] = l
+	}
+	return old, true
+}
+
+// ascend visits the names from one on, in order. Each is valid only in visit.
+func (x *index) ascend(from string, visit func(name []byte, loc location) bool) {
+	i, at, _ := x.find(from)
+	for ; i < len(x.leaves); i, at = i+1, 0 {
+		for l := x.leaves[i]; at < len(l); at = l.next(at) {
+			if !visit(l.name(at), l.location(at)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package volume
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+// Reading is verified data, widened to whole chunks, in borrowed memory.
+type Reading struct {
+	checksum.Span
+	// Size is that of the whole object.
+	Size   int64
+	buffer *rpc.Buffer
+}
+
+// Release gives the memory back.
+func (r Reading) Release() { r.buffer.Release() }
+
+var errChecksum = fmt.Errorf("%w: checksum mismatch", blob.ErrDamaged)
+
+// Read returns a range of an object. If the copy turns out to be damaged, it
+// is flagged for repair.
+func (v *Volume) Read(name string, offset, length int64) (Reading, error) {
+	for {
+		at, open, ok := v.locate(name)
+		if !ok {
+			return Reading{}, blob.ErrNotFound
+		}
+		end, err := blob.RangeEnd(int64(at.size), offset, length)
+		if err != nil {
+			return Reading{}, err
+		}
+		if open != nil {
+			// The lane may close this under us, so its failures prove nothing.
+			if r, err := readRange(open, name, at, offset, end); err == nil {
+				return r, nil
+			}
+		}
+		r, err := v.readAt(name, at, offset, end)
+		if !errors.Is(err, blob.ErrDamaged) || v.flagDamaged(name, at, err) {
+			return r, err
+		}
+		// It was moved or deleted meanwhile.
+	}
+}
+
+// locate also returns the segment's file, if that is open.
+func (v *Volume) locate(name string) (at location, open disk.File, ok bool) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	at, ok = v.index.get(name)
+	if seg := v.segments[at.file]; seg != nil {
+		open = seg.file
+	}
+	return at, open, ok
+}
+
+// readAt opens the file afresh. That costs a few microseconds, and spares us
+// both a limit on files and counting references to them.
+func (v *Volume) readAt(name string, at location, offset, end int64) (Reading, error) {
+	f, err := v.cfg.Dir.Open(at.fileName())
+	if errors.Is(err, fs.ErrNotExist) {
+		return Reading{}, fmt.Errorf("%w: its file is gone", blob.ErrDamaged)
+	}
+	if err != nil {
+		return Reading{}, err
+	}
+	defer f.Close()
+	return readRange(f, name, at, offset, end)
+}
+
+func readRange(f disk.File, name string, at location, offset, end int64) (Reading, error) {
+	r := Reading{Size: int64(at.size)}
+	from, to := checksum.Widen(r.Size, offset, end)
+	var intact bool
+	var err error
+	if to-from == r.Size {
+		r.buffer = rpc.NewBuffer(int(recordBytes(name, at.size)))
+		if _, err = f.ReadAt(r.buffer.Bytes, int64(at.offset)); err == nil {
+			r.Span, intact = parseRecord(r.buffer.Bytes, name, at)
+		}
+	} else {
+		table, split := int64(extentOf(name, at).offset), checksum.TableBytes(to-from)
+		r.buffer = rpc.NewBuffer(int(split + to - from))
+		r.Span = checksum.Span{Start: from, Table: r.buffer.Bytes[:split], Data: r.buffer.Bytes[split:]}
+		if _, err = f.ReadAt(r.Table, table+checksum.TableBytes(from)); err == nil {
+			_, err = f.ReadAt(r.Data, table+checksum.TableBytes(r.Size)+from)
+		}
+		intact = err == nil && r.Intact(name)
+	}
+	if intact {
+		return r, nil
+	}
+	r.Release()
+	if err != nil {
+		return Reading{}, fmt.Errorf("%w: %w", blob.ErrDamaged, err)
+	}
+	return Reading{}, errChecksum
+}
+
+// flagDamaged reports whether the copy is still where it was read.
+func (v *Volume) flagDamaged(name string, at location, cause error) bool {
+	v.mu.Lock()
+	current, ok := v.index.get(name)
+	still := ok && current.samePlace(at)
+	fresh := still && !current.damaged
+	if fresh {
+		current.damaged = true
+		v.bind(name, current)
+	}
+	v.mu.Unlock()
+	if fresh {
+		v.sealIfOpen(at.file) // the repaired copy should not go to the same file
+		v.counters.damageFound.Add(1)
+		v.logger.Warn("found a damaged copy", "name", name, "file", at.fileName(), "error", cause)
+	}
+	return still
+}
+
+// Verify reads a whole copy from its file, and flags it if it is damaged.
+func (v *Volume) Verify(name string) {
+	at, _, ok := v.locate(name)
+	if !ok || at.damaged {
+		return
+	}
+	r, err := v.readAt(name, at, 0, int64(at.size))
+	if err == nil {
+		r.Release()
+	} else if errors.Is(err, blob.ErrDamaged) {
+		v.flagDamaged(name, at, err)
+	}
+}
+
+// DamageFound counts the damaged copies found since Open.
+func (v *Volume) DamageFound() int64 { return v.counters.damageFound.Load() }

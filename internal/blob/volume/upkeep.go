@@ -1,0 +1,331 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+)
+
+// maxRewrites bounds the segments that one Upkeep rewrites, and so its memory.
+const maxRewrites = 64
+
+type treatment int
+
+const (
+	leave   treatment = iota
+	erase             // overwrite the dead records with zeros
+	rewrite           // move the live records out and remove the file
+)
+
+// treatment weighs copying against waiting. The records of a segment tend to
+// die together, so one that is still losing them is left to finish.
+func (s *segment) treatment(now time.Time, eraseAfter time.Duration, pressed bool) treatment {
+	overdue := !s.firstDeath.IsZero() && now.Sub(s.firstDeath) >= eraseAfter
+	settled := now.Sub(s.lastDeath) >= max(eraseAfter/10, 2*time.Second)
+	closed := s.lane == nil
+	switch {
+	case closed && s.liveBytes*32 <= s.size,
+		s.liveBytes*2 < s.size && (overdue || settled),
+		s.liveBytes*8 < s.size*7 && pressed,
+		s.murky && overdue:
+		return rewrite
+	case overdue:
+		return erase
+	}
+	return leave
+}
+
+// Upkeep makes deletes durable, reclaims space, and erases deleted bytes that
+// have waited EraseAfter. Call it about once a second. What fails is tried again.
+func (v *Volume) Upkeep(ctx context.Context) error {
+	v.upkeepMu.Lock()
+	defer v.upkeepMu.Unlock()
+	now, pressed := v.cfg.Now(), v.full.Load()
+	due := map[treatment][]*segment{}
+	v.mu.Lock()
+	v.deleted.age(now)
+	for _, seg := range v.segments {
+		if t := seg.treatment(now, v.cfg.EraseAfter, pressed); t != leave {
+			due[t] = append(due[t], seg)
+		}
+	}
+	// The emptiest go first: they free the most, and need the least room to do it.
+	slices.SortFunc(due[rewrite], func(a, b *segment) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
+	v.mu.Unlock()
+
+	left, err := v.rewrite(ctx, due[rewrite])
+	if err != nil { // no room, perhaps, and erasing needs none
+		due[erase] = append(due[erase], left...)
+	}
+	err = errors.Join(err, v.syncMarks())
+	for _, seg := range due[erase] {
+		if ctx.Err() == nil {
+			err = errors.Join(err, v.erase(seg, now))
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		v.counters.diskErrors.Add(1)
+	}
+	return err
+}
+
+// rewrite returns the segments that it did not get to.
+func (v *Volume) rewrite(ctx context.Context, segments []*segment) ([]*segment, error) {
+	survivors := map[fileID][]record{}
+	for i, seg := range segments {
+		v.sealIfOpen(seg.id)
+		if !v.isEmpty(seg) {
+			survivors[seg.id] = nil
+		}
+		if len(survivors) == maxRewrites {
+			segments = segments[:i+1]
+			break
+		}
+	}
+	if len(survivors) > 0 {
+		// The index, unlike the segment's own table, cannot have rotted.
+		v.walk("", func(name []byte, at location) bool {
+			if records, ok := survivors[at.file]; ok {
+				survivors[at.file] = append(records, record{string(name), at})
+			}
+			return true
+		})
+	}
+	for i, seg := range segments {
+		err := v.move(ctx, survivors[seg.id])
+		if err == nil && v.isEmpty(seg) {
+			err = v.removeSegment(seg)
+		}
+		if err != nil {
+			return segments[i:], err
+		}
+	}
+	return nil, nil
+}
+
+func (v *Volume) isEmpty(seg *segment) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return seg.liveBytes == 0
+}
+
+// move copies records to the elder lane.
+func (v *Volume) move(ctx context.Context, records []record) error {
+	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.at.offset, b.at.offset) })
+	for len(records) > 0 {
+		count, size := 0, int64(0)
+		for ; count < len(records) && size < 4*batchBytes; count++ {
+			size += recordBytes(records[count].name, records[count].at.size)
+		}
+		if err := cmp.Or(ctx.Err(), v.moveBatch(records[:count])); err != nil {
+			return err
+		}
+		records = records[count:]
+	}
+	return nil
+}
+
+func (v *Volume) moveBatch(records []record) error {
+	var b batch
+	for _, rec := range records {
+		r, err := v.readAt(rec.name, rec.at, 0, int64(rec.at.size))
+		if errors.Is(err, blob.ErrDamaged) {
+			v.flagDamaged(rec.name, rec.at, err)
+			v.detach(rec)
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		defer r.Release()
+		b.add(&write{name: rec.name, object: r.Span, sum: rec.at.sum, moving: &rec.at})
+	}
+	if len(b.writes) == 0 {
+		return nil
+	}
+	v.elder.mu.Lock()
+	defer v.elder.mu.Unlock()
+	if err := v.elder.commit(&b); err != nil {
+		return err
+	}
+	v.counters.movedBytes.Add(b.bytes)
+	return nil
+}
+
+// detach lets go of a damaged record but keeps its name, which goes on saying
+// "damaged" rather than "not found" until it is repaired.
+func (v *Volume) detach(rec record) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if at, ok := v.index.get(rec.name); ok && at.samePlace(rec.at) {
+		at.file = noFile
+		v.bind(rec.name, at)
+	}
+}
+
+// removeSegment removes the segment before its marks, or a crash between the
+// two would revive its records.
+func (v *Volume) removeSegment(seg *segment) error {
+	v.filesMu.Lock()
+	defer v.filesMu.Unlock()
+	if err := v.remove(seg.id.name(segmentSuffix)); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	delete(v.segments, seg.id)
+	delete(v.unmarked, seg)
+	v.mu.Unlock()
+	return errors.Join(v.remove(seg.id.name(tableSuffix)), v.remove(seg.id.name(marksSuffix)))
+}
+
+func (v *Volume) remove(name string) error {
+	v.dirDirty = true
+	if err := v.cfg.Dir.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// erase zeroes dead records and leaves their headers, which a scan steps by.
+// If a record's mark is lost, it comes back as a damaged copy.
+func (v *Volume) erase(seg *segment, now time.Time) error {
+	v.mu.RLock()
+	extents := slices.Clone(seg.unerased)
+	v.mu.RUnlock()
+	f, err := v.cfg.Dir.Open(seg.id.name(segmentSuffix))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var zeros []byte
+	for _, e := range extents {
+		if len(zeros) < int(e.length) {
+			zeros = make([]byte, e.length)
+		}
+		if _, err := f.WriteAt(zeros[:e.length], int64(e.offset)); err != nil {
+			return err
+		}
+		v.counters.erasedBytes.Add(int64(e.length))
+	}
+	if err := v.sync(f); err != nil {
+		return err
+	}
+	return v.noteErased(seg, len(extents), now)
+}
+
+// noteErased forgets the first count dead records. The mark that it writes
+// covers all before it, so later deaths are marked again after it.
+func (v *Volume) noteErased(seg *segment, count int, now time.Time) error {
+	v.filesMu.Lock()
+	defer v.filesMu.Unlock()
+	v.mu.RLock()
+	marked := seg.marked
+	marks := slices.Concat(seg.unerased[min(marked, count):count], []extent{allErased}, seg.unerased[count:])
+	total := len(seg.unerased)
+	v.mu.RUnlock()
+	if err := v.appendMarks(seg, marks); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	seg.unerased, seg.marked = slices.Clone(seg.unerased[count:]), total-count
+	if len(seg.unerased) > 0 {
+		seg.firstDeath = now
+	} else if !seg.murky {
+		seg.firstDeath = time.Time{}
+	}
+	return nil
+}
+
+// recordDeaths removes dead large objects and marks dead small ones. On a full
+// or failing disk it leaves the rest for next time, and the delete still counts.
+func (v *Volume) recordDeaths() (err error) {
+	v.filesMu.Lock()
+	defer v.filesMu.Unlock()
+	v.mu.Lock()
+	doomed, unmarked := v.doomed, slices.Collect(maps.Keys(v.unmarked))
+	v.doomed = nil
+	v.mu.Unlock()
+	for _, id := range doomed {
+		if failed := v.remove(id.name(largeSuffix)); failed != nil {
+			err = failed
+			v.mu.Lock()
+			v.doomed = append(v.doomed, id)
+			v.mu.Unlock()
+		}
+	}
+	for _, seg := range unmarked {
+		v.mu.RLock()
+		marks := seg.unerased[seg.marked:]
+		v.mu.RUnlock()
+		if failed := v.appendMarks(seg, marks); failed != nil {
+			err = failed
+			continue
+		}
+		v.mu.Lock()
+		if seg.marked += len(marks); seg.marked == len(seg.unerased) {
+			delete(v.unmarked, seg)
+		}
+		v.mu.Unlock()
+	}
+	return err
+}
+
+// appendMarks runs under filesMu.
+func (v *Volume) appendMarks(seg *segment, marks []extent) error {
+	name := seg.id.name(marksSuffix)
+	f, err := v.cfg.Dir.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		v.dirDirty = true
+		f, err = v.cfg.Dir.Create(name)
+	}
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var b []byte
+	for _, e := range marks {
+		b = appendMark(b, seg.id, e)
+	}
+	if _, err := f.WriteAt(b, seg.markBytes); err != nil {
+		return err
+	}
+	seg.markBytes += int64(len(b))
+	seg.marksUnsynced = true
+	return nil
+}
+
+// syncMarks makes deletes durable. It is not retried after a failed fsync: a
+// lost mark only brings back an object that will be deleted again.
+func (v *Volume) syncMarks() error {
+	err := v.recordDeaths()
+	var names []string
+	v.filesMu.Lock()
+	v.mu.RLock()
+	for _, seg := range v.segments {
+		if seg.marksUnsynced {
+			names, seg.marksUnsynced = append(names, seg.id.name(marksSuffix)), false
+		}
+	}
+	v.mu.RUnlock()
+	dirDirty := v.dirDirty
+	v.dirDirty = false
+	v.filesMu.Unlock()
+	for _, name := range names {
+		f, failed := v.cfg.Dir.Open(name)
+		if failed == nil {
+			failed = errors.Join(v.sync(f), f.Close())
+		}
+		err = cmp.Or(err, failed)
+	}
+	if dirDirty {
+		err = errors.Join(err, v.cfg.Dir.Sync())
+	}
+	return err
+}

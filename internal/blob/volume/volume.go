@@ -1,0 +1,321 @@
+// Package volume keeps one blob node's copies in one folder. It knows nothing
+// of other nodes. docs/formats/blob-volume.md describes the files.
+//
+// A large object is a file of its own. Small ones are appended to segments and
+// share fsyncs. The few that outlive their neighbours are moved to segments of
+// their own kind, so most segments are removed whole, with nothing copied.
+package volume
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/disk"
+)
+
+// ErrDeleted refuses a copy that arrives after its object was deleted.
+var ErrDeleted = fmt.Errorf("%w: it was deleted", blob.ErrConflict)
+
+// Config describes a volume. Only Dir is required.
+type Config struct {
+	Dir disk.Dir
+	// SegmentBytes is the size at which a segment is closed. The default is 32 MiB.
+	SegmentBytes int64
+	// LargeBytes is the size from which an object gets a file. The default is 1 MiB.
+	LargeBytes int
+	// EraseAfter is how long deleted bytes may stay in a segment. The default is 5m.
+	EraseAfter time.Duration
+	// Now decides only when upkeep is due.
+	Now func() time.Time
+}
+
+// Entry describes one copy.
+type Entry struct {
+	Name    string
+	Size    uint32
+	Sum     checksum.Sum
+	Damaged bool
+}
+
+// Tally sums up the copies of one group.
+type Tally struct {
+	// Digest is equal on two volumes that have the same undamaged copies.
+	Digest          uint64
+	Copies, Damaged int32
+}
+
+// Stats are a volume's totals.
+type Stats struct {
+	Copies, Damaged int
+	// Bytes is the data of all copies; DeadBytes is segment space not yet reclaimed.
+	Bytes, DeadBytes int64
+	// Full is set if the last write was refused for lack of room.
+	Full bool
+	// The rest count from the start of the process.
+	Syncs, DiskErrors, MovedBytes, ErasedBytes int64
+}
+
+// Volume is safe for concurrent use. Locks are taken in the order upkeepMu,
+// lane.mu, filesMu, mu, and mu is never held across I/O.
+type Volume struct {
+	cfg          Config
+	logger       *slog.Logger
+	young, elder *lane
+	full         atomic.Bool
+	counters     struct{ syncs, diskErrors, damageFound, movedBytes, erasedBytes atomic.Int64 }
+
+	upkeepMu sync.Mutex
+	filesMu  sync.Mutex // orders writes to mark files with removals
+	dirDirty bool       // guarded by filesMu
+
+	mu       sync.RWMutex
+	index    index
+	tallies  [placement.Groups]Tally
+	stats    Stats
+	segments map[fileID]*segment
+	unmarked map[*segment]struct{} // have deaths that are not in their mark file
+	doomed   []fileID              // large objects' files to remove
+	writing  map[string]chan struct{}
+	deleted  tombstones
+}
+
+// Open reads the folder, and makes all that it finds durable before vouching for it.
+func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
+	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, 32<<20)
+	cfg.LargeBytes = cmp.Or(cfg.LargeBytes, 1<<20)
+	cfg.EraseAfter = cmp.Or(cfg.EraseAfter, 5*time.Minute)
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	v := &Volume{
+		cfg: cfg, logger: logger,
+		segments: map[fileID]*segment{}, unmarked: map[*segment]struct{}{}, writing: map[string]chan struct{}{},
+	}
+	v.young, v.elder = &lane{volume: v}, &lane{volume: v}
+	if err := v.load(); err != nil {
+		return nil, fmt.Errorf("open blob volume: %w", err)
+	}
+	return v, nil
+}
+
+// Close spares the next Open some work. No other call may be under way.
+func (v *Volume) Close() error {
+	v.young.seal(nil)
+	v.elder.seal(nil)
+	return v.syncMarks()
+}
+
+// Put stores a whole object that the caller has verified, and returns once it
+// is durable. It replaces a damaged copy of the same content.
+func (v *Volume) Put(name string, object checksum.Span) error { return v.put(v.young, name, object) }
+
+// Restore is Put for an object that is not new, and so is likely to stay.
+func (v *Volume) Restore(name string, object checksum.Span) error {
+	return v.put(v.elder, name, object)
+}
+
+func (v *Volume) put(l *lane, name string, object checksum.Span) error {
+	if err := blob.CheckPut(name, object.Data); err != nil {
+		return err
+	}
+	defer v.claim(name)()
+	w := &write{name: name, object: object, sum: object.Sum()}
+	if have, err := v.holds(w); have || err != nil {
+		return err
+	}
+	var err error
+	if len(object.Data) >= v.cfg.LargeBytes {
+		err = v.writeLarge(w)
+	} else {
+		err = l.submit(w)
+	}
+	v.full.Store(errors.Is(err, disk.ErrFull))
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, disk.ErrFull):
+		return fmt.Errorf("%w: %w", blob.ErrFull, err)
+	default:
+		v.counters.diskErrors.Add(1)
+		return fmt.Errorf("store %s: %w", name, err)
+	}
+}
+
+// claim waits until no other put of the name is under way.
+func (v *Volume) claim(name string) (release func()) {
+	done := make(chan struct{})
+	v.mu.Lock()
+	for other := v.writing[name]; other != nil; other = v.writing[name] {
+		v.mu.Unlock()
+		<-other
+		v.mu.Lock()
+	}
+	v.writing[name] = done
+	v.mu.Unlock()
+	return func() {
+		v.mu.Lock()
+		delete(v.writing, name)
+		v.mu.Unlock()
+		close(done)
+	}
+}
+
+// holds reports whether an intact copy is here already. It reads that copy,
+// because a repeated put is acknowledged on its strength.
+func (v *Volume) holds(w *write) (bool, error) {
+	if v.Deleted(w.name) {
+		return false, ErrDeleted
+	}
+	e, ok := v.Stat(w.name)
+	if ok && e.Sum != w.sum {
+		return false, blob.ErrConflict
+	}
+	if !ok || e.Damaged {
+		return false, nil
+	}
+	old, err := v.Read(w.name, 0, blob.ToEnd)
+	if err != nil {
+		return false, nil // write it afresh
+	}
+	defer old.Release()
+	if !bytes.Equal(old.Data, w.object.Data) {
+		return false, blob.ErrConflict
+	}
+	return true, nil
+}
+
+// checkRoom keeps some space back from new objects, since reclaiming space
+// takes space.
+func (v *Volume) checkRoom(size int64) error {
+	free, err := v.cfg.Dir.Free()
+	if err != nil {
+		return err
+	}
+	v.mu.RLock()
+	reserve := min(2*v.cfg.SegmentBytes, (free+v.stats.Bytes)/8)
+	v.mu.RUnlock()
+	if free-size < reserve {
+		return fmt.Errorf("%w: %d bytes free, of which %d are kept for upkeep", disk.ErrFull, free, reserve)
+	}
+	return nil
+}
+
+// Delete removes objects, and for a while refuses copies of them. It survives
+// a crash at once, and a power cut after the next Upkeep.
+func (v *Volume) Delete(names []string) {
+	v.mu.Lock()
+	for _, name := range names {
+		v.deleted.add(name)
+		v.unbind(name)
+	}
+	v.mu.Unlock()
+	v.recordDeaths()
+}
+
+// Drop removes this node's copies of objects that may live on elsewhere. A copy
+// with another Sum is left alone.
+func (v *Volume) Drop(entries []Entry) {
+	v.mu.Lock()
+	for _, e := range entries {
+		if at, ok := v.index.get(e.Name); ok && at.sum == e.Sum {
+			v.unbind(e.Name)
+		}
+	}
+	v.mu.Unlock()
+	v.recordDeaths()
+}
+
+// Deleted reports whether the name is remembered as deleted.
+func (v *Volume) Deleted(name string) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.deleted.has(name)
+}
+
+// Stat describes the copy of an object, if there is one.
+func (v *Volume) Stat(name string) (Entry, bool) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	at, ok := v.index.get(name)
+	return at.entry(name), ok
+}
+
+// Tallies returns a snapshot of every group's tally.
+func (v *Volume) Tallies() *[placement.Groups]Tally {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	tallies := v.tallies
+	return &tallies
+}
+
+// Stats returns a snapshot of the totals.
+func (v *Volume) Stats() Stats {
+	v.mu.RLock()
+	s := v.stats
+	for _, seg := range v.segments {
+		s.DeadBytes += seg.size - seg.liveBytes
+	}
+	v.mu.RUnlock()
+	c := &v.counters
+	s.Full, s.Syncs, s.DiskErrors = v.full.Load(), c.syncs.Load(), c.diskErrors.Load()
+	s.MovedBytes, s.ErasedBytes = c.movedBytes.Load(), c.erasedBytes.Load()
+	return s
+}
+
+// List returns up to limit copies with the prefix, in order, above after.
+func (v *Volume) List(prefix, after string, limit int) []Entry {
+	var entries []Entry
+	want := []byte(prefix)
+	v.walk(max(prefix, after+"\x00"), func(name []byte, at location) bool {
+		if !bytes.HasPrefix(name, want) {
+			return false
+		}
+		entries = append(entries, at.entry(string(name)))
+		return len(entries) < limit
+	})
+	return entries
+}
+
+// Select returns up to limit copies in the groups, in order, above after and,
+// unless through is empty, not above through.
+func (v *Volume) Select(groups *placement.Set, after, through string, limit int) []Entry {
+	var entries []Entry
+	v.walk(after+"\x00", func(name []byte, at location) bool {
+		if through != "" && string(name) > through {
+			return false
+		}
+		if groups.Has(at.group) {
+			entries = append(entries, at.entry(string(name)))
+		}
+		return len(entries) < limit
+	})
+	return entries
+}
+
+// walk visits copies in order from a name on, letting writers in now and then.
+// Visit runs under the lock.
+func (v *Volume) walk(from string, visit func(name []byte, at location) bool) {
+	const stride = 4096
+	for more := true; more; {
+		more = false
+		seen := 0
+		v.mu.RLock()
+		v.index.ascend(from, func(name []byte, at location) bool {
+			if seen++; seen > stride {
+				from, more = string(name), true
+				return false
+			}
+			return visit(name, at)
+		})
+		v.mu.RUnlock()
+	}
+}
