@@ -24,6 +24,8 @@ type builder struct {
 	nodes map[string]*Expr
 	key   []byte // scratch
 	spent int    // bytes held by nodes, constants and patterns
+
+	patternSteps *int // in all constant patterns
 }
 
 func (b *builder) fail(format string, args ...any) { panic(errorf(format, args...)) }
@@ -144,7 +146,7 @@ func (b *builder) operator(e Expr) *Expr {
 		trial := e
 		trial.aggregated, trial.Warn = true, 1
 		if v := trial.Eval(nil, &w); w&TooLarge != 0 {
-			b.fail("a constant string is too large")
+			b.fail("a constant string is too large for what is done to it")
 		} else if w == 0 && v.IsNull() {
 			return b.null(e.Type)
 		} else if w == 0 {

@@ -114,6 +114,8 @@ type function struct {
 	// acceptsNull has eval called even if an argument is NULL.
 	acceptsNull bool
 	onNull      nullMeaning
+	// patternSteps, if set, is what each byte of the first argument may cost.
+	patternSteps *int
 	// grid, if set, gives the buckets in which a call on the event's time is constant.
 	grid func(call *Expr) Grid
 	// rising says that the result never falls as the first argument, a time, rises.
@@ -146,6 +148,10 @@ func (e *Expr) call(a, b, c value.Value, w *Warnings) value.Value {
 			*w |= e.Warn
 			return value.Null
 		}
+	}
+	if f.patternSteps != nil && *f.patternSteps*len(a.Str()) > maxPatternWork {
+		*w |= TooLarge
+		return value.Null
 	}
 	v := e.fit(f.eval(a, b, c))
 	if v.IsNull() {

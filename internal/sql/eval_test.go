@@ -144,9 +144,10 @@ func TestSumsStayExactAfterAggregation(t *testing.T) {
 	}
 }
 
-func TestBuiltStringsAreBounded(t *testing.T) {
+func TestWorkOnStringsIsBounded(t *testing.T) {
 	e := event{"s": value.String(strings.Repeat("a", 600_000))}
-	for _, expr := range []string{"s || s", "repeat(s, 1e15)", "replace(s, 'a', s)", "lpad(s, 1e9)", "regexp_replace(s, '', s, 'g')"} {
+	for _, expr := range []string{"s || s", "repeat(s, 1e15)", "replace(s, 'a', s)", "lpad(s, 1e9)", "regexp_replace(s, '', s, 'g')",
+		"s ~ '(a?){999}b'", "s LIKE repeat('%_', 999)", "regexp_replace(s, 'a', '', 'g')"} {
 		if v, w := evalColumn(mustBind(t, "SELECT "+expr+" FROM d"), e); !v.IsNull() || w != TooLarge {
 			t.Errorf("%s gave %d bytes and warnings %b", expr, len(v.Str()), w)
 		}

@@ -18,6 +18,10 @@ const (
 	bytesPerStep    = 128 // what a step is taken to cost in memory
 )
 
+// maxPatternWork bounds a text's length times the steps of all of a query's
+// patterns, since a match can't be cancelled. It comes to a few seconds at worst.
+const maxPatternWork = 1 << 28
+
 var errPatternTooLarge = errors.New("it is too large")
 
 // patternCompiler turns a pattern into the function that applies it, and says
@@ -33,18 +37,22 @@ func (b *builder) withPattern(name string, f function, compile patternCompiler, 
 			b.fail("bad pattern %s: %s", abbreviate(pattern.String()), abbreviate(err.Error()))
 		}
 		b.spend(steps * bytesPerStep)
-		f.eval = eval
+		if b.patternSteps == nil {
+			b.patternSteps = new(int)
+		}
+		*b.patternSteps += steps
+		if f.eval = eval; steps > 0 {
+			f.patternSteps = b.patternSteps
+		}
 		return b.call(name, &f, args...)
 	}
-	if f.onNull != outOfRange {
+	if f.onNull != outOfRange && !args[1].isNull() {
 		// A NULL from these could not be told from a bad pattern.
-		if pattern := args[1]; !pattern.isNull() {
-			b.fail("%s needs a constant pattern", name)
-		}
+		b.fail("%s needs a constant pattern", name)
 	}
 	f.eval = func(s, pattern, c value.Value) value.Value {
-		eval, _, err := compile(pattern.Str())
-		if err != nil {
+		eval, steps, err := compile(pattern.Str())
+		if err != nil || steps*len(s.Str()) > maxPatternWork {
 			return value.Null
 		}
 		return eval(s, pattern, c)
@@ -130,25 +138,26 @@ func (b *builder) firstMatch(s, pattern *Expr) *Expr {
 
 func (b *builder) regexpReplace(args []*Expr) *Expr {
 	flags := b.regexpFlags(args, 3, "gi")
-	most := 1
-	if strings.Contains(flags, "g") {
-		most = maxReplacements
-	}
+	all := strings.Contains(flags, "g")
 	f := function{params: takes(tString, tString, tString), result: tString, onNull: tooLarge}
 	return b.withPattern("regexp_"+flags+"replace", f, func(pattern string) (evalFunc, int, error) {
 		re, steps, err := compileRegexp(withFlags(pattern, flags))
-		return func(s, _, with value.Value) value.Value { return replaceMatches(re, s.Str(), with.Str(), most) }, steps, err
+		return func(s, _, with value.Value) value.Value { return replaceMatches(re, steps, s.Str(), with.Str(), all) }, steps, err
 	}, args[:3]...)
 }
 
 // maxReplacements bounds the matches that regexp_replace holds at once, times their groups.
 const maxReplacements = 1 << 18
 
-// replaceMatches replaces up to most matches. In with, \1 to \9 are groups and \& is the match.
-func replaceMatches(re *regexp.Regexp, s, with string, most int) value.Value {
-	room := maxReplacements / (re.NumSubexp() + 1)
-	found := re.FindAllStringSubmatchIndex(s, min(most, room))
-	if len(found) == room || len(found)*len(with) > 16*maxBuiltBytes {
+// replaceMatches replaces the first match or all. In with, \1 to \9 are groups and \& is the match.
+func replaceMatches(re *regexp.Regexp, steps int, s, with string, all bool) value.Value {
+	most := 1
+	if all {
+		// Finding each match may read all the rest of s.
+		most += min(maxReplacements/(re.NumSubexp()+1), maxPatternWork/(steps*len(s)+1))
+	}
+	found := re.FindAllStringSubmatchIndex(s, most)
+	if all && len(found) == most || len(found)*len(with) > 16*maxBuiltBytes {
 		return value.Null
 	}
 	var out []byte
@@ -186,20 +195,21 @@ func (b *builder) like(s, pattern *Expr, escape string, fold bool) *Expr {
 	f := function{params: takes(tString, tString, tString), result: tBool}
 	return b.withPattern(name, f, func(pattern string) (evalFunc, int, error) {
 		match, err := compileLike(pattern, escape, fold)
+		steps := 0 // without _, it is a search for substrings
+		if strings.Contains(pattern, "_") {
+			steps = len(pattern)
+		}
 		return func(s, _, _ value.Value) value.Value {
 			if fold {
 				return value.Bool(match(strings.Map(foldCase, s.Str())))
 			}
 			return value.Bool(match(s.Str()))
-		}, len(pattern), err
+		}, steps, err
 	}, s, pattern, b.constant(value.String(escape)))
 }
 
 // foldCase goes through upper case so that σ and ς, say, end up alike.
 func foldCase(r rune) rune {
-	if r < 0x80 {
-		return unicode.ToLower(r)
-	}
 	return unicode.ToLower(unicode.ToUpper(r))
 }
 

@@ -86,7 +86,8 @@ type SortKey struct {
 type AggFunc uint8
 
 // The aggregates. Sum, Avg, PercentileCont and ApproxPercentile take only
-// numbers; the others take values of every type. All skip NULLs.
+// numbers, as does PercentileDisc in a group that has any; the others take values
+// of every type. All skip NULLs.
 const (
 	AggCountRows AggFunc = iota // count(*)
 	AggCount

@@ -200,6 +200,7 @@ func TestRefusals(t *testing.T) {
 
 		"SELECT a ~ '" + strings.Repeat("a{1000}", 100) + "' FROM d": "too large",
 		"SELECT repeat(repeat('a', 9999), 9999)":                     "too large",
+		nested("+-", "a", "", 400_000):                               "in a row",
 		nested("(", "a", ")", 100_000):                               "deeply",
 		nested("", "a", "+1", 400_000):                               "too complex",
 		nested("", "a", "+1", 4000):                                  "deeply",

@@ -34,6 +34,8 @@ func (s *Statement) prepare(text string) (string, error) {
 	case !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0:
 		// C would stop reading at a NUL, and a delete could lose its last condition.
 		return "", errorf("the SQL holds a NUL or is not valid UTF-8")
+	case rescanCost(text) > maxRescanCost:
+		return "", errorf("the SQL has too many operator characters in a row")
 	}
 	scanned, err := pg.Scan(text)
 	if err != nil {
@@ -67,6 +69,23 @@ func (s *Statement) prepare(text string) (string, error) {
 		done = int(token.End)
 	}
 	return out.String() + text[done:], nil
+}
+
+// maxRescanCost allows one run of 4,096 operator characters, or many shorter ones.
+const maxRescanCost = 4096 * 4096 / 2
+
+// rescanCost bounds the characters that the scanner reads again. It takes a
+// whole run such as +-+-+- or /*/*/* and then gives back all but its start,
+// which is quadratic, and a call into C can't be cancelled.
+func rescanCost(text string) int {
+	cost, run := 0, 0
+	for i := range len(text) {
+		if run++; strings.IndexByte("~!@#^&|`?+-*/%<>=", text[i]) < 0 {
+			run = 0
+		}
+		cost += run
+	}
+	return cost
 }
 
 func checkSize(tokens []*pg.ScanToken) error {

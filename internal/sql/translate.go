@@ -170,7 +170,7 @@ func (t *translator) reference(name string) *Expr {
 		return e
 	}
 	if t.statement.dataset == "" && !t.statement.isCondition {
-		t.fail("the field %q needs a FROM clause", name)
+		t.fail("the field %q needs a FROM clause", abbreviate(name))
 	}
 	t.named = append(t.named, name)
 	return t.field(name)

@@ -7,8 +7,9 @@ import "fmt"
 // the scan part means the same to every plan with the same Fingerprint.
 type Warnings uint64
 
-// TooLarge is raised when a function would have built a string past its limit.
-// The NULL that it gave instead is not an answer: fail the query as too large.
+// TooLarge is raised when a function would have built a string past its limit,
+// or matched patterns for too long. The NULL that it gave instead is not an
+// answer: fail the query as too large.
 const TooLarge Warnings = 1 << 63
 
 // maxSites is the number of bits left for places. Any further places share the last.
