@@ -1,0 +1,204 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/bench/cluster"
+)
+
+// A score is what one system measured.
+type score struct {
+	Name          string          `json:"name"`
+	EventsPerSec  float64         `json:"events_per_second"` // up to the last acknowledgement
+	EventsPerCPU  float64         `json:"events_per_cpu_second"`
+	BytesPerEvent float64         `json:"bytes_per_event"`
+	Queries       map[string]cost `json:"queries"`
+}
+
+// A cost is that of one query, in milliseconds.
+type cost struct {
+	CPU  float64 `json:"cpu_ms"`
+	Wall float64 `json:"wall_ms"`
+}
+
+func costOf(cpu, wall time.Duration, runs int) cost {
+	return cost{cpu.Seconds() * 1e3 / float64(runs), wall.Seconds() * 1e3 / float64(runs)}
+}
+
+// A trial puts one system after another through the same steps.
+type trial struct {
+	*options
+	data     *dataset
+	params   params
+	expected map[string]table // by the query's text, for all systems
+	*system
+	score
+}
+
+func (t *trial) run(ctx context.Context) error {
+	if err := t.ingest(ctx); err != nil {
+		return fmt.Errorf("ingest: %w", err)
+	}
+	if err := optional(ctx, t.prepare); err != nil {
+		return err
+	}
+	if t.prepare != nil {
+		t.settle(ctx)
+	}
+	for i := range queries {
+		if q := &queries[i]; q.text[t.dialect] != "" {
+			if err := t.firstTime(ctx, q); err != nil {
+				return err
+			}
+		}
+	}
+	for i, q := range slidingQueries {
+		if err := t.slide(ctx, q, t.data.hour+i*t.Slides*t.slideBatches()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func optional(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if step != nil {
+			if err := step(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *trial) send(ctx context.Context, batches [][]byte) error {
+	clients, sendCtx := errgroup.WithContext(ctx)
+	clients.SetLimit(t.Clients)
+	for _, batch := range batches {
+		clients.Go(func() error { return cmp.Or(sendCtx.Err(), t.insert(sendCtx, batch)) })
+	}
+	return clients.Wait()
+}
+
+func (t *trial) ingest(ctx context.Context) error {
+	events := float64(t.data.hour * batchSize)
+	before, start := cpu(t.pids), time.Now()
+	if err := t.send(ctx, t.data.batches[:t.data.hour]); err != nil {
+		return err
+	}
+	t.EventsPerSec = events / time.Since(start).Seconds()
+	if err := optional(ctx, t.flush, t.finish); err != nil {
+		return err
+	}
+	t.EventsPerCPU = events / (t.settle(ctx) - before).Seconds()
+	size, err := t.size(ctx)
+	if err != nil {
+		return err
+	}
+	t.BytesPerEvent = float64(size) / events
+	log.Printf("%s: %.0f events/s, %.0f per CPU-second, %.1f bytes each", t.Name, t.EventsPerSec, t.EventsPerCPU, t.BytesPerEvent)
+	_, err = t.ask(ctx, &countAll, t.params, t.data.hour, false)
+	return err
+}
+
+// settle waits for background work to end, and returns the CPU time at which it had.
+func (t *trial) settle(ctx context.Context) time.Duration {
+	const gap, idleShare, atMost = 500 * time.Millisecond, 0.15, 5 * time.Minute
+	start := time.Now()
+	busyUntil, used, last := start, cpu(t.pids), cpu(t.pids)
+	for time.Since(busyUntil) < t.quiet && time.Since(start) < atMost && cluster.Sleep(ctx.Done(), time.Now().Add(gap)) {
+		now := cpu(t.pids)
+		if (now - last).Seconds() > idleShare*gap.Seconds() {
+			busyUntil, used = time.Now(), now
+		}
+		last = now
+	}
+	return used
+}
+
+type spent struct{ cpu, wall, readers time.Duration }
+
+// ask runs a query once over the first batches, and checks its answer off the clock.
+func (t *trial) ask(ctx context.Context, q *query, p params, batches int, cached bool) (spent, error) {
+	text := q.in(t.dialect, p)
+	readers, before, start := cpu(t.readers), cpu(t.pids), time.Now()
+	reply, err := t.query(ctx, text, cached)
+	s := spent{wall: time.Since(start)}
+	s.cpu, s.readers = cpu(t.pids)-before, cpu(t.readers)-readers
+	var rows [][]string
+	if err == nil {
+		rows, err = t.parse(reply)
+	}
+	if err == nil {
+		key := q.in(shardlogSQL, p)
+		if t.expected[key] == nil {
+			t.expected[key] = q.expect(t.data.events[:batches*batchSize], p)
+		}
+		err = t.expected[key].check(rows, q.keys, t.dialect == shardlogSQL)
+	}
+	if err != nil {
+		return s, fmt.Errorf("%s (%s): %w", q.name, text, err)
+	}
+	return s, nil
+}
+
+// firstTime takes the median of three samples, with columns warm and results not cached.
+func (t *trial) firstTime(ctx context.Context, q *query) error {
+	const sampleTime = 400 * time.Millisecond
+	var samples []cost
+	for range 4 {
+		var total spent
+		runs := 0
+		for ; total.wall < sampleTime || runs < 2; runs++ {
+			s, err := t.ask(ctx, q, t.params, t.data.hour, false)
+			if err != nil {
+				return err
+			}
+			total.cpu, total.wall = total.cpu+s.cpu, total.wall+s.wall
+		}
+		samples = append(samples, costOf(total.cpu, total.wall, runs))
+	}
+	samples = samples[1:] // the first warmed the columns
+	slices.SortFunc(samples, func(a, b cost) int { return cmp.Compare(a.CPU, b.CPU) })
+	t.Queries[q.name] = samples[1]
+	return nil
+}
+
+// slideBatches returns the batches that arrive between two sliding queries: five seconds' worth.
+func (o *options) slideBatches() int { return max(1, o.Events/batchSize/720) }
+
+// slide repeats a query over the last hour as events arrive, starting after some batches.
+func (t *trial) slide(ctx context.Context, q *query, sent int) error {
+	const gap, warmups = 250 * time.Millisecond, 4
+	var total spent
+	var readersBefore time.Duration
+	for step := range t.Slides {
+		if step == warmups {
+			total, readersBefore = spent{}, cpu(t.readers)
+		}
+		due := time.Now().Add(gap)
+		if err := cmp.Or(t.send(ctx, t.data.batches[sent:][:t.slideBatches()]), optional(ctx, t.flush)); err != nil {
+			return err
+		}
+		sent += t.slideBatches()
+		cluster.Sleep(ctx.Done(), due) // lets the insert's own background work pass
+		p := t.params
+		p.to = t.data.timeOf(sent)
+		p.from = p.to.Add(-time.Hour)
+		s, err := t.ask(ctx, q, p, sent, true)
+		if err != nil {
+			return err
+		}
+		total = spent{total.cpu + s.cpu, total.wall + s.wall, total.readers + s.readers}
+	}
+	between := cpu(t.readers) - readersBefore - total.readers
+	t.Queries[q.name+" sliding"] = costOf(total.cpu+between, total.wall, t.Slides-warmups)
+	return nil
+}
