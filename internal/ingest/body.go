@@ -149,8 +149,10 @@ var zstdReader = sync.OnceValue(func() *zstd.Decoder {
 })
 
 func unzstd(body *buffer, packed []byte) error {
-	// The decoder is quickest with room to write past the end.
-	const slack = 16
+	// The decoder is quickest with slack to write past the end. Running out of
+	// room has no error of its own, but happens only within a block of the end.
+	const slack, blockRoom = 16, 129 << 10
+	const mostRoom = event.MaxBodyBytes + blockRoom
 	size := usualRatio * len(packed)
 	if h := new(zstd.Header); h.Decode(packed) == nil && h.HasFCS {
 		if h.FrameContentSize > event.MaxBodyBytes {
@@ -159,13 +161,14 @@ func unzstd(body *buffer, packed []byte) error {
 		size = int(h.FrameContentSize)
 	}
 	for {
-		size = min(size, event.MaxBodyBytes)
+		size = min(size, mostRoom)
 		if err := body.grow(size + slack); err != nil {
 			return err
 		}
 		out, err := zstdReader().DecodeAll(packed, body.data)
-		switch tooSmall := errors.Is(err, zstd.ErrDecoderSizeExceeded); {
-		case len(out) > event.MaxBodyBytes || tooSmall && size == event.MaxBodyBytes:
+		tooSmall := errors.Is(err, zstd.ErrDecoderSizeExceeded) || err != nil && len(out)+blockRoom > cap(body.data)
+		switch {
+		case len(out) > event.MaxBodyBytes || tooSmall && size == mostRoom:
 			return errBodyTooLarge
 		case tooSmall:
 			size = 4 * cap(body.data)

@@ -23,7 +23,8 @@ var errNoMemory = fault.New(fault.OverLimit, "the node has no memory to spare fo
 //
 // A request may grow while its tenant's other requests hold no more than would be
 // left free. So k tenants that each want everything get a (k+1)th each, and the
-// last share is there for those who want little.
+// last share is there for those who want little. While the others hold next to
+// nothing, one request may pass the limit, or the largest could never be served.
 type memory struct {
 	limit int
 
@@ -65,7 +66,7 @@ func (h *holding) grow(bytes int) error {
 	m := h.of
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if alone := m.used == h.bytes; alone || m.tenants[h.tenant]-h.bytes <= m.limit-m.used-bytes {
+	if quiet := m.used-h.bytes <= m.limit/8; quiet || m.tenants[h.tenant]-h.bytes <= m.limit-m.used-bytes {
 		h.add(bytes)
 		return nil
 	}

@@ -33,7 +33,7 @@ type Config struct {
 
 	// MemoryBytes is the process's budget, 1 GiB by default. Batches may take
 	// half; the rest is the garbage collector's room. A batch that needs more than
-	// that is served only when it is alone.
+	// that is served only while the node is nearly idle.
 	MemoryBytes int64
 	// Processors is how many batches are parsed at once, GOMAXPROCS by default.
 	Processors int

@@ -1,0 +1,192 @@
+package ingest
+
+import (
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// These tests run on a simulated clock, so their times are no matter of speed.
+
+const saveTakes = 5 * time.Millisecond
+
+// traffic sends for half a minute, and returns the batches saved, their blocks, and
+// the longest wait. Senders with a period are on a timer; those without wait for
+// each receipt.
+func traffic(t *testing.T, cfg Config, nodeCount, senders int, period time.Duration) (batches, blocks int, longest time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.slowBlobs(saveTakes)
+		var nodes []*Node
+		for range nodeCount {
+			nodes = append(nodes, c.node(cfg))
+		}
+		var mu sync.Mutex
+		var wg sync.WaitGroup
+		end := time.Now().Add(30 * time.Second)
+		for sender := range senders {
+			wg.Go(func() {
+				r := rand.New(rand.NewPCG(1, uint64(sender)))
+				for due := time.Now(); time.Now().Before(end); due = due.Add(period) {
+					time.Sleep(time.Until(due) + time.Duration(r.Int64N(int64(period/2+time.Millisecond))) + period/2*time.Duration(sender%2))
+					start := time.Now()
+					if _, err := nodes[r.IntN(nodeCount)].Ingest(t.Context(), acme, request("", "{}")); err != nil {
+						t.Error(err)
+					}
+					mu.Lock()
+					batches, longest = batches+1, max(longest, time.Since(start))
+					mu.Unlock()
+				}
+			})
+		}
+		wg.Wait()
+		blocks = len(c.blobs.Names())
+	})
+	t.Logf("%d senders, period %v, %d nodes, join wait %v: %d batches, %d blocks, longest wait %v",
+		senders, period, nodeCount, cfg.JoinWait, batches, blocks, longest)
+	return batches, blocks, longest
+}
+
+func TestProducersOnTimersShareBlocks(t *testing.T) {
+	batches, blocks, longest := traffic(t, Config{}, 1, 20, time.Second)
+	if blocks > batches/2 || longest > 150*time.Millisecond+saveTakes {
+		t.Fail()
+	}
+}
+
+func TestLoneSenderNeverWaits(t *testing.T) {
+	for _, period := range []time.Duration{0, 50 * time.Millisecond} {
+		if _, _, longest := traffic(t, Config{}, 1, 1, period); longest != saveTakes {
+			t.Fail()
+		}
+	}
+}
+
+func TestSendersThatAwaitReceiptsKeepTheirRate(t *testing.T) {
+	for _, nodes := range []int{1, 2} {
+		unjoined, _, _ := traffic(t, Config{JoinWait: -1}, nodes, 2, 0)
+		if joined, _, _ := traffic(t, Config{}, nodes, 2, 0); joined < unjoined*9/10 {
+			t.Fail()
+		}
+	}
+}
+
+func TestFloodLeavesMemoryForOtherTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.slowBlobs(time.Second)
+		n := c.node(Config{MemoryBytes: 16 << 20})
+		body := strings.Repeat(`{"id":"x","n":1}`+"\n", 5000)
+		var saved, refused atomic.Int64
+		var wg sync.WaitGroup
+		for range 200 {
+			wg.Go(func() {
+				if _, err := n.Ingest(t.Context(), acme, request("", body)); err == nil {
+					saved.Add(1)
+				} else if fault.Is(err, fault.OverLimit) {
+					refused.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		if used := n.memory.inUse(); used > 8<<20 {
+			t.Errorf("%d bytes in use", used)
+		}
+		_, err := n.Ingest(t.Context(), Tenant{ID: 2}, request("", strings.ReplaceAll(body, "x", "y")))
+		c.must(err)
+		wg.Wait()
+		if spots, _ := c.saved(); saved.Load() == 0 || refused.Load() == 0 || saved.Load()+refused.Load() != 200 || len(spots["x"]) != 5000*int(saved.Load()) {
+			t.Fatalf("%d saved, %d refused, %d events", saved.Load(), refused.Load(), len(spots["x"]))
+		}
+	})
+}
+
+func TestSlowSendersGiveMemoryBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.node(Config{MemoryBytes: 16 << 20})
+		var wg sync.WaitGroup
+		stall := func(sent int) {
+			r, w := io.Pipe()
+			body := io.MultiReader(strings.NewReader(strings.Repeat(" ", sent)), r)
+			wg.Go(func() {
+				wantCode(t, n, acme, Request{Dataset: "logs", Body: body, Length: 60 << 20, Interrupt: func() { w.Close() }}, fault.OverLimit)
+			})
+			synctest.Wait()
+		}
+		for range 100 {
+			stall(0)
+		}
+		_, err := n.Ingest(t.Context(), acme, one("claims cost next to nothing"))
+		c.must(err)
+		for range 100 {
+			stall(50 << 10)
+		}
+		big := strings.Repeat("{}\n", 200_000)
+		wantCode(t, n, acme, request("", big), fault.OverLimit)
+		time.Sleep(slowUpload + time.Second)
+		_, _ = n.Ingest(t.Context(), acme, request("", big))
+		wg.Wait()
+		_, err = n.Ingest(t.Context(), acme, request("", big))
+		c.must(err)
+	})
+}
+
+func TestRateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, limited := newCluster(t).node(Config{}), Tenant{ID: 1, EventsPerSecond: 100}
+		accepted := 0
+		for end := time.Now().Add(time.Minute); time.Now().Before(end); {
+			r, err := n.Ingest(t.Context(), limited, request("", strings.Repeat("{}\n", 250)))
+			if accepted += r.Events; err != nil {
+				f := fault.From(err)
+				if f.Code != fault.OverLimit || f.RetryAfter <= 0 {
+					t.Fatal(err)
+				}
+				time.Sleep(f.RetryAfter)
+			}
+		}
+		if accepted < 6000 || accepted > 6350 {
+			t.Fatalf("accepted %d events in a minute", accepted)
+		}
+	})
+}
+
+func TestTurnsGoToTheLeastServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := newTurns(2)
+		const work = 10 * time.Millisecond
+		var wg sync.WaitGroup
+		var refused atomic.Int64
+		run := func(tenant shard.TenantID) {
+			done, err := turns.take(t.Context(), tenant)
+			if err != nil {
+				refused.Add(1)
+				return
+			}
+			time.Sleep(work)
+			done()
+		}
+		for range 2000 {
+			wg.Go(func() { run(1) })
+		}
+		for range 20 {
+			time.Sleep(95 * time.Millisecond)
+			start := time.Now()
+			if run(2); time.Since(start) > 2*work {
+				t.Errorf("waited %v behind another tenant's burst", time.Since(start))
+			}
+		}
+		if wg.Wait(); refused.Load() < 900 || turns.free != 2 || len(turns.tenants) != 0 {
+			t.Fatalf("%d refused, %d free", refused.Load(), turns.free)
+		}
+	})
+}
