@@ -14,8 +14,6 @@ const (
 	never = order.Time(math.MaxInt64)
 	// busyRecords is how many records since a checkpoint make a shard busy.
 	busyRecords = 64
-	// strayRecords is how many of upkeep's own records are worth a checkpoint.
-	strayRecords = 1024
 	// blocksPerRound stretches the rounds of a shard whose checkpoints are large.
 	blocksPerRound = 5000
 	maxStretch     = 30
@@ -47,15 +45,11 @@ func (t timing) nextExpiry(d *shard.Dataset) order.Time {
 	return before.Add(retention)
 }
 
-func sinceCheckpoint(u *shard.Upkeep) order.Position {
-	if len(u.Checkpoints) == 0 {
-		return u.Position
-	}
-	return u.Position - u.Checkpoints[len(u.Checkpoints)-1].At
-}
-
+// needsCheckpoint also counts upkeep's own records, such as the pins of readers
+// that come and go. The limit is above what two rounds themselves leave behind,
+// or the shard would never come to rest.
 func needsCheckpoint(u *shard.Upkeep) bool {
-	return u.Covered() < u.Changed || sinceCheckpoint(u) > strayRecords
+	return u.Covered() < u.Changed || u.Recent+u.Earlier > uint64(16+3*len(u.Pins))
 }
 
 // nextRound returns when a shard next needs upkeep. One in which nothing has
@@ -64,7 +58,7 @@ func (t timing) nextRound(v crew.View) order.Time {
 	if needsCheckpoint(&v.Upkeep) || v.Floor < v.Covered() ||
 		slices.ContainsFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }) {
 		period, blocks := t.round, 0
-		if sinceCheckpoint(&v.Upkeep) < busyRecords {
+		if v.Recent < busyRecords {
 			period = t.quietRound
 		}
 		for _, d := range v.Datasets {

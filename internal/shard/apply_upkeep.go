@@ -18,6 +18,7 @@ func (r *Checkpoint) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	c.Checkpoints = append(c.Checkpoints, *r)
+	c.Recent, c.Earlier = 0, c.Recent
 	return Verdict{}
 }
 

@@ -37,6 +37,9 @@ type Upkeep struct {
 	// leave it alone, so an idle shard comes to rest.
 	Changed   order.Position
 	ChangedAt order.Time
+	// Recent counts the records since the newest checkpoint's, and Earlier those
+	// between that and the one before.
+	Recent, Earlier uint64
 	// Floor is how far the log may be trimmed and garbage deleted. It never
 	// passes a pin or the second newest checkpoint.
 	Floor order.Position
@@ -122,7 +125,7 @@ func (c *Catalog) Replay(e order.Entry) (Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Position, c.Time = e.Position, e.Time
+	c.advance(e.Position, e.Time)
 	if !theirs.changedState() {
 		return nil, nil
 	}
@@ -152,6 +155,11 @@ func LoadCatalog(layout Layout, shard order.Shard, image []byte, digest Digest) 
 		return nil, fmt.Errorf("catalog image: %w", err)
 	}
 	return c, nil
+}
+
+func (c *Catalog) advance(pos order.Position, at order.Time) {
+	c.Position, c.Time = pos, at
+	c.Recent++
 }
 
 // lookup returns the dataset, or a blank one that is not yet in the catalog.

@@ -48,6 +48,8 @@ func (u *Upkeep) code(c *codec) {
 	signed(c, &u.Time)
 	number(c, &u.Changed)
 	signed(c, &u.ChangedAt)
+	number(c, &u.Recent)
+	number(c, &u.Earlier)
 	number(c, &u.Floor)
 	number(c, &u.OpenEra)
 	signed(c, &u.Released)

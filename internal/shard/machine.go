@@ -43,7 +43,7 @@ func (m *Machine) Apply(pos order.Position, at order.Time, encoded []byte) ([]by
 	if err != nil {
 		return nil, err
 	}
-	m.catalog.Position, m.catalog.Time = pos, at
+	m.catalog.advance(pos, at)
 
 	name, uploads := uploadOf(record)
 	if !uploads {
