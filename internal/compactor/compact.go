@@ -137,15 +137,20 @@ func (t *task) compact(ctx context.Context, j plan.Job) error {
 		record.Inputs = append(record.Inputs, b.ID)
 	}
 	slices.Sort(record.Inputs)
-	g, uploading := errgroup.WithContext(ctx)
 	for _, b := range outputs {
 		headerBytes, _ := block.HeaderBytes(b.Data()) // it has just been opened
 		u := shard.Upload{
-			Blob: t.client.NewBlob(uploadLead), Rows: uint32(b.Rows), Bytes: uint32(b.Bytes), HeaderBytes: uint32(headerBytes),
+			Rows: uint32(b.Rows), Bytes: uint32(b.Bytes), HeaderBytes: uint32(headerBytes),
 			MinTime: order.Time(b.MinTime), MaxTime: order.Time(b.MaxTime), Level: uint8(j.LevelOf(cuts, order.Time(b.MinTime))),
 		}
+		if u.Blob, err = t.client.NewBlob(ctx, t.shard, uploadLead); err != nil {
+			return err
+		}
 		record.Outputs = append(record.Outputs, u)
-		g.Go(func() error { return t.cfg.Blobs.Put(uploading, u.Blob.Name(t.shard), b.Data()) })
+	}
+	g, uploading := errgroup.WithContext(ctx)
+	for i, b := range outputs {
+		g.Go(func() error { return t.cfg.Blobs.Put(uploading, record.Outputs[i].Blob.Name(t.shard), b.Data()) })
 	}
 	if err := g.Wait(); err != nil {
 		return fmt.Errorf("storing outputs: %w", err)

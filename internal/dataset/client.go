@@ -38,7 +38,8 @@ type Config struct {
 type Client struct {
 	Config
 	// skew is the log's clock less ours, as last seen.
-	skew atomic.Int64
+	skew    atomic.Int64
+	clocked atomic.Bool // whether it has been seen at all
 
 	mu    sync.Mutex
 	known map[shard.DatasetID]*knowledge
@@ -83,8 +84,9 @@ func (l clocked) Append(ctx context.Context, to order.Shard, record []byte) (log
 	sent := l.client.Now()
 	a, err := l.Log.Append(ctx, to, record)
 	// After a slow reply, the stamp says little about what time it is now.
-	if now := l.client.Now(); err == nil && now.Sub(sent) < time.Second {
+	if now := l.client.Now(); err == nil && (now.Sub(sent) < time.Second || !l.client.clocked.Load()) {
 		l.client.skew.Store(int64(a.Time - order.TimeOf(now)))
+		l.client.clocked.Store(true)
 	}
 	return a, err
 }
@@ -94,10 +96,17 @@ func (l clocked) Append(ctx context.Context, to order.Shard, record []byte) (log
 func (c *Client) LogTime() order.Time { return order.TimeOf(c.Now()) + order.Time(c.skew.Load()) }
 
 // NewBlob names an upload whose record should be appended within about lead.
-func (c *Client) NewBlob(lead time.Duration) shard.BlobID {
+func (c *Client) NewBlob(ctx context.Context, s order.Shard, lead time.Duration) (shard.BlobID, error) {
+	// An orphan named by a clock that is hours ahead could not be collected for
+	// hours, so first learn the time from a record that changes nothing.
+	if !c.clocked.Load() {
+		if _, err := c.Append(ctx, s, &shard.Evict{}); err != nil {
+			return shard.BlobID{}, err
+		}
+	}
 	b := shard.BlobID{Era: shard.EraOf(c.LogTime().Add(lead))}
 	rand.Read(b.Unique[:])
-	return b
+	return b, nil
 }
 
 // Discard deletes blobs that can never become live. If it fails they are left

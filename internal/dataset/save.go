@@ -38,7 +38,10 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to order.Shard, b
 	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow}
 	record.Block.Bytes = uint32(len(b.Bytes))
 	for range maxUploads {
-		record.Block.Blob = c.NewBlob(0)
+		var err error
+		if record.Block.Blob, err = c.NewBlob(ctx, to, 0); err != nil {
+			return Saved{}, err
+		}
 		if err := c.Blobs.Put(ctx, record.Block.Blob.Name(to), b.Bytes); err != nil {
 			return Saved{}, fmt.Errorf("storing a block: %w", err)
 		}

@@ -169,7 +169,7 @@ func (f *follower) replay(page log.Page) error {
 		switch r := record.(type) {
 		case *shard.Mark:
 			if f.image != nil {
-				f.image.At = e.Position
+				f.image.At, f.image.Records = e.Position, f.catalog.Records
 				f.image.Bytes, f.image.Digest = f.catalog.Image()
 			}
 		case *shard.Evict:

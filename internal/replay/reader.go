@@ -205,9 +205,10 @@ func (r *Reader) Peek(s order.Shard, look func(*shard.Catalog)) bool {
 
 // Image is a catalog as it stood at a mark, found equal to the log's own.
 type Image struct {
-	At     order.Position
-	Bytes  []byte
-	Digest shard.Digest
+	At      order.Position
+	Records uint64
+	Bytes   []byte
+	Digest  shard.Digest
 }
 
 // Mark appends a mark, and returns the image at it or at a later one.

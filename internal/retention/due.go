@@ -45,11 +45,19 @@ func (t timing) nextExpiry(d *shard.Dataset) order.Time {
 	return before.Add(retention)
 }
 
+// recordsSince counts the records above the nth newest checkpoint.
+func recordsSince(u *shard.Upkeep, nth int) uint64 {
+	if len(u.Checkpoints) < nth {
+		return u.Records
+	}
+	return u.Records - u.Checkpoints[len(u.Checkpoints)-nth].Records
+}
+
 // needsCheckpoint also counts upkeep's own records, such as the pins of readers
 // that come and go. The limit is above what two rounds themselves leave behind,
 // or the shard would never come to rest.
 func needsCheckpoint(u *shard.Upkeep) bool {
-	return u.Covered() < u.Changed || u.Recent+u.Earlier > uint64(16+3*len(u.Pins))
+	return u.Covered() < u.Changed || recordsSince(u, 2) > uint64(16+3*len(u.Pins))
 }
 
 // nextRound returns when a shard next needs upkeep. One in which nothing has
@@ -58,7 +66,7 @@ func (t timing) nextRound(v crew.View) order.Time {
 	if needsCheckpoint(&v.Upkeep) || v.Floor < v.Covered() ||
 		slices.ContainsFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }) {
 		period, blocks := t.round, 0
-		if v.Recent < busyRecords {
+		if recordsSince(&v.Upkeep, 1) < busyRecords {
 			period = t.quietRound
 		}
 		for _, d := range v.Datasets {

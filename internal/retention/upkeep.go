@@ -56,7 +56,10 @@ func (n *Node) checkpoint(ctx context.Context, s order.Shard) error {
 	if err != nil {
 		return err
 	}
-	record := shard.Checkpoint{At: image.At, Blob: n.client.NewBlob(0), Digest: image.Digest}
+	record := shard.Checkpoint{At: image.At, Digest: image.Digest, Records: image.Records}
+	if record.Blob, err = n.client.NewBlob(ctx, s, 0); err != nil {
+		return err
+	}
 	name := record.Blob.Name(s)
 	if err := n.cfg.Blobs.Put(ctx, name, image.Bytes); err != nil {
 		return fmt.Errorf("storing a checkpoint: %w", err)

@@ -18,7 +18,6 @@ func (r *Checkpoint) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	c.Checkpoints = append(c.Checkpoints, *r)
-	c.Recent, c.Earlier = 0, c.Recent
 	return Verdict{}
 }
 

@@ -37,9 +37,8 @@ type Upkeep struct {
 	// leave it alone, so an idle shard comes to rest.
 	Changed   order.Position
 	ChangedAt order.Time
-	// Recent counts the records since the newest checkpoint's, and Earlier those
-	// between that and the one before.
-	Recent, Earlier uint64
+	// Records counts all records, void ones too.
+	Records uint64
 	// Floor is how far the log may be trimmed and garbage deleted. It never
 	// passes a pin or the second newest checkpoint.
 	Floor order.Position
@@ -159,7 +158,7 @@ func LoadCatalog(layout Layout, shard order.Shard, image []byte, digest Digest) 
 
 func (c *Catalog) advance(pos order.Position, at order.Time) {
 	c.Position, c.Time = pos, at
-	c.Recent++
+	c.Records++
 }
 
 // lookup returns the dataset, or a blank one that is not yet in the catalog.

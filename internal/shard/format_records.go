@@ -289,6 +289,7 @@ func codeCheckpoint(c *codec, p *Checkpoint) {
 	number(c, &p.At)
 	codeBlob(c, &p.Blob)
 	c.raw(p.Digest[:])
+	number(c, &p.Records)
 }
 
 func codeReceipt(c *codec, r *Receipt) {

@@ -159,6 +159,8 @@ type Checkpoint struct {
 	At     order.Position
 	Blob   BlobID
 	Digest Digest
+	// Records is the catalog's count at the mark. It only paces checkpoints.
+	Records uint64
 }
 
 // Pin holds trimming and collection at or below a position, for a reader that

@@ -200,9 +200,11 @@ type runner interface{ Run(context.Context) error }
 func (w *world) supervise(ctx context.Context, d *dice, build func(*prometheus.Registry) runner, built func()) {
 	for ctx.Err() == nil {
 		life, kill := context.WithCancel(ctx)
-		if !w.net.healed.Load() {
-			time.AfterFunc(d.upTo(time.Minute), kill)
-		}
+		time.AfterFunc(d.upTo(time.Minute), func() {
+			if !w.net.healed.Load() {
+				kill()
+			}
+		})
 		reg := prometheus.NewRegistry()
 		node := build(reg)
 		built()
