@@ -37,7 +37,7 @@ coordinator reads the span that it saw last, home included, and checks it agains
 - Too small: it reads the rest. Those snapshots are later still, so they are fresh too.
 - Too large: it starts again. The extra shards would not make the rows wrong, but `positions` would list shards that the
   dataset no longer has, and a node's merged reply can't be taken apart.
-- No guess: it asks the home shard for the span alone. The first draft guessed one shard and topped up, which puts two *scans*
+- No guess: it asks the home shard for the span alone. Guessing one shard and topping up would put two *scans*
   in a row. With 1,500 coordinators and 3,000 tenants, having no guess will be common.
 
 The home's word comes from its snapshot and not from its scan, so a lost block in the home shard still allows a partial answer.

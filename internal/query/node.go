@@ -49,16 +49,16 @@ const (
 
 	// Percentages of the memory budget. The rest is for catalogs, buffers, and
 	// the room that the garbage collector needs.
-	cacheShare   = 40
-	workingShare = 35
+	cacheShare     = 40
+	workingShare   = 35
+	statementShare = 4
 
 	// maxQueries bounds the queries that clients have under way on one node, and
 	// maxQueueWait how long one waits for others of its tenant to finish.
 	maxQueries   = 2048
 	maxQueueWait = 2 * time.Second
 
-	statementTextBytes = 1 << 20
-	maxGuesses         = 1 << 16
+	maxGuesses = 1 << 16
 )
 
 // Member is a query node: its Name, Host and advertised rpc Addr.
@@ -139,7 +139,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		gate:       sched.NewGate(maxQueries, maxQueueWait),
 		cpu:        sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
 		memory:     budget.NewPool(memoryBytes / 100 * workingShare),
-		statements: memo.New[statementKey, *sql.Statement](statementTextBytes),
+		statements: memo.New[statementKey, *sql.Statement](int(memoryBytes / 100 * statementShare)),
 		spans:      memo.New[shard.DatasetID, uint32](maxGuesses),
 		waits:      memo.New[queryKind, time.Duration](maxGuesses),
 	}

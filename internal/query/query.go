@@ -105,16 +105,25 @@ type statementKey struct {
 	text   string
 }
 
-// plan parses a text once for as long as it keeps coming.
+// statementBytesPerChar is about what a parsed statement takes for its text.
+const statementBytesPerChar = 40
+
+// plan parses a text, unless it keeps coming. One that is seen for the first time
+// is only noted: a dashboard writes new times into every query, and would push
+// out the alert rules, which return once a minute.
 func (n *Node) plan(tenant TenantID, text string, now int64, params []value.Value) (*sql.Plan, error) {
 	key := statementKey{tenant, text}
-	statement, ok := n.statements.Get(key)
-	if !ok {
+	statement, seen := n.statements.Get(key)
+	if statement == nil {
 		var err error
 		if statement, err = sql.Parse(text); err != nil {
 			return nil, err
 		}
-		n.statements.Put(key, statement, len(text)+64)
+		if seen {
+			n.statements.Put(key, statement, len(text)*statementBytesPerChar)
+		} else {
+			n.statements.Put(key, nil, len(text)+64)
+		}
 	}
 	return statement.Bind(now, params...)
 }

@@ -163,22 +163,34 @@ func TestEachShardCountsOnceWhateverFails(t *testing.T) {
 }
 
 func TestOneBadNodeCostsLittleTime(t *testing.T) {
-	for m, want := range map[mood][2]time.Duration{
-		dead:       {work, work},
-		paused:     {minHedgeDelay + work, minHedgeDelay + work},
-		sluggish:   {minHedgeDelay + work, minHedgeDelay + work},
-		cutFromLog: {minHedgeDelay + work, minHedgeDelay + work},
-	} {
+	for _, m := range []mood{dead, paused, sluggish, cutFromLog} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFleet(t, 3)
 			f.usual, f.moods["q1"] = work, m
 			for i := range 100 {
-				if missing, took := f.query(t, 64); len(missing) > 0 || took > want[min(i, 1)] {
+				limit := work
+				if i < maxOutrun {
+					limit += minHedgeDelay
+				}
+				if missing, took := f.query(t, 64); len(missing) > 0 || took > limit {
 					t.Fatalf("mood %d, query %d: missing %v after %v", m, i, missing, took)
 				}
 			}
 		})
 	}
+}
+
+func TestAClusterThatIsSlowAllOverHardlyHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		f.usual, f.moods["q0"], f.moods["q1"] = work, sluggish, sluggish
+		for range 1000 {
+			f.query(t, 64)
+		}
+		if f.asked.Load() > 2040 {
+			t.Errorf("%d tries, where 2000 are needed", f.asked.Load())
+		}
+	})
 }
 
 func TestAPausedNodeIsAvoidedUntilItAnswers(t *testing.T) {
@@ -230,7 +242,7 @@ func TestAWideQueryGoesDownATreePastASlowNode(t *testing.T) {
 		}
 		synctest.Wait()
 		f.moods["q700"] = sluggish
-		if _, took := f.query(t, 8192); took > 2*minHedgeDelay {
+		if _, took := f.query(t, 8192); took > 2*minStragglerDelay {
 			t.Errorf("took %v", took)
 		}
 	})

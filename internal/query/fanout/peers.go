@@ -12,19 +12,22 @@ import (
 )
 
 const (
-	// silentAfter is how long a ping may go unanswered before others are asked.
-	silentAfter = 100 * time.Millisecond
+	// silentAfter is how long a ping may go unanswered, with no other reply from
+	// the node either, before others are asked.
+	silentAfter = 250 * time.Millisecond
 	pingTimeout = 5 * time.Second
 	// retryEvery spaces the pings to a node that is down.
 	retryEvery = 500 * time.Millisecond
-	// shunFor is how long a node that cannot reach the log or the blobs is avoided.
-	shunFor = 10 * time.Second
+	// shunFor is how long a node is avoided that cannot reach the log or the blobs,
+	// or that was outrun maxOutrun times in a row.
+	shunFor   = 10 * time.Second
+	maxOutrun = 3
 
-	// A hedge that loses costs as much as this many tries earn. One that wins
+	// A hedge costs as much as this many replies earn. One that wins by far
 	// is free, so a slow node is always worked around, while a cluster that is
 	// slow all over does not double its own load.
-	triesPerHedge = 20
-	maxAllowance  = 20 * triesPerHedge
+	triesPerHedge = 100
+	maxAllowance  = 10 * triesPerHedge
 )
 
 // Peers is what one node knows about the others. It has no heartbeat: a node is
@@ -46,6 +49,8 @@ type health struct {
 	// pinged is when the ping under way began, or else when the last one ended.
 	pinged       time.Time
 	down         bool
+	replied      time.Time
+	outrun       int
 	shunnedUntil time.Time
 }
 
@@ -88,7 +93,9 @@ func (p *Peers) of(n *place.Node) *health {
 	return h
 }
 
-func (h *health) silent() bool { return h.down || h.pinging && time.Since(h.pinged) >= silentAfter }
+func (h *health) silent() bool {
+	return h.down || h.pinging && time.Since(h.pinged) >= silentAfter && time.Since(h.replied) >= silentAfter
+}
 
 // suspect reports whether a new try should go elsewhere.
 func (p *Peers) suspect(n *place.Node) bool {
@@ -148,9 +155,11 @@ func (p *Peers) shun(n *place.Node) {
 	p.of(n).shunnedUntil = time.Now().Add(shunFor)
 }
 
-func (p *Peers) earn() {
+func (p *Peers) replied(n *place.Node) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	h := p.of(n)
+	h.replied, h.outrun = time.Now(), 0
 	p.allowance = min(p.allowance+1, maxAllowance)
 }
 
@@ -164,11 +173,16 @@ func (p *Peers) spend() bool {
 	return true
 }
 
-func (p *Peers) hedgeWon(paid bool) {
+func (p *Peers) hedgeWon(loser *place.Node, byFar bool) {
 	p.hedgesWon.Add(1)
+	if !byFar {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if paid {
-		p.allowance = min(p.allowance+triesPerHedge, maxAllowance)
+	p.allowance = min(p.allowance+triesPerHedge, maxAllowance)
+	h := p.of(loser)
+	if h.outrun++; h.outrun >= maxOutrun {
+		h.shunnedUntil = time.Now().Add(shunFor)
 	}
 }

@@ -16,6 +16,7 @@ type race[R any] struct {
 	past history // with try's node
 
 	first, second chan outcome[R] // second is nil until it starts
+	began, hedged time.Time
 	// paid is set if the second try came out of the allowance for hedging.
 	paid bool
 }
@@ -24,8 +25,7 @@ type race[R any] struct {
 func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-chan struct{}) outcome[R] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // Stops the loser.
-	r := &race[R]{gather: g, try: try, past: past.with(try.Node), first: make(chan outcome[R], 1)}
-	g.peers.earn()
+	r := &race[R]{gather: g, try: try, past: past.with(try.Node), first: make(chan outcome[R], 1), began: time.Now()}
 	go func() {
 		reply, failed, err := g.Ask(ctx, try)
 		r.first <- outcome[R]{Result[R]{[]R{reply}, failed}, err}
@@ -37,10 +37,14 @@ func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-ch
 	for {
 		select {
 		case o := <-r.first:
+			if o.complete() {
+				g.peers.replied(try.Node)
+			}
 			return r.afterFirst(ctx, o, fallback)
 		case o := <-r.second:
 			if o.complete() {
-				g.peers.hedgeWon(r.paid)
+				// A narrow win shows only that both nodes are busy.
+				g.peers.hedgeWon(try.Node, r.paid && time.Since(r.hedged) < r.hedged.Sub(r.began)/2)
 				return o
 			}
 			fallback = &o
@@ -66,7 +70,7 @@ func (r *race[R]) hasRival() bool { return r.choose(r.try.Shards[0], r.past) != 
 
 func (r *race[R]) hedge(ctx context.Context) {
 	r.peers.hedges.Add(1)
-	r.second = make(chan outcome[R], 1)
+	r.second, r.hedged = make(chan outcome[R], 1), time.Now()
 	go func() {
 		result, err := r.elsewhere(ctx, r.try.Shards, r.past)
 		r.second <- outcome[R]{result, err}

@@ -13,7 +13,7 @@ import (
 )
 
 // conditionBytes bounds the text of the delete conditions that are kept parsed.
-const conditionBytes = 4 << 20
+const conditionBytes = 1 << 20
 
 type conditionKey struct {
 	tenant shard.TenantID
@@ -76,6 +76,6 @@ func (r *run) condition(d shard.Predicate) (*sql.Condition, error) {
 		// Not %w: this must not pass for a mistake in the query.
 		return nil, unreadable{fmt.Errorf("the delete at position %d cannot be applied: %v", d.Position, err)}
 	}
-	r.conditions.Put(key, c, len(d.Where)+256)
+	r.conditions.Put(key, c, len(d.Where)+32)
 	return c, nil
 }

@@ -17,7 +17,7 @@ const (
 	// minFreshRows is the smallest block straight from ingest whose result is
 	// kept. Others are quick to scan, and gone before most queries repeat.
 	minFreshRows = 1 << 15
-	// A result may take this much, plus a byte for each row that it stands for.
+	// A result may take this much, plus two bytes for each row that it stands for.
 	// A larger one costs about as much to merge as to compute.
 	smallResultBytes = 32 << 10
 )
@@ -40,16 +40,23 @@ func (r *run) lookUp(t *task) {
 	switch v := t.entry.Derived(r.resultTag(t)).(type) {
 	case *engine.Frozen:
 		t.known = v
+	case tooLarge:
+		r.noteTooLarge(t)
 	case nil:
-		t.keep = true
+		t.keep = t.meta.Rows > 2*r.tooLargeRows.Load()
 	}
 }
 
 // remember caches a block's result.
 func (r *run) remember(t *task, p *engine.Frozen) {
-	if size := p.Size(); size <= smallResultBytes+int(t.meta.Rows) {
+	if size := p.Size(); size <= smallResultBytes+2*int(t.meta.Rows) {
 		t.entry.Keep(r.resultTag(t), p, size)
 	} else {
 		t.entry.Keep(r.resultTag(t), tooLarge{}, 0)
+		r.noteTooLarge(t)
 	}
 }
+
+// noteTooLarge stops the scan from trying to cache blocks of about that size or
+// less. Races between workers only lose a hint.
+func (r *run) noteTooLarge(t *task) { r.tooLargeRows.Store(max(r.tooLargeRows.Load(), t.meta.Rows)) }

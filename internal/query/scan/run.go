@@ -30,6 +30,8 @@ type run struct {
 	store *patientStore
 
 	failing atomic.Bool // whether failures has any
+	// tooLargeRows is the largest block whose result was too large to cache.
+	tooLargeRows atomic.Uint32
 
 	mu       sync.Mutex
 	total    *engine.Partial
