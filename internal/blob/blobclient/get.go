@@ -1,7 +1,6 @@
 package blobclient
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -44,11 +43,7 @@ func (c *Client) Get(ctx context.Context, name string, offset, length int64) ([]
 	if length == blob.ToEnd {
 		length = reply.Size - offset
 	}
-	data := reply.Span.Data[offset-reply.Span.Start:][:length:length]
-	if len(data) < len(reply.Span.Data)*7/8 { // a cache would hold the slack too
-		data = bytes.Clone(data)
-	}
-	return data, nil
+	return reply.Span.Trim(offset, offset+length), nil
 }
 
 // search is one hunt for a range of one object.

@@ -4,6 +4,7 @@
 package checksum
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 
@@ -13,7 +14,8 @@ import (
 const (
 	// ChunkBytes is how much data one table entry covers.
 	ChunkBytes = 8 << 10
-	entryBytes = 4
+	// EntryBytes is the size of a table entry.
+	EntryBytes = 4
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -22,7 +24,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func CRC(seed uint32, b []byte) uint32 { return crc32.Update(seed, castagnoli, b) }
 
 // TableBytes returns the size of the table for size bytes of data.
-func TableBytes(size int64) int64 { return (size + ChunkBytes - 1) / ChunkBytes * entryBytes }
+func TableBytes(size int64) int64 { return (size + ChunkBytes - 1) / ChunkBytes * EntryBytes }
 
 // Widen returns the run of whole chunks that covers [offset, end) in an object
 // of the given size.
@@ -55,7 +57,7 @@ func (s Span) Intact(name string) bool {
 	}
 	seed := xxh3.HashString(name)
 	for at := 0; at < len(s.Data); at += ChunkBytes {
-		if binary.LittleEndian.Uint32(s.Table[at/ChunkBytes*entryBytes:]) != s.chunkCRC(seed, at) {
+		if binary.LittleEndian.Uint32(s.Table[at/ChunkBytes*EntryBytes:]) != s.chunkCRC(seed, at) {
 			return false
 		}
 	}
@@ -66,6 +68,16 @@ func (s Span) Intact(name string) bool {
 // wrong place do not pass.
 func (s Span) chunkCRC(seed uint64, at int) uint32 {
 	return CRC(uint32(seed)+uint32(s.Start)+uint32(at), s.Data[at:min(at+ChunkBytes, len(s.Data))])
+}
+
+// Trim returns the object's bytes in [offset, end), which the span must cover.
+// It copies them rather than let a cache hold on to much slack.
+func (s Span) Trim(offset, end int64) []byte {
+	data := s.Data[offset-s.Start : end-s.Start : end-s.Start]
+	if len(data) < len(s.Data)*7/8 {
+		return bytes.Clone(data)
+	}
+	return data
 }
 
 // Sum tells apart whole objects of one name.
