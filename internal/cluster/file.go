@@ -54,11 +54,21 @@ type File struct {
 	Shards     int      `json:"shards"`
 	Replicas   int      `json:"replicas"`
 	KeyWindow  Duration `json:"key_window"`
-	// Hurry makes background work come round within seconds.
-	Hurry bool `json:"hurry,omitempty"`
+	Tuning
 	// BlobStore is an s3:// URL that stands in for blob nodes.
 	BlobStore string `json:"blob_store,omitempty"`
 	Nodes     []Node `json:"nodes"`
+}
+
+// Tuning decides when work is done, never what is true, so it may change at any time.
+type Tuning struct {
+	// Hurry makes background work come round within seconds.
+	Hurry bool `json:"hurry,omitempty"`
+	// PartitionRate is the events a second at which autoscaling splits a
+	// partition. Zero means the retention workers' default.
+	PartitionRate float64 `json:"partition_rate,omitempty"`
+	// StrictCompaction voids and redoes a compaction that a delete has raced.
+	StrictCompaction bool `json:"strict_compaction,omitempty"`
 }
 
 // Member is what other nodes know of a node.

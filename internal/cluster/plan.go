@@ -14,7 +14,7 @@ type Shape struct {
 	Shards    int
 	Replicas  int
 	KeyWindow time.Duration
-	Hurry     bool
+	Tuning    Tuning
 	BlobStore string
 	Counts    map[Role]int
 }
@@ -30,7 +30,7 @@ func New(shape Shape, dir string) *File {
 		Shards:     shape.Shards,
 		Replicas:   shape.Replicas,
 		KeyWindow:  Duration(shape.KeyWindow),
-		Hurry:      shape.Hurry,
+		Tuning:     shape.Tuning,
 		BlobStore:  shape.BlobStore,
 	}
 	for _, role := range Roles {

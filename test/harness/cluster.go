@@ -183,7 +183,7 @@ func Eventually(t testing.TB, what string, check func() error) {
 var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|panic in a call`)
 
 // CheckLogs fails the test if a process that logged into dir panicked or raced.
-// If the test has failed, it shows the end of each log.
+// If the test has failed, it shows the last complaints in each log.
 func CheckLogs(t testing.TB, dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 	logs := make([][]byte, len(paths))
@@ -194,8 +194,10 @@ func CheckLogs(t testing.TB, dir string) {
 		}
 	}
 	for i := 0; t.Failed() && i < min(len(paths), 30); i++ {
-		lines := bytes.Split(bytes.TrimSpace(logs[i]), []byte("\n"))
-		t.Logf("the end of %s:\n%s", filepath.Base(paths[i]), bytes.Join(lines[max(0, len(lines)-8):], []byte("\n")))
+		lines := slices.DeleteFunc(slices.Collect(bytes.Lines(logs[i])), func(line []byte) bool { return bytes.Contains(line, []byte(" level=INFO ")) })
+		if len(lines) > 0 {
+			t.Logf("the end of %s:\n%s", filepath.Base(paths[i]), bytes.Join(lines[max(0, len(lines)-8):], nil))
+		}
 	}
 }
 

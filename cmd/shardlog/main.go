@@ -1,0 +1,53 @@
+// Command shardlog is every part of Shardlog: the six roles, the launcher and the client.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/lanternwatch/shardlog/internal/cli"
+)
+
+type commands struct {
+	Up upCommand `cmd:"" group:"Start a cluster" help:"Run a whole cluster on this machine, behind one address."`
+
+	Plan planCommand `cmd:"" group:"Start a cluster" help:"Write the cluster file for several hosts."`
+	Init initCommand `cmd:"" group:"Start a cluster" help:"Format one host's disks, once in a cluster's life."`
+	Host hostCommand `cmd:"" group:"Start a cluster" help:"Run one host's nodes, and restart those that die."`
+
+	Send cli.Send `cmd:"" group:"Use it" help:"Send events from files or standard input."`
+	SQL  cli.SQL  `cmd:"" group:"Use it" name:"sql" help:"Run a query."`
+
+	Status cli.Status `cmd:"" group:"Look after it" help:"Show how every node is doing."`
+	Tenant cli.Tenant `cmd:"" group:"Look after it" help:"Create, list and drop tenants."`
+	Token  cli.Token  `cmd:"" group:"Look after it" help:"Create, list and revoke tokens."`
+	Node   cli.Node   `cmd:"" group:"Look after it" help:"Add, drain, remove and vouch for nodes."`
+
+	Log       roleCommand `cmd:"" group:"Run one node" help:"Keep replicas of the shards' ordered logs."`
+	Blob      roleCommand `cmd:"" group:"Run one node" help:"Keep copies of blocks and checkpoints."`
+	Ingest    roleCommand `cmd:"" group:"Run one node" help:"Answer the calls that write."`
+	Query     roleCommand `cmd:"" group:"Run one node" help:"Answer the calls that read."`
+	Compactor roleCommand `cmd:"" group:"Run one node" help:"Merge small blocks, and erase deleted rows."`
+	Retention roleCommand `cmd:"" group:"Run one node" help:"Expire events, checkpoint and trim logs, and collect blobs."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
+	command := kong.Parse(&commands{},
+		kong.Name("shardlog"),
+		kong.Description("A real-time event analytics store with exact answers.\n\nTo try it: shardlog up --dir data --demo"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(slog.New(slog.NewTextHandler(os.Stderr, nil))),
+	)
+	command.FatalIfErrorf(command.Run())
+}

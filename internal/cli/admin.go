@@ -1,0 +1,216 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/lanternwatch/shardlog/client"
+)
+
+var allScopes = []string{client.ScopeIngest, client.ScopeQuery, client.ScopeManage}
+
+// Status is `shardlog status`.
+type Status struct {
+	Connection
+	JSON bool `name:"json" help:"Print JSON instead of a table."`
+}
+
+// Run fails if any node is not ready.
+func (c *Status) Run(ctx context.Context) error {
+	api, err := c.asAdmin()
+	if err != nil {
+		return err
+	}
+	status, err := api.Status(ctx)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{{"node", "role", "host", "http", "state", "detail"}}
+	unready := 0
+	for _, n := range status.Nodes {
+		state := "ready"
+		if !n.Ready {
+			state = "NOT READY"
+			unready++
+		}
+		if n.Status != "active" {
+			state += ", " + n.Status
+		}
+		rows = append(rows, []string{n.Name, n.Role, n.Host, n.HTTP, state, cmp.Or(n.Problem, summarize(n.Detail))})
+	}
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(status)
+	} else {
+		writeTable(os.Stdout, rows, nil)
+		fmt.Printf("\n%d shards, %d replicas, %d of %d nodes ready\n", status.Shards, status.Replicas, len(status.Nodes)-unready, len(status.Nodes))
+	}
+	switch {
+	case status.ControlProblem != "":
+		return errors.New(status.ControlProblem)
+	case unready > 0:
+		return errors.New("some nodes are not ready")
+	}
+	return err
+}
+
+// summarize leaves out what is zero.
+func summarize(detail map[string]any) string {
+	var parts []string
+	for _, key := range slices.Sorted(maps.Keys(detail)) {
+		if v := fmt.Sprint(detail[key]); v != "0" && v != "false" && v != "" {
+			parts = append(parts, key+"="+v)
+		}
+	}
+	return strings.Join(parts, " ")
+}
+
+type named struct {
+	Name string `arg:""`
+}
+
+// Tenant is `shardlog tenant`.
+type Tenant struct {
+	Connection
+	Create named `cmd:"" help:"Create a tenant, and print a token with every scope."`
+	Limit  struct {
+		named
+		EventsPerSecond   *int64 `help:"On each ingest node."`
+		ConcurrentQueries *int64 `help:"On each query node."`
+		QueryMemoryBytes  *int64 `help:"For one query on one node."`
+	} `cmd:"" help:"Change a tenant's limits. 0 lifts one."`
+	List struct{} `cmd:"" help:"List tenants and their limits."`
+	Drop named    `cmd:"" help:"Delete a tenant, its tokens and all of its events."`
+}
+
+// Run runs the subcommand.
+func (c *Tenant) Run(ctx context.Context, command *kong.Context) error {
+	api, err := c.asAdmin()
+	if err != nil {
+		return err
+	}
+	switch command.Selected().Name {
+	case "create":
+		if _, err := api.PutTenant(ctx, c.Create.Name, client.Limits{}); err != nil {
+			return err
+		}
+		return printNewToken(ctx, api, c.Create.Name, allScopes)
+	case "limit":
+		_, err := api.PutTenant(ctx, c.Limit.Name, client.Limits{
+			EventsPerSecond: c.Limit.EventsPerSecond, ConcurrentQueries: c.Limit.ConcurrentQueries, QueryMemoryBytes: c.Limit.QueryMemoryBytes,
+		})
+		return err
+	case "drop":
+		return api.DropTenant(ctx, c.Drop.Name)
+	}
+	tenants, err := api.Tenants(ctx)
+	if err != nil {
+		return err
+	}
+	limit := func(n *int64) string {
+		if n == nil {
+			return ""
+		}
+		return fmt.Sprint(*n)
+	}
+	rows := [][]string{{"tenant", "events per second", "concurrent queries", "query memory bytes"}}
+	for _, t := range tenants {
+		rows = append(rows, []string{t.Name, limit(t.Limits.EventsPerSecond), limit(t.Limits.ConcurrentQueries), limit(t.Limits.QueryMemoryBytes)})
+	}
+	writeTable(os.Stdout, rows, func(col int) bool { return col > 0 })
+	return nil
+}
+
+func printNewToken(ctx context.Context, api *client.Client, tenant string, scopes []string) error {
+	token, err := api.CreateToken(ctx, tenant, scopes...)
+	if err == nil {
+		fmt.Println(token.Token)
+	}
+	return err
+}
+
+// Token is `shardlog token`.
+type Token struct {
+	Connection
+	Create struct {
+		Tenant string   `arg:""`
+		Scopes []string `required:"" enum:"ingest,query,manage" help:"Some of ingest, query and manage."`
+	} `cmd:"" help:"Print a new token. It cannot be shown again."`
+	List struct {
+		Tenant string `arg:""`
+	} `cmd:"" help:"List a tenant's tokens."`
+	Revoke struct {
+		Tenant string `arg:""`
+		ID     string `arg:"" help:"From the list."`
+	} `cmd:"" help:"End a token."`
+}
+
+// Run runs the subcommand.
+func (c *Token) Run(ctx context.Context, command *kong.Context) error {
+	api, err := c.asAdmin()
+	if err != nil {
+		return err
+	}
+	switch command.Selected().Name {
+	case "create":
+		return printNewToken(ctx, api, c.Create.Tenant, c.Create.Scopes)
+	case "revoke":
+		return api.RevokeToken(ctx, c.Revoke.Tenant, c.Revoke.ID)
+	}
+	tokens, err := api.Tokens(ctx, c.List.Tenant)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{{"id", "scopes", "created"}}
+	for _, t := range tokens {
+		rows = append(rows, []string{t.ID, strings.Join(t.Scopes, ","), t.Created.Format(time.RFC3339)})
+	}
+	writeTable(os.Stdout, rows, nil)
+	return nil
+}
+
+// Node is `shardlog node`.
+type Node struct {
+	Connection
+	Add    named `cmd:"" help:"Admit a node that the cluster file lists with \"joins\": true, or end a node's draining."`
+	Drain  named `cmd:"" help:"Have a node hand its work and data to others. 'status' shows the progress."`
+	Remove named `cmd:"" help:"Forget a node that is drained, or dead for good."`
+	Vouch  named `cmd:"" help:"Give your word that a waiting log node's disk is not an old copy. If it is, acknowledged events are lost."`
+}
+
+// Run runs the subcommand.
+func (c *Node) Run(ctx context.Context, command *kong.Context) error {
+	api, err := c.asAdmin()
+	if err != nil {
+		return err
+	}
+	switch command.Selected().Name {
+	case "drain":
+		return api.DrainNode(ctx, c.Drain.Name)
+	case "remove":
+		return api.RemoveNode(ctx, c.Remove.Name)
+	case "vouch":
+		return api.Vouch(ctx, c.Vouch.Name)
+	}
+	if c.Cluster == "" {
+		return errors.New("give --cluster, the file that lists the new node")
+	}
+	file, err := c.file()
+	if err != nil {
+		return err
+	}
+	n, err := file.Node(c.Add.Name)
+	if err != nil {
+		return err
+	}
+	return api.AddNode(ctx, client.Member{Name: n.Name, Role: string(n.Role), Host: n.Host, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
+}

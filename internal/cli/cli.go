@@ -1,0 +1,83 @@
+// Package cli is the commands that people run against a cluster. They use the
+// public client and nothing that another program could not.
+package cli
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/launch"
+)
+
+// Connection is the flags that say which cluster to call, and as whom.
+type Connection struct {
+	URL      []string      `env:"SHARDLOG_URL" default:"http://127.0.0.1:7400" help:"Address of the cluster. Give several to fail over."`
+	Cluster  string        `env:"SHARDLOG_CLUSTER" placeholder:"FILE|DIR" help:"A cluster file, or the folder of 'up', to take the addresses and the admin token from."`
+	Token    string        `env:"SHARDLOG_TOKEN" help:"Token to call with."`
+	RetryFor time.Duration `placeholder:"DURATION" help:"How long to keep trying while the cluster is unavailable."`
+}
+
+// interactiveRetry is about as long as a person waits for a prompt.
+const interactiveRetry = 5 * time.Second
+
+// asTenant connects with the token that was given.
+func (c Connection) asTenant(retryFor time.Duration) (*client.Client, error) {
+	if c.Token == "" {
+		return nil, errors.New("give --token, or set SHARDLOG_TOKEN; 'shardlog tenant create' makes one")
+	}
+	cfg, _, err := c.config(retryFor)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(cfg)
+}
+
+// asAdmin prefers the cluster file's token, since SHARDLOG_TOKEN is usually a tenant's.
+func (c Connection) asAdmin() (*client.Client, error) {
+	cfg, file, err := c.config(interactiveRetry)
+	if err != nil {
+		return nil, err
+	}
+	if file != nil {
+		cfg.Token = file.AdminToken
+	}
+	if cfg.Token == "" {
+		return nil, errors.New("give --cluster, or the admin token as --token")
+	}
+	return client.New(cfg)
+}
+
+func (c Connection) config(retryFor time.Duration) (client.Config, *cluster.File, error) {
+	cfg := client.Config{URLs: c.URL, Token: c.Token, RetryFor: retryFor}
+	if c.RetryFor > 0 {
+		cfg.RetryFor = c.RetryFor
+	}
+	if c.Cluster == "" {
+		return cfg, nil, nil
+	}
+	file, err := c.file()
+	if err != nil {
+		return cfg, nil, err
+	}
+	cfg.URLs = nil
+	for _, n := range file.Nodes {
+		switch n.Role {
+		case cluster.Ingest:
+			cfg.URLs = append(cfg.URLs, "http://"+n.HTTP)
+		case cluster.Query:
+			cfg.QueryURLs = append(cfg.QueryURLs, "http://"+n.HTTP)
+		}
+	}
+	return cfg, file, nil
+}
+
+func (c Connection) file() (*cluster.File, error) {
+	if info, err := os.Stat(c.Cluster); err == nil && info.IsDir() {
+		return cluster.Load(filepath.Join(c.Cluster, launch.TopologyName))
+	}
+	return cluster.Load(c.Cluster)
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package launch
+
+import "syscall"
+
+// childAttributes leaves a node in its supervisor's process group. Only Linux
+// can tie a child's life to its parent's.
+func childAttributes() *syscall.SysProcAttr { return nil }

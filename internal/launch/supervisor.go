@@ -1,0 +1,179 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+)
+
+const (
+	minRestartDelay = 100 * time.Millisecond
+	maxRestartDelay = 3 * time.Second
+	// A node that lived this long was not in a crash loop.
+	stableAfter = 2 * time.Second
+	stopGrace   = 4 * time.Second
+	// A log file past this size is set aside when its node starts.
+	maxLogBytes = 64 << 20
+)
+
+// process is one node under supervision.
+type process struct {
+	node    cluster.Node
+	command []string
+	logPath string
+	pid     atomic.Int64
+	// exits counts how often it has ended.
+	exits atomic.Int64
+}
+
+// supervisor runs nodes as child processes and restarts those that die.
+type supervisor struct {
+	processes []*process
+	restart   bool
+	log       *slog.Logger
+	// restarted is signalled when some pid has changed.
+	restarted chan struct{}
+	// stops end the nodes that use storage, and then the ones that are storage.
+	stops []func()
+}
+
+// supervise starts the nodes. Their output goes to files in logDir.
+func supervise(nodes []cluster.Node, clusterPath, logDir string, extraArgs []string, restart bool, log *slog.Logger) (*supervisor, error) {
+	binary, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(logDir, 0o700); err != nil {
+		return nil, err
+	}
+	s := &supervisor{restart: restart, log: log, restarted: make(chan struct{}, 1)}
+	var storage, users []*process
+	for _, n := range nodes {
+		p := &process{
+			node:    n,
+			command: append([]string{binary, string(n.Role), "--cluster", clusterPath, "--node", n.Name}, extraArgs...),
+			logPath: filepath.Join(logDir, n.Name+".log"),
+		}
+		s.processes = append(s.processes, p)
+		if n.Role.Stores() {
+			storage = append(storage, p)
+		} else {
+			users = append(users, p)
+		}
+	}
+	for _, group := range [][]*process{storage, users} {
+		if err := s.startGroup(group); err != nil {
+			s.stop()
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+func (s *supervisor) startGroup(group []*process) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	var watchers sync.WaitGroup
+	s.stops = append([]func(){func() { cancel(); watchers.Wait() }}, s.stops...)
+	for _, p := range group {
+		cmd, err := p.start(ctx)
+		if err != nil {
+			return fmt.Errorf("start %s: %w", p.node.Name, err)
+		}
+		watchers.Go(func() { s.watch(ctx, p, cmd) })
+	}
+	return nil
+}
+
+// stop ends every node, paused ones too, and waits for them.
+func (s *supervisor) stop() {
+	for _, stop := range s.stops {
+		stop()
+	}
+}
+
+func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
+	if info, err := os.Stat(p.logPath); err == nil && info.Size() > maxLogBytes {
+		_ = os.Rename(p.logPath, p.logPath+".old") // a long log is no reason to stay down
+	}
+	out, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer out.Close()
+	cmd := exec.CommandContext(ctx, p.command[0], p.command[1:]...)
+	cmd.Stdout, cmd.Stderr = out, out
+	cmd.SysProcAttr = childAttributes()
+	cmd.WaitDelay = stopGrace
+	cmd.Cancel = func() error {
+		err := cmd.Process.Signal(syscall.SIGTERM)
+		_ = cmd.Process.Signal(syscall.SIGCONT) // fails only if it has gone already
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	p.pid.Store(int64(cmd.Process.Pid))
+	return cmd, nil
+}
+
+// watch acts only on a node's exit, so a paused node is left alone.
+func (s *supervisor) watch(ctx context.Context, p *process, cmd *exec.Cmd) {
+	delay := minRestartDelay
+	for {
+		began := time.Now()
+		_ = cmd.Wait() // ProcessState says the same
+		p.exits.Add(1)
+		if ctx.Err() != nil {
+			return
+		}
+		s.log.Warn("node ended", "node", p.node.Name, "how", cmd.ProcessState.String(), "log", p.logPath)
+		if !s.restart {
+			return
+		}
+		if time.Since(began) > stableAfter {
+			delay = minRestartDelay
+		}
+		for cmd = nil; cmd == nil; delay = min(2*delay, maxRestartDelay) {
+			if !sleep(ctx, delay) {
+				return
+			}
+			cmd = s.tryRestart(ctx, p)
+		}
+		select {
+		case s.restarted <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (s *supervisor) tryRestart(ctx context.Context, p *process) *exec.Cmd {
+	if conn, err := net.DialTimeout("tcp", p.node.HTTP, time.Second); err == nil {
+		conn.Close()
+		return nil // someone ran the node's command by hand
+	}
+	cmd, err := p.start(ctx)
+	if err != nil && ctx.Err() == nil {
+		s.log.Error("cannot restart node", "node", p.node.Name, "error", err)
+	}
+	return cmd
+}
+
+// sleep reports whether ctx outlived the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

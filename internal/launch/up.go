@@ -1,0 +1,227 @@
+// Package launch starts and watches a cluster's processes: all of them on one
+// machine behind one address (Up), or one host's share of a larger cluster (Host).
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/node"
+	"github.com/lanternwatch/shardlog/internal/proxy"
+)
+
+// The files that Up keeps in its folder, beside the nodes' own folders.
+const (
+	// ManifestName is there only while the cluster runs.
+	ManifestName = "cluster.json"
+	// TopologyName is the cluster file that the nodes read.
+	TopologyName = "topology.json"
+	// LogsName is the folder of the nodes' output.
+	LogsName = "logs"
+)
+
+// Manifest tells clients and tools about a running cluster.
+type Manifest struct {
+	URL        string         `json:"url"`
+	AdminToken string         `json:"admin_token"`
+	Nodes      []ManifestNode `json:"nodes"`
+}
+
+// ManifestNode is one process. Running Command starts it again.
+type ManifestNode struct {
+	Name     string       `json:"name"`
+	Role     cluster.Role `json:"role"`
+	PID      int          `json:"pid"`
+	HTTP     string       `json:"http"`
+	Postgres string       `json:"postgres,omitempty"`
+	Dir      string       `json:"dir"`
+	Command  []string     `json:"command"`
+}
+
+// UpConfig describes a cluster on this machine.
+type UpConfig struct {
+	Dir    string
+	Listen string
+	// Shape counts only the first time, apart from its Tuning.
+	Shape   cluster.Shape
+	Restart bool
+	// NodeArgs are added to every node's command.
+	NodeArgs []string
+	// Serving runs beside the cluster once it serves, until its ctx ends.
+	Serving func(ctx context.Context, m Manifest)
+}
+
+// Up runs a cluster until ctx ends.
+func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
+	dir, err := filepath.Abs(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	lock, err := lockDir(ctx, dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	// Tools take the manifest's presence to mean that the cluster serves.
+	manifestPath := filepath.Join(dir, ManifestName)
+	if err := os.Remove(manifestPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	defer os.Remove(manifestPath)
+
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("%w: choose another address with --listen", err)
+	}
+	defer listener.Close()
+	claims := portClaims{}
+	defer claims.release()
+	file, err := openTopology(ctx, dir, cfg.Shape, claims, log)
+	if err != nil {
+		return err
+	}
+	sup, err := supervise(file.Nodes, filepath.Join(dir, TopologyName), filepath.Join(dir, LogsName), cfg.NodeArgs, cfg.Restart, log)
+	if err != nil {
+		return err
+	}
+	defer sup.stop()
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	front := proxy.New(file.Founders(), log)
+	go front.Watch(ctx)
+	server := api.NewHTTPServer(front, log)
+	go server.Serve(listener) // it ends with the Close below
+	defer server.Close()
+	if err := sup.awaitServing(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	manifest := func() Manifest { return sup.manifest(reachableURL(listener.Addr()), file.AdminToken) }
+	if err := cluster.WriteJSON(manifestPath, manifest()); err != nil {
+		return err
+	}
+	if cfg.Serving != nil {
+		go cfg.Serving(ctx, manifest())
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-sup.restarted:
+			if err := cluster.WriteJSON(manifestPath, manifest()); err != nil {
+				log.Error("cannot rewrite the manifest, so its pids are stale", "error", err)
+			}
+		}
+	}
+}
+
+func reachableURL(addr net.Addr) string {
+	tcp := *addr.(*net.TCPAddr)
+	if tcp.IP.IsUnspecified() {
+		tcp.IP = net.ParseIP(loopback)
+	}
+	return "http://" + tcp.String()
+}
+
+func (s *supervisor) manifest(url, adminToken string) Manifest {
+	m := Manifest{URL: url, AdminToken: adminToken}
+	for _, p := range s.processes {
+		m.Nodes = append(m.Nodes, ManifestNode{
+			Name: p.node.Name, Role: p.node.Role, PID: int(p.pid.Load()),
+			HTTP: "http://" + p.node.HTTP, Postgres: p.node.Postgres, Dir: p.node.Dir, Command: p.command,
+		})
+	}
+	return m
+}
+
+// patiently gives the processes of a cluster that was just killed time to go.
+func patiently(ctx context.Context, try func() error) error {
+	for deadline := time.Now().Add(3 * time.Second); ; {
+		if err := try(); err == nil || time.Now().After(deadline) || !sleep(ctx, 50*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func lockDir(ctx context.Context, dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := patiently(ctx, func() error { return syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("a cluster is already running in %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+// openTopology founds the cluster, or brings back the one that dir holds.
+func openTopology(ctx context.Context, dir string, shape cluster.Shape, claims portClaims, log *slog.Logger) (*cluster.File, error) {
+	path := filepath.Join(dir, TopologyName)
+	file, err := cluster.Load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return found(dir, shape, claims)
+	}
+	if err != nil {
+		return nil, err
+	}
+	log.Info("bringing back a cluster, in the shape that it was founded with",
+		"shards", file.Shards, "replicas", file.Replicas, "nodes", len(file.Nodes))
+	file.Tuning = shape.Tuning
+	for i, n := range file.Nodes {
+		file.Nodes[i].Dir = filepath.Join(dir, n.Name) // the folder may have been moved or copied
+	}
+	if err := patiently(ctx, func() error { return claims.reclaim(file) }); err != nil {
+		log.Warn("the nodes get new ports", "because", err)
+		claims.release()
+		if err := claims.assign(file); err != nil {
+			return nil, err
+		}
+	}
+	return file, file.Save(path)
+}
+
+// found formats the nodes' folders. The topology gets its name last, so a
+// founding that was cut short is known never to have served, and is done over.
+func found(dir string, shape cluster.Shape, claims portClaims) (*cluster.File, error) {
+	path := filepath.Join(dir, TopologyName)
+	draft := path + ".draft"
+	if abandoned, err := cluster.Load(draft); err == nil {
+		for _, n := range abandoned.Nodes {
+			if err := os.RemoveAll(filepath.Join(dir, n.Name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	file := cluster.New(shape, dir)
+	for _, n := range file.Nodes {
+		if entries, _ := os.ReadDir(n.Dir); len(entries) > 0 {
+			return nil, fmt.Errorf("%s holds data but %s is missing: restore it, or use another folder", n.Dir, path)
+		}
+	}
+	if err := claims.assign(file); err != nil {
+		return nil, err
+	}
+	if err := file.Save(draft); err != nil {
+		return nil, err
+	}
+	for _, n := range file.Nodes {
+		if err := node.Format(file, n); err != nil {
+			return nil, err
+		}
+	}
+	return file, cluster.Rename(draft, path)
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/crew"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/query"
+)
+
+// roster turns the cluster's members into one role's own kind of list.
+type roster[M any] struct {
+	role    cluster.Role
+	convert func(control.Member) M
+}
+
+var (
+	logMembers = roster[log.Member]{cluster.Log, func(m control.Member) log.Member {
+		return log.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: m.Status == control.Draining}
+	}}
+	blobMembers = roster[blob.Member]{cluster.Blob, func(m control.Member) blob.Member {
+		return blob.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: m.Status == control.Draining}
+	}}
+	queryMembers = roster[query.Member]{cluster.Query, func(m control.Member) query.Member {
+		return query.Member{Name: m.Name, Host: m.Host, Addr: m.RPC}
+	}}
+	compactorMembers = roster[crew.Member]{cluster.Compactor, crewMember}
+	retentionMembers = roster[crew.Member]{cluster.Retention, crewMember}
+)
+
+func crewMember(m control.Member) crew.Member { return crew.Member{Name: m.Name, Host: m.Host} }
+
+// pick keeps a draining node only if it has data to hand over.
+func (r roster[M]) pick(members []control.Member) []M {
+	var list []M
+	for _, m := range members {
+		if m.Role == r.role && (m.Status == control.Active || m.Status == control.Draining && r.role.Stores()) {
+			list = append(list, r.convert(m))
+		}
+	}
+	return list
+}
+
+// founders returns the list that holds until the control log says otherwise.
+func (r roster[M]) founders(file *cluster.File) []M { return r.inFile(file, false) }
+
+// listed returns the role's nodes in the file, whether or not they are members.
+func (r roster[M]) listed(file *cluster.File) []M { return r.inFile(file, true) }
+
+func (r roster[M]) inFile(file *cluster.File, joiners bool) []M {
+	var members []control.Member
+	for _, n := range file.Nodes {
+		if joiners || !n.Joins {
+			members = append(members, control.Member{Member: n.Member, Status: control.Active})
+		}
+	}
+	return r.pick(members)
+}
+
+// watch has set called with each later list.
+func (r roster[M]) watch(n *node, set func([]M)) {
+	n.watchers.Members = append(n.watchers.Members, func(members []control.Member) { set(r.pick(members)) })
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"os"
+	"regexp"
+	"runtime/debug"
+	"strconv"
+	"strings"
+)
+
+const minBudgetBytes = 64 << 20
+
+// assumedMachineBytes stands in where the machine does not say.
+const assumedMachineBytes = 8 << 30
+
+var memTotal = regexp.MustCompile(`MemTotal:\s+(\d+) kB`)
+
+// machineMemory returns the machine's memory, or its container's limit if that is less.
+func machineMemory() int64 {
+	total := int64(assumedMachineBytes)
+	info, _ := os.ReadFile("/proc/meminfo")
+	if m := memTotal.FindSubmatch(info); m != nil {
+		kib, _ := strconv.ParseInt(string(m[1]), 10, 64)
+		total = kib << 10
+	}
+	for _, path := range []string{"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"} {
+		text, _ := os.ReadFile(path)
+		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			total = min(total, limit)
+		}
+	}
+	return total
+}
+
+// limitMemory has the collector keep to the budget, less what the runtime does
+// not count: the binary and the SQL parser's C heap. The runtime's own
+// environment variables win, for experiments.
+func limitMemory(budget int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(budget / 10 * 9)
+	}
+}

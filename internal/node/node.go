@@ -1,0 +1,181 @@
+// Package node makes one process of a cluster: it builds a role from the
+// cluster file, gives it the log, the blob store and the control state, and
+// serves its HTTP port.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/log"
+)
+
+// shutdownGrace is how long calls under way get to finish when a node is stopped.
+const shutdownGrace = 2 * time.Second
+
+// Config names the node to run.
+type Config struct {
+	ClusterPath string
+	Name        string
+	Role        cluster.Role
+	// MemoryBytes is the process's budget. Zero means a share of the machine.
+	MemoryBytes int64
+	// ClockOffset moves the wall clock that the role sees, to test skew.
+	ClockOffset time.Duration
+}
+
+// node is a process while it is put together.
+type node struct {
+	file    *cluster.File
+	self    cluster.Node
+	dir     disk.Dir
+	memory  int64
+	now     func() time.Time
+	logger  *slog.Logger
+	metrics *prometheus.Registry
+	log     log.Log
+	view    *control.View
+
+	// What the role's parts add.
+	api      api.Config
+	tasks    []func(context.Context) error
+	checks   []func() error
+	watchers control.Watchers
+	closers  []func()
+}
+
+// Run runs a node until ctx ends or a part of it fails.
+func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
+	n, err := load(cfg, logger.With("node", cfg.Name))
+	if err != nil {
+		return err
+	}
+	defer func() {
+		for i := len(n.closers) - 1; i >= 0; i-- {
+			n.closers[i]()
+		}
+	}()
+	if err := n.openDir(); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", n.self.HTTP)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	n.connectLog()
+	if err := roles[n.self.Role](n); err != nil {
+		return err
+	}
+	n.logger.Info("started", "http", n.self.HTTP, "memory_mib", n.memory>>20)
+	return n.serve(ctx, listener)
+}
+
+func load(cfg Config, logger *slog.Logger) (*node, error) {
+	file, err := cluster.Load(cfg.ClusterPath)
+	if err != nil {
+		return nil, err
+	}
+	self, err := file.Node(cfg.Name)
+	if err != nil {
+		return nil, err
+	}
+	if self.Role != cfg.Role {
+		return nil, fmt.Errorf("%s is a %s node, not a %s node", self.Name, self.Role, cfg.Role)
+	}
+	n := &node{
+		file: file, self: self, logger: logger, metrics: prometheus.NewRegistry(),
+		memory: cmp.Or(cfg.MemoryBytes, file.MemoryShare(self, machineMemory())),
+		now:    func() time.Time { return time.Now().Add(cfg.ClockOffset) },
+	}
+	if n.memory < minBudgetBytes {
+		return nil, fmt.Errorf("a node needs at least %d MiB of memory", minBudgetBytes>>20)
+	}
+	limitMemory(n.memory)
+	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "shardlog_memory_budget_bytes", Help: "The memory that this process keeps to.",
+	}).Set(float64(n.memory))
+	return n, nil
+}
+
+// openDir also locks the folder, since two processes on one would ruin it.
+func (n *node) openDir() (err error) {
+	if n.dir, err = disk.OpenDir(n.self.Dir); err != nil {
+		return err
+	}
+	lock, err := os.Open(n.self.Dir)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, func() { lock.Close() })
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("another process is using %s: %w", n.self.Dir, err)
+	}
+	return nil
+}
+
+func (n *node) ready() error {
+	for _, check := range n.checks {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// serve stops the HTTP port before the role, so that calls under way can finish.
+func (n *node) serve(ctx context.Context, listener net.Listener) error {
+	n.api.Cluster, n.api.Role, n.api.View, n.api.Ready = n.file, n.self.Role, n.view, n.ready
+	server := api.NewHTTPServer(api.NewHandler(n.api, n.logger, n.metrics), n.logger)
+
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	parts, running := errgroup.WithContext(running)
+	for _, task := range n.tasks {
+		parts.Go(func() error {
+			if err := task(running); running.Err() == nil {
+				return cmp.Or(err, errors.New("a part of the node stopped by itself"))
+			}
+			return nil
+		})
+	}
+	parts.Go(func() error {
+		n.view.Run(running, n.watchers)
+		return nil
+	})
+	parts.Go(func() error {
+		if err := server.Serve(listener); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+
+	select {
+	case <-ctx.Done():
+	case <-running.Done():
+	}
+	grace, cancel := context.WithTimeout(running, shutdownGrace)
+	defer cancel()
+	if server.Shutdown(grace) != nil {
+		server.Close()
+	}
+	stop()
+	return parts.Wait()
+}

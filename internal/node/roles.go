@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/compactor"
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/retention"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+var roles = map[cluster.Role]func(*node) error{
+	cluster.Log:       (*node).beLog,
+	cluster.Blob:      (*node).beBlob,
+	cluster.Ingest:    (*node).beIngest,
+	cluster.Query:     (*node).beQuery,
+	cluster.Compactor: (*node).beCompactor,
+	cluster.Retention: (*node).beRetention,
+}
+
+type part interface {
+	Run(context.Context) error
+	Ready() error
+}
+
+func (n *node) add(p part) {
+	n.tasks = append(n.tasks, p.Run)
+	n.checks = append(n.checks, p.Ready)
+}
+
+// servePeers is for roles whose nodes call each other.
+func (n *node) servePeers() (*rpc.Server, *rpc.Pool, error) {
+	listener, err := n.listenRPC()
+	if err != nil {
+		return nil, nil, err
+	}
+	server, pool := rpc.NewServer(n.rpc(), n.logger), rpc.NewPool(n.rpc())
+	n.tasks = append(n.tasks, func(ctx context.Context) error { return server.Serve(ctx, listener) })
+	n.closers = append(n.closers, pool.Close)
+	return server, pool, nil
+}
+
+func (n *node) beIngest() error {
+	blobs, err := n.connectBlobs()
+	if err != nil {
+		return err
+	}
+	role := ingest.New(ingest.Config{
+		Log: n.log, Blobs: blobs, Shards: n.file.Shards, KeyWindow: time.Duration(n.file.KeyWindow),
+		MemoryBytes: n.memory, Now: n.now,
+	}, n.logger, n.metrics)
+	n.add(role)
+	n.checks = append(n.checks, n.view.Ready) // without it no token can be checked
+	n.api.Writes = role
+	return nil
+}
+
+func (n *node) beQuery() error {
+	blobs, err := n.connectBlobs()
+	if err != nil {
+		return err
+	}
+	server, peers, err := n.servePeers()
+	if err != nil {
+		return err
+	}
+	cacheDir, err := disk.OpenDir(filepath.Join(n.self.Dir, "cache"))
+	if err != nil {
+		n.logger.Warn("going on without a disk cache", "error", err)
+	}
+	role, err := query.New(query.Config{
+		Name: n.self.Name, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
+		Log: n.log, Blobs: blobs, Server: server, Peers: peers,
+		MemoryBytes: n.memory, CacheDir: cacheDir, Hurry: n.file.Hurry, Now: n.now,
+	}, n.logger, n.metrics)
+	if err != nil {
+		return err
+	}
+	n.add(role)
+	n.checks = append(n.checks, n.view.Ready)
+	queryMembers.watch(n, role.SetMembers)
+	n.api.Reads = role
+	return nil
+}
+
+func (n *node) beCompactor() error {
+	blobs, err := n.connectBlobs()
+	if err != nil {
+		return err
+	}
+	role := compactor.New(compactor.Config{
+		Name: n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
+		MemoryBytes: n.memory / 2, // the other half is for shard state, and for garbage
+		Strict:      n.file.StrictCompaction, Hurry: n.file.Hurry, Now: n.now,
+	}, n.logger, n.metrics)
+	n.add(role)
+	compactorMembers.watch(n, role.SetMembers)
+	return nil
+}
+
+func (n *node) beRetention() error {
+	blobs, err := n.connectBlobs()
+	if err != nil {
+		return err
+	}
+	role := retention.New(retention.Config{
+		Name: n.self.Name, Members: retentionMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
+		Dropped: n.view.Dropped, PartitionRate: n.file.PartitionRate, Hurry: n.file.Hurry, Now: n.now,
+	}, n.logger, n.metrics)
+	n.add(role)
+	retentionMembers.watch(n, role.SetMembers)
+	n.watchers.Drops = append(n.watchers.Drops, role.TenantsChanged)
+	return nil
+}

@@ -1,0 +1,126 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/url"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
+	"github.com/lanternwatch/shardlog/internal/blob/blobs3"
+	"github.com/lanternwatch/shardlog/internal/blob/blobserver"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logclient"
+	"github.com/lanternwatch/shardlog/internal/log/logserver"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Format prepares a founding storage node's empty folder, once in a cluster's
+// life. Starting a node never does, so a wiped disk can't pass for a new one.
+func Format(file *cluster.File, n cluster.Node) error {
+	if !n.Role.Stores() || n.Joins {
+		return nil
+	}
+	dir, err := disk.OpenDir(n.Dir)
+	if err != nil {
+		return err
+	}
+	if names, err := dir.List(); err != nil || len(names) > 0 {
+		return cmp.Or(err, fmt.Errorf("%s is not empty, so it was not formatted", n.Dir))
+	}
+	if n.Role == cluster.Log {
+		return logserver.Format(dir, logCluster(file), n.Name)
+	}
+	return blobserver.Format(dir, file.ID, n.Name)
+}
+
+func (n *node) rpc() rpc.Config { return rpc.Config{Cluster: n.file.ID, Secret: n.file.Secret} }
+
+func (n *node) listenRPC() (net.Listener, error) {
+	return net.Listen("tcp", cmp.Or(n.self.RPCListen, n.self.RPC))
+}
+
+func (n *node) layout() shard.Layout { return shard.Layout{Shards: uint32(n.file.Shards)} }
+
+func logCluster(file *cluster.File) log.Cluster {
+	return log.Cluster{Shards: file.Shards, Replicas: file.Replicas, Founders: logMembers.founders(file)}
+}
+
+// connectLog is for every role, since all of them follow the control log.
+func (n *node) connectLog() {
+	client := logclient.New(logclient.Config{Cluster: logCluster(n.file), RPC: n.rpc()}, n.logger, n.metrics)
+	n.closers = append(n.closers, func() { client.Close() })
+	// The founders may all be gone by now, so look for the control log on later nodes too.
+	client.SetMembers(logMembers.listed(n.file))
+	logMembers.watch(n, client.SetMembers)
+	n.log = client
+	n.view = control.NewView(client, n.file.Founders(), n.logger)
+}
+
+func (n *node) connectBlobs() (blob.Store, error) {
+	if n.file.BlobStore != "" {
+		store, err := url.Parse(n.file.BlobStore)
+		if err != nil {
+			return nil, err
+		}
+		// A cluster collects every blob that its logs do not name, so no two may share a prefix.
+		return blobs3.Open(store.JoinPath(n.file.ID).String())
+	}
+	client, err := blobclient.New(blobclient.Config{
+		RPC: n.rpc(), Members: blobMembers.founders(n.file), Replicas: n.file.Replicas,
+	}, n.logger, n.metrics)
+	if err != nil {
+		return nil, err
+	}
+	n.closers = append(n.closers, func() { client.Close() })
+	blobMembers.watch(n, client.SetMembers)
+	return client, nil
+}
+
+func (n *node) beLog() error {
+	listener, err := n.listenRPC()
+	if err != nil {
+		return err
+	}
+	server, err := logserver.New(logserver.Config{
+		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
+		Clock: n.now, Hurry: n.file.Hurry,
+		Machine: func(id order.Shard) log.Machine {
+			if id == order.Control {
+				return control.NewMachine()
+			}
+			return shard.NewMachine(n.layout(), id)
+		},
+	}, n.logger, n.metrics)
+	if err != nil {
+		return err
+	}
+	n.add(server)
+	logMembers.watch(n, server.SetMembers)
+	n.api.Vouch, n.api.Detail = server.Vouch, func() any { return server.Status() }
+	return nil
+}
+
+func (n *node) beBlob() error {
+	listener, err := n.listenRPC()
+	if err != nil {
+		return err
+	}
+	server, err := blobserver.New(blobserver.Config{
+		Name: n.self.Name, Dir: n.dir, Listener: listener, RPC: n.rpc(),
+		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,
+	}, n.logger, n.metrics)
+	if err != nil {
+		return err
+	}
+	n.add(server)
+	blobMembers.watch(n, server.SetMembers)
+	n.api.Detail = func() any { return server.Status() }
+	return nil
+}
