@@ -163,7 +163,7 @@ func (p *Partial) Scan(ctx context.Context, b Block, within sql.Range) error {
 
 func tooLarge(w sql.Warnings) error {
 	if w&sql.TooLarge != 0 {
-		return fault.New(fault.QueryTooLarge, "an expression builds a string that is too long")
+		return fault.New(fault.QueryTooLarge, "an expression builds a string that is too long, or matches patterns against one")
 	}
 	return nil
 }

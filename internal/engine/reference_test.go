@@ -185,7 +185,9 @@ func (r *reference) sum(values []value.Value, mean bool) value.Value {
 	case math.IsInf(f, 0):
 		r.overflow = true
 	case mean:
-		f /= float64(len(values))
+		n := float64(len(values))
+		excess, _ := total.Sub(total, big.NewFloat(f)).Float64()
+		f = f/n + (math.FMA(-f/n, n, f)+excess)/n
 	case whole:
 		n, _ := total.Int(nil)
 		return value.Big(n)

@@ -280,6 +280,13 @@ func (s *scanner) eval(e *sql.Expr, r uint16) value.Value {
 	if e.Op == sql.OpSlot {
 		return valueAt(s.find(e.Slot, r))
 	}
+	// One evaluation over long strings can be slow, so a chunk is too long to wait.
+	if s.err == nil {
+		s.err = s.ctx.Err()
+	}
+	if s.err != nil {
+		return value.Null
+	}
 	for _, slot := range e.Slots {
 		s.row[slot] = valueAt(s.find(slot, r))
 	}

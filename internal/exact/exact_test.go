@@ -192,3 +192,15 @@ func BenchmarkSum(b *testing.B) {
 		}
 	})
 }
+
+func TestMeanOfEqualValuesIsThatValue(t *testing.T) {
+	for _, x := range []float64{0.1, 27.738, 1e-5, 1e300} {
+		var s Sums
+		s.Grow(1)
+		for range 100 {
+			if s.AddFloat(0, x); s.Mean(0) != x {
+				t.Fatalf("the mean of %d times %v is %v", s.Count(0), x, s.Mean(0))
+			}
+		}
+	}
+}

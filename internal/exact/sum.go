@@ -156,21 +156,42 @@ func (s *Sums) Float(g uint32) float64 {
 	return f
 }
 
-// Mean returns Float divided by Count, which must not be zero. It is finite
-// even if the sum is not.
+// Mean returns group g's sum divided by Count, which must not be zero. It is
+// finite even if the sum is not.
+//
+// Dividing the rounded sum can miss by more than a unit in the last place, and
+// make the mean of three 0.1s greater than 0.1. So the quotient is corrected by
+// what the two roundings lost.
 func (s *Sums) Mean(g uint32) float64 {
 	a := &s.sums[g]
-	if f := s.Float(g); !math.IsInf(f, 0) {
-		return f / float64(a.count)
+	rounded, n := s.Float(g), float64(a.count)
+	if math.IsInf(rounded, 0) {
+		r := s.rat(a)
+		f, _ := r.Quo(r, new(big.Rat).SetUint64(a.count)).Float64()
+		return f
+	}
+	quotient := rounded / n
+	return quotient + (math.FMA(-quotient, n, rounded)+s.excess(a, rounded))/n
+}
+
+// excess returns the sum less x, rounded once.
+func (s *Sums) excess(a *sum, x float64) float64 {
+	if w, f, ok := split(-x); ok && a.wide == 0 {
+		whole, fraction := a.whole, a.fraction
+		whole.add(w)
+		fraction.add(f)
+		return roundFixed(whole, fraction)
 	}
 	r := s.rat(a)
-	f, _ := r.Quo(r, new(big.Rat).SetUint64(a.count)).Float64()
+	f, _ := r.Sub(r, new(big.Rat).SetFloat64(x)).Float64()
 	return f
 }
 
-// rat returns a sum that has a wide accumulator.
 func (s *Sums) rat(a *sum) *big.Rat {
-	n := s.wides[a.wide-1].big()
+	n := new(big.Int)
+	if a.wide != 0 {
+		n = s.wides[a.wide-1].big()
+	}
 	n.Add(n, new(big.Int).Lsh(a.whole.big(), wideScale))
 	n.Add(n, new(big.Int).Lsh(a.fraction.big(), wideScale-fractionBits))
 	return new(big.Rat).SetFrac(n, new(big.Int).Lsh(big.NewInt(1), wideScale))
