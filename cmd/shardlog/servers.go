@@ -47,7 +47,7 @@ type shapeFlags struct {
 	Retention int           `default:"1" help:"Retention workers."`
 	Hurry     bool          `help:"Make compaction, trimming, collection and repair come round within seconds. As safe as the default."`
 	KeyWindow time.Duration `default:"1h" help:"How long idempotency keys are remembered."`
-	BlobStore string        `placeholder:"s3://BUCKET/PREFIX" help:"Keep blobs in S3 instead of on blob nodes."`
+	BlobStore string        `placeholder:"s3://BUCKET/PREFIX" help:"Keep blobs in S3 instead of on blob nodes, with credentials from the AWS_ variables. Add ?endpoint=URL&region=NAME for other stores."`
 
 	PartitionRate    float64 `placeholder:"EVENTS" help:"Events a second at which autoscaling splits a partition."`
 	StrictCompaction bool    `hidden:"" help:"Void and redo a compaction that a delete has raced."`

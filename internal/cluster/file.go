@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -197,6 +198,8 @@ func (f *File) Validate() error {
 		return fmt.Errorf("shards must be from 1 to %d", MaxShards)
 	case f.Replicas != 1 && f.Replicas != 3 && f.Replicas != 5:
 		return errors.New("replicas must be 3 or 5, or 1 for a cluster that survives no lost disk")
+	case f.BlobStore != "" && !strings.HasPrefix(f.BlobStore, "s3://"):
+		return errors.New("blob_store must be s3://BUCKET/PREFIX")
 	case f.KeyWindow <= 0:
 		return errors.New("key_window must be positive")
 	}

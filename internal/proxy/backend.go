@@ -20,9 +20,11 @@ const (
 	// grow with their number.
 	idleProbesPerRound = 2
 	// A node that is silent for suspectAfter gets no new calls, and after
-	// abandonAfter those that wait on it are given up.
-	suspectAfter = 500 * time.Millisecond
-	abandonAfter = 3 * time.Second
+	// abandonAfter those that wait on it are given up. If they have nowhere else
+	// to go they wait longer, since the whole machine may just be busy.
+	suspectAfter     = 500 * time.Millisecond
+	abandonAfter     = 3 * time.Second
+	abandonLastAfter = 15 * time.Second
 )
 
 var errSilent = errors.New("the node has stopped answering")
@@ -74,10 +76,10 @@ func (b *backend) send(t http.RoundTripper, r *http.Request) (*http.Response, er
 	return reply, err
 }
 
-func (b *backend) probe(ctx context.Context) {
+func (b *backend) probe(ctx context.Context, timeout time.Duration) {
 	defer b.probing.Store(false)
 	suspect := time.AfterFunc(suspectAfter, func() { b.set(silent) })
-	probeCtx, cancel := context.WithTimeout(ctx, abandonAfter)
+	probeCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := api.Probe(probeCtx, b.member)
 	suspect.Stop()
@@ -129,7 +131,11 @@ func (p *pool) probeSome(ctx context.Context, round int) {
 	for i, b := range p.backends {
 		due := i%turns == round%turns || b.inFlight.Load() > 0 || health(b.health.Load()) != ready
 		if due && b.probing.CompareAndSwap(false, true) {
-			go b.probe(ctx)
+			timeout := abandonLastAfter
+			if other := p.pick([]*backend{b}); other != nil && health(other.health.Load()) == ready {
+				timeout = abandonAfter
+			}
+			go b.probe(ctx, timeout)
 		}
 	}
 }
