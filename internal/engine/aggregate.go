@@ -67,11 +67,7 @@ func newAggregator(p *Partial, agg *sql.Agg) aggregator {
 	default:
 		panic("engine: unknown aggregate " + agg.Func.String())
 	}
-	f := &feeder{collector: c, agg: agg}
-	if agg.Arg.Op != sql.OpSlot {
-		f.memo = newMemo(agg.Arg)
-	}
-	return f
+	return newFeeder(c, agg)
 }
 
 // extend lengthens s to n with zeros, at least doubling its room when it must move.
@@ -86,89 +82,17 @@ func extend[T any](s []T, n int) []T {
 	return s[:n]
 }
 
+// extendEmptied is extend for elements that were left empty but ready for reuse.
+func extendEmptied[T any](s []T, n int) []T {
+	return extend(s[:cap(s)], n)[:max(n, len(s))]
+}
+
 // own returns v with memory of its own.
 func own(v value.Value) value.Value {
 	if v.Kind() == value.KindString {
 		return value.String(strings.Clone(v.Str()))
 	}
 	return v
-}
-
-// maxRememberedBytes bounds the values that a feeder's memo stands for.
-const maxRememberedBytes = 1 << 18
-
-// feeder gives a collector the values of an aggregate's argument.
-type feeder struct {
-	collector
-	agg  *sql.Agg
-	memo memo
-	// values is what the argument came to, by the memo's classes.
-	values     []value.Value
-	valueBytes int
-}
-
-func (f *feeder) bind() {
-	f.memo.forget()
-	f.dropValues()
-}
-
-func (f *feeder) dropValues() {
-	clear(f.values)
-	f.values, f.valueBytes = f.values[:0], 0
-}
-
-func (f *feeder) add(s *scanner, rows selection, groupOf *perRow) {
-	if arg := f.agg.Arg; arg.Op != sql.OpSlot {
-		f.addEvaluated(s, rows, s.groupsOf(groupOf, rows))
-	} else if s.load(arg.Slots) {
-		for _, c := range s.fields[arg.Slot].parts() {
-			l := s.locate(c, rows)
-			groups := s.groupsOf(groupOf, l.rows)
-			if len(l.rows) == 0 || f.addColumn(s, l, groups) {
-				continue
-			}
-			for i, at := range l.at {
-				f.give(s, groupAt(groups, i), valueAt(c, l.first+int(at)))
-			}
-		}
-	}
-}
-
-func (f *feeder) give(s *scanner, g uint32, v value.Value) {
-	if !v.IsNull() && !f.addValue(g, v) {
-		s.warnings |= f.agg.Warn
-	}
-}
-
-func (f *feeder) addEvaluated(s *scanner, rows selection, groups []uint32) {
-	if f.valueBytes > maxRememberedBytes {
-		f.memo.table = nil // Few rows are alike, so remembering does not pay.
-		f.dropValues()
-	}
-	if f.memo.ready && f.memo.table == nil {
-		for i, r := range rows {
-			f.give(s, groupAt(groups, i), s.eval(f.agg.Arg, r))
-		}
-		return
-	}
-	// Long strings are not kept, but evaluated again for each row.
-	const again, longest = awaited - 2, 256
-	ok := f.memo.classify(s, rows, &s.classOf, func(fresh selection) {
-		for _, r := range fresh {
-			v := s.eval(f.agg.Arg, r)
-			if s.classOf[r] = again; v.Size() <= longest {
-				s.classOf[r] = uint32(len(f.values))
-				f.values, f.valueBytes = append(f.values, v), f.valueBytes+v.Size()
-			}
-		}
-	})
-	for i := 0; ok && i < len(rows); i++ {
-		if class := s.classOf[rows[i]]; class != again {
-			f.give(s, groupAt(groups, i), f.values[class])
-		} else {
-			f.give(s, groupAt(groups, i), s.eval(f.agg.Arg, rows[i]))
-		}
-	}
 }
 
 // counter is count(x).
@@ -206,8 +130,12 @@ func (c *counter) append(dst []byte, _ bool) []byte {
 }
 
 func (c *counter) merge(in *input, ids []uint32) {
-	for _, g := range ids {
-		c.counts[g] += in.Uvarint()
+	var counts [64]uint64
+	for ids := range slices.Chunk(ids, len(counts)) {
+		in.Uvarints(counts[:len(ids)])
+		for i, g := range ids {
+			c.counts[g] += counts[i]
+		}
 	}
 }
 
@@ -252,7 +180,11 @@ func (a *summer) addColumn(s *scanner, l located, groups []uint32) bool {
 	case block.Int:
 		a.sums.AddInts(groups, s.intsOf(l))
 	case block.Float:
-		a.sums.AddFloats(groups, s.floatsOf(l))
+		if c := l.column; c.Floats == nil {
+			a.sums.AddDecimals(groups, s.intsOf(l), c.Divisor)
+		} else {
+			a.sums.AddFloats(groups, s.floatsOf(l))
+		}
 	default:
 		return false
 	}

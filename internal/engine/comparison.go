@@ -32,25 +32,27 @@ type comparison struct {
 	matches []int
 }
 
-func newComparison(general evaluated) (*comparison, bool) {
+// specialize returns a fast predicate that does the same as general, if there is one.
+func specialize(general evaluated) predicate {
 	e := general.expr
-	if e.Op != sql.OpIn && (e.Op < sql.OpEq || e.Op > sql.OpGe) || len(e.Args) < 2 ||
-		e.Args[0].Op != sql.OpSlot || e.Args[1].Op != sql.OpConst {
-		return nil, false
+	if e.Op != sql.OpIn && (e.Op < sql.OpEq || e.Op > sql.OpGe) || len(e.Args) < 2 || e.Args[1].Op != sql.OpConst {
+		return nil
 	}
-	v := e.Args[1].Value
-	c := &comparison{general: general, slot: e.Args[0].Slot, of: v.Type(), outside: (e.Op == sql.OpNe) == general.want}
+	left, v := e.Args[0], e.Args[1].Value
+	c := &comparison{general: general, slot: left.Slot, of: v.Type(), outside: (e.Op == sql.OpNe) == general.want}
 	switch {
 	case c.of == value.TypeString:
+		if len(e.Args) > 1+maxSearches || e.Op > sql.OpNe {
+			return nil
+		}
 		for _, arg := range e.Args[1:] {
 			if arg.Value.Kind() != value.KindString {
-				return nil, false
+				return nil
 			}
 			c.strings = append(c.strings, arg.Value.Str())
 		}
-		return c, len(c.strings) <= maxSearches && (e.Op == sql.OpIn || e.Op == sql.OpEq || e.Op == sql.OpNe)
 	case len(e.Args) > 2 || v.IsNull() || v.Kind() == value.KindBig:
-		return nil, false
+		return nil
 	case e.Op == sql.OpLt || e.Op == sql.OpLe:
 		c.upper = bound{v, e.Op == sql.OpLe}
 	case e.Op == sql.OpGt || e.Op == sql.OpGe:
@@ -58,7 +60,13 @@ func newComparison(general evaluated) (*comparison, bool) {
 	default:
 		c.lower, c.upper = bound{v, true}, bound{v, true}
 	}
-	return c, true
+	switch {
+	case left.Op == sql.OpSlot:
+		return c
+	case isFormula(left) && v.IsNumber():
+		return &formulaComparison{general, c.lower.float(1), c.upper.float(-1), c.outside}
+	}
+	return nil
 }
 
 var typeOfColumn = [...]value.Type{block.Time: value.TypeTime, block.Bool: value.TypeBool,

@@ -3,6 +3,7 @@ package engine
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -20,10 +21,7 @@ const maskGroups = 64
 // have it. NULL is kept like any value, and left out of the count.
 type distinct struct {
 	partial *Partial
-	arg     []*sql.Expr
-	memo    memo
-
-	values keyTable
+	values  interner
 	// masks says, by value, which of the first groups have it. pairs has the rest.
 	masks  []uint64
 	pairs  pairSet
@@ -33,11 +31,11 @@ type distinct struct {
 }
 
 func newDistinct(p *Partial, agg *sql.Agg) *distinct {
-	return &distinct{partial: p, arg: []*sql.Expr{agg.Arg}, memo: newMemo(agg.Arg)}
+	return &distinct{partial: p, values: newInterner(agg.Arg)}
 }
 
 func (d *distinct) grow(n int) { d.groups = n }
-func (d *distinct) bind()      { d.memo.forget() }
+func (d *distinct) bind()      { d.values.bind() }
 func (d *distinct) size() int  { return d.values.size() + 8*(len(d.masks)+3*d.pairs.count+d.groups) }
 
 func (d *distinct) reset() {
@@ -56,13 +54,10 @@ func (d *distinct) note(g, id uint32) {
 
 func (d *distinct) add(s *scanner, rows selection, groupOf *perRow) {
 	idOf := &s.classOf
-	ok := d.memo.classify(s, rows, idOf, func(fresh selection) {
-		s.internRows(d.partial, &d.values, d.arg, fresh, idOf)
-		d.masks = extend(d.masks, d.values.len())
-	})
-	if !ok {
+	if !d.values.number(d.partial, s, rows, idOf) {
 		return
 	}
+	d.masks = extend(d.masks, d.values.len())
 	groups := s.groupsOf(groupOf, rows)
 	for i, r := range rows {
 		d.note(groupAt(groups, i), idOf[r%chunkRows])
@@ -88,17 +83,27 @@ func (d *distinct) append(dst []byte, _ bool) []byte {
 func (d *distinct) merge(in *input, groups []uint32) {
 	d.ids = d.values.merge(d.partial, in, 1, d.ids)
 	d.masks = extend(d.masks, d.values.len())
-	for i, id := range d.ids {
-		mask := uint64(1)
+	var batch [batchKeys]uint64
+	for ids := range slices.Chunk(d.ids, batchKeys) {
+		masks := batch[:len(ids)]
 		if len(groups) > 1 {
-			mask = in.Uvarint()
+			in.Uvarints(masks)
 		}
-		if bits.Len64(mask) > len(groups) || i%4096 == 4095 && !d.partial.charge(0) {
-			in.Fail()
+		for _, id := range ids {
+			d.values.touched += d.masks[id] // as keyTable.warm does
+		}
+		for i, id := range ids {
+			mask := masks[i] | uint64(oneIf(len(groups) <= 1))
+			if bits.Len64(mask) > len(groups) {
+				in.Fail()
+				return
+			}
+			for ; mask != 0; mask &= mask - 1 {
+				d.note(groups[bits.TrailingZeros64(mask)], id)
+			}
+		}
+		if len(d.ids) > batchKeys && !d.partial.charge(0) {
 			return
-		}
-		for ; mask != 0; mask &= mask - 1 {
-			d.note(groups[bits.TrailingZeros64(mask)], id)
 		}
 	}
 	for i := range in.Count(2) {
@@ -121,7 +126,7 @@ func (d *distinct) result(g uint32, _ *sql.Warnings) (value.Value, error) {
 func (d *distinct) count() {
 	d.counts = make([]int64, d.groups)
 	var null [1]uint32
-	d.values.intern([][]byte{value.AppendBinary(nil, value.Null)}, null[:])
+	d.values.intern([][]byte{value.AppendBinary(nil, value.Null)}, null[:], false)
 	for id, mask := range d.masks {
 		for ; mask != 0 && uint32(id) != null[0]; mask &= mask - 1 {
 			d.counts[bits.TrailingZeros64(mask)]++
@@ -185,11 +190,13 @@ func newApproxDistinct(p *Partial, agg *sql.Agg) *approxDistinct {
 	return &approxDistinct{partial: p, arg: []*sql.Expr{agg.Arg}, memo: newMemo(agg.Arg)}
 }
 
-func (d *approxDistinct) grow(n int) { d.sketches = extend(d.sketches, n) }
+func (d *approxDistinct) grow(n int) { d.sketches = extendEmptied(d.sketches, n) }
 func (d *approxDistinct) bind()      { d.memo.forget() }
 
 func (d *approxDistinct) reset() {
-	clear(d.sketches)
+	for i := range d.sketches {
+		d.sketches[i].Reset()
+	}
 	d.sketches, d.bytes = d.sketches[:0], 0
 }
 

@@ -257,7 +257,10 @@ func (e *events) fill(s *scanner, start int) bool {
 	each := func(appendTo func(data []byte, row int) []byte) {
 		for i, ev := range empty {
 			before := cap(ev.data)
-			ev.data, ev.filled = appendTo(ev.data, ev.row), true
+			if ev.data == nil {
+				ev.data = make([]byte, 0, 16*len(e.keys)+256*oneIf(e.plan.Star))
+			}
+			ev.data = appendTo(ev.data, ev.row)
 			e.bytes += cap(ev.data) - before
 			if i%64 == 0 {
 				if e.partial.fail(s.ctx.Err()); !e.partial.charge(0) {
@@ -290,7 +293,7 @@ func (e *events) fill(s *scanner, start int) bool {
 		})
 	}
 	for _, ev := range empty {
-		ev.filled = true // also if the plan wants nothing of it
+		ev.filled = true
 	}
 	return s.err == nil
 }

@@ -64,8 +64,8 @@ func compile(e *sql.Expr, want bool) predicate {
 		}
 	}
 	general := evaluated{expr: e, want: want, memo: newMemo(e), quiet: !canWarn(e)}
-	if c, ok := newComparison(general); ok {
-		return c
+	if fast := specialize(general); fast != nil {
+		return fast
 	}
 	return &general
 }

@@ -77,6 +77,10 @@ func (q queryMaker) field() string {
 	return fieldMakers[q.IntN(len(fieldMakers))].name
 }
 
+func (q queryMaker) numeric() string {
+	return pick(q.Rand, "small", "tiny", "wide", "wide", "ms", "mostly", "nowhere", "4294967297", q.number(), q.field())
+}
+
 func (q queryMaker) number() string {
 	return pick(q.Rand, "200", "404", "500", "0", "-1", "2.5", "252", "0.5", "1e300", "-3", "300000", "9007199254740993",
 		"9223372036854775807", "-9223372036854775808", "9223372036854775808.0", "0.123")
@@ -98,6 +102,8 @@ func (q queryMaker) scalar() string {
 		return fmt.Sprintf("coalesce(%s, %s)", q.field(), q.field())
 	case 2:
 		return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", q.condition(1), q.field(), pick(q.Rand, "0", "NULL"))
+	case 4:
+		return fmt.Sprintf("(%s - %s) * %s / %s", q.numeric(), q.numeric(), q.numeric(), q.numeric())
 	case 3:
 		return fmt.Sprintf(pick(q.Rand, "coalesce(lower(%s), small)", "length(%s)", "abs(%s)"), q.field())
 	}
@@ -123,6 +129,8 @@ func (q queryMaker) condition(depth int) string {
 		return pick(q.Rand, "time"+op+q.instant(), "date_trunc('minute', time)"+op+q.instant())
 	case n < 8:
 		return pick(q.Rand, "flag", "flag"+op+"true", "mixed = false", "small IN (200, 404)", "small NOT IN (200, NULL)")
+	case n < 9:
+		return q.numeric() + pick(q.Rand, " / ", " * ", " - ") + q.numeric() + op + q.number()
 	case n < 10:
 		return q.field() + pick(q.Rand, op+q.field(), " + 1"+op+q.number(), " BETWEEN 0 AND "+q.number())
 	case n < 11:

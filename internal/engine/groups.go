@@ -10,8 +10,7 @@ import (
 // by its key's number in the table. A plan with no keys always has group 0.
 type groups struct {
 	partial    *Partial
-	table      keyTable
-	memo       memo
+	table      interner
 	aggregates []aggregate
 	ids        []uint32 // scratch for merge
 }
@@ -24,7 +23,7 @@ type aggregate struct {
 }
 
 func newGroups(p *Partial) *groups {
-	g := &groups{partial: p, memo: newMemo(p.plan.Keys...), aggregates: make([]aggregate, len(p.plan.Aggs))}
+	g := &groups{partial: p, table: newInterner(p.plan.Keys...), aggregates: make([]aggregate, len(p.plan.Aggs))}
 	for i, agg := range p.plan.Aggs {
 		g.aggregates[i] = aggregate{aggregator: newAggregator(p, agg), filter: compileFilter(agg.Filter)}
 	}
@@ -77,7 +76,7 @@ func (g *groups) scan(s *scanner, filter predicate) {
 }
 
 func (g *groups) bind(s *scanner) {
-	g.memo.forget()
+	g.table.bind()
 	for i := range g.aggregates {
 		a := &g.aggregates[i]
 		if a.keeps = everyRow; a.filter != nil {
@@ -91,13 +90,10 @@ func (g *groups) add(s *scanner, rows selection) {
 	var groupOf *perRow
 	if g.keyed() {
 		groupOf = &s.groupOf
-		ok := g.memo.classify(s, rows, groupOf, func(fresh selection) {
-			s.internRows(g.partial, &g.table, g.partial.plan.Keys, fresh, groupOf)
-			g.grow()
-		})
-		if !ok {
+		if !g.table.number(g.partial, s, rows, groupOf) {
 			return
 		}
+		g.grow()
 	}
 	taken := s.taken
 	for i := range g.aggregates {

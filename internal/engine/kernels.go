@@ -1,13 +1,15 @@
 package engine
 
 import (
+	"math/bits"
+
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/value"
 )
 
-// The loops that run once for every row. None branches on the data, and each
-// has a variant for rows without gaps where that was measured to pay. They are
-// kept from being inlined, which would cost them their registers.
+// The loops that run once for every row. They avoid branching on the data, and
+// the hottest have a variant for rows without gaps. They are kept from being
+// inlined, which would cost them their registers.
 
 // bound is one end of a range of values. NULL leaves that end open.
 type bound struct {
@@ -60,6 +62,9 @@ func (s *scanner) keepCodes(l located, r codeRange) selection {
 		return l.rows[:len(l.rows)*oneIf(r.outside)]
 	}
 	out := s.buffer()
+	if hasVectors && len(l.at) >= 64 && l.at.solid() && l.column.Codes.U64 == nil {
+		return keepByVectors(out, l, r)
+	}
 	switch codes := &l.column.Codes; {
 	case codes.U8 != nil:
 		return keepCodes(out, codes.U8[l.first:], l.rows, l.at, r)
@@ -94,6 +99,47 @@ func keepCodes[T block.Uint](out *[chunkRows]uint16, codes []T, rows, at selecti
 	for i, v := range at[:len(rows)] {
 		out[n%chunkRows] = rows[i]
 		n += uint(oneIf(uint64(codes[v])-lo <= width))
+	}
+	return out[:n]
+}
+
+// keepByVectors is keepCodes for 64 or more values without gaps. It tests 64 at
+// a time, and then spends time only on those that pass.
+func keepByVectors(out *[chunkRows]uint16, l located, r codeRange) selection {
+	var matches [chunkRows/64 + 1]uint64
+	n, lo, width := len(l.at), uint32(r.lo), uint32(r.hi-r.lo)
+	match := func(word, first, words int) {
+		switch codes := &l.column.Codes; {
+		case codes.U8 != nil:
+			match8(&matches[word], &codes.U8[first:][:64*words][0], words, lo, width)
+		case codes.U16 != nil:
+			match16(&matches[word], &codes.U16[first:][:64*words][0], words, lo, width)
+		default:
+			match32(&matches[word], &codes.U32[first:][:64*words][0], words, lo, width)
+		}
+	}
+	last, flip := n/64, -uint64(oneIf(r.outside))
+	match(0, l.first, last)
+	// The odd values are tested with some of those before them, which are shifted out.
+	match(last, l.first+n-64, 1)
+	matches[last] = (matches[last]^flip)>>(64-n%64) ^ flip
+	return selectMatches(out, l.rows, matches[:last+1], flip)
+}
+
+//go:noinline
+func selectMatches(out *[chunkRows]uint16, rows selection, matches []uint64, flip uint64) selection {
+	// Most chunks have whole words with no match, but which ones cannot be predicted.
+	var busy uint64
+	for i, word := range matches {
+		busy |= uint64(oneIf(word != flip)) << (i % 64)
+	}
+	var n uint
+	for ; busy != 0; busy &= busy - 1 {
+		i := bits.TrailingZeros64(busy)
+		for word := matches[i] ^ flip; word != 0; word &= word - 1 {
+			out[n%chunkRows] = rows[64*i+bits.TrailingZeros64(word)]
+			n++
+		}
 	}
 	return out[:n]
 }

@@ -37,6 +37,9 @@ type memo struct {
 	// pairs of a signature and an entry. If it is nil, nothing is remembered.
 	table  []uint32
 	hashed bool
+	// busy is set while so many signatures are new that a branch on it would be
+	// mispredicted all the time.
+	busy bool
 }
 
 func newMemo(exprs ...*sql.Expr) memo {
@@ -86,7 +89,7 @@ func (m *memo) prepare(s *scanner) {
 	case m.hashed:
 		m.table = s.memos.take(2 * min(1<<bits.Len64(rows), maxHashedEntries))
 	default:
-		m.table = s.memos.take(int(signatures))
+		m.table, m.busy = s.memos.take(int(signatures)), signatures > chunkRows/8
 	}
 }
 
@@ -114,42 +117,79 @@ func bucketsIn(grid sql.Grid, span sql.Range) uint64 {
 	return uint64(span.Max-grid.Floor(span.Min))/uint64(grid.Width) + 1
 }
 
-// sign sets the rows' signatures: one digit for each field and grid, in a mixed radix.
-func (m *memo) sign(s *scanner, rows selection) {
-	clear(s.signatures[rows[0] : rows[len(rows)-1]+1])
-	stride := uint32(1)
+// distinguishes reports whether, for the whole block, rows with different
+// signatures differ in exprs too and no signature is worked out twice.
+func (m *memo) distinguishes(s *scanner, exprs []*sql.Expr) bool {
+	for _, e := range exprs {
+		if e.Op != sql.OpSlot {
+			return false
+		}
+		// A number can be in two columns, and two long decimals can be one float.
+		if parts := s.fields[e.Slot].parts(); len(parts) > 1 || len(parts) == 1 && parts[0].Kind == block.Float {
+			return false
+		}
+	}
+	return m.table != nil && !m.hashed
+}
+
+// sign gives each row a signature: one digit for each field and grid, in a mixed
+// radix. It is offset plus the row's code in column if that is enough, and
+// otherwise offset plus its element of s.signatures.
+func (m *memo) sign(s *scanner, rows selection) (offset uint32, column *block.Column) {
+	stride, started := uint32(1), false
+	start := func() {
+		if !started {
+			clear(s.signatures[rows[0] : rows[len(rows)-1]+1])
+		}
+		if started = true; column != nil {
+			addCodes(&s.signatures, s.locate(column, rows), 0, 1)
+			column = nil
+		}
+	}
 	for _, slot := range m.fields {
 		codes := uint32(1)
 		for _, c := range s.fields[slot].parts() {
-			addCodes(&s.signatures, s.locate(c, rows), codes*stride, stride)
+			if stride == 1 && c.Present == nil && !m.hashed {
+				offset, column = 1, c
+			} else {
+				start()
+				addCodes(&s.signatures, s.locate(c, rows), codes*stride, stride)
+			}
 			codes += uint32(c.MaxCode) + 1
 		}
 		stride *= codes
 	}
 	for _, grid := range m.grids {
-		if buckets := bucketsIn(grid, s.span); buckets > 1 {
-			addBuckets(s, s.time, rows, grid, stride)
-			stride *= uint32(buckets)
+		if bucket, ok := s.onlyBucket(rows, grid); ok {
+			offset += bucket * stride
+		} else {
+			start()
+			addBuckets(s, rows, grid, stride)
 		}
+		stride *= uint32(bucketsIn(grid, s.span))
 	}
+	if column == nil {
+		start()
+	}
+	return offset, column
 }
 
-func addBuckets(s *scanner, time *block.Column, rows selection, grid sql.Grid, stride uint32) {
-	origin, width := grid.Floor(s.span.Min), uint64(grid.Width)
-	if s.Header.Sorted {
-		bucket := uint64(time.Int(s.base+int(rows[0]))-origin) / width
-		if bucket == uint64(time.Int(s.base+int(rows[len(rows)-1]))-origin)/width {
-			all, digit := s.signatures[rows[0]:rows[len(rows)-1]+1], uint32(bucket)*stride
-			for i := range all {
-				all[i] += digit
-			}
-			return
-		}
+// onlyBucket returns the bucket of all the rows, if it is easy to see that they have one.
+func (s *scanner) onlyBucket(rows selection, grid sql.Grid) (uint32, bool) {
+	if !s.Header.Sorted {
+		return 0, bucketsIn(grid, s.span) == 1
 	}
+	origin, width := grid.Floor(s.span.Min), uint64(grid.Width)
+	bucket := uint64(s.time.Int(s.base+int(rows[0]))-origin) / width
+	return uint32(bucket), bucket == uint64(s.time.Int(s.base+int(rows[len(rows)-1]))-origin)/width
+}
+
+func addBuckets(s *scanner, rows selection, grid sql.Grid, stride uint32) {
+	origin, width := grid.Floor(s.span.Min), uint64(grid.Width)
 	// Neighbouring rows are mostly in one bucket, which saves the division.
 	var start uint64
 	var digit uint32
-	for i, t := range s.intsOf(s.locate(time, rows)) {
+	for i, t := range s.intsOf(s.locate(s.time, rows)) {
 		if since := uint64(t - origin); since-start >= width || since < start {
 			start, digit = since-since%width, uint32(since/width)*stride
 		}
@@ -167,56 +207,90 @@ func (m *memo) classify(s *scanner, rows selection, classOf *perRow, work func(s
 		}
 		m.prepare(s)
 	}
-	if m.table == nil {
-		work(rows)
-		return s.err == nil
-	}
 	taken := s.taken
-	m.sign(s, rows)
-	var fresh, waiting selection
-	if m.hashed {
-		fresh, waiting = m.lookUpHashed(&s.signatures, rows, classOf, s.buffer()[:0], s.buffer()[:0])
-	} else if unknown := lookUp(m.table, &s.signatures, rows, classOf, s.buffer()); len(unknown) > 0 {
-		fresh, waiting = m.claim(&s.signatures, unknown, classOf, s.buffer(), s.buffer())
-	}
-	if len(fresh) > 0 {
-		work(fresh)
-		m.remember(&s.signatures, fresh, classOf)
-		for _, r := range waiting {
-			classOf[r%chunkRows] = classOf[classOf[r%chunkRows]%chunkRows]
+	switch {
+	case m.table == nil:
+		work(rows)
+	case m.hashed:
+		m.classifyHashed(s, rows, classOf, work)
+	default:
+		switch offset, c := m.sign(s, rows); {
+		case c == nil:
+			classifyBy(m, m.table[offset:], s.signatures[:], rows, classOf, s.buffer(), work)
+		case c.Codes.U8 != nil:
+			classifyBy(m, m.table[offset:], c.Codes.U8[s.base:], rows, classOf, s.buffer(), work)
+		case c.Codes.U16 != nil:
+			classifyBy(m, m.table[offset:], c.Codes.U16[s.base:], rows, classOf, s.buffer(), work)
+		case c.Codes.U32 != nil:
+			classifyBy(m, m.table[offset:], c.Codes.U32[s.base:], rows, classOf, s.buffer(), work)
+		default:
+			classifyBy(m, m.table[offset:], c.Codes.U64[s.base:], rows, classOf, s.buffer(), work)
 		}
 	}
 	s.taken = taken
 	return s.err == nil
 }
 
-// lookUp sets the classes that are known, and returns the other rows.
-//
-//go:noinline
-func lookUp(table []uint32, signatures *perRow, rows selection, classOf *perRow, unknown *[chunkRows]uint16) selection {
-	var n uint
-	for _, r := range rows {
-		entry := table[signatures[r%chunkRows]]
-		classOf[r%chunkRows] = entry - 1
-		unknown[n%chunkRows] = r
-		n += uint(oneIf(entry == 0))
+func classifyBy[T block.Uint](m *memo, table []uint32, signatures []T, rows selection, classOf *perRow,
+	buffer *[chunkRows]uint16, work func(selection),
+) {
+	var fresh selection
+	if m.busy {
+		fresh = claim(table, signatures, rows, buffer)
+	} else if fresh = lookUp(table, signatures, rows, classOf, buffer); len(fresh) == 0 {
+		return
 	}
-	return unknown[:n]
+	m.busy = len(fresh) > len(rows)/16
+	if len(fresh) > 0 {
+		work(fresh)
+	}
+	for _, r := range fresh {
+		table[signatures[r]] = classOf[r%chunkRows] + 1
+	}
+	if len(fresh) < len(rows) {
+		lookUp(table, signatures, rows, classOf, buffer)
+	}
 }
 
-// claim splits rows into the first with each signature and those that wait for
-// it, whose classOf it sets to name that first row.
-func (m *memo) claim(signatures *perRow, rows selection, classOf *perRow, fresh, waiting *[chunkRows]uint16) (selection, selection) {
-	var f, w uint
+// claim returns the first row with each new signature, and marks it as awaited.
+//
+//go:noinline
+func claim[T block.Uint](table []uint32, signatures []T, rows selection, fresh *[chunkRows]uint16) selection {
+	var n uint32
 	for _, r := range rows {
-		entry := &m.table[signatures[r%chunkRows]]
-		first := uint(oneIf(*entry == 0))
-		*entry |= (awaited + uint32(r)) & -uint32(first)
-		classOf[r%chunkRows] = *entry
-		fresh[f%chunkRows], waiting[w%chunkRows] = r, r
-		f, w = f+first, w+1-first
+		entry := &table[signatures[r]]
+		isNew := uint32(oneIf(*entry == 0))
+		*entry |= awaited & -isNew
+		fresh[n%chunkRows] = r
+		n += isNew
 	}
-	return fresh[:f], waiting[:w]
+	return fresh[:n]
+}
+
+// lookUp is claim that also sets the classes that are known.
+//
+//go:noinline
+func lookUp[T block.Uint](table []uint32, signatures []T, rows selection, classOf *perRow, fresh *[chunkRows]uint16) selection {
+	var n uint
+	if rows.solid() {
+		out := classOf[:len(rows)]
+		for r, signature := range signatures[:len(out)] {
+			entry := table[signature]
+			if out[r] = entry - 1; entry == 0 {
+				table[signature], fresh[n%chunkRows] = awaited, uint16(r)
+				n++
+			}
+		}
+		return fresh[:n]
+	}
+	for _, r := range rows {
+		entry := table[signatures[r]]
+		if classOf[r%chunkRows] = entry - 1; entry == 0 {
+			table[signatures[r]], fresh[n%chunkRows] = awaited, r
+			n++
+		}
+	}
+	return fresh[:n]
 }
 
 func (m *memo) pair(signature uint32) *[2]uint32 {
@@ -224,32 +298,34 @@ func (m *memo) pair(signature uint32) *[2]uint32 {
 	return (*[2]uint32)(m.table[2*at:])
 }
 
-// lookUpHashed is lookUp and claim for a hashed table.
-func (m *memo) lookUpHashed(signatures *perRow, rows selection, classOf *perRow, fresh, waiting selection) (selection, selection) {
+// classifyHashed cannot look a row up a second time, since its pair may be gone
+// by then. So a row whose class is awaited notes which row will give it.
+func (m *memo) classifyHashed(s *scanner, rows selection, classOf *perRow, work func(selection)) {
+	offset, _ := m.sign(s, rows)
+	fresh, waiting := s.buffer()[:0], s.buffer()[:0]
 	for _, r := range rows {
-		signature := signatures[r%chunkRows]
+		signature := offset + s.signatures[r%chunkRows]
 		switch p := m.pair(signature); {
 		case p[0] != signature || p[1] == 0:
 			p[0], p[1] = signature, awaited+uint32(r)
 			fresh = append(fresh, r)
 		case p[1] >= awaited:
-			classOf[r%chunkRows] = p[1]
+			classOf[r%chunkRows] = p[1] - awaited
 			waiting = append(waiting, r)
 		default:
 			classOf[r%chunkRows] = p[1] - 1
 		}
 	}
-	return fresh, waiting
-}
-
-func (m *memo) remember(signatures *perRow, rows selection, classOf *perRow) {
-	for _, r := range rows {
-		signature, entry := signatures[r%chunkRows], classOf[r%chunkRows]+1
-		if m.hashed {
-			*m.pair(signature) = [2]uint32{signature, entry}
-		} else {
-			m.table[signature] = entry
-		}
+	if len(fresh) == 0 {
+		return
+	}
+	work(fresh)
+	for _, r := range fresh {
+		signature := offset + s.signatures[r%chunkRows]
+		*m.pair(signature) = [2]uint32{signature, classOf[r%chunkRows] + 1}
+	}
+	for _, r := range waiting {
+		classOf[r%chunkRows] = classOf[classOf[r%chunkRows]%chunkRows]
 	}
 }
 

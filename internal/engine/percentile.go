@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/big"
 	"slices"
-	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/exact"
@@ -201,24 +200,17 @@ func (a *percentile) rankOthers(counts map[value.Value]uint64) value.Value {
 type approxPercentile struct {
 	partial    *Partial
 	agg        *sql.Agg
-	histograms []sketch.Histogram
-	bytes      int
+	histograms sketch.Histograms
+	groups     int
 }
 
-func (a *approxPercentile) grow(n int) { a.histograms = extend(a.histograms, n) }
-
-func (a *approxPercentile) reset() {
-	clear(a.histograms)
-	a.histograms, a.bytes = a.histograms[:0], 0
-}
-
-func (a *approxPercentile) size() int {
-	return len(a.histograms)*int(unsafe.Sizeof(sketch.Histogram{})) + a.bytes
-}
+func (a *approxPercentile) grow(n int) { a.groups = n; a.histograms.Grow(n) }
+func (a *approxPercentile) reset()     { a.histograms.Reset() }
+func (a *approxPercentile) size() int  { return a.histograms.Size() }
 
 func (a *approxPercentile) addValue(g uint32, v value.Value) bool {
 	if v.IsNumber() {
-		a.bytes += a.histograms[g].Add(v.Float())
+		a.histograms.Add(g, v.Float())
 	}
 	return v.IsNumber()
 }
@@ -227,29 +219,28 @@ func (a *approxPercentile) addColumn(s *scanner, l located, groups []uint32) boo
 	if typeOfColumn[l.column.Kind] != value.TypeNumber {
 		return false
 	}
-	a.bytes += sketch.AddAll(a.histograms, groups, s.floatsOf(l))
+	a.histograms.AddAll(groups, s.floatsOf(l))
 	return true
 }
 
 func (a *approxPercentile) append(dst []byte, _ bool) []byte {
-	for i := range a.histograms {
-		dst = a.histograms[i].Append(dst)
+	for g := range uint32(a.groups) {
+		dst = a.histograms.Append(dst, g)
 	}
 	return dst
 }
 
 func (a *approxPercentile) merge(in *input, ids []uint32) {
 	for i, g := range ids {
-		if a.bytes += a.histograms[g].Merge(&in.Reader); i%batchKeys == batchKeys-1 && !a.partial.charge(0) {
+		if a.histograms.Merge(g, &in.Reader); i%batchKeys == batchKeys-1 && !a.partial.charge(0) {
 			return
 		}
 	}
 }
 
 func (a *approxPercentile) result(g uint32, _ *sql.Warnings) (value.Value, error) {
-	h := &a.histograms[g]
-	if n := h.Count(); n > 0 {
-		return value.Float(h.At(discreteIndex(a.agg, n))), nil
+	if n := a.histograms.Count(g); n > 0 {
+		return value.Float(a.histograms.At(g, discreteIndex(a.agg, n))), nil
 	}
 	return value.Null, nil
 }

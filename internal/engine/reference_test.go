@@ -163,9 +163,10 @@ func (r *reference) aggregate(agg *sql.Agg, values []value.Value) value.Value {
 	}
 	v := values[max(int(math.Ceil(agg.Fraction*n)), 1)-1]
 	if agg.Func == sql.AggApproxPercentile {
-		var h sketch.Histogram
-		h.Add(v.Float())
-		return value.Float(h.At(0))
+		var h sketch.Histograms
+		h.Grow(1)
+		h.Add(0, v.Float())
+		return value.Float(h.At(0, 0))
 	}
 	return v
 }

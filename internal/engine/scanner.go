@@ -74,7 +74,8 @@ type scanner struct {
 	present    [chunkRows]uint32
 	ints       [chunkRows]int64
 	floats     [chunkRows]float64
-	text       []byte
+	terms      []*[chunkRows]float64 // of a formula
+	computed   block.Column
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}

@@ -35,6 +35,9 @@ type keyTable struct {
 	// the key's hash and then its number plus one, and is found by its top bits.
 	slots []uint64
 	shift uint8
+	// indexed is how many keys are in slots. Keys that are known to be new wait
+	// until one is looked up, which in a partial of one block is never.
+	indexed int
 	// touched keeps the compiler from dropping the loads of warm.
 	touched uint64
 }
@@ -53,13 +56,13 @@ func (t *keyTable) key(id uint32) []byte {
 }
 
 func (t *keyTable) reset() {
-	if len(t.slots) > 1024 && len(t.slots) > 32*len(t.starts) {
+	if len(t.slots) > 1024 && len(t.slots) > 32*t.indexed && t.indexed > 0 {
 		t.slots = nil // Clearing it would cost more than the next small block.
 	}
-	if len(t.starts) > 0 {
+	if t.indexed > 0 {
 		clear(t.slots)
 	}
-	t.data, t.starts = t.data[:0], t.starts[:0]
+	t.data, t.starts, t.indexed = t.data[:0], t.starts[:0], 0
 }
 
 // reserve makes room for n more keys.
@@ -71,21 +74,50 @@ func (t *keyTable) reserve(n int) {
 	old, width := t.slots, bits.Len(uint(need-1)|15)
 	t.slots, t.shift = make([]uint64, 1<<width), uint8(64-width)
 	t.starts = slices.Grow(t.starts, len(t.slots)/2-len(t.starts))
-	mask := uint64(len(t.slots) - 1)
 	for _, slot := range old {
 		if slot != 0 {
-			at := slot >> t.shift
-			for t.slots[at] != 0 {
-				at = (at + 1) & mask
-			}
-			t.slots[at] = slot
+			t.place(slot)
 		}
 	}
 }
 
-// intern sets ids to the numbers of keys, adding those that are new.
-func (t *keyTable) intern(keys [][]byte, ids []uint32) {
+func (t *keyTable) place(slot uint64) {
+	at := slot >> (t.shift & 63)
+	for t.slots[at] != 0 {
+		at = (at + 1) & uint64(len(t.slots)-1)
+	}
+	t.slots[at] = slot
+}
+
+// index puts the keys that were added as new into slots.
+func (t *keyTable) index() {
+	for t.indexed < len(t.starts) {
+		var batch [batchKeys]uint64
+		slots := batch[:min(batchKeys, len(t.starts)-t.indexed)]
+		for i := range slots {
+			slots[i] = maphash.Bytes(hashSeed, t.key(uint32(t.indexed)))<<32 | uint64(t.indexed+1)
+			t.indexed++
+		}
+		for _, slot := range slots {
+			t.touched += t.slots[slot>>(t.shift&63)]
+		}
+		for _, slot := range slots {
+			t.place(slot)
+		}
+	}
+}
+
+// intern sets ids to the numbers of keys, adding those that are new. If allNew
+// is set, the caller knows that they all are.
+func (t *keyTable) intern(keys [][]byte, ids []uint32, allNew bool) {
+	if allNew {
+		for i, key := range keys {
+			ids[i] = t.add(key)
+		}
+		return
+	}
 	t.reserve(len(keys))
+	t.index()
 	for i, key := range keys {
 		ids[i] = uint32(maphash.Bytes(hashSeed, key))
 	}
@@ -108,6 +140,7 @@ func (t *keyTable) intern(keys [][]byte, ids []uint32) {
 			}
 		}
 	}
+	t.indexed = len(t.starts)
 }
 
 func (t *keyTable) add(key []byte) uint32 {
@@ -149,20 +182,36 @@ func (t *keyTable) append(dst []byte) []byte {
 func (t *keyTable) merge(p *Partial, in *input, width int, ids []uint32) []uint32 {
 	n := in.Count(1)
 	ids = slices.Grow(ids[:0], n)[:n]
+	allNew := in.trusted && t.len() == 0
 	var batch [batchKeys / 4][]byte
 	for done := 0; done < n; done += len(batch) {
 		keys := batch[:min(len(batch), n-done)]
-		for i := range keys {
-			if keys[i] = in.Bytes(); !in.trusted && !holdsValues(keys[i], width) {
+		in.keys(keys)
+		for i := 0; !in.trusted && i < len(keys); i++ {
+			if !holdsValues(keys[i], width) {
 				in.Fail()
 			}
 		}
 		if in.Err() != nil || done%4096 == 4096-len(batch) && !p.charge(0) {
 			return nil
 		}
-		t.intern(keys, ids[done:])
+		t.intern(keys, ids[done:], allNew)
 	}
 	return ids
+}
+
+// keys fills dst as by Bytes, with a shortcut for short ones.
+func (in *input) keys(dst [][]byte) {
+	rest := in.Reader
+	b, at := rest.Rest(), 0
+	for len(dst) > 0 && at < len(b) && b[at] < 0x80 && at+int(b[at]) < len(b) {
+		end := at + 1 + int(b[at])
+		dst[0], dst, at = b[at+1:end], dst[1:], end
+	}
+	in.Raw(at)
+	for i := range dst {
+		dst[i] = in.Bytes()
+	}
 }
 
 func holdsValues(b []byte, n int) bool {
@@ -202,14 +251,20 @@ func (s *scanner) appendValue(dst []byte, e *sql.Expr, r uint16) []byte {
 }
 
 func (s *scanner) appendValueAt(dst []byte, c *block.Column, i int) []byte {
-	if c == nil || c.Kind != block.String || !c.Dict.Packed() {
+	if c == nil || c.Kind != block.String {
 		return value.AppendBinary(dst, valueAt(c, i))
 	}
 	if !c.Direct {
 		i = int(c.Codes.At(i))
 	}
-	s.text = c.Dict.Append(s.text[:0], i)
-	return value.AppendBinary(dst, value.String(unsafe.String(unsafe.SliceData(s.text), len(s.text))))
+	// This is AppendBinary for a short string, without making the string.
+	start := len(dst)
+	dst = c.Dict.Append(append(dst, byte(value.KindString), 0), i)
+	if n := len(dst) - start - 2; n < 0x80 {
+		dst[start+1] = byte(n)
+		return dst
+	}
+	return value.AppendBinary(dst[:start], value.String(c.Dict.At(i)))
 }
 
 // encodeKeys encodes what the expressions come to for as many of the first rows
@@ -231,17 +286,36 @@ func (s *scanner) encodeKeys(exprs []*sql.Expr, rows selection) [][]byte {
 	return b.keys[:n]
 }
 
-// internRows sets idOf for each row to the number in t of what the expressions come to.
-func (s *scanner) internRows(p *Partial, t *keyTable, exprs []*sql.Expr, rows selection, idOf *perRow) {
-	for len(rows) > 0 && s.err == nil {
-		keys := s.encodeKeys(exprs, rows)
-		t.intern(keys, s.keys.ids[:])
-		for i, r := range rows[:len(keys)] {
-			idOf[r%chunkRows] = s.keys.ids[i]
+// interner numbers the distinct values of some expressions.
+type interner struct {
+	keyTable
+	exprs []*sql.Expr
+	memo  memo
+	// firstBlock is set if the table was empty when the current block began.
+	firstBlock bool
+}
+
+func newInterner(exprs ...*sql.Expr) interner { return interner{exprs: exprs, memo: newMemo(exprs...)} }
+
+func (t *interner) bind() {
+	t.memo.forget()
+	t.firstBlock = t.len() == 0
+}
+
+// number sets idOf for each row, and reports whether the scan may go on.
+func (t *interner) number(p *Partial, s *scanner, rows selection, idOf *perRow) bool {
+	return t.memo.classify(s, rows, idOf, func(fresh selection) {
+		allNew := t.firstBlock && t.memo.distinguishes(s, t.exprs)
+		for len(fresh) > 0 && s.err == nil {
+			keys := s.encodeKeys(t.exprs, fresh)
+			t.intern(keys, s.keys.ids[:], allNew)
+			for i, r := range fresh[:len(keys)] {
+				idOf[r%chunkRows] = s.keys.ids[i]
+			}
+			fresh = fresh[len(keys):]
+			if len(s.keys.data) >= batchBytes && !p.charge(0) {
+				s.err = p.err
+			}
 		}
-		rows = rows[len(keys):]
-		if len(s.keys.data) >= batchBytes && !p.charge(0) {
-			s.err = p.err
-		}
-	}
+	})
 }

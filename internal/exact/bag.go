@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// sealAt is how many loose keys a pile may hold. They are then sorted into
-	// a run while they are still in the CPU's cache.
-	sealAt = 1 << 17
+	// sealAt is how many loose keys of one width a pile may hold. They are then
+	// sorted into a run, which is much smaller if they repeat.
+	sealAt = 1 << 20
 	// tinyRun is the most values that take less room loose than as a run.
 	tinyRun = 8
 )
@@ -18,8 +18,18 @@ const (
 // pile is the numbers of one group that came in one scale.
 type pile struct {
 	scale Scale
-	loose []int64
-	runs  []run
+	// narrow and broad are loose keys, in no order. Most fit in 32 bits.
+	narrow []int32
+	broad  []int64
+	runs   []run
+}
+
+// push appends key, doubling the room when it runs out.
+func push[K looseKey](keys []K, key K) []K {
+	if len(keys) == cap(keys) {
+		keys = slices.Grow(keys, max(len(keys), 4))
+	}
+	return append(keys, key)
 }
 
 // Bags holds every number of each of a number of groups. The zero value has none.
@@ -40,14 +50,14 @@ func (b *Bags) Grow(n int) {
 
 // Reset drops all groups. It keeps a bounded part of their memory.
 func (b *Bags) Reset() {
-	spare := 1 << 21
+	spare := 1 << 22
 	for i := range b.first {
 		p := &b.first[i]
-		if spare -= cap(p.loose); spare < 0 {
-			p.loose = nil
+		if spare -= cap(p.narrow) + 2*cap(p.broad); spare < 0 {
+			p.narrow, p.broad = nil, nil
 		}
 		clear(p.runs)
-		p.loose, p.runs = p.loose[:0], p.runs[:0]
+		p.narrow, p.broad, p.runs = p.narrow[:0], p.broad[:0], p.runs[:0]
 	}
 	b.first, b.more, b.bytes = b.first[:0], nil, 0
 }
@@ -55,7 +65,7 @@ func (b *Bags) Reset() {
 // Size is the memory in use, in bytes, with the encoded runs that it refers to.
 func (b *Bags) Size() int { return len(b.first)*int(unsafe.Sizeof(pile{})) + b.bytes }
 
-func (p *pile) empty() bool { return len(p.loose)+len(p.runs) == 0 }
+func (p *pile) empty() bool { return len(p.narrow)+len(p.broad)+len(p.runs) == 0 }
 
 func (b *Bags) pile(g uint32, scale Scale) *pile {
 	if p := &b.first[g]; p.scale == scale || p.empty() {
@@ -91,46 +101,61 @@ func (b *Bags) piles(dst []*pile, g uint32) []*pile {
 // Add puts one number in group g.
 func (b *Bags) Add(g uint32, scale Scale, key int64) {
 	p := b.pile(g, scale)
-	if len(p.loose) >= sealAt {
+	if len(p.narrow) >= sealAt || len(p.broad) >= sealAt {
 		b.seal(p)
 	}
-	p.loose = append(p.loose, key)
-	b.bytes += 8
+	if key == int64(int32(key)) {
+		p.narrow, b.bytes = push(p.narrow, int32(key)), b.bytes+4
+	} else {
+		p.broad, b.bytes = push(p.broad, key), b.bytes+8
+	}
 }
 
 // AddAll puts keys[i] in groups[i], or in group 0 if groups is nil.
 func (b *Bags) AddAll(groups []uint32, scale Scale, keys []int64) {
-	if len(keys) == 0 {
-		return
-	}
-	if groups == nil {
-		b.Add(0, scale, keys[0])
-		p := b.pile(0, scale)
-		p.loose = append(p.loose, keys[1:]...)
-		b.bytes += 8 * len(keys[1:])
-		return
-	}
-	first, quick := b.first, 0
-	for i, g := range groups[:len(keys)] {
-		p := &first[g]
-		if n := len(p.loose); p.scale == scale && n < cap(p.loose) && n < sealAt {
-			p.loose = p.loose[:n+1]
-			p.loose[n] = keys[i]
-			quick++
-		} else {
-			b.Add(g, scale, keys[i])
+	for i := 0; i < len(keys); i++ {
+		from := i
+		i = addNarrow(b.first, groups, scale, keys, i)
+		b.bytes += 4 * (i - from)
+		if i < len(groups) {
+			b.Add(groups[i], scale, keys[i])
+		} else if i < len(keys) {
+			b.Add(0, scale, keys[i])
 		}
 	}
-	b.bytes += 8 * quick
 }
 
-func (b *Bags) seal(p *pile) {
-	if len(p.loose) == 0 {
-		return
+// addNarrow adds keys from i on while they are narrow and there is room, and
+// returns where it stopped. With no call in it, it stays in registers.
+//
+//go:noinline
+func addNarrow(first []pile, groups []uint32, scale Scale, keys []int64, i int) int {
+	var g uint32
+	for ; uint(i) < uint(len(keys)); i++ {
+		if i < len(groups) {
+			g = groups[i]
+		}
+		p, key := &first[g], keys[i]
+		n := len(p.narrow)
+		if p.scale != scale || n >= cap(p.narrow) || key != int64(int32(key)) {
+			break
+		}
+		p.narrow = p.narrow[:n+1]
+		p.narrow[n] = int32(key)
 	}
-	b.keep(p, readRun(wire.NewReader(appendKeys(nil, p.loose))))
-	b.bytes -= 8 * len(p.loose)
-	p.loose = p.loose[:0]
+	return i
+}
+
+// seal turns a pile's loose keys into runs.
+func (b *Bags) seal(p *pile) {
+	if len(p.narrow) > 0 {
+		b.keep(p, readRun(wire.NewReader(appendKeys(nil, p.narrow))))
+	}
+	if len(p.broad) > 0 {
+		b.keep(p, readRun(wire.NewReader(appendKeys(nil, p.broad))))
+	}
+	b.bytes -= 4*len(p.narrow) + 8*len(p.broad)
+	p.narrow, p.broad = p.narrow[:0], p.broad[:0]
 }
 
 func (b *Bags) keep(p *pile, r run) {
@@ -145,8 +170,8 @@ func (b *Bags) Append(dst []byte, g uint32, compact bool) []byte {
 	dst = append(dst, byte(len(piles)))
 	for _, p := range piles {
 		dst = append(dst, byte(p.scale))
-		if len(p.runs) == 0 {
-			dst = appendKeys(append(dst, 1), p.loose)
+		if len(p.runs)+len(p.broad) == 0 {
+			dst = appendKeys(append(dst, 1), p.narrow)
 			continue
 		}
 		b.seal(p)
@@ -192,7 +217,7 @@ func (b *Bags) Merge(g uint32, r *wire.Reader, trusted bool) {
 func (b *Bags) Count(g uint32) uint64 {
 	var n uint64
 	for _, p := range b.piles(make([]*pile, 0, 4), g) {
-		n += uint64(len(p.loose))
+		n += uint64(len(p.narrow) + len(p.broad))
 		for i := range p.runs {
 			n += p.runs[i].before(p.runs[i].entries)
 		}

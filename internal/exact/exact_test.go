@@ -45,7 +45,13 @@ func TestSumsAgreeWithArbitraryPrecision(t *testing.T) {
 				continue
 			}
 			x := randomFloat(rng, int(seed%families))
-			parts.AddFloats([]uint32{g}, []float64{x})
+			if rng.IntN(4) == 0 {
+				digits, divisor := (rng.Int64N(1<<54)-1<<53)>>rng.IntN(54), math.Pow10(rng.IntN(7))
+				x = float64(digits) / divisor
+				parts.AddDecimals([]uint32{g}, []int64{digits}, divisor)
+			} else {
+				parts.AddFloats([]uint32{g}, []float64{x})
+			}
 			r := new(big.Rat).SetFloat64(x)
 			want.Add(want, r)
 			whole = whole && r.IsInt() && r.Num().IsInt64()
@@ -97,24 +103,27 @@ func TestBagsAgreeWithSorting(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 2))
 		scales := [][]Scale{{Integers}, {3}, {Floats}, {Integers, 1, 3, Floats}}[seed%4]
 		size := 1 << rng.IntN(11)
-		if seed < 2 {
-			size = 3 * sealAt
+		if seed == 0 {
+			size = sealAt + 100_000
 		}
 		var all []Number
 		var merged Bags
 		merged.Grow(1)
-		for range 1 + rng.IntN(5) {
+		for range 1 + rng.IntN(5)*int(min(seed, 1)) {
 			var part Bags
 			part.Grow(2)
-			scale, shift := scales[rng.IntN(len(scales))], []int{0, 30, 50, 61}[rng.IntN(4)]
-			keys := make([]int64, rng.IntN(size+1))
+			scale, shift := scales[rng.IntN(len(scales))], []int{0, 30, 32, 50, 56, 61}[rng.IntN(6)]
+			keys := make([]int64, size-rng.IntN(min(size+1, 1000)))
 			for i := range keys {
 				if keys[i] = int64(rng.Uint64()) >> shift; scale == Floats {
 					keys[i] = FloatKey(randomFloat(rng, shift%families+rng.IntN(2)))
 				}
+				if scale != Floats && rng.IntN(20) == 0 {
+					keys[i] = keys[i] >> 2 * 3 << (shift / 8) // a tail
+				}
 				all = append(all, scale.number(keys[i]))
 			}
-			half := len(keys) / 2
+			half := min(len(keys)/2, 1000)
 			merged.AddAll(nil, scale, keys[:half/2])
 			part.AddAll(slices.Repeat([]uint32{1}, len(keys)-half/2), scale, keys[half/2:])
 			merged.Merge(0, wire.NewReader(part.Append(nil, 1, true)), false)
@@ -184,9 +193,10 @@ func BenchmarkSum(b *testing.B) {
 		}
 	})
 	run("integers", func() { s.AddInts(groups, ints) })
-	run("decimals", func() { s.AddFloats(groups, decimals) })
+	run("floats", func() { s.AddFloats(groups, decimals) })
+	run("decimals", func() { s.AddDecimals(groups, ints, 1000) })
 	run("tiny", func() { s.AddFloats(groups, tiny) })
-	run("decimals-wide-only", func() {
+	run("wide-only", func() {
 		for i, g := range groups {
 			s.wideOf(&s.sums[g]).addFloat(decimals[i])
 		}

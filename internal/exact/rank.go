@@ -1,12 +1,17 @@
 package exact
 
-import "math"
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+)
 
 // candidates is the part of a run, or of a pile's loose keys, that may still
 // hold the rank being sought.
 type candidates struct {
 	run    *run
-	loose  []int64
+	narrow []int32
+	broad  []int64
 	lo, hi int
 	// below and upTo are where the last pivot cut it.
 	below, upTo int
@@ -14,10 +19,13 @@ type candidates struct {
 }
 
 func (c *candidates) key(i int) int64 {
-	if c.run != nil {
+	switch {
+	case c.run != nil:
 		return c.run.key(i)
+	case c.narrow != nil:
+		return int64(c.narrow[i])
 	}
-	return c.loose[i]
+	return c.broad[i]
 }
 
 // values counts the values in the entries from lo up to end.
@@ -32,19 +40,29 @@ func (c *candidates) values(end int) uint64 {
 // moving loose ones to the front.
 func (c *candidates) cut(lo int, limit keyLimit) int {
 	switch {
-	case limit.none:
+	case limit.none || lo == c.hi:
 		return lo
-	case c.run != nil:
-		return c.run.after(limit.key, lo, c.hi)
+	case c.narrow != nil:
+		return lo + partition(c.narrow[lo:c.hi], limit.key)
+	case c.broad != nil:
+		return lo + partition(c.broad[lo:c.hi], limit.key)
+	case c.run.key(lo) > limit.key:
+		return lo
 	}
-	keys, end := c.loose[lo:c.hi], 0
+	return c.run.after(limit.key, lo+1, c.hi)
+}
+
+//go:noinline
+func partition[K looseKey](keys []K, limit int64) (end int) {
 	for i, k := range keys {
 		keys[i], keys[end] = keys[end], k
-		if k <= limit.key {
-			end++
+		within := 0
+		if int64(k) <= limit {
+			within = 1
 		}
+		end += within
 	}
-	return lo + end
+	return end
 }
 
 // keyLimit admits the keys up to key, or none.
@@ -67,10 +85,10 @@ func (b *Bags) At(g uint32, rank uint64) Number {
 	piles := b.piles(make([]*pile, 0, 4), g)
 	live := allCandidates(piles)
 	limits := make([][2]keyLimit, len(piles))
-	random := rank
-	for {
-		random = random*6364136223846793005 + 1442695040888963407
-		from, key := pickPivot(live, random>>16)
+	random := rand.NewPCG(rank, 0)
+	for round := 1; ; round++ {
+		// Aiming does well on most data, and drawing keeps the worst case rare.
+		from, key := pickPivot(live, random, rank, round%4 != 0)
 		pivot := piles[from].scale.number(key)
 		if len(piles) == 1 {
 			limits[0] = [2]keyLimit{{key - 1, key == math.MinInt64}, {key: key}}
@@ -112,8 +130,11 @@ func (b *Bags) At(g uint32, rank uint64) Number {
 func allCandidates(piles []*pile) []candidates {
 	all := make([]candidates, 0, len(piles[0].runs)+1)
 	for i, p := range piles {
-		if len(p.loose) > 0 {
-			all = append(all, candidates{loose: p.loose, hi: len(p.loose), pile: i})
+		if len(p.narrow) > 0 {
+			all = append(all, candidates{narrow: p.narrow, hi: len(p.narrow), pile: i})
+		}
+		if len(p.broad) > 0 {
+			all = append(all, candidates{broad: p.broad, hi: len(p.broad), pile: i})
 		}
 		for j := range p.runs {
 			all = append(all, candidates{run: &p.runs[j], hi: p.runs[j].entries, pile: i})
@@ -122,15 +143,30 @@ func allCandidates(piles []*pile) []candidates {
 	return all
 }
 
-// pickPivot draws one of the remaining entries.
-func pickPivot(live []candidates, random uint64) (pile int, key int64) {
-	entries := 0
+// pickPivot draws one of the remaining entries or, if aim is set, one that is
+// likely to be just on the roomier side of rank, so that the cut drops the most.
+func pickPivot(live []candidates, random *rand.PCG, rank uint64, aim bool) (pile int, key int64) {
+	entries, values := 0, uint64(0)
 	for i := range live {
 		entries += live[i].hi - live[i].lo
+		values += live[i].values(live[i].hi)
 	}
-	at, i := int(random%uint64(entries)), 0
+	at, i := int(random.Uint64()%uint64(entries)), 0
 	for ; at >= live[i].hi-live[i].lo; i++ {
 		at -= live[i].hi - live[i].lo
 	}
-	return live[i].pile, live[i].key(live[i].lo + at)
+	c, share := &live[i], min(float64(rank)/float64(values|1), 1)
+	switch n := c.hi - c.lo; {
+	case !aim:
+	case c.run != nil:
+		at = min(int((0.05+0.9*share)*float64(n)), n-1)
+	case n >= 256:
+		var sample [32]int64
+		for i := range sample {
+			sample[i] = c.key(c.lo + int(random.Uint64()%uint64(n)))
+		}
+		slices.Sort(sample[:])
+		return c.pile, sample[2+int(share*float64(len(sample)-5))]
+	}
+	return c.pile, c.key(c.lo + at)
 }

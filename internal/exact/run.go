@@ -92,10 +92,10 @@ func byteWidth(v uint64) uint8 { return uint8(bits.Len64(v|1)+7) / 8 }
 
 // appendRun encodes a run, given its keys as ascending distances from base.
 // counts says how often each occurs, and is nil if that is once for each.
-func appendRun[K sortKey](dst []byte, base int64, keys []K, counts []uint64) []byte {
+func appendRun[K sortKey](dst []byte, base int64, keys, counts []K) []byte {
 	values, distinct := uint64(len(keys)), 1
 	for _, n := range counts {
-		values += n - 1
+		values += uint64(n) - 1
 	}
 	for i := 1; i < len(keys); i++ {
 		distinct += int(min(keys[i]-keys[i-1], 1))
@@ -118,7 +118,7 @@ func appendRun[K sortKey](dst []byte, base int64, keys []K, counts []uint64) []b
 	var total uint64
 	for i, k := range keys {
 		if total++; counts != nil {
-			total += counts[i] - 1
+			total += uint64(counts[i]) - 1
 		}
 		if i > 0 {
 			at += stride * int(min(k-keys[i-1], 1))
@@ -130,18 +130,22 @@ func appendRun[K sortKey](dst []byte, base int64, keys []K, counts []uint64) []b
 }
 
 // appendKeys encodes unsorted keys as one run.
-func appendKeys(dst []byte, keys []int64) []byte {
+func appendKeys[K looseKey](dst []byte, keys []K) []byte {
 	s := sorters.Get().(*sorter)
 	defer s.release()
 	lo, hi := keys[0], keys[0]
 	for _, k := range keys {
 		lo, hi = min(lo, k), max(hi, k)
 	}
-	span := uint64(hi - lo)
-	if span <= math.MaxUint32 {
-		return appendRun(dst, lo, sortDistances(&s.narrow, keys, lo, span), nil)
+	span := uint64(int64(hi) - int64(lo))
+	if span > math.MaxUint32 {
+		return appendRun(dst, int64(lo), sortDistances(s, &s.broad, keys, lo, span), nil)
 	}
-	return appendRun(dst, lo, sortDistances(&s.broad, keys, lo, span), nil)
+	if crowd := crowdedSpan(keys, lo); crowd < 4*uint64(len(keys)) {
+		distances, counts := countDistances(s, keys, lo, crowd, span)
+		return appendRun(dst, int64(lo), distances, counts)
+	}
+	return appendRun(dst, int64(lo), sortDistances(s, &s.narrow, keys, lo, span), nil)
 }
 
 // appendUnion encodes several runs as one. Keys crowd near the low end in most

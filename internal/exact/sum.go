@@ -122,6 +122,40 @@ func (s *Sums) AddFloats(groups []uint32, values []float64) {
 	}
 }
 
+// AddDecimals is AddFloats of float64(digits[i]) / divisor, where no digits are
+// above 2^53 in size.
+func (s *Sums) AddDecimals(groups []uint32, digits []int64, divisor float64) {
+	if divisor > 1<<(fractionBits-52) {
+		var batch [256]float64
+		for len(digits) > 0 {
+			values := batch[:min(len(batch), len(digits))]
+			for i := range values {
+				values[i] = float64(digits[i]) / divisor
+			}
+			s.AddFloats(groups, values)
+			digits, groups = digits[len(values):], groups[min(len(values), len(groups)):]
+		}
+		return
+	}
+	// No quotient but zero is too small to split exactly, so nothing need be checked.
+	sums, g := s.sums, uint32(0)
+	for i, n := range digits {
+		if i < len(groups) {
+			g = groups[i]
+		}
+		x := float64(n) / divisor
+		w := int64(x)
+		f := int64((x - float64(w)) * (1 << fractionBits))
+		a := &sums[g]
+		a.whole.add(w)
+		a.fraction.add(f)
+		a.count++
+		if !a.rounded && f != 0 {
+			a.rounded = true
+		}
+	}
+}
+
 func (s *Sums) wideOf(a *sum) *wide {
 	if a.wide == 0 {
 		s.wides = append(s.wides, new(wide))
@@ -224,7 +258,7 @@ func roundFixed(whole, fraction int128) float64 {
 	if mid<<shift|low != 0 {
 		top |= 1
 	}
-	return sign * math.Ldexp(float64(top), exp-shift)
+	return sign * float64(top) * math.Float64frombits(uint64(1023+exp-shift)<<52)
 }
 
 // The parts that an encoded sum has, besides its count and whole part.

@@ -28,6 +28,7 @@ type Distinct struct {
 	// tokens is an open hash table at most half full.
 	tokens []Token
 	count  int
+	tables []Token
 }
 
 // Token is a hash cut to 31 bits without losing its register or its rank: the
@@ -38,6 +39,11 @@ type Token uint32
 func TokenOf(hash uint64) Token {
 	rank := bits.LeadingZeros64(hash<<indexBits|1<<(indexBits-1)) + 1
 	return Token(hash>>(64-tokenBits))&^(1<<rankBits-1) | Token(rank)
+}
+
+// Reset empties the sketch, and keeps the memory of one that has no registers.
+func (d *Distinct) Reset() {
+	*d = Distinct{tables: d.tables[:0]}
 }
 
 // Add counts a token, and returns by how many bytes the sketch grew.
@@ -63,11 +69,14 @@ func (d *Distinct) Add(token Token) int {
 }
 
 func (d *Distinct) grow(toRegisters bool) int {
-	old := d.tokens
+	old, before := d.tokens, 4*len(d.tables)
 	if toRegisters {
 		*d = Distinct{ranks: new([registers]uint8)}
 	} else {
-		*d = Distinct{tokens: make([]Token, max(4*len(old), 16))}
+		// A table lies after its forerunners, so that Reset can keep them all.
+		n := max(4*len(old), 16)
+		d.tables = append(d.tables, make([]Token, n)...)
+		d.tokens, d.count = d.tables[len(d.tables)-n:], 0
 	}
 	for _, token := range old {
 		if token != 0 {
@@ -75,9 +84,9 @@ func (d *Distinct) grow(toRegisters bool) int {
 		}
 	}
 	if toRegisters {
-		return registers - 4*len(old)
+		return registers - before
 	}
-	return 4 * (len(d.tokens) - len(old))
+	return 4*len(d.tables) - before
 }
 
 // Estimate returns about how many distinct hashes were added. It uses Otmar

@@ -25,8 +25,16 @@ const (
 	maxPages       = subnormalShift + 0x800
 )
 
-// Histogram estimates percentiles to within 1%. The zero value is empty.
-type Histogram struct {
+// Histograms estimates percentiles to within 1%, for each of a number of groups.
+// The zero value has none.
+type Histograms struct {
+	groups []histogram
+	spare  []*page             // empty ones
+	bytes  int                 // beyond groups itself
+	counts [pageBuckets]uint64 // scratch for merge
+}
+
+type histogram struct {
 	positive, negative magnitudes
 	zeros              uint64
 }
@@ -58,64 +66,119 @@ func magnitudeOf(bucket int) float64 {
 	return min(math.Float64frombits(uint64(bucket-firstNormal)<<dropped), math.MaxFloat64)
 }
 
-// page returns page n, and by how many bytes m grew to have it.
-func (m *magnitudes) page(n int) (p *page, grown int) {
+// Grow adds empty histograms until there are n.
+func (h *Histograms) Grow(n int) {
+	if n > len(h.groups) {
+		h.groups = slices.Grow(h.groups, n-len(h.groups))[:n] // Reset left the spare ones empty.
+	}
+}
+
+// Reset drops all groups and keeps their memory.
+func (h *Histograms) Reset() {
+	for i := range h.groups {
+		g := &h.groups[i]
+		h.empty(&g.positive)
+		h.empty(&g.negative)
+		g.zeros = 0
+	}
+	h.groups, h.bytes = h.groups[:0], 0
+}
+
+func (h *Histograms) empty(m *magnitudes) {
+	for i, p := range m.pages {
+		if p == nil {
+			continue
+		}
+		for ; p.used != 0; p.used &= p.used - 1 {
+			p.counts[bits.TrailingZeros64(p.used)%pageBuckets] = 0
+		}
+		h.spare, m.pages[i] = append(h.spare, p), nil
+	}
+	m.pages = m.pages[:0]
+}
+
+// Size is the memory in use, in bytes.
+func (h *Histograms) Size() int { return len(h.groups)*int(unsafe.Sizeof(histogram{})) + h.bytes }
+
+// page returns page n of m, adding it if need be.
+func (h *Histograms) page(m *magnitudes, n int) *page {
 	const margin = 4 // Most values are within a few powers of two of the first.
 	before := len(m.pages)
 	switch {
 	case before == 0:
-		m.first, m.pages = max(n-2*margin, 0), make([]*page, 4*margin)
+		m.first, m.pages = max(n-2*margin, 0), slices.Grow(m.pages, 4*margin)[:4*margin]
 	case n < m.first:
 		first := max(n-margin, 0)
 		m.first, m.pages = first, slices.Concat(make([]*page, m.first-first), m.pages)
 	case n >= m.first+before:
 		m.pages = append(m.pages, make([]*page, n+margin-m.first-before)...)
 	}
-	grown = 8 * (len(m.pages) - before)
-	if m.pages[n-m.first] == nil {
-		m.pages[n-m.first] = new(page)
-		grown += int(unsafe.Sizeof(page{}))
+	h.bytes += 8 * (len(m.pages) - before)
+	p := &m.pages[n-m.first]
+	if *p != nil {
+		return *p
 	}
-	return m.pages[n-m.first], grown
+	if last := len(h.spare) - 1; last >= 0 {
+		*p, h.spare = h.spare[last], h.spare[:last]
+	} else {
+		*p = new(page)
+	}
+	h.bytes += int(unsafe.Sizeof(page{}))
+	return *p
 }
 
 func (p *page) add(bucket uint) {
-	p.used |= 1 << (bucket % pageBuckets)
-	p.counts[bucket%pageBuckets]++
+	count := &p.counts[bucket%pageBuckets]
+	if *count == 0 {
+		p.used |= 1 << (bucket % pageBuckets)
+	}
+	*count++
 }
 
-// Add counts a finite x, and returns by how many bytes the histogram grew.
-func (h *Histogram) Add(x float64) int {
-	m := &h.positive
+// Add counts a finite x in group g.
+func (h *Histograms) Add(g uint32, x float64) {
+	m := &h.groups[g].positive
 	switch {
 	case x == 0:
-		h.zeros++
-		return 0
+		h.groups[g].zeros++
+		return
 	case x < 0:
-		m, x = &h.negative, -x
+		m, x = &h.groups[g].negative, -x
 	}
 	bucket := bucketOf(x)
-	p, grown := m.page(int(bucket / pageBuckets))
-	p.add(bucket)
-	return grown
+	h.page(m, int(bucket/pageBuckets)).add(bucket)
 }
 
-// AddAll adds values[i] to all[groups[i]], or to all[0] if groups is nil, and
-// returns by how many bytes they grew.
-func AddAll(all []Histogram, groups []uint32, values []float64) (grown int) {
-	var g uint32
-	for i, x := range values {
-		if groups != nil {
-			g = groups[i]
-		}
-		m, bucket := &all[g].positive, bucketOf(x)
-		if n := bucket/pageBuckets - uint(m.first); x > 0 && n < uint(len(m.pages)) && m.pages[n] != nil {
-			m.pages[n].add(bucket)
+// AddAll adds values[i] to groups[i], or to group 0 if groups is nil.
+func (h *Histograms) AddAll(groups []uint32, values []float64) {
+	for i := addKnown(h.groups, groups, values, 0); i < len(values); i = addKnown(h.groups, groups, values, i+1) {
+		if groups == nil {
+			h.Add(0, values[i])
 		} else {
-			grown += all[g].Add(x)
+			h.Add(groups[i], values[i])
 		}
 	}
-	return grown
+}
+
+// addKnown adds values from i on while they are positive, normal and have a
+// page, and returns where it stopped. With no call in it, it stays in registers.
+//
+//go:noinline
+func addKnown(all []histogram, groups []uint32, values []float64, i int) int {
+	var g uint32
+	for ; uint(i) < uint(len(values)); i++ {
+		if i < len(groups) {
+			g = groups[i]
+		}
+		m, raw := &all[g].positive, math.Float64bits(values[i])
+		bucket := uint((raw+1<<(dropped-1))>>dropped) + firstNormal
+		n := bucket/pageBuckets - uint(m.first)
+		if int64(raw) < 1<<52 || n >= uint(len(m.pages)) || m.pages[n] == nil {
+			break
+		}
+		m.pages[n].add(bucket)
+	}
+	return i
 }
 
 // each yields the buckets in use and their counts, ascending.
@@ -149,31 +212,37 @@ func (m *magnitudes) at(index uint64) float64 {
 	return 0
 }
 
-// Count is how many numbers were added.
-func (h *Histogram) Count() uint64 { return h.negative.count() + h.zeros + h.positive.count() }
+// Count is how many numbers were added to group g.
+func (h *Histograms) Count(g uint32) uint64 {
+	return h.groups[g].negative.count() + h.groups[g].zeros + h.groups[g].positive.count()
+}
 
 // At estimates the number that would be at index, which must be below Count, if
-// all were sorted.
-func (h *Histogram) At(index uint64) float64 {
-	switch negatives := h.negative.count(); {
+// group g were sorted.
+func (h *Histograms) At(g uint32, index uint64) float64 {
+	group := &h.groups[g]
+	switch negatives := group.negative.count(); {
 	case index < negatives:
-		return -h.negative.at(negatives - 1 - index)
-	case index-negatives < h.zeros:
+		return -group.negative.at(negatives - 1 - index)
+	case index-negatives < group.zeros:
 		return 0
 	default:
-		return h.positive.at(index - negatives - h.zeros)
+		return group.positive.at(index - negatives - group.zeros)
 	}
 }
 
-// Append encodes the histogram.
-func (h *Histogram) Append(dst []byte) []byte {
-	return h.negative.append(h.positive.append(wire.AppendUvarint(dst, h.zeros)))
+// Append encodes group g.
+func (h *Histograms) Append(dst []byte, g uint32) []byte {
+	group := &h.groups[g]
+	return group.negative.append(group.positive.append(wire.AppendUvarint(dst, group.zeros)))
 }
 
-// Merge adds a histogram that Append wrote, and returns by how many bytes h grew.
-func (h *Histogram) Merge(r *wire.Reader) int {
-	h.zeros += r.Uvarint()
-	return h.positive.merge(r) + h.negative.merge(r)
+// Merge adds a histogram that Append wrote to group g.
+func (h *Histograms) Merge(g uint32, r *wire.Reader) {
+	group := &h.groups[g]
+	group.zeros += r.Uvarint()
+	h.merge(&group.positive, r)
+	h.merge(&group.negative, r)
 }
 
 // append writes each page's number plus one, its bits and its counts, and then a zero.
@@ -190,18 +259,19 @@ func (m *magnitudes) append(dst []byte) []byte {
 	return append(dst, 0)
 }
 
-func (m *magnitudes) merge(r *wire.Reader) (grown int) {
+func (h *Histograms) merge(m *magnitudes, r *wire.Reader) {
 	for n := r.Uvarint(); n != 0; n = r.Uvarint() {
 		if n > maxPages {
 			r.Fail()
-			break
+			return
 		}
-		p, more := m.page(int(n - 1))
-		grown += more
-		used := r.Uint64()
-		for p.used |= used; used != 0; used &= used - 1 {
-			p.counts[bits.TrailingZeros64(used)%pageBuckets] += r.Uvarint()
+		p, used := h.page(m, int(n-1)), r.Uint64()
+		p.used |= used
+		counts := h.counts[:bits.OnesCount64(used)]
+		r.Uvarints(counts)
+		for _, count := range counts {
+			p.counts[bits.TrailingZeros64(used)%pageBuckets] += count
+			used &= used - 1
 		}
 	}
-	return grown
 }

@@ -10,6 +10,7 @@ import (
 )
 
 func TestHistogramIsWithinOnePercent(t *testing.T) {
+	var h Histograms
 	for seed := range uint64(200) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		values, groups := make([]float64, 1+rng.IntN(400)), []uint32{}
@@ -23,26 +24,28 @@ func TestHistogramIsWithinOnePercent(t *testing.T) {
 			}[seed%5]
 			groups = append(groups, rng.Uint32N(3))
 		}
-		var whole, merged Histogram
+		// Groups 0 to 2 get the parts.
+		const whole, merged = 3, 4
+		h.Reset()
+		h.Grow(5)
 		for _, x := range values {
-			whole.Add(x)
+			h.Add(whole, x)
 		}
-		parts := make([]Histogram, 3)
-		AddAll(parts, groups, values)
-		for i := range parts {
-			r := wire.NewReader(parts[i].Append(nil))
-			if merged.Merge(r); r.Done() != nil {
+		h.AddAll(groups, values)
+		for part := range uint32(3) {
+			r := wire.NewReader(h.Append(nil, part))
+			if h.Merge(merged, r); r.Done() != nil {
 				t.Fatal(r.Err())
 			}
 		}
-		if merged.Count() != uint64(len(values)) {
-			t.Fatalf("seed %d: count %d, want %d", seed, merged.Count(), len(values))
+		if h.Count(merged) != uint64(len(values)) {
+			t.Fatalf("seed %d: count %d, want %d", seed, h.Count(merged), len(values))
 		}
 		slices.Sort(values)
 		for i, want := range values {
-			got := merged.At(uint64(i))
-			if got != whole.At(uint64(i)) || got != want && !(math.Abs(got/want-1) <= 1.0/128) {
-				t.Fatalf("seed %d: index %d is %v merged and %v whole, want about %v", seed, i, got, whole.At(uint64(i)), want)
+			got := h.At(merged, uint64(i))
+			if got != h.At(whole, uint64(i)) || got != want && !(math.Abs(got/want-1) <= 1.0/128) {
+				t.Fatalf("seed %d: index %d is %v merged and %v whole, want about %v", seed, i, got, h.At(whole, uint64(i)), want)
 			}
 		}
 	}

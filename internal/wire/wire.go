@@ -131,6 +131,27 @@ func (r *Reader) Uvarint() uint64 {
 	return v
 }
 
+// Uvarints fills dst by Uvarint, and is quicker when most are small.
+func (r *Reader) Uvarints(dst []uint64) {
+	b, at := r.rest, 0
+	for i := range dst {
+		if at < len(b) && b[at] < 0x80 {
+			dst[i] = uint64(b[at])
+			at++
+			continue
+		}
+		v, n := binary.Uvarint(b[at:])
+		if n <= 0 {
+			clear(dst)
+			r.Fail()
+			return
+		}
+		dst[i] = v
+		at += n
+	}
+	r.rest = b[at:]
+}
+
 // Uvarint32 is Uvarint for a value that must fit 32 bits.
 func (r *Reader) Uvarint32() uint32 {
 	v := r.Uvarint()

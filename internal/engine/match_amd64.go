@@ -1,0 +1,18 @@
+package engine
+
+import "golang.org/x/sys/cpu"
+
+// hasVectors says whether the match functions may be used.
+var hasVectors = cpu.X86.HasAVX2
+
+// Each of these tests 64 codes for each of words, and sets the bit of a code if
+// code-lo <= width, in the codes' own unsigned arithmetic.
+
+//go:noescape
+func match8(matches *uint64, codes *uint8, words int, lo, width uint32)
+
+//go:noescape
+func match16(matches *uint64, codes *uint16, words int, lo, width uint32)
+
+//go:noescape
+func match32(matches *uint64, codes *uint32, words int, lo, width uint32)
