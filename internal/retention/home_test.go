@@ -1,0 +1,48 @@
+package retention
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+func TestScaler(t *testing.T) {
+	limits := scaleLimits{shard.Layout{Shards: 8192}, 1000, time.Minute}
+	for _, c := range []struct {
+		name                  string
+		from, requested, want shard.Width
+		rate                  uint64
+	}{
+		{"within the limit", 32, 1, 32, 900},
+		{"a little over", 32, 1, 64, 1100},
+		{"fifty times", 32, 1, 8192, 50 * 500},
+		{"quiet", 32, 1, 1, 10},
+		{"quiet, but set by hand", 32, 16, 16, 0},
+	} {
+		d := &shard.Dataset{Standing: shard.Standing{Settings: shard.Settings{Requested: c.requested}, Route: shard.Route{To: c.from}}}
+		var s scaler
+		got := c.from
+		for second := 1; second < 90 && got == c.from; second++ {
+			now := order.Time(second) * order.Time(time.Second)
+			d.RowsIngested += c.rate
+			got = s.observe(limits, d, now, now)
+		}
+		if got != c.want {
+			t.Errorf("%s: %d partitions, want %d", c.name, got, c.want)
+		}
+	}
+}
+
+func TestCatchingUpIsNoSurge(t *testing.T) {
+	limits := scaleLimits{shard.Layout{Shards: 64}, 1000, time.Minute}
+	d := &shard.Dataset{Standing: shard.Standing{Settings: shard.DefaultSettings, Route: shard.Route{To: 1}}}
+	var s scaler
+	hour := order.Time(time.Hour)
+	s.observe(limits, d, hour, 2*hour)
+	d.RowsIngested = 3600 * 500
+	if got := s.observe(limits, d, 2*hour, (2 * hour).Add(rateWindow)); got != 1 {
+		t.Errorf("an hour at half the limit, replayed quickly, gave %d partitions", got)
+	}
+}

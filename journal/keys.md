@@ -1,0 +1,27 @@
+# Keys: exactly once
+
+**Problem.** A batch may be sent many times, to many nodes, at once. Our own log client also orders
+a record twice when a reply is lost. Those are two kinds of repeat, and I first took them for one.
+
+**Options**, settled by argument and by the tests named below, not by measurement.
+
+1. *Give keyless batches a random key, so that one table covers both.* Dropped. The key window can be
+   set to seconds, and then a slow copy of a record would count again, with the same blob live twice.
+2. *Remember keys, and separately remember blob names until their era closes.* Chosen.
+
+**What I got wrong at first.** I meant to remember only the names of records that counted. But a
+record that was void (its shard was not open yet) could then count when a late copy arrived, after its
+batch had gone again elsewhere. So void verdicts are remembered too (`TestVoidRecordStaysVoid`). That
+also makes a void verdict final, so the uploader can delete its own blob at once.
+
+**Where keys live.** Only on the log's replicas, in arrival order, 48 bytes and an index entry each. Readers
+get the verdict with the record, so neither they nor checkpoints hold keys. The price is that a reader
+cannot check that part of a verdict, and the key table has no digest that replicas compare.
+
+**UUIDv7 keys.** A key may be five minutes in the future. If it were forgotten one window after its
+arrival, it would then still look young enough to accept. So the window runs from the later of its
+arrival and its own time (`TestKeys`).
+
+**Deletes.** The home shard remembers the key and the list of shards. Other shards remember the home
+position, and the highest one that they have forgotten, so they can refuse a very old copy without
+comparing two shards' clocks.
