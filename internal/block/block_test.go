@@ -370,3 +370,34 @@ func FuzzRead(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) { readHostile(t, slices.Clone(data)) })
 }
+
+func testPacking[T Uint](t *testing.T) {
+	r := rand.New(rand.NewPCG(9, 9))
+	for width := uint(1); width <= 64 && 1<<width-1 <= uint64(^T(0)); width++ {
+		if width > maxPackedWidth && width != 64 {
+			continue
+		}
+		for n := 1; n < 150; n++ {
+			vals, want, got := make([]int64, n), make([]T, n), make([]T, n)
+			for i := range vals {
+				want[i] = T(r.Uint64() >> (64 - width))
+				vals[i] = int64(want[i]) - 5
+			}
+			packed := make([]byte, (n*int(width)+7)/8+8)
+			pack(packed, vals, -5, width)
+			if unpack(got, packed[:len(packed)-8:len(packed)-8], width); !slices.Equal(got, want) {
+				t.Fatalf("%d bits: got %v, want %v", width, got, want)
+			}
+			if top := slices.Max(want); exceeds(want, top) || top > 0 && !exceeds(want, top-1) {
+				t.Fatalf("wrong about %v exceeding %d", want, top)
+			}
+		}
+	}
+}
+
+func TestPacking(t *testing.T) {
+	testPacking[uint8](t)
+	testPacking[uint16](t)
+	testPacking[uint32](t)
+	testPacking[uint64](t)
+}

@@ -98,6 +98,8 @@ func (o *output) finish() ([]byte, error) {
 // decoder reads one column. Apart from the cursor it is scratch space.
 type decoder struct {
 	cursor
+	// arena, if set, is where the column's memory comes from.
+	arena   *arena
 	plane   []byte
 	wide    []uint64
 	huffman huff0.Scratch
@@ -106,13 +108,15 @@ type decoder struct {
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
 // Decode verifies and decodes column i, given exactly the range that Info names.
-func (h *Header) Decode(i int, data []byte) (*Column, error) {
+func (h *Header) Decode(i int, data []byte) (*Column, error) { return h.decode(i, data, nil) }
+
+func (h *Header) decode(i int, data []byte, a *arena) (*Column, error) {
 	e := h.entry(i)
 	if len(data) != e.length || checksum(data) != e.checksum {
 		return nil, damaged("column %q fails its checksum", e.name)
 	}
 	d := decoders.Get().(*decoder)
-	d.cursor = cursor{data: data}
+	d.cursor, d.arena = cursor{data: data}, a
 	c := &Column{Kind: e.kind, Rows: h.Rows, Count: e.count, Step: 1}
 	c.Present = d.presence(e.count, h.Rows)
 	if e.kind == String {
@@ -129,7 +133,7 @@ func (h *Header) Decode(i int, data []byte) (*Column, error) {
 	if d.failed() {
 		return nil, damaged("column %q: %s", e.name, d.failure)
 	}
-	if d.data = nil; cap(d.plane)+8*cap(d.wide) <= maxPooledBytes {
+	if d.data, d.arena = nil, nil; cap(d.plane)+8*cap(d.wide) <= maxPooledBytes {
 		decoders.Put(d)
 	}
 	return c, nil

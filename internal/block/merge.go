@@ -45,9 +45,11 @@ func NewMerge(inputs []MergeInput) (*Merge, error) {
 	origins := make([]uint32, 0, total)
 	places := make([]uint32, total)
 	var times []int64
+	var a arena
 	first := 0
 	for _, in := range inputs {
-		c, err := in.Block.Column(TimeColumn)
+		a.reset()
+		c, err := in.Block.column(TimeColumn, &a)
 		if err != nil {
 			return nil, err
 		}

@@ -67,11 +67,13 @@ func TestMergeChoosesDictionariesByWhatRepeats(t *testing.T) {
 		for i := range rows {
 			rows[i] = Row{int64(len(all) + i), map[string]any{
 				"across": fmt.Sprint("user ", i), "id": makers[19](r, i), "text": makers[14](r, i),
+				"trace": makers[15](r, i), "wide": fmt.Sprintf("%024x", r.Uint64()),
 			}}
 		}
 		rows[1].Fields["id"], rows[1].Fields["text"] = rows[0].Fields["id"], rows[0].Fields["text"]
 		inputs, all = append(inputs, MergeInput{Block: mustBuild(t, rows, Fast)}), append(all, rows...)
 	}
+	wantRows(t, mustMerge(t, inputs, []int64{77}, 5000, Fast), all)
 	blocks := mustMerge(t, inputs, nil, MaxRows, Small)
 	wantRows(t, blocks, all)
 	for i, want := range []int{300, len(all), len(all)} {

@@ -17,12 +17,17 @@ type mergeWriter struct {
 	ends    []int
 	outputs []output
 
+	// largest is the output that borrows the encoder's pooled body.
+	largest int
+
+	arena arena
 	parts []part
 	// marked has a bit for each place that was given a value, the spare one too.
 	marked []uint64
 	// held lists those places, without the spare one, once values are closed up.
-	held    []uint32
-	scratch []uint32
+	// It is a part of listed, or of every, which simply counts.
+	held, listed, every []uint32
+	scratch             []uint32
 
 	values  []int64
 	scales  []uint8
@@ -47,9 +52,21 @@ func newMergeWriter(m *Merge, ends []int, effort Effort) *mergeWriter {
 	w.Merge, w.encoder, w.ends = m, newEncoder(effort), ends
 	w.outputs = make([]output, len(ends))
 	w.marked = resize(w.marked, len(m.times)/64+1)
-	start := 0
+	start, pooled, inputBytes, inputRows := 0, w.body, 0, 0
+	for _, in := range m.inputs {
+		inputBytes, inputRows = inputBytes+len(in.Block.data), inputRows+in.Block.Rows
+	}
 	for i, end := range ends {
-		w.output = output{rows: end - start}
+		w.outputs[i].rows, start = end-start, end
+		if i == 0 || w.outputs[i].rows > w.outputs[w.largest].rows {
+			w.largest = i
+		}
+	}
+	w.outputs[w.largest].body, start = pooled, 0
+	for i, end := range ends {
+		w.output = w.outputs[i]
+		expected := inputBytes * w.rows / inputRows
+		w.body = slices.Grow(w.body, expected+expected/8)
 		w.putTimes(m.times[start:end])
 		w.outputs[i], start = w.output, end
 	}
@@ -57,11 +74,11 @@ func newMergeWriter(m *Merge, ends []int, effort Effort) *mergeWriter {
 }
 
 func (w *mergeWriter) release() {
-	w.output = output{}
+	w.output = output{body: w.outputs[w.largest].body}
 	w.encoder.release()
 	clear(w.parts[:cap(w.parts)])
 	w.Merge, w.encoder, w.outputs = nil, nil, nil
-	if 8*cap(w.values)+4*cap(w.picks)+w.pool.Size()+w.entries.Size() <= 2*maxPooledBytes {
+	if 8*cap(w.values)+4*cap(w.picks)+w.pool.Size()+w.entries.Size()+8*len(w.arena.words) <= 2*maxPooledBytes {
 		mergeWriters.Put(w)
 	}
 }
@@ -73,7 +90,6 @@ func (w *mergeWriter) finish() ([]*Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		w.outputs[i] = output{}
 		if blocks[i], err = Open(data); err != nil {
 			return nil, err
 		}
@@ -98,9 +114,10 @@ func (w *mergeWriter) writeField(name []byte, sources []source) error {
 			continue
 		}
 		w.parts = w.parts[:0]
+		w.arena.reset()
 		for i, s := range sources {
 			if kind := entries[i].kind; kind == group[0] || kind == group[1] {
-				c, err := w.inputs[s.input].Block.Column(s.column)
+				c, err := w.inputs[s.input].Block.column(s.column, &w.arena)
 				if err != nil {
 					return err
 				}
@@ -155,13 +172,15 @@ func (w *mergeWriter) placesOf(p part, dense bool) []uint32 {
 // listHeld fills held from marked.
 func (w *mergeWriter) listHeld(dense bool) {
 	total := len(w.times)
-	held := resize(w.held, total)
-	n := 0
 	if dense {
-		for ; n < total; n++ {
-			held[n] = uint32(n)
+		for len(w.every) < total {
+			w.every = append(w.every, uint32(len(w.every)))
 		}
+		w.held = w.every[:total]
+		return
 	}
+	w.listed = resize(w.listed, total)
+	held, n := w.listed, 0
 	w.marked[total>>6] &^= 1 << (total & 63)
 	for i, word := range w.marked {
 		for ; word != 0; word &= word - 1 {
@@ -189,7 +208,9 @@ func (w *mergeWriter) eachOutput(write func(from, to int, rows []uint32)) {
 	for i, end := range w.ends {
 		n, _ := slices.BinarySearch(w.held[from:], uint32(end))
 		if rows := w.held[from : from+n]; n > 0 {
-			if start > 0 {
+			if len(w.held) == len(w.times) && len(w.every) >= n {
+				rows = w.every[:n]
+			} else if start > 0 {
 				for j := range rows {
 					rows[j] -= uint32(start)
 				}
@@ -243,117 +264,4 @@ func scatterSums[T Uint](dst []int64, places []uint32, codes []T, base int64) {
 	for i, code := range codes {
 		dst[places[i]] = base + int64(code)
 	}
-}
-
-func scatterCodes[T Uint](dst, places []uint32, codes []T, recode []uint32) {
-	for i, code := range codes {
-		dst[places[i]] = recode[code]
-	}
-}
-
-// writeTexts gathers the inputs' entries in pool, and has each row pick one.
-func (w *mergeWriter) writeTexts(name []byte) {
-	shape := w.parts[0].Dict.shape
-	if slices.ContainsFunc(w.parts, func(p part) bool { return p.Dict.shape != shape }) {
-		shape = idShape{}
-	}
-	unique, dense := w.nearlyUnique(shape), w.dense()
-	w.picks = resize(w.picks, len(w.times)+1)
-	w.pool.Reset()
-	for _, p := range w.parts {
-		w.recode = resize(w.recode, p.Dict.Len())
-		for i := range w.recode {
-			if s := w.entryOf(p, i, shape); unique {
-				w.recode[i] = w.pool.Add(s)
-			} else {
-				w.recode[i] = w.pool.Intern(s)
-			}
-		}
-		places := w.placesOf(p, dense)
-		scatterCodes(w.picks, places, p.Codes.U8, w.recode)
-		scatterCodes(w.picks, places, p.Codes.U16, w.recode)
-		scatterCodes(w.picks, places, p.Codes.U32, w.recode)
-		if p.Direct {
-			for i, place := range places {
-				w.picks[place] = w.recode[i]
-			}
-		}
-	}
-	w.listHeld(dense)
-	closeUp(w.picks, w.held)
-	w.recode = resize(w.recode, w.pool.Len())
-	clear(w.recode)
-	w.eachOutput(func(from, to int, rows []uint32) {
-		picks := w.picks[from:to]
-		w.entries.Reset()
-		if unique {
-			for _, pick := range picks {
-				w.entries.Add(w.pool.At(pick))
-			}
-		} else {
-			w.renumber(picks)
-		}
-		w.putTexts(name, rows, picks, &w.entries, shape)
-	})
-}
-
-// entryOf returns a part's entry i: packed if there is a shape, else spelled out.
-func (w *mergeWriter) entryOf(p part, i int, shape idShape) []byte {
-	if p.Dict.Packed() && shape.bytes == 0 {
-		w.spelled = p.Dict.Append(w.spelled[:0], i)
-		return w.spelled
-	}
-	return p.Dict.stored(i)
-}
-
-// renumber copies the entries that one output uses, in order of first use, and
-// turns picks into codes for them. Common strings so get low codes, which is
-// what makes the high planes small. recode is zero before and after.
-func (w *mergeWriter) renumber(picks []uint32) {
-	recode, used := w.recode, w.scratch[:0]
-	for i, pick := range picks {
-		if recode[pick] == 0 {
-			recode[pick] = w.entries.Add(w.pool.At(pick)) + 1
-			used = append(used, pick)
-		}
-		picks[i] = recode[pick] - 1
-	}
-	for _, pick := range used {
-		recode[pick] = 0
-	}
-	w.scratch = used
-}
-
-// nearlyUnique reports whether looking for repeats would be wasted work.
-func (w *mergeWriter) nearlyUnique(shape idShape) bool {
-	const sample = 8192
-	values, entries := 0, 0
-	for _, p := range w.parts {
-		values, entries = values+p.Count, entries+p.Dict.Len()
-	}
-	if values < sample || entries < values-values/32 {
-		return false
-	}
-	// A few repeats of one huge string must not be written out many times.
-	for _, p := range w.parts {
-		if p.Direct || p.Dict.Packed() {
-			continue
-		}
-		spelled := 0
-		for i := range p.Count {
-			spelled += len(p.Text(i))
-		}
-		if spelled > len(p.Dict.data)+len(p.Dict.data)/4 {
-			return false
-		}
-	}
-	w.pool.Reset()
-	seen, stride := 0, max(entries/sample, 1)
-	for _, p := range w.parts {
-		for i := 0; i < p.Dict.Len(); i += stride {
-			w.pool.Intern(w.entryOf(p, i, shape))
-			seen++
-		}
-	}
-	return w.pool.Len() >= seen-seen/256
 }

@@ -175,7 +175,7 @@ func (e *encoder) putInts(name []byte, kind Kind, rows []uint32, vals []int64, s
 
 func (d *decoder) numbers(c *Column, e *entry) {
 	if e.scale == rawScale {
-		c.Floats = make([]float64, e.count)
+		c.Floats = allocate[float64](d.arena, e.count)
 		d.wide = resize(d.wide, e.count)
 		clear(d.wide)
 		fillUints(d, d.wide, e.span)

@@ -112,7 +112,7 @@ func (d *decoder) presence(count, rows int) *Presence {
 	d.plane = resize(d.plane, 8*words)
 	clear(d.plane[8*words-8:])
 	d.readPlane(d.plane[:(rows+7)/8])
-	p := &Presence{Bits: make([]uint64, words), ranks: make([]uint32, words+1)}
+	p := &Presence{Bits: allocate[uint64](d.arena, words), ranks: allocate[uint32](d.arena, words+1)}
 	for w := range p.Bits {
 		p.Bits[w] = binary.LittleEndian.Uint64(d.plane[8*w:])
 		p.ranks[w+1] = p.ranks[w] + uint32(bits.OnesCount64(p.Bits[w]))

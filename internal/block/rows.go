@@ -68,9 +68,14 @@ func Open(data []byte) (*Block, error) {
 func (b *Block) Data() []byte { return b.data }
 
 // Column decodes column i, anew on each call.
-func (b *Block) Column(i int) (*Column, error) {
-	info := b.Info(i)
-	return b.Decode(i, b.data[info.Offset:info.Offset+info.Length])
+func (b *Block) Column(i int) (*Column, error) { return b.column(i, nil) }
+
+func (b *Block) column(i int, a *arena) (*Column, error) {
+	end := len(b.data)
+	if i+1 < len(b.places) {
+		end = int(b.places[i+1].offset)
+	}
+	return b.decode(i, b.data[b.places[i].offset:end], a)
 }
 
 // ReadRows decodes everything, with values as Column.Value gives them.

@@ -42,12 +42,16 @@ var (
 
 // putTexts writes a String column. If there are as many entries as rows, they
 // are the values in order; otherwise they are distinct and codes picks from
-// them. A shape says that the entries are packed already.
+// them. A shape says that the entries are packed already, and their ends
+// are not needed.
 func (e *encoder) putTexts(name []byte, rows, codes []uint32, entries *intern.List, shape idShape) {
 	if len(rows) == 0 {
 		return
 	}
 	start, n := len(e.body), entries.Len()
+	if shape.bytes != 0 {
+		n = len(entries.Data) / shape.bytes
+	}
 	e.putPresence(rows, len(rows))
 	if n < len(rows) {
 		putUints(e, codes, 0, uint64(n-1))
@@ -167,7 +171,7 @@ func (d *decoder) texts(c *Column, e *entry) {
 	}
 	c.Dict.data = d.plainText(form, e.textBytes)
 	shortest, span := d.count(e.textBytes), d.count(e.textBytes)
-	bounds := make([]uint32, e.entries+1)
+	bounds := allocate[uint32](d.arena, e.entries+1)
 	fillUints(d, bounds[1:], uint64(span))
 	end := 0
 	for i := 1; i < len(bounds); i++ {
@@ -182,7 +186,7 @@ func (d *decoder) texts(c *Column, e *entry) {
 
 func (d *decoder) plainText(form byte, n int) []byte {
 	// Spare capacity lets zstd, and a merge's hashing, load whole words.
-	text := make([]byte, n, n+16)
+	text := allocate[byte](d.arena, n+16)[:n]
 	switch form {
 	case textRaw:
 		copy(text, d.take(n))
@@ -215,10 +219,11 @@ func (d *decoder) ids(e *entry, form byte) Strings {
 		d.fail("ids do not add up")
 		return Strings{}
 	}
+	data := allocate[byte](d.arena, e.entries*shape.bytes)
 	if form == textIDs {
-		return Strings{shape: shape, data: append([]byte(nil), d.take(e.entries*shape.bytes)...)}
+		copy(data, d.take(len(data)))
+		return Strings{shape: shape, data: data}
 	}
-	data := make([]byte, e.entries*shape.bytes)
 	d.plane = resize(d.plane, e.entries)
 	for at := range shape.bytes {
 		d.readPlane(d.plane)

@@ -87,26 +87,6 @@ func putWidth[T int64 | uint32](e *encoder, vals []T, base T, width int) {
 	e.body = e.body[:len(e.body)-8]
 }
 
-// pack needs eight spare bytes at the end of out.
-func pack[T int64 | uint32](out []byte, vals []T, base T, width uint) {
-	if width == 64 {
-		for i, v := range vals {
-			binary.LittleEndian.PutUint64(out[8*i:], uint64(v-base))
-		}
-		return
-	}
-	var pending uint64
-	var held, at uint
-	for _, v := range vals {
-		pending |= uint64(v-base) << (held & 63)
-		held += width
-		binary.LittleEndian.PutUint64(out[at:at+8], pending)
-		at += held >> 3
-		pending >>= held & 56
-		held &= 7
-	}
-}
-
 func (e *encoder) putPlane(plane []byte) {
 	for len(plane) > 0 {
 		chunk := plane[:min(len(plane), chunkBytes)]
@@ -143,7 +123,7 @@ func (d *decoder) uints(n int, span uint64) Uints {
 }
 
 func readUints[T Uint](d *decoder, n int, span uint64) []T {
-	out := make([]T, n)
+	out := allocate[T](d.arena, n)
 	fillUints(d, out, span)
 	return out
 }
@@ -155,7 +135,7 @@ func fillUints[T Uint](d *decoder, out []T, span uint64) {
 	}
 	mark := d.byte()
 	if mark != markDeltas {
-		if readWidth(d, out, mark) > span {
+		if width := readWidth(d, out, mark); 1<<width-1 > span && exceeds(out, T(span)) {
 			d.fail("code out of range")
 		}
 		return
@@ -174,8 +154,8 @@ func fillUints[T Uint](d *decoder, out []T, span uint64) {
 	}
 }
 
-// readWidth fills out, which must be zeroed, and returns the largest integer.
-func readWidth[T Uint](d *decoder, out []T, mark byte) uint64 {
+// readWidth fills out, which must be zeroed, and returns the integers' width.
+func readWidth[T Uint](d *decoder, out []T, mark byte) uint {
 	width := uint(mark)
 	if mark == markPlanes {
 		width = uint(d.byte())
@@ -185,49 +165,29 @@ func readWidth[T Uint](d *decoder, out []T, mark byte) uint64 {
 		return 0
 	}
 	if mark != markPlanes {
-		in := d.take((len(out)*int(width) + 7) / 8)
-		if len(in) == 0 {
-			return 0
+		if in := d.take((len(out)*int(width) + 7) / 8); len(in) > 0 {
+			unpack(out, in, width)
 		}
-		return unpack(out, in, width)
+		return width
 	}
-	d.plane = resize(d.plane, len(out))
-	plane := d.plane
-	var top uint64
-	for shift := uint(0); shift < width; shift += 8 {
-		d.readPlane(plane)
-		for i := range out {
-			v := uint64(out[i]) | uint64(plane[i])<<(shift&63)
-			out[i] = T(v)
-			top = max(top, v)
-		}
+	if single, ok := any(out).([]uint8); ok && width > 0 {
+		d.readPlane(single)
+		return 8
 	}
-	return top
-}
-
-func unpack[T Uint](out []T, in []byte, width uint) (top uint64) {
-	mask := uint64(1)<<width - 1
-	var bit uint
-	var tail [24]byte
-	for len(out) > 0 {
-		// Take the integers whose loads stay inside in, then pad what is left.
-		n := len(out)
-		if len(in) < 16 {
-			copy(tail[:], in)
-			in = tail[:]
+	// Planes go two at a time, which halves the passes over out.
+	d.plane = resize(d.plane, 2*len(out))
+	low, high := d.plane[:len(out)], d.plane[len(out):][:len(out)]
+	for shift := uint(0); shift < width; shift += 16 {
+		if d.readPlane(low); shift+8 < width {
+			d.readPlane(high)
 		} else {
-			n = min(n, int(uint(len(in)-8)*8/width)+1)
+			clear(high)
 		}
-		for i := range out[:n] {
-			at := bit >> 3
-			v := binary.LittleEndian.Uint64(in[at:at+8]) >> (bit & 7) & mask
-			out[i] = T(v)
-			top = max(top, v)
-			bit += width
+		for i := range out {
+			out[i] |= T((uint64(low[i]) | uint64(high[i])<<8) << (shift & 63))
 		}
-		out, in, bit = out[n:], in[bit>>3:], bit&7
 	}
-	return top
+	return (width + 7) &^ 7
 }
 
 func (d *decoder) readPlane(plane []byte) {

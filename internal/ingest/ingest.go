@@ -114,8 +114,9 @@ func parse(body event.Body, held *holding) (*batch, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	const encoderBytesPerRow = 16
 	size := b.events.Size()
-	held.adjust(size + size/4 - reserved)
+	held.adjust(size + size/4 + encoderBytesPerRow*b.events.Rows() - reserved)
 	b.Content = xxh3.Hash(body.Data)
 	return b, nil
 }

@@ -1,0 +1,29 @@
+package block
+
+import "unsafe"
+
+// arena lends memory to columns that are dropped together, as a merge's are
+// after each field. That spares the garbage collector, and stays in cache.
+type arena struct {
+	words []uint64
+	used  int
+}
+
+// reset takes everything back.
+func (a *arena) reset() { a.used = 0 }
+
+// allocate returns n zeros, from the heap if a is nil.
+func allocate[T Uint | float64](a *arena, n int) []T {
+	if a == nil || n == 0 {
+		return make([]T, n)
+	}
+	words := (n*int(unsafe.Sizeof(T(0))) + 7) / 8
+	if a.used+words > len(a.words) {
+		// What was lent already stays where it is.
+		a.words, a.used = make([]uint64, max(2*len(a.words), words)), 0
+	}
+	lent := a.words[a.used : a.used+words]
+	a.used += words
+	clear(lent)
+	return unsafe.Slice((*T)(unsafe.Pointer(&lent[0])), n)
+}
