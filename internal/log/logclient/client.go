@@ -1,12 +1,21 @@
-// Package logclient reaches the replicated log over the network.
+// Package logclient reaches the replicated log over the network. It finds each
+// log's sequencer, batches concurrent calls into frames, and routes around
+// nodes that are dead, paused or cut off.
 package logclient
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
+	"runtime"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -18,13 +27,136 @@ type Config struct {
 }
 
 // Client implements log.Log, with one connection to each log node that it uses.
-type Client struct{ log.Log }
+type Client struct {
+	cfg     Config
+	logger  *slog.Logger
+	retries prometheus.Counter
+	pages   *pageQueue
+
+	ctx        context.Context // ends on Close
+	close      func()
+	goroutines sync.WaitGroup
+
+	mu         sync.Mutex // guards the rest, and every node and call
+	nodes      map[placement.NodeID]*node
+	sequencers map[order.Shard]*node // as last seen
+	lastID     uint64
+	candidates []placement.Node // scratch
+}
+
+var _ log.Log = (*Client)(nil)
 
 // New returns a client. It dials when it is first used.
-func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) *Client { return &Client{} }
+func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) *Client {
+	c := &Client{
+		cfg: cfg, logger: logger, pages: newPageQueue(),
+		nodes: map[placement.NodeID]*node{}, sequencers: map[order.Shard]*node{},
+		retries: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "shardlog_log_client_retries_total", Help: "Calls to the log that had to be sent again.",
+		}),
+	}
+	if metrics != nil {
+		_ = metrics.Register(c.retries) // a second client in one process goes uncounted
+	}
+	c.ctx, c.close = context.WithCancel(context.Background())
+	c.SetMembers(cfg.Cluster.Founders)
+	for range max(2, runtime.GOMAXPROCS(0)) {
+		c.goroutines.Go(c.deliverPages)
+	}
+	return c
+}
 
 // SetMembers replaces the list of log nodes.
-func (c *Client) SetMembers(members []log.Member) {}
+func (c *Client) SetMembers(members []log.Member) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.nodes {
+		n.listed = false
+	}
+	for _, m := range members {
+		n := c.node(placement.IDOf(m.Name))
+		n.addr, n.host, n.listed = m.Addr, m.Host, true
+	}
+}
 
-// Close ends every call and subscription.
-func (c *Client) Close() error { return nil }
+// Close ends every call and subscription. It must not be called from one.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	c.close()
+	c.mu.Unlock()
+	c.pages.close()
+	c.goroutines.Wait()
+	return nil
+}
+
+// do returns a reply with StatusOK, or an error.
+func (c *Client) do(ctx context.Context, q protocol.Request) (*call, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", log.ErrUnavailable, err)
+	}
+	k := &call{Request: q, done: make(chan struct{})}
+	c.start(k)
+	var cause error
+	select {
+	case <-k.done:
+		return k, k.err()
+	case <-ctx.Done():
+		cause = ctx.Err()
+	case <-c.ctx.Done():
+		cause = rpc.ErrClosed
+	}
+	if why := c.abandon(k); why != "" {
+		return nil, fmt.Errorf("%w: shard %d: %s: %w", log.ErrUnavailable, q.Shard, why, cause)
+	}
+	return nil, fmt.Errorf("%w: shard %d: %w", log.ErrUnavailable, q.Shard, cause)
+}
+
+// Append implements log.Log.
+func (c *Client) Append(ctx context.Context, shard order.Shard, record []byte) (log.Appended, error) {
+	k, err := c.doWithPayload(ctx, protocol.OpAppend, shard, record)
+	if err != nil {
+		return log.Appended{}, err
+	}
+	return log.Appended{Position: k.reply.Position, Time: k.reply.Time, Verdict: k.reply.Payload, Resent: k.resent}, nil
+}
+
+func (c *Client) doWithPayload(ctx context.Context, op protocol.Op, shard order.Shard, payload []byte) (*call, error) {
+	if len(payload) > log.MaxRecordBytes {
+		return nil, fmt.Errorf("%w: %d bytes is past the limit of %d", log.ErrRefused, len(payload), log.MaxRecordBytes)
+	}
+	return c.do(ctx, protocol.Request{Op: op, Shard: shard, Payload: payload})
+}
+
+// Committed implements log.Log.
+func (c *Client) Committed(ctx context.Context, shard order.Shard) (order.Position, error) {
+	k, err := c.do(ctx, protocol.Request{Op: protocol.OpCommitted, Shard: shard})
+	if err != nil {
+		return 0, err
+	}
+	return k.reply.Position, nil
+}
+
+// Inspect implements log.Log.
+func (c *Client) Inspect(ctx context.Context, shard order.Shard, question []byte) ([]byte, order.Position, error) {
+	k, err := c.doWithPayload(ctx, protocol.OpInspect, shard, question)
+	if err != nil {
+		return nil, 0, err
+	}
+	return k.reply.Payload, k.reply.Position, nil
+}
+
+// Read implements log.Log. A page that is not full reaches at least as far as Committed would.
+func (c *Client) Read(ctx context.Context, shard order.Shard, after order.Position, maxBytes int) (log.Page, error) {
+	limit := uint32(min(max(maxBytes, 1), log.MaxRecordBytes))
+	k, err := c.do(ctx, protocol.Request{Op: protocol.OpRead, Shard: shard, Position: after, MaxBytes: limit})
+	if err != nil {
+		return log.Page{}, err
+	}
+	return k.page()
+}
+
+// Trim implements log.Log.
+func (c *Client) Trim(ctx context.Context, shard order.Shard, through order.Position) error {
+	_, err := c.do(ctx, protocol.Request{Op: protocol.OpTrim, Shard: shard, Position: through})
+	return err
+}

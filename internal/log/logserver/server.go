@@ -4,16 +4,32 @@ package logserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/core"
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+const (
+	// maxInputsPerFlush bounds how long a flush is put off for the sake of batching.
+	maxInputsPerFlush = 32
+	freeSpaceEvery    = 250 * time.Millisecond
+	fullDiskRetry     = 200 * time.Millisecond
 )
 
 // Config describes one log node.
@@ -36,47 +52,198 @@ type Config struct {
 }
 
 // Status is a node's view of itself, for operators.
-type Status struct {
-	// Replicas counts the logs that have a replica here.
-	Replicas int `json:"replicas"`
-	// Sequencers counts those that this node orders.
-	Sequencers int `json:"sequencers"`
-	// Waiting counts those that may not vote yet, and Why says what for.
-	Waiting int    `json:"waiting"`
-	Why     string `json:"why,omitempty"`
-	// Leaderless counts those with no known sequencer.
-	Leaderless int   `json:"leaderless"`
-	DiskBytes  int64 `json:"disk_bytes"`
-	DiskFull   bool  `json:"disk_full"`
-	// Unreachable names the members that have gone silent.
-	Unreachable []string `json:"unreachable,omitempty"`
-}
+type Status = core.Status
 
 // Format creates a founder's logs in an empty folder, once in the life of a
 // cluster. Nodes that join later start on an empty folder without it.
-func Format(dir disk.Dir, cluster log.Cluster, name string) error { return nil }
+func Format(dir disk.Dir, cluster log.Cluster, name string) error {
+	return core.Format(core.Config{Name: name, Cluster: cluster, Dir: dir, Tuning: core.DefaultTuning(false)})
+}
 
 // Server is one log node.
-type Server struct{}
+type Server struct {
+	cfg     Config
+	logger  *slog.Logger
+	batches chan *wal.Batch // the node has at most one out
+	fsyncs  prometheus.Histogram
+
+	queued atomic.Int32 // goroutines waiting for mu
+	mu     sync.Mutex
+	node   *core.Node
+	inputs int // since the last flush
+	// running is Run's context, and is nil before it starts.
+	running context.Context
+	links   map[placement.NodeID]*link
+	linksWG sync.WaitGroup
+}
 
 // New reads the node's disk.
 func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Server, error) {
-	return &Server{}, nil
+	if cfg.Clock == nil {
+		cfg.Clock = time.Now
+	}
+	s := &Server{cfg: cfg, logger: logger, batches: make(chan *wal.Batch, 1), links: map[placement.NodeID]*link{}}
+	var err error
+	s.node, err = core.Open(core.Config{
+		Name: cfg.Name, Cluster: cfg.Cluster, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
+		Machine: cfg.Machine, Send: s.sendToPeer, Logger: logger,
+		Clock: func() order.Time { return order.TimeOf(cfg.Clock()) },
+		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	return s, s.registerMetrics(metrics)
+}
+
+// with gives the node one input. Whoever finds nobody else waiting flushes for
+// all, so batches grow with the load, and a lone request waits for no other goroutine.
+func (s *Server) with(input func(*core.Node)) {
+	s.queued.Add(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queued.Add(-1)
+	input(s.node)
+	if s.inputs++; s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
+		return
+	}
+	s.inputs = 0
+	if batch := s.node.Flush(); batch != nil {
+		s.batches <- batch
+	}
 }
 
 // Run serves until ctx ends or the disk fails.
-func (s *Server) Run(ctx context.Context) error { <-ctx.Done(); return nil }
+func (s *Server) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	s.with(func(*core.Node) { s.running = ctx })
+	server := rpc.NewServer(s.cfg.RPC, s.logger)
+	server.HandleConn(peerService, s.servePeer)
+	server.HandleConn(protocol.Service, s.serveClient)
+	group.Go(func() error { return server.Serve(ctx, s.cfg.Listener) })
+	group.Go(func() error { return s.writeBatches(ctx) })
+	group.Go(func() error { return every(ctx, core.TickInterval, func() { s.with((*core.Node).Tick) }) })
+	group.Go(func() error { return every(ctx, freeSpaceEvery, s.measureFreeSpace) })
+	group.Go(func() error { return every(ctx, 10*time.Second, s.explainWaiting) })
+	group.Go(func() error { return s.scrub(ctx) })
+	err := group.Wait()
+	s.with(func(*core.Node) { s.running = nil })
+	s.linksWG.Wait()
+	return errors.Join(err, s.node.Close())
+}
 
-// Ready returns nil once every replica here may vote and knows its sequencer.
-func (s *Server) Ready() error { return errors.New("starting") }
+func every(ctx context.Context, period time.Duration, do func()) error {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			do()
+		}
+	}
+}
+
+// sleep reports whether ctx is still live afterwards.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func (s *Server) writeBatches(ctx context.Context) error {
+	for {
+		var batch *wal.Batch
+		select {
+		case <-ctx.Done():
+			return nil
+		case batch = <-s.batches:
+		}
+		start := time.Now()
+		err := batch.Write()
+		if errors.Is(err, disk.ErrFull) {
+			s.logger.Error("the log's disk is full; waiting for room", "error", err)
+		}
+		for errors.Is(err, disk.ErrFull) {
+			if !sleep(ctx, fullDiskRetry) {
+				return nil
+			}
+			err = batch.Write()
+		}
+		if err != nil {
+			return err
+		}
+		s.fsyncs.Observe(time.Since(start).Seconds())
+		s.with((*core.Node).Synced)
+	}
+}
+
+func (s *Server) measureFreeSpace() {
+	if free, err := s.cfg.Dir.Free(); err == nil {
+		s.with(func(n *core.Node) { n.SetFreeSpace(free) })
+	}
+}
+
+func (s *Server) explainWaiting() {
+	if status := s.Status(); status.Why != "" {
+		s.logger.Warn("replicas are waiting", "count", status.Waiting, "why", status.Why)
+	}
+}
+
+// scrub rereads the files now and then. Otherwise damage to records that are
+// also in memory would lie unseen until a restart, while other copies decay too.
+func (s *Server) scrub(ctx context.Context) error {
+	period, pause := time.Hour, time.Second
+	if s.cfg.Hurry {
+		period, pause = 5*time.Second, 200*time.Millisecond
+	}
+	for sleep(ctx, period) {
+		var extents []wal.Extent
+		s.with(func(n *core.Node) { extents = n.Extents() })
+		for _, extent := range extents {
+			if err := wal.Verify(s.cfg.Dir, extent); errors.Is(err, wal.ErrDamaged) {
+				s.with(func(n *core.Node) { n.OnDamage(extent) })
+				break
+			}
+			if !sleep(ctx, pause) {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// Ready returns nil once every replica here counts and knows its sequencer.
+func (s *Server) Ready() error {
+	switch status := s.Status(); {
+	case status.Why != "":
+		return errors.New(status.Why)
+	case status.Leaderless > 0:
+		return fmt.Errorf("%d logs have no sequencer", status.Leaderless)
+	}
+	return nil
+}
 
 // SetMembers replaces the list of log nodes. Replicas move off a node that is
 // draining or left out.
-func (s *Server) SetMembers(members []log.Member) {}
+func (s *Server) SetMembers(members []log.Member) {
+	s.with(func(n *core.Node) { n.SetMembers(members) })
+}
 
 // Status reports the node's state.
-func (s *Server) Status() Status { return Status{} }
+func (s *Server) Status() (status Status) {
+	s.with(func(n *core.Node) { status = n.Status() })
+	return status
+}
 
-// Vouch is an operator's word that this node's disk is no older than it
-// should be. Acknowledged records are lost if the word is wrong.
-func (s *Server) Vouch(ctx context.Context) error { return nil }
+// Vouch is an operator's word that this node's disk is as good as any that is
+// left, so its logs may resume with the replicas that can be reached.
+// Acknowledged records are lost if the word is wrong.
+func (s *Server) Vouch(context.Context) error {
+	s.with((*core.Node).Vouch)
+	return nil
+}

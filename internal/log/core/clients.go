@@ -1,0 +1,212 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// clients is the requests that wait on a sequencer.
+type clients struct {
+	proposals []proposal // in order of position
+	questions []question // in order of round
+	waiters   []request  // for entries above their position
+	// asked is the last round of confirmation that has been sent.
+	asked uint64
+	// told is the commit point that the waiters have been checked against.
+	told order.Position
+}
+
+type proposal struct {
+	request
+	pos order.Position
+}
+
+// A question may be answered once a majority has confirmed the epoch in a
+// round that began after the question arrived. No clock is involved, so a
+// sequencer that wakes from a pause cannot answer from the past.
+type question struct {
+	request
+	round uint64
+	at    Ticks
+}
+
+func (s *sequencer) serve(q *request) {
+	switch q.Op {
+	case protocol.OpAppend:
+		s.serveAppend(q)
+	case protocol.OpFollow:
+		if q.Position < s.commit.pos {
+			s.read(q)
+		} else {
+			q.Payload = nil
+			s.waiters = append(s.waiters, *q)
+		}
+	default:
+		q.Payload = append([]byte(nil), q.Payload...)
+		s.questions = append(s.questions, question{*q, s.asked + 1, s.node.now})
+		s.markDirty()
+		s.wake(retryAfter)
+	}
+}
+
+func (s *sequencer) serveAppend(q *request) {
+	n := s.node
+	if len(q.Payload) > log.MaxRecordBytes {
+		n.decline(q, protocol.StatusRefused, "the record is too large")
+	} else if err := s.needMachine().Check(q.Payload); err != nil {
+		n.decline(q, protocol.StatusRefused, err.Error())
+	} else if s.outOfSpace() {
+		n.decline(q, protocol.StatusBusy, "the log's disks are full")
+	} else {
+		s.proposeFor(q, entry{kind: entryRecord, data: q.Payload})
+	}
+}
+
+func (s *sequencer) outOfSpace() bool {
+	roomy := func(p *peer) bool { return p.health&lowOnSpace == 0 }
+	return !roomy(s.node.self) || s.latest.voters.count(roomy) < s.latest.voters.majority()
+}
+
+func (s *sequencer) proposeFor(q *request, e entry) {
+	n := s.node
+	switch {
+	case s.heir != nil:
+		n.decline(q, protocol.StatusBusy, "the log is changing hands")
+	case n.self.health&stalled != 0 || n.wal.Backlog() > maxBacklogBytes:
+		n.decline(q, protocol.StatusBusy, "the log's disk is full or not keeping up")
+	case s.uncommittedBytes > maxLogUncommittedBytes || s.uncommittedBytes > 0 && n.uncommittedBytes > maxNodeUncommittedBytes:
+		n.decline(q, protocol.StatusBusy, "a majority of the log's replicas is not keeping up")
+	default:
+		q.Payload = nil
+		s.proposals = append(s.proposals, proposal{*q, s.propose(e)})
+	}
+}
+
+func (s *sequencer) onApplied(e *entry) {
+	if e.kind == entryRecord {
+		s.node.counters.Appended++
+	}
+	if len(s.proposals) == 0 || s.proposals[0].pos != s.commit.pos {
+		return
+	}
+	p := &s.proposals[0]
+	s.node.reply(&p.request, protocol.Reply{Status: protocol.StatusOK, Position: p.pos, Time: e.time, Payload: e.verdict})
+	s.proposals = dropFront(s.proposals, 1)
+}
+
+// dropFront keeps the array if the queue is left empty, as it usually is.
+func dropFront[T any](queue []T, n int) []T {
+	clear(queue[:n])
+	if n == len(queue) {
+		return queue[:0]
+	}
+	return queue[n:]
+}
+
+func (s *sequencer) serveClients() {
+	if len(s.questions) > 0 {
+		if s.questions[len(s.questions)-1].round > s.asked {
+			s.asked++
+			s.askToConfirm()
+		}
+		s.answerConfirmed()
+	}
+	if s.told < s.commit.pos {
+		s.told = s.commit.pos
+		s.waiters = slices.DeleteFunc(s.waiters, func(w request) bool {
+			if w.Position >= s.commit.pos {
+				return false
+			}
+			s.read(&w)
+			return true
+		})
+	}
+}
+
+func (s *sequencer) askToConfirm() {
+	for _, f := range s.followers {
+		if f != s.learner && f.peer.alive {
+			s.send(f.peer, message{kind: msgConfirm, serial: s.asked})
+		}
+	}
+}
+
+func (s *sequencer) answerConfirmed() {
+	if !s.sealed() {
+		return
+	}
+	confirmed := agreed(s.latest.voters, func(p *peer) uint64 {
+		if p == s.node.self {
+			return s.asked
+		}
+		return s.follower(p).confirmed
+	})
+	done := 0
+	for ; done < len(s.questions) && s.questions[done].round <= confirmed; done++ {
+		s.answer(&s.questions[done].request)
+	}
+	s.questions = dropFront(s.questions, done)
+}
+
+func (s *sequencer) answer(q *request) {
+	n, ok := s.node, protocol.Reply{Status: protocol.StatusOK, Position: s.commit.pos}
+	n.counters.Confirmed++
+	switch q.Op {
+	case protocol.OpCommitted:
+		n.reply(q, ok)
+	case protocol.OpRead:
+		s.read(q)
+	case protocol.OpInspect:
+		var err error
+		if ok.Payload, err = s.needMachine().Inspect(q.Payload); err != nil {
+			n.decline(q, protocol.StatusRefused, err.Error())
+		} else {
+			n.reply(q, ok)
+		}
+	case protocol.OpTrim:
+		if through := min(q.Position, s.commit.pos); through > s.trimmed {
+			s.proposeFor(q, trimEntry(through))
+		} else {
+			n.reply(q, ok)
+		}
+	}
+}
+
+// retryQuestions reports whether any are left.
+func (s *sequencer) retryQuestions() bool {
+	for len(s.questions) > 0 && s.node.now-s.questions[0].at > questionTimeout {
+		s.node.decline(&s.questions[0].request, protocol.StatusBusy, "no majority of the log's replicas is in good standing")
+		s.questions = dropFront(s.questions, 1)
+	}
+	if len(s.questions) > 0 {
+		s.askToConfirm()
+	}
+	return len(s.questions) > 0
+}
+
+func (s *sequencer) dropWaiters(matches func(request) bool) {
+	s.waiters = slices.DeleteFunc(s.waiters, func(w request) bool {
+		if !matches(w) {
+			return false
+		}
+		w.session.open--
+		return true
+	})
+}
+
+func (s *sequencer) dismissClients() {
+	n := s.node
+	for i := range s.proposals {
+		n.reply(&s.proposals[i].request, protocol.Reply{Status: protocol.StatusUnknown})
+	}
+	for i := range s.questions {
+		n.redirect(&s.questions[i].request, s.replica)
+	}
+	for i := range s.waiters {
+		n.redirect(&s.waiters[i], s.replica)
+	}
+	s.clients = clients{}
+}

@@ -1,0 +1,127 @@
+package core
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// TickInterval is how often to call Node.Tick.
+const TickInterval = 50 * time.Millisecond
+
+// Ticks is the node's only measure of elapsed time. A node that is starved of
+// CPU misses ticks, and so does not blame its peers for its own silence.
+type Ticks int64
+
+const second = Ticks(time.Second / TickInterval)
+
+const (
+	heartbeatEvery = second / 10
+	// suspectAfter is how long a peer may leave our frames unanswered.
+	suspectAfter = second * 14 / 10
+	// stalledAfter is how long one batch may take before peers are told.
+	stalledAfter = 2 * second
+	// retryAfter is the first wait for an answer. It doubles up to maxRetryAfter.
+	retryAfter    = second / 5
+	maxRetryAfter = 2 * second
+	// staggerBy separates the bids of a log's replicas, favourite first.
+	staggerBy = second / 5
+	// questionTimeout ends a client's wait for a quorum, so that it looks elsewhere.
+	questionTimeout = 3 * second
+	handoverTimeout = second / 2
+	// holdFor is how long trimmed entries are kept for a follower that makes no progress.
+	holdFor  = 30 * second
+	vouchFor = 30 * second
+)
+
+const (
+	// maxBacklogBytes bounds what waits for the disk.
+	maxBacklogBytes = 32 << 20
+	// maxHeldBytes bounds the messages to one peer that wait for one batch.
+	maxHeldBytes = 8 << 20
+	// These two bound the entries that wait for a majority.
+	maxLogUncommittedBytes  = 16 << 20
+	maxNodeUncommittedBytes = 128 << 20
+	// maxSessionRequests bounds the unanswered requests of one client.
+	maxSessionRequests = 1 << 18
+	maxPageBytes       = 4 << 20
+	maxLearners        = 256
+)
+
+// Tuning holds the sizes and periods that tests shrink. None affects safety.
+type Tuning struct {
+	SegmentBytes int64
+	// ChunkBytes is the size of the runs in which entries leave memory and travel.
+	ChunkBytes int
+	// CacheBytes is the memory for committed entries, over all logs.
+	CacheBytes int
+	// WindowBytes bounds what is in flight to one peer or client.
+	WindowBytes int
+	// HeadroomBytes is the free space below which records are refused.
+	HeadroomBytes int64
+	// BusySlackBytes and QuietSlackBytes are the garbage that is not worth reclaiming.
+	BusySlackBytes, QuietSlackBytes int64
+	// QuietAfter is the period over which few writes make a node quiet.
+	QuietAfter Ticks
+	// SweepEvery is how often each replica's placement is looked at.
+	SweepEvery Ticks
+	// AuditEvery is the number of sweeps between a follower's checks on its sequencer.
+	AuditEvery int
+	// SteadyAfter is how long a node must be up before it is given work.
+	SteadyAfter Ticks
+	// ReplaceAfter is how long a node may be silent before its replicas move.
+	ReplaceAfter Ticks
+}
+
+// DefaultTuning returns production settings, or hurried ones.
+func DefaultTuning(hurry bool) Tuning {
+	t := Tuning{
+		SegmentBytes: 32 << 20, ChunkBytes: 256 << 10, CacheBytes: 64 << 20, WindowBytes: 4 << 20,
+		HeadroomBytes: 8 << 20, BusySlackBytes: 128 << 20, QuietSlackBytes: 1 << 20, QuietAfter: 20 * second,
+		SweepEvery: 2 * second, AuditEvery: 30, SteadyAfter: 5 * second, ReplaceAfter: 120 * second,
+	}
+	if hurry {
+		t.BusySlackBytes, t.QuietSlackBytes, t.QuietAfter = 2<<20, 64<<10, 2*second
+		t.SweepEvery, t.AuditEvery, t.SteadyAfter, t.ReplaceAfter = second, 5, 2*second, 5*second
+	}
+	return t
+}
+
+// Destination is the peer that a frame is for.
+type Destination struct {
+	ID   placement.NodeID
+	Addr string
+	// Silent means that it has not been answering, so a new connection may help.
+	Silent bool
+}
+
+// Config describes a node and hands it everything that touches the world.
+type Config struct {
+	Name    string
+	Cluster log.Cluster
+	Tuning  Tuning
+	Dir     disk.Dir
+	Machine func(order.Shard) log.Machine
+	// Send passes a frame to a peer, or loses it. It must not block, and owns the frame.
+	Send func(to Destination, frame []byte)
+	// Clock is the wall clock. It is used for stamps and may be wrong.
+	Clock  func() order.Time
+	Rand   *rand.Rand
+	Logger *slog.Logger
+}
+
+func checkCluster(c log.Cluster) error {
+	if c.Shards < 1 || c.Replicas < 1 || c.Replicas%2 == 0 || c.Replicas > maxVoters-1 {
+		return fmt.Errorf("a cluster needs at least one shard and 1, 3, 5 or 7 replicas, not %d and %d", c.Shards, c.Replicas)
+	}
+	if len(c.Founders) < c.Replicas {
+		return fmt.Errorf("%d replicas need as many log nodes, not %d", c.Replicas, len(c.Founders))
+	}
+	return nil
+}

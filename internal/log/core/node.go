@@ -1,0 +1,236 @@
+// Package core is the replication protocol of one log node, for all the logs
+// that it holds. It starts no goroutine and reads no clock or socket: a driver
+// feeds it frames, ticks and finished writes, and then calls Flush. The server
+// and the simulator are the two drivers. docs/log.md explains the protocol.
+package core
+
+import (
+	"fmt"
+
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// Node is one log node. It is not safe for concurrent use.
+type Node struct {
+	cfg Config
+	wal *wal.Log
+	now Ticks
+
+	self      *peer
+	peers     []*peer // in order of discovery, without self
+	peersByID map[placement.NodeID]*peer
+	// membersAt is when placement may start to act on the list of members.
+	membersAt Ticks
+
+	// replicas is indexed by slot, and is nil where this node has never heard of the log.
+	replicas []*replica
+	timers   []*replica // those with a timer set
+	dirty    []*replica // sequencers with work for Flush
+	unsynced []unsyncedTail
+	rounds   uint64
+	learners int
+
+	talking []*Session // with replies to send
+	slow    []*Session // with reads that wait for the client to catch up
+
+	space        space
+	sweep        sweep
+	vouchedUntil Ticks
+	// cachedBytes and uncommittedBytes add up the entries in memory.
+	cachedBytes, uncommittedBytes int
+	lastChunk                     loadedChunk
+	counters                      Counters
+
+	// Scratch space, valid within one call.
+	messages   []message
+	requests   []protocol.Request
+	entries    []entry
+	candidates []placement.Node
+	buf        []byte
+}
+
+// unsyncedTail is a sequencer's own copy of its entries on the way to disk.
+type unsyncedTail struct {
+	ticket  wal.Ticket
+	seq     *sequencer
+	through order.Position
+}
+
+func newNode(cfg Config) (*Node, error) {
+	if err := checkCluster(cfg.Cluster); err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg, replicas: make([]*replica, cfg.Cluster.Shards+1), space: newSpace()}
+	n.self = &peer{id: placement.IDOf(cfg.Name), alive: true}
+	n.peersByID = map[placement.NodeID]*peer{n.self.id: n.self}
+	n.SetMembers(cfg.Cluster.Founders)
+	// The founders may be long out of date, so give the real list time to arrive.
+	n.membersAt = cfg.Tuning.ReplaceAfter
+	return n, nil
+}
+
+// Open reads a node's disk. Its replicas neither vote nor count until their
+// peers have shown that the disk is not an old one.
+func Open(cfg Config) (*Node, error) {
+	n, err := newNode(cfg)
+	if err != nil {
+		return nil, err
+	}
+	n.self.incarnation = incarnation(max(cfg.Clock(), 1)) + n.incarnationSalt()
+	replay := &replayer{node: n, broken: make([]bool, len(n.replicas))}
+	if n.wal, err = wal.Open(cfg.Dir, cfg.Tuning.SegmentBytes, replay); err != nil {
+		return nil, err
+	}
+	if replay.sawDamage {
+		cfg.Logger.Error("the write-ahead log is damaged; what it lost will be fetched from peers")
+		n.space.rewriteWanted = true
+		n.counters.Damage++
+	}
+	n.each(func(r *replica) { r.wake(0) })
+	return n, nil
+}
+
+// Format creates a founder's logs. It needs only Name, Cluster, Tuning and Dir.
+func Format(cfg Config) error {
+	n, err := newNode(cfg)
+	if err != nil {
+		return err
+	}
+	if !n.self.listed {
+		return fmt.Errorf("%s is not a founder, and needs no formatting", cfg.Name)
+	}
+	if n.wal, err = wal.Create(cfg.Dir, cfg.Tuning.SegmentBytes); err != nil {
+		return err
+	}
+	defer n.Close()
+	for slot := range n.replicas {
+		if voters := n.target(n.shardAt(slot)); voters.has(n.self) {
+			r := n.replicaAt(slot)
+			r.hollow, r.damaged, r.members = false, false, membership{voters: voters}
+			r.checkpoint()
+		}
+	}
+	if b := n.wal.Take(); b != nil {
+		return b.Write()
+	}
+	return nil
+}
+
+// Close releases the disk. No batch may be in Write.
+func (n *Node) Close() error { return n.wal.Close() }
+
+func (n *Node) slotOf(shard order.Shard) (int, bool) {
+	if shard == order.Control {
+		return n.cfg.Cluster.Shards, true
+	}
+	return int(shard), int(shard) < n.cfg.Cluster.Shards
+}
+
+func (n *Node) shardAt(slot int) order.Shard {
+	if slot == n.cfg.Cluster.Shards {
+		return order.Control
+	}
+	return order.Shard(slot)
+}
+
+// replicaAt returns the slot's replica. A log that is not on this disk is
+// hollow and never empty, since the disk may have been wiped.
+func (n *Node) replicaAt(slot int) *replica {
+	if n.replicas[slot] == nil {
+		n.replicas[slot] = &replica{node: n, slot: slot, shard: n.shardAt(slot), hollow: true, damaged: true}
+	}
+	return n.replicas[slot]
+}
+
+func (n *Node) each(visit func(*replica)) {
+	for _, r := range n.replicas {
+		if r != nil {
+			visit(r)
+		}
+	}
+}
+
+// SetMembers replaces the list of nodes that replicas are placed on.
+func (n *Node) SetMembers(members []log.Member) {
+	for _, p := range n.peers {
+		p.listed = false
+	}
+	n.self.listed = false
+	for _, m := range members {
+		p := n.peer(placement.IDOf(m.Name))
+		p.listed, p.name, p.addr, p.host, p.draining = true, m.Name, m.Addr, m.Host, m.Draining
+	}
+	n.membersAt = n.now
+}
+
+// Tick advances the node's timers by TickInterval.
+func (n *Node) Tick() {
+	n.now++
+	n.tickPeers()
+	n.tickTimers()
+	n.tickSweep()
+	n.tickSpace()
+}
+
+func (n *Node) tickTimers() {
+	count, kept := len(n.timers), 0
+	for i := range count { // a timer that fires may append to n.timers
+		r := n.timers[i]
+		if r.due > n.now {
+			n.timers[kept] = r
+			kept++
+			continue
+		}
+		r.timerSet = false
+		r.onTimer()
+	}
+	n.timers = append(n.timers[:kept], n.timers[count:]...)
+}
+
+// Flush does the work that the inputs since the last call have left, and sends
+// what is ready. If it returns a batch, the driver must write it, without
+// holding up the node, and then call Synced.
+func (n *Node) Flush() *wal.Batch {
+	for i := 0; i < len(n.dirty); i++ { // a flush may make its replica dirty again
+		r := n.dirty[i]
+		r.isDirty = false
+		if r.seq != nil {
+			r.seq.flush()
+		}
+	}
+	n.dirty = n.dirty[:0]
+	n.reclaim()
+	n.flushSessions()
+	batch := n.takeBatch()
+	n.flushPeers()
+	return batch
+}
+
+// Synced reports that the last batch from Flush is durable.
+func (n *Node) Synced() {
+	n.wal.Done()
+	n.space.writing = false
+	n.counters.Syncs++
+	ticket := n.wal.Synced()
+	for _, p := range n.peers {
+		p.releaseHeld(ticket)
+	}
+	done := 0
+	for _, u := range n.unsynced {
+		if u.ticket > ticket {
+			break
+		}
+		done++
+		if s := u.seq; s.replica.seq == s {
+			s.synced = u.through
+			s.advanceCommit()
+		}
+	}
+	rest := copy(n.unsynced, n.unsynced[done:])
+	clear(n.unsynced[rest:])
+	n.unsynced = n.unsynced[:rest]
+}

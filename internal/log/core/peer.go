@@ -1,0 +1,253 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// An incarnation names one run of a node's process. A later run has a higher
+// one, or takes a higher one as soon as any peer tells it of its predecessor.
+type incarnation uint64
+
+// health is what a node says of its own disk.
+type health uint8
+
+const (
+	lowOnSpace health = 1 << iota
+	// stalled asks peers to send no more entries for now.
+	stalled
+)
+
+// peer is what this node knows of one node, itself included. Liveness and flow
+// control are kept here and not per log, which is why an idle log costs nothing.
+type peer struct {
+	id               placement.NodeID
+	name, addr, host string
+	listed, draining bool
+
+	incarnation incarnation
+	clock       order.Time // a time that its clock has reached
+	health      health
+
+	// Each side counts the bytes that it sends and echoes the other's count.
+	// A moving echo shows that the link works both ways, and how much is in flight.
+	sent, acked, received, echoed uint64
+	alive                         bool
+	changedAt, ackedAt, sentAt    Ticks
+	frameWanted                   bool
+
+	out []byte
+	// held waits for a batch to be durable. At most two batches are not.
+	held [2][]byte
+	// waiting lists the sequencers here that have more for the peer than its window took.
+	waiting   []*replica
+	isWaiting []bool // by slot
+}
+
+func (n *Node) peer(id placement.NodeID) *peer {
+	p := n.peersByID[id]
+	if p == nil {
+		p = &peer{id: id, changedAt: n.now, frameWanted: true}
+		n.peersByID[id], n.peers = p, append(n.peers, p)
+	}
+	return p
+}
+
+// Self returns what to tell a peer on connecting, for its Introduce.
+func (n *Node) Self() protocol.Hint { return protocol.Hint{ID: n.self.id, Addr: n.self.addr} }
+
+// Introduce gives the address of a node that the list of members may not have yet.
+func (n *Node) Introduce(h protocol.Hint) {
+	if p := n.peer(h.ID); !p.listed && h.Addr != "" {
+		p.addr = h.Addr
+	}
+}
+
+// Unreachable says that the peer refuses connections, which spares the wait for its silence.
+func (n *Node) Unreachable(id placement.NodeID) {
+	if p := n.peer(id); p != n.self {
+		n.setAlive(p, false)
+	}
+}
+
+func (n *Node) setAlive(p *peer, alive bool) {
+	if p.alive == alive {
+		return
+	}
+	p.alive, p.changedAt, p.frameWanted = alive, n.now, alive
+	n.cfg.Logger.Info("log peer changed", "peer", p.name, "reachable", alive)
+	n.each(func(r *replica) { r.onPeerChanged(p) })
+}
+
+func (n *Node) tickPeers() {
+	for _, p := range n.peers {
+		if n.now-p.ackedAt > suspectAfter {
+			n.setAlive(p, false)
+		}
+		every := heartbeatEvery
+		if !p.listed && !p.alive {
+			every = maxRetryAfter
+		}
+		p.frameWanted = p.frameWanted || n.now-p.sentAt >= every
+	}
+}
+
+func (n *Node) incarnationSalt() incarnation { return 1 + incarnation(n.cfg.Rand.Uint32()>>8) }
+
+// learnIncarnation voids all that an earlier run of p has told us: its
+// successor may have an older disk, and so will not honour it.
+func (n *Node) learnIncarnation(p *peer, inc incarnation) {
+	if inc <= p.incarnation {
+		return
+	}
+	if p == n.self {
+		p.incarnation = inc + n.incarnationSalt()
+	} else {
+		p.incarnation, p.acked, p.received, p.echoed, p.health = inc, p.sent, 0, 0, 0
+		p.out, p.held = nil, [2][]byte{}
+		p.changedAt = n.now
+	}
+	n.tellEveryone()
+	n.each(func(r *replica) { r.onRestart(p) })
+}
+
+func (n *Node) tellEveryone() {
+	for _, p := range n.peers {
+		p.frameWanted = true
+	}
+}
+
+type frameHeader struct {
+	sent, echo uint64
+	clock      order.Time
+	health     health
+	// known is 16 bytes for each node: its id and the last incarnation heard of.
+	known []byte
+}
+
+func (n *Node) appendHeader(dst []byte, to *peer) []byte {
+	dst = wire.AppendUvarint(wire.AppendUvarint(dst, to.sent), to.received)
+	dst = append(wire.AppendUint64(dst, uint64(n.cfg.Clock())), byte(n.self.health))
+	dst = wire.AppendUvarint(dst, 1+len(n.peers))
+	dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(n.self.id)), uint64(n.self.incarnation))
+	for _, p := range n.peers {
+		dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(p.id)), uint64(p.incarnation))
+	}
+	return dst
+}
+
+// Receive handles a frame from a peer. A malformed frame changes nothing.
+// The node does not keep the frame.
+func (n *Node) Receive(from placement.NodeID, frame []byte) error {
+	r := wire.NewReader(frame)
+	h := frameHeader{sent: r.Uvarint(), echo: r.Uvarint(), clock: order.Time(r.Uint64()), health: health(r.Byte())}
+	h.known = r.Raw(16 * r.Count(16))
+	n.messages = n.messages[:0]
+	for r.Len() > 0 {
+		n.messages = append(n.messages, n.readMessage(r))
+	}
+	defer clear(n.messages)
+	if from == n.self.id {
+		r.Fail()
+	}
+	if r.Err() != nil {
+		return r.Err()
+	}
+	if p := n.peer(from); n.acceptHeader(p, h) {
+		for i := range n.messages {
+			m := &n.messages[i]
+			n.replicaAt(m.slot).receive(p, m)
+		}
+	}
+	return nil
+}
+
+// acceptHeader reports whether the frame passed between the current runs of both nodes.
+func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
+	var sender, receiver incarnation
+	for r := wire.NewReader(h.known); r.Len() > 0; {
+		about, inc := n.peer(placement.NodeID(r.Uint64())), incarnation(r.Uint64())
+		n.learnIncarnation(about, inc)
+		switch about {
+		case p:
+			sender = inc
+		case n.self:
+			receiver = inc
+		}
+	}
+	if sender == 0 || sender != p.incarnation {
+		return false
+	}
+	if h.sent > p.received {
+		p.received, p.clock, p.health = h.sent, h.clock, h.health
+		p.frameWanted = p.frameWanted || !p.alive && p.sentAt < n.now ||
+			p.received-p.echoed > uint64(n.cfg.Tuning.WindowBytes/4)
+	}
+	if receiver != n.self.incarnation {
+		return false
+	}
+	if h.echo > p.acked && h.echo <= p.sent {
+		p.acked, p.ackedAt = h.echo, n.now
+		n.setAlive(p, true)
+	}
+	return true
+}
+
+// hold queues a message until the batch with that ticket is durable.
+func (p *peer) hold(ticket wal.Ticket, m *message) {
+	if held := &p.held[ticket%2]; len(*held) < maxHeldBytes {
+		*held = m.append(*held)
+	}
+}
+
+func (p *peer) releaseHeld(ticket wal.Ticket) {
+	held := &p.held[ticket%2]
+	p.out, *held = append(p.out, *held...), (*held)[:0]
+}
+
+// hasRoom reports whether the peer can take more entries now.
+func (n *Node) hasRoom(p *peer) bool {
+	return p.alive && p.health&stalled == 0 && p.sent-p.acked+uint64(len(p.out)) < uint64(n.cfg.Tuning.WindowBytes)
+}
+
+// await gives r a turn once p has room.
+func (n *Node) await(p *peer, r *replica) {
+	if p.isWaiting == nil {
+		p.isWaiting = make([]bool, len(n.replicas))
+	}
+	if !p.isWaiting[r.slot] {
+		p.isWaiting[r.slot], p.waiting = true, append(p.waiting, r)
+	}
+}
+
+func (n *Node) flushPeers() {
+	for _, p := range n.peers {
+		for len(p.waiting) > 0 && n.hasRoom(p) {
+			r := p.waiting[0]
+			more := r.seq != nil && r.seq.feedPeer(p)
+			if more && r.seq.follower(p).holdsImage() {
+				continue // finish it first, so that one image at a time is in memory
+			}
+			p.waiting, p.isWaiting[r.slot] = p.waiting[1:], false
+			if more {
+				n.await(p, r)
+			}
+		}
+		if len(p.out) > 0 || p.frameWanted {
+			n.sendFrame(p)
+		}
+	}
+}
+
+func (n *Node) sendFrame(p *peer) {
+	p.sent += uint64(len(p.out)) + 1
+	p.echoed, p.sentAt, p.frameWanted = p.received, n.now, false
+	n.buf = n.appendHeader(n.buf[:0], p)
+	n.cfg.Send(Destination{p.id, p.addr, !p.alive}, slices.Concat(n.buf, p.out))
+	p.out = p.out[:0]
+}

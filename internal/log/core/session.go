@@ -1,0 +1,178 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// Client is the way back to one client.
+type Client interface {
+	// Send must not block, and owns the frame.
+	Send(frame []byte)
+	// Backlog returns the bytes that Send has taken and not yet passed on.
+	Backlog() int
+}
+
+// Session is one client's connection.
+type Session struct {
+	client Client // nil once it has gone
+	out    []byte
+	// open counts the requests that have no reply yet.
+	open int
+	// reads wait here while the client is slow to take earlier pages.
+	reads []request
+}
+
+// NewSession returns a session to pass to one node's Serve.
+func NewSession(client Client) *Session { return &Session{client: client} }
+
+// Disconnect ends a session. Its appends may still commit.
+func (n *Node) Disconnect(s *Session) { s.client, s.reads = nil, nil }
+
+// A request is a client's call that has yet to be answered.
+type request struct {
+	protocol.Request
+	session *Session
+}
+
+func (n *Node) reply(q *request, p protocol.Reply) {
+	s := q.session
+	s.open--
+	if s.client == nil {
+		return
+	}
+	if len(s.out) == 0 {
+		n.talking = append(n.talking, s)
+	}
+	p.ID = q.ID
+	s.out = p.Append(s.out)
+}
+
+func (n *Node) decline(q *request, status protocol.Status, why string) {
+	n.reply(q, protocol.Reply{Status: status, Payload: []byte(why)})
+}
+
+// redirect sends the client to the sequencer, if r, which may be nil, knows of one.
+func (n *Node) redirect(q *request, r *replica) {
+	var hint []byte
+	switch {
+	case r == nil:
+	case r.leader != nil && r.leader.alive:
+		hint = protocol.Hint{ID: r.leader.id, Addr: r.leader.addr}.Append(nil)
+	case r.hollow && len(r.members.voters) > 0 && !r.members.voters.has(n.self):
+		p := r.members.voters[n.cfg.Rand.IntN(len(r.members.voters))]
+		hint = protocol.Hint{ID: p.id, Addr: p.addr}.Append(nil)
+	}
+	n.reply(q, protocol.Reply{Status: protocol.StatusElsewhere, Payload: hint})
+}
+
+// Serve handles a frame from a client. A malformed frame changes nothing.
+// The node does not keep the frame.
+func (n *Node) Serve(s *Session, frame []byte) (err error) {
+	n.requests, err = protocol.ParseRequests(n.requests[:0], frame)
+	defer clear(n.requests)
+	if err != nil {
+		return err
+	}
+	for _, q := range n.requests {
+		n.serve(&request{q, s})
+	}
+	return nil
+}
+
+func (n *Node) serve(q *request) {
+	var r *replica
+	slot, exists := n.slotOf(q.Shard)
+	if exists {
+		r = n.replicas[slot]
+	}
+	if q.Op == protocol.OpCancel {
+		if r != nil && r.seq != nil {
+			r.seq.dropWaiters(func(w request) bool { return w.session == q.session && w.ID == q.ID })
+		}
+		return
+	}
+	switch q.session.open++; {
+	case q.Op == protocol.OpPing:
+		n.reply(q, protocol.Reply{Status: protocol.StatusOK})
+	case !exists:
+		n.decline(q, protocol.StatusRefused, fmt.Sprintf("there is no shard %d", q.Shard))
+	case q.session.open > maxSessionRequests:
+		n.decline(q, protocol.StatusBusy, "too many requests on one connection")
+	case r == nil || r.seq == nil:
+		n.redirect(q, r)
+	default:
+		r.seq.serve(q)
+	}
+}
+
+func (n *Node) isSlow(s *Session) bool {
+	return s.client != nil && len(s.out)+s.client.Backlog() >= n.cfg.Tuning.WindowBytes
+}
+
+// read answers with a page, now or when the client has room for one.
+func (r *replica) read(q *request) {
+	switch n, s := r.node, q.session; {
+	case s.client == nil:
+	case len(s.reads) == 0 && !n.isSlow(s):
+		r.sendPage(q)
+	default:
+		if len(s.reads) == 0 {
+			n.slow = append(n.slow, s)
+		}
+		s.reads = append(s.reads, *q)
+	}
+}
+
+func (r *replica) sendPage(q *request) {
+	n := r.node
+	if r.hollow {
+		n.redirect(q, r)
+		return
+	}
+	if q.Position < r.trimmed {
+		n.reply(q, protocol.Reply{Status: protocol.StatusGap, Position: r.trimmed})
+		return
+	}
+	page, through := n.buf[:0], q.Position
+	for budget := max(1, int(min(q.MaxBytes, maxPageBytes))); budget > 0 && through < r.commit.pos; {
+		entries, err := r.entriesAbove(through)
+		if err != nil {
+			n.decline(q, protocol.StatusBusy, err.Error())
+			return
+		}
+		for i := 0; i < len(entries) && budget > 0 && through < r.commit.pos; i++ {
+			through++
+			if e := &entries[i]; e.kind == entryRecord {
+				before := len(page)
+				page = protocol.AppendEntry(page, order.Entry{Position: through, Time: e.time, Record: e.data, Verdict: e.verdict})
+				budget -= len(page) - before
+			}
+		}
+	}
+	n.buf = page
+	n.reply(q, protocol.Reply{Status: protocol.StatusOK, Position: through, Payload: page})
+}
+
+func (n *Node) flushSessions() {
+	n.slow = slices.DeleteFunc(n.slow, func(s *Session) bool {
+		for len(s.reads) > 0 && !n.isSlow(s) {
+			q := &s.reads[0]
+			s.reads = s.reads[1:]
+			slot, _ := n.slotOf(q.Shard)
+			n.replicas[slot].sendPage(q)
+		}
+		return len(s.reads) == 0
+	})
+	for _, s := range n.talking {
+		if s.client != nil {
+			s.client.Send(s.out)
+		}
+		s.out = nil
+	}
+	clear(n.talking)
+	n.talking = n.talking[:0]
+}

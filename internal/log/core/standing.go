@@ -1,0 +1,235 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// standing is how far a replica may be trusted. A disk cannot tell that it is
+// an old copy, so at every start a replica may have forgotten votes and
+// acknowledgements. It asks its peers for the highest epoch and the latest
+// log, and from then on behaves as if it had promised both.
+type standing uint8
+
+const (
+	// unproven replicas store entries, but neither vote, confirm nor count.
+	unproven standing = iota
+	// behind replicas know their bar: a mark at or after all that they can have
+	// acknowledged. They vote only for logs that reach it, and do not count.
+	behind
+	// good replicas have reached their bar.
+	good
+)
+
+// A round gathers reports on one log, from peers that know of this incarnation.
+type round struct {
+	serial  uint64
+	reports []report
+}
+
+type report struct {
+	from            *peer
+	flags           flags
+	epoch           epoch
+	last            mark
+	members, latest membership
+}
+
+func (o *round) from(p *peer) *report {
+	for i := range o.reports {
+		if o.reports[i].from == p {
+			return &o.reports[i]
+		}
+	}
+	return nil
+}
+
+func (o *round) put(rep report) {
+	if old := o.from(rep.from); old != nil {
+		*old = rep
+	} else {
+		o.reports = append(o.reports, rep)
+	}
+}
+
+// electorate returns the voters that the round must satisfy: the newest
+// committed members, and any change that the latest log has in hand.
+func (o *round) electorate() (committed, pending voters) {
+	var members membership
+	for _, rep := range o.reports {
+		if rep.members.newerThan(members) {
+			members = rep.members
+		}
+	}
+	if best := o.best(func(*peer) bool { return true }); best != nil && best.latest.newerThan(members) {
+		pending = best.latest.voters
+	}
+	return members.voters, pending
+}
+
+// best returns the report with the latest undamaged log, or nil.
+func (o *round) best(among func(*peer) bool) (best *report) {
+	for i := range o.reports {
+		rep := &o.reports[i]
+		if rep.flags&flagDamaged == 0 && among(rep.from) && (best == nil || best.last.before(rep.last)) {
+			best = rep
+		}
+	}
+	return best
+}
+
+// satisfies reports whether the round has heard from enough of the voters that
+// every majority which this replica was ever part of has a witness among them.
+func (o *round) satisfies(v voters, self *peer) bool {
+	var heard, inGoodStanding, undamaged int
+	var vouched, awaited bool
+	for _, p := range v {
+		rep := o.from(p)
+		if rep == nil {
+			awaited = awaited || p.alive
+			continue
+		}
+		heard++
+		if rep.flags&flagGood != 0 && p != self {
+			inGoodStanding++
+		}
+		if rep.flags&flagDamaged == 0 {
+			undamaged++
+		}
+		vouched = vouched || rep.flags&flagVouched != 0
+	}
+	return inGoodStanding >= v.majority() ||
+		heard == len(v) && undamaged >= v.majority() ||
+		vouched && !awaited && undamaged > 0
+}
+
+func (r *replica) flags() flags {
+	return flagIf(r.standing == good, flagGood) | flagIf(r.damaged, flagDamaged) | flagIf(r.hollow, flagHollow) |
+		flagIf(r.holey(), flagHoley) | flagIf(r.node.now < r.node.vouchedUntil, flagVouched)
+}
+
+// probe starts a round, or asks everyone again in the one that is running.
+func (r *replica) probe() {
+	if r.round == nil {
+		r.node.rounds++
+		r.round = &round{serial: r.node.rounds}
+	}
+	r.sendProbes(nil)
+	r.concludeRound()
+}
+
+// sendProbes asks the round's electorate, apart from those in asked.
+func (r *replica) sendProbes(asked voters) {
+	n := r.node
+	r.round.put(report{n.self, r.flags(), r.epoch, r.last(), r.members, r.latest})
+	committed, pending := r.round.electorate()
+	n.buf = r.members.append(n.buf[:0])
+	for i, p := range slices.Concat(committed, pending) {
+		if p != n.self && p.alive && !asked.has(p) && (i < len(committed) || !committed.has(p)) {
+			r.send(p, message{kind: msgProbe, serial: r.round.serial, body: n.buf})
+		}
+	}
+}
+
+func (r *replica) onProbe(from *peer, m *message) {
+	n := r.node
+	in := wire.NewReader(m.body)
+	members := n.readMembership(in)
+	if in.Done() != nil {
+		return
+	}
+	r.hearOfMembers(members)
+	r.onSearchBy(from, m)
+	if r.seq != nil {
+		r.seq.writeTail()
+	}
+	last := r.last()
+	n.buf = r.latest.append(r.members.append(n.buf[:0]))
+	r.sendSynced(from, message{
+		kind: msgReport, serial: m.serial, flags: r.flags(), lastEpoch: last.epoch, pos: last.pos, body: n.buf,
+	})
+}
+
+// hearOfMembers tells a hollow replica whose log it may be part of.
+func (r *replica) hearOfMembers(members membership) {
+	if r.hollow && members.newerThan(r.members) {
+		r.members, r.latest = members, members
+		r.wake(0)
+	}
+}
+
+func (r *replica) onReport(from *peer, m *message) {
+	if r.round == nil || r.round.serial != m.serial {
+		return
+	}
+	in := wire.NewReader(m.body)
+	rep := report{from, m.flags, m.epoch, m.last(), r.node.readMembership(in), r.node.readMembership(in)}
+	if in.Done() != nil {
+		return
+	}
+	asked := slices.Concat(r.round.electorate())
+	r.hearOfMembers(rep.members)
+	r.round.put(rep)
+	r.sendProbes(asked)
+	r.concludeRound()
+}
+
+func (r *replica) concludeRound() {
+	o, self := r.round, r.node.self
+	committed, pending := o.electorate()
+	if !o.satisfies(committed, self) || pending != nil && !o.satisfies(pending, self) {
+		return
+	}
+	r.round = nil
+	if r.standing == good {
+		return // the round only looked for the sequencer
+	}
+	for _, rep := range o.reports {
+		r.raiseEpoch(rep.epoch)
+	}
+	if r.standing == unproven {
+		if r.vote == 0 { // it may have voted in this epoch and forgotten
+			r.vote = self.id
+		}
+		r.tries = 0
+		r.snooze(r.bidDelay())
+	}
+	r.standing = behind
+	r.bar = o.best(func(p *peer) bool { return committed.has(p) || pending.has(p) }).last
+	if r.checkBar() && r.leader != nil {
+		r.ack(true)
+	}
+}
+
+// checkBar puts a replica that has caught up in good standing, and reports whether it did.
+func (r *replica) checkBar() bool {
+	if r.standing != behind || r.hollow || r.last().before(r.bar) {
+		return false
+	}
+	r.standing = good
+	if r.damaged {
+		r.damaged = false
+		r.checkpoint()
+	}
+	return true
+}
+
+// Vouch takes an operator's word that this disk is as good as any that is
+// left. For a while, its logs resume with whichever replicas can be reached,
+// from the latest log among them.
+func (n *Node) Vouch() {
+	n.cfg.Logger.Warn("an operator vouched for this disk")
+	n.vouchedUntil = n.now + vouchFor
+	n.each(func(r *replica) {
+		if r.damaged && !r.hollow {
+			r.damaged = false
+			r.checkpoint()
+		}
+		if r.seq != nil && r.holey() {
+			r.seq.propose(trimEntry(r.floor()))
+		}
+		r.tries = 0
+		r.wake(0)
+	})
+}

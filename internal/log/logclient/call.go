@@ -1,0 +1,172 @@
+package logclient
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+)
+
+// A call is one request through all its tries. It is pending at one node, or
+// waits to be retried, or has its reply.
+type call struct {
+	protocol.Request
+	// Exactly one of these takes the reply.
+	done    chan struct{}
+	deliver func(log.Page, error)
+
+	at        *node
+	tries     int
+	guesses   int
+	resent    bool
+	abandoned bool
+	why       string // the last try failed
+	reply     protocol.Reply
+}
+
+func (k *call) err() error {
+	switch k.reply.Status {
+	case protocol.StatusGap:
+		return &log.GapError{Shard: k.Shard, Trimmed: k.reply.Position}
+	case protocol.StatusRefused:
+		return fmt.Errorf("%w: %s", log.ErrRefused, k.reply.Payload)
+	}
+	return nil
+}
+
+func (k *call) page() (log.Page, error) {
+	if err := k.err(); err != nil {
+		return log.Page{}, err
+	}
+	entries, err := protocol.ParseEntries(k.reply.Payload)
+	if err != nil {
+		return log.Page{}, fmt.Errorf("page of shard %d: %w", k.Shard, err)
+	}
+	return log.Page{After: k.Position, Through: k.reply.Position, Entries: entries}, nil
+}
+
+func (c *Client) start(k *call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dispatch(k)
+}
+
+// abandon stops trying, and returns why the last try failed.
+func (c *Client) abandon(k *call) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k.abandoned = true
+	if n := k.at; n != nil {
+		k.at = nil
+		delete(n.pending, k.ID)
+		if k.Op == protocol.OpFollow {
+			n.enqueue(&protocol.Request{ID: k.ID, Op: protocol.OpCancel, Shard: k.Shard})
+		}
+	}
+	return k.why
+}
+
+// dispatch and the functions below it need c.mu.
+func (c *Client) dispatch(k *call) {
+	if k.abandoned || c.ctx.Err() != nil {
+		return
+	}
+	n := c.sequencers[k.Shard]
+	if n == nil || n.down {
+		n = c.guess(k)
+	}
+	if n == nil {
+		c.retry(k, "no log node can be reached")
+		return
+	}
+	c.lastID++
+	k.ID, k.at = c.lastID, n
+	n.pending[k.ID] = k
+	n.enqueue(&k.Request)
+	if !n.running {
+		n.running = true
+		c.goroutines.Go(func() { c.run(n) })
+	}
+}
+
+// guess takes turns between the nodes where the log belongs and all the others,
+// where it may still be after a change of members.
+func (c *Client) guess(k *call) *node {
+	c.candidates = c.candidates[:0]
+	for id, n := range c.nodes {
+		if !n.down && (n.listed || n.running) {
+			c.candidates = append(c.candidates, placement.Node{ID: id, Host: n.host})
+		}
+	}
+	if len(c.candidates) == 0 {
+		return nil
+	}
+	likely := len(placement.Choose(k.Shard, c.candidates, max(1, c.cfg.Cluster.Replicas)))
+	i := k.guesses % (likely + 1)
+	if k.guesses++; i == likely {
+		i = rand.IntN(len(c.candidates))
+	}
+	return c.nodes[c.candidates[i].ID]
+}
+
+func (c *Client) retry(k *call, why string) {
+	c.retries.Inc()
+	k.tries++
+	k.why = why
+	if k.tries <= 2 { // a redirect or a dead node: the next try is likely to work
+		c.dispatch(k)
+		return
+	}
+	wait := min(time.Millisecond<<min(k.tries-2, 8), 100*time.Millisecond)
+	if k.tries > 50 {
+		wait *= 4
+	}
+	time.AfterFunc(wait/2+rand.N(wait), func() { c.start(k) })
+}
+
+func (c *Client) onReply(n *node, p *protocol.Reply) {
+	k := n.pending[p.ID]
+	if k == nil {
+		return
+	}
+	delete(n.pending, p.ID)
+	k.at = nil
+	switch p.Status {
+	case protocol.StatusBusy:
+		c.retry(k, string(p.Payload))
+	case protocol.StatusElsewhere, protocol.StatusUnknown:
+		k.resent = k.resent || p.Status == protocol.StatusUnknown
+		c.redirect(k, n, p.Payload)
+	default:
+		if c.sequencers[k.Shard] != n && p.Status != protocol.StatusRefused {
+			c.sequencers[k.Shard] = n
+		}
+		k.reply = *p
+		k.reply.Payload = slices.Clone(p.Payload)
+		if k.done != nil {
+			close(k.done)
+		} else {
+			c.pages.put(k)
+		}
+	}
+}
+
+func (c *Client) redirect(k *call, from *node, payload []byte) {
+	if c.sequencers[k.Shard] == from {
+		delete(c.sequencers, k.Shard)
+	}
+	if hint, ok := protocol.ParseHint(payload); ok {
+		n := c.node(hint.ID)
+		if !n.listed && hint.Addr != "" {
+			n.addr = hint.Addr
+		}
+		if n.addr != "" {
+			c.sequencers[k.Shard] = n
+		}
+	}
+	c.retry(k, "no sequencer can be reached")
+}

@@ -1,0 +1,169 @@
+package logserver
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log/core"
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+const (
+	// peerService carries frames one way, after a protocol.Hint that names the sender.
+	peerService = "log.peer.1"
+	redialAfter = 100 * time.Millisecond
+	// silentRedialAfter spares a healed link from waiting out TCP's backoff.
+	silentRedialAfter = 3 * time.Second
+	peerReadTimeout   = time.Minute
+)
+
+// link is the connection to one peer. Frames that it cannot deliver are lost,
+// which the protocol allows for.
+type link struct {
+	id  placement.NodeID
+	out *outbox
+
+	mu          sync.Mutex
+	addr        string
+	hangUp      func() // nil while there is no connection
+	silentSince time.Time
+}
+
+// sendToPeer is called by the node, so s.mu is held.
+func (s *Server) sendToPeer(to core.Destination, frame []byte) {
+	if to.Addr == "" {
+		return
+	}
+	l := s.links[to.ID]
+	if l == nil {
+		l = &link{id: to.ID, addr: to.Addr, out: newOutbox()}
+		s.links[to.ID] = l
+		ctx := s.running
+		s.linksWG.Go(func() { s.runLink(ctx, l) })
+	}
+	l.update(to)
+	l.out.put(frame)
+}
+
+func (l *link) update(to core.Destination) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !to.Silent {
+		l.silentSince = time.Time{}
+	} else if l.silentSince.IsZero() {
+		l.silentSince = time.Now()
+	}
+	if l.hangUp != nil && (to.Addr != l.addr || to.Silent && time.Since(l.silentSince) > silentRedialAfter) {
+		l.hangUp()
+	}
+	l.addr = to.Addr
+}
+
+func (s *Server) runLink(ctx context.Context, l *link) {
+	for refused := false; ctx.Err() == nil; {
+		l.mu.Lock()
+		addr := l.addr
+		l.mu.Unlock()
+		start := time.Now()
+		conn, err := rpc.Dial(ctx, s.cfg.RPC, addr, peerService)
+		if err == nil {
+			s.feedLink(ctx, l, conn)
+			sleep(ctx, redialAfter-time.Since(start))
+			continue
+		}
+		if errors.Is(err, rpc.ErrRefused) && !refused {
+			refused = true
+			s.logger.Error("a log peer is not of this cluster", "addr", addr, "error", err)
+		}
+		s.with(func(n *core.Node) { n.Unreachable(l.id) })
+		sleep(ctx, redialAfter)
+		_, _ = l.out.pass(nil)
+		l.out.wait(ctx)
+	}
+}
+
+func (s *Server) feedLink(ctx context.Context, l *link, conn *rpc.Conn) {
+	ctx, hangUp := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { conn.Close() })
+	l.setHangUp(hangUp)
+	defer l.setHangUp(nil)
+	defer hangUp()
+	s.linksWG.Go(func() { // nothing comes this way but the news that the peer has died
+		_, _ = conn.Recv()
+		hangUp()
+	})
+	var self protocol.Hint
+	s.with(func(n *core.Node) { self = n.Self() })
+	send := func(frames [][]byte) (err error) {
+		for i := 0; i < len(frames) && err == nil; i++ {
+			err = conn.Send(frames[i])
+		}
+		return err
+	}
+	for err := conn.Send(self.Append(nil)); err == nil; {
+		if _, err = l.out.pass(send); !l.out.wait(ctx) {
+			return
+		}
+	}
+}
+
+func (l *link) setHangUp(hangUp func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.hangUp, l.silentSince = hangUp, time.Time{}
+}
+
+func (s *Server) servePeer(_ context.Context, conn *rpc.Conn) {
+	in := receiver{conn: conn, timeout: peerReadTimeout}
+	frame, ok := in.next()
+	if !ok {
+		return
+	}
+	from, ok := protocol.ParseHint(frame)
+	if !ok {
+		return
+	}
+	s.with(func(n *core.Node) { n.Introduce(from) })
+	s.serveFrames(&in, func(n *core.Node, frame []byte) error { return n.Receive(from.ID, frame) })
+}
+
+func (s *Server) serveFrames(in *receiver, handle func(*core.Node, []byte) error) {
+	for {
+		frame, ok := in.next()
+		if !ok {
+			return
+		}
+		var err error
+		if s.with(func(n *core.Node) { err = handle(n, frame) }); err != nil {
+			s.logger.Warn("closing a connection that sent a bad frame", "from", in.conn.RemoteAddr(), "error", err)
+			return
+		}
+	}
+}
+
+// receiver reads frames into one buffer, and gives up on a silent connection.
+type receiver struct {
+	conn      *rpc.Conn
+	timeout   time.Duration
+	renewedAt time.Time
+	buf       []byte
+}
+
+// maxKeptFrameBytes keeps hundreds of connections from each pinning their largest frame.
+const maxKeptFrameBytes = 256 << 10
+
+func (r *receiver) next() ([]byte, bool) {
+	if time.Since(r.renewedAt) > r.timeout/2 {
+		r.renewedAt = time.Now()
+		_ = r.conn.SetReadDeadline(r.renewedAt.Add(r.timeout)) // a closed connection fails below
+	}
+	frame, err := r.conn.RecvInto(r.buf)
+	if cap(frame) <= maxKeptFrameBytes {
+		r.buf = frame
+	}
+	return frame, err == nil
+}

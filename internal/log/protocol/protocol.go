@@ -1,0 +1,155 @@
+// Package protocol is what clients and log nodes say to each other. A frame
+// holds any number of requests, or of replies, one after another.
+package protocol
+
+import (
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// Service names this protocol, and its version, in the handshake.
+const Service = "log.client.1"
+
+// Op is what a request asks for.
+type Op uint8
+
+// The operations. All but the last two are those of log.Log.
+const (
+	OpAppend Op = iota + 1
+	OpCommitted
+	OpInspect
+	OpRead
+	OpTrim
+	// OpFollow is a read that waits until there is something above Position.
+	// A reader asks again after each page, which is its flow control.
+	OpFollow
+	// OpCancel withdraws the OpFollow with the same ID. It has no reply.
+	OpCancel
+	OpPing
+)
+
+// Request is one call.
+type Request struct {
+	ID       uint64
+	Op       Op
+	Shard    order.Shard
+	Position order.Position
+	MaxBytes uint32
+	Payload  []byte
+}
+
+// Append encodes the request.
+func (q *Request) Append(dst []byte) []byte {
+	dst = append(wire.AppendUvarint(dst, q.ID), byte(q.Op))
+	dst = wire.AppendUvarint(dst, q.Shard)
+	dst = wire.AppendUvarint(dst, q.Position)
+	dst = wire.AppendUvarint(dst, q.MaxBytes)
+	return wire.AppendBytes(dst, q.Payload)
+}
+
+// ParseRequests appends a frame's requests to dst. They alias the frame.
+func ParseRequests(dst []Request, frame []byte) ([]Request, error) {
+	r := wire.NewReader(frame)
+	for r.Len() > 0 {
+		q := Request{
+			ID: r.Uvarint(), Op: Op(r.Byte()), Shard: order.Shard(r.Uvarint32()),
+			Position: order.Position(r.Uvarint()), MaxBytes: r.Uvarint32(), Payload: r.Bytes(),
+		}
+		if q.Op < OpAppend || q.Op > OpPing {
+			r.Fail()
+		}
+		dst = append(dst, q)
+	}
+	return dst, r.Err()
+}
+
+// Status says how a request ended.
+type Status uint8
+
+// The statuses. Only after StatusOK and StatusUnknown can the log have changed.
+const (
+	StatusOK Status = iota + 1
+	// StatusElsewhere means that this node is not the sequencer. The payload is a Hint or empty.
+	StatusElsewhere
+	// StatusBusy means "ask me again soon". The payload says why.
+	StatusBusy
+	// StatusUnknown means that the sequencer lost its place with the record in flight.
+	StatusUnknown
+	// StatusGap means that the log is trimmed through Position.
+	StatusGap
+	// StatusRefused means that the request can never succeed. The payload says why.
+	StatusRefused
+)
+
+// Reply answers the request with the same ID.
+type Reply struct {
+	ID       uint64
+	Status   Status
+	Position order.Position
+	Time     order.Time
+	// Payload is a verdict, an answer, a page's entries, or what Status says.
+	Payload []byte
+}
+
+// Append encodes the reply.
+func (p *Reply) Append(dst []byte) []byte {
+	dst = append(wire.AppendUvarint(dst, p.ID), byte(p.Status))
+	dst = wire.AppendUvarint(dst, p.Position)
+	dst = wire.AppendVarint(dst, p.Time)
+	return wire.AppendBytes(dst, p.Payload)
+}
+
+// ParseReplies appends a frame's replies to dst. They alias the frame.
+func ParseReplies(dst []Reply, frame []byte) ([]Reply, error) {
+	r := wire.NewReader(frame)
+	for r.Len() > 0 {
+		p := Reply{
+			ID: r.Uvarint(), Status: Status(r.Byte()), Position: order.Position(r.Uvarint()),
+			Time: order.Time(r.Varint()), Payload: r.Bytes(),
+		}
+		if p.Status < StatusOK || p.Status > StatusRefused {
+			r.Fail()
+		}
+		dst = append(dst, p)
+	}
+	return dst, r.Err()
+}
+
+// AppendEntry adds an entry to a page's payload.
+func AppendEntry(dst []byte, e order.Entry) []byte {
+	dst = wire.AppendUvarint(dst, e.Position)
+	dst = wire.AppendUint64(dst, uint64(e.Time))
+	return wire.AppendBytes(wire.AppendBytes(dst, e.Record), e.Verdict)
+}
+
+// ParseEntries decodes a page's payload. The entries alias it.
+func ParseEntries(payload []byte) ([]order.Entry, error) {
+	var entries []order.Entry
+	r := wire.NewReader(payload)
+	for r.Len() > 0 {
+		entries = append(entries, order.Entry{
+			Position: order.Position(r.Uvarint()), Time: order.Time(r.Uint64()), Record: r.Bytes(), Verdict: r.Bytes(),
+		})
+	}
+	return entries, r.Err()
+}
+
+// Hint names a node and where to reach it. It lets a client find a node that
+// joined after the list that the client has.
+type Hint struct {
+	ID   placement.NodeID
+	Addr string
+}
+
+// Append encodes the hint.
+func (h Hint) Append(dst []byte) []byte {
+	return append(wire.AppendUint64(dst, uint64(h.ID)), h.Addr...)
+}
+
+// ParseHint decodes a hint, if there is one.
+func ParseHint(b []byte) (Hint, bool) {
+	r := wire.NewReader(b)
+	h := Hint{ID: placement.NodeID(r.Uint64()), Addr: string(r.Rest())}
+	return h, r.Err() == nil && h.ID != 0
+}

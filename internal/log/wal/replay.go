@@ -1,0 +1,170 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// Replayer is told what a disk holds, in the order in which it was written.
+type Replayer interface {
+	// Record must not keep body.
+	Record(shard order.Shard, ref Ref, body []byte) error
+	// Lost says that a durable record of the shard is unreadable.
+	Lost(shard order.Shard)
+	// LostAny says that durable records are unreadable, and not whose they were.
+	LostAny()
+}
+
+// ErrNotEmpty means that a folder already holds a log.
+var ErrNotEmpty = errors.New("folder already holds a log")
+
+// Open replays the folder and returns a log that continues in a new segment.
+// It leaves what it read unchanged, so damage is evidence at every start.
+func Open(dir disk.Dir, segmentBytes int64, to Replayer) (*Log, error) {
+	segments, err := listSegments(dir)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{dir: dir, segmentBytes: segmentBytes, writer: &writer{dir: dir}}
+	p := replay{to: to}
+	for _, segment := range segments {
+		file, err := p.load(dir, segment)
+		if err != nil {
+			return nil, fmt.Errorf("read %s: %w", segment.fileName(), err)
+		}
+		if err := p.segment(file, segment); err != nil {
+			return nil, fmt.Errorf("replay %s: %w", segment.fileName(), err)
+		}
+		extent := Extent{Segment: segment}
+		if p.end.segment == segment {
+			extent.Bytes = p.end.offset
+		}
+		l.segments = append(l.segments, extent)
+	}
+	// Only the newest file can be without a batch after a crash, so that one
+	// is written over. Any other has been emptied by something else.
+	for n := len(l.segments); n > 0 && l.segments[n-1].Segment > p.end.segment; n-- {
+		if err := dir.Remove(l.segments[n-1].Segment.fileName()); err != nil {
+			return nil, err
+		}
+		l.segments = l.segments[:n-1]
+	}
+	l.openBatch(place{segment: p.end.segment + 1, previous: p.end.offset}, 1)
+	return l, fatal(dir.Sync())
+}
+
+// Create starts a log in a folder that has none.
+func Create(dir disk.Dir, segmentBytes int64) (*Log, error) {
+	if segments, err := listSegments(dir); err != nil {
+		return nil, err
+	} else if len(segments) > 0 {
+		return nil, ErrNotEmpty
+	}
+	return Open(dir, segmentBytes, nil)
+}
+
+func listSegments(dir disk.Dir) ([]Segment, error) {
+	names, err := dir.List()
+	var segments []Segment
+	for _, name := range names {
+		if s, ok := parseFileName(name); ok {
+			segments = append(segments, s)
+		}
+	}
+	return segments, err
+}
+
+type replay struct {
+	to      Replayer
+	end     place // of the last batch that counts
+	buf     []byte
+	records []record
+}
+
+// load reads a file and syncs it: after a mere process crash it may hold
+// writes that look durable and are not.
+func (p *replay) load(dir disk.Dir, segment Segment) ([]byte, error) {
+	f, err := dir.Open(segment.fileName())
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	if int64(cap(p.buf)) < size {
+		p.buf = make([]byte, size)
+	}
+	if _, err := f.ReadAt(p.buf[:size], 0); err != nil {
+		return nil, err
+	}
+	return p.buf[:size], fatal(f.Sync())
+}
+
+// segment replays one file. Batches are written one after another, each only
+// once the last is durable, so a bad batch is damaged if any header follows
+// it, and otherwise torn.
+func (p *replay) segment(file []byte, segment Segment) error {
+	for offset := int64(0); ; {
+		h, ok := findBatchHeader(file, segment, offset)
+		if !ok {
+			return nil
+		}
+		follows := p.end.segment == 0 || p.end.segment == segment ||
+			p.end.segment == segment-1 && p.end.offset == h.previous
+		if h.offset != offset || !follows {
+			p.to.LostAny()
+			p.end = h.place
+		}
+		if h.bodyBytes == 0 {
+			return nil
+		}
+		start := h.offset + batchHeaderBytes
+		offset = start + h.bodyBytes
+		framed, intact := p.split(file[start:min(offset, int64(len(file)))])
+		if !intact || offset > int64(len(file)) {
+			if _, synced := findBatchHeader(file, segment, offset); !synced {
+				return nil
+			}
+		}
+		if err := p.deliver(segment, start); err != nil {
+			return err
+		}
+		if !framed {
+			p.to.LostAny()
+		}
+		p.end = place{segment: segment, offset: offset}
+	}
+}
+
+// split finds a batch's records, and reports whether it found all of them and
+// whether all are intact.
+func (p *replay) split(body []byte) (framed, intact bool) {
+	p.records, intact = p.records[:0], true
+	for len(body) > 0 {
+		rec, ok := parseRecord(body)
+		if !ok {
+			return false, false
+		}
+		p.records, intact = append(p.records, rec), intact && rec.intact
+		body = body[recordHeaderBytes+len(rec.body):]
+	}
+	return true, intact
+}
+
+func (p *replay) deliver(segment Segment, offset int64) error {
+	for _, rec := range p.records {
+		ref := Ref{segment, offset, recordHeaderBytes + len(rec.body)}
+		offset += int64(ref.Bytes)
+		if !rec.intact {
+			p.to.Lost(rec.shard)
+		} else if err := p.to.Record(rec.shard, ref, rec.body); err != nil {
+			return fmt.Errorf("log %d at offset %d: %w", rec.shard, ref.Offset, err)
+		}
+	}
+	return nil
+}
