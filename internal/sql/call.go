@@ -63,6 +63,8 @@ func (t *translator) scalar(name string, args []*Expr) *Expr {
 		return t.dateBin(name, args, timescaleOrigin)
 	case name == "date" && n == 1:
 		return t.converted(args[0], name, tTime)
+	case name == "to_char" && n == 2:
+		return t.toChar(args[0], args[1])
 	case name == "timezone" && n == 2:
 		return t.inZone(args[0], args[1])
 	case name == "floor" && n == 1:

@@ -125,6 +125,7 @@ func TestOverEvents(t *testing.T) {
 	gives("time", `"2027-01-04T09:04:59.999999999Z"`)
 	gives("time AT TIME ZONE 'UTC' - now()", `"00:04:59.999999999"`)
 	gives("floor(extract(epoch FROM time) / 300) * 300", "1799053200")
+	gives(`to_char(time, 'Dy YYYY-MM-DD"T"HH24:MI:SS.MS')`, `"Mon 2027-01-04T09:04:59.999"`)
 	gives("time_bucket('300.000s', time)", `"2027-01-04T09:00:00Z"`)
 
 	gives(`http.status + "http.status" + e.http.status + HTTP.Status`, "1616")

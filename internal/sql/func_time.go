@@ -3,7 +3,10 @@ package sql
 import (
 	"math"
 	"math/big"
+	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/lanternwatch/shardlog/internal/value"
 )
@@ -200,6 +203,44 @@ func (b *builder) inZone(zone, t *Expr) *Expr {
 		b.fail("the time zone %s is not supported: all times are in UTC", abbreviate(zone.String()))
 	}
 	return b.only(t, tTime, "AT TIME ZONE")
+}
+
+// timeCodes pairs to_char's codes with Go's layouts. A code comes before any that it starts with.
+var timeCodes = [][2]string{{"YYYY", "2006"}, {"YY", "06"}, {"MM", "01"}, {"Mon", "Jan"}, {"DDD", "002"}, {"DD", "02"}, {"Dy", "Mon"},
+	{"HH24", "15"}, {"HH12", "03"}, {"HH", "03"}, {"MI", "04"}, {"SS", "05"}, {"MS", ".000"}, {"US", ".000000"}, {"AM", "PM"}, {"PM", "PM"}}
+
+// toChar formats a time. It refuses letters that it has no code for, which
+// PostgreSQL might give a meaning.
+func (b *builder) toChar(t, format *Expr) *Expr {
+	if !format.isText() || len(format.Value.Str()) > maxLiteralBytes {
+		b.fail("to_char needs a short constant format")
+	}
+	type piece struct{ text, layout string }
+	var pieces []piece
+	for rest := format.Value.Str(); rest != ""; {
+		i := slices.IndexFunc(timeCodes, func(code [2]string) bool { return strings.HasPrefix(rest, code[0]) })
+		var next piece
+		switch {
+		case i >= 0 && !strings.HasPrefix(rest, "SSSS"):
+			next.layout, rest = timeCodes[i][1], rest[len(timeCodes[i][0]):]
+		case rest[0] == '"':
+			next.text, rest, _ = strings.Cut(rest[1:], `"`)
+		case rest[0] < unicode.MaxASCII && unicode.IsLetter(rune(rest[0])):
+			b.fail("to_char does not support the code at %q; put plain text in double quotes", abbreviate(rest))
+		default:
+			next.text, rest = rest[:1], rest[1:]
+		}
+		pieces = append(pieces, next)
+	}
+	eval := func(t, _, _ value.Value) value.Value {
+		var out strings.Builder
+		for _, p := range pieces {
+			out.WriteString(p.text)
+			out.WriteString(strings.TrimPrefix(goTime(t).Format(p.layout), "."))
+		}
+		return value.String(out.String())
+	}
+	return b.call("to_char", &function{params: takes(tTime, tString), result: tString, eval: eval}, t, format)
 }
 
 // clampedTime stands for a time too early or too late for int64. It compares

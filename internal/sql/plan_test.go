@@ -196,6 +196,7 @@ func TestRefusals(t *testing.T) {
 		`SELECT a LIKE 'a\' FROM d`:                      "escape",
 		`SELECT a COLLATE "de_DE" FROM d`:                "collation",
 		"SELECT a ->> 'b' FROM d":                        "dotted",
+		"SELECT to_char(time, 'Month') FROM d":           "code",
 		"SELECT a::json FROM d":                          "json",
 
 		"SELECT a ~ '" + strings.Repeat("a{1000}", 100) + "' FROM d": "too large",
