@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -127,7 +126,7 @@ func (d *driver) finalReads(ctx context.Context) (final []keptRead) {
 
 func (d *driver) checkRows(ctx context.Context, reads []keptRead) {
 	var checkers errgroup.Group
-	checkers.SetLimit(runtime.GOMAXPROCS(0))
+	checkers.SetLimit(cap(d.encoders))
 	for _, k := range reads {
 		checkers.Go(func() error {
 			err := k.tenant.ledger.CheckRows(ctx, k.read)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,8 +68,7 @@ type driver struct {
 	start, end time.Time // of warm-up and run together
 	historyEnd time.Time
 	running    sync.WaitGroup // the schedules, and the requests that they began
-	encoders   sync.Pool
-	bodies     sync.Pool
+	encoders   chan *encoder
 
 	mu     sync.Mutex
 	result *report.Result
@@ -80,8 +80,14 @@ type driver struct {
 func Run(ctx context.Context, c *cluster.Cluster, cfg Config) (*report.Result, error) {
 	d := &driver{Config: cfg, client: cluster.NewClient(c), result: report.NewResult(cfg.Plan), sample: newSample(cfg.SamplePerKind)}
 	defer d.client.Close()
-	d.encoders.New = func() any { return new(workload.Encoder) }
-	d.bodies.New = func() any { return new([]byte) }
+	// Encoding keeps a thread for milliseconds. Spare threads let the kernel
+	// put replies first, so that it adds little to the waits being measured.
+	cores := runtime.GOMAXPROCS(0)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores + 2))
+	d.encoders = make(chan *encoder, cores)
+	for range cores {
+		d.encoders <- new(encoder)
+	}
 	d.chooseTenants()
 	if err := d.validate(); err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"runtime"
 	"slices"
 	"time"
 
@@ -21,6 +20,19 @@ import (
 
 func (t *tenant) batch(producer, rows int, from, to time.Time) workload.Batch {
 	return workload.Batch{Tenant: t.Tenant, Seq: t.nextSeq.Add(1), Producer: producer, Rows: rows, Start: from.UnixMilli(), End: to.UnixMilli()}
+}
+
+type encoder struct {
+	workload.Encoder
+	buf []byte
+}
+
+// encode returns a body of its own, which net/http may read even after a call has returned.
+func (d *driver) encode(b workload.Batch) []byte {
+	e := <-d.encoders
+	defer func() { d.encoders <- e }()
+	e.buf, _ = e.Encode(e.buf, &b)
+	return slices.Clone(e.buf)
 }
 
 // fill sends each tenant's history, oldest first, as fast as the cluster takes it.
@@ -45,7 +57,7 @@ func (d *driver) fill(ctx context.Context) error {
 	slices.SortFunc(jobs, func(a, b job) int { return cmp.Compare(a.batch.End, b.batch.End) })
 	d.Logf("filling in %s rows of history for %d tenants", report.Count(float64(d.result.HistoryRows)), len(d.tenants))
 	senders, sendCtx := errgroup.WithContext(ctx)
-	senders.SetLimit(8 * runtime.GOMAXPROCS(0))
+	senders.SetLimit(32 * cap(d.encoders))
 	for _, j := range jobs {
 		if sendCtx.Err() != nil {
 			break
@@ -53,7 +65,7 @@ func (d *driver) fill(ctx context.Context) error {
 		senders.Go(func() error {
 			ctx, cancel := context.WithTimeout(sendCtx, 5*time.Minute)
 			defer cancel()
-			_, _, err := d.send(ctx, j.tenant, j.batch, time.Time{})
+			_, err := d.send(ctx, j.tenant, j.batch, d.encode(j.batch), time.Time{})
 			return err
 		})
 	}
@@ -66,10 +78,12 @@ func (d *driver) fill(ctx context.Context) error {
 
 // sendLive sends a batch of the run. One that was refused is a miss even if a later try saved it.
 func (d *driver) sendLive(ctx context.Context, t *tenant, b workload.Batch, due time.Time) error {
-	reply, size, err := d.send(ctx, t, b, due.Add(patience))
+	body := d.encode(b)
+	d.record(t, report.Lag, due, nil)
+	reply, err := d.send(ctx, t, b, body, due.Add(patience))
 	d.update(func(r *report.Result) {
 		r.SentEvents += int64(b.Rows)
-		r.SentBytes += int64(size)
+		r.SentBytes += int64(len(body))
 		if err == nil {
 			r.Seconds[d.second(due)].Events += int64(b.Rows)
 		}
@@ -77,25 +91,19 @@ func (d *driver) sendLive(ctx context.Context, t *tenant, b workload.Batch, due 
 	return cmp.Or(reply.Refusal, err)
 }
 
-// send insists on a batch, records its outcome, and returns the size of its body.
-func (d *driver) send(ctx context.Context, t *tenant, b workload.Batch, giveUp time.Time) (cluster.Reply, int, error) {
-	encoder, body := d.encoders.Get().(*workload.Encoder), d.bodies.Get().(*[]byte)
-	*body, _ = encoder.Encode(*body, &b)
-	d.encoders.Put(encoder)
-	w, size := oracle.Write{Batch: b, Sent: time.Now()}, len(*body)
+// send insists on a batch, and records its outcome.
+func (d *driver) send(ctx context.Context, t *tenant, b workload.Batch, body []byte, giveUp time.Time) (cluster.Reply, error) {
+	w := oracle.Write{Batch: b, Sent: time.Now()}
 	reply, err := d.client.Insist(ctx, &cluster.Request{
 		Method: http.MethodPost, Path: datasetPath + "/events", Token: t.token, Key: newKey(),
-		Type: "application/x-ndjson", Encoding: "zstd", Body: *body,
+		Type: "application/x-ndjson", Encoding: "zstd", Body: body,
 	}, giveUp)
 	w.Acked, w.Outcome = time.Now(), outcome(reply)
 	if err == nil && (json.Unmarshal(reply.Body, &w.Receipt) != nil || w.Receipt.Events != b.Rows) {
 		d.wrong(fmt.Errorf("%s: a batch of %d events got the receipt %.200s", t.Name, b.Rows, reply.Body))
 	}
 	t.ledger.AddWrite(w)
-	if err == nil && !reply.Unsure && reply.Refusal == nil {
-		d.bodies.Put(body) // after any other end, net/http may still be reading it
-	}
-	return reply, size, err
+	return reply, err
 }
 
 func newKey() string { return uuid.Must(uuid.NewV7()).String() }

@@ -43,7 +43,6 @@ func (d *driver) begin(t *tenant, slots chan struct{}, class report.Class, due t
 	select {
 	case slots <- struct{}{}:
 		d.running.Go(func() {
-			d.record(t, report.Lag, due, nil)
 			d.record(t, class, due, request())
 			<-slots
 		})
@@ -146,6 +145,7 @@ func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, 
 		q = q.Approximate()
 	}
 	d.begin(t, t.queries, class, due, func() error {
+		d.record(t, report.Lag, due, nil)
 		ctx, cancel := context.WithTimeout(ctx, patience+time.Second)
 		defer cancel()
 		read, err := d.ask(ctx, t, q)

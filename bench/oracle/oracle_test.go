@@ -170,3 +170,17 @@ func TestPositions(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkExpect(b *testing.B) {
+	l := history()
+	for _, q := range append(tenant.Audit(), workload.Total()) {
+		b.Run(q.Kind, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := l.expect(b.Context(), read(q, 10)); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(l.writes)*l.writes[0].Batch.Rows), "ns/event")
+		})
+	}
+}

@@ -22,7 +22,7 @@ const (
 	HugeFirstTime // over more than a billion rows, which no limit covers
 	Ack
 	Erasure
-	Lag // not a request: how late the generator began each one
+	Lag // not a request: how long after it was due the generator had each one ready
 	classes
 )
 

@@ -91,7 +91,8 @@ func (c *sequenceCoder) split(matches []match, lastDist uint32) uint32 {
 		extra := uint64(value &^ (1 << of))
 		extra = extra<<mlBits | uint64(m.length-MinMatch-mls.base[ml])
 		extra = extra<<llBits | uint64(m.literals-lls.base[ll])
-		seqs[i] = sequence{extra, llBits + mlBits + of, ll, of, ml}
+		s := &seqs[i]
+		s.extra, s.width, s.ll, s.offset, s.length = extra, llBits+mlBits+of, ll, of, ml
 		c.ll.count[ll]++
 		c.offset.count[of]++
 		c.length.count[ml]++
