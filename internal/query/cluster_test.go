@@ -191,8 +191,9 @@ func (c *cluster) compact(s order.Shard) (replaced []string, err error) {
 	}
 	if len(kept) > 0 {
 		data, upload, err := encode(kept)
-		upload.Blob, upload.Level = c.writer.NewBlob(0), 1
-		if err = errors.Join(err, c.blobs.Put(ctx, upload.Blob.Name(s), data)); err != nil {
+		id, naming := c.writer.NewBlob(ctx, s, 0)
+		upload.Blob, upload.Level = id, 1
+		if err = errors.Join(err, naming, c.blobs.Put(ctx, upload.Blob.Name(s), data)); err != nil {
 			return nil, err
 		}
 		record.Outputs = []shard.Upload{upload}

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -52,6 +53,7 @@ func (e *errand) gather(ctx context.Context, op leaf.Op, shards []order.Shard) (
 		Ask: func(ctx context.Context, try fanout.Try) (p piece, failed []order.Shard, err error) {
 			req := e.req
 			req.Op, req.Shards, req.Relay, req.Patience = op, try.Shards, try.Relay, try.Patience
+			req.Finish = op == leaf.Scan && len(try.Shards) == len(shards) && shards[0] == e.node.layout.Home(req.Dataset) && !e.req.Relay
 			err = guard.Run(func() error {
 				if try.Node.Name == e.node.name {
 					p.Reply, err = e.serve(ctx, &req)
@@ -120,6 +122,18 @@ func (e *errand) mergePartial(total *leaf.Reply, p piece) error {
 	}
 	_ = e.memory.Grow(-int64(len(p.encoded))) // Shrinking cannot fail.
 	return total.Partial.MergeBytes(p.encoded)
+}
+
+// finish turns the partial result for all of the query's shards into its result.
+// The caller holds a processor.
+func (e *errand) finish(ctx context.Context, reply *leaf.Reply) (err error) {
+	if reply.Partial == nil {
+		reply.Partial = engine.NewPartial(e.plan, e.memory)
+	}
+	shape := engine.Shape{MaxRows: MaxRows, Fields: slices.Sorted(maps.Keys(reply.Contents.Fields))}
+	reply.Result, err = reply.Partial.Finish(ctx, shape)
+	reply.Partial, reply.Contents.Fields = nil, nil
+	return err
 }
 
 // checkCover is the last guard against a shard counted twice or not at all.

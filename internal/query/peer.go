@@ -86,6 +86,16 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	slot := e.cpu.Slot()
+	if err := slot.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer slot.Release()
+	if req.Finish && reply.IsWhole() {
+		if err := e.finish(ctx, reply); err != nil {
+			return nil, err
+		}
+	}
 	encoded, err := reply.Append(nil, plan)
 	if len(encoded) > rpc.MaxMessageBytes {
 		return nil, budget.ErrTooLarge

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/guard"
@@ -130,18 +128,17 @@ func (n *Node) plan(tenant TenantID, text string, now int64, params []value.Valu
 
 // answer finishes the query from the reply for all of its shards.
 func (e *errand) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error) {
-	slot := e.cpu.Slot()
-	if err := slot.Acquire(ctx); err != nil {
-		return nil, err
+	if reply.Result == nil {
+		slot := e.cpu.Slot()
+		if err := slot.Acquire(ctx); err != nil {
+			return nil, err
+		}
+		defer slot.Release()
+		if err := e.finish(ctx, reply); err != nil {
+			return nil, err
+		}
 	}
-	defer slot.Release()
-	if reply.Partial == nil {
-		reply.Partial = engine.NewPartial(e.plan, e.memory)
-	}
-	result, err := reply.Partial.Finish(ctx, engine.Shape{MaxRows: MaxRows, Fields: slices.Sorted(maps.Keys(reply.Contents.Fields))})
-	if err != nil {
-		return nil, err
-	}
+	result := reply.Result
 	a := &Answer{
 		Rows: result.Rows, Warnings: result.Warnings,
 		Positions: make(map[order.Shard]order.Position, len(reply.Read)), Expired: map[order.Shard]Expiry{},

@@ -68,6 +68,28 @@ func TestAnswersListEveryShardAndWarnOfUnknownFields(t *testing.T) {
 	}
 }
 
+func TestAnAnswerIsTheSameFromTheNodeThatHasTheShardAndFromAnother(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.send(events(100, 1000))
+	for _, text := range []string{
+		"SELECT k, count(DISTINCT v), sum(v * 90000000000000000), avg(v / 3), max(nope), min(lower(v)) FROM d GROUP BY k",
+		"SELECT * FROM d ORDER BY v LIMIT 3",
+		"SELECT * FROM d WHERE false",
+		"SELECT now() - time, k > 1 FROM d WHERE v < 0",
+	} {
+		var answers []string
+		for _, n := range c.nodes {
+			a, err := n.Query(t.Context(), tenant, Request{SQL: text})
+			c.must(err)
+			a.Now, a.Stats, a.Positions = time.Unix(0, 0), Stats{}, nil
+			answers = append(answers, string(a.AppendJSON(nil)))
+		}
+		if answers[0] != answers[1] {
+			t.Errorf("%s:\n%s\n%s", text, answers[0], answers[1])
+		}
+	}
+}
+
 func TestTenantsWithTheSameNamesShareNothing(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.send(events(40_000, 0))

@@ -32,6 +32,11 @@ func (e *errand) readAll(ctx context.Context) (*leaf.Reply, error) {
 		if err != nil {
 			return nil, err
 		}
+		for _, p := range got.Replies {
+			if p.Result != nil { // One node had every shard, by the home's word.
+				return p.Reply, checkCover(p.Reply, layout.ReadSet(id, p.Home.Span))
+			}
+		}
 		asked := span
 		if span, err = e.trueSpan(got); err != nil {
 			return nil, err

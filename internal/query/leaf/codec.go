@@ -2,8 +2,10 @@ package leaf
 
 import (
 	"errors"
+	"math"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -25,10 +27,8 @@ func (q *Request) Append(dst []byte) []byte {
 	dst = wire.AppendVarint(dst, q.Now)
 	dst = wire.AppendVarint(dst, q.MemoryBytes)
 	dst = wire.AppendBool(dst, q.NoResultCache)
-	for _, v := range q.Params {
-		dst = value.AppendBinary(dst, v)
-	}
-	return dst
+	dst = wire.AppendBool(dst, q.Finish)
+	return appendValues(dst, q.Params)
 }
 
 // DecodeRequest reads what Request.Append wrote.
@@ -45,16 +45,11 @@ func DecodeRequest(b []byte) (*Request, error) {
 		Now:           r.Varint(),
 		MemoryBytes:   r.Varint(),
 		NoResultCache: r.Bool(),
+		Finish:        r.Bool(),
+		Params:        readValues(r),
 	}
 	if q.Op > Scan {
 		r.Fail()
-	}
-	for rest := r.Rest(); len(rest) > 0; {
-		v, after, err := value.Decode(rest)
-		if err != nil {
-			return nil, err
-		}
-		q.Params, rest = append(q.Params, v), after
 	}
 	return q, r.Done()
 }
@@ -89,6 +84,9 @@ func (p *Reply) Append(dst []byte, plan *sql.Plan) ([]byte, error) {
 	dst = wire.AppendUvarint(dst, len(p.Known))
 	for _, known := range p.Known {
 		dst = wire.AppendBool(dst, known)
+	}
+	if dst = wire.AppendBool(dst, p.Result != nil); p.Result != nil {
+		return appendResult(dst, p.Result), nil
 	}
 	if dst = wire.AppendBool(dst, p.Partial != nil); p.Partial != nil {
 		return p.Partial.Append(dst)
@@ -125,10 +123,69 @@ func DecodeReply(b []byte, plan *sql.Plan) (p *Reply, partial []byte, err error)
 	for range r.Count(1) {
 		p.Known = append(p.Known, r.Bool())
 	}
-	if r.Bool() {
+	if finished := r.Bool(); finished {
+		p.Result = readResult(r)
+	} else if r.Bool() {
 		partial = r.Rest()
 	}
 	return p, partial, r.Done()
+}
+
+func appendResult(dst []byte, result *engine.Result) []byte {
+	dst = wire.AppendUvarint(dst, len(result.Columns))
+	for _, c := range result.Columns {
+		dst = append(wire.AppendString(dst, c.Name), byte(c.Type))
+	}
+	dst = wire.AppendUvarint(dst, len(result.Warnings))
+	for _, w := range result.Warnings {
+		dst = wire.AppendString(dst, w)
+	}
+	dst = wire.AppendUvarint(dst, len(result.Rows))
+	for _, row := range result.Rows {
+		dst = appendValues(dst, row)
+	}
+	return dst
+}
+
+func readResult(r *wire.Reader) *engine.Result {
+	result := &engine.Result{}
+	for range r.Count(2) {
+		result.Columns = append(result.Columns, engine.ResultColumn{Name: r.Text(), Type: value.Type(r.Byte())})
+	}
+	for range r.Count(1) {
+		result.Warnings = append(result.Warnings, r.Text())
+	}
+	rows, width := r.Uvarint(), len(result.Columns)
+	values := readValues(r)
+	if rows > math.MaxInt32 || int(rows)*width != len(values) {
+		r.Fail()
+		return nil
+	}
+	result.Rows = make([][]value.Value, rows)
+	for i := range result.Rows {
+		result.Rows[i] = values[i*width : (i+1)*width : (i+1)*width]
+	}
+	return result
+}
+
+func appendValues(dst []byte, values []value.Value) []byte {
+	for _, v := range values {
+		dst = value.AppendBinary(dst, v)
+	}
+	return dst
+}
+
+// readValues reads to the end.
+func readValues(r *wire.Reader) (values []value.Value) {
+	for rest := r.Rest(); len(rest) > 0; {
+		v, after, err := value.Decode(rest)
+		if err != nil {
+			r.Fail()
+			break
+		}
+		values, rest = append(values, v), after
+	}
+	return values
 }
 
 // fingerprint lets a node refuse a partial result that means something else.

@@ -40,6 +40,9 @@ type Request struct {
 	// MemoryBytes is the query's limit on each node, or zero for the default.
 	MemoryBytes   int64
 	NoResultCache bool
+	// Finish says that Shards are thought to be all of the dataset's. If so, the
+	// node should send the result, which may be far smaller than the partial one.
+	Finish bool
 }
 
 // Reply covers the shards in Read, each from one snapshot, and holds nothing of
@@ -56,9 +59,17 @@ type Reply struct {
 
 	// Partial is nil if no block had anything to add.
 	Partial *engine.Partial
+	// Result takes the place of Partial in a reply that IsWhole.
+	Result *engine.Result
 	// Known says, for each of the plan's Named fields, whether a shard has it.
 	Known []bool
 	Stats scan.Stats
+}
+
+// IsWhole reports whether a reply, to a request for the first shards of the
+// dataset's read set, covers all of that set.
+func (r *Reply) IsWhole() bool {
+	return r.Home != nil && r.Home.Exists && len(r.Failed) == 0 && len(r.Read) == int(r.Home.Span)
 }
 
 // Reading says where a shard was read.
@@ -99,7 +110,7 @@ func (h *Home) Later(other *Home) *Home {
 	return h
 }
 
-// Absorb takes in a reply for other shards, all but its Partial and its Failed.
+// Absorb takes in a reply for other shards, all but its results and its Failed.
 func (r *Reply) Absorb(other *Reply) {
 	r.Read = append(r.Read, other.Read...)
 	r.Home = r.Home.Later(other.Home)

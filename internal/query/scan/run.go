@@ -16,7 +16,8 @@ import (
 const (
 	// rowsPerWorker is about a millisecond of scanning. Less is not worth
 	// another goroutine and another partial result to merge.
-	rowsPerWorker = 1 << 18
+	rowsPerWorker     = 1 << 18
+	largeResultFactor = 16
 	// maxFetchers bounds the blocks that one scan fetches at once.
 	maxFetchers = 32
 	// maxReadAhead bounds the bytes that one scan has fetched and not yet used.
@@ -87,6 +88,11 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 			fetchers.Go(stopping(w.fetchAll))
 		}
 		all.Go(func() { fetchers.Wait(); close(w.ready) })
+	}
+	// Merging large results, as of exact distinct counts, costs about as much as
+	// scanning did, and is done by one worker. Then more of them gain little.
+	if r.tooLargeRows.Load() > 0 {
+		work /= largeResultFactor
 	}
 	for range min(r.workers, len(tasks), 1+work/rowsPerWorker) - 1 {
 		all.Go(stopping(w.work))
