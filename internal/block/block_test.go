@@ -218,10 +218,10 @@ func TestPackHexTakesOnlyLowerCaseDigits(t *testing.T) {
 }
 
 func TestIndexFindsEveryRepeatAndNoOther(t *testing.T) {
-	for _, format := range []string{"%016x", "id %d"} {
-		rows := make([]Row, 1000)
+	for n, format := range []string{"%016x", "%016x", "id %d", "id %d"} {
+		rows := make([]Row, 1000+minTagged*(n%2))
 		for i := range rows {
-			rows[i].Fields = map[string]any{"id": fmt.Sprintf(format, i%400)}
+			rows[i].Fields = map[string]any{"id": fmt.Sprintf(format, i%400+i/1000*1000)}
 		}
 		c, err := mustBuild(t, rows, Fast).Column(1)
 		if err != nil || !c.Direct || c.Dict.Packed() != (format == "%016x") {
@@ -284,10 +284,10 @@ func reseal(data []byte) {
 	for c.uvarint(); c.at < n; {
 		at := c.at
 		var e entry
-		if e.read(&c); c.failed() || e.length > len(body) {
+		if e.read(&c); c.failed() || e.length+e.pages*pageBytes > len(body) {
 			break
 		}
-		e.checksum, body = checksum(body[:e.length]), body[e.length:]
+		e.checksum, body = checksum(body[:e.length]), body[e.length+e.pages*pageBytes:]
 		copy(data[at:c.at], e.append(nil))
 	}
 	binary.LittleEndian.PutUint32(data[4:], checksum(data[8:n]))
@@ -400,4 +400,35 @@ func TestPacking(t *testing.T) {
 	testPacking[uint16](t)
 	testPacking[uint32](t)
 	testPacking[uint64](t)
+}
+
+func TestFiltersMissNothingAndRuleOutNearlyAllElse(t *testing.T) {
+	const n = minFilterEntries + 900
+	for _, format := range []string{"%016x", "id %d", "req-%024x", "0193e1a0-0000-7000-8000-%012x"} {
+		rows := make([]Row, 2*n)
+		for i := range rows {
+			rows[i].Fields = map[string]any{"id": fmt.Sprintf(format, i%n), "next": int64(i)}
+		}
+		built := mustBuild(t, rows, Small)
+		for _, b := range []*Block{built, mustMerge(t, []MergeInput{{Block: built}}, nil, MaxRows, Small)[0]} {
+			wantRows(t, []*Block{b}, rows)
+			falseHits := 0
+			for i := range 2 * n {
+				p, ok := b.Probe(1, fmt.Sprintf(format, i))
+				absent, err := p.Absent(b.Data()[p.Offset:][:p.Length])
+				if !ok || err != nil || absent && i < n {
+					t.Fatalf("%s, %d: filter %v, absent %v, %v", format, i, ok, absent, err)
+				}
+				if !absent && i >= n {
+					falseHits++
+				}
+				if _, err := p.Absent(b.Data()[p.Offset-p.Length:][:p.Length]); !errors.Is(err, ErrDamaged) {
+					t.Fatalf("took another page: %v", err)
+				}
+			}
+			if t.Logf("%s: %d false hits of %d", format, falseHits, n); falseHits > n/50 {
+				t.Fail()
+			}
+		}
+	}
 }

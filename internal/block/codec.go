@@ -54,7 +54,7 @@ func (o *output) extend(n int) []byte {
 }
 
 // endColumn enters the column whose bytes began at start.
-func (o *output) endColumn(start int, column entry) {
+func (o *output) endColumn(start int, column *entry) {
 	if short := column.minLength() - (len(o.body) - start); short > 0 {
 		clear(o.extend(short))
 	}
@@ -108,10 +108,12 @@ type decoder struct {
 var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
 // Decode verifies and decodes column i, given exactly the range that Info names.
-func (h *Header) Decode(i int, data []byte) (*Column, error) { return h.decode(i, data, nil) }
-
-func (h *Header) decode(i int, data []byte, a *arena) (*Column, error) {
+func (h *Header) Decode(i int, data []byte) (*Column, error) {
 	e := h.entry(i)
+	return h.decode(&e, data, nil)
+}
+
+func (h *Header) decode(e *entry, data []byte, a *arena) (*Column, error) {
 	if len(data) != e.length || checksum(data) != e.checksum {
 		return nil, damaged("column %q fails its checksum", e.name)
 	}
@@ -120,9 +122,9 @@ func (h *Header) decode(i int, data []byte, a *arena) (*Column, error) {
 	c := &Column{Kind: e.kind, Rows: h.Rows, Count: e.count, Step: 1}
 	c.Present = d.presence(e.count, h.Rows)
 	if e.kind == String {
-		d.texts(c, &e)
+		d.texts(c, e)
 	} else {
-		d.numbers(c, &e)
+		d.numbers(c, e)
 	}
 	if e.kind == Time && h.Sorted && !c.Codes.ascend() {
 		d.fail("not sorted")

@@ -78,6 +78,10 @@ type entry struct {
 	span  uint64
 
 	entries, textBytes int
+	// shapeCode is zero unless the strings are packed ids.
+	shapeCode int
+	// pages is the length of the filter that follows the column.
+	pages int
 }
 
 func (e *entry) append(dst []byte) []byte {
@@ -89,7 +93,8 @@ func (e *entry) append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, e.checksum)
 	if e.kind == String {
 		dst = binary.AppendUvarint(dst, uint64(e.entries))
-		return binary.AppendUvarint(dst, uint64(e.textBytes))
+		dst = binary.AppendUvarint(dst, uint64(e.textBytes))
+		return binary.AppendUvarint(append(dst, byte(e.shapeCode)), uint64(e.pages))
 	}
 	dst = append(dst, e.scale)
 	dst = binary.AppendVarint(dst, e.base)
@@ -105,6 +110,8 @@ func (e *entry) read(c *cursor) {
 	if e.kind == String {
 		e.entries = c.count(e.count)
 		e.textBytes = c.count(MaxTextBytes)
+		e.shapeCode = c.count(uuidCode)
+		e.pages = c.count(e.entries)
 		return
 	}
 	e.scale = c.byte()
@@ -189,7 +196,7 @@ func (h *Header) readEntries(c *cursor) {
 	for i := 0; i < len(h.places) && !c.failed(); i++ {
 		h.places[i] = place{uint32(c.at), uint32(h.Bytes)}
 		e.read(c)
-		h.Bytes += int64(e.length)
+		h.Bytes += int64(e.length + e.pages*pageBytes)
 		h.TextBytes += int64(e.textBytes)
 		isTime := i == TimeColumn
 		if !e.valid(h.Rows) || h.Bytes > MaxBytes || isTime != (e.kind == Time) || isTime != (string(e.name) == TimeField) {

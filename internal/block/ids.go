@@ -29,6 +29,24 @@ func (s idShape) chars() int {
 	return len(s.prefix) + 2*s.bytes
 }
 
+// uuidCode stands for a UUID. A lower code is a quarter of an id's bytes.
+const uuidCode = maxIDBytes/4 + 1
+
+// code is the shape without its prefix.
+func (s idShape) code() int {
+	if s.uuid {
+		return uuidCode
+	}
+	return s.bytes / 4
+}
+
+func shapeOfCode(code int) idShape {
+	if code == uuidCode {
+		return idShape{bytes: uuidBytes, uuid: true}
+	}
+	return idShape{bytes: 4 * code}
+}
+
 // shapeOf guesses a column's shape from one string, and shares its memory.
 func shapeOf(id []byte) idShape {
 	var packed [uuidBytes]byte

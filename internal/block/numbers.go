@@ -170,7 +170,7 @@ func (e *encoder) putInts(name []byte, kind Kind, rows []uint32, vals []int64, s
 	start := len(e.body)
 	e.putPresence(rows, len(vals))
 	putUints(e, vals, lo, uint64(hi-lo))
-	e.endColumn(start, entry{name: name, kind: kind, count: len(vals), scale: scale, base: lo, span: uint64(hi - lo)})
+	e.endColumn(start, &entry{name: name, kind: kind, count: len(vals), scale: scale, base: lo, span: uint64(hi - lo)})
 }
 
 func (d *decoder) numbers(c *Column, e *entry) {

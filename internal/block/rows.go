@@ -71,11 +71,8 @@ func (b *Block) Data() []byte { return b.data }
 func (b *Block) Column(i int) (*Column, error) { return b.column(i, nil) }
 
 func (b *Block) column(i int, a *arena) (*Column, error) {
-	end := len(b.data)
-	if i+1 < len(b.places) {
-		end = int(b.places[i+1].offset)
-	}
-	return b.decode(i, b.data[b.places[i].offset:end], a)
+	e := b.entry(i)
+	return b.decode(&e, b.data[b.places[i].offset:][:e.length], a)
 }
 
 // ReadRows decodes everything, with values as Column.Value gives them.

@@ -1,8 +1,11 @@
 package block
 
 import (
+	"bytes"
 	"encoding/binary"
-	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Strings is a list of strings. Ids that are all hex digits or UUIDs of one
@@ -12,6 +15,7 @@ type Strings struct {
 	// String i is data[bounds[i]:bounds[i+1]], unless they are packed.
 	bounds []uint32
 	shape  idShape
+	tags   *tags
 }
 
 // Len is the number of strings.
@@ -50,34 +54,72 @@ func (s *Strings) Append(dst []byte, i int) []byte {
 }
 
 // Index returns the first i at or after from whose string is want, or -1. It is
-// much faster than comparing each, above all when they are packed.
+// much faster than comparing each.
 func (s *Strings) Index(want string, from int) int {
+	key := []byte(want)
 	if s.Packed() {
-		return s.indexPacked(want, from)
+		var packed [maxIDBytes]byte
+		if !s.shape.pack(packed[:], key) {
+			return -1
+		}
+		key = packed[:s.shape.bytes]
 	}
-	for i := from; i < len(s.bounds)-1; i++ {
-		lo, hi := s.bounds[i], s.bounds[i+1]
-		// Strings of one column tend to differ at the end.
-		if int(hi-lo) == len(want) && (lo == hi || s.data[hi-1] == want[len(want)-1] && string(s.data[lo:hi]) == want) {
+	n := s.Len()
+	if s.tags == nil {
+		for i := from; i < n; i++ {
+			// Strings of one column tend to differ at the end.
+			if b := s.stored(i); len(b) == len(key) && (len(b) == 0 || b[len(b)-1] == key[len(key)-1] && bytes.Equal(b, key)) {
+				return i
+			}
+		}
+		return -1
+	}
+	s.tags.once.Do(s.makeTags)
+	tag, first, second := tagOf(key), s.tags.first, s.tags.second
+	for i := from; i < n; i++ {
+		skip := bytes.IndexByte(first[i:], byte(tag))
+		if skip < 0 {
+			break
+		}
+		if i += skip; second[i] == byte(tag>>8) && bytes.Equal(s.stored(i), key) {
 			return i
 		}
 	}
 	return -1
 }
 
-func (s *Strings) indexPacked(want string, from int) int {
-	var buf [maxIDBytes]byte
-	n := s.shape.bytes
-	if !s.shape.pack(buf[:], []byte(want)) {
-		return -1
-	}
-	data, last := s.data, binary.LittleEndian.Uint32(buf[n-4:])
-	for end := (from + 1) * n; end <= len(data); end += n {
-		if binary.LittleEndian.Uint32(data[end-4:end]) == last && slices.Equal(data[end-n:end], buf[:n]) {
-			return end/n - 1
-		}
-	}
-	return -1
+// tags is two bytes of hash for each string of a long list, made by the first
+// search. The processor looks through the first many at a time, and the second
+// spares it a visit to the string for nearly every false hit.
+type tags struct {
+	once          sync.Once
+	first, second []byte
 }
 
-func (s *Strings) size() int { return cap(s.data) + 4*cap(s.bounds) + len(s.shape.prefix) }
+const minTagged = 1024
+
+func tagOf(key []byte) uint16 {
+	if n := len(key); n == 8 || n == 16 {
+		const mix = 0x9e3779b97f4a7c15
+		return uint16((binary.LittleEndian.Uint64(key)>>1 + binary.LittleEndian.Uint64(key[n-8:])) * mix >> 48)
+	}
+	return uint16(xxh3.Hash(key))
+}
+
+func (s *Strings) makeTags() {
+	first, second := make([]byte, s.Len()), make([]byte, s.Len())
+	for i := range first {
+		tag := tagOf(s.stored(i))
+		first[i], second[i] = byte(tag), byte(tag>>8)
+	}
+	s.tags.first, s.tags.second = first, second
+}
+
+// size counts tags before they are made, so that it never changes.
+func (s *Strings) size() int {
+	size := cap(s.data) + 4*cap(s.bounds) + len(s.shape.prefix)
+	if s.tags != nil {
+		size += 2 * s.Len()
+	}
+	return size
+}

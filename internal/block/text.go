@@ -16,8 +16,12 @@ const (
 	textRaw = iota
 	textS2
 	textZstd
-	textIDs
-	textIDPlanes
+)
+
+// The forms of its packed ids.
+const (
+	idsRaw = iota
+	idsInPlanes
 )
 
 // Below these sizes, starting a compressor costs more than it saves.
@@ -67,7 +71,13 @@ func (e *encoder) putTexts(name []byte, rows, codes []uint32, entries *intern.Li
 	} else {
 		e.putPlainTexts(entries)
 	}
-	e.endColumn(start, entry{name: name, kind: String, count: len(rows), entries: n, textBytes: textBytes})
+	column := entry{
+		name: name, kind: String, count: len(rows), entries: n, textBytes: textBytes,
+		shapeCode: shape.code(), pages: filterPages(e.effort, n, len(rows)),
+	}
+	if e.endColumn(start, &column); column.pages > 0 {
+		e.putFilter(&column, entries, shape, packed)
+	}
 }
 
 // packIDs returns the zero shape unless all the entries have the first one's.
@@ -87,17 +97,13 @@ func (e *encoder) packIDs(entries *intern.List) (idShape, []byte) {
 }
 
 func (e *encoder) putIDs(shape idShape, packed []byte) {
-	form, n := byte(textIDs), len(packed)/shape.bytes
+	form, n := byte(idsRaw), len(packed)/shape.bytes
 	if e.effort == Small && n >= minCoded && hasPattern(packed, shape.bytes) {
-		form = textIDPlanes
+		form = idsInPlanes
 	}
-	size := byte(shape.bytes / 4)
-	if shape.uuid {
-		size = 0
-	}
-	e.body = append(e.body, form, size, byte(len(shape.prefix)))
+	e.body = append(e.body, form, byte(len(shape.prefix)))
 	e.body = append(e.body, shape.prefix...)
-	if form == textIDs {
+	if form == idsRaw {
 		e.body = append(e.body, packed...)
 		return
 	}
@@ -165,11 +171,18 @@ func (d *decoder) texts(c *Column, e *entry) {
 		c.Codes = d.uints(e.count, c.MaxCode)
 	}
 	form := d.byte()
-	if form == textIDs || form == textIDPlanes {
+	if e.shapeCode != 0 {
 		c.Dict = d.ids(e, form)
-		return
+	} else {
+		c.Dict = d.plainTexts(e, form)
 	}
-	c.Dict.data = d.plainText(form, e.textBytes)
+	if e.entries >= minTagged {
+		c.Dict.tags = new(tags)
+	}
+}
+
+func (d *decoder) plainTexts(e *entry, form byte) Strings {
+	data := d.plainText(form, e.textBytes)
 	shortest, span := d.count(e.textBytes), d.count(e.textBytes)
 	bounds := allocate[uint32](d.arena, e.entries+1)
 	fillUints(d, bounds[1:], uint64(span))
@@ -181,7 +194,7 @@ func (d *decoder) texts(c *Column, e *entry) {
 	if end != e.textBytes {
 		d.fail("lengths do not add up")
 	}
-	c.Dict.bounds = bounds
+	return Strings{data: data, bounds: bounds}
 }
 
 func (d *decoder) plainText(form byte, n int) []byte {
@@ -210,17 +223,14 @@ func (d *decoder) plainText(form byte, n int) []byte {
 }
 
 func (d *decoder) ids(e *entry, form byte) Strings {
-	shape := idShape{bytes: 4 * d.count(maxIDBytes/4)}
-	if shape.bytes == 0 {
-		shape = idShape{bytes: uuidBytes, uuid: true}
-	}
+	shape := shapeOfCode(e.shapeCode)
 	shape.prefix = string(d.take(d.count(maxIDPrefix)))
-	if e.entries*shape.chars() != e.textBytes {
+	if form > idsInPlanes || e.entries*shape.chars() != e.textBytes {
 		d.fail("ids do not add up")
 		return Strings{}
 	}
 	data := allocate[byte](d.arena, e.entries*shape.bytes)
-	if form == textIDs {
+	if form == idsRaw {
 		copy(data, d.take(len(data)))
 		return Strings{shape: shape, data: data}
 	}

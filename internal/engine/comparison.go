@@ -86,7 +86,11 @@ func (c *comparison) bind(s *scanner) outlook {
 		if info.Count > most {
 			c.index, most = i, info.Count
 		}
-		switch c.judge(&info) {
+		verdict := c.judge(&info)
+		if len(c.strings) == 1 && slices.Contains(s.Absent, Needle{i, c.strings[0]}) {
+			verdict = decided(c.outside).keeps
+		}
+		switch verdict {
 		case everyRow:
 			passing += info.Count
 		case someRows:

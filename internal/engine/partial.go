@@ -31,6 +31,9 @@ type Block struct {
 	Columns Columns
 	// Hidden is the rows that deletes and retention have removed.
 	Hidden RowSet
+	// Absent is strings that are known not to be in their columns. It only spares
+	// reading, and changes no result.
+	Absent []Needle
 }
 
 // Columns gives a block's decoded columns by index. *block.Block is one.

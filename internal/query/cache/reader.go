@@ -119,6 +119,22 @@ func (r *Reader) Has(i int) bool {
 	return r.Whole() || r.fetched[i] != nil || r.get(columnKey(kindColumn, i)) != nil
 }
 
+// Lacks reports whether column i is sure not to have a string, if a small read
+// can tell. The reader must be open.
+func (r *Reader) Lacks(ctx context.Context, from Getter, i int, want string) (bool, error) {
+	probe, ok := r.head.header.Probe(i, want)
+	if !ok {
+		return false, nil
+	}
+	data, err := r.fetch(ctx, from, probe.Offset, probe.Length)
+	if err != nil {
+		return false, err
+	}
+	// A damaged filter tells nothing, and the column itself still can.
+	absent, err := probe.Absent(data)
+	return absent && err == nil, nil
+}
+
 // Fetch brings the columns to hand, in parallel. The reader must be open.
 func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	if r.Whole() {

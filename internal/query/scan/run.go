@@ -131,6 +131,9 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 	if t.reader.Whole() {
 		return nil
 	}
+	if err := w.probe(ctx, t); err != nil {
+		return unreadable{err}
+	}
 	columns, bytes := w.columns(t), int64(0)
 	for _, i := range columns {
 		bytes += t.reader.Header().Info(i).Length
@@ -140,6 +143,26 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 	}
 	if err := t.reader.Fetch(ctx, w.store, columns); err != nil {
 		return unreadable{err}
+	}
+	return nil
+}
+
+// probe lets a search for an id pass over a block without fetching any column.
+func (w *wave) probe(ctx context.Context, t *task) error {
+	if t.known != nil {
+		return nil
+	}
+	for _, needle := range engine.Needles(w.Plan, t.reader.Header()) {
+		if t.reader.Has(needle.Column) {
+			continue
+		}
+		lacks, err := t.reader.Lacks(ctx, w.store, needle.Column, needle.Text)
+		if lacks {
+			t.absent = []engine.Needle{needle}
+		}
+		if lacks || err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ type task struct {
 	pending []shard.Predicate
 	// known is the block's cached result under hidden, if there is one.
 	known *engine.Frozen
+	// absent has a string that the plan needs and the block lacks, if one is known.
+	absent []engine.Needle
 	// keep is set if the block's result is worth caching.
 	keep bool
 	// readAhead is what was reserved for fetching the block.
@@ -88,7 +90,7 @@ func (r *run) columns(t *task) (columns []int) {
 		}
 	}
 	// Most deletes miss most blocks, which leaves a known result good.
-	if t.known == nil {
+	if t.known == nil && t.absent == nil {
 		columns = engine.AppendColumns(columns, r.Plan, engine.Block{Header: header}, t.window)
 	}
 	slices.Sort(columns)

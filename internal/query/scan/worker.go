@@ -72,6 +72,7 @@ func (w *worker) evaluate(ctx context.Context, t *task) error {
 	w.stats.BlocksScanned++
 	w.stats.RowsScanned += int64(t.meta.Rows)
 	b := w.source.block(t.hidden.rows)
+	b.Absent = t.absent
 	if !t.keep {
 		return w.partial.Scan(ctx, b, t.window)
 	}

@@ -1,0 +1,111 @@
+package block
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/intern"
+)
+
+// A kept column with many distinct strings is followed by a Bloom filter. All of
+// a string's bits lie in one page with its own checksum, so that a search for an
+// id reads one page of each block instead of megabytes.
+const (
+	pageBits  = 1024
+	pageBytes = pageBits/8 + 4
+	// These give about one false hit in a hundred.
+	bitsPerEntry = 10
+	bitsSet      = 6
+
+	// A smaller column costs little more to read than a page does, and one with
+	// few distinct strings is likely to have any that is asked for.
+	minFilterEntries = 4096
+	maxFilterRepeats = 8
+)
+
+func filterPages(effort Effort, entries, count int) int {
+	if effort != Small || entries < minFilterEntries || entries*maxFilterRepeats < count {
+		return 0
+	}
+	return (entries*bitsPerEntry + pageBits - 1) / pageBits
+}
+
+// locate gives a key's page, and a word from which to cut its bits.
+func locate(key []byte, pages int) (page int, picks uint64) {
+	hash := xxh3.Hash(key)
+	hi, _ := bits.Mul64(hash, uint64(pages))
+	return int(hi), hash * 0x9e3779b97f4a7c15 >> 4
+}
+
+// pageChecksum also ties a page to its column and its place.
+func pageChecksum(column uint32, page int, data []byte) uint32 {
+	return crc32.Update(column+uint32(page), castagnoli, data[:pageBits/8])
+}
+
+// putFilter takes its keys from packed if the column has a shape.
+func (e *encoder) putFilter(column *entry, entries *intern.List, shape idShape, packed []byte) {
+	filter := e.extend(column.pages * pageBytes)
+	clear(filter)
+	for i := range column.entries {
+		var key []byte
+		if shape.bytes != 0 {
+			key = packed[i*shape.bytes : (i+1)*shape.bytes]
+		} else {
+			key = entries.At(uint32(i))
+		}
+		n, picks := locate(key, column.pages)
+		page := (*[pageBits / 8]byte)(filter[n*pageBytes:])
+		for range bitsSet {
+			page[picks%pageBits/8] |= 1 << (picks % 8)
+			picks /= pageBits
+		}
+	}
+	for n := range column.pages {
+		page := filter[n*pageBytes:]
+		binary.LittleEndian.PutUint32(page[pageBits/8:], pageChecksum(column.checksum, n, page))
+	}
+}
+
+// Probe is a small read that may show that a column lacks a string.
+type Probe struct {
+	// Offset and Length are the range of the block that Absent needs.
+	Offset, Length int64
+
+	column uint32
+	page   int
+	picks  uint64
+}
+
+// Probe prepares to look for a string in column i, if that has a filter.
+func (h *Header) Probe(i int, want string) (Probe, bool) {
+	e := h.entry(i)
+	if e.pages == 0 {
+		return Probe{}, false
+	}
+	// A string that does not pack is not in the column, so any key will do for it.
+	key := []byte(want)
+	if shape := shapeOfCode(e.shapeCode); shape.bytes != 0 && len(key) >= shape.chars() {
+		packed := make([]byte, shape.bytes)
+		shape.pack(packed, key[len(key)-shape.chars():])
+		key = packed
+	}
+	page, picks := locate(key, e.pages)
+	return Probe{int64(h.places[i].offset) + int64(e.length+page*pageBytes), pageBytes, e.checksum, page, picks}, true
+}
+
+// Absent reports whether the string is certainly not in the column.
+func (p Probe) Absent(data []byte) (bool, error) {
+	if len(data) != pageBytes || pageChecksum(p.column, p.page, data) != binary.LittleEndian.Uint32(data[pageBits/8:]) {
+		return false, damaged("a filter fails its checksum")
+	}
+	for range bitsSet {
+		if data[p.picks%pageBits/8]>>(p.picks%8)&1 == 0 {
+			return true, nil
+		}
+		p.picks /= pageBits
+	}
+	return false, nil
+}
