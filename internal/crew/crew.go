@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/place"
+	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -87,7 +87,7 @@ func TestHandoverOfManyPages(t *testing.T) {
 // the batches that wait for it finish the job.
 func TestChangeIsResumedAfterACrashAtAnyStep(t *testing.T) {
 	for calls, finished := int64(0), false; !finished; calls++ {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			c, logs := newClient(3)
 			first, width := map[int]receipt{}, shard.Width(2)
 			must(c.Configure(t.Context(), id, Change{Partitions: &width}))

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
@@ -21,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/fault"
@@ -226,7 +226,7 @@ func TestLargestBodyOnSmallNode(t *testing.T) {
 // TestExactlyOnceUnderFaults sends each key from two places at once, while calls
 // fail before and after their effect and the width keeps changing.
 func TestExactlyOnceUnderFaults(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		flaky := func() error {
 			if time.Sleep(rand.N(4 * time.Millisecond)); rand.IntN(25) == 0 {

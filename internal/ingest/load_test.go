@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -22,7 +23,7 @@ const saveTakes = 5 * time.Millisecond
 // the longest wait. Senders with a period are on a timer; those without wait for
 // each receipt.
 func traffic(t *testing.T, cfg Config, nodeCount, senders int, period time.Duration) (batches, blocks int, longest time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.slowBlobs(saveTakes)
 		var nodes []*Node
@@ -80,7 +81,7 @@ func TestSendersThatAwaitReceiptsKeepTheirRate(t *testing.T) {
 }
 
 func TestFloodLeavesMemoryForOtherTenants(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.slowBlobs(time.Second)
 		n := c.node(Config{MemoryBytes: 16 << 20})
@@ -110,7 +111,7 @@ func TestFloodLeavesMemoryForOtherTenants(t *testing.T) {
 }
 
 func TestSlowSendersGiveMemoryBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		n := c.node(Config{MemoryBytes: 16 << 20})
 		var wg sync.WaitGroup
@@ -141,7 +142,7 @@ func TestSlowSendersGiveMemoryBack(t *testing.T) {
 }
 
 func TestRateLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		n, limited := newCluster(t).node(Config{}), Tenant{ID: 1, EventsPerSecond: 100}
 		accepted := 0
 		for end := time.Now().Add(time.Minute); time.Now().Before(end); {
@@ -161,7 +162,7 @@ func TestRateLimit(t *testing.T) {
 }
 
 func TestTurnsGoToTheLeastServed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		turns := newTurns(2)
 		const work = 10 * time.Millisecond
 		var wg sync.WaitGroup

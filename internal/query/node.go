@@ -2,7 +2,6 @@
 // plans the query, has each shard read by one node, and merges the replies.
 // Every node is also a leaf for the others.
 //
-//	place   which nodes a shard prefers
 //	fanout  one whole reply per shard, despite failures
 //	leaf    fresh snapshots of shards, and the messages between nodes
 //	scan    snapshots to a partial result: deletes, read-ahead, cached results
@@ -28,12 +27,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/query/budget"
 	"github.com/lanternwatch/shardlog/internal/query/cache"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/memo"
-	"github.com/lanternwatch/shardlog/internal/query/place"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
 	"github.com/lanternwatch/shardlog/internal/replay"

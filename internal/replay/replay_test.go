@@ -5,11 +5,11 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -32,7 +32,7 @@ type fixture struct {
 }
 
 func run(t *testing.T, test func(*fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, blobs: blobtest.NewStore()}
 		logs := logtest.New(func(s order.Shard) log.Machine { return shard.NewMachine(layout, s) })
 		f.Client = dataset.New(dataset.Config{Log: logs, Blobs: f.blobs, Layout: layout, KeyWindow: time.Hour})

@@ -14,12 +14,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/compactor"
 	"github.com/lanternwatch/shardlog/internal/crew"
 	"github.com/lanternwatch/shardlog/internal/dataset"
@@ -92,7 +92,7 @@ func TestRolesUnderFaults(t *testing.T) {
 		for seed := range *seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) { simulate(t, seed, all) })
+				bubble.Test(t, func(t *testing.T) { simulate(t, seed, all) })
 			})
 		}
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -103,7 +104,7 @@ func (f *fixture) readAll(t *testing.T) {
 }
 
 func TestConcurrentReadersShareRangedFetches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFixture(t, 64<<20, 1, largeRows)
 		f.store.SetHook(func(ctx context.Context, _ blobtest.Op, _ string) error {
 			select {
@@ -133,7 +134,7 @@ func TestConcurrentReadersShareRangedFetches(t *testing.T) {
 }
 
 func TestTheDiskTakesOnlyWhatMemoryCannotAndIsNotTrusted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFixture(t, 1<<20, 5, largeRows)
 		if f.readAll(t); f.dir.Used() != 0 {
 			t.Error("columns were written on their first use")
@@ -162,7 +163,7 @@ func TestTheDiskTakesOnlyWhatMemoryCannotAndIsNotTrusted(t *testing.T) {
 }
 
 func TestALargeScanLeavesDerivedValuesAlone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFixture(t, 2<<20, 20, largeRows)
 		b := f.group.Block(f.refs[0], 10)
 		b.Keep(Tag{Serial: 1}, "kept", 1000)

@@ -11,8 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/place"
+	"github.com/lanternwatch/shardlog/internal/place"
 )
 
 type mood int
@@ -138,7 +139,7 @@ func (f *fleet) query(t *testing.T, n int) (missing []order.Shard, took time.Dur
 
 func TestEachShardCountsOnceWhateverFails(t *testing.T) {
 	for seed := range uint64(150) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			f := newFleet(t, []int{1, 2, 3, 10, 70}[seed%5])
 			f.usual = time.Duration(rng.IntN(2)) * work
@@ -164,7 +165,7 @@ func TestEachShardCountsOnceWhateverFails(t *testing.T) {
 
 func TestOneBadNodeCostsLittleTime(t *testing.T) {
 	for _, m := range []mood{dead, paused, sluggish, cutFromLog} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			f := newFleet(t, 3)
 			f.usual, f.moods["q1"] = work, m
 			for i := range 100 {
@@ -181,7 +182,7 @@ func TestOneBadNodeCostsLittleTime(t *testing.T) {
 }
 
 func TestAClusterThatIsSlowAllOverHardlyHedges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
 		f.usual, f.moods["q0"], f.moods["q1"] = work, sluggish, sluggish
 		for range 1000 {
@@ -194,7 +195,7 @@ func TestAClusterThatIsSlowAllOverHardlyHedges(t *testing.T) {
 }
 
 func TestAPausedNodeIsAvoidedUntilItAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
 		f.moods["q1"] = paused
 		if _, took := f.query(t, 64); took > checkEvery+silentAfter+work {
@@ -215,7 +216,7 @@ func TestAPausedNodeIsAvoidedUntilItAnswers(t *testing.T) {
 }
 
 func TestAnUnreadableShardIsNamedWithinThePatience(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFleet(t, 5)
 		f.lost[7] = true
 		if missing, took := f.query(t, 64); !slices.Equal(missing, []order.Shard{7}) || took > patience {
@@ -225,7 +226,7 @@ func TestAnUnreadableShardIsNamedWithinThePatience(t *testing.T) {
 }
 
 func TestALongScanIsNotDoneTwice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
 		f.moods["q0"], f.moods["q1"] = sluggish, sluggish
 		if f.query(t, 64); f.asked.Load() != 2 {
@@ -235,7 +236,7 @@ func TestALongScanIsNotDoneTwice(t *testing.T) {
 }
 
 func TestAWideQueryGoesDownATreePastASlowNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := newFleet(t, 1500)
 		if f.query(t, 8192); f.askedByRoot.Load() > maxDirect || f.pings.Load() > 0 {
 			t.Errorf("the root asked %d nodes, and %d were pinged", f.askedByRoot.Load(), f.pings.Load())

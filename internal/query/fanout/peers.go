@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/place"
+	"github.com/lanternwatch/shardlog/internal/place"
 )
 
 const (

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/bubble"
 )
 
 // compute holds a slot for steps of one quantum each, and returns the time that took.
@@ -20,7 +22,7 @@ func compute(ctx context.Context, j *Job, steps int) (done int, took time.Durati
 }
 
 func TestTenantsShareEquallyHoweverManyJobsTheyRun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := New(2, time.Now)
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
@@ -50,7 +52,7 @@ func TestTenantsShareEquallyHoweverManyJobsTheyRun(t *testing.T) {
 }
 
 func TestShortJobsDoNotWaitForLongOnesNorStarveThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := New(1, time.Now)
 		var wg sync.WaitGroup
 		finished := make(chan struct{})
@@ -73,7 +75,7 @@ func TestShortJobsDoNotWaitForLongOnesNorStarveThem(t *testing.T) {
 }
 
 func TestGateQueuesThenSheds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g, ctx := NewGate(100, time.Second), t.Context()
 		if err := g.Enter(ctx, 1, 1); err != nil {
 			t.Fatal(err)

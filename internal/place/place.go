@@ -1,4 +1,4 @@
-// Package place assigns shards to query nodes by rendezvous hashing.
+// Package place assigns shards to the nodes of a role by rendezvous hashing.
 //
 // Placement only keeps caches warm. Any node can serve any shard, so two nodes
 // that disagree about the members waste work and nothing else.
@@ -16,7 +16,7 @@ import (
 // Depth is how many nodes are ranked for each shard.
 const Depth = 4
 
-// Node is a query node.
+// Node is a query node or a worker.
 type Node struct {
 	// Name is the node's identity, and all that its shards depend on.
 	Name string
