@@ -84,6 +84,7 @@ type scaler struct {
 	// Since lowSince the load has been low, and at most peak.
 	lowSince order.Time
 	peak     float64
+	over     bool // whether the last window was above the limit
 }
 
 // observe takes a reading, which was true at replayed. Measuring from there and
@@ -100,7 +101,12 @@ func (s *scaler) observe(l scaleLimits, d *shard.Dataset, replayed, now order.Ti
 	rate := float64(d.RowsIngested-s.rows) / elapsed.Seconds()
 	s.rows, s.at, s.peak = d.RowsIngested, replayed, max(s.peak, rate)
 	span := float64(l.layout.Span(width))
+	wasOver := s.over
+	s.over = rate > l.rate
 	switch {
+	case s.over && !wasOver:
+		// The rise came somewhere in this window. The next one shows its size.
+		s.lowSince = now
 	case rate > surge*l.rate:
 		return max(width, l.widthFor(rate*span*surgeHeadroom))
 	case rate > l.rate:

@@ -41,7 +41,7 @@ func TestCatchingUpIsNoSurge(t *testing.T) {
 	var s scaler
 	hour := order.Time(time.Hour)
 	s.observe(limits, d, hour, 2*hour)
-	d.RowsIngested = 3600 * 500
+	d.RowsIngested, s.over = 3600*500, true
 	if got := s.observe(limits, d, 2*hour, (2 * hour).Add(rateWindow)); got != 1 {
 		t.Errorf("an hour at half the limit, replayed quickly, gave %d partitions", got)
 	}
