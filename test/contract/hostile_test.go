@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -16,10 +18,10 @@ import (
 )
 
 // TestHostileClients wants a clear error for each attack, and afterwards every
-// node alive and every acknowledged event there.
+// node alive, within its memory budget, and every acknowledged event there.
 func TestHostileClients(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--no-restart", "--memory", "1GiB")
+	c := harness.Start(t, "--no-restart", "--memory", "512MiB")
 	// Each attacker has its own share of a node's memory, and so is refused for what it sends itself.
 	attack := func(name string, attack func(*testing.T, *harness.Cluster, caller)) {
 		t.Run(name, func(t *testing.T) {
@@ -39,6 +41,12 @@ func TestHostileClients(t *testing.T) {
 	for _, n := range c.Nodes {
 		if !n.Alive() {
 			t.Errorf("%s died", n.Name)
+		}
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
+		if _, peak, ok := strings.Cut(string(status), "VmHWM:"); ok && !harness.Race() {
+			if kib, _ := strconv.Atoi(strings.Fields(peak)[0]); kib > 512<<10 {
+				t.Errorf("%s took %d MiB, which is over its budget", n.Name, kib>>10)
+			}
 		}
 	}
 }

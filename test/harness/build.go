@@ -20,6 +20,8 @@ import (
 	"testing"
 )
 
+const command = "github.com/lanternwatch/shardlog/cmd/shardlog"
+
 var (
 	binDir   string
 	buildsMu sync.Mutex
@@ -63,16 +65,35 @@ func Binary(t testing.TB, tags ...string) string {
 }
 
 func build(tags string) (string, error) {
+	if err := touchSources(); err != nil {
+		return "", err
+	}
 	path := filepath.Join(binDir, cmp.Or(tags, "plain"), "shardlog")
 	args := []string{"build", "-buildvcs=false", "-o", path, "-tags", tags}
 	if Race() {
 		args = append(args, "-race")
 	}
-	out, err := exec.Command("go", append(args, "github.com/lanternwatch/shardlog/cmd/shardlog")...).CombinedOutput()
+	out, err := exec.Command("go", append(args, command)...).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build shardlog: %w\n%s", err, out)
 	}
 	return path, nil
+}
+
+// touchSources looks at the binary's source files. `go test` knows only what a
+// test imports and opens, and would otherwise repeat a cached pass after they change.
+func touchSources() error {
+	out, err := exec.Command("go", "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", command).Output()
+	if err != nil {
+		return fmt.Errorf("list shardlog's packages: %w", err)
+	}
+	for dir := range strings.Lines(string(out)) {
+		// Reading a folder records the size and time of each file in it.
+		if _, err := os.ReadDir(strings.TrimSpace(dir)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Race reports whether the tests, and so the nodes, run under the race detector.
