@@ -161,3 +161,41 @@ func TestHideAgreesWithEval(t *testing.T) {
 		}
 	}
 }
+
+// TestLargeStatesAgreeWithReference reaches what small datasets do not: tables
+// too large for the cache, more memos than a scan may have, and long LIMITs.
+func TestLargeStatesAgreeWithReference(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 10))
+	events := make([]block.Row, 60_000)
+	for i := range events {
+		events[i] = block.Row{Time: epoch + rng.Int64N(600)*value.Second, Fields: map[string]any{
+			"who": fmt.Sprint("u", rng.IntN(40_000)), "wide": rng.IntN(100_000), "tiny": rng.IntN(100),
+		}}
+	}
+	cuts := [][]Block{{blockOf(t, events...)}, nil}
+	for rows := range slices.Chunk(events, 3000) {
+		cuts[1] = append(cuts[1], blockOf(t, rows...))
+	}
+	manyMemos := "SELECT count(*)"
+	for i := range 1 + maxMemoWords/100_000 {
+		manyMemos += fmt.Sprintf(", max(wide %% %d)", i+2)
+	}
+	for _, text := range []string{
+		"SELECT who, count(*), sum(wide) FROM e GROUP BY who ORDER BY 2 DESC LIMIT 5000",
+		"SELECT tiny, count(DISTINCT who), percentile_disc(0.99) WITHIN GROUP (ORDER BY wide) FROM e GROUP BY tiny",
+		"SELECT count(DISTINCT who), approx_count_distinct(wide), percentile_cont(0.37) WITHIN GROUP (ORDER BY wide) FROM e",
+		"SELECT who, wide FROM e ORDER BY time DESC LIMIT 9000",
+		"SELECT who FROM e ORDER BY tiny % 2 LIMIT 4000 OFFSET 1000",
+		manyMemos + " FROM e WHERE tiny < 2",
+	} {
+		ref := reference{plan: planOf(t, text)}
+		want := ref.answer(events, nil)
+		for _, blocks := range cuts {
+			got, err := run(t, rng, ref.plan, blocks, Shape{})
+			if err != nil {
+				t.Fatalf("%s: %v", text, err)
+			}
+			compareAnswers(t, text, &ref, got, want)
+		}
+	}
+}

@@ -60,6 +60,8 @@ type events struct {
 	hasBar bool
 	// tidy is how many were kept when they were last trimmed.
 	tidy int
+	// unfilled is, during a scan, where the events that lack their data may start.
+	unfilled int
 
 	keys, order []value.Value // scratch
 }
@@ -151,7 +153,7 @@ func (e *events) trim(filled bool) {
 		}
 		e.kept = slices.Delete(e.kept, end, len(e.kept))
 	}
-	e.tidy, e.bytes = len(e.kept), 0
+	e.tidy, e.unfilled, e.bytes = len(e.kept), len(e.kept)*oneIf(filled), 0
 	for i := range e.kept {
 		e.bytes += e.kept[i].size()
 	}
@@ -161,27 +163,28 @@ func (e *events) scan(s *scanner, filter predicate) {
 	if s.span = s.span.Intersect(e.wanted()); s.span.Empty() {
 		return
 	}
-	start := len(e.kept) // Those before it are filled, until a trim mixes them up.
+	e.unfilled = len(e.kept)
 	s.each(filter, e.byTime != oldestFirst, func(rows selection) bool {
-		more := e.offerRows(s, rows, &start)
+		more := e.offerRows(s, rows)
 		// Too many ties, or repeats, that only their data can sort out.
-		if e.tidy > e.needed+chunkRows && e.fill(s, start) {
+		if e.tidy > e.needed+chunkRows && e.fill(s) {
 			e.trim(true)
-			start = len(e.kept)
 		}
 		return e.partial.charge(0) && more
 	})
-	if len(e.kept) > max(e.needed, start) {
+	// Sorting is not worth it for a few more events than a large LIMIT needs.
+	spare := e.needed / 8
+	if len(e.kept) > max(e.needed+spare, e.unfilled) {
 		e.trim(false)
-		start = 0
 	}
-	if start < len(e.kept) && e.fill(s, start) && len(e.kept) >= e.needed {
+	sorted := e.unfilled == 0
+	if e.fill(s) && sorted && len(e.kept) >= e.needed {
 		e.trim(true)
 	}
 }
 
 // offerRows reports whether any later chunk could have an event to keep.
-func (e *events) offerRows(s *scanner, rows selection, start *int) bool {
+func (e *events) offerRows(s *scanner, rows selection) bool {
 	time := s.column(timeColumn)
 	for _, key := range e.orderKeys {
 		s.load(e.plan.Keys[key].Slots)
@@ -209,7 +212,7 @@ func (e *events) offerRows(s *scanner, rows selection, start *int) bool {
 		}
 		if e.offer(event{time: t, row: row}, &s.warnings); e.crowded() {
 			e.trim(false)
-			*start, wanted = 0, e.wanted()
+			wanted = e.wanted()
 		}
 	}
 	return true
@@ -241,15 +244,16 @@ func (e *events) dropHopeless(s *scanner, rows selection) selection {
 	return rows
 }
 
-// fill reads the data of the events from start on that lack it, a column at a
+// fill reads the data of the events that lack it, a column at a
 // time, and reports whether it could.
-func (e *events) fill(s *scanner, start int) bool {
+func (e *events) fill(s *scanner) bool {
 	var empty []*event
-	for i := start; i < len(e.kept); i++ {
+	for i := e.unfilled; i < len(e.kept); i++ {
 		if !e.kept[i].filled {
 			empty = append(empty, &e.kept[i])
 		}
 	}
+	e.unfilled = len(e.kept)
 	if len(empty) == 0 || e.partial.err != nil {
 		return e.partial.err == nil
 	}

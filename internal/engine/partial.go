@@ -41,7 +41,9 @@ type Columns interface {
 	Column(i int) (*block.Column, error)
 }
 
-// Budget is charged for a partial's memory.
+// Budget is charged for the memory that a partial has in use. Slices that grow
+// by doubling may hold up to as much again, and a running scan has scratch space
+// of its own, of at most some tens of megabytes.
 type Budget interface {
 	// Grow charges n bytes, or returns them if n is negative. They count as
 	// charged even after an error, which the partial passes on unchanged.
@@ -50,6 +52,8 @@ type Budget interface {
 
 // ErrMalformed means that bytes are not an encoded partial of this plan.
 var ErrMalformed = errors.New("malformed partial result")
+
+var errReleased = errors.New("the partial result was released")
 
 const (
 	formatVersion = 1
@@ -90,6 +94,7 @@ type Partial struct {
 	state    state
 	warnings sql.Warnings
 	in       input
+	inPlace  int // of the latest encoding: see Frozen.Work
 
 	budget  Budget
 	charged int
@@ -120,7 +125,7 @@ func (p *Partial) Release() {
 	if p.budget != nil && p.charged > 0 {
 		_ = p.budget.Grow(int64(-p.charged)) // Returning memory cannot fail.
 	}
-	p.state, p.charged = nil, 0
+	*p = Partial{plan: p.plan, err: errReleased}
 }
 
 // Size is the memory that the partial is using, in bytes.
@@ -189,10 +194,17 @@ func (p *Partial) NewestFirst() bool {
 
 // Frozen is an immutable, compact partial for a cache. Any number of goroutines
 // may merge it into partials of plans with the same Fingerprint.
-type Frozen struct{ data []byte }
+type Frozen struct {
+	data    []byte
+	inPlace int
+}
 
 // Size is the memory that f holds, in bytes.
 func (f Frozen) Size() int { return cap(f.data) }
+
+// Work is about how many of those bytes a merge must read. It leaves out the
+// sorted values of exact percentiles, which are searched where they lie.
+func (f Frozen) Work() int { return len(f.data) - f.inPlace }
 
 // Bytes returns f as Append would have written it. Do not change them.
 func (f Frozen) Bytes() []byte { return f.data }
@@ -208,12 +220,12 @@ func (p *Partial) freeze(compact bool) (Frozen, error) {
 	}
 	const maxKept = 16 << 20
 	buf := encodeBuffers.Get().(*[]byte)
-	*buf = p.append((*buf)[:0], compact)
-	f := Frozen{bytes.Clone(*buf)}
-	if cap(*buf) <= maxKept {
+	data := p.append((*buf)[:0], compact)
+	if cap(data) <= maxKept {
+		*buf, data = data, bytes.Clone(data)
 		encodeBuffers.Put(buf)
 	}
-	return f, nil
+	return Frozen{data, p.inPlace}, nil
 }
 
 // Append encodes the partial for MergeBytes on another node.
@@ -225,6 +237,7 @@ func (p *Partial) Append(dst []byte) ([]byte, error) {
 }
 
 func (p *Partial) append(dst []byte, compact bool) []byte {
+	p.inPlace = 0
 	dst = append(append(dst, formatVersion), p.plan.Fingerprint[:fingerprintBytes]...)
 	return p.state.append(wire.AppendUvarint(dst, p.warnings), compact)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -66,6 +67,7 @@ func TestDocumentedAnswers(t *testing.T) {
 	check("SELECT percentile_disc(1) WITHIN GROUP (ORDER BY x) p FROM e", column(4, "n/a", 2), "[{p number}] [[4]] warning")
 	check("SELECT * FROM e ORDER BY time DESC LIMIT 1", column(1, 2), `[{time time} {x number}] [["2027-01-04T09:00:00.000000001Z",2]]`)
 	check("SELECT x FROM e", column(1, 2, 3, 4, 5), "query_too_large")
+	check("SELECT count(replace(x, 'a', x)) FROM e", column(strings.Repeat("a", 1<<15)), "query_too_large")
 	check("SELECT 1 AS a FROM e LIMIT 2", column(1, 2, 3), "[{a number}] [[1],[1]]")
 	check("SELECT DISTINCT * FROM e WHERE x = 2", append(column(1, 2), column(1, 2)...), `[{time time} {x number}] [["2027-01-04T09:00:00.000000001Z",2]]`)
 }
@@ -198,6 +200,23 @@ func TestColumnsAreFetchedOnlyWhenNeeded(t *testing.T) {
 	}
 }
 
+func TestAppendColumnsNamesAllThatAScanReads(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 9))
+	b := blockOf(t, randomRows(rng, 200)...)
+	for range 300 {
+		text := queryMaker{rng}.query()
+		plan := planOf(t, text)
+		named := AppendColumns(nil, plan, b, plan.Range)
+		checked := Block{Header: b.Header, Columns: columnFunc(func(i int) (*block.Column, error) {
+			if !plan.Star && !slices.Contains(named, i) {
+				t.Fatalf("%s reads column %d, which is not among %v", text, i, named)
+			}
+			return b.Columns.Column(i)
+		})}
+		_ = NewPartial(plan, nil).Scan(t.Context(), checked, plan.Range)
+	}
+}
+
 func TestWantedNarrowsAsEventsFillUp(t *testing.T) {
 	for order, want := range map[string]sql.Range{
 		"ORDER BY time DESC": {Min: epoch + 7, Max: math.MaxInt64},
@@ -253,6 +272,14 @@ func TestFrozenIsSharedAndNeverChanged(t *testing.T) {
 	}
 }
 
+func TestSortedValuesAreNoWorkToMerge(t *testing.T) {
+	values := freezeOf(t, planOf(t, "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY coalesce(wide, tiny, ms)) FROM e"), 3000)
+	keys := freezeOf(t, planOf(t, "SELECT count(DISTINCT time) FROM e"), 3000)
+	if len(values.Bytes()) < 200 || values.Work() > 100 || keys.Work() != len(keys.Bytes()) {
+		t.Errorf("work is %d of %d bytes, and %d of %d", values.Work(), len(values.Bytes()), keys.Work(), len(keys.Bytes()))
+	}
+}
+
 func TestShortOrForeignBytesAreRefused(t *testing.T) {
 	for i, text := range everyState {
 		plan := planOf(t, text)
@@ -269,6 +296,33 @@ func TestShortOrForeignBytesAreRefused(t *testing.T) {
 	}
 }
 
+func TestDamagedBytesNeverCrash(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 5))
+	for _, text := range everyState {
+		plan := planOf(t, text)
+		good := freezeOf(t, plan, 150).Bytes()
+		for range 250 * *datasets {
+			data := bytes.Clone(good)
+			for range 1 + rng.IntN(3) {
+				at := rng.IntN(len(data))
+				if rng.IntN(4) == 0 { // a huge number in place of a small one
+					data = slices.Insert(data, at, bytes.Repeat([]byte{0xff}, 1+rng.IntN(9))...)
+				} else {
+					data[at] = pick(rng, 0, 1, 0x7f, 0xff, data[at]+1, byte(rng.Uint32()))
+				}
+			}
+			useBytes(t, plan, data)
+		}
+	}
+}
+
+func useBytes(t *testing.T, plan *sql.Plan, data []byte) {
+	p := NewPartial(plan, &testBudget{limit: 1 << 26})
+	_, _ = p.MergeBytes(data), p.MergeBytes(data)
+	_, _ = p.Freeze()
+	_, _ = p.Finish(t.Context(), Shape{})
+}
+
 // FuzzMergeBytes checks that no bytes can crash or hang a node, whether it
 // refuses them or goes on to pass them along and to finish.
 func FuzzMergeBytes(f *testing.F) {
@@ -279,9 +333,6 @@ func FuzzMergeBytes(f *testing.F) {
 		f.Add(uint8(i), freezeOf(f, plans[i], 100).Bytes())
 	}
 	f.Fuzz(func(t *testing.T, which uint8, data []byte) {
-		p := NewPartial(plans[int(which)%len(plans)], &testBudget{limit: 1 << 26})
-		_, _ = p.MergeBytes(data), p.MergeBytes(data)
-		_, _ = p.Freeze()
-		_, _ = p.Finish(t.Context(), Shape{})
+		useBytes(t, plans[int(which)%len(plans)], data)
 	})
 }

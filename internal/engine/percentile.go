@@ -101,8 +101,11 @@ func (a *percentile) addColumn(s *scanner, l located, groups []uint32) bool {
 }
 
 func (a *percentile) append(dst []byte, compact bool) []byte {
+	const runCost = 64 // as many bytes of other states take as long to merge
 	for g := range uint32(a.groups) {
+		before := len(dst)
 		dst = a.numbers.Append(dst, g, compact)
+		a.partial.inPlace += max(len(dst)-before-runCost, 0)
 	}
 	dst = wire.AppendUvarint(dst, len(a.others))
 	for g, counts := range a.others {

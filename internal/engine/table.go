@@ -155,20 +155,27 @@ func (t *keyTable) add(key []byte) uint32 {
 // warm reads what looking up the hashes will read, one step for all of them at
 // a time, so that their cache misses overlap instead of following each other.
 func (t *keyTable) warm(hashes []uint32) {
-	if len(t.starts) == 0 {
-		return
-	}
 	var found [batchKeys]uint32
-	for i, hash := range hashes {
-		slot := t.slots[uint64(hash)<<32>>(t.shift&63)]
-		found[i] = (uint32(slot) - 1) * uint32(oneIf(uint32(slot>>32) == hash)&oneIf(slot != 0))
+	sum, mask := uint64(0), uint64(len(t.slots)-1)
+	for _, hash := range hashes {
+		sum += t.slots[uint64(hash)<<32>>(t.shift&63)]
 	}
-	for i, id := range found[:len(hashes)] {
+	n := 0
+	for _, hash := range hashes {
+		// Most keys are in one of their first two slots.
+		at := uint64(hash) << 32 >> (t.shift & 63)
+		slot, next := t.slots[at], t.slots[(at+1)&mask]
+		if uint32(next>>32) == hash {
+			slot = next
+		}
+		found[n%batchKeys] = uint32(slot) - 1
+		n += oneIf(uint32(slot>>32) == hash) & oneIf(slot != 0)
+	}
+	for i, id := range found[:n] {
 		found[i] = t.starts[id]
 	}
-	var sum uint64
-	for _, start := range found[:len(hashes)] {
-		sum += uint64(t.data[start])
+	for _, start := range found[:n] {
+		sum += uint64(t.data[start] + t.data[min(int(start)+16, len(t.data)-1)])
 	}
 	t.touched = sum
 }

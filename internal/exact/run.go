@@ -161,15 +161,8 @@ func appendUnion(dst []byte, runs []run) []byte {
 	var tail, tailCounts []uint64
 	for i := range runs {
 		r := &runs[i]
-		var before uint64
-		for e := range r.entries {
-			k, total := uint64(r.key(e)-lo), r.before(e+1)
-			if k < uint64(len(dense)) {
-				dense[k] += total - before
-			} else {
-				tail, tailCounts = append(tail, k), append(tailCounts, total-before)
-			}
-			before = total
+		for e := r.countInto(dense, lo); e < r.entries; e++ {
+			tail, tailCounts = append(tail, uint64(r.key(e)-lo)), append(tailCounts, r.before(e+1)-r.before(e))
 		}
 	}
 	tail, tailCounts = sortCounted(tail, tailCounts, uint64(hi-lo))
@@ -180,4 +173,23 @@ func appendUnion(dst []byte, runs []run) []byte {
 		}
 	}
 	return appendRun(dst, lo, append(keys, tail...), append(counts, tailCounts...))
+}
+
+// countInto adds the run's counts to dense, which starts at the key lo, and
+// returns the first entry that lies past its end.
+func (r *run) countInto(dense []uint64, lo int64) int {
+	stride, before := int(r.keyBytes+r.totalBytes), uint64(0)
+	for e := range r.entries {
+		at := uint64(r.base-lo) + r.field(e*stride, r.keyBytes)
+		if at >= uint64(len(dense)) {
+			return e
+		}
+		total := before + 1
+		if r.totalBytes > 0 {
+			total = r.field(e*stride+int(r.keyBytes), r.totalBytes)
+		}
+		dense[at] += total - before
+		before = total
+	}
+	return r.entries
 }

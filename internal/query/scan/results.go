@@ -17,8 +17,8 @@ const (
 	// minFreshRows is the smallest block straight from ingest whose result is
 	// kept. Others are quick to scan, and gone before most queries repeat.
 	minFreshRows = 1 << 15
-	// A result may take this much, plus two bytes for each row that it stands for.
-	// A larger one costs about as much to merge as to compute.
+	// Merging a result may read this much, plus two bytes for each row that it
+	// stands for. A larger one costs about as much to merge as to compute.
 	smallResultBytes = 32 << 10
 )
 
@@ -49,7 +49,7 @@ func (r *run) lookUp(t *task) {
 
 // remember caches a block's result.
 func (r *run) remember(t *task, p *engine.Frozen) {
-	if size := p.Size(); size <= smallResultBytes+2*int(t.meta.Rows) {
+	if size := p.Size(); p.Work() <= smallResultBytes+2*int(t.meta.Rows) {
 		t.entry.Keep(r.resultTag(t), p, size)
 	} else {
 		t.entry.Keep(r.resultTag(t), tooLarge{}, 0)

@@ -63,7 +63,7 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 			w.cold <- t
 		}
 		if t.known != nil {
-			work += t.known.Size()
+			work += t.known.Work()
 		} else {
 			work += int(t.meta.Rows)
 		}
