@@ -33,6 +33,8 @@ type Status struct {
 	Retained  uint64 `json:"retained_records"`
 	DiskBytes int64  `json:"disk_bytes"`
 	DiskFull  bool   `json:"disk_full"`
+	// Rewriting means that the files are being, or are about to be, written afresh.
+	Rewriting bool `json:"rewriting"`
 	// Unreachable names the members that have gone silent.
 	Unreachable []string `json:"unreachable,omitempty"`
 	Counters    Counters `json:"-"`
@@ -41,6 +43,7 @@ type Status struct {
 // Status looks at every replica.
 func (n *Node) Status() Status {
 	s := Status{DiskBytes: n.wal.Bytes(), DiskFull: n.self.health&lowOnSpace != 0, Counters: n.counters}
+	s.Rewriting = n.space.pass != nil || n.space.rewriteWanted
 	n.each(func(r *replica) {
 		if r.hollow && r.leader == nil && !r.members.voters.has(n.self) {
 			return

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A plantedBug is an edit to the real source, made in a build overlay so that
+// production code has no switch that could turn it on.
+type plantedBug struct {
+	name, file, correct, wrong string
+}
+
+var plantedBugs = []plantedBug{
+	{"acknowledge before fsync", "core/message.go",
+		"if r.ticket > r.node.wal.Synced() {", "if m.kind != msgAck && r.ticket > r.node.wal.Synced() {"},
+	{"sequencer counts its own copy before fsync", "core/sequencer.go", "return s.synced", "return s.written"},
+	{"no fsync at all", "wal/batch.go", "err := w.file.Sync(); err != nil", "err := error(nil); err != nil"},
+	{"vote after a rollback", "core/election.go",
+		"return r.standing != unproven && !last.before(r.last())", "return !last.before(r.last())"},
+	{"vote below the bar", "core/election.go", " && (r.standing == good || !last.before(r.bar))", ""},
+	{"trust a majority that includes the restarted replica", "core/standing.go",
+		"heard == len(v) && undamaged", "heard > 0 && undamaged"},
+	{"catch up only to the commit point", "core/standing.go", "last := r.last()", "last := r.commit"},
+	{"count a superseded incarnation", "core/sequencer.go",
+		"*f = follower{peer: p, ", "*f = follower{peer: p, match: f.match, flags: f.flags, "},
+	{"serve with a majority wiped", "core/standing.go", "undamaged >= v.majority()", "undamaged > 0"},
+	{"stay with the members that an old disk remembers", "core/standing.go",
+		"if rep.members.newerThan(members) {", "if len(members.voters) == 0 {"},
+	{"confirm before committing in the new epoch", "core/clients.go", "if !s.sealed() {", "if false {"},
+	{"confirm in a round that began before the question", "core/clients.go", "question{*q, s.asked + 1,", "question{*q, max(1, s.asked),"},
+	{"commit an earlier epoch's entry by counting copies", "core/sequencer.go", " || pos < s.seal {", " {"},
+	{"stamp by the sequencer's own clock", "core/sequencer.go", "order.Time { return p.clock }", "order.Time { return n.self.clock }"},
+	{"drop old segments before all is copied", "core/reclaim.go", "if c := &r.chunks[i]; c.ref.Segment < keepFrom {", "if c := &r.chunks[i]; false {"},
+}
+
+func TestPlantedBugsStillApply(t *testing.T) {
+	for _, bug := range plantedBugs {
+		bug.plant(t)
+	}
+}
+
+// plant returns the path of the file and its new text.
+func (b plantedBug) plant(t *testing.T) (path, text string) {
+	path, err := filepath.Abs(filepath.Join("..", b.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(path)
+	if n := strings.Count(string(source), b.correct); err != nil || n != 1 {
+		t.Fatalf("%s: %s has %q %d times: %v", b.name, b.file, b.correct, n, err)
+	}
+	return path, strings.Replace(string(source), b.correct, b.wrong, 1)
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if os.Getenv("SHARDLOG_SIM_BUGS") == "" {
+		t.Skip("builds the simulator once for each bug; set SHARDLOG_SIM_BUGS=1")
+	}
+	finding := regexp.MustCompile(`SHARDLOG_SIM_SEED=\d+ fails.*`)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			path, text := bug.plant(t)
+			source, overlay := filepath.Join(t.TempDir(), "bug.go"), filepath.Join(t.TempDir(), "overlay.json")
+			replacements, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: source}})
+			for name, content := range map[string][]byte{source: []byte(text), overlay: replacements} {
+				if err := os.WriteFile(name, content, 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-run=^TestSeeds$", ".")
+			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000")
+			output, _ := cmd.CombinedOutput()
+			if found := finding.Find(output); found != nil {
+				t.Logf("%s", found)
+			} else {
+				t.Errorf("not caught:\n%s", output)
+			}
+		})
+	}
+}

@@ -1,0 +1,206 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log/core"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// oracle is the one true history of a log: the first replica to apply a
+// position decides it, and all others must agree for ever.
+type oracle struct {
+	w       *world
+	shard   order.Shard
+	records []order.Entry
+	// committed is the highest on any replica, returned the highest that a client has seen.
+	committed, returned order.Position
+	trimAsked           order.Position
+
+	sequencer  *host // the latest
+	epoch      uint64
+	sequencers map[uint64]*host
+	// voters is the newest committed ones, and all that have been proposed since.
+	voters []placement.NodeID
+}
+
+func newOracle(w *world, shard order.Shard) *oracle {
+	return &oracle{w: w, shard: shard, sequencers: map[uint64]*host{}}
+}
+
+func (o *oracle) failf(format string, args ...any) {
+	o.w.failf("log %d: %s", o.shard, fmt.Sprintf(format, args...))
+}
+
+// countThrough returns the number of records at or below pos.
+func (o *oracle) countThrough(pos order.Position) int {
+	return sort.Search(len(o.records), func(i int) bool { return o.records[i].Position > pos })
+}
+
+func (o *oracle) chainAt(pos order.Position) logtest.Chain {
+	if i := o.countThrough(pos); i > 0 {
+		return logtest.ParseChain(o.records[i-1].Verdict)
+	}
+	return 0
+}
+
+func sameEntry(a, b order.Entry) bool {
+	return a.Position == b.Position && a.Time == b.Time && bytes.Equal(a.Record, b.Record) && bytes.Equal(a.Verdict, b.Verdict)
+}
+
+func (o *oracle) has(e order.Entry) bool {
+	i := o.countThrough(e.Position)
+	return i > 0 && sameEntry(o.records[i-1], e)
+}
+
+// machine reports each apply to the oracle.
+type machine struct {
+	logtest.Chain
+	oracle *oracle
+	host   *host
+}
+
+func (m *machine) Apply(pos order.Position, at order.Time, record []byte) ([]byte, error) {
+	o := m.oracle
+	if m.Chain != o.chainAt(pos-1) {
+		o.failf("%s has lost or changed a committed record below %d", m.host.name, pos)
+	}
+	verdict, err := m.Chain.Apply(pos, at, record)
+	e := order.Entry{Position: pos, Time: at, Record: record, Verdict: verdict}
+	switch {
+	case pos <= o.committed:
+		if !o.has(e) {
+			o.failf("%s has replaced committed position %d", m.host.name, pos)
+		}
+	case at > startTime.Add(o.w.now) || len(o.records) > 0 && at < o.records[len(o.records)-1].Time:
+		o.failf("the stamp at %d is in the future, or falls", pos)
+	default:
+		e.Record = slices.Clone(record)
+		o.records, o.committed = append(o.records, e), pos
+	}
+	return verdict, err
+}
+
+// observe looks at a node after each of its steps.
+func (w *world) observe(p *process) {
+	for _, o := range w.logs {
+		s := p.LogStatus(o.shard)
+		if s.Committed >= o.committed && s.Settled && s.Sequencer && s.Epoch >= o.epoch {
+			o.voters = o.voters[:0]
+		}
+		if s.Sequencer {
+			for _, id := range s.Voters {
+				if !slices.Contains(o.voters, id) {
+					o.voters = append(o.voters, id)
+				}
+			}
+			if other := o.sequencers[s.Epoch]; other == nil {
+				w.tell("%s orders log %d: %+v", p.host.name, o.shard, s)
+			} else if other != p.host {
+				o.failf("%s and %s both order epoch %d", other.name, p.host.name, s.Epoch)
+			}
+			if o.sequencers[s.Epoch] = p.host; s.Epoch > o.epoch {
+				o.epoch, o.sequencer = s.Epoch, p.host
+			}
+		}
+		o.committed = max(o.committed, s.Committed)
+	}
+}
+
+// noteRepairs lets the next disk fail once the last has been made good.
+func (w *world) noteRepairs() {
+	for _, h := range w.hosts {
+		if h.faulty && h.process != nil && !h.process.Status().Rewriting && !slices.ContainsFunc(w.logs, func(o *oracle) bool {
+			s := h.process.LogStatus(o.shard)
+			return o.sequencer == nil || !s.Sound && (!s.Hollow || slices.Contains(o.voters, h.id))
+		}) {
+			w.tell("%s is repaired", h.name)
+			h.faulty = false
+		}
+	}
+}
+
+const convergeWithin = 60 * time.Second
+
+// converge demands that the healed cluster reaches its ideal state and serves all that it acknowledged.
+func (w *world) converge() {
+	if w.overwhelmed {
+		w.runFor(5 * time.Second)
+		return
+	}
+	deadline := w.now + convergeWithin
+	await := func(flaw func() string) {
+		for why := flaw(); why != ""; why = flaw() {
+			if w.now > deadline {
+				w.describe()
+				w.failf("no progress: %s", why)
+			}
+			w.runFor(200 * ms)
+		}
+	}
+	for _, o := range w.logs {
+		await(o.finalCheck())
+	}
+	for _, o := range w.logs {
+		await(o.flaw)
+	}
+	for _, h := range w.hosts {
+		w.reached.add(h.process.Status().Counters)
+	}
+}
+
+func (w *world) describe() {
+	for _, h := range w.hosts {
+		w.tell("%s (%d): %+v", h.name, h.id, h.process.Status())
+		for _, o := range w.logs {
+			w.tell("  log %d: %+v", o.shard, h.process.LogStatus(o.shard))
+		}
+	}
+}
+
+// flaw says how the log differs from having all its replicas sound and current where they belong.
+func (o *oracle) flaw() string {
+	var nodes []placement.Node
+	for _, m := range o.w.members {
+		if !m.Draining {
+			nodes = append(nodes, placement.Node{ID: placement.IDOf(m.Name), Host: m.Host})
+		}
+	}
+	target := placement.Choose(o.shard, nodes, o.w.cluster.Replicas)
+	for _, h := range o.w.hosts {
+		s := h.process.LogStatus(o.shard)
+		rank := slices.IndexFunc(target, func(n placement.Node) bool { return n.ID == h.id })
+		current := s.Sound && s.Committed == o.committed && s.Last == s.Committed && len(s.Voters) == len(target)
+		if rank < 0 && !s.Hollow || rank >= 0 && !current || s.Sequencer != (rank == 0) {
+			return fmt.Sprintf("log %d is at %d, and %s, ranked %d, has %+v", o.shard, o.committed, h.name, rank, s)
+		}
+	}
+	return ""
+}
+
+// coverage counts what the runs have reached, so that a simulator that has
+// stopped exercising something cannot pass unnoticed.
+type coverage struct {
+	appends, reads, gaps, lostDisks, fullDisks         uint64
+	elections, memberChanges, images, reclaims, damage uint64
+}
+
+func (c *coverage) add(n core.Counters) {
+	c.merge(coverage{elections: n.Elections, memberChanges: n.MemberChanges, images: n.Images, reclaims: n.Reclaims, damage: n.Damage})
+}
+
+func (c *coverage) fields() []*uint64 {
+	return []*uint64{&c.appends, &c.reads, &c.gaps, &c.lostDisks, &c.fullDisks, &c.elections, &c.memberChanges, &c.images, &c.reclaims, &c.damage}
+}
+
+func (c *coverage) merge(o coverage) {
+	for i, field := range c.fields() {
+		*field += *o.fields()[i]
+	}
+}

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+func envNumber(t *testing.T, name string, otherwise uint64) uint64 {
+	text := os.Getenv(name)
+	if text == "" {
+		return otherwise
+	}
+	n, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		t.Fatalf("%s: %v", name, err)
+	}
+	return n
+}
+
+func TestSeeds(t *testing.T) {
+	if seed := envNumber(t, "SHARDLOG_SIM_SEED", 0); seed != 0 {
+		if _, err := simulate(seed, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the heap is tiny and the garbage is not
+	first, count := envNumber(t, "SHARDLOG_SIM_FIRST", 1), envNumber(t, "SHARDLOG_SIM_SEEDS", 200)
+	maxFailures := envNumber(t, "SHARDLOG_SIM_FAILURES", 1)
+	var (
+		started, failures atomic.Uint64
+		workers           sync.WaitGroup
+		mu                sync.Mutex
+		reached           coverage
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := started.Add(1) - 1; i < count && failures.Load() < maxFailures; i = started.Add(1) - 1 {
+				w, err := simulate(first+i, nil)
+				if err != nil {
+					failures.Add(1)
+					t.Errorf("SHARDLOG_SIM_SEED=%d fails %v", first+i, err)
+				}
+				mu.Lock()
+				reached.merge(w.reached)
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("reached %+v", reached)
+	for _, n := range reached.fields() {
+		if *n == 0 && !t.Failed() {
+			t.Error("the runs have missed a whole kind of event")
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(10) {
+		first, _ := simulate(seed, nil)
+		again, _ := simulate(seed, &strings.Builder{})
+		if first.digest != again.digest || first.now != again.now {
+			t.Errorf("seed %d ran in two ways", seed)
+		}
+	}
+}

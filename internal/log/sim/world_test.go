@@ -1,0 +1,304 @@
+package sim
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/core"
+	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+const (
+	ms        = time.Millisecond
+	startTime = order.Time(1_800_000_000 * time.Second)
+)
+
+type event struct {
+	at     time.Duration
+	serial int
+	do     func()
+}
+
+type agenda []event
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(any)     {}
+func (a *agenda) Pop() any     { *a = (*a)[:len(*a)-1]; return nil }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
+}
+
+// world is one run.
+type world struct {
+	rng    *rand.Rand
+	story  io.Writer // nil unless the run is being replayed
+	now    time.Duration
+	agenda agenda
+	serial int
+	// digest covers every frame, to show that a seed replays exactly.
+	digest uint64
+
+	cluster log.Cluster
+	tuning  core.Tuning
+	members []log.Member
+	hosts   []*host
+	logs    []*oracle
+	weather weather
+	healed  bool
+	// overwhelmed means that a majority's disks may be gone, so the logs may refuse for good.
+	overwhelmed bool
+	requests    uint64
+	reached     coverage
+}
+
+// host is a machine, on which a log node may be running.
+type host struct {
+	index int
+	name  string
+	id    placement.NodeID
+	dir   *disk.Fake
+	skew  time.Duration
+
+	process *process // nil while it is down
+	backups []*disk.Fake
+	// faulty means that its disk has lost something that is not repaired yet.
+	faulty      bool
+	pausedUntil time.Duration
+	slowUntil   time.Duration // its disk
+	cut         []bool        // by destination
+	lastArrival []time.Duration
+}
+
+type process struct {
+	*core.Node
+	host    *host
+	writing *wal.Batch
+	client  *client
+}
+
+type violation string
+
+func (w *world) failf(format string, args ...any) {
+	panic(violation(fmt.Sprintf("at %v: ", w.now) + fmt.Sprintf(format, args...)))
+}
+
+func (w *world) must(err error) {
+	if err != nil {
+		w.failf("%v", err)
+	}
+}
+
+func (w *world) tell(format string, args ...any) {
+	if w.story != nil {
+		fmt.Fprintf(w.story, "%9.3f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) chance(p float64) bool { return w.rng.Float64() < p }
+
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.rng.Int64N(int64(d) + 1)) }
+
+func pick[T any](w *world, from ...T) T { return from[w.rng.IntN(len(from))] }
+
+func (w *world) after(d time.Duration, do func()) {
+	w.serial++
+	w.agenda = append(w.agenda, event{w.now + d, w.serial, do})
+	heap.Fix(&w.agenda, len(w.agenda)-1)
+}
+
+func (w *world) runFor(d time.Duration) {
+	end := w.now + d
+	for len(w.agenda) > 0 && w.agenda[0].at <= end {
+		e := w.agenda[0]
+		heap.Pop(&w.agenda)
+		w.now = e.at
+		e.do()
+	}
+	w.now = end
+}
+
+// simulate runs one seed, and returns what went wrong, if anything did.
+func simulate(seed uint64, story io.Writer) (w *world, err error) {
+	w = &world{rng: rand.New(rand.NewPCG(seed, 0x5eed)), story: story}
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case violation:
+			err = errors.New(string(p))
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", w.now, p, debug.Stack())
+		}
+	}()
+	w.build()
+	w.callNow()
+	w.runFor(w.upTo(time.Second))
+	w.faultNow()
+	w.runFor(2*time.Second + w.upTo(20*time.Second))
+	w.heal()
+	w.converge()
+	return w, nil
+}
+
+func (w *world) build() {
+	replicas := pick(w, 1, 3, 3, 3, 3, 5, 5)
+	founders, spares := replicas+pick(w, 0, 0, 1), pick(w, 0, 0, 1, 2)
+	w.cluster = log.Cluster{Shards: pick(w, 1, 1, 2), Replicas: replicas}
+	w.tuning = core.DefaultTuning(true)
+	w.tuning.SegmentBytes = pick[int64](w, 2<<10, 64<<10)
+	w.tuning.ChunkBytes = pick(w, 1, 500, 4<<10)
+	w.tuning.CacheBytes = pick(w, 500, 1<<20)
+	w.tuning.WindowBytes = pick(w, 1<<10, 1<<20)
+	w.tuning.HeadroomBytes = pick[int64](w, 0, 2<<10)
+	w.tuning.BusySlackBytes, w.tuning.QuietSlackBytes = pick[int64](w, 0, 1<<20), 1<<10
+	w.tuning.SweepEvery = pick[core.Ticks](w, 2, 20)
+	w.tuning.SteadyAfter = pick[core.Ticks](w, 2, 40)
+	w.tuning.ReplaceAfter = pick[core.Ticks](w, 10, 100)
+	w.drawWeather()
+
+	count := founders + spares
+	for i := range count {
+		name := string(rune('A' + i))
+		w.hosts = append(w.hosts, &host{
+			index: i, name: name, id: placement.IDOf(name), dir: w.emptyDisk(),
+			cut: make([]bool, count), lastArrival: make([]time.Duration, count),
+		})
+		if i < founders {
+			w.members = append(w.members, log.Member{Name: name, Addr: name, Host: name})
+		}
+	}
+	for range replicas / 2 {
+		pick(w, w.hosts...).skew = pick(w, -3*time.Hour, 0, 3*time.Hour)
+	}
+	w.cluster.Founders = w.members
+	w.logs = []*oracle{newOracle(w, order.Control)}
+	for shard := range w.cluster.Shards {
+		w.logs = append(w.logs, newOracle(w, order.Shard(shard)))
+	}
+	w.tell("%d replicas, %d founders, %d spares, %+v, %+v", replicas, founders, spares, w.tuning, w.weather)
+	for _, h := range w.hosts {
+		if h.index < founders {
+			w.must(core.Format(w.config(h)))
+		}
+		w.start(h)
+	}
+}
+
+func (w *world) emptyDisk() *disk.Fake { return disk.NewFake(w.rng) }
+
+func (w *world) config(h *host) core.Config {
+	logger := slog.New(slog.DiscardHandler)
+	if w.story != nil {
+		logger = slog.New(slog.NewTextHandler(w.story, nil)).With("node", h.name)
+	}
+	return core.Config{
+		Name: h.name, Cluster: w.cluster, Tuning: w.tuning, Dir: h.dir, Rand: w.rng, Logger: logger,
+		Machine: func(shard order.Shard) log.Machine { return &machine{oracle: w.oracle(shard), host: h} },
+		Clock:   func() order.Time { return startTime.Add(w.now + h.skew) },
+		Send:    func(to core.Destination, frame []byte) { w.send(h, to, frame) },
+	}
+}
+
+func (w *world) oracle(shard order.Shard) *oracle { return w.logs[shard+1] } // Control wraps to zero
+
+func (w *world) start(h *host) {
+	if h.process != nil {
+		return
+	}
+	w.tell("%s starts", h.name)
+	node, err := core.Open(w.config(h))
+	w.must(err)
+	p := &process{Node: node, host: h}
+	h.process, p.client = p, newClient(w, p)
+	w.tellMembers(p)
+	var tick func()
+	tick = func() {
+		free, _ := h.dir.Free()
+		p.SetFreeSpace(free)
+		p.Tick()
+		w.input(p, core.TickInterval, tick)
+	}
+	w.input(p, w.upTo(core.TickInterval), tick)
+}
+
+// input gives a process an input after a delay, or once its pause is over, if it still runs.
+func (w *world) input(p *process, delay time.Duration, do func()) {
+	w.after(delay, func() {
+		switch h := p.host; {
+		case h.process != p:
+		case h.pausedUntil > w.now:
+			w.input(p, h.pausedUntil-w.now, do)
+		default:
+			do()
+			if w.chance(0.8) { // otherwise it shares a flush with the next input
+				w.flush(p)
+			} else {
+				w.input(p, ms/10, func() {})
+			}
+			w.observe(p)
+		}
+	})
+}
+
+func (w *world) flush(p *process) {
+	if batch := p.Flush(); batch != nil {
+		p.writing = batch
+		w.write(p, w.diskDelay(p.host))
+	}
+}
+
+func (w *world) write(p *process, delay time.Duration) {
+	w.input(p, delay, func() {
+		err := p.writing.Write()
+		if errors.Is(err, disk.ErrFull) {
+			w.reached.fullDisks++
+			w.write(p, 100*ms)
+			return
+		}
+		w.must(err)
+		p.writing = nil
+		p.Synced()
+	})
+}
+
+func (w *world) send(from *host, dest core.Destination, frame []byte) {
+	w.digest = xxh3.HashSeed(frame, w.digest)
+	if dest.Addr == "" {
+		return
+	}
+	to := w.hosts[dest.Addr[0]-'A']
+	if from.cut[to.index] || w.chance(w.weather.loss) {
+		return
+	}
+	sender := from.process.Self()
+	for copies := 1; copies == 1 || copies == 2 && w.chance(w.weather.duplication); copies++ {
+		arrival := w.now + w.upTo(w.weather.latency)
+		if w.chance(w.weather.straggling) {
+			arrival += w.upTo(pick(w, 50*ms, 3*time.Second))
+		} else {
+			arrival = max(arrival, from.lastArrival[to.index])
+			from.lastArrival[to.index] = arrival
+		}
+		// The frame goes to whichever process is there when it arrives.
+		w.after(arrival-w.now, func() {
+			if p := to.process; p != nil {
+				w.input(p, 0, func() {
+					p.Introduce(sender)
+					w.must(p.Receive(from.id, frame))
+				})
+			}
+		})
+	}
+}
