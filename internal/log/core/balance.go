@@ -69,8 +69,7 @@ func (s *sequencer) rebalance() {
 	if !s.sealed() || s.latest.pos != s.members.pos || s.heir != nil {
 		return
 	}
-	unwell := n.self.health != 0 || s.holey()
-	if unwell && s.handOver(func(*peer) bool { return true }) {
+	if n.self.health != 0 && s.handOver(func(*peer) bool { return true }) {
 		return
 	}
 	if n.now >= n.membersAt && s.moveReplicas() || n.now-s.since < n.cfg.Tuning.SteadyAfter {

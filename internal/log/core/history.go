@@ -180,7 +180,7 @@ func (r *replica) onDamagedChunk(i int, err error) {
 	r.node.counters.Damage++
 	r.node.space.rewriteWanted = r.node.space.pass == nil
 	r.chunks = r.chunks[i+1:]
-	if r.seq == nil && r.leader != nil {
+	if r.wake(0); r.leader != nil {
 		r.ack(true)
 	}
 }

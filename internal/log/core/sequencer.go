@@ -84,6 +84,9 @@ func (s *sequencer) resign() {
 	s.setLearner(nil)
 	s.seq, s.tries = nil, 0
 	s.dismissClients()
+	for _, f := range s.followers {
+		s.send(f.peer, message{kind: msgNotSequencer})
+	}
 	s.snooze(s.backoff() + s.bidDelay())
 }
 
@@ -204,9 +207,7 @@ func (s *sequencer) onAck(f *follower, m *message) {
 		f.match, f.commit = 0, 0
 		s.startImage(f)
 	case !m.has(flagYes):
-		if f.match >= s.floor() || !s.holey() {
-			s.rewind(f, f.match)
-		}
+		s.rewind(f, f.match)
 	case m.has(flagHoley) && s.sealed():
 		s.startImage(f)
 	}
@@ -270,7 +271,8 @@ func (s *sequencer) onRestart(p *peer) {
 
 func (s *sequencer) onTimer() {
 	n := s.node
-	if !s.latest.voters.majorityAlive() {
+	// A holey sequencer could not bring a follower up to date, and may need one to commit.
+	if !s.latest.voters.majorityAlive() || s.holey() {
 		s.resign()
 		return
 	}

@@ -109,6 +109,15 @@ func (r *replica) flags() flags {
 		flagIf(r.holey(), flagHoley) | flagIf(r.node.now < r.node.vouchedUntil, flagVouched)
 }
 
+// testimony is the flags for a report. A holey replica may not bid, so it must
+// not set a bar that no other could reach.
+func (r *replica) testimony() flags {
+	if r.holey() {
+		return r.flags()&^flagGood | flagDamaged
+	}
+	return r.flags()
+}
+
 // probe starts a round, or asks everyone again in the one that is running.
 func (r *replica) probe() {
 	if r.round == nil {
@@ -122,7 +131,7 @@ func (r *replica) probe() {
 // sendProbes asks the round's electorate, apart from those in asked.
 func (r *replica) sendProbes(asked voters) {
 	n := r.node
-	r.round.put(report{n.self, r.flags(), r.epoch, r.last(), r.members, r.latest})
+	r.round.put(report{n.self, r.testimony(), r.epoch, r.last(), r.members, r.latest})
 	committed, pending := r.round.electorate()
 	n.buf = r.members.append(n.buf[:0])
 	for i, p := range slices.Concat(committed, pending) {
@@ -147,7 +156,7 @@ func (r *replica) onProbe(from *peer, m *message) {
 	last := r.last()
 	n.buf = r.latest.append(r.members.append(n.buf[:0]))
 	r.sendSynced(from, message{
-		kind: msgReport, serial: m.serial, flags: r.flags(), lastEpoch: last.epoch, pos: last.pos, body: n.buf,
+		kind: msgReport, serial: m.serial, flags: r.testimony(), lastEpoch: last.epoch, pos: last.pos, body: n.buf,
 	})
 }
 
@@ -222,12 +231,9 @@ func (n *Node) Vouch() {
 	n.cfg.Logger.Warn("an operator vouched for this disk")
 	n.vouchedUntil = n.now + vouchFor
 	n.each(func(r *replica) {
-		if r.damaged && !r.hollow {
-			r.damaged = false
+		if r.damaged && !r.hollow || r.holey() {
+			r.damaged, r.trimmed = false, max(r.trimmed, r.floor())
 			r.checkpoint()
-		}
-		if r.seq != nil && r.holey() {
-			r.seq.propose(trimEntry(r.floor()))
 		}
 		r.tries = 0
 		r.wake(0)

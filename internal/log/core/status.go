@@ -59,7 +59,7 @@ func (n *Node) Status() Status {
 		if r.moving() {
 			s.Moving++
 		}
-		if r.standing != good || r.halted != nil {
+		if r.standing != good || r.halted != nil || r.holey() {
 			if s.Waiting++; s.Why == "" {
 				s.Why = fmt.Sprintf("log %d %s", r.shard, r.whyWaiting())
 			}
@@ -94,7 +94,10 @@ func (r *replica) whyWaiting() string {
 	if r.halted != nil {
 		return fmt.Sprintf("has a record at %d that this build cannot apply: %v", r.commit.pos+1, r.halted)
 	}
-	if r.standing == behind || r.hollow && r.hasLeader() {
+	if r.holey() && !r.hasLeader() {
+		return fmt.Sprintf("has lost the entries through %d, and no peer offers them: vouch for this disk to give them up", r.floor())
+	}
+	if r.standing != unproven || r.hollow && r.hasLeader() {
 		return "is catching up"
 	}
 	var silent, lost []string

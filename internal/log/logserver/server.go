@@ -37,6 +37,9 @@ type Config struct {
 	// Name is this node's name among the members.
 	Name    string
 	Cluster log.Cluster
+	// Seeds are log nodes that joined after the founders. Only their addresses
+	// are used, to find peers before the first SetMembers.
+	Seeds []log.Member
 	// RPC holds the cluster's credentials and the way to dial.
 	RPC rpc.Config
 	// Listener accepts peers and clients. Run closes it.
@@ -92,6 +95,9 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	for _, m := range cfg.Seeds {
+		s.node.Introduce(protocol.Hint{ID: placement.IDOf(m.Name), Addr: m.Addr})
 	}
 	return s, s.registerMetrics(metrics)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
 )
 
 // weather is a run's mix of faults. Each run leaves some kinds out, since a
@@ -33,7 +34,7 @@ func (w *world) drawWeather() {
 		(*world).crashOne, (*world).crashAll, (*world).isolate, (*world).partition, (*world).cutOneWay,
 		(*world).mendNetwork, (*world).pause, (*world).slowDisk, (*world).fillDisk, (*world).wipe,
 		(*world).rollBack, (*world).damage, (*world).changeMembers, (*world).deposeSequencer,
-		(*world).forgetAcknowledgement,
+		(*world).forgetAcknowledgement, (*world).huntSequencers, (*world).outliveAcknowledgement, (*world).reviveOldMembers,
 	} {
 		for range pick(w, 0, 0, 1, 3) {
 			w.weather.faults = append(w.weather.faults, fault)
@@ -169,6 +170,25 @@ func (w *world) deposeSequencer() {
 	}
 }
 
+// huntSequencers cuts each reign short for a while, which leaves replicas with
+// uncommitted entries of many epochs.
+func (w *world) huntSequencers() {
+	w.huntUntil = w.now + w.upTo(10*time.Second)
+	w.deposeSequencer()
+}
+
+func (w *world) onElected(h *host) {
+	if w.now > w.huntUntil || w.healed {
+		return
+	}
+	spared := w.anyHost()
+	w.split(func(other *host) bool { return other == h || other == spared && w.cluster.Replicas > 1 })
+	w.unlessHealed(w.upTo(2*w.weather.latency+w.weather.diskLatency)*time.Duration(w.rng.IntN(4)), func() {
+		w.cutOff(h)
+		w.restart(h, w.chance(0.3))
+	})
+}
+
 func (w *world) diskDelay(h *host) time.Duration {
 	return max(0, h.slowUntil-w.now) + w.upTo(w.weather.diskLatency)
 }
@@ -253,6 +273,49 @@ func (w *world) forgetAcknowledgement() {
 			}
 			w.unlessHealed(w.upTo(300*ms), func() { w.cutOff(sequencer) })
 		})
+	})
+}
+
+// outliveAcknowledgement aims at incarnations. One replica alone acknowledges,
+// is rolled back, and recovers without the sequencer, which then finds one more
+// acknowledgement before the two of them are cut off.
+func (w *world) outliveAcknowledgement() {
+	o, h, late := pick(w, w.logs...), w.anyHost(), w.anyHost()
+	sequencer := o.sequencer
+	if sequencer == nil || h == sequencer || late == h {
+		return
+	}
+	backup := h.dir.Clone()
+	w.split(func(other *host) bool { return other == sequencer })
+	sequencer.cut[h.index], h.cut[sequencer.index] = false, false
+	w.tell("%s reaches only %s", sequencer.name, h.name)
+	w.call(sequencer, o, protocol.Request{Op: protocol.OpAppend}, nil)
+	w.unlessHealed(2*w.weather.latency+2*w.weather.diskLatency+2*ms, func() {
+		w.split(func(other *host) bool { return other == sequencer })
+		w.restore(h, backup)
+		w.start(h)
+		w.unlessHealed(200*ms+w.upTo(300*ms), func() {
+			w.tell("%s reaches only %s", sequencer.name, late.name)
+			w.split(func(other *host) bool { return other == sequencer || other == late })
+		})
+	})
+}
+
+// reviveOldMembers moves the logs while one node is cut off, and then shuts
+// that node in with the ones that left and a disk from before the move.
+func (w *world) reviveOldMembers() {
+	h, stale, gone := w.anyHost(), w.anyHost(), w.anyHost()
+	backup := h.dir.Clone()
+	w.cutOff(stale)
+	var members []log.Member
+	for _, other := range w.hosts {
+		members = append(members, log.Member{Name: other.name, Addr: other.name, Host: other.name, Draining: other == stale || other == gone})
+	}
+	w.setMembers(members)
+	w.unlessHealed(w.upTo(8*time.Second), func() {
+		w.restore(h, backup)
+		w.tell("%s, %s and %s are shut in", h.name, stale.name, gone.name)
+		w.split(func(other *host) bool { return other == h || other == stale || other == gone })
 	})
 }
 

@@ -102,6 +102,7 @@ func (w *world) observe(p *process) {
 			}
 			if other := o.sequencers[s.Epoch]; other == nil {
 				w.tell("%s orders log %d: %+v", p.host.name, o.shard, s)
+				w.onElected(p.host)
 			} else if other != p.host {
 				o.failf("%s and %s both order epoch %d", other.name, p.host.name, s.Epoch)
 			}

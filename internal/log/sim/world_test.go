@@ -51,13 +51,14 @@ type world struct {
 	// digest covers every frame, to show that a seed replays exactly.
 	digest uint64
 
-	cluster log.Cluster
-	tuning  core.Tuning
-	members []log.Member
-	hosts   []*host
-	logs    []*oracle
-	weather weather
-	healed  bool
+	cluster   log.Cluster
+	tuning    core.Tuning
+	members   []log.Member
+	hosts     []*host
+	logs      []*oracle
+	weather   weather
+	healed    bool
+	huntUntil time.Duration
 	// overwhelmed means that a majority's disks may be gone, so the logs may refuse for good.
 	overwhelmed bool
 	requests    uint64
