@@ -1,0 +1,101 @@
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+// A dataset's load jumps 50 times and it grows from 32 partitions, while query
+// nodes are held at different positions and batches are sent again across the
+// change. Then it shrinks.
+func TestSplitAnswers(t *testing.T) {
+	for _, how := range []string{"request", "autoscaling"} {
+		t.Run(how, func(t *testing.T) { split(t, how == "autoscaling") })
+	}
+}
+
+func split(t *testing.T, autoscale bool) {
+	shards := sized(128, 8192)
+	// The first load is a third of what makes a partition split.
+	l := start(t, client.Settings{Partitions: 32, Autoscale: &autoscale}, fmt.Sprint("--shards=", shards), "--query=3", "--ingest=2", "--partition-rate=60")
+	var events, repeats, longest atomic.Int64
+	var mu sync.Mutex
+	var earlier []func()
+	write := func() {
+		began := time.Now()
+		again := l.send(int(events.Load()), time.Now)
+		mu.Lock()
+		defer mu.Unlock()
+		longest.Store(max(longest.Load(), int64(time.Since(began))))
+		earlier = append(earlier, again)
+	}
+	d := l.newLoad()
+	events.Store(10)
+	d.every(64, time.Second, write)
+	d.every(4, 50*time.Millisecond, func() {
+		again := func() {}
+		if mu.Lock(); len(earlier) > 0 {
+			again = earlier[rand.IntN(len(earlier))]
+			repeats.Add(1)
+		}
+		mu.Unlock()
+		again()
+	})
+	d.every(2, 300*time.Millisecond, func() { l.ask(l.client) })
+	d.every(1, 200*time.Millisecond, func() { pause(l.Role("query")[rand.IntN(3)], rand.N(time.Second)) })
+	phase := func(what string, change func()) {
+		began := time.Now()
+		longest.Store(0)
+		change()
+		took := time.Since(began)
+		time.Sleep(sized(3*time.Second, 10*time.Second))
+		t.Logf("%s: done after %v; the slowest batch waited %v", what, took.Round(time.Millisecond), time.Duration(longest.Load()).Round(time.Millisecond))
+	}
+	awaitWidth := func(least, most int) {
+		harness.Eventually(t, "the width", func() error {
+			if got := l.describe().Partitions; got < least || got > most {
+				return fmt.Errorf("%d partitions", got)
+			}
+			return nil
+		})
+	}
+
+	phase("before", func() {})
+	surge := l.newLoad()
+	phase("growing", func() {
+		events.Store(sized[int64](250, 50))
+		surge.every(sized(64, 576), time.Second, write)
+		if autoscale {
+			awaitWidth(sized(64, 8192), 8192)
+		} else {
+			l.configure(client.Settings{Partitions: 8192})
+		}
+	})
+	phase("shrinking", func() {
+		surge.stop()
+		if events.Store(1); autoscale {
+			awaitWidth(32, 32)
+		} else {
+			l.configure(client.Settings{Partitions: 32})
+		}
+	})
+	d.stop()
+	l.check()
+
+	widest := 0
+	for _, a := range l.answers {
+		widest = max(widest, len(a.Positions))
+	}
+	rerouted := l.Metric("shardlog_query_hedges_won_total")
+	t.Logf("answers merged up to %d shards; %d repeats; %.0f reads went to another replica", widest, repeats.Load(), rerouted)
+	if widest <= 32 || repeats.Load() == 0 || rerouted == 0 || autoscale && l.Metric("shardlog_autoscale_total") < 2 {
+		t.Error("the race did not happen")
+	}
+}
