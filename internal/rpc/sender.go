@@ -14,7 +14,9 @@ const (
 	smallBytes = 64 << 10
 	// chunkBytes is how much of a stream is sent before others get a turn.
 	chunkBytes = 256 << 10
-	// maxStreams is how many large messages take turns on one connection.
+	// mediumBytes is the largest stream that does not queue with the huge ones.
+	mediumBytes = 2 << 20
+	// maxStreams is how many streams of one queue take turns.
 	maxStreams = 8
 	// stallTimeout ends a connection whose peer has stopped reading.
 	stallTimeout = 30 * time.Second
@@ -98,6 +100,8 @@ func (s *stream) cut(parts [][]byte) (header, [][]byte) {
 	return h, parts
 }
 
+type queue []*stream
+
 // sender owns the writing half of a multiplexed connection. Whatever is queued
 // while one write is under way shares the next.
 type sender struct {
@@ -106,8 +110,8 @@ type sender struct {
 
 	mu      sync.Mutex
 	small   batch
-	streams []*stream
-	backlog int // bytes queued and not yet handed to the writer
+	queues  [2]queue // of medium and of huge messages; each write serves both
+	backlog int      // bytes queued and not yet handed to the writer
 	closed  bool
 }
 
@@ -128,7 +132,8 @@ func (s *sender) send(h header, parts [][]byte, sent func()) {
 			defer sent()
 		}
 	case size > smallBytes:
-		s.streams = append(s.streams, &stream{h, slices.Clone(parts), sent})
+		q := &s.queues[min(size/mediumBytes, 1)]
+		*q = append(*q, &stream{h, slices.Clone(parts), sent})
 	default:
 		s.small.add(h, parts)
 		if sent != nil {
@@ -158,22 +163,29 @@ func (s *sender) abandon(id uint64) {
 	s.mu.Lock()
 	defer s.signal()
 	defer s.mu.Unlock()
-	i := slices.IndexFunc(s.streams, func(st *stream) bool { return st.header.id == id })
-	if i < 0 {
-		return
+	s.drop(func(st *stream) bool { return st.header.id == id })
+}
+
+func (s *sender) drop(unwanted func(*stream) bool) {
+	for i := range s.queues {
+		s.queues[i] = slices.DeleteFunc(s.queues[i], func(st *stream) bool {
+			if !unwanted(st) {
+				return false
+			}
+			s.backlog -= sizeOf(st.rest) + headerBytes
+			if st.sent != nil {
+				// A chunk of it may be in the write that is under way.
+				s.small.sent = append(s.small.sent, st.sent)
+			}
+			return true
+		})
 	}
-	st := s.streams[i]
-	s.backlog -= sizeOf(st.rest) + headerBytes
-	if st.sent != nil {
-		// A chunk of it may be in the write that is under way.
-		s.small.sent = append(s.small.sent, st.sent)
-	}
-	s.streams = slices.Delete(s.streams, i, i+1)
 }
 
 func (s *sender) close() {
 	s.mu.Lock()
 	s.closed = true
+	s.drop(func(*stream) bool { return true })
 	s.mu.Unlock()
 	s.nc.Close()
 	s.signal()
@@ -184,20 +196,14 @@ func (s *sender) close() {
 func (s *sender) run() {
 	var (
 		out     batch
-		chunk   [][]byte
+		chunks  [len(s.queues)][][]byte
 		renewAt time.Time
 	)
 	for range s.wake {
-		var h header
+		var headers [len(s.queues)]header
 		s.mu.Lock()
 		out, s.small = s.small, out
 		if s.closed {
-			for _, st := range s.streams {
-				if st.sent != nil {
-					out.sent = append(out.sent, st.sent)
-				}
-			}
-			s.streams = nil
 			s.mu.Unlock()
 			out.reset()
 			return
@@ -206,15 +212,21 @@ func (s *sender) run() {
 		for _, r := range out.refs {
 			s.backlog -= len(r.data)
 		}
-		if len(s.streams) > 0 {
-			h, chunk = s.nextChunk(&out, chunk[:0])
+		for i := range s.queues {
+			if q := &s.queues[i]; len(*q) > 0 {
+				headers[i], chunks[i] = s.nextChunk(q, &out, chunks[i][:0])
+			}
+		}
+		if len(s.queues[0])+len(s.queues[1]) > 0 {
 			s.signal()
 		}
 		s.mu.Unlock()
-		if h.kind != 0 {
-			h.describe(chunk)
-			out.add(h, chunk)
-			clear(chunk)
+		for i, h := range headers {
+			if h.kind != 0 {
+				h.describe(chunks[i])
+				out.add(h, chunks[i])
+				clear(chunks[i])
+			}
 		}
 		if now := time.Now(); now.After(renewAt) {
 			s.nc.SetWriteDeadline(now.Add(stallTimeout))
@@ -226,20 +238,20 @@ func (s *sender) run() {
 	}
 }
 
-// nextChunk cuts a frame from the first stream, and moves that stream behind
+// nextChunk cuts a frame from a queue's first stream, and moves that stream behind
 // the others that are taking turns.
-func (s *sender) nextChunk(out *batch, parts [][]byte) (header, [][]byte) {
-	st := s.streams[0]
+func (s *sender) nextChunk(q *queue, out *batch, parts [][]byte) (header, [][]byte) {
+	st := (*q)[0]
 	h, parts := st.cut(parts)
 	s.backlog -= sizeOf(parts)
 	if len(st.rest) > 0 {
-		turn := min(len(s.streams), maxStreams)
-		copy(s.streams, s.streams[1:turn])
-		s.streams[turn-1] = st
+		turn := min(len(*q), maxStreams)
+		copy(*q, (*q)[1:turn])
+		(*q)[turn-1] = st
 		return h, parts
 	}
 	s.backlog -= headerBytes
-	s.streams = slices.Delete(s.streams, 0, 1)
+	*q = slices.Delete(*q, 0, 1)
 	if st.sent != nil {
 		out.sent = append(out.sent, st.sent)
 	}

@@ -35,6 +35,7 @@ type Client struct {
 	logger *slog.Logger
 	view   atomic.Pointer[view]
 	viewMu sync.Mutex
+	outbox outbox
 
 	hedges, abandoned prometheus.Counter
 }
@@ -69,6 +70,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Cl
 		hedges:    counter("hedged_reads_total", "Reads sent to another node because the first was slow."),
 		abandoned: counter("abandoned_copies_total", "Copies left to repair because their node was too far behind."),
 	}
+	c.outbox.client = c
 	c.view.Store(newView(placement.New(cfg.Members, cfg.Replicas), nil))
 	return c, nil
 }

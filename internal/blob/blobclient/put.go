@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
@@ -19,9 +18,7 @@ const (
 	// puts that have returned. Past it, their copies are left to repair.
 	maxLateBytes = 128 << 20
 	// lateOverheadBytes is about what a waiting call costs beside its data.
-	lateOverheadBytes = 16 << 10
-	// copyTimeout ends a call to a node whose process lives but whose disk hangs.
-	copyTimeout = 2 * time.Minute
+	lateOverheadBytes = 4 << 10
 )
 
 // Put implements blob.Store. It returns once a majority of copies are fsynced,
@@ -35,12 +32,12 @@ func (c *Client) Put(ctx context.Context, name string, data []byte) error {
 	}
 	object := checksum.Seal(name, data)
 	p := &put{client: c, view: c.view.Load(), name: name, group: placement.GroupOf(name)}
-	p.request = protocol.Put{Name: name, Object: object}.Encode()
+	p.request = protocol.Put{Name: name, Object: object}
 	p.cost = int64(len(data)) + lateOverheadBytes
 	p.answers = make(chan *attempt, 2*p.view.Replicas)
-	for _, n := range p.targets() {
-		p.send(n)
-	}
+	c.outbox.puts.Add(1)
+	defer c.outbox.puts.Add(-1)
+	p.send(p.targets()...)
 	for p.waiting > 0 && !p.durable() {
 		select {
 		case a := <-p.answers:
@@ -66,7 +63,7 @@ type put struct {
 	view    *view
 	name    string
 	group   placement.Group
-	request [][]byte
+	request protocol.Put
 	cost    int64
 	answers chan *attempt // has room for every attempt
 
@@ -78,8 +75,9 @@ type put struct {
 
 // attempt is one copy on its way to one node.
 type attempt struct {
+	put      *put
 	node     placement.Node
-	cancel   context.CancelFunc
+	parcel   *parcel
 	err      error
 	recorded bool
 	// claimed is set by whichever comes first: the node's answer, or Put
@@ -99,21 +97,23 @@ func (p *put) targets() []placement.Node {
 	return p.view.Homes(p.group)
 }
 
-func (p *put) send(n placement.Node) {
-	ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
-	a, node := &attempt{node: n, cancel: cancel}, p.view.nodes[n]
-	p.attempts = append(p.attempts, a)
-	if p.waiting++; p.isHome(n) {
-		p.waitingHomes++
-	}
-	go func() {
-		defer cancel()
-		_, a.err = p.client.call(ctx, node.addr, protocol.MethodPut, p.request...)
-		if a.claimed.Swap(true) {
-			node.lateBytes.Add(-p.cost)
+func (p *put) send(nodes ...placement.Node) {
+	before := len(p.attempts)
+	for _, n := range nodes {
+		p.attempts = append(p.attempts, &attempt{put: p, node: n})
+		if p.waiting++; p.isHome(n) {
+			p.waitingHomes++
 		}
-		p.answers <- a
-	}()
+	}
+	p.client.outbox.add(p.attempts[before:])
+}
+
+// answer is called once for each attempt, from any goroutine.
+func (a *attempt) answer(err error) {
+	if a.err = err; a.claimed.Swap(true) {
+		a.put.view.nodes[a.node].lateBytes.Add(-a.put.cost)
+	}
+	a.put.answers <- a
 }
 
 func (p *put) record(a *attempt) {
@@ -175,9 +175,9 @@ func (p *put) leave(wanted bool) {
 		}
 		late := p.view.nodes[a.node].lateBytes.Add(p.cost)
 		if !wanted {
-			a.cancel()
+			a.parcel.release()
 		} else if late > max(maxLateBytes, p.cost) {
-			a.cancel()
+			a.parcel.release()
 			p.client.abandoned.Inc()
 		}
 	}

@@ -41,14 +41,26 @@ func (s *Server) newRPCServer() *rpc.Server {
 func replyOf(b []byte) rpc.Reply { return rpc.Reply{Parts: [][]byte{b}} }
 
 func (s *Server) handlePut(_ context.Context, req []byte) (rpc.Reply, error) {
-	m, err := protocol.DecodePut(req)
+	puts, err := protocol.DecodePuts(req)
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	if !m.Object.Intact(m.Name) {
-		return rpc.Reply{}, fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
+	objects := make([]volume.Object, len(puts))
+	for i, p := range puts {
+		if objects[i] = (volume.Object{Name: p.Name, Span: p.Object}); !p.Object.Intact(p.Name) {
+			objects[i].Err = fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
+		}
 	}
-	return rpc.Reply{}, s.volume.Put(m.Name, m.Object)
+	s.volume.PutAll(objects)
+	results := make(protocol.Results, len(puts))
+	for i, o := range objects {
+		if results[i] = o.Err; o.Err != nil {
+			s.metrics.refusedCopies.Inc()
+		} else {
+			s.metrics.storedCopies.Inc()
+		}
+	}
+	return replyOf(results.Encode()), nil
 }
 
 func (s *Server) handleGet(_ context.Context, req []byte) (rpc.Reply, error) {

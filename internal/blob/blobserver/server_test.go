@@ -116,8 +116,8 @@ func TestClearErrors(t *testing.T) {
 	pool := rpc.NewPool(c.rpcConfig())
 	defer pool.Close()
 	raw := func(m protocol.Put) error {
-		_, err := pool.Call(t.Context(), c.nodes[2].name, protocol.MethodPut, m.Encode()...)
-		return protocol.FromWire(err)
+		reply := must(pool.Call(t.Context(), c.nodes[2].name, protocol.MethodPut, protocol.Puts{m}.Encode()...))
+		return must(protocol.DecodeResults(reply, 1))[0]
 	}
 	expect("an escaping name", raw(protocol.Put{Name: "../x", Object: checksum.Seal("../x", nil)}), blob.ErrInvalid)
 	expect("bad checksums", raw(protocol.Put{Name: "x", Object: checksum.Seal("y", []byte("x"))}), blob.ErrDamaged)

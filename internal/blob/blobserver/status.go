@@ -68,6 +68,7 @@ func (s *Server) Status() Status {
 
 type metrics struct {
 	calls                         *prometheus.CounterVec
+	storedCopies, refusedCopies   prometheus.Counter
 	repairedCopies, repairedBytes prometheus.Counter
 	handedOff                     prometheus.Counter
 	scrubbedBytes, scrubPasses    prometheus.Counter
@@ -84,6 +85,8 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		calls: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: metricPrefix + "calls_total", Help: "Calls answered."}, []string{"method", "outcome"}),
+		storedCopies:   counter("stored_copies_total", "Copies taken from clients."),
+		refusedCopies:  counter("refused_copies_total", "Copies from clients that could not be stored."),
 		repairedCopies: counter("repaired_copies_total", "Copies fetched from peers."),
 		repairedBytes:  counter("repaired_bytes_total", "Bytes fetched from peers."),
 		handedOff:      counter("handed_off_copies_total", "Copies dropped because other nodes keep them."),

@@ -16,7 +16,7 @@ import (
 
 // The methods that clients call. Nodes call MethodGet too.
 const (
-	MethodPut     = "blob.put"     // Put
+	MethodPut     = "blob.put"     // Puts, answered by Results
 	MethodGet     = "blob.get"     // Get, answered by GetReply
 	MethodList    = "blob.list"    // List, answered by ListReply
 	MethodDelete  = "blob.delete"  // Names
@@ -62,22 +62,61 @@ type remoteError struct {
 func (e remoteError) Error() string { return e.message }
 func (e remoteError) Unwrap() error { return e.kind }
 
-// Put asks a node to store a whole object durably.
+// Put is a whole object for a node to store durably.
 type Put struct {
 	Name   string
 	Object checksum.Span
 }
 
+// Puts share a call, and so a wake-up, a write and an fsync.
+type Puts []Put
+
 // Encode leaves the data where it is.
-func (m Put) Encode() [][]byte {
-	head := make([]byte, 0, len(m.Name)+len(m.Object.Table)+8)
-	return [][]byte{wire.AppendBytes(wire.AppendString(head, m.Name), m.Object.Table), m.Object.Data}
+func (m Puts) Encode() [][]byte {
+	head, parts := wire.AppendUvarint(make([]byte, 0, 80*len(m)), len(m)), make([][]byte, 1, 1+len(m))
+	for _, p := range m {
+		head = wire.AppendBytes(wire.AppendString(head, p.Name), p.Object.Table)
+		head, parts = wire.AppendUvarint(head, len(p.Object.Data)), append(parts, p.Object.Data)
+	}
+	parts[0] = head
+	return parts
 }
 
-// DecodePut does not verify the object.
-func DecodePut(b []byte) (Put, error) {
+// DecodePuts does not verify the objects.
+func DecodePuts(b []byte) (Puts, error) {
 	r := wire.NewReader(b)
-	m := Put{Name: r.Text(), Object: checksum.Span{Table: r.Bytes(), Data: r.Rest()}}
+	m := make(Puts, readCount(r))
+	sizes := make([]uint32, len(m))
+	for i := range m {
+		m[i].Name, m[i].Object.Table, sizes[i] = r.Text(), r.Bytes(), r.Uvarint32()
+	}
+	for i := range m {
+		m[i].Object.Data = r.Raw(int(sizes[i]))
+	}
+	return m, r.Done()
+}
+
+// Results has an error, or nil, for each of the Puts.
+type Results []error
+
+// Encode returns the message's bytes.
+func (m Results) Encode() (b []byte) {
+	for _, err := range m {
+		if b = wire.AppendBool(b, err != nil); err != nil {
+			b = wire.AppendString(wire.AppendUvarint(b, rpc.CodeOf(ToWire(err))), err.Error())
+		}
+	}
+	return b
+}
+
+// DecodeResults is the inverse of Encode, for count puts.
+func DecodeResults(b []byte, count int) (Results, error) {
+	r, m := wire.NewReader(b), make(Results, count)
+	for i := range m {
+		if r.Bool() {
+			m[i] = FromWire(&rpc.Error{Code: rpc.Code(r.Uvarint()), Message: r.Text()})
+		}
+	}
 	return m, r.Done()
 }
 

@@ -47,9 +47,10 @@ func FuzzDecode(f *testing.F) {
 		if m, err := DecodeGetReply(b, Get{Name: "a", Offset: 1, Length: 2}); err == nil && m.Outcome == Found {
 			m.Span.Trim(1, 3)
 		}
-		if m, err := DecodePut(b); err == nil {
-			m.Object.Intact(m.Name)
+		if m, err := DecodePuts(b); err == nil && len(m) > 0 {
+			m[0].Object.Intact(m[0].Name)
 		}
+		DecodeResults(b, 2)
 		DecodeGet(b)
 		DecodeList(b)
 		DecodeListReply(b)

@@ -9,7 +9,6 @@ package volume
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -112,101 +111,6 @@ func (v *Volume) Close() error {
 	v.young.seal(nil)
 	v.elder.seal(nil)
 	return v.syncMarks()
-}
-
-// Put stores a whole object that the caller has verified, and returns once it
-// is durable. It replaces a damaged copy of the same content.
-func (v *Volume) Put(name string, object checksum.Span) error { return v.put(v.young, name, object) }
-
-// Restore is Put for an object that is not new, and so is likely to stay.
-func (v *Volume) Restore(name string, object checksum.Span) error {
-	return v.put(v.elder, name, object)
-}
-
-func (v *Volume) put(l *lane, name string, object checksum.Span) error {
-	if err := blob.CheckPut(name, object.Data); err != nil {
-		return err
-	}
-	defer v.claim(name)()
-	w := &write{name: name, object: object, sum: object.Sum()}
-	if have, err := v.holds(w); have || err != nil {
-		return err
-	}
-	var err error
-	if len(object.Data) >= v.cfg.LargeBytes {
-		err = v.writeLarge(w)
-	} else {
-		err = l.submit(w)
-	}
-	v.full.Store(errors.Is(err, disk.ErrFull))
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, disk.ErrFull):
-		return fmt.Errorf("%w: %w", blob.ErrFull, err)
-	default:
-		v.counters.diskErrors.Add(1)
-		return fmt.Errorf("store %s: %w", name, err)
-	}
-}
-
-// claim waits until no other put of the name is under way.
-func (v *Volume) claim(name string) (release func()) {
-	done := make(chan struct{})
-	v.mu.Lock()
-	for other := v.writing[name]; other != nil; other = v.writing[name] {
-		v.mu.Unlock()
-		<-other
-		v.mu.Lock()
-	}
-	v.writing[name] = done
-	v.mu.Unlock()
-	return func() {
-		v.mu.Lock()
-		delete(v.writing, name)
-		v.mu.Unlock()
-		close(done)
-	}
-}
-
-// holds reports whether an intact copy is here already. It reads that copy,
-// because a repeated put is acknowledged on its strength.
-func (v *Volume) holds(w *write) (bool, error) {
-	if v.Deleted(w.name) {
-		return false, ErrDeleted
-	}
-	e, ok := v.Stat(w.name)
-	if ok && e.Sum != w.sum {
-		return false, blob.ErrConflict
-	}
-	if !ok || e.Damaged {
-		return false, nil
-	}
-	old, err := v.Read(w.name, 0, blob.ToEnd)
-	if err != nil {
-		return false, nil // write it afresh
-	}
-	defer old.Release()
-	if !bytes.Equal(old.Data, w.object.Data) {
-		return false, blob.ErrConflict
-	}
-	return true, nil
-}
-
-// checkRoom keeps some space back from new objects, since reclaiming space
-// takes space.
-func (v *Volume) checkRoom(size int64) error {
-	free, err := v.cfg.Dir.Free()
-	if err != nil {
-		return err
-	}
-	v.mu.RLock()
-	reserve := min(2*v.cfg.SegmentBytes, (free+v.stats.Bytes)/8)
-	v.mu.RUnlock()
-	if free-size < reserve {
-		return fmt.Errorf("%w: %d bytes free, of which %d are kept for upkeep", disk.ErrFull, free, reserve)
-	}
-	return nil
 }
 
 // Delete removes objects, and for a while refuses copies of them. It survives

@@ -38,6 +38,7 @@ func (w *write) placedAt(file fileID, offset int64) location {
 type batch struct {
 	writes       []*write
 	bytes        int64
+	callers      int
 	filled, done chan struct{}
 	err          error
 }
@@ -60,16 +61,19 @@ type lane struct {
 	nextSync time.Time
 }
 
-// submit joins the batch that is forming. Its first writer commits it for all,
+// submit joins the batch that is forming. Its first caller commits it for all,
 // once the batch before is done.
-func (l *lane) submit(w *write) error {
+func (l *lane) submit(writes []*write) error {
 	l.formingMu.Lock()
 	b, first := l.forming, l.forming == nil
 	if first {
 		b = &batch{filled: make(chan struct{}), done: make(chan struct{})}
 		l.forming = b
 	}
-	if b.add(w); b.bytes >= batchBytes {
+	for _, w := range writes {
+		b.add(w)
+	}
+	if b.callers++; b.bytes >= batchBytes {
 		l.forming = nil
 		close(b.filled)
 	}
@@ -93,7 +97,7 @@ func (l *lane) submit(w *write) error {
 		l.forming = nil
 	}
 	l.formingMu.Unlock()
-	if len(b.writes) > 1 { // a lone writer would gain nothing by waiting
+	if b.callers > 1 { // a lone caller would gain nothing by waiting
 		l.nextSync = time.Now().Add(syncSpacing)
 	}
 	if b.err = l.volume.checkRoom(b.bytes); b.err == nil {
