@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -24,6 +25,12 @@ const (
 // busySaves is how many blocks a lane has on their way before the next one waits
 // for one of them, gathering batches meanwhile.
 const busySaves = 2
+
+// maxSaves bounds a lane's blocks on their way, full ones too. The blob service
+// and the log serve in order of arrival, so a flood must queue here instead.
+const maxSaves = 8
+
+var errLaneBusy = fault.New(fault.OverLimit, "this partition has too many batches waiting to be saved: send it again shortly")
 
 // joiner puts batches for one dataset and shard into shared blocks. The first
 // batch of a group saves it, in its own goroutine.
@@ -47,6 +54,8 @@ type lane struct {
 	open     *group
 	saving   int
 	lastCame time.Time
+	// slots is a semaphore of maxSaves.
+	slots chan struct{}
 }
 
 // group is the batches of one block.
@@ -87,7 +96,7 @@ func (j *joiner) lane(id shard.DatasetID, to order.Shard) (*stream, *lane) {
 		j.streams[id] = s
 	}
 	if s.lanes[to] == nil {
-		s.lanes[to] = new(lane)
+		s.lanes[to] = &lane{slots: make(chan struct{}, maxSaves)}
 	}
 	return s, s.lanes[to]
 }
@@ -152,7 +161,14 @@ func (j *joiner) lead(id shard.DatasetID, to order.Shard, s *stream, l *lane, g 
 		}
 		close(g.done)
 	}()
-	g.saved, g.err = j.save(id, to, g.batches)
+	timer.Reset(maxTurnWait)
+	select {
+	case l.slots <- struct{}{}:
+		defer func() { <-l.slots }()
+		g.saved, g.err = j.save(id, to, g.batches)
+	case <-timer.C:
+		g.err = errLaneBusy
+	}
 }
 
 func (j *joiner) sweep(now time.Time) {

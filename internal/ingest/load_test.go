@@ -191,3 +191,11 @@ func TestTurnsGoToTheLeastServed(t *testing.T) {
 		}
 	})
 }
+
+func TestHugeRequestLeavesRoomForSmallOnes(t *testing.T) {
+	m := newMemory(1000)
+	huge, second, small := m.open(1), m.open(2), m.open(3)
+	if huge.grow(5000) != nil || second.grow(5000) == nil || small.grow(200) != nil || second.grow(200) == nil {
+		t.Fatalf("holdings are %d, %d and %d", huge.bytes, second.bytes, small.bytes)
+	}
+}

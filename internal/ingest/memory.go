@@ -28,8 +28,10 @@ var errNoMemory = fault.New(fault.OverLimit, "the node has no memory to spare fo
 type memory struct {
 	limit int
 
-	mu        sync.Mutex
-	used      int
+	mu   sync.Mutex
+	used int
+	// excess is the sum of the holdings' own.
+	excess    int
 	tenants   map[shard.TenantID]int
 	uploads   map[*holding]upload
 	lastEvict time.Time
@@ -66,7 +68,8 @@ func (h *holding) grow(bytes int) error {
 	m := h.of
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if quiet := m.used-h.bytes <= m.limit/8; quiet || m.tenants[h.tenant]-h.bytes <= m.limit-m.used-bytes {
+	free := m.limit - m.used + m.excess - h.excess()
+	if quiet := m.used-h.bytes <= m.limit/8; quiet || m.tenants[h.tenant]-h.bytes <= free-bytes {
 		h.add(bytes)
 		return nil
 	}
@@ -89,9 +92,14 @@ func (h *holding) adjust(bytes int) {
 
 func (h *holding) close() { h.adjust(-h.bytes) }
 
+// excess is the part of a huge request that others are not made to pay for.
+func (h *holding) excess() int { return max(h.bytes-h.of.limit*3/4, 0) }
+
 func (h *holding) add(bytes int) {
 	m := h.of
+	m.excess -= h.excess()
 	h.bytes += bytes
+	m.excess += h.excess()
 	m.used += bytes
 	if m.tenants[h.tenant] += bytes; m.tenants[h.tenant] == 0 {
 		delete(m.tenants, h.tenant)
