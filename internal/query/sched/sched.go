@@ -4,6 +4,7 @@ package sched
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -28,7 +29,7 @@ const (
 //
 // Short jobs go before long ones, and long ones never fill every slot. One long
 // job may always run, so none starves. Within a class the tenant that has used
-// least goes first, and within a tenant the oldest job.
+// least goes first, and within a tenant the job of the lowest rank.
 type Scheduler struct {
 	slots, longSlots int
 	now              func() time.Time
@@ -48,7 +49,7 @@ type tenant struct {
 	id      Tenant
 	jobs    int
 	used    time.Duration
-	waiters [2][]*Slot // oldest job first
+	waiters [2][]*Slot // by rank
 }
 
 // New returns a scheduler with that many slots. now must be monotonic.
@@ -102,8 +103,10 @@ type Slot struct {
 	job     *Job
 	granted chan struct{}
 	class   class
-	held    bool
-	since   time.Time
+	// size counts the doublings of the job's use past shortJob, when it queued.
+	size  int
+	held  bool
+	since time.Time
 }
 
 // Slot returns a slot that is not held yet.
@@ -185,9 +188,16 @@ func (s *Scheduler) release(l *Slot, spent time.Duration) {
 	l.job.tenant.used += spent
 }
 
+// before ranks a tenant's jobs. One that has used far less goes first, so a heavy
+// alert does not wait for a scan of all history. Jobs of one size go by age: taking
+// turns would make them all finish late, and all hold their memory at once.
+func (l *Slot) before(other *Slot) bool {
+	return l.size < other.size || l.size == other.size && l.job.serial < other.job.serial
+}
+
 func (s *Scheduler) enqueue(l *Slot) {
-	l.class = short
-	if l.job.used > shortJob {
+	l.class, l.size = short, bits.Len64(uint64(l.job.used/shortJob))
+	if l.size > 0 {
 		l.class = long
 	}
 	t := l.job.tenant
@@ -196,7 +206,7 @@ func (s *Scheduler) enqueue(l *Slot) {
 		s.waiting[l.class] = append(s.waiting[l.class], t)
 	}
 	at := len(queue)
-	for at > 0 && queue[at-1].job.serial > l.job.serial {
+	for at > 0 && l.before(queue[at-1]) {
 		at--
 	}
 	t.waiters[l.class] = slices.Insert(queue, at, l)

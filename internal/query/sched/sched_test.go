@@ -74,6 +74,21 @@ func TestShortJobsDoNotWaitForLongOnesNorStarveThem(t *testing.T) {
 	})
 }
 
+func TestAMiddlingJobPassesItsTenantsHugeOnes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := New(1, time.Now)
+		var wg sync.WaitGroup
+		for range 3 {
+			wg.Go(func() { compute(t.Context(), s.Begin(1), 5000) })
+		}
+		time.Sleep(5 * time.Second)
+		if _, took := compute(t.Context(), s.Begin(1), 100); took > 102*quantum {
+			t.Errorf("took %v", took)
+		}
+		wg.Wait()
+	})
+}
+
 func TestGateQueuesThenSheds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g, ctx := NewGate(100, time.Second), t.Context()
