@@ -161,14 +161,17 @@ func (r *Result) judgeRecovery(d Disturbance, from int) Verdict {
 	if slices.Contains(r.Skipped, d) {
 		return Verdict{v.Limit, "not injected", Unknown}
 	}
+	if end-from < recoverWithin+3 {
+		v.Status = Unknown
+	}
 	for s := from; s+3 <= end; s++ {
 		if r.waits(between(s, s+3)).hold() && r.waits(between(s, min(end, s+30))).hold() {
 			v.Measured, v.Status = fmt.Sprintf("%ds", s-from), heldIf(s-from <= recoverWithin)
-			return v
+			break
 		}
 	}
-	if end-from < recoverWithin+3 {
-		v.Status = Unknown
+	if v.Status == Missed && !r.waits(between(max(0, d.At-30), d.At)).hold() {
+		v.Measured += " (missed before it too)"
 	}
 	return v
 }
