@@ -60,6 +60,7 @@ func TestDocumentedAnswers(t *testing.T) {
 	check("SELECT sum(x), count(x) FROM e", column(1, "2", true, nil), "[{sum number} {count number}] [[1,3]] warning")
 	check("SELECT count(*), sum(x), max(x) FROM e WHERE x > 9", column(1), "[{count number} {sum number} {max mixed}] [[0,null,null]]")
 	check("SELECT min(x), max(x) FROM e", column(1, "0", true), `[{min boolean} {max string}] [[true,"0"]]`)
+	check("SELECT max(x), min(-x) FROM e", column(1<<53, 1<<53+1), "[{max number} {min number}] [[9007199254740993,-9007199254740993]]")
 	check("SELECT x, count(*) FROM e GROUP BY x", column(200, "200", 200.0, nil), `[{x mixed} {count number}] [[200,2],["200",1],[null,1]]`)
 	check("SELECT count(*) FROM e WHERE x <> 1", column(1, 2, "1"), "[{count number}] [[1]] warning")
 	check("SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY x) p FROM e", column(4, 1, 2), "[{p number}] [[1.5]]")

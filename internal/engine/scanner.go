@@ -57,8 +57,7 @@ type scanner struct {
 
 	warnings sql.Warnings
 	// err stops the scan. Whoever sets it selects no rows from then on.
-	err         error
-	evaluations uint
+	err error
 
 	from, to int // the rows that may be in span
 	base     int // the current chunk's first row
@@ -284,13 +283,6 @@ func (s *scanner) eval(e *sql.Expr, r uint16) value.Value {
 	}
 	// One evaluation over long strings can be slow, so a chunk is too long to wait.
 	if s.err == nil {
-		s.err = s.ctx.Err()
-	}
-	if s.err != nil {
-		return value.Null
-	}
-	// Patterns on long strings can make even one chunk take seconds.
-	if s.evaluations++; s.evaluations%16 == 0 && s.err == nil {
 		s.err = s.ctx.Err()
 	}
 	if s.err != nil {

@@ -30,7 +30,7 @@ func randomFloat(rng *rand.Rand, family int) float64 {
 const families = 5
 
 func TestSumsAgreeWithArbitraryPrecision(t *testing.T) {
-	for seed := range uint64(3000) {
+	for seed := range uint64(20_000) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		var parts, merged Sums
 		parts.Grow(4)
@@ -212,5 +212,18 @@ func TestMeanOfEqualValuesIsThatValue(t *testing.T) {
 				t.Fatalf("the mean of %d times %v is %v", s.Count(0), x, s.Mean(0))
 			}
 		}
+	}
+}
+
+func BenchmarkMean(b *testing.B) {
+	for name, x := range map[string]float64{"ordinary": 27.738, "tiny": 0.000123} {
+		var s Sums
+		s.Grow(1)
+		s.AddFloats(nil, []float64{x, 0.75, 3})
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				s.Mean(0)
+			}
+		})
 	}
 }

@@ -186,8 +186,8 @@ func (s *Sums) Float(g uint32) float64 {
 	if a.wide == 0 {
 		return roundFixed(a.whole, a.fraction)
 	}
-	f, _ := s.rat(a).Float64()
-	return f
+	total := s.total(a)
+	return total.float()
 }
 
 // Mean returns group g's sum divided by Count, which must not be zero. It is
@@ -200,8 +200,8 @@ func (s *Sums) Mean(g uint32) float64 {
 	a := &s.sums[g]
 	rounded, n := s.Float(g), float64(a.count)
 	if math.IsInf(rounded, 0) {
-		r := s.rat(a)
-		f, _ := r.Quo(r, new(big.Rat).SetUint64(a.count)).Float64()
+		total, count := s.total(a), new(big.Int).SetUint64(a.count)
+		f, _ := new(big.Rat).SetFrac(total.big(), count.Lsh(count, wideScale)).Float64()
 		return f
 	}
 	quotient := rounded / n
@@ -216,19 +216,19 @@ func (s *Sums) excess(a *sum, x float64) float64 {
 		fraction.add(f)
 		return roundFixed(whole, fraction)
 	}
-	r := s.rat(a)
-	f, _ := r.Sub(r, new(big.Rat).SetFloat64(x)).Float64()
-	return f
+	total := s.total(a)
+	total.addFloat(-x)
+	return total.float()
 }
 
-func (s *Sums) rat(a *sum) *big.Rat {
-	n := new(big.Int)
+// total returns all parts of a sum added up.
+func (s *Sums) total(a *sum) (w wide) {
 	if a.wide != 0 {
-		n = s.wides[a.wide-1].big()
+		w = *s.wides[a.wide-1]
 	}
-	n.Add(n, new(big.Int).Lsh(a.whole.big(), wideScale))
-	n.Add(n, new(big.Int).Lsh(a.fraction.big(), wideScale-fractionBits))
-	return new(big.Rat).SetFrac(n, new(big.Int).Lsh(big.NewInt(1), wideScale))
+	w.addInt128(a.whole, wideScale)
+	w.addInt128(a.fraction, wideScale-fractionBits)
+	return w
 }
 
 // roundFixed rounds whole + fraction/2^63 to the nearest float64.
@@ -244,10 +244,15 @@ func roundFixed(whole, fraction int128) float64 {
 		hi, _ = bits.Sub64(0, hi, borrow)
 		sign = -1
 	}
+	return sign * round(hi, mid, low, 64)
+}
+
+// round returns the float64 nearest to (hi + mid/2^64 + low/2^128) * 2^exp, which
+// must be a multiple of the smallest. Unless hi is zero, it matters only whether low is.
+func round(hi, mid, low uint64, exp int) float64 {
 	if hi|mid|low == 0 {
 		return 0
 	}
-	exp := 64
 	for hi == 0 {
 		hi, mid, low, exp = mid, low, 0, exp-64
 	}
@@ -258,7 +263,7 @@ func roundFixed(whole, fraction int128) float64 {
 	if mid<<shift|low != 0 {
 		top |= 1
 	}
-	return sign * float64(top) * math.Float64frombits(uint64(1023+exp-shift)<<52)
+	return math.Ldexp(float64(top), exp-shift)
 }
 
 // The parts that an encoded sum has, besides its count and whole part.

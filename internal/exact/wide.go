@@ -1,6 +1,7 @@
 package exact
 
 import (
+	"cmp"
 	"math"
 	"math/big"
 
@@ -31,7 +32,20 @@ func (w *wide) addFloat(x float64) {
 		mantissa |= 1 << 52
 		shift--
 	}
-	sign := int64(b)>>63 | 1
+	w.add(int64(b)>>63|1, mantissa, shift)
+}
+
+func (w *wide) addInt128(n int128, shift uint) {
+	w.add(1, n.lo, shift)
+	if int64(n.hi) < 0 {
+		w.add(-1, -n.hi, shift+64)
+	} else {
+		w.add(1, n.hi, shift+64)
+	}
+}
+
+// add adds sign * mantissa * 2^shift units.
+func (w *wide) add(sign int64, mantissa uint64, shift uint) {
 	d, shift := w.digits[shift/digitBits:], shift%digitBits
 	d[0] += sign * int64(uint32(mantissa<<shift))
 	d[1] += sign * int64(uint32(mantissa>>(digitBits-shift)))
@@ -54,6 +68,31 @@ func (w *wide) carry() {
 		w.digits[i] = kept
 	}
 	w.uncarried = 0
+}
+
+// float rounds w to the nearest float64, and leaves it as its magnitude.
+func (w *wide) float() float64 {
+	w.carry()
+	top := wideDigits - 1
+	for top > 2 && w.digits[top] == 0 {
+		top--
+	}
+	// The first digit that is not zero outweighs all those after it.
+	sign := int64(cmp.Or(cmp.Compare(w.digits[top], 0), cmp.Compare(w.digits[top-1], 0), cmp.Compare(w.digits[top-2], 0)))
+	var carry int64
+	for i := range w.digits[:top+1] {
+		d := sign*w.digits[i] + carry
+		w.digits[i], carry = int64(uint32(d)), d>>digitBits
+	}
+	for top > 2 && w.digits[top] == 0 {
+		top--
+	}
+	var below uint64
+	for _, d := range w.digits[:top-2] {
+		below |= uint64(d)
+	}
+	hi, mid := uint64(w.digits[top]), uint64(w.digits[top-1])<<digitBits|uint64(w.digits[top-2])
+	return float64(sign) * round(hi, mid, below, digitBits*top-wideScale)
 }
 
 func (w *wide) big() *big.Int {
