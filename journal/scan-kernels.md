@@ -1,0 +1,72 @@
+# The scan
+
+**Problem.** Two loads matter equally. An alert reads a hundred or two fresh blocks of 130 to 5,000 rows, where the
+fixed cost of a block decides. A first-time query reads blocks of a million rows, where the cost of a row does.
+And any expression may meet any mix of types, so a kernel for each operator, type and encoding would be hundreds
+of places to give a wrong answer.
+
+## One evaluator, called rarely
+
+Only `sql.Expr.Eval` says what an expression means. The scan avoids calling it. A row's *signature* is its
+codes in the columns that an expression reads, plus its time bucket. Rows with one signature must give one
+result, so only the first is evaluated and the others look it up. That one mechanism serves filters, group keys,
+aggregate arguments and distinct values, over any number of columns, sparse and mixed ones included.
+
+I first meant to evaluate each dictionary entry up front. Using the first *selected row* is better: a small block
+pays only for entries that survive the filter, and a deleted row can't raise a warning.
+
+Three things bypass it: a field against constants becomes a range of codes; an aggregate of a plain
+column takes the column whole; and `+ - * /` runs in float64 while every number stays below 2^53.
+
+Warnings nearly broke pruning. If `a > 1` meets a string, and the header rules out `b > 9`, then skipping the block
+loses a warning that another cut of the same events would give. So terms run in the order written, and a
+term may prune only if those before it can't warn in this block. Terms are therefore not reordered by selectivity.
+A query with a LIMIT can still warn or not about rows that it never returns.
+
+**A cached partial is its wire encoding.** It has no pointers for the collector, its size is known, nobody can change
+it, and there is one merge to get right. Merging one that has no groups takes about 0.1 µs.
+
+## Figures
+
+`go test ./internal/engine -bench . -large-blocks 20`, on one core of a shared 2.3 GHz Xeon VM, with columns already
+decoded, from an empty partial to the finished rows. The first version (3fca4bc) had one run, over four large blocks,
+with the machine nearly idle. The rest (fc3eaa5) is the range of three runs at a load average of 50 on 32 cores.
+
+| | 1M rows, first version, ns/row | 1M rows, ns/row | 5,000 rows, ns/row | 130 rows, µs/block |
+| --- | --: | --: | --: | --: |
+| Q1 filtered count | 1.7 | 0.26-0.28 | 0.26-0.47 | 0.5-0.9 |
+| Q2 by minute and service | 15.6 | 5.4-5.5 | 13-22 | 6.5-12 |
+| Q3 top endpoints | 3.9 | 1.7 | 2.6-5.1 | 2.0-4.0 |
+| Q4 exact p99 | 40 | 7.3-18 | 9.5-16 | 4.0-7.2 |
+| Q4 approximate | 11.7 | 5.3 | 6.8-10 | 4.8-8.2 |
+| Q5 exact distinct | 62 | 36-39 | 55-86 | 15-19 |
+| Q6 top users | 53 | 28-34 | 50-91 | 19-20 |
+| Q7 needle | 2.3 | 0.18-0.26 | 0.16-0.31 | 1.3 |
+| Q8 alert, without its time range | 1.9 | 0.67-0.68 | 0.50-0.90 | 1.3 |
+| Two arithmetic aggregates | 170 | 24-25 | 25-39 | 5.5-6.9 |
+
+A scan of a block allocates nothing but its results. Q7's gain is the block package's (6b268df). The prototype's
+hand-written Q2 took 2.4 ns with an inexact sum, so generality and exactness cost about twice that.
+
+## What worked (81f5bc1)
+
+- **AVX2 for ranges of codes**, the only assembly. It gives a bitmap, so time goes only to rows that pass. On small
+  blocks Q1 went from 1.04 to 0.28 ns a row. Other CPUs use the plain loop.
+- **A branch in the lookup.** I had written it without one, out of habit, and it took 2.6 ns a row. New signatures
+  are rare after the first chunk, so the branch predicts well. The branch-free loop remains for when they are not.
+- **No hashing for a partial's first block** if its keys are plain fields, since distinct codes are distinct keys.
+- **Loops with no calls in them.** The rare case leaves the loop and re-enters it.
+
+## What did not
+
+Q5 and Q6 wait for memory: a lookup in a table of 900,000 keys misses the cache three times. Keys are looked up
+256 at a time, each step for all of them before the next, so that the misses overlap. I expected huge pages to
+help in a VM, and tried `madvise` on the tables: Q6 took 26-30 ns a row with it and 28-30 without, so it is not in.
+Each worker also has its own table, and merging those costs over 100 ns a key. Sharing out keys among workers
+by hash would avoid that, and was not built.
+
+## How it is checked
+
+Generated queries over generated events are compared with a row-at-a-time reference, rows and warnings both, with the
+events cut three ways and merged by every route. `-datasets 200` passes. Of ten faults that I then planted by hand,
+the tests missed one, in `max` of integers past 2^53, which now has its own case.
