@@ -43,6 +43,19 @@ func (e *Expr) Eval(row []value.Value, w *Warnings) value.Value {
 		return value.Bool(e.Args[0].Eval(row, w).IsNull())
 	case OpIn:
 		return e.in(e.Args[0].Eval(row, w), w)
+	case OpAdd, OpSub, OpMul, OpDiv:
+		// The commonest work per row, so it goes round the general dispatch.
+		a, b := e.Args[0].Eval(row, w), e.Args[1].Eval(row, w)
+		if ka, kb := a.Kind(), b.Kind(); ka == value.KindInt && kb == value.KindInt {
+			if v := intArithmetic(e.Op, a.Int(), b.Int()); !v.IsNull() {
+				return v
+			}
+		} else if (ka == value.KindFloat || ka == value.KindInt) && (kb == value.KindFloat || kb == value.KindInt) {
+			if v := value.Float(floatArithmetic(e.Op, a.Float(), b.Float())); !v.IsNull() {
+				return v
+			}
+		}
+		return e.Apply(a, b, value.Null, w)
 	}
 	var args [3]value.Value
 	for i, arg := range e.Args {

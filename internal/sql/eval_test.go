@@ -176,3 +176,12 @@ func BenchmarkEval(b *testing.B) {
 		plan.Filter.Eval(row, &w)
 	}
 }
+
+func BenchmarkArithmetic(b *testing.B) {
+	plan := mustBind(b, "SELECT ms / 1000 + status FROM d")
+	row := rowOf(plan.Fields, typicalEvent)
+	var w Warnings
+	for b.Loop() {
+		plan.Keys[0].Eval(row, &w)
+	}
+}

@@ -31,7 +31,8 @@ var forms = map[byte]struct{ leaves, branches []string }{
 	'S': {
 		[]string{"word", "word", "id", "lower(mixed) => lower(mixed_string)"},
 		[]string{"lower({S})", "upper({S})", "trim({S})", "({S} || {S})", "({S} || {s})", "substr({S}, 2, 3)", "left({S}, 6)", "right({S}, 1)", "replace({S}, 'a', 'bb')",
-			"split_part({S}, '/', 3)", "coalesce({S}, {s})", "concat({S}, small)", "CASE WHEN {B} THEN {S} ELSE {s} END", "small::text", "regexp_replace({S}, '[0-9]+', 'N', 'g')"},
+			"split_part({S}, '/', 3) => string_split({S} || '//', '/')[3]", // DuckDB 2.0.0 fails to bind some uses of its own
+			"coalesce({S}, {s})", "concat({S}, small)", "CASE WHEN {B} THEN {S} ELSE {s} END", "small::text", "regexp_replace({S}, '[0-9]+', 'N', 'g')"},
 	},
 	's': {leaves: []string{"''", "'a'", "'ab'", "'get'", "'200'", "'école'", "'user-8'", "'x''y'", "'日本語'", "'zzz'"}},
 	'p': {leaves: []string{"'a%'", "'%b'", "'%'", "'_'", "'a_b'", `'a\_b'`, `'%\%%'`, "'/api/%/users%'", "'%COLE'", "'_cole'", "'user-1%'", "'get'"}},
