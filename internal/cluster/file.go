@@ -92,6 +92,8 @@ type Node struct {
 	// Joins marks a node that came after the founding. It is a member only
 	// once it has been added through the API.
 	Joins bool `json:"joins,omitempty"`
+	// Retired marks a node that its host should no longer start.
+	Retired bool `json:"retired,omitempty"`
 }
 
 // Duration is a time.Duration that is written as "1h30m".

@@ -103,8 +103,10 @@ func (v *View) load(ctx context.Context) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.machine, v.loaded = m, true
-	v.advance(pos)
+	if pos >= v.position { // a last page of the old subscription may have got further
+		v.machine, v.loaded = m, true
+		v.advance(pos)
+	}
 	return nil
 }
 

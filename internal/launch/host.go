@@ -62,7 +62,7 @@ func nodesOn(clusterPath, host string) (*cluster.File, []cluster.Node, error) {
 	}
 	var nodes []cluster.Node
 	for _, n := range file.Nodes {
-		if n.Host == host {
+		if n.Host == host && !n.Retired {
 			nodes = append(nodes, n)
 		}
 	}

@@ -90,7 +90,7 @@ func (n *node) beLog() error {
 	}
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
-		Clock: n.now, Hurry: n.file.Hurry,
+		Seeds: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry,
 		Machine: func(id order.Shard) log.Machine {
 			if id == order.Control {
 				return control.NewMachine()

@@ -1,9 +1,10 @@
 package contract
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
@@ -13,76 +14,134 @@ import (
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
-// TestHosts founds a cluster on three hosts, and then moves one's data to a fourth.
-func TestHosts(t *testing.T) {
+// fleet is a cluster whose hosts are loopback addresses, numbered from 1.
+type fleet struct {
+	t           *testing.T
+	dir, subnet string
+	file        *cluster.File
+	admin, user *client.Client
+	sent        int
+	stops       []func()
+}
+
+func (f *fleet) path() string      { return filepath.Join(f.dir, "cluster.json") }
+func (f *fleet) host(i int) string { return fmt.Sprint(f.subnet, i) }
+
+func (f *fleet) must(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fleet) run(status int, args ...string) {
+	f.t.Helper()
+	caller{t: f.t}.shardlog(status, "", append(args, "--cluster", f.path())...)
+}
+
+func (f *fleet) start(hosts ...int) {
+	for _, i := range hosts {
+		log := filepath.Join(f.dir, "logs", f.host(i)+".log")
+		f.stops = append(f.stops, harness.Background(f.t, log, "host", "--cluster", f.path(), "--host", f.host(i)))
+	}
+}
+
+func (f *fleet) url(name string) []string {
+	n, err := f.file.Node(name)
+	f.must(err)
+	return []string{"http://" + n.HTTP}
+}
+
+func (f *fleet) send() {
+	f.t.Helper()
+	_, err := f.user.Send(f.t.Context(), "d", client.Batch{Body: []byte(numbered(f.sent, 1))})
+	f.must(err)
+	f.sent++
+}
+
+func foundFleet(t *testing.T) *fleet {
+	f := &fleet{t: t, dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))}
+	t.Cleanup(func() { harness.CheckLogs(t, filepath.Join(f.dir, "logs")) })
+	f.run(0, "plan", "--dir", f.dir, "--hurry", "--shards", "16", "--hosts", f.host(1)+","+f.host(2)+","+f.host(3))
+	for i := 1; i <= 3; i++ {
+		f.run(0, "init", "--host", f.host(i))
+		f.run(1, "init", "--host", f.host(i))
+	}
+	f.start(1, 2, 3)
+	var err error
+	f.file, err = cluster.Load(f.path())
+	f.must(err)
+	f.admin, err = client.New(client.Config{URLs: f.url("ingest-1"), QueryURLs: f.url("query-1"), Token: f.file.AdminToken})
+	f.must(err)
+	_, err = f.admin.PutTenant(t.Context(), "acme", client.Limits{})
+	f.must(err)
+	token, err := f.admin.CreateToken(t.Context(), "acme", client.ScopeIngest, client.ScopeQuery)
+	f.must(err)
+	f.user = f.admin.WithToken(token.Token)
+	return f
+}
+
+// replace drains and removes one node in favour of another, while events arrive.
+func (f *fleet) replace(old, successor string) {
+	f.run(0, "node", "add", successor)
+	f.run(0, "node", "drain", old)
+	harness.Eventually(f.t, old+" is drained", func() error {
+		f.send()
+		status, err := f.admin.Status(f.t.Context())
+		for _, n := range status.Nodes {
+			if n.Name == old && (n.Detail["drained"] == true || fmt.Sprint(n.Detail["replicas"]) == "0") {
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("%+v", status))
+	})
+	f.run(0, "node", "remove", old)
+}
+
+// The cluster must outlive every disk that it was founded on, and still start
+// from cold, when the list of members is in a log on nodes that only it names.
+func TestHostsOutliveTheirFounders(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs all of 127.0.0.0/8")
 	}
 	t.Parallel()
-	dir, subnet := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
-	path, operator := filepath.Join(dir, "cluster.json"), caller{t: t}
-	t.Cleanup(func() { harness.CheckLogs(t, filepath.Join(dir, "logs")) })
-	run := func(status int, args ...string) {
-		t.Helper()
-		operator.shardlog(status, "", append(args, "--cluster", path)...)
-	}
-	startHost := func(host string) {
-		harness.Background(t, filepath.Join(dir, "logs", host+".log"), "host", "--cluster", path, "--host", host)
-	}
-	run(0, "plan", "--dir", dir, "--hurry", "--shards", "16", "--hosts", subnet+"1,"+subnet+"2,"+subnet+"3")
-	for _, host := range []string{subnet + "1", subnet + "2", subnet + "3"} {
-		run(0, "init", "--host", host)
-		run(1, "init", "--host", host)
-		startHost(host)
-	}
-	file, err := cluster.Load(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	url := func(name string) []string { n, _ := file.Node(name); return []string{"http://" + n.HTTP} }
-	admin, _ := client.New(client.Config{URLs: url("ingest-1"), QueryURLs: url("query-1"), Token: file.AdminToken})
-	_, err = admin.PutTenant(t.Context(), "acme", client.Limits{})
-	token, _ := admin.CreateToken(t.Context(), "acme", client.ScopeIngest, client.ScopeQuery)
-	sent := 0
-	send := func() {
-		t.Helper()
-		if _, err := admin.WithToken(token.Token).Send(t.Context(), "d", client.Batch{Body: []byte(numbered(sent, 1))}); err != nil {
-			t.Fatal(err)
-		}
-		sent++
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	send()
+	f := foundFleet(t)
+	f.send()
+	f.run(1, "node", "drain", "log-1") // three copies need three hosts
 
-	run(1, "node", "drain", "log-1") // three copies need three hosts
-	for i, role := range []cluster.Role{cluster.Log, cluster.Blob} {
-		name, host := string(role)+"-4", subnet+"4"
-		file.Nodes = append(file.Nodes, cluster.Node{Joins: true, Dir: filepath.Join(dir, name), Member: cluster.Member{
-			Name: name, Role: role, Host: host,
-			RPC: net.JoinHostPort(host, fmt.Sprint(7401+2*i)), HTTP: net.JoinHostPort(host, fmt.Sprint(7402+2*i)),
-		}})
+	storage := []cluster.Role{cluster.Log, cluster.Blob}
+	for i := 4; i <= 6; i++ {
+		for j, role := range storage {
+			name := fmt.Sprint(role, "-", i)
+			f.file.Nodes = append(f.file.Nodes, cluster.Node{Joins: true, Dir: filepath.Join(f.dir, name), Member: cluster.Member{
+				Name: name, Role: role, Host: f.host(i),
+				RPC: fmt.Sprint(f.host(i), ":", 7401+2*j), HTTP: fmt.Sprint(f.host(i), ":", 7402+2*j),
+			}})
+		}
 	}
-	if err := file.Save(path); err != nil {
-		t.Fatal(err)
+	f.must(f.file.Save(f.path()))
+	f.start(4, 5, 6)
+	for i := 1; i <= 3; i++ {
+		for _, role := range storage {
+			f.replace(fmt.Sprint(role, "-", i), fmt.Sprint(role, "-", i+3))
+		}
 	}
-	startHost(subnet + "4")
-	for _, role := range []string{"log", "blob"} {
-		run(0, "node", "add", role+"-4")
-		run(0, "node", "drain", role+"-1")
-		harness.Eventually(t, role+"-1 is drained", func() error {
-			send()
-			status, err := admin.Status(t.Context())
-			for _, n := range status.Nodes {
-				if n.Name == role+"-1" && (n.Detail["drained"] == true || fmt.Sprint(n.Detail["replicas"]) == "0") {
-					return nil
-				}
-			}
-			return fmt.Errorf("%+v, %v", status, err)
-		})
-		run(0, "node", "remove", role+"-1")
+
+	for _, stop := range f.stops {
+		stop()
 	}
-	send()
-	caller{t, url("query-2")[0], token.Token}.wantRows(totalsSQL, totals(sent))
+	for i, n := range f.file.Nodes {
+		if n.Role.Stores() && !n.Joins {
+			f.file.Nodes[i].Retired = true
+			f.must(os.RemoveAll(n.Dir))
+		}
+	}
+	f.must(f.file.Save(f.path()))
+	f.start(1, 2, 3, 4, 5, 6)
+	f.send()
+	answer, err := f.user.Query(t.Context(), client.Query{SQL: totalsSQL})
+	f.must(err)
+	if want := fmt.Sprintf("[[%d %d]]", f.sent, f.sent*(f.sent-1)/2); fmt.Sprint(answer.Rows) != want {
+		t.Errorf("got %v, want %s", answer.Rows, want)
+	}
 }

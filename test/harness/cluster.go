@@ -237,15 +237,18 @@ func (p *process) ended() bool {
 	}
 }
 
-// Background runs shardlog with the arguments until the test ends, with its output in logPath.
-func Background(t testing.TB, logPath string, args ...string) {
+// Background runs shardlog with the arguments until stop is called or the test
+// ends, with its output in logPath.
+func Background(t testing.TB, logPath string, args ...string) (stop func()) {
 	t.Helper()
 	p, err := startProcess(append([]string{Binary(t)}, args...), logPath)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() {
+	stop = func() {
 		_ = p.cmd.Process.Signal(syscall.SIGTERM) // it may have ended already
 		<-p.done
-	})
+	}
+	t.Cleanup(stop)
+	return stop
 }
