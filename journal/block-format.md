@@ -8,7 +8,7 @@ cores). Sizes are exact. Times moved by up to 2x between runs, so lists give eve
 
 **One layout, two efforts.** The reader is the same; the writer is told how hard to try.
 
-| 100 blocks of 1,000, merged | Narrow B/event | ns/event | Standard B/event | ns/event |
+| 100 blocks of 1,000, merged, before filters | Narrow B/event | ns/event | Standard B/event | ns/event |
 | --- | --: | --- | --: | --- |
 | Packed bits, S2 | 22.7 | 233, 219, 213 | 37.9 | 474, 428, 441 |
 | Huffman-coded byte planes, zstd | 18.3 | 322, 301, 301 | 27.1 | 547, 638, 629 |
@@ -51,4 +51,4 @@ a cold search read 8 to 16 bytes for every row of history. Two changes (6b268df)
 
 **Hostile blocks.** A constant column takes no bytes, so 40 bytes could claim 33 million rows. Writers now pad every column to
 1/256 of what it decodes to, and readers insist on it. The fuzzer mends checksums before each try, or it would test nothing else.
-It ran 640,000 inputs in four minutes without a finding, which is a short run.
+It ran 470,000 inputs in four minutes without a finding, which is a short run.
