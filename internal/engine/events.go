@@ -400,9 +400,11 @@ func (e *events) layOut(kept []event, out *output) map[string]int {
 	}
 	for _, c := range e.plan.Columns {
 		if c.Expr == nil {
-			out.Columns = append(out.Columns, star...)
+			for _, field := range star {
+				out.addColumn(field.Name, field.Type, field.Name)
+			}
 		} else {
-			out.Columns = append(out.Columns, ResultColumn{c.Name, c.Expr.Type})
+			out.addColumn(c.Name, c.Expr.Type, c.Expr.Field())
 		}
 	}
 	return places

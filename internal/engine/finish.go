@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -18,7 +19,7 @@ type Result struct {
 }
 
 // ResultColumn describes a column. Its Type is TypeAny if the values are of
-// several types, or if there are none and the query does not settle it.
+// several types, or if there are none and neither query nor Shape settles it.
 type ResultColumn struct {
 	Name string
 	Type value.Type
@@ -30,6 +31,9 @@ type Shape struct {
 	MaxRows int
 	// Fields are the dataset's, which * lists even if no returned event has them.
 	Fields []string
+	// TypeOf, if set, gives the one type that a field has in the dataset, or
+	// TypeAny. It types a column that has no values to go by.
+	TypeOf func(field string) value.Type
 }
 
 // Finish returns the plan's result over all that the partial holds. Rows that
@@ -50,7 +54,7 @@ func (p *Partial) Finish(ctx context.Context, shape Shape) (*Result, error) {
 	out.Rows = [][]value.Value{}
 	if !p.plan.Star {
 		for _, c := range p.plan.Columns {
-			out.Columns = append(out.Columns, ResultColumn{c.Name, c.Expr.Type})
+			out.addColumn(c.Name, c.Expr.Type, c.Expr.Field())
 		}
 	}
 	p.fail(p.state.finish(ctx, out))
@@ -82,6 +86,11 @@ type output struct {
 	bytes    int
 	seen     map[string]struct{}
 	key      []byte
+	fields   []string // for each column, the field that it shows, or ""
+}
+
+func (o *output) addColumn(name string, t value.Type, field string) {
+	o.Columns, o.fields = append(o.Columns, ResultColumn{name, t}), append(o.fields, field)
 }
 
 // check says whether to go on at the given step of a loop, which is using
@@ -144,6 +153,11 @@ func (o *output) settleTypes() {
 	for i := range o.Columns {
 		c := &o.Columns[i]
 		if c.Type != value.TypeAny {
+			continue
+		}
+		hasValue := func(row []value.Value) bool { return !row[i].IsNull() }
+		if o.shape.TypeOf != nil && o.fields[i] != "" && !slices.ContainsFunc(o.Rows, hasValue) {
+			c.Type = o.shape.TypeOf(o.fields[i])
 			continue
 		}
 		for _, row := range o.Rows {

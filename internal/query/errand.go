@@ -14,7 +14,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/guard"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // errand is one request's stay on this node, as coordinator, relay or leaf.
@@ -131,10 +133,20 @@ func (e *errand) finish(ctx context.Context, reply *leaf.Reply) (err error) {
 		reply.Partial = engine.NewPartial(e.plan, e.memory)
 	}
 	shape := engine.Shape{MaxRows: MaxRows, Fields: slices.Sorted(maps.Keys(reply.Contents.Fields))}
+	shape.TypeOf = func(field string) value.Type {
+		types := reply.Contents.Fields[field]
+		if i := slices.Index(e.plan.Named, field); i >= 0 && i < len(reply.Known) {
+			types |= reply.Known[i]
+		}
+		return soleType[types]
+	}
 	reply.Result, err = reply.Partial.Finish(ctx, shape)
 	reply.Partial, reply.Contents.Fields = nil, nil
 	return err
 }
+
+// soleType gives TypeAny for a field of no type or of several.
+var soleType = map[shard.Types]value.Type{shard.Boolean: value.TypeBool, shard.Number: value.TypeNumber, shard.String: value.TypeString}
 
 // checkCover is the last guard against a shard counted twice or not at all.
 func checkCover(reply *leaf.Reply, shards []order.Shard) error {

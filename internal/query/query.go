@@ -160,7 +160,7 @@ func (e *errand) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error)
 		where = "the shards that were read"
 	}
 	for i, known := range reply.Known {
-		if !known {
+		if known == 0 {
 			a.Warnings = append(a.Warnings, fmt.Sprintf(`no event in %s has the field "%s", so it is NULL`, where, e.plan.Named[i]))
 		}
 	}

@@ -53,6 +53,14 @@ func TestAnswersListEveryShardAndWarnOfUnknownFields(t *testing.T) {
 			t.Errorf("with a parameter: %+v, %v", a, err)
 		}
 	}
+	for text, want := range map[string]string{
+		"SELECT k, max(v), min(nope) FROM d WHERE false GROUP BY k": "[{k number} {max number} {min mixed}]",
+		"SELECT * FROM d WHERE false":                               "[{time time} {k number} {v number}]",
+	} {
+		if a := c.expect(text, "[]"); fmt.Sprint(a.Columns) != want {
+			t.Errorf("%s has the columns %v", text, a.Columns)
+		}
+	}
 	c.expect("SELECT 1 + 1", "[[2]]")
 	_, err = c.try(Request{SQL: "SELEC"})
 	wantCode(t, err, fault.BadQuery)

@@ -165,10 +165,15 @@ func (d *Dataset) Block(id BlockID) *Block {
 	return nil
 }
 
-// HasField reports whether events in this shard may have the field.
-func (d *Dataset) HasField(name string) bool {
-	_, ok := slices.BinarySearchFunc(d.Fields, name, compareField)
-	return ok || d.FieldsTruncated
+// FieldTypes returns the types that events in this shard may have given a field.
+func (d *Dataset) FieldTypes(name string) Types {
+	if i, ok := slices.BinarySearchFunc(d.Fields, name, compareField); ok {
+		return d.Fields[i].Types
+	}
+	if d.FieldsTruncated {
+		return Boolean | Number | String
+	}
+	return 0
 }
 
 func compareField(f Field, name string) int { return cmp.Compare(f.Name, name) }

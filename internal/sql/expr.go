@@ -81,6 +81,23 @@ type Expr struct {
 // IsTime reports whether e is just the event's time.
 func (e *Expr) IsTime() bool { return e.Op == OpSlot && e.Name == TimeField }
 
+// Field returns the field whose values e passes on unchanged, as a key, min, max
+// or percentile_disc of that field does, or "" if there is none.
+func (e *Expr) Field() string {
+	switch source := e.source.(type) {
+	case *Expr:
+		return source.Field()
+	case *Agg:
+		if source.Func == AggMin || source.Func == AggMax || source.Func == AggPercentileDisc {
+			return source.Arg.Field()
+		}
+	}
+	if e.Op != OpSlot {
+		return ""
+	}
+	return e.Name
+}
+
 func (e *Expr) isConst() bool { return e.Op == OpConst }
 
 func (e *Expr) isNull() bool { return e.Op == OpConst && e.Value.IsNull() }

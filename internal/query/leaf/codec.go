@@ -83,7 +83,7 @@ func (p *Reply) Append(dst []byte, plan *sql.Plan) ([]byte, error) {
 	}
 	dst = wire.AppendUvarint(dst, len(p.Known))
 	for _, known := range p.Known {
-		dst = wire.AppendBool(dst, known)
+		dst = append(dst, byte(known))
 	}
 	if dst = wire.AppendBool(dst, p.Result != nil); p.Result != nil {
 		return appendResult(dst, p.Result), nil
@@ -121,7 +121,7 @@ func DecodeReply(b []byte, plan *sql.Plan) (p *Reply, partial []byte, err error)
 		p.Contents.addField(r.Text(), shard.Types(r.Byte()))
 	}
 	for range r.Count(1) {
-		p.Known = append(p.Known, r.Bool())
+		p.Known = append(p.Known, shard.Types(r.Byte()))
 	}
 	if finished := r.Bool(); finished {
 		p.Result = readResult(r)

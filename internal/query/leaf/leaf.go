@@ -140,7 +140,7 @@ func (v *visit) scan(ctx context.Context, views []scan.View, means Means) ([]sca
 		if len(result.Failures) == 0 {
 			v.reply.Partial, v.reply.Stats = result.Partial, result.Stats
 			for _, name := range means.Plan.Named {
-				v.reply.Known = append(v.reply.Known, hasField(views, name))
+				v.reply.Known = append(v.reply.Known, fieldTypes(views, name))
 			}
 			return views, nil
 		}
@@ -154,13 +154,11 @@ func (v *visit) scan(ctx context.Context, views []scan.View, means Means) ([]sca
 	}
 }
 
-func hasField(views []scan.View, name string) bool {
+func fieldTypes(views []scan.View, name string) (types shard.Types) {
 	for i := range views {
-		if views[i].HasField(name) {
-			return true
-		}
+		types |= views[i].FieldTypes(name)
 	}
-	return false
+	return types
 }
 
 // renew returns newer views of the shards whose missing block has since been

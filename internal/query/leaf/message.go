@@ -61,8 +61,8 @@ type Reply struct {
 	Partial *engine.Partial
 	// Result takes the place of Partial in a reply that IsWhole.
 	Result *engine.Result
-	// Known says, for each of the plan's Named fields, whether a shard has it.
-	Known []bool
+	// Known has, for each of the plan's Named fields, the types that the shards know it by.
+	Known []shard.Types
 	Stats scan.Stats
 }
 
@@ -122,9 +122,9 @@ func (r *Reply) Absorb(other *Reply) {
 	}
 	for i, known := range other.Known {
 		if i == len(r.Known) {
-			r.Known = append(r.Known, false)
+			r.Known = append(r.Known, 0)
 		}
-		r.Known[i] = r.Known[i] || known
+		r.Known[i] |= known
 	}
 	r.Stats.Add(other.Stats)
 }
