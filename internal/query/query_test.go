@@ -187,6 +187,32 @@ func TestCachedResultsNeverOutliveWhatTheyDependOn(t *testing.T) {
 	expect(countAll, "[[90]]", 0)
 }
 
+func TestAWindowThatSlidesOverALargeBlockRescansOnlyItsEdges(t *testing.T) {
+	const rows, width = 400_003, 300_000
+	c := newCluster(t, 1, 1)
+	c.send(events(rows, 1000))
+	hidden := int64(-1)
+	// The steps land before, on and after the first cut, which is at 66,667.
+	for step, from := range []int64{1, 7, 66_666, 66_667, 66_668, 66_669, 70_000, 100_002, 100_003} {
+		if step == 5 {
+			hidden = 3
+			_, err := c.deleteKey(hidden)
+			c.must(err)
+		}
+		var count, sum int64
+		for v := from; v < from+width; v++ {
+			if v%10 != hidden {
+				count, sum = count+1, sum+v
+			}
+		}
+		a := c.expect(fmt.Sprintf("SELECT count(*), sum(v) FROM d WHERE time >= %s AND time < %s", stamp(1000+from), stamp(1000+from+width)),
+			fmt.Sprintf("[[%d %d]]", count, sum))
+		if step != 0 && step != 5 && a.Stats.RowsScanned > rows/2 {
+			t.Errorf("step %d: %+v", step, a.Stats)
+		}
+	}
+}
+
 func TestExpiryHidesOnlyRowsBelowItsPosition(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	fresh := time.Now().UnixNano()

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -58,6 +59,7 @@ func newFixture(t *testing.T, memory int64, blocks, rows int) *fixture {
 	for i := range blocks {
 		f.refs = append(f.refs, &shard.Block{ID: shard.BlockID(i), Upload: shard.Upload{
 			Blob: shard.BlobID{Era: shard.Era(i)}, Rows: uint32(rows), Bytes: uint32(len(data)), HeaderBytes: uint32(headerBytes),
+			MaxTime: order.Time(rows - 1),
 		}})
 		if err := f.store.Put(t.Context(), f.refs[i].Blob.Name(0), data); err != nil {
 			t.Fatal(err)

@@ -92,6 +92,9 @@ func (b *Block) fetchHead(ctx context.Context, from Getter) (*head, error) {
 		return nil, fmt.Errorf("%w: it has %d rows in %d bytes, and the log says %d in %d",
 			block.ErrDamaged, header.Rows, header.Bytes, rows, size)
 	}
+	if header.MinTime != int64(b.upload.MinTime) || header.MaxTime != int64(b.upload.MaxTime) {
+		return nil, fmt.Errorf("%w: its times are not those in the log", block.ErrDamaged)
+	}
 	if int64(len(data)) < size {
 		data = nil
 	}

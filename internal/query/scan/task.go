@@ -28,8 +28,6 @@ type task struct {
 	known *engine.Frozen
 	// absent has a string that the plan needs and the block lacks, if one is known.
 	absent []engine.Needle
-	// keep is set if the block's result is worth caching.
-	keep bool
 	// readAhead is what was reserved for fetching the block.
 	readAhead int64
 }
@@ -60,7 +58,7 @@ func (r *run) tasks(views []View) (tasks []task) {
 // all that it is likely to need.
 func (r *run) prepare(t *task) (ready bool) {
 	t.hidden, t.pending = knownHidden(t.entry, t.view.DeletesFor(t.meta))
-	r.lookUp(t)
+	t.known, _ = r.lookUp(t, whole(t))
 	if t.known != nil && len(t.pending) == 0 {
 		return true
 	}

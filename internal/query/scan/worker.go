@@ -58,37 +58,12 @@ func (w *worker) evaluate(ctx context.Context, t *task) error {
 		if err := w.applyPending(ctx, t); err != nil {
 			return err
 		}
-		w.lookUp(t)
-	} else if t.keep {
-		w.lookUp(t) // Panels come in bunches: another may have done it by now.
+		t.known = nil // It was for fewer deletes.
 	}
 	if w.partial == nil {
 		w.partial = engine.NewPartial(w.Plan, w.Memory)
 	}
-	if t.known != nil {
-		w.stats.BlocksCached++
-		return w.partial.MergeFrozen(*t.known)
-	}
-	w.stats.BlocksScanned++
-	w.stats.RowsScanned += int64(t.meta.Rows)
-	b := w.source.block(t.hidden.rows)
-	b.Absent = t.absent
-	if !t.keep {
-		return w.partial.Scan(ctx, b, t.window)
-	}
-	if w.scratch == nil {
-		w.scratch = engine.NewPartial(w.Plan, w.Memory)
-	}
-	defer w.scratch.Reset()
-	if err := w.scratch.Scan(ctx, b, t.window); err != nil {
-		return err
-	}
-	result, err := w.scratch.Freeze()
-	if err != nil {
-		return err
-	}
-	w.remember(t, &result)
-	return w.partial.MergeFrozen(result)
+	return w.addBlock(ctx, t)
 }
 
 // handIn adds the worker's result to the run's. It merges outside the lock, so

@@ -1,0 +1,71 @@
+# What a query node keeps, and when it asks another
+
+All figures here were taken on three cores of a machine that other builds and tests were loading heavily (load average 30 to 60
+on 32 cores). Counts can be trusted; times are only good for comparing runs that alternated.
+
+## Results per block
+
+Nearly every query repeats over a sliding window, so a block's partial result is kept under the plan's fingerprint
+(`scan/results.go`). The rival design, results advanced along the log, is not built yet. It would replace `leaf.Scanner`.
+
+**Deletes in the key.** The obvious key is the list of deletes that apply to the block. Then every delete spoils every result
+of the dataset, and a delete that the state has forgotten needs a rule of its own. The key is instead the *number* of rows
+hidden. A block's hidden rows only grow along the log, so the number names the set. A delete that misses a block costs one pass
+over its own columns, shared by all queries, and the results stay. Retention is not in the key at all: it narrows the window.
+
+**The window's edge.** A block that the edge crosses was at first scanned in every query, and that was most of the cost of a
+repeated panel. It is now cut into up to 16 fixed slices of time, each cached like a block. `BenchmarkSlidingWindow`, three
+alternating runs, ms per query:
+
+| | | | |
+| --- | --: | --: | --: |
+| No result cache | 19.8 | 14.9 | 10.9 |
+| Whole blocks only | 4.40 | 2.99 | 2.20 |
+| With slices | 1.34 | 0.76 | 0.64 |
+
+**Not kept:** results of small fresh blocks, which are compacted away before an alert comes round again, and results that cost
+as much to merge as to compute.
+
+**Where it does not help.** Under the standard load at 200,000 events/s, in its fourth minute, exact distinct counts took 64% of
+the query CPU that a profile could put down to a kind of query, and percentiles 13%. A block's set of users is nearly as large
+as the block, so these queries rescan their whole window, and their cost grows with it. Caching per block can't mend that. Two
+smaller steps followed from the same profile, and their gain was not measured apart: a node that has all of a dataset's shards
+now finishes the query and sends rows instead of sets (encoding sets for the coordinator had taken 2.4 of 62 CPU-seconds), and
+a scan with large results uses fewer goroutines (merging theirs had taken 5.1 of the 18.6 s of the distinct-count panels).
+
+## Columns
+
+One CLOCK over everything would let a scan of all history flush the results that alerts come back to once a minute, so columns
+of large blocks have a ring of their own. A column is written to disk only on its second fetch: most blocks are compacted
+within minutes, and the same disk may be taking three copies of every event.
+
+A parsed statement takes 40 times its text (46.8 MB for 7,500 alert rules). The first statement cache was bounded at 1 MB of
+text, less than those rules, and every panel's one-off text would have gone through it. Now a text is kept from its second use.
+
+## Hedging made things worse at first
+
+The first rule raced a second node after four times a query's usual wait and 60 ms at least, and gave back the allowance for
+any race that was won, on the belief that a win shows a slow node. It doesn't: when both nodes are busy, the second try wins
+about half the time. And the second node is cold, so it fetches and decodes the whole window for one answer.
+
+Two nodes, the standard load at 200,000 events/s, with the log and the blobs in memory:
+
+| | Queries | Hedged | Won | Fetched |
+| --- | --: | --: | --: | --: |
+| First rule, after about 170 s | 6,138 | 727 (12%) | 316 | 5.2 GB |
+| Present rule, after about 250 s | 9,525 | 140 (1.5%) | 48 | 3.3 GB |
+
+The second run also had four times the cache, so the bytes are not down to hedging alone. The present rule waits eight times
+the usual and 250 ms at least, and gives back the allowance only if the second try took under half as long as the first had
+already taken. The price is that a node which really is slow costs its queries 250 ms, so three such wins in a row shun it.
+
+## On real processes
+
+One dataset of 8,192 partitions and 2,000 small blocks on three query nodes, one run: 1.1 s for the first query, then 69 to
+108 ms. With a query node paused, 753 ms for the first and 80 to 169 ms after. With two of three log nodes gone, a refusal
+that named all 8,192 shards after 3.3 s. An idle node took 0.6% of a core and 28 MB; following about 2,700 shards, 1.0 to 1.4%
+and 60 to 68 MB.
+
+The standard load at 150,000 events/s, with all roles and the generator on those three cores, and one query node paused and
+another killed: no wrong answer and no refusal, but the latency limits were missed by far (alerts p99 1.6 s, panels 6.6 s).
+That was before the slices, and before a tenant's long queries were ordered by their use instead of their age.
