@@ -81,7 +81,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.self.incarnation = incarnation(max(cfg.Clock(), 1)) + n.incarnationSalt()
-	replay := &replayer{node: n, broken: make([]bool, len(n.replicas))}
+	replay := &replayer{node: n, broken: make([]bool, len(n.replicas)), chunks: map[wal.Ref]struct{}{}}
 	if n.wal, err = wal.Open(cfg.Dir, cfg.Tuning.SegmentBytes, replay); err != nil {
 		return nil, err
 	}
@@ -90,7 +90,10 @@ func Open(cfg Config) (*Node, error) {
 		n.space.rewriteWanted = true
 		n.counters.Damage++
 	}
-	n.each(func(r *replica) { r.wake(0) })
+	n.each(func(r *replica) {
+		replay.checkChunks(r)
+		r.wake(0)
+	})
 	return n, nil
 }
 

@@ -130,6 +130,19 @@ type replayer struct {
 	// They keep what came before it, as an old disk that is known to be old.
 	broken    []bool
 	sawDamage bool
+	// chunks holds those that were read intact.
+	chunks map[wal.Ref]struct{}
+}
+
+// checkChunks finds the chunks that checkpoints name and the disk lacks. The
+// write-ahead log cannot tell that its oldest files are missing, but this can.
+func (p *replayer) checkChunks(r *replica) {
+	for i, c := range slices.Backward(r.chunks) {
+		if _, ok := p.chunks[c.ref]; !ok {
+			r.onDamagedChunk(i, wal.ErrDamaged)
+			return
+		}
+	}
 }
 
 func (p *replayer) Lost(shard order.Shard) {
@@ -152,6 +165,9 @@ func (p *replayer) Record(shard order.Shard, ref wal.Ref, body []byte) error {
 	}
 	in := wire.NewReader(body)
 	kind := recordKind(in.Byte())
+	if kind == recordChunk || kind == recordEvicted {
+		p.chunks[ref] = struct{}{}
+	}
 	if kind == recordCheckpoint {
 		p.broken[slot] = false
 		return n.replicaAt(slot).loadCheckpoint(ref, in)
