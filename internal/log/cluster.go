@@ -15,6 +15,8 @@ type Member struct {
 // Cluster is what is fixed when the logs are created. Every node and client
 // must be given the same.
 type Cluster struct {
+	// ID is written to the disks, so that a node refuses another cluster's.
+	ID string
 	// Shards is the number of data logs. The control log comes on top.
 	Shards int
 	// Replicas is the number of copies of each log: 1, 3 or 5.

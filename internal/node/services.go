@@ -49,7 +49,7 @@ func (n *node) listenRPC() (net.Listener, error) {
 func (n *node) layout() shard.Layout { return shard.Layout{Shards: uint32(n.file.Shards)} }
 
 func logCluster(file *cluster.File) log.Cluster {
-	return log.Cluster{Shards: file.Shards, Replicas: file.Replicas, Founders: logMembers.founders(file)}
+	return log.Cluster{ID: file.ID, Shards: file.Shards, Replicas: file.Replicas, Founders: logMembers.founders(file)}
 }
 
 // connectLog is for every role, since all of them follow the control log.

@@ -161,7 +161,9 @@ func (s *sequencer) answer(q *request) {
 		s.read(q)
 	case protocol.OpInspect:
 		var err error
-		if ok.Payload, err = s.needMachine().Inspect(q.Payload); err != nil {
+		if n.isSlow(q.session) {
+			n.decline(q, protocol.StatusBusy, "the client is not taking its replies")
+		} else if ok.Payload, err = s.needMachine().Inspect(q.Payload); err != nil {
 			n.decline(q, protocol.StatusRefused, err.Error())
 		} else {
 			n.reply(q, ok)

@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
 	"github.com/lanternwatch/shardlog/internal/order"
 )
 
@@ -114,6 +117,10 @@ type Config struct {
 	Clock  func() order.Time
 	Rand   *rand.Rand
 	Logger *slog.Logger
+}
+
+func (c Config) walOptions() wal.Options {
+	return wal.Options{Dir: c.Dir, Owner: xxh3.HashString(c.Cluster.ID), SegmentBytes: c.Tuning.SegmentBytes}
 }
 
 func checkCluster(c log.Cluster) error {

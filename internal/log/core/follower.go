@@ -39,7 +39,7 @@ func (r *replica) onAppend(m *message) {
 	in := wire.NewReader(m.body)
 	n.entries = readEntries(n.entries[:0], in)
 	defer clear(n.entries)
-	if in.Done() != nil || r.halted != nil {
+	if in.Done() != nil || r.halted != nil || m.serial < r.attempt {
 		return
 	}
 	r.attempt, r.matched = m.serial, max(r.matched, r.commit.pos)

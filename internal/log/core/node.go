@@ -82,7 +82,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.self.incarnation = incarnation(max(cfg.Clock(), 1)) + n.incarnationSalt()
 	replay := &replayer{node: n, broken: make([]bool, len(n.replicas)), chunks: map[wal.Ref]struct{}{}}
-	if n.wal, err = wal.Open(cfg.Dir, cfg.Tuning.SegmentBytes, replay); err != nil {
+	if n.wal, err = wal.Open(cfg.walOptions(), replay); err != nil {
 		return nil, err
 	}
 	if replay.sawDamage {
@@ -106,12 +106,12 @@ func Format(cfg Config) error {
 	if !n.self.listed {
 		return fmt.Errorf("%s is not a founder, and needs no formatting", cfg.Name)
 	}
-	if n.wal, err = wal.Create(cfg.Dir, cfg.Tuning.SegmentBytes); err != nil {
+	if n.wal, err = wal.Create(cfg.walOptions()); err != nil {
 		return err
 	}
 	defer n.Close()
 	for slot := range n.replicas {
-		if voters := n.target(n.shardAt(slot)); voters.has(n.self) {
+		if voters := n.target(shardAt(slot)); voters.has(n.self) {
 			r := n.replicaAt(slot)
 			r.hollow, r.damaged, r.members = false, false, membership{voters: voters}
 			r.checkpoint()
@@ -126,25 +126,19 @@ func Format(cfg Config) error {
 // Close releases the disk. No batch may be in Write.
 func (n *Node) Close() error { return n.wal.Close() }
 
-func (n *Node) slotOf(shard order.Shard) (int, bool) {
-	if shard == order.Control {
-		return n.cfg.Cluster.Shards, true
-	}
-	return int(shard), int(shard) < n.cfg.Cluster.Shards
+// slotOf numbers the logs from zero. The control log wraps round to come first.
+func (n *Node) slotOf(shard order.Shard) (slot int, exists bool) {
+	slot = int(shard + 1)
+	return slot, slot < len(n.replicas)
 }
 
-func (n *Node) shardAt(slot int) order.Shard {
-	if slot == n.cfg.Cluster.Shards {
-		return order.Control
-	}
-	return order.Shard(slot)
-}
+func shardAt(slot int) order.Shard { return order.Shard(slot) - 1 }
 
 // replicaAt returns the slot's replica. A log that is not on this disk is
 // hollow and never empty, since the disk may have been wiped.
 func (n *Node) replicaAt(slot int) *replica {
 	if n.replicas[slot] == nil {
-		n.replicas[slot] = &replica{node: n, slot: slot, shard: n.shardAt(slot), hollow: true, damaged: true}
+		n.replicas[slot] = &replica{node: n, slot: slot, shard: shardAt(slot), hollow: true, damaged: true}
 	}
 	return n.replicas[slot]
 }

@@ -201,6 +201,9 @@ func (s *sequencer) onAck(f *follower, m *message) {
 	}
 	f.match, f.commit, f.flags = max(f.match, m.pos), max(f.commit, m.commit), m.flags
 	f.sent = max(f.sent, f.match)
+	if !f.counts() { // this may be an old acknowledgement, so keep asking
+		s.wake(maxRetryAfter)
+	}
 	switch {
 	case f.image != nil:
 	case m.has(flagHollow):

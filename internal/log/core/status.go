@@ -83,7 +83,7 @@ func (r *replica) moving() bool {
 
 func (n *Node) belongsAnywhere() bool {
 	for slot := 0; n.wanted(n.self) && slot < len(n.replicas); slot++ {
-		if n.target(n.shardAt(slot)).has(n.self) {
+		if n.target(shardAt(slot)).has(n.self) {
 			return true
 		}
 	}

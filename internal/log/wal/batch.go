@@ -39,6 +39,7 @@ func (b *Batch) Write() error {
 // writer holds the file that is being appended to.
 type writer struct {
 	dir     disk.Dir
+	owner   uint64
 	segment Segment
 	file    disk.File
 }
@@ -49,7 +50,7 @@ func (w *writer) write(b *Batch) error {
 			return err
 		}
 	}
-	putBatchHeader(b.buf, b.place, len(b.buf)-batchHeaderBytes)
+	putBatchHeader(b.buf, w.owner, b.place, len(b.buf)-batchHeaderBytes)
 	if _, err := w.file.WriteAt(b.buf, b.offset); err != nil {
 		return err
 	}
@@ -62,7 +63,7 @@ func (w *writer) write(b *Batch) error {
 	end := b.place
 	end.offset += int64(len(b.buf))
 	var receipt [batchHeaderBytes]byte
-	putBatchHeader(receipt[:], end, 0)
+	putBatchHeader(receipt[:], w.owner, end, 0)
 	_, _ = w.file.WriteAt(receipt[:], end.offset)
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 // The layout is drawn in docs/formats/log.md.
 const (
 	batchMagic        = "SLW1"
-	batchHeaderBytes  = 40
+	batchHeaderBytes  = 48
 	recordHeaderBytes = 16
 	segmentSuffix     = ".wal"
 )
@@ -47,18 +47,20 @@ type place struct {
 
 // putBatchHeader makes a header name its own place, so that stale or copied
 // bytes are never taken for one.
-func putBatchHeader(dst []byte, at place, bodyBytes int) {
+func putBatchHeader(dst []byte, owner uint64, at place, bodyBytes int) {
 	copy(dst, batchMagic)
 	le.PutUint64(dst[4:], uint64(at.segment))
 	le.PutUint64(dst[12:], uint64(at.offset))
 	le.PutUint64(dst[20:], uint64(at.previous))
 	le.PutUint64(dst[28:], uint64(bodyBytes))
-	le.PutUint32(dst[36:], checksum(dst[:36]))
+	le.PutUint64(dst[36:], owner)
+	le.PutUint32(dst[44:], checksum(dst[:44]))
 }
 
 type batchHeader struct {
 	place
 	bodyBytes int64
+	owner     uint64
 }
 
 func batchHeaderAt(file []byte, segment Segment, offset int64) (batchHeader, bool) {
@@ -69,8 +71,9 @@ func batchHeaderAt(file []byte, segment Segment, offset int64) (batchHeader, boo
 	h := batchHeader{
 		place:     place{Segment(le.Uint64(b[4:])), int64(le.Uint64(b[12:])), int64(le.Uint64(b[20:]))},
 		bodyBytes: int64(le.Uint64(b[28:])),
+		owner:     le.Uint64(b[36:]),
 	}
-	return h, string(b[:4]) == batchMagic && le.Uint32(b[36:]) == checksum(b[:36]) &&
+	return h, string(b[:4]) == batchMagic && le.Uint32(b[44:]) == checksum(b[:44]) &&
 		h.segment == segment && h.offset == offset && h.bodyBytes >= 0 && h.bodyBytes < 1<<40
 }
 

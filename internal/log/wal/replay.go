@@ -18,18 +18,32 @@ type Replayer interface {
 	LostAny()
 }
 
-// ErrNotEmpty means that a folder already holds a log.
-var ErrNotEmpty = errors.New("folder already holds a log")
+var (
+	// ErrNotEmpty means that a folder already holds a log.
+	ErrNotEmpty = errors.New("folder already holds a log")
+	// ErrForeign means that a folder holds another owner's log.
+	ErrForeign = errors.New("folder holds the log of another cluster")
+)
+
+// Options describes a log.
+type Options struct {
+	Dir disk.Dir
+	// Owner is written into every batch, and must match at every start.
+	Owner uint64
+	// SegmentBytes is the size past which a new file is begun.
+	SegmentBytes int64
+}
 
 // Open replays the folder and returns a log that continues in a new segment.
-// It leaves what it read unchanged, so damage is evidence at every start.
-func Open(dir disk.Dir, segmentBytes int64, to Replayer) (*Log, error) {
+// It repairs nothing, so damage is reported at every start until it is dropped.
+func Open(o Options, to Replayer) (*Log, error) {
+	dir := o.Dir
 	segments, err := listSegments(dir)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir, segmentBytes: segmentBytes, writer: &writer{dir: dir}}
-	p := replay{to: to}
+	l := &Log{dir: dir, segmentBytes: o.SegmentBytes, writer: &writer{dir: dir, owner: o.Owner}}
+	p := replay{to: to, owner: o.Owner}
 	for _, segment := range segments {
 		file, err := p.load(dir, segment)
 		if err != nil {
@@ -57,13 +71,13 @@ func Open(dir disk.Dir, segmentBytes int64, to Replayer) (*Log, error) {
 }
 
 // Create starts a log in a folder that has none.
-func Create(dir disk.Dir, segmentBytes int64) (*Log, error) {
-	if segments, err := listSegments(dir); err != nil {
+func Create(o Options) (*Log, error) {
+	if segments, err := listSegments(o.Dir); err != nil {
 		return nil, err
 	} else if len(segments) > 0 {
 		return nil, ErrNotEmpty
 	}
-	return Open(dir, segmentBytes, nil)
+	return Open(o, nil)
 }
 
 func listSegments(dir disk.Dir) ([]Segment, error) {
@@ -79,6 +93,7 @@ func listSegments(dir disk.Dir) ([]Segment, error) {
 
 type replay struct {
 	to      Replayer
+	owner   uint64
 	end     place // of the last batch that counts
 	buf     []byte
 	records []record
@@ -113,6 +128,9 @@ func (p *replay) segment(file []byte, segment Segment) error {
 		h, ok := findBatchHeader(file, segment, offset)
 		if !ok {
 			return nil
+		}
+		if h.owner != p.owner {
+			return ErrForeign
 		}
 		follows := p.end.segment == 0 || p.end.segment == segment ||
 			p.end.segment == segment-1 && p.end.offset == h.previous

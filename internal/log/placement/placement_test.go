@@ -1,0 +1,50 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+func nodesOn(hosts string) (nodes []Node) {
+	for i, host := range hosts {
+		nodes = append(nodes, Node{IDOf(fmt.Sprint("log-", i)), string(host)})
+	}
+	return nodes
+}
+
+func TestReplicasShareAHostOnlyWhenTheyMust(t *testing.T) {
+	for _, c := range []struct {
+		hosts                 string
+		replicas, mostPerHost int
+	}{{"aaaabc", 3, 1}, {"aaabbb", 3, 2}, {"aaabbbccc", 5, 2}, {"aaa", 3, 3}} {
+		for shard := range order.Shard(200) {
+			chosen := Choose(shard, nodesOn(c.hosts), c.replicas)
+			crowded := func(n Node) bool { return countOnHost(chosen, n.Host) > c.mostPerHost }
+			if len(chosen) != c.replicas || slices.ContainsFunc(chosen, crowded) {
+				t.Fatalf("%+v: chose %v", c, chosen)
+			}
+		}
+	}
+}
+
+func TestSequencersAreEvenAndANewNodeTakesOnlyItsShare(t *testing.T) {
+	const shards = 16384
+	sequencers, all := map[NodeID]int{}, nodesOn("abcdef")
+	for shard := range order.Shard(shards) {
+		before, after := Choose(shard, nodesOn("abcde"), 3), Choose(shard, nodesOn("abcdef"), 3)
+		sequencers[before[0].ID]++
+		for _, n := range after {
+			if n != all[5] && !slices.Contains(before, n) {
+				t.Fatalf("shard %d moved between old nodes", shard)
+			}
+		}
+	}
+	for id, n := range sequencers {
+		if n < shards/5*95/100 || n > shards/5*105/100 {
+			t.Errorf("node %d orders %d logs", id, n)
+		}
+	}
+}
