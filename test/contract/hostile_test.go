@@ -32,12 +32,17 @@ func TestHostileClients(t *testing.T) {
 			me.wantRows(totalsSQL, totals(101))
 		})
 	}
-	var slow sync.WaitGroup
-	slow.Go(func() { attack("slow_clients", testSlowClients) })
+	var beside sync.WaitGroup
+	over := make(chan struct{})
+	beside.Go(func() { attack("slow_clients", testSlowClients) })
+	beside.Go(func() {
+		t.Run("bystander", func(t *testing.T) { sendUntil(over, newTenant(t, c, "bystander")) })
+	})
 	attack("deep_sql", testDeepSQL)
 	attack("field_names", testFieldNames)
 	attack("bombs", testBombs)
-	slow.Wait()
+	close(over)
+	beside.Wait()
 	for _, n := range c.Nodes {
 		if !n.Alive() {
 			t.Errorf("%s died", n.Name)
@@ -47,6 +52,19 @@ func TestHostileClients(t *testing.T) {
 			if kib, _ := strconv.Atoi(strings.Fields(peak)[0]); kib > 512<<10 {
 				t.Errorf("%s took %d MiB, which is over its budget", n.Name, kib>>10)
 			}
+		}
+	}
+}
+
+// sendUntil wants every one of its small batches saved at the first try.
+func sendUntil(over <-chan struct{}, me caller) {
+	for sent := 1; ; sent++ {
+		me.send("d", numbered(sent-1, 1)).ok()
+		select {
+		case <-over:
+			me.wantRows(totalsSQL, totals(sent))
+			return
+		case <-time.After(10 * time.Millisecond):
 		}
 	}
 }
