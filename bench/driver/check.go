@@ -68,11 +68,17 @@ func (s *sample) interleaved() (all []keptRead) {
 	return all
 }
 
+// keep offers an answer to the oracle's sample and to the list of slow queries.
 func (d *driver) keep(t *tenant, class report.Class, due time.Time, read *oracle.Read) {
 	second := d.second(due) - d.Plan.Warmup
 	disturbed := slices.ContainsFunc(d.Plan.Disturbances, func(x report.Disturbance) bool { return x.Excuses(second, report.Noisy) })
+	slow := report.Slow{Wait: read.Returned.Sub(due), Second: second, Rank: t.Rank, SQL: read.Query.SQL(), Stats: string(read.Answer.Stats)}
+	read.Answer.Stats = nil
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if second >= 0 && !disturbed {
+		d.result.AddSlow(class, slow)
+	}
 	d.sample.offer(stratum{class, read.Query.Kind, disturbed}, keptRead{t, read})
 }
 

@@ -85,7 +85,11 @@ func (d *driver) monster(ctx context.Context, t *tenant, until time.Time) map[st
 	outcomes := map[string]int{}
 	for ctx.Err() == nil {
 		reply, _ := d.client.Call(ctx, t.queryRequest(workload.Monster, patience))
-		outcomes[fmt.Sprintf("status %d", reply.Status)]++
+		if reply.Status == 0 {
+			outcomes["cancelled at the end"]++
+		} else {
+			outcomes[fmt.Sprintf("status %d", reply.Status)]++
+		}
 		cluster.Sleep(ctx.Done(), time.Now().Add(50*time.Millisecond))
 	}
 	return outcomes

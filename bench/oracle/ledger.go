@@ -67,6 +67,7 @@ type Answer struct {
 	Now       time.Time          `json:"now"`
 	Partial   bool               `json:"partial"`
 	Missing   []Shard            `json:"missing_shards"`
+	Stats     json.RawMessage    `json:"stats"` // not checked
 }
 
 // A Read is an answered query. One whose Rows were dropped still has its positions checked.

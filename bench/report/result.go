@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/bench/cluster"
 )
@@ -83,6 +84,7 @@ type Result struct {
 
 	Errors       map[string]Failure `json:"errors"`  // by class and code
 	Skipped      []Disturbance      `json:"skipped"` // faults that could not be injected
+	Slowest      [classes][]Slow    `json:"slowest"` // of the queries that the limits apply to
 	Notes        []string           `json:"notes"`
 	GeneratorCPU float64            `json:"generator_cpu_seconds"` // in warm-up and run, as are the next two
 	SentEvents   int64              `json:"sent_events"`
@@ -112,6 +114,23 @@ type Usage struct {
 type Failure struct {
 	Count   int    `json:"count"`
 	Example string `json:"example"`
+}
+
+// A Slow is a query that was slow, to show where to look.
+type Slow struct {
+	Wait   time.Duration `json:"wait_ns"`
+	Second int           `json:"second"` // after the warm-up
+	Rank   int           `json:"tenant_rank"`
+	SQL    string        `json:"sql"`
+	Stats  string        `json:"stats"`
+}
+
+// AddSlow keeps the few slowest queries of a class.
+func (r *Result) AddSlow(class Class, s Slow) {
+	const keep = 3
+	list := append(r.Slowest[class], s)
+	slices.SortFunc(list, func(a, b Slow) int { return cmp.Compare(b.Wait, a.Wait) })
+	r.Slowest[class] = list[:min(keep, len(list))]
 }
 
 // Checks says what the oracle looked at, and what it found.
@@ -158,6 +177,11 @@ func (r *Result) Merge(o *Result) error {
 	}
 	for kind, f := range o.Errors {
 		r.Errors[kind] = Failure{r.Errors[kind].Count + f.Count, cmp.Or(r.Errors[kind].Example, f.Example)}
+	}
+	for class, list := range o.Slowest {
+		for _, s := range list {
+			r.AddSlow(Class(class), s)
+		}
 	}
 	r.Final.Add(o.Final)
 	r.Checks.merge(&o.Checks)

@@ -26,6 +26,11 @@ func (r *Result) Details() string {
 		}
 	}
 	table.Flush()
+	for class, list := range r.Slowest {
+		for _, s := range list {
+			fmt.Fprintf(&b, "slow %s: %s at %ds, tenant %d: %s %s\n", Class(class), short(s.Wait), s.Second, s.Rank, s.SQL, s.Stats)
+		}
+	}
 	for _, kind := range slices.Sorted(maps.Keys(r.Errors)) {
 		fmt.Fprintf(&b, "%d x %s, such as %.300s\n", r.Errors[kind].Count, kind, r.Errors[kind].Example)
 	}

@@ -65,7 +65,7 @@ type runCommand struct {
 	DeleteGap      time.Duration `group:"Details" default:"10m" help:"Mean time between two deletes of one tenant."`
 	Partitions     int           `group:"Details" help:"Partitions that each dataset starts with. Autoscaling stays on."`
 	Sample         int           `group:"Details" default:"25" help:"Answers to keep for the oracle, for each class and kind of query."`
-	CheckFor       time.Duration `group:"Details" default:"20s" help:"How long the oracle may spend on them, after the run."`
+	CheckFor       time.Duration `group:"Details" default:"30s" help:"How long the oracle may spend on them, after the run."`
 	EventScale     float64       `group:"Details" default:"1" help:"Not standard: scales each tenant's events, to try many tenants lightly."`
 	QueryScale     float64       `group:"Details" default:"1" help:"Not standard: scales each tenant's queries."`
 }
