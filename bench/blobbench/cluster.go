@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -53,6 +54,7 @@ func runNode(encoded string) error {
 	if err := errors.Join(specErr, dirErr, listenErr); err != nil {
 		return err
 	}
+	debug.SetGCPercent(blobserver.GCPercent)
 	registry := prometheus.NewRegistry()
 	server, err := blobserver.New(blobserver.Config{
 		Name: spec.Name, Dir: dir, Listener: l, RPC: credentials, Members: spec.Members, Replicas: copies,

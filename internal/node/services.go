@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
+	"runtime/debug"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
@@ -111,6 +113,9 @@ func (n *node) beBlob() error {
 	listener, err := n.listenRPC()
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(blobserver.GCPercent)
 	}
 	server, err := blobserver.New(blobserver.Config{
 		Name: n.self.Name, Dir: n.dir, Listener: listener, RPC: n.rpc(),

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
@@ -18,38 +16,21 @@ import (
 const (
 	// fetchWorkers is enough for small copies to share fsyncs.
 	fetchWorkers = 128
-	// fetchMemoryBytes bounds the copies on their way here. A larger one comes alone.
+	// fetchMemoryBytes bounds the copies on their way here.
 	fetchMemoryBytes = 128 << 20
-	// leastCostBytes is what a tiny object counts for against a rate.
-	leastCostBytes = 8 << 10
-	fetchTimeout   = 2 * time.Minute
+	fetchTimeout     = 2 * time.Minute
 )
 
 // fetcher bounds repair. Copies are always pulled, never pushed, so that the
 // node that needs one gets it once and at its own pace, however many offer it.
 type fetcher struct {
 	rate   byteRate
-	memory *semaphore.Weighted
+	memory gate
 	byName *singleflight.Group
 }
 
 func newFetcher(bytesPerSecond int) fetcher {
-	return fetcher{newByteRate(bytesPerSecond), semaphore.NewWeighted(fetchMemoryBytes), new(singleflight.Group)}
-}
-
-type byteRate struct{ limiter *rate.Limiter }
-
-func newByteRate(perSecond int) byteRate {
-	return byteRate{rate.NewLimiter(rate.Limit(perSecond), max(perSecond/10, 1))}
-}
-
-func (r byteRate) wait(ctx context.Context, size uint32) error {
-	for left := max(int(size), leastCostBytes); left > 0; left -= r.limiter.Burst() {
-		if err := r.limiter.WaitN(ctx, min(left, r.limiter.Burst())); err != nil {
-			return err
-		}
-	}
-	return nil
+	return fetcher{newByteRate(bytesPerSecond), newGate(fetchMemoryBytes), new(singleflight.Group)}
 }
 
 // obtainAll fetches whichever of the copies this node lacks. It stops at the
@@ -101,11 +82,11 @@ func (s *Server) fetch(ctx context.Context, from string, e protocol.Entry) (prot
 	if err := s.fetcher.rate.wait(ctx, e.Size); err != nil {
 		return protocol.Lacking, err
 	}
-	weight := min(max(int64(e.Size), leastCostBytes), fetchMemoryBytes)
-	if err := s.fetcher.memory.Acquire(ctx, weight); err != nil {
+	leave, err := s.fetcher.memory.enter(ctx, int64(e.Size))
+	if err != nil {
 		return protocol.Lacking, err
 	}
-	defer s.fetcher.memory.Release(weight)
+	defer leave()
 
 	req := protocol.Get{Name: e.Name, Length: int64(e.Size)}
 	b, err := s.call(ctx, fetchTimeout, from, protocol.MethodGet, req.Encode())

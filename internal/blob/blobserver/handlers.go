@@ -40,11 +40,21 @@ func (s *Server) newRPCServer() *rpc.Server {
 
 func replyOf(b []byte) rpc.Reply { return rpc.Reply{Parts: [][]byte{b}} }
 
-func (s *Server) handlePut(_ context.Context, req []byte) (rpc.Reply, error) {
+func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 	puts, err := protocol.DecodePuts(req)
 	if err != nil {
 		return rpc.Reply{}, err
 	}
+	// On a slow disk puts wait here, where a client that gives up frees them.
+	gate := s.smallPuts
+	if len(req) > 4<<20 {
+		gate = s.largePuts
+	}
+	leave, err := gate.enter(ctx, int64(len(req)))
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	defer leave()
 	objects := make([]volume.Object, len(puts))
 	for i, p := range puts {
 		if objects[i] = (volume.Object{Name: p.Name, Span: p.Object}); !p.Object.Intact(p.Name) {
@@ -63,7 +73,7 @@ func (s *Server) handlePut(_ context.Context, req []byte) (rpc.Reply, error) {
 	return replyOf(results.Encode()), nil
 }
 
-func (s *Server) handleGet(_ context.Context, req []byte) (rpc.Reply, error) {
+func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	m, err := protocol.DecodeGet(req)
 	if err != nil {
 		return rpc.Reply{}, err
@@ -73,8 +83,17 @@ func (s *Server) handleGet(_ context.Context, req []byte) (rpc.Reply, error) {
 			return rpc.Reply{Parts: protocol.GetReply{Outcome: protocol.SizeOnly, Size: int64(e.Size)}.Encode()}, nil
 		}
 	}
+	leave := func() {}
+	if m.Length > protocol.MaxUnsizedBytes {
+		if leave, err = s.largeReads.enter(ctx, m.Length); err != nil {
+			return rpc.Reply{}, err
+		}
+	}
 	before := s.peers.standing()
 	r, err := s.volume.Read(m.Name, m.Offset, m.Length)
+	if err != nil {
+		leave()
+	}
 	if errors.Is(err, blob.ErrNotFound) {
 		roster := s.peers.roster.Load()
 		absent := protocol.GetReply{Outcome: protocol.Absent, Standing: s.standingSince(before)}
@@ -87,7 +106,7 @@ func (s *Server) handleGet(_ context.Context, req []byte) (rpc.Reply, error) {
 		return rpc.Reply{}, err
 	}
 	found := protocol.GetReply{Outcome: protocol.Found, Size: r.Size, Span: r.Span}
-	return rpc.Reply{Parts: found.Encode(), Sent: r.Release}, nil
+	return rpc.Reply{Parts: found.Encode(), Sent: func() { r.Release(); leave() }}, nil
 }
 
 // standingSince is sure only if the node was so before and after it looked: a

@@ -23,6 +23,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
+// GCPercent is the garbage collector's setting for a process that is a blob node.
+// Its heap is mostly the index, which has no pointers and so is cheap to mark.
+const GCPercent = 40
+
 // Config describes one blob node.
 type Config struct {
 	// Name is this node's name among the members.
@@ -87,6 +91,8 @@ type Server struct {
 	peers   *peers
 	pool    *rpc.Pool // open while Run runs
 	fetcher fetcher
+
+	smallPuts, largePuts, largeReads gate
 }
 
 // New reads the node's disk. The registerer may be nil.
@@ -104,6 +110,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	}
 	s.peers = newPeers(cfg.Name, placement.New(cfg.Members, cfg.Replicas), !formatted, s.pace, logger)
 	s.fetcher = newFetcher(s.pace.RepairBytesPerSecond)
+	s.smallPuts, s.largePuts, s.largeReads = newGate(64<<20), newGate(512<<20), newGate(1<<30)
 	s.metrics = newMetrics(s, registerer)
 	logger.Info("opened the blob volume", "copies", s.volume.Stats().Copies, "formatted", formatted)
 	return s, nil
