@@ -176,16 +176,18 @@ func (s *Server) handleOffer(ctx context.Context, req []byte) (rpc.Reply, error)
 	if err != nil {
 		return rpc.Reply{}, err
 	}
+	sure := s.peers.standing().Sure
 	verdicts, _ := s.obtainAll(ctx, m.From, m.Entries) // a failure shows as Lacking
 	reply := make([]byte, len(verdicts))
 	// The caller may drop its copy on our word, so give it under the lock that
 	// orders our own drops with changes to the roster.
 	s.peers.withRoster(func(r *roster) {
 		for i, e := range m.Entries {
-			if verdicts[i] == protocol.Held && r.mine.Has(placement.GroupOf(e.Name)) {
-				if own, ok := s.volume.Stat(e.Name); ok && own.Sum == e.Sum && !own.Damaged {
-					verdicts[i] = protocol.Kept
-				}
+			switch own, ok := s.volume.Stat(e.Name); {
+			case verdicts[i] == protocol.Held && ok && own.Sum == e.Sum && !own.Damaged && r.mine.Has(placement.GroupOf(e.Name)):
+				verdicts[i] = protocol.Kept
+			case verdicts[i] == protocol.Lacking && e.Damaged && !ok && sure:
+				verdicts[i] = protocol.Unknown
 			}
 			reply[i] = byte(verdicts[i])
 		}

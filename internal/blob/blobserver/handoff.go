@@ -19,31 +19,36 @@ const (
 )
 
 // handOff passes on strays: copies of groups that this node should not hold,
-// because members changed or because it stood in for a node that is back.
+// because members changed or because it stood in for a node that is back. It
+// also asks about damaged copies, which comparisons leave out.
 func (s *Server) handOff(ctx context.Context) {
 	for sleep(ctx, s.pace.CompareEvery) {
 		r := s.peers.roster.Load()
 		away, tallies := s.peers.away(r), s.volume.Tallies()
-		var strays placement.Set
+		var groups placement.Set
 		for g := range placement.Group(placement.Groups) {
 			waiting := slices.ContainsFunc(r.holders[g], func(n placement.Node) bool { return away[n] })
-			if r.member && !r.mine.Has(g) && tallies[g].Copies > 0 && !waiting {
-				strays.Add(g)
+			if r.member && !waiting && (tallies[g].Damaged > 0 || tallies[g].Copies > 0 && !r.mine.Has(g)) {
+				groups.Add(g)
 			}
 		}
-		for after := ""; !strays.Empty() && ctx.Err() == nil && s.peers.roster.Load() == r; {
-			entries := s.selectEntries(&strays, after, "", protocol.MaxNames)
+		for after := ""; !groups.Empty() && ctx.Err() == nil && s.peers.roster.Load() == r; {
+			entries := s.selectEntries(&groups, after, "", protocol.MaxNames)
 			if len(entries) == 0 {
 				break
 			}
-			s.place(ctx, r, entries)
 			after = entries[len(entries)-1].Name
+			s.place(ctx, r, slices.DeleteFunc(entries, func(e protocol.Entry) bool {
+				return !e.Damaged && r.mine.Has(placement.GroupOf(e.Name))
+			}))
 		}
 	}
 }
 
 // place offers copies to all of their other holders, and drops those that a
-// full set of holders keeps, or that a majority has with other bytes.
+// full set of holders keeps, or that a majority has with other bytes. It also
+// drops a damaged copy of an object that a majority is sure not to have, which
+// was deleted or never acknowledged, and could never be repaired.
 //
 // A stray is dropped only on the word of nodes that mean to keep it, and only
 // if this node has not meant to keep it at any time since it began to ask. So
@@ -55,6 +60,9 @@ func (s *Server) place(ctx context.Context, r *roster, entries []protocol.Entry)
 		switch tally := votes[e.Name]; {
 		case tally.conflicting >= r.Majority():
 			s.logger.Error("dropping a copy that differs from the majority's", "name", e.Name)
+			outvoted = append(outvoted, volume.Entry(e))
+		case tally.unknown >= r.Majority():
+			s.logger.Warn("dropping a damaged copy of an object that no other holder has", "name", e.Name)
 			outvoted = append(outvoted, volume.Entry(e))
 		case tally.kept >= r.Replicas && !r.mine.Has(placement.GroupOf(e.Name)):
 			moved = append(moved, volume.Entry(e))
@@ -73,7 +81,7 @@ func (s *Server) place(ctx context.Context, r *roster, entries []protocol.Entry)
 	})
 }
 
-type votes struct{ kept, conflicting int }
+type votes struct{ kept, conflicting, unknown int }
 
 // poll offers each copy to the other holders of its group, all at once.
 func (s *Server) poll(ctx context.Context, r *roster, entries []protocol.Entry) map[string]votes {
@@ -100,6 +108,8 @@ func (s *Server) poll(ctx context.Context, r *roster, entries []protocol.Entry) 
 					tally.kept++
 				case protocol.Conflicting:
 					tally.conflicting++
+				case protocol.Unknown:
+					tally.unknown++
 				}
 				byName[e.Name] = tally
 			}

@@ -277,3 +277,50 @@ func TestHungNodeHoldsBoundedMemory(t *testing.T) {
 		return err
 	})
 }
+
+// No peer has the object, so no comparison of good copies ever brings it up.
+func TestDamagedCopyOfADeletedObjectGoes(t *testing.T) {
+	for _, forget := range []bool{false, true} {
+		t.Run(fmt.Sprint("forgotten ", forget), func(t *testing.T) {
+			c := newCluster(t, 3, 3, testPace)
+			c.awaitCopies(c.fill("a", 1))
+			n := c.nodes[0]
+			n.stop()
+			if err := c.client.Delete(t.Context(), []string{"a/0000"}); err != nil {
+				t.Fatal(err)
+			}
+			for _, name := range must(n.dir.List()) {
+				n.dir.FlipBit(name, 8*100)
+			}
+			if forget {
+				for _, other := range c.nodes[1:] {
+					other.stop()
+					c.start(other)
+				}
+			}
+			c.start(n)
+			c.eventually("gone", func() error {
+				if s := n.Status(); s.Objects > 0 || n.volume.DamageFound() == 0 {
+					return fmt.Errorf("%+v", s)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestLostObjectStaysDamaged(t *testing.T) {
+	c := newCluster(t, 3, 3, testPace)
+	c.awaitCopies(c.fill("a", 1))
+	for _, n := range c.nodes {
+		for _, name := range must(n.dir.List()) {
+			n.dir.FlipBit(name, 8*100)
+		}
+	}
+	for range 10 {
+		if _, err := c.client.Get(t.Context(), "a/0000", 0, 1); !errors.Is(err, blob.ErrDamaged) {
+			t.Fatal(err)
+		}
+		time.Sleep(testPace.CompareEvery)
+	}
+}

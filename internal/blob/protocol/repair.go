@@ -170,4 +170,7 @@ const (
 	Conflicting
 	// Gone means that the offering node no longer had the copy.
 	Gone
+	// Unknown answers the offer of a damaged copy: the node has none at all, and
+	// is sure of it.
+	Unknown
 )

@@ -126,11 +126,11 @@ func (v *Volume) Delete(names []string) {
 }
 
 // Drop removes this node's copies of objects that may live on elsewhere. A copy
-// with another Sum is left alone.
+// with another Sum, or one that was repaired meanwhile, is left alone.
 func (v *Volume) Drop(entries []Entry) {
 	v.mu.Lock()
 	for _, e := range entries {
-		if at, ok := v.index.get(e.Name); ok && at.sum == e.Sum {
+		if at, ok := v.index.get(e.Name); ok && at.sum == e.Sum && (at.damaged || !e.Damaged) {
 			v.unbind(e.Name)
 		}
 	}
