@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/fault"
@@ -17,6 +18,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// A reply of largeReplyBytes takes milliseconds to merge.
+const (
+	largeReplyBytes  = 1 << 20
+	mergeTimePerByte = 10 * time.Nanosecond
 )
 
 // errand is one request's stay on this node, as coordinator, relay or leaf.
@@ -99,6 +106,11 @@ func (e *errand) merge(ctx context.Context, got pieces, shards []order.Shard) (*
 		total.Absorb(p.Reply)
 		if p.Partial == nil && p.encoded == nil {
 			continue
+		}
+		// Other nodes did the scanning, so here even a monster has used no time yet.
+		if len(p.encoded) > largeReplyBytes {
+			e.cpu.Expect(time.Duration(len(p.encoded)) * mergeTimePerByte)
+			slot.Release()
 		}
 		if err := slot.Yield(ctx); err != nil {
 			return nil, err

@@ -92,7 +92,7 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	defer slot.Release()
 	if req.Finish && reply.IsWhole() {
-		if err := e.finish(ctx, reply); err != nil {
+		if err := e.finish(slot.Polite(ctx), reply); err != nil {
 			return nil, err
 		}
 	}

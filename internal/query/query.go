@@ -134,7 +134,7 @@ func (e *errand) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error)
 			return nil, err
 		}
 		defer slot.Release()
-		if err := e.finish(ctx, reply); err != nil {
+		if err := e.finish(slot.Polite(ctx), reply); err != nil {
 			return nil, err
 		}
 	}

@@ -48,9 +48,6 @@ func (w *worker) applyPending(ctx context.Context, t *task) error {
 	for _, d := range t.pending {
 		c, err := w.condition(d)
 		if err == nil {
-			err = w.slot.Yield(ctx)
-		}
-		if err == nil {
 			rows, err = engine.Hide(ctx, w.source.block(rows), c)
 		}
 		if err != nil {

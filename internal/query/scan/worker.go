@@ -24,10 +24,11 @@ func (v *wave) work(ctx context.Context) error {
 	w := &worker{wave: v, slot: v.CPU.Slot()}
 	w.source = source{ctx: ctx, slot: w.slot, store: v.store}
 	defer w.slot.Release()
+	polite := w.slot.Polite(ctx) // A costly expression can take seconds over one block.
 	for t := w.next(); t != nil; t = w.next() {
 		err := w.slot.Yield(ctx)
 		if err == nil && !w.failed(t) {
-			err = w.evaluate(ctx, t)
+			err = w.evaluate(polite, t)
 		}
 		if err != nil && w.partial != nil {
 			// It would give this error for every block from now on. Its rows

@@ -66,10 +66,10 @@ func (s *Scheduler) Slots() int { return s.slots }
 
 // Job is one query's work on this node.
 type Job struct {
-	s      *Scheduler
-	tenant *tenant
-	serial uint64
-	used   time.Duration
+	s              *Scheduler
+	tenant         *tenant
+	serial         uint64
+	used, expected time.Duration
 }
 
 // Begin starts a job, which the caller must End.
@@ -95,6 +95,13 @@ func (j *Job) End() time.Duration {
 		delete(j.s.tenants, j.tenant.id)
 	}
 	return j.used
+}
+
+// Expect ranks the job as if it had used d more, ahead of work that cannot yield.
+func (j *Job) Expect(d time.Duration) {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	j.expected += d
 }
 
 // Slot is one goroutine's right to compute. It must be released around any
@@ -160,6 +167,26 @@ func (l *Slot) Yield(ctx context.Context) error {
 	return l.await(ctx)
 }
 
+// Polite returns a context whose Err also yields the slot. Code that computes
+// for long asks whether it is cancelled at just the points where it could also
+// wait, so it takes turns without knowing of the scheduler. The context is only
+// for the goroutine that holds the slot.
+func (l *Slot) Polite(ctx context.Context) context.Context { return &polite{Context: ctx, slot: l} }
+
+type polite struct {
+	context.Context
+	slot  *Slot
+	calls uint
+}
+
+func (p *polite) Err() error {
+	const clockEvery = 16 // Err may be called for every row.
+	if p.calls++; p.calls%clockEvery == 0 {
+		_ = p.slot.Yield(p.Context) // It fails only once the context has ended.
+	}
+	return p.Context.Err()
+}
+
 func (l *Slot) await(ctx context.Context) error {
 	s := l.job.s
 	select {
@@ -196,7 +223,7 @@ func (l *Slot) before(other *Slot) bool {
 }
 
 func (s *Scheduler) enqueue(l *Slot) {
-	l.class, l.size = short, bits.Len64(uint64(l.job.used/shortJob))
+	l.class, l.size = short, bits.Len64(uint64((l.job.used+l.job.expected)/shortJob))
 	if l.size > 0 {
 		l.class = long
 	}
@@ -246,9 +273,9 @@ func (s *Scheduler) dispatch() {
 }
 
 func (s *Scheduler) nextClass() (class, bool) {
-	// A long job cannot be stopped in the middle of a block, so short ones do
+	// A long job cannot be stopped in the middle of a merge, so short ones do
 	// not count the slots that long ones hold. The Go runtime shares the
-	// processors until those blocks end, and then the long jobs wait.
+	// processors until the long jobs next yield, and then they wait.
 	if len(s.waiting[short]) > 0 && s.running[short] < s.slots {
 		return short, true
 	}

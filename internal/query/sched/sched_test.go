@@ -89,6 +89,29 @@ func TestAMiddlingJobPassesItsTenantsHugeOnes(t *testing.T) {
 	})
 }
 
+func TestAJobThatOnlyChecksItsContextStillTakesTurns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := New(1, time.Now)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var wg sync.WaitGroup
+		wg.Go(func() {
+			slot := s.Begin(1).Slot()
+			defer slot.Release()
+			if slot.Acquire(ctx) == nil {
+				for polite := slot.Polite(ctx); polite.Err() == nil; {
+					time.Sleep(100 * time.Microsecond)
+				}
+			}
+		})
+		time.Sleep(time.Millisecond)
+		if _, took := compute(t.Context(), s.Begin(2), 50); took > 110*quantum {
+			t.Errorf("took %v", took)
+		}
+		wg.Wait()
+	})
+}
+
 func TestGateQueuesThenSheds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g, ctx := NewGate(100, time.Second), t.Context()
