@@ -1,6 +1,9 @@
 package block
 
-import "unsafe"
+import (
+	"sync/atomic"
+	"unsafe"
+)
 
 // Column is a decoded column. It is immutable, safe to share, and keeps no
 // reference to the bytes that it was decoded from.
@@ -35,6 +38,8 @@ type Column struct {
 	// is simply the values.
 	Dict   Strings
 	Direct bool
+
+	notes atomic.Pointer[notes]
 }
 
 // Index returns the number of row's value, if it has one.
@@ -87,7 +92,7 @@ func (c *Column) Value(i int) any {
 
 // Size is the memory that the column holds, in bytes.
 func (c *Column) Size() int {
-	return int(unsafe.Sizeof(*c)) + c.Present.size() + c.Codes.size() + 8*cap(c.Floats) + c.Dict.size()
+	return int(unsafe.Sizeof(*c)) + c.Present.size() + c.Codes.size() + 8*cap(c.Floats) + c.Dict.size() + c.notesSize()
 }
 
 func wholeNumber(f float64) (int64, bool) {

@@ -18,7 +18,7 @@ type accumulator interface {
 	grow(groups int)
 	reset()
 	size() int
-	append(dst []byte, compact bool) []byte
+	append(dst []byte, how encoding) []byte
 	// merge reads what append wrote. ids gives our number for each group there.
 	merge(in *input, ids []uint32)
 	result(g uint32, w *sql.Warnings) (value.Value, error)
@@ -122,7 +122,7 @@ func (c *counter) count(rows int, groups []uint32) {
 	}
 }
 
-func (c *counter) append(dst []byte, _ bool) []byte {
+func (c *counter) append(dst []byte, _ encoding) []byte {
 	for _, n := range c.counts {
 		dst = wire.AppendUvarint(dst, n)
 	}
@@ -191,7 +191,7 @@ func (a *summer) addColumn(s *scanner, l located, groups []uint32) bool {
 	return true
 }
 
-func (a *summer) append(dst []byte, _ bool) []byte {
+func (a *summer) append(dst []byte, _ encoding) []byte {
 	for g := range uint32(a.groups) {
 		dst = a.sums.Append(dst, g)
 	}
@@ -277,7 +277,7 @@ func (a *extreme) addColumn(s *scanner, l located, groups []uint32) bool {
 	return true
 }
 
-func (a *extreme) append(dst []byte, _ bool) []byte {
+func (a *extreme) append(dst []byte, _ encoding) []byte {
 	for _, v := range a.best {
 		dst = value.AppendBinary(dst, v)
 	}

@@ -16,6 +16,7 @@ import (
 )
 
 var largeBlocks = flag.Int("large-blocks", 4, "how many blocks of a million rows the benchmarks scan")
+var useDictionaries = flag.Bool("dictionaries", true, "whether the benchmarks share dictionaries between queries")
 
 // benchQueries are the eight of docs/benchmarks.md and some other common shapes.
 var benchQueries = []struct{ name, text string }{
@@ -25,6 +26,7 @@ var benchQueries = []struct{ name, text string }{
 	{"Q4", "SELECT service, percentile_disc(0.99) WITHIN GROUP (ORDER BY duration_ms) FROM e GROUP BY service"},
 	{"Q4a", "SELECT service, approx_percentile(duration_ms, 0.99) FROM e GROUP BY service"},
 	{"Q5", "SELECT region, count(DISTINCT user_id) FROM e GROUP BY region"},
+	{"Q5m", "SELECT date_trunc('minute', time), service, count(DISTINCT user_id) FROM e GROUP BY 1, 2"},
 	{"Q5a", "SELECT region, approx_count_distinct(user_id) FROM e GROUP BY region"},
 	{"Q6", "SELECT user_id, count(*) c FROM e GROUP BY user_id ORDER BY c DESC LIMIT 10"},
 	{"Q7", "SELECT count(*) FROM e WHERE trace_id = 'b43df51b4b8850e5'"},
@@ -94,11 +96,17 @@ func narrowBlocks(b *testing.B, blocks, rows int, sorted bool) []Block {
 func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 	blocks := sync.OnceValue(func() []Block { return makeBlocks(b) })
 	ctx := context.Background()
+	dictionaries := map[string]*Dictionary{}
 	for _, q := range benchQueries {
-		plan := planOf(b, q.text)
+		plan := Share(planOf(b, q.text), func(field string) *Dictionary {
+			if dictionaries[field] == nil && *useDictionaries {
+				dictionaries[field] = NewDictionary(1 << 30)
+			}
+			return dictionaries[field]
+		})
 		var cache []Frozen
 		fill := func(total *Partial) {
-			scratch := NewPartial(plan, nil)
+			scratch := plan.NewPartial(nil)
 			cache = cache[:0]
 			for _, block := range blocks() {
 				scratch.Reset()
@@ -119,7 +127,7 @@ func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 		measure(b, q.name+"/fill", plan, blocks, nil, fill)
 		measure(b, q.name+"/cached", plan, blocks, &cache, func(total *Partial) {
 			if cache == nil {
-				fill(NewPartial(plan, nil))
+				fill(plan.NewPartial(nil))
 			}
 			for _, f := range cache {
 				_ = total.MergeFrozen(f)
@@ -128,17 +136,17 @@ func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 	}
 }
 
-func measure(b *testing.B, name string, plan *sql.Plan, blocks func() []Block, cache *[]Frozen, accumulate func(*Partial)) {
+func measure(b *testing.B, name string, plan *Shared, blocks func() []Block, cache *[]Frozen, accumulate func(*Partial)) {
 	b.Run(name, func(b *testing.B) {
 		once := func() {
-			total := NewPartial(plan, nil)
+			total := plan.NewPartial(nil)
 			accumulate(total)
 			if _, err := total.Finish(context.Background(), Shape{}); err != nil {
 				b.Fatal(err)
 			}
 			total.Release()
 		}
-		once() // This decodes the columns.
+		once() // This decodes the columns and fills the dictionaries.
 		for b.Loop() {
 			once()
 		}

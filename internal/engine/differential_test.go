@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -54,8 +55,18 @@ func conditionOf(t *testing.T, text string) *sql.Condition {
 }
 
 // run takes each block to the answer by one of the ways that a query node has.
-func run(t *testing.T, rng *rand.Rand, plan *sql.Plan, blocks []Block, shape Shape) (*Result, error) {
-	total, node, scratch := NewPartial(plan, nil), NewPartial(plan, nil), NewPartial(plan, nil)
+func run(t *testing.T, rng *rand.Rand, plan *sql.Plan, blocks []Block, shape Shape, dictionaries map[string]*Dictionary) (*Result, error) {
+	share := func() *Shared {
+		return Share(plan, func(field string) *Dictionary {
+			if dictionaries[field] == nil || rng.IntN(4) == 0 {
+				dictionaries[field] = pick(rng, nil, NewDictionary(1), NewDictionary(20_000), NewDictionary(1<<30))
+			}
+			return dictionaries[field]
+		})
+	}
+	here, there := share(), share()
+	total, node := here.NewPartial(nil), there.NewPartial(nil)
+	scratches := map[*Partial]*Partial{total: here.NewPartial(nil), node: there.NewPartial(nil)}
 	for _, b := range blocks {
 		within := plan.Range
 		if rng.IntN(3) == 0 {
@@ -68,6 +79,7 @@ func run(t *testing.T, rng *rand.Rand, plan *sql.Plan, blocks []Block, shape Sha
 			_ = into.Scan(t.Context(), b, within)
 			continue
 		}
+		scratch := scratches[into]
 		scratch.Reset()
 		_ = scratch.Scan(t.Context(), b, within)
 		frozen, err := scratch.Freeze()
@@ -98,6 +110,7 @@ func TestAgreesWithReferenceHoweverEventsAreCut(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 7))
 			events := randomRows(rng, []int{30, 300, 1000, 3 * chunkRows}[seed%4])
 			cuts := [][]Block{cutIntoBlocks(t, rng, events, 2*len(events)), cutIntoBlocks(t, rng, events, len(events)/4), cutIntoBlocks(t, rng, events, 1+len(events)/40)}
+			dictionaries := map[string]*Dictionary{}
 			for range 40 + 20_000/len(events) {
 				text := queryMaker{rng}.query()
 				ref := reference{plan: planOf(t, text)}
@@ -106,7 +119,7 @@ func TestAgreesWithReferenceHoweverEventsAreCut(t *testing.T) {
 					continue
 				}
 				for _, blocks := range cuts {
-					got, err := run(t, rng, ref.plan, blocks, shape)
+					got, err := run(t, rng, ref.plan, blocks, shape, dictionaries)
 					if err != nil {
 						t.Fatalf("%s: %v", text, err)
 					}
@@ -176,6 +189,7 @@ func TestLargeStatesAgreeWithReference(t *testing.T) {
 	for rows := range slices.Chunk(events, 3000) {
 		cuts[1] = append(cuts[1], blockOf(t, rows...))
 	}
+	dictionaries := map[string]*Dictionary{}
 	manyMemos := "SELECT count(*)"
 	for i := range 1 + maxMemoWords/100_000 {
 		manyMemos += fmt.Sprintf(", max(wide %% %d)", i+2)
@@ -190,12 +204,60 @@ func TestLargeStatesAgreeWithReference(t *testing.T) {
 	} {
 		ref := reference{plan: planOf(t, text)}
 		want := ref.answer(events, nil)
-		for _, blocks := range cuts {
-			got, err := run(t, rng, ref.plan, blocks, Shape{})
+		for _, blocks := range slices.Repeat(cuts, 3) {
+			got, err := run(t, rng, ref.plan, blocks, Shape{}, dictionaries)
 			if err != nil {
 				t.Fatalf("%s: %v", text, err)
 			}
 			compareAnswers(t, text, &ref, got, want)
+		}
+	}
+}
+
+func TestQueriesRaceToFillAndCloseADictionary(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 11))
+	events := make([]block.Row, 8000)
+	for i := range events {
+		events[i] = block.Row{Time: epoch, Fields: map[string]any{"who": fmt.Sprint("u", rng.IntN(5000))}}
+	}
+	var blocks []Block
+	for rows := range slices.Chunk(events, 1000) {
+		b := blockOf(t, rows...)
+		_, _ = b.Columns.Column(1) // The test's own cache is not for racing on.
+		blocks = append(blocks, b)
+	}
+	for round := range 60 {
+		ref := reference{plan: planOf(t, pick(rng, "SELECT count(DISTINCT who) FROM e", "SELECT who, count(*) FROM e GROUP BY 1"))}
+		dictionary := NewDictionary(10_000 * int64(1+round%20))
+		shared := Share(ref.plan, func(string) *Dictionary { return dictionary })
+		frozen := make([]Frozen, len(blocks))
+		var wg sync.WaitGroup
+		for i := range 2 * len(blocks) {
+			wg.Go(func() {
+				p := shared.NewPartial(nil)
+				_ = p.Scan(t.Context(), blocks[i/2], sql.AllTime)
+				if i%2 == 0 {
+					frozen[i/2], _ = p.Freeze()
+				}
+			})
+		}
+		if round%3 == 0 {
+			wg.Go(dictionary.Close)
+		}
+		wg.Wait()
+		total := shared.NewPartial(nil)
+		for _, f := range frozen {
+			_ = total.MergeFrozen(f)
+		}
+		got, err := total.Finish(t.Context(), Shape{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		compareAnswers(t, fmt.Sprint("round ", round), &ref, got, ref.answer(events, nil))
+
+		other := Share(ref.plan, func(string) *Dictionary { return NewDictionary(1 << 20) })
+		if other.NewPartial(nil).MergeFrozen(frozen[0]) == nil {
+			t.Fatal("numbers from one dictionary were taken for another's")
 		}
 	}
 }

@@ -1,180 +1,148 @@
 package engine
 
 import (
-	"math/bits"
-	"math/rand/v2"
-	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/exact"
 	"github.com/lanternwatch/shardlog/internal/sketch"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/value"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
-// maskGroups is how many groups fit in a value's mask.
-const maskGroups = 64
-
 // distinct is count(DISTINCT x). It keeps each value once, however many groups
-// have it. NULL is kept like any value, and left out of the count.
+// have it, and for each group a set of their numbers.
 type distinct struct {
-	partial *Partial
-	values  interner
-	// masks says, by value, which of the first groups have it. pairs has the rest.
-	masks  []uint64
-	pairs  pairSet
-	groups int
-	ids    []uint32 // scratch for merge
-	counts []int64  // by group, once a result has been asked for
+	values interner
+	// own and shared hold the two kinds of ref.
+	own, shared exact.Sets
+	groups      int
+	refs, ids   []uint32 // scratch
 }
 
 func newDistinct(p *Partial, agg *sql.Agg) *distinct {
-	return &distinct{partial: p, values: newInterner(agg.Arg)}
+	d := &distinct{values: newInterner(p, agg.Arg)}
+	d.values.skipNull = true
+	return d
 }
 
-func (d *distinct) grow(n int) { d.groups = n }
-func (d *distinct) bind()      { d.values.bind() }
-func (d *distinct) size() int  { return d.values.size() + 8*(len(d.masks)+3*d.pairs.count+d.groups) }
+func (d *distinct) bind()     { d.values.bind() }
+func (d *distinct) size() int { return d.values.size() + d.own.Size() + d.shared.Size() }
+
+func (d *distinct) grow(n int) {
+	d.groups = n
+	d.own.Grow(n)
+	if d.values.dictionary != nil {
+		d.shared.Grow(n)
+	}
+}
 
 func (d *distinct) reset() {
 	d.values.reset()
-	d.pairs.reset()
-	d.masks, d.counts = d.masks[:0], nil
-}
-
-func (d *distinct) note(g, id uint32) {
-	if g < maskGroups {
-		d.masks[id] |= 1 << g
-	} else {
-		d.pairs.add(uint64(g)<<32 | uint64(id))
-	}
+	d.own.Reset()
+	d.shared.Reset()
 }
 
 func (d *distinct) add(s *scanner, rows selection, groupOf *perRow) {
-	idOf := &s.classOf
-	if !d.values.number(d.partial, s, rows, idOf) {
+	refOf := &s.classOf
+	if !d.values.number(s, rows, refOf) {
 		return
 	}
-	d.masks = extend(d.masks, d.values.len())
-	groups := s.groupsOf(groupOf, rows)
-	for i, r := range rows {
-		d.note(groupAt(groups, i), idOf[r%chunkRows])
+	for _, kind := range [...]struct {
+		sets  *exact.Sets
+		first uint32
+	}{{&d.shared, sharedRef}, {&d.own, 0}} {
+		kept, n := s.buffer(), 0
+		for _, r := range rows {
+			id := refOf[r%chunkRows] - kind.first
+			kept[n%chunkRows], s.present[n%chunkRows] = r, id
+			n += oneIf(id < noRef-sharedRef)
+		}
+		kind.sets.AddAll(s.groupsOf(groupOf, kept[:n]), s.present[:n])
+		if n == len(rows) {
+			return
+		}
 	}
 }
 
-func (d *distinct) append(dst []byte, _ bool) []byte {
-	dst = d.values.append(dst)
-	if d.groups > 1 { // Otherwise the one group has them all.
-		for _, mask := range d.masks {
-			dst = wire.AppendUvarint(dst, mask)
-		}
+func (d *distinct) append(dst []byte, how encoding) []byte {
+	if d.values.dictionary != nil && !how.shared {
+		return d.appendSpelledOut(dst)
 	}
-	dst = wire.AppendUvarint(dst, d.pairs.count)
-	for _, pair := range d.pairs.slots {
-		if pair != 0 {
-			dst = wire.AppendUvarint(wire.AppendUvarint(dst, pair>>32), uint32(pair))
+	dst = d.values.append(dst, how, nil)
+	for g := range uint32(d.groups) {
+		if dst = d.own.Append(dst, g); d.values.dictionary != nil {
+			before := len(dst)
+			dst = d.shared.Append(dst, g)
+			// A byte of this takes a small part of the time that a byte of keys does.
+			d.values.partial.inPlace += (len(dst) - before) * 7 / 8
 		}
 	}
 	return dst
 }
 
+// appendSpelledOut writes what a partial without a dictionary would.
+func (d *distinct) appendSpelledOut(dst []byte) []byte {
+	var sets []byte
+	var refs, placeOf []uint32 // the dictionary's values in use, and one more than each one's place
+	for g := range uint32(d.groups) {
+		d.ids = d.shared.AppendIDs(d.ids[:0], g)
+		for i, id := range d.ids {
+			if placeOf = extend(placeOf, int(id)+1); placeOf[id] == 0 {
+				refs = append(refs, sharedRef+id)
+				placeOf[id] = uint32(d.values.own.len() + len(refs))
+			}
+			d.ids[i] = placeOf[id] - 1
+		}
+		d.ids = d.own.AppendIDs(d.ids, g)
+		sets = exact.AppendSet(sets, d.ids)
+	}
+	return append(d.values.append(dst, encoding{}, refs), sets...)
+}
+
 func (d *distinct) merge(in *input, groups []uint32) {
-	d.ids = d.values.merge(d.partial, in, 1, d.ids)
-	d.masks = extend(d.masks, d.values.len())
-	var batch [batchKeys]uint64
-	for ids := range slices.Chunk(d.ids, batchKeys) {
-		masks := batch[:len(ids)]
-		if len(groups) > 1 {
-			in.Uvarints(masks)
+	d.refs = d.values.merge(in, d.refs)
+	for i, g := range groups {
+		d.ids = exact.ReadSet(d.ids[:0], &in.Reader, len(d.refs))
+		d.addRefs(g, d.ids)
+		if in.shared && d.values.dictionary != nil {
+			d.shared.Merge(g, &in.Reader)
 		}
-		for _, id := range ids {
-			d.values.touched += d.masks[id] // as keyTable.warm does
-		}
-		for i, id := range ids {
-			mask := masks[i] | uint64(oneIf(len(groups) <= 1))
-			if bits.Len64(mask) > len(groups) {
-				in.Fail()
-				return
-			}
-			for ; mask != 0; mask &= mask - 1 {
-				d.note(groups[bits.TrailingZeros64(mask)], id)
-			}
-		}
-		if len(d.ids) > batchKeys && !d.partial.charge(0) {
+		if (i%batchKeys == batchKeys-1 || len(d.ids) > chunkRows) && !d.values.partial.charge(0) {
 			return
 		}
 	}
-	for i := range in.Count(2) {
-		g, id := in.Uvarint(), in.Uvarint()
-		if g >= uint64(len(groups)) || id >= uint64(len(d.ids)) || i%4096 == 4095 && !d.partial.charge(0) {
-			in.Fail()
-			return
-		}
-		d.note(groups[g], d.ids[id])
+}
+
+// addRefs adds to group g the values at some places of d.refs. It overwrites places.
+func (d *distinct) addRefs(g uint32, places []uint32) {
+	for i, place := range places {
+		places[i] = d.refs[place]
 	}
+	own := 0
+	for i, ref := range places {
+		if ref < sharedRef {
+			places[i], places[own] = places[own], ref
+			own++
+		}
+	}
+	d.own.AddTo(g, places[:own])
+	shared := places[own:own]
+	for _, ref := range places[own:] {
+		if ref != noRef {
+			shared = append(shared, ref-sharedRef)
+		}
+	}
+	d.shared.AddTo(g, shared)
 }
 
 func (d *distinct) result(g uint32, _ *sql.Warnings) (value.Value, error) {
-	if d.counts == nil {
-		d.count()
+	n := d.own.Count(g)
+	if d.values.dictionary != nil {
+		n += d.shared.Count(g)
 	}
-	return value.Int(d.counts[g]), nil
-}
-
-func (d *distinct) count() {
-	d.counts = make([]int64, d.groups)
-	var null [1]uint32
-	d.values.intern([][]byte{value.AppendBinary(nil, value.Null)}, null[:], false)
-	for id, mask := range d.masks {
-		for ; mask != 0 && uint32(id) != null[0]; mask &= mask - 1 {
-			d.counts[bits.TrailingZeros64(mask)]++
-		}
-	}
-	for _, pair := range d.pairs.slots {
-		if pair != 0 && uint32(pair) != null[0] {
-			d.counts[pair>>32]++
-		}
-	}
-}
-
-// pairSet is an open hash table, at most half full, of integers other than zero.
-type pairSet struct {
-	slots []uint64
-	count int
-	// seed is drawn anew for each size. Filling one table in the order of
-	// another's slots would otherwise pile everything up at its start.
-	seed uint64
-}
-
-func (p *pairSet) reset() {
-	if len(p.slots) > 32*p.count {
-		p.slots = nil
-	}
-	clear(p.slots)
-	p.count = 0
-}
-
-func (p *pairSet) add(pair uint64) {
-	if 2*p.count == len(p.slots) {
-		old := p.slots
-		*p = pairSet{slots: make([]uint64, max(2*len(old), 64)), seed: rand.Uint64()}
-		for _, pair := range old {
-			if pair != 0 {
-				p.add(pair)
-			}
-		}
-	}
-	hi, lo := bits.Mul64(pair^p.seed, 0x9e3779b97f4a7c15)
-	mask := uint64(len(p.slots) - 1)
-	for at := (hi ^ lo) & mask; p.slots[at] != pair; at = (at + 1) & mask {
-		if p.slots[at] == 0 {
-			p.slots[at] = pair
-			p.count++
-			return
-		}
-	}
+	return value.Int(int64(n)), nil
 }
 
 // approxDistinct is approx_count_distinct.
@@ -229,7 +197,7 @@ func (d *approxDistinct) add(s *scanner, rows selection, groupOf *perRow) {
 	}
 }
 
-func (d *approxDistinct) append(dst []byte, _ bool) []byte {
+func (d *approxDistinct) append(dst []byte, _ encoding) []byte {
 	for i := range d.sketches {
 		dst = d.sketches[i].Append(dst)
 	}

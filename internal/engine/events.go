@@ -302,7 +302,7 @@ func (e *events) fill(s *scanner) bool {
 	return s.err == nil
 }
 
-func (e *events) append(dst []byte, _ bool) []byte {
+func (e *events) append(dst []byte, _ encoding) []byte {
 	if len(e.kept) > e.needed {
 		e.trim(true)
 	}

@@ -141,7 +141,7 @@ func (q queryMaker) condition(depth int) string {
 
 func (q queryMaker) aggregate() string {
 	within := pick(q.Rand, "0", "0.5", "0.99", "1") + ") WITHIN GROUP (ORDER BY %s" + pick(q.Rand, "", " DESC") + ")"
-	agg := fmt.Sprintf(pick(q.Rand, "count(%s)", "count(DISTINCT %s)", "sum(%s)", "sum(%s)", "avg(%s)", "min(%s)", "max(%s)",
+	agg := fmt.Sprintf(pick(q.Rand, "count(%s)", "count(DISTINCT %s)", "count(DISTINCT %s)", "sum(%s)", "sum(%s)", "avg(%s)", "min(%s)", "max(%s)",
 		"percentile_disc("+within, "percentile_cont("+within, "approx_percentile(%s, 0.9)", "approx_count_distinct(%s)"), q.scalar())
 	if q.IntN(5) == 0 {
 		agg = pick(q.Rand, "count(*)", "count(*)", "min(time)", "max(time)", "count(DISTINCT "+q.bucket()+")",

@@ -2,12 +2,13 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // groups is the state of a plan with GROUP BY or aggregates. A group is known
-// by its key's number in the table. A plan with no keys always has group 0.
+// by the number of its key, or of its stub, in the table's own. A plan with no keys always has group 0.
 type groups struct {
 	partial    *Partial
 	table      interner
@@ -23,7 +24,7 @@ type aggregate struct {
 }
 
 func newGroups(p *Partial) *groups {
-	g := &groups{partial: p, table: newInterner(p.plan.Keys...), aggregates: make([]aggregate, len(p.plan.Aggs))}
+	g := &groups{partial: p, table: newInterner(p, p.plan.Keys...), aggregates: make([]aggregate, len(p.plan.Aggs))}
 	for i, agg := range p.plan.Aggs {
 		g.aggregates[i] = aggregate{aggregator: newAggregator(p, agg), filter: compileFilter(agg.Filter)}
 	}
@@ -35,7 +36,7 @@ func (g *groups) keyed() bool { return len(g.partial.plan.Keys) > 0 }
 
 func (g *groups) len() int {
 	if g.keyed() {
-		return g.table.len()
+		return g.table.own.len()
 	}
 	return 1
 }
@@ -90,8 +91,11 @@ func (g *groups) add(s *scanner, rows selection) {
 	var groupOf *perRow
 	if g.keyed() {
 		groupOf = &s.groupOf
-		if !g.table.number(g.partial, s, rows, groupOf) {
+		if !g.table.number(s, rows, groupOf) {
 			return
+		}
+		if g.table.dictionary != nil {
+			g.table.ownNumbers(groupOf[:], rows)
 		}
 		g.grow()
 	}
@@ -108,12 +112,12 @@ func (g *groups) add(s *scanner, rows selection) {
 	}
 }
 
-func (g *groups) append(dst []byte, compact bool) []byte {
+func (g *groups) append(dst []byte, how encoding) []byte {
 	if g.keyed() {
-		dst = g.table.append(dst)
+		dst = g.table.append(dst, how, nil)
 	}
 	for _, a := range g.aggregates {
-		dst = a.append(dst, compact)
+		dst = a.append(dst, how)
 	}
 	return dst
 }
@@ -123,8 +127,12 @@ var onlyGroup = []uint32{0}
 func (g *groups) merge(in *input) {
 	p, ids := g.partial, onlyGroup
 	if g.keyed() {
-		g.ids = g.table.merge(p, in, len(p.plan.Keys), g.ids)
-		ids = g.ids
+		g.ids = g.table.merge(in, g.ids)
+		if ids = g.ids; g.table.dictionary != nil {
+			for ids := range slices.Chunk(ids, chunkRows) {
+				g.table.ownNumbers(ids, allRows[:len(ids)])
+			}
+		}
 	}
 	for _, a := range g.aggregates {
 		// Many groups may be new at once, so charge one aggregate at a time.
@@ -144,6 +152,9 @@ func (g *groups) finish(ctx context.Context, out *output) error {
 	for id := range uint32(g.len()) {
 		if err := out.check(ctx, id, top.size()); err != nil {
 			return err
+		}
+		if plan.Having == nil && top.hopeless(g, id, &out.warnings) {
+			continue
 		}
 		row.moveTo(id)
 		if plan.Having == nil || row.eval(plan.Having, &out.warnings).Bool() {

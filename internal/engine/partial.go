@@ -70,11 +70,19 @@ const (
 type state interface {
 	// scan adds the rows of the scanner's block that pass filter.
 	scan(s *scanner, filter predicate)
-	append(dst []byte, compact bool) []byte
+	append(dst []byte, how encoding) []byte
 	merge(in *input)
 	finish(ctx context.Context, out *output) error
 	reset()
 	size() int
+}
+
+// encoding is how a partial is written.
+type encoding struct {
+	// compact takes time to save bytes.
+	compact bool
+	// shared lets values be written as their numbers in the partial's dictionaries.
+	shared bool
 }
 
 // input is an encoded partial that is being merged.
@@ -83,6 +91,7 @@ type input struct {
 	// trusted bytes came from Freeze in this process. Others are also put
 	// through the checks that cost more than merging does.
 	trusted bool
+	shared  bool // as in encoding
 }
 
 // Partial is a plan's result over the events that it has been given so far. It
@@ -90,6 +99,7 @@ type input struct {
 // being added, so it gives that error until Reset.
 type Partial struct {
 	plan     *sql.Plan
+	shared   *Shared
 	filter   predicate // nil if the plan has none
 	state    state
 	warnings sql.Warnings
@@ -103,7 +113,13 @@ type Partial struct {
 
 // NewPartial returns an empty partial. A nil budget sets no limit.
 func NewPartial(plan *sql.Plan, budget Budget) *Partial {
-	p := &Partial{plan: plan, budget: budget, filter: compileFilter(plan.Filter)}
+	return (&Shared{plan: plan, fingerprint: plan.Fingerprint}).NewPartial(budget)
+}
+
+// NewPartial returns an empty partial that uses the dictionaries.
+func (s *Shared) NewPartial(budget Budget) *Partial {
+	plan := s.plan
+	p := &Partial{plan: plan, shared: s, budget: budget, filter: compileFilter(plan.Filter)}
 	if plan.Grouped {
 		p.state = newGroups(p)
 	} else {
@@ -125,7 +141,7 @@ func (p *Partial) Release() {
 	if p.budget != nil && p.charged > 0 {
 		_ = p.budget.Grow(int64(-p.charged)) // Returning memory cannot fail.
 	}
-	*p = Partial{plan: p.plan, err: errReleased}
+	*p = Partial{plan: p.plan, shared: p.shared, err: errReleased}
 }
 
 // Size is the memory that the partial is using, in bytes.
@@ -193,7 +209,7 @@ func (p *Partial) NewestFirst() bool {
 }
 
 // Frozen is an immutable, compact partial for a cache. Any number of goroutines
-// may merge it into partials of plans with the same Fingerprint.
+// may merge it into partials with the same Fingerprint: their Shared's, or else their plan's.
 type Frozen struct {
 	data    []byte
 	inPlace int
@@ -206,21 +222,18 @@ func (f Frozen) Size() int { return cap(f.data) }
 // sorted values of exact percentiles, which are searched where they lie.
 func (f Frozen) Work() int { return len(f.data) - f.inPlace }
 
-// Bytes returns f as Append would have written it. Do not change them.
-func (f Frozen) Bytes() []byte { return f.data }
-
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Freeze returns a copy of what the partial holds now.
-func (p *Partial) Freeze() (Frozen, error) { return p.freeze(true) }
+func (p *Partial) Freeze() (Frozen, error) { return p.freeze(encoding{compact: true, shared: true}) }
 
-func (p *Partial) freeze(compact bool) (Frozen, error) {
+func (p *Partial) freeze(how encoding) (Frozen, error) {
 	if p.err != nil {
 		return Frozen{}, p.err
 	}
 	const maxKept = 16 << 20
 	buf := encodeBuffers.Get().(*[]byte)
-	data := p.append((*buf)[:0], compact)
+	data := p.append((*buf)[:0], how)
 	if cap(data) <= maxKept {
 		*buf, data = data, bytes.Clone(data)
 		encodeBuffers.Put(buf)
@@ -233,36 +246,46 @@ func (p *Partial) Append(dst []byte) ([]byte, error) {
 	if p.err != nil {
 		return dst, p.err
 	}
-	return p.append(dst, true), nil
+	return p.append(dst, encoding{compact: true}), nil
 }
 
-func (p *Partial) append(dst []byte, compact bool) []byte {
+func (p *Partial) append(dst []byte, how encoding) []byte {
 	p.inPlace = 0
-	dst = append(append(dst, formatVersion), p.plan.Fingerprint[:fingerprintBytes]...)
-	return p.state.append(wire.AppendUvarint(dst, p.warnings), compact)
+	dst = append(append(dst, formatVersion), p.fingerprint(how.shared)...)
+	return p.state.append(wire.AppendUvarint(dst, p.warnings), how)
+}
+
+func (p *Partial) fingerprint(shared bool) []byte {
+	if shared {
+		return p.shared.fingerprint[:fingerprintBytes]
+	}
+	return p.plan.Fingerprint[:fingerprintBytes]
 }
 
 // Merge adds what other holds.
 func (p *Partial) Merge(other *Partial) error {
-	f, err := other.freeze(false)
+	shared := p.shared.fingerprint == other.shared.fingerprint
+	f, err := other.freeze(encoding{shared: shared})
 	p.fail(err)
-	return p.MergeFrozen(f)
+	return p.merge(input{*wire.NewReader(f.data), true, shared})
 }
 
 // MergeFrozen adds what f holds.
-func (p *Partial) MergeFrozen(f Frozen) error { return p.merge(f.data, true) }
+func (p *Partial) MergeFrozen(f Frozen) error {
+	return p.merge(input{*wire.NewReader(f.data), true, true})
+}
 
 // MergeBytes adds a partial that Append wrote, or fails with ErrMalformed. The
 // partial may go on referring to data, so the caller must not reuse it.
-func (p *Partial) MergeBytes(data []byte) error { return p.merge(data, false) }
+func (p *Partial) MergeBytes(data []byte) error { return p.merge(input{Reader: *wire.NewReader(data)}) }
 
-func (p *Partial) merge(data []byte, trusted bool) error {
+func (p *Partial) merge(from input) error {
 	if p.err != nil {
 		return p.err
 	}
 	in := &p.in
-	*in = input{*wire.NewReader(data), trusted}
-	if in.Byte() != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.plan.Fingerprint[:fingerprintBytes]) {
+	*in = from
+	if in.Byte() != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.fingerprint(in.shared)) {
 		p.fail(fmt.Errorf("%w: it is of another plan or version", ErrMalformed))
 		return p.err
 	}

@@ -256,7 +256,7 @@ func freezeOf(t testing.TB, plan *sql.Plan, rows int) Frozen {
 func TestFrozenIsSharedAndNeverChanged(t *testing.T) {
 	for _, text := range everyState {
 		f := freezeOf(t, planOf(t, text), 500)
-		before := bytes.Clone(f.Bytes())
+		before := bytes.Clone(f.data)
 		var wg sync.WaitGroup
 		for range 4 {
 			p := NewPartial(planOf(t, text), nil)
@@ -267,7 +267,7 @@ func TestFrozenIsSharedAndNeverChanged(t *testing.T) {
 				}
 			})
 		}
-		if wg.Wait(); !bytes.Equal(before, f.Bytes()) {
+		if wg.Wait(); !bytes.Equal(before, f.data) {
 			t.Errorf("%s: merging changed the frozen partial", text)
 		}
 	}
@@ -276,16 +276,16 @@ func TestFrozenIsSharedAndNeverChanged(t *testing.T) {
 func TestSortedValuesAreNoWorkToMerge(t *testing.T) {
 	values := freezeOf(t, planOf(t, "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY coalesce(wide, tiny, ms)) FROM e"), 3000)
 	keys := freezeOf(t, planOf(t, "SELECT count(DISTINCT time) FROM e"), 3000)
-	if len(values.Bytes()) < 200 || values.Work() > 100 || keys.Work() != len(keys.Bytes()) {
-		t.Errorf("work is %d of %d bytes, and %d of %d", values.Work(), len(values.Bytes()), keys.Work(), len(keys.Bytes()))
+	if len(values.data) < 200 || values.Work() > 100 || keys.Work() != len(keys.data) {
+		t.Errorf("work is %d of %d bytes, and %d of %d", values.Work(), len(values.data), keys.Work(), len(keys.data))
 	}
 }
 
 func TestShortOrForeignBytesAreRefused(t *testing.T) {
 	for i, text := range everyState {
 		plan := planOf(t, text)
-		data := freezeOf(t, plan, 100).Bytes()
-		bad := [][]byte{append(bytes.Clone(data), 0), freezeOf(t, planOf(t, everyState[(i+1)%len(everyState)]), 100).Bytes()}
+		data := freezeOf(t, plan, 100).data
+		bad := [][]byte{append(bytes.Clone(data), 0), freezeOf(t, planOf(t, everyState[(i+1)%len(everyState)]), 100).data}
 		for n := range data {
 			bad = append(bad, data[:n])
 		}
@@ -301,7 +301,7 @@ func TestDamagedBytesNeverCrash(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 5))
 	for _, text := range everyState {
 		plan := planOf(t, text)
-		good := freezeOf(t, plan, 150).Bytes()
+		good := freezeOf(t, plan, 150).data
 		for range 250 * *datasets {
 			data := bytes.Clone(good)
 			for range 1 + rng.IntN(3) {
@@ -330,8 +330,8 @@ func FuzzMergeBytes(f *testing.F) {
 	var plans []*sql.Plan
 	for i, text := range everyState {
 		plans = append(plans, planOf(f, text))
-		f.Add(uint8(i), freezeOf(f, plans[i], 10).Bytes())
-		f.Add(uint8(i), freezeOf(f, plans[i], 100).Bytes())
+		f.Add(uint8(i), freezeOf(f, plans[i], 10).data)
+		f.Add(uint8(i), freezeOf(f, plans[i], 100).data)
 	}
 	f.Fuzz(func(t *testing.T, which uint8, data []byte) {
 		useBytes(t, plans[int(which)%len(plans)], data)

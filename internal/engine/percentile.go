@@ -100,11 +100,11 @@ func (a *percentile) addColumn(s *scanner, l located, groups []uint32) bool {
 	return true
 }
 
-func (a *percentile) append(dst []byte, compact bool) []byte {
+func (a *percentile) append(dst []byte, how encoding) []byte {
 	const runCost = 64 // as many bytes of other states take as long to merge
 	for g := range uint32(a.groups) {
 		before := len(dst)
-		dst = a.numbers.Append(dst, g, compact)
+		dst = a.numbers.Append(dst, g, how.compact)
 		a.partial.inPlace += max(len(dst)-before-runCost, 0)
 	}
 	dst = wire.AppendUvarint(dst, len(a.others))
@@ -226,7 +226,7 @@ func (a *approxPercentile) addColumn(s *scanner, l located, groups []uint32) boo
 	return true
 }
 
-func (a *approxPercentile) append(dst []byte, _ bool) []byte {
+func (a *approxPercentile) append(dst []byte, _ encoding) []byte {
 	for g := range uint32(a.groups) {
 		dst = a.histograms.Append(dst, g)
 	}

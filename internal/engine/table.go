@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"math"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -23,6 +24,8 @@ const (
 	batchBytes = 1 << 20
 	// cachedSlots is the size up to which a table is taken to be in the CPU's cache.
 	cachedSlots = 1 << 14
+
+	notFound = math.MaxUint32
 )
 
 // keyTable numbers distinct byte strings from zero, in the order they came. It
@@ -38,7 +41,7 @@ type keyTable struct {
 	// indexed is how many keys are in slots. Keys that are known to be new wait
 	// until one is looked up, which in a partial of one block is never.
 	indexed int
-	// touched keeps the compiler from dropping the loads of warm.
+	// touched keeps the compiler from dropping reads that only warm the cache.
 	touched uint64
 }
 
@@ -118,29 +121,48 @@ func (t *keyTable) intern(keys [][]byte, ids []uint32, allNew bool) {
 	}
 	t.reserve(len(keys))
 	t.index()
+	t.hash(keys, ids)
 	for i, key := range keys {
-		ids[i] = uint32(maphash.Bytes(hashSeed, key))
-	}
-	if len(t.slots) > cachedSlots {
-		t.warm(ids[:len(keys)])
-	}
-	mask := uint64(len(t.slots) - 1)
-	for i, key := range keys {
-		hash := uint64(ids[i]) << 32
-		for at := hash >> (t.shift & 63); ; at = (at + 1) & mask {
-			slot := t.slots[at]
-			if slot == 0 {
-				ids[i] = t.add(key)
-				t.slots[at] = hash | uint64(ids[i]+1)
-				break
-			}
-			if (slot^hash)>>32 == 0 && bytes.Equal(t.key(uint32(slot)-1), key) {
-				ids[i] = uint32(slot) - 1
-				break
-			}
+		slot := t.probe(ids[i], key)
+		if *slot == 0 {
+			*slot = uint64(ids[i])<<32 | uint64(t.add(key)+1)
 		}
+		ids[i] = uint32(*slot) - 1
 	}
 	t.indexed = len(t.starts)
+}
+
+// find sets ids to the numbers of keys, or to notFound, and returns how many
+// were not. It changes nothing, so no key may have been added as new.
+func (t *keyTable) find(keys [][]byte, ids []uint32) (missing int) {
+	t.hash(keys, ids)
+	for i, key := range keys {
+		hash := ids[i]
+		if ids[i] = notFound; len(t.slots) > 0 {
+			ids[i] = uint32(*t.probe(hash, key)) - 1
+		}
+		missing += oneIf(ids[i] == notFound)
+	}
+	return missing
+}
+
+func (t *keyTable) hash(keys [][]byte, hashes []uint32) {
+	for i, key := range keys {
+		hashes[i] = uint32(maphash.Bytes(hashSeed, key))
+	}
+	if len(t.slots) > cachedSlots {
+		t.warm(hashes[:len(keys)])
+	}
+}
+
+// probe returns key's slot, or the empty one where it belongs.
+func (t *keyTable) probe(hash uint32, key []byte) *uint64 {
+	for at := uint64(hash) << 32 >> (t.shift & 63); ; at = (at + 1) & uint64(len(t.slots)-1) {
+		slot := &t.slots[at]
+		if *slot == 0 || uint32(*slot>>32) == hash && bytes.Equal(t.key(uint32(*slot)-1), key) {
+			return slot
+		}
+	}
 }
 
 func (t *keyTable) add(key []byte) uint32 {
@@ -154,7 +176,10 @@ func (t *keyTable) add(key []byte) uint32 {
 
 // warm reads what looking up the hashes will read, one step for all of them at
 // a time, so that their cache misses overlap instead of following each other.
-func (t *keyTable) warm(hashes []uint32) {
+// Returning the sum keeps the compiler from dropping the reads.
+//
+//go:noinline
+func (t *keyTable) warm(hashes []uint32) uint64 {
 	var found [batchKeys]uint32
 	sum, mask := uint64(0), uint64(len(t.slots)-1)
 	for _, hash := range hashes {
@@ -177,34 +202,7 @@ func (t *keyTable) warm(hashes []uint32) {
 	for _, start := range found[:n] {
 		sum += uint64(t.data[start] + t.data[min(int(start)+16, len(t.data)-1)])
 	}
-	t.touched = sum
-}
-
-func (t *keyTable) append(dst []byte) []byte {
-	return append(wire.AppendUvarint(dst, len(t.starts)), t.data...)
-}
-
-// merge interns the keys that append wrote, each of width values, and returns
-// their numbers in ids[:0]. It stops early if the partial has failed.
-func (t *keyTable) merge(p *Partial, in *input, width int, ids []uint32) []uint32 {
-	n := in.Count(1)
-	ids = slices.Grow(ids[:0], n)[:n]
-	allNew := in.trusted && t.len() == 0
-	var batch [batchKeys / 4][]byte
-	for done := 0; done < n; done += len(batch) {
-		keys := batch[:min(len(batch), n-done)]
-		in.keys(keys)
-		for i := 0; !in.trusted && i < len(keys); i++ {
-			if !holdsValues(keys[i], width) {
-				in.Fail()
-			}
-		}
-		if in.Err() != nil || done%4096 == 4096-len(batch) && !p.charge(0) {
-			return nil
-		}
-		t.intern(keys, ids[done:], allNew)
-	}
-	return ids
+	return sum
 }
 
 // keys fills dst as by Bytes, with a shortcut for short ones.
@@ -291,38 +289,4 @@ func (s *scanner) encodeKeys(exprs []*sql.Expr, rows selection) [][]byte {
 	}
 	b.data = data
 	return b.keys[:n]
-}
-
-// interner numbers the distinct values of some expressions.
-type interner struct {
-	keyTable
-	exprs []*sql.Expr
-	memo  memo
-	// firstBlock is set if the table was empty when the current block began.
-	firstBlock bool
-}
-
-func newInterner(exprs ...*sql.Expr) interner { return interner{exprs: exprs, memo: newMemo(exprs...)} }
-
-func (t *interner) bind() {
-	t.memo.forget()
-	t.firstBlock = t.len() == 0
-}
-
-// number sets idOf for each row, and reports whether the scan may go on.
-func (t *interner) number(p *Partial, s *scanner, rows selection, idOf *perRow) bool {
-	return t.memo.classify(s, rows, idOf, func(fresh selection) {
-		allNew := t.firstBlock && t.memo.distinguishes(s, t.exprs)
-		for len(fresh) > 0 && s.err == nil {
-			keys := s.encodeKeys(t.exprs, fresh)
-			t.intern(keys, s.keys.ids[:], allNew)
-			for i, r := range fresh[:len(keys)] {
-				idOf[r%chunkRows] = s.keys.ids[i]
-			}
-			fresh = fresh[len(keys):]
-			if len(s.keys.data) >= batchBytes && !p.charge(0) {
-				s.err = p.err
-			}
-		}
-	})
 }

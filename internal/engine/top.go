@@ -113,6 +113,22 @@ func newTopGroups(plan *sql.Plan) *topGroups {
 
 func (t *topGroups) size() int { return len(t.kept) * (t.width + 1) * value.Null.Size() }
 
+// hopeless is a shortcut for a top N by an aggregate: it reports whether that
+// alone puts a group behind the bar.
+func (t *topGroups) hopeless(g *groups, group uint32, w *sql.Warnings) bool {
+	if t.bar == nil || len(t.orderBy) == 0 {
+		return false
+	}
+	first := t.orderBy[0].Expr
+	i := first.Slot - len(g.partial.plan.Keys)
+	if first.Op != sql.OpSlot || i < 0 {
+		return false
+	}
+	v, err := g.aggregates[i].result(group, w)
+	c, comparable := value.Compare(v, t.bar[0])
+	return err == nil && comparable && c != 0 && c < 0 == t.orderBy[0].Desc
+}
+
 func (t *topGroups) offer(row *groupRow, w *sql.Warnings) {
 	t.next = t.next[:0]
 	for _, key := range t.orderBy {

@@ -1,5 +1,5 @@
-// Package exact has aggregates of numbers that lose nothing: sums, and bags of
-// values that can be asked for any rank. Their results depend only on which
+// Package exact has aggregates that lose nothing: sums, sets of ids, and bags of
+// numbers that can be asked for any rank. Their results depend only on which
 // numbers went in, never on their order, their encoding or how partial states
 // were merged.
 package exact

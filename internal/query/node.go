@@ -48,9 +48,10 @@ const (
 
 	// Percentages of the memory budget. The rest is for catalogs, buffers, and
 	// the room that the garbage collector needs.
-	cacheShare     = 40
-	workingShare   = 35
-	statementShare = 4
+	cacheShare      = 33
+	dictionaryShare = 9
+	workingShare    = 35
+	statementShare  = 4
 
 	// maxQueries bounds the queries that clients have under way on one node, and
 	// maxQueueWait how long one waits for others of its tenant to finish.
@@ -154,7 +155,8 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{
 		Layout: n.layout, Log: cfg.Log, Shards: n.shards, Cache: n.cache,
-		Scanner: scan.New(n.cache, cfg.Blobs, n.cpu.Slots()), Assigned: n.peers.Assigned, Hurry: cfg.Hurry,
+		Scanner:  scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare),
+		Assigned: n.peers.Assigned, Hurry: cfg.Hurry,
 	}, logger)
 	n.metrics = newMetrics(n, registry)
 	cfg.Server.Handle(methodRead, n.handleRead)

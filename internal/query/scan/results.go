@@ -58,7 +58,7 @@ func slice(t *task, i, n uint32) part {
 type tooLarge struct{}
 
 func (r *run) resultTag(t *task, p part) cache.Tag {
-	return cache.Tag{Digest: r.Plan.Fingerprint, Serial: uint64(p.number)<<32 | uint64(t.hidden.count)}
+	return cache.Tag{Digest: r.shared.Fingerprint(), Serial: uint64(p.number)<<32 | uint64(t.hidden.count)}
 }
 
 func (r *run) mayCache(t *task) bool {
@@ -123,7 +123,7 @@ func (w *worker) addPart(ctx context.Context, t *task, p part) error {
 		return w.partial.Scan(ctx, b, t.window.Intersect(p.within))
 	}
 	if w.scratch == nil {
-		w.scratch = engine.NewPartial(w.Plan, w.Memory)
+		w.scratch = w.shared.NewPartial(w.Memory)
 	}
 	defer w.scratch.Reset()
 	if err := w.scratch.Scan(ctx, b, p.within); err != nil {

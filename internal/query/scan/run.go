@@ -28,7 +28,8 @@ const (
 type run struct {
 	*Scanner
 	*Job
-	store *patientStore
+	store  *patientStore
+	shared *engine.Shared
 
 	failing atomic.Bool // whether failures has any
 	// tooLargeRows is the largest block whose result was too large to cache.

@@ -67,27 +67,34 @@ type Failure struct {
 
 // Scanner is safe for concurrent use.
 type Scanner struct {
-	cache      *cache.Cache
-	blobs      cache.Getter
-	workers    int
-	conditions *memo.Map[conditionKey, *sql.Condition]
+	cache        *cache.Cache
+	blobs        cache.Getter
+	workers      int
+	conditions   *memo.Map[conditionKey, *sql.Condition]
+	dictionaries *dictionaries
 }
 
 // New returns a scanner that gives one job at most that many goroutines to compute on.
-func New(c *cache.Cache, blobs cache.Getter, workers int) *Scanner {
-	return &Scanner{cache: c, blobs: blobs, workers: workers, conditions: memo.New[conditionKey, *sql.Condition](conditionBytes)}
+func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64) *Scanner {
+	return &Scanner{
+		cache: c, blobs: blobs, workers: workers,
+		conditions: memo.New[conditionKey, *sql.Condition](conditionBytes), dictionaries: newDictionaries(dictionaryBytes),
+	}
 }
 
 // Scan evaluates the job's plan over exactly the visible rows of the views. An
 // error is the query's, not a shard's.
 func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, error) {
 	r := &run{Scanner: s, Job: job, store: &patientStore{store: s.blobs, patience: job.Patience}}
+	r.shared = engine.Share(job.Plan, func(field string) *engine.Dictionary {
+		return s.dictionaries.get(dictionaryKey{job.Dataset, field}, time.Now())
+	})
 	tasks := r.tasks(views)
 	// A query for the newest few events should not read all of history. So the
 	// likeliest blocks go first, in growing waves, until no other can matter.
 	wave := len(tasks)
 	if !job.Plan.Grouped && job.Plan.Limit != sql.NoLimit {
-		wave, r.total = firstWave, engine.NewPartial(job.Plan, job.Memory)
+		wave, r.total = firstWave, r.shared.NewPartial(job.Memory)
 		if r.total.NewestFirst() {
 			slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(b.meta.MaxTime, a.meta.MaxTime) })
 		} else {

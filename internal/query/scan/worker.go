@@ -62,7 +62,7 @@ func (w *worker) evaluate(ctx context.Context, t *task) error {
 		t.known = nil // It was for fewer deletes.
 	}
 	if w.partial == nil {
-		w.partial = engine.NewPartial(w.Plan, w.Memory)
+		w.partial = w.shared.NewPartial(w.Memory)
 	}
 	return w.addBlock(ctx, t)
 }

@@ -1,0 +1,37 @@
+package block
+
+import "sync/atomic"
+
+// notes is a number for each string of a column, on behalf of one owner.
+type notes struct {
+	owner   uint64
+	numbers []atomic.Uint32
+}
+
+// HasNotes reports whether c has room for Notes. Packed ids that never repeat
+// have none, since the notes would add half to their size.
+func (c *Column) HasNotes() bool { return c.Kind == String && !(c.Direct && c.Dict.Packed()) }
+
+// Notes returns a number for each of Dict's strings, zero at first, for readers
+// to keep what they have worked out about it. This is the one part of a column
+// that changes. Only the notes of the highest owner so far are kept.
+func (c *Column) Notes(owner uint64) []atomic.Uint32 {
+	for {
+		old := c.notes.Load()
+		if old != nil && old.owner == owner {
+			return old.numbers
+		}
+		n := &notes{owner, make([]atomic.Uint32, c.Dict.Len())}
+		if old != nil && old.owner > owner || c.notes.CompareAndSwap(old, n) {
+			return n.numbers
+		}
+	}
+}
+
+// notesSize counts notes before they are made, so that a column's size never changes.
+func (c *Column) notesSize() int {
+	if !c.HasNotes() {
+		return 0
+	}
+	return 4 * c.Dict.Len()
+}

@@ -1,0 +1,155 @@
+package engine
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// A ref stands for a value: its number in a partial's own table, or sharedRef
+// plus its number in a Dictionary, or noRef for a NULL that is to be skipped.
+const (
+	sharedRef = 1 << 31
+	noRef     = sharedRef | 1<<30
+
+	maxSharedKeyBytes  = 256
+	maxDictionaryBytes = 1 << 30
+)
+
+// Dictionary numbers the values of one field for all of a node's queries, so
+// that a value is hashed once per block and not once per block and query, and
+// so that cached results can be merged as numbers. It is safe for concurrent use.
+//
+// A value either has a number, for good, or never will: once a dictionary is
+// closed it takes no more, and partials keep the other values themselves. So
+// using one, or which one, never changes an answer.
+type Dictionary struct {
+	serial uint64
+	limit  int
+	size   atomic.Int64
+	closed atomic.Bool
+
+	mu    sync.RWMutex
+	table keyTable
+}
+
+var dictionarySerials atomic.Uint64
+
+// NewDictionary returns a dictionary that closes itself at about limit bytes.
+func NewDictionary(limit int64) *Dictionary {
+	return &Dictionary{serial: dictionarySerials.Add(1), limit: int(min(limit, maxDictionaryBytes))}
+}
+
+// Size is the memory that d holds, in bytes.
+func (d *Dictionary) Size() int64 { return d.size.Load() }
+
+// Close stops d from growing. Partials can go on using it.
+func (d *Dictionary) Close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed.Store(true)
+}
+
+// Closed reports whether d has stopped growing.
+func (d *Dictionary) Closed() bool { return d.closed.Load() }
+
+// refer sets refs to the keys' shared refs, or to zero for those that get none.
+func (d *Dictionary) refer(keys [][]byte, refs []uint32) {
+	d.mu.RLock()
+	missing, closed := d.table.find(keys, refs), d.Closed()
+	d.mu.RUnlock()
+	if missing > 0 && !closed {
+		d.add(keys, refs)
+	}
+	for i, id := range refs[:len(keys)] {
+		refs[i] = (id | sharedRef) * uint32(oneIf(id != notFound))
+	}
+}
+
+// add numbers the keys that were not found, if it may.
+func (d *Dictionary) add(keys [][]byte, ids []uint32) {
+	var batch [batchKeys][]byte
+	var batchIDs [batchKeys]uint32
+	wanted := func(i int) bool { return ids[i] == notFound && len(keys[i]) <= maxSharedKeyBytes }
+	rest := batch[:0]
+	for i, key := range keys {
+		if wanted(i) {
+			rest = append(rest, key)
+		}
+	}
+	d.mu.Lock()
+	if t := &d.table; d.Closed() {
+		t.find(rest, batchIDs[:]) // Some may have got in since we looked.
+	} else {
+		t.intern(rest, batchIDs[:], false)
+		size := cap(t.data) + 4*cap(t.starts) + 8*len(t.slots)
+		d.size.Store(int64(size))
+		d.closed.Store(size >= d.limit)
+	}
+	d.mu.Unlock()
+	for i, next := 0, 0; i < len(keys); i++ {
+		if wanted(i) {
+			ids[i] = batchIDs[next]
+			next++
+		}
+	}
+}
+
+// keys returns the keys so far, for reading by number. They never move or change.
+func (d *Dictionary) keys() keyTable {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return keyTable{data: d.table.data, starts: d.table.starts}
+}
+
+// Shared is a plan together with the dictionaries that it runs with. It is
+// immutable. Partials of one Shared merge faster than others.
+type Shared struct {
+	plan         *sql.Plan
+	dictionaries map[int]*Dictionary // by slot
+	fingerprint  sql.Fingerprint
+}
+
+// Share gives a plan a dictionary for each field that is its only key or is
+// counted by count(DISTINCT). dictionaryOf may return nil.
+func Share(plan *sql.Plan, dictionaryOf func(field string) *Dictionary) *Shared {
+	s := &Shared{plan: plan, fingerprint: plan.Fingerprint}
+	var exprs []*sql.Expr
+	if plan.Grouped && len(plan.Keys) == 1 {
+		exprs = append(exprs, plan.Keys[0])
+	}
+	for _, agg := range plan.Aggs {
+		if agg.Func == sql.AggCountDistinct {
+			exprs = append(exprs, agg.Arg)
+		}
+	}
+	for _, e := range exprs {
+		if e.Op != sql.OpSlot || e.IsTime() || s.dictionaries[e.Slot] != nil {
+			continue
+		}
+		if d := dictionaryOf(e.Name); d != nil {
+			if s.dictionaries == nil {
+				s.dictionaries = map[int]*Dictionary{}
+			}
+			s.dictionaries[e.Slot] = d
+			text := binary.AppendUvarint(slices.Clone(s.fingerprint[:]), uint64(e.Slot))
+			s.fingerprint = sha256.Sum256(binary.AppendUvarint(text, d.serial))
+		}
+	}
+	return s
+}
+
+// Fingerprint stands in for the plan's in the key of a cached Frozen. It differs
+// if a dictionary has been replaced, since the numbers then mean nothing.
+func (s *Shared) Fingerprint() sql.Fingerprint { return s.fingerprint }
+
+func (s *Shared) dictionaryFor(exprs []*sql.Expr) *Dictionary {
+	if len(exprs) != 1 || exprs[0].Op != sql.OpSlot {
+		return nil
+	}
+	return s.dictionaries[exprs[0].Slot]
+}

@@ -1,0 +1,280 @@
+package engine
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// A stub is a key that stands for a dictionary's: stubMark, which starts no
+// value, and then a shared ref.
+const (
+	stubMark  = 0xff
+	stubBytes = 5
+)
+
+func stubRef(key []byte) (ref uint32, ok bool) {
+	if len(key) != stubBytes || key[0] != stubMark {
+		return 0, false
+	}
+	return binary.LittleEndian.Uint32(key[1:]), true
+}
+
+// interner gives a ref to each distinct value of some expressions.
+type interner struct {
+	partial  *Partial
+	exprs    []*sql.Expr
+	skipNull bool
+
+	own        keyTable
+	dictionary *Dictionary // or nil
+	shared     keyTable    // the dictionary's keys, as far as they have been needed
+	// stubs is, by number in the dictionary, one more than that of its stub in own.
+	stubs []uint32
+
+	memo memo
+	// firstBlock is set if own was empty when the current block began.
+	firstBlock bool
+}
+
+func newInterner(p *Partial, exprs ...*sql.Expr) interner {
+	return interner{partial: p, exprs: exprs, dictionary: p.shared.dictionaryFor(exprs), memo: newMemo(exprs...)}
+}
+
+func (t *interner) size() int { return t.own.size() + 4*len(t.stubs) }
+
+func (t *interner) reset() {
+	for number := uint32(0); len(t.stubs) > 0 && int(number) < t.own.len(); number++ {
+		if ref, ok := stubRef(t.own.key(number)); ok {
+			t.stubs[ref-sharedRef] = 0
+		}
+	}
+	t.own.reset()
+}
+
+func (t *interner) bind() {
+	t.memo.forget()
+	t.firstBlock = t.own.len() == 0
+}
+
+// key returns the encoded values that a ref stands for.
+func (t *interner) key(ref uint32) []byte {
+	if ref < sharedRef {
+		key, isStub := t.own.key(ref), false
+		if ref, isStub = stubRef(key); !isStub {
+			return key
+		}
+	}
+	if int(ref-sharedRef) >= t.shared.len() {
+		t.shared = t.dictionary.keys()
+	}
+	return t.shared.key(ref - sharedRef)
+}
+
+// refer sets refs for a batch of keys. allNew says that own has none of them.
+func (t *interner) refer(keys [][]byte, refs []uint32, allNew bool) {
+	switch {
+	case t.dictionary != nil:
+		t.dictionary.refer(keys, refs)
+	case t.skipNull:
+		clear(refs[:len(keys)])
+	default:
+		t.own.intern(keys, refs, allNew)
+		return
+	}
+	for i, key := range keys {
+		if t.skipNull && value.Kind(key[0]) == value.KindNull {
+			refs[i] = noRef
+		}
+	}
+	t.referOwn(keys, refs, allNew)
+}
+
+// referOwn sets those of refs that are zero. It overwrites keys.
+func (t *interner) referOwn(keys [][]byte, refs []uint32, allNew bool) {
+	rest := keys[:0]
+	for i, key := range keys {
+		if refs[i] == 0 {
+			rest = append(rest, key)
+		}
+	}
+	if len(rest) == 0 {
+		return
+	}
+	var ids [batchKeys]uint32
+	t.own.intern(rest, ids[:], allNew)
+	for i, next := 0, 0; i < len(keys); i++ {
+		if refs[i] == 0 {
+			refs[i] = ids[next]
+			next++
+		}
+	}
+}
+
+// number sets refOf for each row, and reports whether the scan may go on.
+func (t *interner) number(s *scanner, rows selection, refOf *perRow) bool {
+	if t.dictionary == nil {
+		return t.numberByMemo(s, rows, refOf)
+	}
+	if !s.load(t.exprs[0].Slots) {
+		return false
+	}
+	// A column of strings remembers their refs for every later query.
+	parts := s.fields[t.exprs[0].Slot].parts()
+	i := slices.IndexFunc(parts, (*block.Column).HasNotes)
+	if i < 0 {
+		return t.numberByMemo(s, rows, refOf)
+	}
+	c := parts[i]
+	notes := c.Notes(t.dictionary.serial)
+	if c.Present != nil {
+		clear(refOf[rows[0] : rows[len(rows)-1]+1])
+	}
+	unknown := s.readNotes(notes, s.locate(c, rows), rows, refOf)
+	if len(unknown) == 0 || !t.numberByMemo(s, unknown, refOf) {
+		return s.err == nil
+	}
+	l := s.locate(c, unknown)
+	for i, code := range s.codesOf(l) {
+		if ref := refOf[l.rows[i]%chunkRows]; ref >= sharedRef && notes[code].Load() == 0 {
+			notes[code].Store(ref)
+		}
+	}
+	return true
+}
+
+// codesOf returns each row's place in a column's strings.
+func (s *scanner) codesOf(l located) []int64 {
+	if !l.column.Direct {
+		return s.intsOf(l)
+	}
+	for i, at := range l.at {
+		s.ints[i%chunkRows] = int64(l.first + int(at))
+	}
+	return s.ints[:len(l.at)]
+}
+
+// readNotes sets refOf for the located rows, and returns those of all the rows
+// for which it is still zero.
+func (s *scanner) readNotes(notes []atomic.Uint32, l located, rows selection, refOf *perRow) selection {
+	all := uint32(sharedRef * oneIf(len(l.rows) == len(rows)))
+	for i, code := range s.codesOf(l)[:len(l.rows)] {
+		ref := notes[code].Load()
+		refOf[l.rows[i]%chunkRows] = ref
+		all &= ref
+	}
+	if all != 0 {
+		return nil
+	}
+	unknown, n := s.buffer(), 0
+	for _, r := range rows {
+		unknown[n%chunkRows] = r
+		n += oneIf(refOf[r%chunkRows] == 0)
+	}
+	return unknown[:n]
+}
+
+func (t *interner) numberByMemo(s *scanner, rows selection, refOf *perRow) bool {
+	return t.memo.classify(s, rows, refOf, func(fresh selection) {
+		allNew := t.firstBlock && t.memo.distinguishes(s, t.exprs)
+		for len(fresh) > 0 && s.err == nil {
+			keys := s.encodeKeys(t.exprs, fresh)
+			t.refer(keys, s.keys.ids[:], allNew)
+			for i, r := range fresh[:len(keys)] {
+				refOf[r%chunkRows] = s.keys.ids[i]
+			}
+			fresh = fresh[len(keys):]
+			if len(s.keys.data) >= batchBytes && !t.partial.charge(0) {
+				s.err = t.partial.err
+			}
+		}
+	})
+}
+
+// ownNumbers replaces each row's ref by the number in own of its value or its stub.
+func (t *interner) ownNumbers(refOf []uint32, rows selection) {
+	stubs := t.stubs
+	if len(stubs) > 4*cachedSlots { // as keyTable.warm does
+		var sum uint32
+		for _, r := range rows {
+			sum += stubs[min(int(refOf[r]-sharedRef), len(stubs)-1)]
+		}
+		t.own.touched = uint64(sum)
+	}
+	for _, r := range rows {
+		ref := &refOf[r]
+		if id := *ref - sharedRef; int(id) < len(stubs) && stubs[id] != 0 {
+			*ref = stubs[id] - 1
+		} else {
+			*ref = t.addStub(*ref)
+			stubs = t.stubs
+		}
+	}
+}
+
+func (t *interner) addStub(ref uint32) uint32 {
+	if ref < sharedRef {
+		return ref
+	}
+	stub := [stubBytes]byte{stubMark}
+	binary.LittleEndian.PutUint32(stub[1:], ref)
+	number := t.own.add(stub[:])
+	if int(ref-sharedRef) >= len(t.stubs) {
+		t.shared = t.dictionary.keys()
+		t.stubs = extend(t.stubs, t.shared.len())
+	}
+	t.stubs[ref-sharedRef] = number + 1
+	return number
+}
+
+// append encodes the keys in own, and then those of more refs.
+func (t *interner) append(dst []byte, how encoding, more []uint32) []byte {
+	dst = wire.AppendUvarint(dst, t.own.len()+len(more))
+	if how.shared || len(t.stubs) == 0 {
+		dst = append(dst, t.own.data...)
+	} else {
+		for number := range uint32(t.own.len()) {
+			dst = wire.AppendBytes(dst, t.key(number))
+		}
+	}
+	for _, ref := range more {
+		dst = wire.AppendBytes(dst, t.key(ref))
+	}
+	return dst
+}
+
+// merge reads the keys that append wrote and returns their refs in refs[:0], or
+// nil if the partial or the input has failed.
+func (t *interner) merge(in *input, refs []uint32) []uint32 {
+	n := in.Count(1)
+	refs = slices.Grow(refs[:0], n)[:n]
+	allNew := in.trusted && t.own.len() == 0
+	var batch [batchKeys / 2][]byte
+	for done := 0; done < n; done += len(batch) {
+		keys := batch[:min(len(batch), n-done)]
+		in.keys(keys)
+		for i := 0; !in.trusted && i < len(keys); i++ {
+			if !holdsValues(keys[i], len(t.exprs)) {
+				in.Fail()
+			}
+		}
+		if in.Err() != nil || done%4096 == 4096-len(batch) && !t.partial.charge(0) {
+			return nil
+		}
+		if !in.shared || t.dictionary == nil {
+			t.refer(keys, refs[done:], allNew)
+			continue
+		}
+		// The writer had our dictionary, so what is not a stub is not in it.
+		for i, key := range keys {
+			refs[done+i], _ = stubRef(key)
+		}
+		t.referOwn(keys, refs[done:], allNew)
+	}
+	return refs
+}

@@ -1,0 +1,264 @@
+package exact
+
+import (
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+const (
+	// maxPieces is how many encoded sets a group refers to before it unpacks them.
+	maxPieces = 32
+	// tinyPiece is the most ids that take less room loose than as a piece.
+	tinyPiece = 16
+)
+
+// set is the union of its three parts, which may overlap. It starts as lists,
+// and moves to a bitmap once they take as much room as that would.
+type set struct {
+	bitmap     []uint64
+	loose      []uint32
+	pieces     []piece
+	pieceBytes int
+}
+
+func (t *set) size() int { return 8*len(t.bitmap) + 4*len(t.loose) + t.pieceBytes }
+
+// Sets holds a set of ids for each of a number of groups. It is meant for ids
+// that are handed out from zero up. The zero value has no groups.
+type Sets struct {
+	sets []set
+	// words is the length of a bitmap that covers every id so far.
+	words int
+	bytes int // beyond sets itself
+
+	seen  []uint64 // scratch, left all zero
+	union []uint64 // scratch
+}
+
+// Grow adds empty sets until there are n.
+func (s *Sets) Grow(n int) {
+	if n > len(s.sets) {
+		s.sets = slices.Grow(s.sets, n-len(s.sets))[:n] // Reset left the spare ones empty.
+	}
+}
+
+// Reset drops all groups. It keeps a bounded part of their memory.
+func (s *Sets) Reset() {
+	spare := 1 << 22
+	for i := range s.sets {
+		t := &s.sets[i]
+		if spare -= 2*cap(t.bitmap) + cap(t.loose); spare < 0 {
+			*t = set{}
+		}
+		clear(t.pieces)
+		*t = set{bitmap: t.bitmap[:0], loose: t.loose[:0], pieces: t.pieces[:0]}
+	}
+	s.sets, s.words, s.bytes = s.sets[:0], 0, 0
+}
+
+// Size is the memory in use, in bytes, with the encoded sets that it refers to.
+func (s *Sets) Size() int { return len(s.sets)*int(unsafe.Sizeof(set{})) + s.bytes }
+
+// AddAll puts ids[i] in groups[i], or in group 0 if groups is nil.
+func (s *Sets) AddAll(groups, ids []uint32) {
+	if groups == nil {
+		s.AddTo(0, ids)
+	} else {
+		s.add(groups, 0, ids)
+	}
+}
+
+// AddTo puts ids in group g.
+func (s *Sets) AddTo(g uint32, ids []uint32) { s.add(nil, g, ids) }
+
+func (s *Sets) add(groups []uint32, g uint32, ids []uint32) {
+	if len(ids) == 0 {
+		return
+	}
+	s.words = max(s.words, int(slices.Max(ids)/64)+1)
+	for i, loose := 0, 0; ; {
+		i, loose = addWhileRoom(s.sets, groups, g, ids, i)
+		if s.bytes += 4 * loose; i == len(ids) {
+			return
+		}
+		if groups != nil {
+			g = groups[i]
+		}
+		s.makeRoom(&s.sets[g])
+	}
+}
+
+// addWhileRoom adds ids from i on. It returns where it stopped, and how many it left loose.
+//
+//go:noinline
+func addWhileRoom(sets []set, groups []uint32, g uint32, ids []uint32, i int) (next, loose int) {
+	for ; uint(i) < uint(len(ids)); i++ {
+		if i < len(groups) {
+			g = groups[i]
+		}
+		t, id := &sets[g], ids[i]
+		if int(id/64) < len(t.bitmap) {
+			t.bitmap[id/64] |= 1 << (id % 64)
+			continue
+		}
+		n := len(t.loose)
+		if n >= cap(t.loose) {
+			break
+		}
+		t.loose = t.loose[:n+1]
+		t.loose[n] = id
+		loose++
+	}
+	return i, loose
+}
+
+// makeRoom makes sure that t can take any id so far.
+func (s *Sets) makeRoom(t *set) {
+	before := t.size()
+	if len(t.loose) >= 256 && !s.worthBitmap(t) {
+		s.dropRepeats(t)
+	}
+	if s.worthBitmap(t) {
+		s.fold(t)
+	} else {
+		t.loose = slices.Grow(t.loose, max(len(t.loose), 8))
+	}
+	s.bytes += t.size() - before
+}
+
+func (s *Sets) worthBitmap(t *set) bool { return t.size() >= 8*s.words }
+
+// fold moves everything into t's bitmap, which it extends to cover every id.
+func (s *Sets) fold(t *set) {
+	t.bitmap = append(t.bitmap, make([]uint64, s.words-len(t.bitmap))...)
+	t.setBits(t.bitmap)
+	clear(t.pieces)
+	t.loose, t.pieces, t.pieceBytes = t.loose[:0], t.pieces[:0], 0
+}
+
+// setBits sets the bits of t's loose ids and pieces.
+func (t *set) setBits(bitmap []uint64) {
+	for _, id := range t.loose {
+		bitmap[id/64] |= 1 << (id % 64)
+	}
+	for i := range t.pieces {
+		t.pieces[i].setBits(bitmap)
+	}
+}
+
+// dropRepeats leaves what t has outside its bitmap loose, each id once.
+func (s *Sets) dropRepeats(t *set) {
+	for i := range t.pieces {
+		t.loose = t.pieces[i].appendIDs(t.loose)
+	}
+	clear(t.pieces)
+	t.pieces, t.pieceBytes = t.pieces[:0], 0
+	if len(s.seen) < s.words {
+		s.seen = make([]uint64, s.words+s.words/4)
+	}
+	seen, ids, n := s.seen, t.loose, 0
+	for _, id := range ids {
+		word := seen[id/64]
+		seen[id/64], ids[n] = word|1<<(id%64), id
+		n += int(^word >> (id % 64) & 1)
+	}
+	t.loose = ids[:n]
+	for _, id := range t.loose {
+		seen[id/64] = 0
+	}
+}
+
+// contents returns group g as either distinct ids or a bitmap, good until the next call.
+func (s *Sets) contents(g uint32) (ids []uint32, bitmap []uint64) {
+	t := &s.sets[g]
+	listed := len(t.loose)
+	for i := range t.pieces {
+		listed += t.pieces[i].count
+	}
+	switch {
+	case listed == 0:
+		return nil, t.bitmap
+	case len(t.bitmap) == 0 && listed < s.words/2:
+		before := t.size()
+		s.dropRepeats(t)
+		s.bytes += t.size() - before
+		return t.loose, nil
+	}
+	s.union = append(append(s.union[:0], t.bitmap...), make([]uint64, s.words-len(t.bitmap))...)
+	t.setBits(s.union)
+	return nil, s.union
+}
+
+// onlyPiece returns the piece that is all of group g, if there is one.
+func (s *Sets) onlyPiece(g uint32) *piece {
+	if t := &s.sets[g]; len(t.pieces) == 1 && len(t.loose)+len(t.bitmap) == 0 {
+		return &t.pieces[0]
+	}
+	return nil
+}
+
+// Count is how many ids group g holds.
+func (s *Sets) Count(g uint32) int {
+	if p := s.onlyPiece(g); p != nil {
+		return p.count
+	}
+	ids, bitmap := s.contents(g)
+	n := len(ids)
+	for _, word := range bitmap {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+// AppendIDs appends the ids of group g, each once.
+func (s *Sets) AppendIDs(dst []uint32, g uint32) []uint32 {
+	ids, bitmap := s.contents(g)
+	dst = append(dst, ids...)
+	for i, word := range bitmap {
+		dst = appendBits(dst, i, word)
+	}
+	return dst
+}
+
+// Append encodes group g.
+func (s *Sets) Append(dst []byte, g uint32) []byte {
+	if p := s.onlyPiece(g); p != nil {
+		return p.append(dst)
+	}
+	ids, bitmap := s.contents(g)
+	if len(bitmap) > 0 {
+		return appendBitmap(dst, bitmap)
+	}
+	return AppendSet(dst, ids)
+}
+
+// Merge adds a set that Append wrote to group g, and goes on referring to the
+// bytes. They must be this process's own: ReadSet is for any others.
+func (s *Sets) Merge(g uint32, r *wire.Reader) {
+	p, t := readPiece(r), &s.sets[g]
+	if p.count == 0 {
+		return
+	}
+	s.words = max(s.words, p.words)
+	before := t.size()
+	switch {
+	case p.words <= len(t.bitmap):
+		p.setBits(t.bitmap)
+	case p.count <= tinyPiece:
+		var ids [tinyPiece]uint32
+		s.AddTo(g, p.appendIDs(ids[:0]))
+		return
+	default:
+		t.pieces = append(t.pieces, p)
+		t.pieceBytes += int(unsafe.Sizeof(p)) + len(p.bitmap) + len(p.list)
+		if len(t.pieces) > 1 && s.worthBitmap(t) {
+			s.fold(t)
+		} else if len(t.pieces) >= maxPieces && t.pieceBytes > 4*len(t.loose) {
+			s.dropRepeats(t)
+		}
+	}
+	s.bytes += t.size() - before
+}

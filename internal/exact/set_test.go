@@ -1,0 +1,67 @@
+package exact
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+func TestSetsAgreeWithMaps(t *testing.T) {
+	const groups = 3
+	var total, part Sets
+	for seed := range uint64(400) {
+		rng := rand.New(rand.NewPCG(seed, 4))
+		total.Reset()
+		total.Grow(groups)
+		want := [groups]map[uint32]bool{{}, {}, {}}
+		idBits, sizeBits := 1+rng.IntN(25), 1+rng.IntN(12)
+		for range 1 + rng.IntN(1<<rng.IntN(8)) {
+			n := rng.IntN(1 << rng.IntN(sizeBits))
+			of, ids := make([]uint32, n), make([]uint32, n)
+			for i := range ids {
+				of[i], ids[i] = rng.Uint32N(groups), rng.Uint32N(1<<max(idBits-rng.IntN(1+int(seed%12)), 0))
+				want[of[i]][ids[i]] = true
+			}
+			if rng.IntN(4) == 0 {
+				total.AddAll(of, ids)
+				continue
+			}
+			part.Reset()
+			part.Grow(groups)
+			part.AddAll(of, ids)
+			for g := range uint32(groups) {
+				total.Merge(g, wire.NewReader(part.Append(nil, g)))
+			}
+		}
+		for g := range uint32(groups) {
+			count, r := total.Count(g), wire.NewReader(total.Append(nil, g))
+			read, listed, sorted := ReadSet(nil, r, 1<<idBits), total.AppendIDs(nil, g), slices.Sorted(maps.Keys(want[g]))
+			slices.Sort(read)
+			slices.Sort(listed)
+			if r.Done() != nil || count != len(sorted) || !slices.Equal(read, sorted) || !slices.Equal(listed, sorted) {
+				t.Fatalf("seed %d: counted %d, read %d (%v) and listed %d of %d ids", seed, count, len(read), r.Err(), len(listed), len(sorted))
+			}
+		}
+	}
+}
+
+func TestRepeatedIDsTakeLittleRoom(t *testing.T) {
+	var s, part Sets
+	s.Grow(1)
+	part.Grow(1)
+	ids := make([]uint32, 100)
+	for i := range ids {
+		ids[i] = uint32(i) << 20
+	}
+	part.AddTo(0, ids)
+	for range 5000 {
+		s.AddTo(0, ids)
+		s.Merge(0, wire.NewReader(part.Append(nil, 0)))
+	}
+	if s.Size() > 64<<10 || s.Count(0) != len(ids) {
+		t.Errorf("%d ids take %d bytes", s.Count(0), s.Size())
+	}
+}
