@@ -2,7 +2,6 @@ package retention
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/crew"
@@ -63,8 +62,7 @@ func needsCheckpoint(u *shard.Upkeep) bool {
 // nextRound returns when a shard next needs upkeep. One in which nothing has
 // changed for two checkpoints needs none.
 func (t timing) nextRound(v crew.View) order.Time {
-	if needsCheckpoint(&v.Upkeep) || v.Floor < v.Covered() ||
-		slices.ContainsFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }) {
+	if needsCheckpoint(&v.Upkeep) || v.Floor < v.Covered() {
 		period, blocks := t.round, 0
 		if recordsSince(&v.Upkeep, 1) < busyRecords {
 			period = t.quietRound

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +96,9 @@ type Node struct {
 
 	mu     sync.Mutex
 	chores map[chore]bool // in progress
+	// unstored has images that the blob store would not take. Trying those again
+	// spares every reader a mark each round, on a state that meanwhile only grows.
+	unstored map[order.Shard]replay.Image
 }
 
 // chore is work that is not started twice at once.
@@ -120,7 +124,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		expiries:    counter("shardlog_retention_deletes_total", "Retention deletes committed."),
 		resizes: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_autoscale_total", Help: "Changes of width that autoscaling asked for."}, []string{"direction"}),
-		homes: map[shard.DatasetID]*home{}, chores: map[chore]bool{},
+		homes: map[shard.DatasetID]*home{}, chores: map[chore]bool{}, unstored: map[order.Shard]replay.Image{},
 	}
 	if cfg.Hurry {
 		n.timing = hurryTiming
@@ -203,6 +207,9 @@ func (n *Node) look(ctx context.Context, v crew.View) {
 	}
 	if due(n.timing.nextRound(v)) {
 		n.start(ctx, chore{what: "upkeep", shard: v.Shard}, func(ctx context.Context) error { return n.round(ctx, v) })
+	}
+	if slices.ContainsFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }) && due(v.Released) {
+		n.start(ctx, chore{what: "collect", shard: v.Shard}, func(ctx context.Context) error { return n.collect(ctx, v) })
 	}
 }
 

@@ -18,12 +18,13 @@ import (
 
 const (
 	deleteBatch = 4096
+	collectPart = 16 * deleteBatch
 	listPage    = 2000
 	// listRest bounds the load that the search for orphans puts on the blob service.
 	listRest = 20 * time.Millisecond
 )
 
-// round takes a shard one step: checkpoint, evict, release, trim, collect.
+// round takes a shard one step: checkpoint, evict, release, trim.
 func (n *Node) round(ctx context.Context, v crew.View) error {
 	// With the blob store full no checkpoint can be written, and collecting what
 	// the earlier ones cover is the way out. So carry on after a failure.
@@ -45,16 +46,23 @@ func (n *Node) round(ctx context.Context, v crew.View) error {
 			}
 		}
 	}
-	if _, err := n.append(ctx, v.Shard, &shard.Release{Grace: n.timing.grace}); err != nil {
-		return err
+	_, err := n.append(ctx, v.Shard, &shard.Release{Grace: n.timing.grace})
+	if now, ok := n.crew.View(v.Shard); ok && now.Floor > 0 && err == nil {
+		err = n.cfg.Log.Trim(ctx, v.Shard, now.Floor)
 	}
-	return errors.Join(failure, n.collect(ctx, v.Shard))
+	return errors.Join(failure, err)
 }
 
 func (n *Node) checkpoint(ctx context.Context, s order.Shard) error {
-	image, err := n.crew.Reader.Mark(ctx, s)
-	if err != nil {
-		return err
+	n.mu.Lock()
+	image, kept := n.unstored[s]
+	delete(n.unstored, s)
+	n.mu.Unlock()
+	var err error
+	if !kept {
+		if image, err = n.crew.Reader.Mark(ctx, s); err != nil {
+			return err
+		}
 	}
 	record := shard.Checkpoint{At: image.At, Digest: image.Digest, Records: image.Records}
 	if record.Blob, err = n.client.NewBlob(ctx, s, 0); err != nil {
@@ -62,6 +70,9 @@ func (n *Node) checkpoint(ctx context.Context, s order.Shard) error {
 	}
 	name := record.Blob.Name(s)
 	if err := n.cfg.Blobs.Put(ctx, name, image.Bytes); err != nil {
+		n.mu.Lock()
+		n.unstored[s] = image
+		n.mu.Unlock()
 		return fmt.Errorf("storing a checkpoint: %w", err)
 	}
 	stored, err := n.cfg.Blobs.Get(ctx, name, 0, blob.ToEnd)
@@ -78,28 +89,28 @@ func (n *Node) checkpoint(ctx context.Context, s order.Shard) error {
 	return err
 }
 
-// collect acts on the floor. It only rises, so an old reading of it is safe.
-func (n *Node) collect(ctx context.Context, s order.Shard) error {
-	v, ok := n.crew.View(s)
-	if !ok || v.Floor == 0 {
-		return nil
-	}
-	if err := n.cfg.Log.Trim(ctx, s, v.Floor); err != nil {
+// collect trims the log and deletes garbage, up to the floor. That only rises, so
+// an old reading of it is safe. A backlog is taken a part at a time, so that the
+// work is kept if the rest fails.
+func (n *Node) collect(ctx context.Context, v crew.View) error {
+	// The round that raised the floor may have died before it trimmed.
+	if err := n.cfg.Log.Trim(ctx, v.Shard, v.Floor); err != nil {
 		return err
+	}
+	through := v.Floor
+	if len(v.Garbage) > collectPart {
+		through = min(through, v.Garbage[collectPart].Removed)
 	}
 	var blobs []shard.BlobID
 	for _, g := range v.Garbage {
-		if g.Removed <= v.Floor {
+		if g.Removed <= through {
 			blobs = append(blobs, g.Blob)
 		}
 	}
-	if len(blobs) == 0 {
-		return nil
-	}
-	if err := n.delete(ctx, s, blobs); err != nil {
+	if err := n.delete(ctx, v.Shard, blobs); err != nil {
 		return err
 	}
-	_, err := n.append(ctx, s, &shard.Collected{Through: v.Floor})
+	_, err := n.append(ctx, v.Shard, &shard.Collected{Through: through})
 	return err
 }
 

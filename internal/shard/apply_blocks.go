@@ -46,15 +46,13 @@ func (c *Catalog) addBlock(d *Dataset, u Upload, stamp order.Position) {
 
 // removeBlocks turns the blocks that drop picks into garbage, and returns them.
 func (c *Catalog) removeBlocks(d *Dataset, drop func(*Block) bool) (removed []*Block) {
-	for _, b := range d.Blocks {
-		if drop(b) {
-			removed = append(removed, b)
-			c.Garbage = append(c.Garbage, Garbage{b.Blob, c.Position})
+	d.Blocks = without(d.Blocks, func(b *Block) bool {
+		if !drop(b) {
+			return false
 		}
-	}
-	if len(removed) > 0 {
-		d.Blocks = without(d.Blocks, drop)
-	}
+		removed, c.Garbage = append(removed, b), append(c.Garbage, Garbage{b.Blob, c.Position})
+		return true
+	})
 	return removed
 }
 
@@ -99,11 +97,14 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 	case r.Strict && v.Raced:
 		v.Outcome = DeleteRaced
 	default:
-		c.removeBlocks(d, func(b *Block) bool { return contains(r.Inputs, b.ID) })
+		c.removeBlocks(d, func(b *Block) bool { return b.ID >= r.Inputs[0] && contains(r.Inputs, b.ID) })
 		for _, u := range r.Outputs {
 			c.addBlock(d, u, r.Stamp)
 		}
-		c.removeHidden(d)
+		if slices.ContainsFunc(d.Blocks[len(d.Blocks)-len(r.Outputs):], d.whollyHidden) {
+			c.removeHidden(d)
+		}
+		d.tidy()
 		c.commit(r.Dataset, d)
 	}
 	return v

@@ -182,16 +182,20 @@ func (c *Catalog) commit(id DatasetID, d *Dataset) Verdict {
 func (c *Catalog) isHome(id DatasetID) bool { return c.layout.Home(id) == c.shard }
 
 // without returns s less the elements that drop picks, leaving s as it is.
+// It asks about each element once, in order.
 func without[T any](s []T, drop func(T) bool) []T {
 	first := slices.IndexFunc(s, drop)
 	if first < 0 {
 		return s
 	}
-	kept := slices.Clone(s[:first])
+	kept := append(make([]T, 0, len(s)), s[:first]...)
 	for _, v := range s[first+1:] {
 		if !drop(v) {
 			kept = append(kept, v)
 		}
+	}
+	if len(kept) < cap(kept)/4 {
+		return slices.Clone(kept)
 	}
 	return kept
 }
