@@ -59,6 +59,15 @@ The second run also had four times the cache, so the bytes are not down to hedgi
 the usual and 250 ms at least, and gives back the allowance only if the second try took under half as long as the first had
 already taken. The price is that a node which really is slow costs its queries 250 ms, so three such wins in a row shun it.
 
+## A block is too long a turn
+
+The scheduler first took turns between blocks, on the guess that one takes 50 ms at worst. A regular expression over a million
+rows takes seconds, and every query starts out as a short one, so one monstrous query held all processors. It showed as other
+tenants' alerts going from 320 ms to 4.65 s at p99 under the standard load. Now the engine's checks for cancellation also yield
+(`Slot.Polite`). A small query every 10 ms beside another tenant's monster, three alternating runs, slowest wait: 1,370, 1,514
+and 977 ms before; 6.0, 4.2 and 6.7 ms after. A pair of runs of the standard load settled nothing, as the machine's load
+average passed 800 and the old build did not show the fault that time.
+
 ## On real processes
 
 One dataset of 8,192 partitions and 2,000 small blocks on three query nodes, one run: 1.1 s for the first query, then 69 to
