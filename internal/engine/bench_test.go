@@ -91,8 +91,8 @@ func narrowBlocks(b *testing.B, blocks, rows int, sorted bool) []Block {
 	return all
 }
 
-// benchmark runs each query to its answer in three ways: straight through, while
-// filling a cache with each block's frozen partial, and from that cache.
+// benchmark runs each query to its answer in four ways: straight through, as four
+// workers would, while filling a cache with each block's frozen partial, and from that cache.
 func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 	blocks := sync.OnceValue(func() []Block { return makeBlocks(b) })
 	ctx := context.Background()
@@ -122,6 +122,16 @@ func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 		measure(b, q.name+"/scan", plan, blocks, nil, func(total *Partial) {
 			for _, block := range blocks() {
 				_ = total.Scan(ctx, block, sql.AllTime)
+			}
+		})
+		measure(b, q.name+"/workers", plan, blocks, nil, func(total *Partial) {
+			for share := range slices.Chunk(blocks(), (len(blocks())+3)/4) {
+				worker := plan.NewPartial(nil)
+				for _, block := range share {
+					_ = worker.Scan(ctx, block, sql.AllTime)
+				}
+				_ = total.Merge(worker)
+				worker.Release()
 			}
 		})
 		measure(b, q.name+"/fill", plan, blocks, nil, fill)
