@@ -61,7 +61,7 @@ func newAggregator(p *Partial, agg *sql.Agg) aggregator {
 	case sql.AggMax:
 		c = &extreme{side: 1}
 	case sql.AggPercentileDisc, sql.AggPercentileCont:
-		c = &percentile{partial: p, agg: agg}
+		c = newPercentile(p, agg)
 	case sql.AggApproxPercentile:
 		c = &approxPercentile{partial: p, agg: agg}
 	default:

@@ -23,7 +23,7 @@ type distinct struct {
 
 func newDistinct(p *Partial, agg *sql.Agg) *distinct {
 	d := &distinct{values: newInterner(p, agg.Arg)}
-	d.values.skipNull = true
+	d.values.distinct = true
 	return d
 }
 
@@ -49,21 +49,31 @@ func (d *distinct) add(s *scanner, rows selection, groupOf *perRow) {
 	if !d.values.number(s, rows, refOf) {
 		return
 	}
-	for _, kind := range [...]struct {
-		sets  *exact.Sets
-		first uint32
-	}{{&d.shared, sharedRef}, {&d.own, 0}} {
-		kept, n := s.buffer(), 0
-		for _, r := range rows {
-			id := refOf[r%chunkRows] - kind.first
-			kept[n%chunkRows], s.present[n%chunkRows] = r, id
-			n += oneIf(id < noRef-sharedRef)
-		}
-		kind.sets.AddAll(s.groupsOf(groupOf, kept[:n]), s.present[:n])
-		if n == len(rows) {
-			return
-		}
+	ids, some, all := s.present[:len(rows)], uint32(0), uint32(sharedRef)
+	for i, r := range rows {
+		ref := refOf[r%chunkRows]
+		ids[i], some, all = ref&^sharedRef, some|ref, all&ref
 	}
+	switch {
+	case some < sharedRef:
+		d.own.AddAll(s.groupsOf(groupOf, rows), ids)
+	case all != 0 && some < noRef:
+		d.shared.AddAll(s.groupsOf(groupOf, rows), ids)
+	default:
+		addRefsFrom(s, &d.own, 0, rows, groupOf)
+		addRefsFrom(s, &d.shared, sharedRef, rows, groupOf)
+	}
+}
+
+// addRefsFrom adds to sets those refs in s.classOf that are of the kind that starts at first.
+func addRefsFrom(s *scanner, sets *exact.Sets, first uint32, rows selection, groupOf *perRow) {
+	kept, n := s.buffer(), 0
+	for _, r := range rows {
+		id := s.classOf[r%chunkRows] - first
+		kept[n%chunkRows], s.present[n%chunkRows] = r, id
+		n += oneIf(id < noRef-sharedRef)
+	}
+	sets.AddAll(s.groupsOf(groupOf, kept[:n]), s.present[:n])
 }
 
 func (d *distinct) append(dst []byte, how encoding) []byte {

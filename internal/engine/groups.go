@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/value"
 )
@@ -94,9 +93,6 @@ func (g *groups) add(s *scanner, rows selection) {
 		if !g.table.number(s, rows, groupOf) {
 			return
 		}
-		if g.table.dictionary != nil {
-			g.table.ownNumbers(groupOf[:], rows)
-		}
 		g.grow()
 	}
 	taken := s.taken
@@ -128,11 +124,7 @@ func (g *groups) merge(in *input) {
 	p, ids := g.partial, onlyGroup
 	if g.keyed() {
 		g.ids = g.table.merge(in, g.ids)
-		if ids = g.ids; g.table.dictionary != nil {
-			for ids := range slices.Chunk(ids, chunkRows) {
-				g.table.ownNumbers(ids, allRows[:len(ids)])
-			}
-		}
+		ids = g.ids
 	}
 	for _, a := range g.aggregates {
 		// Many groups may be new at once, so charge one aggregate at a time.

@@ -25,11 +25,13 @@ func stubRef(key []byte) (ref uint32, ok bool) {
 	return binary.LittleEndian.Uint32(key[1:]), true
 }
 
-// interner gives a ref to each distinct value of some expressions.
+// interner gives a ref to each distinct value of some expressions. For groups,
+// which must be numbered without gaps, a value in the dictionary gets a stub in
+// own and that is its ref. For count(DISTINCT) it does not, and NULL gets noRef.
 type interner struct {
 	partial  *Partial
 	exprs    []*sql.Expr
-	skipNull bool
+	distinct bool
 
 	own        keyTable
 	dictionary *Dictionary // or nil
@@ -81,14 +83,14 @@ func (t *interner) refer(keys [][]byte, refs []uint32, allNew bool) {
 	switch {
 	case t.dictionary != nil:
 		t.dictionary.refer(keys, refs)
-	case t.skipNull:
+	case t.distinct:
 		clear(refs[:len(keys)])
 	default:
 		t.own.intern(keys, refs, allNew)
 		return
 	}
 	for i, key := range keys {
-		if t.skipNull && value.Kind(key[0]) == value.KindNull {
+		if t.distinct && value.Kind(key[0]) == value.KindNull {
 			refs[i] = noRef
 		}
 	}
@@ -118,25 +120,38 @@ func (t *interner) referOwn(keys [][]byte, refs []uint32, allNew bool) {
 
 // number sets refOf for each row, and reports whether the scan may go on.
 func (t *interner) number(s *scanner, rows selection, refOf *perRow) bool {
-	if t.dictionary == nil {
-		return t.numberByMemo(s, rows, refOf)
+	c := t.notedColumn(s)
+	if c == nil {
+		return t.numberByMemo(s, rows, refOf, true)
 	}
-	if !s.load(t.exprs[0].Slots) {
-		return false
+	ok := t.numberByNotes(s, c, rows, refOf)
+	if ok {
+		t.useStubs(refOf[:], rows)
 	}
-	// A column of strings remembers their refs for every later query.
-	parts := s.fields[t.exprs[0].Slot].parts()
-	i := slices.IndexFunc(parts, (*block.Column).HasNotes)
-	if i < 0 {
-		return t.numberByMemo(s, rows, refOf)
+	return ok
+}
+
+// notedColumn returns the column whose notes keep its strings' refs for every
+// query, unless there is none or it has so few that the memo is quicker.
+func (t *interner) notedColumn(s *scanner) *block.Column {
+	if t.dictionary == nil || !s.load(t.exprs[0].Slots) {
+		return nil
 	}
-	c := parts[i]
+	for _, c := range s.fields[t.exprs[0].Slot].parts() {
+		if c.HasNotes() && c.Dict.Len() > min((s.to-s.from)/32, 4096) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (t *interner) numberByNotes(s *scanner, c *block.Column, rows selection, refOf *perRow) bool {
 	notes := c.Notes(t.dictionary.serial)
 	if c.Present != nil {
 		clear(refOf[rows[0] : rows[len(rows)-1]+1])
 	}
 	unknown := s.readNotes(notes, s.locate(c, rows), rows, refOf)
-	if len(unknown) == 0 || !t.numberByMemo(s, unknown, refOf) {
+	if len(unknown) == 0 || !t.numberByMemo(s, unknown, refOf, false) {
 		return s.err == nil
 	}
 	l := s.locate(c, unknown)
@@ -179,7 +194,7 @@ func (s *scanner) readNotes(notes []atomic.Uint32, l located, rows selection, re
 	return unknown[:n]
 }
 
-func (t *interner) numberByMemo(s *scanner, rows selection, refOf *perRow) bool {
+func (t *interner) numberByMemo(s *scanner, rows selection, refOf *perRow, useStubs bool) bool {
 	return t.memo.classify(s, rows, refOf, func(fresh selection) {
 		allNew := t.firstBlock && t.memo.distinguishes(s, t.exprs)
 		for len(fresh) > 0 && s.err == nil {
@@ -187,6 +202,9 @@ func (t *interner) numberByMemo(s *scanner, rows selection, refOf *perRow) bool 
 			t.refer(keys, s.keys.ids[:], allNew)
 			for i, r := range fresh[:len(keys)] {
 				refOf[r%chunkRows] = s.keys.ids[i]
+			}
+			if useStubs {
+				t.useStubs(refOf[:], fresh[:len(keys)])
 			}
 			fresh = fresh[len(keys):]
 			if len(s.keys.data) >= batchBytes && !t.partial.charge(0) {
@@ -196,8 +214,11 @@ func (t *interner) numberByMemo(s *scanner, rows selection, refOf *perRow) bool 
 	})
 }
 
-// ownNumbers replaces each row's ref by the number in own of its value or its stub.
-func (t *interner) ownNumbers(refOf []uint32, rows selection) {
+// useStubs replaces the rows' shared refs by their stubs, if refs are groups.
+func (t *interner) useStubs(refOf []uint32, rows selection) {
+	if t.dictionary == nil || t.distinct {
+		return
+	}
 	stubs := t.stubs
 	if len(stubs) > 4*cachedSlots { // as keyTable.warm does
 		var sum uint32
@@ -268,13 +289,14 @@ func (t *interner) merge(in *input, refs []uint32) []uint32 {
 		}
 		if !in.shared || t.dictionary == nil {
 			t.refer(keys, refs[done:], allNew)
-			continue
+		} else {
+			// The writer had our dictionary, so what is not a stub is not in it.
+			for i, key := range keys {
+				refs[done+i], _ = stubRef(key)
+			}
+			t.referOwn(keys, refs[done:], allNew)
 		}
-		// The writer had our dictionary, so what is not a stub is not in it.
-		for i, key := range keys {
-			refs[done+i], _ = stubRef(key)
-		}
-		t.referOwn(keys, refs[done:], allNew)
+		t.useStubs(refs[done:], allRows[:len(keys)])
 	}
 	return refs
 }

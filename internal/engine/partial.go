@@ -19,6 +19,7 @@ import (
 	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/exact"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/wire"
@@ -41,9 +42,9 @@ type Columns interface {
 	Column(i int) (*block.Column, error)
 }
 
-// Budget is charged for the memory that a partial has in use. Slices that grow
-// by doubling may hold up to as much again, and a running scan has scratch space
-// of its own, of at most some tens of megabytes.
+// Budget is charged for the memory that a partial has in use, and half as much
+// again for the spare room of slices that grow by doubling. A running scan also
+// has scratch space, of at most some tens of megabytes.
 type Budget interface {
 	// Grow charges n bytes, or returns them if n is negative. They count as
 	// charged even after an error, which the partial passes on unchanged.
@@ -79,8 +80,9 @@ type state interface {
 
 // encoding is how a partial is written.
 type encoding struct {
-	// compact takes time to save bytes.
-	compact bool
+	// withoutBags leaves out the numbers of exact percentiles, for a reader that
+	// can take them from the partial itself and so save sorting them.
+	withoutBags bool
 	// shared lets values be written as their numbers in the partial's dictionaries.
 	shared bool
 }
@@ -92,6 +94,8 @@ type input struct {
 	// through the checks that cost more than merging does.
 	trusted bool
 	shared  bool // as in encoding
+	// from has the bags that were left out, if they were.
+	from *Partial
 }
 
 // Partial is a plan's result over the events that it has been given so far. It
@@ -104,7 +108,8 @@ type Partial struct {
 	state    state
 	warnings sql.Warnings
 	in       input
-	inPlace  int // of the latest encoding: see Frozen.Work
+	bags     []*exact.Bags // of its percentiles
+	inPlace  int           // of the latest encoding: see Frozen.Work
 
 	budget  Budget
 	charged int
@@ -150,12 +155,13 @@ func (p *Partial) Size() int { return p.state.size() }
 // charge brings the budget up to date with the state plus extra bytes of
 // scratch space, and reports whether work may go on.
 func (p *Partial) charge(extra int) bool {
-	size := (p.state.size() + extra + chargeUnit - 1) / chargeUnit * chargeUnit
+	used := p.state.size()
+	size := (used + used/2 + extra + chargeUnit - 1) / chargeUnit * chargeUnit
 	if size != p.charged && p.budget != nil {
 		p.fail(p.budget.Grow(int64(size - p.charged)))
 	}
 	p.charged = size
-	if size > maxPartialBytes {
+	if used > maxPartialBytes {
 		p.fail(fault.New(fault.QueryTooLarge, "the query needs more than %d bytes in one place", maxPartialBytes))
 	}
 	return p.err == nil
@@ -225,7 +231,7 @@ func (f Frozen) Work() int { return len(f.data) - f.inPlace }
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Freeze returns a copy of what the partial holds now.
-func (p *Partial) Freeze() (Frozen, error) { return p.freeze(encoding{compact: true, shared: true}) }
+func (p *Partial) Freeze() (Frozen, error) { return p.freeze(encoding{shared: true}) }
 
 func (p *Partial) freeze(how encoding) (Frozen, error) {
 	if p.err != nil {
@@ -246,7 +252,7 @@ func (p *Partial) Append(dst []byte) ([]byte, error) {
 	if p.err != nil {
 		return dst, p.err
 	}
-	return p.append(dst, encoding{compact: true}), nil
+	return p.append(dst, encoding{}), nil
 }
 
 func (p *Partial) append(dst []byte, how encoding) []byte {
@@ -262,17 +268,18 @@ func (p *Partial) fingerprint(shared bool) []byte {
 	return p.plan.Fingerprint[:fingerprintBytes]
 }
 
-// Merge adds what other holds.
+// Merge adds what other holds. The two may then share memory, so they count as
+// one when it comes to goroutines.
 func (p *Partial) Merge(other *Partial) error {
 	shared := p.shared.fingerprint == other.shared.fingerprint
-	f, err := other.freeze(encoding{shared: shared})
+	f, err := other.freeze(encoding{shared: shared, withoutBags: true})
 	p.fail(err)
-	return p.merge(input{*wire.NewReader(f.data), true, shared})
+	return p.merge(input{*wire.NewReader(f.data), true, shared, other})
 }
 
 // MergeFrozen adds what f holds.
 func (p *Partial) MergeFrozen(f Frozen) error {
-	return p.merge(input{*wire.NewReader(f.data), true, true})
+	return p.merge(input{*wire.NewReader(f.data), true, true, nil})
 }
 
 // MergeBytes adds a partial that Append wrote, or fails with ErrMalformed. The
@@ -294,6 +301,7 @@ func (p *Partial) merge(from input) error {
 	if in.Done() != nil {
 		p.fail(ErrMalformed)
 	}
+	*in = input{}
 	p.charge(0)
 	return p.err
 }

@@ -34,10 +34,17 @@ type percentile struct {
 	agg     *sql.Agg
 	// numbers also holds times, if the argument is one.
 	numbers exact.Bags
+	place   int // of numbers in the partial's bags
 	groups  int
 	// others counts the values of other types, by group.
 	others     map[uint32]map[value.Value]uint64
 	otherBytes int
+}
+
+func newPercentile(p *Partial, agg *sql.Agg) *percentile {
+	a := &percentile{partial: p, agg: agg, place: len(p.bags)}
+	p.bags = append(p.bags, &a.numbers)
+	return a
 }
 
 func (a *percentile) grow(n int) { a.groups = n; a.numbers.Grow(n) }
@@ -102,9 +109,9 @@ func (a *percentile) addColumn(s *scanner, l located, groups []uint32) bool {
 
 func (a *percentile) append(dst []byte, how encoding) []byte {
 	const runCost = 64 // as many bytes of other states take as long to merge
-	for g := range uint32(a.groups) {
+	for g := uint32(0); int(g) < a.groups && !how.withoutBags; g++ {
 		before := len(dst)
-		dst = a.numbers.Append(dst, g, how.compact)
+		dst = a.numbers.Append(dst, g)
 		a.partial.inPlace += max(len(dst)-before-runCost, 0)
 	}
 	dst = wire.AppendUvarint(dst, len(a.others))
@@ -118,8 +125,12 @@ func (a *percentile) append(dst []byte, how encoding) []byte {
 }
 
 func (a *percentile) merge(in *input, ids []uint32) {
-	for _, g := range ids {
-		a.numbers.Merge(g, &in.Reader, in.trusted)
+	for i, g := range ids {
+		if in.from != nil {
+			a.numbers.Join(g, in.from.bags[a.place], uint32(i))
+		} else {
+			a.numbers.Merge(g, &in.Reader, in.trusted)
+		}
 	}
 	for range in.Count(2) {
 		g := in.Uvarint()

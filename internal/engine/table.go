@@ -169,6 +169,9 @@ func (t *keyTable) add(key []byte) uint32 {
 	if need := len(key) + binary.MaxVarintLen32; cap(t.data)-len(t.data) < need {
 		t.data = slices.Grow(t.data, len(t.data)+need) // append alone would grow by only a quarter.
 	}
+	if len(t.starts) == cap(t.starts) {
+		t.starts = slices.Grow(t.starts, len(t.starts))
+	}
 	t.starts = append(t.starts, uint32(len(t.data)))
 	t.data = wire.AppendBytes(t.data, key)
 	return uint32(len(t.starts) - 1)

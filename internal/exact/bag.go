@@ -10,7 +10,9 @@ import (
 const (
 	// sealAt is how many loose keys of one width a pile may hold. They are then
 	// sorted into a run, which is much smaller if they repeat.
-	sealAt = 1 << 20
+	sealAt = 1 << 21
+	// pageKeys is where a pile starts a new page rather than move its narrow keys again.
+	pageKeys = 1 << 12
 	// tinyRun is the most values that take less room loose than as a run.
 	tinyRun = 8
 )
@@ -21,6 +23,7 @@ type pile struct {
 	// narrow and broad are loose keys, in no order. Most fit in 32 bits.
 	narrow []int32
 	broad  []int64
+	pages  [][]int32 // full ones, which were narrow
 	runs   []run
 }
 
@@ -57,6 +60,7 @@ func (b *Bags) Reset() {
 			p.narrow, p.broad = nil, nil
 		}
 		clear(p.runs)
+		p.pages = nil
 		p.narrow, p.broad, p.runs = p.narrow[:0], p.broad[:0], p.runs[:0]
 	}
 	b.first, b.more, b.bytes = b.first[:0], nil, 0
@@ -65,7 +69,7 @@ func (b *Bags) Reset() {
 // Size is the memory in use, in bytes, with the encoded runs that it refers to.
 func (b *Bags) Size() int { return len(b.first)*int(unsafe.Sizeof(pile{})) + b.bytes }
 
-func (p *pile) empty() bool { return len(p.narrow)+len(p.broad)+len(p.runs) == 0 }
+func (p *pile) empty() bool { return len(p.narrow)+len(p.broad)+len(p.pages)+len(p.runs) == 0 }
 
 func (b *Bags) pile(g uint32, scale Scale) *pile {
 	if p := &b.first[g]; p.scale == scale || p.empty() {
@@ -101,8 +105,11 @@ func (b *Bags) piles(dst []*pile, g uint32) []*pile {
 // Add puts one number in group g.
 func (b *Bags) Add(g uint32, scale Scale, key int64) {
 	p := b.pile(g, scale)
-	if len(p.narrow) >= sealAt || len(p.broad) >= sealAt {
+	switch {
+	case len(p.pages) >= sealAt/pageKeys || len(p.broad) >= sealAt:
 		b.seal(p)
+	case len(p.narrow) >= pageKeys:
+		p.pages, p.narrow = append(p.pages, p.narrow), make([]int32, 0, pageKeys)
 	}
 	if key == int64(int32(key)) {
 		p.narrow, b.bytes = push(p.narrow, int32(key)), b.bytes+4
@@ -146,16 +153,24 @@ func addNarrow(first []pile, groups []uint32, scale Scale, keys []int64, i int) 
 	return i
 }
 
+func (p *pile) allNarrow() []int32 {
+	if len(p.pages) == 0 {
+		return p.narrow
+	}
+	return slices.Concat(append(p.pages, p.narrow)...)
+}
+
 // seal turns a pile's loose keys into runs.
 func (b *Bags) seal(p *pile) {
-	if len(p.narrow) > 0 {
-		b.keep(p, readRun(wire.NewReader(appendKeys(nil, p.narrow))))
+	narrow := p.allNarrow()
+	if len(narrow) > 0 {
+		b.keep(p, readRun(wire.NewReader(appendKeys(nil, narrow))))
 	}
 	if len(p.broad) > 0 {
 		b.keep(p, readRun(wire.NewReader(appendKeys(nil, p.broad))))
 	}
-	b.bytes -= 4*len(p.narrow) + 8*len(p.broad)
-	p.narrow, p.broad = p.narrow[:0], p.broad[:0]
+	b.bytes -= 4*len(narrow) + 8*len(p.broad)
+	p.narrow, p.broad, p.pages = p.narrow[:0], p.broad[:0], nil
 }
 
 func (b *Bags) keep(p *pile, r run) {
@@ -163,25 +178,21 @@ func (b *Bags) keep(p *pile, r run) {
 	b.bytes += int(unsafe.Sizeof(r)) + len(r.data)
 }
 
-// Append encodes group g. If compact is set it joins runs, which takes time and
-// suits bytes that will be kept or sent.
-func (b *Bags) Append(dst []byte, g uint32, compact bool) []byte {
+// Append encodes group g, with one run for each scale.
+func (b *Bags) Append(dst []byte, g uint32) []byte {
 	piles := b.piles(make([]*pile, 0, 4), g)
 	dst = append(dst, byte(len(piles)))
 	for _, p := range piles {
 		dst = append(dst, byte(p.scale))
 		if len(p.runs)+len(p.broad) == 0 {
-			dst = appendKeys(append(dst, 1), p.narrow)
+			dst = appendKeys(dst, p.allNarrow())
 			continue
 		}
 		b.seal(p)
-		if compact && len(p.runs) > 1 {
-			dst = appendUnion(append(dst, 1), p.runs)
-			continue
-		}
-		dst = wire.AppendUvarint(dst, len(p.runs))
-		for i := range p.runs {
-			dst = p.runs[i].append(dst)
+		if len(p.runs) > 1 {
+			dst = appendUnion(dst, p.runs)
+		} else {
+			dst = p.runs[0].append(dst)
 		}
 	}
 	return dst
@@ -191,24 +202,33 @@ func (b *Bags) Append(dst []byte, g uint32, compact bool) []byte {
 // bytes. Unless they are trusted it reads through them all.
 func (b *Bags) Merge(g uint32, r *wire.Reader, trusted bool) {
 	for range r.Byte() {
-		scale, runs := Scale(r.Byte()), r.Count(4)
-		if scale > Floats || runs == 0 {
+		scale, u := Scale(r.Byte()), readRun(r)
+		if r.Err() != nil || scale > Floats || !trusted && !u.ascends() {
 			r.Fail()
 			return
 		}
-		for range runs {
-			u := readRun(r)
-			if r.Err() != nil || !trusted && !u.ascends() {
-				r.Fail()
-				return
-			}
-			if u.totalBytes > 0 || u.entries > tinyRun {
-				b.keep(b.pile(g, scale), u)
-				continue
-			}
-			for i := range u.entries {
-				b.Add(g, scale, u.key(i))
-			}
+		if u.totalBytes > 0 || u.entries > tinyRun {
+			b.keep(b.pile(g, scale), u)
+			continue
+		}
+		for i := range u.entries {
+			b.Add(g, scale, u.key(i))
+		}
+	}
+}
+
+// Join adds a group of other to group g, without sorting anything. The two then
+// share memory, so from now on only one goroutine at a time may use either.
+func (b *Bags) Join(g uint32, other *Bags, otherGroup uint32) {
+	for _, from := range other.piles(make([]*pile, 0, 4), otherGroup) {
+		p := b.pile(g, from.scale)
+		for _, r := range from.runs {
+			b.keep(p, r)
+		}
+		p.narrow, p.broad = append(p.narrow, from.narrow...), append(p.broad, from.broad...)
+		b.bytes += 4*len(from.narrow) + 8*len(from.broad)
+		for _, page := range from.pages {
+			p.pages, b.bytes = append(p.pages, page), b.bytes+4*len(page)
 		}
 	}
 }
@@ -218,6 +238,9 @@ func (b *Bags) Count(g uint32) uint64 {
 	var n uint64
 	for _, p := range b.piles(make([]*pile, 0, 4), g) {
 		n += uint64(len(p.narrow) + len(p.broad))
+		for _, page := range p.pages {
+			n += uint64(len(page))
+		}
 		for i := range p.runs {
 			n += p.runs[i].before(p.runs[i].entries)
 		}

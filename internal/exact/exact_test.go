@@ -102,7 +102,7 @@ func TestBagsAgreeWithSorting(t *testing.T) {
 	for seed := range uint64(300) {
 		rng := rand.New(rand.NewPCG(seed, 2))
 		scales := [][]Scale{{Integers}, {3}, {Floats}, {Integers, 1, 3, Floats}}[seed%4]
-		size := 1 << rng.IntN(11)
+		size := 1 << rng.IntN(15)
 		if seed == 0 {
 			size = sealAt + 100_000
 		}
@@ -112,7 +112,7 @@ func TestBagsAgreeWithSorting(t *testing.T) {
 		for range 1 + rng.IntN(5)*int(min(seed, 1)) {
 			var part Bags
 			part.Grow(2)
-			scale, shift := scales[rng.IntN(len(scales))], []int{0, 30, 32, 50, 56, 61}[rng.IntN(6)]
+			scale, shift := scales[rng.IntN(len(scales))], []int{50, 0, 30, 32, 56, 61}[rng.IntN(6)*int(min(seed, 1))]
 			keys := make([]int64, size-rng.IntN(min(size+1, 1000)))
 			for i := range keys {
 				if keys[i] = int64(rng.Uint64()) >> shift; scale == Floats {
@@ -126,14 +126,18 @@ func TestBagsAgreeWithSorting(t *testing.T) {
 			half := min(len(keys)/2, 1000)
 			merged.AddAll(nil, scale, keys[:half/2])
 			part.AddAll(slices.Repeat([]uint32{1}, len(keys)-half/2), scale, keys[half/2:])
-			merged.Merge(0, wire.NewReader(part.Append(nil, 1, true)), false)
+			if rng.IntN(2) == 0 {
+				merged.Merge(0, wire.NewReader(part.Append(nil, 1)), false)
+			} else {
+				merged.Join(0, &part, 1)
+			}
 		}
 		slices.SortFunc(all, Number.compare)
 		checkRanks(t, rng, &merged, all)
 
 		var copied Bags
 		copied.Grow(1)
-		r := wire.NewReader(merged.Append(nil, 0, seed%3 > 0))
+		r := wire.NewReader(merged.Append(nil, 0))
 		if copied.Merge(0, r, false); r.Done() != nil {
 			t.Fatalf("seed %d: %v", seed, r.Err())
 		}

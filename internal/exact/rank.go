@@ -128,10 +128,13 @@ func (b *Bags) At(g uint32, rank uint64) Number {
 }
 
 func allCandidates(piles []*pile) []candidates {
-	all := make([]candidates, 0, len(piles[0].runs)+1)
+	all := make([]candidates, 0, len(piles[0].runs)+len(piles[0].pages)+1)
 	for i, p := range piles {
 		if len(p.narrow) > 0 {
 			all = append(all, candidates{narrow: p.narrow, hi: len(p.narrow), pile: i})
+		}
+		for _, page := range p.pages {
+			all = append(all, candidates{narrow: page, hi: len(page), pile: i})
 		}
 		if len(p.broad) > 0 {
 			all = append(all, candidates{broad: p.broad, hi: len(p.broad), pile: i})
