@@ -1,0 +1,102 @@
+package drive
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/lanternwatch/shardlog/bench/oracle"
+	"github.com/lanternwatch/shardlog/test/check/history"
+)
+
+// A request is one HTTP call. A body that is not []byte is sent as JSON.
+type request struct {
+	node                Node
+	method, path, token string
+	header              map[string]string
+	body                any
+	timeout             time.Duration
+}
+
+// anyTimeout mixes clients that outwait a pause with ones that hang up before the reply.
+func anyTimeout(rng *rand.Rand) time.Duration {
+	switch rng.IntN(20) {
+	case 0:
+		return time.Millisecond + between(rng, 30*time.Millisecond)
+	case 1, 2:
+		return 45 * time.Second
+	}
+	return 4 * time.Second
+}
+
+// call makes one try, notes its outcome in op, and decodes a success into reply.
+func (d *Driver) call(op *history.Op, r request, reply any) {
+	ctx, cancel := context.WithTimeout(d.retrying, r.timeout)
+	defer cancel()
+	op.Node, op.Sent = r.node.Name, d.record.Now()
+	resp, text, err := d.exchange(ctx, r)
+	op.Returned = d.record.Now()
+	if err != nil {
+		op.Status, op.Message = history.NoReply, err.Error()
+		if e, ok := errors.AsType[*net.OpError](err); ok && e.Op == "dial" {
+			op.Status = history.NotConnected
+		}
+		return
+	}
+	op.Status, op.RetryAfter = resp.StatusCode, resp.Header.Get("Retry-After") != ""
+	if op.OK() {
+		if reply != nil && json.Unmarshal(text, reply) != nil {
+			op.Status, op.Code, op.Message = http.StatusInternalServerError, "unreadable", string(text)
+		}
+		return
+	}
+	var failure struct {
+		Error struct {
+			Code, Message string
+			Missing       []oracle.Shard `json:"missing_shards"`
+		}
+	}
+	_ = json.Unmarshal(text, &failure) // the judge notices a missing code
+	op.Code, op.Message, op.Missing = failure.Error.Code, failure.Error.Message, failure.Error.Missing
+}
+
+func (d *Driver) exchange(ctx context.Context, r request) (resp *http.Response, text []byte, err error) {
+	body, raw := r.body.([]byte)
+	if !raw && r.body != nil {
+		if body, err = json.Marshal(r.body); err != nil {
+			return nil, nil, err
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, r.method, r.node.URL+r.path, bytes.NewReader(body))
+	if err != nil {
+		return nil, nil, err
+	}
+	// Without this the transport would repeat a keyed request by itself, off the record.
+	req.GetBody = nil
+	req.Header.Set("Authorization", "Bearer "+r.token)
+	req.Header.Set("Content-Type", "application/json")
+	for name, value := range r.header {
+		if value != "" {
+			req.Header.Set(name, value)
+		}
+	}
+	if resp, err = d.http.Do(req); err != nil {
+		return nil, nil, err
+	}
+	defer resp.Body.Close()
+	text, err = io.ReadAll(resp.Body)
+	return resp, text, err
+}
+
+func (d *Driver) admin(rng *rand.Rand, method, path string, body, reply any) bool {
+	op := history.Op{Kind: history.Admin}
+	d.call(&op, request{node: oneOf(rng, d.cfg.Ingest...), method: method, path: path, token: d.cfg.AdminToken, body: body, timeout: 10 * time.Second}, reply)
+	d.record.Add(&op)
+	return op.OK()
+}

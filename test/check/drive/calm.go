@@ -1,0 +1,86 @@
+package drive
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/lanternwatch/shardlog/bench/oracle"
+	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/model"
+)
+
+// The times that the brief and the API allow a healthy cluster.
+const (
+	freshWithin   = 5 * time.Second
+	revokedWithin = 5 * time.Second
+	expiredWithin = time.Minute
+)
+
+// CheckHealthy checks the promises that hold only while nothing is wrong.
+func (d *Driver) CheckHealthy() {
+	rng := d.rand(2)
+	for _, l := range d.lanes {
+		if !d.within(Patience, func() bool { return l.Standard != nil || d.try(rng, l, d.newBatch(rng, l)) }) {
+			d.record.Lapse(history.Recovers, "%v takes no batch", l)
+		}
+		// The judge sees to it that a complete answer has the batch in it.
+		node, q := oneOf(rng, d.cfg.Query...), d.anyQuery(rng, l)
+		if !d.within(freshWithin, func() bool { return d.ask(node, l, q, freshWithin) }) {
+			d.record.Lapse(history.Fresh, "%s gave no complete answer on %v within %v", node.Name, l, freshWithin)
+		}
+		if l.Expires {
+			d.awaitExpiry(rng, l)
+		}
+	}
+	d.checkRevocation(rng, d.lanes[0])
+}
+
+func (d *Driver) awaitExpiry(rng *rand.Rand, l *lane) {
+	before := d.record.Now().Add(-model.LongRetention).Time().Format(time.RFC3339Nano)
+	body := map[string]string{"sql": fmt.Sprintf("SELECT count(*) FROM %s WHERE time < '%s'", l.Name, before)}
+	var answer oracle.Answer
+	expired := d.within(expiredWithin, func() bool {
+		var op history.Op
+		d.call(&op, request{node: oneOf(rng, d.cfg.Query...), method: "POST", path: "/v1/query", token: l.token, body: body, timeout: freshWithin}, &answer)
+		return op.OK() && string(answer.Rows) == "[[0]]"
+	})
+	if !expired {
+		d.record.Lapse(history.Retention, "%v still has %s events from before %s after %v; expired is %v", l, answer.Rows, before, expiredWithin, answer.Expired)
+	}
+}
+
+func (d *Driver) newToken(rng *rand.Rand, l *lane) (id, token string) {
+	var reply struct{ ID, Token string }
+	d.admin(rng, "POST", "/v1/tenants/"+l.Tenant+"/tokens", map[string]any{"scopes": []string{"ingest", "query", "manage"}}, &reply)
+	return reply.ID, reply.Token
+}
+
+func (d *Driver) useToken(node Node, l *lane, token string) *history.Op {
+	op := &history.Op{Kind: history.Admin}
+	d.call(op, request{node: node, method: "GET", path: "/v1/datasets/" + l.Name, token: token, timeout: 4 * time.Second}, nil)
+	return op
+}
+
+// tryToken uses a token the moment it is made. The judge allows no 401.
+func (d *Driver) tryToken(rng *rand.Rand, l *lane) {
+	if id, token := d.newToken(rng, l); token != "" {
+		d.record.Add(d.useToken(oneOf(rng, d.cfg.Query...), l, token))
+		d.admin(rng, "DELETE", "/v1/tenants/"+l.Tenant+"/tokens/"+id, nil, nil)
+	}
+}
+
+func (d *Driver) checkRevocation(rng *rand.Rand, l *lane) {
+	var id, token string
+	node := oneOf(rng, d.cfg.Query...)
+	revoked := d.within(Patience, func() bool {
+		id, token = d.newToken(rng, l)
+		return token != "" && d.useToken(node, l, token).OK() && d.admin(rng, "DELETE", "/v1/tenants/"+l.Tenant+"/tokens/"+id, nil, nil)
+	})
+	if !revoked {
+		d.record.Lapse(history.Recovers, "a token could not be made, used and revoked")
+	} else if !d.within(revokedWithin, func() bool { return d.useToken(node, l, token).Status == http.StatusUnauthorized }) {
+		d.record.Lapse(history.Tokens, "%s still takes token %s, %v after it was revoked", node.Name, id, revokedWithin)
+	}
+}

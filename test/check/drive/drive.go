@@ -1,0 +1,198 @@
+// Package drive plays a cluster's clients, and records all that they send and get.
+// Each try goes to a node picked at random, whether or not that node is well.
+package drive
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/model"
+)
+
+// Patience is how long a cluster with no fault in force may take to serve again.
+const Patience = 2 * time.Minute
+
+// A Node is one node that clients call.
+type Node struct{ Name, URL, Postgres string }
+
+// Config says what to drive, and how hard.
+type Config struct {
+	Seed          int
+	AdminToken    string
+	Ingest, Query []Node
+	Rate          int           // events a second, over all standard datasets
+	Length        time.Duration // roughly how long the run is, which paces the deletes
+}
+
+// A Driver runs the clients of one run.
+type Driver struct {
+	cfg    Config
+	record *history.Recorder
+	http   *http.Client
+	lanes  []*lane
+	lastID atomic.Int64
+
+	// retrying ends the tries of keyed requests, which outlast the clients that began them.
+	retrying context.Context
+	giveUp   context.CancelFunc
+	pending  sync.WaitGroup
+}
+
+// A lane is the clients' side of one dataset.
+type lane struct {
+	*model.Dataset
+	index int
+	token string
+
+	mu    sync.Mutex
+	saved []history.Op // keyed batches and deletes that were acknowledged, to send again
+	// The times at which the last successful write and complete read were sent.
+	wrote, read history.Time
+}
+
+// New creates the run's tenants and datasets.
+func New(cfg Config, record *history.Recorder) (*Driver, error) {
+	d := &Driver{cfg: cfg, record: record, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: 20 * time.Second}}}
+	d.retrying, d.giveUp = context.WithCancel(context.Background())
+	rng := d.rand(0)
+	for i, set := range model.Datasets(cfg.Seed) {
+		l := &lane{Dataset: set, index: i}
+		d.lanes = append(d.lanes, l)
+		ok := d.within(Patience, func() bool {
+			if !d.admin(rng, "PUT", "/v1/tenants/"+l.Tenant, struct{}{}, nil) {
+				return false
+			}
+			_, l.token = d.newToken(rng, l)
+			return l.token != "" && d.configure(rng, l, l.Partitions, model.LongRetention)
+		})
+		if !ok {
+			return nil, fmt.Errorf("could not create %v", l)
+		}
+	}
+	return d, nil
+}
+
+func (d *Driver) rand(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(uint64(d.cfg.Seed), stream))
+}
+
+func (d *Driver) nextID() int { return int(d.lastID.Add(1)) }
+
+// within repeats try until it succeeds, and reports whether it did so in time.
+func (d *Driver) within(limit time.Duration, try func() bool) bool {
+	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if try() {
+			return time.Now().Before(deadline)
+		}
+	}
+	return false
+}
+
+// A client acts about once a period, with at most limit actions unfinished.
+type client struct {
+	period time.Duration
+	limit  int
+	act    func(*rand.Rand, *lane)
+}
+
+func (d *Driver) readers(l *lane) []client {
+	all := []client{{250 * time.Millisecond, 32, d.read}, {2 * time.Second, 4, d.describe}}
+	if l.index == 0 {
+		all = append(all, client{2 * time.Second, 2, d.tryToken})
+	}
+	return all
+}
+
+func (d *Driver) writers(l *lane) []client {
+	all := []client{{writePeriod, 64, d.write}, {500 * time.Millisecond, 8, d.resend}}
+	switch {
+	case l.Standard != nil:
+		// The oracle's work grows with the deletes times the events.
+		all = append(all, client{max(2*time.Second, d.cfg.Length/50), 4, d.delete})
+	case l.Drops:
+		all = append(all, client{8 * time.Second, 1, d.drop})
+	default:
+		all = append(all, client{1500 * time.Millisecond, 4, d.delete}, client{2 * time.Second, 2, d.writeFlawed})
+	}
+	if l.Resizes {
+		all = append(all, client{3 * time.Second, 1, d.resize})
+	}
+	return all
+}
+
+// Start runs the clients, or only those that read, until stop is called.
+// Stop waits up to its limit for every keyed request to be acknowledged.
+func (d *Driver) Start(withWriters bool) (stop func(limit time.Duration) (settled bool)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	d.retrying, d.giveUp = context.WithCancel(context.Background())
+	for _, l := range d.lanes {
+		clients := d.readers(l)
+		if withWriters {
+			clients = append(clients, d.writers(l)...)
+		}
+		for i, c := range clients {
+			rng := d.rand(uint64(d.lastID.Load())<<16 + uint64(l.index<<8+i+1))
+			d.pending.Go(func() { d.pace(ctx, rng, l, c) })
+		}
+	}
+	return func(limit time.Duration) bool {
+		cancel()
+		late := time.AfterFunc(limit, d.giveUp)
+		d.pending.Wait()
+		return late.Stop()
+	}
+}
+
+func (d *Driver) pace(ctx context.Context, rng *rand.Rand, l *lane, c client) {
+	slots := make(chan struct{}, c.limit)
+	for {
+		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(between(rng, 2*c.period)):
+		}
+		select {
+		case slots <- struct{}{}:
+			d.pending.Go(func() {
+				c.act(own, l)
+				<-slots
+			})
+		default:
+		}
+	}
+}
+
+// AwaitService waits until every dataset has taken a write and given a complete
+// answer, both sent after this call.
+func (d *Driver) AwaitService() error {
+	since := d.record.Now()
+	var waiting *lane
+	served := d.within(Patience, func() bool {
+		for _, waiting = range d.lanes {
+			waiting.mu.Lock()
+			oldest := min(waiting.wrote, waiting.read)
+			waiting.mu.Unlock()
+			if oldest < since {
+				return false
+			}
+		}
+		return true
+	})
+	if !served {
+		return fmt.Errorf("%v has not both taken a write and given a complete answer in %v", waiting, Patience)
+	}
+	return nil
+}
+
+func between(rng *rand.Rand, span time.Duration) time.Duration {
+	return time.Duration(rng.Int64N(int64(span)))
+}
+
+func oneOf[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(options))] }

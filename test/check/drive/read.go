@@ -1,0 +1,86 @@
+package drive
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/model"
+)
+
+// censusSpan is how many batch ids one census covers. Ranges are aligned, so that they repeat.
+const censusSpan = 512
+
+func (d *Driver) read(rng *rand.Rand, l *lane) {
+	q := d.anyQuery(rng, l)
+	q.AllowPartial = rng.IntN(2) == 0
+	d.ask(oneOf(rng, d.cfg.Query...), l, q, max(anyTimeout(rng), 2*time.Second))
+}
+
+// anyQuery picks ranges that slide or stand still, with edges that cross recent blocks.
+func (d *Driver) anyQuery(rng *rand.Rand, l *lane) *history.Query {
+	now := d.record.Now().Milli()
+	if l.Standard == nil {
+		newest := d.lastID.Load() / (censusSpan / 2)
+		from := censusSpan / 2 * oneOf(rng, newest-1, newest-1, rng.Int64N(newest+1))
+		return oneOf(rng,
+			&history.Query{Rule: model.Census, From: from, To: from + censusSpan},
+			&history.Query{Rule: model.Census, From: from, To: from + censusSpan},
+			&history.Query{Rule: model.Period, From: now - oneOf[int64](rng, 3000, 15_000), To: now - oneOf[int64](rng, 0, 1000)},
+			&history.Query{Rule: model.Newest})
+	}
+	// Stay on a few rules for a while, as a dashboard does.
+	q := &history.Query{Rule: (int(now/4000)*3 + rng.IntN(4)) % len(l.Rules)}
+	switch rng.IntN(6) {
+	case 0:
+		q.Window = oneOf(rng, time.Minute, 5*time.Minute)
+	case 1, 2:
+		q.From, q.To = now-oneOf[int64](rng, 4000, 15_000, 40_000, 900_000), now
+	case 3:
+		q.To = now - now%10_000
+		q.From = q.To - 20_000
+	}
+	return q
+}
+
+// ask makes one query, and reports whether it got a complete answer.
+func (d *Driver) ask(node Node, l *lane, q *history.Query, timeout time.Duration) bool {
+	op := history.Op{Kind: history.Read, Dataset: l.index, Query: q}
+	body := map[string]any{"sql": l.SQL(q), "allow_partial": q.AllowPartial, "timeout": (timeout * 3 / 4).String()}
+	d.call(&op, request{node: node, method: "POST", path: "/v1/query", token: l.token, body: body, timeout: timeout}, &op.Answer)
+	d.record.Add(&op)
+	if !op.OK() || op.Answer.Partial {
+		return l.Drops && op.Code == "not_found"
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.read = max(l.read, op.Sent)
+	return true
+}
+
+func (d *Driver) describe(rng *rand.Rand, l *lane) {
+	op := history.Op{Kind: history.Describe, Dataset: l.index}
+	d.call(&op, request{node: oneOf(rng, d.cfg.Query...), method: "GET", path: "/v1/datasets/" + l.Name, token: l.token, timeout: 4 * time.Second}, &op.Settings)
+	d.record.Add(&op)
+}
+
+// Audit asks for everything that each dataset holds, under each of its rules.
+func (d *Driver) Audit() {
+	rng := d.rand(1)
+	for _, l := range d.lanes {
+		queries := []*history.Query{{Rule: model.Census, To: math.MaxInt32, Audit: true}}
+		if l.Standard != nil {
+			queries = nil
+			for rule := range l.Rules {
+				queries = append(queries, &history.Query{Rule: rule, Audit: true})
+			}
+		}
+		for _, q := range queries {
+			if !d.within(Patience, func() bool { return d.ask(oneOf(rng, d.cfg.Query...), l, q, 30*time.Second) }) {
+				d.record.Lapse(history.Recovers, "%v has no complete answer to %s", l, l.SQL(q))
+				return
+			}
+		}
+	}
+}

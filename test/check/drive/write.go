@@ -1,0 +1,185 @@
+package drive
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/lanternwatch/shardlog/bench/oracle"
+	"github.com/lanternwatch/shardlog/bench/workload"
+	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/model"
+)
+
+const (
+	writePeriod = 200 * time.Millisecond
+	// resendWithin keeps repeats inside the default key window.
+	resendWithin = 50 * time.Minute
+)
+
+var encoders = sync.Pool{New: func() any { return new(workload.Encoder) }}
+
+func (d *Driver) newBatch(rng *rand.Rand, l *lane) history.Op {
+	id, now := d.nextID(), d.record.Now().Milli()
+	b := &history.Batch{Rows: 1 + rng.IntN(model.MaxRows), Start: now - 1000, End: now, Key: fmt.Sprint("batch-", id)}
+	if l.Standard != nil {
+		// The standard datasets have the four largest of the standard tenants' shares.
+		share := 0.48 / float64(l.Standard.Rank)
+		b.Rows = 20 + rng.IntN(1+int(2*share*float64(d.cfg.Rate)*writePeriod.Seconds()))
+	}
+	if rng.IntN(2) == 0 {
+		b.Key = uuid.Must(uuid.NewV7()).String()
+	}
+	return history.Op{Kind: history.Write, Dataset: l.index, ID: id, Batch: b}
+}
+
+// write sends a new batch: most often until it is acknowledged, at times to two
+// nodes at once, and at times only once and with no key.
+func (d *Driver) write(rng *rand.Rand, l *lane) {
+	op := d.newBatch(rng, l)
+	switch roll := rng.IntN(8); {
+	case roll == 0 && l.Standard == nil:
+		op.Batch.Key = ""
+		d.try(rng, l, op)
+		return
+	case roll == 1:
+		twin := rand.New(rand.NewPCG(rng.Uint64(), 0))
+		d.pending.Go(func() { d.try(twin, l, op) })
+	}
+	d.persist(rng, l, op)
+}
+
+// writeFlawed sends a batch that must be refused and leave no trace.
+func (d *Driver) writeFlawed(rng *rand.Rand, l *lane) {
+	op := d.newBatch(rng, l)
+	op.Expect = "bad_event"
+	if old, ok := d.anySaved(rng, l); ok && old.Kind == history.Write && rng.IntN(2) == 0 {
+		op.Expect, op.Batch.Key = "key_reused", old.Batch.Key
+	}
+	d.try(rng, l, op)
+}
+
+func (d *Driver) delete(rng *rand.Rand, l *lane) {
+	now := d.record.Now().Milli()
+	forms := []history.Where{
+		{Form: model.ByTag, Value: rng.Int64N(model.DeletedTags)},
+		{Form: model.ByTag, Value: rng.Int64N(model.DeletedTags)},
+		{Form: model.ByBatch, Value: d.lastID.Load() - rng.Int64N(8)},
+		{Form: model.BySecond, Value: now - rng.Int64N(8000)},
+	}
+	switch {
+	case l.Standard != nil:
+		forms = []history.Where{
+			{Form: model.ByUser, Value: 1 + rng.Int64N(40)},
+			{Form: model.ByHost, Value: rng.Int64N(480)},
+			{Form: model.Slowest, Value: 100_000 + rng.Int64N(200_000)},
+		}
+	case l.Expires:
+		forms = append(forms, history.Where{Form: model.Before, Value: now - 5000 - rng.Int64N(20_000)})
+	}
+	where := oneOf(rng, forms...)
+	d.persist(rng, l, history.Op{Kind: history.Delete, Dataset: l.index, ID: d.nextID(), Where: &where})
+}
+
+func (d *Driver) drop(rng *rand.Rand, l *lane) {
+	op := history.Op{Kind: history.Drop, Dataset: l.index, ID: d.nextID(), Where: &history.Where{Form: model.Everything}}
+	d.call(&op, d.toIngest(rng, l, "DELETE", "", nil, time.Minute), nil)
+	d.record.Add(&op)
+	if rng.IntN(2) == 0 {
+		d.resize(rng, l)
+	}
+}
+
+// resend repeats a request that was acknowledged, a moment ago or long ago.
+func (d *Driver) resend(rng *rand.Rand, l *lane) {
+	if op, ok := d.anySaved(rng, l); ok {
+		d.try(rng, l, op)
+	}
+}
+
+func (d *Driver) anySaved(rng *rand.Rand, l *lane) (history.Op, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.saved) > 0 && l.saved[0].Sent.Add(resendWithin) < d.record.Now() {
+		l.saved = l.saved[1:]
+	}
+	if len(l.saved) == 0 {
+		return history.Op{}, false
+	}
+	back := rng.IntN(min(len(l.saved), oneOf(rng, 20, len(l.saved))))
+	return l.saved[len(l.saved)-1-back], true
+}
+
+// persist sends a keyed request until it is acknowledged, which tells where it went.
+func (d *Driver) persist(rng *rand.Rand, l *lane, op history.Op) {
+	op.Sent = d.record.Now()
+	for pause := 20 * time.Millisecond; !d.try(rng, l, op); pause = min(2*pause, time.Second) {
+		if d.retrying.Err() != nil {
+			return
+		}
+		time.Sleep(between(rng, pause))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.saved = append(l.saved, op)
+}
+
+// try sends a batch or a delete once.
+func (d *Driver) try(rng *rand.Rand, l *lane, op history.Op) bool {
+	if op.Kind == history.Delete {
+		r := d.toIngest(rng, l, "POST", "/deletes", map[string]string{"where": model.WhereSQL(op.Where)}, anyTimeout(rng))
+		r.header = map[string]string{"Idempotency-Key": fmt.Sprint("delete-", op.ID)}
+		var reply struct {
+			Positions map[oracle.Shard]oracle.Position
+		}
+		d.call(&op, r, &reply)
+		op.Positions = reply.Positions
+	} else {
+		d.sendBatch(rng, l, &op)
+	}
+	d.record.Add(&op)
+	if op.OK() && op.Kind == history.Write && (op.Receipt == nil || !op.Receipt.Duplicate) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.wrote = max(l.wrote, op.Sent)
+	}
+	return op.OK()
+}
+
+func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {
+	header := map[string]string{"Content-Type": "application/x-ndjson", "Idempotency-Key": op.Batch.Key}
+	var body []byte
+	if l.Standard != nil {
+		batch, encoder := l.StandardBatch(op.ID, op.Batch), encoders.Get().(*workload.Encoder)
+		body, _ = encoder.Encode(nil, &batch)
+		encoders.Put(encoder)
+		header["Content-Encoding"] = "zstd"
+	} else if body = model.NDJSON(model.Events(op.ID, op.Batch)); op.Expect == "bad_event" {
+		body = append(body, `{"time":"never"}`...)
+	}
+	r := d.toIngest(rng, l, "POST", "/events", body, anyTimeout(rng))
+	r.header = header
+	d.call(op, r, &op.Receipt)
+}
+
+func (d *Driver) resize(rng *rand.Rand, l *lane) {
+	d.configure(rng, l, oneOf(rng, 1, 1, 2, 4, 8, 32, 256, 8192), oneOf(rng, model.ShortRetention, model.LongRetention))
+}
+
+// configure tries once, which leaves the cluster to finish a change that was cut short.
+func (d *Driver) configure(rng *rand.Rand, l *lane, partitions int, retention time.Duration) bool {
+	op := history.Op{Kind: history.Configure, Dataset: l.index, Settings: &history.Settings{Partitions: partitions, Autoscale: l.Autoscales}}
+	if l.Expires {
+		op.Settings.Retention = retention.String()
+	}
+	d.call(&op, d.toIngest(rng, l, "PUT", "", op.Settings, anyTimeout(rng)), nil)
+	d.record.Add(&op)
+	return op.OK()
+}
+
+func (d *Driver) toIngest(rng *rand.Rand, l *lane, method, suffix string, body any, timeout time.Duration) request {
+	return request{node: oneOf(rng, d.cfg.Ingest...), method: method, path: "/v1/datasets/" + l.Name + suffix, token: l.token, body: body, timeout: timeout}
+}

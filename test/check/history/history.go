@@ -1,0 +1,202 @@
+// Package history is the record of a run: every request that a client sent, what
+// came back, and every fault. It is kept as JSON lines, so that a run can be
+// recorded on one machine and judged on another.
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/bench/oracle"
+)
+
+// Time is Unix nanoseconds, counted on the recorder's monotonic clock.
+type Time int64
+
+// Add returns the time d later.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Milli returns Unix milliseconds, which is what events carry.
+func (t Time) Milli() int64 { return int64(t) / 1e6 }
+
+// Time converts to the standard type.
+func (t Time) Time() time.Time { return time.Unix(0, int64(t)).UTC() }
+
+func (t Time) String() string { return t.Time().Format("15:04:05.000") }
+
+// A Kind says what an Op is.
+type Kind string
+
+const (
+	Begin     Kind = "begin" // the first line, with the seed in ID
+	Write     Kind = "write"
+	Delete    Kind = "delete"
+	Drop      Kind = "drop"
+	Read      Kind = "read"
+	Configure Kind = "configure"
+	Describe  Kind = "describe"
+	Admin     Kind = "admin"
+	Fault     Kind = "fault" // from Sent until it was healed at Returned
+	Lapse     Kind = "lapse" // something that was waited for did not happen
+	Tally     Kind = "tally" // the cluster's own counters
+	End       Kind = "end"
+)
+
+// Statuses that are not HTTP's.
+const (
+	NoReply      = 0
+	NotConnected = -1
+)
+
+// An Op is one try of one request, or another line of the record.
+type Op struct {
+	Kind           Kind
+	Sent, Returned Time
+	Dataset        int    `json:",omitzero"`
+	ID             int    `json:",omitzero"` // shared by the tries of a batch or a delete
+	Node           string `json:",omitzero"`
+	Protocol       string `json:",omitzero"` // empty for the native API
+
+	Status     int    `json:",omitzero"`
+	Code       string `json:",omitzero"`
+	Message    string `json:",omitzero"`
+	RetryAfter bool   `json:",omitzero"`
+	// Expect is the error code that the request was built to get.
+	Expect string `json:",omitzero"`
+
+	Batch     *Batch                           `json:",omitzero"`
+	Receipt   *oracle.Receipt                  `json:",omitzero"`
+	Where     *Where                           `json:",omitzero"`
+	Positions map[oracle.Shard]oracle.Position `json:",omitzero"`
+	Query     *Query                           `json:",omitzero"`
+	Answer    *oracle.Answer                   `json:",omitzero"`
+	Missing   []oracle.Shard                   `json:",omitzero"` // as an error names them
+	Settings  *Settings                        `json:",omitzero"`
+	Fault     *FaultInfo                       `json:",omitzero"`
+	Promise   Promise                          `json:",omitzero"`
+	Counters  map[string]float64               `json:",omitzero"`
+}
+
+// OK reports whether the request succeeded.
+func (o *Op) OK() bool { return o.Status == 200 }
+
+// Refused reports whether this try is known to have changed nothing.
+func (o *Op) Refused() bool { return o.Status == NotConnected || o.Status/100 == 4 }
+
+// A Batch is enough to make its events again. Times are Unix milliseconds.
+type Batch struct {
+	Rows       int
+	Start, End int64
+	Key        string `json:",omitzero"`
+}
+
+// Where is the condition of a delete. The model gives Form and Value their meaning.
+type Where struct {
+	Form  int
+	Value int64
+}
+
+// A Query is one of a dataset's rules, over a range of time or of batches.
+type Query struct {
+	Rule         int
+	Window       time.Duration `json:",omitzero"`
+	From, To     int64         `json:",omitzero"`
+	AllowPartial bool          `json:",omitzero"`
+	Audit        bool          `json:",omitzero"`
+}
+
+// Settings are those of a dataset that the checker changes.
+type Settings struct {
+	Partitions int    `json:"partitions,omitzero"`
+	Retention  string `json:"retention,omitzero"`
+	Autoscale  bool   `json:"autoscale"`
+}
+
+// FaultInfo describes a fault.
+type FaultInfo struct {
+	Kind string
+	// Bit says that the injector saw the fault take effect.
+	Bit bool
+	// Outside marks a fault that another tool made, which bit if a client noticed it.
+	Outside bool `json:",omitzero"`
+	// Fatal marks a fault beyond the failure model, which is never healed.
+	Fatal bool `json:",omitzero"`
+	// Repaired is when every node was ready and had all of its copies again.
+	Repaired Time `json:",omitzero"`
+}
+
+// A Recorder appends to a record. It is safe for concurrent use.
+type Recorder struct {
+	began time.Time
+
+	mu   sync.Mutex
+	file *os.File
+	err  error
+}
+
+// Create starts a record.
+func Create(path string, seed int) (*Recorder, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	r := &Recorder{began: time.Now(), file: file}
+	r.Add(&Op{Kind: Begin, ID: seed, Sent: r.Now()})
+	return r, nil
+}
+
+// Now reads the record's clock.
+func (r *Recorder) Now() Time { return Time(r.began.UnixNano()).Add(time.Since(r.began)) }
+
+// Add appends an op.
+func (r *Recorder) Add(op *Op) {
+	line, err := json.Marshal(op)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		_, err = r.file.Write(append(line, '\n'))
+	}
+	if r.err == nil {
+		r.err = err
+	}
+}
+
+// Lapse records a broken promise that shows only in waiting for something.
+func (r *Recorder) Lapse(p Promise, format string, args ...any) {
+	r.Add(&Op{Kind: Lapse, Sent: r.Now(), Promise: p, Message: fmt.Sprintf(format, args...)})
+}
+
+// Close ends the record, and reports whether all of it was written.
+func (r *Recorder) Close() error {
+	r.Add(&Op{Kind: End, Sent: r.Now()})
+	return errors.Join(r.err, r.file.Close())
+}
+
+// Load reads a record. One that was cut short lacks writes, and can't be judged.
+func Load(path string) ([]*Op, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var ops []*Op
+	for lines := json.NewDecoder(bufio.NewReader(file)); ; {
+		op := new(Op)
+		if err := lines.Decode(op); err == io.EOF {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, len(ops)+1, err)
+		}
+		ops = append(ops, op)
+	}
+	if len(ops) < 2 || ops[0].Kind != Begin || ops[len(ops)-1].Kind != End {
+		return nil, fmt.Errorf("%s is not a whole record", path)
+	}
+	return ops, nil
+}

@@ -1,0 +1,28 @@
+package history
+
+// A Promise is a row of docs/promises.md.
+type Promise string
+
+const (
+	Durable   Promise = "durable"
+	Once      Promise = "once"
+	Whole     Promise = "whole"
+	Exact     Promise = "exact"
+	Covers    Promise = "covers"
+	Forward   Promise = "forward"
+	Deleted   Promise = "deleted"
+	Names     Promise = "names"
+	Keys      Promise = "keys"
+	Deletes   Promise = "deletes"
+	Refusals  Promise = "refusals"
+	Retention Promise = "retention"
+	InForce   Promise = "settings"
+	Tenants   Promise = "tenants"
+	Tokens    Promise = "tokens"
+	Errors    Promise = "errors"
+	Fresh     Promise = "fresh"
+	Recovers  Promise = "recovers"
+	NoGuess   Promise = "no-guess"
+	// Valid is no promise of the cluster's: the run must have tested something.
+	Valid Promise = "valid-run"
+)

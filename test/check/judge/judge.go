@@ -1,0 +1,172 @@
+// Package judge checks a whole record against docs/promises.md. It knows the
+// public contract and nothing of how the cluster works.
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/model"
+)
+
+const never = history.Time(math.MaxInt64)
+
+// A Violation is a broken promise, with the few operations that show it.
+type Violation struct {
+	Promise history.Promise
+	Text    string
+	Ops     []*history.Op
+}
+
+// A Verdict is the result of a run.
+type Verdict struct {
+	Violations []Violation
+
+	ops      []*history.Op
+	datasets []*dataset
+	// doom is when the failure model was first exceeded.
+	doom history.Time
+
+	mu                  sync.Mutex
+	compared, undecided atomic.Int64
+}
+
+// A change is a batch, a delete or a drop, over all of its tries.
+type change struct {
+	first *history.Op // the try that was sent first
+	ack   *history.Op // the success that returned first, if any
+	tries []*history.Op
+	// possible says that some try may have taken effect.
+	possible bool
+	events   []model.Event // of a batch in a tally dataset
+}
+
+func (c *change) acked() history.Time {
+	if c.ack == nil {
+		return never
+	}
+	return c.ack.Returned
+}
+
+// witness returns the try that says most about the change.
+func (c *change) witness() *history.Op { return cmp.Or(c.ack, c.first) }
+
+type dataset struct {
+	*model.Dataset
+	batches, deletes []*change
+	reads, settings  []*history.Op
+}
+
+// Judge checks a record, as history.Load returns it.
+func Judge(ops []*history.Op) *Verdict {
+	v := &Verdict{ops: slices.Clone(ops), doom: never}
+	for _, d := range model.Datasets(ops[0].ID) {
+		v.datasets = append(v.datasets, &dataset{Dataset: d})
+	}
+	slices.SortStableFunc(v.ops, func(a, b *history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
+	v.index()
+	for _, op := range v.ops {
+		v.checkReply(op)
+	}
+	v.checkOrder()
+	for _, d := range v.datasets {
+		v.checkRepeats(d)
+		v.checkDeletePositions(d)
+		v.checkSettings(d)
+		if d.Standard != nil {
+			v.checkStandard(d)
+		} else {
+			v.checkTally(d)
+		}
+	}
+	v.checkValid()
+	slices.SortStableFunc(v.Violations, func(a, b Violation) int { return cmp.Compare(a.at(), b.at()) })
+	return v
+}
+
+func (v *Verdict) index() {
+	changes := map[int]*change{}
+	for _, op := range v.ops {
+		switch d := v.datasets[op.Dataset]; op.Kind {
+		case history.Write, history.Delete, history.Drop:
+			c := changes[op.ID]
+			if c == nil {
+				c = &change{first: op}
+				if changes[op.ID] = c; op.Kind == history.Write {
+					d.batches = append(d.batches, c)
+				} else {
+					d.deletes = append(d.deletes, c)
+				}
+			}
+			c.tries, c.possible = append(c.tries, op), c.possible || !op.Refused() && op.Expect == ""
+			if op.OK() && op.Returned < c.acked() {
+				c.ack = op
+			}
+		case history.Read:
+			if op.OK() {
+				d.reads = append(d.reads, op)
+			}
+		case history.Configure, history.Describe:
+			d.settings = append(d.settings, op)
+		case history.Lapse:
+			v.violate(op.Promise, "a wait ran out", op)
+		case history.Fault:
+			if op.Fault.Fatal {
+				v.doom = min(v.doom, op.Sent)
+			}
+		}
+	}
+}
+
+// violate takes first the operation in which the violation showed.
+func (v *Verdict) violate(p history.Promise, text string, ops ...*history.Op) {
+	if len(ops) > 0 && ops[0].Returned > v.doom && p != history.Errors {
+		p, text = history.NoGuess, string(p)+": "+text
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.Violations = append(v.Violations, Violation{p, text, slices.DeleteFunc(ops, func(op *history.Op) bool { return op == nil })})
+}
+
+func (x Violation) at() history.Time {
+	if len(x.Ops) == 0 {
+		return never
+	}
+	return x.Ops[0].Sent
+}
+
+// show writes an operation on one line.
+func (v *Verdict) show(op *history.Op) string {
+	if op.Kind == history.Lapse {
+		return fmt.Sprint(op.Sent, " ", op.Message)
+	}
+	var b strings.Builder
+	d := v.datasets[op.Dataset]
+	fmt.Fprintf(&b, "%v-%v %s %s %s %v", op.Sent, op.Returned, op.Node, op.Protocol, op.Kind, d)
+	switch {
+	case op.Batch != nil:
+		fmt.Fprintf(&b, " batch %d of %d events, key %q", op.ID, op.Batch.Rows, op.Batch.Key)
+	case op.Where != nil:
+		fmt.Fprintf(&b, " %d where %s", op.ID, model.WhereSQL(op.Where))
+	case op.Query != nil:
+		fmt.Fprintf(&b, " %q", d.SQL(op.Query))
+	case op.Settings != nil:
+		fmt.Fprintf(&b, " %+v", *op.Settings)
+	}
+	fmt.Fprintf(&b, " -> %d %s %s", op.Status, op.Code, op.Message)
+	switch a := op.Answer; {
+	case op.Receipt != nil:
+		fmt.Fprintf(&b, "%+v", *op.Receipt)
+	case op.Positions != nil:
+		fmt.Fprint(&b, op.Positions)
+	case a != nil:
+		fmt.Fprintf(&b, "at %v, missing %v, expired %.300s", a.Positions, a.Missing, fmt.Sprint(a.Expired))
+	}
+	return b.String()
+}

@@ -1,0 +1,213 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+)
+
+// A run must have done at least this much to pass.
+const (
+	leastShare      = 0.3 // of the tries of each kind must succeed
+	leastPerDataset = 20  // saved batches, and answers
+	shownPerPromise = 3
+)
+
+// mustHappen are the counters of the background work that answers have to survive.
+var mustHappen = []string{"compactions_total", "checkpoints_total", "log_trimmed_records_total", "blobs_collected_total"}
+
+// An episode is what clients saw of one fault.
+type episode struct {
+	*history.Op
+	failed int
+	// stall is the longest that a dataset went without a saved batch, or without a complete answer.
+	stall time.Duration
+	// recovery runs from the healing until every dataset had had both.
+	recovery time.Duration
+}
+
+func (e episode) bit() bool { return e.Fault.Bit || e.Fault.Outside && e.failed > 0 }
+
+func served(op *history.Op) bool {
+	return op.Kind == history.Write && op.OK() && (op.Receipt == nil || !op.Receipt.Duplicate) || op.Answer != nil && !op.Answer.Partial
+}
+
+// troubled leaves out the failures that clients bring on themselves.
+func troubled(op *history.Op) bool {
+	hungUp := op.Status == history.NoReply && op.Returned-op.Sent < history.Time(time.Second)
+	return op.Node != "" && (op.Answer != nil && op.Answer.Partial || (op.Status <= 0 || op.Status >= 500) && !hungUp)
+}
+
+func (v *Verdict) episodes() (all []episode) {
+	streams := map[[2]any][]*history.Op{}
+	for _, op := range v.ops {
+		if key := [2]any{op.Dataset, op.Kind}; served(op) {
+			streams[key] = append(streams[key], op)
+		}
+	}
+	for _, ops := range streams {
+		slices.SortFunc(ops, func(a, b *history.Op) int { return cmp.Compare(a.Returned, b.Returned) })
+	}
+	for _, f := range v.ops {
+		if f.Kind != history.Fault {
+			continue
+		}
+		e := episode{Op: f}
+		for _, op := range v.ops {
+			if troubled(op) && op.Returned > f.Sent && (op.Sent < f.Returned.Add(time.Second) || f.Fault.Fatal) {
+				e.failed++
+			}
+		}
+		for _, ops := range streams {
+			last := f.Sent
+			for _, op := range ops {
+				if op.Returned < f.Sent || f.Fault.Fatal {
+					continue
+				}
+				e.stall, last = max(e.stall, time.Duration(op.Returned-last)), op.Returned
+				if op.Sent > f.Returned {
+					e.recovery = max(e.recovery, time.Duration(op.Returned-f.Returned))
+					break
+				}
+			}
+		}
+		all = append(all, e)
+	}
+	return all
+}
+
+// counts returns how many tries of each kind were made and succeeded, while the failure model held.
+func (v *Verdict) counts() (tried, succeeded map[string]int) {
+	tried, succeeded = map[string]int{}, map[string]int{}
+	for _, op := range v.ops {
+		if op.Node == "" || op.Expect != "" || op.Returned > v.doom {
+			continue
+		}
+		kind := string(op.Kind)
+		if op.Protocol != "" {
+			kind += " by " + op.Protocol
+		}
+		if tried[kind]++; op.OK() {
+			succeeded[kind]++
+		}
+	}
+	return tried, succeeded
+}
+
+// checkValid fails a run that would have passed whatever the cluster did.
+func (v *Verdict) checkValid() {
+	invalid := func(format string, args ...any) { v.violate(history.Valid, fmt.Sprintf(format, args...)) }
+	tried, succeeded := v.counts()
+	for _, kind := range []string{"write", "read", "delete", "configure"} {
+		if succeeded[kind] == 0 || float64(succeeded[kind]) < leastShare*float64(tried[kind]) && kind != "delete" {
+			invalid("only %d of %d tries to %s succeeded", succeeded[kind], tried[kind], kind)
+		}
+	}
+	for _, d := range v.datasets {
+		saved := slices.DeleteFunc(slices.Clone(d.batches), func(b *change) bool { return b.ack == nil })
+		if len(saved) < leastPerDataset || len(d.reads) < leastPerDataset {
+			invalid("%v had only %d batches saved and %d answers", d, len(saved), len(d.reads))
+		}
+	}
+	if v.undecided.Load() > v.compared.Load()/10 {
+		invalid("%d answers could not be judged", v.undecided.Load())
+	}
+	bit, failed := map[string]bool{}, 0
+	for _, e := range v.episodes() {
+		bit[e.Fault.Kind] = bit[e.Fault.Kind] || e.bit()
+		if failed += e.failed; e.Fault.Fatal && e.failed == 0 {
+			invalid("nothing was refused after %s", e.Fault.Kind)
+		}
+	}
+	for kind, did := range bit {
+		if !did {
+			invalid("no fault of the kind %s took effect", kind)
+		}
+	}
+	if failed == 0 {
+		invalid("no client noticed any fault")
+	}
+	counters := v.counters()
+	for _, name := range mustHappen {
+		if counters[name] == 0 {
+			invalid("shardlog_%s stayed at zero", name)
+		}
+	}
+}
+
+func (v *Verdict) counters() map[string]float64 {
+	for _, op := range slices.Backward(v.ops) {
+		if op.Kind == history.Tally {
+			return op.Counters
+		}
+	}
+	return nil
+}
+
+// Print writes what was checked, how the cluster recovered, and the first violations of each promise.
+func (v *Verdict) Print(w io.Writer) {
+	tried, succeeded := v.counts()
+	for _, kind := range slices.Sorted(maps.Keys(tried)) {
+		fmt.Fprintf(w, "%s: %d of %d tries succeeded\n", kind, succeeded[kind], tried[kind])
+	}
+	var events, partial int
+	for _, d := range v.datasets {
+		for _, b := range d.batches {
+			if b.ack != nil {
+				events += b.first.Batch.Rows
+			}
+		}
+		for _, op := range d.reads {
+			if op.Answer.Partial {
+				partial++
+			}
+		}
+	}
+	fmt.Fprintf(w, "%d events saved; %d answers compared, %d partial, %d undecided\n", events, v.compared.Load(), partial, v.undecided.Load())
+	fmt.Fprintf(w, "the cluster counted at least: %v\n\n", v.counters())
+	v.printFaults(w)
+	shown := map[history.Promise]int{}
+	for _, x := range v.Violations {
+		if shown[x.Promise]++; shown[x.Promise] <= shownPerPromise {
+			fmt.Fprintf(w, "\nVIOLATED %s: %s\n", x.Promise, x.Text)
+			for _, op := range x.Ops {
+				fmt.Fprintf(w, "    %s\n", v.show(op))
+			}
+		}
+	}
+	if len(shown) > 0 {
+		fmt.Fprintf(w, "\nFAIL %v\n", shown)
+	} else {
+		fmt.Fprintln(w, "\nPASS")
+	}
+}
+
+func (v *Verdict) printFaults(w io.Writer) {
+	byKind := map[string][]episode{}
+	for _, e := range v.episodes() {
+		byKind[e.Fault.Kind] = append(byKind[e.Fault.Kind], e)
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "fault\tinjected\tbit\tfailed tries\tworst stall\tserving, median\tworst\trepaired, worst")
+	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
+		all := byKind[kind]
+		slices.SortFunc(all, func(a, b episode) int { return cmp.Compare(a.recovery, b.recovery) })
+		var bit, failed int
+		var stall, repair time.Duration
+		for _, e := range all {
+			if e.bit() {
+				bit++
+			}
+			failed, stall, repair = failed+e.failed, max(stall, e.stall), max(repair, time.Duration(e.Fault.Repaired-e.Returned))
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.1fs\t%.1fs\t%.1fs\t%.1fs\n", kind, len(all), bit, failed,
+			stall.Seconds(), all[len(all)/2].recovery.Seconds(), all[len(all)-1].recovery.Seconds(), repair.Seconds())
+	}
+	table.Flush()
+}

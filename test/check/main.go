@@ -1,0 +1,142 @@
+//go:build linux
+
+// Check tests Shardlog's promises from outside, while nodes fail under load.
+// docs/promises.md lists the promises, and says how to run it.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/lanternwatch/shardlog/test/check/drive"
+	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/judge"
+	"github.com/lanternwatch/shardlog/test/check/nemesis"
+)
+
+var errViolated = errors.New("the run failed")
+
+func main() {
+	var cli struct {
+		Run   runCommand   `cmd:"" default:"withargs" help:"Start a cluster here, load it, inject faults, and judge the record."`
+		Drive driveCommand `cmd:"" help:"Load a cluster that is already running, and keep the record. Faults come from elsewhere."`
+		Judge judgeCommand `cmd:"" help:"Judge a record."`
+	}
+	ctx := kong.Parse(&cli, kong.Vars{"faults": strings.Join(nemesis.Kinds(), ", "), "dooms": strings.Join(nemesis.Dooms, ", ")})
+	ctx.FatalIfErrorf(ctx.Run())
+}
+
+type loadFlags struct {
+	Seed     int           `default:"1" help:"Fixes the events, the requests and the faults."`
+	Duration time.Duration `default:"1m" help:"How long to go on for, at least."`
+	Rate     int           `default:"4000" help:"Events a second."`
+}
+
+// connect waits for a cluster, and creates the run's datasets in it.
+func (f loadFlags) connect(t *nemesis.Topology, record *history.Recorder) (*drive.Driver, error) {
+	if err := t.AwaitRepair(drive.Patience); err != nil {
+		return nil, fmt.Errorf("the cluster did not start: %w", err)
+	}
+	cfg := drive.Config{Seed: f.Seed, AdminToken: t.AdminToken, Rate: f.Rate, Length: f.Duration}
+	for _, m := range t.Nodes {
+		switch node := (drive.Node{Name: m.Name, URL: "http://" + m.HTTP, Postgres: m.Postgres}); m.Role {
+		case "ingest":
+			cfg.Ingest = append(cfg.Ingest, node)
+		case "query":
+			cfg.Query = append(cfg.Query, node)
+		}
+	}
+	return drive.New(cfg, record)
+}
+
+// finish checks a cluster whose faults are over, and stops its clients.
+func finish(d *drive.Driver, stop func(time.Duration) bool, record *history.Recorder) {
+	d.CheckHealthy()
+	if !stop(drive.Patience) {
+		record.Lapse(history.Recovers, "some keyed requests were never acknowledged")
+		return
+	}
+	d.Audit()
+}
+
+type driveCommand struct {
+	loadFlags
+	Cluster string `required:"" help:"The cluster file. Use a new seed for each run on one cluster."`
+	Record  string `default:"history.jsonl" help:"Where to write the record."`
+}
+
+func (c *driveCommand) Run() error {
+	t, err := nemesis.LoadTopology(c.Cluster)
+	if err != nil {
+		return err
+	}
+	record, err := history.Create(c.Record, c.Seed)
+	if err != nil {
+		return err
+	}
+	d, err := c.connect(t, record)
+	if err != nil {
+		return err
+	}
+	stop := d.Start(true)
+	fmt.Println("driving; every fault must be healed by", record.Now().Add(c.Duration))
+	time.Sleep(c.Duration)
+	if err := errors.Join(t.AwaitRepair(drive.Patience), d.AwaitService()); err != nil {
+		record.Lapse(history.Recovers, "at the end: %v", err)
+	}
+	finish(d, stop, record)
+	counters := map[string]float64{}
+	t.Count(counters)
+	record.Add(&history.Op{Kind: history.Tally, Sent: record.Now(), Counters: counters})
+	fmt.Println("done")
+	return record.Close()
+}
+
+type judgeCommand struct {
+	Record string `arg:"" help:"The record."`
+	Faults string `help:"A file of the faults that came from elsewhere, one to a line: the kind, and the Unix times of its start and its healing."`
+}
+
+func (c *judgeCommand) Run() error {
+	ops, err := history.Load(c.Record)
+	if err != nil {
+		return err
+	}
+	if c.Faults != "" {
+		faults, err := readFaults(c.Faults)
+		if err != nil {
+			return err
+		}
+		ops = append(ops, faults...)
+	}
+	verdict := judge.Judge(ops)
+	if verdict.Print(os.Stdout); len(verdict.Violations) > 0 {
+		return errViolated
+	}
+	return nil
+}
+
+func readFaults(path string) (ops []*history.Op, err error) {
+	text, err := os.ReadFile(path)
+	for line := range strings.Lines(string(text)) {
+		words := strings.Fields(line)
+		if len(words) != 3 {
+			return nil, fmt.Errorf("%s: want a kind and two times, got %q", path, line)
+		}
+		start, err1 := strconv.ParseFloat(words[1], 64)
+		end, err2 := strconv.ParseFloat(words[2], 64)
+		if err := errors.Join(err1, err2); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		ops = append(ops, &history.Op{
+			Kind: history.Fault, Sent: history.Time(start * 1e9), Returned: history.Time(end * 1e9), Fault: &history.FaultInfo{Kind: words[0], Outside: true},
+		})
+	}
+	return ops, err
+}

@@ -1,0 +1,142 @@
+// Package model says what the checker sends: its datasets, and the events, deletes
+// and queries that the few numbers in a record stand for. It does no I/O.
+//
+// Standard datasets take the standard load, and test every kind of aggregate.
+// In tally datasets each event can be told apart in an answer, so a wrong answer
+// shows which events were lost, doubled or brought back, even without positions.
+package model
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternwatch/shardlog/bench/workload"
+	"github.com/lanternwatch/shardlog/test/check/history"
+)
+
+// A dataset that expires switches between these retentions.
+const (
+	ShortRetention = 20 * time.Second
+	LongRetention  = 45 * time.Second
+)
+
+// A Dataset is one dataset of a run, and what is done to it.
+type Dataset struct {
+	Tenant, Name string
+	Partitions   int
+	Resizes      bool
+	Autoscales   bool
+	Expires      bool
+	Drops        bool
+
+	// Standard is nil for a tally dataset.
+	Standard *workload.Tenant
+	Rules    []workload.Query
+}
+
+func (d *Dataset) String() string { return d.Tenant + "/" + d.Name }
+
+// Datasets returns the datasets of a run. Tenants share dataset names on purpose.
+func Datasets(seed int) []*Dataset {
+	a, b := fmt.Sprintf("a%d", seed), fmt.Sprintf("b%d", seed)
+	all := []*Dataset{
+		{Tenant: a, Name: "tally", Partitions: 8},
+		{Tenant: b, Name: "tally", Partitions: 1, Resizes: true},
+		{Tenant: a, Name: "brief", Partitions: 2, Resizes: true, Expires: true},
+		{Tenant: b, Name: "brief", Partitions: 4, Drops: true},
+	}
+	tenants := workload.Tenants(uint64(seed), workload.GroupRate)
+	for i, d := range []*Dataset{
+		{Partitions: 1},
+		{Partitions: 1, Autoscales: true},
+		{Partitions: 4, Resizes: true},
+		{Partitions: 2, Resizes: true, Expires: true},
+	} {
+		t := tenants[i]
+		d.Tenant, d.Name, d.Standard, d.Rules = t.Name, workload.Dataset, t, rules(t)
+		all = append(all, d)
+	}
+	return all
+}
+
+// rules are few, so that each is asked often enough to be answered from caches.
+func rules(t *workload.Tenant) []workload.Query {
+	all := append(t.Audit(), workload.Total())
+	for _, alert := range t.Alerts()[:8] {
+		all = append(all, alert.Query)
+	}
+	for _, panel := range t.Dashboards()[0].Panels[:6] {
+		all = append(all, panel.At(time.Time{}))
+	}
+	return all
+}
+
+// StandardBatch returns the events of a standard dataset's batch.
+func (d *Dataset) StandardBatch(id int, b *history.Batch) workload.Batch {
+	return workload.Batch{Tenant: d.Standard, Seq: uint32(id), Producer: id % workload.Producers, Rows: b.Rows, Start: b.Start, End: b.End}
+}
+
+// StandardQuery returns a rule over the query's range of time.
+func (d *Dataset) StandardQuery(q *history.Query) workload.Query {
+	rule := d.Rules[q.Rule]
+	rule.Window, rule.From, rule.To = q.Window, q.From, q.To
+	return rule
+}
+
+// The forms of a delete. The first three are for standard datasets.
+const (
+	ByUser = iota
+	ByHost
+	Slowest // events that took at least Value microseconds
+	ByTag
+	ByBatch
+	BySecond // events in the second from Value
+	Before
+	Everything // a dropped dataset
+)
+
+// StandardCondition returns the condition of a standard dataset's delete.
+func StandardCondition(w *history.Where) workload.Condition {
+	switch w.Form {
+	case ByUser:
+		return workload.Condition{Field: workload.User, Op: workload.Equal, Value: workload.Code(w.Value)}
+	case ByHost:
+		return workload.Condition{Field: workload.Host, Op: workload.Equal, Value: workload.Code(w.Value)}
+	}
+	return workload.Condition{Field: workload.Duration, Op: workload.AtLeast, Value: workload.Code(w.Value)}
+}
+
+// WhereSQL writes the condition of a delete.
+func WhereSQL(w *history.Where) string {
+	switch w.Form {
+	case ByTag:
+		return fmt.Sprint("tag = ", w.Value)
+	case ByBatch:
+		return fmt.Sprint("batch = ", w.Value)
+	case BySecond:
+		return fmt.Sprintf("time >= '%s' AND time < '%s'", stamp(w.Value), stamp(w.Value+1000))
+	case Before:
+		return fmt.Sprintf("time < '%s'", stamp(w.Value))
+	case Everything:
+		return "true"
+	}
+	return StandardCondition(w).SQL()
+}
+
+// SQL writes a query.
+func (d *Dataset) SQL(q *history.Query) string {
+	if d.Standard != nil {
+		rule := d.StandardQuery(q)
+		return rule.SQL()
+	}
+	where := fmt.Sprintf("batch >= %d AND batch < %d", q.From, q.To)
+	switch q.Rule {
+	case Newest:
+		return fmt.Sprintf("SELECT batch, 1, mask FROM %s ORDER BY time DESC, batch, mask LIMIT %d", d.Name, NewestRows)
+	case Period:
+		where = fmt.Sprintf("time >= '%s' AND time < '%s'", stamp(q.From), stamp(q.To))
+	}
+	return fmt.Sprintf("SELECT batch, count(*), sum(mask) FROM %s WHERE %s GROUP BY 1", d.Name, where)
+}
+
+func stamp(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }

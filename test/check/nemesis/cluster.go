@@ -1,0 +1,245 @@
+//go:build linux
+
+// Package nemesis runs a cluster of real processes, and makes things go wrong in it.
+// It needs Linux, and for two kinds of fault, root.
+package nemesis
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+// Roles lists the roles, in the order of Config.Nodes.
+var Roles = [...]string{"log", "blob", "ingest", "query", "compactor", "retention"}
+
+// directPast is the number of a role's nodes whose every link has a proxy. The
+// others reach each other directly, or a large cluster would use up the descriptors.
+const directPast = 12
+
+// Config gives a cluster its shape.
+type Config struct {
+	Binary, Dir      string
+	Nodes            [len(Roles)]int
+	Shards, Replicas int
+	Hurry            bool
+	PartitionRate    float64
+	// Mounts allows small file systems to be mounted. The caller should have a mount namespace of its own.
+	Mounts bool
+}
+
+// A Cluster is running processes. Its methods are for one goroutine.
+type Cluster struct {
+	Topology
+	cfg     Config
+	nodes   []*node
+	net     *network
+	proxies []net.Listener
+	// counters holds what the processes that were killed had counted.
+	counters map[string]float64
+}
+
+type node struct {
+	Member
+	number, inRole int
+	mounted        bool
+	offset         time.Duration // of its clock
+	mayExit        bool          // its disk is failing, so it may give up
+	paused         bool
+
+	process *os.Process
+	exited  chan struct{}
+}
+
+// Start formats a new cluster and starts its nodes.
+func Start(cfg Config) (*Cluster, error) {
+	c := &Cluster{cfg: cfg, net: newNetwork(), counters: map[string]float64{}, Topology: Topology{
+		Version: 1, ID: rand.Text(), Secret: rand.Text() + rand.Text(), AdminToken: "sla_" + rand.Text(),
+		Shards: cfg.Shards, Replicas: cfg.Replicas, KeyWindow: "1h", Hurry: cfg.Hurry, PartitionRate: cfg.PartitionRate,
+	}}
+	if err := c.found(); err != nil {
+		c.Close()
+		return nil, err
+	}
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	return c, nil
+}
+
+func (c *Cluster) found() error {
+	// The nodes listen on a loopback address that nothing else uses, so no port can be taken while one is down.
+	host, port := fmt.Sprintf("127.%d.%d.%d", 2+mathrand.IntN(250), mathrand.IntN(250), 1+mathrand.IntN(250)), 10_000
+	address := func() string {
+		for port++; port < 30_000; port++ {
+			if l, err := net.Listen("tcp4", net.JoinHostPort(host, strconv.Itoa(port))); err == nil {
+				l.Close()
+				break
+			}
+		}
+		return net.JoinHostPort(host, strconv.Itoa(port))
+	}
+	for r, role := range Roles {
+		for i := range c.cfg.Nodes[r] {
+			name := fmt.Sprint(role, "-", i+1)
+			n := &node{number: len(c.nodes), inRole: i, Member: Member{Name: name, Role: role, Host: name, HTTP: address(), Dir: filepath.Join(c.cfg.Dir, name)}}
+			if role == "query" {
+				n.Postgres = address()
+			}
+			if n.hasDisk() {
+				proxy, err := net.Listen("tcp4", ":0")
+				if err != nil {
+					return err
+				}
+				c.proxies, n.RPCListen, n.RPC = append(c.proxies, proxy), address(), proxy.Addr().String()
+				go c.net.serve(proxy, n.number, n.RPCListen)
+			}
+			c.nodes, c.Nodes = append(c.nodes, n), append(c.Nodes, n.Member)
+			if err := c.makeDisk(n); err != nil {
+				return err
+			}
+		}
+	}
+	for _, n := range c.nodes {
+		if err := c.writeFile(n); err != nil {
+			return err
+		}
+		if n.stores() {
+			if out, err := exec.Command(c.cfg.Binary, "init", "--cluster", n.Dir+".json", "--host", n.Host).CombinedOutput(); err != nil {
+				return fmt.Errorf("init %s: %w: %s", n.Name, err, out)
+			}
+		}
+	}
+	return nil
+}
+
+func (n *node) stores() bool  { return n.Role == "log" || n.Role == "blob" }
+func (n *node) hasDisk() bool { return n.stores() || n.Role == "query" }
+
+// writeFile gives a node its own copy of the cluster file, with its own addresses for the proxies.
+func (c *Cluster) writeFile(n *node) error {
+	file := c.Topology
+	file.Nodes = slices.Clone(file.Nodes)
+	for i, peer := range c.nodes {
+		if _, port, err := net.SplitHostPort(peer.RPC); err == nil {
+			file.Nodes[i].RPC = net.JoinHostPort(callerAddress(n.number), port)
+			if n.inRole >= directPast && peer.inRole >= directPast {
+				file.Nodes[i].RPC = peer.RPCListen
+			}
+		}
+	}
+	text, err := json.Marshal(file)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(n.Dir+".json", text, 0o600)
+}
+
+func (n *node) alive() bool {
+	select {
+	case <-n.exited:
+		return false
+	default:
+		return n.process != nil
+	}
+}
+
+// start runs a node unless it is running. One that can't be started shows as one that never gets ready.
+func (c *Cluster) start(n *node) {
+	if n.alive() {
+		return
+	}
+	out, err := os.OpenFile(n.Dir+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return
+	}
+	defer out.Close()
+	cmd := exec.Command(c.cfg.Binary, n.Role, "--cluster", n.Dir+".json", "--node", n.Name, "--memory=1GiB", "--clock-offset="+n.offset.String())
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if len(c.nodes) > 50 {
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	}
+	if err := cmd.Start(); err != nil {
+		fmt.Fprintln(out, err)
+		return
+	}
+	exited := make(chan struct{})
+	n.process, n.exited, n.paused = cmd.Process, exited, false
+	go func() {
+		_ = cmd.Wait() // the node's log says why
+		close(exited)
+	}()
+}
+
+// stop signals nodes, all at once, and waits for them to end. It reports whether any was running.
+func (c *Cluster) stop(signal syscall.Signal, nodes ...*node) (any bool) {
+	for _, n := range nodes {
+		if n.alive() && !n.paused {
+			c.Count(c.counters, n.Name)
+		}
+	}
+	for _, n := range nodes {
+		if n.alive() {
+			any = true
+			_ = n.process.Signal(signal) // it may have ended since
+			_ = n.process.Signal(syscall.SIGCONT)
+		}
+	}
+	for _, n := range nodes {
+		if n.process != nil {
+			<-n.exited
+			n.process = nil
+		}
+	}
+	return any
+}
+
+// Counters returns the background work of all processes so far. Call it once.
+func (c *Cluster) Counters() map[string]float64 {
+	c.Count(c.counters)
+	return c.counters
+}
+
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|panic in a call`)
+
+// Crashes returns the start of each panic or data race in the nodes' logs.
+func (c *Cluster) Crashes() (found []string) {
+	for _, n := range c.nodes {
+		text, _ := os.ReadFile(n.Dir + ".log") // no log, no panic
+		if at := crash.FindIndex(text); at != nil {
+			found = append(found, fmt.Sprintf("%s: %.1500s", n.Name, bytes.TrimSpace(text[at[0]:])))
+		}
+	}
+	return found
+}
+
+// Close kills the nodes, and removes their data. Their logs stay.
+func (c *Cluster) Close() {
+	for _, n := range c.nodes {
+		n.paused = true // not worth asking for its counters
+	}
+	c.stop(syscall.SIGKILL, c.nodes...)
+	c.net.close()
+	for _, proxy := range c.proxies {
+		proxy.Close()
+	}
+	for _, n := range c.nodes {
+		if n.mounted {
+			_ = syscall.Unmount(n.Dir, syscall.MNT_DETACH) // it goes with the namespace anyway
+		}
+		for _, suffix := range []string{"", ".json", ".old", ".trace"} {
+			os.RemoveAll(n.Dir + suffix)
+		}
+	}
+}

@@ -1,0 +1,315 @@
+//go:build linux
+
+package nemesis
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// A kind is one way for things to go wrong.
+type kind struct {
+	name   string
+	inject func(*strike) (heal func() (bit bool))
+	// holds is how many times the usual time the fault lasts.
+	holds int
+	// damages marks faults that lose data. One waits for the repair of the last, which keeps within the failure model.
+	damages bool
+	// alone marks faults that are never added on top of another.
+	alone     bool
+	needsRoot bool
+}
+
+var kinds = []kind{
+	{name: "kill", inject: func(s *strike) func() bool { return s.kill(s.some()) }},
+	{name: "kill-sequencer", inject: func(s *strike) func() bool { return s.kill(s.sequencer()) }},
+	{name: "kill-all", inject: func(s *strike) func() bool { return s.kill(s.aim(s.nodes...)) }},
+	{name: "pause", inject: func(s *strike) func() bool { return s.pause(s.some()) }},
+	{name: "pause-sequencer", inject: func(s *strike) func() bool { return s.pause(s.sequencer()) }},
+	{name: "long-pause", inject: func(s *strike) func() bool { return s.pause(s.oneOfEach()) }, holds: 9, alone: true},
+	{name: "rolling-restart", inject: (*strike).rollingRestart, alone: true},
+	{name: "cut-minority", inject: func(s *strike) func() bool { return s.cut(s.oneOfEach(), true) }},
+	{name: "cut-majority", inject: func(s *strike) func() bool { return s.cut(s.majority(), true) }},
+	{name: "cut-sequencer", inject: (*strike).cutSequencer},
+	{name: "cut-one-way", inject: func(s *strike) func() bool { return s.cut(s.oneOfEach(), false) }},
+	{name: "cut-bridged", inject: (*strike).bridge},
+	{name: "delay-and-loss", inject: (*strike).delay},
+	{name: "clock-skew", inject: func(s *strike) func() bool { return s.skew(s.oneOfEach()) }, holds: 2},
+	{name: "empty-disk", inject: func(s *strike) func() bool { return s.damage((*node).wipe) }, damages: true},
+	{name: "old-disk", inject: (*strike).oldDisk, damages: true},
+	{name: "flipped-bits", inject: (*strike).flipBits, damages: true},
+	{name: "full-disk", inject: (*strike).fullDisk, holds: 2, alone: true, needsRoot: true},
+	{name: "slow-disk", inject: func(s *strike) func() bool { return s.tamper("delay_enter=700ms") }, alone: true, needsRoot: true},
+	{name: "failing-disk", inject: func(s *strike) func() bool { return s.tamper("error=EIO:when=2+3") }, damages: true, needsRoot: true},
+}
+
+// A strike is one fault as it is injected.
+type strike struct {
+	*Cluster
+	rng  *rand.Rand
+	hold time.Duration
+	// targets and err are for the record.
+	targets []string
+	err     error
+}
+
+func oneOf[T any](rng *rand.Rand, options ...T) T { return options[rng.IntN(len(options))] }
+
+func (s *strike) aim(nodes ...*node) []*node {
+	for _, n := range nodes {
+		s.targets = append(s.targets, n.Name)
+	}
+	return nodes
+}
+
+// role returns a role's nodes in random order.
+func (s *strike) role(role string) []*node {
+	nodes := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.Role != role })
+	s.rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+// some picks any number of one role's nodes, or a few of all roles.
+func (s *strike) some() []*node {
+	if s.rng.IntN(3) == 0 {
+		return s.oneOfEach()
+	}
+	nodes := s.role(oneOf(s.rng, Roles[:]...))
+	return s.aim(nodes[:1+s.rng.IntN(len(nodes))]...)
+}
+
+// oneOfEach picks a node of each role, and in a large cluster a tenth of those that store nothing.
+func (s *strike) oneOfEach() (picked []*node) {
+	for _, role := range Roles {
+		nodes := s.role(role)
+		if picked = append(picked, nodes[0]); !nodes[0].stores() {
+			picked = append(picked, nodes[1:max(1, len(nodes)/10)]...)
+		}
+	}
+	return s.aim(picked...)
+}
+
+// majority picks most storage nodes, which leaves every client with the minority.
+func (s *strike) majority() []*node {
+	var picked []*node
+	for _, role := range oneOf(s.rng, []string{"log"}, []string{"blob"}, []string{"log", "blob"}) {
+		nodes := s.role(role)
+		picked = append(picked, nodes[:len(nodes)/2+1]...)
+	}
+	return s.aim(picked...)
+}
+
+// sequencer picks the log node that leads the most logs.
+func (s *strike) sequencer() []*node {
+	logs := s.role("log")
+	best, most := logs[0], 0
+	for _, n := range logs {
+		if n.alive() && !n.paused {
+			if status, _ := s.status(n.Member); status.Detail.Sequencers > most {
+				best, most = n, status.Detail.Sequencers
+			}
+		}
+	}
+	return s.aim(best)
+}
+
+// minority picks as many log and blob nodes as may lose their disks together, and a query node.
+func (s *strike) minority() []*node {
+	return s.aim(slices.Concat(s.role("log")[:s.Replicas/2], s.role("blob")[:s.Replicas/2], s.role("query")[:1])...)
+}
+
+func (s *strike) startAll(nodes []*node) {
+	for _, n := range nodes {
+		s.start(n)
+	}
+}
+
+func (s *strike) kill(nodes []*node) func() bool {
+	bit := s.stop(syscall.SIGKILL, nodes...)
+	return func() bool { s.startAll(nodes); return bit }
+}
+
+func (s *strike) pause(nodes []*node) func() bool {
+	signal := func(sig syscall.Signal) (any bool) {
+		for _, n := range nodes {
+			if n.alive() && n.process.Signal(sig) == nil {
+				any, n.paused = true, sig == syscall.SIGSTOP
+			}
+		}
+		return any
+	}
+	bit := signal(syscall.SIGSTOP)
+	return func() bool { signal(syscall.SIGCONT); return bit }
+}
+
+// rollingRestart restarts each node as soon as the last is ready. Of a large role it takes the first few.
+func (s *strike) rollingRestart() func() bool {
+	for _, n := range s.nodes {
+		if n.inRole < directPast/2 {
+			s.stop(syscall.SIGTERM, s.aim(n)...)
+			s.start(n)
+			_ = until(time.Now().Add(20*time.Second), func() error { _, err := s.status(n.Member); return err }) // judged after the healing
+		}
+	}
+	return func() bool { return true }
+}
+
+func members(nodes []*node) map[int]bool {
+	set := map[int]bool{}
+	for _, n := range nodes {
+		set[n.number] = true
+	}
+	return set
+}
+
+// cut parts some nodes from the rest, in both directions or in one.
+func (s *strike) cut(nodes []*node, bothWays bool) func() bool {
+	side, outward := members(nodes), s.rng.IntN(2) == 0
+	return s.net.add(&trouble{cut: true, affects: func(from, to int) bool {
+		return side[from] != side[to] && (bothWays || side[from] == outward)
+	}})
+}
+
+// cutSequencer parts a sequencer from the other log nodes. Half of the other roles'
+// nodes stay with it, so that a stale one has readers to mislead.
+func (s *strike) cutSequencer() func() bool {
+	leader := s.sequencer()[0]
+	side := map[int]bool{leader.number: true}
+	for _, n := range s.nodes {
+		side[n.number] = side[n.number] || !n.stores() && n.inRole%2 == 0
+	}
+	return s.net.add(&trouble{cut: true, affects: func(from, to int) bool {
+		return side[from] != side[to] && s.isRole(from, "log", "query") && s.isRole(to, "log", "query") ||
+			side[from] != side[to] && (from == leader.number || to == leader.number) && !s.isRole(from, "blob") && !s.isRole(to, "blob")
+	}})
+}
+
+func (s *strike) isRole(number int, roles ...string) bool {
+	return number >= 0 && number < len(s.nodes) && slices.Contains(roles, s.nodes[number].Role)
+}
+
+// bridge makes two sides that can't reach each other, and one node of each role that reaches both.
+func (s *strike) bridge() func() bool {
+	side := map[int]int{}
+	for _, role := range Roles {
+		for i, n := range s.role(role)[1:] {
+			side[n.number] = 1 - i%2*2
+		}
+	}
+	return s.net.add(&trouble{cut: true, affects: func(from, to int) bool { return side[from]*side[to] < 0 }})
+}
+
+func (s *strike) delay() func() bool {
+	slow := members(oneOf(s.rng, s.oneOfEach, func() []*node { return s.nodes })())
+	return s.net.add(&trouble{
+		delay: oneOf(s.rng, 20*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond), loss: oneOf(s.rng, 0.01, 0.1),
+		affects: func(from, to int) bool { return slow[from] || slow[to] },
+	})
+}
+
+// skew restarts nodes with clocks that are hours ahead or behind, and later with true ones.
+func (s *strike) skew(nodes []*node) func() bool {
+	set := func(offset func() time.Duration) {
+		s.stop(syscall.SIGKILL, nodes...)
+		for _, n := range nodes {
+			n.offset = offset()
+		}
+		s.startAll(nodes)
+	}
+	set(func() time.Duration { return time.Duration(oneOf(s.rng, -1, 1, 1)*(2+s.rng.IntN(7))) * time.Hour })
+	return func() bool { set(func() time.Duration { return 0 }); return true }
+}
+
+// damage kills a minority, and spoils their disks before they come back.
+func (s *strike) damage(spoil func(*node) error) func() bool {
+	nodes := s.minority()
+	s.stop(syscall.SIGKILL, nodes...)
+	for _, n := range nodes {
+		s.err = errors.Join(s.err, spoil(n))
+	}
+	return s.comeBack(nodes)
+}
+
+// comeBack restarts nodes at once half of the time, so that they meet whatever fault comes next.
+func (s *strike) comeBack(nodes []*node) func() bool {
+	if s.rng.IntN(2) == 0 {
+		s.startAll(nodes)
+	}
+	return func() bool { s.startAll(nodes); return true }
+}
+
+// oldDisk copies disks, and puts the copies back after the nodes have acknowledged
+// more. Meanwhile another node of each role is cut off, so that they hold needed copies.
+func (s *strike) oldDisk() func() bool {
+	nodes := s.minority()
+	s.stop(syscall.SIGKILL, nodes...)
+	for _, n := range nodes {
+		s.err = errors.Join(s.err, n.save())
+	}
+	s.startAll(nodes)
+	time.Sleep(s.hold)
+	others := slices.DeleteFunc(slices.Concat(s.role("log")[:1], s.role("blob")[:1]), func(n *node) bool { return slices.Contains(nodes, n) })
+	reconnect := s.cut(others, true)
+	time.Sleep(s.hold)
+	s.stop(syscall.SIGKILL, nodes...)
+	for _, n := range nodes {
+		s.err = errors.Join(s.err, n.rollBack())
+	}
+	s.startAll(nodes)
+	reconnect()
+	return func() bool { return true }
+}
+
+// flipBits damages files under running nodes, and then restarts them, since a log node reads its files only as it starts.
+func (s *strike) flipBits() func() bool {
+	nodes, flipped := s.minority(), 0
+	for _, n := range nodes {
+		flipped += n.flipBits(s.rng, 4, oneOf(s.rng, 1, 3, 30))
+	}
+	time.Sleep(s.hold / 2)
+	s.stop(syscall.SIGKILL, nodes...)
+	heal := s.comeBack(nodes)
+	return func() bool { return heal() && flipped > 0 }
+}
+
+func (s *strike) fullDisk() func() bool {
+	var nodes []*node
+	var frees []func() error
+	for _, n := range s.nodes {
+		if n.mounted && (n.inRole == 0 || s.rng.IntN(2) == 0) {
+			free, err := n.fill()
+			if s.err = errors.Join(s.err, err); err == nil {
+				nodes, frees, n.mayExit = append(nodes, s.aim(n)...), append(frees, free), true
+			}
+		}
+	}
+	return func() bool {
+		bit := slices.ContainsFunc(nodes, func(n *node) bool { status, _ := s.status(n.Member); return status.Detail.DiskFull || n.isFull() })
+		for _, free := range frees {
+			s.err = errors.Join(s.err, free())
+		}
+		return bit
+	}
+}
+
+func (s *strike) tamper(how string) func() bool {
+	var stops []func() bool
+	for _, n := range slices.Concat(s.sequencer(), s.aim(s.role("blob")[0])) {
+		stop, err := n.tamper(how)
+		if err != nil {
+			s.err = fmt.Errorf("start strace: %w", err)
+			continue
+		}
+		stops, n.mayExit = append(stops, stop), true
+	}
+	return func() (bit bool) {
+		for _, stop := range stops {
+			bit = stop() || bit
+		}
+		return bit
+	}
+}

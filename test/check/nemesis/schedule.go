@@ -1,0 +1,198 @@
+//go:build linux
+
+package nemesis
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+)
+
+// A Schedule says which faults to inject. The seed fixes their order, targets and
+// lengths, apart from which node happens to be a sequencer.
+type Schedule struct {
+	Seed  int
+	Kinds []string // empty for all
+	// Length is the least time to go on for. Every kind is injected at least once, however long that takes.
+	Length time.Duration
+	// Hold is about how long a fault lasts.
+	Hold     time.Duration
+	Patience time.Duration
+	// AwaitService returns once clients are served again.
+	AwaitService func() error
+	Record       *history.Recorder
+	Progress     io.Writer
+}
+
+// Kinds lists the kinds of fault within the failure model.
+func Kinds() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+func (c *Cluster) choose(s Schedule) (chosen []kind, err error) {
+	for _, name := range s.Kinds {
+		if !slices.Contains(Kinds(), name) {
+			return nil, fmt.Errorf("there is no fault %q", name)
+		}
+	}
+	_, noStrace := exec.LookPath("strace")
+	for _, k := range kinds {
+		switch {
+		case len(s.Kinds) > 0 && !slices.Contains(s.Kinds, k.name):
+		case k.name == "full-disk" && !c.nodes[0].mounted:
+			fmt.Fprintf(s.Progress, "SKIPPED %s: it needs root, to mount\n", k.name)
+		case k.needsRoot && k.name != "full-disk" && (os.Geteuid() != 0 || noStrace != nil):
+			fmt.Fprintf(s.Progress, "SKIPPED %s: it needs root and strace\n", k.name)
+		default:
+			chosen = append(chosen, k)
+		}
+	}
+	return chosen, nil
+}
+
+// ErrStuck means that the cluster did not recover, which is in the record.
+var ErrStuck = errors.New("the cluster did not recover")
+
+// Run injects faults in rounds, each of which has every kind once. Half of them get a second fault on top.
+func (c *Cluster) Run(s Schedule) error {
+	chosen, err := c.choose(s)
+	if err != nil || len(chosen) == 0 {
+		return err
+	}
+	extras := slices.DeleteFunc(slices.Clone(chosen), func(k kind) bool { return k.alone || k.damages })
+	rng, end := rand.New(rand.NewPCG(uint64(s.Seed), 0)), time.Now().Add(s.Length)
+	for round := 0; ; round++ {
+		for _, i := range rng.Perm(len(chosen)) {
+			if round > 0 && time.Now().After(end) {
+				return nil
+			}
+			together := []kind{chosen[i]}
+			if len(extras) > 0 && rng.IntN(2) == 0 {
+				together = append(together, oneOf(rng, extras...))
+			}
+			if err := c.episode(s, rand.New(rand.NewPCG(rng.Uint64(), 0)), together); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// episode injects faults, heals them in any order, and waits for the cluster to be whole again.
+func (c *Cluster) episode(s Schedule, rng *rand.Rand, together []kind) (err error) {
+	var ops []*history.Op
+	var heals []func()
+	for _, k := range together {
+		st := &strike{Cluster: c, rng: rng, hold: s.Hold}
+		op := &history.Op{Kind: history.Fault, Sent: s.Record.Now(), Fault: &history.FaultInfo{Kind: k.name}}
+		heal := k.inject(st)
+		op.Message = strings.Join(st.targets, " ")
+		fmt.Fprintf(s.Progress, "%v %s %.120s\n", op.Sent, k.name, op.Message)
+		ops, heals = append(ops, op), append(heals, func() { op.Fault.Bit, err = heal(), errors.Join(err, st.err) })
+		time.Sleep(time.Duration(max(1, k.holds))*s.Hold - time.Duration(rng.Int64N(int64(s.Hold/2))))
+	}
+	for _, i := range rng.Perm(len(heals)) {
+		heals[i]()
+	}
+	healed := s.Record.Now()
+	stuck := c.recover(s, together[0].damages)
+	for _, op := range ops {
+		op.Returned, op.Fault.Repaired = healed, s.Record.Now()
+		s.Record.Add(op)
+	}
+	if stuck != nil {
+		s.Record.Lapse(history.Recovers, "after %s was healed at %v: %v", together[0].name, healed, stuck)
+		return ErrStuck
+	}
+	return err
+}
+
+func (c *Cluster) recover(s Schedule, damaged bool) error {
+	deadline := time.Now().Add(s.Patience)
+	for _, n := range c.nodes {
+		err := until(deadline, func() error {
+			if !n.alive() {
+				if !n.mayExit {
+					s.Record.Lapse(history.Recovers, "%s ended by itself; see its log", n.Name)
+				}
+				n.mayExit = false
+				c.start(n)
+				time.Sleep(time.Second)
+			}
+			_, err := c.status(n.Member)
+			return err
+		})
+		if n.mayExit = false; err != nil {
+			return err
+		}
+	}
+	if err := s.AwaitService(); err != nil || !damaged {
+		return err
+	}
+	return errors.Join(c.awaitScrub(deadline), c.AwaitRepair(time.Until(deadline)))
+}
+
+// awaitScrub waits until the blob nodes have looked at all that they hold, since one can't report damage that it has not found.
+func (c *Cluster) awaitScrub(deadline time.Time) error {
+	const passes = "blob_scrub_passes_total"
+	before := map[*node]float64{}
+	for _, n := range c.nodes {
+		if n.Role == "blob" && c.Hurry {
+			before[n] = c.metrics(n.Member)[passes]
+		}
+	}
+	return until(deadline, func() error {
+		for n, count := range before {
+			if c.metrics(n.Member)[passes] < count+2 {
+				return fmt.Errorf("%s has not scrubbed its disk", n.Name)
+			}
+		}
+		return nil
+	})
+}
+
+// Dooms lists the faults beyond the failure model.
+var Dooms = []string{"log-majority-lost", "logs-lost", "log-majority-damaged", "blobs-lost", "blobs-damaged"}
+
+// Doom loses more than the cluster can survive. Every node is restarted, so that no cache hides the loss.
+// Write is called for some last acknowledged writes.
+func (c *Cluster) Doom(name string, seed int, record *history.Recorder, write func()) error {
+	if !slices.Contains(Dooms, name) {
+		return fmt.Errorf("there is no doom %q", name)
+	}
+	s := &strike{Cluster: c, rng: rand.New(rand.NewPCG(uint64(seed), 1))}
+	victims := s.role("blob")
+	if strings.HasPrefix(name, "log") {
+		victims = s.role("log")
+	}
+	if strings.Contains(name, "majority") {
+		// The survivor has missed the last writes, so it would be wrong to carry on from it.
+		c.stop(syscall.SIGKILL, victims[0])
+		victims = victims[1:]
+	}
+	write()
+	op := &history.Op{Kind: history.Fault, Sent: record.Now(), Fault: &history.FaultInfo{Kind: name, Bit: true, Fatal: true}}
+	c.stop(syscall.SIGKILL, c.nodes...)
+	for _, n := range victims {
+		if strings.HasSuffix(name, "lost") {
+			s.err = errors.Join(s.err, n.wipe())
+		} else {
+			n.flipBits(s.rng, 1, 2000)
+		}
+	}
+	s.startAll(c.nodes)
+	op.Returned = record.Now()
+	record.Add(op)
+	return s.err
+}

@@ -1,0 +1,142 @@
+//go:build linux
+
+package nemesis
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// A Topology is a cluster file, as docs/formats/cluster-file.md describes it.
+type Topology struct {
+	Version       int      `json:"version"`
+	ID            string   `json:"id"`
+	Secret        string   `json:"secret"`
+	AdminToken    string   `json:"admin_token"`
+	Shards        int      `json:"shards"`
+	Replicas      int      `json:"replicas"`
+	KeyWindow     string   `json:"key_window"`
+	Hurry         bool     `json:"hurry"`
+	PartitionRate float64  `json:"partition_rate,omitzero"`
+	Nodes         []Member `json:"nodes"`
+}
+
+// A Member is a node in a cluster file.
+type Member struct {
+	Name      string `json:"name"`
+	Role      string `json:"role"`
+	Host      string `json:"host"`
+	RPC       string `json:"rpc,omitzero"`
+	RPCListen string `json:"rpc_listen,omitzero"`
+	HTTP      string `json:"http"`
+	Postgres  string `json:"postgres,omitzero"`
+	Dir       string `json:"dir,omitzero"`
+}
+
+// LoadTopology reads a cluster file.
+func LoadTopology(path string) (*Topology, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	t := new(Topology)
+	return t, json.Unmarshal(text, t)
+}
+
+var probes = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func (t *Topology) get(m Member, path string) ([]byte, error) {
+	req, err := http.NewRequest("GET", "http://"+m.HTTP+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Authorization", "Bearer "+t.AdminToken)
+	resp, err := probes.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	return io.ReadAll(resp.Body)
+}
+
+// status is the part of GET /v1/node that tells whether a node is whole.
+type status struct {
+	Ready  bool
+	Detail struct {
+		Sequencers, Waiting, Leaderless, Moving, Damaged int
+		Short                                            int `json:"short_of_copies"`
+		Sure                                             *bool
+		DiskFull                                         bool `json:"disk_full"`
+	}
+}
+
+func (t *Topology) status(m Member) (s status, err error) {
+	text, err := t.get(m, "/v1/node")
+	if err == nil {
+		err = json.Unmarshal(text, &s)
+	}
+	d := s.Detail
+	if err == nil && (!s.Ready || d.Waiting+d.Leaderless+d.Moving+d.Damaged+d.Short > 0 || d.DiskFull || d.Sure != nil && !*d.Sure) {
+		err = fmt.Errorf("%s says %s", m.Name, text)
+	}
+	return s, err
+}
+
+// AwaitRepair waits until each node is ready, and lacks none of its copies.
+func (t *Topology) AwaitRepair(limit time.Duration) error {
+	deadline := time.Now().Add(limit)
+	for _, m := range t.Nodes {
+		if err := until(deadline, func() error { _, err := t.status(m); return err }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func until(deadline time.Time, check func() error) error {
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		if err := check(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// metrics returns a node's series, less the prefix, each summed over its labels.
+// Of compactions it counts those that were committed.
+func (t *Topology) metrics(m Member) map[string]float64 {
+	text, _ := t.get(m, "/metrics") // a node that is down has none
+	sums := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		line, ok := strings.CutPrefix(line, "shardlog_")
+		if !ok || strings.HasPrefix(line, "compactions_total") && !strings.Contains(line, `"committed"`) {
+			continue
+		}
+		value, _ := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndexByte(line, ' '):]), 64)
+		sums[line[:strings.IndexAny(line, "{ ")]] += value
+	}
+	return sums
+}
+
+var counted = []string{
+	"compactions_total", "compaction_delete_races_total", "checkpoints_total", "log_trimmed_records_total", "blobs_collected_total",
+	"readers_evicted_total", "log_elections_total", "log_damage_total", "blob_repaired_copies_total", "query_blocks_cached_total",
+}
+
+// Count adds to sums how much background work the nodes, or those named, have done since they started.
+func (t *Topology) Count(sums map[string]float64, only ...string) {
+	for _, m := range t.Nodes {
+		if len(only) == 0 || slices.Contains(only, m.Name) {
+			metrics := t.metrics(m)
+			for _, name := range counted {
+				sums[name] += metrics[name]
+			}
+		}
+	}
+}

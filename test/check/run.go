@@ -1,0 +1,140 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/check/drive"
+	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/nemesis"
+)
+
+type runCommand struct {
+	loadFlags
+	Faults   []string      `help:"Kinds of fault; all by default: ${faults}."`
+	Hold     time.Duration `default:"4s" help:"About how long a fault lasts. A long pause lasts nine times that."`
+	Doom     string        `help:"End with a fault beyond the failure model: ${dooms}."`
+	Nodes    []int         `default:"3,3,2,3,2,2" help:"Numbers of log, blob, ingest, query, compactor and retention nodes."`
+	Shards   int           `default:"12"`
+	Replicas int           `default:"3"`
+	Hurry    bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
+	Binary   string        `help:"The shardlog to check. By default it is built from this tree."`
+	Dir      string        `help:"Where to keep the record and the nodes' logs. By default a temporary folder, which stays only if the run fails."`
+}
+
+const isolated = "SHARDLOG_CHECK_ISOLATED"
+
+// isolate runs this program again in a mount namespace of its own, so that no mount can outlive it.
+func isolate() (ran bool, err error) {
+	if os.Geteuid() != 0 || os.Getenv(isolated) != "" {
+		return false, nil
+	}
+	cmd := exec.Command("/proc/self/exe", os.Args[1:]...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), isolated+"=1"), os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	if cmd.Start() != nil {
+		return false, nil // not allowed, so the faults that need mounts are skipped
+	}
+	return true, cmd.Wait()
+}
+
+func (c *runCommand) Run() (err error) {
+	if ran, err := isolate(); ran {
+		return err
+	}
+	if len(c.Nodes) != len(nemesis.Roles) {
+		return fmt.Errorf("--nodes needs a number for each of %v", nemesis.Roles)
+	}
+	if c.Dir == "" {
+		if c.Dir, err = os.MkdirTemp("", "shardlog-check-"); err != nil {
+			return err
+		}
+		defer func() {
+			if err == nil {
+				os.RemoveAll(c.Dir)
+			}
+		}()
+	}
+	if c.Dir, err = filepath.Abs(c.Dir); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	if c.Binary == "" {
+		c.Binary = filepath.Join(c.Dir, "shardlog")
+		if out, err := exec.Command("go", "build", "-o", c.Binary, "github.com/lanternwatch/shardlog/cmd/shardlog").CombinedOutput(); err != nil {
+			return fmt.Errorf("build shardlog: %w\n%s", err, out)
+		}
+	}
+	path := filepath.Join(c.Dir, "history.jsonl")
+	fmt.Printf("seed %d, recording in %s\n", c.Seed, path)
+	record, err := history.Create(path, c.Seed)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(c.exercise(record), record.Close()); err != nil {
+		return err
+	}
+	return (&judgeCommand{Record: path}).Run()
+}
+
+func (c *runCommand) exercise(record *history.Recorder) error {
+	cluster, err := nemesis.Start(nemesis.Config{
+		Binary: c.Binary, Dir: c.Dir, Nodes: [len(nemesis.Roles)]int(c.Nodes), Shards: c.Shards, Replicas: c.Replicas,
+		Hurry: c.Hurry, PartitionRate: float64(c.Rate / 20), Mounts: os.Getenv(isolated) != "",
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	d, err := c.connect(&cluster.Topology, record)
+	if err != nil {
+		return err
+	}
+	stop := d.Start(true)
+	d.CheckHealthy()
+	err = cluster.Run(nemesis.Schedule{
+		Seed: c.Seed, Kinds: c.Faults, Length: c.Duration, Hold: c.Hold, Patience: drive.Patience,
+		AwaitService: d.AwaitService, Record: record, Progress: os.Stdout,
+	})
+	if err != nil {
+		stop(0)
+	} else {
+		finish(d, stop, record)
+	}
+	record.Add(&history.Op{Kind: history.Tally, Sent: record.Now(), Counters: cluster.Counters()})
+	if err == nil && c.Doom != "" {
+		err = c.doom(cluster, d, record)
+	}
+	for _, crash := range cluster.Crashes() {
+		record.Lapse(history.Errors, "%s", crash)
+	}
+	if errors.Is(err, nemesis.ErrStuck) {
+		return nil
+	}
+	return err
+}
+
+// doom goes beyond the failure model. At first clients only read, since a write
+// that is never acknowledged leaves some answers after it undecided.
+func (c *runCommand) doom(cluster *nemesis.Cluster, d *drive.Driver, record *history.Recorder) error {
+	err := cluster.Doom(c.Doom, c.Seed, record, func() {
+		stop := d.Start(true)
+		_ = d.AwaitService() // the judge counts what was served
+		stop(drive.Patience)
+	})
+	for _, withWriters := range []bool{false, true} {
+		stop := d.Start(withWriters)
+		time.Sleep(max(6*time.Second, 3*c.Hold))
+		stop(time.Second)
+	}
+	return err
+}
