@@ -78,3 +78,8 @@ and 60 to 68 MB.
 The standard load at 150,000 events/s, with all roles and the generator on those three cores, and one query node paused and
 another killed: no wrong answer and no refusal, but the latency limits were missed by far (alerts p99 1.6 s, panels 6.6 s).
 That was before the slices, and before a tenant's long queries were ordered by their use instead of their age.
+
+With a budget of 1 GiB and 100,000 events/s, a monstrous query sent again and again was refused 17 times as too large, and the
+larger query node peaked at 986 MB. The other tenants' alerts went from 35 to 194 ms at p99, which misses the limit of double.
+The load average was above 1,000, so this needs a quiet machine. One thing to try is holding very long queries to half the
+processors, since a node that shares its cores with other roles leaves none free for them.
