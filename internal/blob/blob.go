@@ -5,6 +5,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // MaxObjectBytes bounds one object.
@@ -27,6 +28,20 @@ type Store interface {
 	List(ctx context.Context, prefix, after string, limit int) (Listing, error)
 	// Delete removes objects. Names that are already gone are no error.
 	Delete(ctx context.Context, names []string) error
+}
+
+type leaveByKey struct{}
+
+// LeaveBy lets a Put under the returned context wait until t, so that it can share
+// a call and an fsync with others. A store is free to ignore that.
+func LeaveBy(ctx context.Context, t time.Time) context.Context {
+	return context.WithValue(ctx, leaveByKey{}, t)
+}
+
+// Leaves returns what LeaveBy was given, or the zero time.
+func Leaves(ctx context.Context) time.Time {
+	t, _ := ctx.Value(leaveByKey{}).(time.Time)
+	return t
 }
 
 // Listing is one page of names.

@@ -177,33 +177,6 @@ func TestPlanesOfSeveralChunks(t *testing.T) {
 	wantRows(t, []*Block{mustBuild(t, rows, Small)}, rows)
 }
 
-func TestAppendJoinsBuilders(t *testing.T) {
-	var joined, part Builder
-	for seed := range uint64(100) {
-		r := rand.New(rand.NewPCG(seed, 3))
-		var all []Row
-		joined.Reset()
-		for range 1 + r.IntN(4) {
-			rows := randomRows(r, seed, randomSize(r))
-			part.Reset()
-			if err := part.addRows(rows); err != nil {
-				t.Fatal(err)
-			}
-			joined.Append(&part)
-			all = append(all, rows...)
-		}
-		data, err := joined.Encode(Fast)
-		if err != nil {
-			t.Fatal(err)
-		}
-		b, err := Open(data)
-		if err != nil {
-			t.Fatal(err)
-		}
-		wantRows(t, []*Block{b}, all)
-	}
-}
-
 func TestPackHexTakesOnlyLowerCaseDigits(t *testing.T) {
 	for at := range 8 {
 		for c := range 256 {

@@ -123,52 +123,6 @@ func (f *Field) AddText(row uint32, s []byte) {
 	}
 }
 
-// Append adds all of other's rows, and leaves other as it was.
-func (b *Builder) Append(other *Builder) {
-	first := uint32(len(b.times))
-	b.times = append(b.times, other.times...)
-	var recode []uint32
-	for id, from := range other.fields[:other.Fields()] {
-		to := b.field(other.names.At(uint32(id)))
-		to.numbers.append(&from.numbers, first)
-		to.bools.append(&from.bools, first)
-		switch {
-		case from.direct:
-			for i, row := range from.textRows {
-				to.AddText(first+row, from.entries.At(uint32(i)))
-			}
-		case to.direct || len(from.codes) == from.entries.Len():
-			for i, row := range from.textRows {
-				to.AddText(first+row, from.entries.At(from.codes[i]))
-			}
-		default:
-			recode = resize(recode, from.entries.Len())
-			for i := range recode {
-				recode[i] = to.entries.Intern(from.entries.At(uint32(i)))
-			}
-			for _, code := range from.codes {
-				to.codes = append(to.codes, recode[code])
-			}
-			to.textRows = appendRows(to.textRows, from.textRows, first)
-		}
-	}
-}
-
-func (n *numbers) append(from *numbers, first uint32) {
-	n.rows = appendRows(n.rows, from.rows, first)
-	n.vals = append(n.vals, from.vals...)
-	n.scales = append(n.scales, from.scales...)
-}
-
-func appendRows(dst, rows []uint32, first uint32) []uint32 {
-	dst = append(dst, rows...)
-	added := dst[len(dst)-len(rows):]
-	for i := range added {
-		added[i] += first
-	}
-	return dst
-}
-
 // Encode returns the block, and leaves the builder as it was.
 func (b *Builder) Encode(effort Effort) ([]byte, error) {
 	if len(b.times) == 0 {

@@ -52,6 +52,15 @@ func (c *Client) knowledge(id shard.DatasetID) *knowledge {
 	return k
 }
 
+// Knows reports whether Route has lately succeeded for a dataset, and so would
+// not be what first makes it known.
+func (c *Client) Knows(id shard.DatasetID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := c.known[id]
+	return k != nil && k.route.Load() != nil
+}
+
 // Route returns the shard for a batch with this key, which for a batch without
 // an idempotency key is a random one. While the key is moving, it waits.
 func (c *Client) Route(ctx context.Context, id shard.DatasetID, key shard.Key) (order.Shard, error) {

@@ -41,7 +41,7 @@ func (p *parser) parseArrow(data []byte, reserve func(int) error) (err error) {
 	w := &arrowWalk{parser: p, reserve: reserve}
 	defer func() {
 		if r := recover(); ipc.Malformed(r) {
-			err = &Error{int(p.row) + 1, "invalid Arrow stream: it is cut short, or points outside itself"}
+			err = &Error{int(p.row-p.firstRow) + 1, "invalid Arrow stream: it is cut short, or points outside itself"}
 		} else if r != nil {
 			panic(r)
 		}
@@ -59,7 +59,7 @@ func (p *parser) parseArrow(data []byte, reserve func(int) error) (err error) {
 	if w.stop != nil {
 		return w.stop
 	}
-	return &Error{int(p.row) + 1, p.reason}
+	return &Error{int(p.row-p.firstRow) + 1, p.reason}
 }
 
 func (w *arrowWalk) batch(batch *ipc.Array, columns int) {

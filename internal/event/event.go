@@ -60,16 +60,36 @@ type Body struct {
 
 var parsers = sync.Pool{New: func() any { return new(parser) }}
 
-// Parse fills an empty builder with a body's events. It returns an *Error,
-// ErrTooLarge or what Reserve did, and the builder must then be reset.
+// Parser adds the events of one or more bodies to a builder. It learns their keys
+// once for all of them, and applies the bound on a batch's fields to them together.
+type Parser struct{ p *parser }
+
+// NewParser takes an empty builder. Close it.
+func NewParser(b *block.Builder) Parser {
+	p := parsers.Get().(*parser)
+	p.start(b)
+	return Parser{p}
+}
+
+// Close leaves the builder as it is.
+func (p Parser) Close() { p.p.release() }
+
+// Add returns an *Error, ErrTooLarge or what Reserve did, after which the parser
+// may only be closed and the builder only reset.
+func (p Parser) Add(body Body) error { return p.p.add(body) }
+
+// Parse fills an empty builder with one body's events.
 func Parse(b *block.Builder, body Body) error {
+	p := NewParser(b)
+	defer p.Close()
+	return p.Add(body)
+}
+
+func (p *parser) add(body Body) (err error) {
 	if len(body.Data) > MaxBodyBytes {
 		return ErrTooLarge
 	}
-	p := parsers.Get().(*parser)
-	defer p.release()
-	p.start(b, body.Arrival)
-	var err error
+	p.arrival, p.time, p.firstRow = body.Arrival, body.Arrival, p.row
 	switch body.Format {
 	case NDJSON:
 		err = p.parseLines(body.Data)
@@ -80,7 +100,7 @@ func Parse(b *block.Builder, body Body) error {
 	default:
 		err = fmt.Errorf("unknown event format %d", body.Format)
 	}
-	if err == nil && b.Rows() == 0 {
+	if err == nil && p.row == p.firstRow {
 		return &Error{1, "the batch has no events"}
 	}
 	return err

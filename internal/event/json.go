@@ -17,6 +17,8 @@ type jsonState struct {
 	// come first inside it. Producers repeat a few layouts, so a guess is nearly
 	// always right, and then a key costs one comparison.
 	guesses []guess
+	// spellings holds the literals that are longer than their words.
+	spellings []byte
 	// text holds the last string that had escapes.
 	text []byte
 }
@@ -33,13 +35,19 @@ type literal struct {
 // noLiteral matches nothing.
 var noLiteral = literal{words: [2]uint64{1}}
 
-func newLiteral(data []byte, from, to int) literal {
+// maxSpelling leaves out keys padded with escapes or spaces, which bounds spellings.
+const maxSpelling = 2 * block.MaxNameBytes
+
+func (p *parser) newLiteral(spelling []byte) literal {
 	var head [16]byte
-	n := copy(head[:], data[from:to])
+	n, at := copy(head[:], spelling), len(p.spellings)
+	if len(spelling) > n {
+		p.spellings = append(p.spellings, spelling...)
+	}
 	return literal{
 		words: [2]uint64{binary.LittleEndian.Uint64(head[:]), binary.LittleEndian.Uint64(head[8:])},
 		masks: [2]uint64{1<<(8*min(n, 8)) - 1, 1<<(8*max(n-8, 0)) - 1},
-		at:    uint32(from), length: uint32(to - from),
+		at:    uint32(at), length: uint32(len(spelling)),
 	}
 }
 
@@ -148,7 +156,7 @@ func (p *parser) object(i int, parent keyID, depth int) int {
 			}
 		}
 		k := &p.keys[id]
-		if id != 0 && (k.length <= 16 || bytes.HasPrefix(data[i:], data[k.at:k.at+k.length])) {
+		if id != 0 && (k.length <= 16 || bytes.HasPrefix(data[i:], p.spellings[k.at:k.at+k.length])) {
 			i += int(k.length)
 		} else {
 			if id, i = p.unguessedKey(i, parent, slot); i < 0 {
@@ -184,8 +192,8 @@ func (p *parser) unguessedKey(from int, parent, slot keyID) (keyID, int) {
 	if id == 0 {
 		return 0, -1
 	}
-	if k := &p.keys[id]; int(k.length) != i-from {
-		k.literal = newLiteral(p.data, from, i)
+	if k := &p.keys[id]; k.length == 0 && i-from <= maxSpelling {
+		k.literal = p.newLiteral(p.data[from:i])
 	}
 	if g := &p.guesses[slot]; g[0] != id {
 		*g = guess{id, g[0]}

@@ -14,7 +14,7 @@ const maxKeys = 4 * MaxBatchFields
 // keyID numbers a key within a given parent. Zero is the event itself.
 type keyID uint32
 
-// key is what the parser knows of one key. It is learnt anew for each batch, so
+// key is what the parser knows of one key. It is learnt anew for each block, so
 // nothing passes from one tenant's request to another's.
 type key struct {
 	literal
@@ -29,8 +29,10 @@ type key struct {
 // reason, and return false or a negative index.
 type parser struct {
 	builder *block.Builder
-	arrival int64
-	reason  string
+	// arrival and firstRow are those of the body being read.
+	arrival  int64
+	firstRow uint32
+	reason   string
 
 	// ids numbers each pair of parent and key. It indexes keys and names, which
 	// has the dotted names.
@@ -50,9 +52,9 @@ type parser struct {
 	scratch []byte
 }
 
-func (p *parser) start(b *block.Builder, arrival int64) {
-	p.builder, p.arrival, p.reason, p.aliased = b, arrival, "", false
-	p.row, p.values, p.time = 0, 0, arrival
+func (p *parser) start(b *block.Builder) {
+	p.builder, p.reason, p.aliased = b, "", false
+	p.row, p.values, p.spellings = 0, 0, p.spellings[:0]
 	p.ids.Reset()
 	p.names.Reset()
 	p.keys, p.guesses = p.keys[:0], p.guesses[:0]
@@ -64,7 +66,7 @@ func (p *parser) release() {
 	const maxPooledBytes = 1 << 20
 	clear(p.keys)
 	p.builder, p.data = nil, nil
-	if cap(p.text)+p.ids.Size()+p.names.Size() <= maxPooledBytes {
+	if cap(p.text)+cap(p.spellings)+p.ids.Size()+p.names.Size() <= maxPooledBytes {
 		parsers.Put(p)
 	}
 }

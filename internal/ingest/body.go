@@ -105,27 +105,35 @@ func receive(body *buffer, r Request) error {
 	return err
 }
 
-// decompress replaces the body's contents.
-func decompress(body *buffer, encoding Encoding) error {
+// estimateText guesses a body's decompressed length. Nothing but speed rests on it.
+func estimateText(sent []byte, encoding Encoding) int {
+	const typicalRatio = 8
 	if encoding == Identity {
-		return nil
+		return len(sent)
 	}
-	packed := *body
-	defer packed.free()
-	body.data = nil
+	if h := new(zstd.Header); encoding == Zstd && h.Decode(sent) == nil && h.HasFCS {
+		return max(len(sent), int(min(h.FrameContentSize, event.MaxBodyBytes)))
+	}
+	return typicalRatio * len(sent)
+}
+
+// decompress returns a body's text, for which it may use the empty buffer.
+func decompress(text *buffer, sent []byte, encoding Encoding) ([]byte, error) {
 	var err error
 	switch encoding {
+	case Identity:
+		return sent, nil
 	case Gzip:
-		err = gunzip(body, packed.data)
+		err = gunzip(text, sent)
 	case Zstd:
-		err = unzstd(body, packed.data)
+		err = unzstd(text, sent)
 	default:
-		return fault.New(fault.UnsupportedMediaType, "unknown encoding")
+		return nil, fault.New(fault.UnsupportedMediaType, "unknown encoding")
 	}
 	if err != nil && !isFault(err) {
-		return fault.New(fault.BadRequest, "the body cannot be decompressed: %w", err)
+		return nil, fault.New(fault.BadRequest, "the body cannot be decompressed: %w", err)
 	}
-	return err
+	return text.data, err
 }
 
 var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}

@@ -318,3 +318,54 @@ func TestDeleteCoversWholeBlocks(t *testing.T) {
 		t.Fatalf("got %v, then %v", positions, err)
 	}
 }
+
+// TestSharedBlockOutlivesBadBatches has bad batches of every kind come among good
+// ones while the lane is busy, so that they are parsed together.
+func TestSharedBlockOutlivesBadBatches(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.node(Config{})
+		_, err := n.Ingest(t.Context(), acme, one("first"))
+		c.must(err)
+		c.slowBlobs(100 * time.Millisecond)
+		var wg sync.WaitGroup
+		for i := range 400 {
+			time.Sleep(5 * time.Millisecond)
+			id := fmt.Sprint(i)
+			wg.Go(func() {
+				switch i % 100 {
+				case 10:
+					_, err := n.Ingest(t.Context(), acme, request(id, `{"id":"bad"}`+"\n{"))
+					if !fault.Is(err, fault.BadEvent) || !strings.HasPrefix(fault.From(err).Message, "line 2:") {
+						t.Errorf("got %v", err)
+					}
+				case 30:
+					wantCode(t, n, acme, request(id, "\n"), fault.BadEvent)
+				case 50:
+					wantCode(t, n, acme, encoded(id, Zstd, []byte("not zstd")), fault.BadRequest)
+				default:
+					// Two of the wide ones have more fields than a batch may.
+					var body strings.Builder
+					fmt.Fprintf(&body, `{"id":%q,"a name longer than sixteen bytes":1}`+"\n", id)
+					events := 1
+					for ; i%100 >= 70 && i%100 < 73 && events <= 5000; events++ {
+						fmt.Fprintf(&body, `{"f%d_%d":1}`+"\n", i, events)
+					}
+					if r, err := n.Ingest(t.Context(), acme, request(id, body.String())); err != nil || r.Events != events {
+						t.Errorf("batch %d got %v, %v", i, r, err)
+					}
+				}
+			})
+		}
+		wg.Wait()
+		spots, blocks := c.saved()
+		for i := range 400 {
+			if bad := i%100 == 10 || i%100 == 30 || i%100 == 50; !bad && len(spots[fmt.Sprint(i)]) != 1 {
+				t.Errorf("batch %d is saved at %v", i, spots[fmt.Sprint(i)])
+			}
+		}
+		if len(spots["bad"]) != 0 || blocks >= 388 {
+			t.Errorf("a refused event is at %v, and there are %d blocks", spots["bad"], blocks)
+		}
+	})
+}

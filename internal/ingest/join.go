@@ -8,18 +8,18 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // A group that reaches any of these goes at once: its fixed costs are spread
-// thinly enough.
+// thinly enough. If its senders wait for their receipts, hurriedBytes is enough,
+// which keeps more processors at work for them.
 const (
-	fullRows    = 4096
-	fullBytes   = 4 << 20
-	fullBatches = 256
+	fullBytes    = 4 << 20
+	hurriedBytes = 1 << 20
+	fullBatches  = 256
 )
 
 // busySaves is how many blocks a lane has on their way before the next one waits
@@ -36,7 +36,7 @@ var errLaneBusy = fault.New(fault.OverLimit, "this partition has too many batche
 // batch of a group saves it, in its own goroutine.
 type joiner struct {
 	maxWait time.Duration
-	save    func(shard.DatasetID, order.Shard, []*batch) (dataset.Saved, error)
+	save    func(order.Shard, *group) (dataset.Saved, error)
 
 	mu      sync.Mutex
 	streams map[shard.DatasetID]*stream
@@ -60,8 +60,8 @@ type lane struct {
 
 // group is the batches of one block.
 type group struct {
-	batches             []*batch
-	rows, bytes, fields int
+	batches []*batch
+	bytes   int
 	// patient is set if it waits its full time, and not just for the lane.
 	patient bool
 	// closed is closed when no more may join, and done once there is an outcome.
@@ -71,19 +71,19 @@ type group struct {
 	err   error
 }
 
-func newJoiner(maxWait time.Duration, save func(shard.DatasetID, order.Shard, []*batch) (dataset.Saved, error)) *joiner {
+func newJoiner(maxWait time.Duration, save func(order.Shard, *group) (dataset.Saved, error)) *joiner {
 	return &joiner{maxWait: maxWait, save: save, streams: map[shard.DatasetID]*stream{}}
 }
 
 // join returns a group that has its outcome, and the batch's place in it. It
 // cannot be cancelled, since the group reads the batch until then.
-func (j *joiner) join(id shard.DatasetID, to order.Shard, b *batch, alone bool) (*group, int) {
+func (j *joiner) join(to order.Shard, b *batch, alone bool) (*group, int) {
 	j.mu.Lock()
-	s, l := j.lane(id, to)
+	s, l := j.lane(b.dataset, to)
 	g, place := j.enter(s, l, b, alone, time.Now())
 	j.mu.Unlock()
 	if place == 0 {
-		j.lead(id, to, s, l, g)
+		j.lead(to, s, l, g)
 	}
 	<-g.done
 	return g, place
@@ -102,30 +102,28 @@ func (j *joiner) lane(id shard.DatasetID, to order.Shard) (*stream, *lane) {
 }
 
 func (j *joiner) enter(s *stream, l *lane, b *batch, alone bool, now time.Time) (*group, int) {
-	patient := s.arrive(now, s.unanswered > 0) && now.Sub(l.lastCame) < 2*j.maxWait
+	patient := s.arrive(now, s.unanswered > 0) && j.maxWait > 0
+	company := now.Sub(l.lastCame) < 2*j.maxWait
 	s.unanswered++
 	l.lastCame = now
 	g := l.open
 	if g == nil || alone || !g.admits(b) {
 		g = &group{patient: patient, closed: make(chan struct{}), done: make(chan struct{})}
-		if l.open == nil && !alone && j.maxWait > 0 {
+		if l.open == nil && !alone && j.maxWait > 0 && (company || !patient) {
 			l.open = g
 		}
 	}
-	g.batches, g.patient = append(g.batches, b), g.patient && patient
-	g.rows, g.bytes, g.fields = g.rows+b.events.Rows(), g.bytes+b.bodyBytes, g.fields+b.events.Fields()
-	full := g.rows >= fullRows || g.bytes >= fullBytes || len(g.batches) >= fullBatches || g.fields > event.MaxBatchFields/2
+	g.batches, g.bytes, g.patient = append(g.batches, b), g.bytes+b.textBytes, g.patient && patient
+	full := g.bytes >= fullBytes || !g.patient && g.bytes >= hurriedBytes || len(g.batches) >= fullBatches
 	if g != l.open || full || l.canSend() {
 		l.close(g)
 	}
 	return g, len(g.batches) - 1
 }
 
-// admits keeps out a large batch, which would only be copied for nothing, and a
-// second try under one key, which a record cannot hold.
+// admits keeps out a second try under one key, which a record cannot hold.
 func (g *group) admits(b *batch) bool {
-	return b.events.Rows() < fullRows && b.bodyBytes < fullBytes && g.fields+b.events.Fields() <= event.MaxBatchFields &&
-		!slices.ContainsFunc(g.batches, func(other *batch) bool { return other.Key == b.Key })
+	return !slices.ContainsFunc(g.batches, func(other *batch) bool { return other.Key == b.Key })
 }
 
 func (l *lane) canSend() bool { return l.open != nil && !l.open.patient && l.saving < busySaves }
@@ -138,7 +136,7 @@ func (l *lane) close(g *group) {
 	close(g.closed)
 }
 
-func (j *joiner) lead(id shard.DatasetID, to order.Shard, s *stream, l *lane, g *group) {
+func (j *joiner) lead(to order.Shard, s *stream, l *lane, g *group) {
 	timer := time.NewTimer(max(j.maxWait, 0))
 	defer timer.Stop()
 	select {
@@ -165,7 +163,7 @@ func (j *joiner) lead(id shard.DatasetID, to order.Shard, s *stream, l *lane, g 
 	select {
 	case l.slots <- struct{}{}:
 		defer func() { <-l.slots }()
-		g.saved, g.err = j.save(id, to, g.batches)
+		g.saved, g.err = j.save(to, g)
 	case <-timer.C:
 		g.err = errLaneBusy
 	}

@@ -15,6 +15,8 @@ const (
 	stalledUpload = 5 * time.Minute
 	// evictEvery keeps a storm of refusals from searching the uploads each time.
 	evictEvery = 100 * time.Millisecond
+	// maxWorkBytes is more than building a full shared block takes.
+	maxWorkBytes = 6 * fullBytes
 )
 
 var errNoMemory = fault.New(fault.OverLimit, "the node has no memory to spare for this tenant: send the batch again shortly")
@@ -49,6 +51,8 @@ type holding struct {
 	tenant      shard.TenantID
 	bytes       int
 	interrupted bool
+	// request is set if this is the memory for building a block, led by that request.
+	request *holding
 }
 
 func newMemory(limit int) *memory {
@@ -56,6 +60,13 @@ func newMemory(limit int) *memory {
 }
 
 func (m *memory) open(tenant shard.TenantID) *holding { return &holding{of: m, tenant: tenant} }
+
+// openWork is for a batch that has a processor. Up to maxWorkBytes it may take
+// whatever is free, or a tenant whose share is full of waiting bodies could never
+// get rid of one.
+func (m *memory) openWork(request *holding) *holding {
+	return &holding{of: m, tenant: request.tenant, request: request}
+}
 
 func (m *memory) inUse() int {
 	m.mu.Lock()
@@ -69,7 +80,12 @@ func (h *holding) grow(bytes int) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	free := m.limit - m.used + m.excess - h.excess()
-	if quiet := m.used-h.bytes <= m.limit/8; quiet || m.tenants[h.tenant]-h.bytes <= free-bytes {
+	own := h.bytes
+	if h.request != nil {
+		own += h.request.bytes
+	}
+	quiet, modestWork := m.used-own <= m.limit/8, h.request != nil && h.bytes+bytes <= maxWorkBytes
+	if quiet || modestWork && bytes <= free || m.tenants[h.tenant]-own <= free-bytes {
 		h.add(bytes)
 		return nil
 	}

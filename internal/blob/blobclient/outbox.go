@@ -29,8 +29,9 @@ type outbox struct {
 
 	mu      sync.Mutex
 	forming map[*node]*parcel
-	nextAt  time.Time
-	armed   bool
+	// Parcels do not leave before nextAt. They do at armedFor, unless that is zero.
+	nextAt, armedFor time.Time
+	timer            *time.Timer
 }
 
 // parcel is one call to one node.
@@ -63,7 +64,7 @@ func (p *parcel) release() {
 	}
 }
 
-func (o *outbox) add(attempts []*attempt) {
+func (o *outbox) add(attempts []*attempt, leaveBy time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.forming == nil {
@@ -85,19 +86,23 @@ func (o *outbox) add(attempts []*attempt) {
 			o.forming[to] = p
 		}
 	}
-	if o.armed || len(o.forming) == 0 {
-		return
+	if leaveBy.Before(o.nextAt) {
+		leaveBy = o.nextAt
 	}
-	if wait := time.Until(o.nextAt); wait > 0 {
-		o.armed = true
-		time.AfterFunc(wait, func() {
+	switch wait := time.Until(leaveBy); {
+	case len(o.forming) == 0, !o.armedFor.IsZero() && !leaveBy.Before(o.armedFor):
+	case wait <= 0:
+		o.flush()
+	case o.timer == nil:
+		o.armedFor, o.timer = leaveBy, time.AfterFunc(wait, func() {
 			o.mu.Lock()
 			defer o.mu.Unlock()
 			o.flush()
 		})
-		return
+	default:
+		o.armedFor = leaveBy
+		o.timer.Reset(wait)
 	}
-	o.flush()
 }
 
 // flush runs under mu.
@@ -106,7 +111,10 @@ func (o *outbox) flush() {
 		go o.deliver(to, p)
 	}
 	clear(o.forming)
-	o.armed, o.nextAt = false, time.Now().Add(min(time.Duration(o.puts.Load()-1)*waitPerPut, maxWait))
+	if o.timer != nil {
+		o.timer.Stop()
+	}
+	o.armedFor, o.nextAt = time.Time{}, time.Now().Add(min(time.Duration(o.puts.Load()-1)*waitPerPut, maxWait))
 }
 
 func (o *outbox) deliver(to *node, p *parcel) {

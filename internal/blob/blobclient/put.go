@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
@@ -37,7 +38,7 @@ func (c *Client) Put(ctx context.Context, name string, data []byte) error {
 	p.answers = make(chan *attempt, 2*p.view.Replicas)
 	c.outbox.puts.Add(1)
 	defer c.outbox.puts.Add(-1)
-	p.send(p.targets()...)
+	p.send(blob.Leaves(ctx), p.targets()...)
 	for p.waiting > 0 && !p.durable() {
 		select {
 		case a := <-p.answers:
@@ -97,7 +98,7 @@ func (p *put) targets() []placement.Node {
 	return p.view.Homes(p.group)
 }
 
-func (p *put) send(nodes ...placement.Node) {
+func (p *put) send(leaveBy time.Time, nodes ...placement.Node) {
 	before := len(p.attempts)
 	for _, n := range nodes {
 		p.attempts = append(p.attempts, &attempt{put: p, node: n})
@@ -105,7 +106,7 @@ func (p *put) send(nodes ...placement.Node) {
 			p.waitingHomes++
 		}
 	}
-	p.client.outbox.add(p.attempts[before:])
+	p.client.outbox.add(p.attempts[before:], leaveBy)
 }
 
 // answer is called once for each attempt, from any goroutine.
@@ -155,7 +156,7 @@ func (p *put) tryAnother() {
 		n, ok = p.view.StandIn(p.group, alive, tried)
 	}
 	if ok {
-		p.send(n)
+		p.send(time.Time{}, n)
 	}
 }
 
