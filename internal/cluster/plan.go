@@ -68,7 +68,7 @@ func (n *Node) Addresses() []*string {
 	switch {
 	case n.RPCListen != "":
 		addrs = append(addrs, &n.RPCListen)
-	case n.Role.servesPeers():
+	case n.Role.servesPeers() || n.Role == Ingest:
 		addrs = append(addrs, &n.RPC)
 	}
 	if n.Role == Query {

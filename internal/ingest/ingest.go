@@ -39,6 +39,9 @@ type batch struct {
 	sent     buffer
 	// textBytes estimates the decompressed body.
 	textBytes int
+	// forwarded is set once it has been passed between nodes, which happens only once.
+	// guest is set at the node that it was passed to.
+	forwarded, guest bool
 
 	// rows and Content are known once it has been parsed, and charged is set once
 	// the rows have counted against the tenant's rate.
@@ -100,6 +103,9 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 		to, err := n.datasets.Route(ctx, b.dataset, b.Key)
 		if err != nil {
 			return Receipt{}, err
+		}
+		if addr, ok := n.gatherer(to, b); ok && try == 0 {
+			return n.forward(ctx, addr, b)
 		}
 		// Going alone the second time, a batch cannot be held up by others' repeats
 		// and mistakes again and again.

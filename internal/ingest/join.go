@@ -80,6 +80,10 @@ func newJoiner(maxWait time.Duration, save func(order.Shard, *group) (dataset.Sa
 func (j *joiner) join(to order.Shard, b *batch, alone bool) (*group, int) {
 	j.mu.Lock()
 	s, l := j.lane(b.dataset, to)
+	if b.guest && l.saving > maxSaves {
+		j.mu.Unlock()
+		return &group{err: errLaneBusy}, 0
+	}
 	g, place := j.enter(s, l, b, alone, time.Now())
 	j.mu.Unlock()
 	if place == 0 {

@@ -11,9 +11,9 @@ import (
 )
 
 type metrics struct {
-	batches                               *prometheus.CounterVec
-	events, bodyBytes, blocks, blockBytes prometheus.Counter
-	seconds                               prometheus.Histogram
+	batches                                          *prometheus.CounterVec
+	events, bodyBytes, blocks, blockBytes, forwarded prometheus.Counter
+	seconds                                          prometheus.Histogram
 	// warnings keeps an outage from flooding the node's log.
 	warnings rate.Sometimes
 }
@@ -33,6 +33,7 @@ func newMetrics(reg prometheus.Registerer, m *memory) *metrics {
 		bodyBytes:  counter("body_bytes_total", "Bytes of bodies, once decompressed."),
 		blocks:     counter("blocks_total", "Blocks saved."),
 		blockBytes: counter("block_bytes_total", "Bytes of the blocks saved."),
+		forwarded:  counter("forwarded_batches_total", "Batches that another node saved for this one."),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlog_ingest_seconds", Help: "Time from the start of a batch to its receipt.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),

@@ -1,5 +1,5 @@
-// Package ingest is the role that writes. A batch is received, decompressed and
-// parsed, perhaps joined with others for the same shard, and saved as one block.
+// Package ingest is the role that writes. A batch is received, perhaps passed to
+// another node to join others for the same shard, parsed, and saved as one block.
 // Its receipt rests on the log's verdict alone, so a node keeps nothing that has
 // to survive it. Errors are of package fault.
 package ingest
@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,11 +20,20 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // Config describes an ingest node.
 type Config struct {
+	Name string
+	// Members are the ingest nodes, until SetMembers. Through Server and Peers they
+	// pass batches to each other. Without those, a node saves all that it gets.
+	Members []place.Node
+	Server  *rpc.Server
+	Peers   *rpc.Pool
+
 	Log   log.Log
 	Blobs blob.Store
 	// Shards is the cluster's number of shards.
@@ -91,14 +101,15 @@ type Receipt struct {
 
 // Node is safe for concurrent use.
 type Node struct {
-	cfg      Config
-	logger   *slog.Logger
-	datasets *dataset.Client
-	memory   *memory
-	turns    *turns
-	rates    rates
-	joiner   *joiner
-	metrics  *metrics
+	cfg       Config
+	logger    *slog.Logger
+	datasets  *dataset.Client
+	memory    *memory
+	turns     *turns
+	rates     rates
+	joiner    *joiner
+	metrics   *metrics
+	gatherers atomic.Pointer[place.Table]
 }
 
 // New returns a node that serves at once. A nil Registerer is allowed.
@@ -122,6 +133,10 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	}
 	n.joiner = newJoiner(cfg.JoinWait, n.saveGroup)
 	n.metrics = newMetrics(reg, n.memory)
+	n.SetMembers(cfg.Members)
+	if cfg.Server != nil {
+		cfg.Server.HandleBorrowing(methodForward, n.handleForward)
+	}
 	return n
 }
 

@@ -115,3 +115,12 @@ func (t *turns) forgetIfIdle(tenant shard.TenantID, q *turnQueue) {
 		t.floor += max(q.served-t.floor, 0) / time.Duration(len(t.tenants)+1)
 	}
 }
+
+// backlogged reports whether a tenant has more work waiting than chance explains.
+func (t *turns) backlogged(tenant shard.TenantID) bool {
+	const usualWaiting = 2
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	q := t.tenants[tenant]
+	return q != nil && len(q.waiting) > usualWaiting
+}

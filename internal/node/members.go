@@ -6,6 +6,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/crew"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/query"
 )
 
@@ -24,6 +25,9 @@ var (
 	}}
 	queryMembers = roster[query.Member]{cluster.Query, func(m control.Member) query.Member {
 		return query.Member{Name: m.Name, Host: m.Host, Addr: m.RPC}
+	}}
+	ingestMembers = roster[place.Node]{cluster.Ingest, func(m control.Member) place.Node {
+		return place.Node{Name: m.Name, Host: m.Host, Addr: m.RPC}
 	}}
 	compactorMembers = roster[crew.Member]{cluster.Compactor, crewMember}
 	retentionMembers = roster[crew.Member]{cluster.Retention, crewMember}

@@ -50,11 +50,19 @@ func (n *node) beIngest() error {
 	if err != nil {
 		return err
 	}
-	role := ingest.New(ingest.Config{
+	cfg := ingest.Config{
+		Name: n.self.Name, Members: ingestMembers.founders(n.file),
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, Now: n.now,
-	}, n.logger, n.metrics)
+	}
+	if n.self.RPC != "" {
+		if cfg.Server, cfg.Peers, err = n.servePeers(); err != nil {
+			return err
+		}
+	}
+	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
+	ingestMembers.watch(n, role.SetMembers)
 	n.checks = append(n.checks, n.view.Ready) // without it no token can be checked
 	n.api.Writes = role
 	return nil

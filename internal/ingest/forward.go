@@ -1,0 +1,134 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// A partition's small batches reach all ingest nodes, too thinly spread to share
+// blocks. So each is passed to the node that gathers for its shard. That choice
+// only saves work: the log judges a batch the same from whichever node it comes.
+
+const (
+	methodForward = "ingest.forward.1"
+	// maxForwardBytes is about where sending a body again costs what its own block would.
+	maxForwardBytes = 128 << 10
+	// codeDeclined means that the gatherer saved nothing, and never will.
+	codeDeclined = rpc.CodeUser
+)
+
+// SetMembers names all the ingest nodes.
+func (n *Node) SetMembers(members []place.Node) {
+	n.gatherers.Store(place.NewTable(slices.DeleteFunc(slices.Clone(members), func(m place.Node) bool { return m.Addr == "" })))
+}
+
+// gatherer returns the address of the node that should save b, if that is another.
+// A batch without a key stays, since its sender could not make up for a second
+// node's failure by sending it again.
+func (n *Node) gatherer(to order.Shard, b *batch) (addr string, ok bool) {
+	if n.cfg.Peers == nil || n.cfg.JoinWait < 0 || b.forwarded || !b.Keyed || b.own != nil || len(b.sent.data) > maxForwardBytes {
+		return "", false
+	}
+	for _, m := range n.gatherers.Load().Rank(to) {
+		if m.Name == n.cfg.Name {
+			break
+		}
+		if !n.cfg.Peers.Suspect(m.Addr) {
+			return m.Addr, true
+		}
+	}
+	return "", false
+}
+
+// forward has the gatherer save a batch, and saves it here if that one does not.
+// So every refusal is this node's own.
+func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, error) {
+	b.forwarded = true
+	reply, err := n.cfg.Peers.Call(ctx, addr, methodForward, b.appendHead(nil), b.sent.data)
+	if err == nil {
+		r := wire.NewReader(reply)
+		receipt := Receipt{Events: int(r.Uvarint()), Shard: order.Shard(r.Uvarint32()), Position: order.Position(r.Uvarint()), Duplicate: r.Bool()}
+		n.metrics.forwarded.Inc()
+		return receipt, r.Done()
+	}
+	// The call may still be reading the body, so that must not go back to its pool.
+	b.sent.data = append(make([]byte, 0, cap(b.sent.data)), b.sent.data...)
+	if code := rpc.CodeOf(err); errors.Is(err, rpc.ErrNotSent) || code == codeDeclined {
+		return n.save(ctx, b)
+	}
+	// The gatherer may yet wake and save it, after any length of time. Only a key
+	// that tells its age is sure to count once all the same.
+	if b.KeyTime != 0 {
+		var receipt Receipt
+		if receipt, err = n.save(ctx, b); err == nil {
+			return receipt, nil
+		}
+	}
+	return Receipt{}, fault.New(fault.Unavailable, "the batch may or may not be saved, so send it again under its key: %v", err)
+}
+
+func (b *batch) appendHead(dst []byte) []byte {
+	dst = wire.AppendString(wire.AppendUvarint(dst, b.tenant.ID), b.dataset.Name)
+	dst = append(wire.AppendVarint(dst, b.tenant.EventsPerSecond), b.Key[:]...)
+	dst = wire.AppendVarint(wire.AppendVarint(dst, b.KeyTime), b.arrival)
+	return append(dst, byte(b.format), byte(b.encoding))
+}
+
+func readHead(r *wire.Reader) *batch {
+	b := &batch{forwarded: true, guest: true}
+	b.dataset = shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()}
+	b.tenant = Tenant{ID: b.dataset.Tenant, EventsPerSecond: r.Varint()}
+	copy(b.Key[:], r.Raw(len(b.Key)))
+	b.Keyed, b.KeyTime, b.arrival = true, order.Time(r.Varint()), r.Varint()
+	b.format, b.encoding = event.Format(r.Byte()), Encoding(r.Byte())
+	return b
+}
+
+func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error) {
+	r := wire.NewReader(req)
+	b := readHead(r)
+	sent := r.Rest()
+	if err := r.Err(); err != nil {
+		return rpc.Reply{}, err
+	}
+	receipt, err := n.gather(ctx, b, sent)
+	if err != nil {
+		switch f := fault.From(err); f.Code {
+		case fault.OverLimit, fault.BadEvent, fault.BadRequest, fault.TooLarge, fault.KeyReused, fault.KeyExpired:
+			return rpc.Reply{}, rpc.Errorf(codeDeclined, "%v", f)
+		}
+		return rpc.Reply{}, err
+	}
+	reply := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(nil, receipt.Events), receipt.Shard), receipt.Position)
+	return rpc.Reply{Parts: [][]byte{wire.AppendBool(reply, receipt.Duplicate)}}, nil
+}
+
+// gather declines at once when it has a queue, so that a flood spreads over all nodes.
+func (n *Node) gather(ctx context.Context, b *batch, sent []byte) (Receipt, error) {
+	if n.turns.backlogged(b.tenant.ID) {
+		return Receipt{}, errNoTurn
+	}
+	if err := n.rates.take(b.tenant, 0, time.Now()); err != nil {
+		return Receipt{}, err
+	}
+	b.held = n.memory.open(b.tenant.ID)
+	defer b.held.close()
+	b.sent = buffer{held: b.held}
+	defer b.sent.free()
+	if err := b.sent.grow(len(sent)); err != nil {
+		return Receipt{}, err
+	}
+	b.sent.data = append(b.sent.data, sent...)
+	b.textBytes = estimateText(sent, b.encoding)
+	return n.save(ctx, b)
+}

@@ -1,0 +1,110 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// pair returns the node that gathers for acme's logs, a way to cut its
+// connections, and another node.
+func (c *cluster) pair() (gatherer *Node, cut func(), other *Node) {
+	var members []place.Node
+	nodes, stops := map[string]*Node{}, map[string]func(){}
+	for _, name := range []string{"a", "b"} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		c.must(err)
+		credentials := rpc.Config{Cluster: "test", Secret: "secret"}
+		server, peers := rpc.NewServer(credentials, slog.New(slog.DiscardHandler)), rpc.NewPool(credentials)
+		nodes[name] = c.node(Config{Name: name, Server: server, Peers: peers})
+		members = append(members, place.Node{Name: name, Host: name, Addr: listener.Addr().String()})
+		ctx, stop := context.WithCancel(context.Background())
+		var serving sync.WaitGroup
+		serving.Go(func() { _ = server.Serve(ctx, listener) })
+		c.Cleanup(func() { stop(); peers.Close(); serving.Wait() })
+		stops[name] = stop
+	}
+	for _, n := range nodes {
+		n.SetMembers(members)
+		_, err := n.Ingest(c.Context(), acme, request("", "{}"))
+		c.must(err)
+	}
+	rank := place.NewTable(members).Rank(shard.Layout{Shards: testShards}.Home(shard.DatasetID{Tenant: acme.ID, Name: "logs"}))
+	return nodes[rank[0].Name], stops[rank[0].Name], nodes[rank[1].Name]
+}
+
+func TestForwardedBatchesGetTheSameAnswers(t *testing.T) {
+	c := newCluster(t)
+	gatherer, _, other := c.pair()
+	r := func() Request { return encoded("k", Zstd, compressed(Zstd, []byte(`{"id":"k"}`+"\n{}"))) }
+	first, err := other.Ingest(t.Context(), acme, r())
+	c.must(err)
+	again, err := other.Ingest(t.Context(), acme, r())
+	c.must(err)
+	spots, _ := c.saved()
+	if len(spots["k"]) != 1 || first != (Receipt{2, spots["k"][0].shard, spots["k"][0].position, false}) ||
+		again != (Receipt{2, first.Shard, first.Position, true}) {
+		t.Fatalf("saved at %v, with receipts %v and %v", spots["k"], first, again)
+	}
+	wantCode(t, other, acme, one("k"), fault.KeyReused)
+	wantCode(t, other, acme, request("bad", "{"), fault.BadEvent)
+	wantCode(t, other, acme, one(uuidAt(time.Now().Add(-48*time.Hour))), fault.KeyExpired)
+	_, err = other.Ingest(t.Context(), acme, one("last"))
+	c.must(err)
+	if lastCame(gatherer).Before(lastCame(other)) {
+		t.Fatal("the last batch was not forwarded")
+	}
+}
+
+// The gatherer is cut off while it saves, and goes on to finish.
+func TestLostGathererCountsNothingTwice(t *testing.T) {
+	for _, key := range []string{"plain", uuidAt(time.Now())} {
+		c := newCluster(t)
+		gatherer, cut, other := c.pair()
+		wake, first := make(chan struct{}), make(chan struct{}, 1)
+		first <- struct{}{}
+		c.blobs.SetHook(func(context.Context, blobtest.Op, string) error {
+			select {
+			case <-first:
+				cut()
+				<-wake
+			default:
+			}
+			return nil
+		})
+		if _, err := other.Ingest(t.Context(), acme, one(key)); key == "plain" && !fault.Is(err, fault.Unavailable) || key != "plain" && err != nil {
+			t.Errorf("key %s: got %v", key, err)
+		}
+		for close(wake); gatherer.memory.inUse() != 0; {
+			time.Sleep(time.Millisecond)
+		}
+		for i := range 3 {
+			_, err := other.Ingest(t.Context(), acme, one(fmt.Sprint(i)))
+			c.must(err)
+		}
+		if spots, _ := c.saved(); len(spots[key]) != 1 {
+			t.Errorf("key %s: saved at %v", key, spots[key])
+		}
+	}
+}
+
+func lastCame(n *Node) (last time.Time) {
+	n.joiner.mu.Lock()
+	defer n.joiner.mu.Unlock()
+	for _, s := range n.joiner.streams {
+		for _, l := range s.lanes {
+			last = l.lastCame
+		}
+	}
+	return last
+}
