@@ -47,7 +47,9 @@ type Config struct {
 	Layout  shard.Layout
 	// MemoryBytes bounds the jobs in progress. A single larger one runs alone.
 	MemoryBytes int64
-	Hurry       bool
+	// Processors is how many merges run at once, GOMAXPROCS by default.
+	Processors int
+	Hurry      bool
 	// Strict voids a compaction that a delete has raced, and does it again.
 	Strict bool
 	Now    func() time.Time
@@ -90,10 +92,9 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 1<<30)
 	n := &Node{
 		cfg: cfg, policy: plan.Default, logger: logger,
-		client: dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now}),
-		memory: semaphore.NewWeighted(cfg.MemoryBytes),
-		// Compaction can wait, so it leaves cores to whatever shares the machine.
-		cores:   make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		client:  dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now}),
+		memory:  semaphore.NewWeighted(cfg.MemoryBytes),
+		cores:   make(chan struct{}, cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0))),
 		waiting: map[order.Shard][]job{}, busy: map[blockKey]bool{},
 	}
 	if cfg.Hurry {

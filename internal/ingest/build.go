@@ -33,12 +33,8 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*dataset.Block, err
 	work := n.memory.openWork(first.held)
 	defer work.close()
 
-	textBytes := 0
-	for _, b := range batches {
-		textBytes += b.textBytes
-	}
-	events := getBuilder(textBytes)
-	defer putBuilder(events, textBytes)
+	events := builders.Get().(*block.Builder)
+	defer putBuilder(events)
 	if err := n.parseAll(events, batches, work); err != nil {
 		return nil, err
 	}

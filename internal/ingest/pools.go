@@ -7,15 +7,18 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 )
 
-// Buffers and builders are pooled by size class, or each would grow to suit the
-// largest batch and then be charged to the smallest. Class c is for up to 2^c
-// bytes. Larger ones are rare, and are left to the garbage collector.
+// Buffers are pooled by size class, or each would grow to suit the largest batch
+// and then be charged to the smallest. Class c is for up to 2^c bytes. Larger ones
+// are rare, and are left to the garbage collector.
 const (
 	minClass = 12
 	maxClass = 23
 )
 
-var bytePools, builderPools [maxClass + 1]sync.Pool
+var bytePools [maxClass + 1]sync.Pool
+
+// A builder is held only along with a processor, so there are few, and they stay in its cache.
+var builders = sync.Pool{New: func() any { return new(block.Builder) }}
 
 func classOf(bytes int) int { return max(bits.Len(uint(max(bytes, 1)-1)), minClass) }
 
@@ -42,20 +45,11 @@ func putBytes(b []byte) {
 	}
 }
 
-func getBuilder(bodyBytes int) *block.Builder {
-	if class := classOf(bodyBytes); class <= maxClass {
-		if b, ok := builderPools[class].Get().(*block.Builder); ok {
-			return b
-		}
-	}
-	return new(block.Builder)
-}
-
 // putBuilder drops a builder that has collected too much room from serving
 // events of many shapes.
-func putBuilder(b *block.Builder, bodyBytes int) {
-	if class := classOf(bodyBytes); class <= maxClass && b.Size() <= 256<<10+3<<class {
+func putBuilder(b *block.Builder) {
+	if b.Size() <= 3*fullBytes {
 		b.Reset()
-		builderPools[class].Put(b)
+		builders.Put(b)
 	}
 }

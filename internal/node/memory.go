@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"strings"
@@ -39,4 +40,12 @@ func limitMemory(budget int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget / 10 * 9)
 	}
+}
+
+// spareCollections is for roles that pass much data through little live memory,
+// and so would collect garbage, and empty their pools, many times a second. The
+// ballast is never touched, so it takes no real memory.
+func (n *node) spareCollections() {
+	ballast := make([]byte, min(n.memory/16, 128<<20))
+	n.closers = append(n.closers, func() { runtime.KeepAlive(ballast) })
 }

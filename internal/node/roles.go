@@ -50,10 +50,11 @@ func (n *node) beIngest() error {
 	if err != nil {
 		return err
 	}
+	n.spareCollections()
 	cfg := ingest.Config{
 		Name: n.self.Name, Members: ingestMembers.founders(n.file),
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, KeyWindow: time.Duration(n.file.KeyWindow),
-		MemoryBytes: n.memory, Now: n.now,
+		MemoryBytes: n.memory, Processors: spareProcessor(), Now: n.now,
 	}
 	if n.self.RPC != "" {
 		if cfg.Server, cfg.Peers, err = n.servePeers(); err != nil {
@@ -101,8 +102,13 @@ func (n *node) beCompactor() error {
 	if err != nil {
 		return err
 	}
+	n.spareCollections()
+	if err := yieldCores(); err != nil {
+		n.logger.Warn("cannot lower this process's priority", "error", err)
+	}
 	role := compactor.New(compactor.Config{
-		Name: n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
+		Processors: spareProcessor(),
+		Name:       n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
 		MemoryBytes: n.memory / 2, // the other half is for shard state, and for garbage
 		Strict:      n.file.StrictCompaction, Hurry: n.file.Hurry, Now: n.now,
 	}, n.logger, n.metrics)

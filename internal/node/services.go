@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
@@ -65,6 +66,10 @@ func (n *node) connectLog() {
 	n.view = control.NewView(client, n.file.Founders(), n.logger)
 }
 
+// backgroundHedgeAfter keeps a busy worker from blaming blob nodes for its own
+// delays, and so reading everything twice.
+const backgroundHedgeAfter = 500 * time.Millisecond
+
 func (n *node) connectBlobs() (blob.Store, error) {
 	if n.file.BlobStore != "" {
 		store, err := url.Parse(n.file.BlobStore)
@@ -74,9 +79,11 @@ func (n *node) connectBlobs() (blob.Store, error) {
 		// A cluster collects every blob that its logs do not name, so no two may share a prefix.
 		return blobs3.Open(store.JoinPath(n.file.ID).String())
 	}
-	client, err := blobclient.New(blobclient.Config{
-		RPC: n.rpc(), Members: blobMembers.founders(n.file), Replicas: n.file.Replicas,
-	}, n.logger, n.metrics)
+	cfg := blobclient.Config{RPC: n.rpc(), Members: blobMembers.founders(n.file), Replicas: n.file.Replicas}
+	if n.self.Role != cluster.Query {
+		cfg.HedgeAfter = backgroundHedgeAfter
+	}
+	client, err := blobclient.New(cfg, n.logger, n.metrics)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +124,7 @@ func (n *node) beBlob() error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(blobserver.GCPercent)
 	}
+	n.spareCollections()
 	server, err := blobserver.New(blobserver.Config{
 		Name: n.self.Name, Dir: n.dir, Listener: listener, RPC: n.rpc(),
 		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,

@@ -3,6 +3,7 @@
 package blobclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,16 +27,20 @@ type Config struct {
 	// Members is the founding list, good until SetMembers.
 	Members  []blob.Member
 	Replicas int
+	// HedgeAfter is how long a small read waits before it asks a second node too,
+	// 20 ms by default. A caller that nobody waits for should allow much longer.
+	HedgeAfter time.Duration
 }
 
 // Client is safe for concurrent use, and one is enough for a process. It does
 // not retry what the whole service could not do.
 type Client struct {
-	pool   *rpc.Pool
-	logger *slog.Logger
-	view   atomic.Pointer[view]
-	viewMu sync.Mutex
-	outbox outbox
+	pool       *rpc.Pool
+	logger     *slog.Logger
+	view       atomic.Pointer[view]
+	viewMu     sync.Mutex
+	outbox     outbox
+	hedgeAfter time.Duration
 
 	hedges, abandoned prometheus.Counter
 }
@@ -66,7 +71,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Cl
 		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "shardlog_blob_client_" + name, Help: help})
 	}
 	c := &Client{
-		pool: rpc.NewPool(cfg.RPC), logger: logger,
+		pool: rpc.NewPool(cfg.RPC), logger: logger, hedgeAfter: cmp.Or(cfg.HedgeAfter, 20*time.Millisecond),
 		hedges:    counter("hedged_reads_total", "Reads sent to another node because the first was slow."),
 		abandoned: counter("abandoned_copies_total", "Copies left to repair because their node was too far behind."),
 	}

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// A read goes to a second node after hedgeAfter, plus the time that its
+	// A read goes to a second node after Config.HedgeAfter, plus the time that its
 	// bytes would take at hedgeBytesPerSecond.
-	hedgeAfter          = 20 * time.Millisecond
 	hedgeBytesPerSecond = 50 << 20
 	// slowFor is how long a node that lost to a hedge is asked last.
 	slowFor = time.Second
@@ -77,7 +76,7 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 		asked: map[string]bool{}, waiting: map[string]bool{},
 	}
 	s.orderHomes()
-	hedge := hedgeAfter + time.Duration(max(request.Length, 0))*time.Second/hedgeBytesPerSecond
+	hedge := c.hedgeAfter + time.Duration(max(request.Length, 0))*time.Second/hedgeBytesPerSecond
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
 	for s.askNext(ctx); len(s.waiting) > 0; {

@@ -143,7 +143,9 @@ func (p Policy) eraseBy(d *shard.Dataset, b *shard.Block, now order.Time) order.
 func (p Policy) appendFresh(jobs []Job, fresh []*shard.Block) []Job {
 	for len(fresh) > 0 {
 		n, full := fit(fresh)
-		job := Job{Kind: Fresh, Inputs: fresh[:n], Due: fresh[0].Added.Add(p.Fresh)}
+		// A quarter either way, by chance, keeps datasets that began together from staying so.
+		spread := p.Fresh / 4 / 128 * time.Duration(int8(fresh[0].Blob.Unique[0]))
+		job := Job{Kind: Fresh, Inputs: fresh[:n], Due: fresh[0].Added.Add(p.Fresh + spread)}
 		switch {
 		case full:
 			job.Due = min(job.Due, fresh[n-1].Added)
