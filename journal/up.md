@@ -44,3 +44,6 @@ first, and the rest of the body is discarded for up to 5 s. Slow bodies are judg
 
 Of those 29 MB, 6 are the node's own and the rest is the shared binary. The small cluster's query nodes cost more because the proxy probes two nodes a round,
 however many there are.
+
+**A failure.** 1,511 nodes with 16,384 shards on 4 cores had not served after nine minutes. At 0.35% each, the query nodes alone want more than five cores while idle, and
+the log nodes, which got 24 CPU-seconds each in that time, kept losing sight of each other. That all nodes start at once may add to it; starting them in waves was not tried.
