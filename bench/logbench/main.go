@@ -43,7 +43,11 @@ func main() {
 	flag.DurationVar(&b.duration, "duration", 10*time.Second, "length of each timed part")
 	clients := flag.Int("clients", 4, "client connections to each node")
 	parts := flag.String("parts", "peak,latency,committed,idle,kill,pause,restart", "what to measure; also: replay")
+	procs := flag.String("procs", "", "GOMAXPROCS of each node, for when they share few cores")
 	flag.Parse()
+	if *procs != "" {
+		os.Setenv("GOMAXPROCS", *procs) // this process has read it already
+	}
 	if err := b.run(*clients, strings.Split(*parts, ",")); err != nil {
 		fmt.Fprintln(os.Stderr, "logbench:", err)
 		os.Exit(1)

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
 // A call is one request through all its tries. It is pending at one node, or
@@ -30,6 +31,8 @@ type call struct {
 
 func (k *call) err() error {
 	switch k.reply.Status {
+	case 0: // no reply
+		return fmt.Errorf("%w: %w", log.ErrUnavailable, rpc.ErrClosed)
 	case protocol.StatusGap:
 		return &log.GapError{Shard: k.Shard, Trimmed: k.reply.Position}
 	case protocol.StatusRefused:
@@ -72,7 +75,13 @@ func (c *Client) abandon(k *call) string {
 
 // dispatch and the functions below it need c.mu.
 func (c *Client) dispatch(k *call) {
-	if k.abandoned || c.ctx.Err() != nil {
+	if k.abandoned {
+		return
+	}
+	if c.ctx.Err() != nil {
+		if k.done != nil {
+			close(k.done)
+		}
 		return
 	}
 	n := c.sequencers[k.Shard]

@@ -96,15 +96,12 @@ func (c *Client) do(ctx context.Context, q protocol.Request) (*call, error) {
 	}
 	k := &call{Request: q, done: make(chan struct{})}
 	c.start(k)
-	var cause error
-	select {
+	select { // not on c.ctx too: thousands of callers would contend for its channel
 	case <-k.done:
 		return k, k.err()
 	case <-ctx.Done():
-		cause = ctx.Err()
-	case <-c.ctx.Done():
-		cause = rpc.ErrClosed
 	}
+	cause := ctx.Err()
 	if why := c.abandon(k); why != "" {
 		return nil, fmt.Errorf("%w: shard %d: %s: %w", log.ErrUnavailable, q.Shard, why, cause)
 	}

@@ -18,7 +18,7 @@ const (
 	// was itself paused does not blame the node.
 	beatInterval     = 250 * time.Millisecond
 	pingAfterBeats   = 2
-	silentAfterBeats = 7
+	silentAfterBeats = 6
 	// firstDialTimeout is short because calls are waiting on it.
 	firstDialTimeout = silentAfterBeats * beatInterval
 	maxRedialAfter   = 400 * time.Millisecond

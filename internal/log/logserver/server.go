@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -26,10 +27,13 @@ import (
 )
 
 const (
-	// maxInputsPerFlush bounds how long a flush is put off for the sake of batching.
-	maxInputsPerFlush = 32
-	freeSpaceEvery    = 250 * time.Millisecond
-	fullDiskRetry     = 200 * time.Millisecond
+	// Past this many a second, inputs wait for the fsync in progress or for flushWithin.
+	promptFlushRate  = 500
+	promptFlushBurst = 32
+	flushWithin      = 500 * time.Microsecond
+
+	freeSpaceEvery = 250 * time.Millisecond
+	fullDiskRetry  = 200 * time.Millisecond
 )
 
 // Config describes one log node.
@@ -70,10 +74,11 @@ type Server struct {
 	batches chan *wal.Batch // the node has at most one out
 	fsyncs  prometheus.Histogram
 
-	queued atomic.Int32 // goroutines waiting for mu
-	mu     sync.Mutex
-	node   *core.Node
-	inputs int // since the last flush
+	mu            sync.Mutex
+	node          *core.Node
+	promptFlushes *rate.Limiter
+	flushTimer    *time.Timer
+	flushDue      bool
 	// running is Run's context, and is nil before it starts.
 	running context.Context
 	links   map[placement.NodeID]*link
@@ -86,6 +91,8 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 		cfg.Clock = time.Now
 	}
 	s := &Server{cfg: cfg, logger: logger, batches: make(chan *wal.Batch, 1), links: map[placement.NodeID]*link{}}
+	s.promptFlushes = rate.NewLimiter(promptFlushRate, promptFlushBurst)
+	s.flushTimer = time.AfterFunc(math.MaxInt64, func() { s.flushWith(func(*core.Node) {}) })
 	var err error
 	s.node, err = core.Open(core.Config{
 		Name: cfg.Name, Cluster: cfg.Cluster, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
@@ -102,18 +109,40 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	return s, s.registerMetrics(metrics)
 }
 
-// with gives the node one input. Whoever finds nobody else waiting flushes for
-// all, so batches grow with the load, and a lone request waits for no other goroutine.
+// with gives the node one input, on the caller's goroutine. On a quiet node the
+// flush follows at once. On a busy one, where system calls for small frames
+// would cost more than all the rest, inputs share the next flush.
 func (s *Server) with(input func(*core.Node)) {
-	s.queued.Add(1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queued.Add(-1)
 	input(s.node)
-	if s.inputs++; s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
+	if s.flushDue {
 		return
 	}
-	s.inputs = 0
+	if s.promptFlushes.Allow() {
+		s.flush()
+		return
+	}
+	s.flushDue = true
+	s.flushTimer.Reset(flushWithin)
+}
+
+// flushWith is like with, but always flushes.
+func (s *Server) flushWith(input func(*core.Node)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	input(s.node)
+	s.flush()
+}
+
+func (s *Server) flush() {
+	if s.flushDue {
+		s.flushDue = false
+		s.flushTimer.Stop()
+	}
+	if s.running == nil {
+		return
+	}
 	if batch := s.node.Flush(); batch != nil {
 		s.batches <- batch
 	}
@@ -184,7 +213,7 @@ func (s *Server) writeBatches(ctx context.Context) error {
 			return err
 		}
 		s.fsyncs.Observe(time.Since(start).Seconds())
-		s.with((*core.Node).Synced)
+		s.flushWith((*core.Node).Synced)
 	}
 }
 

@@ -51,6 +51,17 @@ func TestCalls(t *testing.T) {
 	}
 }
 
+func TestCloseEndsCalls(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.crash(c.nodes[0])
+	time.AfterFunc(100*time.Millisecond, func() { c.client.Close() })
+	for range 2 {
+		if _, err := c.client.Committed(c.ctx, 0); !errors.Is(err, rpc.ErrClosed) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
 func second[T any](_ T, err error) error { return err }
 
 func TestFollowRidesOutFailures(t *testing.T) {
