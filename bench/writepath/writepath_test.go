@@ -236,3 +236,29 @@ func BenchmarkIngest(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkShared is what ingest does with the small batches of several producers.
+func BenchmarkShared(b *testing.B) {
+	const bodiesEach, rows = 4, 600
+	for _, s := range sources {
+		b.Run(s.name, func(b *testing.B) {
+			next := s.open()
+			var bodies [][]byte
+			for range 10 * bodiesEach {
+				bodies = append(bodies, next(rows))
+			}
+			var builder block.Builder
+			var data []byte
+			for i := 0; b.Loop(); i += bodiesEach {
+				builder.Reset()
+				parser := event.NewParser(&builder)
+				for _, body := range bodies[i%len(bodies):][:bodiesEach] {
+					must(0, parser.Add(event.Body{Data: body}))
+				}
+				parser.Close()
+				data = must(builder.Encode(block.Fast))
+			}
+			report(b, bodiesEach*rows, len(data))
+		})
+	}
+}

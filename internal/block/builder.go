@@ -15,6 +15,8 @@ import (
 // stops looking for repeats.
 const uniqueAfter = 256
 
+const maxWaiting = 64
+
 // Builder gathers events as columns. Its memory follows the number of values,
 // however sparse the fields. The zero Builder is empty.
 type Builder struct {
@@ -27,14 +29,17 @@ type Builder struct {
 // Field takes one field's values. Each must be for a later row than the last,
 // and every such row must have been ended before the block is encoded.
 type Field struct {
+	textRows []uint32
+	// waiting is the last strings, which are not yet among the entries.
+	waiting []intern.Short
+	// Once direct is set, entries is simply the values, and codes is not kept.
+	direct  bool
+	codes   []uint32
+	entries intern.Table
+
 	numbers numbers
 	// guess is the scale at which the last float was a decimal.
 	guess uint8
-
-	// Once direct is set, entries is simply the values, and codes is not kept.
-	direct          bool
-	textRows, codes []uint32
-	entries         intern.Table
 
 	bools numbers
 }
@@ -111,16 +116,40 @@ func (f *Field) AddFloat(row uint32, v float64) {
 // AddText adds a copy of a string, which must be valid UTF-8. It may read, and
 // ignore, bytes between the length of s and its capacity.
 func (f *Field) AddText(row uint32, s []byte) {
-	f.textRows = append(f.textRows, row)
+	if f.textRows = append(f.textRows, row); len(f.waiting) > 0 {
+		f.enterWaiting()
+	}
 	if f.direct {
 		f.entries.Add(s)
 		return
 	}
 	code := f.entries.Intern(s)
 	f.codes = append(f.codes, code)
-	if len(f.codes) == uniqueAfter && code == uniqueAfter-1 {
+	if len(f.codes) >= uniqueAfter && f.entries.Len() == len(f.codes) {
 		f.direct = true
 	}
+}
+
+// AddShort is AddText for a short string.
+func (f *Field) AddShort(row uint32, s intern.Short) {
+	f.textRows = append(f.textRows, row)
+	if f.waiting = append(f.waiting, s); len(f.waiting) == maxWaiting {
+		f.enterWaiting()
+	}
+}
+
+// enterWaiting looks up many strings at once. One at a time, each would wait for
+// its field's table to come back into the cache.
+func (f *Field) enterWaiting() {
+	if f.direct {
+		for _, s := range f.waiting {
+			f.entries.AddShort(s)
+		}
+	} else {
+		f.codes = f.entries.InternShorts(f.codes, f.waiting)
+		f.direct = len(f.codes) >= uniqueAfter && f.entries.Len() == len(f.codes)
+	}
+	f.waiting = f.waiting[:0]
 }
 
 // Encode returns the block, and leaves the builder as it was.
@@ -139,6 +168,7 @@ func (b *Builder) Encode(effort Effort) ([]byte, error) {
 		name, f := b.names.At(id), b.fields[id]
 		e.putInts(name, Bool, f.bools.rows, f.bools.vals, 0)
 		e.putNumbers(name, &f.numbers)
+		f.enterWaiting()
 		e.putTexts(name, f.textRows, f.codes, &f.entries.List, idShape{})
 	}
 	return e.finish()
@@ -159,6 +189,7 @@ func (b *Builder) Reset() {
 		f.numbers.reset()
 		f.bools.reset()
 		f.entries.Reset()
+		f.waiting = f.waiting[:0]
 		f.guess, f.direct, f.textRows, f.codes = 0, false, f.textRows[:0], f.codes[:0]
 	}
 	b.times = b.times[:0]
@@ -170,7 +201,7 @@ func (b *Builder) Size() int {
 	size := 8*cap(b.times) + b.names.Size()
 	for _, f := range b.fields {
 		size += int(unsafe.Sizeof(*f)) + f.numbers.size() + f.bools.size() +
-			4*(cap(f.textRows)+cap(f.codes)) + f.entries.Size()
+			4*(cap(f.textRows)+cap(f.codes)) + 16*cap(f.waiting) + f.entries.Size()
 	}
 	return size
 }

@@ -13,16 +13,14 @@ type jsonState struct {
 	data []byte
 	// lines is set if a newline ends the event instead of being white space.
 	lines bool
-	// guesses[2*id] is what has followed that key, and guesses[2*id+1] what has
-	// come first inside it. Producers repeat a few layouts, so a guess is nearly
-	// always right, and then a key costs one comparison.
-	guesses []guess
 	// spellings holds the literals that are longer than their words.
 	spellings []byte
 	// text holds the last string that had escapes.
 	text []byte
 }
 
+// guess is the last two keys that came in some place. Producers repeat a few
+// layouts, so it is nearly always right, and then a key costs one comparison.
 type guess [2]keyID
 
 // literal is how a key was spelled, from its opening quote through the colon.
@@ -143,34 +141,21 @@ func (p *parser) object(i int, parent keyID, depth int) int {
 	if i = p.skipSpace(i + 1); p.at(i) == '}' {
 		return i + 1
 	}
-	data, slot := p.data, 2*parent+1
-	for {
+	for last := parent; ; {
 		var id keyID
-		if i+16 <= len(data) {
-			head := data[i : i+16]
-			a, b := binary.LittleEndian.Uint64(head), binary.LittleEndian.Uint64(head[8:])
-			if g := p.guesses[slot]; p.keys[g[0]].startsWith(a, b) {
-				id = g[0]
-			} else if p.keys[g[1]].startsWith(a, b) {
-				id = g[1]
-			}
+		if id, i = p.key(i, parent, last); i < 0 {
+			return i
 		}
 		k := &p.keys[id]
-		if id != 0 && (k.length <= 16 || bytes.HasPrefix(data[i:], p.spellings[k.at:k.at+k.length])) {
-			i += int(k.length)
-		} else {
-			if id, i = p.unguessedKey(i, parent, slot); i < 0 {
-				return i
-			}
-			k = &p.keys[id]
-		}
 		if k.seen == p.row+1 {
 			return p.givenTwice(id)
 		}
-		k.seen, slot = p.row+1, 2*id
-
+		k.seen = p.row + 1
 		if i = p.value(p.skipSpace(i), id, k, depth); i < 0 {
 			return i
+		}
+		if last = id; !p.aliased {
+			last, i = p.usualMembers(id, i)
 		}
 		switch i = p.skipSpace(i); p.at(i) {
 		case ',':
@@ -183,7 +168,28 @@ func (p *parser) object(i int, parent keyID, depth int) int {
 	}
 }
 
-func (p *parser) unguessedKey(from int, parent, slot keyID) (keyID, int) {
+// guessAfter takes the parent itself to mean the start of its object.
+func (p *parser) guessAfter(parent, last keyID) *guess {
+	if last == parent {
+		return &p.keys[parent].first
+	}
+	return &p.keys[last].next
+}
+
+// key reads through the colon.
+func (p *parser) key(i int, parent, last keyID) (keyID, int) {
+	if data := p.data[i:]; len(data) >= 16 {
+		a, b := binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:])
+		for _, id := range p.guessAfter(parent, last) {
+			if k := &p.keys[id]; k.startsWith(a, b) && (k.length <= 16 || bytes.HasPrefix(data, p.spellings[k.at:k.at+k.length])) {
+				return id, i + int(k.length)
+			}
+		}
+	}
+	return p.unguessedKey(i, parent, last)
+}
+
+func (p *parser) unguessedKey(from int, parent, last keyID) (keyID, int) {
 	text, i := p.keyText(from)
 	if i < 0 {
 		return 0, i
@@ -195,7 +201,7 @@ func (p *parser) unguessedKey(from int, parent, slot keyID) (keyID, int) {
 	if k := &p.keys[id]; k.length == 0 && i-from <= maxSpelling {
 		k.literal = p.newLiteral(p.data[from:i])
 	}
-	if g := &p.guesses[slot]; g[0] != id {
+	if g := p.guessAfter(parent, last); g[0] != id {
 		*g = guess{id, g[0]}
 	}
 	return id, i

@@ -375,3 +375,41 @@ func FuzzJSON(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) { compareWithReference(t, body) })
 }
+
+// TestUsualMembersAgreeWithReference repeats one layout, so that the damage falls
+// in the hot loop.
+func TestUsualMembersAgreeWithReference(t *testing.T) {
+	const bodies, alphabet = 5000, "\"\\{},:.-eE019 \n\x1f\x80"
+	keys := []string{"a", "exactly13byte", "fourteen_bytes", strings.Repeat("k", 29), strings.Repeat("k", 30), "z"}
+	r, accepted := rand.New(rand.NewPCG(3, 3)), 0
+	digits := func() string { return fmt.Sprint(r.Int64N(2e9) >> r.IntN(32)) }
+	for n := range bodies {
+		var body []byte
+		space, rows := " "[:r.IntN(2)], 6
+		if n%50 == 0 {
+			rows = 400
+		}
+		for range rows {
+			for i, key := range keys {
+				value := [...]string{
+					digits(), digits() + "." + digits(), "0.0" + digits(), digits() + "e1", "true", "false", "null",
+					`"` + "abcdefghijklmnopqrstuvwxyz0123456789"[:r.IntN(36)] + `"`, `"u` + digits() + `"`, `"0123456789é"`,
+				}[r.IntN(10)]
+				if key == "z" && n%100 == 0 {
+					value = fmt.Sprintf(`"%x"`, r.Uint64()>>(4*r.IntN(12)/10+4))
+				}
+				body = fmt.Appendf(body, `%c%s"%s":%s%s`, "{,"[min(i, 1)], space, key, space, value)
+			}
+			body = append(body, "}\n"...)
+		}
+		for range r.IntN(2) {
+			body[r.IntN(len(body))] = alphabet[r.IntN(len(alphabet))]
+		}
+		if compareWithReference(t, body) {
+			accepted++
+		}
+	}
+	if accepted < bodies/2 || accepted > bodies*9/10 {
+		t.Fatalf("%d of %d bodies were accepted, which tests only one side", accepted, bodies)
+	}
+}

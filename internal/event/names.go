@@ -23,6 +23,8 @@ type key struct {
 	// seen is one more than the last row that gave this key.
 	seen   uint32
 	isTime bool
+	// next is what has followed it, and first what has come first inside it.
+	next, first guess
 }
 
 // parser holds the rules that all formats share. Its methods that can fail set
@@ -57,7 +59,7 @@ func (p *parser) start(b *block.Builder) {
 	p.row, p.values, p.spellings = 0, 0, p.spellings[:0]
 	p.ids.Reset()
 	p.names.Reset()
-	p.keys, p.guesses = p.keys[:0], p.guesses[:0]
+	p.keys = p.keys[:0]
 	p.ids.Intern(nil)
 	p.addKey(nil)
 }
@@ -81,7 +83,6 @@ func (p *parser) name(id keyID) []byte { return p.names.At(uint32(id)) }
 func (p *parser) addKey(name []byte) {
 	p.names.Add(name)
 	p.keys = append(p.keys, key{literal: noLiteral, isTime: string(name) == block.TimeField})
-	p.guesses = append(p.guesses, guess{}, guess{})
 }
 
 // child finds or adds a key, which may move p.keys. It returns 0 on failure.

@@ -8,15 +8,19 @@ import (
 	"unicode/utf8"
 )
 
+// unplain sets the top bit of the lowest byte that would end a plainRun. A borrow
+// can raise a false flag, but only above a true one. Flipping one bit puts the
+// quote just above the control characters.
+func unplain(w uint64) uint64 {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	return (w | (w ^ 2*ones - 0x21*ones) | (w ^ '\\'*ones - ones)) & highs
+}
+
 // plainRun returns the index of the first byte from i on that is a quote, a
 // backslash, a control character or not ASCII, or else len(data).
 func plainRun(data []byte, i int) int {
-	const ones, highs = 0x0101010101010101, 0x8080808080808080
 	for ; i+8 <= len(data); i += 8 {
-		// A borrow can raise a false flag, but only above a true one. Flipping
-		// one bit puts the quote just above the control characters.
-		w := binary.LittleEndian.Uint64(data[i : i+8])
-		if flags := (w | (w ^ 2*ones - 0x21*ones) | (w ^ '\\'*ones - ones)) & highs; flags != 0 {
+		if flags := unplain(binary.LittleEndian.Uint64(data[i : i+8])); flags != 0 {
 			return i + bits.TrailingZeros64(flags)>>3
 		}
 	}

@@ -80,7 +80,9 @@ func (p *parser) setTimeText(text []byte) bool {
 	if seconds < 0 || seconds >= endOfTime {
 		return p.timeOutOfRange()
 	}
-	return p.setTime(seconds*1e9+nanos, 1)
+	p.values++
+	p.time = seconds*1e9 + nanos
+	return true
 }
 
 // clock reads RFC 3339, remembering the last date since most events share it.

@@ -48,6 +48,7 @@ type Table struct {
 	keys []key
 	// slots holds a string's number plus one, by open addressing.
 	slots []uint32
+	mask  uint64
 }
 
 // key is a short string itself, or a long string's hash.
@@ -78,13 +79,62 @@ func (k key) hash() uint64 {
 	return (hi ^ lo) * 0x9e3779b97f4a7c15 >> 32
 }
 
+// Short is a string of up to MaxShort bytes, in a form that two registers hold.
+type Short key
+
+// MaxShort is the length of the longest Short.
+const MaxShort = shortBytes
+
+// ShortOf takes the first n bytes of two little-endian words.
+func ShortOf(a, b uint64, n int) Short {
+	mask := &shortMasks[n&shortBytes]
+	return Short{a & mask.a, b&mask.b | uint64(n)<<56}
+}
+
+// AddShort is Add without a call to copy a few bytes.
+func (l *List) AddShort(s Short) uint32 {
+	end := len(l.Data) + int(s.b>>56)
+	l.Data = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(l.Data, s.a), s.b)[:end]
+	l.Ends = append(l.Ends, uint32(end))
+	return uint32(len(l.Ends) - 1)
+}
+
+// InternShorts appends the number of each string to ids.
+func (t *Table) InternShorts(ids []uint32, strings []Short) []uint32 {
+	if len(strings) > 0 && len(t.slots) == 0 {
+		t.grow()
+	}
+	ids = slices.Grow(ids, len(strings))[:len(ids)+len(strings)]
+	added := ids[len(ids)-len(strings):]
+	for i, s := range strings {
+		id := t.slots[key(s).hash()&t.mask] - 1
+		if uint(id) >= uint(len(t.keys)) || t.keys[id] != key(s) {
+			id = t.internShort(s)
+		}
+		added[i] = id
+	}
+	return ids
+}
+
+func (t *Table) internShort(s Short) uint32 {
+	if len(t.slots) == 0 {
+		t.grow()
+	}
+	for at := key(s).hash() & t.mask; ; at = (at + 1) & t.mask {
+		id := t.slots[at]
+		if id == 0 {
+			return t.insert(at, key(s), t.AddShort(s))
+		}
+		if t.keys[id-1] == key(s) {
+			return id - 1
+		}
+	}
+}
+
 // Intern returns the number of s, adding a copy if it is new. It may read, and
 // ignore, bytes between the length of s and its capacity.
 func (t *Table) Intern(s []byte) uint32 {
-	var k key
-	if n := len(s); n > shortBytes {
-		k = key{maphash.Bytes(seed, s), longTag}
-	} else {
+	if n := len(s); n <= shortBytes {
 		var padded [16]byte
 		wide := &padded
 		if cap(s) >= 16 {
@@ -92,26 +142,34 @@ func (t *Table) Intern(s []byte) uint32 {
 		} else {
 			copy(padded[:], s)
 		}
-		k.a = binary.LittleEndian.Uint64(wide[:8]) & shortMasks[n].a
-		k.b = binary.LittleEndian.Uint64(wide[8:])&shortMasks[n].b | uint64(n)<<56
+		return t.internShort(ShortOf(binary.LittleEndian.Uint64(wide[:8]), binary.LittleEndian.Uint64(wide[8:]), n))
 	}
 	if len(t.slots) == 0 {
 		t.grow()
 	}
-	mask := uint64(len(t.slots) - 1)
-	for at := k.hash() & mask; ; at = (at + 1) & mask {
+	k := key{hashLong(s), longTag}
+	for at := k.hash() & t.mask; ; at = (at + 1) & t.mask {
 		id := t.slots[at]
 		if id == 0 {
-			return t.insert(at, k, s)
+			return t.insert(at, k, t.Add(s))
 		}
-		if t.keys[id-1] == k && (k.b != longTag || bytes.Equal(t.At(id-1), s)) {
+		if t.keys[id-1] == k && bytes.Equal(t.At(id-1), s) {
 			return id - 1
 		}
 	}
 }
 
-func (t *Table) insert(at uint64, k key, s []byte) uint32 {
-	id := t.Add(s)
+func hashLong(s []byte) uint64 {
+	if len(s) > 32 {
+		return maphash.Bytes(seed, s)
+	}
+	head, tail := (*[16]byte)(s), (*[16]byte)(s[len(s)-16:])
+	hi, lo := bits.Mul64(binary.LittleEndian.Uint64(head[:])^seedA, binary.LittleEndian.Uint64(head[8:])^seedB)
+	hi, lo = bits.Mul64(binary.LittleEndian.Uint64(tail[:])^hi^seedB, binary.LittleEndian.Uint64(tail[8:])^lo^seedA)
+	return (hi ^ lo) + uint64(len(s))
+}
+
+func (t *Table) insert(at uint64, k key, id uint32) uint32 {
 	t.keys = append(t.keys, k)
 	t.slots[at] = id + 1
 	if 3*len(t.keys) > len(t.slots) {
@@ -125,6 +183,7 @@ func (t *Table) grow() {
 	t.slots = slices.Grow(t.slots[:0], n)[:n]
 	clear(t.slots)
 	mask := uint64(n - 1)
+	t.mask = mask
 	for id, k := range t.keys {
 		at := k.hash() & mask
 		for t.slots[at] != 0 {
