@@ -41,7 +41,7 @@ func newEncoder(effort Effort) *encoder {
 
 func (e *encoder) release() {
 	e.lastName = nil
-	if cap(e.body)+cap(e.text)+8*cap(e.vals) <= maxPooledBytes {
+	if cap(e.body)+cap(e.text)+8*cap(e.vals) <= 2*maxPooledBytes {
 		encoders.Put(e)
 	}
 }

@@ -1,11 +1,12 @@
 package block
 
 import (
-	"container/heap"
 	"errors"
 	"math/bits"
 	"slices"
 	"sort"
+	"strings"
+	"sync"
 )
 
 // MergeInput is a block to merge.
@@ -34,38 +35,45 @@ const MergeBytesPerRow = 80
 
 // NewMerge orders the rows. It reads only the time columns.
 func NewMerge(inputs []MergeInput) (*Merge, error) {
-	total := 0
+	total, kept := 0, 0
 	for _, in := range inputs {
-		total += in.Block.Rows
+		dropped := 0
+		for _, word := range in.Drop {
+			dropped += bits.OnesCount64(word)
+		}
+		total, kept = total+in.Block.Rows, kept+max(in.Block.Rows-dropped, 0)
 	}
 	if total > MaxRows {
 		return nil, tooLarge("more than %d rows", MaxRows)
 	}
-	m := &Merge{inputs: inputs, times: make([]int64, 0, total)}
-	origins := make([]uint32, 0, total)
+	m := &Merge{inputs: inputs, times: make([]int64, 0, kept)}
+	s := sorters.Get().(*sorter)
+	defer s.release()
+	s.origins = resize(s.origins, kept)[:0]
 	places := make([]uint32, total)
-	var times []int64
-	var a arena
 	first := 0
 	for _, in := range inputs {
-		a.reset()
-		c, err := in.Block.column(TimeColumn, &a)
+		s.arena.reset()
+		c, err := in.Block.column(TimeColumn, &s.arena)
 		if err != nil {
 			return nil, err
 		}
-		times = resize(times, c.Rows)
-		c.Codes.widen(times, c.Base, c.Step)
-		for row, t := range times {
+		s.spareTimes = resize(s.spareTimes, c.Rows)
+		c.Codes.widen(s.spareTimes, c.Base, c.Step)
+		times, origins := m.times, s.origins
+		for row, t := range s.spareTimes {
 			if w := row >> 6; w >= len(in.Drop) || in.Drop[w]>>(row&63)&1 == 0 {
-				m.times, origins = append(m.times, t), append(origins, uint32(first+row))
+				times, origins = append(times, t), append(origins, uint32(first+row))
 			}
 		}
+		m.times, s.origins = times, origins
 		m.places = append(m.places, places[first:first+c.Rows])
 		first += c.Rows
 	}
-	m.times, origins = sortByTime(m.times, origins)
-	fill(places, uint32(len(m.times)))
-	for place, origin := range origins {
+	if m.times = s.sort(m.times); len(m.times) < total {
+		fill(places, uint32(len(m.times)))
+	}
+	for place, origin := range s.origins {
 		places[origin] = uint32(place)
 	}
 	return m, nil
@@ -88,11 +96,8 @@ func (m *Merge) Write(cuts []int64, maxRows int, effort Effort) ([]*Block, error
 	}
 	w := newMergeWriter(m, m.ends(cuts, maxRows), effort)
 	defer w.release()
-	var sources []source
-	for walk := newFieldWalk(m.inputs); walk.Len() > 0; {
-		var name string
-		name, sources = walk.next(sources[:0])
-		if err := w.writeField([]byte(name), sources); err != nil {
+	for _, f := range fieldsOf(m.inputs) {
+		if err := w.writeField([]byte(f.name), f.sources); err != nil {
 			return nil, err
 		}
 	}
@@ -121,16 +126,32 @@ func (m *Merge) ends(cuts []int64, maxRows int) []int {
 	return ends
 }
 
-// sortByTime is a stable radix sort that carries origins along.
-func sortByTime(times []int64, origins []uint32) ([]int64, []uint32) {
+// sorter is the scratch space of NewMerge.
+type sorter struct {
+	arena                 arena
+	spareTimes            []int64
+	origins, spareOrigins []uint32
+}
+
+var sorters = sync.Pool{New: func() any { return new(sorter) }}
+
+func (s *sorter) release() {
+	if 8*cap(s.spareTimes) <= maxPooledBytes {
+		sorters.Put(s)
+	}
+}
+
+// sort is a stable radix sort that carries origins along. It may keep the slice
+// that it is given, and return its spare.
+func (s *sorter) sort(times []int64) []int64 {
 	if ascends(times) {
-		return times, origins
+		return times
 	}
 	const digitBits, digitMask = 11, 1<<11 - 1
 	scale := timeScale(times)
 	divide(times, times, scale)
 	lo, hi := slices.Min(times), slices.Max(times)
-	nextTimes, nextOrigins := make([]int64, len(times)), make([]uint32, len(times))
+	origins, nextTimes, nextOrigins := s.origins, resize(s.spareTimes, len(times)), resize(s.spareOrigins, len(times))
 	for shift := 0; shift < bits.Len64(uint64(hi-lo)); shift += digitBits {
 		var starts [1 << digitBits]uint32
 		for _, t := range times {
@@ -150,65 +171,35 @@ func sortByTime(times []int64, origins []uint32) ([]int64, []uint32) {
 	for i := range times {
 		times[i] *= intPowers[scale]
 	}
-	return times, origins
+	s.origins, s.spareTimes, s.spareOrigins = origins, nextTimes, nextOrigins
+	return times
 }
 
 // source is a column of an input.
-type source struct {
-	input, column int
-	name          string
+type source struct{ input, column int32 }
+
+type mergedField struct {
+	name    string
+	sources []source
 }
 
-// fieldWalk visits the inputs' columns in order of name. It is a heap of each
-// input's next column.
-type fieldWalk struct {
-	inputs []MergeInput
-	heads  []source
-}
-
-func newFieldWalk(inputs []MergeInput) *fieldWalk {
-	w := &fieldWalk{inputs: inputs}
+// fieldsOf groups the inputs' columns, and sorts the groups by name.
+func fieldsOf(inputs []MergeInput) []mergedField {
+	var fields []mergedField
+	index := map[string]int{}
 	for i, in := range inputs {
-		if in.Block.NumColumns() > 1 {
-			w.heads = append(w.heads, source{i, 1, in.Block.name(1)})
+		for column := TimeColumn + 1; column < in.Block.NumColumns(); column++ {
+			name := in.Block.name(column)
+			at, ok := index[name]
+			if !ok {
+				at, index[name] = len(fields), len(fields)
+				fields = append(fields, mergedField{name: name})
+			}
+			fields[at].sources = append(fields[at].sources, source{int32(i), int32(column)})
 		}
 	}
-	heap.Init(w)
-	return w
-}
-
-// next appends all the columns of the next field to dst.
-func (w *fieldWalk) next(dst []source) (string, []source) {
-	name := w.heads[0].name
-	for len(w.heads) > 0 && w.heads[0].name == name {
-		head := &w.heads[0]
-		dst = append(dst, *head)
-		b := w.inputs[head.input].Block
-		if head.column++; head.column == b.NumColumns() {
-			heap.Pop(w)
-			continue
-		}
-		head.name = b.name(head.column)
-		heap.Fix(w, 0)
-	}
-	return name, dst
-}
-
-func (w *fieldWalk) Len() int      { return len(w.heads) }
-func (w *fieldWalk) Swap(i, j int) { w.heads[i], w.heads[j] = w.heads[j], w.heads[i] }
-func (w *fieldWalk) Push(x any)    { w.heads = append(w.heads, x.(source)) }
-
-func (w *fieldWalk) Pop() any {
-	w.heads = w.heads[:len(w.heads)-1]
-	return nil
-}
-
-func (w *fieldWalk) Less(i, j int) bool {
-	a, b := &w.heads[i], &w.heads[j]
-	if a.name != b.name {
-		return a.name < b.name
-	}
-	return a.input < b.input
+	slices.SortFunc(fields, func(a, b mergedField) int { return strings.Compare(a.name, b.name) })
+	return fields
 }
 
 func fill[T any](s []T, v T) {

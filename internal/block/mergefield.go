@@ -20,8 +20,9 @@ type mergeWriter struct {
 	// largest is the output that borrows the encoder's pooled body.
 	largest int
 
-	arena arena
-	parts []part
+	arena     arena
+	parts     []part
+	described []entry
 	// marked has a bit for each place that was given a value, the spare one too.
 	marked []uint64
 	// held lists those places, without the spare one, once values are closed up.
@@ -77,8 +78,9 @@ func (w *mergeWriter) release() {
 	w.output = output{body: w.outputs[w.largest].body}
 	w.encoder.release()
 	clear(w.parts[:cap(w.parts)])
+	clear(w.described[:cap(w.described)])
 	w.Merge, w.encoder, w.outputs = nil, nil, nil
-	if 8*cap(w.values)+4*cap(w.picks)+w.pool.Size()+w.entries.Size()+8*len(w.arena.words) <= 2*maxPooledBytes {
+	if 8*cap(w.values)+4*cap(w.picks)+w.pool.Size()+w.entries.Size()+8*len(w.arena.words) <= 4*maxPooledBytes {
 		mergeWriters.Put(w)
 	}
 }
@@ -99,10 +101,11 @@ func (w *mergeWriter) finish() ([]*Block, error) {
 
 func (w *mergeWriter) writeField(name []byte, sources []source) error {
 	var kinds [numKinds]bool
-	entries := make([]entry, len(sources))
+	w.described = resize(w.described, len(sources))
+	entries := w.described
 	textBytes := 0
 	for i, s := range sources {
-		entries[i] = w.inputs[s.input].Block.entry(s.column)
+		entries[i] = w.inputs[s.input].Block.entry(int(s.column))
 		kinds[entries[i].kind] = true
 		textBytes += entries[i].textBytes
 	}
@@ -117,11 +120,11 @@ func (w *mergeWriter) writeField(name []byte, sources []source) error {
 		w.arena.reset()
 		for i, s := range sources {
 			if kind := entries[i].kind; kind == group[0] || kind == group[1] {
-				c, err := w.inputs[s.input].Block.column(s.column, &w.arena)
+				c, err := w.inputs[s.input].Block.column(int(s.column), &w.arena)
 				if err != nil {
 					return err
 				}
-				w.parts = append(w.parts, part{c, s.input, entries[i].scale})
+				w.parts = append(w.parts, part{c, int(s.input), entries[i].scale})
 			}
 		}
 		clear(w.marked)
@@ -154,11 +157,17 @@ func (w *mergeWriter) dense() bool {
 func (w *mergeWriter) placesOf(p part, dense bool) []uint32 {
 	places := w.places[p.input]
 	if p.Present != nil {
-		w.scratch = p.Present.AppendRows(w.scratch[:0], 0, p.Rows)
-		for i, row := range w.scratch {
-			w.scratch[i] = places[row]
+		rows := p.Present.List
+		if rows == nil {
+			w.scratch = listBits(w.scratch, p.Present.Bits, p.Count)
+			rows = w.scratch
 		}
-		places = w.scratch
+		w.scratch = resize(w.scratch, len(rows))
+		held := w.scratch
+		for i, row := range rows {
+			held[i] = places[row]
+		}
+		places = held
 	}
 	if !dense {
 		marked := w.marked
@@ -179,16 +188,31 @@ func (w *mergeWriter) listHeld(dense bool) {
 		w.held = w.every[:total]
 		return
 	}
-	w.listed = resize(w.listed, total)
-	held, n := w.listed, 0
 	w.marked[total>>6] &^= 1 << (total & 63)
-	for i, word := range w.marked {
-		for ; word != 0; word &= word - 1 {
-			held[n] = uint32(i<<6 + bits.TrailingZeros64(word))
-			n++
+	w.listed = listBits(w.listed, w.marked, total)
+	w.held = w.listed
+}
+
+// listBits reuses dst for the numbers of the set bits, of which there are at most
+// n. It writes four at a time, wanted or not, since a loop that stopped at a
+// word's last bit would be mispredicted for every word.
+func listBits(dst []uint32, words []uint64, n int) []uint32 {
+	dst, n = resize(dst, n+4), 0
+	for i, word := range words {
+		first, end := uint32(i<<6), n+bits.OnesCount64(word)
+		for {
+			out := (*[4]uint32)(dst[n : n+4])
+			out[0], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
+			out[1], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
+			out[2], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
+			out[3], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
+			if n += 4; word == 0 {
+				break
+			}
 		}
+		n = end
 	}
-	w.held = held[:n]
+	return dst[:n]
 }
 
 // closeUp moves the values at the held places to the front.
