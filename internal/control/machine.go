@@ -20,11 +20,14 @@ type Machine struct {
 	state
 	// encoded caches the snapshot, which every node asks for as it starts.
 	encoded []byte
+	// tokenCounts is by tenant. Every node applies every record, so adding a
+	// token must not look at all the others.
+	tokenCounts map[string]int
 }
 
 // NewMachine returns the state before the first record.
 func NewMachine() *Machine {
-	return &Machine{state: state{
+	return &Machine{tokenCounts: map[string]int{}, state: state{
 		Version: formatVersion,
 		Members: map[string]Member{},
 		Tenants: map[string]Tenant{},
@@ -83,19 +86,22 @@ func (m *Machine) change(pos order.Position, at order.Time, r record) verdict {
 		m.Tenants[r.Tenant] = tenant
 	case opDropTenant:
 		delete(m.Tenants, r.Tenant)
+		delete(m.tokenCounts, r.Tenant)
 		m.Dropped[tenant.ID] = true
 		maps.DeleteFunc(m.Tokens, func(_ string, t Token) bool { return t.Tenant == r.Tenant })
 	case opAddToken:
-		if len(m.tokensOf(r.Tenant)) >= maxTokensPerTenant {
+		if m.tokenCounts[r.Tenant] >= maxTokensPerTenant {
 			return refuse(fault.Conflict, "tenant %q has %d tokens: revoke some", r.Tenant, maxTokensPerTenant)
 		}
 		m.Tokens[r.TokenHash] = Token{ID: r.TokenID, Tenant: r.Tenant, Scopes: r.Scopes, Created: at}
+		m.tokenCounts[r.Tenant]++
 	case opRevokeToken:
 		before := len(m.Tokens)
 		maps.DeleteFunc(m.Tokens, func(_ string, t Token) bool { return t.Tenant == r.Tenant && t.ID == r.TokenID })
 		if len(m.Tokens) == before {
 			return refuse(fault.NotFound, "tenant %q has no such token", r.Tenant)
 		}
+		m.tokenCounts[r.Tenant] -= before - len(m.Tokens)
 	}
 	return verdict{}
 }
@@ -131,6 +137,9 @@ func (m *Machine) Restore(snapshot []byte) error {
 	if s.Version != formatVersion || s.Members == nil || s.Tenants == nil || s.Dropped == nil || s.Tokens == nil {
 		return fmt.Errorf("control snapshot of version %d is not one that this build wrote", s.Version)
 	}
-	*m = Machine{state: s}
+	*m = Machine{state: s, tokenCounts: map[string]int{}}
+	for _, t := range s.Tokens {
+		m.tokenCounts[t.Tenant]++
+	}
 	return nil
 }

@@ -62,6 +62,8 @@ type Log interface {
 	// Follow delivers contiguous pages above after, one call at a time, until
 	// stop is called or it has delivered a *GapError. It rides out failures of
 	// nodes. Subscriptions share goroutines, so deliver must not wait on I/O.
+	// A record may take a second to come, unless another call on this Log has
+	// returned a position at or above it.
 	Follow(shard order.Shard, after order.Position, deliver func(Page, error)) (stop func())
 	// Trim gives up the records at or below through.
 	Trim(ctx context.Context, shard order.Shard, through order.Position) error

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
@@ -11,7 +13,7 @@ import (
 )
 
 // roster turns the cluster's members into one role's own kind of list.
-type roster[M any] struct {
+type roster[M comparable] struct {
 	role    cluster.Role
 	convert func(control.Member) M
 }
@@ -62,7 +64,14 @@ func (r roster[M]) inFile(file *cluster.File, joiners bool) []M {
 	return r.pick(members)
 }
 
-// watch has set called with each later list.
+// watch has set called with each later list. Some roles take a while over one,
+// so they are spared the changes that concern only other roles.
 func (r roster[M]) watch(n *node, set func([]M)) {
-	n.watchers.Members = append(n.watchers.Members, func(members []control.Member) { set(r.pick(members)) })
+	var last []M
+	n.watchers.Members = append(n.watchers.Members, func(members []control.Member) {
+		if list := r.pick(members); last == nil || !slices.Equal(list, last) {
+			last = list
+			set(list)
+		}
+	})
 }

@@ -24,6 +24,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
+// followRest is how far behind a log a node may stay while nothing there waits for it.
+const followRest, hurriedFollowRest = time.Second, 250 * time.Millisecond
+
 // Format prepares a founding storage node's empty folder, once in a cluster's
 // life. Starting a node never does, so a wiped disk can't pass for a new one.
 func Format(file *cluster.File, n cluster.Node) error {
@@ -57,7 +60,11 @@ func logCluster(file *cluster.File) log.Cluster {
 
 // connectLog is for every role, since all of them follow the control log.
 func (n *node) connectLog() {
-	client := logclient.New(logclient.Config{Cluster: logCluster(n.file), RPC: n.rpc()}, n.logger, n.metrics)
+	cfg := logclient.Config{Cluster: logCluster(n.file), RPC: n.rpc(), Rest: followRest}
+	if n.file.Hurry {
+		cfg.Rest = hurriedFollowRest
+	}
+	client := logclient.New(cfg, n.logger, n.metrics)
 	n.closers = append(n.closers, func() { client.Close() })
 	// The founders may all be gone by now, so look for the control log on later nodes too.
 	client.SetMembers(logMembers.listed(n.file))

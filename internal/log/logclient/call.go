@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -27,6 +28,8 @@ type call struct {
 	abandoned bool
 	why       string // the last try failed
 	reply     protocol.Reply
+	// wanted is the highest position that other calls have shown a subscription's log to have.
+	wanted order.Position
 }
 
 func (k *call) err() error {
@@ -55,6 +58,9 @@ func (k *call) page() (log.Page, error) {
 func (c *Client) start(k *call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if k.Op == protocol.OpCommitted { // its caller will want the records, and one frame can ask for both
+		c.rouse(k.Shard)
+	}
 	c.dispatch(k)
 }
 
@@ -63,9 +69,11 @@ func (c *Client) abandon(k *call) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k.abandoned = true
+	if k.Op == protocol.OpFollow {
+		c.unsubscribe(k)
+	}
 	if n := k.at; n != nil {
-		k.at = nil
-		delete(n.pending, k.ID)
+		n.release(k)
 		if k.Op == protocol.OpFollow {
 			n.enqueue(&protocol.Request{ID: k.ID, Op: protocol.OpCancel, Shard: k.Shard})
 		}
@@ -93,9 +101,8 @@ func (c *Client) dispatch(k *call) {
 		return
 	}
 	c.lastID++
-	k.ID, k.at = c.lastID, n
-	n.pending[k.ID] = k
-	n.enqueue(&k.Request)
+	k.ID = c.lastID
+	n.take(k)
 	if !n.running {
 		n.running = true
 		c.goroutines.Go(func() { c.run(n) })
@@ -142,8 +149,7 @@ func (c *Client) onReply(n *node, p *protocol.Reply) {
 	if k == nil {
 		return
 	}
-	delete(n.pending, p.ID)
-	k.at = nil
+	n.release(k)
 	switch p.Status {
 	case protocol.StatusBusy:
 		c.retry(k, string(p.Payload))
@@ -156,11 +162,12 @@ func (c *Client) onReply(n *node, p *protocol.Reply) {
 		}
 		k.reply = *p
 		k.reply.Payload = slices.Clone(p.Payload)
-		if k.done != nil {
-			close(k.done)
-		} else {
+		if k.done == nil {
 			c.pages.put(k)
+			return
 		}
+		c.reached(k.Shard, p.Position)
+		close(k.done)
 	}
 }
 

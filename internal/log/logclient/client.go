@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,6 +25,10 @@ type Config struct {
 	Cluster log.Cluster
 	// RPC holds the cluster's credentials and the way to dial.
 	RPC rpc.Config
+	// Rest is the longest that a subscription which has caught up waits before
+	// it asks for more, unless another call shows that its log has moved on.
+	// Without it, each record costs a round trip to each of its followers.
+	Rest time.Duration
 }
 
 // Client implements log.Log, with one connection to each log node that it uses.
@@ -40,6 +45,8 @@ type Client struct {
 	mu         sync.Mutex // guards the rest, and every node and call
 	nodes      map[placement.NodeID]*node
 	sequencers map[order.Shard]*node // as last seen
+	subscribed map[order.Shard][]*call
+	resting    map[*call]struct{} // subscriptions that are at no node
 	lastID     uint64
 	candidates []placement.Node // scratch
 }
@@ -51,6 +58,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) *Client
 	c := &Client{
 		cfg: cfg, logger: logger, pages: newPageQueue(),
 		nodes: map[placement.NodeID]*node{}, sequencers: map[order.Shard]*node{},
+		subscribed: map[order.Shard][]*call{}, resting: map[*call]struct{}{},
 		retries: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_log_client_retries_total", Help: "Calls to the log that had to be sent again.",
 		}),
@@ -60,6 +68,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) *Client
 	}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	c.SetMembers(cfg.Cluster.Founders)
+	c.goroutines.Go(c.beat)
 	for range max(2, runtime.GOMAXPROCS(0)) {
 		c.goroutines.Go(c.deliverPages)
 	}

@@ -1,6 +1,7 @@
 package logclient
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -22,22 +23,67 @@ func (c *Client) Follow(shard order.Shard, after order.Position, deliver func(lo
 		Request: protocol.Request{Op: protocol.OpFollow, Shard: shard, Position: after, MaxBytes: followPageBytes},
 		deliver: deliver,
 	}
-	c.start(k)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.subscribed[shard] = append(c.subscribed[shard], k)
+	c.dispatch(k)
 	return func() { c.abandon(k) }
+}
+
+// unsubscribe and the two functions below it need c.mu.
+func (c *Client) unsubscribe(k *call) {
+	delete(c.resting, k)
+	c.subscribed[k.Shard] = slices.DeleteFunc(c.subscribed[k.Shard], func(other *call) bool { return other == k })
+	if len(c.subscribed[k.Shard]) == 0 {
+		delete(c.subscribed, k.Shard)
+	}
+}
+
+// rouse ends the rest of a shard's subscriptions.
+func (c *Client) rouse(shard order.Shard) {
+	for _, k := range c.subscribed[shard] {
+		if _, resting := c.resting[k]; resting {
+			delete(c.resting, k)
+			c.dispatch(k)
+		}
+	}
+}
+
+// reached keeps a shard's subscriptions from resting below a position that a
+// caller now knows of, and may be about to wait for.
+func (c *Client) reached(shard order.Shard, pos order.Position) {
+	for _, k := range c.subscribed[shard] {
+		if k.wanted = max(k.wanted, pos); k.Position < pos {
+			c.rouse(shard)
+		}
+	}
+}
+
+// resume sends a subscription again after a page, now or when its rest is over.
+func (c *Client) resume(k *call, pageWasFull bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.cfg.Rest == 0 || pageWasFull || k.Position < k.wanted {
+		c.dispatch(k)
+	} else if !k.abandoned {
+		c.resting[k] = struct{}{}
+	}
 }
 
 func (c *Client) deliverPages() {
 	for k := c.pages.take(); k != nil; k = c.pages.take() {
 		page, err := k.page()
 		c.mu.Lock()
-		abandoned := k.abandoned
+		abandoned, full := k.abandoned, len(k.reply.Payload) >= followPageBytes
 		k.Position, k.reply, k.tries, k.guesses = page.Through, protocol.Reply{}, 0, 0
 		c.mu.Unlock()
 		if abandoned {
 			continue
 		}
 		if k.deliver(page, err); err == nil {
-			c.start(k)
+			c.resume(k, full)
+		} else {
+			c.abandon(k)
 		}
 	}
 }

@@ -2,8 +2,6 @@ package logclient
 
 import (
 	"context"
-	"errors"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,18 +12,11 @@ import (
 )
 
 const (
-	// Silence is counted in beats and not by the clock, so that a client that
-	// was itself paused does not blame the node.
-	beatInterval     = 250 * time.Millisecond
-	pingAfterBeats   = 2
-	silentAfterBeats = 6
 	// firstDialTimeout is short because calls are waiting on it.
 	firstDialTimeout = silentAfterBeats * beatInterval
 	maxRedialAfter   = 400 * time.Millisecond
 	frameBytes       = 1 << 20
 )
-
-var errSilent = errors.New("it has gone silent")
 
 // node is one log node, and the calls that wait on it.
 type node struct {
@@ -38,6 +29,8 @@ type node struct {
 	// exposes a paused node even if every caller gives up before the beats run out.
 	unanswered bool
 	pending    map[uint64]*call
+	follows    int      // how many of pending are subscriptions
+	watch      *watch   // nil while there is no connection
 	frames     [][]byte // bounded by the pending calls
 	spare      []byte
 	ready      chan struct{}
@@ -50,6 +43,22 @@ func (c *Client) node(id placement.NodeID) *node {
 		c.nodes[id] = n
 	}
 	return n
+}
+
+// take makes a call pending here, and release undoes that.
+func (n *node) take(k *call) {
+	n.pending[k.ID], k.at = k, n
+	if k.Op == protocol.OpFollow {
+		n.follows++
+	}
+	n.enqueue(&k.Request)
+}
+
+func (n *node) release(k *call) {
+	delete(n.pending, k.ID)
+	if k.at = nil; k.Op == protocol.OpFollow {
+		n.follows--
+	}
 }
 
 func (n *node) enqueue(q *protocol.Request) {
@@ -102,11 +111,11 @@ func (c *Client) run(n *node) {
 }
 
 func (c *Client) fail(n *node, connected bool, err error) {
-	n.down, n.frames = true, nil
+	n.down, n.frames, n.watch = true, nil, nil
 	why := n.addr + ": " + err.Error()
-	for id, k := range n.pending {
-		delete(n.pending, id)
-		k.at, k.resent = nil, k.resent || connected
+	for _, k := range n.pending {
+		n.release(k)
+		k.resent = k.resent || connected
 		c.retry(k, why)
 	}
 }
@@ -129,10 +138,13 @@ func (c *Client) converse(n *node) (connected bool, err error) {
 	}
 	group, ctx := errgroup.WithContext(c.ctx)
 	context.AfterFunc(ctx, func() { conn.Close() })
-	var quietBeats atomic.Int32
+	w := &watch{silent: make(chan struct{})}
+	c.mu.Lock()
+	n.watch = w
+	c.mu.Unlock()
 	group.Go(func() error { return c.send(ctx, n, conn) })
-	group.Go(func() error { return c.receive(n, conn, &quietBeats) })
-	group.Go(func() error { return c.watch(ctx, n, &quietBeats) })
+	group.Go(func() error { return c.receive(n, conn, w) })
+	group.Go(func() error { return w.await(ctx) })
 	return true, group.Wait()
 }
 
@@ -160,7 +172,7 @@ func (c *Client) send(ctx context.Context, n *node, conn *rpc.Conn) error {
 	}
 }
 
-func (c *Client) receive(n *node, conn *rpc.Conn, quietBeats *atomic.Int32) error {
+func (c *Client) receive(n *node, conn *rpc.Conn, w *watch) error {
 	var buf []byte
 	var replies []protocol.Reply
 	for {
@@ -172,7 +184,7 @@ func (c *Client) receive(n *node, conn *rpc.Conn, quietBeats *atomic.Int32) erro
 			return err
 		}
 		c.mu.Lock()
-		n.down, n.unanswered = false, false
+		n.down, n.unanswered, w.idle = false, false, 0
 		for i := range replies {
 			c.onReply(n, &replies[i])
 		}
@@ -180,36 +192,8 @@ func (c *Client) receive(n *node, conn *rpc.Conn, quietBeats *atomic.Int32) erro
 		if clear(replies); cap(frame) <= frameBytes {
 			buf = frame
 		}
-		quietBeats.Store(notListening)
+		w.quiet.Store(notListening)
 		c.pages.waitForRoom()
-		quietBeats.Store(0)
-	}
-}
-
-// notListening stands in for the count of quiet beats while the client is the slow one.
-const notListening = -1 << 30
-
-// watch pings a node that is being waited on, and fails if it stays silent.
-func (c *Client) watch(ctx context.Context, n *node, quietBeats *atomic.Int32) error {
-	ticker := time.NewTicker(beatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		c.mu.Lock()
-		var quiet int32
-		if len(n.pending) > 0 || n.unanswered {
-			quiet = quietBeats.Add(1)
-		}
-		if quiet == pingAfterBeats {
-			n.enqueue(&protocol.Request{Op: protocol.OpPing})
-		}
-		c.mu.Unlock()
-		if quiet >= silentAfterBeats {
-			return errSilent
-		}
+		w.quiet.Store(0)
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -63,6 +65,73 @@ func TestCloseEndsCalls(t *testing.T) {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+// The rest is far longer than the test, so only other calls can end it.
+func TestARestingSubscriptionCatchesUpWithWhatItsClientLearns(t *testing.T) {
+	c := newCluster(t, 3, 3, 1)
+	reader := logclient.New(logclient.Config{Cluster: c.spec, RPC: credentials, Rest: 1000 * time.Hour}, logger(), nil)
+	defer reader.Close()
+	var pages, through atomic.Uint64
+	defer reader.Follow(0, 0, func(page log.Page, _ error) {
+		pages.Add(1)
+		through.Store(uint64(page.Through))
+	})()
+	reaches := func(pos order.Position) {
+		c.await("the subscription", func() error { return expect(through.Load() >= uint64(pos), "at %d of %d", through.Load(), pos) })
+	}
+	for _, size := range []int{1, 100 << 10} { // the larger fill several pages
+		before := pages.Load()
+		for range 50 {
+			c.must(second(c.client.Append(c.ctx, 0, make([]byte, size))))
+		}
+		if n := pages.Load() - before; n > 2 {
+			t.Errorf("%d pages came while nobody waited for them", n)
+		}
+		committed, err := reader.Committed(c.ctx, 0)
+		c.must(err)
+		reaches(committed)
+	}
+	own, err := reader.Append(c.ctx, 0, []byte("a"))
+	c.must(err)
+	reaches(own.Position)
+}
+
+func TestARestingSubscriptionLeavesASilentNode(t *testing.T) {
+	c := newCluster(t, 3, 3, 1)
+	var muted atomic.Int64 // connections up to this number hear nothing
+	var dials atomic.Int64
+	transport := credentials
+	transport.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return mutable{conn, dials.Add(1), &muted}, err
+	}
+	reader := logclient.New(logclient.Config{Cluster: c.spec, RPC: transport, Rest: 250 * time.Millisecond}, logger(), nil)
+	defer reader.Close()
+	var through atomic.Uint64
+	defer reader.Follow(0, 0, func(page log.Page, _ error) { through.Store(uint64(page.Through)) })()
+	for range 2 {
+		a, err := c.client.Append(c.ctx, 0, []byte("a"))
+		c.must(err)
+		c.await("the subscription", func() error { return expect(through.Load() >= uint64(a.Position), "at %d", through.Load()) })
+		time.Sleep(time.Second) // so that it is most likely waiting at the sequencer again
+		muted.Store(dials.Load())
+	}
+}
+
+// mutable is a connection that can stop hearing, without being closed.
+type mutable struct {
+	net.Conn
+	number int64
+	muted  *atomic.Int64
+}
+
+func (m mutable) Read(p []byte) (int, error) {
+	for {
+		if n, err := m.Conn.Read(p); err != nil || m.number > m.muted.Load() {
+			return n, err
+		}
+	}
+}
 
 func TestFollowRidesOutFailures(t *testing.T) {
 	c := newCluster(t, 3, 3, 200)

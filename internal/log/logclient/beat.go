@@ -1,0 +1,99 @@
+package logclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+const (
+	// Silence is counted in beats and not by the clock, so that a client that
+	// was itself paused does not blame the node.
+	beatInterval     = 250 * time.Millisecond
+	pingAfterBeats   = 2
+	silentAfterBeats = 6
+	// A node that owes nothing but subscriptions is pinged after so many rests.
+	// The control log's gets less, because a revoked token must soon be known.
+	pingAfterRests        = 5
+	controlPingAfterRests = 2
+	// notListening stands in for the count of quiet beats while the client is the slow one.
+	notListening = -1 << 30
+)
+
+var errSilent = errors.New("it has gone silent")
+
+// watch is the silence of one connection.
+type watch struct {
+	// quiet counts the beats for which a reply has been due.
+	quiet atomic.Int32
+	// idle counts those for which only subscriptions have waited. c.mu guards it.
+	idle   int
+	silent chan struct{}
+}
+
+func (w *watch) await(ctx context.Context) error {
+	select {
+	case <-w.silent:
+		return errSilent
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// beat is the client's one timer, however many connections it has. Rests end
+// together, so that all the subscriptions at one node share a frame.
+func (c *Client) beat() {
+	ticker := time.NewTicker(beatInterval)
+	defer ticker.Stop()
+	restBeats := int(c.cfg.Rest / beatInterval)
+	for beats := 1; ; beats++ {
+		select {
+		case <-ticker.C:
+		case <-c.ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		for _, n := range c.nodes {
+			if n.watch != nil {
+				c.listen(n, restBeats)
+			}
+		}
+		if beats%max(restBeats, 1) == 0 {
+			for k := range c.resting {
+				c.dispatch(k)
+			}
+			clear(c.resting)
+		}
+		c.mu.Unlock()
+	}
+}
+
+// listen pings a node that is being waited on, and hangs up if it stays silent.
+func (c *Client) listen(n *node, restBeats int) {
+	w, quiet := n.watch, int32(0)
+	switch {
+	case n.unanswered || len(n.pending) > n.follows:
+		quiet = w.quiet.Add(1)
+	case n.follows > 0:
+		rests := pingAfterRests
+		if slices.ContainsFunc(c.subscribed[order.Control], func(k *call) bool { return k.at == n }) {
+			rests = controlPingAfterRests
+		}
+		if w.idle++; w.idle >= max(rests*restBeats, pingAfterBeats) {
+			w.quiet.Add(pingAfterBeats)
+			n.enqueue(&protocol.Request{Op: protocol.OpPing})
+		}
+	}
+	if quiet == pingAfterBeats {
+		n.enqueue(&protocol.Request{Op: protocol.OpPing})
+	}
+	if quiet >= silentAfterBeats {
+		close(w.silent)
+		n.watch = nil
+	}
+}
