@@ -18,7 +18,7 @@ import (
 // A change to a message gets a new method name. Nodes of two versions then see
 // each other as down, and each serves the shards itself.
 const (
-	methodRead = "query.read.1"
+	methodRead = "query.read.2"
 	methodPing = "query.ping.1"
 )
 

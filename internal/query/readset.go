@@ -18,20 +18,16 @@ import (
 func (e *errand) readAll(ctx context.Context) (*leaf.Reply, error) {
 	id, layout := e.req.Dataset, e.node.layout
 	span, guessed := e.node.spans.Get(id)
-	if !guessed {
-		got, err := e.gather(ctx, leaf.Locate, layout.ReadSet(id, 1))
-		if err != nil {
-			return nil, err
-		}
-		if span, err = e.trueSpan(got); err != nil {
-			return nil, err
-		}
-	}
+	// In a large fleet most queries come to a node that has no guess, and most
+	// datasets have one shard. A wider one is not scanned home first, but all at once.
+	span, e.req.IfWhole = max(span, 1), !guessed
 	for {
 		got, err := e.gather(ctx, e.req.Op, layout.ReadSet(id, span))
 		if err != nil {
 			return nil, err
 		}
+		declined := e.req.IfWhole && slices.ContainsFunc(got.Replies, func(p piece) bool { return p.Home != nil && p.Home.Span != 1 })
+		e.req.IfWhole = false
 		for _, p := range got.Replies {
 			if p.Result != nil { // One node had every shard, by the home's word.
 				return p.Reply, checkCover(p.Reply, layout.ReadSet(id, p.Home.Span))
@@ -41,8 +37,8 @@ func (e *errand) readAll(ctx context.Context) (*leaf.Reply, error) {
 		if span, err = e.trueSpan(got); err != nil {
 			return nil, err
 		}
-		if span < asked {
-			continue // It shrank, and the replies cannot be taken apart.
+		if declined || span < asked {
+			continue // If it shrank, the replies cannot be taken apart.
 		}
 		shards := layout.ReadSet(id, span)
 		if span > asked {

@@ -28,6 +28,7 @@ func (q *Request) Append(dst []byte) []byte {
 	dst = wire.AppendVarint(dst, q.MemoryBytes)
 	dst = wire.AppendBool(dst, q.NoResultCache)
 	dst = wire.AppendBool(dst, q.Finish)
+	dst = wire.AppendBool(dst, q.IfWhole)
 	return appendValues(dst, q.Params)
 }
 
@@ -46,6 +47,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 		MemoryBytes:   r.Varint(),
 		NoResultCache: r.Bool(),
 		Finish:        r.Bool(),
+		IfWhole:       r.Bool(),
 		Params:        readValues(r),
 	}
 	if q.Op > Scan {

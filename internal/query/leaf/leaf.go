@@ -95,6 +95,9 @@ func (l *Leaf) Serve(ctx context.Context, req *Request, means Means) (*Reply, er
 		}
 	}()
 	views, err := v.snapshots(ctx, req.Shards)
+	if home := v.reply.Home; req.IfWhole && home != nil && int(home.Span) != len(req.Shards) {
+		return &Reply{Home: home}, err
+	}
 	if err == nil && req.Op == Scan {
 		views, err = v.scan(ctx, views, means)
 	}

@@ -14,10 +14,8 @@ import (
 type Op uint8
 
 const (
-	// Locate wants nothing else.
-	Locate Op = iota
 	// Describe wants Contents.
-	Describe
+	Describe Op = iota
 	// Scan wants a query's partial result.
 	Scan
 )
@@ -43,6 +41,9 @@ type Request struct {
 	// Finish says that Shards are thought to be all of the dataset's. If so, the
 	// node should send the result, which may be far smaller than the partial one.
 	Finish bool
+	// IfWhole says to scan only if Shards prove to be all of the dataset's.
+	// Otherwise the reply is good for its Home alone.
+	IfWhole bool
 }
 
 // Reply covers the shards in Read, each from one snapshot, and holds nothing of
