@@ -60,6 +60,7 @@ type node struct {
 
 	process *os.Process
 	exited  chan struct{}
+	ending  error // may be read once exited is closed
 }
 
 // Start formats a new cluster and starts its nodes.
@@ -177,7 +178,7 @@ func (c *Cluster) start(n *node) {
 	exited := make(chan struct{})
 	n.process, n.exited, n.paused = cmd.Process, exited, false
 	go func() {
-		_ = cmd.Wait() // the node's log says why
+		n.ending = cmd.Wait()
 		close(exited)
 	}()
 }

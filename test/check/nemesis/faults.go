@@ -38,7 +38,7 @@ var kinds = []kind{
 	{name: "cut-one-way", inject: func(s *strike) func() bool { return s.cut(s.oneOfEach(), false) }},
 	{name: "cut-bridged", inject: (*strike).bridge},
 	{name: "delay-and-loss", inject: (*strike).delay},
-	{name: "clock-skew", inject: func(s *strike) func() bool { return s.skew(s.oneOfEach()) }, holds: 2},
+	{name: "clock-skew", inject: func(s *strike) func() bool { return s.skew(s.oneOfEach()) }, holds: 2, alone: true},
 	{name: "empty-disk", inject: func(s *strike) func() bool { return s.damage((*node).wipe) }, damages: true},
 	{name: "old-disk", inject: (*strike).oldDisk, damages: true},
 	{name: "flipped-bits", inject: (*strike).flipBits, damages: true},

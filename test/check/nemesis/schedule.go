@@ -121,26 +121,31 @@ func (c *Cluster) episode(s Schedule, rng *rand.Rand, together []kind) (err erro
 func (c *Cluster) recover(s Schedule, damaged bool) error {
 	deadline := time.Now().Add(s.Patience)
 	for _, n := range c.nodes {
-		err := until(deadline, func() error {
-			if !n.alive() {
-				if !n.mayExit {
-					s.Record.Lapse(history.Recovers, "%s ended by itself; see its log", n.Name)
-				}
-				n.mayExit = false
-				c.start(n)
-				time.Sleep(time.Second)
-			}
-			_, err := c.status(n.Member)
-			return err
-		})
-		if n.mayExit = false; err != nil {
+		if err := until(deadline, func() error { c.revive(s.Record); _, err := c.status(n.Member); return err }); err != nil {
 			return err
 		}
+	}
+	for _, n := range c.nodes {
+		n.mayExit = false
 	}
 	if err := s.AwaitService(); err != nil || !damaged {
 		return err
 	}
 	return errors.Join(c.awaitScrub(deadline), c.AwaitRepair(time.Until(deadline)))
+}
+
+// revive restarts the nodes that ended by themselves, as a supervisor would.
+func (c *Cluster) revive(record *history.Recorder) {
+	for _, n := range c.nodes {
+		if n.alive() {
+			continue
+		}
+		if !n.mayExit {
+			record.Lapse(history.Recovers, "%s ended by itself (%v); see its log", n.Name, n.ending)
+		}
+		n.mayExit = false
+		c.start(n)
+	}
 }
 
 // awaitScrub waits until the blob nodes have looked at all that they hold, since one can't report damage that it has not found.

@@ -1,0 +1,128 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+)
+
+// A plantedBug is an edit to the real source, made in a build overlay so that no
+// shipped build has a switch that could turn it on.
+type plantedBug struct {
+	breaks                     history.Promise
+	name, file, correct, wrong string
+	flags                      string
+}
+
+const (
+	kills = "--faults=kill --hold=1s --duration=15s"
+	cuts  = "--faults=cut-minority,cut-majority --hold=5s --duration=30s"
+)
+
+var plantedBugs = []plantedBug{
+	{history.Durable, "a compaction also removes blocks that came while it ran", "shard/apply_blocks.go",
+		"b.ID >= r.Inputs[0] && contains(r.Inputs, b.ID)", "b.ID >= r.Inputs[0]", kills},
+	{history.Once, "keys stay behind when a dataset is repartitioned", "shard/keys.go",
+		"m.batches.add(receipt)", "_ = receipt", kills},
+	{history.Whole, "a scan skips a block's first millisecond", "query/scan/task.go",
+		"window := r.Plan.Range", "window := r.Plan.Range.Intersect(sql.Range{Min: int64(b.MinTime) + 1, Max: math.MaxInt64})", kills},
+	{history.Exact, "a cached result is used for a block that the window only crosses", "query/scan/results.go",
+		" || !t.window.Covers(p.within.Min, p.within.Max) {", " {", kills},
+	{history.Covers, "a query does not ask the log how far it has got", "query/leaf/snapshots.go",
+		"v.cfg.Log.Committed(ctx, a.shard)", "0, error(nil)", cuts},
+	{history.Forward, "a query node that is cut off answers from what it has", "query/leaf/snapshots.go",
+		"if committed, a.err = v.cfg.Log.Committed(ctx, a.shard); a.err == nil {",
+		"brief, cancel := context.WithTimeout(ctx, retryPause)\ndefer cancel()\nif committed, _ = v.cfg.Log.Committed(brief, a.shard); true {", cuts},
+	{history.Deleted, "a compaction's outputs escape the deletes that raced it", "shard/apply_blocks.go",
+		"c.addBlock(d, u, r.Stamp)", "c.addBlock(d, u, c.Position)", "--faults=delay-and-loss --hold=3s --duration=40s"},
+	{history.Names, "a shrunken dataset stops reading shards that still hold blocks", "dataset/settings.go",
+		"inUse[i] = q.Blocks > 0", "inUse[i] = false", kills},
+	{history.Keys, "a repeat is told that it was first", "ingest/ingest.go", "Duplicate: true}", "Duplicate: false}", kills},
+	{history.Deletes, "a repeated delete is applied again", "shard/keys.go",
+		"return Verdict{First: first.Position, Span: uint32(first.Shard)}, true", "return Verdict{}, false", kills},
+	{history.Refusals, "a batch is refused after it was saved", "ingest/ingest.go",
+		"if g.saved.Position != 0 {", "if g.saved.Position%32 == 1 {\nreturn Receipt{}, fault.New(fault.OverLimit, \"busy\")\n} else if g.saved.Position != 0 {", kills},
+	{history.Retention, "the expiry falls when retention is lengthened", "shard/apply_blocks.go",
+		" || before <= d.Expiry.Before {", " {", "--faults=kill --hold=1s --duration=30s"},
+	{history.Retention, "records are stamped by the sequencer's own clock", "log/core/sequencer.go",
+		"order.Time { return p.clock }", "order.Time { return n.self.clock }", "--faults=clock-skew --hold=4s --duration=30s"},
+	{history.InForce, "a change of partitions alone is taken for no change", "dataset/settings.go",
+		"r.Settings == s.Settings && r.Width == s.Route.To", "r.Settings.Retention == s.Settings.Retention", kills},
+	{history.Tenants, "a query reads another tenant's dataset of the same name", "query/query.go",
+		"kind := kindOf(tenant.ID, plan, req.NoResultCache)",
+		"kind := kindOf(tenant.ID, plan, req.NoResultCache)\nif plan.Dataset == \"tally\" {\nkind.dataset.Tenant = 1\n}", kills},
+	{history.Tokens, "a token that a node has not seen is taken to be wrong", "control/view.go",
+		"if err := v.Sync(ctx); err != nil {", "if false {", cuts},
+	{history.Errors, "a refusal does not say when to try again", "api/reply.go", `"Retry-After"`, `"X-Retry"`, cuts},
+	{history.Fresh, "a query node holds its first queries back for ten seconds", "query/query.go",
+		"// Query runs a query, and gives it up when ctx ends.\nfunc (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {",
+		"var warm = time.Now().Add(10 * time.Second)\n" +
+			"func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {\ntime.Sleep(time.Until(warm))",
+		"--faults=pause --hold=1s --duration=15s"},
+	{history.Recovers, "a replica that lost its disk never counts again", "log/core/standing.go",
+		"if r.standing != behind || r.hollow ||", "if r.standing != behind || r.hollow || r.damaged ||", "--faults=empty-disk --hold=1s --duration=0s"},
+	{history.NoGuess, "a log carries on from one stale replica", "log/core/standing.go",
+		"undamaged >= v.majority()", "undamaged > 0", kills + " --doom=log-majority-lost"},
+	{history.NoGuess, "a missing block is taken to be empty", "query/scan/run.go",
+		"if err == nil || !isUnreadable(err) {\n\t\treturn err\n\t}", "if err == nil || !isUnreadable(err) {\nreturn err\n} else if true {\nreturn nil\n}", kills + " --doom=blobs-lost"},
+}
+
+func TestPlantedBugsStillApply(t *testing.T) {
+	for _, bug := range plantedBugs {
+		bug.plant(t)
+	}
+}
+
+// plant returns the path of the file and its new text.
+func (b plantedBug) plant(t *testing.T) (path, text string) {
+	path, err := filepath.Abs(filepath.Join("../../internal", b.file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, err := os.ReadFile(path)
+	if n := strings.Count(string(source), b.correct); err != nil || n != 1 {
+		t.Errorf("%s: %s has %q %d times (%v); plant the same bug in the code as it is now", b.name, b.file, b.correct, n, err)
+	}
+	return path, strings.Replace(string(source), b.correct, b.wrong, 1)
+}
+
+func (b plantedBug) build(t *testing.T) (binary string) {
+	path, text := b.plant(t)
+	dir := t.TempDir()
+	source, overlay, binary := filepath.Join(dir, "bug.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "shardlog")
+	replacements, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: source}})
+	for name, content := range map[string][]byte{source: []byte(text), overlay: replacements} {
+		if err := os.WriteFile(name, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "../../cmd/shardlog").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if os.Getenv("SHARDLOG_CHECK_BUGS") == "" {
+		t.Skip("builds and checks a cluster for each bug; set SHARDLOG_CHECK_BUGS=1")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(string(bug.breaks)+":"+bug.name, func(t *testing.T) {
+			t.Parallel()
+			out, err := check(t, bug.build(t), strings.Fields("--seed=1 --rate=1000 --shards=6 --nodes=3,3,2,2,2,1 "+bug.flags)...)
+			found := regexp.MustCompile(`VIOLATED ` + string(bug.breaks) + `: .*(\n    .*)*`).FindString(out)
+			if err == nil || found == "" {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			t.Logf("%s\n%s", found, out[strings.LastIndex(out, "FAIL"):])
+		})
+	}
+}
