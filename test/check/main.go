@@ -36,6 +36,7 @@ type loadFlags struct {
 	Seed     int           `default:"1" help:"Fixes the events, the requests and the faults."`
 	Duration time.Duration `default:"1m" help:"How long to go on for, at least."`
 	Rate     int           `default:"4000" help:"Events a second."`
+	Ease     int           `default:"1" help:"Make requests this many times less often, for many nodes on few processors."`
 }
 
 // connect waits for a cluster, and creates the run's datasets in it.
@@ -43,7 +44,7 @@ func (f loadFlags) connect(t *nemesis.Topology, record *history.Recorder) (*driv
 	if err := t.AwaitRepair(drive.Patience); err != nil {
 		return nil, fmt.Errorf("the cluster did not start: %w", err)
 	}
-	cfg := drive.Config{Seed: f.Seed, AdminToken: t.AdminToken, Rate: f.Rate, Length: f.Duration}
+	cfg := drive.Config{Seed: f.Seed, AdminToken: t.AdminToken, Rate: f.Rate, Ease: max(1, f.Ease), Length: f.Duration}
 	for _, m := range t.Nodes {
 		switch node := (drive.Node{Name: m.Name, URL: "http://" + m.HTTP, Postgres: m.Postgres}); m.Role {
 		case "ingest":

@@ -109,7 +109,7 @@ func (r *replica) whyWaiting() string {
 		}
 	}
 	switch {
-	case len(lost) > len(r.latest.voters)-r.latest.voters.majority():
+	case len(lost) > 0 && len(lost) > len(r.latest.voters)-r.latest.voters.majority():
 		return fmt.Sprintf("has lost its data on %s, so acknowledged records may be gone: "+
 			"restore those disks, or vouch for a surviving one", strings.Join(lost, ", "))
 	case len(silent) > 0:

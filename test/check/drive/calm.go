@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/lanternwatch/shardlog/bench/oracle"
@@ -66,7 +67,11 @@ func (d *Driver) useToken(node Node, l *lane, token string) *history.Op {
 // tryToken uses a token the moment it is made. The judge allows no 401.
 func (d *Driver) tryToken(rng *rand.Rand, l *lane) {
 	if id, token := d.newToken(rng, l); token != "" {
-		d.record.Add(d.useToken(oneOf(rng, d.cfg.Query...), l, token))
+		var uses sync.WaitGroup
+		for _, i := range rng.Perm(len(d.cfg.Query))[:min(3, len(d.cfg.Query))] {
+			uses.Go(func() { d.record.Add(d.useToken(d.cfg.Query[i], l, token)) })
+		}
+		uses.Wait()
 		d.admin(rng, "DELETE", "/v1/tenants/"+l.Tenant+"/tokens/"+id, nil, nil)
 	}
 }

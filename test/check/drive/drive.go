@@ -27,6 +27,7 @@ type Config struct {
 	AdminToken    string
 	Ingest, Query []Node
 	Rate          int           // events a second, over all standard datasets
+	Ease          int           // clients act this many times less often, with larger batches
 	Length        time.Duration // roughly how long the run is, which paces the deletes
 }
 
@@ -104,7 +105,7 @@ type client struct {
 func (d *Driver) readers(l *lane) []client {
 	all := []client{{250 * time.Millisecond, 32, d.read}, {2 * time.Second, 4, d.describe}}
 	if l.index == 0 {
-		all = append(all, client{2 * time.Second, 2, d.tryToken})
+		all = append(all, client{time.Second, 8, d.tryToken})
 	}
 	return all
 }
@@ -114,7 +115,7 @@ func (d *Driver) writers(l *lane) []client {
 	switch {
 	case l.Standard != nil:
 		// The oracle's work grows with the deletes times the events.
-		all = append(all, client{max(2*time.Second, d.cfg.Length/50), 4, d.delete})
+		all = append(all, client{max(2*time.Second, d.cfg.Length/time.Duration(50*d.cfg.Ease)), 4, d.delete})
 	case l.Drops:
 		all = append(all, client{8 * time.Second, 1, d.drop})
 	default:
@@ -156,7 +157,7 @@ func (d *Driver) pace(ctx context.Context, rng *rand.Rand, l *lane, c client) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(between(rng, 2*c.period)):
+		case <-time.After(between(rng, 2*c.period*time.Duration(d.cfg.Ease))):
 		}
 		select {
 		case slots <- struct{}{}:

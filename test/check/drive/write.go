@@ -28,7 +28,7 @@ func (d *Driver) newBatch(rng *rand.Rand, l *lane) history.Op {
 	if l.Standard != nil {
 		// The standard datasets have the four largest of the standard tenants' shares.
 		share := 0.48 / float64(l.Standard.Rank)
-		b.Rows = 20 + rng.IntN(1+int(2*share*float64(d.cfg.Rate)*writePeriod.Seconds()))
+		b.Rows = 20 + rng.IntN(1+int(2*share*float64(d.cfg.Rate*d.cfg.Ease)*writePeriod.Seconds()))
 	}
 	if rng.IntN(2) == 0 {
 		b.Key = uuid.Must(uuid.NewV7()).String()

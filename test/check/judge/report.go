@@ -14,7 +14,7 @@ import (
 
 // A run must have done at least this much to pass.
 const (
-	leastShare      = 0.3 // of the tries of each kind must succeed
+	leastShare      = 0.3 // of the requests of each kind must succeed at the first try
 	leastPerDataset = 20  // saved batches, and answers
 	shownPerPromise = 3
 )
@@ -104,9 +104,22 @@ func (v *Verdict) counts() (tried, succeeded map[string]int) {
 func (v *Verdict) checkValid() {
 	invalid := func(format string, args ...any) { v.violate(history.Valid, fmt.Sprintf(format, args...)) }
 	tried, succeeded := v.counts()
+	// Retries are left out: they would count a refusal again and again.
+	for _, kind := range []history.Kind{history.Write, history.Delete} {
+		tried[string(kind)], succeeded[string(kind)] = 0, 0
+	}
+	for _, d := range v.datasets {
+		for _, c := range slices.Concat(d.batches, d.deletes) {
+			if op := c.first; op.Expect == "" && op.Returned < v.doom {
+				if tried[string(op.Kind)]++; op.OK() {
+					succeeded[string(op.Kind)]++
+				}
+			}
+		}
+	}
 	for _, kind := range []string{"write", "read", "delete", "configure"} {
-		if succeeded[kind] == 0 || float64(succeeded[kind]) < leastShare*float64(tried[kind]) && kind != "delete" {
-			invalid("only %d of %d tries to %s succeeded", succeeded[kind], tried[kind], kind)
+		if succeeded[kind] == 0 || float64(succeeded[kind]) < leastShare*float64(tried[kind]) {
+			invalid("only %d of %d requests to %s succeeded at the first try", succeeded[kind], tried[kind], kind)
 		}
 	}
 	for _, d := range v.datasets {

@@ -24,9 +24,13 @@ import (
 // Roles lists the roles, in the order of Config.Nodes.
 var Roles = [...]string{"log", "blob", "ingest", "query", "compactor", "retention"}
 
-// directPast is the number of a role's nodes whose every link has a proxy. The
-// others reach each other directly, or a large cluster would use up the descriptors.
-const directPast = 12
+// proxiedPerRole is how many of a role's nodes have proxies on the links between
+// them. One process could not carry all the traffic of hundreds.
+const proxiedPerRole = 12
+
+// crowd is the size past which the nodes that store nothing give way to the others,
+// and to the proxies, which on real machines would not have to share their processors.
+const crowd = 50
 
 // Config gives a cluster its shape.
 type Config struct {
@@ -98,7 +102,7 @@ func (c *Cluster) found() error {
 			if role == "query" {
 				n.Postgres = address()
 			}
-			if n.hasDisk() {
+			if n.hasDisk() || role == "ingest" {
 				proxy, err := net.Listen("tcp4", ":0")
 				if err != nil {
 					return err
@@ -125,6 +129,7 @@ func (c *Cluster) found() error {
 	return nil
 }
 
+func (n *node) proxied() bool { return n.inRole < proxiedPerRole }
 func (n *node) stores() bool  { return n.Role == "log" || n.Role == "blob" }
 func (n *node) hasDisk() bool { return n.stores() || n.Role == "query" }
 
@@ -135,7 +140,7 @@ func (c *Cluster) writeFile(n *node) error {
 	for i, peer := range c.nodes {
 		if _, port, err := net.SplitHostPort(peer.RPC); err == nil {
 			file.Nodes[i].RPC = net.JoinHostPort(callerAddress(n.number), port)
-			if n.inRole >= directPast && peer.inRole >= directPast {
+			if !n.proxied() || !peer.proxied() {
 				file.Nodes[i].RPC = peer.RPCListen
 			}
 		}
@@ -166,11 +171,12 @@ func (c *Cluster) start(n *node) {
 		return
 	}
 	defer out.Close()
-	cmd := exec.Command(c.cfg.Binary, n.Role, "--cluster", n.Dir+".json", "--node", n.Name, "--memory=1GiB", "--clock-offset="+n.offset.String())
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if len(c.nodes) > 50 {
-		cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	args := []string{c.cfg.Binary, n.Role, "--cluster", n.Dir + ".json", "--node", n.Name, "--memory=1GiB", "--clock-offset=" + n.offset.String()}
+	if len(c.nodes) > crowd && !n.stores() {
+		args = append([]string{"env", "GOMAXPROCS=2", "nice", "-n", "10"}, args...)
 	}
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		fmt.Fprintln(out, err)
 		return

@@ -32,6 +32,7 @@ var kinds = []kind{
 	{name: "pause-sequencer", inject: func(s *strike) func() bool { return s.pause(s.sequencer()) }},
 	{name: "long-pause", inject: func(s *strike) func() bool { return s.pause(s.oneOfEach()) }, holds: 9, alone: true},
 	{name: "rolling-restart", inject: (*strike).rollingRestart, alone: true},
+	{name: "drain", inject: (*strike).drain, holds: 2, alone: true},
 	{name: "cut-minority", inject: func(s *strike) func() bool { return s.cut(s.oneOfEach(), true) }},
 	{name: "cut-majority", inject: func(s *strike) func() bool { return s.cut(s.majority(), true) }},
 	{name: "cut-sequencer", inject: (*strike).cutSequencer},
@@ -86,6 +87,8 @@ func (s *strike) some() []*node {
 func (s *strike) oneOfEach() (picked []*node) {
 	for _, role := range Roles {
 		nodes := s.role(role)
+		first := slices.IndexFunc(nodes, (*node).proxied)
+		nodes[0], nodes[first] = nodes[first], nodes[0]
 		if picked = append(picked, nodes[0]); !nodes[0].stores() {
 			picked = append(picked, nodes[1:max(1, len(nodes)/10)]...)
 		}
@@ -149,13 +152,32 @@ func (s *strike) pause(nodes []*node) func() bool {
 // rollingRestart restarts each node as soon as the last is ready. Of a large role it takes the first few.
 func (s *strike) rollingRestart() func() bool {
 	for _, n := range s.nodes {
-		if n.inRole < directPast/2 {
+		if n.inRole < proxiedPerRole/2 {
 			s.stop(syscall.SIGTERM, s.aim(n)...)
 			s.start(n)
 			_ = until(time.Now().Add(20*time.Second), func() error { _, err := s.status(n.Member); return err }) // judged after the healing
 		}
 	}
 	return func() bool { return true }
+}
+
+// drain has a node of each role that can spare one hand its work to others, and then take it back.
+func (s *strike) drain() func() bool {
+	var drained []*node
+	for _, n := range s.oneOfEach() {
+		if s.admin("POST", "/v1/cluster/nodes/"+n.Name+"/drain", nil) == nil {
+			drained = append(drained, n)
+		}
+	}
+	return func() bool {
+		// Another fault may not be healed yet, so the calls have to wait for that by themselves.
+		for _, n := range drained {
+			go until(time.Now().Add(time.Minute), func() error {
+				return s.admin("PUT", "/v1/cluster/nodes/"+n.Name, map[string]string{"role": n.Role, "host": n.Host, "http": n.HTTP, "rpc": n.RPCListen, "postgres": n.Postgres})
+			})
+		}
+		return len(drained) > 0
+	}
 }
 
 func members(nodes []*node) map[int]bool {

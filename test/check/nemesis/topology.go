@@ -3,6 +3,7 @@
 package nemesis
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -52,8 +53,27 @@ func LoadTopology(path string) (*Topology, error) {
 
 var probes = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
-func (t *Topology) get(m Member, path string) ([]byte, error) {
-	req, err := http.NewRequest("GET", "http://"+m.HTTP+path, nil)
+func (t *Topology) get(m Member, path string) ([]byte, error) { return t.call(m, "GET", path, nil) }
+
+// admin makes a call that writes, on the first ingest node that takes it.
+func (t *Topology) admin(method, path string, request any) error {
+	var body []byte
+	var err error
+	if request != nil {
+		body, err = json.Marshal(request)
+	}
+	for _, m := range t.Nodes {
+		if m.Role == "ingest" {
+			if _, err = t.call(m, method, path, body); err == nil {
+				break
+			}
+		}
+	}
+	return err
+}
+
+func (t *Topology) call(m Member, method, path string, body []byte) ([]byte, error) {
+	req, err := http.NewRequest(method, "http://"+m.HTTP+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +83,11 @@ func (t *Topology) get(m Member, path string) ([]byte, error) {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	return io.ReadAll(resp.Body)
+	text, err := io.ReadAll(resp.Body)
+	if err == nil && resp.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s says %s: %s", m.Name, resp.Status, text)
+	}
+	return text, err
 }
 
 // status is the part of GET /v1/node that tells whether a node is whole.
