@@ -61,11 +61,15 @@ func newTakeover(t *testing.T) *takeover {
 	k.node.Wipe()
 
 	k.store.refuse.Store(true)
-	save := g.ingester(g.log)
+	var save func(time.Time)
 	var left atomic.Int64
 	var writers sync.WaitGroup
 	left.Store(int64(k.records))
-	for range 128 {
+	for i := range 512 {
+		if i%8 == 0 { // a node saves only so many of a partition's blocks at once
+			save = g.ingester(g.log)
+		}
+		save := save
 		writers.Go(func() {
 			for left.Add(-1) >= 0 && !t.Failed() {
 				save(time.Now())
