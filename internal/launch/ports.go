@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -51,8 +52,7 @@ func (c portClaims) assign(f *cluster.File) error {
 	for i := range f.Nodes {
 		wanted = append(wanted, f.Nodes[i].Addresses()...)
 	}
-	for _, block := range rand.Perm(portBlocks) {
-		first := firstPort + block*blockPorts
+	for _, first := range blockOrder(outgoingPorts()) {
 		if c.claim(first) != nil {
 			continue
 		}
@@ -66,6 +66,30 @@ func (c portClaims) assign(f *cluster.File) error {
 		}
 	}
 	return errors.New("this machine has too few free ports for so many nodes")
+}
+
+// outgoingPorts returns the first port that this kernel uses for outgoing
+// connections. Some machines set it far below the usual.
+func outgoingPorts() int {
+	first := 32768
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(text), &first)
+	}
+	return first
+}
+
+// blockOrder returns each block's first port, shuffled, with the blocks that
+// reach into the outgoing ports as a last resort.
+func blockOrder(outgoing int) []int {
+	var safe, risky []int
+	for _, block := range rand.Perm(portBlocks) {
+		if first := firstPort + block*blockPorts; first+blockPorts <= outgoing {
+			safe = append(safe, first)
+		} else {
+			risky = append(risky, first)
+		}
+	}
+	return append(safe, risky...)
 }
 
 // reclaim takes back the addresses that the nodes had before.

@@ -194,6 +194,9 @@ func (l *ledger) check() {
 			l.Fatalf("got %v, want [%d %d], at %v", row, count, sum, a.Positions)
 		}
 	}
+	if n := l.Metric("shardlog_replay_restarts_total", `reason="diverged"`); n > 0 {
+		l.Errorf("replay diverged from the log %.0f times", n)
+	}
 	l.Logf("%d answers are exact over %d batches", len(l.answers), len(l.batches))
 }
 
