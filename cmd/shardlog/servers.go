@@ -49,14 +49,13 @@ type shapeFlags struct {
 	KeyWindow time.Duration `default:"1h" help:"How long idempotency keys are remembered."`
 	BlobStore string        `placeholder:"s3://BUCKET/PREFIX" help:"Keep blobs in S3 instead of on blob nodes, with credentials from the AWS_ variables. Add ?endpoint=URL&region=NAME for other stores."`
 
-	PartitionRate    float64 `placeholder:"EVENTS" help:"Events a second at which autoscaling splits a partition."`
-	StrictCompaction bool    `hidden:"" help:"Void and redo a compaction that a delete has raced."`
+	PartitionRate float64 `placeholder:"EVENTS" help:"Events a second at which autoscaling splits a partition."`
 }
 
 func (f shapeFlags) shape() cluster.Shape {
 	return cluster.Shape{
 		Shards: f.Shards, Replicas: f.Replicas, KeyWindow: f.KeyWindow, BlobStore: f.BlobStore,
-		Tuning: cluster.Tuning{Hurry: f.Hurry, PartitionRate: f.PartitionRate, StrictCompaction: f.StrictCompaction},
+		Tuning: cluster.Tuning{Hurry: f.Hurry, PartitionRate: f.PartitionRate},
 		Counts: map[cluster.Role]int{
 			cluster.Log: f.Log, cluster.Blob: f.Blob, cluster.Ingest: f.Ingest,
 			cluster.Query: f.Query, cluster.Compactor: f.Compactor, cluster.Retention: f.Retention,

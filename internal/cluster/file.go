@@ -68,8 +68,6 @@ type Tuning struct {
 	// PartitionRate is the events a second at which autoscaling splits a
 	// partition. Zero means the retention workers' default.
 	PartitionRate float64 `json:"partition_rate,omitempty"`
-	// StrictCompaction voids and redoes a compaction that a delete has raced.
-	StrictCompaction bool `json:"strict_compaction,omitempty"`
 }
 
 // Member is what other nodes know of a node.

@@ -132,7 +132,7 @@ func (t *task) compact(ctx context.Context, j plan.Job) error {
 		return err
 	}
 
-	record := shard.Compaction{Dataset: t.dataset, Stamp: t.snap.Position, Strict: t.cfg.Strict}
+	record := shard.Compaction{Dataset: t.dataset, Stamp: t.snap.Position}
 	for _, b := range j.Inputs {
 		record.Inputs = append(record.Inputs, b.ID)
 	}

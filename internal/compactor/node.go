@@ -50,9 +50,7 @@ type Config struct {
 	// Processors is how many merges run at once, GOMAXPROCS by default.
 	Processors int
 	Hurry      bool
-	// Strict voids a compaction that a delete has raced, and does it again.
-	Strict bool
-	Now    func() time.Time
+	Now        func() time.Time
 }
 
 // Node is a compactor.

@@ -110,7 +110,7 @@ func (n *node) beCompactor() error {
 		Processors: spareProcessor(),
 		Name:       n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
 		MemoryBytes: n.memory / 2, // the other half is for shard state, and for garbage
-		Strict:      n.file.StrictCompaction, Hurry: n.file.Hurry, Now: n.now,
+		Hurry:       n.file.Hurry, Now: n.now,
 	}, n.logger, n.metrics)
 	n.add(role)
 	compactorMembers.watch(n, role.SetMembers)

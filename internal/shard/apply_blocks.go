@@ -94,8 +94,6 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 		v.Outcome = InputGone
 	case d.forgotten > r.Stamp:
 		v.Outcome = DeleteForgotten
-	case r.Strict && v.Raced:
-		v.Outcome = DeleteRaced
 	default:
 		c.removeBlocks(d, func(b *Block) bool { return b.ID >= r.Inputs[0] && contains(r.Inputs, b.ID) })
 		for _, u := range r.Outputs {

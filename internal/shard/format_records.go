@@ -162,7 +162,6 @@ func (r *Compaction) code(c *codec) {
 	number(c, &r.Stamp)
 	codeAscending(c, &r.Inputs)
 	list(c, &r.Outputs, codeUpload)
-	c.flag(&r.Strict)
 }
 
 func (r *Restamp) code(c *codec) {

@@ -45,7 +45,7 @@ type Data struct {
 
 // Compaction swaps blocks for others that hold the same visible rows.
 //
-// Outcomes: Applied, InputGone, DeleteForgotten, DeleteRaced, EraClosed.
+// Outcomes: Applied, InputGone, DeleteForgotten, EraClosed.
 type Compaction struct {
 	Dataset DatasetID
 	// Stamp is the position at which the inputs were live, and up to which
@@ -53,8 +53,6 @@ type Compaction struct {
 	Stamp   order.Position
 	Inputs  []BlockID // ascending
 	Outputs []Upload
-	// Strict voids the record if a delete above Stamp may have hit an input.
-	Strict bool
 }
 
 // Restamp says that no delete up to Stamp hides any row of these blocks, which

@@ -31,8 +31,6 @@ const (
 	InputGone
 	// DeleteForgotten: the outputs would need a delete that has been dropped.
 	DeleteForgotten
-	// DeleteRaced: a strict compaction met a delete.
-	DeleteRaced
 	// WrongDigest: the checkpoint is not the state that the log had.
 	WrongDigest
 	outcomes
@@ -40,7 +38,7 @@ const (
 
 var outcomeNames = [outcomes]string{
 	"applied", "stale", "busy", "no_dataset", "wrong_shard", "stale_fields", "key_conflict",
-	"era_closed", "input_gone", "delete_forgotten", "delete_raced", "wrong_digest",
+	"era_closed", "input_gone", "delete_forgotten", "wrong_digest",
 }
 
 func (o Outcome) String() string { return outcomeNames[o] }

@@ -3,8 +3,6 @@ package scenario
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -95,11 +93,11 @@ func (l *ledger) finishScript() {
 }
 
 // Every partition compacts every few seconds, while retention and deletes keep
-// hitting the inputs. SHARDLOG_UP_FLAGS are passed on, to compare designs.
+// hitting the inputs.
 func TestCompactionRacingRetention(t *testing.T) {
 	partitions := sized(32, 2048)
 	l := start(t, client.Settings{Partitions: partitions, Retention: "20s", Autoscale: fixed},
-		append(strings.Fields(os.Getenv("SHARDLOG_UP_FLAGS")), fmt.Sprint("--shards=", partitions), "--compactor=2", "--retention=2")...)
+		fmt.Sprint("--shards=", partitions), "--compactor=2", "--retention=2")
 	began, d := time.Now(), l.newLoad()
 	d.every(2*partitions, time.Second, func() {
 		l.send(sized(20, 100), func() time.Time { return time.Now().Add(-rand.N(22 * time.Second)) })
@@ -120,7 +118,7 @@ func TestCompactionRacingRetention(t *testing.T) {
 	outcome := func(o string) float64 { return l.Metric("shardlog_compactions_total", `outcome="`+o+`"`) }
 	t.Logf("in %.0f s: %.0f collisions, %.0f compactions committed and %.0f void, %.0f rows written and %.0f wasted, %.0f retention deletes, at most %d blocks",
 		time.Since(began).Seconds(), l.Metric("shardlog_compaction_delete_races_total"), outcome("committed"),
-		outcome("input_gone")+outcome("delete_forgotten")+outcome("delete_raced"),
+		outcome("input_gone")+outcome("delete_forgotten"),
 		l.Metric("shardlog_compaction_rows_total"), l.Metric("shardlog_compaction_wasted_rows_total"),
 		l.Metric("shardlog_retention_deletes_total"), mostBlocks)
 	l.check()
