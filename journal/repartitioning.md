@@ -26,3 +26,8 @@ is given 16 times the room, on the guess that it is still rising; an ordinary on
 **Checked** by running the real state machine through all 83,160 orders of a shrink, a regrowth, three
 tries of a key, a narrowing and a stale Open (`TestModelOfKeyHandover`). The search finds both planted
 mistakes: reading receipts before the fence, and seeing a shard empty before it.
+
+**Measured** in `TestSplitAnswers` at full size (8,192 shards, one run, a shared machine). By request, 32 to
+8,192 partitions took 0.45 s and back 0.88 s, and the slowest batch waited 0.48 s and 0.89 s. By
+autoscaling, growth was done 7.7 s after the load jumped, and the slowest batches waited 0.45 s and 0.64 s. Most of
+those 7.7 s is deliberate: the window in which a rise is first seen understates it, so the worker measures one more.

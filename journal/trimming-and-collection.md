@@ -29,3 +29,15 @@ checkpoint, 16,384 idle shards would never stop. Only records that touch a datas
 
 **If neither checkpoint can be read,** a reader asks a log replica for its catalog. That is the same
 state, confirmed by a quorum, so it is no guess.
+
+**What two million records found.** The takeover scenario passed at 20,000 records and failed at full
+size, on a badly overloaded machine: queries timed out and trimming did not finish in time. It builds its
+long log by refusing checkpoints, as a full blob store would. Reading the code for causes, I found three, and
+fixed them together without measuring them apart:
+- Each failed round appended a new Mark, and each Mark made every reader hash a list of garbage that grew
+  to two million entries. The worker now keeps the image that it could not store and tries that again.
+- Collection recorded its progress only at the end, and held up checkpoints meanwhile. It now goes in parts, by itself.
+- Each compaction went over the live blocks three times, and now does so once.
+
+All three takeover cases then passed at two million records, on idle 8-core machines. Replay alone ran at
+780,000 records a second on one shared core (`BenchmarkReplay`).
