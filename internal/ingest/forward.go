@@ -69,8 +69,8 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	// The gatherer may yet wake and save it, after any length of time. Only a key
 	// that tells its age is sure to count once all the same.
 	if b.KeyTime != 0 {
-		var receipt Receipt
-		if receipt, err = n.save(ctx, b); err == nil {
+		// A duplicate may be of the gatherer's copy, and then no earlier try saved it.
+		if receipt, err := n.save(ctx, b); err == nil && !receipt.Duplicate {
 			return receipt, nil
 		}
 	}

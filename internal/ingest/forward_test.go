@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,4 +108,30 @@ func lastCame(n *Node) (last time.Time) {
 		}
 	}
 	return last
+}
+
+// The gatherer saves a batch, and is cut off before it can say so.
+func TestFirstTryIsNeverCalledADuplicate(t *testing.T) {
+	c := newCluster(t)
+	gatherer, cut, other := c.pair()
+	key, puts := uuidAt(time.Now()), atomic.Int32{}
+	retrying := make(chan struct{})
+	c.blobs.SetHook(func(_ context.Context, op blobtest.Op, _ string) error {
+		switch n := puts.Add(1); {
+		case op == blobtest.Put && n == 1:
+			cut()
+			<-retrying
+		case op == blobtest.Put && n == 2:
+			for close(retrying); gatherer.memory.inUse() != 0; {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		return nil
+	})
+	if receipt, err := other.Ingest(t.Context(), acme, one(key)); receipt.Duplicate || !fault.Is(err, fault.Unavailable) {
+		t.Fatalf("the first try got %+v, %v", receipt, err)
+	}
+	if receipt, err := other.Ingest(t.Context(), acme, one(key)); err != nil || !receipt.Duplicate {
+		t.Fatalf("the second try got %+v, %v", receipt, err)
+	}
 }

@@ -32,6 +32,8 @@ var plantedBugs = []plantedBug{
 		"b.ID >= r.Inputs[0] && contains(r.Inputs, b.ID)", "b.ID >= r.Inputs[0]", kills},
 	{history.Once, "keys stay behind when a dataset is repartitioned", "shard/keys.go",
 		"m.batches.add(receipt)", "_ = receipt", kills},
+	{history.Once, "a key that tells its age is taken for new once it is forgotten", "shard/keys.go",
+		"case outOfWindow(b.KeyTime, m.horizon, now):", "case false:", "--faults=kill-sequencer --hold=1s --duration=30s --key-window=12s"},
 	{history.Whole, "a scan skips a block's first millisecond", "query/scan/task.go",
 		"window := r.Plan.Range", "window := r.Plan.Range.Intersect(sql.Range{Min: int64(b.MinTime) + 1, Max: math.MaxInt64})", kills},
 	{history.Exact, "a cached result is used for a block that the window only crosses", "query/scan/results.go",

@@ -44,7 +44,7 @@ func (f loadFlags) connect(t *nemesis.Topology, record *history.Recorder) (*driv
 	if err := t.AwaitRepair(drive.Patience); err != nil {
 		return nil, fmt.Errorf("the cluster did not start: %w", err)
 	}
-	cfg := drive.Config{Seed: f.Seed, AdminToken: t.AdminToken, Rate: f.Rate, Ease: max(1, f.Ease), Length: f.Duration}
+	cfg := drive.Config{Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Rate: f.Rate, Ease: max(1, f.Ease), Length: f.Duration}
 	for _, m := range t.Nodes {
 		switch node := (drive.Node{Name: m.Name, URL: "http://" + m.HTTP, Postgres: m.Postgres}); m.Role {
 		case "ingest":
@@ -64,6 +64,8 @@ func finish(d *drive.Driver, stop func(time.Duration) bool, record *history.Reco
 		return
 	}
 	d.Audit()
+	time.Sleep(3 * time.Second) // for the last blocks to be compacted
+	d.Audit()
 }
 
 type driveCommand struct {
@@ -77,7 +79,7 @@ func (c *driveCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	record, err := history.Create(c.Record, c.Seed)
+	record, err := history.Create(c.Record, c.Seed, time.Duration(t.KeyWindow))
 	if err != nil {
 		return err
 	}

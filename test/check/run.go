@@ -18,15 +18,17 @@ import (
 
 type runCommand struct {
 	loadFlags
-	Faults   []string      `help:"Kinds of fault; all by default: ${faults}."`
-	Hold     time.Duration `default:"4s" help:"About how long a fault lasts. A long pause lasts nine times that."`
-	Doom     string        `help:"End with a fault beyond the failure model: ${dooms}."`
-	Nodes    []int         `default:"3,3,2,3,2,2" help:"Numbers of log, blob, ingest, query, compactor and retention nodes."`
-	Shards   int           `default:"12"`
-	Replicas int           `default:"3"`
-	Hurry    bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
-	Binary   string        `help:"The shardlog to check. By default it is built from this tree."`
-	Dir      string        `help:"Where to keep the record and the nodes' logs. By default a temporary folder, which stays only if the run fails."`
+	Faults    []string      `help:"Kinds of fault; all by default: ${faults}."`
+	Hold      time.Duration `default:"4s" help:"About how long a fault lasts. A long pause lasts nine times that."`
+	Doom      string        `help:"End with a fault beyond the failure model: ${dooms}."`
+	Nodes     []int         `default:"3,3,2,3,2,2" help:"Numbers of log, blob, ingest, query, compactor and retention nodes."`
+	Shards    int           `default:"12"`
+	Replicas  int           `default:"3"`
+	KeyWindow time.Duration `default:"1h" help:"It must be at least twice as long as any write can be held up."`
+	Memory    string        `default:"1GiB" help:"The budget of each process. A small one keeps the caches turning over."`
+	Hurry     bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
+	Binary    string        `help:"The shardlog to check. By default it is built from this tree."`
+	Dir       string        `help:"Where to keep the record and the nodes' logs. By default a temporary folder, which stays only if the run fails."`
 }
 
 const isolated = "SHARDLOG_CHECK_ISOLATED"
@@ -76,7 +78,7 @@ func (c *runCommand) Run() (err error) {
 	}
 	path := filepath.Join(c.Dir, "history.jsonl")
 	fmt.Printf("seed %d, recording in %s\n", c.Seed, path)
-	record, err := history.Create(path, c.Seed)
+	record, err := history.Create(path, c.Seed, c.KeyWindow)
 	if err != nil {
 		return err
 	}
@@ -89,7 +91,7 @@ func (c *runCommand) Run() (err error) {
 func (c *runCommand) exercise(record *history.Recorder) error {
 	cluster, err := nemesis.Start(nemesis.Config{
 		Binary: c.Binary, Dir: c.Dir, Nodes: [len(nemesis.Roles)]int(c.Nodes), Shards: c.Shards, Replicas: c.Replicas,
-		Hurry: c.Hurry, PartitionRate: float64(c.Rate / 20), Mounts: os.Getenv(isolated) != "",
+		KeyWindow: c.KeyWindow, Memory: c.Memory, Hurry: c.Hurry, PartitionRate: float64(c.Rate / 20), Mounts: os.Getenv(isolated) != "",
 	})
 	if err != nil {
 		return err

@@ -26,6 +26,7 @@ type Config struct {
 	Seed          int
 	AdminToken    string
 	Ingest, Query []Node
+	KeyWindow     time.Duration
 	Rate          int           // events a second, over all standard datasets
 	Ease          int           // clients act this many times less often, with larger batches
 	Length        time.Duration // roughly how long the run is, which paces the deletes

@@ -14,11 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/test/check/model"
 )
 
-const (
-	writePeriod = 200 * time.Millisecond
-	// resendWithin keeps repeats inside the default key window.
-	resendWithin = 50 * time.Minute
-)
+const writePeriod = 200 * time.Millisecond
 
 var encoders = sync.Pool{New: func() any { return new(workload.Encoder) }}
 
@@ -31,7 +27,7 @@ func (d *Driver) newBatch(rng *rand.Rand, l *lane) history.Op {
 		b.Rows = 20 + rng.IntN(1+int(2*share*float64(d.cfg.Rate*d.cfg.Ease)*writePeriod.Seconds()))
 	}
 	if rng.IntN(2) == 0 {
-		b.Key = uuid.Must(uuid.NewV7()).String()
+		b.Key, b.Aged = uuid.Must(uuid.NewV7()).String(), true
 	}
 	return history.Op{Kind: history.Write, Dataset: l.index, ID: id, Batch: b}
 }
@@ -56,7 +52,7 @@ func (d *Driver) write(rng *rand.Rand, l *lane) {
 func (d *Driver) writeFlawed(rng *rand.Rand, l *lane) {
 	op := d.newBatch(rng, l)
 	op.Expect = "bad_event"
-	if old, ok := d.anySaved(rng, l); ok && old.Kind == history.Write && rng.IntN(2) == 0 {
+	if old, ok := d.anySaved(rng, l); ok && old.Kind == history.Write && d.remembers(old) && rng.IntN(2) == 0 {
 		op.Expect, op.Batch.Key = "key_reused", old.Batch.Key
 	}
 	d.try(rng, l, op)
@@ -95,17 +91,19 @@ func (d *Driver) drop(rng *rand.Rand, l *lane) {
 
 // resend repeats a request that was acknowledged, a moment ago or long ago.
 func (d *Driver) resend(rng *rand.Rand, l *lane) {
-	if op, ok := d.anySaved(rng, l); ok {
+	if op, ok := d.anySaved(rng, l); ok && (d.remembers(op) || op.Batch != nil && op.Batch.Aged) {
 		d.try(rng, l, op)
 	}
+}
+
+// remembers reports whether a repeat sent now will be inside the key window, even if it is held up for as long again.
+func (d *Driver) remembers(op history.Op) bool {
+	return d.record.Now() < op.Sent.Add(d.cfg.KeyWindow/2)
 }
 
 func (d *Driver) anySaved(rng *rand.Rand, l *lane) (history.Op, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(l.saved) > 0 && l.saved[0].Sent.Add(resendWithin) < d.record.Now() {
-		l.saved = l.saved[1:]
-	}
 	if len(l.saved) == 0 {
 		return history.Op{}, false
 	}

@@ -34,7 +34,7 @@ func (t Time) String() string { return t.Time().Format("15:04:05.000") }
 type Kind string
 
 const (
-	Begin     Kind = "begin" // the first line, with the seed in ID
+	Begin     Kind = "begin" // the first line, with the seed in ID and the KeyWindow
 	Write     Kind = "write"
 	Delete    Kind = "delete"
 	Drop      Kind = "drop"
@@ -79,6 +79,7 @@ type Op struct {
 	Missing   []oracle.Shard                   `json:",omitzero"` // as an error names them
 	Settings  *Settings                        `json:",omitzero"`
 	Fault     *FaultInfo                       `json:",omitzero"`
+	KeyWindow time.Duration                    `json:",omitzero"`
 	Promise   Promise                          `json:",omitzero"`
 	Counters  map[string]float64               `json:",omitzero"`
 }
@@ -94,6 +95,8 @@ type Batch struct {
 	Rows       int
 	Start, End int64
 	Key        string `json:",omitzero"`
+	// Aged says that the key is a UUIDv7, which may be sent again however late.
+	Aged bool `json:",omitzero"`
 }
 
 // Where is the condition of a delete. The model gives Form and Value their meaning.
@@ -141,13 +144,13 @@ type Recorder struct {
 }
 
 // Create starts a record.
-func Create(path string, seed int) (*Recorder, error) {
+func Create(path string, seed int, keyWindow time.Duration) (*Recorder, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
 	r := &Recorder{began: time.Now(), file: file}
-	r.Add(&Op{Kind: Begin, ID: seed, Sent: r.Now()})
+	r.Add(&Op{Kind: Begin, ID: seed, KeyWindow: keyWindow, Sent: r.Now()})
 	return r, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwatch/shardlog/test/check/history"
 	"github.com/lanternwatch/shardlog/test/check/model"
@@ -28,8 +29,9 @@ type Violation struct {
 type Verdict struct {
 	Violations []Violation
 
-	ops      []*history.Op
-	datasets []*dataset
+	ops       []*history.Op
+	datasets  []*dataset
+	keyWindow time.Duration
 	// doom is when the failure model was first exceeded.
 	doom history.Time
 
@@ -65,7 +67,7 @@ type dataset struct {
 
 // Judge checks a record, as history.Load returns it.
 func Judge(ops []*history.Op) *Verdict {
-	v := &Verdict{ops: slices.Clone(ops), doom: never}
+	v := &Verdict{ops: slices.Clone(ops), doom: never, keyWindow: ops[0].KeyWindow}
 	for _, d := range model.Datasets(ops[0].ID) {
 		v.datasets = append(v.datasets, &dataset{Dataset: d})
 	}
@@ -81,6 +83,7 @@ func Judge(ops []*history.Op) *Verdict {
 		v.checkSettings(d)
 		if d.Standard != nil {
 			v.checkStandard(d)
+			v.checkAudits(d)
 		} else {
 			v.checkTally(d)
 		}

@@ -43,8 +43,10 @@ func (v *Verdict) checkReply(op *history.Op) {
 			v.violate(history.Errors, "a refusal lacks Retry-After, its code or its shards", op)
 		}
 	case op.Status == 504, op.Status == 408:
-	case op.Code == "key_expired":
-		// A node whose clock is hours off may refuse a key that tells its age.
+	case op.Code == "key_expired" && op.Batch != nil:
+		if !op.Batch.Aged || op.Returned.Add(clockSlack-v.keyWindow).Milli() < op.Batch.End {
+			v.violate(history.Keys, "a key expired inside the key window", op)
+		}
 	default:
 		v.violate(history.Errors, "a good request got an error that no fault explains", op)
 	}

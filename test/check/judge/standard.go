@@ -1,8 +1,10 @@
 package judge
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
 	"strings"
 	"sync"
@@ -41,6 +43,22 @@ func (v *Verdict) checkStandard(d *dataset) {
 			v.violate(history.Exact, text, op)
 		}
 	})
+}
+
+// checkAudits checks that compaction and caches change no digit, not even an estimate's.
+// Nothing is written between audits.
+func (v *Verdict) checkAudits(d *dataset) {
+	first := map[int]*history.Op{}
+	for _, op := range d.reads {
+		if !op.Query.Audit || d.Expires {
+			continue
+		}
+		if earlier := first[op.Query.Rule]; earlier == nil {
+			first[op.Query.Rule] = op
+		} else if !bytes.Equal(earlier.Answer.Rows, op.Answer.Rows) {
+			v.violate(history.Exact, fmt.Sprintf("the same events gave %.200s, and then %.200s", earlier.Answer.Rows, op.Answer.Rows), op, earlier)
+		}
+	}
 }
 
 func (c *change) outcome() oracle.Outcome {

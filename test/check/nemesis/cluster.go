@@ -37,6 +37,8 @@ type Config struct {
 	Binary, Dir      string
 	Nodes            [len(Roles)]int
 	Shards, Replicas int
+	KeyWindow        time.Duration
+	Memory           string
 	Hurry            bool
 	PartitionRate    float64
 	// Mounts allows small file systems to be mounted. The caller should have a mount namespace of its own.
@@ -71,7 +73,7 @@ type node struct {
 func Start(cfg Config) (*Cluster, error) {
 	c := &Cluster{cfg: cfg, net: newNetwork(), counters: map[string]float64{}, Topology: Topology{
 		Version: 1, ID: rand.Text(), Secret: rand.Text() + rand.Text(), AdminToken: "sla_" + rand.Text(),
-		Shards: cfg.Shards, Replicas: cfg.Replicas, KeyWindow: "1h", Hurry: cfg.Hurry, PartitionRate: cfg.PartitionRate,
+		Shards: cfg.Shards, Replicas: cfg.Replicas, KeyWindow: Duration(cfg.KeyWindow), Hurry: cfg.Hurry, PartitionRate: cfg.PartitionRate,
 	}}
 	if err := c.found(); err != nil {
 		c.Close()
@@ -171,7 +173,7 @@ func (c *Cluster) start(n *node) {
 		return
 	}
 	defer out.Close()
-	args := []string{c.cfg.Binary, n.Role, "--cluster", n.Dir + ".json", "--node", n.Name, "--memory=1GiB", "--clock-offset=" + n.offset.String()}
+	args := []string{c.cfg.Binary, n.Role, "--cluster", n.Dir + ".json", "--node", n.Name, "--memory=" + c.cfg.Memory, "--clock-offset=" + n.offset.String()}
 	if len(c.nodes) > crowd && !n.stores() {
 		args = append([]string{"env", "GOMAXPROCS=2", "nice", "-n", "10"}, args...)
 	}

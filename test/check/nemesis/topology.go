@@ -23,10 +23,21 @@ type Topology struct {
 	AdminToken    string   `json:"admin_token"`
 	Shards        int      `json:"shards"`
 	Replicas      int      `json:"replicas"`
-	KeyWindow     string   `json:"key_window"`
+	KeyWindow     Duration `json:"key_window"`
 	Hurry         bool     `json:"hurry"`
 	PartitionRate float64  `json:"partition_rate,omitzero"`
 	Nodes         []Member `json:"nodes"`
+}
+
+// A Duration is written as "1h".
+type Duration time.Duration
+
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
 }
 
 // A Member is a node in a cluster file.
