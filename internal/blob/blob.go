@@ -30,6 +30,13 @@ type Store interface {
 	Delete(ctx context.Context, names []string) error
 }
 
+// Advisor is a Store to which some names are cheaper to write than others.
+type Advisor interface {
+	// Advise returns an ending for a new name that is about to be put. It applies
+	// to a name whose last part is 24 hex digits, and is the value of the last three.
+	Advise() (ending uint16)
+}
+
 type leaveByKey struct{}
 
 // LeaveBy lets a Put under the returned context wait until t, so that it can share

@@ -91,7 +91,7 @@ func (e *encoder) putPresence(rows []uint32, count int) {
 		for _, row := range rows {
 			bitmap[row>>3] |= 1 << (row & 7)
 		}
-		e.putPlane(bitmap)
+		e.putPlane(bitmap, e.effort)
 	}
 }
 

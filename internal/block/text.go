@@ -113,7 +113,7 @@ func (e *encoder) putIDs(shape idShape, packed []byte) {
 		for i := range plane {
 			plane[i] = packed[i*shape.bytes+at]
 		}
-		e.putPlane(plane)
+		e.putPlane(plane, e.effort)
 	}
 }
 

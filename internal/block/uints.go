@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"slices"
 
 	"github.com/klauspost/compress/huff0"
 )
@@ -66,7 +67,7 @@ func putWidth[T int64 | uint32](e *encoder, vals []T, base T, width int) {
 		width = 64
 	}
 	start, packedBytes := len(e.body), (len(vals)*width+7)/8
-	if e.effort == Small && len(vals) >= minCoded && width > 1 {
+	if len(vals) >= minCoded && width > 1 && (e.effort == Small || hasOutliers(vals, width)) {
 		e.body = append(e.body, markPlanes, byte(width))
 		e.plane = resize(e.plane, len(vals))
 		plane := e.plane
@@ -74,7 +75,7 @@ func putWidth[T int64 | uint32](e *encoder, vals []T, base T, width int) {
 			for i, v := range vals {
 				plane[i] = byte(uint64(v-base) >> (shift & 63))
 			}
-			e.putPlane(plane)
+			e.putPlane(plane, Small)
 		}
 		// Packed bits are quicker to read, so planes must win clearly.
 		if len(e.body)-start < packedBytes-packedBytes/16 {
@@ -87,11 +88,27 @@ func putWidth[T int64 | uint32](e *encoder, vals []T, base T, width int) {
 	e.body = e.body[:len(e.body)-8]
 }
 
-func (e *encoder) putPlane(plane []byte) {
+// hasOutliers reports whether most values lie much closer together than their width
+// suggests, as times do when a few events are late. Planes then save enough bytes
+// to pay for themselves even in a block that lives for seconds.
+func hasOutliers[T int64 | uint32](vals []T, width int) bool {
+	const leastSpareBits, leastValues = 7, 1024
+	if width <= leastSpareBits || len(vals) < leastValues {
+		return false
+	}
+	var sample [16]T
+	for i := range sample {
+		sample[i] = vals[i*len(vals)/len(sample)]
+	}
+	slices.Sort(sample[:])
+	return width-bits.Len64(uint64(sample[12]-sample[3])) >= max(leastSpareBits, width/2)
+}
+
+func (e *encoder) putPlane(plane []byte, effort Effort) {
 	for len(plane) > 0 {
 		chunk := plane[:min(len(plane), chunkBytes)]
 		plane = plane[len(chunk):]
-		if e.effort == Small && len(chunk) >= minCoded {
+		if effort == Small && len(chunk) >= minCoded {
 			e.huffman.Reuse = huff0.ReusePolicyNone
 			e.huffman.WantLogLess = 5
 			coded, _, err := huff0.Compress4X(chunk, &e.huffman)

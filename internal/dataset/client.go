@@ -7,6 +7,7 @@ package dataset
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -106,6 +107,10 @@ func (c *Client) NewBlob(ctx context.Context, s order.Shard, lead time.Duration)
 	}
 	b := shard.BlobID{Era: shard.EraOf(c.LogTime().Add(lead))}
 	rand.Read(b.Unique[:])
+	if store, ok := c.Blobs.(blob.Advisor); ok {
+		end := b.Unique[len(b.Unique)-2:]
+		binary.BigEndian.PutUint16(end, uint16(end[0])>>4<<12|store.Advise())
+	}
 	return b, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -73,6 +74,15 @@ func (n *node) connectLog() {
 	n.view = control.NewView(client, n.file.Founders(), n.logger)
 }
 
+// besideEveryBlobNode reports whether each blob node shares its host with a node of this role.
+func (n *node) besideEveryBlobNode() bool {
+	hosts := map[string]bool{}
+	for _, other := range n.file.Nodes {
+		hosts[other.Host] = hosts[other.Host] || other.Role == n.self.Role
+	}
+	return !slices.ContainsFunc(blobMembers.listed(n.file), func(m blob.Member) bool { return !hosts[m.Host] })
+}
+
 // backgroundHedgeAfter keeps a busy worker from blaming blob nodes for its own
 // delays, and so reading everything twice.
 const backgroundHedgeAfter = 500 * time.Millisecond
@@ -87,6 +97,7 @@ func (n *node) connectBlobs() (blob.Store, error) {
 		return blobs3.Open(store.JoinPath(n.file.ID).String())
 	}
 	cfg := blobclient.Config{RPC: n.rpc(), Members: blobMembers.founders(n.file), Replicas: n.file.Replicas}
+	cfg.Host, cfg.WriteNearby = n.self.Host, n.besideEveryBlobNode()
 	if n.self.Role != cluster.Query {
 		cfg.HedgeAfter = backgroundHedgeAfter
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -30,17 +31,23 @@ type Config struct {
 	// HedgeAfter is how long a small read waits before it asks a second node too,
 	// 20 ms by default. A caller that nobody waits for should allow much longer.
 	HedgeAfter time.Duration
+	// Host is where the client runs. It reads from a node there if it can.
+	Host string
+	// WriteNearby has one copy of what it writes stay on that host. That spares the
+	// network, but fills disks unevenly unless every host has such a writer.
+	WriteNearby bool
 }
 
 // Client is safe for concurrent use, and one is enough for a process. It does
 // not retry what the whole service could not do.
 type Client struct {
-	pool       *rpc.Pool
-	logger     *slog.Logger
-	view       atomic.Pointer[view]
-	viewMu     sync.Mutex
-	outbox     outbox
-	hedgeAfter time.Duration
+	cfg    Config
+	pool   *rpc.Pool
+	logger *slog.Logger
+	view   atomic.Pointer[view]
+	viewMu sync.Mutex
+	outbox outbox
+	seed   maphash.Seed
 
 	hedges, abandoned prometheus.Counter
 }
@@ -51,6 +58,8 @@ var _ blob.Store = (*Client)(nil)
 type view struct {
 	*placement.Map
 	nodes []*node
+	// nearby lists the groups that have a home on the client's host.
+	nearby func() []placement.Group
 }
 
 type node struct {
@@ -67,25 +76,26 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Cl
 	if err := placement.Check(cfg.Members, cfg.Replicas); err != nil {
 		return nil, err
 	}
+	cfg.HedgeAfter = cmp.Or(cfg.HedgeAfter, 20*time.Millisecond)
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "shardlog_blob_client_" + name, Help: help})
 	}
 	c := &Client{
-		pool: rpc.NewPool(cfg.RPC), logger: logger, hedgeAfter: cmp.Or(cfg.HedgeAfter, 20*time.Millisecond),
+		pool: rpc.NewPool(cfg.RPC), logger: logger, cfg: cfg, seed: maphash.MakeSeed(),
 		hedges:    counter("hedged_reads_total", "Reads sent to another node because the first was slow."),
 		abandoned: counter("abandoned_copies_total", "Copies left to repair because their node was too far behind."),
 	}
 	c.outbox.client = c
-	c.view.Store(newView(placement.New(cfg.Members, cfg.Replicas), nil))
+	c.view.Store(c.newView(placement.New(cfg.Members, cfg.Replicas), nil))
 	return c, nil
 }
 
-func newView(m *placement.Map, old []*node) *view {
+func (c *Client) newView(m *placement.Map, old []*node) *view {
 	known := map[string]*node{}
 	for _, n := range old {
 		known[n.addr] = n
 	}
-	v := &view{Map: m}
+	v := &view{Map: m, nearby: sync.OnceValue(func() []placement.Group { return groupsOn(m, c.cfg.Host) })}
 	for _, member := range m.Members {
 		if known[member.Addr] == nil {
 			known[member.Addr] = &node{addr: member.Addr}
@@ -100,7 +110,7 @@ func (c *Client) SetMembers(members []blob.Member) {
 	c.viewMu.Lock()
 	defer c.viewMu.Unlock()
 	old := c.view.Load()
-	c.view.Store(newView(old.With(members), old.nodes))
+	c.view.Store(c.newView(old.With(members), old.nodes))
 }
 
 // Close fails the calls under way. Copies that were still on their way are left

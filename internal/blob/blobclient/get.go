@@ -76,7 +76,7 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 		asked: map[string]bool{}, waiting: map[string]bool{},
 	}
 	s.orderHomes()
-	hedge := c.hedgeAfter + time.Duration(max(request.Length, 0))*time.Second/hedgeBytesPerSecond
+	hedge := c.cfg.HedgeAfter + time.Duration(max(request.Length, 0))*time.Second/hedgeBytesPerSecond
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
 	for s.askNext(ctx); len(s.waiting) > 0; {
@@ -105,15 +105,19 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 }
 
 // orderHomes spreads objects over their homes, but sends all readers of one
-// object to the same node, whose page cache then serves them.
+// object to the same node, whose page cache then serves them. A home on the
+// reader's own host comes before that.
 func (s *search) orderHomes() {
 	group := placement.GroupOf(s.request.Name)
 	homes := s.view.Homes(group)
 	var shunned []*node
 	for i := range homes {
-		n := s.view.nodes[homes[(i+int(group))%len(homes)]]
+		home := homes[(i+int(group))%len(homes)]
+		n := s.view.nodes[home]
 		if n.slowUntil.Load() > s.began.UnixNano() || s.client.pool.Suspect(n.addr) {
 			shunned = append(shunned, n)
+		} else if s.view.Members[home].Host == s.client.cfg.Host {
+			s.homes = slices.Insert(s.homes, 0, n)
 		} else {
 			s.homes = append(s.homes, n)
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,8 +23,17 @@ const Groups = 4096
 // Group is a set of objects that are kept on the same nodes.
 type Group uint16
 
-// GroupOf returns the group of a name.
-func GroupOf(name string) Group { return Group(xxh3.HashString(name) % Groups) }
+// GroupOf returns the group of a name. One that ends in a random id takes its group
+// from the last digits, so that its writer can choose (see blob.Advisor).
+func GroupOf(name string) Group {
+	const idChars, groupChars = 24, 3
+	if n := len(name); n > idChars && name[n-idChars-1] == '/' {
+		if g, err := strconv.ParseUint(name[n-groupChars:], 16, 16); err == nil {
+			return Group(g)
+		}
+	}
+	return Group(xxh3.HashString(name) % Groups)
+}
 
 // Set is a set of groups.
 type Set [Groups / 8]byte

@@ -79,8 +79,8 @@ func TestDrainingNodeIsUsedOnlyWhenNeeded(t *testing.T) {
 func TestPlacementIsPinned(t *testing.T) {
 	members := fleet(20, 20)
 	slices.Reverse(members)
-	g := GroupOf("s/00011/00000002/0123456789abcdef01234567")
-	if got := fmt.Sprint(g, New(members, 3).Homes(g)); got != "1593 [13 7 8]" {
+	g := GroupOf("s/00011/00000002/0123456789abcdef01234639")
+	if got := fmt.Sprint(g, New(members, 3).Homes(g), GroupOf("other")); got != "1593 [13 7 8] 1410" {
 		t.Error(got)
 	}
 }
