@@ -5,6 +5,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -77,6 +78,8 @@ var (
 	ErrNotFound = errors.New("blob not found")
 	// ErrUnavailable means that too few nodes answered. Try again later.
 	ErrUnavailable = errors.New("blob service unavailable")
+	// ErrBusy is ErrUnavailable because nodes are shedding load.
+	ErrBusy = fmt.Errorf("%w: it is overloaded", ErrUnavailable)
 	// ErrConflict means that the name already holds other bytes.
 	ErrConflict = errors.New("blob name holds other bytes")
 	// ErrDamaged means that no intact copy could be read.

@@ -35,21 +35,17 @@ const MergeBytesPerRow = 80
 
 // NewMerge orders the rows. It reads only the time columns.
 func NewMerge(inputs []MergeInput) (*Merge, error) {
-	total, kept := 0, 0
+	total := 0
 	for _, in := range inputs {
-		dropped := 0
-		for _, word := range in.Drop {
-			dropped += bits.OnesCount64(word)
-		}
-		total, kept = total+in.Block.Rows, kept+max(in.Block.Rows-dropped, 0)
+		total += in.Block.Rows
 	}
 	if total > MaxRows {
 		return nil, tooLarge("more than %d rows", MaxRows)
 	}
-	m := &Merge{inputs: inputs, times: make([]int64, 0, kept)}
+	m := &Merge{inputs: inputs, times: make([]int64, 0, total)}
 	s := sorters.Get().(*sorter)
 	defer s.release()
-	s.origins = resize(s.origins, kept)[:0]
+	s.origins = resize(s.origins, total)[:0]
 	places := make([]uint32, total)
 	first := 0
 	for _, in := range inputs {
@@ -58,10 +54,11 @@ func NewMerge(inputs []MergeInput) (*Merge, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.spareTimes = resize(s.spareTimes, c.Rows)
-		c.Codes.widen(s.spareTimes, c.Base, c.Step)
+		// The rows that are kept close up within times itself.
 		times, origins := m.times, s.origins
-		for row, t := range s.spareTimes {
+		all := times[len(times):][:c.Rows]
+		c.Codes.widen(all, c.Base, c.Step)
+		for row, t := range all {
 			if w := row >> 6; w >= len(in.Drop) || in.Drop[w]>>(row&63)&1 == 0 {
 				times, origins = append(times, t), append(origins, uint32(first+row))
 			}
@@ -136,7 +133,7 @@ type sorter struct {
 var sorters = sync.Pool{New: func() any { return new(sorter) }}
 
 func (s *sorter) release() {
-	if 8*cap(s.spareTimes) <= maxPooledBytes {
+	if 8*max(cap(s.spareTimes), cap(s.origins)) <= maxPooledBytes {
 		sorters.Put(s)
 	}
 }

@@ -63,6 +63,13 @@ func (n *numbers) size() int { return 4*cap(n.rows) + 8*cap(n.vals) + cap(n.scal
 func (e *encoder) putTimes(times []int64) {
 	e.sorted = ascends(times)
 	scale := timeScale(times)
+	if e.sorted && times[0] == times[len(times)-1] {
+		// Events that give no time share one, and millions of them fit in a body.
+		var one [1]int64
+		divide(one[:], times[:1], scale)
+		e.endColumn(len(e.body), &entry{name: []byte(TimeField), kind: Time, count: len(times), scale: scale, base: one[0]})
+		return
+	}
 	e.vals = resize(e.vals, len(times))
 	divide(e.vals, times, scale)
 	e.putInts([]byte(TimeField), Time, nil, e.vals, scale)

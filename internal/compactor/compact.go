@@ -22,8 +22,6 @@ const (
 	fetchers = 16
 	// uploadLead gives large outputs longer to commit before their era closes.
 	uploadLead = 5 * time.Second
-	// bytesPerStored allows for a block itself, its decoded text and its output.
-	bytesPerStored = 4
 )
 
 // task is a job and the snapshot that it works from.
@@ -70,7 +68,7 @@ func (n *Node) do(ctx context.Context, j job) error {
 func (n *Node) weight(j job) int64 {
 	var sum, most int64
 	for _, b := range j.Inputs {
-		w := int64(b.Rows)*block.MergeBytesPerRow + int64(b.Bytes)*bytesPerStored
+		w := plan.Memory(b)
 		sum, most = sum+w, max(most, w)
 	}
 	if j.Kind == plan.Erase {

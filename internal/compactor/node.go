@@ -98,6 +98,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	if cfg.Hurry {
 		n.policy = plan.Hurry
 	}
+	n.policy.JobBytes = cfg.MemoryBytes
 	n.metrics = newMetrics(reg)
 	n.crew = crew.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -79,7 +80,6 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *holding) 
 	return nil
 }
 
-// parse reserves what events usually take as columns and then as a block.
 func (n *Node) parse(parser event.Parser, b *batch, work *holding) error {
 	text := buffer{held: work}
 	defer text.free()
@@ -91,7 +91,7 @@ func (n *Node) parse(parser event.Parser, b *batch, work *holding) error {
 		n.metrics.bodyBytes.Add(float64(len(data)))
 	}
 	if b.format != event.Arrow {
-		if err := work.grow(3 * len(data)); err != nil {
+		if err := work.grow(columnBytes(data)); err != nil {
 			return err
 		}
 	}
@@ -103,6 +103,16 @@ func (n *Node) parse(parser event.Parser, b *batch, work *holding) error {
 		return fault.New(fault.TooLarge, "%w", err)
 	}
 	return err
+}
+
+// columnBytes is about what JSON takes as columns and then as a block. A large body
+// is looked into, since tiny events take several times their text.
+func columnBytes(text []byte) int {
+	const bytesPerRow, bytesPerValue = 16, 24
+	if len(text) < fullBytes {
+		return 3 * len(text)
+	}
+	return max(2*len(text), bytesPerRow*bytes.Count(text, []byte("{"))+bytesPerValue*bytes.Count(text, []byte(":")))
 }
 
 func encode(events *block.Builder, batches []*batch) (*dataset.Block, error) {

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -151,7 +152,9 @@ func (n *Node) saveGroup(to order.Shard, g *group) (dataset.Saved, error) {
 		ctx = blob.LeaveBy(ctx, time.Now().Truncate(beat).Add(beat))
 	}
 	saved, err := n.datasets.Save(ctx, id, to, *b)
-	if err != nil {
+	if errors.Is(err, blob.ErrBusy) { // so no record of it was sent
+		return saved, fault.New(fault.OverLimit, "the blob service is overloaded: send the batch again shortly")
+	} else if err != nil {
 		n.metrics.warnings.Do(func() { n.logger.Warn("cannot save a block", "dataset", id, "shard", to, "error", err) })
 		return saved, fault.New(fault.Unavailable, "the batch may or may not be saved, so send it again under its key: %w", err)
 	}

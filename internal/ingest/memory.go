@@ -53,6 +53,8 @@ type holding struct {
 	interrupted bool
 	// request is set if this is the memory for building a block, led by that request.
 	request *holding
+	// beside is what that request held at the time.
+	beside int
 }
 
 func newMemory(limit int) *memory {
@@ -65,7 +67,7 @@ func (m *memory) open(tenant shard.TenantID) *holding { return &holding{of: m, t
 // whatever is free, or a tenant whose share is full of waiting bodies could never
 // get rid of one.
 func (m *memory) openWork(request *holding) *holding {
-	return &holding{of: m, tenant: request.tenant, request: request}
+	return &holding{of: m, tenant: request.tenant, request: request, beside: request.bytes}
 }
 
 func (m *memory) inUse() int {
@@ -109,7 +111,7 @@ func (h *holding) adjust(bytes int) {
 func (h *holding) close() { h.adjust(-h.bytes) }
 
 // excess is the part of a huge request that others are not made to pay for.
-func (h *holding) excess() int { return max(h.bytes-h.of.limit*3/4, 0) }
+func (h *holding) excess() int { return min(max(h.beside+h.bytes-h.of.limit*3/4, 0), h.bytes) }
 
 func (h *holding) add(bytes int) {
 	m := h.of

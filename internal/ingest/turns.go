@@ -13,13 +13,24 @@ import (
 // maxTurnWait bounds the queue in time, as memory does in bytes.
 const maxTurnWait = 5 * time.Second
 
+// sharedFor is how long a tenant counts as being about.
+const sharedFor = 5 * time.Second
+
 var errNoTurn = fault.New(fault.OverLimit, "the node is too busy to parse this tenant's batch: send it again shortly")
 
 // turns shares the processors. When one comes free it goes to the waiting tenant
 // that has had the least processor time, so a burst delays only its own sender.
+//
+// While several tenants are about, none gets more than half of them. Each step of
+// saving a batch needs a core at once, here and in the processes beside this one.
 type turns struct {
+	half int
+
 	mu   sync.Mutex
 	free int
+	// last is the tenant that asked last, and sharedAt when it followed another.
+	last     shard.TenantID
+	sharedAt time.Time
 	// tenants has those that are running or waiting.
 	tenants map[shard.TenantID]*turnQueue
 	// floor is where a tenant starts, since being idle earns no credit.
@@ -33,7 +44,7 @@ type turnQueue struct {
 }
 
 func newTurns(processors int) *turns {
-	return &turns{free: processors, tenants: map[shard.TenantID]*turnQueue{}}
+	return &turns{half: (processors + 1) / 2, free: processors, tenants: map[shard.TenantID]*turnQueue{}}
 }
 
 // take waits for a processor, which done gives back.
@@ -44,7 +55,10 @@ func (t *turns) take(ctx context.Context, tenant shard.TenantID) (done func(), e
 		q = &turnQueue{served: t.floor}
 		t.tenants[tenant] = q
 	}
-	if t.free > 0 {
+	if t.last != tenant && t.last != 0 {
+		t.sharedAt = time.Now()
+	}
+	if t.last = tenant; t.free > 0 && len(q.waiting) == 0 && t.mayStart(q) {
 		t.free--
 		t.start(q)
 		t.mu.Unlock()
@@ -58,6 +72,10 @@ func (t *turns) take(ctx context.Context, tenant shard.TenantID) (done func(), e
 	}
 	start := time.Now()
 	return func() { t.finish(tenant, q, time.Since(start)) }, nil
+}
+
+func (t *turns) mayStart(q *turnQueue) bool {
+	return q.running < t.half || time.Since(t.sharedAt) > sharedFor
 }
 
 func (t *turns) start(q *turnQueue) {
@@ -91,20 +109,25 @@ func (t *turns) finish(tenant shard.TenantID, q *turnQueue, took time.Duration) 
 	q.running--
 	q.served += took
 	t.forgetIfIdle(tenant, q)
-	var next *turnQueue
-	for _, other := range t.tenants {
-		if len(other.waiting) > 0 && (next == nil || other.served < next.served ||
-			other.served == next.served && other.running < next.running) {
-			next = other
+	for t.free++; t.free > 0; t.free-- {
+		next := t.leastServed()
+		if next == nil {
+			return
+		}
+		t.start(next)
+		close(next.waiting[0])
+		next.waiting = next.waiting[1:]
+	}
+}
+
+func (t *turns) leastServed() (next *turnQueue) {
+	for _, q := range t.tenants {
+		if len(q.waiting) > 0 && t.mayStart(q) && (next == nil || q.served < next.served ||
+			q.served == next.served && q.running < next.running) {
+			next = q
 		}
 	}
-	if next == nil {
-		t.free++
-		return
-	}
-	t.start(next)
-	close(next.waiting[0])
-	next.waiting = next.waiting[1:]
+	return next
 }
 
 func (t *turns) forgetIfIdle(tenant shard.TenantID, q *turnQueue) {

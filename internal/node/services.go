@@ -97,7 +97,7 @@ func (n *node) connectBlobs() (blob.Store, error) {
 		return blobs3.Open(store.JoinPath(n.file.ID).String())
 	}
 	cfg := blobclient.Config{RPC: n.rpc(), Members: blobMembers.founders(n.file), Replicas: n.file.Replicas}
-	cfg.Host, cfg.WriteNearby = n.self.Host, n.besideEveryBlobNode()
+	cfg.Host, cfg.WriteNearby, cfg.LateBytes = n.self.Host, n.besideEveryBlobNode(), min(n.memory/8, 128<<20)
 	if n.self.Role != cluster.Query {
 		cfg.HedgeAfter = backgroundHedgeAfter
 	}
@@ -143,8 +143,10 @@ func (n *node) beBlob() error {
 		debug.SetGCPercent(blobserver.GCPercent)
 	}
 	n.spareCollections()
+	calls := n.rpc()
+	calls.HeldBytes = n.memory / 3
 	server, err := blobserver.New(blobserver.Config{
-		Name: n.self.Name, Dir: n.dir, Listener: listener, RPC: n.rpc(),
+		Name: n.self.Name, Dir: n.dir, Listener: listener, RPC: calls,
 		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,
 	}, n.logger, n.metrics)
 	if err != nil {

@@ -39,11 +39,15 @@ type Config struct {
 	DeadAfter time.Duration
 	// IdleAfter is how long a Pool keeps an unused connection. The default is 2m.
 	IdleAfter time.Duration
+	// HeldBytes bounds the requests that a Server holds in memory, though one of any
+	// size is let in while it holds under half of that. The default is 2 GiB.
+	HeldBytes int64
 }
 
 func (c Config) withDefaults() Config {
 	c.DeadAfter = cmp.Or(c.DeadAfter, 4*time.Second)
 	c.IdleAfter = cmp.Or(c.IdleAfter, 2*time.Minute)
+	c.HeldBytes = cmp.Or(c.HeldBytes, 2<<30)
 	if c.Dial == nil {
 		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", addr)

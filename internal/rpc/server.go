@@ -19,8 +19,6 @@ const (
 	maxCalls = 8192
 	// maxBacklogBytes is the queue on a connection at which new calls are refused.
 	maxBacklogBytes = 512 << 20
-	// maxHeldBytes bounds the requests that one server holds in memory.
-	maxHeldBytes = 2 << 30
 	// maxHandshakes bounds the connections that have not yet proved themselves.
 	maxHandshakes = 2048
 )

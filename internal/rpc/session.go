@@ -91,10 +91,11 @@ func (s *session) accept(h header) (*request, error) {
 	s.mu.Lock()
 	calls := len(s.running) + len(s.arriving)
 	s.mu.Unlock()
-	if calls >= maxCalls || s.out.queuedBytes() > maxBacklogBytes {
+	if calls >= maxCalls || int64(s.out.queuedBytes()) > min(maxBacklogBytes, s.server.cfg.HeldBytes) {
 		return nil, Errorf(CodeBusy, "too many calls on this connection")
 	}
-	if s.server.heldBytes.Add(int64(h.total)) > maxHeldBytes {
+	// Tiny requests are bounded by their count, so reads go on while writes are refused.
+	if limit, held := s.server.cfg.HeldBytes, s.server.heldBytes.Add(int64(h.total)); held > limit && held-int64(h.total) > limit/2 && h.total > copyBytes {
 		s.server.heldBytes.Add(-int64(h.total))
 		return nil, Errorf(CodeBusy, "too many request bytes in flight")
 	}

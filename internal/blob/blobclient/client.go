@@ -31,6 +31,9 @@ type Config struct {
 	// HedgeAfter is how long a small read waits before it asks a second node too,
 	// 20 ms by default. A caller that nobody waits for should allow much longer.
 	HedgeAfter time.Duration
+	// LateBytes bounds what one slow node can make the client hold for puts that have
+	// returned, 128 MiB by default. Past it, their copies are left to repair.
+	LateBytes int64
 	// Host is where the client runs. It reads from a node there if it can.
 	Host string
 	// WriteNearby has one copy of what it writes stay on that host. That spares the
@@ -77,6 +80,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Cl
 		return nil, err
 	}
 	cfg.HedgeAfter = cmp.Or(cfg.HedgeAfter, 20*time.Millisecond)
+	cfg.LateBytes = cmp.Or(cfg.LateBytes, 128<<20)
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "shardlog_blob_client_" + name, Help: help})
 	}

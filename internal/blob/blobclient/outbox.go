@@ -25,7 +25,7 @@ const (
 // outbox gathers the copies of concurrent puts into one call per node.
 type outbox struct {
 	client *Client
-	puts   atomic.Int64 // under way
+	puts   atomic.Int64 // under way, and not told when to leave
 
 	mu      sync.Mutex
 	forming map[*node]*parcel

@@ -12,15 +12,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
-const (
-	// maxLateBytes bounds the memory that one slow node can make us hold for
-	// puts that have returned. Past it, their copies are left to repair.
-	maxLateBytes = 128 << 20
-	// lateOverheadBytes is about what a waiting call costs beside its data.
-	lateOverheadBytes = 4 << 10
-)
+// lateOverheadBytes is about what a waiting call costs beside its data.
+const lateOverheadBytes = 4 << 10
 
 // Put implements blob.Store. It returns once a majority of copies are fsynced,
 // and goes on sending the rest.
@@ -36,9 +32,12 @@ func (c *Client) Put(ctx context.Context, name string, data []byte) error {
 	p.request = protocol.Put{Name: name, Object: object}
 	p.cost = int64(len(data)) + lateOverheadBytes
 	p.answers = make(chan *attempt, 2*p.view.Replicas)
-	c.outbox.puts.Add(1)
-	defer c.outbox.puts.Add(-1)
-	p.send(blob.Leaves(ctx), p.targets()...)
+	leaveBy := blob.Leaves(ctx)
+	if leaveBy.IsZero() {
+		c.outbox.puts.Add(1)
+		defer c.outbox.puts.Add(-1)
+	}
+	p.send(leaveBy, p.targets()...)
 	for p.waiting > 0 && !p.durable() {
 		select {
 		case a := <-p.answers:
@@ -68,10 +67,10 @@ type put struct {
 	cost    int64
 	answers chan *attempt // has room for every attempt
 
-	attempts                                     []*attempt
-	waiting, waitingHomes                        int
-	stored, storedAtHome, conflicts, refusedFull int
-	errs                                         []error
+	attempts                                                  []*attempt
+	waiting, waitingHomes                                     int
+	stored, storedAtHome, conflicts, refusedFull, refusedBusy int
+	errs                                                      []error
 }
 
 // attempt is one copy on its way to one node.
@@ -133,6 +132,8 @@ func (p *put) record(a *attempt) {
 		p.conflicts++
 	case errors.Is(a.err, blob.ErrFull):
 		p.refusedFull++
+	case rpc.CodeOf(a.err) == rpc.CodeBusy:
+		p.refusedBusy++
 	}
 	p.errs = append(p.errs, fmt.Errorf("%s: %w", p.view.Members[a.node].Name, a.err))
 	if p.conflicts == 0 && len(p.attempts) < cap(p.answers) {
@@ -177,7 +178,7 @@ func (p *put) leave(wanted bool) {
 		late := p.view.nodes[a.node].lateBytes.Add(p.cost)
 		if !wanted {
 			a.parcel.release()
-		} else if late > max(maxLateBytes, p.cost) {
+		} else if late > max(p.client.cfg.LateBytes, p.cost) {
 			a.parcel.release()
 			p.client.abandoned.Inc()
 		}
@@ -205,6 +206,8 @@ func (p *put) failure() error {
 		return fmt.Errorf("%w: put %s: %v", blob.ErrConflict, p.name, errors.Join(p.errs...))
 	case p.refusedFull > 0 && p.stored+p.refusedFull >= p.view.Majority():
 		return fmt.Errorf("%w: put %s: %v", blob.ErrFull, p.name, errors.Join(p.errs...))
+	case p.refusedBusy > 0 && p.stored+p.refusedBusy >= p.view.Majority():
+		return fmt.Errorf("%w: put %s: %v", blob.ErrBusy, p.name, errors.Join(p.errs...))
 	}
 	return unavailable(fmt.Sprintf("put %s made %d of the %d copies it needs", p.name, p.stored, p.view.Majority()), p.errs)
 }

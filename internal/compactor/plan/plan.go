@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -35,7 +36,7 @@ const (
 // buckets are the widths of time within which each tier is merged.
 var buckets = [...]time.Duration{time.Hour, day, 32 * day, math.MaxInt64}
 
-// Policy is the timing of compaction.
+// Policy is the timing and size of compaction.
 type Policy struct {
 	// Fresh is how long fresh blocks gather.
 	Fresh time.Duration
@@ -46,6 +47,8 @@ type Policy struct {
 	// Erase and EraseExpired are how long rows hidden by a delete, and by
 	// retention, may stay in a block that nothing else rewrites.
 	Erase, EraseExpired time.Duration
+	// JobBytes, if set, bounds the Memory of one job's inputs.
+	JobBytes int64
 }
 
 // Default suits production, and Hurry suits tests.
@@ -142,7 +145,7 @@ func (p Policy) eraseBy(d *shard.Dataset, b *shard.Block, now order.Time) order.
 
 func (p Policy) appendFresh(jobs []Job, fresh []*shard.Block) []Job {
 	for len(fresh) > 0 {
-		n, full := fit(fresh)
+		n, full := p.fit(fresh)
 		// A quarter either way, by chance, keeps datasets that began together from staying so.
 		spread := p.Fresh / 4 / 128 * time.Duration(int8(fresh[0].Blob.Unique[0]))
 		job := Job{Kind: Fresh, Inputs: fresh[:n], Due: fresh[0].Added.Add(p.Fresh + spread)}
@@ -157,13 +160,21 @@ func (p Policy) appendFresh(jobs []Job, fresh []*shard.Block) []Job {
 	return jobs
 }
 
+// Memory is about what a block takes while it is merged: itself, its decoded text
+// and its output, and scratch space by the row.
+func Memory(b *shard.Block) int64 { return 4*int64(b.Bytes) + int64(b.Rows)*block.MergeBytesPerRow }
+
 // fit returns how many of the blocks one job can take, and whether that is all
 // that it has room for.
-func fit(blocks []*shard.Block) (n int, full bool) {
+func (p Policy) fit(blocks []*shard.Block) (n int, full bool) {
 	var rows, bytes uint64
+	var memory int64
 	for i, b := range blocks {
 		rows, bytes = rows+uint64(b.Rows), bytes+uint64(b.Bytes)
-		if i > 0 && (rows > MaxRows || bytes > maxInputBytes || i == maxInputs) {
+		memory += Memory(b)
+		// Two are always let in, or a merge might never lessen the number of blocks.
+		cramped := i > 1 && p.JobBytes > 0 && memory > p.JobBytes
+		if cramped || i > 0 && (rows > MaxRows || bytes > maxInputBytes || i == maxInputs) {
 			return i, true
 		}
 	}
@@ -210,7 +221,7 @@ func (p Policy) appendMerges(jobs []Job, g group, blocks []*shard.Block) []Job {
 		slices.SortFunc(blocks, func(a, b *shard.Block) int { return cmp.Compare(a.MinTime, b.MinTime) })
 	}
 	for len(blocks) > 1 {
-		n, full := fit(blocks)
+		n, full := p.fit(blocks)
 		job := Job{Kind: Merge, Inputs: blocks[:n], level: levelOf(g.lane, g.tier+1)}
 		for _, b := range job.Inputs {
 			job.Due = max(job.Due, b.Added)
