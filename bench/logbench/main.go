@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/test/logcluster"
 )
 
@@ -43,18 +44,19 @@ func main() {
 	flag.DurationVar(&b.duration, "duration", 10*time.Second, "length of each timed part")
 	clients := flag.Int("clients", 4, "client connections to each node")
 	parts := flag.String("parts", "peak,latency,committed,idle,kill,pause,restart", "what to measure; also: replay")
+	followers := flag.Int("followers", 0, "further clients, each following every log")
 	procs := flag.String("procs", "", "GOMAXPROCS of each node, for when they share few cores")
 	flag.Parse()
 	if *procs != "" {
 		os.Setenv("GOMAXPROCS", *procs) // this process has read it already
 	}
-	if err := b.run(*clients, strings.Split(*parts, ",")); err != nil {
+	if err := b.run(*clients, *followers, strings.Split(*parts, ",")); err != nil {
 		fmt.Fprintln(os.Stderr, "logbench:", err)
 		os.Exit(1)
 	}
 }
 
-func (b *bench) run(clients int, parts []string) (err error) {
+func (b *bench) run(clients, followers int, parts []string) (err error) {
 	var cancel func()
 	b.ctx, cancel = context.WithTimeout(context.Background(), 10*time.Minute+10*b.duration)
 	defer cancel()
@@ -78,6 +80,13 @@ func (b *bench) run(clients int, parts []string) (err error) {
 	}
 	fmt.Printf("start:     %d logs formatted and all taking appends in %.2f s\n", b.Shards, time.Since(start).Seconds())
 
+	for range followers {
+		client := b.cluster.Client()
+		defer client.Close()
+		for shard := range order.Shard(b.Shards) {
+			client.Follow(shard, 0, func(log.Page, error) {})
+		}
+	}
 	for _, part := range parts {
 		measure := map[string]func() error{
 			"peak": b.peak, "latency": b.latency, "committed": b.committed, "idle": b.idle,

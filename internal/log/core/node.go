@@ -1,7 +1,7 @@
 // Package core is the replication protocol of one log node, for all the logs
 // that it holds. It starts no goroutine and reads no clock or socket: a driver
-// feeds it frames, ticks and finished writes, and then calls Flush. The server
-// and the simulator are the two drivers. docs/log.md explains the protocol.
+// feeds it frames, ticks and finished writes, and calls Write and Flush. The
+// server and the simulator are the two drivers. docs/log.md explains the protocol.
 package core
 
 import (
@@ -27,12 +27,14 @@ type Node struct {
 	membersAt Ticks
 
 	// replicas is indexed by slot, and is nil where this node has never heard of the log.
-	replicas []*replica
-	timers   []*replica // those with a timer set
-	dirty    []*replica // sequencers with work for Flush
-	unsynced []unsyncedTail
-	rounds   uint64
-	learners int
+	replicas      []*replica
+	timers        []*replica   // those with a timer set
+	dirty         []*replica   // sequencers with work for Flush
+	proposing     []*sequencer // with entries for Write
+	proposedBytes int
+	unsynced      []unsyncedTail
+	rounds        uint64
+	learners      int
 
 	talking []*Session // with replies to send
 	slow    []*Session // with reads that wait for the client to catch up
@@ -188,10 +190,39 @@ func (n *Node) tickTimers() {
 	n.timers = append(n.timers[:kept], n.timers[count:]...)
 }
 
-// Flush does the work that the inputs since the last call have left, and sends
-// what is ready. If it returns a batch, the driver must write it, without
-// holding up the node, and then call Synced.
-func (n *Node) Flush() *wal.Batch {
+// Unwritten returns the bytes that Write would act on, and at least one if it has anything to do.
+func (n *Node) Unwritten() int {
+	bytes := n.proposedBytes
+	if n.space.writing {
+		return bytes
+	}
+	if n.space.pass != nil || n.wal.HasWork() {
+		bytes += 1 + n.wal.Backlog()
+	}
+	return bytes
+}
+
+// Write passes new entries to the followers and to the disk together. How often
+// to call it is the driver's trade between latency and fsyncs. If it returns a
+// batch, the driver must write that without holding up the node, and then call Synced.
+func (n *Node) Write() *wal.Batch {
+	for _, s := range n.proposing {
+		if s.seq == s {
+			s.writeTail()
+		}
+	}
+	clear(n.proposing)
+	n.proposing, n.proposedBytes = n.proposing[:0], 0
+	n.reclaim()
+	batch := n.wal.Take()
+	if batch != nil {
+		n.space.writing, n.space.writingSince = true, n.now
+	}
+	return batch
+}
+
+// Flush does the work that the calls since the last one have left, and sends what is ready.
+func (n *Node) Flush() {
 	for i := 0; i < len(n.dirty); i++ { // a flush may make its replica dirty again
 		r := n.dirty[i]
 		r.isDirty = false
@@ -200,14 +231,12 @@ func (n *Node) Flush() *wal.Batch {
 		}
 	}
 	n.dirty = n.dirty[:0]
-	n.reclaim()
 	n.flushSessions()
-	batch := n.takeBatch()
+	n.checkHealth()
 	n.flushPeers()
-	return batch
 }
 
-// Synced reports that the last batch from Flush is durable.
+// Synced reports that the last batch from Write is durable.
 func (n *Node) Synced() {
 	n.wal.Done()
 	n.space.writing = false

@@ -58,9 +58,11 @@ func (a *alone) run(ticks Ticks) {
 }
 
 func (a *alone) settle() {
-	for batch := a.Flush(); batch != nil; batch = a.Flush() {
-		a.must(batch.Write())
-		a.Synced()
+	for a.Flush(); a.Unwritten() > 0; a.Flush() {
+		if batch := a.Write(); batch != nil {
+			a.must(batch.Write())
+			a.Synced()
+		}
 	}
 }
 

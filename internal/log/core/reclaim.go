@@ -54,7 +54,7 @@ func (n *Node) OnDamage(e wal.Extent) {
 	}
 }
 
-func (n *Node) takeBatch() *wal.Batch {
+func (n *Node) checkHealth() {
 	s := &n.space
 	var h health
 	if s.free < n.cfg.Tuning.HeadroomBytes+s.stateBytes { // what a pass needs once all is trimmed
@@ -67,11 +67,6 @@ func (n *Node) takeBatch() *wal.Batch {
 		n.self.health = h
 		n.tellEveryone()
 	}
-	batch := n.wal.Take()
-	if batch != nil {
-		s.writing, s.writingSince = true, n.now
-	}
-	return batch
 }
 
 func (n *Node) tickSpace() {

@@ -93,7 +93,7 @@ func (s *sequencer) resign() {
 // sealed reports whether the commit point is known to cover all earlier epochs.
 func (s *sequencer) sealed() bool { return s.commit.pos >= s.seal }
 
-// propose orders an entry. It is written and sent at the next flush.
+// propose orders an entry. It is written and sent at the next Node.Write.
 func (s *sequencer) propose(e entry) order.Position {
 	n := s.node
 	previous := s.commitTime
@@ -102,8 +102,11 @@ func (s *sequencer) propose(e entry) order.Position {
 	}
 	n.self.clock = n.cfg.Clock()
 	e.epoch, e.time = s.epoch, max(previous, agreed(s.latest.voters, func(p *peer) order.Time { return p.clock }))
+	if s.written == s.end() {
+		n.proposing = append(n.proposing, s)
+	}
 	s.push(e)
-	s.markDirty()
+	n.proposedBytes += e.bytes()
 	s.wake(retryAfter)
 	return s.end()
 }
@@ -118,12 +121,12 @@ func (s *sequencer) writeTail() {
 	}
 	s.writeEntries(s.written, s.commit.pos, s.tail[s.written-s.base:])
 	s.written = s.end()
+	s.markDirty()
 	s.node.unsynced = append(s.node.unsynced, unsyncedTail{s.ticket, s, s.written})
 }
 
 func (s *sequencer) flush() {
 	s.serveClients()
-	s.writeTail()
 	for _, f := range s.followers {
 		if !s.owes(f) {
 			continue

@@ -10,11 +10,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -27,10 +27,12 @@ import (
 )
 
 const (
-	// Past this many a second, inputs wait for the fsync in progress or for flushWithin.
-	promptFlushRate  = 500
-	promptFlushBurst = 32
-	flushWithin      = 500 * time.Microsecond
+	// maxInputsPerFlush bounds how long a flush is put off for the sake of batching.
+	maxInputsPerFlush = 32
+	// An fsync and its frames cost as much CPU as dozens of appends. So a node
+	// writes at once only if it has not lately, or if that many are waiting.
+	writeEvery        = 5 * time.Millisecond
+	worthWritingBytes = 16 << 10
 
 	freeSpaceEvery = 250 * time.Millisecond
 	fullDiskRetry  = 200 * time.Millisecond
@@ -74,11 +76,13 @@ type Server struct {
 	batches chan *wal.Batch // the node has at most one out
 	fsyncs  prometheus.Histogram
 
+	queued        atomic.Int32 // goroutines waiting for mu
 	mu            sync.Mutex
 	node          *core.Node
-	promptFlushes *rate.Limiter
-	flushTimer    *time.Timer
-	flushDue      bool
+	inputs        int // since the last flush
+	wroteAt       time.Time
+	writeTimer    *time.Timer
+	writeTimerSet bool
 	// running is Run's context, and is nil before it starts.
 	running context.Context
 	links   map[placement.NodeID]*link
@@ -91,8 +95,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 		cfg.Clock = time.Now
 	}
 	s := &Server{cfg: cfg, logger: logger, batches: make(chan *wal.Batch, 1), links: map[placement.NodeID]*link{}}
-	s.promptFlushes = rate.NewLimiter(promptFlushRate, promptFlushBurst)
-	s.flushTimer = time.AfterFunc(math.MaxInt64, func() { s.flushWith(func(*core.Node) {}) })
+	s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.with(func(*core.Node) { s.writeTimerSet = false }) })
 	var err error
 	s.node, err = core.Open(core.Config{
 		Name: cfg.Name, Cluster: cfg.Cluster, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
@@ -109,42 +112,28 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	return s, s.registerMetrics(metrics)
 }
 
-// with gives the node one input, on the caller's goroutine. On a quiet node the
-// flush follows at once. On a busy one, where system calls for small frames
-// would cost more than all the rest, inputs share the next flush.
+// with gives the node one input. Whoever finds nobody else waiting flushes for
+// all, so batches grow with the load, and a lone request waits for no other goroutine.
 func (s *Server) with(input func(*core.Node)) {
+	s.queued.Add(1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.queued.Add(-1)
 	input(s.node)
-	if s.flushDue {
+	if s.inputs++; s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
 		return
 	}
-	if s.promptFlushes.Allow() {
-		s.flush()
-		return
+	s.inputs = 0
+	if bytes := s.node.Unwritten(); bytes >= worthWritingBytes || bytes > 0 && time.Since(s.wroteAt) >= writeEvery {
+		s.wroteAt = time.Now()
+		if batch := s.node.Write(); batch != nil {
+			s.batches <- batch
+		}
 	}
-	s.flushDue = true
-	s.flushTimer.Reset(flushWithin)
-}
-
-// flushWith is like with, but always flushes.
-func (s *Server) flushWith(input func(*core.Node)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	input(s.node)
-	s.flush()
-}
-
-func (s *Server) flush() {
-	if s.flushDue {
-		s.flushDue = false
-		s.flushTimer.Stop()
-	}
-	if s.running == nil {
-		return
-	}
-	if batch := s.node.Flush(); batch != nil {
-		s.batches <- batch
+	s.node.Flush()
+	if !s.writeTimerSet && s.node.Unwritten() > 0 {
+		s.writeTimerSet = true
+		s.writeTimer.Reset(writeEvery - time.Since(s.wroteAt))
 	}
 }
 
@@ -213,7 +202,7 @@ func (s *Server) writeBatches(ctx context.Context) error {
 			return err
 		}
 		s.fsyncs.Observe(time.Since(start).Seconds())
-		s.flushWith((*core.Node).Synced)
+		s.with((*core.Node).Synced)
 	}
 }
 

@@ -254,9 +254,14 @@ func (w *world) input(p *process, delay time.Duration, do func()) {
 }
 
 func (w *world) flush(p *process) {
-	if batch := p.Flush(); batch != nil {
-		p.writing = batch
-		w.write(p, w.diskDelay(p.host))
+	if p.Unwritten() > 0 && w.chance(0.8) {
+		if batch := p.Write(); batch != nil {
+			p.writing = batch
+			w.write(p, w.diskDelay(p.host))
+		}
+	}
+	if p.Flush(); p.Unwritten() > 0 {
+		w.input(p, w.upTo(ms), func() {})
 	}
 }
 

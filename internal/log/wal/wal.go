@@ -108,15 +108,19 @@ func (l *Log) Roll() Segment {
 // DropBefore removes the segments below s, once all records so far are durable.
 func (l *Log) DropBefore(s Segment) { l.dropBefore = s }
 
+// HasWork reports whether there are records to write or segments to remove.
+func (l *Log) HasWork() bool { return !l.open.empty() || l.mayDrop() }
+
+func (l *Log) mayDrop() bool { return len(l.segments) > 0 && !l.Wants(l.segments[0].Segment) }
+
 // Take returns the next batch to write. It returns nil if there is nothing to
 // do, or if Done has not been called for the last one.
 func (l *Log) Take() *Batch {
 	b := l.open
-	mayDrop := len(l.segments) > 0 && !l.Wants(l.segments[0].Segment)
-	if l.writing != nil || b.empty() && !mayDrop {
+	if l.writing != nil || !l.HasWork() {
 		return nil
 	}
-	if mayDrop { // one at a time, since commits wait behind it
+	if l.mayDrop() { // one at a time, since commits wait behind it
 		b.drop, l.segments = l.segments[0].Segment, l.segments[1:]
 	}
 	next := b.place
