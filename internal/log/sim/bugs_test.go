@@ -77,7 +77,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000")
 			output, _ := cmd.CombinedOutput()
 			if found := finding.Find(output); found != nil {
-				t.Logf("%s", found)
+				t.Logf("%.200s", found)
 			} else {
 				t.Errorf("not caught:\n%s", output)
 			}

@@ -177,8 +177,23 @@ func (w *world) huntSequencers() {
 	w.deposeSequencer()
 }
 
-func (w *world) onElected(h *host) {
-	if w.now > w.huntUntil || w.healed {
+func (w *world) hunting() bool { return w.now <= w.huntUntil && !w.healed }
+
+// onElected ends the reign with a long tail that nobody else has, or at its
+// first commit, or after a few messages to one follower.
+func (w *world) onElected(o *oracle, h *host) {
+	if !w.hunting() {
+		return
+	}
+	switch w.rng.IntN(3) {
+	case 0:
+		w.cutOff(h)
+		for range 30 {
+			w.call(h, o, protocol.Request{Op: protocol.OpAppend}, nil)
+		}
+		return
+	case 1:
+		o.hunted = h
 		return
 	}
 	spared := w.anyHost()

@@ -26,6 +26,9 @@ type oracle struct {
 	sequencer  *host // the latest
 	epoch      uint64
 	sequencers map[uint64]*host
+	// hunted is cut off once it commits above electedAt.
+	hunted    *host
+	electedAt order.Position
 	// voters is the newest committed ones, and all that have been proposed since.
 	voters []placement.NodeID
 }
@@ -102,13 +105,18 @@ func (w *world) observe(p *process) {
 			}
 			if other := o.sequencers[s.Epoch]; other == nil {
 				w.tell("%s orders log %d: %+v", p.host.name, o.shard, s)
-				w.onElected(p.host)
+				o.electedAt = s.Committed
+				w.onElected(o, p.host)
 			} else if other != p.host {
 				o.failf("%s and %s both order epoch %d", other.name, p.host.name, s.Epoch)
 			}
 			if o.sequencers[s.Epoch] = p.host; s.Epoch > o.epoch {
 				o.epoch, o.sequencer = s.Epoch, p.host
 			}
+		}
+		if o.hunted == p.host && s.Sequencer && s.Committed > o.electedAt && w.hunting() {
+			o.hunted = nil
+			w.cutOff(p.host)
 		}
 		o.committed = max(o.committed, s.Committed)
 	}
