@@ -243,6 +243,7 @@ func (w *world) input(p *process, delay time.Duration, do func()) {
 			w.input(p, h.pausedUntil-w.now, do)
 		default:
 			do()
+			w.observe(p) // before the flush too, so that a fault can stop what it would send
 			if w.chance(0.8) { // otherwise it shares a flush with the next input
 				w.flush(p)
 			} else {
