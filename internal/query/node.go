@@ -4,6 +4,7 @@
 //
 //	fanout  one whole reply per shard, despite failures
 //	leaf    fresh snapshots of shards, and the messages between nodes
+//	ahead   the work of repeating queries, done before they are asked
 //	scan    snapshots to a partial result: deletes, read-ahead, cached results
 //	cache   blocks and what is derived from them
 //	sched   processors and admission, fairly between tenants
@@ -18,6 +19,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +29,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/query/ahead"
 	"github.com/lanternwatch/shardlog/internal/query/budget"
 	"github.com/lanternwatch/shardlog/internal/query/cache"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
@@ -111,6 +115,7 @@ type Node struct {
 	datasets *dataset.Client
 	shards   *replay.Reader
 	cache    *cache.Cache
+	ahead    *ahead.Runner
 	leaf     *leaf.Leaf
 
 	gate   *sched.Gate
@@ -153,10 +158,13 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.cache = cache.New(cache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
 	}, logger)
+	n.ahead = ahead.New(ahead.Config{
+		Scanner: scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare), Peek: n.peek,
+		CPU: n.cpu, Memory: n.memory, WorkBytes: n.queryMemory / 2, Cache: n.cache, KeepBytes: memoryBytes / 100 * cacheShare / 2,
+	}, logger)
 	n.leaf = leaf.New(leaf.Config{
 		Layout: n.layout, Log: cfg.Log, Shards: n.shards, Cache: n.cache,
-		Scanner:  scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare),
-		Assigned: n.peers.Assigned, Hurry: cfg.Hurry,
+		Scanner: n.ahead, Assigned: n.peers.Assigned, Hurry: cfg.Hurry,
 	}, logger)
 	n.metrics = newMetrics(n, registry)
 	cfg.Server.Handle(methodRead, n.handleRead)
@@ -164,9 +172,17 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	return n, nil
 }
 
+func (n *Node) peek(id shard.DatasetID, s order.Shard) (v scan.View, followed bool) {
+	followed = n.shards.Peek(s, func(c *shard.Catalog) { v = scan.View{Shard: s, Position: c.Position, Dataset: c.Dataset(id)} })
+	return v, followed
+}
+
 // Run does the node's upkeep until ctx ends, and then releases what it holds.
 func (n *Node) Run(ctx context.Context) error {
+	var rehearsals sync.WaitGroup
+	rehearsals.Go(func() { n.ahead.Run(ctx) })
 	n.leaf.Run(ctx)
+	rehearsals.Wait()
 	n.stopped.Store(true)
 	n.shards.Close()
 	n.cache.Close()

@@ -235,7 +235,7 @@ func TestExpiryHidesOnlyRowsBelowItsPosition(t *testing.T) {
 func TestBlocksThatLeaveTheLiveSetLeaveTheCache(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	s := c.send(events(1000, 0)).shard
-	c.expect("SELECT sum(k) FROM d", "[[4500]]")
+	c.expect("SELECT k FROM d ORDER BY k LIMIT 1", "[[0]]") // not one that is prepared for
 	if c.nodes[0].cache.Stats().MemoryBytes == 0 {
 		t.Fatal("nothing was cached")
 	}

@@ -44,6 +44,9 @@ type Cache struct {
 	mu    sync.Mutex
 	rings [numRings]ring
 
+	// lent is the part of the memory that is held elsewhere.
+	lent atomic.Int64
+
 	fetches, fetchedBytes, diskHits, evictions atomic.Int64
 }
 
@@ -62,6 +65,10 @@ func (c *Cache) Close() {
 		c.files.close()
 	}
 }
+
+// Lend sets how much of the cache's memory is used by others. The cache makes
+// room when it next takes something in.
+func (c *Cache) Lend(bytes int64) { c.lent.Store(min(bytes, c.memoryBytes)) }
 
 // Stats are sizes now, and counts since the start.
 type Stats struct {

@@ -72,12 +72,12 @@ func (r *ring) victim() *item {
 
 // crowded returns a ring that must give something up, or nil. c.mu is held.
 func (c *Cache) crowded() *ring {
-	switch {
+	switch own := c.memoryBytes - c.lent.Load(); {
 	case c.rings[onDisk].bytes > c.diskBytes:
 		return &c.rings[onDisk]
-	case c.rings[hot].bytes+c.rings[bulk].bytes <= c.memoryBytes:
+	case c.rings[hot].bytes+c.rings[bulk].bytes <= own:
 		return nil
-	case c.rings[hot].bytes > c.memoryBytes/2:
+	case c.rings[hot].bytes > own/2:
 		return &c.rings[hot]
 	}
 	return &c.rings[bulk]

@@ -8,7 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// This file is all there is to the cache of partial results.
+// This file is the cache of single blocks' results. shelf.go has those of several.
 //
 // A result is kept for a part: a whole block, or a fixed slice of its time. It is
 // a function of the plan's fingerprint, the part, and which of its rows count. The
@@ -21,9 +21,10 @@ const (
 	// minFreshRows is the smallest block straight from ingest whose result is
 	// kept. Others are quick to scan, and gone before most queries repeat.
 	minFreshRows = 1 << 15
-	// Merging a result may read this much, plus two bytes for each row that it
+	// Merging a result may read this much, plus so much for each row that it
 	// stands for. A larger one costs about as much to merge as to compute.
-	smallResultBytes = 32 << 10
+	smallResultBytes  = 32 << 10
+	resultBytesPerRow = 8
 	// A block that the edge of a window crosses is cut into slices of about
 	// sliceRows. As the window slides, only the slice at its edge is scanned again.
 	sliceRows = 1 << 16
@@ -87,8 +88,8 @@ func (r *run) noteTooLarge(p part) { r.tooLargeRows.Store(max(r.tooLargeRows.Loa
 // addBlock adds the block's rows in t.window to the worker's result.
 func (w *worker) addBlock(ctx context.Context, t *task) error {
 	if t.known != nil {
-		w.stats.BlocksCached++
-		return w.partial.MergeFrozen(*t.known)
+		w.stats.BlocksCached += int64(max(t.bundled, 1))
+		return w.add(t.known)
 	}
 	all, n := whole(t), min(t.meta.Rows/sliceRows, maxSlices)
 	before := w.stats.RowsScanned
@@ -114,30 +115,41 @@ func (w *worker) addPart(ctx context.Context, t *task, p part) error {
 	// Panels come in bunches, so another may have done the part since prepare looked.
 	known, keep := w.lookUp(t, p)
 	if known != nil {
-		return w.partial.MergeFrozen(*known)
+		return w.add(known)
 	}
 	w.stats.RowsScanned += int64(p.rows)
 	b := w.source.block(t.hidden.rows)
 	b.Absent = t.absent
-	if !keep {
+	if !keep && !w.discard {
 		return w.partial.Scan(ctx, b, t.window.Intersect(p.within))
+	}
+	if !keep && (!w.rehearsal.Soon || t.window.Covers(p.within.Min, p.within.Max)) {
+		return nil
 	}
 	if w.scratch == nil {
 		w.scratch = w.shared.NewPartial(w.Memory)
 	}
 	defer w.scratch.Reset()
-	if err := w.scratch.Scan(ctx, b, p.within); err != nil {
+	// A rehearsal scans the window's edge only to bring its columns to hand.
+	if err := w.scratch.Scan(ctx, b, t.window.Intersect(p.within)); err != nil || !keep {
 		return err
 	}
 	result, err := w.scratch.Freeze()
 	if err != nil {
 		return err
 	}
-	if result.Work() <= smallResultBytes+2*int(p.rows) {
+	if result.Work() <= smallResultBytes+resultBytesPerRow*int(p.rows) {
 		t.entry.Keep(w.resultTag(t, p), &result, result.Size())
 	} else {
 		t.entry.Keep(w.resultTag(t, p), tooLarge{}, 0)
 		w.noteTooLarge(p)
 	}
-	return w.partial.MergeFrozen(result)
+	return w.add(&result)
+}
+
+func (w *worker) add(result *engine.Frozen) error {
+	if w.discard {
+		return nil
+	}
+	return w.partial.MergeFrozen(*result)
 }

@@ -24,12 +24,16 @@ const (
 	maxReadAhead = 32 << 20
 )
 
-// run is one call to Scan.
+// run is one call to Scan or Rehearse.
 type run struct {
 	*Scanner
 	*Job
 	store  *patientStore
 	shared *engine.Shared
+	// rehearsal is nil for a query. discard is set while the point is only to fill
+	// the cache, and no total is kept.
+	rehearsal *Rehearsal
+	discard   bool
 
 	failing atomic.Bool // whether failures has any
 	// tooLargeRows is the largest block whose result was too large to cache.

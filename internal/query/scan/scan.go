@@ -36,6 +36,8 @@ type Job struct {
 	// Patience is how long to wait for a blob.
 	Patience      time.Duration
 	NoResultCache bool
+	// Shelf has what rehearsals made for this query. It may be nil.
+	Shelf *Shelf
 }
 
 // Stats count what went into a result.
@@ -85,10 +87,7 @@ func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64)
 // Scan evaluates the job's plan over exactly the visible rows of the views. An
 // error is the query's, not a shard's.
 func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, error) {
-	r := &run{Scanner: s, Job: job, store: &patientStore{store: s.blobs, patience: job.Patience}}
-	r.shared = engine.Share(job.Plan, func(field string) *engine.Dictionary {
-		return s.dictionaries.get(dictionaryKey{job.Dataset, field}, time.Now())
-	})
+	r := s.newRun(job)
 	tasks := r.tasks(views)
 	// A query for the newest few events should not read all of history. So the
 	// likeliest blocks go first, in growing waves, until no other can matter.
@@ -120,6 +119,14 @@ func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, err
 }
 
 const firstWave = 2
+
+func (s *Scanner) newRun(job *Job) *run {
+	r := &run{Scanner: s, Job: job, store: &patientStore{store: s.blobs, patience: job.Patience}}
+	r.shared = engine.Share(job.Plan, func(field string) *engine.Dictionary {
+		return s.dictionaries.get(dictionaryKey{job.Dataset, field}, time.Now())
+	})
+	return r
+}
 
 // narrow keeps the tasks that have times in the range.
 func narrow(tasks []task, wanted sql.Range) []task {

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"math"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -11,13 +10,17 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// task is one block to evaluate.
+// task is one block to evaluate, or one bundle to merge.
 type task struct {
 	view  *View
 	meta  *shard.Block
 	entry *cache.Block
 	// window is the plan's range, less what has expired in this block.
 	window sql.Range
+	// rest is set if a bundle has the block's other rows.
+	rest bool
+	// bundled is how many blocks known stands for, if it is a bundle's result.
+	bundled int
 
 	// The rest is set by prepare.
 	reader cache.Reader
@@ -32,31 +35,54 @@ type task struct {
 	readAhead int64
 }
 
-// tasks lists the blocks that may have rows in the plan's range.
+// tasks lists what there is to do for the rows in the plan's range.
 func (r *run) tasks(views []View) (tasks []task) {
 	for i := range views {
 		v := &views[i]
-		var group *cache.Group
-		for _, b := range v.Blocks {
-			window := r.Plan.Range
-			if v.ExpiredIn(b) {
-				window = window.Intersect(sql.Range{Min: int64(v.Expiry.Before), Max: math.MaxInt64})
-			}
-			if !window.Overlaps(int64(b.MinTime), int64(b.MaxTime)) {
-				continue
-			}
-			if group == nil {
-				group = r.cache.Group(cache.Scope{Dataset: r.Dataset, Shard: v.Shard})
-			}
-			tasks = append(tasks, task{view: v, meta: b, entry: group.Block(b, v.Position), window: window})
+		picked, taken := r.pick(v, r.Shelf.get(v.Shard).bundles)
+		for _, b := range picked {
+			tasks = append(tasks, task{view: v, meta: v.Block(b.members[0].id), known: &b.result, bundled: len(b.members)})
+		}
+		tasks = r.appendBlocks(tasks, v, taken)
+	}
+	return tasks
+}
+
+// appendBlocks adds tasks for the rows in range that bundles have not taken.
+func (r *run) appendBlocks(tasks []task, v *View, taken []*member) []task {
+	var group *cache.Group
+	add := func(b *shard.Block, window sql.Range, rest bool) {
+		if !window.Overlaps(int64(b.MinTime), int64(b.MaxTime)) {
+			return
+		}
+		if group == nil {
+			group = r.group(v)
+		}
+		tasks = append(tasks, task{view: v, meta: b, entry: group.Block(b, v.Position), window: window, rest: rest})
+	}
+	for i, b := range v.Blocks {
+		window := windowIn(v, b, r.Plan.Range)
+		if taken == nil || taken[i] == nil {
+			add(b, window, false)
+			continue
+		}
+		for _, part := range taken[i].outside(window) {
+			add(b, part, true)
 		}
 	}
 	return tasks
 }
 
+func (r *run) group(v *View) *cache.Group {
+	return r.cache.Group(cache.Scope{Dataset: r.Dataset, Shard: v.Shard})
+}
+
 // prepare finds out what the cache has for a task, and reports whether that is
 // all that it is likely to need.
 func (r *run) prepare(t *task) (ready bool) {
+	if t.bundled > 0 {
+		return true
+	}
 	t.hidden, t.pending = knownHidden(t.entry, t.view.DeletesFor(t.meta))
 	t.known, _ = r.lookUp(t, whole(t))
 	if t.known != nil && len(t.pending) == 0 {

@@ -61,7 +61,7 @@ func (w *worker) evaluate(ctx context.Context, t *task) error {
 		}
 		t.known = nil // It was for fewer deletes.
 	}
-	if w.partial == nil {
+	if w.partial == nil && !w.discard {
 		w.partial = w.shared.NewPartial(w.Memory)
 	}
 	return w.addBlock(ctx, t)

@@ -17,12 +17,15 @@ type Tenant uint64
 // needs to be known of a query in advance: every job starts short.
 const shortJob = 30 * time.Millisecond
 
-// class indexes the two queues.
+// class indexes the queues.
 type class int
 
 const (
 	short class = iota
 	long
+	spare
+
+	classes
 )
 
 // Scheduler hands out slots, one for each goroutine that may compute.
@@ -30,31 +33,40 @@ const (
 // Short jobs go before long ones, and long ones never fill every slot. One long
 // job may always run, so none starves. Within a class the tenant that has used
 // least goes first, and within a tenant the job of the lowest rank.
+//
+// Spare jobs, which nobody waits for, have up to half the slots if those are
+// free. They give way to short jobs, but keep a quarter against long ones.
 type Scheduler struct {
 	slots, longSlots int
 	now              func() time.Time
 
 	mu      sync.Mutex
-	running [2]int
+	running [classes]int
 	// waiting holds, by class, the tenants that have a waiter in that class.
-	waiting [2][]*tenant
-	tenants map[Tenant]*tenant
+	waiting [classes][]*tenant
+	tenants map[account]*tenant
 	// floor is the use of the tenant last served. A tenant that was idle starts
 	// from there, so idleness earns no credit.
-	floor time.Duration
-	jobs  uint64
+	floor, spareFloor time.Duration
+	jobs              uint64
+}
+
+// account keeps a tenant's spare work from counting against its queries.
+type account struct {
+	Tenant
+	spare bool
 }
 
 type tenant struct {
-	id      Tenant
+	id      account
 	jobs    int
 	used    time.Duration
-	waiters [2][]*Slot // by rank
+	waiters [classes][]*Slot // by rank
 }
 
 // New returns a scheduler with that many slots. now must be monotonic.
 func New(slots int, now func() time.Time) *Scheduler {
-	s := &Scheduler{slots: slots, longSlots: slots, now: now, tenants: map[Tenant]*tenant{}}
+	s := &Scheduler{slots: slots, longSlots: slots, now: now, tenants: map[account]*tenant{}}
 	if slots > 2 {
 		s.longSlots = slots - 1
 	}
@@ -73,12 +85,19 @@ type Job struct {
 }
 
 // Begin starts a job, which the caller must End.
-func (s *Scheduler) Begin(id Tenant) *Job {
+func (s *Scheduler) Begin(id Tenant) *Job { return s.begin(account{id, false}) }
+
+// BeginSpare starts a job that nobody waits for.
+func (s *Scheduler) BeginSpare(id Tenant) *Job { return s.begin(account{id, true}) }
+
+func (s *Scheduler) begin(id account) *Job {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.tenants[id]
 	if t == nil {
-		t = &tenant{id: id, used: s.floor}
+		if t = (&tenant{id: id, used: s.floor}); id.spare {
+			t.used = s.spareFloor
+		}
 		s.tenants[id] = t
 	}
 	t.jobs++
@@ -94,6 +113,13 @@ func (j *Job) End() time.Duration {
 	if j.tenant.jobs--; j.tenant.jobs == 0 {
 		delete(j.s.tenants, j.tenant.id)
 	}
+	return j.used
+}
+
+// Used returns the time for which the job has held slots that it has since given up.
+func (j *Job) Used() time.Duration {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
 	return j.used
 }
 
@@ -224,10 +250,12 @@ func (l *Slot) before(other *Slot) bool {
 
 func (s *Scheduler) enqueue(l *Slot) {
 	l.class, l.size = short, bits.Len64(uint64((l.job.used+l.job.expected)/shortJob))
-	if l.size > 0 {
+	t := l.job.tenant
+	if t.id.spare {
+		l.class = spare
+	} else if l.size > 0 {
 		l.class = long
 	}
-	t := l.job.tenant
 	queue := t.waiters[l.class]
 	if len(queue) == 0 {
 		s.waiting[l.class] = append(s.waiting[l.class], t)
@@ -262,8 +290,11 @@ func (s *Scheduler) dispatch() {
 			return
 		}
 		t := slices.MinFunc(s.waiting[c], func(a, b *tenant) int { return int(a.used - b.used) })
-		if c == short {
+		switch c {
+		case short:
 			s.floor = max(s.floor, t.used)
+		case spare:
+			s.spareFloor = max(s.spareFloor, t.used)
 		}
 		l := t.waiters[c][0]
 		s.dequeue(l)
@@ -279,8 +310,13 @@ func (s *Scheduler) nextClass() (class, bool) {
 	if len(s.waiting[short]) > 0 && s.running[short] < s.slots {
 		return short, true
 	}
-	if len(s.waiting[long]) == 0 {
-		return 0, false
+	busy := s.running[short] + s.running[long] + s.running[spare]
+	switch spares := len(s.waiting[spare]) > 0; {
+	case spares && s.running[spare] < max(s.slots/4, 1) && s.running[short]+s.running[spare] < s.slots:
+		return spare, true
+	case len(s.waiting[long]) > 0:
+		return long, s.running[long] == 0 || busy < s.longSlots
+	default:
+		return spare, spares && s.running[spare] < s.slots/2 && busy < s.slots
 	}
-	return long, s.running[long] == 0 || s.running[short]+s.running[long] < s.longSlots
 }

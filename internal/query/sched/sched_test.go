@@ -45,7 +45,7 @@ func TestTenantsShareEquallyHoweverManyJobsTheyRun(t *testing.T) {
 		if steps[1]*10 < steps[2]*9 || steps[2]*10 < steps[1]*9 {
 			t.Errorf("steps by tenant: %v", steps)
 		}
-		if s.running != [2]int{} || len(s.tenants) != 0 {
+		if s.running != [classes]int{} || len(s.tenants) != 0 {
 			t.Errorf("left behind: %v slots, %d tenants", s.running, len(s.tenants))
 		}
 	})

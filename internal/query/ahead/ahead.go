@@ -1,0 +1,200 @@
+// Package ahead notices the queries that repeat, and does their work before they
+// are asked. As compaction writes each block, all of a dataset's repeating plans
+// are run over it while its columns are in memory, on processors that queries do
+// not want. A query then merges a few results and scans only the newest rows.
+//
+// It decides when work is done, never what an answer is: a scan checks all that
+// it finds prepared against its own snapshot.
+package ahead
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/budget"
+	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// maxHabits bounds the queries that are remembered for one tenant.
+	maxHabits = 4096
+	// habitBytes is about what one takes, besides its results.
+	habitBytes = 4 << 10
+)
+
+// Config is what a Runner needs.
+type Config struct {
+	Scanner *scan.Scanner
+	// Peek returns a shard's part of a dataset as far as it has been replayed, or
+	// false if the shard is not followed.
+	Peek func(shard.DatasetID, order.Shard) (scan.View, bool)
+	CPU  *sched.Scheduler
+	// Memory is for work under way, of which one rehearsal may hold WorkBytes.
+	Memory    *budget.Pool
+	WorkBytes int64
+	// Cache lends the room for what is kept, which is at most KeepBytes.
+	Cache     *cache.Cache
+	KeepBytes int64
+}
+
+// Runner is a leaf's scanner. It is safe for concurrent use.
+type Runner struct {
+	cfg    Config
+	logger *slog.Logger
+	wake   chan struct{}
+
+	rehearsals, busy atomic.Int64
+
+	mu       sync.Mutex
+	datasets map[shard.DatasetID]*dataset
+	tenants  map[shard.TenantID]*tenant
+	habits   int
+	bytes    int64
+	rounds   int // under way
+}
+
+type tenant struct {
+	habits, rounds int
+	bytes          int64
+}
+
+// dataset is the habits of one dataset, and the shards that they were asked of here.
+type dataset struct {
+	id     shard.DatasetID
+	tenant *tenant
+	habits map[habitKey]*habit
+	shards map[order.Shard]*watched
+	// changes counts the times that a shard was seen to have changed.
+	changes uint64
+	looked  time.Time
+	// rehearsing is set while a round is under way. It alone fills the shelves.
+	rehearsing bool
+}
+
+type watched struct {
+	asked   time.Time
+	version version
+	changed uint64 // the dataset's count when version last changed
+}
+
+// habit is a query that repeats, or may.
+type habit struct {
+	rhythm
+	shelf *scan.Shelf
+	bytes int64 // as charged
+	// cost is the processor time of the last run and of preparing for it.
+	cost, prepared time.Duration
+	// caughtUp is the dataset's count of changes at the last rehearsal.
+	caughtUp uint64
+	// readyFor is the last run after which the final preparations were made.
+	readyFor time.Time
+	// failed stops rehearsals until the query is asked again.
+	failed bool
+}
+
+// New returns a runner, which the caller must Run.
+func New(cfg Config, logger *slog.Logger) *Runner {
+	return &Runner{
+		cfg: cfg, logger: logger, wake: make(chan struct{}, 1),
+		datasets: map[shard.DatasetID]*dataset{}, tenants: map[shard.TenantID]*tenant{},
+	}
+}
+
+// Stats are sizes now, and counts since the start.
+type Stats struct {
+	Habits, Bytes, Rehearsals int64
+	Busy                      time.Duration
+}
+
+// Stats returns the runner's figures.
+func (r *Runner) Stats() Stats {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return Stats{int64(r.habits), r.bytes, r.rehearsals.Load(), time.Duration(r.busy.Load())}
+}
+
+// Scan scans with what was prepared for the query, and expects it again.
+func (r *Runner) Scan(ctx context.Context, job *scan.Job, views []scan.View) (scan.Result, error) {
+	if !job.Plan.Grouped || job.NoResultCache {
+		return r.cfg.Scanner.Scan(ctx, job, views)
+	}
+	key, began, helped := keyOf(job.Plan), time.Now(), *job
+	r.mu.Lock()
+	if d := r.datasets[job.Dataset]; d != nil && d.habits[key] != nil {
+		helped.Shelf = d.habits[key].shelf
+	}
+	r.mu.Unlock()
+
+	result, err := r.cfg.Scanner.Scan(ctx, &helped, views)
+	if err != nil || result.Partial == nil {
+		return result, err
+	}
+	cost := job.CPU.Used()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if d, h := r.habit(job.Dataset, key); h != nil {
+		h.observe(job.Plan, began)
+		h.cost, h.prepared, h.failed = cost+h.prepared, 0, false
+		for i := range views {
+			d.watch(views[i].Shard, began)
+		}
+	}
+	return result, nil
+}
+
+// habit finds or makes one, or returns nil if there is no room. r.mu is held.
+func (r *Runner) habit(id shard.DatasetID, key habitKey) (*dataset, *habit) {
+	d, t := r.datasets[id], r.tenants[id.Tenant]
+	if d != nil && d.habits[key] != nil {
+		return d, d.habits[key]
+	}
+	if t == nil {
+		t = &tenant{}
+	}
+	if t.habits >= maxHabits || r.room(t) < habitBytes {
+		return nil, nil
+	}
+	if r.tenants[id.Tenant] = t; d == nil {
+		d = &dataset{id: id, tenant: t, habits: map[habitKey]*habit{}, shards: map[order.Shard]*watched{}}
+		r.datasets[id] = d
+	}
+	h := &habit{shelf: &scan.Shelf{}}
+	d.habits[key] = h
+	t.habits++
+	r.habits++
+	r.charge(t, h, habitBytes)
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+	return d, h
+}
+
+func (d *dataset) watch(s order.Shard, now time.Time) {
+	if d.shards[s] == nil {
+		d.shards[s] = &watched{}
+	}
+	d.shards[s].asked = now
+}
+
+// room returns how much more a tenant may keep. The last quarter of the budget
+// is only for those who have less than an equal share. r.mu is held.
+func (r *Runner) room(t *tenant) int64 {
+	share := r.cfg.KeepBytes / int64(max(len(r.tenants), 1))
+	return max(r.cfg.KeepBytes/4*3-r.bytes, min(share-t.bytes, r.cfg.KeepBytes-r.bytes))
+}
+
+// charge sets what a habit holds. r.mu is held.
+func (r *Runner) charge(t *tenant, h *habit, bytes int64) {
+	t.bytes += bytes - h.bytes
+	r.bytes += bytes - h.bytes
+	h.bytes = bytes
+	r.cfg.Cache.Lend(r.bytes)
+}
