@@ -324,3 +324,45 @@ func TestLostObjectStaysDamaged(t *testing.T) {
 		time.Sleep(testPace.CompareEvery)
 	}
 }
+
+func TestStrayIsDroppedOnlyWhenThatIsSafe(t *testing.T) {
+	pace := testPace
+	pace.CompareEvery = time.Hour // the test hands off by itself
+	c := newCluster(t, 6, 3, pace)
+	believe := func(nodes []*testNode, drainingFrom int) {
+		members := slices.Clone(c.members)
+		for i := range 3 {
+			members[drainingFrom+i].Draining = true
+		}
+		for _, n := range nodes {
+			n.SetMembers(members)
+		}
+	}
+	n := c.nodes[0]
+	if err := n.volume.Put("a", checksum.Seal("a", []byte("x"))); err != nil {
+		t.Fatal(err)
+	}
+	stays := func(r *roster) bool {
+		n.place(t.Context(), r, []protocol.Entry{{Name: "a", Size: 1, Sum: checksum.Seal("a", []byte("x")).Sum()}})
+		_, ok := n.volume.Stat("a")
+		return ok
+	}
+
+	believe(c.nodes[:3], 0)
+	believe(c.nodes[3:], 3)
+	old := n.peers.roster.Load()
+	if !stays(old) {
+		t.Fatal("dropped on the word of nodes that mean to drop it too")
+	}
+	believe(c.nodes, 3)
+	believe(c.nodes, 0)
+	if !stays(old) {
+		t.Fatal("dropped though this node meant to keep it after it began to ask")
+	}
+	if stays(n.peers.roster.Load()) {
+		t.Fatal("kept though all agree")
+	}
+	if n.Status().Sure {
+		t.Error("sure of what it lacks right after moving a copy")
+	}
+}
