@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -54,10 +53,9 @@ func runNode(encoded string) error {
 	if err := errors.Join(specErr, dirErr, listenErr); err != nil {
 		return err
 	}
-	debug.SetGCPercent(blobserver.GCPercent)
 	registry := prometheus.NewRegistry()
 	server, err := blobserver.New(blobserver.Config{
-		Name: spec.Name, Dir: dir, Listener: l, RPC: credentials, Members: spec.Members, Replicas: copies,
+		Name: spec.Name, Dir: dir, Listener: l, RPC: credentials, Members: spec.Members, Replicas: copies, OwnsProcess: true,
 	}, logger, registry)
 	if err != nil {
 		return err

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -139,15 +137,12 @@ func (n *node) beBlob() error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(blobserver.GCPercent)
-	}
-	n.spareCollections()
 	calls := n.rpc()
 	calls.HeldBytes = n.memory / 3
 	server, err := blobserver.New(blobserver.Config{
 		Name: n.self.Name, Dir: n.dir, Listener: listener, RPC: calls,
 		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,
+		OwnsProcess: true,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,10 +23,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
-
-// GCPercent is the garbage collector's setting for a process that is a blob node.
-// Its heap is mostly the index, which has no pointers and so is cheap to mark.
-const GCPercent = 40
 
 // Config describes one blob node.
 type Config struct {
@@ -43,6 +40,8 @@ type Config struct {
 	Hurry bool
 	// Pace overrides the defaults that Hurry picks, where it is not zero.
 	Pace Pace
+	// OwnsProcess lets the node tune the garbage collector, unless GOGC is set.
+	OwnsProcess bool
 }
 
 // Pace decides when background work is done, never whether it is safe.
@@ -100,6 +99,9 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	if err := placement.Check(cfg.Members, cfg.Replicas); err != nil {
 		return nil, err
 	}
+	if cfg.tunesGC() {
+		debug.SetGCPercent(leastGCPercent) // for loading the index
+	}
 	formatted, err := checkIdentity(cfg.Dir, cfg.RPC.Cluster, cfg.Name)
 	if err != nil {
 		return nil, err
@@ -128,6 +130,9 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { s.repair(ctx, checked); return nil })
 	tasks.Go(func() error { s.handOff(ctx); return nil })
 	tasks.Go(func() error { s.upkeep(ctx); return nil })
+	if s.cfg.tunesGC() {
+		tasks.Go(func() error { tuneGC(ctx); return nil })
+	}
 	err := tasks.Wait()
 	if closeErr := s.volume.Close(); closeErr != nil {
 		s.logger.Warn("recent deletes may have to be repeated", "error", closeErr)

@@ -1,0 +1,31 @@
+package blobserver
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"time"
+)
+
+// A large heap is mostly the index, which has no pointers and so is cheap to
+// mark: collecting it sooner than usual saves memory for little. A small heap is
+// mostly recycled buffers, which every collection throws away.
+const (
+	leastGCPercent    = 40
+	leastGarbageBytes = 32 << 20
+)
+
+func (c Config) tunesGC() bool { return c.OwnsProcess && os.Getenv("GOGC") == "" }
+
+func tuneGC(ctx context.Context) {
+	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for current := leastGCPercent; sleep(ctx, time.Second); {
+		runtimemetrics.Read(live)
+		percent := max(leastGCPercent, int(100*leastGarbageBytes/max(live[0].Value.Uint64(), 4<<20)))
+		if percent != current {
+			current = percent
+			debug.SetGCPercent(percent)
+		}
+	}
+}
