@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 )
 
 const roomy = "size=4g"
@@ -113,15 +114,23 @@ func (n *node) tamper(how string) (stop func() bool, err error) {
 		return func() bool { return false }, nil
 	}
 	trace := n.Dir + ".trace"
+	os.Remove(trace)
 	cmd := exec.Command("strace", "-f", "-qq", "-o", trace, "-p", strconv.Itoa(n.process.Pid), "-e", "trace="+calls, "-e", "inject="+calls+":"+how)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
+	tampered := func() error {
+		if text, _ := os.ReadFile(trace); bytes.Contains(text, []byte("(DELAYED)")) || bytes.Contains(text, []byte("(INJECTED)")) {
+			return nil
+		}
+		return errors.New("no sync yet")
+	}
+	// Attaching takes a while, and the fault should not be over before it has begun.
+	_ = until(time.Now().Add(5*time.Second), tampered)
 	return func() bool {
 		_ = cmd.Process.Signal(syscall.SIGTERM) // it ends by itself if the node does
 		_ = cmd.Wait()
-		text, _ := os.ReadFile(trace)
-		return bytes.Contains(text, []byte("(DELAYED)")) || bytes.Contains(text, []byte("(INJECTED)"))
+		return tampered() == nil
 	}, nil
 }
