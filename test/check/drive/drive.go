@@ -101,29 +101,35 @@ type client struct {
 	period time.Duration
 	limit  int
 	act    func(*rand.Rand, *lane)
+	// regular keeps to the period, since a cluster may learn a query's rhythm and work ahead of it.
+	regular bool
+}
+
+func sometimes(period time.Duration, limit int, act func(*rand.Rand, *lane)) client {
+	return client{period: period, limit: limit, act: act}
 }
 
 func (d *Driver) readers(l *lane) []client {
-	all := []client{{250 * time.Millisecond, 32, d.read}, {2 * time.Second, 4, d.describe}}
+	all := []client{sometimes(250*time.Millisecond, 32, d.read), sometimes(2*time.Second, 4, d.describe), {period: time.Second, limit: 8, act: d.alert, regular: true}}
 	if l.index == 0 {
-		all = append(all, client{time.Second, 8, d.tryToken})
+		all = append(all, sometimes(time.Second, 8, d.tryToken))
 	}
 	return all
 }
 
 func (d *Driver) writers(l *lane) []client {
-	all := []client{{writePeriod, 64, d.write}, {500 * time.Millisecond, 8, d.resend}}
+	all := []client{sometimes(writePeriod, 64, d.write), sometimes(500*time.Millisecond, 8, d.resend)}
 	switch {
 	case l.Standard != nil:
 		// The oracle's work grows with the deletes times the events.
-		all = append(all, client{max(2*time.Second, d.cfg.Length/time.Duration(50*d.cfg.Ease)), 4, d.delete})
+		all = append(all, sometimes(max(2*time.Second, d.cfg.Length/time.Duration(50*d.cfg.Ease)), 4, d.delete))
 	case l.Drops:
-		all = append(all, client{8 * time.Second, 1, d.drop})
+		all = append(all, sometimes(8*time.Second, 1, d.drop))
 	default:
-		all = append(all, client{1500 * time.Millisecond, 4, d.delete}, client{2 * time.Second, 2, d.writeFlawed})
+		all = append(all, sometimes(1500*time.Millisecond, 4, d.delete), sometimes(2*time.Second, 2, d.writeFlawed))
 	}
 	if l.Resizes {
-		all = append(all, client{3 * time.Second, 1, d.resize})
+		all = append(all, sometimes(3*time.Second, 1, d.resize))
 	}
 	return all
 }
@@ -154,11 +160,14 @@ func (d *Driver) Start(withWriters bool) (stop func(limit time.Duration) (settle
 func (d *Driver) pace(ctx context.Context, rng *rand.Rand, l *lane, c client) {
 	slots := make(chan struct{}, c.limit)
 	for {
-		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
+		own, period := rand.New(rand.NewPCG(rng.Uint64(), 0)), c.period*time.Duration(d.cfg.Ease)
+		if !c.regular {
+			period = between(rng, 2*period)
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(between(rng, 2*c.period*time.Duration(d.cfg.Ease))):
+		case <-time.After(period):
 		}
 		select {
 		case slots <- struct{}{}:

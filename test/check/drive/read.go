@@ -18,6 +18,19 @@ func (d *Driver) read(rng *rand.Rand, l *lane) {
 	d.ask(oneOf(rng, d.cfg.Query...), l, q, max(anyTimeout(rng), 2*time.Second))
 }
 
+// alert asks a few rules over sliding windows of its own, and moves on to others now and then.
+func (d *Driver) alert(rng *rand.Rand, l *lane) {
+	now := d.record.Now().Milli()
+	turn := int(now / 20_000 / int64(d.cfg.Ease))
+	q := &history.Query{Rule: model.Period, From: now - []int64{7000, 25_000}[turn%2], To: now}
+	for i := range min(2, max(1, len(l.Rules))) {
+		if l.Standard != nil {
+			q = &history.Query{Rule: (2*turn + i + l.index*5) % len(l.Rules), From: q.From, To: q.To}
+		}
+		d.ask(oneOf(rng, d.cfg.Query...), l, q, 4*time.Second)
+	}
+}
+
 // anyQuery picks ranges that slide or stand still, with edges that cross recent blocks.
 func (d *Driver) anyQuery(rng *rand.Rand, l *lane) *history.Query {
 	now := d.record.Now().Milli()
