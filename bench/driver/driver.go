@@ -92,7 +92,7 @@ func Run(ctx context.Context, c *cluster.Cluster, cfg Config) (*report.Result, e
 	if err := d.validate(); err != nil {
 		return nil, err
 	}
-	if err := d.each(ctx, 16, d.create); err != nil {
+	if err := d.each(ctx, 128, d.create); err != nil {
 		return nil, err
 	}
 	if err := d.fill(ctx); err != nil {

@@ -66,8 +66,15 @@ type Plan struct {
 	Disturbances []Disturbance `json:"disturbances"`
 }
 
-// LevelGap returns the seconds between two samples of the datasets.
-func (p *Plan) LevelGap() int { return max(1, p.Duration/30) }
+// LevelGap returns the seconds between two samples of the datasets. Sampling
+// is a query too, so a run with fewer queries takes fewer samples.
+func (p *Plan) LevelGap() int {
+	samples := 30
+	if p.QueryScale > 0 && p.QueryScale < 1 {
+		samples = max(3, int(30*p.QueryScale))
+	}
+	return max(1, p.Duration/samples)
+}
 
 // A Result is what one generator, or several, measured.
 type Result struct {
