@@ -30,7 +30,10 @@ import (
 const (
 	tick = 100 * time.Millisecond
 	// workers is high because small jobs mostly wait on the network.
-	workers    = 64
+	workers = 64
+	// maxErasing keeps a delete's long jobs, of which weeks of history make
+	// thousands, from taking all the workers from fresh blocks.
+	maxErasing = 4
 	jobTimeout = 2 * time.Minute
 	// restAfterFailure keeps a block that cannot be read from being tried in a loop.
 	restAfterFailure = 3 * time.Second
@@ -70,6 +73,7 @@ type Node struct {
 	// that a compactor which has fallen behind takes bigger jobs, not more.
 	waiting map[order.Shard][]job
 	busy    map[blockKey]bool
+	erasing int // jobs in progress
 }
 
 type blockKey struct {
@@ -128,7 +132,7 @@ func (n *Node) Run(ctx context.Context) error {
 	slots, freed := make(chan struct{}, workers), make(chan struct{}, 1)
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	var queue []order.Shard
+	var queue []job
 	for {
 		select {
 		case <-ctx.Done():
@@ -141,7 +145,10 @@ func (n *Node) Run(ctx context.Context) error {
 		case <-freed:
 		}
 		for ; len(queue) > 0 && len(slots) < workers; queue = queue[1:] {
-			j := n.take(queue[0])
+			j := queue[0]
+			if !n.take(j) {
+				continue
+			}
 			slots <- struct{}{}
 			work.Go(func() {
 				n.finish(j, n.do(ctx, j))
@@ -174,46 +181,53 @@ func (n *Node) look(v crew.View) {
 			n.crew.LookAgain(v.Shard, agePoll*n.policy.Quiet)
 		}
 	}
-	slices.SortFunc(due, func(a, b job) int { return cmp.Compare(a.start, b.start) })
 	if n.waiting[v.Shard] = due; len(due) == 0 {
 		delete(n.waiting, v.Shard)
 	}
 }
 
-// queue lists a shard once for each of its waiting jobs, the most overdue first.
-func (n *Node) queue() []order.Shard {
+// queue lists the waiting jobs, the most overdue first.
+func (n *Node) queue() (jobs []job) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	var jobs []*job
 	debt := 0
 	for _, waiting := range n.waiting {
-		for i := range waiting {
-			jobs, debt = append(jobs, &waiting[i]), debt+len(waiting[i].Inputs)
+		for _, j := range waiting {
+			jobs, debt = append(jobs, j), debt+len(j.Inputs)
 		}
 	}
 	n.metrics.debt.Set(float64(debt))
-	slices.SortFunc(jobs, func(a, b *job) int { return cmp.Compare(a.start, b.start) })
-	shards := make([]order.Shard, len(jobs))
-	for i, j := range jobs {
-		shards[i] = j.shard
-	}
-	return shards
+	slices.SortFunc(jobs, func(a, b job) int { return cmp.Compare(a.start, b.start) })
+	return jobs
 }
 
-func (n *Node) take(s order.Shard) job {
+// take marks a job as begun, unless it must go on waiting.
+func (n *Node) take(j job) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	j := n.waiting[s][0]
-	if n.waiting[s] = n.waiting[s][1:]; len(n.waiting[s]) == 0 {
+	if j.Kind == plan.Erase {
+		if n.erasing == maxErasing {
+			return false
+		}
+		n.erasing++
+	}
+	s := j.shard
+	n.waiting[s] = slices.DeleteFunc(n.waiting[s], func(other job) bool { return other.Inputs[0] == j.Inputs[0] })
+	if len(n.waiting[s]) == 0 {
 		delete(n.waiting, s)
 	}
 	for _, b := range j.Inputs {
 		n.busy[blockKey{s, b.ID}] = true
 	}
-	return j
+	return true
 }
 
 func (n *Node) finish(j job, err error) {
+	if j.Kind == plan.Erase {
+		n.mu.Lock()
+		n.erasing--
+		n.mu.Unlock()
+	}
 	free := func() {
 		n.mu.Lock()
 		for _, b := range j.Inputs {

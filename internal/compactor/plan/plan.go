@@ -30,7 +30,10 @@ const (
 	// urgentDeletes is how many pending deletes start erasure early.
 	urgentDeletes = 64
 	maxErasures   = 64
-	day           = 24 * time.Hour
+	// Erasure waits once more for each rowsPerEraseWait, up to a day by default.
+	rowsPerEraseWait = 100_000_000
+	maxEraseWaits    = 144
+	day              = 24 * time.Hour
 )
 
 // buckets are the widths of time within which each tier is merged.
@@ -93,6 +96,7 @@ func (p Policy) Jobs(d *shard.Dataset, now order.Time, busy func(shard.BlockID) 
 	var jobs []Job
 	erase, later := Job{Kind: Erase, Due: math.MaxInt64}, Job{Kind: Erase, Due: math.MaxInt64}
 	groups := map[group][]*shard.Block{}
+	p.Erase = p.eraseWait(d)
 	for _, b := range d.Blocks {
 		if busy(b.ID) {
 			continue
@@ -125,6 +129,19 @@ func (p Policy) Jobs(d *shard.Dataset, now order.Time, busy func(shard.BlockID) 
 	}
 	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Due, b.Due)) })
 	return jobs
+}
+
+// eraseWait grows with the dataset, because a delete has every block read again
+// and deletes that wait together share that pass.
+func (p Policy) eraseWait(d *shard.Dataset) time.Duration {
+	if len(d.Deletes) == 0 {
+		return p.Erase
+	}
+	var rows uint64
+	for _, b := range d.Blocks {
+		rows += uint64(b.Rows)
+	}
+	return p.Erase * time.Duration(min(1+rows/rowsPerEraseWait, maxEraseWaits))
 }
 
 // eraseBy returns when b must be checked for hidden rows, or the end of time.

@@ -128,3 +128,15 @@ func TestHiddenRowsAreErasedInBoundedTime(t *testing.T) {
 		}
 	}
 }
+
+func TestALongHistoryGathersDeletesForUpToADay(t *testing.T) {
+	d := shard.Dataset{Deletes: []shard.Predicate{{Position: 6, Time: start}}}
+	for id := range shard.BlockID(50_000) {
+		d.Blocks = append(d.Blocks, &shard.Block{ID: id, Stamp: 5, Upload: shard.Upload{Rows: MaxRows, Level: uint8(levelOf(Main, 2))}})
+	}
+	for wait, want := range map[time.Duration]int{day - time.Second: 0, day: maxErasures} {
+		if jobs := Default.Jobs(&d, start.Add(wait), func(shard.BlockID) bool { return false }); len(jobs[0].Inputs) != want {
+			t.Errorf("after %v, %d blocks are due", wait, len(jobs[0].Inputs))
+		}
+	}
+}
