@@ -63,18 +63,39 @@ func (t *Table) Rank(shard order.Shard) []*Node {
 
 func (t *Table) rank(shard order.Shard) []*Node {
 	key := mix(uint64(shard) + 1)
-	ranked := make([]*Node, 0, Depth)
-	for len(ranked) < min(Depth, len(t.nodes)) {
-		var next *Node
-		if len(ranked) == 1 {
-			next = t.best(key, func(n *Node) bool { return n.Host != ranked[0].Host })
-		}
-		if next == nil {
-			next = t.best(key, func(n *Node) bool { return !slices.Contains(ranked, n) })
-		}
-		ranked = append(ranked, next)
+	ranked := t.top(key)
+	if len(ranked) < 2 || ranked[1].Host != ranked[0].Host {
+		return ranked
 	}
-	return ranked
+	second := t.best(key, func(n *Node) bool { return n.Host != ranked[0].Host })
+	if second == nil {
+		return ranked
+	}
+	depth := len(ranked)
+	return slices.Insert(slices.DeleteFunc(ranked, func(n *Node) bool { return n == second }), 1, second)[:depth]
+}
+
+// top returns the nodes with the highest scores. It takes one pass, since the
+// first query over 8,192 shards makes it for each of them, over 1,500 nodes.
+func (t *Table) top(key uint64) []*Node {
+	var scores [Depth + 1]uint64
+	var indexes [Depth + 1]int
+	for i, seed := range t.seeds {
+		score := mix(seed ^ key)
+		if i >= Depth && score <= scores[Depth-1] {
+			continue
+		}
+		at := min(i, Depth)
+		for ; at > 0 && scores[at-1] < score; at-- {
+			scores[at], indexes[at] = scores[at-1], indexes[at-1]
+		}
+		scores[at], indexes[at] = score, i
+	}
+	top := make([]*Node, min(Depth, len(t.nodes)))
+	for i := range top {
+		top[i] = &t.nodes[indexes[i]]
+	}
+	return top
 }
 
 // best returns the allowed node with the highest score, or nil.

@@ -71,3 +71,33 @@ func BenchmarkRankAmong1500(b *testing.B) {
 		table.rank(s)
 	}
 }
+
+func TestRanksAreThoseOfPickingTheBestInTurn(t *testing.T) {
+	for _, size := range []int{1, 3, 4, 5, 40} {
+		table := NewTable(fleet(size))
+		for s := range order.Shard(500) {
+			var want []*Node
+			for len(want) < min(Depth, size) {
+				want = append(want, table.best(mix(uint64(s)+1), func(n *Node) bool {
+					return !slices.Contains(want, n) && (len(want) != 1 || n.Host != want[0].Host)
+				}))
+			}
+			if !slices.Equal(table.Rank(s), want) {
+				t.Fatalf("shard %d among %d nodes: %v, want %v", s, size, table.Rank(s), want)
+			}
+		}
+	}
+}
+
+func BenchmarkRankAWideDataset(b *testing.B) {
+	nodes := fleet(1500)
+	for i := range nodes {
+		nodes[i].Host = nodes[i].Name
+	}
+	for b.Loop() {
+		table := NewTable(nodes)
+		for s := range order.Shard(8192) {
+			table.Rank(s)
+		}
+	}
+}
