@@ -104,7 +104,7 @@ func (d *driver) finalReads(ctx context.Context) (final []keptRead) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
 	var mu sync.Mutex
-	_ = d.each(ctx, 4, func(ctx context.Context, t *tenant) error {
+	_ = d.each(ctx, max(4, len(d.tenants)/50), func(ctx context.Context, t *tenant) error {
 		queries := []workload.Query{workload.Total()}
 		if t == d.tenants[len(d.tenants)/2] {
 			queries = append(queries, t.Audit()...)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/lanternwatch/shardlog/bench/cluster"
 )
 
 type options struct {
@@ -43,17 +45,18 @@ func show(what string, value float64, unit string) {
 	fmt.Printf("  %-52s %9.2f %s\n", what, value, unit)
 }
 
-// timed shows the median time of some runs, unless one fails.
+// timed shows the median CPU time and wait of some runs, unless one fails.
 func timed(what string, runs int, run func() error) error {
-	var took []time.Duration
+	var cpu, wall []time.Duration
 	for range runs {
-		began := time.Now()
+		began, used := time.Now(), cluster.OwnCPU()
 		if err := run(); err != nil {
 			return fmt.Errorf("%s: %w", what, err)
 		}
-		took = append(took, time.Since(began))
+		cpu, wall = append(cpu, cluster.OwnCPU()-used), append(wall, time.Since(began))
 	}
-	slices.Sort(took)
-	show(what, took[runs/2].Seconds()*1000, "ms")
+	slices.Sort(cpu)
+	slices.Sort(wall)
+	show(what, cpu[runs/2].Seconds()*1000, fmt.Sprintf("ms of CPU in %.2f ms", wall[runs/2].Seconds()*1000))
 	return nil
 }

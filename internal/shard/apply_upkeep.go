@@ -8,10 +8,7 @@ import (
 // maxPins bounds the readers that one shard waits for.
 const maxPins = 4096
 
-func (*Mark) apply(c *Catalog) Verdict {
-	_, digest := c.Image()
-	return Verdict{Digest: digest}
-}
+func (*Mark) apply(c *Catalog) Verdict { return Verdict{Digest: digest(c.code)} }
 
 func (r *Checkpoint) apply(c *Catalog) Verdict {
 	if n := len(c.Checkpoints); n > 0 && r.At <= c.Checkpoints[n-1].At {

@@ -140,7 +140,12 @@ func (c *Catalog) Replay(e order.Entry) (Record, error) {
 
 // Image encodes the catalog. Right after a Mark, that is a checkpoint.
 func (c *Catalog) Image() ([]byte, Digest) {
-	image := encode(nil, c.code)
+	const bytesPerBlock = 64 // a little more than most take
+	blocks := 0
+	for _, d := range c.datasets {
+		blocks += len(d.Blocks)
+	}
+	image := encode(make([]byte, 0, (blocks+len(c.Garbage))*bytesPerBlock), c.code)
 	return image, digestOf(image)
 }
 

@@ -4,8 +4,12 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
+
+const hashEvery = 4 << 10
 
 // codec encodes or decodes, so that each layout is written down once. When
 // encoding it only reads through its pointers, which may be shared.
@@ -13,6 +17,8 @@ type codec struct {
 	decoding bool
 	in       wire.Reader
 	out      []byte
+	// hasher, if set, takes what is encoded whenever out has grown large.
+	hasher *xxh3.Hasher
 }
 
 func decoder(b []byte) codec { return codec{decoding: true, in: *wire.NewReader(b)} }
@@ -23,6 +29,15 @@ func encode(dst []byte, code func(*codec)) []byte {
 	c := codec{out: dst}
 	code(&c)
 	return c.out
+}
+
+// digest is that of the encoding, which it never holds whole. A log node serves
+// nothing else meanwhile, and memory for megabytes took longer than the rest.
+func digest(code func(*codec)) Digest {
+	c := codec{hasher: xxh3.New()}
+	code(&c)
+	_, _ = c.hasher.Write(c.out) // never fails
+	return c.hasher.Sum128().Bytes()
 }
 
 func decode(b []byte, code func(*codec)) error {
@@ -105,6 +120,10 @@ func list[T any](c *codec, p *[]T, each func(*codec, *T)) {
 	}
 	for i := range *p {
 		each(c, &(*p)[i])
+		if c.hasher != nil && len(c.out) >= hashEvery {
+			_, _ = c.hasher.Write(c.out)
+			c.out = c.out[:0]
+		}
 	}
 }
 
