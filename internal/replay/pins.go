@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -53,7 +54,7 @@ func (r *Reader) movePins() {
 	}
 	for {
 		select {
-		case <-time.After(period):
+		case <-beat.After(period):
 		case <-r.ctx.Done():
 			return
 		}

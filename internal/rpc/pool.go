@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/beat"
 )
 
 const (
@@ -167,13 +169,11 @@ func (p *Pool) dial(addr string, pe *peer) {
 
 func (p *Pool) watch() {
 	period := p.cfg.DeadAfter / ticksToDeath
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
 	for {
 		select {
 		case <-p.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-beat.After(period):
 		}
 		p.mu.Lock()
 		for addr, pe := range p.peers {

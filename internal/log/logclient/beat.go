@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/order"
 )
@@ -45,15 +46,13 @@ func (w *watch) await(ctx context.Context) error {
 	}
 }
 
-// beat is the client's one timer, however many connections it has. Rests end
+// keepTime is the client's one timer, however many connections it has. Rests end
 // together, so that all the subscriptions at one node share a frame.
-func (c *Client) beat() {
-	ticker := time.NewTicker(beatInterval)
-	defer ticker.Stop()
+func (c *Client) keepTime() {
 	restBeats := int(c.cfg.Rest / beatInterval)
 	for beats := 1; ; beats++ {
 		select {
-		case <-ticker.C:
+		case <-beat.After(beatInterval):
 		case <-c.ctx.Done():
 			return
 		}

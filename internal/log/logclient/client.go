@@ -68,7 +68,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) *Client
 	}
 	c.ctx, c.close = context.WithCancel(context.Background())
 	c.SetMembers(cfg.Cluster.Founders)
-	c.goroutines.Go(c.beat)
+	c.goroutines.Go(c.keepTime)
 	for range max(2, runtime.GOMAXPROCS(0)) {
 		c.goroutines.Go(c.deliverPages)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/cache"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -47,12 +48,10 @@ func (l *Leaf) Run(ctx context.Context) {
 	if l.cfg.Hurry {
 		period = hurrySweepEvery
 	}
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
 	var last map[*cache.Group]swept
 	for {
 		select {
-		case now := <-ticker.C:
+		case now := <-beat.After(period):
 			l.unfollowIdle(now)
 			last = l.sweep(now, last)
 		case <-ctx.Done():
