@@ -145,8 +145,6 @@ func (s *sequencer) removeVoter(target voters) bool {
 }
 
 func (s *sequencer) onMembersCommitted(before voters) {
-	s.writeTail()
-	s.writeVote() // so that a restart does not wait for a voter that has left
 	s.node.counters.MemberChanges++
 	for _, p := range before {
 		if !s.members.voters.has(p) && p != s.node.self {

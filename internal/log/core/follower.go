@@ -53,11 +53,7 @@ func (r *replica) onAppend(m *message) {
 	if known < len(n.entries) {
 		r.writeEntries(m.pos+order.Position(known), commit, n.entries[known:])
 	}
-	members := r.members.pos
 	r.applyThrough(commit, nil)
-	if r.members.pos != members {
-		r.writeVote() // so that a restart does not wait for a voter that has left
-	}
 	r.tidy()
 	r.checkBar()
 	r.ack(true)

@@ -34,6 +34,7 @@ type Node struct {
 	proposedBytes int
 	unsynced      []unsyncedTail
 	rounds        uint64
+	heardOf       int // the slots that lacksLogs has passed
 	learners      int
 
 	talking []*Session // with replies to send

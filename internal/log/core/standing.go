@@ -1,10 +1,6 @@
 package core
 
-import (
-	"slices"
-
-	"github.com/lanternwatch/shardlog/internal/wire"
-)
+import "github.com/lanternwatch/shardlog/internal/wire"
 
 // standing is how far a replica may be trusted. A disk cannot tell that it is
 // an old copy, so at every start a replica may have forgotten votes and
@@ -54,8 +50,10 @@ func (o *round) put(rep report) {
 }
 
 // electorate returns the voters that the round must satisfy: the newest
-// committed members, and any change that the latest log has in hand.
-func (o *round) electorate() (committed, pending voters) {
+// committed members, or the change to them that the latest log has in hand.
+// That may be committed unbeknown to all who are left, and if it is not, its
+// majorities still overlap those of the members before it.
+func (o *round) electorate() voters {
 	var members membership
 	for _, rep := range o.reports {
 		if rep.members.newerThan(members) {
@@ -63,9 +61,9 @@ func (o *round) electorate() (committed, pending voters) {
 		}
 	}
 	if best := o.best(func(*peer) bool { return true }); best != nil && best.latest.newerThan(members) {
-		pending = best.latest.voters
+		members = best.latest
 	}
-	return members.voters, pending
+	return members.voters
 }
 
 // best returns the report with the latest undamaged log, or nil.
@@ -132,10 +130,9 @@ func (r *replica) probe() {
 func (r *replica) sendProbes(asked voters) {
 	n := r.node
 	r.round.put(report{n.self, r.testimony(), r.epoch, r.last(), r.members, r.latest})
-	committed, pending := r.round.electorate()
 	n.buf = r.members.append(n.buf[:0])
-	for i, p := range slices.Concat(committed, pending) {
-		if p != n.self && p.alive && !asked.has(p) && (i < len(committed) || !committed.has(p)) {
+	for _, p := range r.round.electorate() {
+		if p != n.self && p.alive && !asked.has(p) {
 			r.send(p, message{kind: msgProbe, serial: r.round.serial, body: n.buf})
 		}
 	}
@@ -177,7 +174,7 @@ func (r *replica) onReport(from *peer, m *message) {
 	if in.Done() != nil {
 		return
 	}
-	asked := slices.Concat(r.round.electorate())
+	asked := r.round.electorate()
 	r.hearOfMembers(rep.members)
 	r.round.put(rep)
 	r.sendProbes(asked)
@@ -186,8 +183,8 @@ func (r *replica) onReport(from *peer, m *message) {
 
 func (r *replica) concludeRound() {
 	o, self := r.round, r.node.self
-	committed, pending := o.electorate()
-	if !o.satisfies(committed, self) || pending != nil && !o.satisfies(pending, self) {
+	electorate := o.electorate()
+	if !o.satisfies(electorate, self) {
 		return
 	}
 	r.round = nil
@@ -205,7 +202,7 @@ func (r *replica) concludeRound() {
 		r.snooze(r.bidDelay())
 	}
 	r.standing = behind
-	r.bar = o.best(func(p *peer) bool { return committed.has(p) || pending.has(p) }).last
+	r.bar = o.best(electorate.has).last
 	if r.checkBar() && r.leader != nil {
 		r.ack(true)
 	}

@@ -65,8 +65,8 @@ func (n *Node) Status() Status {
 			}
 		}
 	})
-	if s.Replicas == 0 && n.belongsAnywhere() {
-		s.Why = "this disk holds no logs, and no peer has sent any yet"
+	if s.Why == "" && n.lacksLogs() {
+		s.Why = "this disk lacks logs that belong on it, and no peer has sent them yet"
 	}
 	for _, p := range n.peers {
 		if p.listed && !p.alive {
@@ -81,9 +81,10 @@ func (r *replica) moving() bool {
 		!r.members.voters.has(r.node.self)
 }
 
-func (n *Node) belongsAnywhere() bool {
-	for slot := 0; n.wanted(n.self) && slot < len(n.replicas); slot++ {
-		if n.target(shardAt(slot)).has(n.self) {
+// lacksLogs keeps a new or wiped node from looking ready before it has heard of its share.
+func (n *Node) lacksLogs() bool {
+	for ; n.wanted(n.self) && n.heardOf < len(n.replicas); n.heardOf++ {
+		if n.replicas[n.heardOf] == nil && n.target(shardAt(n.heardOf)).has(n.self) {
 			return true
 		}
 	}

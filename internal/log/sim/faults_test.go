@@ -334,15 +334,17 @@ func (w *world) reviveOldMembers() {
 	})
 }
 
-// damage flips a bit, or removes or shortens a file. The node then restarts,
-// since only that is sure to bring the damage to light before the run ends.
+// damage flips a bit, perhaps under a running node, or removes or shortens a file.
 func (w *world) damage() {
 	h := w.victim()
 	names, _ := h.dir.List()
 	if len(names) == 0 || !w.mayLose(h, false) {
 		return
 	}
-	w.restart(h, false)
+	kind := w.rng.IntN(8)
+	if kind < 5 {
+		w.restart(h, false)
+	}
 	name := pick(w, names...)
 	f, err := h.dir.Open(name)
 	if err != nil {
@@ -350,7 +352,7 @@ func (w *world) damage() {
 	}
 	size, _ := f.Size()
 	w.tell("%s's file %s is damaged", h.name, name)
-	switch w.rng.IntN(6) {
+	switch kind {
 	case 0:
 		w.must(h.dir.Remove(name))
 	case 1:

@@ -125,10 +125,12 @@ func (w *world) observe(p *process) {
 // noteRepairs lets the next disk fail once the last has been made good.
 func (w *world) noteRepairs() {
 	for _, h := range w.hosts {
-		if h.faulty && h.process != nil && !h.process.Status().Rewriting && !slices.ContainsFunc(w.logs, func(o *oracle) bool {
-			s := h.process.LogStatus(o.shard)
+		p := h.process
+		lacking := func(o *oracle) bool {
+			s := p.LogStatus(o.shard)
 			return o.sequencer == nil || !s.Sound && (!s.Hollow || slices.Contains(o.voters, h.id))
-		}) {
+		}
+		if h.faulty && p != nil && !p.Status().Rewriting && !slices.ContainsFunc(w.logs, lacking) && p.scrub() {
 			w.tell("%s is repaired", h.name)
 			h.faulty = false
 		}

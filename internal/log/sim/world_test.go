@@ -71,7 +71,9 @@ type host struct {
 	name  string
 	id    placement.NodeID
 	dir   *disk.Fake
-	skew  time.Duration
+	// A bad clock is set anew at each start, so it goes backwards too.
+	badClock bool
+	skew     time.Duration
 
 	process *process // nil while it is down
 	backups []*disk.Fake
@@ -181,7 +183,7 @@ func (w *world) build() {
 		}
 	}
 	for range replicas / 2 {
-		pick(w, w.hosts...).skew = pick(w, -3*time.Hour, 0, 3*time.Hour)
+		w.anyHost().badClock = true
 	}
 	w.cluster.Founders = w.members
 	w.logs = []*oracle{newOracle(w, order.Control)}
@@ -219,6 +221,9 @@ func (w *world) start(h *host) {
 		return
 	}
 	w.tell("%s starts", h.name)
+	if h.badClock {
+		h.skew = pick(w, -3*time.Hour, 0, 3*time.Hour)
+	}
 	node, err := core.Open(w.config(h))
 	w.must(err)
 	p := &process{Node: node, host: h}
@@ -229,6 +234,9 @@ func (w *world) start(h *host) {
 		free, _ := h.dir.Free()
 		p.SetFreeSpace(free)
 		p.Tick()
+		if h.faulty && w.chance(0.05) {
+			p.scrub()
+		}
 		w.input(p, core.TickInterval, tick)
 	}
 	w.input(p, w.upTo(core.TickInterval), tick)
@@ -243,7 +251,7 @@ func (w *world) input(p *process, delay time.Duration, do func()) {
 			w.input(p, h.pausedUntil-w.now, do)
 		default:
 			do()
-			w.observe(p) // before the flush too, so that a fault can stop what it would send
+			w.observe(p)       // before the flush too, so that a fault can stop what it would send
 			if w.chance(0.8) { // otherwise it shares a flush with the next input
 				w.flush(p)
 			} else {
@@ -252,6 +260,17 @@ func (w *world) input(p *process, delay time.Duration, do func()) {
 			w.observe(p)
 		}
 	})
+}
+
+// scrub reports whether the node's files are intact.
+func (p *process) scrub() bool {
+	for _, extent := range p.Extents() {
+		if wal.Verify(p.host.dir, extent) != nil {
+			p.OnDamage(extent)
+			return false
+		}
+	}
+	return true
 }
 
 func (w *world) flush(p *process) {
