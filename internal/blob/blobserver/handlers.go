@@ -91,6 +91,10 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	}
 	before := s.peers.standing()
 	r, err := s.volume.Read(m.Name, m.Offset, m.Length)
+	if errors.Is(err, volume.ErrDiskFailed) {
+		// Disks fail together, as when the power goes. The reader must try again, not give the object up.
+		err = volume.ErrDiskFailed
+	}
 	if err != nil {
 		leave()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"testing"
@@ -127,6 +128,17 @@ func TestClearErrors(t *testing.T) {
 		n.dir.SetHook(failing(disk.OpRead))
 	}
 	_, err := c.client.Get(t.Context(), "a/0000", 0, 1)
+	expect("three failing disks", err, blob.ErrUnavailable)
+
+	for _, n := range c.nodes {
+		n.dir.SetHook(func(op disk.Op, _ string) error {
+			if op == disk.OpRead {
+				return io.EOF
+			}
+			return nil
+		})
+	}
+	_, err = c.client.Get(t.Context(), "a/0000", 0, 1)
 	expect("three bad copies", err, blob.ErrDamaged)
 }
 

@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -23,6 +24,10 @@ type Reading struct {
 func (r Reading) Release() { r.buffer.Release() }
 
 var errChecksum = fmt.Errorf("%w: checksum mismatch", blob.ErrDamaged)
+
+// ErrDiskFailed comes with blob.ErrDamaged when a copy's bytes were never seen.
+// The copy is worth replacing, but it may well be intact.
+var ErrDiskFailed = errors.New("the disk failed to read")
 
 // Read returns a range of an object. If the copy turns out to be damaged, it
 // is flagged for repair.
@@ -98,8 +103,11 @@ func readRange(f disk.File, name string, at location, offset, end int64) (Readin
 		return r, nil
 	}
 	r.Release()
+	if errors.Is(err, io.EOF) {
+		return Reading{}, fmt.Errorf("%w: its file is too short", blob.ErrDamaged)
+	}
 	if err != nil {
-		return Reading{}, fmt.Errorf("%w: %w", blob.ErrDamaged, err)
+		return Reading{}, fmt.Errorf("%w: %w: %w", blob.ErrDamaged, ErrDiskFailed, err)
 	}
 	return Reading{}, errChecksum
 }
