@@ -15,13 +15,14 @@ import (
 // Describe reports on a dataset, as freshly as a query would.
 func (n *Node) Describe(ctx context.Context, tenant Tenant, name string) (*Description, error) {
 	var reply *leaf.Reply
-	err := n.admit(ctx, tenant, 0, func(ctx context.Context, patience time.Duration) (err error) {
-		e := n.begin(leaf.Request{Op: leaf.Describe, Dataset: shard.DatasetID{Tenant: tenant.ID, Name: name}, Patience: patience}, nil)
-		defer e.end()
-		if reply, err = e.readAll(ctx); err == nil && len(reply.Failed) > 0 {
-			return missing(reply.Failed)
-		}
-		return err
+	err := n.admit(ctx, tenant, 0, func(ctx context.Context, patience time.Duration) error {
+		req := leaf.Request{Op: leaf.Describe, Dataset: shard.DatasetID{Tenant: tenant.ID, Name: name}, Patience: patience}
+		return n.attempt(ctx, req, nil, func(e *errand) (err error) {
+			if reply, err = e.readAll(ctx); err == nil && len(reply.Failed) > 0 {
+				return missing(reply.Failed)
+			}
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err

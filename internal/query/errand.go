@@ -35,16 +35,31 @@ type errand struct {
 	memory *budget.Account
 }
 
-func (n *Node) begin(req leaf.Request, plan *sql.Plan) *errand {
-	return &errand{
-		node: n, req: req, plan: plan,
-		cpu: n.cpu.Begin(sched.Tenant(req.Dataset.Tenant)), memory: n.memory.Open(req.MemoryBytes),
+// attempt runs do with an errand, and again with another for as long as other
+// queries hold the memory that it needs. Each time it first queues for twice what
+// it had reached, so little work is lost.
+func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do func(*errand) error) error {
+	cpu := n.cpu.Begin(sched.Tenant(req.Dataset.Tenant))
+	defer func() { n.metrics.busySeconds.Add(cpu.End().Seconds()) }()
+	once := func(memory *budget.Account) error {
+		defer memory.Close()
+		return do(&errand{node: n, req: req, plan: plan, cpu: cpu, memory: memory})
 	}
-}
-
-func (e *errand) end() {
-	e.memory.Close()
-	e.node.metrics.busySeconds.Add(e.cpu.End().Seconds())
+	memory := n.memory.Open(budget.Tenant(req.Dataset.Tenant), req.MemoryBytes)
+	for left := maxMemoryWait; ; {
+		err := once(memory)
+		if !errors.Is(err, budget.ErrBusy) || left <= 0 {
+			return err
+		}
+		n.metrics.memoryWaits.Inc()
+		start := time.Now()
+		waiting, cancel := context.WithTimeout(ctx, left)
+		memory, err = memory.Reopen(waiting)
+		if cancel(); err != nil {
+			return err
+		}
+		left -= time.Since(start)
+	}
 }
 
 // piece is a reply whose partial result, if it came from afar, is still encoded.
@@ -82,7 +97,11 @@ func (e *errand) gather(ctx context.Context, op leaf.Op, shards []order.Shard) (
 // serve does a request on this node.
 func (e *errand) serve(ctx context.Context, req *leaf.Request) (*leaf.Reply, error) {
 	if !req.Relay {
-		return e.node.leaf.Serve(ctx, req, leaf.Means{Plan: e.plan, CPU: e.cpu, Memory: e.memory})
+		reply, err := e.node.leaf.Serve(ctx, req, leaf.Means{Plan: e.plan, CPU: e.cpu, Memory: e.memory})
+		if err == nil {
+			e.node.tellStandbys(req, e.plan)
+		}
+		return reply, err
 	}
 	relay := *e
 	relay.req = *req

@@ -16,7 +16,7 @@ type metrics struct {
 	queries                           *prometheus.CounterVec
 	seconds                           prometheus.Histogram
 	rows, blocksScanned, blocksCached prometheus.Counter
-	busySeconds, panics               prometheus.Counter
+	busySeconds, memoryWaits, panics  prometheus.Counter
 }
 
 func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
@@ -57,6 +57,7 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 		blocksScanned: f.NewCounter(opts("blocks_scanned_total", "Blocks scanned for this node's answers.")),
 		blocksCached:  f.NewCounter(opts("blocks_cached_total", "Cached results of blocks in this node's answers.")),
 		busySeconds:   f.NewCounter(opts("busy_seconds_total", "Time for which queries held this node's processors.")),
+		memoryWaits:   f.NewCounter(opts("memory_waits_total", "Times that a query had to queue for memory and start again.")),
 		panics:        f.NewCounter(opts("panics_total", "Queries that met a bug.")),
 	}
 }

@@ -62,6 +62,9 @@ const (
 	maxQueries   = 2048
 	maxQueueWait = 2 * time.Second
 
+	// maxMemoryWait is how long in all a query queues for memory on one node.
+	maxMemoryWait = 15 * time.Second
+
 	maxGuesses = 1 << 16
 )
 
@@ -123,6 +126,7 @@ type Node struct {
 	memory *budget.Pool
 	// queryMemory is a query's limit unless its tenant has another.
 	queryMemory int64
+	telling     chan struct{} // a token for each message to a standby
 
 	statements *memo.Map[statementKey, *sql.Statement]
 	// spans and waits are guesses, which save time and decide nothing.
@@ -141,6 +145,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	memoryBytes := cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
 	n := &Node{
 		name: cfg.Name, layout: shard.Layout{Shards: uint32(cfg.Shards)}, now: cfg.Now, logger: logger, pool: cfg.Peers,
+		telling:    make(chan struct{}, maxTellings),
 		gate:       sched.NewGate(maxQueries, maxQueueWait),
 		cpu:        sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
 		memory:     budget.NewPool(memoryBytes / 100 * workingShare),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/query/budget"
@@ -13,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // A change to a message gets a new method name. Nodes of two versions then see
@@ -74,14 +76,24 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if req.Op == leaf.Expect {
+		return nil, n.standBy(req)
+	}
 	var plan *sql.Plan
 	if req.Op == leaf.Scan {
 		if plan, err = n.plan(req.Dataset.Tenant, req.SQL, req.Now, req.Params); err != nil {
 			return nil, err
 		}
 	}
-	e := n.begin(*req, plan)
-	defer e.end()
+	var encoded []byte
+	err = n.attempt(ctx, *req, plan, func(e *errand) error {
+		encoded, err = e.replyTo(ctx, req)
+		return err
+	})
+	return encoded, err
+}
+
+func (e *errand) replyTo(ctx context.Context, req *leaf.Request) ([]byte, error) {
 	reply, err := e.serve(ctx, req)
 	if err != nil {
 		return nil, err
@@ -96,7 +108,7 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	encoded, err := reply.Append(nil, plan)
+	encoded, err := reply.Append(nil, e.plan)
 	if len(encoded) > rpc.MaxMessageBytes {
 		return nil, budget.ErrTooLarge
 	}
@@ -104,8 +116,15 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 }
 
 func (n *Node) ping(ctx context.Context, addr string) error {
-	_, err := n.pool.Call(ctx, addr, methodPing)
+	body, err := n.pool.Call(ctx, addr, methodPing)
+	if r := wire.NewReader(body); err == nil {
+		if age := time.Duration(r.Varint()); r.Done() == nil {
+			n.peers.NoteAge(addr, age)
+		}
+	}
 	return err
 }
 
-func (n *Node) handlePing(context.Context, []byte) ([]byte, error) { return nil, n.Ready() }
+func (n *Node) handlePing(context.Context, []byte) ([]byte, error) {
+	return wire.AppendVarint(nil, n.peers.Age()), n.Ready()
+}

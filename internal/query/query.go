@@ -75,13 +75,21 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, patience t
 	}
 	kind := kindOf(tenant.ID, plan, req.NoResultCache)
 	usual, _ := n.waits.Get(kind)
-	e := n.begin(leaf.Request{
+	whole := leaf.Request{
 		Op: leaf.Scan, Dataset: kind.dataset, Patience: patience, Usual: usual,
 		SQL: req.SQL, Params: req.Params, Now: now,
 		MemoryBytes: cmp.Or(tenant.Limits.QueryMemoryBytes, n.queryMemory), NoResultCache: req.NoResultCache,
-	}, plan)
-	defer e.end()
-	if plan.Dataset == "" {
+	}
+	var answer *Answer
+	err = n.attempt(ctx, whole, plan, func(e *errand) error {
+		answer, err = e.coordinate(ctx, kind, req.AllowPartial)
+		return err
+	})
+	return answer, err
+}
+
+func (e *errand) coordinate(ctx context.Context, kind queryKind, allowPartial bool) (*Answer, error) {
+	if e.plan.Dataset == "" {
 		return e.answer(ctx, &leaf.Reply{})
 	}
 
@@ -91,8 +99,8 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, patience t
 	case err != nil:
 		return nil, err
 	case len(reply.Failed) == 0:
-		n.waits.Put(kind, nextUsual(usual, time.Since(start)), 1)
-	case !req.AllowPartial || len(reply.Read) == 0:
+		e.node.waits.Put(kind, nextUsual(e.req.Usual, time.Since(start)), 1)
+	case !allowPartial || len(reply.Read) == 0:
 		return nil, missing(reply.Failed)
 	}
 	return e.answer(ctx, reply)

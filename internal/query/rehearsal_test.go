@@ -186,7 +186,7 @@ func TestRehearsalsNeverChangeAnAnswer(t *testing.T) {
 			plan, err := s.nodes[0].plan(tenant.ID, "SELECT k, count(*), sum(v) FROM d GROUP BY k ORDER BY k", 0, nil)
 			s.must(err)
 			s.job = scan.Job{
-				Dataset: s.id, Plan: plan, CPU: sched.New(2, time.Now).Begin(1), Memory: budget.NewPool(1 << 30).Open(0),
+				Dataset: s.id, Plan: plan, CPU: sched.New(2, time.Now).Begin(1), Memory: budget.NewPool(1<<30).Open(1, 0),
 				Patience: time.Minute, Shelf: &scan.Shelf{},
 			}
 			var stats scan.Stats

@@ -35,7 +35,7 @@ var plantedBugs = []plantedBug{
 	{history.Once, "a key that tells its age is taken for new once it is forgotten", "shard/keys.go",
 		"case outOfWindow(b.KeyTime, m.horizon, now):", "case false:", "--faults=kill-sequencer --hold=1s --duration=30s --key-window=12s"},
 	{history.Whole, "a scan skips a block's first millisecond", "query/scan/task.go",
-		"window := r.Plan.Range", "window := r.Plan.Range.Intersect(sql.Range{Min: int64(b.MinTime) + 1, Max: math.MaxInt64})", kills},
+		"window := windowIn(v, b, r.Plan.Range)", "window := windowIn(v, b, r.Plan.Range).Intersect(sql.Range{Min: int64(b.MinTime) + 1, Max: 1<<63 - 1})", kills},
 	{history.Exact, "a cached result is used for a block that the window only crosses", "query/scan/results.go",
 		" || !t.window.Covers(p.within.Min, p.within.Max) {", " {", kills},
 	{history.Covers, "a query does not ask the log how far it has got", "query/leaf/snapshots.go",

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 const (
@@ -27,6 +28,10 @@ const (
 	maxHabits = 4096
 	// habitBytes is about what one takes, besides its results.
 	habitBytes = 4 << 10
+	// A standby doubles a query's cost, so only one over standbyRows gets it. It is
+	// told of the query again after retellAfter, well before it would give up.
+	standbyRows = 3 << 20
+	retellAfter = patience / 4
 )
 
 // Config is what a Runner needs.
@@ -89,6 +94,7 @@ type habit struct {
 	rhythm
 	shelf *scan.Shelf
 	bytes int64 // as charged
+	rows  int64 // in the blocks of its last window
 	// cost is the processor time of the last run and of preparing for it.
 	cost, prepared time.Duration
 	// caughtUp is the dataset's count of changes at the last rehearsal.
@@ -97,6 +103,10 @@ type habit struct {
 	readyFor time.Time
 	// failed stops rehearsals until the query is asked again.
 	failed bool
+	// standby is set if another node serves the query. told is when one was last
+	// asked to stand by for this one.
+	standby bool
+	told    time.Time
 }
 
 // New returns a runner, which the caller must Run.
@@ -136,17 +146,60 @@ func (r *Runner) Scan(ctx context.Context, job *scan.Job, views []scan.View) (sc
 	if err != nil || result.Partial == nil {
 		return result, err
 	}
-	cost := job.CPU.Used()
+	cost, rows := job.CPU.Used(), rowsIn(views, job.Plan.Range)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if d, h := r.habit(job.Dataset, key); h != nil {
 		h.observe(job.Plan, began)
 		h.cost, h.prepared, h.failed = cost+h.prepared, 0, false
+		h.standby, h.rows = false, rows
 		for i := range views {
 			d.watch(views[i].Shard, began)
 		}
 	}
 	return result, nil
+}
+
+// WantsStandby reports whether to tell another node of a query that was just
+// scanned here: one that repeats, and would be slow to work out from nothing.
+func (r *Runner) WantsStandby(id shard.DatasetID, plan *sql.Plan) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d := r.datasets[id]
+	if d == nil {
+		return false
+	}
+	h := d.habits[keyOf(plan)]
+	if h == nil || h.period == 0 || h.rows < standbyRows || time.Since(h.told) < retellAfter {
+		return false
+	}
+	h.told = time.Now()
+	return true
+}
+
+// Expect keeps a query's results up to date, although another node serves it.
+func (r *Runner) Expect(id shard.DatasetID, plan *sql.Plan, shards []order.Shard) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if d, h := r.habit(id, keyOf(plan)); h != nil {
+		now := time.Now()
+		h.observe(plan, now)
+		h.standby, h.failed = true, false
+		for _, s := range shards {
+			d.watch(s, now)
+		}
+	}
+}
+
+func rowsIn(views []scan.View, window sql.Range) (rows int64) {
+	for i := range views {
+		for _, b := range views[i].Blocks {
+			if window.Overlaps(int64(b.MinTime), int64(b.MaxTime)) {
+				rows += int64(b.Rows)
+			}
+		}
+	}
+	return rows
 }
 
 // habit finds or makes one, or returns nil if there is no room. r.mu is held.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/budget"
 	"github.com/lanternwatch/shardlog/internal/query/guard"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
@@ -130,7 +131,9 @@ func (r *Runner) look(d *dataset, now time.Time) {
 	}
 }
 
-func (h *habit) needsLastTouch(now time.Time) bool { return h.readyFor != h.last && h.soon(now) }
+func (h *habit) needsLastTouch(now time.Time) bool {
+	return !h.standby && h.readyFor != h.last && h.soon(now)
+}
 
 // neediest returns, of the habits that want a rehearsal, the one due first.
 func (d *dataset) neediest(now time.Time) (first *habit) {
@@ -162,7 +165,7 @@ func (r *Runner) round(ctx context.Context, d *dataset) {
 		}
 		r.rehearsals.Add(1)
 		r.mu.Lock()
-		if e.habit.failed = err != nil; e.how.Fresh {
+		if e.habit.failed = err != nil && !errors.Is(err, budget.ErrBusy); e.how.Fresh {
 			e.habit.prepared = cpu.Used() - before
 		}
 		r.charge(d.tenant, e.habit, habitBytes+e.shelf.Size())
@@ -200,7 +203,7 @@ func (r *Runner) nextErrand(ctx context.Context, d *dataset) *errand {
 }
 
 func (r *Runner) rehearse(ctx context.Context, id shard.DatasetID, e *errand, cpu *sched.Job) error {
-	memory := r.cfg.Memory.Open(r.cfg.WorkBytes)
+	memory := r.cfg.Memory.Open(budget.Tenant(id.Tenant), r.cfg.WorkBytes)
 	defer memory.Close()
 	job := &scan.Job{Dataset: id, Plan: e.plan, CPU: cpu, Memory: memory, Patience: blobPatience, Shelf: e.shelf}
 	for _, s := range e.shards {

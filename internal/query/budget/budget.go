@@ -1,8 +1,14 @@
 // Package budget accounts for the working memory of queries.
+//
+// A query never waits for memory while it holds some, as queries on several nodes
+// could then wait for each other. One that finds the pool full gives up all that
+// it has, queues for a reservation, and starts again.
 package budget
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"sync"
 )
 
@@ -13,17 +19,23 @@ var (
 	ErrBusy = errors.New("other queries hold the memory that this one needs")
 )
 
+// Tenant is whoever the memory is shared between.
+type Tenant uint64
+
 // Pool is the memory that all queries on a node share. A quarter of it is kept
-// for small queries, so that large ones can make only each other fail.
+// for small queries, so that large ones can hold up only each other, and one
+// tenant's large queries get half of it at most.
 type Pool struct {
 	size int64
 
-	mu   sync.Mutex
-	used int64
+	mu      sync.Mutex
+	used    int64
+	tenants map[Tenant]int64
+	waiting []*Account // by reserved
 }
 
 // NewPool returns a pool of size bytes.
-func NewPool(size int64) *Pool { return &Pool{size: size} }
+func NewPool(size int64) *Pool { return &Pool{size: size, tenants: map[Tenant]int64{}} }
 
 // Used returns the bytes that are charged now.
 func (p *Pool) Used() int64 {
@@ -38,18 +50,48 @@ func (p *Pool) Largest() int64 { return p.size - p.size/4 }
 // Account is one query's share. It is safe for concurrent use.
 type Account struct {
 	pool   *Pool
+	tenant Tenant
 	limit  int64
-	used   int64
-	closed bool
+
+	used, peak int64
+	// The pool is charged for used or reserved, whichever is more.
+	reserved, charged int64
+	granted           chan struct{}
+	closed            bool
 }
 
 // Open starts an account, which the caller must Close. Zero asks for the
 // highest limit there is.
-func (p *Pool) Open(limit int64) *Account {
+func (p *Pool) Open(tenant Tenant, limit int64) *Account {
 	if limit <= 0 || limit > p.Largest() {
 		limit = p.Largest()
 	}
-	return &Account{pool: p, limit: limit}
+	return &Account{pool: p, tenant: tenant, limit: limit}
+}
+
+// Reopen is for a query that met ErrBusy. It closes the account, and waits for
+// one in which twice as much is sure to be had. The smallest requests go first.
+// If ctx ends first, the error is ErrBusy.
+func (a *Account) Reopen(ctx context.Context) (*Account, error) {
+	a.Close()
+	p := a.pool
+	next := &Account{pool: p, tenant: a.tenant, limit: a.limit, granted: make(chan struct{})}
+	p.mu.Lock()
+	next.reserved = min(2*a.peak, a.limit)
+	at := len(p.waiting)
+	for at > 0 && p.waiting[at-1].reserved > next.reserved {
+		at--
+	}
+	p.waiting = slices.Insert(p.waiting, at, next)
+	p.grant()
+	p.mu.Unlock()
+	select {
+	case <-next.granted:
+		return next, nil
+	case <-ctx.Done():
+		next.Close()
+		return nil, ErrBusy
+	}
 }
 
 // Limit returns the most that the account may hold.
@@ -65,22 +107,53 @@ func (a *Account) Grow(n int64) error {
 		return nil // A cancelled straggler, about to notice.
 	}
 	a.used += n
-	p.used += n
-	switch small := a.used <= p.size/128; {
+	a.peak = max(a.peak, a.used)
+	a.charge(max(a.used, a.reserved))
+	switch {
 	case n <= 0:
 		return nil
 	case a.used > a.limit:
 		return ErrTooLarge
-	case p.used > p.size, !small && p.used > p.Largest():
+	case a.used > a.reserved && !a.fits(a.used):
 		return ErrBusy
 	}
 	return nil
+}
+
+// fits reports whether the account may be charged for that much in all.
+func (a *Account) fits(bytes int64) bool {
+	p, more := a.pool, bytes-a.charged
+	if bytes <= p.size/128 {
+		return p.used+more <= p.size
+	}
+	return p.used+more <= p.Largest() && p.tenants[a.tenant]+more <= max(p.size/2, a.limit+p.size/16)
+}
+
+func (a *Account) charge(bytes int64) {
+	p, more := a.pool, bytes-a.charged
+	a.charged = bytes
+	p.used += more
+	if p.tenants[a.tenant] += more; p.tenants[a.tenant] == 0 {
+		delete(p.tenants, a.tenant)
+	}
+}
+
+func (p *Pool) grant() {
+	p.waiting = slices.DeleteFunc(p.waiting, func(a *Account) bool {
+		if a.closed || !a.fits(a.reserved) {
+			return a.closed
+		}
+		a.charge(a.reserved)
+		close(a.granted)
+		return true
+	})
 }
 
 // Close returns all that the account holds.
 func (a *Account) Close() {
 	a.pool.mu.Lock()
 	defer a.pool.mu.Unlock()
-	a.pool.used -= a.used
-	a.used, a.closed = 0, true
+	a.charge(0)
+	a.closed = true
+	a.pool.grant()
 }

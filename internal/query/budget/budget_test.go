@@ -1,6 +1,9 @@
 package budget
 
-import "testing"
+import (
+	"context"
+	"testing"
+)
 
 func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
 	p := NewPool(12800)
@@ -10,7 +13,7 @@ func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
 			t.Fatalf("growing by %d: %v, want %v", n, err, want)
 		}
 	}
-	limited, large, second, small := p.Open(50), p.Open(0), p.Open(0), p.Open(0)
+	limited, large, second, small := p.Open(1, 50), p.Open(2, 0), p.Open(3, 0), p.Open(4, 0)
 	grow(limited, 51, ErrTooLarge)
 	limited.Close()
 	grow(large, 9600, nil)
@@ -22,6 +25,31 @@ func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
 	}
 	grow(large, 5, nil)
 	if p.Used() != 0 {
+		t.Errorf("%d bytes leaked", p.Used())
+	}
+}
+
+func TestAQueryThatFindsThePoolFullQueues(t *testing.T) {
+	p := NewPool(12800)
+	first, second, other := p.Open(1, 6000), p.Open(1, 6000), p.Open(2, 0)
+	if first.Grow(6000) != nil || second.Grow(1000) != ErrBusy || other.Grow(1000) != nil {
+		t.Fatal("one tenant got more than half, or kept another out")
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := second.Reopen(ended); err != ErrBusy || p.Used() != 7000 {
+		t.Fatalf("with no room: %v, and %d bytes in use", err, p.Used())
+	}
+	go first.Close()
+	again, err := second.Reopen(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if other.Grow(8000) != ErrBusy || again.Grow(2000) != nil {
+		t.Error("the reservation did not hold")
+	}
+	again.Close()
+	if other.Close(); p.Used() != 0 {
 		t.Errorf("%d bytes leaked", p.Used())
 	}
 }

@@ -87,6 +87,8 @@ type gather[R any] struct {
 	Query[R]
 	peers *Peers
 	table *place.Table
+	// coldToo lets nodes that have just started be chosen like any other.
+	coldToo bool
 }
 
 // history is what was tried for a set of shards.
@@ -128,10 +130,16 @@ func (g *gather[R]) assign(shards []order.Shard, past history) (tries []Try, hop
 
 // choose never returns nil for an empty history.
 func (g *gather[R]) choose(s order.Shard, past history) *place.Node {
-	for _, n := range g.table.Rank(s) {
-		if !slices.Contains(past.nodes, n.Name) && !g.peers.suspect(n) {
-			return n
+	usable := func(n *place.Node) bool { return !slices.Contains(past.nodes, n.Name) && !g.peers.suspect(n) }
+	ranked := g.table.Rank(s)
+	for i, n := range ranked {
+		if !usable(n) {
+			continue
 		}
+		if i == 0 && len(ranked) > 1 && !g.coldToo && g.peers.cold(n) && !g.peers.cold(ranked[1]) && usable(ranked[1]) {
+			return ranked[1]
+		}
+		return n
 	}
 	if self := &g.peers.self; !slices.Contains(past.nodes, self.Name) {
 		return self

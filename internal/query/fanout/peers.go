@@ -34,6 +34,7 @@ const (
 // pinged only while a query waits for it or would like to use it.
 type Peers struct {
 	self  place.Node
+	born  time.Time
 	ping  func(ctx context.Context, addr string) error
 	table atomic.Pointer[place.Table]
 
@@ -45,6 +46,7 @@ type Peers struct {
 }
 
 type health struct {
+	addr    string
 	pinging bool
 	// pinged is when the ping under way began, or else when the last one ended.
 	pinged       time.Time
@@ -52,11 +54,12 @@ type health struct {
 	replied      time.Time
 	outrun       int
 	shunnedUntil time.Time
+	coldUntil    time.Time
 }
 
 // NewPeers returns a node's view of a cluster that holds only itself.
 func NewPeers(self string, ping func(ctx context.Context, addr string) error) *Peers {
-	p := &Peers{self: place.Node{Name: self}, ping: ping, allowance: maxAllowance}
+	p := &Peers{self: place.Node{Name: self}, born: time.Now(), ping: ping, allowance: maxAllowance}
 	p.SetMembers(nil)
 	return p
 }
@@ -87,7 +90,7 @@ func (p *Peers) Counts() Counts {
 func (p *Peers) of(n *place.Node) *health {
 	h := p.health[n.Name]
 	if h == nil {
-		h = &health{}
+		h = &health{addr: n.Addr}
 		p.health[n.Name] = h
 	}
 	return h

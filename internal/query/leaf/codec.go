@@ -50,7 +50,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 		IfWhole:       r.Bool(),
 		Params:        readValues(r),
 	}
-	if q.Op > Scan {
+	if q.Op > Expect {
 		r.Fail()
 	}
 	return q, r.Done()

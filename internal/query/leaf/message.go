@@ -18,6 +18,8 @@ const (
 	Describe Op = iota
 	// Scan wants a query's partial result.
 	Scan
+	// Expect wants no reply. It says that a Scan like it may come.
+	Expect
 )
 
 // Request asks about some shards of one dataset.

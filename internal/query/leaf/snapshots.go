@@ -31,7 +31,7 @@ type attempt struct {
 // Patience runs from the last sign of progress. A node with thousands of shards
 // to load, or a long log to replay, is slow but need not refuse.
 func (v *visit) snapshots(ctx context.Context, shards []order.Shard) ([]scan.View, error) {
-	v.follow(shards)
+	v.Follow(shards)
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	attempts, done := make([]attempt, len(shards)), make(chan struct{}, len(shards))

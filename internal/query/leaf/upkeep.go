@@ -23,8 +23,8 @@ const (
 	strayAfter = time.Minute
 )
 
-// follow notes that the shards are wanted, and starts loading any that are new.
-func (l *Leaf) follow(shards []order.Shard) {
+// Follow notes that the shards are wanted, and starts loading any that are new.
+func (l *Leaf) Follow(shards []order.Shard) {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -52,6 +52,9 @@ type wave struct {
 	cold, ready chan *task
 	window      *semaphore.Weighted
 	windowBytes int64
+	// hire starts another worker, and vacancies is how many more would pay.
+	hire      func()
+	vacancies atomic.Int32
 }
 
 // do evaluates the tasks into r.total.
@@ -99,9 +102,8 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 	if r.tooLargeRows.Load() > 0 {
 		work /= largeResultFactor
 	}
-	for range min(r.workers, len(tasks), 1+work/rowsPerWorker) - 1 {
-		all.Go(stopping(w.work))
-	}
+	w.vacancies.Store(int32(min(r.workers, len(tasks), 1+work/rowsPerWorker) - 1))
+	w.hire = func() { all.Go(stopping(w.work)) }
 	stopping(w.work)()
 	all.Wait()
 	return context.Cause(ctx)

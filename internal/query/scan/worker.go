@@ -28,6 +28,7 @@ func (v *wave) work(ctx context.Context) error {
 	for t := w.next(); t != nil; t = w.next() {
 		err := w.slot.Yield(ctx)
 		if err == nil && !w.failed(t) {
+			w.widen()
 			err = w.evaluate(polite, t)
 		}
 		if err != nil && w.partial != nil {
@@ -40,6 +41,14 @@ func (v *wave) work(ctx context.Context) error {
 		}
 	}
 	return w.handIn(ctx)
+}
+
+// widen starts another worker if a processor is idle. On a busy node that would
+// gain nothing, and cost another result to hold and to merge.
+func (w *worker) widen() {
+	if w.vacancies.Load() > 0 && len(w.ready) > 0 && w.CPU.CouldWiden() && w.vacancies.Add(-1) >= 0 {
+		w.hire()
+	}
 }
 
 // next gives up the processor only if it has to wait.

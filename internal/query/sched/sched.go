@@ -123,6 +123,21 @@ func (j *Job) Used() time.Duration {
 	return j.used
 }
 
+// CouldWiden reports whether another slot of the job would be granted at once, and
+// keep nobody waiting.
+func (j *Job) CouldWiden() bool {
+	s := j.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	most := s.slots
+	if j.tenant.id.spare {
+		most /= 2
+	} else if j.used >= shortJob {
+		most = s.longSlots
+	}
+	return s.running[short]+s.running[long]+s.running[spare] < most
+}
+
 // Expect ranks the job as if it had used d more, ahead of work that cannot yield.
 func (j *Job) Expect(d time.Duration) {
 	j.s.mu.Lock()

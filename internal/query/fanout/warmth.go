@@ -1,0 +1,57 @@
+package fanout
+
+import (
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
+)
+
+const (
+	// warmUp is how long a node that has restarted leaves its shards to those that
+	// stood in for it. By then they have told it of each query that comes once a minute.
+	warmUp = 90 * time.Second
+	// A node that finds others serving its shards within justStarted has restarted.
+	justStarted = 10 * time.Second
+)
+
+// Age is how long this node has been running.
+func (p *Peers) Age() time.Duration { return time.Since(p.born) }
+
+// NoteAge takes in what a node said when it was pinged.
+func (p *Peers) NoteAge(addr string, age time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, h := range p.health {
+		if h.down && h.addr == addr {
+			h.coldUntil = time.Now().Add(warmUp - age)
+		}
+	}
+}
+
+// NoteStandIn takes in that another node is serving the shards.
+func (p *Peers) NoteStandIn(shards []order.Shard) {
+	if len(shards) == 0 || p.Age() > justStarted {
+		return
+	}
+	if ranked := p.table.Load().Rank(shards[0]); len(ranked) > 0 && ranked[0].Name == p.self.Name {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.of(&p.self).coldUntil = p.born.Add(warmUp)
+	}
+}
+
+// cold reports whether a node is known to have restarted lately.
+func (p *Peers) cold(n *place.Node) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h := p.health[n.Name]
+	return h != nil && !h.coldUntil.IsZero() && time.Now().Before(h.coldUntil)
+}
+
+// Standbys returns the nodes that would be asked for the shards in this one's place.
+func (p *Peers) Standbys(shards []order.Shard) []Try {
+	g := &gather[struct{}]{peers: p, table: p.table.Load(), coldToo: true}
+	tries, _ := g.assign(shards, history{nodes: []string{p.self.Name}})
+	return tries
+}

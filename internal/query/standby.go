@@ -1,0 +1,50 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const (
+	// maxTellings bounds the messages to standbys that are under way, and tellTimeout
+	// how long each is. One that is lost is sent again when the query next comes.
+	maxTellings = 64
+	tellTimeout = time.Second
+)
+
+// tellStandbys passes a repeating query, which this node has just served, to the
+// nodes that would serve it otherwise. They then keep its results up to date too.
+func (n *Node) tellStandbys(served *leaf.Request, plan *sql.Plan) {
+	if served.Op != leaf.Scan || served.NoResultCache || !n.ahead.WantsStandby(served.Dataset, plan) {
+		return
+	}
+	for _, try := range n.peers.Standbys(served.Shards) {
+		req := *served
+		req.Op, req.Shards = leaf.Expect, try.Shards
+		select {
+		case n.telling <- struct{}{}:
+		default:
+			return
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), tellTimeout)
+			defer cancel()
+			_, _ = n.pool.Call(ctx, try.Node.Addr, methodRead, req.Append(nil))
+			<-n.telling
+		}()
+	}
+}
+
+// standBy takes in what tellStandbys sent.
+func (n *Node) standBy(req *leaf.Request) error {
+	plan, err := n.plan(req.Dataset.Tenant, req.SQL, req.Now, req.Params)
+	if err == nil {
+		n.peers.NoteStandIn(req.Shards)
+		n.leaf.Follow(req.Shards)
+		n.ahead.Expect(req.Dataset, plan, req.Shards)
+	}
+	return err
+}
