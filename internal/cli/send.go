@@ -52,7 +52,7 @@ func (c *Send) Run(ctx context.Context) error {
 			break
 		}
 	}
-	_ = bar.Clear() // it is only decoration
+	_ = bar.Finish() // it is only decoration
 	fmt.Fprintf(os.Stderr, "%s events saved to %s in %s\n", humanize.Comma(s.saved.Load()), c.Dataset, time.Since(began).Round(time.Millisecond))
 	return err
 }
@@ -73,10 +73,25 @@ func newProgressBar(files []string) (*progressbar.ProgressBar, error) {
 	if !known || total == 0 {
 		total = -1
 	}
-	if !term.IsTerminal(int(os.Stderr.Fd())) {
-		return progressbar.DefaultBytesSilent(total), nil
-	}
-	return progressbar.DefaultBytes(total, "sending"), nil
+	return progressbar.NewOptions64(total,
+		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
+		progressbar.OptionSetWriter(os.Stderr),
+		progressbar.OptionSetDescription("sending"),
+		progressbar.OptionShowBytes(true),
+		progressbar.OptionShowCount(),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionClearOnFinish(),
+		// Otherwise a goroutine of the bar's own draws it, and races with its end.
+		progressbar.OptionSetSpinnerChangeInterval(0),
+	), nil
+}
+
+// progress never fails a read, as the bar would if a file grew past its first size.
+type progress struct{ bar *progressbar.ProgressBar }
+
+func (p progress) Write(b []byte) (int, error) {
+	_ = p.bar.Add(len(b))
+	return len(b), nil
 }
 
 type sender struct {
@@ -99,8 +114,7 @@ func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.Pro
 	// A read from a pipe or a terminal cannot be interrupted, so don't wait for one.
 	result := make(chan error, 1)
 	go func() {
-		counted := progressbar.NewReader(file, bar)
-		result <- s.send(ctx, &counted)
+		result <- s.send(ctx, io.TeeReader(file, progress{bar}))
 	}()
 	select {
 	case err := <-result:
