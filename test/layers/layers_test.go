@@ -1,0 +1,103 @@
+// Package layers holds the tree to the import rules in docs/architecture.md.
+package layers
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/lanternwatch/shardlog/"
+
+// layers lists the folders of internal, highest first. A folder may import its
+// own packages and those of lower layers, but none of its own layer.
+var layers = [][]string{
+	{"cli"},
+	{"launch"},
+	{"node", "proxy"},
+	{"api"},
+	{"ingest", "query", "compactor", "retention"},
+	{"crew"},
+	{"control", "replay", "dataset"},
+	{"log", "blob"},
+	{"shard", "engine", "event"},
+	{"sql", "block", "exact", "sketch"},
+	{"rpc", "disk", "cluster", "place", "fault"},
+	{"order", "wire", "value", "intern", "beat", "bubble"},
+}
+
+// pure packages decide, and leave I/O to their callers.
+var pure = []string{"shard", "sql", "engine", "block", "event", "exact", "sketch", "value", "log/core", "compactor/plan"}
+
+func layerOf(pkg string) (folder string, layer int) {
+	folder, _, _ = strings.Cut(pkg, "/")
+	return folder, slices.IndexFunc(layers, func(l []string) bool { return slices.Contains(l, folder) })
+}
+
+// objection says why the package in dir may not have an import, or nothing.
+func objection(dir, imported string) string {
+	from, fromInternal := strings.CutPrefix(dir, "internal/")
+	to, toInternal := strings.CutPrefix(imported, module+"internal/")
+	fromFolder, fromLayer := layerOf(from)
+	toFolder, toLayer := layerOf(to)
+	switch {
+	case dir == "client" && strings.HasPrefix(imported, module):
+		return "the public client stands alone"
+	case !fromInternal:
+		return ""
+	case fromLayer < 0:
+		return "give its folder a layer, here and in docs/architecture.md"
+	case slices.Contains(pure, from) && (slices.Contains([]string{"os", "net", "net/http"}, imported) || toInternal && to == "rpc"):
+		return "it must do no I/O"
+	case fromFolder == "log" && toInternal && (toFolder == "shard" || toFolder == "block"):
+		return "the log is handed its state machine, and knows nothing of blocks"
+	case toInternal && toFolder != fromFolder && toLayer <= fromLayer:
+		return "imports point down"
+	}
+	return ""
+}
+
+func TestImportsPointDown(t *testing.T) {
+	root, seen := os.DirFS("../.."), 0
+	check := func(file string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(file, ".go") || strings.HasSuffix(file, "_test.go") {
+			return err
+		}
+		parsed, err := parser.ParseFile(token.NewFileSet(), path.Join("../..", file), nil, parser.ImportsOnly)
+		if err != nil {
+			return err
+		}
+		for _, spec := range parsed.Imports {
+			seen++
+			if why := objection(path.Dir(file), strings.Trim(spec.Path.Value, `"`)); why != "" {
+				t.Errorf("%s imports %s: %s", file, spec.Path.Value, why)
+			}
+		}
+		return nil
+	}
+	for _, top := range []string{"internal", "client"} {
+		if err := fs.WalkDir(root, top, check); err != nil || seen == 0 {
+			t.Fatalf("read %d imports: %v", seen, err)
+		}
+	}
+}
+
+func TestTheRulesObject(t *testing.T) {
+	for dir, imported := range map[string]string{
+		"internal/query/scan": module + "internal/ingest",
+		"internal/blob":       module + "internal/replay",
+		"internal/log/core":   module + "internal/shard",
+		"internal/shard":      "os",
+		"internal/novel":      "fmt",
+		"client":              module + "internal/order",
+	} {
+		if objection(dir, imported) == "" {
+			t.Errorf("%s may import %s", dir, imported)
+		}
+	}
+}
