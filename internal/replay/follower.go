@@ -165,7 +165,9 @@ func (f *follower) replay(page log.Page) error {
 		if err != nil {
 			return err
 		}
-		count++
+		if count++; record != nil && f.reader.cfg.Applied != nil {
+			f.reader.cfg.Applied(f.shard, f.catalog, record)
+		}
 		switch r := record.(type) {
 		case *shard.Mark:
 			if f.image != nil {

@@ -37,6 +37,8 @@ type Config struct {
 	// Changed, if set, is called after records have changed a shard's catalog.
 	// It must not block.
 	Changed func(order.Shard)
+	// Applied, if set, is shown each record with the catalog that it has changed.
+	Applied func(order.Shard, *shard.Catalog, shard.Record)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -145,7 +147,9 @@ type Snapshot struct {
 	Position order.Position
 	// Time is the stamp of the last record.
 	Time order.Time
-	from *follower
+	// Origin differs once replay has started again. Only compare it.
+	Origin *shard.Catalog
+	from   *follower
 }
 
 // Release lets the snapshot's blocks be collected. Call it exactly once. Until
@@ -166,7 +170,7 @@ func (r *Reader) Fresh(ctx context.Context, s order.Shard, id shard.DatasetID) (
 // AtLeast returns a snapshot at or above a committed position.
 func (r *Reader) AtLeast(ctx context.Context, s order.Shard, id shard.DatasetID, pos order.Position) (snap *Snapshot, err error) {
 	err = r.await(ctx, s, pos, func(f *follower) {
-		snap = &Snapshot{f.catalog.Dataset(id), f.through, f.catalog.Time, f}
+		snap = &Snapshot{f.catalog.Dataset(id), f.through, f.catalog.Time, f.catalog, f}
 		f.holds = append(f.holds, f.through)
 	})
 	return snap, err
