@@ -79,7 +79,7 @@ func (d *driver) produce(ctx context.Context, t *tenant, producer int, phase flo
 
 func (d *driver) alert(ctx context.Context, t *tenant, alerts []workload.Alert) {
 	slices.SortFunc(alerts, func(a, b workload.Alert) int { return cmp.Compare(a.Offset, b.Offset) })
-	owed := 0.0
+	owed := t.Rand("alert phase").Float64() // so that a short run with few queries has alerts too
 	for minute := d.start.Add(-time.Duration(d.start.Unix()%60) * time.Second); ; minute = minute.Add(time.Minute) {
 		for _, a := range alerts {
 			due := minute.Add(a.Offset)

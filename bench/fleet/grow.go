@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"time"
@@ -23,12 +24,12 @@ const idleFor = 10 * time.Second
 
 type growCommand struct {
 	launcher
-	Sizes      []int         `default:"64,128,256,512" help:"Processes. Shards, tenants and load grow with them, so each node's costs should not."`
-	Query      int           `help:"This many query nodes, whatever the size."`
-	Duration   time.Duration `default:"30s" help:"How long to measure the load."`
-	EventScale float64       `default:"0.000025" help:"Scales each tenant's events."`
-	QueryScale float64       `default:"0.02" help:"Scales each tenant's queries."`
-	JSON       string        `name:"json" placeholder:"FILE" help:"Also write the results there, for plot."`
+	Sizes      []int          `default:"64,128,256,512" help:"Processes. Shards, tenants and load grow with them, so each node's costs should not."`
+	Nodes      map[string]int `placeholder:"ROLE=N;..." help:"This many nodes of a role, whatever the size."`
+	Duration   time.Duration  `default:"30s" help:"How long to measure the load."`
+	EventScale float64        `default:"0.00001" help:"Scales each tenant's events."`
+	QueryScale float64        `default:"0.01" help:"Scales each tenant's queries."`
+	JSON       string         `name:"json" placeholder:"FILE" help:"Also write the results there, for plot."`
 }
 
 // point is what was measured of one fleet.
@@ -72,9 +73,7 @@ func (g *growCommand) Run(ctx context.Context) error {
 
 func (g *growCommand) measure(ctx context.Context, size int) (point, error) {
 	p := point{shape: shapeOf(size), SetupCPU: byRole{}}
-	if g.Query > 0 {
-		p.Nodes["query"] = g.Query
-	}
+	maps.Copy(p.Nodes, g.Nodes)
 	began := time.Now()
 	c, stop, err := g.start(ctx, p.shape)
 	if err != nil {
