@@ -1,0 +1,46 @@
+# Exact distinct counts
+
+**Problem.** In a profile of the standard load, `count(DISTINCT user_id)` took 64% of the query CPU, and caching could not
+help ([query caches](query-caches-and-hedging.md)). A block of a million rows has about 160,000 users. Merging its cached
+set meant hashing each of them into a table too large for the CPU's caches, which cost about what scanning the block did.
+Every rule paid that for every block in its window, every minute.
+
+**Options.**
+
+1. *A faster table.* Overlapping its cache misses got a merge down to about 120 ns a value, and huge pages did nothing
+   ([the scan](scan-kernels.md)). We needed a hundred times, not two.
+2. *Keep 64-bit hashes in place of the values.* Not exact, so no.
+3. *Number the values once per node* (ce6d18e). Chosen. A dictionary for each dataset and field hands out numbers from zero
+   as values first appear. A cached column remembers the number of each of its strings, so a string is hashed once per
+   block, whichever query comes first. A set is then a bitmap over the low numbers, where the common values are, and a list
+   of the rest, and sets merge straight from the cache.
+
+A field that is a query's only key uses the same numbers, which helps the top N of users too.
+
+**Figures.** `go test ./internal/engine -bench 'Large/Q[56]' -large-blocks 10`, with and without `-dictionaries=false`, side by side
+on two cores of a badly overloaded machine, one run, at ce6d18e. Nanoseconds per row, with the dictionary already filled.
+
+| | Without | With |
+| --- | --: | --: |
+| Users by region: scanning | 43 | 9.8 |
+| from cached results | 19 | 0.17 |
+| bytes cached per block | 2,547,712 | 180,224 |
+| Users by minute and service: scanning | 52 | 17 |
+| from cached results | 24 | 0.98 |
+| Top users: scanning | 28 | 18 |
+| from cached results | 19 | 9.6 |
+
+**The price.** The first query on a field still hashes everything: on real processes with 20 million events, the first sample of Q5
+averaged 2.6 s of CPU and the later ones 0.7 s. Our comparison with peers lets columns be warm, and the numbers count
+as part of a column. Dictionaries take 9% of a node's memory, and a cached column of strings 4 more bytes for each. Numbers
+mean nothing on another node, so a dataset that spans nodes still sends every value, once per query.
+
+**Why it can't change an answer.** The danger is a value that one partial knows by number and another by its bytes, which would
+count twice. So whether a value has a number never changes once anyone has asked: a dictionary adds it under its lock or is closed
+for good. A cached result's key and its first bytes both name the dictionaries, so one from a replaced dictionary is never read.
+The generated tests run with dictionaries that are missing, full from the start, filling up midway, and different on the two sides of a merge.
+
+A deleted user's id stays in a dictionary, in memory only, until that is dropped or the node restarts. No query can see it.
+
+**Not solved.** Top users still costs a cache miss or two for each key of each block. A field of unique ids fills its dictionary
+for no gain.
