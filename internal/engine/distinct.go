@@ -94,21 +94,32 @@ func (d *distinct) append(dst []byte, how encoding) []byte {
 
 // appendSpelledOut writes what a partial without a dictionary would.
 func (d *distinct) appendSpelledOut(dst []byte) []byte {
-	var sets []byte
-	var refs, placeOf []uint32 // the dictionary's values in use, and one more than each one's place
+	// Places follow the dictionary's order, so that it is read from start to end
+	// and the sets stay dense.
+	placeOf := make([]uint32, d.shared.Limit())
+	for g := range uint32(d.groups) {
+		d.ids = d.shared.AppendIDs(d.ids[:0], g)
+		for _, id := range d.ids {
+			placeOf[id] = 1
+		}
+	}
+	var refs []uint32
+	for id, used := range placeOf {
+		if used != 0 {
+			placeOf[id] = uint32(d.values.own.len() + len(refs))
+			refs = append(refs, sharedRef+uint32(id))
+		}
+	}
+	dst = d.values.append(dst, encoding{}, refs)
 	for g := range uint32(d.groups) {
 		d.ids = d.shared.AppendIDs(d.ids[:0], g)
 		for i, id := range d.ids {
-			if placeOf = extend(placeOf, int(id)+1); placeOf[id] == 0 {
-				refs = append(refs, sharedRef+id)
-				placeOf[id] = uint32(d.values.own.len() + len(refs))
-			}
-			d.ids[i] = placeOf[id] - 1
+			d.ids[i] = placeOf[id]
 		}
 		d.ids = d.own.AppendIDs(d.ids, g)
-		sets = exact.AppendSet(sets, d.ids)
+		dst = exact.AppendSet(dst, d.ids)
 	}
-	return append(d.values.append(dst, encoding{}, refs), sets...)
+	return dst
 }
 
 func (d *distinct) merge(in *input, groups []uint32) {

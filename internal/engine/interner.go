@@ -258,6 +258,9 @@ func (t *interner) append(dst []byte, how encoding, more []uint32) []byte {
 	dst = wire.AppendUvarint(dst, t.own.len()+len(more))
 	if how.shared || len(t.stubs) == 0 {
 		dst = append(dst, t.own.data...)
+		if len(t.stubs) > 0 { // A stub takes a fraction of the time that its bytes of key would.
+			t.partial.inPlace += (stubBytes - 1) * t.own.len()
+		}
 	} else {
 		for number := range uint32(t.own.len()) {
 			dst = wire.AppendBytes(dst, t.key(number))

@@ -224,8 +224,9 @@ type Frozen struct {
 // Size is the memory that f holds, in bytes.
 func (f Frozen) Size() int { return cap(f.data) }
 
-// Work is about how many of those bytes a merge must read. It leaves out the
-// sorted values of exact percentiles, which are searched where they lie.
+// Work is about how many bytes of keys and counts take as long to merge as f does.
+// The sorted values of exact percentiles, which are searched where they lie, count
+// for nothing, and numbers from a dictionary for little.
 func (f Frozen) Work() int { return len(f.data) - f.inPlace }
 
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}

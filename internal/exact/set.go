@@ -62,6 +62,9 @@ func (s *Sets) Reset() {
 // Size is the memory in use, in bytes, with the encoded sets that it refers to.
 func (s *Sets) Size() int { return len(s.sets)*int(unsafe.Sizeof(set{})) + s.bytes }
 
+// Limit is above every id so far.
+func (s *Sets) Limit() int { return 64 * s.words }
+
 // AddAll puts ids[i] in groups[i], or in group 0 if groups is nil.
 func (s *Sets) AddAll(groups, ids []uint32) {
 	if groups == nil {
