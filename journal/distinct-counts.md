@@ -42,5 +42,19 @@ The generated tests run with dictionaries that are missing, full from the start,
 
 A deleted user's id stays in a dictionary, in memory only, until that is dropped or the node restarts. No query can see it.
 
+**A wrong guess.** After this, the slowest panels of the standard load were still the largest tenant's distinct users. Its few
+shards lay on both query nodes, so I blamed sending the values, and tried reading a dataset of up to four shards on one
+node. At 150,000 events/s on three cores, with one seed and a load average of 340 to 420:
+
+| p99 | Alerts | Panels up to an hour |
+| --- | --: | --: |
+| Spread over both nodes | 126 ms | 610 ms |
+| On one node, two runs | 2.24 s, 186 ms | 4.6 s, 1.38 s |
+
+The first of those two ran while acknowledgements were slow too, so it says little, but the second is no gain either, and the change
+was not kept. The panels are slow on one node as well. My next guess, not tested, is that they wait behind the rest of their
+dashboard. In the same runs, many of that tenant's slowest queries found almost no block cached. A delete of a common user would do that,
+since it changes nearly every large block.
+
 **Not solved.** Top users still costs a cache miss or two for each key of each block. A field of unique ids fills its dictionary
 for no gain.

@@ -46,7 +46,7 @@ An alert may ask for the p99 of tens of millions of values every minute, nearly 
 blocks. So merging must not touch each value. A block's values are sorted once, into runs of fixed-width
 entries with running counts. Merging keeps a reference to the bytes, and a rank is found by quickselect over
 all the runs at once, with a binary search in each. From twenty cached blocks of a million rows, p99 by 50
-services takes 1.0 ms. The price is 2.6 bytes a row in the cache.
+services takes 1.0 ms. The price is under 3 bytes a row in the cache.
 
 Nanoseconds per row for that query, over blocks of a million rows:
 
@@ -59,6 +59,9 @@ The first version sorted every 131,072 values "while they are in the CPU's cache
 runs afterwards. The profile put half of the time in that sort and a sixth in the joining. Now keys are 32 bits
 where they fit, and are not sorted at all if the answer comes first. When they are, the crowded low end is
 counted in place and only the tail is radix-sorted.
+
+Workers' states were at first merged through their encoding, which sorted them all. They now hand over their unsorted pages
+(96e730f): with four workers, 8.6 ns a row against 17.1, side by side in one run.
 
 Still slow: sending such a state to another node joins its runs, which reads every entry. Asking for a
 histogram first and then for one bucket would avoid that, and was not built.

@@ -63,7 +63,12 @@ Q5 and Q6 wait for memory: a lookup in a table of 900,000 keys misses the cache 
 256 at a time, each step for all of them before the next, so that the misses overlap. I expected huge pages to
 help in a VM, and tried `madvise` on the tables: Q6 took 26-30 ns a row with it and 28-30 without, so it is not in.
 Each worker also has its own table, and merging those costs over 100 ns a key. Sharing out keys among workers
-by hash would avoid that, and was not built.
+by hash would avoid that, and was not built. [Numbering values once per node](distinct-counts.md) came after the table above, and
+changes its Q5 and Q6.
+
+Whole queries cost more than the table says. `bench/peers --systems shardlog`, 20 million events, all processes counted, on three
+cores with a load average above 1,000, one run at 96e730f, CPU in ms: Q1 18, Q2 265, Q3 74, Q4 757, Q5 651, Q6 907, Q7 10, Q8 4.9.
+That Q4 is about twice the 355 ms that ClickHouse took on a quiet day. The dataset lay on two nodes, so half of its values were sorted and sent.
 
 ## How it is checked
 
