@@ -73,5 +73,5 @@ That Q4 is about twice the 355 ms that ClickHouse took on a quiet day. The datas
 ## How it is checked
 
 Generated queries over generated events are compared with a row-at-a-time reference, rows and warnings both, with the
-events cut three ways and merged by every route. `-datasets 200` passes. Of ten faults that I then planted by hand,
+events cut three ways and merged by every route. `-datasets 120` passes. Of ten faults that I then planted by hand,
 the tests missed one, in `max` of integers past 2^53, which now has its own case.

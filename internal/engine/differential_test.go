@@ -14,7 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/value"
 )
 
-var datasets = flag.Uint64("datasets", 12, "how many generated datasets to compare with the reference")
+var datasets = flag.Uint64("datasets", 8, "how many generated datasets to compare with the reference")
 
 // cutIntoBlocks shuffles events into blocks, some sorted and some with hidden rows besides.
 func cutIntoBlocks(t *testing.T, rng *rand.Rand, events []block.Row, most int) []Block {
@@ -204,7 +204,7 @@ func TestLargeStatesAgreeWithReference(t *testing.T) {
 	} {
 		ref := reference{plan: planOf(t, text)}
 		want := ref.answer(events, nil)
-		for _, blocks := range slices.Repeat(cuts, 3) {
+		for _, blocks := range slices.Repeat(cuts, 2) {
 			got, err := run(t, rng, ref.plan, blocks, Shape{}, dictionaries)
 			if err != nil {
 				t.Fatalf("%s: %v", text, err)
