@@ -70,14 +70,15 @@ type piece struct {
 
 type pieces = fanout.Result[piece]
 
-// gather has the shards read by the nodes that they are assigned to.
-func (e *errand) gather(ctx context.Context, op leaf.Op, shards []order.Shard) (pieces, error) {
+// gather has the shards read by the nodes that they are assigned to. A try that
+// lost a race may outlive the call, so nothing in the errand may change once it has begun.
+func (e *errand) gather(ctx context.Context, ifWhole bool, shards []order.Shard) (pieces, error) {
 	return fanout.Gather(ctx, e.node.peers, fanout.Query[piece]{
 		Patience: e.req.Patience, Usual: e.req.Usual, Direct: e.req.Relay,
 		Ask: func(ctx context.Context, try fanout.Try) (p piece, failed []order.Shard, err error) {
 			req := e.req
-			req.Op, req.Shards, req.Relay, req.Patience = op, try.Shards, try.Relay, try.Patience
-			req.Finish = op == leaf.Scan && len(try.Shards) == len(shards) && shards[0] == e.node.layout.Home(req.Dataset) && !e.req.Relay
+			req.IfWhole, req.Shards, req.Relay, req.Patience = ifWhole, try.Shards, try.Relay, try.Patience
+			req.Finish = req.Op == leaf.Scan && len(try.Shards) == len(shards) && shards[0] == e.node.layout.Home(req.Dataset) && !e.req.Relay
 			err = guard.Run(func() error {
 				if try.Node.Name == e.node.name {
 					p.Reply, err = e.serve(ctx, &req)
@@ -105,7 +106,7 @@ func (e *errand) serve(ctx context.Context, req *leaf.Request) (*leaf.Reply, err
 	}
 	relay := *e
 	relay.req = *req
-	got, err := relay.gather(ctx, req.Op, req.Shards)
+	got, err := relay.gather(ctx, req.IfWhole, req.Shards)
 	if err != nil {
 		return nil, err
 	}

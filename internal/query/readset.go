@@ -20,14 +20,14 @@ func (e *errand) readAll(ctx context.Context) (*leaf.Reply, error) {
 	span, guessed := e.node.spans.Get(id)
 	// In a large fleet most queries come to a node that has no guess, and most
 	// datasets have one shard. A wider one is not scanned home first, but all at once.
-	span, e.req.IfWhole = max(span, 1), !guessed
+	span, ifWhole := max(span, 1), !guessed
 	for {
-		got, err := e.gather(ctx, e.req.Op, layout.ReadSet(id, span))
+		got, err := e.gather(ctx, ifWhole, layout.ReadSet(id, span))
 		if err != nil {
 			return nil, err
 		}
-		declined := e.req.IfWhole && slices.ContainsFunc(got.Replies, func(p piece) bool { return p.Home != nil && p.Home.Span != 1 })
-		e.req.IfWhole = false
+		declined := ifWhole && slices.ContainsFunc(got.Replies, func(p piece) bool { return p.Home != nil && p.Home.Span != 1 })
+		ifWhole = false
 		for _, p := range got.Replies {
 			if p.Result != nil { // One node had every shard, by the home's word.
 				return p.Reply, checkCover(p.Reply, layout.ReadSet(id, p.Home.Span))
@@ -42,7 +42,7 @@ func (e *errand) readAll(ctx context.Context) (*leaf.Reply, error) {
 		}
 		shards := layout.ReadSet(id, span)
 		if span > asked {
-			rest, err := e.gather(ctx, e.req.Op, shards[asked:])
+			rest, err := e.gather(ctx, false, shards[asked:])
 			if err != nil {
 				return nil, err
 			}

@@ -118,7 +118,7 @@ func (v *Verdict) index() {
 		case history.Configure, history.Describe:
 			d.settings = append(d.settings, op)
 		case history.Lapse:
-			v.violate(op.Promise, "a wait ran out", op)
+			v.violate(op.Promise, "as the run went on", op)
 		case history.Fault:
 			if op.Fault.Fatal {
 				v.doom = min(v.doom, op.Sent)
