@@ -56,6 +56,8 @@ var plantedBugs = []plantedBug{
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings, d.Expiry = true, r.Settings, Expiry{}", kills},
 	{history.Retention, "records are stamped by the sequencer's own clock", "log/core/sequencer.go",
 		"order.Time { return p.clock }", "order.Time { return n.self.clock }", "--faults=clock-skew --hold=4s --duration=30s"},
+	{history.Retention, "retention deletes stop after the first", "retention/due.go",
+		"if before > never.Add(-retention) {", "if true {", kills},
 	{history.InForce, "a change of partitions alone is taken for no change", "dataset/settings.go",
 		"r.Settings == s.Settings && r.Width == s.Route.To", "r.Settings.Retention == s.Settings.Retention", kills},
 	{history.Tenants, "a query reads another tenant's dataset of the same name", "query/query.go",

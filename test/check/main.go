@@ -64,6 +64,7 @@ func finish(d *drive.Driver, stop func(time.Duration) bool, record *history.Reco
 		return
 	}
 	d.Audit()
+	d.CheckExpiry()
 	time.Sleep(3 * time.Second) // for the last blocks to be compacted
 	d.Audit()
 }

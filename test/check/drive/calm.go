@@ -31,16 +31,26 @@ func (d *Driver) CheckHealthy() {
 		if !d.within(freshWithin, func() bool { return d.ask(node, l, q, freshWithin) }) {
 			d.record.Lapse(history.Fresh, "%s gave no complete answer on %v within %v", node.Name, l, freshWithin)
 		}
-		if l.Expires {
-			d.awaitExpiry(rng, l)
+		// Writers go on sending late events, and only a tally can tell those from the ones that are due.
+		if l.Expires && l.Standard == nil {
+			d.awaitExpiry(rng, l, fmt.Sprint("batch <= ", d.lastID.Load()))
 		}
 	}
 	d.checkRevocation(rng, d.lanes[0])
 }
 
-func (d *Driver) awaitExpiry(rng *rand.Rand, l *lane) {
+// CheckExpiry checks that all old events go, once the writers have stopped.
+func (d *Driver) CheckExpiry() {
+	for _, l := range d.lanes {
+		if l.Expires {
+			d.awaitExpiry(d.rand(3), l, "true")
+		}
+	}
+}
+
+func (d *Driver) awaitExpiry(rng *rand.Rand, l *lane, among string) {
 	before := d.record.Now().Add(-model.LongRetention).Time().Format(time.RFC3339Nano)
-	body := map[string]string{"sql": fmt.Sprintf("SELECT count(*) FROM %s WHERE time < '%s'", l.Name, before)}
+	body := map[string]string{"sql": fmt.Sprintf("SELECT count(*) FROM %s WHERE time < '%s' AND %s", l.Name, before, among)}
 	var answer oracle.Answer
 	expired := d.within(expiredWithin, func() bool {
 		var op history.Op
