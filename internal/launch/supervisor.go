@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,6 +32,7 @@ type process struct {
 	node    cluster.Node
 	command []string
 	logPath string
+	env     []string // added to the supervisor's own
 	pid     atomic.Int64
 	// exits counts how often it has ended.
 	exits atomic.Int64
@@ -58,8 +60,13 @@ func supervise(nodes []cluster.Node, clusterPath, logDir string, extraArgs []str
 	}
 	s := &supervisor{restart: restart, log: log, restarted: make(chan struct{}, 1)}
 	var storage, users []*process
+	counts := map[cluster.Role]int{}
+	for _, n := range nodes {
+		counts[n.Role]++
+	}
 	for _, n := range nodes {
 		p := &process{
+			env:     shareCores(runtime.GOMAXPROCS(0), counts[n.Role]),
 			node:    n,
 			command: append([]string{binary, string(n.Role), "--cluster", clusterPath, "--node", n.Name}, extraArgs...),
 			logPath: filepath.Join(logDir, n.Name+".log"),
@@ -78,6 +85,17 @@ func supervise(nodes []cluster.Node, clusterPath, logDir string, extraArgs []str
 		}
 	}
 	return s, nil
+}
+
+// shareCores returns the environment for one of a role's nodes on this machine.
+// If 1,500 each had threads for every core, the kernel could run out of process ids.
+func shareCores(cores, nodes int) []string {
+	const nodesPerCore = 16
+	share := max(2, cores*nodesPerCore/nodes)
+	if share >= cores || os.Getenv("GOMAXPROCS") != "" {
+		return nil
+	}
+	return []string{fmt.Sprint("GOMAXPROCS=", share)}
 }
 
 func (s *supervisor) startGroup(group []*process) error {
@@ -111,7 +129,7 @@ func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 	}
 	defer out.Close()
 	cmd := exec.CommandContext(ctx, p.command[0], p.command[1:]...)
-	cmd.Stdout, cmd.Stderr = out, out
+	cmd.Stdout, cmd.Stderr, cmd.Env = out, out, append(os.Environ(), p.env...)
 	cmd.SysProcAttr = childAttributes()
 	cmd.WaitDelay = stopGrace
 	cmd.Cancel = func() error {
