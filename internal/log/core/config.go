@@ -54,6 +54,7 @@ const (
 	// maxSessionRequests bounds the unanswered requests of one client.
 	maxSessionRequests = 1 << 18
 	maxPageBytes       = 4 << 20
+	maxPassShareBytes  = 4 << 20
 	maxLearners        = 256
 )
 

@@ -72,8 +72,8 @@ func (r *replica) ack(accepted bool) {
 func (r *replica) onRetire(m *message) {
 	in := wire.NewReader(m.body)
 	members := r.node.readMembership(in)
-	// In its own epoch the sender may since have brought this replica back.
-	stale := m.epoch < r.epoch || m.epoch == r.epoch && r.end() > m.pos && r.last().epoch == m.epoch
+	// An entry that brought this replica back would come after all that the sender had.
+	stale := mark{m.epoch, m.pos}.before(r.last())
 	if in.Done() != nil || stale || r.members.newerThan(members) || members.voters.has(r.node.self) {
 		return
 	}

@@ -111,8 +111,10 @@ func (n *Node) reclaim() {
 	if p == nil || n.wal.Segment() < p.keepFrom {
 		return
 	}
+	// The share grows with what is live, so that slow fsyncs cannot drag a pass out.
+	share := max(4*n.cfg.Tuning.ChunkBytes, int(min(n.space.live/64, maxPassShareBytes)))
 	for start := n.wal.Backlog(); p.slot < len(n.replicas); {
-		if p.ticket == n.wal.Ticket() || n.wal.Backlog()-start >= 4*n.cfg.Tuning.ChunkBytes {
+		if p.ticket == n.wal.Ticket() || n.wal.Backlog()-start >= share {
 			p.ticket = n.wal.Ticket()
 			return
 		}

@@ -203,7 +203,9 @@ func (s *sequencer) onAck(f *follower, m *message) {
 		f.progressAt, s.tries = s.node.now, 0
 	}
 	f.match, f.commit, f.flags = max(f.match, m.pos), max(f.commit, m.commit), m.flags
-	f.sent = max(f.sent, f.match)
+	if f.image == nil { // an image goes over entries that a holey follower matches
+		f.sent = max(f.sent, f.match)
+	}
 	if !f.counts() { // this may be an old acknowledgement, so keep asking
 		s.wake(maxRetryAfter)
 	}
