@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,8 +31,9 @@ type process struct {
 	node    cluster.Node
 	command []string
 	logPath string
-	env     []string // added to the supervisor's own
-	pid     atomic.Int64
+	// peers is how many nodes of its role run here, itself included.
+	peers int
+	pid   atomic.Int64
 	// exits counts how often it has ended.
 	exits atomic.Int64
 }
@@ -66,7 +66,7 @@ func supervise(nodes []cluster.Node, clusterPath, logDir string, extraArgs []str
 	}
 	for _, n := range nodes {
 		p := &process{
-			env:     shareCores(runtime.GOMAXPROCS(0), counts[n.Role]),
+			peers:   counts[n.Role],
 			node:    n,
 			command: append([]string{binary, string(n.Role), "--cluster", clusterPath, "--node", n.Name}, extraArgs...),
 			logPath: filepath.Join(logDir, n.Name+".log"),
@@ -85,17 +85,6 @@ func supervise(nodes []cluster.Node, clusterPath, logDir string, extraArgs []str
 		}
 	}
 	return s, nil
-}
-
-// shareCores returns the environment for one of a role's nodes on this machine.
-// If 1,500 each had threads for every core, the kernel could run out of process ids.
-func shareCores(cores, nodes int) []string {
-	const nodesPerCore = 16
-	share := max(2, cores*nodesPerCore/nodes)
-	if share >= cores || os.Getenv("GOMAXPROCS") != "" {
-		return nil
-	}
-	return []string{fmt.Sprint("GOMAXPROCS=", share)}
 }
 
 func (s *supervisor) startGroup(group []*process) error {
@@ -129,7 +118,7 @@ func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 	}
 	defer out.Close()
 	cmd := exec.CommandContext(ctx, p.command[0], p.command[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.Env = out, out, append(os.Environ(), p.env...)
+	cmd.Stdout, cmd.Stderr, cmd.Env = out, out, append(os.Environ(), shareCores(p.peers)...)
 	cmd.SysProcAttr = childAttributes()
 	cmd.WaitDelay = stopGrace
 	cmd.Cancel = func() error {
@@ -141,6 +130,9 @@ func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 		return nil, err
 	}
 	p.pid.Store(int64(cmd.Process.Pid))
+	if p.peers > crowd && !p.node.Role.Stores() {
+		giveWay(cmd.Process.Pid)
+	}
 	return cmd, nil
 }
 

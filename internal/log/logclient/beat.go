@@ -63,10 +63,11 @@ func (c *Client) keepTime() {
 			}
 		}
 		if beats%max(restBeats, 1) == 0 {
-			for k := range c.resting {
+			rested := c.resting
+			c.resting = map[*call]struct{}{} // one that finds no node comes straight back
+			for k := range rested {
 				c.dispatch(k)
 			}
-			clear(c.resting)
 		}
 		c.mu.Unlock()
 	}

@@ -13,6 +13,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
+// promptFollowTries is how often a subscription is tried before it rests between tries.
+const promptFollowTries = 6
+
 // A call is one request through all its tries. It is pending at one node, or
 // waits to be retried, or has its reply.
 type call struct {
@@ -135,6 +138,13 @@ func (c *Client) retry(k *call, why string) {
 	k.why = why
 	if k.tries <= 2 { // a redirect or a dead node: the next try is likely to work
 		c.dispatch(k)
+		return
+	}
+	if k.Op == protocol.OpFollow && c.cfg.Rest > 0 && k.Shard != order.Control && k.tries > promptFollowTries {
+		// Each client has many, and their retries would add to whatever ails the log.
+		if !k.abandoned {
+			c.resting[k] = struct{}{}
+		}
 		return
 	}
 	wait := min(time.Millisecond<<min(k.tries-2, 8), 100*time.Millisecond)

@@ -1,0 +1,32 @@
+package launch
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"syscall"
+)
+
+const (
+	// crowd is the most nodes of one role that run on a machine like any other process.
+	crowd     = 16
+	crowdNice = 15
+)
+
+// shareCores returns the environment for one of a role's nodes on this machine.
+// If 1,500 each had threads for every core, the kernel could run out of process ids.
+func shareCores(nodes int) []string {
+	cores := runtime.GOMAXPROCS(0)
+	share := max(2, cores*crowd/nodes)
+	if share >= cores || os.Getenv("GOMAXPROCS") != "" {
+		return nil
+	}
+	return []string{fmt.Sprint("GOMAXPROCS=", share)}
+}
+
+// giveWay lowers a node's priority. On a full machine a log node would otherwise
+// get no more time than each of its 1,500 clients, whose retries would then keep
+// the machine full. The node leads a process group, which takes in all its threads.
+func giveWay(pid int) {
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, crowdNice) // if not, it runs as it is
+}
