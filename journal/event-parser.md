@@ -17,7 +17,16 @@ on every rule, and standard events are nested anyway. So the scanner reads all o
 The loser is the same code with the guess turned off, so it has no commit. What is left is mostly looking up string values in their
 dictionaries: a fifth of the whole role's profile, against a fifth for zstd.
 
-**Nothing is remembered between batches.** I planned a schema for each dataset, expecting that learning 60 keys anew would dominate a
+**A loop for the usual members** (22f627d) takes a guessed key and a plain value with no calls or bounds checks, and leaves all else to the
+general code. By itself it gained less than I hoped, because the time was in cache misses: each string waited for its field's table. Setting short
+strings aside and looking up 64 of one field at a time helped as much again. Parsing and encoding four bodies of 600 events, best (median) of ten alternating runs:
+
+| ns/event | Before | The loop | And grouped look-ups |
+| --- | --- | --- | --- |
+| Narrow | 441 (832) | 391 (698) | 350 (602) |
+| Standard | 806 (1,464) | 704 (1,260) | 595 (1,099) |
+
+**Nothing is remembered between blocks.** I planned a schema for each dataset, expecting that learning 60 keys anew would dominate a
 batch of 130. It did not: 1,124 ns an event at 130 rows, and 1,071 at 1,000, in one run. So there is no state to bound, evict or leak between tenants.
 Parsing allocates nothing once its builder has grown.
 
