@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
+	_ "github.com/lanternwatch/shardlog/internal/slack" // saves CPU in every role
 )
 
 // shutdownGrace is how long calls under way get to finish when a node is stopped.
