@@ -26,13 +26,15 @@ var mustHappen = []string{"compactions_total", "checkpoints_total", "log_trimmed
 type episode struct {
 	*history.Op
 	failed int
+	// skewed says that an answer showed its node's clock to be wrong.
+	skewed bool
 	// stall is the longest that a dataset went without a saved batch, or without a complete answer.
 	stall time.Duration
 	// recovery runs from the healing until every dataset had had both.
 	recovery time.Duration
 }
 
-func (e episode) bit() bool { return e.Fault.Bit || e.Fault.Outside && e.failed > 0 }
+func (e episode) bit() bool { return e.Fault.Bit || e.Fault.Outside && (e.failed > 0 || e.skewed) }
 
 func served(op *history.Op) bool {
 	return op.Kind == history.Write && op.OK() && (op.Receipt == nil || !op.Receipt.Duplicate) || op.Answer != nil && !op.Answer.Partial
@@ -60,9 +62,13 @@ func (v *Verdict) episodes() (all []episode) {
 		}
 		e := episode{Op: f}
 		for _, op := range v.ops {
-			if troubled(op) && op.Returned > f.Sent && (op.Sent < f.Returned.Add(time.Second) || f.Fault.Fatal) {
+			if op.Returned < f.Sent || op.Sent > f.Returned.Add(time.Second) && !f.Fault.Fatal {
+				continue
+			}
+			if troubled(op) {
 				e.failed++
 			}
+			e.skewed = e.skewed || op.Answer != nil && op.Answer.Now.Sub(op.Sent.Time()).Abs() > time.Hour
 		}
 		for _, ops := range streams {
 			last := f.Sent
