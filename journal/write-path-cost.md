@@ -1,0 +1,70 @@
+# What an event costs to write
+
+**Problem.** The cluster has 10 µs of CPU for each event, and queries want half. At the tag `baseline` the write path took 7.4 µs on a
+busy machine: ingest 3.5, blob 1.5, compactor 1.3, log 1.0. Three quarters of the blob and log nodes' time was in the kernel, and hardly any of that was for bytes:
+250 blocks a second made 146 fsyncs on each blob node and 177 on each log node.
+
+## Result
+
+`bench/standard` at 1M events/s on 10 cores, 30 s after 12 s of warm-up, on an otherwise quiet AMD EPYC machine; `bench/peers` ran meanwhile on other
+cores and the same disk. Runs alternated, and are in order. The baseline's first was slowed by its host. No answer was wrong.
+
+| | `baseline` | b5fb2a6 |
+| --- | --- | --- |
+| Ingest, µs per event | 3.11, 2.34, 2.53 | 2.05, 1.81, 1.81 |
+| Blob | 1.76, 0.93, 1.01 | 0.74, 0.69, 0.67 |
+| Compactor | 1.37, 0.83, 0.90 | 0.79, 0.76, 0.68 |
+| Log | 0.67, 0.83, 0.88 | 0.62, 0.56, 0.56 |
+| Write path, with retention | 6.99, 5.01, 5.42 | 4.22, 3.85, 3.75 |
+| Acknowledgement p50, ms | 208, 100, 97 | 126, 124, 124 |
+| Acknowledgement p99, ms | 5,100, 230, 202 | 208, 204, 202 |
+| Narrow events per CPU-second (6M) | 108k, 219k, 202k | 240k, 281k, 285k |
+| Bytes per narrow event | 20.9, 19.5, 19.5 | 19.6, 19.5, 19.5 |
+
+Such short runs see few second merges, so they understate the compactor. The median acknowledgement is 25 ms later, which is the beat below.
+
+## What was done
+
+Other figures here are from a machine with a load of 45 to 1,600 on 32 cores. Counts are sound there, and times only when two versions ran at once.
+
+**Hold bodies, not columns** (e09ec86). Batches used to be parsed on arrival, held as columns, and copied into one builder, which took 9% of ingest.
+Now they wait compressed and are parsed straight into their block. If any is bad, all go again alone, so a builder never has to be undone.
+My first version kept the old rule for pooling builders, dropped nearly all of them, and allocated 194 MB/s instead of 60.
+
+**A beat** (e09ec86). Blocks whose senders are on timers leave every 50 ms by the wall clock. At 500,000 events/s, fsyncs a second fell from 146
+to 39 on a blob node and from 177 to 77 on a log node.
+
+**Names that choose their homes** (cb47b72). With many blob nodes a beat's blocks would each go to three different ones. So the last digits of a name now are its
+placement group, and a writer uses one group for a whole beat. Where every blob host has a writer, it picks a group with a home on its own host, and readers try their own
+host first. That should spare a third of the bytes put. It needs more than one machine to show, and I have not measured it.
+
+**Hedging against oneself** (5252188). A compactor that was busy merging missed its own 20 ms deadline, and hedged 82 to 253 reads a second out of about 250.
+Workers now wait 500 ms. The compactor also runs at nice 5 on all its cores, where it used to leave half of them idle, and datasets' timers drift apart.
+
+**The runtime's monitor thread** took 18% of a log node, in naps of 20 µs (`internal/slack`). With a millisecond of timer slack, log nodes cost 0.39, 0.43 and 0.38 µs
+per event, against 0.47, 0.54 and 0.49 at the same time without. The whole cluster gained -1, 6 and 2%. Setting the slack before the runtime starts and undoing it
+for the other threads failed, since the runtime clones threads from one that runs no Go code.
+
+**Outliers** (cb47b72). One event that is days late made every time in a fresh block 30 bits wide. Coding only such columns as planes took shared blocks from 39.5 bytes an event to about 36.
+
+## What did not pay
+
+- *Profile-guided optimisation*, from all roles under the standard load: 143k, 143k, 175k events per CPU-second, against 147k, 149k, 170k at the same time without.
+  It also made the first build take almost 5 CPU-minutes. No profile is committed.
+- *Full effort on fresh blocks* saves 8 to 10 bytes an event for 270 to 390 ns. At 5.7 ns a byte and about four crossings that is no gain. On a dearer network it would be.
+- *Tuning the merge* (d7c2011) gave 3 to 6%. Its profile is flat.
+
+## Floods
+
+`bench/flood` on four cores with 512 MiB a process, for 3 s, in the same sitting as the table above. 300 senders flood, and another tenant sends one small batch at a time.
+
+| The other tenant's wait, ms | `baseline` | b5fb2a6 |
+| --- | --- | --- |
+| Alone, p50 | 4.2, 2.6, 3.0 | 3.8, 3.2, 2.6 |
+| In the flood, p50 | 45, 27, 32 | 5.6, 4.7, 4.8 |
+| Alone, p99 | 5.3, 4.2, 3.8 | 4.9, 4.3, 3.7 |
+| In the flood, p99 | 203, 106, 117 | 30, 28, 21 |
+| Batches of the flood saved | 675, 875, 878 | 1,138, 1,045, 1,362 |
+
+Go does not look at the network while all its threads compute, so ingest now has one thread more than it parses on, and no tenant gets more than half the processors
+while another is about. The median now less than doubles. The p99 of a lone sender still grows sixfold, which is a miss: it shares calls, fsyncs and four cores with the flood.
