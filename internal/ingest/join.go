@@ -24,7 +24,8 @@ const (
 
 // busySaves is how many blocks a lane has on their way before the next one waits
 // for one of them, gathering batches meanwhile.
-const busySaves = 2
+// So it does for busyBatches: senders that are so many lose little by taking turns.
+const busySaves, busyBatches = 2, 3
 
 // maxSaves bounds a lane's blocks on their way, full ones too. The blob service
 // and the log serve in order of arrival, so a flood must queue here instead.
@@ -51,9 +52,9 @@ type stream struct {
 
 // lane is one shard's part of a stream.
 type lane struct {
-	open     *group
-	saving   int
-	lastCame time.Time
+	open                  *group
+	saving, savingBatches int
+	lastCame              time.Time
 	// slots is a semaphore of maxSaves.
 	slots chan struct{}
 }
@@ -130,13 +131,15 @@ func (g *group) admits(b *batch) bool {
 	return !slices.ContainsFunc(g.batches, func(other *batch) bool { return other.Key == b.Key })
 }
 
-func (l *lane) canSend() bool { return l.open != nil && !l.open.patient && l.saving < busySaves }
+func (l *lane) canSend() bool {
+	return l.open != nil && !l.open.patient && l.saving < busySaves && l.savingBatches < busyBatches
+}
 
 func (l *lane) close(g *group) {
 	if l.open == g {
 		l.open = nil
 	}
-	l.saving++
+	l.saving, l.savingBatches = l.saving+1, l.savingBatches+len(g.batches)
 	close(g.closed)
 }
 
@@ -158,7 +161,7 @@ func (j *joiner) lead(to order.Shard, s *stream, l *lane, g *group) {
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		s.unanswered -= len(g.batches)
-		if l.saving--; l.canSend() {
+		if l.saving, l.savingBatches = l.saving-1, l.savingBatches-len(g.batches); l.canSend() {
 			l.close(l.open)
 		}
 		close(g.done)
