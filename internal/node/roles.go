@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"net"
 	"path/filepath"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/api/pgwire"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/compactor"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -94,6 +97,19 @@ func (n *node) beQuery() error {
 	n.checks = append(n.checks, n.view.Ready)
 	queryMembers.watch(n, role.SetMembers)
 	n.api.Reads = role
+	return n.servePostgres(role)
+}
+
+func (n *node) servePostgres(reads pgwire.Reads) error {
+	if n.self.Postgres == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", n.self.Postgres)
+	if err != nil {
+		return err
+	}
+	server := pgwire.New(pgwire.Config{Reads: reads, Authorize: api.AuthorizeReader(n.view)}, n.logger, n.metrics)
+	n.tasks = append(n.tasks, func(ctx context.Context) error { return server.Serve(ctx, listener) })
 	return nil
 }
 

@@ -25,21 +25,77 @@ const (
 // maxParserName is the length at which the parser silently cuts a name short.
 const maxParserName = 63
 
-// prepare checks that text is safe to parse, and rewrites the names that the
-// parser would get wrong.
-func (s *Statement) prepare(text string) (string, error) {
+// scan returns text's tokens, if that is safe.
+func scan(text string) (*pg.ScanResult, error) {
 	switch {
 	case len(text) > MaxTextBytes:
-		return "", errorf("the SQL is longer than %d bytes", MaxTextBytes)
+		return nil, errorf("the SQL is longer than %d bytes", MaxTextBytes)
 	case !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0:
 		// C would stop reading at a NUL, and a delete could lose its last condition.
-		return "", errorf("the SQL holds a NUL or is not valid UTF-8")
+		return nil, errorf("the SQL holds a NUL or is not valid UTF-8")
 	case rescanCost(text) > maxRescanCost:
-		return "", errorf("the SQL has too many operator characters in a row")
+		return nil, errorf("the SQL has too many operator characters in a row")
 	}
 	scanned, err := pg.Scan(text)
 	if err != nil {
-		return "", parserError(err)
+		return nil, parserError(err)
+	}
+	return scanned, nil
+}
+
+// Split cuts a script at its semicolons. It drops empty statements, and the
+// comments before and after the others.
+func Split(script string) ([]string, error) {
+	scanned, err := scan(script)
+	if err != nil {
+		return nil, err
+	}
+	var statements []string
+	start, end := -1, -1
+	finish := func(at int) {
+		if end < 0 {
+			end = at
+		}
+		if start >= 0 {
+			statements = append(statements, strings.TrimSpace(script[start:end]))
+		}
+		start, end = -1, -1
+	}
+	for _, token := range scanned.Tokens {
+		switch at := int(token.Start); {
+		case token.Token == pg.Token_ASCII_59:
+			finish(at)
+		case token.Token == pg.Token_SQL_COMMENT || token.Token == pg.Token_C_COMMENT:
+			if end < 0 {
+				end = at
+			}
+		case start < 0:
+			start, end = at, -1
+		default:
+			end = -1
+		}
+	}
+	finish(len(script))
+	return statements, nil
+}
+
+// QuoteName writes a name as a statement must, with quotes only if it needs them.
+func QuoteName(name string) string {
+	if strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789_") == "" {
+		if s, err := scan(name); err == nil && len(s.Tokens) == 1 &&
+			(s.Tokens[0].Token == pg.Token_IDENT || s.Tokens[0].KeywordKind == pg.KeywordKind_UNRESERVED_KEYWORD) {
+			return name
+		}
+	}
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}
+
+// prepare checks that text is safe to parse, and rewrites the names that the
+// parser would get wrong.
+func (s *Statement) prepare(text string) (string, error) {
+	scanned, err := scan(text)
+	if err != nil {
+		return "", err
 	}
 	if err := checkSize(scanned.Tokens); err != nil {
 		return "", err

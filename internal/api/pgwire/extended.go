@@ -1,0 +1,235 @@
+package pgwire
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// entryBytes is about what an empty statement or portal holds.
+const entryBytes = 512
+
+// statement keeps its text and not its tree, which is 40 times the size.
+type statement struct {
+	text string
+	// params has a 0 where neither the client nor the text has given a type yet.
+	params []oid
+	// columns are fixed once the client has been told, since it may not ask again.
+	columns []column
+	bytes   int
+}
+
+// portal is a statement with its parameters, and then with the rows not yet sent.
+type portal struct {
+	statement *statement
+	params    []value.Value
+	formats   formats
+	ran       bool
+	result
+	bytes int
+	// rowsHeld is set once bytes includes the rows.
+	rowsHeld bool
+}
+
+func (s *session) parse(m *pgproto3.Parse) error {
+	if m.Name != "" && s.statements[m.Name] != nil {
+		return errorf(duplicateStatement, "prepared statement %.63q already exists", m.Name)
+	}
+	s.dropStatement(m.Name)
+	texts, err := sql.Split(m.Query)
+	if err != nil {
+		return err
+	} else if len(texts) > 1 {
+		return errorf(syntaxError, "cannot insert multiple commands into a prepared statement")
+	}
+	st := &statement{text: append(texts, "")[0]}
+	count := len(m.ParameterOIDs)
+	parsed, _, err := s.recognize(st.text)
+	if err != nil {
+		return err
+	} else if parsed != nil {
+		count = max(count, parsed.Params())
+	}
+	st.params = make([]oid, count)
+	for i, t := range m.ParameterOIDs {
+		if t != unknownType {
+			st.params[i] = t
+		}
+	}
+	st.bytes = entryBytes + len(m.Name) + len(m.Query) + 4*count
+	if err := s.hold(st.bytes); err != nil {
+		return err
+	}
+	s.statements[m.Name] = st
+	s.wire.Send(&pgproto3.ParseComplete{})
+	return nil
+}
+
+func (s *session) statement(name string) (*statement, error) {
+	if st := s.statements[name]; st != nil {
+		return st, nil
+	}
+	return nil, errorf(noSuchStatement, "prepared statement %.63q does not exist", name)
+}
+
+func (s *session) portal(name string) (*portal, error) {
+	if p := s.portals[name]; p != nil {
+		return p, nil
+	}
+	return nil, errorf(noSuchPortal, "portal %.63q does not exist", name)
+}
+
+func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
+	st, err := s.statement(m.PreparedStatement)
+	switch {
+	case err != nil:
+		return err
+	case m.DestinationPortal != "" && s.portals[m.DestinationPortal] != nil:
+		return errorf(duplicatePortal, "portal %.63q already exists", m.DestinationPortal)
+	case len(m.Parameters) != len(st.params) || !formats(m.ParameterFormatCodes).fit(len(st.params)):
+		return errorf(protocolViolation, "the statement takes %d parameters, each in text or binary", len(st.params))
+	case slices.Contains(st.params, 0):
+		if _, err := s.infer(ctx, st); err != nil {
+			return err
+		}
+	}
+	s.dropPortal(m.DestinationPortal)
+	p := &portal{statement: st, formats: m.ResultFormatCodes}
+	p.bytes = st.bytes + len(m.DestinationPortal) + 2*len(p.formats) // it may outlive its statement
+	for i, data := range m.Parameters {
+		v, err := s.decode(st.params[i], formats(m.ParameterFormatCodes).of(i), data)
+		if err != nil {
+			return errorf(badValue, "parameter $%d: %v", i+1, err)
+		}
+		p.params, p.bytes = append(p.params, v), p.bytes+v.Size()
+	}
+	if err := s.hold(p.bytes); err != nil {
+		return err
+	}
+	s.portals[m.DestinationPortal] = p
+	s.wire.Send(&pgproto3.BindComplete{})
+	return nil
+}
+
+func (s *session) describe(ctx context.Context, m *pgproto3.Describe) error {
+	if m.ObjectType == 'S' {
+		st, err := s.statement(m.Name)
+		if err != nil {
+			return err
+		}
+		if st.columns == nil {
+			columns, err := s.foresee(ctx, st)
+			if err != nil {
+				return err
+			}
+			if err := s.fix(st, columns); err != nil {
+				return err
+			}
+		}
+		s.wire.Send(&pgproto3.ParameterDescription{ParameterOIDs: st.params})
+		s.sent(4 * len(st.params))
+		s.sendColumns(st.columns, nil)
+		return nil
+	}
+	p, err := s.portal(m.Name)
+	if err != nil {
+		return err
+	}
+	// The rows tell their types best, and reading changes nothing.
+	if c := s.command(p.statement.text); c == nil || c.columns != nil {
+		if err := s.run(ctx, p); err != nil {
+			return err
+		}
+		if err := s.fix(p.statement, p.columns); err != nil {
+			return err
+		}
+		if len(s.portals) > 1 {
+			if err := s.holdRows(p); err != nil {
+				s.dropPortal(m.Name)
+				return err
+			}
+		}
+	}
+	s.sendColumns(p.columns, p.formats)
+	return nil
+}
+
+func (s *session) fix(st *statement, columns []column) error {
+	if st.columns != nil {
+		return nil
+	}
+	bytes := 0
+	for _, c := range columns {
+		bytes += len(c.name) + 24
+	}
+	if err := s.hold(bytes); err != nil {
+		return err
+	}
+	st.columns, st.bytes = columns, st.bytes+bytes
+	return nil
+}
+
+func (s *session) execute(ctx context.Context, m *pgproto3.Execute) error {
+	p, err := s.portal(m.Portal)
+	if err != nil {
+		return err
+	}
+	if p.statement.text == "" {
+		s.wire.Send(&pgproto3.EmptyQueryResponse{})
+		return nil
+	}
+	if err = s.run(ctx, p); err == nil && m.MaxRows > 0 && int(m.MaxRows) < len(p.rows) {
+		err = s.holdRows(p)
+	}
+	if err == nil {
+		err = s.sendRows(ctx, p, int(m.MaxRows))
+	}
+	if err != nil {
+		s.dropPortal(m.Portal) // or its rest could pass for a whole result
+	}
+	return err
+}
+
+func (s *session) holdRows(p *portal) error {
+	if p.rowsHeld {
+		return nil
+	}
+	bytes := 0
+	for _, row := range p.rows {
+		for _, v := range row {
+			bytes += v.Size()
+		}
+	}
+	if err := s.hold(bytes); err != nil {
+		return err
+	}
+	p.rowsHeld, p.bytes = true, p.bytes+bytes
+	return nil
+}
+
+func (s *session) close(m *pgproto3.Close) {
+	if m.ObjectType == 'S' {
+		s.dropStatement(m.Name)
+	} else {
+		s.dropPortal(m.Name)
+	}
+	s.wire.Send(&pgproto3.CloseComplete{})
+}
+
+func (s *session) dropStatement(name string) {
+	if st := s.statements[name]; st != nil {
+		s.free(st.bytes)
+		delete(s.statements, name)
+	}
+}
+
+func (s *session) dropPortal(name string) {
+	if p := s.portals[name]; p != nil {
+		s.free(p.bytes)
+		delete(s.portals, name)
+	}
+}

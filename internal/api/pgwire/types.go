@@ -1,0 +1,145 @@
+package pgwire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// oid names one of PostgreSQL's types.
+type oid = uint32
+
+const unknownType = pgtype.UnknownOID
+
+// maxBinaryNumberBytes is enough for any float64, and keeps decoding cheap.
+const maxBinaryNumberBytes = 1 << 10
+
+// typeNames reads the API's names. Mixed is TypeAny.
+var typeNames = map[string]value.Type{
+	"boolean": value.TypeBool, "number": value.TypeNumber, "string": value.TypeString, "time": value.TypeTime,
+}
+
+// kinds lists the types that a parameter may have.
+var kinds = map[oid]value.Type{
+	pgtype.BoolOID: value.TypeBool,
+	pgtype.Int2OID: value.TypeNumber, pgtype.Int4OID: value.TypeNumber, pgtype.Int8OID: value.TypeNumber,
+	pgtype.Float4OID: value.TypeNumber, pgtype.Float8OID: value.TypeNumber, pgtype.NumericOID: value.TypeNumber,
+	pgtype.TextOID: value.TypeString, pgtype.VarcharOID: value.TypeString, pgtype.BPCharOID: value.TypeString, pgtype.NameOID: value.TypeString,
+	pgtype.TimestamptzOID: value.TypeTime, pgtype.TimestampOID: value.TypeTime, pgtype.DateOID: value.TypeTime,
+	pgtype.IntervalOID: value.TypeInterval,
+}
+
+// oidOf makes numbers numeric, the one type that holds every integer, float and sum exactly.
+func oidOf(t value.Type, isCount bool) oid {
+	if isCount {
+		return pgtype.Int8OID
+	}
+	return [...]oid{
+		value.TypeAny: pgtype.TextOID, value.TypeString: pgtype.TextOID, value.TypeBool: pgtype.BoolOID,
+		value.TypeNumber: pgtype.NumericOID, value.TypeTime: pgtype.TimestamptzOID, value.TypeInterval: pgtype.IntervalOID,
+	}[t]
+}
+
+// formats has no code for all text, one for all values, or one for each.
+type formats []int16
+
+func (f formats) fit(n int) bool {
+	return (len(f) <= 1 || len(f) == n) && !slices.ContainsFunc(f, func(code int16) bool { return code&^1 != 0 })
+}
+
+func (f formats) of(i int) int16 {
+	if len(f) == 0 {
+		return pgtype.TextFormatCode
+	}
+	return f[min(i, len(f)-1)]
+}
+
+// encode appends a value that is not NULL, and that suits the type.
+func (s *session) encode(dst []byte, t oid, format int16, v value.Value) ([]byte, error) {
+	inText := format == pgtype.TextFormatCode
+	switch {
+	case t == pgtype.NumericOID && inText && v.Kind() == value.KindFloat:
+		return strconv.AppendFloat(dst, v.Float(), 'f', -1, 64), nil
+	case t == pgtype.TimestamptzOID && inText:
+		return microseconds(v).AppendFormat(dst, "2006-01-02 15:04:05.999999-07"), nil
+	case t == pgtype.BoolOID:
+		return s.codecs.Encode(t, format, v.Bool(), dst)
+	case t == pgtype.IntervalOID:
+		return s.codecs.Encode(t, format, pgtype.Interval{
+			Months: v.Months(), Days: int32(v.Nanos() / value.Day), Microseconds: v.Nanos() % value.Day / 1000, Valid: true,
+		}, dst)
+	case inText || t == pgtype.TextOID:
+		return value.AppendText(dst, v), nil
+	case t == pgtype.Int8OID:
+		return binary.BigEndian.AppendUint64(dst, uint64(v.Int())), nil
+	case t == pgtype.TimestamptzOID:
+		return s.codecs.Encode(t, format, microseconds(v), dst)
+	case v.Kind() != value.KindFloat:
+		return s.codecs.Encode(t, format, pgtype.Numeric{Int: v.Big(), Valid: true}, dst)
+	}
+	whole, fraction, _ := strings.Cut(strconv.FormatFloat(v.Float(), 'f', -1, 64), ".")
+	digits, _ := new(big.Int).SetString(whole+fraction, 10)
+	return s.codecs.Encode(t, format, pgtype.Numeric{Int: digits, Exp: int32(-len(fraction)), Valid: true}, dst)
+}
+
+// microseconds cuts a time to what PostgreSQL's clients can read.
+func microseconds(v value.Value) time.Time {
+	return time.Unix(0, v.Nanos()).UTC().Truncate(time.Microsecond)
+}
+
+// decode reads a parameter. Binary ones go by way of text, so that both
+// formats mean just what a literal does.
+func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) {
+	kind, ok := kinds[t]
+	switch {
+	case data == nil:
+		return value.Null, nil
+	case !ok && t != 0 && (t != pgtype.UUIDOID || format != pgtype.TextFormatCode):
+		return value.Null, fmt.Errorf("the type with the OID %d is not supported", t)
+	case format == pgtype.TextFormatCode || kind == value.TypeString || t == 0:
+		if !utf8.Valid(data) {
+			return value.Null, errors.New("it is not UTF-8")
+		}
+		return sql.ParseLiteral(string(data), kind)
+	case len(data) > maxBinaryNumberBytes:
+		return value.Null, errors.New("it is too long")
+	}
+	codec, _ := s.codecs.TypeForOID(t)
+	decoded, err := codec.Codec.DecodeValue(s.codecs, t, format, data)
+	if err != nil {
+		return value.Null, err
+	}
+	text := ""
+	switch v := decoded.(type) {
+	case float32:
+		text = strconv.FormatFloat(float64(v), 'e', -1, 64)
+	case float64:
+		text = strconv.FormatFloat(v, 'e', -1, 64)
+	case time.Time:
+		text = v.UTC().Format(time.RFC3339Nano)
+	case pgtype.Interval:
+		text = fmt.Sprintf("%d months %d days %d microseconds", v.Months, v.Days, v.Microseconds)
+	case pgtype.Numeric:
+		if v.NaN || v.InfinityModifier != pgtype.Finite || v.Exp > 400 || v.Exp < -1100 {
+			return value.Null, errors.New("it is out of range")
+		}
+		written, err := v.MarshalJSON()
+		if text = string(written); err != nil {
+			return value.Null, err
+		}
+	default:
+		text = fmt.Sprint(v)
+	}
+	return sql.ParseLiteral(text, kind)
+}

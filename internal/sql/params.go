@@ -1,0 +1,234 @@
+package sql
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/lanternwatch/shardlog/internal/value"
+)
+
+// FieldTypes gives the one type that a field has, or TypeAny if it has none or several.
+type FieldTypes func(field string) value.Type
+
+// Param is what a statement tells of one of its parameters.
+type Param struct {
+	Type value.Type
+	// Field is set if Type is TypeAny because this field, which the parameter
+	// stands beside, has no one type.
+	Field string
+}
+
+// InferParams types each parameter by its surroundings, for protocols that send
+// values without their types.
+func (s *Statement) InferParams(fields FieldTypes) []Param {
+	in := inference{statement: s, fields: fields, params: make([]Param, s.params)}
+	if s.params > 0 {
+		in.want(s.tree.LimitCount, Param{Type: tNumber})
+		in.want(s.tree.LimitOffset, Param{Type: tNumber})
+		in.want(s.tree.WhereClause, Param{Type: tBool})
+		in.walk(s.tree.ProtoReflect())
+	}
+	return in.params
+}
+
+type inference struct {
+	statement *Statement
+	fields    FieldTypes
+	params    []Param
+	scratch   translator
+}
+
+// argumentTypes is for the functions that have no signature in a table.
+var argumentTypes = map[string][]value.Type{
+	"date_bin": {tInterval, tTime, tTime}, "time_bucket": {tInterval, tTime, tTime}, "date_trunc": {tString, tTime, tString},
+	"extract": {tString, tTime}, "to_char": {tTime, tString}, "floor": {tNumber}, "log": {tNumber, tNumber}, "mod": {tNumber, tNumber},
+	"width_bucket": {tNumber, tNumber, tNumber, tNumber}, "sum": {tNumber}, "avg": {tNumber},
+	"percentile_disc": {tNumber}, "percentile_cont": {tNumber}, "approx_percentile": {tNumber, tNumber},
+}
+
+// walk visits the innermost expressions first, so that a cast outranks what is round it.
+func (in *inference) walk(m protoreflect.Message) {
+	m.Range(func(f protoreflect.FieldDescriptor, v protoreflect.Value) bool {
+		if f.Message() != nil && f.IsList() {
+			for i := range v.List().Len() {
+				in.walk(v.List().Get(i).Message())
+			}
+		} else if f.Message() != nil {
+			in.walk(v.Message())
+		}
+		return true
+	})
+	switch n := m.Interface().(type) {
+	case *pg.TypeCast:
+		if names := n.TypeName.GetNames(); len(names) > 0 {
+			in.want(n.Arg, Param{Type: castTypes[names[len(names)-1].GetString_().GetSval()]})
+		}
+	case *pg.A_Expr:
+		in.infix(n)
+	case *pg.BoolExpr:
+		for _, arg := range n.Args {
+			in.want(arg, Param{Type: tBool})
+		}
+	case *pg.CoalesceExpr:
+		in.alike(n.Args)
+	case *pg.MinMaxExpr:
+		in.alike(n.Args)
+	case *pg.NamedArgExpr: // only make_interval has them
+		in.want(n.Arg, Param{Type: tNumber})
+	case *pg.CaseExpr:
+		tests, results := []*pg.Node{n.Arg}, []*pg.Node{n.Defresult}
+		for _, arm := range n.Args {
+			tests, results = append(tests, arm.GetCaseWhen().GetExpr()), append(results, arm.GetCaseWhen().GetResult())
+		}
+		in.alike(tests)
+		in.alike(results)
+	case *pg.FuncCall:
+		name := n.Funcname[len(n.Funcname)-1].GetString_().GetSval()
+		if other, ok := synonyms[name]; ok {
+			name = other
+		}
+		types, ok := argumentTypes[name]
+		if f := plainFunction(name); !ok && f != nil {
+			types = f.params
+		}
+		for i := range min(len(types), len(n.Args)) {
+			in.want(n.Args[i], Param{Type: types[i]})
+		}
+	}
+}
+
+func (in *inference) infix(n *pg.A_Expr) {
+	operands := append([]*pg.Node{n.Lexpr, n.Rexpr}, n.Rexpr.GetList().GetItems()...)
+	operands = append(operands, n.Rexpr.GetAArrayExpr().GetElements()...)
+	var want value.Type
+	switch n.Name[len(n.Name)-1].GetString_().GetSval() {
+	case "+", "-", "*", "/", "%", "^", "&", "|", "#":
+		want = tNumber
+		if other := in.typeAmong(operands).Type; other == tTime {
+			want = tInterval
+		}
+	case "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*", "||", "^@":
+		want = tString
+	default:
+		in.alike(operands)
+	}
+	for _, operand := range operands {
+		in.want(operand, Param{Type: want})
+	}
+}
+
+func (in *inference) alike(nodes []*pg.Node) {
+	p := in.typeAmong(nodes)
+	for _, node := range nodes {
+		in.want(node, p)
+	}
+}
+
+func (in *inference) open(node *pg.Node) *Param {
+	if i := int(node.GetParamRef().GetNumber()); i >= 1 && i <= len(in.params) && in.params[i-1].Type == tAny {
+		return &in.params[i-1]
+	}
+	return nil
+}
+
+func (in *inference) want(node *pg.Node, p Param) {
+	if open := in.open(node); open != nil && p != (Param{}) {
+		*open = p
+	}
+}
+
+// typeAmong returns the first type that it can tell, if some node is a parameter that needs one.
+func (in *inference) typeAmong(nodes []*pg.Node) (p Param) {
+	needed := false
+	for _, node := range nodes {
+		needed = needed || in.open(node) != nil
+	}
+	for _, node := range nodes {
+		if !needed || node == nil || node.GetList() != nil || in.open(node) != nil {
+			continue
+		}
+		if e, err := in.translate(node); err == nil {
+			found := Param{Type: e.TypeOver(func(field string) value.Type {
+				t := in.fields(field)
+				if t == tAny {
+					p.Field = field
+				}
+				return t
+			})}
+			if found.Type != tAny {
+				return found
+			}
+		}
+	}
+	return p
+}
+
+// translate shares one builder, whose limits so bound the whole inference.
+func (in *inference) translate(node *pg.Node) (e *Expr, err error) {
+	defer catch(&err)
+	t := &in.scratch
+	t.statement, t.now, t.params = in.statement, value.Time(0), t.params[:0]
+	t.spend(len(in.params))
+	for _, p := range in.params {
+		t.params = append(t.params, Sample(p.Type))
+	}
+	return t.expr(node), nil
+}
+
+// Sample returns a value of the type that nearly every use of a parameter
+// accepts, with which a statement can be planned to learn its columns.
+func Sample(t value.Type) value.Value {
+	return [...]value.Value{
+		tBool: value.Bool(true), tNumber: value.Int(1), tString: value.String("second"),
+		tTime: value.Time(0), tInterval: value.Interval(0, value.Second),
+	}[t]
+}
+
+// TypeOver narrows e's Type, given those of the fields.
+func (e *Expr) TypeOver(fields FieldTypes) value.Type {
+	if e.Type != tAny {
+		return e.Type
+	}
+	switch source := e.source.(type) {
+	case *Expr:
+		return source.TypeOver(fields)
+	case *Agg:
+		return source.Arg.TypeOver(fields)
+	}
+	switch e.Op {
+	case OpSlot:
+		return fields(e.Name)
+	case opAggregate:
+		return e.agg.Arg.TypeOver(fields)
+	}
+	common := tAny
+	for i, arg := range e.Args {
+		if arg.isNull() || e.Op == OpCase && i%2 == 0 && i < len(e.Args)-1 {
+			continue
+		}
+		t := arg.TypeOver(fields)
+		if t == tAny || common != tAny && t != common {
+			return tAny
+		}
+		common = t
+	}
+	return common
+}
+
+// IsCount reports whether a column is a count, and so fits int64.
+func (e *Expr) IsCount() bool {
+	a, ok := e.source.(*Agg)
+	return ok && (a.Func <= AggCountDistinct || a.Func == AggApproxCountDistinct)
+}
+
+// ParseLiteral reads text as a quoted literal that is cast to the type would be.
+func ParseLiteral(text string, t value.Type) (v value.Value, err error) {
+	defer catch(&err)
+	if t != tString && t != tAny {
+		// A time out of range stays text, which Bind can still compare with.
+		if e := new(builder).parseLiteral(text, t); !e.clamped {
+			return e.Value, nil
+		}
+	}
+	return value.String(text), nil
+}

@@ -1,0 +1,304 @@
+// Package postgres tests the PostgreSQL port of a real cluster with real clients.
+package postgres
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+const events = `
+{"time":"2026-01-01T00:00:10.123456789Z","service":"cart","status":200,"big":9223372036854775807,"ms":0.1,"ok":true,"code":200,"userId":""}
+{"time":"2026-01-01T00:04:00Z","service":"cart","status":503,"big":9223372036854775807,"ms":1e-7,"ok":false,"code":"200"}
+{"time":"2026-01-01T00:06:00Z","service":"200","status":200,"big":3,"ms":-12345.678}
+`
+
+type fixture struct {
+	*harness.Cluster
+	token string
+}
+
+type receipt struct{ Shard, Position int64 }
+
+func (f fixture) send(t *testing.T, dataset, body string) (r receipt) {
+	t.Helper()
+	req, _ := http.NewRequest("POST", f.URL+"/v1/datasets/"+dataset+"/events", strings.NewReader(body))
+	req.Header = http.Header{"Authorization": {"Bearer " + f.token}, "Content-Type": {"application/x-ndjson"}}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if err := json.NewDecoder(resp.Body).Decode(&r); err != nil || resp.StatusCode != 200 {
+		t.Fatal(resp.Status, err)
+	}
+	return r
+}
+
+func (f fixture) url(user, token string) string {
+	return fmt.Sprintf("postgres://%s:%s@%s/shardlog", user, token, f.Role("query")[0].Postgres)
+}
+
+type conn struct {
+	*pgx.Conn
+	t       *testing.T
+	notices []string
+}
+
+func (f fixture) connect(t *testing.T, options string) *conn {
+	t.Helper()
+	cfg, err := pgx.ParseConfig(f.url("acme", f.token) + options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &conn{t: t}
+	cfg.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { c.notices = append(c.notices, n.Severity+" "+n.Message) }
+	if c.Conn, err = pgx.ConnectConfig(t.Context(), cfg); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close(context.Background()) })
+	return c
+}
+
+// ask returns the rows as text, or the error's SQLSTATE and message.
+func (c *conn) ask(sql string, args ...any) string {
+	c.notices = nil
+	rows, _ := c.Query(c.t.Context(), sql, args...)
+	lines, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
+		values, err := row.Values()
+		for i, v := range values {
+			switch v := v.(type) {
+			case pgtype.Numeric:
+				values[i], _ = v.Value()
+			case pgtype.Interval:
+				values[i], _ = v.Value()
+			case time.Time:
+				values[i] = v.UTC().Format(time.RFC3339Nano)
+			}
+		}
+		return strings.TrimSuffix(fmt.Sprintln(values...), "\n"), err
+	})
+	if err != nil {
+		return stateOf(err) + " " + err.Error()
+	}
+	return strings.Join(lines, "|")
+}
+
+func stateOf(err error) string {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return e.Code
+	}
+	return fmt.Sprint(err)
+}
+
+func (c *conn) want(want, sql string, args ...any) {
+	c.t.Helper()
+	if got := c.ask(sql, args...); got != want && !strings.HasSuffix(got, "(SQLSTATE "+want+")") {
+		c.t.Errorf("%s\n got %s\nwant %s", sql, got, want)
+	}
+}
+
+func (c *conn) provenance() (p struct {
+	Positions map[int64]int64
+	Stats     map[string]float64
+}) {
+	c.t.Helper()
+	if len(c.notices) == 0 || json.Unmarshal([]byte(strings.TrimPrefix(c.notices[0], "NOTICE ")), &p) != nil {
+		c.t.Fatalf("got the notices %q", c.notices)
+	}
+	return p
+}
+
+func TestPostgres(t *testing.T) {
+	f := fixture{Cluster: harness.Start(t, "--no-restart", "--log", "1", "--blob", "1", "--replicas", "1", "--compactor", "0")}
+	f.token = f.Tenant("acme")
+	f.send(t, "requests", events)
+	t.Run("values", f.values)
+	t.Run("parameters", f.parameters)
+	t.Run("changing fields", f.changingFields)
+	t.Run("session", f.session)
+	t.Run("portals", f.portals)
+	t.Run("psql", f.psql)
+	t.Run("grafana", f.grafana)
+	t.Run("logins", f.logins)
+	t.Run("outage", f.outage)
+}
+
+func (f fixture) values(t *testing.T) {
+	for _, mode := range []string{"cache_statement", "describe_exec", "exec", "simple_protocol"} {
+		c := f.connect(t, "?default_query_exec_mode="+mode)
+		c.want("3 18446744073709551617 -12345.678 0.1 2026-01-01T00:00:10.123456Z false 1 day 01:00:00",
+			"SELECT count(*), sum(big), min(ms), max(ms), min(time), bool_and(ok), interval '25 hours' FROM requests")
+		c.want("0.1 200 |0.0000001 200 <nil>|-12345.678 <nil> <nil>", `SELECT ms, code, "userId" FROM requests ORDER BY time`)
+		number := "$1"
+		if mode == "simple_protocol" { // in which pgx writes numbers into the text as strings
+			number += "::numeric"
+		}
+		c.want("2026-01-01T00:06:00Z 3 <nil> -12345.678 <nil> 200 200 <nil>", "SELECT * FROM requests WHERE big < "+number, 4)
+		c.want("", "SELECT status FROM requests WHERE false")
+		c.want("1", "SELECT count(*) FROM requests WHERE service = $2 AND status >= "+number+";", 500, "cart")
+		c.want("42601", "SELECT FROM FROM")
+		c.want("42601", "DELETE FROM requests")
+		c.want("42P01", "SELECT x FROM nothing")
+		c.want("<nil>", "SELECT max(absent) FROM requests")
+		if len(c.notices) != 2 || !strings.HasPrefix(c.notices[1], "WARNING") {
+			t.Errorf("got the notices %q", c.notices)
+		}
+	}
+}
+
+func (f fixture) parameters(t *testing.T) {
+	c := f.connect(t, "")
+	at := time.Date(2026, 1, 1, 0, 5, 0, 0, time.UTC)
+	const count = "SELECT count(*) FROM requests WHERE "
+	c.want("1", count+"service = $1", "200")
+	c.want("2", count+"$1 = status", 200)
+	c.want("3", count+"status IN ($1, $2)", 200, 503)
+	c.want("2", count+"big = $1", int64(9223372036854775807))
+	c.want("0", count+"big = $1", int64(9223372036854775806))
+	c.want("1", count+"ms = $1", 0.1)
+	c.want("1", count+"ms * $1 < $2", 2, -1.5)
+	c.want("1", count+"ok = $1", true)
+	c.want("0", count+"status = $1", nil)
+	c.want("2", count+"time BETWEEN $1 AND $2", at.Add(-time.Hour), at)
+	c.want("1", count+"time > $1::timestamptz - $2", at.Add(time.Hour), time.Hour)
+	c.want("2", count+"upper(service) LIKE $1", "CA%")
+	c.want("0", count+"absent = $1", 7)
+	c.want("42P18", count+"code = $1", 200)
+	c.want("1", count+"code = $1::int", 200)
+	c.want("1", count+"code = $1::text", "200")
+	c.want("2026-01-01T00:00:00Z 503", "SELECT date_bin($1, time, $2), percentile_disc($3) WITHIN GROUP (ORDER BY status) FROM requests GROUP BY 1 HAVING count(*) > $4 LIMIT $5",
+		5*time.Minute, at, 0.9, 1, 10)
+	c.want("200|200|0", "SELECT CASE WHEN service = 'cart' THEN 200 ELSE coalesce(ms * 0, $1) END FROM requests ORDER BY time", 1)
+}
+
+// A prepared statement must never answer under columns that no longer hold.
+func (f fixture) changingFields(t *testing.T) {
+	c := f.connect(t, "")
+	f.send(t, "changing", `{"time":1,"x":1}`)
+	const all, later = "SELECT x FROM changing ORDER BY time", "SELECT count(*) FROM changing WHERE y = $1"
+	c.want("1", all)
+	c.want("0", later, 5)
+	r := f.send(t, "changing", `{"time":2,"x":"two","y":5}`)
+	c.want("0A000", all)
+	c.want("1|two", all)
+	c.want("1", later, 5)
+	if p := c.provenance(); p.Positions[r.Shard] < r.Position {
+		t.Errorf("got %v after %+v", p, r)
+	}
+}
+
+func (f fixture) session(t *testing.T) {
+	c := f.connect(t, "?timezone=Europe/Oslo&max_protocol_version=3.2")
+	c.want("UTC", "SHOW TIME ZONE")
+	c.want("", "SET TIME ZONE 'UTC'")
+	c.want("0A000", "SET timezone = 'Europe/Oslo'")
+	c.want("0A000", "BEGIN ISOLATION LEVEL SERIALIZABLE")
+	c.want("", "BEGIN")
+	c.want("42601", "nonsense")
+	c.want("25P02", "SELECT 1")
+	c.want("", "ROLLBACK")
+	c.want("", "SET client_min_messages TO warning")
+	if c.want("3", "SELECT count(*) FROM requests"); c.notices != nil {
+		t.Errorf("got the notices %q", c.notices)
+	}
+	c.want(`x as "table" from information_schema.tables`, `SELECT 'x as "table" from information_schema.tables'`)
+	c.want("1", "SELECT 1 -- "+strings.Repeat("long", 100_000))
+	if got := c.ask("SELECT 1 -- " + strings.Repeat("long", 1<<20)); got == "1" || !c.IsClosed() {
+		t.Errorf("a 4 MiB message got %.100s", got)
+	}
+}
+
+func (f fixture) psql(t *testing.T) {
+	if _, err := exec.LookPath("psql"); err != nil {
+		t.Skip("psql is not installed")
+	}
+	cmd := exec.Command("psql", "-XAtq", "-v", "ON_ERROR_STOP=1", f.url("acme", f.token))
+	cmd.Stdin = strings.NewReader("SELECT sum(big), min(time) FROM requests \\; SELECT ';';\n\\dt\nSELECT version();\n")
+	var notices strings.Builder
+	cmd.Stderr = &notices
+	out, err := cmd.Output()
+	for _, want := range []string{"18446744073709551617|2026-01-01 00:00:10.123456+00\n;\n", "public|requests|table|acme\n", "PostgreSQL 16"} {
+		if err != nil || !strings.Contains(string(out), want) || !strings.Contains(notices.String(), `{"positions":{"`) {
+			t.Errorf("want %q, got %v\n%s%s", want, err, out, &notices)
+		}
+	}
+}
+
+func (f fixture) logins(t *testing.T) {
+	ctx := t.Context()
+	writer, err := f.Admin().CreateToken(ctx, "acme", "ingest")
+	if err != nil {
+		t.Fatal(err)
+	}
+	other := f.Tenant("other")
+	for url, want := range map[string]string{
+		f.url("acme", "wrong"): "28P01", f.url("acme", other): "28P01", f.url("acme", f.AdminToken): "28P01", f.url("acme", writer.Token): "42501",
+	} {
+		if _, err := pgx.Connect(ctx, url); stateOf(err) != want {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+	fixture{f.Cluster, other}.connect(t, "?user=other").want("42P01", "SELECT count(*) FROM requests")
+
+	reader, err := f.Admin().CreateToken(ctx, "acme", "query")
+	if err != nil {
+		t.Fatal(err)
+	}
+	busy, silent := fixture{f.Cluster, reader.Token}.connect(t, ""), fixture{f.Cluster, reader.Token}.connect(t, "")
+	busy.want("3", "SELECT count(*) FROM requests")
+	if err := f.Admin().RevokeToken(ctx, "acme", reader.ID); err != nil {
+		t.Fatal(err)
+	}
+	harness.Eventually(t, "the revocation ends the session", func() error {
+		if got := busy.ask("SELECT count(*) FROM requests"); !busy.IsClosed() {
+			return errors.New(got)
+		}
+		return nil
+	})
+	wait, cancel := context.WithTimeout(ctx, harness.Patience)
+	defer cancel()
+	if _, err := silent.PgConn().ReceiveMessage(wait); err == nil || wait.Err() != nil {
+		t.Errorf("a silent session outlived its token: %v", err)
+	}
+}
+
+func (f fixture) outage(t *testing.T) {
+	c := f.connect(t, "?default_query_exec_mode=simple_protocol")
+	f.Node("log-1").Pause()
+	defer f.Node("log-1").Resume()
+	const count = "SELECT count(*) FROM requests"
+	c.want("58000", count)
+
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		c.want("57014", count)
+	}()
+	for waiting := true; waiting; { // a cancel that comes before its query does nothing
+		if err := c.PgConn().CancelRequest(t.Context()); err != nil {
+			t.Error(err)
+		}
+		select {
+		case <-done:
+			waiting = false
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+	c.want("", "SET statement_timeout = '50ms'")
+	c.want("57014", count)
+}
