@@ -131,17 +131,31 @@ func (v *Volume) flagDamaged(name string, at location, cause error) bool {
 	return still
 }
 
-// Verify reads a whole copy from its file, and flags it if it is damaged.
+// Verify reads a whole copy from its file, and flags it if it is damaged. One
+// that reads well again loses its flag: the fault may have been passing, and no
+// peer would fetch a flagged copy, even if it were the last.
 func (v *Volume) Verify(name string) {
 	at, _, ok := v.locate(name)
-	if !ok || at.damaged {
+	if !ok {
 		return
 	}
 	r, err := v.readAt(name, at, 0, int64(at.size))
 	if err == nil {
 		r.Release()
+		if at.damaged {
+			v.clearFlag(name, at)
+		}
 	} else if errors.Is(err, blob.ErrDamaged) {
 		v.flagDamaged(name, at, err)
+	}
+}
+
+func (v *Volume) clearFlag(name string, at location) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if current, ok := v.index.get(name); ok && current.samePlace(at) {
+		current.damaged = false
+		v.bind(name, current)
 	}
 }
 

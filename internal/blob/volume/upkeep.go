@@ -59,10 +59,8 @@ func (v *Volume) Upkeep(ctx context.Context) error {
 	slices.SortFunc(due[rewrite], func(a, b *segment) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
 	v.mu.Unlock()
 
-	left, err := v.rewrite(ctx, due[rewrite])
-	if err != nil { // no room, perhaps, and erasing needs none
-		due[erase] = append(due[erase], left...)
-	}
+	stuck, err := v.rewrite(ctx, due[rewrite])
+	due[erase] = append(due[erase], stuck...) // erasing needs neither room nor reads
 	err = errors.Join(err, v.syncMarks())
 	for _, seg := range due[erase] {
 		if ctx.Err() == nil {
@@ -75,8 +73,8 @@ func (v *Volume) Upkeep(ctx context.Context) error {
 	return err
 }
 
-// rewrite returns the segments that it did not get to.
-func (v *Volume) rewrite(ctx context.Context, segments []*segment) ([]*segment, error) {
+// rewrite returns the segments that a fault kept it from removing.
+func (v *Volume) rewrite(ctx context.Context, segments []*segment) (stuck []*segment, _ error) {
 	survivors := map[fileID][]record{}
 	for i, seg := range segments {
 		v.sealIfOpen(seg.id)
@@ -101,12 +99,20 @@ func (v *Volume) rewrite(ctx context.Context, segments []*segment) ([]*segment, 
 		err := v.move(ctx, survivors[seg.id])
 		if err == nil && v.isEmpty(seg) {
 			err = v.removeSegment(seg)
+		} else if err == nil && v.hasUnerased(seg) {
+			stuck = append(stuck, seg)
 		}
 		if err != nil {
-			return segments[i:], err
+			return append(stuck, segments[i:]...), err
 		}
 	}
-	return nil, nil
+	return stuck, nil
+}
+
+func (v *Volume) hasUnerased(seg *segment) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return len(seg.unerased) > 0
 }
 
 func (v *Volume) isEmpty(seg *segment) bool {
@@ -137,7 +143,11 @@ func (v *Volume) moveBatch(records []record) error {
 		r, err := v.readAt(rec.name, rec.at, 0, int64(rec.at.size))
 		if errors.Is(err, blob.ErrDamaged) {
 			v.flagDamaged(rec.name, rec.at, err)
-			v.detach(rec)
+			// Bytes that were never seen may be the last good copy. They keep their
+			// segment until they can be read or are replaced.
+			if !errors.Is(err, ErrDiskFailed) {
+				v.detach(rec)
+			}
 			continue
 		}
 		if err != nil {

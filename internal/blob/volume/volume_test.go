@@ -510,3 +510,45 @@ func FuzzFiles(f *testing.F) {
 		parseMarks(b, 1)
 	})
 }
+
+func failReads(op disk.Op, _ string) error {
+	if op == disk.OpRead {
+		return errors.New("input/output error")
+	}
+	return nil
+}
+
+// Disks fail to read together, as when a shelf loses power, and each node then
+// moves the same survivors. Giving those up would lose every copy.
+func TestAFailedReadCostsNoCopy(t *testing.T) {
+	f := open(t, newDisk(1))
+	names := f.fill(8, 5000)
+	f.Delete(names[1:])
+	f.dir.SetHook(failReads)
+	f.clock.Add(int64(testEraseAfter))
+	f.Upkeep(t.Context())
+	f.dir.SetHook(nil)
+	if f.onDisk(names[1]) {
+		t.Error("a copy that cannot be read kept its neighbours from being erased")
+	}
+	f.mustHave(names[0])
+	f.upkeepAfter(testEraseAfter)
+	open(t, f.dir.Crash()).mustHave(names[0])
+}
+
+// No peer fetches a copy that is flagged as damaged, so the flag must not outlast its cause.
+func TestACopyThatReadsAgainIsNotDamaged(t *testing.T) {
+	f := open(t, newDisk(1))
+	name := f.fill(1, 5000)[0]
+	before := *f.Tallies()
+	f.dir.SetHook(failReads)
+	f.Verify(name)
+	if e, _ := f.Stat(name); !e.Damaged {
+		t.Fatal("an unreadable copy was not flagged")
+	}
+	f.dir.SetHook(nil)
+	f.Verify(name)
+	if e, _ := f.Stat(name); e.Damaged || *f.Tallies() != before {
+		t.Errorf("still counted as damaged: %+v", e)
+	}
+}
