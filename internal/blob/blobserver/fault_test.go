@@ -221,3 +221,34 @@ func TestNodesThatDisagreeDropNothing(t *testing.T) {
 	c.announce()
 	c.verify(l)
 }
+
+// A node starts from the founders, and hears of later changes a moment after. What
+// it compared by then says nothing about the groups that turn out to be its own.
+func TestReadyIsNotWonOnTheFoundingList(t *testing.T) {
+	c := newCluster(t, 4, 3, Pace{CompareEvery: time.Hour, RebuildAfter: time.Hour})
+	founders, wiped := c.members, c.nodes[0]
+	c.members = founders[:3]
+	c.announce()
+	c.nodes[3].stop()
+	wiped.stop()
+	all := c.fill("a", 50)
+
+	time.Sleep(5 * repairTick) // for the visits that the change set off, which would fill it
+	wiped.dir, c.members = emptyDisk(), founders
+	c.start(wiped)
+	c.awaitReady(wiped)
+	for _, peer := range c.nodes[1:3] {
+		c.pause(peer)
+	}
+	wiped.SetMembers(founders[:3])
+	if s := wiped.Status(); s.Objects < len(all) && (s.Why == "" || s.Sure) {
+		t.Errorf("with %d objects to hold: %+v", len(all), s)
+	}
+	for _, peer := range c.nodes[1:3] {
+		c.resume(peer)
+	}
+	c.awaitReady(wiped)
+	if s := wiped.Status(); s.Objects != len(all) {
+		t.Errorf("ready with %d of %d objects", s.Objects, len(all))
+	}
+}

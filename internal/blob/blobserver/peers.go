@@ -79,6 +79,7 @@ type peers struct {
 
 	// rosterMu is held to replace the roster, and to act on it staying the same.
 	rosterMu sync.RWMutex
+	told     bool // whether setMembers has been called; guarded by rosterMu
 
 	mu       sync.Mutex // taken after rosterMu
 	byName   map[string]*peer
@@ -95,9 +96,32 @@ func newPeers(self string, m *placement.Map, blank bool, pace Pace, logger *slog
 func (p *peers) setMembers(members []blob.Member) {
 	p.rosterMu.Lock()
 	defer p.rosterMu.Unlock()
-	old := p.roster.Load().Map
-	if m := old.With(members); m != old {
+	old := p.roster.Load()
+	if m := old.With(members); m != old.Map {
+		if !p.told {
+			p.startOver(old, m)
+		}
 		p.rebuild(m)
+	}
+	p.told = true
+}
+
+// startOver is for the first list that a node is given. It may have been in force
+// long before the node started, and then what the node compared under the founding
+// list left out copies that it had acknowledged. It runs under rosterMu.
+func (p *peers) startOver(old *roster, m *placement.Map) {
+	gained := false
+	for g := range newRoster(m, p.self, func(placement.Node) bool { return false }).mine.All() {
+		gained = gained || !old.mine.Has(g)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wasReady = false
+	if gained {
+		p.caughtUp.Store(false)
+		for name, pe := range p.byName { // new ones, so that a visit under way counts for nothing
+			p.byName[name] = &peer{awaySince: pe.awaySince, lost: pe.lost}
+		}
 	}
 }
 
