@@ -221,8 +221,12 @@ func (f *File) Validate() error {
 
 func (f *File) validateSpread() error {
 	hosts := map[Role]map[string]bool{Log: {}, Blob: {}}
-	for _, m := range f.Founders() {
+	founders := f.Founders()
+	for _, m := range founders {
 		if m.Role.Stores() {
+			if slices.ContainsFunc(founders, m.Shadows) {
+				return fmt.Errorf("%s is the address of %s nodes on two hosts", m.RPC, m.Role)
+			}
 			hosts[m.Role][m.Host] = true
 		}
 	}
@@ -256,6 +260,12 @@ func (m Member) Validate() error {
 		return fmt.Errorf("node %s: rpc must be host:port", m.Name)
 	}
 	return nil
+}
+
+// Shadows reports whether two storage nodes on different hosts have one address.
+// Whichever answered there would be counted as two copies.
+func (m Member) Shadows(o Member) bool {
+	return m.Role.Stores() && m.Role == o.Role && m.RPC == o.RPC && m.Host != o.Host
 }
 
 func (r Role) servesPeers() bool { return r.Stores() || r == Query }

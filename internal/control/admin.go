@@ -98,6 +98,8 @@ func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
 			return old, fault.New(fault.Conflict, "%s was removed: a new node needs a new name", m.Name)
 		case old.Name != "" && (old.Role != m.Role || old.Host != m.Host):
 			return old, fault.New(fault.Conflict, "%s cannot change its role or host", m.Name)
+		case slices.ContainsFunc(others, func(o Member) bool { return o.Status != Removed && o.Shadows(m) }):
+			return old, fault.New(fault.Conflict, "%s is the address of a node on another host: remove that one first, or give its host", m.RPC)
 		case isFounder && old.Member != m:
 			return old, fault.New(fault.Conflict, "%s is a founder: its addresses are those in the cluster file", m.Name)
 		}

@@ -162,3 +162,14 @@ func FuzzMachine(f *testing.F) {
 		}
 	})
 }
+
+// One node under two hosts would acknowledge two of a blob's copies.
+func TestAnAddressIsOnOneHost(t *testing.T) {
+	ctx, admin := t.Context(), NewAdmin(runView(t, newLog(), ignore), 3)
+	heir := logNode("d")
+	heir.RPC = founders[0].RPC
+	wantCode(t, admin.AddMember(ctx, heir), fault.Conflict)
+	wantCode(t, admin.AddMember(ctx, logNode("e")), "")
+	wantCode(t, admin.Retire(ctx, "a", Removed), "")
+	wantCode(t, admin.AddMember(ctx, heir), "")
+}
