@@ -27,7 +27,9 @@ func (t timing) nextExpiry(d *shard.Dataset) order.Time {
 		return never
 	}
 	if d.Expiry.Position == 0 {
-		return d.Blocks[0].Added // so that answers show retention to be in force
+		// At once, so that answers show retention to be in force, unless it reaches
+		// back before 1970: the shard would void that.
+		return max(d.Blocks[0].Added, order.Time(retention))
 	}
 	oldest := never
 	for _, b := range d.Blocks {

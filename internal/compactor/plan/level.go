@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"sort"
 	"time"
 
@@ -50,11 +51,11 @@ func Cuts(times []int64) []int64 {
 			from, to = times[i], times[i+half]
 		}
 	}
-	// The densest half of an even spread may lie at either end of it. The cap
-	// keeps the sums within int64 for any time that an event may have.
+	// The densest half of an even spread may lie at either end of it. The caps
+	// keep the sums within int64 for any time that an event may have.
 	const maxMargin = int64(180 * 24 * time.Hour)
 	margin := min(to-from, maxMargin)*3/2 + int64(coreSlack)
-	return []int64{from - margin - int64(lateLimit), from - margin, to + margin}
+	return []int64{from - margin - int64(lateLimit), from - margin, to + min(margin, math.MaxInt64-to)}
 }
 
 // LevelOf returns the level of an output that starts at minTime. cuts is nil

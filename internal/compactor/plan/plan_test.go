@@ -140,3 +140,10 @@ func TestALongHistoryGathersDeletesForUpToADay(t *testing.T) {
 		}
 	}
 }
+
+func TestCutsHoldAtTheEndOfTime(t *testing.T) {
+	last := time.Date(2262, 1, 1, 0, 0, 0, -1, time.UTC).UnixNano()
+	if cuts := Cuts([]int64{0, last}); !slices.IsSorted(cuts) {
+		t.Errorf("overflow: %v", cuts)
+	}
+}
