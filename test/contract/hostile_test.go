@@ -41,6 +41,7 @@ func TestHostileClients(t *testing.T) {
 	attack("deep_sql", testDeepSQL)
 	attack("field_names", testFieldNames)
 	attack("bombs", testBombs)
+	attack("all_at_once", testAllAtOnce)
 	close(over)
 	beside.Wait()
 	for _, n := range c.Nodes {
@@ -91,6 +92,41 @@ func testBombs(t *testing.T, _ *harness.Cluster, me caller) {
 		}
 	}
 	me.query("SELECT '"+strings.Repeat("x", 8<<20)+"' FROM d").refused(413, "too_large")
+}
+
+// testAllAtOnce has one tenant's attacks overlap. They compete for its share of
+// memory, so each may also be told to come back later.
+func testAllAtOnce(_ *testing.T, _ *harness.Cluster, me caller) {
+	mebibyte := strings.Repeat(`{"n":1}`+strings.Repeat(" ", 1016)+"\n", 1024)
+	gzipBomb, zstdBomb := strings.Repeat(gzipped(mebibyte), 4096), strings.Repeat(zstded(mebibyte), 4096)
+	wide, deep := fieldNames(0, 1_000_000), `{"a":`+strings.Repeat("[", 5_000_000)
+	condition := strings.Repeat("(n+", 100_000) + "1" + strings.Repeat(")", 100_000) + " > 0"
+	var attackers sync.WaitGroup
+	for _, a := range []struct {
+		status int
+		code   string
+		send   func() reply
+	}{
+		{413, "too_large", func() reply { return me.send("d", gzipBomb, "Content-Encoding", "gzip") }},
+		{413, "too_large", func() reply { return me.send("d", zstdBomb, "Content-Encoding", "zstd") }},
+		{400, "bad_event", func() reply { return me.send("d", wide) }},
+		{400, "bad_event", func() reply { return me.send("d", deep) }},
+		{400, "bad_query", func() reply { return me.query("SELECT count(*) FROM d WHERE " + condition) }},
+		{400, "bad_query", func() reply {
+			return me.call("POST", "/v1/datasets/d/deletes", fmt.Sprintf(`{"where": %q}`, condition))
+		}},
+	} {
+		attackers.Go(func() {
+			for range 3 {
+				if r := a.send(); r.status == 429 {
+					r.refused(429, "over_limit")
+				} else {
+					r.refused(a.status, a.code)
+				}
+			}
+		})
+	}
+	attackers.Wait()
 }
 
 func testSlowClients(t *testing.T, c *harness.Cluster, me caller) {
@@ -163,20 +199,21 @@ func testDeepSQL(t *testing.T, _ *harness.Cluster, me caller) {
 	me.query("SELECT max(length("+growing+")) FROM d").refused(422, "query_too_large")
 }
 
-func testFieldNames(t *testing.T, _ *harness.Cluster, me caller) {
-	names := func(first, count int) string {
-		var b strings.Builder
-		for i := first; i < first+count; i++ {
-			fmt.Fprintf(&b, "{\"f%d\": 1}\n", i)
-		}
-		return b.String()
+func fieldNames(first, count int) string {
+	var b strings.Builder
+	for i := first; i < first+count; i++ {
+		fmt.Fprintf(&b, "{\"f%d\": 1}\n", i)
 	}
-	me.send("wide", names(0, 1_000_000)).refused(400, "bad_event")
+	return b.String()
+}
+
+func testFieldNames(t *testing.T, _ *harness.Cluster, me caller) {
+	me.send("wide", fieldNames(0, 1_000_000)).refused(400, "bad_event")
 
 	// Name by name, each batch is saved whole and can be queried, or is refused whole.
 	saved := 0
 	for first := 0; first < 40_000; first += 1000 {
-		if r := me.send("wide", names(first, 1000)); r.status == 200 {
+		if r := me.send("wide", fieldNames(first, 1000)); r.status == 200 {
 			saved += 1000
 			me.wantRows(fmt.Sprintf("SELECT count(*), sum(f%d) FROM wide", first+999), fmt.Sprintf("[[%d,1]]", saved))
 		} else {

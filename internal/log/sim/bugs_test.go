@@ -29,6 +29,8 @@ var plantedBugs = []plantedBug{
 	{"catch up only to the commit point", "core/standing.go", "last := r.last()", "last := r.commit"},
 	{"count a superseded incarnation", "core/peer.go",
 		"n.learnIncarnation(about, inc)", "if about == p || about == n.self { n.learnIncarnation(about, inc) }"},
+	{"keep a restarted follower's acknowledgements", "core/sequencer.go",
+		"*f = follower{peer: p, ", "*f = follower{peer: p, match: f.match, flags: f.flags, "},
 	{"serve with a majority wiped", "core/standing.go", "undamaged >= v.majority()", "undamaged > 0"},
 	{"stay with the members that an old disk remembers", "core/standing.go",
 		"if rep.members.newerThan(members) {", "if len(members.voters) == 0 {"},

@@ -163,6 +163,8 @@ func TestEachShardCountsOnceWhateverFails(t *testing.T) {
 	}
 }
 
+// The limits here and for a paused node are figures, not the package's own
+// constants, so that raising one of those fails a test.
 func TestOneBadNodeCostsLittleTime(t *testing.T) {
 	for _, m := range []mood{dead, paused, sluggish, cutFromLog} {
 		bubble.Test(t, func(t *testing.T) {
@@ -170,8 +172,8 @@ func TestOneBadNodeCostsLittleTime(t *testing.T) {
 			f.usual, f.moods["q1"] = work, m
 			for i := range 100 {
 				limit := work
-				if i < maxOutrun {
-					limit += minHedgeDelay
+				if i < 3 && m != dead {
+					limit += 250 * time.Millisecond
 				}
 				if missing, took := f.query(t, 64); len(missing) > 0 || took > limit {
 					t.Fatalf("mood %d, query %d: missing %v after %v", m, i, missing, took)
@@ -198,7 +200,7 @@ func TestAPausedNodeIsAvoidedUntilItAnswers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
 		f.moods["q1"] = paused
-		if _, took := f.query(t, 64); took > checkEvery+silentAfter+work {
+		if _, took := f.query(t, 64); took > 300*time.Millisecond+work {
 			t.Errorf("the first query took %v", took)
 		}
 		if _, took := f.query(t, 64); took != work {
