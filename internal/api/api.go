@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/lanternwatch/shardlog/internal/api/otlp"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/fault"
@@ -38,6 +39,8 @@ type Config struct {
 	Vouch  func(context.Context) error
 	Writes Writes
 	Reads  Reads
+	// OTLP goes with Writes.
+	OTLP *otlp.Receiver
 }
 
 type server struct {
@@ -71,6 +74,7 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 	s.routeProfiles()
 	if cfg.Writes != nil {
 		s.routeWrites()
+		s.routeOTLP()
 		s.routeAdminWrites()
 	}
 	if cfg.Reads != nil {
@@ -95,12 +99,20 @@ func RoleFor(r *http.Request) cluster.Role {
 }
 
 func (s *server) handle(route string, call func(*http.Request) (any, error)) {
+	s.handleWith(route, call, func(w http.ResponseWriter, _ *http.Request, err error) { WriteError(w, err) })
+}
+
+// handleWith sends a call's reply as JSON, unless that is an http.Handler and so sends itself.
+func (s *server) handleWith(route string, call func(*http.Request) (any, error), fail func(http.ResponseWriter, *http.Request, error)) {
 	durations, succeeded := s.durations.WithLabelValues(route), s.requests.WithLabelValues(route, "ok")
 	s.mux.HandleFunc(route, func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		if reply, err := s.survive(route, call, r); err != nil {
 			s.requests.WithLabelValues(route, string(fault.From(err).Code)).Inc()
-			WriteError(w, err)
+			fail(w, r, err)
+		} else if own, ok := reply.(http.Handler); ok {
+			succeeded.Inc()
+			own.ServeHTTP(w, r)
 		} else {
 			succeeded.Inc()
 			writeJSON(w, http.StatusOK, reply)
@@ -123,22 +135,27 @@ func (s *server) survive(route string, call func(*http.Request) (any, error), r 
 // handleTenant registers a call for a tenant's token with the scope.
 func (s *server) handleTenant(route string, scope control.Scope, call func(*http.Request, control.Tenant) (any, error)) {
 	s.handle(route, func(r *http.Request) (any, error) {
-		token, err := bearer(r)
+		tenant, err := s.authorize(r, scope)
 		if err != nil {
 			return nil, err
 		}
-		if s.isAdmin(token) {
-			return nil, fault.New(fault.Forbidden, "the admin token belongs to no tenant: use a tenant's token")
-		}
-		grant, err := s.View.Authenticate(r.Context(), token)
-		if err != nil {
-			return nil, err
-		}
-		if !slices.Contains(grant.Scopes, scope) {
-			return nil, fault.New(fault.Forbidden, "the token lacks the %s scope", scope)
-		}
-		return call(r, grant.Tenant)
+		return call(r, tenant)
 	})
+}
+
+func (s *server) authorize(r *http.Request, scope control.Scope) (control.Tenant, error) {
+	token, err := bearer(r)
+	if err != nil {
+		return control.Tenant{}, err
+	}
+	if s.isAdmin(token) {
+		return control.Tenant{}, fault.New(fault.Forbidden, "the admin token belongs to no tenant: use a tenant's token")
+	}
+	grant, err := s.View.Authenticate(r.Context(), token)
+	if err == nil && !slices.Contains(grant.Scopes, scope) {
+		err = fault.New(fault.Forbidden, "the token lacks the %s scope", scope)
+	}
+	return grant.Tenant, err
 }
 
 // handleAdmin registers a call for the admin token.

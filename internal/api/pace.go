@@ -33,12 +33,19 @@ const (
 
 // NewHTTPServer returns a server on which no client can hold a connection by being slow.
 func NewHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
+	var protocols http.Protocols // HTTP/2 is for gRPC
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
+		Protocols: &protocols,
+		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 64 << 10, WriteByteTimeout: patience},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w)}
 			if r.ContentLength != 0 {
 				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience}
 				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
+				x.multiplexed = r.ProtoMajor > 1
 				r = r.WithContext(r.Context()) // net/http needs its own request's Body as it was
 				r.Body = x.body
 			}
@@ -59,6 +66,7 @@ type exchange struct {
 	control     *http.ResponseController
 	body        *pacedBody
 	bodyIsLarge bool
+	multiplexed bool // so a request can end early without its connection
 	status      int
 	mustDrain   bool
 }
@@ -68,7 +76,7 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 func (x *exchange) WriteHeader(status int) {
 	if status >= http.StatusOK {
 		x.status = status
-		if x.body != nil && x.body.stop() != io.EOF {
+		if x.body != nil && x.body.stop() != io.EOF && !x.multiplexed {
 			_ = x.control.SetReadDeadline(time.Now().Add(drainTimeout))
 			if x.mustDrain = x.bodyIsLarge; x.mustDrain || x.body.failure() != nil {
 				x.Header().Set("Connection", "close")

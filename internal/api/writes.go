@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/api/otlp"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -30,6 +31,20 @@ func (s *server) routeWrites() {
 	s.handleTenant("DELETE /v1/datasets/{dataset}", control.ScopeManage, func(r *http.Request, t control.Tenant) (any, error) {
 		return done{}, s.Writes.Drop(r.Context(), writer(t), r.PathValue("dataset"))
 	})
+}
+
+func (s *server) routeOTLP() {
+	for _, signal := range otlp.Signals {
+		for _, route := range signal.Routes {
+			s.handleWith(route, func(r *http.Request) (any, error) {
+				t, err := s.authorize(r, control.ScopeIngest)
+				if err != nil {
+					return nil, err
+				}
+				return s.OTLP.Export(signal, r, writer(t))
+			}, otlp.WriteError)
+		}
+	}
 }
 
 func writer(t control.Tenant) ingest.Tenant {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/api/otlp"
 	"github.com/lanternwatch/shardlog/internal/api/pgwire"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/compactor"
@@ -68,7 +69,7 @@ func (n *node) beIngest() error {
 	n.add(role)
 	ingestMembers.watch(n, role.SetMembers)
 	n.checks = append(n.checks, n.view.Ready) // without it no token can be checked
-	n.api.Writes = role
+	n.api.Writes, n.api.OTLP = role, otlp.NewReceiver(role, n.memory/4)
 	return nil
 }
 

@@ -65,11 +65,17 @@ func Binary(t testing.TB, tags ...string) string {
 }
 
 func build(tags string) (string, error) {
-	if err := touchSources(); err != nil {
+	// A test in a nested module lacks the binary's dependencies, so build in the root.
+	dir, err := exec.Command("go", "list", "-find", "-f", "{{.Module.Dir}}", command).Output()
+	if err != nil {
+		return "", fmt.Errorf("find shardlog's module: %w", err)
+	}
+	root := strings.TrimSpace(string(dir))
+	if err := touchSources(root); err != nil {
 		return "", err
 	}
 	path := filepath.Join(binDir, cmp.Or(tags, "plain"), "shardlog")
-	args := []string{"build", "-buildvcs=false", "-o", path, "-tags", tags}
+	args := []string{"build", "-C", root, "-buildvcs=false", "-o", path, "-tags", tags}
 	if Race() {
 		args = append(args, "-race")
 	}
@@ -82,8 +88,8 @@ func build(tags string) (string, error) {
 
 // touchSources looks at the binary's source files. `go test` knows only what a
 // test imports and opens, and would otherwise repeat a cached pass after they change.
-func touchSources() error {
-	out, err := exec.Command("go", "list", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", command).Output()
+func touchSources(root string) error {
+	out, err := exec.Command("go", "list", "-C", root, "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", command).Output()
 	if err != nil {
 		return fmt.Errorf("list shardlog's packages: %w", err)
 	}
