@@ -18,7 +18,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -158,22 +157,14 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.peers = fanout.NewPeers(cfg.Name, n.ping)
 	n.peers.SetMembers(cfg.Members)
 	n.datasets = dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now})
-	replaying := replay.Config{
+	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
-	}
-	var feeds *scan.Feeds
-	if os.Getenv("SHARDLOG_RESULTS") == "along" { // for comparing the two designs
-		feeds = new(scan.Feeds)
-		replaying.Applied = feeds.Note
-	}
-	n.shards = replay.New(replaying)
+	})
 	n.cache = cache.New(cache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
 	}, logger)
-	scanner := scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare)
-	scanner.Feeds = feeds
 	n.ahead = ahead.New(ahead.Config{
-		Scanner: scanner, Peek: n.peek,
+		Scanner: scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare), Peek: n.peek,
 		CPU: n.cpu, Memory: n.memory, WorkBytes: n.queryMemory / 2, Cache: n.cache, KeepBytes: memoryBytes / 100 * cacheShare / 2,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{
@@ -187,9 +178,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 }
 
 func (n *Node) peek(id shard.DatasetID, s order.Shard) (v scan.View, followed bool) {
-	followed = n.shards.Peek(s, func(c *shard.Catalog) {
-		v = scan.View{Shard: s, Position: c.Position, Dataset: c.Dataset(id), Origin: c}
-	})
+	followed = n.shards.Peek(s, func(c *shard.Catalog) { v = scan.View{Shard: s, Position: c.Position, Dataset: c.Dataset(id)} })
 	return v, followed
 }
 

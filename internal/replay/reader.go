@@ -37,8 +37,9 @@ type Config struct {
 	// Changed, if set, is called after records have changed a shard's catalog.
 	// It must not block.
 	Changed func(order.Shard)
-	// Applied, if set, is shown each record with the catalog that it has changed.
-	Applied func(order.Shard, *shard.Catalog, shard.Record)
+	// Applied, if set, is shown each record that has changed a catalog. It sees none
+	// that a checkpoint stood in for, and must not block or call the Reader.
+	Applied func(shard.Record)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -147,9 +148,7 @@ type Snapshot struct {
 	Position order.Position
 	// Time is the stamp of the last record.
 	Time order.Time
-	// Origin differs once replay has started again. Only compare it.
-	Origin *shard.Catalog
-	from   *follower
+	from *follower
 }
 
 // Release lets the snapshot's blocks be collected. Call it exactly once. Until
@@ -170,7 +169,7 @@ func (r *Reader) Fresh(ctx context.Context, s order.Shard, id shard.DatasetID) (
 // AtLeast returns a snapshot at or above a committed position.
 func (r *Reader) AtLeast(ctx context.Context, s order.Shard, id shard.DatasetID, pos order.Position) (snap *Snapshot, err error) {
 	err = r.await(ctx, s, pos, func(f *follower) {
-		snap = &Snapshot{f.catalog.Dataset(id), f.through, f.catalog.Time, f.catalog, f}
+		snap = &Snapshot{f.catalog.Dataset(id), f.through, f.catalog.Time, f}
 		f.holds = append(f.holds, f.through)
 	})
 	return snap, err

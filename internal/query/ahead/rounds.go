@@ -98,12 +98,7 @@ func (r *Runner) look(d *dataset, now time.Time) {
 	d.looked = now
 	for s, w := range d.shards {
 		if v, ok := r.cfg.Peek(d.id, s); ok && now.Sub(w.asked) < longest {
-			is := versionOf(&v)
-			if r.cfg.Scanner.Feeds != nil {
-				// Every other second, and at another moment for each dataset.
-				is = version{deleted: is.deleted, newest: shard.BlockID((now.UnixMilli() + int64(s)*397) / 2000)}
-			}
-			if is != w.version {
+			if is := versionOf(&v); is != w.version {
 				d.changes++
 				w.version, w.changed = is, d.changes
 			}

@@ -63,7 +63,7 @@ func (v *visit) snapshots(ctx context.Context, shards []order.Shard) ([]scan.Vie
 		switch a := &attempts[i]; {
 		case a.err == nil:
 			v.held = append(v.held, a.snapshot)
-			views = append(views, scan.View{Shard: a.shard, Position: a.snapshot.Position, Dataset: a.snapshot.Dataset, Origin: a.snapshot.Origin})
+			views = append(views, scan.View{Shard: a.shard, Position: a.snapshot.Position, Dataset: a.snapshot.Dataset})
 			if a.shard == home {
 				v.reply.Home = homeOf(a.snapshot)
 			}

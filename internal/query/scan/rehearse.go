@@ -40,11 +40,6 @@ func (s *Scanner) Rehearse(ctx context.Context, job *Job, v *View, how Rehearsal
 	r := s.newRun(job)
 	r.rehearsal = &how
 	part := job.Shelf.get(v.Shard)
-	if s.Feeds != nil {
-		l, err := r.advance(ctx, v, part.timeline)
-		job.Shelf.put(v.Shard, shelved{timeline: l})
-		return err
-	}
 	part.bundles = slices.Clone(part.bundles)
 	err := r.rehearse(ctx, v, &part)
 	// Even after an error, what has gone from the shard must go from the shelf.

@@ -25,8 +25,6 @@ type View struct {
 	Shard    order.Shard
 	Position order.Position
 	shard.Dataset
-	// Origin tells one replay of the shard from another. It is only compared.
-	Origin *shard.Catalog
 }
 
 // Job is one query's work on this node.
@@ -71,8 +69,6 @@ type Failure struct {
 
 // Scanner is safe for concurrent use.
 type Scanner struct {
-	// Feeds, if set, has results advanced along the log instead of kept by block.
-	Feeds        *Feeds
 	cache        *cache.Cache
 	blobs        cache.Getter
 	workers      int

@@ -55,7 +55,6 @@ type shelved struct {
 	bundles []*bundle // those with most members first
 	// rehearsed is the newest block that a rehearsal has seen.
 	rehearsed shard.BlockID
-	timeline  *timeline
 }
 
 // Size is the memory that the shelf holds, in bytes.
@@ -90,7 +89,7 @@ func (s *Shelf) put(id order.Shard, part shelved) {
 	if s.shards == nil {
 		s.shards = map[order.Shard]shelved{}
 	}
-	if s.shards[id] = part; part.timeline == nil && part.rehearsed == 0 && len(part.bundles) == 0 {
+	if s.shards[id] = part; part.rehearsed == 0 && len(part.bundles) == 0 {
 		delete(s.shards, id)
 	}
 }

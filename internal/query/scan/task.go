@@ -39,10 +39,6 @@ type task struct {
 func (r *run) tasks(views []View) (tasks []task) {
 	for i := range views {
 		v := &views[i]
-		if prepared, ok := r.along(v); ok {
-			tasks = append(tasks, prepared...)
-			continue
-		}
 		picked, taken := r.pick(v, r.Shelf.get(v.Shard).bundles)
 		for _, b := range picked {
 			tasks = append(tasks, task{view: v, meta: v.Block(b.members[0].id), known: &b.result, bundled: len(b.members)})
