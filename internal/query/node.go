@@ -157,14 +157,16 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.peers = fanout.NewPeers(cfg.Name, n.ping)
 	n.peers.SetMembers(cfg.Members)
 	n.datasets = dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now})
-	n.shards = replay.New(replay.Config{
-		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
-	})
 	n.cache = cache.New(cache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
 	}, logger)
+	scanner := scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare, cfg.Hurry)
+	n.shards = replay.New(replay.Config{
+		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
+		Applied: scanner.Applied,
+	})
 	n.ahead = ahead.New(ahead.Config{
-		Scanner: scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare), Peek: n.peek,
+		Scanner: scanner, Peek: n.peek,
 		CPU: n.cpu, Memory: n.memory, WorkBytes: n.queryMemory / 2, Cache: n.cache, KeepBytes: memoryBytes / 100 * cacheShare / 2,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{

@@ -182,7 +182,7 @@ func TestRehearsalsNeverChangeAnAnswer(t *testing.T) {
 			s := &stage{cluster: newCluster(t, 1, 1), rng: rand.New(rand.NewPCG(uint64(seed), 1))}
 			s.clock = time.Now().Add(-24 * time.Hour).UnixNano()
 			blocks := cache.New(cache.Config{MemoryBytes: 1 << (20 + 4*(seed%2))}, slog.New(slog.DiscardHandler))
-			s.scanner = scan.New(blocks, s.blobs, 2, int64(seed%3)<<20)
+			s.scanner = scan.New(blocks, s.blobs, 2, int64(seed%3)<<20, false)
 			plan, err := s.nodes[0].plan(tenant.ID, "SELECT k, count(*), sum(v) FROM d GROUP BY k ORDER BY k", 0, nil)
 			s.must(err)
 			s.job = scan.Job{

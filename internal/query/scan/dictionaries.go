@@ -14,6 +14,13 @@ const (
 	// closedLife is how long a full dictionary is kept. A new one can take the
 	// values that are current, but makes the results cached under the old useless.
 	closedLife = 30 * time.Minute
+	// A value cannot be taken out of a dictionary, so the values of deleted events
+	// are erased by dropping it: after erasureWait, which lets deletes share the cost
+	// of building it and its results again. None outlives maxLife, which takes care of
+	// retention, and of deletes that this node did not see.
+	erasureWait      = time.Hour
+	hurryErasureWait = 5 * time.Second
+	maxLife          = 24 * time.Hour
 	// weighEvery is how often all dictionaries are added up.
 	weighEvery = 100 * time.Millisecond
 )
@@ -25,7 +32,8 @@ type dictionaryKey struct {
 
 type dictionary struct {
 	*engine.Dictionary
-	made, used time.Time
+	made, used, ends time.Time
+	timer            *time.Timer // drops it at ends
 }
 
 // dictionaries keeps a node's engine.Dictionary values within a budget. Losing
@@ -55,11 +63,40 @@ func (ds *dictionaries) get(key dictionaryKey, now time.Time) *engine.Dictionary
 		return nil
 	}
 	if d == nil || d.Closed() && now.Sub(d.made) > closedLife && !ds.full {
-		d = &dictionary{Dictionary: engine.NewDictionary(ds.budget / 3), made: now}
-		ds.all[key] = d
+		ds.drop(key)
+		made := &dictionary{Dictionary: engine.NewDictionary(ds.budget / 3), made: now, ends: now.Add(maxLife)}
+		made.timer = time.AfterFunc(maxLife, func() {
+			ds.mu.Lock()
+			defer ds.mu.Unlock()
+			if ds.all[key] == made {
+				ds.drop(key)
+			}
+		})
+		d, ds.all[key] = made, made
 	}
 	d.used = now
 	return d.Dictionary
+}
+
+// drop needs ds.mu.
+func (ds *dictionaries) drop(key dictionaryKey) {
+	if d := ds.all[key]; d != nil {
+		d.Close()
+		d.timer.Stop()
+		delete(ds.all, key)
+	}
+}
+
+// erase has the dataset's dictionaries dropped within a wait.
+func (ds *dictionaries) erase(id shard.DatasetID, now time.Time, wait time.Duration) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	for key, d := range ds.all {
+		if key.dataset == id && now.Add(wait).Before(d.ends) {
+			d.ends = now.Add(wait)
+			d.timer.Reset(wait)
+		}
+	}
 }
 
 // weigh brings the dictionaries within the budget. Idle ones go first. If all
@@ -73,8 +110,7 @@ func (ds *dictionaries) weigh(now time.Time) {
 	for key, d := range ds.all {
 		if unused := now.Sub(d.used); unused > abandoned || unused > idle && total > ds.budget*3/4 {
 			total -= d.Size() + dictionaryOverhead
-			d.Close()
-			delete(ds.all, key)
+			ds.drop(key)
 		}
 	}
 	ds.weighed, ds.full = now, total > ds.budget

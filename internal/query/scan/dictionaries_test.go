@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -31,4 +32,22 @@ func TestDictionariesAreKeptApartBoundedAndRenewed(t *testing.T) {
 	if ds.get(key(1, "user"), now.Add(time.Second)).Closed() || ds.get(key(1, "new"), now) == nil {
 		t.Fatal("a closed dictionary was kept, or idle ones made no room")
 	}
+}
+
+func TestADeleteDropsItsDatasetsDictionariesUnasked(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := New(nil, nil, 1, 1<<20, false)
+		mine, other := dictionaryKey{shard.DatasetID{Tenant: 1}, "user"}, dictionaryKey{shard.DatasetID{Tenant: 2}, "user"}
+		first, second := s.dictionaries.get(mine, time.Now()), s.dictionaries.get(other, time.Now())
+		for range 2 { // A later delete does not put it off.
+			s.Applied(&shard.Delete{Dataset: mine.dataset})
+			time.Sleep(erasureWait/2 + time.Second)
+		}
+		if !first.Closed() || second.Closed() {
+			t.Error("the wrong dictionaries were dropped")
+		}
+		if time.Sleep(maxLife); !second.Closed() {
+			t.Error("a dictionary outlived the limit")
+		}
+	})
 }

@@ -72,15 +72,31 @@ type Scanner struct {
 	cache        *cache.Cache
 	blobs        cache.Getter
 	workers      int
+	hurry        bool
 	conditions   *memo.Map[conditionKey, *sql.Condition]
 	dictionaries *dictionaries
 }
 
 // New returns a scanner that gives one job at most that many goroutines to compute on.
-func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64) *Scanner {
+func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64, hurry bool) *Scanner {
 	return &Scanner{
+		hurry: hurry,
 		cache: c, blobs: blobs, workers: workers,
 		conditions: memo.New[conditionKey, *sql.Condition](conditionBytes), dictionaries: newDictionaries(dictionaryBytes),
+	}
+}
+
+// Applied takes note of a record that this node has replayed.
+func (s *Scanner) Applied(record shard.Record) {
+	wait := erasureWait
+	if s.hurry {
+		wait = hurryErasureWait
+	}
+	switch r := record.(type) {
+	case *shard.Delete:
+		s.dictionaries.erase(r.Dataset, time.Now(), wait)
+	case *shard.Purge:
+		s.dictionaries.erase(r.Dataset, time.Now(), 0)
 	}
 }
 
