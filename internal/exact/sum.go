@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/big"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/wire"
@@ -35,6 +36,9 @@ type Sums struct {
 
 // Grow adds empty sums until there are n.
 func (s *Sums) Grow(n int) {
+	if n > cap(s.sums) {
+		s.sums = slices.Grow(s.sums, max(n-len(s.sums), len(s.sums))) // append would grow by only a quarter.
+	}
 	if n > len(s.sums) {
 		s.sums = append(s.sums, make([]sum, n-len(s.sums))...)
 	}

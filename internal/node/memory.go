@@ -49,3 +49,12 @@ func (n *node) spareCollections() {
 	ballast := make([]byte, min(n.memory/16, 128<<20))
 	n.closers = append(n.closers, func() { runtime.KeepAlive(ballast) })
 }
+
+// collectOften is for a role whose heap is mostly a cache of flat columns. Those
+// cost the collector little, while letting the heap double would have the kernel
+// fault in and clear as many pages again.
+func (n *node) collectOften() {
+	if n.spareCollections(); os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(40)
+	}
+}

@@ -86,6 +86,7 @@ func (n *node) beQuery() error {
 	if err != nil {
 		n.logger.Warn("going on without a disk cache", "error", err)
 	}
+	n.collectOften()
 	role, err := query.New(query.Config{
 		Name: n.self.Name, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers,

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/budget"
@@ -196,7 +198,8 @@ func TestRehearsalsNeverChangeAnAnswer(t *testing.T) {
 				s.slide(width)
 				s.must(s.scanner.Rehearse(t.Context(), &s.job, &s.recent().view, scan.Rehearsal{
 					Step: min(width, 1) * second, Slack: s.rng.Int64N(5 * second),
-					Soon: s.rng.IntN(2) == 0, Fresh: s.rng.IntN(3) > 0, Room: s.rng.Int64N(20<<20) - 1<<20,
+					Soon: s.rng.IntN(2) == 0, Fresh: s.rng.IntN(3) > 0, Whole: s.rng.IntN(4) == 0, Standby: s.rng.IntN(20) == 0,
+					Room: s.rng.Int64N(20<<20) - 1<<20,
 				}))
 				s.slide(width)
 				stats.Add(s.check(s.recent()))
@@ -220,4 +223,27 @@ func TestARepeatingQueryFindsNewBlocksDone(t *testing.T) {
 	c.must(err)
 	c.eventually("the new block is fetched unasked", func() bool { return c.nodes[0].cache.Stats().Fetches > before })
 	c.expect(text, "[[2000 9000]]")
+}
+
+func TestAQueryWaitsForMemoryThatOthersHold(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.send(events(1000, 0))
+	n := c.nodes[0]
+	var hogs []*budget.Account
+	for n.memory.Used() <= n.memory.Largest()/3*4 {
+		hogs = append(hogs, n.memory.Open(99, 0))
+		_ = hogs[len(hogs)-1].Grow(n.memory.Largest())
+	}
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		if a, err := c.try(Request{SQL: "SELECT sum(k) FROM d"}); err != nil || fmt.Sprint(a.Rows) != "[[4500]]" {
+			t.Errorf("%+v, %v", a, err)
+		}
+	}()
+	c.eventually("it queues", func() bool { return testutil.ToFloat64(n.metrics.memoryWaits) > 0 })
+	for _, hog := range hogs {
+		hog.Close()
+	}
+	<-answered
 }

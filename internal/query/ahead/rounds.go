@@ -190,11 +190,14 @@ func (r *Runner) nextErrand(ctx context.Context, d *dataset) *errand {
 	}
 	e := &errand{habit: h, shelf: h.shelf}
 	e.plan, e.how = h.next(now)
-	if e.how.Room = r.room(d.tenant); h.needsLastTouch(now) {
-		e.how.Soon, e.how.Fresh, h.readyFor = true, h.period < frequent || h.cost > heavy, h.last
+	e.how.Room, e.how.Soon = r.room(d.tenant), !h.standby && h.soon(now)
+	e.how.Standby = h.standby
+	lastTouch := h.needsLastTouch(now)
+	if lastTouch {
+		e.how.Fresh, e.how.Whole, h.readyFor = h.period < frequent || h.cost > heavy, h.period >= frequent && h.cost > heavy, h.last
 	}
 	for s, w := range d.shards {
-		if e.how.Soon || w.changed > h.caughtUp {
+		if lastTouch || w.changed > h.caughtUp {
 			e.shards = append(e.shards, s)
 		}
 	}

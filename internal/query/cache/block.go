@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -45,6 +46,38 @@ type Block struct {
 	items   map[key]*item
 	flights map[key]*flight
 	dropped bool
+	// wanted is set once the block has been used other than in passing. Until then
+	// grace counts the sweeps for which its columns stay.
+	wanted atomic.Bool
+	grace  atomic.Int32
+}
+
+// NoteUse says that the block is being read. The columns of one that is only ever
+// read in passing are dropped after a few sweeps, to leave the room to others.
+func (b *Block) NoteUse(inPassing bool) {
+	const sweeps = 3
+	if inPassing {
+		b.grace.Store(sweeps)
+	} else if !b.wanted.Load() {
+		b.wanted.Store(true)
+	}
+}
+
+// outstayed counts a sweep, and reports whether the block's columns should go now.
+func (b *Block) outstayed() bool {
+	return b.grace.Load() > 0 && b.grace.Add(-1) == 0 && !b.wanted.Load()
+}
+
+func (b *Block) dropColumns() {
+	b.cache.mu.Lock()
+	defer b.cache.mu.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, it := range b.items {
+		if it.ring == bulk || it.key.kind == kindFetched {
+			b.cache.remove(it)
+		}
+	}
 }
 
 // Derived returns what Keep was given, or nil.

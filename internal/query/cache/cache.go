@@ -149,12 +149,14 @@ func (g *Group) Used() bool {
 // Retain drops the blocks that had left the live set by the position, and
 // forgets the group if none remains. Queries that are reading them carry on.
 func (g *Group) Retain(at order.Position, live func(shard.BlockID) bool) {
-	var dead []*Block
+	var dead, passed []*Block
 	g.mu.Lock()
 	for id, b := range g.blocks {
 		if b.liveAt <= at && !live(id) {
 			dead = append(dead, b)
 			delete(g.blocks, id)
+		} else if b.outstayed() {
+			passed = append(passed, b)
 		}
 	}
 	retire := len(g.blocks) == 0 && !g.retired
@@ -163,6 +165,9 @@ func (g *Group) Retain(at order.Position, live func(shard.BlockID) bool) {
 
 	for _, b := range dead {
 		b.drop()
+	}
+	for _, b := range passed {
+		b.dropColumns()
 	}
 	if retire {
 		g.cache.groupsMu.Lock()

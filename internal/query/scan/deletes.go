@@ -44,6 +44,10 @@ func knownHidden(entry *cache.Block, deletes []shard.Predicate) (hiddenRows, []s
 
 // applyPending brings t.hidden up to the view's position.
 func (w *worker) applyPending(ctx context.Context, t *task) error {
+	// Panels come in bunches, so another may have done it since prepare looked.
+	if t.hidden, t.pending = knownHidden(t.entry, t.view.DeletesFor(t.meta)); len(t.pending) == 0 {
+		return nil
+	}
 	rows := t.hidden.rows
 	for _, d := range t.pending {
 		c, err := w.condition(d)

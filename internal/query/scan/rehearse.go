@@ -14,6 +14,12 @@ const (
 	pieceWork = 512
 	// maxFoldBytes bounds what goes into one bundle.
 	maxFoldBytes = 64 << 20
+	// wholeWork takes some milliseconds to merge.
+	wholeWork = 1 << 20
+	// A standby leaves out blocks that compaction will merge again, which come to
+	// about a million rows a shard, and merges results only once they are many.
+	standbyBlockRows = 1 << 18
+	standbyPieces    = 64
 	// minUses is how many queries a bundle must outlast to be worth making.
 	minUses = 3
 )
@@ -29,6 +35,11 @@ type Rehearsal struct {
 	// Fresh asks for the result over blocks that compaction has not seen yet.
 	// They last only seconds, so that pays only if the query comes first.
 	Fresh bool
+	// Whole asks for all large results to be merged into one, for this query alone.
+	Whole bool
+	// Standby says that another node serves the query. Only enough is done to
+	// bound the work of taking over.
+	Standby bool
 	// Room is by how many bytes the shelf may grow. Below zero it must shrink.
 	Room int64
 }
@@ -48,6 +59,14 @@ func (s *Scanner) Rehearse(ctx context.Context, job *Job, v *View, how Rehearsal
 		part.bundles, err = r.fold(ctx, v, part.bundles)
 	}
 	job.Shelf.put(v.Shard, part)
+	if err != nil || !how.Whole || how.Room <= 0 {
+		return err
+	}
+	b, err := r.mergeAll(ctx, v, part.bundles)
+	if b != nil {
+		part.bundles = append(slices.Clip(part.bundles), b)
+		job.Shelf.put(v.Shard, part)
+	}
 	return err
 }
 
@@ -83,12 +102,18 @@ func (r *run) rehearse(ctx context.Context, v *View, part *shelved) error {
 }
 
 func (r *run) worthRehearsing(t *task, isNew bool) bool {
+	if r.rehearsal.Standby && t.meta.Rows < standbyBlockRows {
+		return false
+	}
 	if all := whole(t); t.window.Covers(all.within.Min, all.within.Max) {
 		_, keep := r.lookUp(t, all)
 		return keep || len(t.pending) > 0
 	}
-	// A new block's columns are in memory now, for the dataset's other plans.
-	return r.rehearsal.Soon || isNew && t.meta.Rows >= 2*sliceRows
+	if t.meta.Rows >= 2*sliceRows {
+		// A new block's columns are in memory now, for the dataset's other plans.
+		return r.rehearsal.Soon || isNew && !r.rehearsal.Standby
+	}
+	return r.rehearsal.Soon && !r.prepare(t)
 }
 
 // bundleFresh scans fresh blocks into one result. A few stray events stretch most
@@ -144,9 +169,9 @@ func (r *run) prune(v *View, bundles []*bundle) []*bundle {
 	window := r.Plan.Range
 	window.Min -= r.rehearsal.Step // The next query may come early.
 	var places []int
-	bundles = slices.DeleteFunc(bundles, func(b *bundle) (drop bool) {
-		places, drop = r.fits(v, b, window, nil, places[:0])
-		return !drop
+	bundles = slices.DeleteFunc(bundles, func(b *bundle) (ok bool) {
+		places, ok = r.fits(v, b, window, nil, places[:0])
+		return !ok || b.once && (r.rehearsal.Whole || !r.rehearsal.Soon)
 	})
 	if r.rehearsal.Room >= 0 {
 		return bundles
@@ -161,7 +186,11 @@ func (r *run) prune(v *View, bundles []*bundle) []*bundle {
 // fold merges neighbouring results into bundles, and those into larger ones, so
 // that a query over n blocks merges about log n things.
 func (r *run) fold(ctx context.Context, v *View, bundles []*bundle) ([]*bundle, error) {
-	pieces := r.pieces(v, bundles)
+	lasting := slices.DeleteFunc(slices.Clone(bundles), func(b *bundle) bool { return b.once })
+	pieces := r.pieces(v, lasting, (minUses-1)*r.rehearsal.Step)
+	if r.rehearsal.Standby && len(pieces) < standbyPieces {
+		return bundles, nil
+	}
 	for rank := 0; len(pieces) >= minFanIn && slices.ContainsFunc(pieces, func(b *bundle) bool { return b.rank >= rank }); rank++ {
 		// From the newest back, so that what is left over lies at the window's
 		// start, where a bundle would soon be broken.
@@ -184,7 +213,8 @@ func (r *run) fold(ctx context.Context, v *View, bundles []*bundle) ([]*bundle, 
 // pieces lists the results that the next queries would merge, with each block's
 // own as a bundle of rank zero. Blocks of one level are alike in their spread of
 // times and in how long they live, so the list is by level, and then by age.
-func (r *run) pieces(v *View, bundles []*bundle) []*bundle {
+// It leaves out those that begin within margin of the window's start.
+func (r *run) pieces(v *View, bundles []*bundle, margin int64) []*bundle {
 	pieces, taken := r.pick(v, bundles)
 	for _, t := range r.appendBlocks(nil, v, taken) {
 		if t.rest || t.meta.Level == 0 {
@@ -195,8 +225,7 @@ func (r *run) pieces(v *View, bundles []*bundle) []*bundle {
 			pieces = append(pieces, &bundle{members: []member{t.member()}, result: *known, level: t.meta.Level})
 		}
 	}
-	lasting := r.Plan.Range.Min + (minUses-1)*r.rehearsal.Step
-	pieces = slices.DeleteFunc(pieces, func(b *bundle) bool { return b.members[0].within.Min < lasting })
+	pieces = slices.DeleteFunc(pieces, func(b *bundle) bool { return b.members[0].within.Min < r.Plan.Range.Min+margin })
 	slices.SortFunc(pieces, func(a, b *bundle) int {
 		return cmp.Or(cmp.Compare(a.level, b.level), cmp.Compare(a.members[0].id, b.members[0].id))
 	})
@@ -223,6 +252,28 @@ func foldable(pieces []*bundle, rank int) (start int, full bool) {
 		}
 	}
 	return 0, false
+}
+
+// mergeAll returns one bundle for all that is known of the window, or nil if the
+// query would do about as well without.
+func (r *run) mergeAll(ctx context.Context, v *View, bundles []*bundle) (*bundle, error) {
+	pieces := r.pieces(v, bundles, 0)
+	// Fresh blocks may be compacted before the query comes, which would spoil it all.
+	pieces = slices.DeleteFunc(pieces, func(b *bundle) bool { return b.level == 0 })
+	var work, bytes int
+	for _, b := range pieces {
+		work, bytes = work+b.result.Work(), bytes+b.result.Size()
+	}
+	// Much of what a merge leaves in place would have to be read to freeze it.
+	if len(pieces) < minFanIn || work < wholeWork || bytes > min(2*work, maxFoldBytes) {
+		return nil, nil
+	}
+	b, err := r.merge(ctx, pieces, 1)
+	if err != nil {
+		return nil, err
+	}
+	b.once = true
+	return b, nil
 }
 
 func (r *run) merge(ctx context.Context, pieces []*bundle, rank int) (*bundle, error) {

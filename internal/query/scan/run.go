@@ -18,6 +18,9 @@ const (
 	// another goroutine and another partial result to merge.
 	rowsPerWorker     = 1 << 18
 	largeResultFactor = 16
+	// Workers that share out results to merge must then merge their own, which may
+	// be as large. So a byte of them counts for less than a row.
+	mergeDiscount = 16
 	// maxFetchers bounds the blocks that one scan fetches at once.
 	maxFetchers = 32
 	// maxReadAhead bounds the bytes that one scan has fetched and not yet used.
@@ -71,7 +74,7 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 			w.cold <- t
 		}
 		if t.known != nil {
-			work += t.known.Work()
+			work += t.known.Work() / mergeDiscount
 		} else {
 			work += int(t.meta.Rows)
 		}

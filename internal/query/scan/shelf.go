@@ -35,6 +35,8 @@ type bundle struct {
 	rank int
 	// final is set if merging gained nothing, so that more would not either.
 	final bool
+	// once is set if it was made for the next query only.
+	once bool
 }
 
 func (b *bundle) size() int64 {

@@ -63,7 +63,9 @@ func (w *worker) next() *task {
 }
 
 func (w *worker) evaluate(ctx context.Context, t *task) error {
-	w.source.reader = &t.reader
+	if w.source.reader = &t.reader; t.entry != nil {
+		t.entry.NoteUse(w.rehearsal != nil && w.rehearsal.Standby)
+	}
 	if len(t.pending) > 0 {
 		if err := w.applyPending(ctx, t); err != nil {
 			return err

@@ -17,12 +17,21 @@ type Tenant uint64
 // needs to be known of a query in advance: every job starts short.
 const shortJob = 30 * time.Millisecond
 
+// A job that has used hugeJob gets a third of the slots at most, if queries of
+// several tenants have begun within company. The processors may be shared with
+// other roles, and their caches and memory always are.
+const (
+	hugeJob = time.Second
+	company = 2 * time.Second
+)
+
 // class indexes the queues.
 type class int
 
 const (
 	short class = iota
 	long
+	huge
 	spare
 
 	classes
@@ -49,6 +58,9 @@ type Scheduler struct {
 	// from there, so idleness earns no credit.
 	floor, spareFloor time.Duration
 	jobs              uint64
+	// latest is who began the last query, and switched when that last changed.
+	latest   Tenant
+	switched time.Time
 }
 
 // account keeps a tenant's spare work from counting against its queries.
@@ -100,6 +112,11 @@ func (s *Scheduler) begin(id account) *Job {
 		}
 		s.tenants[id] = t
 	}
+	if !id.spare && id.Tenant != s.latest {
+		if s.latest = id.Tenant; s.jobs > 0 {
+			s.switched = s.now()
+		}
+	}
 	t.jobs++
 	s.jobs++
 	return &Job{s: s, tenant: t, serial: s.jobs}
@@ -135,7 +152,7 @@ func (j *Job) CouldWiden() bool {
 	} else if j.used >= shortJob {
 		most = s.longSlots
 	}
-	return s.running[short]+s.running[long]+s.running[spare] < most
+	return s.busy() < most
 }
 
 // Expect ranks the job as if it had used d more, ahead of work that cannot yield.
@@ -268,6 +285,8 @@ func (s *Scheduler) enqueue(l *Slot) {
 	t := l.job.tenant
 	if t.id.spare {
 		l.class = spare
+	} else if l.job.used >= hugeJob {
+		l.class = huge
 	} else if l.size > 0 {
 		l.class = long
 	}
@@ -318,6 +337,20 @@ func (s *Scheduler) dispatch() {
 	}
 }
 
+func (s *Scheduler) busy() (slots int) {
+	for _, n := range s.running {
+		slots += n
+	}
+	return slots
+}
+
+func (s *Scheduler) hugeSlots() int {
+	if s.switched.IsZero() || s.now().Sub(s.switched) > company {
+		return s.longSlots
+	}
+	return s.slots / 3
+}
+
 func (s *Scheduler) nextClass() (class, bool) {
 	// A long job cannot be stopped in the middle of a merge, so short ones do
 	// not count the slots that long ones hold. The Go runtime shares the
@@ -325,12 +358,14 @@ func (s *Scheduler) nextClass() (class, bool) {
 	if len(s.waiting[short]) > 0 && s.running[short] < s.slots {
 		return short, true
 	}
-	busy := s.running[short] + s.running[long] + s.running[spare]
+	busy := s.busy()
 	switch spares := len(s.waiting[spare]) > 0; {
 	case spares && s.running[spare] < max(s.slots/4, 1) && s.running[short]+s.running[spare] < s.slots:
 		return spare, true
-	case len(s.waiting[long]) > 0:
-		return long, s.running[long] == 0 || busy < s.longSlots
+	case len(s.waiting[long]) > 0 && (s.running[long] == 0 || busy < s.longSlots):
+		return long, true
+	case len(s.waiting[huge]) > 0 && (s.running[huge] == 0 || busy < s.longSlots && s.running[huge] < s.hugeSlots()):
+		return huge, true
 	default:
 		return spare, spares && s.running[spare] < s.slots/2 && busy < s.slots
 	}

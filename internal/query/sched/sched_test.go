@@ -112,6 +112,34 @@ func TestAJobThatOnlyChecksItsContextStillTakesTurns(t *testing.T) {
 	})
 }
 
+func TestHugeAndSpareJobsLeaveRoom(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := New(12, time.Now)
+		ctx, cancel := context.WithCancel(t.Context())
+		var wg sync.WaitGroup
+		monster, chores := s.Begin(1), s.BeginSpare(2)
+		for range 12 {
+			wg.Go(func() { compute(ctx, monster, 1e9) })
+			wg.Go(func() { compute(ctx, chores, 1e9) })
+		}
+		expect := func(hugeSlots, spareSlots int) {
+			t.Helper()
+			time.Sleep(time.Second + quantum/2)
+			synctest.Wait()
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if s.running[huge] > hugeSlots || s.running[huge] < hugeSlots-1 || s.running[spare] < spareSlots {
+				t.Errorf("slots by class: %v", s.running)
+			}
+		}
+		expect(8, 3)
+		s.Begin(3).End()
+		expect(4, 6)
+		cancel()
+		wg.Wait()
+	})
+}
+
 func TestGateQueuesThenSheds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g, ctx := NewGate(100, time.Second), t.Context()
