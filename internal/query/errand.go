@@ -51,7 +51,6 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		if !errors.Is(err, budget.ErrBusy) || left <= 0 {
 			return err
 		}
-		n.metrics.memoryWaits.Inc()
 		start := time.Now()
 		waiting, cancel := context.WithTimeout(ctx, left)
 		memory, err = memory.Reopen(waiting)

@@ -16,7 +16,7 @@ type metrics struct {
 	queries                           *prometheus.CounterVec
 	seconds                           prometheus.Histogram
 	rows, blocksScanned, blocksCached prometheus.Counter
-	busySeconds, memoryWaits, panics  prometheus.Counter
+	busySeconds, panics               prometheus.Counter
 }
 
 func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
@@ -42,6 +42,7 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	gauge("repeating_bytes", "Memory that they and their merged results hold.", func() int64 { return n.ahead.Stats().Bytes })
 	counter("rehearsals_total", "Times that a repeating query was prepared for.", func() int64 { return n.ahead.Stats().Rehearsals })
 	f.NewCounterFunc(opts("rehearsal_seconds_total", "Time for which that held this node's processors."), func() float64 { return n.ahead.Stats().Busy.Seconds() })
+	counter("memory_waits_total", "Times that a query had to queue for memory and start again.", n.memory.Waits)
 	counter("hedges_total", "Second tries begun while the first was under way.", func() int64 { return n.peers.Counts().Hedges })
 	counter("hedges_won_total", "Second tries that beat the first.", func() int64 { return n.peers.Counts().HedgesWon })
 	counter("failovers_total", "Tries that failed by their node's fault.", func() int64 { return n.peers.Counts().Failovers })
@@ -57,7 +58,6 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 		blocksScanned: f.NewCounter(opts("blocks_scanned_total", "Blocks scanned for this node's answers.")),
 		blocksCached:  f.NewCounter(opts("blocks_cached_total", "Cached results of blocks in this node's answers.")),
 		busySeconds:   f.NewCounter(opts("busy_seconds_total", "Time for which queries held this node's processors.")),
-		memoryWaits:   f.NewCounter(opts("memory_waits_total", "Times that a query had to queue for memory and start again.")),
 		panics:        f.NewCounter(opts("panics_total", "Queries that met a bug.")),
 	}
 }

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/testutil"
-
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/budget"
@@ -241,7 +239,7 @@ func TestAQueryWaitsForMemoryThatOthersHold(t *testing.T) {
 			t.Errorf("%+v, %v", a, err)
 		}
 	}()
-	c.eventually("it queues", func() bool { return testutil.ToFloat64(n.metrics.memoryWaits) > 0 })
+	c.eventually("it queues", func() bool { return n.memory.Waits() > 0 })
 	for _, hog := range hogs {
 		hog.Close()
 	}

@@ -32,6 +32,7 @@ type Pool struct {
 	used    int64
 	tenants map[Tenant]int64
 	waiting []*Account // by reserved
+	waits   int64
 }
 
 // NewPool returns a pool of size bytes.
@@ -42,6 +43,13 @@ func (p *Pool) Used() int64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.used
+}
+
+// Waits counts the times that a query has queued.
+func (p *Pool) Waits() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.waits
 }
 
 // Largest is the most that one query can ever get.
@@ -78,6 +86,7 @@ func (a *Account) Reopen(ctx context.Context) (*Account, error) {
 	next := &Account{pool: p, tenant: a.tenant, limit: a.limit, granted: make(chan struct{})}
 	p.mu.Lock()
 	next.reserved = min(2*a.peak, a.limit)
+	p.waits++
 	at := len(p.waiting)
 	for at > 0 && p.waiting[at-1].reserved > next.reserved {
 		at--

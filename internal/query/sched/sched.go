@@ -367,6 +367,7 @@ func (s *Scheduler) nextClass() (class, bool) {
 	case len(s.waiting[huge]) > 0 && (s.running[huge] == 0 || busy < s.longSlots && s.running[huge] < s.hugeSlots()):
 		return huge, true
 	default:
-		return spare, spares && s.running[spare] < s.slots/2 && busy < s.slots
+		wanted := len(s.waiting[long]) > 0 || len(s.waiting[huge]) > 0 && s.running[huge] < s.hugeSlots()
+		return spare, spares && !wanted && s.running[spare] < s.slots/2 && busy < s.slots
 	}
 }
