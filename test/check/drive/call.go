@@ -22,6 +22,8 @@ type request struct {
 	header              map[string]string
 	body                any
 	timeout             time.Duration
+	// replied, if set, is shown the header of a success.
+	replied func(http.Header)
 }
 
 // anyTimeout mixes clients that outwait a pause with ones that hang up before the reply.
@@ -51,6 +53,9 @@ func (d *Driver) call(op *history.Op, r request, reply any) {
 	}
 	op.Status, op.RetryAfter = resp.StatusCode, resp.Header.Get("Retry-After") != ""
 	if op.OK() {
+		if r.replied != nil {
+			r.replied(resp.Header)
+		}
 		if reply != nil && json.Unmarshal(text, reply) != nil {
 			op.Status, op.Code, op.Message = http.StatusInternalServerError, "unreadable", string(text)
 		}

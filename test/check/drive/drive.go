@@ -110,7 +110,12 @@ func sometimes(period time.Duration, limit int, act func(*rand.Rand, *lane)) cli
 }
 
 func (d *Driver) readers(l *lane) []client {
-	all := []client{sometimes(250*time.Millisecond, 32, d.read), sometimes(2*time.Second, 4, d.describe), {period: time.Second, limit: 8, act: d.alert, regular: true}}
+	all := []client{
+		sometimes(250*time.Millisecond, 32, d.read),
+		sometimes(time.Second, 8, d.readByPostgres),
+		sometimes(2*time.Second, 4, d.describe),
+		{period: time.Second, limit: 8, act: d.alert, regular: true},
+	}
 	if l.index == 0 {
 		all = append(all, sometimes(time.Second, 8, d.tryToken))
 	}
@@ -127,6 +132,9 @@ func (d *Driver) writers(l *lane) []client {
 		all = append(all, sometimes(8*time.Second, 1, d.drop))
 	default:
 		all = append(all, sometimes(1500*time.Millisecond, 4, d.delete), sometimes(2*time.Second, 2, d.writeFlawed))
+	}
+	if l.Standard == nil {
+		all = append(all, sometimes(700*time.Millisecond, 16, d.writeByOTLP))
 	}
 	if l.Resizes {
 		all = append(all, sometimes(3*time.Second, 1, d.resize))

@@ -52,7 +52,7 @@ func (d *Driver) write(rng *rand.Rand, l *lane) {
 func (d *Driver) writeFlawed(rng *rand.Rand, l *lane) {
 	op := d.newBatch(rng, l)
 	op.Expect = "bad_event"
-	if old, ok := d.anySaved(rng, l); ok && old.Kind == history.Write && d.remembers(old) && rng.IntN(2) == 0 {
+	if old, ok := d.anySaved(rng, l); ok && old.Kind == history.Write && old.Batch.Key != "" && d.remembers(old) && rng.IntN(2) == 0 {
 		op.Expect, op.Batch.Key = "key_reused", old.Batch.Key
 	}
 	d.try(rng, l, op)
@@ -127,24 +127,31 @@ func (d *Driver) persist(rng *rand.Rand, l *lane, op history.Op) {
 
 // try sends a batch or a delete once.
 func (d *Driver) try(rng *rand.Rand, l *lane, op history.Op) bool {
-	if op.Kind == history.Delete {
-		r := d.toIngest(rng, l, "POST", "/deletes", map[string]string{"where": model.WhereSQL(op.Where)}, anyTimeout(rng))
-		r.header = map[string]string{"Idempotency-Key": fmt.Sprint("delete-", op.ID)}
-		var reply struct {
-			Positions map[oracle.Shard]oracle.Position
-		}
-		d.call(&op, r, &reply)
-		op.Positions = reply.Positions
-	} else {
+	switch {
+	case op.Kind == history.Delete:
+		d.sendDelete(rng, l, &op)
+	case op.Protocol == otlp:
+		d.sendOTLP(rng, l, &op)
+	default:
 		d.sendBatch(rng, l, &op)
 	}
 	d.record.Add(&op)
-	if op.OK() && op.Kind == history.Write && (op.Receipt == nil || !op.Receipt.Duplicate) {
+	if op.SavedAnew() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.wrote = max(l.wrote, op.Sent)
 	}
 	return op.OK()
+}
+
+func (d *Driver) sendDelete(rng *rand.Rand, l *lane, op *history.Op) {
+	r := d.toIngest(rng, l, "POST", "/deletes", map[string]string{"where": model.WhereSQL(op.Where)}, anyTimeout(rng))
+	r.header = map[string]string{"Idempotency-Key": fmt.Sprint("delete-", op.ID)}
+	var reply struct {
+		Positions map[oracle.Shard]oracle.Position
+	}
+	d.call(op, r, &reply)
+	op.Positions = reply.Positions
 }
 
 func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {

@@ -87,6 +87,9 @@ type Op struct {
 // OK reports whether the request succeeded.
 func (o *Op) OK() bool { return o.Status == 200 }
 
+// SavedAnew reports whether this try is known to have saved a batch. Only the native API tells a repeat from that.
+func (o *Op) SavedAnew() bool { return o.Protocol == "" && o.Receipt != nil && !o.Receipt.Duplicate }
+
 // Refused reports whether this try is known to have changed nothing.
 func (o *Op) Refused() bool { return o.Status == NotConnected || o.Status/100 == 4 }
 

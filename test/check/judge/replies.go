@@ -54,9 +54,6 @@ func (v *Verdict) checkReply(op *history.Op) {
 
 func (v *Verdict) checkAnswerShape(d *dataset, op *history.Op) {
 	a := op.Answer
-	if op.Protocol != "" && a.Positions == nil {
-		return
-	}
 	overlap := slices.ContainsFunc(a.Missing, func(s oracle.Shard) bool { _, read := a.Positions[s]; return read })
 	if overlap || a.Partial != (len(a.Missing) > 0) || a.Partial && !op.Query.AllowPartial || len(a.Positions) == 0 {
 		v.violate(history.Names, fmt.Sprintf("partial is %v, which does not fit the request, positions and missing shards", a.Partial), op)
@@ -81,10 +78,10 @@ func (v *Verdict) checkRepeats(d *dataset) {
 			}
 			if first := b.ack.Receipt; op.Receipt.Shard != first.Shard || op.Receipt.Position != first.Position {
 				v.violate(history.Keys, "one key got two places", op, b.ack)
-			} else if !op.Receipt.Duplicate && original != nil {
+			} else if op.SavedAnew() && original != nil {
 				v.violate(history.Keys, "two tries were both told that they were first", op, original)
 			}
-			if !op.Receipt.Duplicate {
+			if op.SavedAnew() {
 				original = op
 			}
 			mayHaveSaved := func(other *history.Op) bool { return other != op && !other.Refused() && other.Sent < op.Returned }

@@ -37,7 +37,7 @@ type episode struct {
 func (e episode) bit() bool { return e.Fault.Bit || e.Fault.Outside && (e.failed > 0 || e.skewed) }
 
 func served(op *history.Op) bool {
-	return op.Kind == history.Write && op.OK() && (op.Receipt == nil || !op.Receipt.Duplicate) || op.Answer != nil && !op.Answer.Partial
+	return op.SavedAnew() || op.Answer != nil && !op.Answer.Partial
 }
 
 // troubled leaves out the failures that clients bring on themselves.
@@ -88,6 +88,13 @@ func (v *Verdict) episodes() (all []episode) {
 	return all
 }
 
+func kindOf(op *history.Op) string {
+	if op.Protocol != "" {
+		return string(op.Kind) + " by " + op.Protocol
+	}
+	return string(op.Kind)
+}
+
 // counts returns how many tries of each kind were made and succeeded, while the failure model held.
 func (v *Verdict) counts() (tried, succeeded map[string]int) {
 	tried, succeeded = map[string]int{}, map[string]int{}
@@ -95,12 +102,8 @@ func (v *Verdict) counts() (tried, succeeded map[string]int) {
 		if op.Node == "" || op.Expect != "" || op.Returned > v.doom {
 			continue
 		}
-		kind := string(op.Kind)
-		if op.Protocol != "" {
-			kind += " by " + op.Protocol
-		}
-		if tried[kind]++; op.OK() {
-			succeeded[kind]++
+		if tried[kindOf(op)]++; op.OK() {
+			succeeded[kindOf(op)]++
 		}
 	}
 	return tried, succeeded
@@ -111,19 +114,19 @@ func (v *Verdict) checkValid() {
 	invalid := func(format string, args ...any) { v.violate(history.Valid, fmt.Sprintf(format, args...)) }
 	tried, succeeded := v.counts()
 	// Retries are left out: they would count a refusal again and again.
-	for _, kind := range []history.Kind{history.Write, history.Delete} {
-		tried[string(kind)], succeeded[string(kind)] = 0, 0
+	for _, kind := range []string{"write", "write by otlp", "delete"} {
+		tried[kind], succeeded[kind] = 0, 0
 	}
 	for _, d := range v.datasets {
 		for _, c := range slices.Concat(d.batches, d.deletes) {
 			if op := c.first; op.Expect == "" && op.Returned < v.doom {
-				if tried[string(op.Kind)]++; op.OK() {
-					succeeded[string(op.Kind)]++
+				if tried[kindOf(op)]++; op.OK() {
+					succeeded[kindOf(op)]++
 				}
 			}
 		}
 	}
-	for _, kind := range []string{"write", "read", "delete", "configure"} {
+	for _, kind := range []string{"write", "read", "delete", "configure", "write by otlp", "read by postgres"} {
 		if succeeded[kind] == 0 || float64(succeeded[kind]) < leastShare*float64(tried[kind]) {
 			invalid("only %d of %d requests to %s succeeded at the first try", succeeded[kind], tried[kind], kind)
 		}
