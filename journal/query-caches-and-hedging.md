@@ -6,7 +6,7 @@ on 32 cores). Counts can be trusted; times are only good for comparing runs that
 ## Results per block
 
 Nearly every query repeats over a sliding window, so a block's partial result is kept under the plan's fingerprint
-(`scan/results.go`). The rival design, results advanced along the log, is not built yet. It would replace `leaf.Scanner`.
+(`scan/results.go`). [Repeating queries](repeating-queries.md) has what came of that, and the rival design.
 
 **Deletes in the key.** The obvious key is the list of deletes that apply to the block. Then every delete spoils every result
 of the dataset, and a delete that the state has forgotten needs a rule of its own. The key is instead the *number* of rows
