@@ -26,6 +26,7 @@ func (s *Statement) InferParams(fields FieldTypes) []Param {
 		in.want(s.tree.LimitCount, Param{Type: tNumber})
 		in.want(s.tree.LimitOffset, Param{Type: tNumber})
 		in.want(s.tree.WhereClause, Param{Type: tBool})
+		in.having(s.tree)
 		in.walk(s.tree.ProtoReflect())
 	}
 	return in.params
@@ -44,6 +45,24 @@ var argumentTypes = map[string][]value.Type{
 	"extract": {tString, tTime}, "to_char": {tTime, tString}, "floor": {tNumber}, "log": {tNumber, tNumber}, "mod": {tNumber, tNumber},
 	"width_bucket": {tNumber, tNumber, tNumber, tNumber}, "sum": {tNumber}, "avg": {tNumber},
 	"percentile_disc": {tNumber}, "percentile_cont": {tNumber}, "approx_percentile": {tNumber, tNumber},
+}
+
+// having comes first, with the select list's aliases in force. They are in force nowhere else.
+func (in *inference) having(tree *pg.SelectStmt) {
+	if tree.HavingClause == nil {
+		return
+	}
+	aliases := map[string]*Expr{}
+	for _, node := range tree.TargetList {
+		if target := node.GetResTarget(); target.Name != "" {
+			if e, err := in.translate(target.Val); err == nil && e.aggregated {
+				aliases[in.statement.identifier(target.Name)] = e
+			}
+		}
+	}
+	in.scratch.aliases = aliases
+	in.walk(tree.HavingClause.ProtoReflect())
+	in.scratch.aliases = nil
 }
 
 // walk visits the innermost expressions first, so that a cast outranks what is round it.
@@ -102,11 +121,17 @@ func (in *inference) infix(n *pg.A_Expr) {
 	operands = append(operands, n.Rexpr.GetAArrayExpr().GetElements()...)
 	var want value.Type
 	switch n.Name[len(n.Name)-1].GetString_().GetSval() {
-	case "+", "-", "*", "/", "%", "^", "&", "|", "#":
-		want = tNumber
-		if other := in.typeAmong(operands).Type; other == tTime {
+	case "+", "-":
+		switch in.typeAmong(operands).Type {
+		case tTime:
 			want = tInterval
+		case tInterval:
+			want = tTime
+		default:
+			want = tNumber
 		}
+	case "*", "/", "%", "^", "&", "|", "#":
+		want = tNumber
 	case "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*", "||", "^@":
 		want = tString
 	default:

@@ -178,6 +178,8 @@ func (f fixture) parameters(t *testing.T) {
 	c.want("1", count+"time > $1::timestamptz - $2", at.Add(time.Hour), time.Hour)
 	c.want("2", count+"upper(service) LIKE $1", "CA%")
 	c.want("0", count+"absent = $1", 7)
+	c.want("1", count+"time > $1 - interval '1 hour'", at.Add(time.Hour))
+	c.want("cart 503", "SELECT service, max(status) AS worst FROM requests GROUP BY 1 HAVING worst > $1", 500)
 	c.want("42P18", count+"code = $1", 200)
 	c.want("1", count+"code = $1::int", 200)
 	c.want("1", count+"code = $1::text", "200")

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"runtime"
 	"strconv"
 
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
@@ -49,11 +50,12 @@ type Ingester interface {
 type Receiver struct {
 	to     Ingester
 	memory *memory
+	turns  *turns
 }
 
 // NewReceiver returns a receiver whose requests share about memoryBytes while they are converted.
 func NewReceiver(to Ingester, memoryBytes int64) *Receiver {
-	return &Receiver{to, newMemory(int(memoryBytes))}
+	return &Receiver{to, newMemory(int(memoryBytes)), newTurns(max(1, runtime.GOMAXPROCS(0)/2))}
 }
 
 // Outcome is what came of a request that did not fail. It is an http.Handler that says so.
@@ -69,17 +71,25 @@ func (rc *Receiver) Export(signal Signal, r *http.Request, tenant ingest.Tenant)
 	held := rc.memory.open(tenant.ID)
 	defer held.shrinkTo(0)
 	form := formOf(r)
-	body, err := readBody(r, form, held)
+	sent, encoding, err := receive(r, form, held)
 	if err != nil {
 		return nil, err
 	}
-	key := keyOf(signal, form, r.Header.Get("Idempotency-Key"), body)
-	request := signal.newRequest()
-	if err := decode(body, form, request, held); err != nil {
-		return nil, err
-	}
+	var key string
 	events := newFlattener(held)
-	if err := events.addAll(request); err != nil {
+	err = rc.turns.run(r.Context(), tenant.ID, func() error {
+		body, err := unpack(sent, encoding, held)
+		if err != nil {
+			return err
+		}
+		key = keyOf(signal, form, r.Header.Get("Idempotency-Key"), body)
+		request := signal.newRequest()
+		if err := decode(body, form, request, held); err != nil {
+			return err
+		}
+		return events.addAll(request)
+	})
+	if err != nil {
 		return nil, err
 	}
 	held.shrinkTo(cap(events.out))

@@ -223,3 +223,18 @@ func BenchmarkConvert(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(records)), "ns/record")
 }
+
+func TestOneTenantCannotTakeAllProcessors(t *testing.T) {
+	turns, nothing := newTurns(1), func() error { return nil }
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	err := turns.run(t.Context(), 1, func() error {
+		if turns.run(gone, 1, nothing) == nil {
+			t.Error("a second conversion ran beside the first")
+		}
+		return turns.run(t.Context(), 2, nothing)
+	})
+	if err != nil || len(turns.tenants) != 0 {
+		t.Error(err, turns.tenants)
+	}
+}

@@ -62,29 +62,33 @@ func formOf(r *http.Request) form {
 	return unknownForm
 }
 
-// readBody returns the request's message, decompressed.
-func readBody(r *http.Request, f form, held *holding) ([]byte, error) {
+// receive returns the request's message, and how it is compressed.
+func receive(r *http.Request, f form, held *holding) ([]byte, string, error) {
 	if f == unknownForm {
-		return nil, fault.New(fault.UnsupportedMediaType, "Content-Type must be application/x-protobuf or application/json")
+		return nil, "", fault.New(fault.UnsupportedMediaType, "Content-Type must be application/x-protobuf or application/json")
 	}
 	if r.ContentLength > event.MaxBodyBytes {
-		return nil, errTooLarge
+		return nil, "", errTooLarge
 	}
 	sent, err := readAll(r.Body, held)
 	if err != nil {
-		return nil, err // one that is no fault says to try again
+		return nil, "", err // one that is no fault says to try again
 	}
 	encoding := r.Header.Get("Content-Encoding")
 	if f == grpcForm {
 		// A unary call is one frame: whether it is compressed, its length, and the message.
 		if len(sent) < 5 || sent[0] > 1 || int(binary.BigEndian.Uint32(sent[1:])) != len(sent)-5 {
-			return nil, errMalformed
+			return nil, "", errMalformed
 		}
 		if encoding = ""; sent[0] == 1 {
 			encoding = r.Header.Get("Grpc-Encoding")
 		}
 		sent = sent[5:]
 	}
+	return sent, encoding, nil
+}
+
+func unpack(sent []byte, encoding string, held *holding) ([]byte, error) {
 	body, err := decompress(sent, strings.ToLower(encoding), held)
 	if _, ok := errors.AsType[*fault.Error](err); err != nil && !ok {
 		return nil, fault.New(fault.BadRequest, "the body cannot be decompressed: %w", err)

@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"context"
-	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -23,12 +22,23 @@ type statement struct {
 	bytes   int
 }
 
+func (st *statement) untyped() (n int) {
+	for _, t := range st.params {
+		if t == 0 {
+			n++
+		}
+	}
+	return n
+}
+
 // portal is a statement with its parameters, and then with the rows not yet sent.
 type portal struct {
 	statement *statement
 	params    []value.Value
 	formats   formats
-	ran       bool
+	// untyped counts the parameters that were taken as strings for want of a field to go by.
+	untyped int
+	ran     bool
 	result
 	bytes int
 	// rowsHeld is set once bytes includes the rows.
@@ -92,13 +102,13 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 		return errorf(duplicatePortal, "portal %.63q already exists", m.DestinationPortal)
 	case len(m.Parameters) != len(st.params) || !formats(m.ParameterFormatCodes).fit(len(st.params)):
 		return errorf(protocolViolation, "the statement takes %d parameters, each in text or binary", len(st.params))
-	case slices.Contains(st.params, 0):
+	case st.untyped() > 0:
 		if _, err := s.infer(ctx, st); err != nil {
 			return err
 		}
 	}
 	s.dropPortal(m.DestinationPortal)
-	p := &portal{statement: st, formats: m.ResultFormatCodes}
+	p := &portal{statement: st, formats: m.ResultFormatCodes, untyped: st.untyped()}
 	p.bytes = st.bytes + len(m.DestinationPortal) + 2*len(p.formats) // it may outlive its statement
 	for i, data := range m.Parameters {
 		v, err := s.decode(st.params[i], formats(m.ParameterFormatCodes).of(i), data)

@@ -72,6 +72,13 @@ func (s *session) query(ctx context.Context, parsed *sql.Statement, p *portal) (
 	if err != nil {
 		return result{}, err
 	}
+	if p.untyped > 0 { // the answer may have seen the field's first events
+		if _, err := s.infer(ctx, p.statement); err != nil {
+			return result{}, err
+		} else if p.statement.untyped() != p.untyped {
+			return result{}, errorf(tryAgain, "a field appeared while the query ran, which changed a parameter's type: try again")
+		}
+	}
 	r := result{columns: p.statement.columns, rows: answer.Rows}
 	if r.columns == nil {
 		plan, err := parsed.Bind(answer.Now.UnixNano(), p.params...)

@@ -3,6 +3,7 @@
 package pgwire
 
 import (
+	"container/list"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -23,7 +24,7 @@ import (
 
 const (
 	// Logins are counted apart from sessions, so that a full node still hears cancels.
-	maxLogins         = 256
+	maxLogins         = 1024
 	maxSessions       = 2048
 	maxTenantSessions = 256
 	// maxHeldBytes bounds a tenant's prepared statements and half-read results.
@@ -65,6 +66,7 @@ type Server struct {
 	statements *prometheus.CounterVec
 
 	mu       sync.Mutex
+	logins   list.List // of net.Conn, oldest first
 	lastID   uint32
 	sessions map[uint32]*session
 	tenants  map[query.TenantID]usage
@@ -90,19 +92,33 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	logins := make(chan struct{}, maxLogins)
 	for {
-		logins <- struct{}{} // every login ends with ctx
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return err
 		} else if err != nil {
-			<-logins
 			srv.log.Warn("cannot accept a PostgreSQL client", "error", err)
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		sessions.Go(func() { srv.serve(ctx, conn, sync.OnceFunc(func() { <-logins })) })
+		loggedIn := srv.beginLogin(conn)
+		sessions.Go(func() { srv.serve(ctx, conn, loggedIn) })
+	}
+}
+
+// beginLogin makes room by dropping the oldest login, so that strangers who
+// connect and say nothing can't keep anyone out.
+func (srv *Server) beginLogin(conn net.Conn) (end func()) {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	if srv.logins.Len() == maxLogins {
+		srv.logins.Remove(srv.logins.Front()).(net.Conn).Close()
+	}
+	entry := srv.logins.PushBack(conn)
+	return func() {
+		srv.mu.Lock()
+		defer srv.mu.Unlock()
+		srv.logins.Remove(entry)
 	}
 }
 
