@@ -30,6 +30,7 @@ func main() {
 	for _, blocks := range o.Blocks {
 		command.FatalIfErrorf(measureShard(context.Background(), blocks))
 	}
+	command.FatalIfErrorf(measureKeys())
 	command.FatalIfErrorf(measureVolume(o.Dir, o.Objects, false))
 	command.FatalIfErrorf(measureVolume(o.Dir, o.Files, true))
 }
