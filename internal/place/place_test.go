@@ -88,16 +88,3 @@ func TestRanksAreThoseOfPickingTheBestInTurn(t *testing.T) {
 		}
 	}
 }
-
-func BenchmarkRankAWideDataset(b *testing.B) {
-	nodes := fleet(1500)
-	for i := range nodes {
-		nodes[i].Host = nodes[i].Name
-	}
-	for b.Loop() {
-		table := NewTable(nodes)
-		for s := range order.Shard(8192) {
-			table.Rank(s)
-		}
-	}
-}

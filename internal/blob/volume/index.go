@@ -12,12 +12,64 @@ import (
 const (
 	locationBytes = 23
 	leafBytes     = 2048
+	// branchLeaves bounds what a leaf's split has to move.
+	branchLeaves = 64
 )
 
 // index is an ordered map from names to locations. Entries are packed into
 // byte slices, so one costs 24 bytes beside its name, and the garbage collector
 // has no pointers to follow.
 type index struct {
+	branches []branch // in order, none empty
+}
+
+// find returns the branch that has the name, or would. There must be one.
+func (x *index) find(name string) int {
+	return sort.Search(len(x.branches)-1, func(i int) bool { return string(x.branches[i+1].leaves[0].name(0)) > name })
+}
+
+func (x *index) get(name string) (location, bool) {
+	if len(x.branches) == 0 {
+		return location{}, false
+	}
+	return x.branches[x.find(name)].get(name)
+}
+
+func (x *index) set(name string, loc location) (old location, had bool) {
+	if len(x.branches) == 0 {
+		x.branches = []branch{{}}
+	}
+	i := x.find(name)
+	old, had = x.branches[i].set(name, loc)
+	if leaves := x.branches[i].leaves; len(leaves) > branchLeaves {
+		half := len(leaves) / 2
+		x.branches = slices.Replace(x.branches, i, i+1, branch{slices.Clone(leaves[:half])}, branch{slices.Clone(leaves[half:])})
+	}
+	return old, had
+}
+
+func (x *index) remove(name string) (old location, had bool) {
+	if len(x.branches) == 0 {
+		return location{}, false
+	}
+	i := x.find(name)
+	if old, had = x.branches[i].remove(name); len(x.branches[i].leaves) == 0 {
+		x.branches = slices.Delete(x.branches, i, i+1)
+	}
+	return old, had
+}
+
+// ascend visits the names from one on, in order. Each is valid only in visit.
+func (x *index) ascend(from string, visit func(name []byte, loc location) bool) {
+	if len(x.branches) == 0 {
+		return
+	}
+	for i := x.find(from); i < len(x.branches) && x.branches[i].ascend(from, visit); i++ {
+	}
+}
+
+// branch is a run of leaves.
+type branch struct {
 	leaves []leaf // in order, none empty
 }
 
@@ -53,7 +105,7 @@ func (l leaf) setLocation(at int, loc location) {
 }
 
 // find returns where the name is, or where it would go.
-func (x *index) find(name string) (i, at int, found bool) {
+func (x *branch) find(name string) (i, at int, found bool) {
 	if len(x.leaves) == 0 {
 		return 0, 0, false
 	}
@@ -65,7 +117,7 @@ func (x *index) find(name string) (i, at int, found bool) {
 	return i, at, at < len(l) && string(l.name(at)) == name
 }
 
-func (x *index) get(name string) (location, bool) {
+func (x *branch) get(name string) (location, bool) {
 	i, at, found := x.find(name)
 	if !found {
 		return location{}, false
@@ -73,7 +125,7 @@ func (x *index) get(name string) (location, bool) {
 	return x.leaves[i].location(at), true
 }
 
-func (x *index) set(name string, loc location) (old location, had bool) {
+func (x *branch) set(name string, loc location) (old location, had bool) {
 	i, at, found := x.find(name)
 	if found {
 		old = x.leaves[i].location(at)
@@ -103,7 +155,7 @@ func (x *index) set(name string, loc location) (old location, had bool) {
 	return location{}, false
 }
 
-func (x *index) remove(name string) (old location, had bool) {
+func (x *branch) remove(name string) (old location, had bool) {
 	i, at, found := x.find(name)
 	if !found {
 		return location{}, false
@@ -124,14 +176,15 @@ func (x *index) remove(name string) (old location, had bool) {
 	return old, true
 }
 
-// ascend visits the names from one on, in order. Each is valid only in visit.
-func (x *index) ascend(from string, visit func(name []byte, loc location) bool) {
+// ascend reports whether visit wants more.
+func (x *branch) ascend(from string, visit func(name []byte, loc location) bool) bool {
 	i, at, _ := x.find(from)
 	for ; i < len(x.leaves); i, at = i+1, 0 {
 		for l := x.leaves[i]; at < len(l); at = l.next(at) {
 			if !visit(l.name(at), l.location(at)) {
-				return
+				return false
 			}
 		}
 	}
+	return true
 }

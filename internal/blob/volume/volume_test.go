@@ -475,6 +475,17 @@ func TestIndexAgainstMap(t *testing.T) {
 			}
 		}
 	}
+	if len(x.branches) < 2 {
+		t.Errorf("only %d branches were tried", len(x.branches))
+	}
+	for name := range model {
+		if _, had := x.remove(name); !had {
+			t.Fatal("lost ", name)
+		}
+	}
+	if _, found := x.get("0"); found || len(x.branches) > 0 {
+		t.Errorf("%d branches are left", len(x.branches))
+	}
 }
 
 func TestIndexMemoryAndLongWalk(t *testing.T) {
