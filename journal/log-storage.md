@@ -1,0 +1,62 @@
+# The shared write-ahead log
+
+**Problem.** Thousands of logs must share one fsync. Readers need each untrimmed record with its verdict, and one log may hold millions. Trims come every few
+seconds, while a machine's snapshot may be megabytes. And one cold log must not pin every old file.
+
+**Options**, by argument.
+
+1. *A file per log.* An fsync per log, so no.
+2. *A key-value store underneath*, as LogDevice has. Its compaction would copy short-lived records several times, and we could not run it on a fake disk from a seed, or
+   pin its damage on one shard.
+3. *Snapshot at each trim, and recompute verdicts on reading.* Snapshots would cost by the number of trims, and a read would need an old state.
+4. *One log of records, rewritten in passes.* Chosen. Entries stay in memory until they are trimmed, which most are within seconds. Those that pile up are written once more,
+   with their verdicts, as chunks, and memory keeps 40 bytes for each 256 KiB. A pass copies what is live and takes the snapshots. It starts only when
+   garbage outweighs what is live, so its cost is in proportion to the bytes written.
+
+**Torn or damaged?** A bad batch with a later header is damaged, and one without is torn. That leaves the last batch of a quiet node, where a flipped bit would
+pass for a torn write. So after each fsync we write an empty header behind the batch, unsynced. `TestEveryFlippedBitIsReportedOrHarmless` flips every bit of a small log.
+A power cut can lose that receipt; damage to that batch then counts as a rollback.
+
+## When to write
+
+All figures are from `bench/logbench`, with every process on six cores of a virtual machine that was heavily shared (load average 500 to 1,100 on 32 cores), at raised
+priority. They are noisy, and CPU time was inflated too. Each cell lists all the runs that I made of it.
+
+The benchmark's peak hid the real cost. At the standard load's rate, 1,500 appends a second on 3 nodes and 64 logs, the nodes burnt 1.3 cores, nearly all of it in system calls
+and wake-ups: two fsyncs for each append.
+
+| Rule | Appends per CPU-second | Median wait |
+| --- | --- | --- |
+| Write whenever the disk is free (3ca12ec) | 1,126; 1,103 | 2.4; 2.3 ms |
+| Past 500 flushes a second, put off *everything* for 0.5 ms (f5c3f78) | 1,116; 1,228 | 3.6; 3.2 ms |
+| Put off only writes, to one each 2 ms or 16 KiB | 1,169; 1,255 | 4.7; 5.1 ms |
+| The same, 5 ms (3d43195, kept) | 1,742; 1,809; 1,977 | 8.2; 8.3; 8.9 ms |
+| The same, 10 ms | 2,195; 2,328 | 13.0; 13.7 ms |
+
+I landed the second rule because it looked a quarter better at the peak. It did nothing at the rate that matters, and it delayed queries' questions too. An acknowledgement
+may take 500 ms, so 5 ms is cheap; 10 ms would save more, but also slows every caller that appends one record after another.
+
+## Against the targets
+
+Five nodes, 16,384 logs, three replicas, 300-byte records by Zipf's law, trims running. The nodes and the generator shared six cores with other work, at ordinary
+priority. The machine is a hash chain, so a shard's own `Apply` comes on top. Two runs of the final code, and the worst that I saw from the first commit on:
+
+| | Target | Two runs | Worst earlier |
+| --- | --- | --- | --- |
+| Appends per CPU-second at the peak (107,000 and 120,000 a second) | 20,000 | 31,003; 34,179 | 18,886 |
+| p99 at half of the peak, in median bare fsyncs (0.39 ms) | 20 | **131; 82: missed** (51; 32 ms) | 259 |
+| Idle CPU of the busiest node | 5% | 2.4%; 2.4% | 8.8%, in the seconds after a first start |
+| Idle memory | 500 MB | 195; 197 MB | |
+| All logs take appends after SIGKILL of a node | 3 s | 0.25; 0.25 s | 0.58 s |
+| The same after SIGSTOP | | 2.0; 2.8 s | 2.9 s |
+| The same after SIGKILL of all nodes | | 3.1; 3.3 s | 6.7 s |
+| `Committed` on 8,192 logs at once, median | | 61; 46 ms | 118 ms |
+
+**The miss.** Half of the peak does not take half of the CPU, since batches shrink: the nodes still used 3.2 to 3.5 of the six cores, beside the generator and strangers. I believe that
+much of the tail is waiting for a core, but I had no quiet machine to show it, and no run at any rate got under 20 (the best was 21). A bare fsync's own p99 was five times its median.
+The 5 ms rule also works against this target whenever the load is too light to gather 16 KiB sooner.
+
+One log of two million records was read at about 650,000 a second, with no node above 53 MB. After the whole benchmark and a restart, the same part ended with a node at 462 MB;
+I have not looked into that. With everything on one core, ten seconds at the peak (24,000 a second) caused no election.
+
+**Not done.** A snapshot is taken, and a chunk is read, while the node does nothing else, so one very large machine or a cold disk delays every log on it.
