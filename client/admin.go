@@ -60,6 +60,8 @@ type NodeStatus struct {
 	Problem string `json:"problem,omitempty"`
 	// Detail is a storage node's own account of itself.
 	Detail map[string]any `json:"detail,omitempty"`
+	// Vitals are a few of its metrics, such as "replay_lag_seconds".
+	Vitals map[string]float64 `json:"vitals,omitempty"`
 }
 
 // ClusterStatus describes a cluster.
@@ -142,6 +144,12 @@ func (c *Client) DrainNode(ctx context.Context, name string) error {
 // RemoveNode forgets a node that is drained, or dead for good.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return c.remove(ctx, nodePath(name))
+}
+
+// ForceRemoveNode is RemoveNode for a live storage node that is not drained.
+// What it holds is a copy short until the others have repaired it.
+func (c *Client) ForceRemoveNode(ctx context.Context, name string) error {
+	return c.remove(ctx, nodePath(name)+"?force=true")
 }
 
 // Vouch gives an operator's word that a log node's disk is no older than it

@@ -13,6 +13,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +22,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -40,7 +43,10 @@ type Config struct {
 	// RetryFor is how long a call keeps being retried. The default is 2 minutes.
 	// Keep it within the cluster's key window.
 	RetryFor time.Duration
-	// HTTPClient replaces the default one, to set up TLS for example.
+	// CAFile is a certificate authority to trust in place of the system's: the
+	// ca.crt that `shardlog certs` made.
+	CAFile string
+	// HTTPClient replaces the default one, and CAFile with it.
 	HTTPClient *http.Client
 }
 
@@ -76,7 +82,10 @@ func New(cfg Config) (*Client, error) {
 	cfg.TryTimeout = cmp.Or(cfg.TryTimeout, 15*time.Second)
 	cfg.RetryFor = cmp.Or(cfg.RetryFor, 2*time.Minute)
 	if cfg.HTTPClient == nil {
-		cfg.HTTPClient = sharedHTTPClient
+		var err error
+		if cfg.HTTPClient, err = httpClientTrusting(cfg.CAFile); err != nil {
+			return nil, err
+		}
 	}
 	if len(cfg.QueryURLs) == 0 {
 		cfg.QueryURLs = cfg.URLs
@@ -97,6 +106,23 @@ var sharedHTTPClient = &http.Client{Transport: &http.Transport{
 	MaxIdleConnsPerHost: 64,
 	IdleConnTimeout:     time.Minute,
 }}
+
+func httpClientTrusting(caFile string) (*http.Client, error) {
+	if caFile == "" {
+		return sharedHTTPClient, nil
+	}
+	pem, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("shardlog: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("shardlog: %s holds no certificate", caFile)
+	}
+	transport := sharedHTTPClient.Transport.(*http.Transport).Clone()
+	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+	return &http.Client{Transport: transport}, nil
+}
 
 // WithToken returns a client of the same cluster that calls as someone else.
 func (c *Client) WithToken(token string) *Client {
@@ -153,7 +179,7 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 		to = c.reads
 	}
 	giveUp := time.Now().Add(c.cfg.RetryFor)
-	mayHaveWritten := false
+	mayHaveWritten, distrusts := false, 0
 	for tries, backoff := 1, 25*time.Millisecond; ; tries++ {
 		at := to.current.Load()
 		err := c.try(ctx, to.urls[int(at)%len(to.urls)], k, reply)
@@ -161,8 +187,14 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 			return nil
 		}
 		refusal, refused := errors.AsType[*Error](err)
-		mayHaveWritten = mayHaveWritten || !k.isRead && (!refused || refusal.Status >= 500)
-		if !refused || refusal.passes(k) {
+		// A node that is not trusted was sent nothing, and waiting will not change its certificate.
+		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+		if untrusted {
+			distrusts++
+		}
+		mayHaveWritten = mayHaveWritten || !k.isRead && !untrusted && (!refused || refusal.Status >= 500)
+		hopeless := distrusts == tries && tries >= len(to.urls)
+		if (!refused || refusal.passes(k)) && !hopeless {
 			to.current.CompareAndSwap(at, at+1)
 			var wait time.Duration
 			if tries%len(to.urls) == 0 { // every address has had its turn

@@ -59,6 +59,7 @@ func NewClient(c *Cluster) *Client {
 		MaxIdleConnsPerHost: 512,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
+		TLSClientConfig:     c.tls,
 		WriteBufferSize:     32 << 10, // most batches in one write
 	}}
 	return &Client{c, client, newBalancer(ctx, client, c.Find("ingest")), newBalancer(ctx, client, c.Find("query")), stop}

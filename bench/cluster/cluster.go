@@ -4,7 +4,10 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +25,11 @@ type Cluster struct {
 	Path       string `json:"-"`
 	AdminToken string `json:"admin_token"`
 	Nodes      []Node `json:"nodes"`
+	// With TLS, `up` names the authority's file, and a cluster file its folder.
+	CA     string `json:"ca"`
+	TLSDir string `json:"tls_dir"`
+
+	tls *tls.Config
 }
 
 // A Node is one process.
@@ -42,15 +50,33 @@ func Load(path string) (*Cluster, error) {
 	if err := json.Unmarshal(text, c); err != nil {
 		return nil, fmt.Errorf("reading %s: %w", path, err)
 	}
+	scheme := "http://"
+	if c.CA != "" || c.TLSDir != "" {
+		if err := c.trustAuthority(); err != nil {
+			return nil, err
+		}
+		scheme = "https://"
+	}
 	for i, n := range c.Nodes {
 		if !strings.Contains(n.HTTP, "://") {
-			c.Nodes[i].HTTP = "http://" + n.HTTP
+			c.Nodes[i].HTTP = scheme + n.HTTP
 		}
 	}
 	if len(c.Find("ingest")) == 0 || len(c.Find("query")) == 0 {
 		return nil, fmt.Errorf("%s must name an ingest node and a query node", path)
 	}
 	return c, nil
+}
+
+func (c *Cluster) trustAuthority() error {
+	path := cmp.Or(c.CA, filepath.Join(c.TLSDir, "ca.crt"))
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(filepath.Dir(c.Path), path)
+	}
+	pem, err := os.ReadFile(path)
+	c.tls = &tls.Config{RootCAs: x509.NewCertPool()}
+	c.tls.RootCAs.AppendCertsFromPEM(pem)
+	return err
 }
 
 // Find returns the nodes that have a role or a name.

@@ -16,9 +16,10 @@ import (
 type commands struct {
 	Up upCommand `cmd:"" group:"Start a cluster" help:"Run a whole cluster on this machine, behind one address."`
 
-	Plan planCommand `cmd:"" group:"Start a cluster" help:"Write the cluster file for several hosts."`
-	Init initCommand `cmd:"" group:"Start a cluster" help:"Format one host's disks, once in a cluster's life."`
-	Host hostCommand `cmd:"" group:"Start a cluster" help:"Run one host's nodes, and restart those that die."`
+	Plan  planCommand  `cmd:"" group:"Start a cluster" help:"Write the cluster file for several hosts."`
+	Certs certsCommand `cmd:"" group:"Start a cluster" help:"Make or renew the certificates for TLS."`
+	Init  initCommand  `cmd:"" group:"Start a cluster" help:"Format one host's disks, once in a cluster's life."`
+	Host  hostCommand  `cmd:"" group:"Start a cluster" help:"Run one host's nodes, and restart those that die."`
 
 	Send cli.Send `cmd:"" group:"Use it" help:"Send events from files or standard input."`
 	SQL  cli.SQL  `cmd:"" group:"Use it" name:"sql" help:"Run a query."`

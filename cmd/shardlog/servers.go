@@ -1,15 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
+	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cli"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/launch"
@@ -36,7 +39,14 @@ func (f memoryFlag) nodeArgs() []string {
 	return []string{"--memory", fmt.Sprint(int64(f.Memory))}
 }
 
+type insecureFlag struct {
+	InsecureNetwork bool `help:"Listen beyond loopback without TLS. Anyone on the network can then read and alter tokens and events."`
+}
+
 type shapeFlags struct {
+	TLS bool `name:"tls" help:"Make certificates, and use TLS on every port and mutual TLS between nodes."`
+	insecureFlag
+
 	Shards    int           `default:"64" help:"Ordered logs. Fixed for the cluster's life."`
 	Replicas  int           `default:"3" help:"Copies of each log and blob: 3 or 5, or 1 to survive nothing."`
 	Log       int           `default:"3" help:"Log nodes."`
@@ -53,8 +63,13 @@ type shapeFlags struct {
 }
 
 func (f shapeFlags) shape() cluster.Shape {
+	network := cluster.Network{InsecureNetwork: f.InsecureNetwork}
+	if f.TLS {
+		network.TLSDir = cluster.DefaultTLSDir
+	}
 	return cluster.Shape{
-		Shards: f.Shards, Replicas: f.Replicas, KeyWindow: f.KeyWindow, BlobStore: f.BlobStore,
+		Network: network,
+		Shards:  f.Shards, Replicas: f.Replicas, KeyWindow: f.KeyWindow, BlobStore: f.BlobStore,
 		Tuning: cluster.Tuning{Hurry: f.Hurry, PartitionRate: f.PartitionRate},
 		Counts: map[cluster.Role]int{
 			cluster.Log: f.Log, cluster.Blob: f.Blob, cluster.Ingest: f.Ingest,
@@ -79,7 +94,7 @@ func (c *upCommand) Run(ctx context.Context, log *slog.Logger) error {
 			fmt.Printf("Shardlog serves at %s, on %d nodes. Ctrl-C stops it.\n", m.URL, len(m.Nodes))
 			if !c.Demo {
 				fmt.Printf("For a tenant and its first token:\n\n  %s tenant create NAME --cluster %s\n\n", os.Args[0], c.Dir)
-			} else if err := cli.Demo(ctx, m.URL, m.AdminToken, os.Stdout); err != nil && ctx.Err() == nil {
+			} else if err := cli.Demo(ctx, m, os.Stdout); err != nil && ctx.Err() == nil {
 				log.Error("the demo has stopped, and the cluster goes on", "error", err)
 			}
 		},
@@ -100,10 +115,55 @@ func (c *planCommand) Run() error {
 	}
 	file := cluster.New(c.shape(), c.Dir)
 	file.Spread(c.Hosts, c.FirstPort)
+	if err := cmp.Or(file.Validate(), file.MayRun(file.Nodes...)); err != nil {
+		return err
+	}
+	if c.TLS {
+		if err := issueCerts(file, c.Cluster, nil); err != nil {
+			return err
+		}
+	}
 	if err := file.Save(c.Cluster); err != nil {
 		return err
 	}
 	fmt.Printf("Copy %s to every host, and run there:\n\n  shardlog init --cluster %[1]s --host HOST   # only the first time\n  shardlog host --cluster %[1]s --host HOST\n", c.Cluster)
+	return nil
+}
+
+type certsCommand struct {
+	Cluster string   `required:"" placeholder:"FILE" help:"The cluster file. If it had no TLS, it is changed to have it."`
+	Also    []string `placeholder:"NAME" help:"More names or addresses for every certificate, such as a load balancer's."`
+}
+
+func (c *certsCommand) Run() error {
+	file, err := cluster.Load(c.Cluster)
+	if err != nil {
+		return err
+	}
+	if file.TLSDir != "" {
+		return issueCerts(file, c.Cluster, c.Also)
+	}
+	file.Network = cluster.Network{TLSDir: cluster.DefaultTLSDir}
+	if err := issueCerts(file, c.Cluster, c.Also); err != nil {
+		return err
+	}
+	fmt.Printf("%s now asks for TLS. Copy it too, and restart all hosts together: nodes with and without TLS cannot talk.\n", c.Cluster)
+	return file.Save(c.Cluster)
+}
+
+func issueCerts(file *cluster.File, path string, also []string) error {
+	dir := file.CertsDir(path)
+	issued, err := certs.Issue(dir, file.Machines(also...), time.Now())
+	if err != nil {
+		return err
+	}
+	if len(issued) == 0 {
+		fmt.Printf("Every certificate in %s is good for 90 days or more.\n", dir)
+		return nil
+	}
+	fmt.Printf("Made certificates in %s for %s.\n", dir, strings.Join(issued, ", "))
+	fmt.Printf("Each of those hosts needs ca.crt and its own .crt and .key in the folder %q beside its cluster file.\n", file.TLSDir)
+	fmt.Println("Clients need ca.crt. Keep ca.key off the hosts: it makes new certificates.")
 	return nil
 }
 
@@ -123,16 +183,20 @@ func (c *initCommand) Run() error { return launch.Init(c.Cluster, c.Host) }
 type hostCommand struct {
 	hostFlags
 	NoRestart bool `help:"Leave a node that dies dead."`
+	insecureFlag
 	memoryFlag
 }
 
 func (c *hostCommand) Run(ctx context.Context, log *slog.Logger) error {
-	return launch.Host(ctx, launch.HostConfig{ClusterPath: c.Cluster, Host: c.Host, Restart: !c.NoRestart, NodeArgs: c.nodeArgs()}, log)
+	return launch.Host(ctx, launch.HostConfig{
+		ClusterPath: c.Cluster, Host: c.Host, Restart: !c.NoRestart, NodeArgs: c.nodeArgs(), InsecureNetwork: c.InsecureNetwork,
+	}, log)
 }
 
 type roleCommand struct {
 	Cluster string `required:"" placeholder:"FILE" help:"The cluster file."`
 	Node    string `required:"" help:"This node's name in it."`
+	insecureFlag
 	memoryFlag
 	ClockOffset time.Duration `hidden:"" help:"Moves this node's wall clock, to test skew."`
 }
@@ -140,6 +204,6 @@ type roleCommand struct {
 func (c *roleCommand) Run(ctx context.Context, command *kong.Context, log *slog.Logger) error {
 	return node.Run(ctx, node.Config{
 		ClusterPath: c.Cluster, Name: c.Node, Role: cluster.Role(command.Command()),
-		MemoryBytes: int64(c.Memory), ClockOffset: c.ClockOffset,
+		MemoryBytes: int64(c.Memory), ClockOffset: c.ClockOffset, InsecureNetwork: c.InsecureNetwork,
 	}, log)
 }

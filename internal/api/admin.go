@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -33,9 +34,7 @@ func (s *server) routeAdminWrites() {
 	s.handleAdmin("POST /v1/cluster/nodes/{node}/drain", func(r *http.Request) (any, error) {
 		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Draining)
 	})
-	s.handleAdmin("DELETE /v1/cluster/nodes/{node}", func(r *http.Request) (any, error) {
-		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Removed)
-	})
+	s.handleAdmin("DELETE /v1/cluster/nodes/{node}", s.removeNode)
 	s.handleAdmin("POST /v1/cluster/nodes/{node}/vouch", s.vouch)
 }
 
@@ -103,6 +102,50 @@ func (s *server) addNode(r *http.Request) (any, error) {
 	return m, s.admin.AddMember(r.Context(), m)
 }
 
+func (s *server) removeNode(r *http.Request) (any, error) {
+	name := r.PathValue("node")
+	switch r.URL.Query().Get("force") {
+	case "true":
+	case "", "false":
+		if err := s.checkDrained(r.Context(), name); err != nil {
+			return nil, err
+		}
+	default:
+		return nil, fault.New(fault.BadRequest, "force must be true or false")
+	}
+	return done{}, s.admin.Retire(r.Context(), name, control.Removed)
+}
+
+// checkDrained refuses a storage node that answers and may hold data. One that
+// does not answer is the operator's to declare dead.
+func (s *server) checkDrained(ctx context.Context, name string) error {
+	if err := s.View.Sync(ctx); err != nil {
+		return err
+	}
+	members := s.View.Members()
+	i := slices.IndexFunc(members, func(m control.Member) bool { return m.Name == name })
+	if i < 0 || !members[i].Role.Stores() || members[i].Status == control.Removed {
+		return nil
+	}
+	m := members[i]
+	probe, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	body, err := s.Nodes.call(probe, http.MethodGet, m.Member, "/v1/node", s.Cluster.AdminToken)
+	if err != nil && !errors.Is(err, ErrNotReady) {
+		return ctx.Err()
+	}
+	var status struct {
+		Detail struct {
+			Drained  bool // of a blob node
+			Replicas *int // of a log node
+		}
+	}
+	if d := &status.Detail; json.Unmarshal(body, &status) == nil && m.Status == control.Draining && (d.Drained || d.Replicas != nil && *d.Replicas == 0) {
+		return nil
+	}
+	return fault.New(fault.Conflict, "%s is alive and not drained: drain it and wait, or force its removal and be a copy short until repair is done", name)
+}
+
 // vouch goes by the members that this node knows, since the control log may be
 // among those that wait for the operator's word.
 func (s *server) vouch(r *http.Request) (any, error) {
@@ -115,7 +158,7 @@ func (s *server) vouch(r *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), 30*time.Second)
 	defer cancel()
-	if _, err := callNode(ctx, http.MethodPost, members[i].Member, "/v1/node/vouch", s.Cluster.AdminToken); err != nil {
+	if _, err := s.Nodes.call(ctx, http.MethodPost, members[i].Member, "/v1/node/vouch", s.Cluster.AdminToken); err != nil {
 		return nil, fault.New(fault.Unavailable, "%s: %v", members[i].Name, err)
 	}
 	return done{}, nil
@@ -144,7 +187,7 @@ func (s *server) clusterStatus(r *http.Request) (any, error) {
 	}
 	forEachNode(r.Context(), len(reply.Nodes), func(ctx context.Context, i int) {
 		n := &reply.Nodes[i]
-		body, err := callNode(ctx, http.MethodGet, n.Member.Member, "/v1/node", s.Cluster.AdminToken)
+		body, err := s.Nodes.call(ctx, http.MethodGet, n.Member.Member, "/v1/node", s.Cluster.AdminToken)
 		if err == nil {
 			err = json.Unmarshal(body, &n.nodeStatus)
 		}

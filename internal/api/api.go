@@ -31,6 +31,7 @@ type Config struct {
 	Cluster *cluster.File
 	Role    cluster.Role
 	View    *control.View
+	Nodes   *Nodes
 	// Ready returns nil if the node can do its job, or else why not.
 	Ready func() error
 	// Detail, if set, is the node's account of itself for operators.
@@ -49,6 +50,7 @@ type server struct {
 	admin     *control.Admin
 	adminHash [sha256.Size]byte
 	log       *slog.Logger
+	metrics   prometheus.Gatherer
 	requests  *prometheus.CounterVec
 	durations *prometheus.HistogramVec
 }
@@ -61,6 +63,7 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 		admin:     control.NewAdmin(cfg.View, cfg.Cluster.Replicas),
 		adminHash: sha256.Sum256([]byte(cfg.Cluster.AdminToken)),
 		log:       log,
+		metrics:   metrics,
 		requests: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_http_requests_total", Help: "API calls answered, by route and error code.",
 		}, []string{"route", "code"}),

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,9 +23,10 @@ const (
 )
 
 type nodeStatus struct {
-	Ready   bool   `json:"ready"`
-	Problem string `json:"problem,omitempty"`
-	Detail  any    `json:"detail,omitempty"`
+	Ready   bool               `json:"ready"`
+	Problem string             `json:"problem,omitempty"`
+	Detail  any                `json:"detail,omitempty"`
+	Vitals  map[string]float64 `json:"vitals,omitempty"`
 }
 
 // routeNode adds the calls that every node answers about itself.
@@ -40,6 +42,7 @@ func (s *server) routeNode() {
 		if s.Detail != nil {
 			status.Detail = s.Detail()
 		}
+		status.Vitals = s.vitals()
 		return status, nil
 	})
 	if s.Vouch != nil {
@@ -50,21 +53,62 @@ func (s *server) routeNode() {
 	}
 }
 
+// vitalMetrics are the metrics that a node's status carries, by their names there.
+var vitalMetrics = map[string]string{
+	"shardlog_ingest_events_total":    "events",
+	"shardlog_query_requests_total":   "queries",
+	"shardlog_replay_lag_seconds":     "replay_lag_seconds",
+	"shardlog_compaction_debt_blocks": "compaction_debt_blocks",
+	"process_cpu_seconds_total":       "cpu_seconds",
+	"process_resident_memory_bytes":   "memory_bytes",
+}
+
+func (s *server) vitals() map[string]float64 {
+	families, _ := s.metrics.Gather() // what failed is left out
+	vitals := map[string]float64{}
+	for _, f := range families {
+		if name, ok := vitalMetrics[f.GetName()]; ok {
+			for _, m := range f.Metric {
+				vitals[name] += m.GetCounter().GetValue() + m.GetGauge().GetValue()
+			}
+		}
+	}
+	return vitals
+}
+
 // ErrNotReady means that a node answered, and said no.
 var ErrNotReady = errors.New("not ready")
 
-var nodeClient = &http.Client{Transport: &http.Transport{IdleConnTimeout: probeIdleAfter, DisableCompression: true}}
+// Nodes calls nodes' HTTP ports.
+type Nodes struct {
+	client *http.Client
+	tls    *tls.Config
+}
+
+// NewNodes takes a nil config for a cluster without TLS.
+func NewNodes(config *tls.Config) *Nodes {
+	transport := &http.Transport{IdleConnTimeout: probeIdleAfter, DisableCompression: true, TLSClientConfig: config}
+	return &Nodes{&http.Client{Transport: transport}, config}
+}
+
+// Scheme is "http" or "https".
+func (n *Nodes) Scheme() string {
+	if n.tls != nil {
+		return "https"
+	}
+	return "http"
+}
 
 // Probe returns nil if the node is ready.
-func Probe(ctx context.Context, m cluster.Member) error {
-	_, err := callNode(ctx, http.MethodGet, m, "/readyz", "")
+func (n *Nodes) Probe(ctx context.Context, m cluster.Member) error {
+	_, err := n.call(ctx, http.MethodGet, m, "/readyz", "")
 	return err
 }
 
 // ProbeAll returns what Probe says of each member.
-func ProbeAll(ctx context.Context, members []cluster.Member) []error {
+func (n *Nodes) ProbeAll(ctx context.Context, members []cluster.Member) []error {
 	errs := make([]error, len(members))
-	forEachNode(ctx, len(members), func(ctx context.Context, i int) { errs[i] = Probe(ctx, members[i]) })
+	forEachNode(ctx, len(members), func(ctx context.Context, i int) { errs[i] = n.Probe(ctx, members[i]) })
 	return errs
 }
 
@@ -82,15 +126,15 @@ func forEachNode(ctx context.Context, n int, ask func(ctx context.Context, i int
 	_ = g.Wait() // none fails
 }
 
-func callNode(ctx context.Context, method string, m cluster.Member, path, token string) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, method, "http://"+m.HTTP+path, nil)
+func (n *Nodes) call(ctx context.Context, method string, m cluster.Member, path, token string) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, method, n.Scheme()+"://"+m.HTTP+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
-	resp, err := nodeClient.Do(req)
+	resp, err := n.client.Do(req)
 	if e, ok := errors.AsType[*url.Error](err); ok {
 		return nil, fmt.Errorf("no answer: %w", e.Err)
 	}

@@ -31,7 +31,8 @@ const (
 	maxDrainBytes  = 256 << 20
 )
 
-// NewHTTPServer returns a server on which no client can hold a connection by being slow.
+// NewHTTPServer returns a server on which no client can hold a connection by being slow,
+// nor open them without bound.
 func NewHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
 	var protocols http.Protocols // HTTP/2 is for gRPC
 	protocols.SetHTTP1(true)
@@ -52,6 +53,7 @@ func NewHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
 			h.ServeHTTP(x, r)
 			x.finish()
 		}),
+		ConnState:         newConnections(connectionLimit()).track,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

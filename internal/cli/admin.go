@@ -183,8 +183,11 @@ type Node struct {
 	Connection
 	Add    named `cmd:"" help:"Admit a node that the cluster file lists with \"joins\": true, or end a node's draining."`
 	Drain  named `cmd:"" help:"Have a node hand its work and data to others. 'status' shows the progress."`
-	Remove named `cmd:"" help:"Forget a node that is drained, or dead for good."`
-	Vouch  named `cmd:"" help:"Give your word that a waiting log node's disk is not an old copy. If it is, acknowledged events are lost."`
+	Remove struct {
+		named
+		Force bool `help:"Even a live storage node that is not drained. What it holds is a copy short until that is repaired."`
+	} `cmd:"" help:"Forget a node that is drained, or dead for good."`
+	Vouch named `cmd:"" help:"Give your word that a waiting log node's disk is not an old copy. If it is, acknowledged events are lost."`
 }
 
 // Run runs the subcommand.
@@ -197,6 +200,9 @@ func (c *Node) Run(ctx context.Context, command *kong.Context) error {
 	case "drain":
 		return api.DrainNode(ctx, c.Drain.Name)
 	case "remove":
+		if c.Remove.Force {
+			return api.ForceRemoveNode(ctx, c.Remove.Name)
+		}
 		return api.RemoveNode(ctx, c.Remove.Name)
 	case "vouch":
 		return api.Vouch(ctx, c.Vouch.Name)

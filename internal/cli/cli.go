@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/launch"
 )
@@ -18,6 +19,7 @@ type Connection struct {
 	URL      []string      `env:"SHARDLOG_URL" default:"http://127.0.0.1:7400" help:"Address of the cluster. Give several to fail over."`
 	Cluster  string        `env:"SHARDLOG_CLUSTER" placeholder:"FILE|DIR" help:"A cluster file, or the folder of 'up', to take the addresses and the admin token from."`
 	Token    string        `env:"SHARDLOG_TOKEN" help:"Token to call with."`
+	CA       string        `name:"ca" env:"SHARDLOG_CA" placeholder:"FILE" help:"The ca.crt to trust, for https. --cluster finds it by itself."`
 	RetryFor time.Duration `placeholder:"DURATION" help:"How long to keep trying while the cluster is unavailable."`
 }
 
@@ -52,7 +54,7 @@ func (c Connection) asAdmin() (*client.Client, error) {
 }
 
 func (c Connection) config(retryFor time.Duration) (client.Config, *cluster.File, error) {
-	cfg := client.Config{URLs: c.URL, Token: c.Token, RetryFor: retryFor}
+	cfg := client.Config{URLs: c.URL, Token: c.Token, CAFile: c.CA, RetryFor: retryFor}
 	if c.RetryFor > 0 {
 		cfg.RetryFor = c.RetryFor
 	}
@@ -63,21 +65,26 @@ func (c Connection) config(retryFor time.Duration) (client.Config, *cluster.File
 	if err != nil {
 		return cfg, nil, err
 	}
+	if dir := file.CertsDir(c.filePath()); dir != "" && c.CA == "" {
+		cfg.CAFile = certs.CAPath(dir)
+	}
 	cfg.URLs = nil
 	for _, n := range file.Nodes {
 		switch n.Role {
 		case cluster.Ingest:
-			cfg.URLs = append(cfg.URLs, "http://"+n.HTTP)
+			cfg.URLs = append(cfg.URLs, file.URL(n.HTTP))
 		case cluster.Query:
-			cfg.QueryURLs = append(cfg.QueryURLs, "http://"+n.HTTP)
+			cfg.QueryURLs = append(cfg.QueryURLs, file.URL(n.HTTP))
 		}
 	}
 	return cfg, file, nil
 }
 
-func (c Connection) file() (*cluster.File, error) {
+func (c Connection) file() (*cluster.File, error) { return cluster.Load(c.filePath()) }
+
+func (c Connection) filePath() string {
 	if info, err := os.Stat(c.Cluster); err == nil && info.IsDir() {
-		return cluster.Load(filepath.Join(c.Cluster, launch.TopologyName))
+		return filepath.Join(c.Cluster, launch.TopologyName)
 	}
-	return cluster.Load(c.Cluster)
+	return c.Cluster
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/launch"
 )
 
 const (
@@ -23,8 +24,8 @@ const (
 
 // Demo feeds a made-up shop's requests to a cluster until ctx ends, and tells
 // the reader of out how to query them.
-func Demo(ctx context.Context, url, adminToken string, out io.Writer) error {
-	admin, err := client.New(client.Config{URLs: []string{url}, Token: adminToken})
+func Demo(ctx context.Context, m launch.Manifest, out io.Writer) error {
+	admin, err := client.New(client.Config{URLs: []string{m.URL}, Token: m.AdminToken, CAFile: m.CA})
 	if err != nil {
 		return err
 	}
@@ -54,8 +55,7 @@ func Demo(ctx context.Context, url, adminToken string, out io.Writer) error {
 			if err := w.Flush(ctx); err != nil {
 				return err
 			}
-			fmt.Fprintf(out, "About 1,000 sample events a second are arriving. In another terminal, try:\n\n"+
-				"  export SHARDLOG_URL=%s SHARDLOG_TOKEN=%s\n  %s sql \"%s\"\n\n", url, token.Token, os.Args[0], demoQuery)
+			invite(out, m, token.Token)
 		}
 		select {
 		case <-ctx.Done():
@@ -63,6 +63,15 @@ func Demo(ctx context.Context, url, adminToken string, out io.Writer) error {
 		case now = <-ticks.C:
 		}
 	}
+}
+
+func invite(out io.Writer, m launch.Manifest, token string) {
+	env := fmt.Sprintf("SHARDLOG_URL=%s SHARDLOG_TOKEN=%s", m.URL, token)
+	if m.CA != "" {
+		env += " SHARDLOG_CA=" + m.CA
+	}
+	fmt.Fprintf(out, "About 1,000 sample events a second are arriving. In another terminal, try:\n\n")
+	fmt.Fprintf(out, "  export %s\n  %s sql \"%s\"\n\n", env, os.Args[0], demoQuery)
 }
 
 func demoEvent(at time.Time) map[string]any {

@@ -56,6 +56,7 @@ type File struct {
 	Replicas   int      `json:"replicas"`
 	KeyWindow  Duration `json:"key_window"`
 	Tuning
+	Network
 	// BlobStore is an s3:// URL that stands in for blob nodes.
 	BlobStore string `json:"blob_store,omitempty"`
 	Nodes     []Node `json:"nodes"`

@@ -15,6 +15,7 @@ type Shape struct {
 	Replicas  int
 	KeyWindow time.Duration
 	Tuning    Tuning
+	Network   Network
 	BlobStore string
 	Counts    map[Role]int
 }
@@ -31,6 +32,7 @@ func New(shape Shape, dir string) *File {
 		Replicas:   shape.Replicas,
 		KeyWindow:  Duration(shape.KeyWindow),
 		Tuning:     shape.Tuning,
+		Network:    shape.Network,
 		BlobStore:  shape.BlobStore,
 	}
 	for _, role := range Roles {
@@ -87,7 +89,7 @@ var memoryWeight = map[Role]int64{Log: 2, Blob: 1, Ingest: 2, Query: 4, Compacto
 // returns the part of the given one.
 func (f *File) MemoryShare(self Node, machineBytes int64) int64 {
 	machine := func(n Node) string {
-		host, _, _ := net.SplitHostPort(n.HTTP)
+		host := n.Machine()
 		if ip := net.ParseIP(host); ip != nil && ip.IsLoopback() {
 			return "localhost"
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/node"
 )
@@ -16,6 +17,8 @@ type HostConfig struct {
 	Host        string
 	Restart     bool
 	NodeArgs    []string
+	// InsecureNetwork is as if the cluster file said so.
+	InsecureNetwork bool
 }
 
 // Init formats the folders of a host's founding nodes. It is for a new cluster
@@ -40,7 +43,20 @@ func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	_, nodes, err := nodesOn(path, cfg.Host)
+	file, nodes, err := nodesOn(path, cfg.Host)
+	if err != nil {
+		return err
+	}
+	if cfg.InsecureNetwork {
+		file.InsecureNetwork = true
+		cfg.NodeArgs = append(cfg.NodeArgs, "--insecure-network")
+	}
+	// Each node checks these too, but would say so only in its own log.
+	if dir := file.CertsDir(path); dir != "" {
+		_, err = certs.Load(dir, nodes[0].Machine())
+	} else {
+		err = file.MayRun(nodes...)
+	}
 	if err != nil {
 		return err
 	}

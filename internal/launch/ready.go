@@ -22,7 +22,7 @@ const (
 
 // awaitServing returns once every node is ready, or the cluster serves
 // without the stragglers. It fails if a node that cannot start keeps it from serving.
-func (s *supervisor) awaitServing(ctx context.Context) error {
+func (s *supervisor) awaitServing(ctx context.Context, nodes *api.Nodes) error {
 	waiting := slices.Clone(s.processes)
 	progress := time.Now()
 	for sleep(ctx, 20*time.Millisecond+time.Duration(len(waiting))*time.Millisecond) {
@@ -32,7 +32,7 @@ func (s *supervisor) awaitServing(ctx context.Context) error {
 		}
 		var still []*process
 		var firstReason error
-		for i, err := range api.ProbeAll(ctx, members) {
+		for i, err := range nodes.ProbeAll(ctx, members) {
 			if err == nil {
 				progress = time.Now()
 			} else if still = append(still, waiting[i]); firstReason == nil {

@@ -3,7 +3,9 @@
 package launch
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +17,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/node"
 	"github.com/lanternwatch/shardlog/internal/proxy"
@@ -32,9 +35,11 @@ const (
 
 // Manifest tells clients and tools about a running cluster.
 type Manifest struct {
-	URL        string         `json:"url"`
-	AdminToken string         `json:"admin_token"`
-	Nodes      []ManifestNode `json:"nodes"`
+	URL        string `json:"url"`
+	AdminToken string `json:"admin_token"`
+	// CA is the certificate that clients must trust, if there is TLS.
+	CA    string         `json:"ca,omitempty"`
+	Nodes []ManifestNode `json:"nodes"`
 }
 
 // ManifestNode is one process. Running Command starts it again.
@@ -52,7 +57,7 @@ type ManifestNode struct {
 type UpConfig struct {
 	Dir    string
 	Listen string
-	// Shape counts only the first time, apart from its Tuning.
+	// Shape counts only the first time, apart from its Tuning, and that TLS can be turned on.
 	Shape   cluster.Shape
 	Restart bool
 	// NodeArgs are added to every node's command.
@@ -63,6 +68,9 @@ type UpConfig struct {
 
 // Up runs a cluster until ctx ends.
 func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
+	if err := cfg.Shape.Network.MayListen(cfg.Listen); err != nil {
+		return err
+	}
 	dir, err := filepath.Abs(cfg.Dir)
 	if err != nil {
 		return err
@@ -90,6 +98,14 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	certsDir := file.CertsDir(filepath.Join(dir, TopologyName))
+	var identity *certs.Identity
+	if certsDir != "" {
+		if identity, err = certify(certsDir, file, cfg.Listen); err != nil {
+			return err
+		}
+		listener = tls.NewListener(listener, identity.Public())
+	}
 	sup, err := supervise(file.Nodes, filepath.Join(dir, TopologyName), filepath.Join(dir, LogsName), cfg.NodeArgs, cfg.Restart, log)
 	if err != nil {
 		return err
@@ -98,15 +114,15 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	front := proxy.New(file.Founders(), log)
+	front := proxy.New(file.Founders(), identity.Peer(), log)
 	go front.Watch(ctx)
 	server := api.NewHTTPServer(front, log)
 	go server.Serve(listener) // it ends with the Close below
 	defer server.Close()
-	if err := sup.awaitServing(ctx); err != nil || ctx.Err() != nil {
+	if err := sup.awaitServing(ctx, api.NewNodes(identity.Peer())); err != nil || ctx.Err() != nil {
 		return err
 	}
-	manifest := func() Manifest { return sup.manifest(reachableURL(listener.Addr()), file.AdminToken) }
+	manifest := func() Manifest { return sup.manifest(file, listener.Addr(), certsDir) }
 	if err := cluster.WriteJSON(manifestPath, manifest()); err != nil {
 		return err
 	}
@@ -125,20 +141,40 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	}
 }
 
-func reachableURL(addr net.Addr) string {
-	tcp := *addr.(*net.TCPAddr)
+// certify makes one certificate for the nodes and the front, under every name that callers may use.
+func certify(dir string, file *cluster.File, listen string) (*certs.Identity, error) {
+	names := []string{"localhost"}
+	if name, err := os.Hostname(); err == nil {
+		names = append(names, name)
+	}
+	if host, _, _ := net.SplitHostPort(listen); host != "" && !net.ParseIP(host).IsUnspecified() {
+		names = append(names, host)
+	}
+	addrs, _ := net.InterfaceAddrs()
+	for _, addr := range addrs {
+		if ip, ok := addr.(*net.IPNet); ok {
+			names = append(names, ip.IP.String())
+		}
+	}
+	if _, err := certs.Issue(dir, file.Machines(names...), time.Now()); err != nil {
+		return nil, err
+	}
+	return certs.Load(dir, file.Nodes[0].Machine())
+}
+
+func (s *supervisor) manifest(file *cluster.File, front net.Addr, certsDir string) Manifest {
+	tcp := *front.(*net.TCPAddr)
 	if tcp.IP.IsUnspecified() {
 		tcp.IP = net.ParseIP(loopback)
 	}
-	return "http://" + tcp.String()
-}
-
-func (s *supervisor) manifest(url, adminToken string) Manifest {
-	m := Manifest{URL: url, AdminToken: adminToken}
+	m := Manifest{URL: file.URL(tcp.String()), AdminToken: file.AdminToken}
+	if certsDir != "" {
+		m.CA = certs.CAPath(certsDir)
+	}
 	for _, p := range s.processes {
 		m.Nodes = append(m.Nodes, ManifestNode{
 			Name: p.node.Name, Role: p.node.Role, PID: int(p.pid.Load()),
-			HTTP: "http://" + p.node.HTTP, Postgres: p.node.Postgres, Dir: p.node.Dir, Command: p.command,
+			HTTP: file.URL(p.node.HTTP), Postgres: p.node.Postgres, Dir: p.node.Dir, Command: p.command,
 		})
 	}
 	return m
@@ -180,7 +216,7 @@ func openTopology(ctx context.Context, dir string, shape cluster.Shape, claims p
 	}
 	log.Info("bringing back a cluster, in the shape that it was founded with",
 		"shards", file.Shards, "replicas", file.Replicas, "nodes", len(file.Nodes))
-	file.Tuning = shape.Tuning
+	file.Tuning, file.TLSDir = shape.Tuning, cmp.Or(file.TLSDir, shape.Network.TLSDir)
 	for i, n := range file.Nodes {
 		file.Nodes[i].Dir = filepath.Join(dir, n.Name) // the folder may have been moved or copied
 	}

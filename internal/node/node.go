@@ -6,6 +6,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -37,6 +39,8 @@ type Config struct {
 	Role        cluster.Role
 	// MemoryBytes is the process's budget. Zero means a share of the machine.
 	MemoryBytes int64
+	// InsecureNetwork is as if the cluster file said so.
+	InsecureNetwork bool
 	// ClockOffset moves the wall clock that the role sees, to test skew.
 	ClockOffset time.Duration
 }
@@ -46,6 +50,7 @@ type node struct {
 	file    *cluster.File
 	self    cluster.Node
 	dir     disk.Dir
+	tls     *certs.Identity // nil without TLS
 	memory  int64
 	now     func() time.Time
 	logger  *slog.Logger
@@ -72,6 +77,9 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 			n.closers[i]()
 		}
 	}()
+	if err := n.secure(cfg); err != nil {
+		return err
+	}
 	if err := n.openDir(); err != nil {
 		return err
 	}
@@ -80,6 +88,9 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 		return err
 	}
 	defer listener.Close()
+	if n.tls != nil {
+		listener = tls.NewListener(listener, n.tls.Public())
+	}
 	n.connectLog()
 	if err := roles[n.self.Role](n); err != nil {
 		return err
@@ -116,6 +127,22 @@ func load(cfg Config, logger *slog.Logger) (*node, error) {
 	return n, nil
 }
 
+// secure loads the machine's certificates, or else checks that the node may do without.
+func (n *node) secure(cfg Config) (err error) {
+	n.file.InsecureNetwork = n.file.InsecureNetwork || cfg.InsecureNetwork
+	dir := n.file.CertsDir(cfg.ClusterPath)
+	if dir == "" {
+		return n.file.MayRun(n.self)
+	}
+	if n.tls, err = certs.Load(dir, n.self.Machine()); err != nil {
+		return err
+	}
+	promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "shardlog_certificate_expiry_timestamp_seconds", Help: "When the first certificate that this process has loaded runs out.",
+	}).Set(float64(n.tls.Expiry().Unix()))
+	return nil
+}
+
 // openDir also locks the folder, since two processes on one would ruin it.
 func (n *node) openDir() (err error) {
 	if n.dir, err = disk.OpenDir(n.self.Dir); err != nil {
@@ -144,6 +171,7 @@ func (n *node) ready() error {
 // serve stops the HTTP port before the role, so that calls under way can finish.
 func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	n.api.Cluster, n.api.Role, n.api.View, n.api.Ready = n.file, n.self.Role, n.view, n.ready
+	n.api.Nodes = api.NewNodes(n.tls.Peer())
 	server := api.NewHTTPServer(api.NewHandler(n.api, n.logger, n.metrics), n.logger)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))

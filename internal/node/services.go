@@ -45,7 +45,9 @@ func Format(file *cluster.File, n cluster.Node) error {
 	return blobserver.Format(dir, file.ID, n.Name)
 }
 
-func (n *node) rpc() rpc.Config { return rpc.Config{Cluster: n.file.ID, Secret: n.file.Secret} }
+func (n *node) rpc() rpc.Config {
+	return rpc.Config{Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer()}
+}
 
 func (n *node) listenRPC() (net.Listener, error) {
 	return net.Listen("tcp", cmp.Or(n.self.RPCListen, n.self.RPC))

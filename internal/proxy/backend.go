@@ -40,6 +40,7 @@ const (
 
 type backend struct {
 	member   cluster.Member
+	nodes    *api.Nodes
 	health   atomic.Int32
 	inFlight atomic.Int32
 	probing  atomic.Bool
@@ -50,8 +51,8 @@ type backend struct {
 	abandon context.CancelFunc
 }
 
-func newBackend(m cluster.Member) *backend {
-	b := &backend{member: m}
+func newBackend(m cluster.Member, nodes *api.Nodes) *backend {
+	b := &backend{member: m, nodes: nodes}
 	b.calls, b.abandon = context.WithCancel(context.Background())
 	return b
 }
@@ -81,7 +82,7 @@ func (b *backend) probe(ctx context.Context, timeout time.Duration) {
 	suspect := time.AfterFunc(suspectAfter, func() { b.set(silent) })
 	probeCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := api.Probe(probeCtx, b.member)
+	err := b.nodes.Probe(probeCtx, b.member)
 	suspect.Stop()
 	switch {
 	case err == nil:

@@ -5,6 +5,7 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -31,13 +32,17 @@ type Proxy struct {
 	reverse   *httputil.ReverseProxy
 }
 
-// New returns a proxy to the ingest and query nodes among members.
-func New(members []cluster.Member, log *slog.Logger) *Proxy {
+// New returns a proxy to the ingest and query nodes among members. It calls
+// them over TLS if config is set.
+func New(members []cluster.Member, config *tls.Config, log *slog.Logger) *Proxy {
+	nodes := api.NewNodes(config)
 	p := &Proxy{
 		pools: map[cluster.Role]*pool{cluster.Ingest: {}, cluster.Query: {}},
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 			DisableCompression:  true,
+			TLSClientConfig:     config,
+			TLSHandshakeTimeout: abandonLastAfter,
 			MaxIdleConns:        4096,
 			MaxIdleConnsPerHost: 1024,
 			// Below the nodes' own, so that a call is never sent just as the node hangs up.
@@ -46,11 +51,11 @@ func New(members []cluster.Member, log *slog.Logger) *Proxy {
 	}
 	for _, m := range members {
 		if pool := p.pools[m.Role]; pool != nil {
-			pool.backends = append(pool.backends, newBackend(m))
+			pool.backends = append(pool.backends, newBackend(m, nodes))
 		}
 	}
 	p.reverse = &httputil.ReverseProxy{
-		Rewrite:    func(r *httputil.ProxyRequest) { r.Out.URL.Scheme = "http" },
+		Rewrite:    func(r *httputil.ProxyRequest) { r.Out.URL.Scheme = nodes.Scheme() },
 		Transport:  roundTripper(p.roundTrip),
 		BufferPool: &buffers{},
 		ErrorLog:   slog.NewLogLogger(log.Handler(), slog.LevelDebug),

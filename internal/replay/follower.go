@@ -77,7 +77,7 @@ func (f *follower) release(pos order.Position) {
 
 // await calls then, under the lock, once the catalog has reached pos.
 func (f *follower) await(ctx context.Context, pos order.Position, then func(*follower)) error {
-	for {
+	for waited := false; ; waited = true {
 		f.mu.Lock()
 		switch {
 		case f.ended:
@@ -92,6 +92,9 @@ func (f *follower) await(ctx context.Context, pos order.Position, then func(*fol
 		}
 		moved, through, failure := f.moved, f.through, f.failure
 		f.mu.Unlock()
+		if !waited {
+			defer f.reader.lag.observe(time.Now())
+		}
 
 		select {
 		case <-moved:

@@ -55,6 +55,7 @@ type Reader struct {
 	replayed prometheus.Counter
 	restarts *prometheus.CounterVec
 	loads    *prometheus.CounterVec
+	lag      lag
 
 	mu        sync.Mutex
 	followers map[order.Shard]*follower
@@ -80,6 +81,8 @@ func New(cfg Config) *Reader {
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlog_followed_shards", Help: "Shards that this node replays."},
 		func() float64 { return float64(len(r.Following())) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardlog_replay_lag_seconds", Help: "The longest wait for replay to reach a committed position, in the last 10 to 20 s."}, r.lag.seconds)
 	r.ctx, r.close = context.WithCancel(context.Background())
 	r.work.Go(r.movePins)
 	return r

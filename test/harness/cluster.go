@@ -25,6 +25,7 @@ type Cluster struct {
 	Dir        string
 	URL        string  `json:"url"`
 	AdminToken string  `json:"admin_token"`
+	CA         string  `json:"ca"`
 	Nodes      []*Node `json:"nodes"`
 
 	t       testing.TB
@@ -132,7 +133,7 @@ func (c *Cluster) Node(name string) *Node {
 // Client returns a client that calls through `up` with the token.
 func (c *Cluster) Client(token string) *client.Client {
 	c.t.Helper()
-	api, err := client.New(client.Config{URLs: []string{c.URL}, Token: token, RetryFor: Patience, TryTimeout: Patience})
+	api, err := client.New(client.Config{URLs: []string{c.URL}, Token: token, CAFile: c.CA, RetryFor: Patience, TryTimeout: Patience})
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -182,7 +183,11 @@ func Eventually(t testing.TB, what string, check func() error) {
 
 var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|panic in a call`)
 
-// CheckLogs fails the test if a process that logged into dir panicked or raced.
+// secret matches a tenant's token or an admin token.
+var secret = regexp.MustCompile(`sl[at]_[A-Z2-7]{26}`)
+
+// CheckLogs fails the test if a process that logged into dir panicked, raced
+// or logged a token.
 // If the test has failed, it shows the last complaints in each log.
 func CheckLogs(t testing.TB, dir string) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*.log"))
@@ -191,6 +196,12 @@ func CheckLogs(t testing.TB, dir string) {
 		logs[i], _ = os.ReadFile(path)
 		if at := crash.FindIndex(logs[i]); at != nil {
 			t.Errorf("%s:\n%.6000s", filepath.Base(path), logs[i][at[0]:])
+		}
+		// The demo prints its token for the user, and that is not a line of a log.
+		for line := range bytes.Lines(logs[i]) {
+			if bytes.Contains(line, []byte(" level=")) && secret.Match(line) {
+				t.Errorf("%s has a token: %s", filepath.Base(path), line)
+			}
 		}
 	}
 	for i := 0; t.Failed() && i < min(len(paths), 30); i++ {
