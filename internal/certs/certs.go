@@ -80,6 +80,13 @@ func (id *Identity) Public() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: id.served}
 }
 
+// HTTP is Public with HTTP/2, which gRPC needs.
+func (id *Identity) HTTP() *tls.Config {
+	config := id.Public()
+	config.NextProtos = []string{"h2", "http/1.1"}
+	return config
+}
+
 // Expiry returns when the first of the certificates runs out.
 func (id *Identity) Expiry() time.Time {
 	first := id.served[0].Leaf.NotAfter

@@ -104,7 +104,7 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 		if identity, err = certify(certsDir, file, cfg.Listen); err != nil {
 			return err
 		}
-		listener = tls.NewListener(listener, identity.Public())
+		listener = tls.NewListener(listener, identity.HTTP())
 	}
 	sup, err := supervise(file.Nodes, filepath.Join(dir, TopologyName), filepath.Join(dir, LogsName), cfg.NodeArgs, cfg.Restart, log)
 	if err != nil {

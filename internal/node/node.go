@@ -89,7 +89,7 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	}
 	defer listener.Close()
 	if n.tls != nil {
-		listener = tls.NewListener(listener, n.tls.Public())
+		listener = tls.NewListener(listener, n.tls.HTTP())
 	}
 	n.connectLog()
 	if err := roles[n.self.Role](n); err != nil {

@@ -110,7 +110,9 @@ func (n *node) servePostgres(reads pgwire.Reads) error {
 	if err != nil {
 		return err
 	}
-	server := pgwire.New(pgwire.Config{Reads: reads, Authorize: api.AuthorizeReader(n.view)}, n.logger, n.metrics)
+	server := pgwire.New(pgwire.Config{
+		TLS:   n.tls.Public(),
+		Reads: reads, Authorize: api.AuthorizeReader(n.view)}, n.logger, n.metrics)
 	n.tasks = append(n.tasks, func(ctx context.Context) error { return server.Serve(ctx, listener) })
 	return nil
 }

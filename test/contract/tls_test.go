@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/test/harness"
@@ -46,9 +48,25 @@ func TestEveryPortSpeaksTLS(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	grpc := trusting(t, c.CA)
+	grpc.NextProtos = []string{"h2"}
 	for _, n := range file.Nodes {
 		if r := (caller{t: t, url: "http://" + n.HTTP}).call("GET", "/healthz", ""); r.status == http.StatusOK {
 			t.Errorf("%s answers in the clear", n.Name)
+		}
+		if n.Postgres != "" {
+			url := "postgres://acme:" + me.token + "@" + n.Postgres + "/acme?sslrootcert=" + c.CA + "&sslmode="
+			if _, err := pgx.Connect(t.Context(), url+"disable"); err == nil {
+				t.Errorf("%s takes a password in the clear", n.Name)
+			}
+			db, err := pgx.Connect(t.Context(), url+"verify-full")
+			if err != nil {
+				t.Fatal(err)
+			}
+			db.Close(t.Context())
+		}
+		if conn, err := tls.Dial("tcp", n.HTTP, grpc); err != nil || conn.ConnectionState().NegotiatedProtocol != "h2" || conn.Close() != nil {
+			t.Errorf("%s offers no HTTP/2: %v", n.Name, err)
 		}
 		if n.RPC == "" {
 			continue
