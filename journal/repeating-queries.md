@@ -1,0 +1,67 @@
+# Doing the work of repeating queries ahead of time
+
+**Problem.** With results cached per block ([query caches](query-caches-and-hedging.md)), the standard load missed its limits on
+waits. The answers' own statistics said why: a panel on its tenth refresh scanned 100 blocks and found none cached. Everything since a
+query's last run is new to it, and compaction replaces much of what is not. For the largest tenant that is 12 million rows for each alert,
+and a third of the alerts come in the same five seconds.
+
+## Two designs
+
+Both watch which queries repeat, and work for them in the background (`internal/query/ahead`). They differ in what a kept result stands for.
+
+- **Along the log** (037d169, removed in c9a47cc). A result stands for a bucket of time at a position of the log, and every 2 s it takes in
+  the blocks of the data records since. Compaction can't change it. Any delete spoils it.
+- **Bundles of blocks** (9b96e5a, kept). A result stands for a list of blocks, each with a range of time and its number of hidden rows. Each block
+  that compaction writes is scanned for all of the dataset's queries, and results are merged four or more at a time into a tree.
+
+I expected the first to cost less, since it scans an event once where the second scans it again after each merge. It cost more.
+The standard load at 700,000 events/s on seven cores, 140 s after 60 s of warm-up, one run each, with the same seed:
+
+| | Query CPU per event | Alerts refused or timed out | Alerts p99 | Panels p99 |
+| --- | --: | --: | --: | --: |
+| Per block, on demand (589fc06) | 2.3 µs | 1,325 | 2.8 s | 3.85 s |
+| Bundles, with a standby | 3.5 µs | 1 | 1.22 s | 2.0 s |
+| Along the log, with a standby | 4.4 µs | 1,225 or more | not recorded | not recorded |
+
+This run was spoiled for waits: to save time I ran the three clusters side by side on one disk, and acknowledgements took seconds
+in all of them. The refusals include the warm-up. Only the CPU is worth much, and the first row did not answer everything.
+
+I did not profile the loser, so these reasons are from its design. It reads the small blocks that ingest writes, where the fixed cost of a
+block and of each group in it is spread over hundreds of rows and not 100,000. And 2% of events are late, so each such block touches most
+of a window's buckets, each of which takes a pass and a new result. An engine that split rows by bucket in one pass would narrow the gap.
+Compaction has already sorted the late events into blocks of their own, and bundles get that for nothing.
+
+Bundles also need no invalidation. A scan checks each against its own snapshot, so a gap in replay, an old snapshot or a wrong
+guess at the window can only waste work. `TestRehearsalsNeverChangeAnAnswer` rehearses and scans at random positions and windows through
+deletes, expiry, compaction, restamps and late events. It caught each of four bugs that I planted in that check.
+
+## What the CPU goes on
+
+A profile with labels, at 77b6677, 150,000 events/s, on a shared machine. Shares of the query nodes' CPU:
+
+| | |
+| --- | --: |
+| Scanning ahead: blocks from the first compaction | 20% |
+| the same rows again, after the second | 11% |
+| Scanning on the standby | 13% |
+| Scanning two seconds before a query | 10% |
+| Scanning and merging while a client waits | 20% |
+| All else: building bundles, fetching, parsing, HTTP, garbage | 23% |
+
+So working ahead is not cheaper than scanning on demand over a run of minutes. It moves four fifths of the scanning out of the wait, and spreads
+it over the minute. Queries on `user_id` are a third of it all.
+
+## The standby
+
+A cold node would have to scan five minutes of events for every rule at once, so the second node of a shard keeps results too. At first it
+did all that the first does on compacted blocks. Now it leaves out blocks that will be merged again, which bounds its debt at about a
+million rows a shard, and drops their columns after six seconds. With the collector set to run at 40% growth, the larger node's peak fell
+from 3.6 to 2.0 GB at 200,000 events/s. The CPU did not fall measurably (2.8 and 2.9 µs an event, while the other roles rose by up to 15%
+with the machine's load).
+
+## Not solved
+
+- **A delete of a busy user** spoils nearly every large block's results, and they are scanned again. Counts and sums could subtract the
+  newly hidden rows instead, but extremes and distinct counts can't, and those are the dear ones.
+- **Top users over a whole large dataset** take 300 to 550 ms even when nearly all is prepared. Each node must send every user's total.
+- **A second compaction** costs a second scan. Its output's result could be made from those of its inputs.
