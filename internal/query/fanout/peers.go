@@ -40,13 +40,14 @@ type Peers struct {
 
 	hedges, hedgesWon, failovers atomic.Int64
 
-	mu        sync.Mutex
-	health    map[string]*health
+	mu     sync.Mutex
+	health map[string]*health
+	// missed has, by address, the nodes that were pinged while down.
+	missed    map[string]*health
 	allowance int
 }
 
 type health struct {
-	addr    string
 	pinging bool
 	// pinged is when the ping under way began, or else when the last one ended.
 	pinged       time.Time
@@ -69,7 +70,7 @@ func (p *Peers) SetMembers(members []place.Node) {
 	p.table.Store(place.NewTable(members))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.health = map[string]*health{}
+	p.health, p.missed = map[string]*health{}, map[string]*health{}
 }
 
 // Assigned reports whether this node is the first or second choice for a shard.
@@ -90,7 +91,7 @@ func (p *Peers) Counts() Counts {
 func (p *Peers) of(n *place.Node) *health {
 	h := p.health[n.Name]
 	if h == nil {
-		h = &health{addr: n.Addr}
+		h = &health{}
 		p.health[n.Name] = h
 	}
 	return h
@@ -131,7 +132,9 @@ func (p *Peers) probe(n *place.Node, h *health, every time.Duration) {
 	if h.pinging || time.Since(h.pinged) < every {
 		return
 	}
-	h.pinging, h.pinged = true, time.Now()
+	if h.pinging, h.pinged = true, time.Now(); h.down {
+		p.missed[n.Addr] = h
+	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 		defer cancel()

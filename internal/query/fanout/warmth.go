@@ -22,10 +22,9 @@ func (p *Peers) Age() time.Duration { return time.Since(p.born) }
 func (p *Peers) NoteAge(addr string, age time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, h := range p.health {
-		if h.down && h.addr == addr {
-			h.coldUntil = time.Now().Add(warmUp - age)
-		}
+	if h := p.missed[addr]; h != nil {
+		h.coldUntil = time.Now().Add(warmUp - age)
+		delete(p.missed, addr)
 	}
 }
 
