@@ -23,6 +23,19 @@ cores and the same disk. Runs alternated, and are in order. The baseline's first
 
 Such short runs see few second merges, so they understate the compactor. The median acknowledgement is 25 ms later, which is the beat below.
 
+Later, at 75e05b8, three runs of 110 s with two ingest nodes and faults put the write path at 4.26, 4.15 and 3.98 µs (ingest 1.8 to 2.0, compactor 0.9,
+blob 0.8 to 1.2, log 0.4). The aim of well under 4 is missed. Every latency limit held, with 6.2 to 6.4 cores busy, but memory was not level: each query node grew to 9 GB.
+
+| Fault at 1M events/s, one run each | Back within the limits after |
+| --- | --- |
+| Ingest, blob, log node killed for good | 1, 0, 0 s |
+| The same paused for 20 s | 2, 0, 2 s |
+| Compactor killed and restarted | 0 s |
+| The median tenant sends 50 times as much | the others' p99: acknowledgements 226 to 222 ms, alerts 29 to 30.5 |
+
+In that sitting 10M narrow events gave 353,000 and 342,000 events per CPU-second (one more run gave no figure within its 42 s), against 190,000, 246,000 and 263,000 for
+the baseline. But their eight waiting senders got 680,000 events/s instead of 820,000 to 970,000: they share more blocks and fsyncs, and wait for each other to do so.
+
 ## What was done
 
 Other figures here are from a machine with a load of 45 to 1,600 on 32 cores. Counts are sound there, and times only when two versions ran at once.
@@ -68,3 +81,7 @@ for the other threads failed, since the runtime clones threads from one that run
 
 Go does not look at the network while all its threads compute, so ingest now has one thread more than it parses on, and no tenant gets more than half the processors
 while another is about. The median now less than doubles. The p99 of a lone sender still grows sixfold, which is a miss: it shares calls, fsyncs and four cores with the flood.
+
+Memory held with 600 senders and 256 MiB a process: ingest peaked at 219 MiB, the compactor at 226 and blob nodes at 91. Blob nodes now refuse puts past a third of their
+budget, which ingest passes on as 429, but no run has pushed them that far. Bodies of 8 million `{"a":1}` peaked at 497 and 447 MiB of 512. Bodies of 22 million `{}`
+still pass it (545 and 569, and ingest 643 of 640): the API requires that they be accepted, and a batch must be one block.
