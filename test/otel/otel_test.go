@@ -20,6 +20,7 @@ import (
 	"go.opentelemetry.io/otel/sdk/resource"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
 	"github.com/lanternwatch/shardlog/client"
@@ -153,5 +154,22 @@ func TestGRPCStatusesPassThroughUp(t *testing.T) {
 		if err := s.flush(t.Context()); status.Code(err) != want || strings.Contains(err.Error(), "%20") {
 			t.Errorf("got %v, want %v", err, want)
 		}
+	}
+}
+
+func TestGRPCOverTLS(t *testing.T) {
+	c := harness.Start(t, "--tls", "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1")
+	token := c.Tenant("acme")
+	for n, url := range []string{c.URL, c.Node("ingest-1").HTTP} {
+		s := spans(t, must(otlptracegrpc.New(t.Context(), otlptracegrpc.WithEndpointURL(url),
+			otlptracegrpc.WithTLSCredentials(must(credentials.NewClientTLSFromFile(c.CA, ""))),
+			otlptracegrpc.WithHeaders(map[string]string{"Authorization": "Bearer " + token}))))
+		s.emit(n)
+		if err := s.flush(t.Context()); err != nil {
+			t.Errorf("%s: %v", url, err)
+		}
+	}
+	if answer, err := c.Client(token).Query(t.Context(), client.Query{SQL: "SELECT count(*) FROM traces"}); err != nil || fmt.Sprint(answer.Rows) != "[[2]]" {
+		t.Errorf("got %+v, %v", answer, err)
 	}
 }
