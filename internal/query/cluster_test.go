@@ -241,7 +241,7 @@ func (c *cluster) expect(text, rows string) *Answer {
 
 func (c *cluster) eventually(what string, holds func() bool) {
 	c.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			c.Fatal("never: ", what)
 		}
