@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// crowd is the most nodes of one role that run on a machine like any other process.
+	// crowd is how many nodes of a role there may be for each core, or each
+	// storage node, before they are held back.
 	crowd     = 16
 	crowdNice = 15
 )

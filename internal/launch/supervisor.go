@@ -33,7 +33,9 @@ type process struct {
 	logPath string
 	// peers is how many nodes of its role run here, itself included.
 	peers int
-	pid   atomic.Int64
+	// meek is set if they are a crowd for each storage node here.
+	meek bool
+	pid  atomic.Int64
 	// exits counts how often it has ended.
 	exits atomic.Int64
 }
@@ -67,6 +69,7 @@ func supervise(nodes []cluster.Node, clusterPath, logDir string, extraArgs []str
 	for _, n := range nodes {
 		p := &process{
 			peers:   counts[n.Role],
+			meek:    !n.Role.Stores() && counts[n.Role] > crowd*max(1, counts[cluster.Log]+counts[cluster.Blob]),
 			node:    n,
 			command: append([]string{binary, string(n.Role), "--cluster", clusterPath, "--node", n.Name}, extraArgs...),
 			logPath: filepath.Join(logDir, n.Name+".log"),
@@ -130,7 +133,7 @@ func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 		return nil, err
 	}
 	p.pid.Store(int64(cmd.Process.Pid))
-	if p.peers > crowd && !p.node.Role.Stores() {
+	if p.meek {
 		giveWay(cmd.Process.Pid)
 	}
 	return cmd, nil
