@@ -17,6 +17,7 @@ can verify nobody, and says 503 until it is back.
 
 Revocation just follows the log. With each of three log nodes killed or paused right before the call (one run each, on a shared machine), the call took
 0.01 to 0.02 s after a kill and 1.5 to 1.8 s after a pause, and both query nodes refused the token within 24 ms of its reply.
+That was before subscriptions [rested](large-fleets.md): it may now take a second, and about three when the control log's sequencer is paused.
 
 ## Repeats
 

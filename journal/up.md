@@ -47,3 +47,4 @@ however many there are.
 
 **A failure.** 1,511 nodes with 16,384 shards on 4 cores had not served after nine minutes. At 0.35% each, the query nodes alone want more than five cores while idle, and
 the log nodes, which got 24 CPU-seconds each in that time, kept losing sight of each other. That all nodes start at once may add to it; starting them in waves was not tried.
+[Later](large-fleets.md), with idle nodes made cheaper, 1,517 served after 17 s on 8 cores.

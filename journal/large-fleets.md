@@ -1,0 +1,63 @@
+# What grew faster than the fleet
+
+Every figure is from 8 cores of a machine that others were loading too, one run each. Most causes were found by reading the code with
+1,500 nodes in mind, and then measured with `bench/fleet`. [docs/scale.md](../docs/scale.md) has the results.
+
+## Every record went to every follower at once
+
+A subscription was a request that was sent again after each page. With three log nodes and a few readers, many share a frame and nobody notices.
+In a fleet, each data record has three compactors, three retention workers and a query node or two, each on another connection. And each
+control record goes to every node: 6,000 records for 3,000 tenants, times 1,500 nodes. Each connection with a subscription also had its own
+timer and a ping every 750 ms.
+
+| Option | |
+| --- | --- |
+| Fewer stand-bys | Saves a third at best, and does nothing for the control log. Not built. |
+| A tree of nodes that pass control records on | A second protocol with its own failures. Not built. |
+| Poll | An idle shard would cost messages, and most are idle. Not built. |
+| **Rest for up to a second after a page, unless the same client learns of a later position** | Chosen (0af72aa). |
+
+Whoever waits for a record has just heard of it from `Committed` or `Append`, so the client can end the rest by itself, and no caller changed.
+The price: a revoked token may last a second longer, and a paused sequencer of a quiet shard is noticed after 6 s instead of 2.
+Timers were then put in step (e79ebba), since a wake-up costs more than anything that an idle node does once awake.
+
+| Without those two commits, and with | 64 processes | 128 | 256 |
+| --- | --- | --- | --- |
+| Seconds to set up the tenants | 2.0, 2.0 | 6.0, 3.0 | 23.2, 12.1 |
+| A query node's CPU meanwhile, s | 0.06, 0.04 | 0.16, 0.05 | 0.37, 0.14 |
+| An idle query node, % of a core | 0.71, 0.34 | 0.78, 0.38 | 1.04, 0.51 |
+| Cores busy under the light load | 1.2, 1.0 | 2.5, 1.9 | 4.6, 3.9 |
+
+Setting up still grows faster than the fleet: every node applies every record, and the longer it takes, the more idle cost is counted in. The light load
+has under one record a second in most shards, so it can't show the saving on data records, which was the larger reason. Without the commits I ran no fleet of 512 to its end.
+The runs with them also had the priorities described below.
+
+## 1,500 query nodes starved the log
+
+The first run served after 17 s, and collapsed 10 s into the load: nothing was answered again before I stopped it. The machine was full, and the kernel gave a log node what
+it gave each of its 1,500 clients. Each log node had run for 9 to 15 s and waited for 280 to 390. Clients took them for dead, redialled and retried every
+subscription, which kept the machine full. Two changes went in together (b59bdb0), so I can't say which mattered: a subscription that finds no sequencer tries once a
+second, and `up` runs a crowded role at a lower priority. The next run answered everything. I had expected to need starting in waves, and did not.
+
+**That mend did harm at 512 processes.** "Crowded" first meant more than 16 nodes, which put ingest and query nodes behind 80 storage nodes and the generator.
+
+| Run at 512 processes | Answered | Alert p99 | |
+| --- | --- | --- | --- |
+| Generator starved, lagging by 45 s | | | Stopped. From then on the cluster ran in its own session (`setsid`), which Linux schedules as a group. |
+| No priorities | 100% | 1.9 s | |
+| Roles of more than 16 lowered | 78% | refused | All 3,000 totals were right. |
+| The same, beside other benchmarks of mine | 22% | refused | Nothing wrong was found, but only 1,428 totals could be checked. |
+| The rule below, which lowers none here | 100% | 1.1 s | The machine was quieter too, so the priorities may not be all of the difference. |
+
+So now a role is lowered only if it has 16 nodes for each storage node. These runs also show that a fleet with too little CPU gets worse and not just slower, because
+every timeout makes more work. Nothing sheds that load. On real machines a log node has its own cores, but that was not tried here.
+
+## Smaller things
+
+- **A query asked for its dataset's width first** if the node had no guess, which with 1,500 nodes and 3,000 datasets is nearly always. Now it asks for a scan
+  that is done only if one shard is all there is (c311d35). Not measured. My first version changed the request while a try that had lost its race could still read it (mended in e002168).
+- **Ranking** 1,500 nodes for a shard took four passes, 18 µs. One takes 7 (429e6b4). The first query over 8,192 shards does it for each.
+- **A change of members** had every role work out its placement again, and **adding a token** looked at every other token, on every node. Both mended, neither measured.
+- **Threads.** 1,500 processes with threads for 32 cores could pass the kernel's 32,768 process ids. `up` now gives a crowded role fewer.
+- **Balance** is not mended. Placing by load needs a table that all nodes agree on, and moves warm caches. Few large nodes avoid the problem.
+- **Not tried:** starting 1,500 nodes when there are 3,000 tenants already. Each would fetch the whole control state from one log node.
