@@ -45,7 +45,7 @@ func main() {
 	}
 	command := kong.Parse(&commands{},
 		kong.Name("shardlog"),
-		kong.Description("A real-time event analytics store with exact answers.\n\nTo try it: shardlog up --dir data --demo"),
+		kong.Description(overview),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(slog.New(slog.NewTextHandler(os.Stderr, nil))),

@@ -81,7 +81,7 @@ func (f shapeFlags) shape() cluster.Shape {
 type upCommand struct {
 	Dir       string `required:"" help:"Folder for the cluster's data. Run again on it to bring the same cluster back."`
 	Listen    string `default:"127.0.0.1:7400" help:"Address that takes every call. Port 0 picks one."`
-	Demo      bool   `help:"Also feed live sample events, and print a query to try."`
+	Demo      bool   `help:"Also feed live sample events, and print a link to their chart."`
 	NoRestart bool   `help:"Leave a node that dies dead."`
 	shapeFlags
 	memoryFlag
@@ -91,7 +91,7 @@ func (c *upCommand) Run(ctx context.Context, log *slog.Logger) error {
 	return launch.Up(ctx, launch.UpConfig{
 		Dir: c.Dir, Listen: c.Listen, Shape: c.shape(), Restart: !c.NoRestart, NodeArgs: c.nodeArgs(),
 		Serving: func(ctx context.Context, m launch.Manifest) {
-			fmt.Printf("Shardlog serves at %s, on %d nodes. Ctrl-C stops it.\n", m.URL, len(m.Nodes))
+			fmt.Printf("Shardlog serves its API and its web page at %s, on %d nodes. Ctrl-C stops it.\n", m.URL, len(m.Nodes))
 			if !c.Demo {
 				fmt.Printf("For a tenant and its first token:\n\n  %s tenant create NAME --cluster %s\n\n", os.Args[0], c.Dir)
 			} else if err := cli.Demo(ctx, m, os.Stdout); err != nil && ctx.Err() == nil {
@@ -173,10 +173,6 @@ type hostFlags struct {
 }
 
 type initCommand struct{ hostFlags }
-
-func (c *initCommand) Help() string {
-	return "Never run this on a disk that replaces a lost one. Leave that empty, and its node will catch up."
-}
 
 func (c *initCommand) Run() error { return launch.Init(c.Cluster, c.Host) }
 

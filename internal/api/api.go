@@ -24,6 +24,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/web"
 )
 
 // Config is one node, as its HTTP port shows it.
@@ -81,6 +82,7 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 		s.routeAdminWrites()
 	}
 	if cfg.Reads != nil {
+		web.Route(s.mux)
 		s.routeReads()
 		s.routeAdminReads()
 	}

@@ -17,6 +17,8 @@ const (
 	demoTenant  = "demo"
 	demoDataset = "requests"
 	demoTick    = 100 * time.Millisecond
+	demoPast    = 5 * time.Minute
+	demoRecent  = `SELECT time FROM requests WHERE time > now() - interval '5 minutes' LIMIT 1`
 	demoQuery   = `SELECT service, count(*) AS requests, count(*) FILTER (WHERE status >= 500) AS errors,
            percentile_disc(0.99) WITHIN GROUP (ORDER BY duration_ms) AS p99_ms
     FROM requests WHERE time > now() - interval '1 minute' GROUP BY 1 ORDER BY 2 DESC`
@@ -42,13 +44,20 @@ func Demo(ctx context.Context, m launch.Manifest, out io.Writer) error {
 	}
 	w := api.NewWriter(demoDataset, client.WriterConfig{Linger: 250 * time.Millisecond})
 	defer w.Close(ctx)
-	ticks := time.NewTicker(demoTick)
-	defer ticks.Stop()
-	for now, first := time.Now(), true; ; first = false {
-		// Traffic swells and ebbs, so that a chart has something to show.
-		for range 100 + int(50*math.Sin(float64(now.UnixMilli())/15_000)) {
-			if err := w.Write(ctx, demoEvent(now.Add(-rand.N(demoTick)))); err != nil {
-				return err
+	// An empty chart is given a past, so that it opens full.
+	fed := time.Now()
+	if past, err := api.Query(ctx, client.Query{SQL: demoRecent}); err != nil {
+		return err
+	} else if len(past.Rows) == 0 {
+		fed = fed.Add(-demoPast)
+	}
+	for first := true; ; first = false {
+		for now := time.Now(); fed.Before(now); fed = fed.Add(demoTick) {
+			// Traffic swells and ebbs, so that a chart has something to show.
+			for range 30 + int(15*math.Sin(float64(fed.UnixMilli())/15_000)) {
+				if err := w.Write(ctx, demoEvent(fed.Add(-rand.N(demoTick)))); err != nil {
+					return err
+				}
 			}
 		}
 		if first {
@@ -60,7 +69,7 @@ func Demo(ctx context.Context, m launch.Manifest, out io.Writer) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case now = <-ticks.C:
+		case <-time.After(demoTick):
 		}
 	}
 }
@@ -70,7 +79,8 @@ func invite(out io.Writer, m launch.Manifest, token string) {
 	if m.CA != "" {
 		env += " SHARDLOG_CA=" + m.CA
 	}
-	fmt.Fprintf(out, "About 1,000 sample events a second are arriving. In another terminal, try:\n\n")
+	fmt.Fprintf(out, "About 300 sample events a second are arriving. Watch them at\n\n")
+	fmt.Fprintf(out, "  %s/#dataset=%s&by=service&token=%s\n\nor, in another terminal:\n\n", m.URL, demoDataset, token)
 	fmt.Fprintf(out, "  export %s\n  %s sql \"%s\"\n\n", env, os.Args[0], demoQuery)
 }
 

@@ -1,0 +1,17 @@
+module github.com/lanternwatch/shardlog/test/browser
+
+go 1.26.0
+
+require (
+	github.com/chromedp/chromedp v0.24.0
+	github.com/lanternwatch/shardlog v0.0.0
+)
+
+require (
+	github.com/chromedp/cdproto v0.160.1 // indirect
+	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 // indirect
+	github.com/google/uuid v1.6.0 // indirect
+	github.com/klauspost/compress v1.20.5 // indirect
+)
+
+replace github.com/lanternwatch/shardlog => ../..

@@ -1,0 +1,143 @@
+package contract
+
+import (
+	"bytes"
+	"io"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+// spec checks real calls against docs/openapi.yaml.
+type spec struct {
+	doc *openapi3.T
+	// untried has the operations, as "GET /path", that have not yet succeeded.
+	untried map[string]bool
+	params  map[string]string
+}
+
+// forbidOthers makes a field that the file does not mention an error. The file
+// itself leaves replies open, so that clients made from it survive additions.
+func forbidOthers(ref *openapi3.SchemaRef) {
+	if ref == nil {
+		return
+	}
+	s := ref.Value
+	if len(s.Properties) > 0 {
+		s.AdditionalProperties.Has = new(false)
+	}
+	for _, inner := range append(slices.Collect(maps.Values(s.Properties)), s.Items, s.AdditionalProperties.Schema) {
+		forbidOthers(inner)
+	}
+}
+
+func loadSpec(t *testing.T) *spec {
+	doc, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+	if err == nil {
+		err = doc.Validate(t.Context())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &spec{doc, map[string]bool{}, map[string]string{"dataset": "d", "tenant": "acme", "node": "query-2"}}
+	for path, item := range doc.Paths.Map() {
+		for method, op := range item.Operations() {
+			s.untried[method+" "+path] = true
+			for _, response := range op.Responses.Map() {
+				for _, media := range response.Value.Content {
+					forbidOthers(media.Schema)
+				}
+			}
+		}
+	}
+	return s
+}
+
+func (s *spec) try(c caller, operation, body string) reply {
+	c.t.Helper()
+	method, template, _ := strings.Cut(operation, " ")
+	path := template
+	for name, value := range s.params {
+		path = strings.ReplaceAll(path, "{"+name+"}", value)
+	}
+	r := c.call(method, path, body, "Content-Type", "application/json")
+	req, _ := http.NewRequest(method, path, strings.NewReader(body))
+	req.Header.Set("Content-Type", "application/json")
+	item := s.doc.Paths.Value(template)
+	sent := &openapi3filter.RequestValidationInput{
+		Request: req, PathParams: s.params, Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
+		Route: &routers.Route{Spec: s.doc, Path: template, PathItem: item, Method: method, Operation: item.GetOperation(method)},
+	}
+	if r.status == http.StatusOK {
+		delete(s.untried, operation)
+		if err := openapi3filter.ValidateRequest(c.t.Context(), sent); err != nil {
+			c.t.Errorf("%s: %v", r.what, err)
+		}
+	}
+	if err := openapi3filter.ValidateResponse(c.t.Context(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: sent, Status: r.status, Header: r.header, Body: io.NopCloser(bytes.NewReader(r.body)),
+		Options: &openapi3filter.Options{IncludeResponseStatus: true},
+	}); err != nil {
+		c.t.Errorf("%s: %v", r.what, err)
+	}
+	return r
+}
+
+func TestOpenAPIIsTrue(t *testing.T) {
+	t.Parallel()
+	s, c := loadSpec(t), harness.Start(t, "--shards", "4")
+	admin, me := caller{t, c.URL, c.AdminToken}, newTenant(t, c, "acme")
+
+	// A node has a series for each of its routes from the start.
+	for _, n := range c.Nodes {
+		routes := regexp.MustCompile(`route="([A-Z]+ /[^"]*)"`).FindAllSubmatch(me.at(n).call("GET", "/metrics", "").ok().body, -1)
+		if len(routes) == 0 {
+			t.Errorf("%s names no routes", n.Name)
+		}
+		for _, route := range routes {
+			if isGRPC := bytes.Contains(route[1], []byte("/opentelemetry.")); !s.untried[string(route[1])] && !isGRPC {
+				t.Errorf("the file lacks %s", route[1])
+			}
+		}
+	}
+	for operation := range s.untried {
+		s.try(me.as(""), operation, "")
+	}
+
+	s.try(me, "PUT /v1/datasets/{dataset}", `{"partitions": 2, "retention": "336h", "autoscale": false}`).ok()
+	s.try(me, "POST /v1/datasets/{dataset}/events", `[{"n": 1, "s": "a"}, {"n": "two"}]`).ok()
+	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "n = 3"}`).ok()
+	s.try(me, "POST /v1/query", `{"sql": "SELECT time, n, s, nosuch FROM d", "allow_partial": true, "timeout": "1m", "result_cache": false}`).ok()
+	s.try(me, "POST /v1/query", `{"sql": "SELEC"}`).refused(http.StatusBadRequest, "bad_query")
+	s.try(me, "POST /v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"severityText": "INFO"}]}]}]}`).ok()
+	s.try(me, "POST /v1/traces", `{"resourceSpans": [{"scopeSpans": [{"spans": [{"name": "a"}]}]}]}`).ok()
+	for _, operation := range []string{"GET /v1/datasets", "GET /v1/datasets/{dataset}", "DELETE /v1/datasets/{dataset}"} {
+		s.try(me, operation, "").ok()
+	}
+
+	s.try(admin, "PUT /v1/tenants/{tenant}", `{"events_per_second": 1000, "concurrent_queries": 4, "query_memory_bytes": 100000000}`).ok()
+	s.params["id"] = decode[struct{ ID string }](s.try(admin, "POST /v1/tenants/{tenant}/tokens", `{"scopes": ["query"]}`)).ID
+	s.params["node"] = "compactor-2"
+	s.try(admin, "PUT /v1/cluster/nodes/{node}", `{"role": "compactor", "host": "h", "http": "127.0.0.1:1"}`).ok()
+	for _, operation := range []string{
+		"GET /v1/tenants", "GET /v1/tenants/{tenant}/tokens", "DELETE /v1/tenants/{tenant}/tokens/{id}", "DELETE /v1/tenants/{tenant}",
+		"POST /v1/cluster/nodes/{node}/drain", "GET /v1/cluster", "DELETE /v1/cluster/nodes/{node}", "GET /v1/node",
+	} {
+		s.try(admin, operation, "").ok()
+	}
+	s.params["node"] = "log-1"
+	s.try(admin, "POST /v1/cluster/nodes/{node}/vouch", "").ok()
+	s.try(admin.at(c.Node("log-1")), "POST /v1/node/vouch", "").ok()
+	if len(s.untried) > 0 {
+		t.Errorf("never tried: %v", s.untried)
+	}
+}
