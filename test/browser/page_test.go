@@ -203,6 +203,7 @@ func testPartial(p page, c *harness.Cluster, token string) {
 			if err == nil && answer.Partial {
 				p.eval(fmt.Sprintf("location.hash = 'dataset=wide%d'", i))
 				p.await(`text('#mark')`, fmt.Sprint("partial, missing shards ", answer.MissingShards[0]))
+				p.await(`$('#dataset').value`, "wide")
 				p.photograph("partial")
 				return
 			}

@@ -11,6 +11,7 @@ const measures = new Map([['avg', x => `avg(${x})`], ['p50', percentile(0.5)], [
   ['max', x => `max(${x})`], ['sum', x => `sum(${x})`], ['distinct', x => `count(DISTINCT ${x})`]]);
 const controls = ['dataset', 'show', 'by', 'where', 'range'];
 
+const several = (n, thing) => `${count(n)} ${thing}${n === 1 ? '' : 's'}`;
 const quote = name => `"${name.replaceAll('"', '""')}"`;
 
 // build returns the SQL for the choices in a link.
@@ -50,8 +51,8 @@ function present(link, answer) {
   $('result').hidden = false;
   $('mark').className = `badge ${answer.partial ? 'warn' : 'good'}`;
   $('mark').textContent = answer.partial ? `partial, missing shards ${answer.missing_shards.join(', ')}` : 'complete';
-  $('stats').textContent = [`as of ${answer.now.slice(11, 19)} UTC`, `${count(rows.length)} rows${rows.length > maxRows ? `, the first ${maxRows} listed` : ''}`,
-    `${count(shards)} shard${shards === 1 ? '' : 's'} read`, `${stats.elapsed_ms.toFixed(1)} ms`].join(' · ');
+  $('stats').textContent = [`as of ${answer.now.slice(11, 19)} UTC`, `${several(rows.length, 'row')}${rows.length > maxRows ? `, the first ${maxRows} listed` : ''}`,
+    `${several(shards, 'shard')} read`, `${stats.elapsed_ms.toFixed(1)} ms`].join(' · ');
   $('warnings').textContent = answer.warnings.join('\n');
   if (link.has('sql')) plot($('chart'), answer);
   else if (link.get('show') === 'events') $('chart').replaceChildren();
@@ -83,6 +84,10 @@ export function explore(link, signal, go) {
   };
   let edited = link.has('sql'), described = false;
   offer('range', [...ranges.keys()].map(name => [name]), link.get('range'));
+  if (link.has('dataset') && link.get('dataset') !== $('dataset').value) { // describing it may be slow, or fail
+    offer('dataset', [...$('dataset').options].map(o => [o.value]), link.get('dataset'));
+    offerFields(link, []);
+  }
   $('where').value = link.get('where') ?? '';
   $('builder').classList.toggle('overridden', edited);
   $('mode').textContent = edited ? 'Your own SQL. Changing a choice above replaces it.' : 'Edit the SQL to ask anything else.';
