@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -22,15 +23,18 @@ type Call struct {
 	Done bool
 }
 
-// Log runs each shard's machine in the caller's goroutine.
+// Log runs each shard's machine in the caller's goroutine. Shards share no
+// lock, so that a test can have thousands.
 type Log struct {
-	mu         sync.Mutex
 	newMachine func(order.Shard) log.Machine
-	shards     map[order.Shard]*shardLog
-	hook       func(context.Context, Call) error
+	shards     sync.Map // order.Shard to *shardLog
+	hook       atomic.Pointer[hook]
 }
 
+type hook = func(context.Context, Call) error
+
 type shardLog struct {
+	mu            sync.Mutex
 	machine       log.Machine
 	entries       []order.Entry
 	last, trimmed order.Position
@@ -42,29 +46,30 @@ var _ log.Log = (*Log)(nil)
 
 // New returns empty logs that stamp records with time.Now.
 func New(newMachine func(order.Shard) log.Machine) *Log {
-	return &Log{newMachine: newMachine, shards: map[order.Shard]*shardLog{}}
+	return &Log{newMachine: newMachine}
 }
 
 // SetHook has hook called before and after each call, with no lock held. It
 // may block, and an error from it fails the call: after the effect, that is a
 // lost reply. Followers retry their reads.
-func (l *Log) SetHook(hook func(context.Context, Call) error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.hook = hook
-}
+func (l *Log) SetHook(hook func(context.Context, Call) error) { l.hook.Store(&hook) }
 
-func (l *Log) shard(id order.Shard) *shardLog {
-	if l.shards[id] == nil {
-		l.shards[id] = &shardLog{machine: l.newMachine(id), changed: make(chan struct{})}
+// lock returns a shard's log, which the caller must unlock.
+func (l *Log) lock(id order.Shard) *shardLog {
+	found, ok := l.shards.Load(id)
+	if !ok {
+		found, _ = l.shards.LoadOrStore(id, &shardLog{machine: l.newMachine(id), changed: make(chan struct{})})
 	}
-	return l.shards[id]
+	s := found.(*shardLog)
+	s.mu.Lock()
+	return s
 }
 
 func (l *Log) do(ctx context.Context, call Call, effect func(*shardLog) error) error {
-	l.mu.Lock()
-	hook := l.hook
-	l.mu.Unlock()
+	var hook hook
+	if set := l.hook.Load(); set != nil {
+		hook = *set
+	}
 	if hook != nil {
 		if err := hook(ctx, call); err != nil {
 			return err
@@ -73,9 +78,9 @@ func (l *Log) do(ctx context.Context, call Call, effect func(*shardLog) error) e
 	if err := ctx.Err(); err != nil {
 		return fmt.Errorf("%w: %w", log.ErrUnavailable, err)
 	}
-	l.mu.Lock()
-	err := effect(l.shard(call.Shard))
-	l.mu.Unlock()
+	s := l.lock(call.Shard)
+	err := effect(s)
+	s.mu.Unlock()
 	if err != nil || hook == nil {
 		return err
 	}
@@ -171,10 +176,9 @@ func (l *Log) Follow(shard order.Shard, after order.Position, deliver func(log.P
 }
 
 func (l *Log) awaitAbove(ctx context.Context, shard order.Shard, after order.Position) bool {
-	l.mu.Lock()
-	s := l.shard(shard)
+	s := l.lock(shard)
 	last, changed := s.last, s.changed
-	l.mu.Unlock()
+	s.mu.Unlock()
 	if last <= after {
 		select {
 		case <-changed:
@@ -195,7 +199,7 @@ func (l *Log) Trim(ctx context.Context, shard order.Shard, through order.Positio
 
 // Len returns the number of untrimmed records in a shard.
 func (l *Log) Len(shard order.Shard) int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.shard(shard).entries)
+	s := l.lock(shard)
+	defer s.mu.Unlock()
+	return len(s.entries)
 }
