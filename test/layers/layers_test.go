@@ -21,14 +21,14 @@ var layers = [][]string{
 	{"launch"},
 	{"node", "proxy"},
 	{"api"},
-	{"ingest", "query", "compactor", "retention"},
+	{"ingest", "query", "compactor", "retention", "web"},
 	{"crew"},
 	{"control", "replay", "dataset"},
 	{"log", "blob"},
 	{"shard", "engine", "event"},
 	{"sql", "block", "exact", "sketch"},
-	{"rpc", "disk", "cluster", "place", "fault"},
-	{"order", "wire", "value", "intern", "beat", "bubble"},
+	{"rpc", "certs", "disk", "cluster", "place", "fault"},
+	{"order", "wire", "value", "intern", "beat", "slack", "bubble"},
 }
 
 // pure packages decide, and leave I/O to their callers.
