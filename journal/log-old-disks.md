@@ -28,8 +28,8 @@ Nothing on B's disk shows that it is old. LogDevice's marker file detects only a
 wiped node and is wiped itself before anyone hears. Only one of the real voters is lost, but the old set has two, and the log refused for ever. The pending set alone is
 enough, because its majorities overlap the old one's.
 
-**The price.** With three replicas, a restart needs both other nodes. One dead node and one restart stop the log, where Raft would go on. We accept that, since the brief
-puts a wrong answer below none. Five replicas, or a spare node to replace the dead one, avoid it.
+**The price.** With three replicas, a restart needs both other nodes. One dead node and one restart stop the log, where Raft would go on. We accept that, since a wrong answer
+is worse than none. Five replicas, or a spare node to replace the dead one, avoid it.
 
 **Not covered.** One case that needs a wiped former member as well as a rollback (see [docs/log.md](../docs/log.md#old-disks)); the simulator's faults have not reached it. And a wrong
 vouch is not healed: a replica that returns with records that were given up must be emptied by hand.
