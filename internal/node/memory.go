@@ -55,6 +55,6 @@ func (n *node) spareCollections() {
 // fault in and clear as many pages again.
 func (n *node) collectOften() {
 	if n.spareCollections(); os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(40)
+		debug.SetGCPercent(60)
 	}
 }

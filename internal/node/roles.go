@@ -90,7 +90,7 @@ func (n *node) beQuery() error {
 	role, err := query.New(query.Config{
 		Name: n.self.Name, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers,
-		MemoryBytes: n.memory, CacheDir: cacheDir, Hurry: n.file.Hurry, Now: n.now,
+		MemoryBytes: n.memory, CacheDir: cacheDir, Load: new(loadMeter).Load, Hurry: n.file.Hurry, Now: n.now,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err

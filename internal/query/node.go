@@ -65,6 +65,12 @@ const (
 	// maxMemoryWait is how long in all a query queues for memory on one node.
 	maxMemoryWait = 15 * time.Second
 
+	// Above standbyLoad a node does not stand by for others: waits are short only
+	// while bursts find idle processors. Above hedgingLoad it does not race slow
+	// nodes, since the second try would be cold and would slow all else.
+	standbyLoad = 0.65
+	hedgingLoad = 0.8
+
 	maxGuesses = 1 << 16
 )
 
@@ -97,6 +103,9 @@ type Config struct {
 	CacheDiskBytes int64
 	// Processors is how many goroutines scan at once, GOMAXPROCS by default.
 	Processors int
+	// Load tells how busy the node's processors are, from 0 to 1, counting other
+	// processes too. Work that can be spared is left out when it is high. Nil means 0.
+	Load func() float64
 
 	Hurry bool
 	// Now is the wall clock behind now(), time.Now by default.
@@ -142,6 +151,9 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	if cfg.Load == nil {
+		cfg.Load = func() float64 { return 0 }
+	}
 	memoryBytes := cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
 	n := &Node{
 		name: cfg.Name, layout: shard.Layout{Shards: uint32(cfg.Shards)}, now: cfg.Now, logger: logger, pool: cfg.Peers,
@@ -156,6 +168,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.queryMemory = n.memory.Largest() * 2 / 3
 	n.peers = fanout.NewPeers(cfg.Name, n.ping)
 	n.peers.SetMembers(cfg.Members)
+	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad }
 	n.datasets = dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now})
 	n.cache = cache.New(cache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
@@ -166,7 +179,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		Applied: scanner.Applied,
 	})
 	n.ahead = ahead.New(ahead.Config{
-		Scanner: scanner, Peek: n.peek,
+		Scanner: scanner, Peek: n.peek, Busy: func() bool { return cfg.Load() > standbyLoad },
 		CPU: n.cpu, Memory: n.memory, WorkBytes: n.queryMemory / 2, Cache: n.cache, KeepBytes: memoryBytes / 100 * cacheShare / 2,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{

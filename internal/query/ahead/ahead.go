@@ -41,6 +41,8 @@ type Config struct {
 	// false if the shard is not followed.
 	Peek func(shard.DatasetID, order.Shard) (scan.View, bool)
 	CPU  *sched.Scheduler
+	// Busy reports whether the processors have no time for standing by.
+	Busy func() bool
 	// Memory is for work under way, of which one rehearsal may hold WorkBytes.
 	Memory    *budget.Pool
 	WorkBytes int64
@@ -79,6 +81,7 @@ type dataset struct {
 	// changes counts the times that a shard was seen to have changed.
 	changes uint64
 	looked  time.Time
+	busy    bool // what Config.Busy said then
 	// rehearsing is set while a round is under way. It alone fills the shelves.
 	rehearsing bool
 }

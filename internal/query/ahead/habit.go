@@ -22,7 +22,7 @@ const (
 	// A query that comes as often as frequent meets the same fresh blocks several
 	// times. One that costs heavy would be slow to scan them even once.
 	frequent = 4 * time.Second
-	heavy    = 8 * time.Millisecond
+	heavy    = 20 * time.Millisecond
 )
 
 // habitKey is shared by the runs of one repeating query.

@@ -95,7 +95,7 @@ func (r *Runner) due(now time.Time) (due []*dataset, idle bool) {
 // look notes which shards have changed, and forgets what is no longer asked for.
 // r.mu is held, and no rehearsal of the dataset is running.
 func (r *Runner) look(d *dataset, now time.Time) {
-	d.looked = now
+	d.looked, d.busy = now, r.cfg.Busy()
 	for s, w := range d.shards {
 		if v, ok := r.cfg.Peek(d.id, s); ok && now.Sub(w.asked) < longest {
 			if is := versionOf(&v); is != w.version {
@@ -112,7 +112,7 @@ func (r *Runner) look(d *dataset, now time.Time) {
 	crowded := d.tenant.habits > maxHabits/2 || r.room(d.tenant) < habitBytes
 	for key, h := range d.habits {
 		switch alive := h.alive(now); {
-		case alive && !h.failed:
+		case alive && !d.pauses(h):
 		case !alive && (crowded || now.Sub(h.last) > longest):
 			r.charge(d.tenant, h, 0)
 			delete(d.habits, key)
@@ -135,10 +135,13 @@ func (h *habit) needsLastTouch(now time.Time) bool {
 	return !h.standby && h.readyFor != h.last && h.soon(now)
 }
 
+// pauses reports whether a habit is not to be rehearsed for now.
+func (d *dataset) pauses(h *habit) bool { return h.failed || h.standby && d.busy }
+
 // neediest returns, of the habits that want a rehearsal, the one due first.
 func (d *dataset) neediest(now time.Time) (first *habit) {
 	for _, h := range d.habits {
-		if (h.caughtUp < d.changes || h.needsLastTouch(now)) && !h.failed && h.alive(now) && (first == nil || h.due().Before(first.due())) {
+		if (h.caughtUp < d.changes || h.needsLastTouch(now)) && !d.pauses(h) && h.alive(now) && (first == nil || h.due().Before(first.due())) {
 			first = h
 		}
 	}

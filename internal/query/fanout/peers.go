@@ -33,6 +33,9 @@ const (
 // Peers is what one node knows about the others. It has no heartbeat: a node is
 // pinged only while a query waits for it or would like to use it.
 type Peers struct {
+	// Busy, if set before the first query, stops the racing of slow nodes while it is true.
+	Busy func() bool
+
 	self  place.Node
 	born  time.Time
 	ping  func(ctx context.Context, addr string) error
@@ -170,6 +173,9 @@ func (p *Peers) replied(n *place.Node) {
 }
 
 func (p *Peers) spend() bool {
+	if p.Busy != nil && p.Busy() {
+		return false
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.allowance < triesPerHedge {
