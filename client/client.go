@@ -264,6 +264,9 @@ func parseError(resp *http.Response, body []byte) *Error {
 	var reply struct{ Error Error }
 	if json.Unmarshal(body, &reply) != nil || reply.Error.Code == "" {
 		reply.Error = Error{Code: "http", Message: resp.Status} // from a load balancer, say
+		if bytes.Contains(body, []byte("to an HTTPS server")) {
+			reply.Error.Message = "this address speaks TLS: use https://"
+		}
 	}
 	reply.Error.Status = resp.StatusCode
 	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {

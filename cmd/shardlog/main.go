@@ -3,6 +3,9 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -50,5 +53,9 @@ func main() {
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(slog.New(slog.NewTextHandler(os.Stderr, nil))),
 	)
-	command.FatalIfErrorf(command.Run())
+	err := command.Run()
+	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+		err = fmt.Errorf("%w: give --ca the cluster's tls/ca.crt", err)
+	}
+	command.FatalIfErrorf(err)
 }

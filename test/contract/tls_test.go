@@ -40,9 +40,11 @@ func TestEveryPortSpeaksTLS(t *testing.T) {
 		t.Errorf("got %s", out)
 	}
 	me.shardlog(0, "", "status", "--cluster", c.Dir)
-	if _, said := me.shardlog(1, "{}", "send", "d"); !strings.Contains(said, "certificate") || strings.Contains(said, "may not") {
+	if _, said := me.shardlog(1, "{}", "send", "d"); !strings.Contains(said, "--ca") || strings.Contains(said, "may not") {
 		t.Errorf("without the authority: %s", said)
 	}
+
+	me.shardlog(1, "", "sql", totalsSQL, "--url", strings.Replace(c.URL, "https", "http", 1))
 
 	file, err := cluster.Load(filepath.Join(c.Dir, "topology.json"))
 	if err != nil {
