@@ -33,6 +33,7 @@ func Parse(text string) (*Statement, error) {
 }
 
 func parse(text string) (*Statement, error) {
+	defer takeTurn(text)()
 	s := &Statement{}
 	text, err := s.prepare(text)
 	if err != nil {

@@ -25,6 +25,25 @@ const (
 // maxParserName is the length at which the parser silently cuts a name short.
 const maxParserName = 63
 
+// Reading a text takes up to 250 times its size, before any query's budget
+// applies. So long texts take turns, in two queues, and ordinary ones never wait.
+const longTextBytes, hugeTextBytes = 8 << 10, 128 << 10
+
+var longTurns, hugeTurns = make(chan struct{}, 4), make(chan struct{}, 1)
+
+// takeTurn waits until there is room to read text.
+func takeTurn(text string) (end func()) {
+	turns := longTurns
+	switch {
+	case len(text) <= longTextBytes || len(text) > MaxTextBytes:
+		return func() {}
+	case len(text) > hugeTextBytes:
+		turns = hugeTurns
+	}
+	turns <- struct{}{}
+	return func() { <-turns }
+}
+
 // scan returns text's tokens, if that is safe.
 func scan(text string) (*pg.ScanResult, error) {
 	switch {
@@ -46,6 +65,7 @@ func scan(text string) (*pg.ScanResult, error) {
 // Split cuts a script at its semicolons. It drops empty statements, and the
 // comments before and after the others.
 func Split(script string) ([]string, error) {
+	defer takeTurn(script)()
 	scanned, err := scan(script)
 	if err != nil {
 		return nil, err
