@@ -60,4 +60,6 @@ every timeout makes more work. Nothing sheds that load. On real machines a log n
 - **A change of members** had every role work out its placement again, and **adding a token** looked at every other token, on every node. Both mended, neither measured.
 - **Threads.** 1,500 processes with threads for 32 cores could pass the kernel's 32,768 process ids. `up` now gives a crowded role fewer.
 - **Balance** is not mended. Placing by load needs a table that all nodes agree on, and moves warm caches. Few large nodes avoid the problem.
+- **A wide query on starved nodes multiplies its own work.** Not mended. With 66 nodes in one process under the race detector, the test over 8,192 partitions took 9 s on
+  8 cores. On 2 it had not ended after 35 s, and had 57,000 goroutines. Presumably every node looks silent, and second tries for a silent node are not rationed.
 - **Not tried:** starting 1,500 nodes when there are 3,000 tenants already. Each would fetch the whole control state from one log node.

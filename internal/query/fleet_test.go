@@ -30,7 +30,7 @@ func (w *witness) Committed(ctx context.Context, s order.Shard) (order.Position,
 }
 
 // Package fanout's tests count the shards that move, on virtual time. With all
-// 8,192 partitions this one takes many minutes under the race detector.
+// 8,192 partitions and the race detector, this one can swamp a small machine.
 func TestATenthOfTheNodesComeAndGoUnderAWideQuery(t *testing.T) {
 	const nodes, tenth = 60, 6
 	shards := 512
