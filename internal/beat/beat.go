@@ -1,8 +1,11 @@
-// Package beat keeps a process's periodic work in step. Waking up costs an idle
-// node far more than anything that it then does, so timers should share wake-ups.
+// Package beat paces a process's periodic work. Waking up costs an idle node far
+// more than anything that it then does, so frequent timers should share wake-ups.
 package beat
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // epoch differs between processes, so that a fleet is not in step.
 var epoch = time.Now()
@@ -11,4 +14,13 @@ var epoch = time.Now()
 func After(period time.Duration) <-chan time.Time {
 	past := (time.Since(epoch)%period + period) % period // a test's virtual time is before the epoch
 	return time.After(period - past)
+}
+
+// Sleep waits for d, or until ctx ends, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/launch"
 )
 
@@ -66,10 +67,8 @@ func Demo(ctx context.Context, m launch.Manifest, out io.Writer) error {
 			}
 			invite(out, m, token.Token)
 		}
-		select {
-		case <-ctx.Done():
+		if !beat.Sleep(ctx, demoTick) {
 			return nil
-		case <-time.After(demoTick):
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -83,10 +84,7 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 		} else if ctx.Err() == nil && pause == maxLoadPause {
 			v.logger.Warn("cannot follow the control log", "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		}
+		beat.Sleep(ctx, pause/2+rand.N(pause/2))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -81,9 +82,7 @@ func (c *Client) Route(ctx context.Context, id shard.DatasetID, key shard.Key) (
 		if waited >= helpAfter && k.helping.CompareAndSwap(false, true) {
 			go c.help(context.WithoutCancel(ctx), id, k)
 		}
-		select {
-		case <-time.After(movePoll):
-		case <-ctx.Done():
+		if !beat.Sleep(ctx, movePoll) {
 			return 0, ctx.Err()
 		}
 	}

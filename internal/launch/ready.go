@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
@@ -25,7 +26,7 @@ const (
 func (s *supervisor) awaitServing(ctx context.Context, nodes *api.Nodes) error {
 	waiting := slices.Clone(s.processes)
 	progress := time.Now()
-	for sleep(ctx, 20*time.Millisecond+time.Duration(len(waiting))*time.Millisecond) {
+	for beat.Sleep(ctx, 20*time.Millisecond+time.Duration(len(waiting))*time.Millisecond) {
 		members := make([]cluster.Member, len(waiting))
 		for i, p := range waiting {
 			members[i] = p.node.Member

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
@@ -157,7 +158,7 @@ func (s *supervisor) watch(ctx context.Context, p *process, cmd *exec.Cmd) {
 			delay = minRestartDelay
 		}
 		for cmd = nil; cmd == nil; delay = min(2*delay, maxRestartDelay) {
-			if !sleep(ctx, delay) {
+			if !beat.Sleep(ctx, delay) {
 				return
 			}
 			cmd = s.tryRestart(ctx, p)
@@ -179,14 +180,4 @@ func (s *supervisor) tryRestart(ctx context.Context, p *process) *exec.Cmd {
 		s.log.Error("cannot restart node", "node", p.node.Name, "error", err)
 	}
 	return cmd
-}
-
-// sleep reports whether ctx outlived the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/node"
@@ -183,7 +184,7 @@ func (s *supervisor) manifest(file *cluster.File, front net.Addr, certsDir strin
 // patiently gives the processes of a cluster that was just killed time to go.
 func patiently(ctx context.Context, try func() error) error {
 	for deadline := time.Now().Add(3 * time.Second); ; {
-		if err := try(); err == nil || time.Now().After(deadline) || !sleep(ctx, 50*time.Millisecond) {
+		if err := try(); err == nil || time.Now().After(deadline) || !beat.Sleep(ctx, 50*time.Millisecond) {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/fault"
 )
@@ -75,10 +76,8 @@ func (p *Proxy) Watch(ctx context.Context) {
 		for _, pool := range p.pools {
 			pool.probeSome(ctx, round)
 		}
-		select {
-		case <-ctx.Done():
+		if !beat.Sleep(ctx, probeEvery) {
 			return
-		case <-time.After(probeEvery):
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/crew"
 	"github.com/lanternwatch/shardlog/internal/dataset"
@@ -229,7 +230,7 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 		defer cancel()
 		if err := do(limited); err != nil && ctx.Err() == nil {
 			n.logger.Warn("a chore failed, and will be tried again", "chore", c.what, "shard", c.shard, "error", err)
-			sleep(ctx, failureRest)
+			beat.Sleep(ctx, failureRest)
 		}
 		n.mu.Lock()
 		delete(n.chores, c)
@@ -254,13 +255,4 @@ func (n *Node) expire(ctx context.Context, s order.Shard, id shard.DatasetID) er
 		n.expiries.Inc()
 	}
 	return err
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/crew"
 	"github.com/lanternwatch/shardlog/internal/order"
@@ -131,11 +132,11 @@ func (n *Node) delete(ctx context.Context, s order.Shard, blobs []shard.BlobID) 
 // searchForOrphans finds uploads that never committed, and copies that an old
 // disk brought back. It falls to the workers of shard 0.
 func (n *Node) searchForOrphans(ctx context.Context) {
-	for round := 1; sleep(ctx, n.timing.orphans); round++ {
+	for round := 1; beat.Sleep(ctx, n.timing.orphans); round++ {
 		if place, mine := n.crew.Place(0); !mine || round%(1+2*place) != 0 {
 			continue
 		}
-		for after, more := "", true; more && sleep(ctx, listRest); {
+		for after, more := "", true; more && beat.Sleep(ctx, listRest); {
 			var err error
 			if after, more, err = n.searchPage(ctx, after); err != nil && ctx.Err() == nil {
 				n.logger.Warn("the search for orphans missed some blobs", "error", err)

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/beat"
 )
 
 // A large heap is mostly the index, which has no pointers and so is cheap to
@@ -20,7 +22,7 @@ func (c Config) tunesGC() bool { return c.OwnsProcess && os.Getenv("GOGC") == ""
 
 func tuneGC(ctx context.Context) {
 	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for current := leastGCPercent; sleep(ctx, time.Second); {
+	for current := leastGCPercent; beat.Sleep(ctx, time.Second); {
 		runtimemetrics.Read(live)
 		percent := max(leastGCPercent, int(100*leastGarbageBytes/max(live[0].Value.Uint64(), 4<<20)))
 		if percent != current {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
@@ -22,7 +23,7 @@ const (
 // because members changed or because it stood in for a node that is back. It
 // also asks about damaged copies, which comparisons leave out.
 func (s *Server) handOff(ctx context.Context) {
-	for sleep(ctx, s.pace.CompareEvery) {
+	for beat.Sleep(ctx, s.pace.CompareEvery) {
 		r := s.peers.roster.Load()
 		away, tallies := s.peers.away(r), s.volume.Tallies()
 		var groups placement.Set

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 )
@@ -46,7 +47,7 @@ func (l *load) restart(folder string) {
 
 func (l *load) work(ctx context.Context, prefix string, rng *rand.Rand) {
 	mine, names, doomed := objects{}, []string(nil), []string(nil)
-	for i := 0; sleep(ctx, 20*time.Millisecond); i++ {
+	for i := 0; beat.Sleep(ctx, 20*time.Millisecond); i++ {
 		name, size := fmt.Sprintf("%s%06d", prefix, i), rng.IntN(20_000)
 		if rng.IntN(200) == 0 {
 			size += 1 << 20

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
@@ -45,7 +46,7 @@ func (s *Server) repair(ctx context.Context, checked <-chan struct{}) {
 			s.peers.blank.Store(false)
 			s.logger.Info("filled from peers", "copies", s.volume.Stats().Copies)
 		}
-		if !sleep(ctx, repairTick) {
+		if !beat.Sleep(ctx, repairTick) {
 			return
 		}
 	}
@@ -68,7 +69,7 @@ func (s *Server) reconcile(ctx context.Context, v visit) error {
 		for g := range gaps {
 			groups.Add(g)
 		}
-		if len(gaps) == 0 || look < looks-1 && !sleep(ctx, betweenLooks) {
+		if len(gaps) == 0 || look < looks-1 && !beat.Sleep(ctx, betweenLooks) {
 			break
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/beat"
 )
 
 // startupCheck is how long a starting node reads its copies at full speed before
@@ -33,7 +35,7 @@ func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 		if len(page) == 0 {
 			endCheck()
 			s.metrics.scrubPasses.Inc()
-			if after, checkUntil = "", (time.Time{}); !sleep(ctx, s.pace.ScrubEvery) {
+			if after, checkUntil = "", (time.Time{}); !beat.Sleep(ctx, s.pace.ScrubEvery) {
 				return
 			}
 		}

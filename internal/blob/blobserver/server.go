@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
@@ -150,18 +151,9 @@ func (s *Server) Ready() error { return s.peers.ready() }
 func (s *Server) SetMembers(members []blob.Member) { s.peers.setMembers(members) }
 
 func (s *Server) upkeep(ctx context.Context) {
-	for sleep(ctx, min(time.Second, s.pace.EraseAfter/4)) {
+	for beat.Sleep(ctx, min(time.Second, s.pace.EraseAfter/4)) {
 		if err := s.volume.Upkeep(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Warn("cannot reclaim space", "error", err)
 		}
 	}
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
@@ -72,7 +73,7 @@ func (s *Server) runLink(ctx context.Context, l *link) {
 		conn, err := rpc.Dial(ctx, s.cfg.RPC, addr, peerService)
 		if err == nil {
 			s.feedLink(ctx, l, conn)
-			sleep(ctx, redialAfter-time.Since(start))
+			beat.Sleep(ctx, redialAfter-time.Since(start))
 			continue
 		}
 		if errors.Is(err, rpc.ErrRefused) && !refused {
@@ -80,7 +81,7 @@ func (s *Server) runLink(ctx context.Context, l *link) {
 			s.logger.Error("a log peer is not of this cluster", "addr", addr, "error", err)
 		}
 		s.with(func(n *core.Node) { n.Unreachable(l.id) })
-		sleep(ctx, redialAfter)
+		beat.Sleep(ctx, redialAfter)
 		_, _ = l.out.pass(nil)
 		l.out.wait(ctx)
 	}

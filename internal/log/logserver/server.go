@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
@@ -169,16 +170,6 @@ func every(ctx context.Context, period time.Duration, do func()) error {
 	}
 }
 
-// sleep reports whether ctx is still live afterwards.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 func (s *Server) writeBatches(ctx context.Context) error {
 	for {
 		var batch *wal.Batch
@@ -193,7 +184,7 @@ func (s *Server) writeBatches(ctx context.Context) error {
 			s.logger.Error("the log's disk is full; waiting for room", "error", err)
 		}
 		for errors.Is(err, disk.ErrFull) {
-			if !sleep(ctx, fullDiskRetry) {
+			if !beat.Sleep(ctx, fullDiskRetry) {
 				return nil
 			}
 			err = batch.Write()
@@ -225,7 +216,7 @@ func (s *Server) scrub(ctx context.Context) error {
 	if s.cfg.Hurry {
 		period, pause = 5*time.Second, 200*time.Millisecond
 	}
-	for sleep(ctx, period) {
+	for beat.Sleep(ctx, period) {
 		var extents []wal.Extent
 		s.with(func(n *core.Node) { extents = n.Extents() })
 		for _, extent := range extents {
@@ -233,7 +224,7 @@ func (s *Server) scrub(ctx context.Context) error {
 				s.with(func(n *core.Node) { n.OnDamage(extent) })
 				break
 			}
-			if !sleep(ctx, pause) {
+			if !beat.Sleep(ctx, pause) {
 				break
 			}
 		}
