@@ -34,7 +34,6 @@ type Store struct {
 	mu            sync.Mutex
 	objects       map[string][]byte
 	before, after Hook
-	incomplete    bool
 }
 
 var _ blob.Store = (*Store)(nil)
@@ -54,13 +53,6 @@ func (s *Store) SetAfterHook(h Hook) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.after = h
-}
-
-// SetIncomplete makes listings say that they may be incomplete.
-func (s *Store) SetIncomplete(incomplete bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.incomplete = incomplete
 }
 
 // Names returns every name in order, without running hooks.
@@ -141,7 +133,6 @@ func (s *Store) List(ctx context.Context, prefix, after string, limit int) (blob
 				page.Names = append(page.Names, name)
 			}
 		}
-		page.Incomplete = s.incomplete
 		return nil
 	})
 	if err != nil {
