@@ -51,7 +51,14 @@ func (s *server) query(r *http.Request, t control.Tenant) (any, error) {
 			return nil, fault.New(fault.BadRequest, `timeout must be a positive duration such as "30s"`)
 		}
 	}
-	return s.Reads.Query(r.Context(), reader(t), req)
+	answer, err := s.Reads.Query(r.Context(), reader(t), req)
+	if err != nil {
+		return nil, err
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		defer answer.Release()
+		writeJSON(w, http.StatusOK, answer)
+	}), nil
 }
 
 func (s *server) describe(r *http.Request, t control.Tenant) (any, error) {

@@ -57,6 +57,16 @@ type Answer struct {
 	MissingShards []order.Shard
 	Warnings      []string
 	Stats         Stats
+
+	release func()
+}
+
+// Release says that the answer has been sent or given up. Until then a large one
+// counts against its tenant. Calling it again does nothing.
+func (a *Answer) Release() {
+	if a != nil && a.release != nil {
+		a.release()
+	}
 }
 
 // Column names a column of an answer.

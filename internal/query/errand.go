@@ -205,7 +205,7 @@ func (n *Node) classify(err error) *fault.Error {
 	switch {
 	case errors.Is(err, budget.ErrTooLarge):
 		return fault.New(fault.QueryTooLarge, "%w: narrow it, group by less, or use the approx_ functions", err)
-	case errors.Is(err, budget.ErrBusy), errors.Is(err, sched.ErrBusy):
+	case errors.Is(err, budget.ErrBusy), errors.Is(err, budget.ErrUnread), errors.Is(err, sched.ErrBusy):
 		return fault.New(fault.OverLimit, "%w", err)
 	}
 	return fault.From(err)

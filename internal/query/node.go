@@ -56,6 +56,7 @@ const (
 	dictionaryShare = 9
 	workingShare    = 35
 	statementShare  = 4
+	unsentShare     = 4 // for each tenant
 
 	// maxQueries bounds the queries that clients have under way on one node, and
 	// maxQueueWait how long one waits for others of its tenant to finish.
@@ -133,6 +134,7 @@ type Node struct {
 	gate   *sched.Gate
 	cpu    *sched.Scheduler
 	memory *budget.Pool
+	outbox *budget.Outbox
 	// queryMemory is a query's limit unless its tenant has another.
 	queryMemory int64
 	telling     chan struct{} // a token for each message to a standby
@@ -161,6 +163,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		gate:       sched.NewGate(maxQueries, maxQueueWait),
 		cpu:        sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
 		memory:     budget.NewPool(memoryBytes / 100 * workingShare),
+		outbox:     budget.NewOutbox(memoryBytes / 100 * unsentShare),
 		statements: memo.New[statementKey, *sql.Statement](int(memoryBytes / 100 * statementShare)),
 		spans:      memo.New[shard.DatasetID, uint32](maxGuesses),
 		waits:      memo.New[queryKind, time.Duration](maxGuesses),

@@ -46,6 +46,9 @@ func (e *errand) call(ctx context.Context, addr string, req *leaf.Request) (piec
 	if err != nil {
 		return piece{}, fmt.Errorf("%w: %s: %v", fanout.ErrNodeFailed, addr, err)
 	}
+	if p.Result != nil {
+		return p, e.memory.Grow(sizeOf(p.Result.Rows))
+	}
 	return p, e.memory.Grow(int64(len(p.encoded)))
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/budget"
 	"github.com/lanternwatch/shardlog/internal/query/guard"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
@@ -28,7 +29,7 @@ const (
 
 var errTimeout = fault.New(fault.Timeout, "the query ran past its timeout")
 
-// Query runs a query, and gives it up when ctx ends.
+// Query runs a query, and gives it up when ctx ends. The caller must Release the answer.
 func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {
 	start := time.Now()
 	err = n.admit(ctx, tenant, req.Timeout, func(ctx context.Context, patience time.Duration) error {
@@ -82,10 +83,25 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, patience t
 	}
 	var answer *Answer
 	err = n.attempt(ctx, whole, plan, func(e *errand) error {
-		answer, err = e.coordinate(ctx, kind, req.AllowPartial)
+		if answer, err = e.coordinate(ctx, kind, req.AllowPartial); err != nil {
+			return err
+		}
+		// The rows stay charged to the errand until the outbox has taken them over.
+		waiting, cancel := context.WithTimeout(ctx, maxMemoryWait)
+		defer cancel()
+		answer.release, err = n.outbox.Enter(waiting, budget.Tenant(tenant.ID), sizeOf(answer.Rows))
 		return err
 	})
 	return answer, err
+}
+
+func sizeOf(rows [][]value.Value) (bytes int64) {
+	for _, row := range rows {
+		for _, v := range row {
+			bytes += int64(v.Size())
+		}
+	}
+	return bytes
 }
 
 func (e *errand) coordinate(ctx context.Context, kind queryKind, allowPartial bool) (*Answer, error) {

@@ -218,6 +218,7 @@ func (s *session) holdRows(p *portal) error {
 		return err
 	}
 	p.rowsHeld, p.bytes = true, p.bytes+bytes
+	p.release()
 	return nil
 }
 
@@ -239,6 +240,7 @@ func (s *session) dropStatement(name string) {
 
 func (s *session) dropPortal(name string) {
 	if p := s.portals[name]; p != nil {
+		p.release()
 		s.free(p.bytes)
 		delete(s.portals, name)
 	}

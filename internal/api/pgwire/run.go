@@ -24,6 +24,14 @@ type result struct {
 	columns []column // nil if the statement returns no rows
 	rows    [][]value.Value
 	tag     string // empty for SELECT
+	// answer has the rows counted by the query node, unless it is nil.
+	answer *query.Answer
+}
+
+// release is for when the rows are sent, dropped, or counted by the session.
+func (r *result) release() {
+	r.answer.Release()
+	r.answer = nil
 }
 
 // recognize returns a query for the engine, or else a command for the session.
@@ -63,15 +71,23 @@ func (s *session) run(ctx context.Context, p *portal) error {
 	}
 	if p.ran = err == nil; p.ran {
 		s.server.statements.WithLabelValues(string(success)).Inc()
+	} else {
+		p.release()
+		p.rows = nil
 	}
 	return err
 }
 
-func (s *session) query(ctx context.Context, parsed *sql.Statement, p *portal) (result, error) {
+func (s *session) query(ctx context.Context, parsed *sql.Statement, p *portal) (r result, err error) {
 	answer, err := s.server.cfg.Reads.Query(ctx, s.tenant, query.Request{SQL: p.statement.text, Params: p.params, Timeout: s.timeout()})
 	if err != nil {
 		return result{}, err
 	}
+	defer func() {
+		if r.answer == nil {
+			answer.Release()
+		}
+	}()
 	if p.untyped > 0 { // the answer may have seen the field's first events
 		if _, err := s.infer(ctx, p.statement); err != nil {
 			return result{}, err
@@ -79,7 +95,7 @@ func (s *session) query(ctx context.Context, parsed *sql.Statement, p *portal) (
 			return result{}, errorf(tryAgain, "a field appeared while the query ran, which changed a parameter's type: try again")
 		}
 	}
-	r := result{columns: p.statement.columns, rows: answer.Rows}
+	r = result{columns: p.statement.columns, rows: answer.Rows, answer: answer}
 	if r.columns == nil {
 		plan, err := parsed.Bind(answer.Now.UnixNano(), p.params...)
 		if err != nil {
@@ -187,6 +203,7 @@ func (s *session) sendRows(ctx context.Context, p *portal, limit int) error {
 		s.wire.Send(&pgproto3.PortalSuspended{})
 		return nil
 	}
+	p.release()
 	tag := p.tag
 	if p.rows = nil; tag == "" {
 		tag = "SELECT " + strconv.Itoa(n)

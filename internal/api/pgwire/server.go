@@ -168,6 +168,9 @@ func (srv *Server) leave(s *session) {
 	if s.id == 0 {
 		return
 	}
+	for _, p := range s.portals {
+		p.release()
+	}
 	s.free(s.heldBytes)
 	srv.mu.Lock()
 	defer srv.mu.Unlock()

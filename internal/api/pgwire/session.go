@@ -249,6 +249,7 @@ func (s *session) script(ctx context.Context, text string) error {
 			s.sendColumns(p.columns, nil)
 		}
 		if err := s.sendRows(ctx, p, 0); err != nil {
+			p.release()
 			return err
 		}
 	}
