@@ -51,5 +51,7 @@ so a node is unsure for longer after a move than a search may last.
 ## Known gaps
 
 - A second put of other bytes is refused by the name's own nodes, so it can pass just after all of them have changed. Closing that would take a second round trip on every put or get,
-  to guard against a caller's bug with random names.
-- When more than a minority of disks are wiped together but one is left, the objects that it lacked become "not found" rather than "unavailable". Both are errors to every caller.
+  to guard against a caller's bug with random names. The three callers of `Put` each draw a new name, with 84 random bits or more, for each set of bytes, so none can reach it.
+- When more than a minority of disks are wiped together but one is left, the objects that it lacked become "not found" rather than "unavailable". Both are errors to every caller: a query fails the
+  shard unless the log shows the block replaced, a compaction fails, a checkpoint gives way to an older one or to the log, and collection goes by the log alone. `TestMostBlobDisksWiped` shows the first two on real
+  processes, and exact answers once the disks are restored. Keeping such nodes unsure for good would change only the wording. One thing is lost: the survivor drops a *damaged* copy of such an object.

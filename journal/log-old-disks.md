@@ -31,5 +31,38 @@ enough, because its majorities overlap the old one's.
 **The price.** With three replicas, a restart needs both other nodes. One dead node and one restart stop the log, where Raft would go on. We accept that, since a wrong answer
 is worse than none. Five replicas, or a spare node to replace the dead one, avoid it.
 
-**Not covered.** One case that needs a wiped former member as well as a rollback (see [docs/log.md](../docs/log.md#old-disks)); the simulator's faults have not reached it. And a wrong
-vouch is not healed: a replica that returns with records that were given up must be emptied by hand.
+**Not covered.** A wrong vouch is not healed: a replica that returns with records that were given up must be emptied by hand.
+
+## A log that has moved
+
+**Problem.** A log moves from A, B, C to B, D, E while C is cut off. A, which has left, is wiped, and B is rolled back to before the move. B hears from all of A, B and C, two of them
+undamaged, and they serve the old log. This was first written down as a limit that needed the three to be cut off from everyone else. Both halves of that were wrong.
+
+- It is inside the failure model: of the log's replicas only B has lost anything. The simulator never reached it because it counts lost disks per cluster, not per log.
+- It needs no partition. The old voters asked only each other, so it was a race with the new ones, and no race at all once the log had left all three.
+
+`sim/moved_test.go` scripts it on the real core, with 20 seeds each. Runs in which an old log was revived, before the change:
+
+| The log moves to | Network whole | A, B and C shut in |
+| --- | --- | --- |
+| B, D, E | 1 | 20 |
+| D, E, F | 20 | 20 |
+
+**Options**, settled by argument.
+
+1. *An empty voter counts only if a majority of the rest is in good standing.* After a power cut nobody is, so one wiped disk would need an operator.
+2. *Ask the other nodes that are reachable.* Cheap, but a node that boots slowly or is cut off reopens the hole.
+3. *Ask every member, whenever "heard from all" includes a damaged voter.* Chosen. A majority of the real voters had the change and only a minority can have lost it, so some
+   member says so. It may be just one, so none can be skipped.
+4. *Ask every member after every power cut.* It would also catch a former voter that was rolled back, but any one dead node would then stop every log.
+
+**The price.** With a wiped voter, a second voter restarting and any third node down, the log now waits until that node is back or removed. The control log cannot wait so: a starting
+node goes by the founders, some long retired, and only the control log can tell it better. It gives up on a silent node after 2 minutes. A timer there only narrows the hole.
+
+**Nearly a bug.** Logs wait for the real list of members, and a node was told of that only if it differed from the founders. The simulator, which always tells, could not see the
+2 minutes that this would have cost. `TestPowerCutWithAWipedLogDisk` runs real processes without `--hurry` for that reason.
+
+**What cannot be closed.** Take two histories. In one, A, B and C are the whole cluster, lose power, and A's disk is wiped. In the other, D and E join after B's backup and after C is cut
+off, the logs move, A is wiped, B is restored, and the three are shut in. Every byte on their disks and between them is the same. The first must resume, so the second does.
+Only a record kept outside the three, such as an operator's, could separate them. So the shut-in scripts now pass for a shard's log and excuse the control log, which still revives
+in them. [docs/log.md](../docs/log.md#old-disks) lists what is left.

@@ -49,6 +49,8 @@ func NewView(l log.Log, founders []cluster.Member, logger *slog.Logger) *View {
 type Watchers struct {
 	// Members are given each list that differs from the last, or from the founders.
 	Members []func([]Member)
+	// Loaded are given the first list that is read from the log, even if it is the founders.
+	Loaded []func([]Member)
 	// Drops are called once View.Dropped is true of more tenants.
 	Drops []func()
 }
@@ -66,6 +68,10 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 				watch(v.Members())
 			}
 		}
+		for _, watch := range watchers.Loaded {
+			watch(v.Members())
+		}
+		watchers.Loaded = nil
 		if drops != toldDrops {
 			for _, watch := range watchers.Drops {
 				watch()

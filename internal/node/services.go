@@ -130,6 +130,8 @@ func (n *node) beLog() error {
 	}
 	n.add(server)
 	logMembers.watch(n, server.SetMembers)
+	// A log with a wiped voter waits for the list, so it needs to hear even that nothing has changed.
+	n.watchers.Loaded = append(n.watchers.Loaded, func(members []control.Member) { server.SetMembers(logMembers.pick(members)) })
 	n.api.Vouch, n.api.Detail = server.Vouch, func() any { return server.Status() }
 	return nil
 }

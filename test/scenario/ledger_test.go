@@ -61,6 +61,7 @@ func newBatch(events int, at func() time.Time) (b batch, body []byte) {
 type ledger struct {
 	*testing.T
 	*harness.Cluster
+	token  string
 	client *client.Client
 
 	mu      sync.Mutex
@@ -72,8 +73,12 @@ type ledger struct {
 }
 
 func start(t *testing.T, settings client.Settings, flags ...string) *ledger {
-	c := harness.Start(t, append(flags, "--hurry", "--no-restart")...)
-	l := &ledger{T: t, Cluster: c, client: c.Client(c.Tenant("tenant")), deletes: map[int][]map[int]uint64{}, owed: map[int]uint64{}}
+	return newLedger(t, harness.Start(t, append(flags, "--hurry", "--no-restart")...), settings)
+}
+
+func newLedger(t *testing.T, c *harness.Cluster, settings client.Settings) *ledger {
+	l := &ledger{T: t, Cluster: c, token: c.Tenant("tenant"), deletes: map[int][]map[int]uint64{}, owed: map[int]uint64{}}
+	l.client = c.Client(l.token)
 	l.configure(settings)
 	return l
 }

@@ -38,6 +38,8 @@ const (
 	// questionTimeout ends a client's wait for a quorum, so that it looks elsewhere.
 	questionTimeout = 3 * second
 	handoverTimeout = second / 2
+	// meetWithin is how long running nodes take to call one that has just started.
+	meetWithin = second / 2
 	// holdFor is how long trimmed entries are kept for a follower that makes no progress.
 	holdFor  = 30 * second
 	vouchFor = 30 * second

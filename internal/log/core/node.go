@@ -165,6 +165,11 @@ func (n *Node) SetMembers(members []log.Member) {
 		p.listed, p.name, p.addr, p.host, p.draining = true, m.Name, m.Addr, m.Host, m.Draining
 	}
 	n.membersAt = n.now
+	n.each(func(r *replica) {
+		if r.round != nil { // it may be waiting for this list
+			r.wake(0)
+		}
+	})
 }
 
 // Tick advances the node's timers by TickInterval.

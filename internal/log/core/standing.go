@@ -1,6 +1,11 @@
 package core
 
-import "github.com/lanternwatch/shardlog/internal/wire"
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
 
 // standing is how far a replica may be trusted. A disk cannot tell that it is
 // an old copy, so at every start a replica may have forgotten votes and
@@ -77,9 +82,20 @@ func (o *round) best(among func(*peer) bool) (best *report) {
 	return best
 }
 
-// satisfies reports whether the round has heard from enough of the voters that
-// every majority which this replica was ever part of has a witness among them.
-func (o *round) satisfies(v voters, self *peer) bool {
+// A finding is what a round's reports amount to.
+type finding uint8
+
+const (
+	tooFew finding = iota
+	// enough means that every majority which this replica was ever part of has a witness.
+	enough
+	// enoughUnlessMoved is enough if these are still the log's voters. A damaged
+	// one may have left the log and lost its pointer, and it is then no part of
+	// the minority that may fail: another may have been rolled back as well.
+	enoughUnlessMoved
+)
+
+func (o *round) weigh(v voters, self *peer) finding {
 	var heard, inGoodStanding, undamaged int
 	var vouched, awaited bool
 	for _, p := range v {
@@ -97,9 +113,54 @@ func (o *round) satisfies(v voters, self *peer) bool {
 		}
 		vouched = vouched || rep.flags&flagVouched != 0
 	}
-	return inGoodStanding >= v.majority() ||
-		heard == len(v) && undamaged >= v.majority() ||
-		vouched && !awaited && undamaged > 0
+	all := heard == len(v) && undamaged >= v.majority()
+	switch {
+	case inGoodStanding >= v.majority(), all && undamaged == heard, vouched && !awaited && undamaged > 0:
+		return enough
+	case all:
+		return enoughUnlessMoved
+	}
+	return tooFew
+}
+
+// isWitness reports whether p must be asked if the log has moved. It may have
+// gone to any member, and a single one may be left that knows. The control log
+// gives up on a silent one, since only it can say that a member is no more.
+func (r *replica) isWitness(p *peer) bool {
+	n := r.node
+	return p.alive || p.listed && (r.shard != order.Control || n.now-p.changedAt <= n.cfg.Tuning.ReplaceAfter)
+}
+
+// unheardWitness returns a witness that the round lacks, or nil.
+func (r *replica) unheardWitness() *peer {
+	for _, p := range r.node.peers {
+		if r.isWitness(p) && r.round.from(p) == nil {
+			return p
+		}
+	}
+	return nil
+}
+
+// knowsWitnesses reports whether a node that began with the founders has had
+// time to learn of the others: from the control log, or for that, from their calls.
+func (r *replica) knowsWitnesses() bool {
+	if r.shard == order.Control {
+		return r.node.now >= meetWithin
+	}
+	return r.node.now >= r.node.membersAt
+}
+
+// mayHaveMoved reports whether the round needs the witnesses as well as the voters.
+func (r *replica) mayHaveMoved() bool {
+	return r.standing != good && r.round.weigh(r.round.electorate(), r.node.self) == enoughUnlessMoved
+}
+
+// audience returns those that the round has to ask.
+func (r *replica) audience() voters {
+	if r.mayHaveMoved() {
+		return slices.Clip(r.node.peers)
+	}
+	return r.round.electorate()
 }
 
 func (r *replica) flags() flags {
@@ -126,12 +187,12 @@ func (r *replica) probe() {
 	r.concludeRound()
 }
 
-// sendProbes asks the round's electorate, apart from those in asked.
+// sendProbes asks the round's audience, apart from those in asked.
 func (r *replica) sendProbes(asked voters) {
 	n := r.node
 	r.round.put(report{n.self, r.testimony(), r.epoch, r.last(), r.members, r.latest})
 	n.buf = r.members.append(n.buf[:0])
-	for _, p := range r.round.electorate() {
+	for _, p := range r.audience() {
 		if p != n.self && p.alive && !asked.has(p) {
 			r.send(p, message{kind: msgProbe, serial: r.round.serial, body: n.buf})
 		}
@@ -174,7 +235,7 @@ func (r *replica) onReport(from *peer, m *message) {
 	if in.Done() != nil {
 		return
 	}
-	asked := r.round.electorate()
+	asked := r.audience()
 	r.hearOfMembers(rep.members)
 	r.round.put(rep)
 	r.sendProbes(asked)
@@ -184,7 +245,7 @@ func (r *replica) onReport(from *peer, m *message) {
 func (r *replica) concludeRound() {
 	o, self := r.round, r.node.self
 	electorate := o.electorate()
-	if !o.satisfies(electorate, self) {
+	if o.weigh(electorate, self) == tooFew || r.mayHaveMoved() && (!r.knowsWitnesses() || r.unheardWitness() != nil) {
 		return
 	}
 	r.round = nil

@@ -101,6 +101,12 @@ func (r *replica) whyWaiting() string {
 	if r.standing != unproven || r.hollow && r.hasLeader() {
 		return "is catching up"
 	}
+	if r.round != nil && r.mayHaveMoved() {
+		if p := r.unheardWitness(); p != nil && !p.alive {
+			return fmt.Sprintf("cannot tell whether it has moved to other nodes until it hears from %s: "+
+				"bring that back, remove it from the cluster, or vouch for this disk", p.name)
+		}
+	}
 	var silent, lost []string
 	for _, p := range r.latest.voters {
 		if !p.alive {

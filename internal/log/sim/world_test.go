@@ -134,8 +134,21 @@ func (w *world) runFor(d time.Duration) {
 }
 
 // simulate runs one seed, and returns what went wrong, if anything did.
-func simulate(seed uint64, story io.Writer) (w *world, err error) {
-	w = &world{rng: rand.New(rand.NewPCG(seed, 0x5eed)), story: story}
+func simulate(seed uint64, story io.Writer) (*world, error) {
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0x5eed)), story: story}
+	return w, w.catch(func() {
+		w.build()
+		w.callNow()
+		w.runFor(w.upTo(time.Second))
+		w.faultNow()
+		w.runFor(2*time.Second + w.upTo(20*time.Second))
+		w.heal()
+		w.converge()
+	})
+}
+
+// catch returns what went wrong in run, if anything did.
+func (w *world) catch(run func()) (err error) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -145,14 +158,8 @@ func simulate(seed uint64, story io.Writer) (w *world, err error) {
 			err = fmt.Errorf("at %v: panic: %v\n%s", w.now, p, debug.Stack())
 		}
 	}()
-	w.build()
-	w.callNow()
-	w.runFor(w.upTo(time.Second))
-	w.faultNow()
-	w.runFor(2*time.Second + w.upTo(20*time.Second))
-	w.heal()
-	w.converge()
-	return w, nil
+	run()
+	return nil
 }
 
 func (w *world) build() {
@@ -171,7 +178,17 @@ func (w *world) build() {
 	w.tuning.ReplaceAfter = pick[core.Ticks](w, 10, 100)
 	w.drawWeather()
 
-	count := founders + spares
+	w.populate(founders, founders+spares)
+	for range replicas / 2 {
+		w.anyHost().badClock = true
+	}
+	w.tell("%d replicas, %d founders, %d spares, %+v, %+v", replicas, founders, spares, w.tuning, w.weather)
+	for _, h := range w.hosts {
+		w.boot(h)
+	}
+}
+
+func (w *world) populate(founders, count int) {
 	for i := range count {
 		name := string(rune('A' + i))
 		w.hosts = append(w.hosts, &host{
@@ -182,21 +199,19 @@ func (w *world) build() {
 			w.members = append(w.members, log.Member{Name: name, Addr: name, Host: name})
 		}
 	}
-	for range replicas / 2 {
-		w.anyHost().badClock = true
-	}
 	w.cluster.Founders = w.members
 	w.logs = []*oracle{newOracle(w, order.Control)}
 	for shard := range w.cluster.Shards {
 		w.logs = append(w.logs, newOracle(w, order.Shard(shard)))
 	}
-	w.tell("%d replicas, %d founders, %d spares, %+v, %+v", replicas, founders, spares, w.tuning, w.weather)
-	for _, h := range w.hosts {
-		if h.index < founders {
-			w.must(core.Format(w.config(h)))
-		}
-		w.start(h)
+}
+
+// boot starts a host for the first time.
+func (w *world) boot(h *host) {
+	if h.index < len(w.cluster.Founders) {
+		w.must(core.Format(w.config(h)))
 	}
+	w.start(h)
 }
 
 func (w *world) emptyDisk() *disk.Fake { return disk.NewFake(w.rng) }
