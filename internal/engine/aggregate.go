@@ -198,11 +198,7 @@ func (a *summer) append(dst []byte, _ encoding) []byte {
 	return dst
 }
 
-func (a *summer) merge(in *input, ids []uint32) {
-	for _, g := range ids {
-		a.sums.Merge(g, &in.Reader)
-	}
-}
+func (a *summer) merge(in *input, ids []uint32) { a.sums.MergeAll(ids, &in.Reader) }
 
 func (a *summer) result(g uint32, _ *sql.Warnings) (value.Value, error) {
 	switch {

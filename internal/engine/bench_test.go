@@ -24,11 +24,14 @@ var benchQueries = []struct{ name, text string }{
 	{"Q2", "SELECT date_trunc('minute', time) m, service, count(*), avg(duration_ms) FROM e GROUP BY m, service"},
 	{"Q3", "SELECT endpoint, sum(bytes) b FROM e WHERE region = 'region-1' GROUP BY endpoint ORDER BY b DESC LIMIT 10"},
 	{"Q4", "SELECT service, percentile_disc(0.99) WITHIN GROUP (ORDER BY duration_ms) FROM e GROUP BY service"},
+	{"Q4r", "SELECT date_trunc('hour', time), region, percentile_disc(0.95) WITHIN GROUP (ORDER BY duration_ms) FROM e GROUP BY 1, 2"},
 	{"Q4a", "SELECT service, approx_percentile(duration_ms, 0.99) FROM e GROUP BY service"},
 	{"Q5", "SELECT region, count(DISTINCT user_id) FROM e GROUP BY region"},
 	{"Q5m", "SELECT date_trunc('minute', time), service, count(DISTINCT user_id) FROM e GROUP BY 1, 2"},
+	{"Q5r", "SELECT date_bin('5 minutes', time, '1970-01-01'), region, count(DISTINCT user_id) FROM e GROUP BY 1, 2"},
 	{"Q5a", "SELECT region, approx_count_distinct(user_id) FROM e GROUP BY region"},
 	{"Q6", "SELECT user_id, count(*) c FROM e GROUP BY user_id ORDER BY c DESC LIMIT 10"},
+	{"Q6s", "SELECT user_id, sum(bytes) b FROM e GROUP BY user_id ORDER BY b DESC, 1 LIMIT 10"},
 	{"Q7", "SELECT count(*) FROM e WHERE trace_id = 'b43df51b4b8850e5'"},
 	{"Q8", "SELECT count(*) FROM e WHERE service = 'service-03' AND level = 'error'"},
 	{"ratio", "SELECT count(*) FILTER (WHERE status >= 500) / count(*), max(duration_ms) FROM e WHERE service = 'service-01'"},
@@ -91,8 +94,8 @@ func narrowBlocks(b *testing.B, blocks, rows int, sorted bool) []Block {
 	return all
 }
 
-// benchmark runs each query to its answer in four ways: straight through, as four
-// workers would, while filling a cache with each block's frozen partial, and from that cache.
+// benchmark runs each query to its answer in five ways: straight through, as four workers
+// would, as two nodes would, while filling a cache with each block's frozen partial, and from that cache.
 func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 	blocks := sync.OnceValue(func() []Block { return makeBlocks(b) })
 	ctx := context.Background()
@@ -133,6 +136,15 @@ func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 				_ = total.Merge(worker)
 				worker.Release()
 			}
+		})
+		measure(b, q.name+"/sent", plan, blocks, nil, func(total *Partial) {
+			remote := plan.NewPartial(nil)
+			for i, block := range blocks() {
+				_ = [...]*Partial{total, remote}[i%2].Scan(ctx, block, sql.AllTime)
+			}
+			data, _ := remote.Append(nil)
+			_ = total.MergeBytes(data)
+			remote.Release()
 		})
 		measure(b, q.name+"/fill", plan, blocks, nil, fill)
 		measure(b, q.name+"/cached", plan, blocks, &cache, func(total *Partial) {
@@ -179,4 +191,57 @@ func BenchmarkSmallBlocks(b *testing.B) {
 
 func BenchmarkLargeBlocks(b *testing.B) {
 	benchmark(b, func(b *testing.B) []Block { return narrowBlocks(b, *largeBlocks, 1_000_000, true) })
+}
+
+// BenchmarkNodes answers from the cached results of three nodes, each with its
+// own dictionaries and two workers. Two of them send theirs to the third.
+func BenchmarkNodes(b *testing.B) {
+	const nodes = 3
+	blocks := sync.OnceValue(func() []Block { return narrowBlocks(b, 4**largeBlocks, 250_000, true) })
+	for _, q := range benchQueries {
+		b.Run(q.name, func(b *testing.B) {
+			var plans [nodes]*Shared
+			var caches [nodes][]Frozen
+			for n := range plans {
+				plans[n] = Share(planOf(b, q.text), func(string) *Dictionary { return NewDictionary(1 << 30) })
+			}
+			for i, block := range blocks() {
+				p := plans[i%nodes].NewPartial(nil)
+				_ = p.Scan(b.Context(), block, sql.AllTime)
+				f, _ := p.Freeze()
+				caches[i%nodes] = append(caches[i%nodes], f)
+			}
+			var sent int
+			once := func() {
+				total := mergeCached(plans[0], caches[0])
+				sent = 0
+				for n := 1; n < nodes; n++ {
+					p := mergeCached(plans[n], caches[n])
+					data, _ := p.Append(nil)
+					p.Release()
+					sent += len(data)
+					_ = total.MergeBytes(data)
+				}
+				if _, err := total.Finish(b.Context(), Shape{}); err != nil {
+					b.Fatal(err)
+				}
+				total.Release()
+			}
+			once()
+			for b.Loop() {
+				once()
+			}
+			b.ReportMetric(float64(sent), "B/sent")
+		})
+	}
+}
+
+func mergeCached(plan *Shared, cache []Frozen) *Partial {
+	workers := [2]*Partial{plan.NewPartial(nil), plan.NewPartial(nil)}
+	for i, f := range cache {
+		_ = workers[i%2].MergeFrozen(f)
+	}
+	_ = workers[0].Merge(workers[1])
+	workers[1].Release()
+	return workers[0]
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math/bits"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sketch"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // distinct is count(DISTINCT x). It keeps each value once, however many groups
@@ -80,7 +82,7 @@ func (d *distinct) append(dst []byte, how encoding) []byte {
 	if d.values.dictionary != nil && !how.shared {
 		return d.appendSpelledOut(dst)
 	}
-	dst = d.values.append(dst, how, nil)
+	dst = d.values.append(dst, how)
 	for g := range uint32(d.groups) {
 		if dst = d.own.Append(dst, g); d.values.dictionary != nil {
 			before := len(dst)
@@ -92,29 +94,36 @@ func (d *distinct) append(dst []byte, how encoding) []byte {
 	return dst
 }
 
-// appendSpelledOut writes what a partial without a dictionary would.
+// appendSpelledOut writes what a partial without a dictionary can read.
 func (d *distinct) appendSpelledOut(dst []byte) []byte {
-	// Places follow the dictionary's order, so that it is read from start to end
-	// and the sets stay dense.
-	placeOf := make([]uint32, d.shared.Limit())
+	used, held := d.shared.Union()
+	d.values.shared = d.values.dictionary.keys()
+	if d.values.own.len() > 0 || held <= 2*64*len(used) {
+		return d.appendRenumbered(dst, used)
+	}
+	// Renumbering the sets would cost more than leaving gaps among the values.
+	n := min(64*len(used), d.values.shared.len())
+	dst = d.values.shared.appendKeys(wire.AppendUvarint(dst, n), used, n, true)
 	for g := range uint32(d.groups) {
-		d.ids = d.shared.AppendIDs(d.ids[:0], g)
-		for _, id := range d.ids {
-			placeOf[id] = 1
-		}
+		dst = d.shared.Append(dst, g)
 	}
-	var refs []uint32
-	for id, used := range placeOf {
-		if used != 0 {
-			placeOf[id] = uint32(d.values.own.len() + len(refs))
-			refs = append(refs, sharedRef+uint32(id))
-		}
+	return dst
+}
+
+// appendRenumbered gives places in the dictionary's order, so that it is read
+// from start to end and the sets stay dense.
+func (d *distinct) appendRenumbered(dst []byte, used []uint64) []byte {
+	firstPlace, places := make([]uint32, len(used)), d.values.own.len()
+	for i, word := range used {
+		firstPlace[i] = uint32(places)
+		places += bits.OnesCount64(word)
 	}
-	dst = d.values.append(dst, encoding{}, refs)
+	dst = append(wire.AppendUvarint(dst, places), d.values.own.data...)
+	dst = d.values.shared.appendKeys(dst, used, min(64*len(used), d.values.shared.len()), false)
 	for g := range uint32(d.groups) {
 		d.ids = d.shared.AppendIDs(d.ids[:0], g)
 		for i, id := range d.ids {
-			d.ids[i] = placeOf[id]
+			d.ids[i] = firstPlace[id/64] + uint32(bits.OnesCount64(used[id/64]&(1<<(id%64)-1)))
 		}
 		d.ids = d.own.AppendIDs(d.ids, g)
 		dst = exact.AppendSet(dst, d.ids)
@@ -138,8 +147,21 @@ func (d *distinct) merge(in *input, groups []uint32) {
 
 // addRefs adds to group g the values at some places of d.refs. It overwrites places.
 func (d *distinct) addRefs(g uint32, places []uint32) {
+	refs, some, all := d.refs, uint32(0), uint32(sharedRef)
 	for i, place := range places {
-		places[i] = d.refs[place]
+		ref := refs[place]
+		places[i], some, all = ref, some|ref, all&ref
+	}
+	if some < sharedRef {
+		d.own.AddTo(g, places)
+		return
+	}
+	if all != 0 && some < noRef {
+		for i := range places {
+			places[i] -= sharedRef
+		}
+		d.shared.AddTo(g, places)
+		return
 	}
 	own := 0
 	for i, ref := range places {

@@ -110,7 +110,7 @@ func (g *groups) add(s *scanner, rows selection) {
 
 func (g *groups) append(dst []byte, how encoding) []byte {
 	if g.keyed() {
-		dst = g.table.append(dst, how, nil)
+		dst = g.table.append(dst, how)
 	}
 	for _, a := range g.aggregates {
 		dst = a.append(dst, how)

@@ -253,21 +253,43 @@ func (t *interner) addStub(ref uint32) uint32 {
 	return number
 }
 
-// append encodes the keys in own, and then those of more refs.
-func (t *interner) append(dst []byte, how encoding, more []uint32) []byte {
-	dst = wire.AppendUvarint(dst, t.own.len()+len(more))
-	if how.shared || len(t.stubs) == 0 {
-		dst = append(dst, t.own.data...)
-		if len(t.stubs) > 0 { // A stub takes a fraction of the time that its bytes of key would.
-			t.partial.inPlace += (stubBytes - 1) * t.own.len()
-		}
-	} else {
-		for number := range uint32(t.own.len()) {
-			dst = wire.AppendBytes(dst, t.key(number))
-		}
+// append encodes the keys in own.
+func (t *interner) append(dst []byte, how encoding) []byte {
+	dst = wire.AppendUvarint(dst, t.own.len())
+	if !how.shared && len(t.stubs) > 0 {
+		return t.appendSpelledOut(dst)
 	}
-	for _, ref := range more {
-		dst = wire.AppendBytes(dst, t.key(ref))
+	if len(t.stubs) > 0 { // A stub takes a fraction of the time that its bytes of key would.
+		t.partial.inPlace += (stubBytes - 1) * t.own.len()
+	}
+	// States follow, and growing for them would copy the keys again.
+	return append(slices.Grow(dst, len(t.own.data)+stateBytes*t.own.len()), t.own.data...)
+}
+
+// stateBytes is a guess at what a group's aggregates take when encoded.
+const stateBytes = 5
+
+// appendSpelledOut looks keys up a batch at a time, so that the cache misses overlap.
+func (t *interner) appendSpelledOut(dst []byte) []byte {
+	t.shared = t.dictionary.keys()
+	data, n := t.shared.data, t.own.len()
+	dst = slices.Grow(dst, n*(len(data)/max(t.shared.len(), 1)+1+stateBytes))
+	var starts [batchKeys]uint32
+	for from := 0; from < n; from += batchKeys {
+		batch := starts[:min(batchKeys, n-from)]
+		for i := range batch {
+			ref, _ := stubRef(t.own.key(uint32(from + i)))
+			batch[i] = ref &^ sharedRef
+		}
+		for i, id := range batch {
+			batch[i] = t.shared.starts[id]
+		}
+		for _, start := range batch {
+			t.own.touched += uint64(data[start])
+		}
+		for i := range batch {
+			dst = wire.AppendBytes(dst, t.key(uint32(from+i)))
+		}
 	}
 	return dst
 }

@@ -58,6 +58,41 @@ func (t *keyTable) key(id uint32) []byte {
 	return b[size:][:n]
 }
 
+// end returns where the keys numbered below id end in data.
+func (t *keyTable) end(id int) int {
+	if id == len(t.starts) {
+		return len(t.data)
+	}
+	return int(t.starts[id])
+}
+
+// nullKey is an encoded key of one NULL.
+var nullKey = wire.AppendBytes(nil, value.AppendBinary(nil, value.Null))
+
+// appendKeys encodes those of the first n keys whose bit in used is set. If gaps
+// is set, a NULL stands in for each of the others.
+func (t *keyTable) appendKeys(dst []byte, used []uint64, n int, gaps bool) []byte {
+	count := 0
+	for _, word := range used {
+		count += bits.OnesCount64(word)
+	}
+	room := count * (t.end(n)/max(n, 1) + 2)
+	dst = slices.Grow(dst, room+oneIf(gaps)*len(nullKey)*(n-count))
+	for id := 0; id < n; {
+		rest, next := used[id/64]>>(id%64), min((id|63)+1, n)
+		if rest&1 != 0 {
+			next = min(next, id+bits.TrailingZeros64(^rest))
+			dst = append(dst, t.data[t.starts[id]:t.end(next)]...)
+		} else if next = min(next, id+bits.TrailingZeros64(rest)); gaps {
+			for range next - id {
+				dst = append(dst, nullKey...)
+			}
+		}
+		id = next
+	}
+	return dst
+}
+
 func (t *keyTable) reset() {
 	if len(t.slots) > 1024 && len(t.slots) > 32*t.indexed && t.indexed > 0 {
 		t.slots = nil // Clearing it would cost more than the next small block.

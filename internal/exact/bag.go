@@ -41,6 +41,8 @@ type Bags struct {
 	first []pile
 	more  map[uint32][]pile
 	bytes int // beyond first itself
+
+	scratch *unpacked
 }
 
 // Grow adds empty bags until there are n.
@@ -153,23 +155,19 @@ func addNarrow(first []pile, groups []uint32, scale Scale, keys []int64, i int) 
 	return i
 }
 
-func (p *pile) allNarrow() []int32 {
-	if len(p.pages) == 0 {
-		return p.narrow
+func (p *pile) looseBytes() int {
+	n := 4*len(p.narrow) + 8*len(p.broad)
+	for _, page := range p.pages {
+		n += 4 * len(page)
 	}
-	return slices.Concat(append(p.pages, p.narrow)...)
+	return n
 }
 
-// seal turns a pile's loose keys into runs.
+// seal turns a pile's loose keys, of which there must be some, into a run.
 func (b *Bags) seal(p *pile) {
-	narrow := p.allNarrow()
-	if len(narrow) > 0 {
-		b.keep(p, readRun(wire.NewReader(appendKeys(nil, narrow))))
-	}
-	if len(p.broad) > 0 {
-		b.keep(p, readRun(wire.NewReader(appendKeys(nil, p.broad))))
-	}
-	b.bytes -= 4*len(narrow) + 8*len(p.broad)
+	loose := pile{narrow: p.narrow, broad: p.broad, pages: p.pages}
+	b.keep(p, readRun(wire.NewReader(appendUnion(nil, &loose))))
+	b.bytes -= p.looseBytes()
 	p.narrow, p.broad, p.pages = p.narrow[:0], p.broad[:0], nil
 }
 
@@ -184,15 +182,10 @@ func (b *Bags) Append(dst []byte, g uint32) []byte {
 	dst = append(dst, byte(len(piles)))
 	for _, p := range piles {
 		dst = append(dst, byte(p.scale))
-		if len(p.runs)+len(p.broad) == 0 {
-			dst = appendKeys(dst, p.allNarrow())
-			continue
-		}
-		b.seal(p)
-		if len(p.runs) > 1 {
-			dst = appendUnion(dst, p.runs)
-		} else {
+		if len(p.runs) == 1 && p.looseBytes() == 0 {
 			dst = p.runs[0].append(dst)
+		} else {
+			dst = appendUnion(dst, p)
 		}
 	}
 	return dst
@@ -203,7 +196,7 @@ func (b *Bags) Append(dst []byte, g uint32) []byte {
 func (b *Bags) Merge(g uint32, r *wire.Reader, trusted bool) {
 	for range r.Byte() {
 		scale, u := Scale(r.Byte()), readRun(r)
-		if r.Err() != nil || scale > Floats || !trusted && !u.ascends() {
+		if r.Err() != nil || scale > Floats || !trusted && !b.wellFormed(&u) {
 			r.Fail()
 			return
 		}
@@ -215,6 +208,13 @@ func (b *Bags) Merge(g uint32, r *wire.Reader, trusted bool) {
 			b.Add(g, scale, u.key(i))
 		}
 	}
+}
+
+func (b *Bags) wellFormed(r *run) bool {
+	if b.scratch == nil {
+		b.scratch = new(unpacked)
+	}
+	return r.ascends(b.scratch)
 }
 
 // Join adds a group of other to group g, without sorting anything. The two then

@@ -51,10 +51,16 @@ func (p *piece) setBits(bitmap []uint64) {
 }
 
 func (p *piece) appendIDs(dst []uint32) []uint32 {
+	dst = slices.Grow(dst, min(p.count, 8*len(p.bitmap)+len(p.list)))
 	for i := range len(p.bitmap) / 8 {
 		dst = appendBits(dst, i, binary.LittleEndian.Uint64(p.bitmap[8*i:]))
 	}
-	for at, width := 0, p.width(); at < len(p.list); at += width {
+	list, width := p.list, p.width()
+	at, mask := 0, uint32(uint64(1)<<(8*width)-1)
+	for ; at+4 <= len(list); at += width {
+		dst = append(dst, binary.LittleEndian.Uint32(list[at:at+4])&mask)
+	}
+	for ; at < len(list); at += width {
 		dst = append(dst, p.listed(at, width))
 	}
 	return dst
@@ -70,7 +76,7 @@ func appendBits(dst []uint32, i int, word uint64) []uint32 {
 
 func (p *piece) append(dst []byte) []byte {
 	dst = p.appendHead(dst, len(p.bitmap)/8, len(p.list)/p.width())
-	return append(append(dst, p.bitmap...), p.list...)
+	return append(append(reserve(dst, len(p.bitmap)+len(p.list)), p.bitmap...), p.list...)
 }
 
 func (p *piece) appendHead(dst []byte, bitmapWords, listed int) []byte {
@@ -128,7 +134,7 @@ func AppendSet(dst []byte, ids []uint32) []byte {
 	}
 	dst = p.appendHead(dst, cut, listed)
 	start, width := len(dst), p.width()
-	dst = append(dst, make([]byte, 8*cut+width*listed+4)...)
+	dst = append(reserve(dst, 8*cut+width*listed+4), make([]byte, 8*cut+width*listed+4)...)
 	bitmap, list := dst[start:][:8*cut], dst[start+8*cut:]
 	for _, id := range ids {
 		if int(id/8) < len(bitmap) {
@@ -156,7 +162,7 @@ func appendBitmap(dst []byte, bitmap []uint64) []byte {
 		}
 	}
 	width := p.width()
-	dst = slices.Grow(p.appendHead(dst, cut, listed), 8*cut+width*listed+4)
+	dst = reserve(p.appendHead(dst, cut, listed), 8*cut+width*listed+4)
 	for _, word := range bitmap[:cut] {
 		dst = binary.LittleEndian.AppendUint64(dst, word)
 	}

@@ -2,7 +2,6 @@ package exact
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -60,22 +59,64 @@ func (r *run) after(key int64, lo, hi int) int {
 	return lo
 }
 
+// unpacked is some entries of a run: their distances from its base, and their counts.
+type unpacked struct{ distances, counts [256]uint64 }
+
+// unpack reads as many entries as fit, starting at from.
+func (r *run) unpack(u *unpacked, from int) (distances, counts []uint64) {
+	n, stride := min(len(u.counts), r.entries-from), int(r.keyBytes+r.totalBytes)
+	distances, counts = u.distances[:n], u.counts[:n]
+	data, before, i := r.data[from*stride:], r.before(from), 0
+	keyBits, keyMask, totalMask := 8*r.keyBytes, uint64(1)<<(8*r.keyBytes)-1, uint64(1)<<(8*r.totalBytes)-1
+	switch {
+	case r.totalBytes == 0:
+		for at := 0; i < n && at+8 <= len(data); i, at = i+1, at+stride {
+			distances[i], counts[i] = binary.LittleEndian.Uint64(data[at:at+8])&keyMask, 1
+		}
+	case stride <= 8:
+		for at := 0; i < n && at+8 <= len(data); i, at = i+1, at+stride {
+			entry := binary.LittleEndian.Uint64(data[at : at+8])
+			total := entry >> (keyBits & 63) & totalMask
+			distances[i], counts[i], before = entry&keyMask, total-before, total
+		}
+	}
+	for ; i < n; i++ {
+		distances[i], counts[i] = uint64(r.key(from+i)-r.base), r.before(from+i+1)-r.before(from+i)
+	}
+	return distances, counts
+}
+
 // ascends reports whether the run is well formed.
-func (r *run) ascends() bool {
-	key, total := r.base, uint64(0)
-	for i := range r.entries {
-		k, t := r.key(i), r.before(i+1)
-		if k < key || t <= total {
+func (r *run) ascends(u *unpacked) bool {
+	last := r.base
+	for from := 0; from < r.entries; from += len(u.counts) {
+		distances, counts := r.unpack(u, from)
+		for i, d := range distances {
+			key := r.base + int64(d)
+			if key < last || counts[i]-1 >= maxRunValues {
+				return false
+			}
+			last = key
+		}
+		if r.before(from+len(counts)) > maxRunValues {
 			return false
 		}
-		key, total = k, t
 	}
-	return total <= maxRunValues
+	return true
 }
 
 func (r *run) append(dst []byte) []byte {
 	dst = wire.AppendVarint(wire.AppendUvarint(dst, r.entries), r.base)
-	return append(append(dst, r.keyBytes<<4|r.totalBytes), r.data...)
+	return append(reserve(append(dst, r.keyBytes<<4|r.totalBytes), len(r.data)), r.data...)
+}
+
+// reserve makes room for n more bytes. It doubles, where append would copy a
+// large encoding again for every quarter that it grows.
+func reserve(dst []byte, n int) []byte {
+	if n <= cap(dst)-len(dst) {
+		return dst
+	}
+	return slices.Grow(dst, max(n, len(dst)))
 }
 
 func readRun(r *wire.Reader) run {
@@ -108,7 +149,7 @@ func appendRun[K sortKey](dst []byte, base int64, keys, counts []K) []byte {
 	// Fields are written eight bytes at a time, each over the last one's excess.
 	stride := int(r.keyBytes + r.totalBytes)
 	at, end := len(dst), len(dst)+r.entries*stride
-	dst = slices.Grow(dst, end+8-at)[:end+8]
+	dst = reserve(dst, end+8-at)[:end+8]
 	if r.totalBytes == 0 {
 		for i, k := range keys {
 			binary.LittleEndian.PutUint64(dst[at+i*stride:], uint64(k))
@@ -127,69 +168,4 @@ func appendRun[K sortKey](dst []byte, base int64, keys, counts []K) []byte {
 		binary.LittleEndian.PutUint64(dst[at+int(r.keyBytes):], total)
 	}
 	return dst[:end]
-}
-
-// appendKeys encodes unsorted keys as one run.
-func appendKeys[K looseKey](dst []byte, keys []K) []byte {
-	s := sorters.Get().(*sorter)
-	defer s.release()
-	lo, hi := keys[0], keys[0]
-	for _, k := range keys {
-		lo, hi = min(lo, k), max(hi, k)
-	}
-	span := uint64(int64(hi) - int64(lo))
-	if span > math.MaxUint32 {
-		return appendRun(dst, int64(lo), sortDistances(s, &s.broad, keys, lo, span), nil)
-	}
-	if crowd := crowdedSpan(keys, lo); crowd < 4*uint64(len(keys)) {
-		distances, counts := countDistances(s, keys, lo, crowd, span)
-		return appendRun(dst, int64(lo), distances, counts)
-	}
-	return appendRun(dst, int64(lo), sortDistances(s, &s.narrow, keys, lo, span), nil)
-}
-
-// appendUnion encodes several runs as one. Keys crowd near the low end in most
-// data, so those are counted in place and only the tail is sorted.
-func appendUnion(dst []byte, runs []run) []byte {
-	lo, hi, entries := runs[0].base, runs[0].base, 0
-	for i := range runs {
-		r := &runs[i]
-		lo, hi, entries = min(lo, r.base), max(hi, r.key(r.entries-1)), entries+r.entries
-	}
-	const maxDense = 1 << 20
-	dense := make([]uint64, min(uint64(hi-lo), 2*uint64(entries), maxDense)+1)
-	var tail, tailCounts []uint64
-	for i := range runs {
-		r := &runs[i]
-		for e := r.countInto(dense, lo); e < r.entries; e++ {
-			tail, tailCounts = append(tail, uint64(r.key(e)-lo)), append(tailCounts, r.before(e+1)-r.before(e))
-		}
-	}
-	tail, tailCounts = sortCounted(tail, tailCounts, uint64(hi-lo))
-	keys, counts := make([]uint64, 0, min(entries, len(dense)+len(tail))), dense[:0]
-	for k, n := range dense {
-		if n > 0 {
-			keys, counts = append(keys, uint64(k)), append(counts, n)
-		}
-	}
-	return appendRun(dst, lo, append(keys, tail...), append(counts, tailCounts...))
-}
-
-// countInto adds the run's counts to dense, which starts at the key lo, and
-// returns the first entry that lies past its end.
-func (r *run) countInto(dense []uint64, lo int64) int {
-	stride, before := int(r.keyBytes+r.totalBytes), uint64(0)
-	for e := range r.entries {
-		at := uint64(r.base-lo) + r.field(e*stride, r.keyBytes)
-		if at >= uint64(len(dense)) {
-			return e
-		}
-		total := before + 1
-		if r.totalBytes > 0 {
-			total = r.field(e*stride+int(r.keyBytes), r.totalBytes)
-		}
-		dense[at] += total - before
-		before = total
-	}
-	return r.entries
 }

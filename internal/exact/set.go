@@ -13,6 +13,8 @@ const (
 	maxPieces = 32
 	// tinyPiece is the most ids that take less room loose than as a piece.
 	tinyPiece = 16
+	// maxTrickle is the most ids for one group that are added one at a time.
+	maxTrickle = 1 << 11
 )
 
 // set is the union of its three parts, which may overlap. It starts as lists,
@@ -25,6 +27,15 @@ type set struct {
 }
 
 func (t *set) size() int { return 8*len(t.bitmap) + 4*len(t.loose) + t.pieceBytes }
+
+// listed counts the ids outside the bitmap, repeats included.
+func (t *set) listed() int {
+	n := len(t.loose)
+	for i := range t.pieces {
+		n += t.pieces[i].count
+	}
+	return n
+}
 
 // Sets holds a set of ids for each of a number of groups. It is meant for ids
 // that are handed out from zero up. The zero value has no groups.
@@ -62,8 +73,21 @@ func (s *Sets) Reset() {
 // Size is the memory in use, in bytes, with the encoded sets that it refers to.
 func (s *Sets) Size() int { return len(s.sets)*int(unsafe.Sizeof(set{})) + s.bytes }
 
-// Limit is above every id so far.
-func (s *Sets) Limit() int { return 64 * s.words }
+// Union returns a bitmap of the ids that any group has, and about how many the
+// groups hold in all.
+func (s *Sets) Union() (bitmap []uint64, held int) {
+	bitmap = make([]uint64, s.words)
+	for i := range s.sets {
+		t := &s.sets[i]
+		for w, word := range t.bitmap {
+			bitmap[w] |= word
+			held += bits.OnesCount64(word)
+		}
+		t.setBits(bitmap)
+		held += t.listed()
+	}
+	return bitmap, held
+}
 
 // AddAll puts ids[i] in groups[i], or in group 0 if groups is nil.
 func (s *Sets) AddAll(groups, ids []uint32) {
@@ -82,6 +106,10 @@ func (s *Sets) add(groups []uint32, g uint32, ids []uint32) {
 		return
 	}
 	s.words = max(s.words, int(slices.Max(ids)/64)+1)
+	if groups == nil && len(ids) > maxTrickle {
+		s.addMany(&s.sets[g], ids)
+		return
+	}
 	for i, loose := 0, 0; ; {
 		i, loose = addWhileRoom(s.sets, groups, g, ids, i)
 		if s.bytes += 4 * loose; i == len(ids) {
@@ -92,6 +120,22 @@ func (s *Sets) add(groups []uint32, g uint32, ids []uint32) {
 		}
 		s.makeRoom(&s.sets[g])
 	}
+}
+
+// addMany decides once where all the ids go. Sets from other nodes come this way,
+// and hold no repeats that would be worth looking for as the list grows.
+func (s *Sets) addMany(t *set, ids []uint32) {
+	before := t.size()
+	if before+4*len(ids) < 8*s.words {
+		t.loose = append(t.loose, ids...)
+	} else {
+		s.fold(t)
+		bitmap := t.bitmap
+		for _, id := range ids {
+			bitmap[id/64] |= 1 << (id % 64)
+		}
+	}
+	s.bytes += t.size() - before
 }
 
 // addWhileRoom adds ids from i on. It returns where it stopped, and how many it left loose.
@@ -177,11 +221,7 @@ func (s *Sets) dropRepeats(t *set) {
 // contents returns group g as either distinct ids or a bitmap, good until the next call.
 func (s *Sets) contents(g uint32) (ids []uint32, bitmap []uint64) {
 	t := &s.sets[g]
-	listed := len(t.loose)
-	for i := range t.pieces {
-		listed += t.pieces[i].count
-	}
-	switch {
+	switch listed := t.listed(); {
 	case listed == 0:
 		return nil, t.bitmap
 	case len(t.bitmap) == 0 && listed < s.words/2:

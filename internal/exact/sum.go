@@ -5,6 +5,7 @@
 package exact
 
 import (
+	"encoding/binary"
 	"math"
 	"math/big"
 	"math/bits"
@@ -319,6 +320,62 @@ func (s *Sums) Merge(g uint32, r *wire.Reader) {
 	if head&hasWide != 0 {
 		s.wideOf(a).merge(r)
 	}
+}
+
+// MergeAll is Merge for each of the groups in turn. It decodes a batch before
+// it adds any, so that the cache misses of many groups overlap.
+func (s *Sums) MergeAll(groups []uint32, r *wire.Reader) {
+	var batch [64]smallSum
+	for len(groups) > 0 {
+		n := readSmallSums(batch[:min(len(batch), len(groups))], r)
+		sums := s.sums
+		for i, g := range groups[:n] {
+			a := &sums[g]
+			a.count += batch[i].count
+			a.whole.add(batch[i].whole)
+		}
+		if groups = groups[n:]; n < len(batch) && len(groups) > 0 {
+			s.Merge(groups[0], r)
+			groups = groups[1:]
+		}
+	}
+}
+
+// smallSum is a sum of whole numbers that fits an int64.
+type smallSum struct {
+	count uint64
+	whole int64
+}
+
+// readSmallSums reads into dst until it meets any other sum, and returns how many it read.
+func readSmallSums(dst []smallSum, r *wire.Reader) (n int) {
+	ahead := *r
+	data, at := ahead.Rest(), 0
+	for ; n < len(dst); n++ {
+		head, headBytes := uvarint(data[at:])
+		if headBytes <= 0 || head&(1<<partBits-1) != 0 {
+			break
+		}
+		zigzag, wholeBytes := uvarint(data[at+headBytes:])
+		if wholeBytes <= 0 {
+			break
+		}
+		dst[n], at = smallSum{head >> partBits, int64(zigzag>>1) ^ -int64(zigzag&1)}, at+headBytes+wholeBytes
+	}
+	r.Raw(at)
+	return n
+}
+
+// uvarint is binary.Uvarint, with no branch on the length up to four bytes.
+func uvarint(b []byte) (v uint64, n int) {
+	if len(b) >= 4 {
+		w := binary.LittleEndian.Uint32(b)
+		if ends := ^w & 0x80808080; ends != 0 {
+			w &= ends ^ (ends - 1)
+			return uint64(w&0x7f | w>>1&(0x7f<<7) | w>>2&(0x7f<<14) | w>>3&(0x7f<<21)), bits.TrailingZeros32(ends)/8 + 1
+		}
+	}
+	return binary.Uvarint(b)
 }
 
 // int128 is in two's complement.

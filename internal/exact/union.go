@@ -1,0 +1,182 @@
+package exact
+
+import (
+	"math"
+	"slices"
+	"sync"
+)
+
+// maxDense bounds how many keys a union counts in place.
+const maxDense = 1 << 21
+
+// extent is what a union must know of a pile before it starts.
+type extent struct {
+	lo, hi  int64
+	entries int
+	values  uint64
+}
+
+func (e *extent) span() uint64 { return uint64(e.hi - e.lo) }
+
+func cover[K looseKey](e *extent, keys []K) {
+	if len(keys) == 0 {
+		return
+	}
+	lo, hi := keys[0], keys[0]
+	for _, k := range keys {
+		lo, hi = min(lo, k), max(hi, k)
+	}
+	e.lo, e.hi = min(e.lo, int64(lo)), max(e.hi, int64(hi))
+	e.entries, e.values = e.entries+len(keys), e.values+uint64(len(keys))
+}
+
+func (p *pile) extent() extent {
+	e := extent{lo: math.MaxInt64, hi: math.MinInt64}
+	cover(&e, p.narrow)
+	cover(&e, p.broad)
+	for _, page := range p.pages {
+		cover(&e, page)
+	}
+	for i := range p.runs {
+		r := &p.runs[i]
+		e.lo, e.hi = min(e.lo, r.base), max(e.hi, r.key(r.entries-1))
+		e.entries, e.values = e.entries+r.entries, e.values+r.before(r.entries)
+	}
+	return e
+}
+
+// denseKeys returns how many keys, from the lowest up, are worth counting in
+// place. Keys crowd near the low end in most data, and then only a tail is sorted.
+func (p *pile) denseKeys(e *extent) int {
+	var sample [32]uint64
+	if e.entries < 8*len(sample) {
+		return 0
+	}
+	parts, skipped := allCandidates([]*pile{p}), 0
+	for i := range sample {
+		at := i * (e.entries / len(sample))
+		for ; at-skipped >= parts[0].hi; parts = parts[1:] {
+			skipped += parts[0].hi
+		}
+		c := &parts[0]
+		// Runs are sorted, so even steps might hit the same part of each.
+		sample[i] = uint64(c.key((at-skipped+i*i*(c.hi/61))%c.hi) - e.lo)
+	}
+	slices.Sort(sample[:])
+	most := min(4*uint64(e.entries), maxDense)
+	if sample[len(sample)/2] >= most {
+		return 0
+	}
+	crowd := min(sample[len(sample)*9/10], most)
+	return int(min(max(crowd, uint64(e.entries)/2), most, e.span())) + 1
+}
+
+// union is scratch space for making one run of a pile. K holds any key's
+// distance from the lowest, and any count.
+type union[K sortKey] struct {
+	dense, tail, tailCounts, spare, distances []K
+
+	starts   [1 << maxRadixBits]uint32
+	unpacked unpacked
+}
+
+var (
+	narrowUnions = sync.Pool{New: func() any { return new(union[uint32]) }}
+	broadUnions  = sync.Pool{New: func() any { return new(union[uint64]) }}
+)
+
+// appendUnion encodes a pile, which must not be empty, as one run.
+func appendUnion(dst []byte, p *pile) []byte {
+	e := p.extent()
+	if e.span() <= math.MaxUint32 && e.values <= math.MaxUint32 {
+		return appendUnionOf[uint32](&narrowUnions, dst, p, &e)
+	}
+	return appendUnionOf[uint64](&broadUnions, dst, p, &e)
+}
+
+func appendUnionOf[K sortKey](pool *sync.Pool, dst []byte, p *pile, e *extent) []byte {
+	u := pool.Get().(*union[K])
+	u.count(p, e)
+	distances, counts := u.sorted(e.span())
+	dst = appendRun(dst, e.lo, distances, counts)
+	const maxKept = 1 << 23
+	if cap(u.dense)+cap(u.tail)+cap(u.tailCounts)+cap(u.spare)+cap(u.distances) <= maxKept {
+		pool.Put(u)
+	}
+	return dst
+}
+
+// count puts each key in dense or in tail. Only if there are runs has the tail counts.
+func (u *union[K]) count(p *pile, e *extent) {
+	u.dense = resize(u.dense, p.denseKeys(e))
+	clear(u.dense)
+	u.tail, u.tailCounts = tally(u.dense, u.tail[:0], p.narrow, e.lo), u.tailCounts[:0]
+	u.tail = tally(u.dense, u.tail, p.broad, e.lo)
+	for _, page := range p.pages {
+		u.tail = tally(u.dense, u.tail, page, e.lo)
+	}
+	for len(p.runs) > 0 && len(u.tailCounts) < len(u.tail) {
+		u.tailCounts = append(u.tailCounts, 1)
+	}
+	for i := range p.runs {
+		u.countRun(&p.runs[i], uint64(p.runs[i].base-e.lo))
+	}
+}
+
+func resize[K sortKey](s []K, n int) []K { return slices.Grow(s[:0], n)[:n] }
+
+// tally counts each key's distance from lo, or appends it to tail if it is too large for dense.
+//
+//go:noinline
+func tally[K sortKey, L looseKey](dense, tail []K, keys []L, lo int64) []K {
+	n := len(tail)
+	tail = slices.Grow(tail, len(keys))[:n+len(keys)]
+	for _, k := range keys {
+		if d := uint64(int64(k) - lo); d < uint64(len(dense)) {
+			dense[d]++
+		} else {
+			tail[n] = K(d)
+			n++
+		}
+	}
+	return tail[:n]
+}
+
+func (u *union[K]) countRun(r *run, offset uint64) {
+	dense := u.dense
+	for from := 0; from < r.entries; from += len(u.unpacked.counts) {
+		distances, counts := r.unpack(&u.unpacked, from)
+		i := 0
+		for ; i < len(distances) && offset+distances[i] < uint64(len(dense)); i++ {
+			dense[offset+distances[i]] += K(counts[i])
+		}
+		for ; i < len(distances); i++ {
+			u.tail, u.tailCounts = append(u.tail, K(offset+distances[i])), append(u.tailCounts, K(counts[i]))
+		}
+	}
+}
+
+// sorted returns what count found, as appendRun takes it.
+func (u *union[K]) sorted(span uint64) (distances, counts []K) {
+	tail, tailCounts := u.tail, u.tailCounts
+	if u.spare = resize(u.spare, len(tail)+len(tailCounts)); len(tailCounts) > 0 {
+		tail, tailCounts = sortCounted(&u.starts, tail, tailCounts, u.spare, span)
+	} else {
+		tail, tailCounts = radixSort(&u.starts, tail, u.spare, span), nil
+	}
+	if len(u.dense) == 0 {
+		return tail, tailCounts
+	}
+	u.distances = resize(u.distances, len(u.dense))
+	distances, counts = u.distances, u.dense
+	n := 0
+	for d, count := range counts {
+		distances[n], counts[n] = K(d), count
+		n += int(min(count, 1))
+	}
+	u.distances, u.dense = append(distances[:n], tail...), append(counts[:n], tailCounts...)
+	for len(u.dense) < len(u.distances) {
+		u.dense = append(u.dense, 1)
+	}
+	return u.distances, u.dense
+}
