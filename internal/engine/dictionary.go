@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -29,23 +30,29 @@ const (
 // using one, or which one, never changes an answer.
 type Dictionary struct {
 	serial uint64
+	id     dictionaryID
 	limit  int
 	size   atomic.Int64
 	closed atomic.Bool
 
 	mu    sync.RWMutex
 	table keyTable
+
+	translations translations
 }
 
 var dictionarySerials atomic.Uint64
 
 // NewDictionary returns a dictionary that closes itself at about limit bytes.
 func NewDictionary(limit int64) *Dictionary {
-	return &Dictionary{serial: dictionarySerials.Add(1), limit: int(min(limit, maxDictionaryBytes))}
+	d := &Dictionary{serial: dictionarySerials.Add(1), limit: int(min(limit, maxDictionaryBytes))}
+	_, _ = rand.Read(d.id[:]) // It never fails.
+	return d
 }
 
-// Size is the memory that d holds, in bytes.
-func (d *Dictionary) Size() int64 { return d.size.Load() }
+// Size is the memory that d holds, in bytes. Translations from other nodes'
+// dictionaries can add half to what its values take, even after it has closed.
+func (d *Dictionary) Size() int64 { return d.size.Load() + d.translations.bytes.Load() }
 
 // Close stops d from growing. Partials can go on using it.
 func (d *Dictionary) Close() {

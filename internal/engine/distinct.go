@@ -97,17 +97,44 @@ func (d *distinct) append(dst []byte, how encoding) []byte {
 // appendSpelledOut writes what a partial without a dictionary can read.
 func (d *distinct) appendSpelledOut(dst []byte) []byte {
 	used, held := d.shared.Union()
-	d.values.shared = d.values.dictionary.keys()
 	if d.values.own.len() > 0 || held <= 2*64*len(used) {
 		return d.appendRenumbered(dst, used)
 	}
 	// Renumbering the sets would cost more than leaving gaps among the values.
-	n := min(64*len(used), d.values.shared.len())
-	dst = d.values.shared.appendKeys(wire.AppendUvarint(dst, n), used, n, true)
+	dst = d.appendValues(dst, used, true)
 	for g := range uint32(d.groups) {
 		dst = d.shared.Append(dst, g)
 	}
 	return dst
+}
+
+// appendValues writes the partial's own values, and then the dictionary's that
+// are used. If gaps is set, a NULL stands in for each of the others.
+func (d *distinct) appendValues(dst []byte, used []uint64, gaps bool) []byte {
+	t := &d.values
+	t.shared = t.dictionary.keys()
+	end, count := min(64*len(used), t.shared.len()), t.own.len()
+	for _, word := range used {
+		count += bits.OnesCount64(word)
+	}
+	if gaps {
+		count = t.own.len() + end
+	}
+	numbers, next := numberList{data: make([]byte, 0, count+count/8)}, 0
+	numbers.skip(t.own.len())
+	for i, word := range used {
+		for ; word != 0; word &= word - 1 {
+			id := 64*i + bits.TrailingZeros64(word)
+			if gaps && id > next {
+				numbers.skip(id - next)
+			}
+			numbers.add(uint32(id))
+			next = id + 1
+		}
+	}
+	numbers.skip((end - next) * oneIf(gaps))
+	dst = t.appendOrigin(wire.AppendUvarint(dst, count), &numbers)
+	return t.shared.appendKeys(append(dst, t.own.data...), used, end, gaps)
 }
 
 // appendRenumbered gives places in the dictionary's order, so that it is read
@@ -118,8 +145,7 @@ func (d *distinct) appendRenumbered(dst []byte, used []uint64) []byte {
 		firstPlace[i] = uint32(places)
 		places += bits.OnesCount64(word)
 	}
-	dst = append(wire.AppendUvarint(dst, places), d.values.own.data...)
-	dst = d.values.shared.appendKeys(dst, used, min(64*len(used), d.values.shared.len()), false)
+	dst = d.appendValues(dst, used, false)
 	for g := range uint32(d.groups) {
 		d.ids = d.shared.AppendIDs(d.ids[:0], g)
 		for i, id := range d.ids {

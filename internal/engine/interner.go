@@ -259,6 +259,9 @@ func (t *interner) append(dst []byte, how encoding) []byte {
 	if !how.shared && len(t.stubs) > 0 {
 		return t.appendSpelledOut(dst)
 	}
+	if !how.shared {
+		dst = append(dst, 0) // The keys have no origin.
+	}
 	if len(t.stubs) > 0 { // A stub takes a fraction of the time that its bytes of key would.
 		t.partial.inPlace += (stubBytes - 1) * t.own.len()
 	}
@@ -273,7 +276,16 @@ const stateBytes = 5
 func (t *interner) appendSpelledOut(dst []byte) []byte {
 	t.shared = t.dictionary.keys()
 	data, n := t.shared.data, t.own.len()
-	dst = slices.Grow(dst, n*(len(data)/max(t.shared.len(), 1)+1+stateBytes))
+	numbers := numberList{data: make([]byte, 0, 3*n)}
+	for number := range uint32(n) {
+		if ref, ok := stubRef(t.own.key(number)); ok {
+			numbers.add(ref - sharedRef)
+		} else {
+			numbers.skip(1)
+		}
+	}
+	dst = slices.Grow(dst, len(numbers.data)+n*(len(data)/max(t.shared.len(), 1)+1+stateBytes))
+	dst = t.appendOrigin(dst, &numbers)
 	var starts [batchKeys]uint32
 	for from := 0; from < n; from += batchKeys {
 		batch := starts[:min(batchKeys, n-from)]
@@ -294,34 +306,55 @@ func (t *interner) appendSpelledOut(dst []byte) []byte {
 	return dst
 }
 
+// mergeBatch is how many keys of another partial are looked up together.
+const mergeBatch = batchKeys / 2
+
 // merge reads the keys that append wrote and returns their refs in refs[:0], or
 // nil if the partial or the input has failed.
 func (t *interner) merge(in *input, refs []uint32) []uint32 {
 	n := in.Count(1)
 	refs = slices.Grow(refs[:0], n)[:n]
+	var from origin
+	if !in.shared {
+		from = t.readOrigin(in, n)
+	}
 	allNew := in.trusted && t.own.len() == 0
-	var batch [batchKeys / 2][]byte
+	var batch [mergeBatch][]byte
 	for done := 0; done < n; done += len(batch) {
 		keys := batch[:min(len(batch), n-done)]
 		in.keys(keys)
-		for i := 0; !in.trusted && i < len(keys); i++ {
-			if !holdsValues(keys[i], len(t.exprs)) {
-				in.Fail()
-			}
-		}
-		if in.Err() != nil || done%4096 == 4096-len(batch) && !t.partial.charge(0) {
-			return nil
-		}
-		if !in.shared || t.dictionary == nil {
-			t.refer(keys, refs[done:], allNew)
-		} else {
+		switch {
+		case in.Err() != nil:
+		case from.refs != nil:
+			t.translate(in, &from, keys, refs[done:])
+		case !in.shared || t.dictionary == nil:
+			t.referChecked(in, keys, refs[done:], allNew)
+		default:
 			// The writer had our dictionary, so what is not a stub is not in it.
 			for i, key := range keys {
 				refs[done+i], _ = stubRef(key)
 			}
 			t.referOwn(keys, refs[done:], allNew)
 		}
+		if in.Err() != nil {
+			return nil
+		}
 		t.useStubs(refs[done:], allRows[:len(keys)])
+		if done%4096 == 4096-len(batch) && !t.partial.charge(0) {
+			return nil
+		}
 	}
 	return refs
+}
+
+// referChecked is refer for keys from in, which it fails if they are malformed.
+func (t *interner) referChecked(in *input, keys [][]byte, refs []uint32, allNew bool) (ok bool) {
+	for i := 0; !in.trusted && i < len(keys); i++ {
+		if !holdsValues(keys[i], len(t.exprs)) {
+			in.Fail()
+			return false
+		}
+	}
+	t.refer(keys, refs, allNew)
+	return true
 }

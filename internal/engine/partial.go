@@ -57,7 +57,7 @@ var ErrMalformed = errors.New("malformed partial result")
 var errReleased = errors.New("the partial result was released")
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// fingerprintBytes is how much of the plan's fingerprint an encoding carries.
 	fingerprintBytes = 8
 	// chargeUnit is the step in which memory is charged, so that most small

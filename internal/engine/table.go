@@ -69,6 +69,8 @@ func (t *keyTable) end(id int) int {
 // nullKey is an encoded key of one NULL.
 var nullKey = wire.AppendBytes(nil, value.AppendBinary(nil, value.Null))
 
+func isNull(key []byte) bool { return len(key) == 1 && value.Kind(key[0]) == value.KindNull }
+
 // appendKeys encodes those of the first n keys whose bit in used is set. If gaps
 // is set, a NULL stands in for each of the others.
 func (t *keyTable) appendKeys(dst []byte, used []uint64, n int, gaps bool) []byte {
