@@ -343,7 +343,10 @@ func TestSpaceIsGivenBack(t *testing.T) {
 	c := newCluster(t, 3, 3, 2)
 	c.write(100, 10_000)
 	for _, shard := range c.shards() {
-		c.must(c.client.Trim(c.ctx, shard, 95))
+		// An append that is resent may be ordered twice, so the log's length is not known.
+		last, err := c.client.Committed(c.ctx, shard)
+		c.must(err)
+		c.must(c.client.Trim(c.ctx, shard, last-6))
 	}
 	for _, n := range c.nodes {
 		c.await("space", func() error { return expect(n.dir.Used() < 600_000, "%d bytes are used", n.dir.Used()) })
