@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,8 +44,28 @@ func (n *Node) Kill() {
 	n.awaitDeath()
 }
 
-// Pause is SIGSTOP.
-func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+// Pause is SIGSTOP. It returns once every thread has stopped: on a busy machine
+// a process can answer calls for a while after the signal was sent.
+func (n *Node) Pause() {
+	deadline := time.Now().Add(Patience)
+	for n.signal(syscall.SIGSTOP); n.Alive() && n.hasRunningThread(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			n.cluster.t.Errorf("%s (pid %d) does not stop", n.Name, n.PID)
+			return
+		}
+	}
+}
+
+// hasRunningThread is always false where there is no /proc.
+func (n *Node) hasRunningThread() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.PID))
+	for _, thread := range threads {
+		if status, err := os.ReadFile(thread); err == nil && !bytes.Contains(status, []byte("(stopped)")) {
+			return true
+		}
+	}
+	return false
+}
 
 // Resume is SIGCONT.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
