@@ -39,6 +39,9 @@ type errand struct {
 // queries hold the memory that it needs. Each time it first queues for twice what
 // it had reached, so little work is lost.
 func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do func(*errand) error) error {
+	if n.cpu.Swamped(sched.Tenant(req.Dataset.Tenant)) {
+		return sched.ErrBusy
+	}
 	cpu := n.cpu.Begin(sched.Tenant(req.Dataset.Tenant))
 	defer func() { n.metrics.busySeconds.Add(cpu.End().Seconds()) }()
 	once := func(memory *budget.Account) error {

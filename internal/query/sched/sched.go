@@ -25,6 +25,11 @@ const (
 	company = 2 * time.Second
 )
 
+const (
+	swampJobs = 4
+	swampWait = 3 * time.Second
+)
+
 // class indexes the queues.
 type class int
 
@@ -122,6 +127,21 @@ func (s *Scheduler) begin(id account) *Job {
 	return &Job{s: s, tenant: t, serial: s.jobs}
 }
 
+// Swamped reports whether a tenant's queries arrive faster than it is served: it
+// has several, and one has waited long for a turn. Taking more would only have
+// them all time out, so new ones should be refused until those are through.
+func (s *Scheduler) Swamped(id Tenant) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tenants[account{id, false}]
+	if t == nil || t.jobs < swampJobs {
+		return false
+	}
+	now := s.now()
+	stale := func(l *Slot) bool { return now.Sub(l.queued) > swampWait }
+	return slices.ContainsFunc(t.waiters[short], stale) || slices.ContainsFunc(t.waiters[long], stale)
+}
+
 // End finishes the job, once its slots are released, and returns the time for
 // which it held them.
 func (j *Job) End() time.Duration {
@@ -169,9 +189,10 @@ type Slot struct {
 	granted chan struct{}
 	class   class
 	// size counts the doublings of the job's use past shortJob, when it queued.
-	size  int
-	held  bool
-	since time.Time
+	size   int
+	held   bool
+	since  time.Time // when it was granted
+	queued time.Time
 }
 
 // Slot returns a slot that is not held yet.
@@ -283,7 +304,7 @@ func (l *Slot) before(other *Slot) bool {
 func (s *Scheduler) enqueue(l *Slot) {
 	l.class, l.size = short, bits.Len64(uint64((l.job.used+l.job.expected)/shortJob))
 	t := l.job.tenant
-	if t.id.spare {
+	if l.queued = s.now(); t.id.spare {
 		l.class = spare
 	} else if l.job.used >= hugeJob {
 		l.class = huge

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -137,6 +138,33 @@ func TestHugeAndSpareJobsLeaveRoom(t *testing.T) {
 		expect(4, 6)
 		cancel()
 		wg.Wait()
+	})
+}
+
+func TestUnderOverloadWhatIsTakenInGetsDone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := New(1, time.Now)
+		var wg sync.WaitGroup
+		var done, late atomic.Int64
+		for range 1200 { // four times what can be done, for two minutes
+			if time.Sleep(100 * time.Millisecond); s.Swamped(1) {
+				continue
+			}
+			j := s.Begin(1)
+			wg.Go(func() {
+				defer j.End()
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				if steps, _ := compute(ctx, j, 200); steps == 200 {
+					done.Add(1)
+				} else {
+					late.Add(1)
+				}
+			})
+		}
+		if wg.Wait(); done.Load() < 270 || late.Load() > 0 || s.Swamped(2) {
+			t.Errorf("%d done, %d timed out", done.Load(), late.Load())
+		}
 	})
 }
 
