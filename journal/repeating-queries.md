@@ -57,11 +57,39 @@ A cold node would have to scan five minutes of events for every rule at once, so
 did all that the first does on compacted blocks. Now it leaves out blocks that will be merged again, which bounds its debt at about a
 million rows a shard, and drops their columns after six seconds. With the collector set to run at 40% growth, the larger node's peak fell
 from 3.6 to 2.0 GB at 200,000 events/s. The CPU did not fall measurably (2.8 and 2.9 µs an event, while the other roles rose by up to 15%
-with the machine's load).
+with the machine's load). The setting is now 60%, since marking also takes processors from queries.
+
+## At full rate: still a miss
+
+The standard load at 1M events/s on ten cores of a quiet machine, 200 s after 60 s of warm-up, 30M rows of history, one seed, one run each.
+Neither gave a wrong answer or refused a request. Both kept 8.9 cores busy.
+
+| | Alerts p50 / p99 / p99.9 | Panels p50 / p99 | Long panels p99 | Acks p99 | Query CPU per event |
+| --- | --: | --: | --: | --: | --: |
+| Limit | 100 ms / 1 s | 250 ms | 2 s | 500 ms | |
+| 41e47a7 | 14 ms / 1.94 s / 5.2 s | 26 ms / 1.2 s | 620 ms | 445 ms | 4.3 µs |
+| b1258e4 | 15 ms / 330 ms / 800 ms | 32 ms / 1.04 s | 690 ms | 560 ms | 4.1 µs |
+
+The first run had one stall of five seconds, at a minute's start, in which small tenants' queries found nothing cached. That looks like races sent
+to a cold node, so b1258e4 stops racing, and standing by, while the processors are busy. The stall did not recur. I expected the CPU to fall by
+a quarter as well, and it hardly moved; I don't know why. So at this rate there should be no warm standby, and recovery from a lost query node was not measured.
+At 200,000 events/s on seven shared cores, two runs gave alerts 21 and 25 ms at p99, and panels 47 and 80 ms: the misses come with a lack of idle processors.
+
+Late in the second run the slowest queries scanned 14 to 21 million rows, so their results had been evicted or not yet made. Evicted ones were
+being made again at every compaction, which could feed on itself. Now they wait until their query is near. That change is not measured, and there is no
+run of per-block caching alone under the same conditions.
+
+## Overload
+
+Jobs that have used least go first, so under lasting overload newcomers starve the rest and all time out. In a simulation at four times
+capacity, 0 of 1,200 queries finished. Refusing a tenant's new queries while one of its own has waited 3 s lets at least 270 of a possible 300
+finish, and none time out (`TestUnderOverloadWhatIsTakenInGetsDone`).
 
 ## Not solved
 
 - **A delete of a busy user** spoils nearly every large block's results, and they are scanned again. Counts and sums could subtract the
   newly hidden rows instead, but extremes and distinct counts can't, and those are the dear ones.
 - **Top users over a whole large dataset** take 300 to 550 ms even when nearly all is prepared. Each node must send every user's total.
+- **A query repeated four times a second** over a sliding hour of 20M events (`bench/peers`) took 30 to 59 ms of CPU in two runs on an overloaded
+  machine. A hundred times better than ClickHouse needs about 2 ms.
 - **A second compaction** costs a second scan. Its output's result could be made from those of its inputs.

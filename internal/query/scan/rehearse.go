@@ -72,13 +72,17 @@ func (s *Scanner) Rehearse(ctx context.Context, job *Job, v *View, how Rehearsal
 
 func (r *run) rehearse(ctx context.Context, v *View, part *shelved) error {
 	_, taken := r.pick(v, part.bundles)
+	spoiled := len(v.Deletes) > 0 && v.Deletes[len(v.Deletes)-1].Position > part.deleted
+	if spoiled {
+		part.deleted = v.Deletes[len(v.Deletes)-1].Position
+	}
 	var settled, fresh []task
 	for _, t := range r.appendBlocks(nil, v, taken) {
 		switch t.hidden, t.pending = knownHidden(t.entry, v.DeletesFor(t.meta)); {
 		case t.rest:
 		case t.meta.Level == 0:
 			fresh = append(fresh, t)
-		case r.worthRehearsing(&t, t.meta.ID > part.rehearsed):
+		case r.worthRehearsing(&t, t.meta.ID > part.rehearsed, spoiled):
 			settled = append(settled, t)
 		}
 	}
@@ -101,13 +105,15 @@ func (r *run) rehearse(ctx context.Context, v *View, part *shelved) error {
 	return err
 }
 
-func (r *run) worthRehearsing(t *task, isNew bool) bool {
+func (r *run) worthRehearsing(t *task, isNew, spoiled bool) bool {
 	if r.rehearsal.Standby && t.meta.Rows < standbyBlockRows {
 		return false
 	}
 	if all := whole(t); t.window.Covers(all.within.Min, all.within.Max) {
+		// A result that was evicted is left until the query is near. Making it again at
+		// every change would, in a small cache, cost more than never working ahead.
 		_, keep := r.lookUp(t, all)
-		return keep || len(t.pending) > 0
+		return (keep || len(t.pending) > 0) && (isNew || spoiled || r.rehearsal.Soon)
 	}
 	if t.meta.Rows >= 2*sliceRows {
 		// A new block's columns are in memory now, for the dataset's other plans.

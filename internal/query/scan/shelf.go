@@ -55,8 +55,9 @@ type Shelf struct {
 // shelved is a shelf's part for one shard. It is replaced, never changed.
 type shelved struct {
 	bundles []*bundle // those with most members first
-	// rehearsed is the newest block that a rehearsal has seen.
+	// rehearsed and deleted are the newest block and delete that a rehearsal has seen.
 	rehearsed shard.BlockID
+	deleted   order.Position
 }
 
 // Size is the memory that the shelf holds, in bytes.
