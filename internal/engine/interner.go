@@ -242,9 +242,7 @@ func (t *interner) addStub(ref uint32) uint32 {
 	if ref < sharedRef {
 		return ref
 	}
-	stub := [stubBytes]byte{stubMark}
-	binary.LittleEndian.PutUint32(stub[1:], ref)
-	number := t.own.add(stub[:])
+	number := t.own.addStub(ref)
 	if int(ref-sharedRef) >= len(t.stubs) {
 		t.shared = t.dictionary.keys()
 		t.stubs = extend(t.stubs, t.shared.len())

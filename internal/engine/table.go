@@ -203,15 +203,30 @@ func (t *keyTable) probe(hash uint32, key []byte) *uint64 {
 }
 
 func (t *keyTable) add(key []byte) uint32 {
-	if need := len(key) + binary.MaxVarintLen32; cap(t.data)-len(t.data) < need {
+	t.makeRoom(len(key))
+	t.starts = append(t.starts, uint32(len(t.data)))
+	t.data = wire.AppendBytes(t.data, key)
+	return uint32(len(t.starts) - 1)
+}
+
+// addStub is add for the stub of a shared ref, in one write.
+func (t *keyTable) addStub(ref uint32) uint32 {
+	at := len(t.data)
+	if cap(t.data)-at < 8 || len(t.starts) == cap(t.starts) {
+		t.makeRoom(stubBytes)
+	}
+	binary.LittleEndian.PutUint64(t.data[at:at+8], stubBytes|stubMark<<8|uint64(ref)<<16)
+	t.data, t.starts = t.data[:at+1+stubBytes], append(t.starts, uint32(at))
+	return uint32(len(t.starts) - 1)
+}
+
+func (t *keyTable) makeRoom(keyBytes int) {
+	if need := keyBytes + binary.MaxVarintLen32; cap(t.data)-len(t.data) < need {
 		t.data = slices.Grow(t.data, len(t.data)+need) // append alone would grow by only a quarter.
 	}
 	if len(t.starts) == cap(t.starts) {
 		t.starts = slices.Grow(t.starts, len(t.starts))
 	}
-	t.starts = append(t.starts, uint32(len(t.data)))
-	t.data = wire.AppendBytes(t.data, key)
-	return uint32(len(t.starts) - 1)
 }
 
 // warm reads what looking up the hashes will read, one step for all of them at

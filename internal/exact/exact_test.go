@@ -202,7 +202,7 @@ func BenchmarkSum(b *testing.B) {
 	run("tiny", func() { s.AddFloats(groups, tiny) })
 	run("wide-only", func() {
 		for i, g := range groups {
-			s.wideOf(&s.sums[g]).addFloat(decimals[i])
+			s.wideOf(&s.allRests()[g]).addFloat(decimals[i])
 		}
 	})
 }

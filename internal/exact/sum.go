@@ -22,35 +22,64 @@ const fractionBits = 63
 // sum is whole + fraction/2^63 + the wide accumulator, if it has one. Each
 // addend puts less than 2^63 into either part, so neither can overflow.
 type sum struct {
-	whole, fraction int128
-	count           uint64
-	wide            uint32 // one more than an index into Sums.wides, or zero
+	wholePart
+	rest
+}
+
+// wholePart is all that a sum of integers needs.
+type wholePart struct {
+	whole int128
+	count uint64
+}
+
+type rest struct {
+	fraction int128
+	wide     uint32 // one more than an index into Sums.wides, or zero
 	// rounded is set once an addend is not a whole number within int64.
 	rounded bool
 }
 
 // Sums is one exact sum for each of a number of groups. The zero value has none.
 type Sums struct {
-	sums  []sum
+	sums []wholePart
+	// rests is lengthened only when a float comes, which halves the memory that
+	// a million sums of integers take.
+	rests []rest
 	wides []*wide
 }
 
-// Grow adds empty sums until there are n.
-func (s *Sums) Grow(n int) {
-	if n > cap(s.sums) {
-		s.sums = slices.Grow(s.sums, max(n-len(s.sums), len(s.sums))) // append would grow by only a quarter.
+func (s *Sums) at(g uint32) sum {
+	if int(g) < len(s.rests) {
+		return sum{s.sums[g], s.rests[g]}
 	}
-	if n > len(s.sums) {
-		s.sums = append(s.sums, make([]sum, n-len(s.sums))...)
-	}
+	return sum{wholePart: s.sums[g]}
 }
 
+func (s *Sums) allRests() []rest {
+	s.rests = lengthen(s.rests, len(s.sums))
+	return s.rests
+}
+
+func lengthen[T any](s []T, n int) []T {
+	if n > cap(s) {
+		s = slices.Grow(s, max(n-len(s), len(s))) // append would grow by only a quarter.
+	}
+	if n > len(s) {
+		s = append(s, make([]T, n-len(s))...)
+	}
+	return s
+}
+
+// Grow adds empty sums until there are n.
+func (s *Sums) Grow(n int) { s.sums = lengthen(s.sums, n) }
+
 // Reset drops all groups and keeps their memory.
-func (s *Sums) Reset() { s.sums, s.wides = s.sums[:0], nil }
+func (s *Sums) Reset() { s.sums, s.rests, s.wides = s.sums[:0], s.rests[:0], nil }
 
 // Size is the memory in use, in bytes.
 func (s *Sums) Size() int {
-	return len(s.sums)*int(unsafe.Sizeof(sum{})) + len(s.wides)*int(unsafe.Sizeof(wide{}))
+	return len(s.sums)*int(unsafe.Sizeof(wholePart{})) + len(s.rests)*int(unsafe.Sizeof(rest{})) +
+		len(s.wides)*int(unsafe.Sizeof(wide{}))
 }
 
 // AddInt adds v to group g.
@@ -66,16 +95,16 @@ func (s *Sums) AddFloat(g uint32, x float64) {
 		s.AddInt(g, math.MinInt64)
 		return
 	}
-	a := &s.sums[g]
+	a, b := &s.sums[g], &s.allRests()[g]
 	a.count++
 	if w, f, ok := split(x); ok {
 		a.whole.add(w)
-		a.fraction.add(f)
-		a.rounded = a.rounded || f != 0
+		b.fraction.add(f)
+		b.rounded = b.rounded || f != 0
 		return
 	}
-	a.rounded = true
-	s.wideOf(a).addFloat(x)
+	b.rounded = true
+	s.wideOf(b).addFloat(x)
 }
 
 // split returns x as w + f/2^63, if that is exact.
@@ -107,7 +136,7 @@ func (s *Sums) AddInts(groups []uint32, values []int64) {
 
 // AddFloats adds values[i] to groups[i], or to group 0 if groups is nil.
 func (s *Sums) AddFloats(groups []uint32, values []float64) {
-	var g uint32
+	sums, rests, g := s.sums, s.allRests(), uint32(0)
 	for i, x := range values {
 		if groups != nil {
 			g = groups[i]
@@ -117,12 +146,12 @@ func (s *Sums) AddFloats(groups []uint32, values []float64) {
 			s.AddFloat(g, x)
 			continue
 		}
-		a := &s.sums[g]
+		a, b := &sums[g], &rests[g]
 		a.whole.add(w)
-		a.fraction.add(f)
+		b.fraction.add(f)
 		a.count++
-		if !a.rounded {
-			a.rounded = f != 0
+		if !b.rounded {
+			b.rounded = f != 0
 		}
 	}
 }
@@ -143,7 +172,7 @@ func (s *Sums) AddDecimals(groups []uint32, digits []int64, divisor float64) {
 		return
 	}
 	// No quotient but zero is too small to split exactly, so nothing need be checked.
-	sums, g := s.sums, uint32(0)
+	sums, rests, g := s.sums, s.allRests()[:len(s.sums)], uint32(0)
 	for i, n := range digits {
 		if i < len(groups) {
 			g = groups[i]
@@ -151,17 +180,17 @@ func (s *Sums) AddDecimals(groups []uint32, digits []int64, divisor float64) {
 		x := float64(n) / divisor
 		w := int64(x)
 		f := int64((x - float64(w)) * (1 << fractionBits))
-		a := &sums[g]
+		a, b := &sums[g], &rests[g]
 		a.whole.add(w)
-		a.fraction.add(f)
+		b.fraction.add(f)
 		a.count++
-		if !a.rounded && f != 0 {
-			a.rounded = true
+		if !b.rounded && f != 0 {
+			b.rounded = true
 		}
 	}
 }
 
-func (s *Sums) wideOf(a *sum) *wide {
+func (s *Sums) wideOf(a *rest) *wide {
 	if a.wide == 0 {
 		s.wides = append(s.wides, new(wide))
 		a.wide = uint32(len(s.wides))
@@ -173,7 +202,7 @@ func (s *Sums) wideOf(a *sum) *wide {
 func (s *Sums) Count(g uint32) uint64 { return s.sums[g].count }
 
 // Whole reports whether all of group g's addends were whole numbers within int64.
-func (s *Sums) Whole(g uint32) bool { return !s.sums[g].rounded }
+func (s *Sums) Whole(g uint32) bool { return int(g) >= len(s.rests) || !s.rests[g].rounded }
 
 // Int returns the sum of a Whole group: as small if it fits, or else as large.
 func (s *Sums) Int(g uint32) (small int64, large *big.Int) {
@@ -187,11 +216,11 @@ func (s *Sums) Int(g uint32) (small int64, large *big.Int) {
 // Float returns group g's sum rounded once, to nearest and ties to even. It is
 // infinite if float64 cannot hold it.
 func (s *Sums) Float(g uint32) float64 {
-	a := &s.sums[g]
+	a := s.at(g)
 	if a.wide == 0 {
 		return roundFixed(a.whole, a.fraction)
 	}
-	total := s.total(a)
+	total := s.total(&a)
 	return total.float()
 }
 
@@ -202,15 +231,15 @@ func (s *Sums) Float(g uint32) float64 {
 // make the mean of three 0.1s greater than 0.1. So the quotient is corrected by
 // what the two roundings lost.
 func (s *Sums) Mean(g uint32) float64 {
-	a := &s.sums[g]
+	a := s.at(g)
 	rounded, n := s.Float(g), float64(a.count)
 	if math.IsInf(rounded, 0) {
-		total, count := s.total(a), new(big.Int).SetUint64(a.count)
+		total, count := s.total(&a), new(big.Int).SetUint64(a.count)
 		f, _ := new(big.Rat).SetFrac(total.big(), count.Lsh(count, wideScale)).Float64()
 		return f
 	}
 	quotient := rounded / n
-	return quotient + (math.FMA(-quotient, n, rounded)+s.excess(a, rounded))/n
+	return quotient + (math.FMA(-quotient, n, rounded)+s.excess(&a, rounded))/n
 }
 
 // excess returns the sum less x, rounded once.
@@ -281,7 +310,7 @@ const (
 
 // Append encodes group g.
 func (s *Sums) Append(dst []byte, g uint32) []byte {
-	a := &s.sums[g]
+	a := s.at(g)
 	head := a.count << partBits
 	if a.rounded {
 		head |= hasFraction
@@ -314,11 +343,12 @@ func (s *Sums) Merge(g uint32, r *wire.Reader) {
 		a.whole.add128(readInt128(r))
 	}
 	if head&hasFraction != 0 {
-		a.rounded = true
-		a.fraction.add128(readInt128(r))
+		b := &s.allRests()[g]
+		b.rounded = true
+		b.fraction.add128(readInt128(r))
 	}
 	if head&hasWide != 0 {
-		s.wideOf(a).merge(r)
+		s.wideOf(&s.allRests()[g]).merge(r)
 	}
 }
 
