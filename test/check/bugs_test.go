@@ -67,7 +67,7 @@ var plantedBugs = []plantedBug{
 		"if err := v.Sync(ctx); err != nil {", "if false {", cuts},
 	{history.Errors, "a refusal does not say when to try again", "api/reply.go", `"Retry-After"`, `"X-Retry"`, cuts},
 	{history.Fresh, "a query node holds its first queries back for ten seconds", "query/query.go",
-		"// Query runs a query, and gives it up when ctx ends.\nfunc (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {",
+		"func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {",
 		"var warm = time.Now().Add(10 * time.Second)\n" +
 			"func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {\ntime.Sleep(time.Until(warm))",
 		"--faults=pause --hold=1s --duration=15s"},
