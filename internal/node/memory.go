@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
 const minBudgetBytes = 64 << 20
@@ -36,9 +38,14 @@ func machineMemory() int64 {
 // limitMemory has the collector keep to the budget, less what the runtime does
 // not count: the binary and the SQL parser's C heap. The runtime's own
 // environment variables win, for experiments.
-func limitMemory(budget int64) {
+func limitMemory(role cluster.Role, budget int64) {
+	margin := budget / 10
+	if role == cluster.Ingest {
+		// The limit is soft, and one body's buffer can pass it by 64 MiB at a stroke.
+		margin = max(margin, min(budget/5, 128<<20))
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(budget / 10 * 9)
+		debug.SetMemoryLimit(budget - margin)
 	}
 }
 
