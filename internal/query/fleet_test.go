@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // witness is a node's log, which the node asks for what is committed whenever
@@ -29,21 +27,16 @@ func (w *witness) Committed(ctx context.Context, s order.Shard) (order.Position,
 	return w.Log.Committed(ctx, s)
 }
 
-// Package fanout's tests count the shards that move, on virtual time. With all
-// 8,192 partitions and the race detector, this one can swamp a small machine.
-func TestATenthOfTheNodesComeAndGoUnderAWideQuery(t *testing.T) {
-	const nodes, tenth = 60, 6
-	shards := 512
-	if os.Getenv("SHARDLOG_WIDEST") != "" {
-		shards = 8192
-	}
+// Package fanout's tests count the shards that move, on virtual time.
+func TestATenthOfTheNodesComeAndGoUnderAQueryOver8192Partitions(t *testing.T) {
+	const nodes, tenth, shards = 60, 6, 8192
 	var members []Member
 	var logs []*witness
 	c := newCluster(t, nodes+tenth, shards, func(cfg *Config) {
 		logs = append(logs, &witness{Log: cfg.Log})
 		members, cfg.Members, cfg.Log = cfg.Members, cfg.Members[:nodes], logs[len(logs)-1]
 	})
-	c.must(c.resize(shard.Width(shards)))
+	c.must(c.resize(shards))
 	for range 100 {
 		c.send(events(10, 0))
 	}

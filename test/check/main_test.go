@@ -32,12 +32,7 @@ func check(t *testing.T, binary string, flags ...string) (string, error) {
 
 // TestPromises is the short form. .ci/run goes on to every kind of fault.
 func TestPromises(t *testing.T) {
-	// The clients do not slow down for the cluster, and under the race detector two cores serve a quarter as many.
-	ease := "--ease=1"
-	if harness.Race() {
-		ease = "--ease=4"
-	}
-	out, err := check(t, harness.Binary(t), ease, "--seed=1", "--duration=0s", "--hold=1500ms", "--rate=1000", "--shards=6", "--nodes=3,3,2,2,1,1",
+	out, err := check(t, harness.Binary(t), "--seed=1", "--duration=0s", "--hold=1500ms", "--rate=1000", "--shards=6", "--nodes=3,3,2,2,1,1",
 		"--faults=kill-all,pause-sequencer,cut-sequencer,cut-one-way,empty-disk,full-disk", "--doom=log-majority-lost")
 	if t.Log(out); err != nil {
 		t.Fatal(err)
