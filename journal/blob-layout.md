@@ -55,3 +55,18 @@ the nodes 82 to 135 µs, with no single hot spot.
 Puts of 32 MiB ran at 685 to 1,016 MB/s over all copies, while plain fsynced files on the same disk, in the same run, did 592 to 1,775 MB/s. The twelve ratios were 55, 56, 57, 66, 67,
 71, 77, 78, 81, 98, 103 and 116%, against a target of 70%: met at the median, missed whenever the disk was fast. The puts' rate hardly followed the disk's, which suggests that the
 four cores were the limit. A node spent 36% of its time writing, 18% on checksums and 12% copying from sockets.
+
+## On a quiet machine
+
+32 cores to itself and one ext4 disk, three short runs of each commit in turn (3 s of small puts at each rate, two rounds of large ones).
+
+| | Target | `f079eb9` | `aa6636e` |
+| --- | --- | --- | --- |
+| 30 KB puts per CPU-second, offered 1,500/s | 5,000 | 3,548; 4,078; 3,197 | **3,298; 2,827; 2,839: missed** |
+| The same, offered 5,000/s | 5,000 | 5,292; 5,013; 4,613 | **5,433; 4,874; 4,921: just missed at the median** |
+| Large puts, MB/s over all copies | | 1,560 to 2,023 | 1,330 to 1,777 |
+| The bare disk, MB/s | | 2,798 to 3,635 | 2,165 to 3,835 |
+| Their ratio, % | 70 | 66, 59, 47, 53, 49, 55 | **43, 57, 55, 54, 61, 53: missed** |
+
+So the busy machine was not the reason, and large puts met their target there only because its disk was slow. With cores to spare they doubled, but so did the disk. The later commit is
+somewhat worse at the lower rate and on large puts; the ranges overlap, and I have not looked for a cause.

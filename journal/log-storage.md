@@ -56,6 +56,21 @@ priority. The machine is a hash chain, so a shard's own `Apply` comes on top. Tw
 much of the tail is waiting for a core, but I had no quiet machine to show it, and no run at any rate got under 20 (the best was 21). A bare fsync's own p99 was five times its median.
 The 5 ms rule also works against this target whenever the load is too light to gather 16 KiB sooner.
 
+**On a quiet machine, that belief did not hold.** 32 cores to itself, `logbench -duration 6s -parts peak,latency`, three runs of each commit in turn:
+
+| | Before the 5 ms rule (`f079eb9`) | `aa6636e` |
+| --- | --- | --- |
+| Peak, appends a second | 108,924; 102,573; 108,108 | 224,924; 253,508; 233,575 |
+| Per CPU-second at the peak | 14,754; 14,658; 15,129 | 27,455; 30,276; 28,212 |
+| Per CPU-second at half of it | 6,089; 5,472; 6,045 | 12,764; 14,848; 14,129 |
+| p50 at half of the peak, ms | 3.4; 2.3; 3.0 | 4.9; 4.4; 4.9 |
+| p99, ms | 19; 11; 14 | 56; 151; 124 |
+| p99 in median bare fsyncs (0.17 to 0.28 ms) | 109; 45; 55 | **200; 552; 569: missed** |
+
+The peak has doubled, so the two columns' waits are at different rates. Twenty fsyncs here are 4 to 6 ms, about our median. The tail's cause is not found. The two worst runs had a reclaim pass
+in the timed part and the third had none, and the virtual cores waited 3 to 12 s in all for the host's (under 0.3 s for the older commit). The peak parts, which began within a second of the first start,
+also counted 631 to 1,594 elections, and the later parts none; I did not check that they were all handovers.
+
 One log of two million records was read at about 650,000 a second, with no node above 53 MB. After the whole benchmark and a restart, the same part ended with a node at 462 MB;
 I have not looked into that. With everything on one core, ten seconds at the peak (24,000 a second) caused no election.
 
