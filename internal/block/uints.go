@@ -191,6 +191,10 @@ func readWidth[T Uint](d *decoder, out []T, mark byte) uint {
 		d.readPlane(single)
 		return 8
 	}
+	if words, ok := any(out).([]uint32); ok && width > 16 {
+		d.readWords(words, width)
+		return (width + 7) &^ 7
+	}
 	// Planes go two at a time, which halves the passes over out.
 	d.plane = resize(d.plane, 2*len(out))
 	low, high := d.plane[:len(out)], d.plane[len(out):][:len(out)]
@@ -205,6 +209,36 @@ func readWidth[T Uint](d *decoder, out []T, mark byte) uint {
 		}
 	}
 	return (width + 7) &^ 7
+}
+
+// readWords reads three or four planes, and writes out in one pass.
+func (d *decoder) readWords(out []uint32, width uint) {
+	n := len(out)
+	d.plane = resize(d.plane, 4*n)
+	p0, p1, p2, p3 := d.plane[:n], d.plane[n:][:n], d.plane[2*n:][:n], d.plane[3*n:][:n]
+	d.readPlane(p0)
+	d.readPlane(p1)
+	if d.readPlane(p2); width > 24 {
+		d.readPlane(p3)
+	} else {
+		clear(p3)
+	}
+	// Eight integers at a time are transposed: bytes into pairs, then pairs into words.
+	const bytes, pairs = 0x00ff00ff00ff00ff, 0x0000ffff0000ffff
+	le, i := binary.LittleEndian, 0
+	for ; i+8 <= n; i += 8 {
+		a, b, c, e := le.Uint64(p0[i:i+8:n]), le.Uint64(p1[i:i+8:n]), le.Uint64(p2[i:i+8:n]), le.Uint64(p3[i:i+8:n])
+		o := (*[8]uint32)(out[i : i+8 : n])
+		low, high := a&bytes|b&bytes<<8, c&bytes|e&bytes<<8
+		v, w := low&pairs|high&pairs<<16, low>>16&pairs|high&^pairs
+		o[0], o[4], o[2], o[6] = uint32(v), uint32(v>>32), uint32(w), uint32(w>>32)
+		low, high = a>>8&bytes|b&^bytes, c>>8&bytes|e&^bytes
+		v, w = low&pairs|high&pairs<<16, low>>16&pairs|high&^pairs
+		o[1], o[5], o[3], o[7] = uint32(v), uint32(v>>32), uint32(w), uint32(w>>32)
+	}
+	for ; i < n; i++ {
+		out[i] = uint32(p0[i]) | uint32(p1[i])<<8 | uint32(p2[i])<<16 | uint32(p3[i])<<24
+	}
 }
 
 func (d *decoder) readPlane(plane []byte) {
