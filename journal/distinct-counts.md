@@ -33,7 +33,8 @@ on two cores of a badly overloaded machine, one run, at ce6d18e. Nanoseconds per
 **The price.** The first query on a field still hashes everything: on real processes with 20 million events, the first sample of Q5
 averaged 2.6 s of CPU and the later ones 0.7 s. Our comparison with peers lets columns be warm, and the numbers count
 as part of a column. Dictionaries take 9% of a node's memory, and a cached column of strings 4 more bytes for each. Numbers
-mean nothing on another node, so a dataset that spans nodes still sends every value, once per query.
+mean nothing on another node, so a dataset that spans nodes still sends every value, once per query
+([later](merging-between-nodes.md), the receiver stopped hashing them).
 
 **Why it can't change an answer.** The danger is a value that one partial knows by number and another by its bytes, which would
 count twice. So whether a value has a number never changes once anyone has asked: a dictionary adds it under its lock or is closed
