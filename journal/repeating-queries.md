@@ -79,6 +79,15 @@ Late in the second run the slowest queries scanned 14 to 21 million rows, so the
 being made again at every compaction, which could feed on itself. Now they wait until their query is near. That change is not measured, and there is no
 run of per-block caching alone under the same conditions.
 
+## Decoding the same columns again
+
+Profiles of six query nodes at 1M events/s over 2 billion rows had 41% of the CPU in decoding. I suspected the time column and the windows' edges, but
+it was spread over keys, filters and arguments, and 90% of it was for whole blocks. Rehearsal went query by query, so a backlog larger than the cache
+was decoded once for each. Now sixteen queries take it together, two million rows at a time. With six queries, 36 MiB of columns, a 28 MiB cache and a
+delete (`TestAfterADeleteRepeatingQueriesShareTheirReads`; three runs, shared machine), the blocks were fetched 0.4 to 0.5 times over instead of 3.9 to 4.4,
+in 252 to 341 ms instead of 488 to 560. Joining a 32-bit column's planes in one pass took `BenchmarkPlanes` from 8.7–8.8 to 6.7–6.9 ns a value.
+Neither is measured under load. The profiles can't tell deletes from evicted results, which this does not help, nor does it help scans that clients wait for.
+
 ## Overload
 
 Jobs that have used least go first, so under lasting overload newcomers starve the rest and all time out. In a simulation at four times

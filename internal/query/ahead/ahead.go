@@ -102,6 +102,8 @@ type habit struct {
 	cost, prepared time.Duration
 	// caughtUp is the dataset's count of changes at the last rehearsal.
 	caughtUp uint64
+	// joined is set if it has been in a party since then.
+	joined bool
 	// readyFor is the last run after which the final preparations were made.
 	readyFor time.Time
 	// failed stops rehearsals until the query is asked again.

@@ -138,10 +138,19 @@ func (h *habit) needsLastTouch(now time.Time) bool {
 // pauses reports whether a habit is not to be rehearsed for now.
 func (d *dataset) pauses(h *habit) bool { return h.failed || h.standby && d.busy }
 
-// neediest returns, of the habits that want a rehearsal, the one due first.
-func (d *dataset) neediest(now time.Time) (first *habit) {
+// needy reports whether a habit wants a rehearsal.
+func (d *dataset) needy(h *habit, now time.Time) bool {
+	return (h.caughtUp < d.changes || h.needsLastTouch(now)) && !d.pauses(h) && h.alive(now)
+}
+
+func (d *dataset) neediest(now time.Time) *habit {
+	return d.first(func(h *habit) bool { return d.needy(h, now) })
+}
+
+// first returns, of the habits that pass a test, the one due first.
+func (d *dataset) first(test func(*habit) bool) (first *habit) {
 	for _, h := range d.habits {
-		if (h.caughtUp < d.changes || h.needsLastTouch(now)) && !d.pauses(h) && h.alive(now) && (first == nil || h.due().Before(first.due())) {
+		if test(h) && (first == nil || h.due().Before(first.due())) {
 			first = h
 		}
 	}
@@ -160,20 +169,37 @@ type errand struct {
 func (r *Runner) round(ctx context.Context, d *dataset) {
 	cpu := r.cfg.CPU.BeginSpare(sched.Tenant(d.id.Tenant))
 	defer func() { r.busy.Add(int64(cpu.End())) }()
-	for e := r.nextErrand(ctx, d); e != nil; e = r.nextErrand(ctx, d) {
-		before := cpu.Used()
-		err := guard.Run(func() error { return r.rehearse(ctx, d.id, e, cpu) })
-		if p, ok := errors.AsType[*guard.Panic](err); ok {
-			r.logger.Error("preparing a query panicked", "panic", p.Value, "stack", string(p.Stack))
+	for {
+		if p := r.nextParty(d); p != nil {
+			// An error that lasts is met again by the habit that it belongs to.
+			_ = r.guarded(func() error { return r.scanTogether(ctx, d, p, cpu) })
 		}
-		r.rehearsals.Add(1)
-		r.mu.Lock()
-		if e.habit.failed = err != nil && !errors.Is(err, budget.ErrBusy); e.how.Fresh {
-			e.habit.prepared = cpu.Used() - before
+		e := r.nextErrand(ctx, d)
+		if e == nil {
+			return
 		}
-		r.charge(d.tenant, e.habit, habitBytes+e.shelf.Size())
-		r.mu.Unlock()
+		r.runErrand(ctx, d, e, cpu)
 	}
+}
+
+func (r *Runner) guarded(work func() error) error {
+	err := guard.Run(work)
+	if p, ok := errors.AsType[*guard.Panic](err); ok {
+		r.logger.Error("preparing a query panicked", "panic", p.Value, "stack", string(p.Stack))
+	}
+	return err
+}
+
+func (r *Runner) runErrand(ctx context.Context, d *dataset, e *errand, cpu *sched.Job) {
+	before := cpu.Used()
+	err := r.guarded(func() error { return r.rehearse(ctx, d.id, e, cpu) })
+	r.rehearsals.Add(1)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e.habit.failed = err != nil && !errors.Is(err, budget.ErrBusy); e.how.Fresh {
+		e.habit.prepared = cpu.Used() - before
+	}
+	r.charge(d.tenant, e.habit, habitBytes+e.shelf.Size())
 }
 
 // nextErrand returns nil, and ends the round, if there is nothing to do.
@@ -191,6 +217,11 @@ func (r *Runner) nextErrand(ctx context.Context, d *dataset) *errand {
 		r.rounds--
 		return nil
 	}
+	return r.errandFor(d, h, now)
+}
+
+// errandFor counts the habit as rehearsed. r.mu is held.
+func (r *Runner) errandFor(d *dataset, h *habit, now time.Time) *errand {
 	e := &errand{habit: h, shelf: h.shelf}
 	e.plan, e.how = h.next(now)
 	e.how.Room, e.how.Soon = r.room(d.tenant), !h.standby && h.soon(now)
@@ -204,7 +235,7 @@ func (r *Runner) nextErrand(ctx context.Context, d *dataset) *errand {
 			e.shards = append(e.shards, s)
 		}
 	}
-	h.caughtUp = d.changes
+	h.caughtUp, h.joined = d.changes, false
 	return e
 }
 

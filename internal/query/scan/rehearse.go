@@ -70,13 +70,14 @@ func (s *Scanner) Rehearse(ctx context.Context, job *Job, v *View, how Rehearsal
 	return err
 }
 
-func (r *run) rehearse(ctx context.Context, v *View, part *shelved) error {
+// owed lists the blocks that a rehearsal should scan, by id, and notes in part
+// that they were seen.
+func (r *run) owed(v *View, part *shelved) (settled, fresh []task) {
 	_, taken := r.pick(v, part.bundles)
 	spoiled := len(v.Deletes) > 0 && v.Deletes[len(v.Deletes)-1].Position > part.deleted
 	if spoiled {
 		part.deleted = v.Deletes[len(v.Deletes)-1].Position
 	}
-	var settled, fresh []task
 	for _, t := range r.appendBlocks(nil, v, taken) {
 		switch t.hidden, t.pending = knownHidden(t.entry, v.DeletesFor(t.meta)); {
 		case t.rest:
@@ -89,6 +90,11 @@ func (r *run) rehearse(ctx context.Context, v *View, part *shelved) error {
 	if len(v.Blocks) > 0 {
 		part.rehearsed = v.Blocks[len(v.Blocks)-1].ID
 	}
+	return settled, fresh
+}
+
+func (r *run) rehearse(ctx context.Context, v *View, part *shelved) error {
+	settled, fresh := r.owed(v, part)
 	if len(settled) > 0 {
 		r.discard = true
 		if err := r.do(ctx, settled); err != nil {
