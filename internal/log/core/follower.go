@@ -73,7 +73,8 @@ func (r *replica) onRetire(m *message) {
 	in := wire.NewReader(m.body)
 	members := r.node.readMembership(in)
 	// An entry that brought this replica back would come after all that the sender had.
-	stale := mark{m.epoch, m.pos}.before(r.last())
+	// That entry may still be on its way, if the sender has since made it a learner.
+	stale := mark{m.epoch, m.pos}.before(r.last()) || m.epoch == r.epoch && m.serial < r.attempt
 	if in.Done() != nil || stale || r.members.newerThan(members) || members.voters.has(r.node.self) {
 		return
 	}

@@ -37,7 +37,7 @@ const (
 	// msgTakeOver asks a follower to bid at once.
 	msgTakeOver
 	// msgRetire says that the members in body, committed, leave the receiver out:
-	// pos is the end of the sender's log.
+	// pos is the end of the sender's log, and serial is below any attempt that it makes later.
 	msgRetire
 	// msgNotSequencer says that the receiver's idea of the sequencer is stale.
 	msgNotSequencer

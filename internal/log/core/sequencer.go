@@ -264,7 +264,7 @@ func (s *sequencer) greet(p *peer) {
 		}
 	} else if s.sealed() && s.latest.pos == s.members.pos {
 		s.node.buf = s.members.append(s.node.buf[:0])
-		s.send(p, message{kind: msgRetire, pos: s.end(), body: s.node.buf})
+		s.send(p, message{kind: msgRetire, serial: s.node.rounds, pos: s.end(), body: s.node.buf})
 	}
 }
 
