@@ -19,7 +19,7 @@ and after each delete of a busy user, and by then its columns have left the cach
 user, and exact percentiles, over tens of millions of rows on several nodes. More machines do not help them. Cheaper merging between nodes came after these runs
 ([distinct counts](distinct-counts.md)).
 
-**Hashing is lopsided.** At 20M events/s a few machines were full while the median had a third to spare, and those few refused the largest tenants' queries.
+**Hashing is lopsided.** At 20M events/s a few machines were full while the median had a third to spare. The ten largest tenants had 1.25% of their queries refused, against 0.08% overall; I did not trace those to the full machines.
 
 **Why 40M was not tried.** It needs 78,000 events/s a core. 64 cores missed six limits at 62,000 and collapsed at 78,000.
 
