@@ -66,3 +66,7 @@ node goes by the founders, some long retired, and only the control log can tell 
 off, the logs move, A is wiped, B is restored, and the three are shut in. Every byte on their disks and between them is the same. The first must resume, so the second does.
 Only a record kept outside the three, such as an operator's, could separate them. So the shut-in scripts now pass for a shard's log and excuse the control log, which still revives
 in them. [docs/log.md](../docs/log.md#old-disks) lists what is left.
+
+**An older bug, found on the way.** The change shifted the simulator's runs, and seed 82356 then made no progress. A retirement arrived late, after the same sequencer had made that node a learner
+and proposed it as a voter, and emptied it. With two more disks lost, three of six voters were damaged and the log refused for good. A retirement now carries the sequencer's
+count of attempts, and loses to any later one (`38e0d9f`). With both changes, seeds 1 to 90,000 pass and all 16 planted bugs are caught.
