@@ -112,13 +112,15 @@ func TestOldVotersDoNotReviveAMovedLog(t *testing.T) {
 			runScript(t, func(s script) {
 				backup := s.moveBehindC(members)
 				s.split(func(h *host) bool { return h.index < 3 })
-				// The control log has no list to tell it of nodes that it cannot hear.
+				// A known hole, not a pass: the control log has no list to tell it of nodes
+				// that it cannot hear, and does revive here. See docs/log.md, "Old disks".
 				s.oracle(order.Control).excused = true
 				s.forgetMove(backup)
 				s.askAll([]*oracle{s.oracle(0)}, time.Minute)
 			})
 		})
 	}
+	t.Run("the control log shut in", func(t *testing.T) { t.Skip("known to fail: the old control log revives") })
 }
 
 func TestLogsResumeAfterAPowerCutAndAWipe(t *testing.T) {

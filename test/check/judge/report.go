@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"text/tabwriter"
+	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/test/check/history"
@@ -34,7 +35,7 @@ type episode struct {
 	recovery time.Duration
 }
 
-func (e episode) bit() bool { return e.Fault.Bit || e.Fault.Outside && (e.failed > 0 || e.skewed) }
+func (e episode) bit() bool { return e.Fault.Bit || e.Fault.Outside && (e.failed > 0 || e.skewed && strings.Contains(e.Fault.Kind, "clock")) }
 
 func served(op *history.Op) bool {
 	return op.SavedAnew() || op.Answer != nil && !op.Answer.Partial
