@@ -6,8 +6,8 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"text/tabwriter"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/lanternwatch/shardlog/test/check/history"
@@ -35,7 +35,9 @@ type episode struct {
 	recovery time.Duration
 }
 
-func (e episode) bit() bool { return e.Fault.Bit || e.Fault.Outside && (e.failed > 0 || e.skewed && strings.Contains(e.Fault.Kind, "clock")) }
+func (e episode) bit() bool {
+	return e.Fault.Bit || e.Fault.Outside && (e.failed > 0 || e.skewed && strings.Contains(e.Fault.Kind, "clock"))
+}
 
 func served(op *history.Op) bool {
 	return op.SavedAnew() || op.Answer != nil && !op.Answer.Partial
