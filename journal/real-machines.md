@@ -11,7 +11,7 @@ log gathers writes for 5 ms. At that rate and size, events per CPU-second went f
 (one run each, on other machines). The write path has not been the limit since.
 
 **Wrong guess.** I budgeted under 1 µs an event for queries: 120 repeating queries, each scanning an event once at a few nanoseconds. They cost 3 to 4 µs in
-short runs, 7 to 8.5 µs once five-minute windows are full, and 20 µs over 2 billion rows. Profiles of six query nodes, after 15 minutes over 2 billion rows (585e253), put 41% of their CPU in decoding
+short runs, 6.5 to 10 µs once five-minute windows are full, and 20 µs over 2 billion rows. Profiles of six query nodes, after 15 minutes over 2 billion rows (585e253), put 41% of their CPU in decoding
 columns, and one node had evicted 1.2 million cache entries. So an event is not read once. It is read again after each compaction, on the standby,
 and after each delete of a busy user, and by then its columns have left the cache.
 
