@@ -19,6 +19,7 @@ them who is calling. A cut holds bytes back and delivers them on healing, as TCP
   Under load it now waits only for batches already sent, and for everything once the writers stop, within the same minute.
 - Under the race detector on two cores, the short form offered more than the cluster could serve: in one sample 5 of 204 queries were answered. I guessed
   that the compactor's low priority was starving it (1,283 blocks of debt). Without that priority it was no better, 3 of 238. At a quarter of the requests
-  it passed, so that is what the test offers there. That an overloaded query node answers almost nothing is a weakness of its own, and is not fixed.
+  it passed, but that only hid the weakness: an overloaded query node answered almost nothing. b2b97ba makes it refuse some queries instead, and e8a6b7c
+  gave the test its workload back.
 
 **A wrong guess.** I expected the faults to find lost or doubled events. They found none; see [the results](../docs/promises.md).
