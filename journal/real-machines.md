@@ -21,6 +21,11 @@ user, and exact percentiles, over tens of millions of rows on several nodes. Mor
 
 **Hashing is lopsided.** At 20M events/s a few machines were full while the median had a third to spare. The ten largest tenants had 1.25% of their queries refused, against 0.08% overall; I did not trace those to the full machines.
 
+**A suspect cleared.** The final code's first run at 500,000 events/s on 16 cores was worse than an earlier commit's, and I suspected 5d869d4, which makes a query
+wait while others are worked ahead with it. I ran three clusters with it and three without, at the same time, on separate machines, with one seed and a five-minute warm-up.
+With it, alert p99 was 395, 140 and 212 ms and panel p99 680, 340 and 650 ms. Without, 465, 136 and 1,020 ms, and 1,480, 460 and 2,600 ms. It stays. The spread between
+like runs is threefold or more, so single rows of the table say little about a commit.
+
 **Why 40M was not tried.** It needs 78,000 events/s a core. 64 cores missed six limits at 62,000 and collapsed at 78,000.
 
 **What I would try next,** none of it built: make a compacted block's results from those of its inputs; scan only the rows that a delete newly hides, for the
