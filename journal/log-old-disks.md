@@ -62,10 +62,23 @@ node goes by the founders, some long retired, and only the control log can tell 
 **Nearly a bug.** Logs wait for the real list of members, and a node was told of that only if it differed from the founders. The simulator, which always tells, could not see the
 2 minutes that this would have cost. `TestPowerCutWithAWipedLogDisk` runs real processes without `--hurry` for that reason.
 
-**What cannot be closed.** Take two histories. In one, A, B and C are the whole cluster, lose power, and A's disk is wiped. In the other, D and E join after B's backup and after C is cut
-off, the logs move, A is wiped, B is restored, and the three are shut in. Every byte on their disks and between them is the same. The first must resume, so the second does.
-Only a record kept outside the three, such as an operator's, could separate them. So the shut-in scripts now pass for a shard's log and excuse the control log, which still revives
-in them. [docs/log.md](../docs/log.md#old-disks) lists what is left.
+**Wrong guess: that the rest could not be closed.** I argued from two histories. In one, A, B and C are the whole cluster, lose power, and A's disk is wiped. In the other, D and E join
+after B's backup, the logs move, A is wiped, B is restored, and the three are shut in. Their disks and messages are the same, and the first must resume. So option 3 shipped with the control
+log's case as a skipped test. But the two differ outside the disks: an operator lists D and E in every host's cluster file before adding them, and a node reads that file as it starts.
+
+**What is there now** is option 4 with its price cut, for all logs alike and with no timer:
+
+- Any recovery without a majority in good standing asks every node in the file, or in the list of members once it has one.
+- One may stay silent, so one dead node stops nothing. That is safe only if two intact nodes know of a move. A majority knowing leaves one, once a minority has forgotten. So a voter
+  is now removed only when a majority *and one* of those that stay hold the latest change. With three replicas that is all three.
+- I considered letting a whole minority be silent. That needs every remaining voter to know, and with five replicas and two dead, neither could ever be removed.
+- I considered recording each shard's moves in the control log. It leaves the control log's own moves, and puts that log on the path of every cold start.
+
+The price is that two dead log nodes, not yet retired, hold up logs whose voters restart together.
+
+`TestAnyDiskThatHoldsNoReplicaMayBeLost` now counts lost disks per log, as the failure model does: it moves logs at random over eight nodes, and then wipes or rolls back every disk that it may.
+With the asking switched off it revives a log in 11 of 200 seeds; with it, in none of 8,000. It also found that a rolled-back former voter whose peers were all wiped waited for ever, which harmed only its
+own readiness. It now asks the others too. My first two tests of the removal rule could not fail, since other rules held the voter in place; planting the bug showed that.
 
 **An older bug, found on the way.** The change shifted the simulator's runs, and seed 82356 then made no progress. A retirement arrived late, after the same sequencer had made that node a learner
 and proposed it as a voter, and emptied it. With two more disks lost, three of six voters were damaged and the log refused for good. A retirement now carries the sequencer's

@@ -49,15 +49,19 @@ func (r roster[M]) pick(members []control.Member) []M {
 }
 
 // founders returns the list that holds until the control log says otherwise.
-func (r roster[M]) founders(file *cluster.File) []M { return r.inFile(file, false) }
+func (r roster[M]) founders(file *cluster.File) []M {
+	return r.inFile(file, func(n cluster.Node) bool { return !n.Joins })
+}
 
-// listed returns the role's nodes in the file, whether or not they are members.
-func (r roster[M]) listed(file *cluster.File) []M { return r.inFile(file, true) }
+// listed returns the role's nodes in the file that are not retired, whether or not they are members.
+func (r roster[M]) listed(file *cluster.File) []M {
+	return r.inFile(file, func(n cluster.Node) bool { return !n.Retired })
+}
 
-func (r roster[M]) inFile(file *cluster.File, joiners bool) []M {
+func (r roster[M]) inFile(file *cluster.File, keep func(cluster.Node) bool) []M {
 	var members []control.Member
 	for _, n := range file.Nodes {
-		if joiners || !n.Joins {
+		if keep(n) {
 			members = append(members, control.Member{Member: n.Member, Status: control.Active})
 		}
 	}

@@ -117,7 +117,7 @@ func (n *node) beLog() error {
 	}
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
-		Seeds: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry,
+		Roll: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry,
 		Machine: func(id order.Shard) log.Machine {
 			if id == order.Control {
 				return control.NewMachine()
@@ -130,7 +130,7 @@ func (n *node) beLog() error {
 	}
 	n.add(server)
 	logMembers.watch(n, server.SetMembers)
-	// A log with a wiped voter waits for the list, so it needs to hear even that nothing has changed.
+	// The node moves no replica for a while unless it has the list, so it needs to hear even that nothing has changed.
 	n.watchers.Loaded = append(n.watchers.Loaded, func(members []control.Member) { server.SetMembers(logMembers.pick(members)) })
 	n.api.Vouch, n.api.Detail = server.Vouch, func() any { return server.Status() }
 	return nil

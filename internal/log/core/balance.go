@@ -138,6 +138,12 @@ func (s *sequencer) removeVoter(target voters) bool {
 	if up := rest.count(working); up < rest.majority() || up < len(rest) && working(victim) {
 		return false
 	}
+	// Enough must know of the changes so far to stop the former voters from
+	// reviving the log, after a minority has forgotten and spareWitnesses are silent.
+	knowing := rest.count(func(p *peer) bool { return p == n.self || working(p) && s.follower(p).match >= s.members.pos })
+	if knowing < min(len(rest), rest.majority()+spareWitnesses) {
+		return false
+	}
 	// The victim must not get the entry: it could then have the latest log and no right to bid.
 	s.dropFollower(s.follower(victim))
 	s.propose(entry{kind: entryMembers, data: rest.append(nil)})

@@ -38,8 +38,6 @@ const (
 	// questionTimeout ends a client's wait for a quorum, so that it looks elsewhere.
 	questionTimeout = 3 * second
 	handoverTimeout = second / 2
-	// meetWithin is how long running nodes take to call one that has just started.
-	meetWithin = second / 2
 	// holdFor is how long trimmed entries are kept for a follower that makes no progress.
 	holdFor  = 30 * second
 	vouchFor = 30 * second
@@ -111,6 +109,10 @@ type Destination struct {
 type Config struct {
 	Name    string
 	Cluster log.Cluster
+	// Roll is every node that may hold a log now, founder or not. It stands in
+	// until SetMembers, and must come from outside Dir, which may be an old copy.
+	// Nil means the founders.
+	Roll    []log.Member
 	Tuning  Tuning
 	Dir     disk.Dir
 	Machine func(order.Shard) log.Machine

@@ -73,7 +73,21 @@ func newNode(cfg Config) (*Node, error) {
 	n.SetMembers(cfg.Cluster.Founders)
 	// The founders may be long out of date, so give the real list time to arrive.
 	n.membersAt = cfg.Tuning.ReplaceAfter
+	if cfg.Roll != nil {
+		n.enrol(cfg.Roll)
+	}
 	return n, nil
+}
+
+// enrol notes who may hold logs, without making members of them.
+func (n *Node) enrol(roll []log.Member) {
+	for _, p := range n.peers {
+		p.mayHoldLogs = false
+	}
+	for _, m := range roll {
+		p := n.peer(placement.IDOf(m.Name))
+		p.mayHoldLogs, p.name, p.addr = true, m.Name, m.Addr
+	}
 }
 
 // Open reads a node's disk. Its replicas neither vote nor count until their
@@ -154,15 +168,17 @@ func (n *Node) each(visit func(*replica)) {
 	}
 }
 
-// SetMembers replaces the list of nodes that replicas are placed on.
+// SetMembers replaces the list of nodes that replicas are placed on. The list
+// must be no older than this process.
 func (n *Node) SetMembers(members []log.Member) {
+	n.enrol(members)
 	for _, p := range n.peers {
 		p.listed = false
 	}
 	n.self.listed = false
 	for _, m := range members {
 		p := n.peer(placement.IDOf(m.Name))
-		p.listed, p.name, p.addr, p.host, p.draining = true, m.Name, m.Addr, m.Host, m.Draining
+		p.listed, p.host, p.draining = true, m.Host, m.Draining
 	}
 	n.membersAt = n.now
 	n.each(func(r *replica) {

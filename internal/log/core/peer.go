@@ -29,6 +29,8 @@ type peer struct {
 	id               placement.NodeID
 	name, addr, host string
 	listed, draining bool
+	// mayHoldLogs goes by the roll at first, and then by the list of members.
+	mayHoldLogs bool
 
 	incarnation incarnation
 	clock       order.Time // a time that its clock has reached
@@ -90,7 +92,7 @@ func (n *Node) tickPeers() {
 			n.setAlive(p, false)
 		}
 		every := heartbeatEvery
-		if !p.listed && !p.alive {
+		if !p.mayHoldLogs && !p.alive {
 			every = maxRetryAfter
 		}
 		p.frameWanted = p.frameWanted || n.now-p.sentAt >= every

@@ -3,7 +3,6 @@ package core
 import (
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
@@ -89,9 +88,9 @@ const (
 	tooFew finding = iota
 	// enough means that every majority which this replica was ever part of has a witness.
 	enough
-	// enoughUnlessMoved is enough if these are still the log's voters. A damaged
-	// one may have left the log and lost its pointer, and it is then no part of
-	// the minority that may fail: another may have been rolled back as well.
+	// enoughUnlessMoved is enough if these are still the log's voters. Those that
+	// have left a log are no part of the minority that may fail, so all of them
+	// may have been wiped or rolled back to before it moved.
 	enoughUnlessMoved
 )
 
@@ -113,41 +112,28 @@ func (o *round) weigh(v voters, self *peer) finding {
 		}
 		vouched = vouched || rep.flags&flagVouched != 0
 	}
-	all := heard == len(v) && undamaged >= v.majority()
 	switch {
-	case inGoodStanding >= v.majority(), all && undamaged == heard, vouched && !awaited && undamaged > 0:
+	case inGoodStanding >= v.majority(), vouched && !awaited && undamaged > 0:
 		return enough
-	case all:
+	case heard == len(v) && undamaged >= v.majority():
 		return enoughUnlessMoved
 	}
 	return tooFew
 }
 
-// isWitness reports whether p must be asked if the log has moved. It may have
-// gone to any member, and a single one may be left that knows. The control log
-// gives up on a silent one, since only it can say that a member is no more.
-func (r *replica) isWitness(p *peer) bool {
-	n := r.node
-	return p.alive || p.listed && (r.shard != order.Control || n.now-p.changedAt <= n.cfg.Tuning.ReplaceAfter)
-}
+// spareWitnesses is how many of the nodes that a log may have gone to need not
+// say that it has not. Once a log has moved, either one of its former voters
+// still knows, or more of its present ones do than this: removeVoter sees to that.
+const spareWitnesses = 1
 
-// unheardWitness returns a witness that the round lacks, or nil.
-func (r *replica) unheardWitness() *peer {
+// unheardWitnesses returns those that the log may have gone to, and that the round lacks.
+func (r *replica) unheardWitnesses() (unheard voters) {
 	for _, p := range r.node.peers {
-		if r.isWitness(p) && r.round.from(p) == nil {
-			return p
+		if (p.mayHoldLogs || p.alive) && r.round.from(p) == nil {
+			unheard = append(unheard, p)
 		}
 	}
-	return nil
-}
-
-// knowsWitnesses reports whether a node that began with the founders has had
-// time to learn of the others: from the control log, or for that, from their calls.
-func (r *replica) knowsWitnesses() bool {
-	if r.shard == order.Control {
-		return r.node.now >= meetWithin
-	}
-	return r.node.now >= r.node.membersAt
+	return unheard
 }
 
 // mayHaveMoved reports whether the round needs the witnesses as well as the voters.
@@ -155,12 +141,15 @@ func (r *replica) mayHaveMoved() bool {
 	return r.standing != good && r.round.weigh(r.round.electorate(), r.node.self) == enoughUnlessMoved
 }
 
-// audience returns those that the round has to ask.
+// audience returns those that the round has to ask. If the voters have no more
+// to say and that settles nothing, another node may know where the log has gone.
 func (r *replica) audience() voters {
-	if r.mayHaveMoved() {
+	o, v := r.round, r.round.electorate()
+	awaited := func(p *peer) bool { return p.mayHoldLogs && o.from(p) == nil }
+	if r.standing != good && v.count(awaited) == 0 && o.weigh(v, r.node.self) != enough {
 		return slices.Clip(r.node.peers)
 	}
-	return r.round.electorate()
+	return v
 }
 
 func (r *replica) flags() flags {
@@ -245,7 +234,7 @@ func (r *replica) onReport(from *peer, m *message) {
 func (r *replica) concludeRound() {
 	o, self := r.round, r.node.self
 	electorate := o.electorate()
-	if o.weigh(electorate, self) == tooFew || r.mayHaveMoved() && (!r.knowsWitnesses() || r.unheardWitness() != nil) {
+	if o.weigh(electorate, self) == tooFew || r.mayHaveMoved() && len(r.unheardWitnesses()) > spareWitnesses {
 		return
 	}
 	r.round = nil

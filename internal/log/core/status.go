@@ -102,9 +102,15 @@ func (r *replica) whyWaiting() string {
 		return "is catching up"
 	}
 	if r.round != nil && r.mayHaveMoved() {
-		if p := r.unheardWitness(); p != nil && !p.alive {
-			return fmt.Sprintf("cannot tell whether it has moved to other nodes until it hears from %s: "+
-				"bring that back, remove it from the cluster, or vouch for this disk", p.name)
+		var names []string
+		for _, p := range r.unheardWitnesses() {
+			if !p.alive {
+				names = append(names, p.name)
+			}
+		}
+		if len(names) > spareWitnesses {
+			return fmt.Sprintf("cannot tell whether it has moved to other nodes until it hears from all but one of %s: "+
+				"bring them back, retire them, or vouch for this disk", strings.Join(names, ", "))
 		}
 	}
 	var silent, lost []string

@@ -44,9 +44,9 @@ type Config struct {
 	// Name is this node's name among the members.
 	Name    string
 	Cluster log.Cluster
-	// Seeds are log nodes that joined after the founders. Only their addresses
-	// are used, to find peers before the first SetMembers.
-	Seeds []log.Member
+	// Roll is every node that may hold a log now, founder or not. It stands in
+	// until SetMembers. Nil means the founders.
+	Roll []log.Member
 	// RPC holds the cluster's credentials and the way to dial.
 	RPC rpc.Config
 	// Listener accepts peers and clients. Run closes it.
@@ -99,16 +99,13 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.with(func(*core.Node) { s.writeTimerSet = false }) })
 	var err error
 	s.node, err = core.Open(core.Config{
-		Name: cfg.Name, Cluster: cfg.Cluster, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
+		Name: cfg.Name, Cluster: cfg.Cluster, Roll: cfg.Roll, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
 		Machine: cfg.Machine, Send: s.sendToPeer, Logger: logger,
 		Clock: func() order.Time { return order.TimeOf(cfg.Clock()) },
 		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
-	}
-	for _, m := range cfg.Seeds {
-		s.node.Introduce(protocol.Hint{ID: placement.IDOf(m.Name), Addr: m.Addr})
 	}
 	return s, s.registerMetrics(metrics)
 }

@@ -34,6 +34,9 @@ var plantedBugs = []plantedBug{
 	{"serve with a majority wiped", "core/standing.go", "undamaged >= v.majority()", "undamaged > 0"},
 	{"stay with the members that an old disk remembers", "core/standing.go",
 		"if rep.members.newerThan(members) {", "if len(members.voters) == 0 {"},
+	{"ask nobody whether the log has moved", "core/standing.go", " > spareWitnesses {", " > 99 {"},
+	{"ask only the founders whether it has", "core/node.go", "if cfg.Roll != nil {", "if false {"},
+	{"remove a voter while few know of the move", "core/balance.go", "rest.majority()+spareWitnesses", "0"},
 	{"confirm before committing in the new epoch", "core/clients.go", "if !s.sealed() {", "if false {"},
 	{"confirm in a round that began before the question", "core/clients.go", "question{*q, s.asked + 1,", "question{*q, max(1, s.asked),"},
 	{"commit an earlier epoch's entry by counting copies", "core/sequencer.go", " || pos < s.seal {", " {"},
@@ -64,7 +67,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if os.Getenv("SHARDLOG_SIM_BUGS") == "" {
 		t.Skip("builds the simulator once for each bug; set SHARDLOG_SIM_BUGS=1")
 	}
-	finding := regexp.MustCompile(`SHARDLOG_SIM_SEED=\d+ fails.*`)
+	finding := regexp.MustCompile(`(SHARDLOG_SIM_SEED=\d+ fails|seed \d+: at) .*`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			path, text := bug.plant(t)
@@ -75,7 +78,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-run=^TestSeeds$", ".")
+			cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-failfast",
+				"-run=^(TestSeeds|TestOldVoters.*|TestAVoterStays.*)$", ".")
 			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000")
 			output, _ := cmd.CombinedOutput()
 			if found := finding.Find(output); found != nil {

@@ -385,12 +385,14 @@ func (w *world) setMembers(members []log.Member) {
 
 // tellMembers takes a while, so nodes act on different lists.
 func (w *world) tellMembers(p *process) {
-	w.input(p, w.upTo(time.Second), func() { p.SetMembers(w.members) })
+	if !w.listWithheld {
+		w.input(p, w.upTo(time.Second), func() { p.SetMembers(w.members) })
+	}
 }
 
 func (w *world) heal() {
 	w.tell("the faults end")
-	w.healed = true
+	w.healed, w.listWithheld = true, false
 	w.weather.loss, w.weather.duplication, w.weather.straggling = 0, 0, 0
 	w.mendNetwork()
 	members, staying := slices.Clone(w.members), 0

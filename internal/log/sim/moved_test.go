@@ -25,20 +25,24 @@ type script struct {
 
 func runScript(t *testing.T, play func(s script)) {
 	for seed := range uint64(20) {
-		w := &world{rng: rand.New(rand.NewPCG(seed, 0)), tuning: core.DefaultTuning(true)}
-		w.cluster, w.weather = log.Cluster{Shards: 1, Replicas: 3}, weather{latency: 5 * ms, diskLatency: 10 * ms}
-		err := w.catch(func() {
-			w.populate(3, 6)
-			for _, h := range w.hosts {
-				w.boot(h)
-			}
-			s := script{w, w.hosts[0], w.hosts[1], w.hosts[2]}
-			s.runFor(time.Second)
-			play(s)
-		})
-		if err != nil {
-			t.Errorf("seed %d: %v", seed, err)
+		playScript(t, seed, 3, 6, play)
+	}
+}
+
+func playScript(t *testing.T, seed uint64, replicas, hosts int, play func(s script)) {
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), tuning: core.DefaultTuning(true)}
+	w.cluster, w.weather = log.Cluster{Shards: 1, Replicas: replicas}, weather{latency: 5 * ms, diskLatency: 10 * ms}
+	err := w.catch(func() {
+		w.populate(replicas, hosts)
+		for _, h := range w.hosts {
+			w.boot(h)
 		}
+		s := script{w, w.hosts[0], w.hosts[1], w.hosts[2]}
+		s.runFor(time.Second)
+		play(s)
+	})
+	if err != nil {
+		t.Errorf("seed %d: %v", seed, err)
 	}
 }
 
@@ -112,15 +116,83 @@ func TestOldVotersDoNotReviveAMovedLog(t *testing.T) {
 			runScript(t, func(s script) {
 				backup := s.moveBehindC(members)
 				s.split(func(h *host) bool { return h.index < 3 })
-				// A known hole, not a pass: the control log has no list to tell it of nodes
-				// that it cannot hear, and does revive here. See docs/log.md, "Old disks".
-				s.oracle(order.Control).excused = true
+				s.listWithheld = true
 				s.forgetMove(backup)
-				s.askAll([]*oracle{s.oracle(0)}, time.Minute)
+				s.askAll(s.logs, time.Minute)
+				s.finish()
 			})
 		})
 	}
-	t.Run("the control log shut in", func(t *testing.T) { t.Skip("known to fail: the old control log revives") })
+}
+
+// The failure model spares a majority of a log's replicas, and no other disk.
+func TestAnyDiskThatHoldsNoReplicaMayBeLost(t *testing.T) {
+	first := envNumber(t, "SHARDLOG_SIM_FIRST", 0)
+	for seed := first; seed < first+envNumber(t, "SHARDLOG_SIM_MOVES", 200); seed++ {
+		playScript(t, seed, 3+2*int(seed%4/3), 8, func(s script) {
+			s.wander()
+			s.loseAllThatMayBeLost()
+			for range 3 {
+				s.partition()
+				s.askAll(s.logs, 8*time.Second)
+			}
+			s.finish()
+		})
+	}
+}
+
+// wander moves the logs about, behind the backs of some nodes, and backs up every disk as it goes.
+func (s script) wander() {
+	for range 1 + s.rng.IntN(3) {
+		s.askAll(s.logs, time.Second)
+		var names string
+		for _, h := range s.hosts {
+			h.backups = append(h.backups, h.dir.Clone())
+			names += pick(s.world, h.name, strings.ToLower(h.name))
+		}
+		s.list(names)
+		for range 2 {
+			s.cutOff(s.anyHost())
+			s.askAll(s.logs, s.upTo(8*time.Second))
+		}
+	}
+}
+
+// loseAllThatMayBeLost wipes or rolls back disks at random, as long as each log loses only a minority.
+func (s script) loseAllThatMayBeLost() {
+	s.listWithheld = s.chance(0.5)
+	lost := map[*oracle]int{}
+	for _, i := range s.rng.Perm(len(s.hosts)) {
+		h := s.hosts[i]
+		holds := slices.DeleteFunc(slices.Clone(s.logs), func(o *oracle) bool { return !slices.Contains(o.voters, h.id) })
+		if slices.ContainsFunc(holds, func(o *oracle) bool { return lost[o] == s.cluster.Replicas/2 }) || s.chance(0.1) {
+			continue
+		}
+		for _, o := range holds {
+			lost[o]++
+		}
+		s.restart(h, false)
+		if h.dir = pick(s.world, h.backups...).Clone(); s.chance(0.3) {
+			h.dir = s.emptyDisk()
+		}
+	}
+}
+
+// Were the draining voter removed while another's disk hangs, only two would know of it.
+func TestAVoterStaysUntilEnoughOthersKnowOfTheMove(t *testing.T) {
+	runScript(t, func(s script) {
+		s.askAll(s.logs, 5*time.Second)
+		o := s.oracle(0)
+		first := o.sequencer.index
+		hanging, draining := s.hosts[(first+1)%3], s.hosts[(first+2)%3]
+		hanging.slowUntil = s.now + 30*time.Second
+		s.list(o.sequencer.name + hanging.name + strings.ToLower(draining.name) + "D")
+		s.askAll(s.logs, 20*time.Second)
+		if voters := o.sequencer.process.LogStatus(o.shard).Voters; len(voters) != 4 {
+			o.failf("has %d voters", len(voters))
+		}
+		s.finish()
+	})
 }
 
 func TestLogsResumeAfterAPowerCutAndAWipe(t *testing.T) {
@@ -150,17 +222,31 @@ func TestLogsResumeAfterAPowerCutAndAWipe(t *testing.T) {
 			s.finish()
 		})
 	})
-	t.Run("a member with no replica is gone", func(t *testing.T) {
+	t.Run("one member with no replica is gone", func(t *testing.T) {
 		runScript(t, func(s script) {
 			s.list("ABCd")
 			powerCut(s, s.hosts[3])
+			expect(s, s.oracle(0), true, 4*time.Second)
+			expect(s, s.oracle(order.Control), true, 2*time.Second)
+		})
+	})
+	t.Run("two are gone", func(t *testing.T) {
+		runScript(t, func(s script) {
+			s.list("ABCde")
+			powerCut(s, s.hosts[3], s.hosts[4])
 			expect(s, s.oracle(0), false, 10*time.Second)
-			if why := s.b.process.Status().Why; !strings.Contains(why, "hears from D") {
+			expect(s, s.oracle(order.Control), false, 3*time.Minute)
+			if why := s.b.process.Status().Why; !strings.Contains(why, "all but one of D, E") {
 				s.failf("B says: %s", why)
 			}
-			expect(s, s.oracle(order.Control), true, 2*time.Second)
-			s.list("ABC")
+			// The operator retires D, and the nodes read that as they start.
+			s.roll, s.listWithheld = slices.Concat(s.roll[:3], s.roll[4:5]), true
+			for _, h := range s.hosts[:3] {
+				s.stop(h, false)
+				s.start(h)
+			}
 			expect(s, s.oracle(0), true, 4*time.Second)
+			expect(s, s.oracle(order.Control), true, 2*time.Second)
 		})
 	})
 }

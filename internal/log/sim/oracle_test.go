@@ -31,8 +31,6 @@ type oracle struct {
 	electedAt order.Position
 	// voters is the newest committed ones, and all that have been proposed since.
 	voters []placement.NodeID
-	// excused is set by a script that takes the log past a documented limit.
-	excused bool
 }
 
 func newOracle(w *world, shard order.Shard) *oracle {
@@ -40,9 +38,7 @@ func newOracle(w *world, shard order.Shard) *oracle {
 }
 
 func (o *oracle) failf(format string, args ...any) {
-	if !o.excused {
-		o.w.failf("log %d: %s", o.shard, fmt.Sprintf(format, args...))
-	}
+	o.w.failf("log %d: %s", o.shard, fmt.Sprintf(format, args...))
 }
 
 // countThrough returns the number of records at or below pos.

@@ -51,14 +51,18 @@ type world struct {
 	// digest covers every frame, to show that a seed replays exactly.
 	digest uint64
 
-	cluster   log.Cluster
-	tuning    core.Tuning
-	members   []log.Member
-	hosts     []*host
-	logs      []*oracle
-	weather   weather
-	healed    bool
-	huntUntil time.Duration
+	cluster log.Cluster
+	tuning  core.Tuning
+	members []log.Member
+	// roll names every host, as the cluster file would.
+	roll []log.Member
+	// listWithheld leaves nodes with the roll, as when they cannot read the control log.
+	listWithheld bool
+	hosts        []*host
+	logs         []*oracle
+	weather      weather
+	healed       bool
+	huntUntil    time.Duration
 	// overwhelmed means that a majority's disks may be gone, so the logs may refuse for good.
 	overwhelmed bool
 	requests    uint64
@@ -195,10 +199,9 @@ func (w *world) populate(founders, count int) {
 			index: i, name: name, id: placement.IDOf(name), dir: w.emptyDisk(),
 			cut: make([]bool, count), lastArrival: make([]time.Duration, count),
 		})
-		if i < founders {
-			w.members = append(w.members, log.Member{Name: name, Addr: name, Host: name})
-		}
+		w.roll = append(w.roll, log.Member{Name: name, Addr: name, Host: name})
 	}
+	w.members = w.roll[:founders:founders]
 	w.cluster.Founders = w.members
 	w.logs = []*oracle{newOracle(w, order.Control)}
 	for shard := range w.cluster.Shards {
@@ -222,7 +225,7 @@ func (w *world) config(h *host) core.Config {
 		logger = slog.New(slog.NewTextHandler(w.story, nil)).With("node", h.name)
 	}
 	return core.Config{
-		Name: h.name, Cluster: w.cluster, Tuning: w.tuning, Dir: h.dir, Rand: w.rng, Logger: logger,
+		Name: h.name, Cluster: w.cluster, Roll: w.roll, Tuning: w.tuning, Dir: h.dir, Rand: w.rng, Logger: logger,
 		Machine: func(shard order.Shard) log.Machine { return &machine{oracle: w.oracle(shard), host: h} },
 		Clock:   func() order.Time { return startTime.Add(w.now + h.skew) },
 		Send:    func(to core.Destination, frame []byte) { w.send(h, to, frame) },
