@@ -16,7 +16,12 @@ also makes a void verdict final, so the uploader can delete its own blob at once
 
 **Where keys live.** Only on the log's replicas, in arrival order, 48 bytes and an index entry each. Readers
 get the verdict with the record, so neither they nor checkpoints hold keys. The price is that a reader
-cannot check that part of a verdict, and the key table has no digest that replicas compare.
+cannot check that part of a verdict.
+
+**Their digest.** So the replicas check each other. Each table keeps a running sum of its receipts' hashes: hashing millions of them at a mark would stop the
+node. A mark's verdict has the digest, the checkpoint record repeats it, and a replica whose own differed raises `shardlog_log_key_mismatches_total`.
+I first meant that replica to halt. But the digest in the record may be the wrong one, and then every good replica would halt on a committed record, again
+after each restart. Nor may the verdict depend on it, or the catalogs would part too. So it is an alarm, and a person picks the odd one out.
 
 **UUIDv7 keys.** A key may be five minutes in the future. If it were forgotten one window after its
 arrival, it would then still look young enough to accept. So the window runs from the later of its

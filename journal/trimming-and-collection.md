@@ -41,3 +41,9 @@ fixed them together without measuring them apart:
 
 All three takeover cases then passed at two million records, on idle 8-core machines. Replay alone ran at
 780,000 records a second on one shared core (`BenchmarkReplay`).
+
+**Retention that was lengthened.** The API wants an event that arrives past retention gone within a minute, by a delete whose `before` never falls. We wrote no
+delete at all until the new limit caught up, which could be weeks. Three simple ways out each break something worse. A lower `before` brings expired events back, for a
+client that sees only the latest one. Hiding rows without reporting it breaks the rule behind every answer. Repeating the old `before` blindly loses late events that the user has just asked to keep.
+So the worker repeats it only after reading the times of the blocks that might hold such an event, and replay voids the record if a block came that it had not read.
+When one is there the two promises contradict each other, and we keep the event.

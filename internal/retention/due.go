@@ -35,15 +35,18 @@ func (t timing) nextExpiry(d *shard.Dataset) order.Time {
 	for _, b := range d.Blocks {
 		oldest = min(oldest, b.MinTime)
 	}
-	period := t.expire
-	if t.expireShare != 0 {
-		period = max(period, retention/t.expireShare)
-	}
-	before := max(oldest+1, d.Expiry.Before.Add(period))
+	before := max(oldest+1, d.Expiry.Before.Add(t.expiryPeriod(retention)))
 	if before > never.Add(-retention) {
 		return never
 	}
 	return before.Add(retention)
+}
+
+func (t timing) expiryPeriod(retention time.Duration) time.Duration {
+	if t.expireShare == 0 {
+		return t.expire
+	}
+	return max(t.expire, retention/t.expireShare)
 }
 
 // recordsSince counts the records above the nth newest checkpoint.

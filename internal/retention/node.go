@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -92,8 +93,10 @@ type Node struct {
 	checkpoints, collected, orphans, evictions, expiries prometheus.Counter
 	resizes                                              *prometheus.CounterVec
 
-	// homes belongs to Run's goroutine.
+	// homes and resting belong to Run's goroutine.
 	homes map[shard.DatasetID]*home
+	// resting has chores whose pace the log does not record, and when each may run again.
+	resting map[chore]order.Time
 
 	mu     sync.Mutex
 	chores map[chore]bool // in progress
@@ -125,7 +128,8 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		expiries:    counter("shardlog_retention_deletes_total", "Retention deletes committed."),
 		resizes: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_autoscale_total", Help: "Changes of width that autoscaling asked for."}, []string{"direction"}),
-		homes: map[shard.DatasetID]*home{}, chores: map[chore]bool{}, unstored: map[order.Shard]replay.Image{},
+		homes: map[shard.DatasetID]*home{}, resting: map[chore]order.Time{},
+		chores: map[chore]bool{}, unstored: map[order.Shard]replay.Image{},
 	}
 	if cfg.Hurry {
 		n.timing = hurryTiming
@@ -169,6 +173,8 @@ func (n *Node) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+			now := n.client.LogTime()
+			maps.DeleteFunc(n.resting, func(_ chore, until order.Time) bool { return until < now })
 			for _, view := range n.crew.Due() {
 				n.look(ctx, view)
 			}
@@ -202,6 +208,7 @@ func (n *Node) look(ctx context.Context, v crew.View) {
 		if due(n.timing.nextExpiry(&d.Dataset)) {
 			n.start(ctx, chore{"expire", v.Shard, d.ID}, func(ctx context.Context) error { return n.expire(ctx, v.Shard, d.ID) })
 		}
+		n.lookForStragglers(ctx, v.Shard, d, now, due)
 		if d.Exists {
 			n.lookAtHome(ctx, v, d, now, turn, due)
 		}

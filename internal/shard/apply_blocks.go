@@ -150,11 +150,24 @@ func (r *Expire) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
 	before := c.Time.Add(-d.Settings.Retention)
 	// After retention is lengthened, Before may not fall, and repeating the old
-	// one would hide late events that the user now wants. So wait to catch up.
+	// one could hide late events that the user now wants: see Reexpire.
 	if d.Settings.Retention == 0 || before <= d.Expiry.Before {
 		return void(Stale)
 	}
 	d.Expiry = Expiry{c.Position, before}
+	c.removeHidden(d)
+	return c.commit(r.Dataset, d)
+}
+
+func (r *Reexpire) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	kept := Interval{c.Time.Add(-d.Settings.Retention), d.Expiry.Before}
+	unread := func(b *Block) bool { return !contains(r.Clear, b.ID) }
+	if d.Settings.Retention == 0 || d.Expiry.Position == 0 || r.Kept.From > kept.From || r.Kept.To < kept.To ||
+		slices.ContainsFunc(d.Stragglers(kept), unread) {
+		return void(Stale)
+	}
+	d.Expiry.Position = c.Position
 	c.removeHidden(d)
 	return c.commit(r.Dataset, d)
 }

@@ -39,6 +39,9 @@ type Interval struct{ From, To order.Time }
 // Always covers every event.
 var Always = Interval{math.MinInt64, math.MaxInt64}
 
+// Has reports whether t is in the interval.
+func (i Interval) Has(t order.Time) bool { return i.From <= t && t < i.To }
+
 func (i Interval) covers(u *Upload) bool { return i.From <= u.MinTime && u.MaxTime < i.To }
 
 // Predicate is a delete that some live block has not had applied yet.
@@ -155,6 +158,19 @@ func (d *Dataset) DeletesFor(b *Block) []Predicate {
 // ExpiredIn reports whether retention hides rows of b: those below Expiry.Before.
 func (d *Dataset) ExpiredIn(b *Block) bool {
 	return b.Stamp < d.Expiry.Position && b.MinTime < d.Expiry.Before
+}
+
+// Straggles reports whether b has rows below Expiry.Before that came after that expiry.
+func (d *Dataset) Straggles(b *Block) bool { return b.MinTime < d.Expiry.Before && !d.ExpiredIn(b) }
+
+// Stragglers returns the blocks that straggle, and whose time range meets within.
+func (d *Dataset) Stragglers(within Interval) (blocks []*Block) {
+	for _, b := range d.Blocks {
+		if d.Straggles(b) && b.MinTime < within.To && b.MaxTime >= within.From {
+			blocks = append(blocks, b)
+		}
+	}
+	return blocks
 }
 
 // Block returns a live block, or nil.

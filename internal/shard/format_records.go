@@ -39,6 +39,7 @@ const (
 	kindEvict
 	kindRelease
 	kindCollected
+	kindReexpire
 )
 
 const (
@@ -55,6 +56,7 @@ func (*Compaction) kind() kind  { return kindCompaction }
 func (*Restamp) kind() kind     { return kindRestamp }
 func (*Delete) kind() kind      { return kindDelete }
 func (*Expire) kind() kind      { return kindExpire }
+func (*Reexpire) kind() kind    { return kindReexpire }
 func (*Configure) kind() kind   { return kindConfigure }
 func (*Adopt) kind() kind       { return kindAdopt }
 func (*Open) kind() kind        { return kindOpen }
@@ -89,7 +91,7 @@ var blanks = func() (byKind [256]func() message) {
 	for _, f := range []func() message{
 		blank[Data], blank[Compaction], blank[Restamp], blank[Delete], blank[Expire], blank[Configure],
 		blank[Adopt], blank[Open], blank[Settle], blank[Narrow], blank[Drop], blank[Enlist], blank[Purge],
-		blank[Mark], blank[Checkpoint], blank[Pin], blank[Evict], blank[Release], blank[Collected],
+		blank[Mark], blank[Checkpoint], blank[Pin], blank[Evict], blank[Release], blank[Collected], blank[Reexpire],
 		blank[AskStanding], blank[AskHandover], blank[AskListed], blank[AskStart], blank[AskImage], blank[AskOrphans],
 	} {
 		byKind[f().kind()] = f
@@ -217,12 +219,22 @@ func (r *Drop) code(c *codec) {
 	number(c, &r.Version)
 }
 
-func (r *Expire) code(c *codec)     { r.Dataset.code(c) }
-func (r *Enlist) code(c *codec)     { r.Dataset.code(c) }
-func (r *Purge) code(c *codec)      { r.Dataset.code(c) }
-func (*Mark) code(*codec)           {}
-func (r *Checkpoint) code(c *codec) { codeCheckpoint(c, r) }
-func (r *Collected) code(c *codec)  { number(c, &r.Through) }
+func (r *Expire) code(c *codec)    { r.Dataset.code(c) }
+func (r *Enlist) code(c *codec)    { r.Dataset.code(c) }
+func (r *Purge) code(c *codec)     { r.Dataset.code(c) }
+func (*Mark) code(*codec)          {}
+func (r *Collected) code(c *codec) { number(c, &r.Through) }
+
+func (r *Reexpire) code(c *codec) {
+	r.Dataset.code(c)
+	r.Kept.code(c)
+	codeAscending(c, &r.Clear)
+}
+
+func (r *Checkpoint) code(c *codec) {
+	codeCheckpoint(c, r)
+	trailing(c, &r.Keys)
+}
 
 func (r *Pin) code(c *codec) {
 	c.text(&r.Reader)

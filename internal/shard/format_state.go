@@ -86,14 +86,17 @@ func (t *keyTable) code(c *codec) {
 		t.index = make(map[Key]uint64, len(t.receipts))
 		for i, r := range t.receipts {
 			t.index[r.Key] = t.first + uint64(i)
+			t.sum += r.hash(t.first + uint64(i))
 		}
 	}
 }
 
-func (m *memory) code(c *codec) {
-	m.batches.code(c)
+func (m *memory) code(c *codec) { m.codeWith(c, (*keyTable).code) }
+
+func (m *memory) codeWith(c *codec, codeKeys func(*keyTable, *codec)) {
+	codeKeys(&m.batches, c)
 	signed(c, &m.horizon)
-	m.deletes.code(c)
+	codeKeys(&m.deletes, c)
 	signed(c, &m.deleteHorizon)
 	signed(c, &m.deleteWindow)
 	number(c, &m.lostOrigin)

@@ -22,6 +22,38 @@ type keyTable struct {
 	first    uint64 // how many have been forgotten; numbers receipts[0]
 	receipts []Receipt
 	index    map[Key]uint64
+	// sum adds up the receipts' hashes as they come and go, since a mark could not
+	// afford to read them all. A receipt that changes in memory meanwhile shows
+	// once it is forgotten, or has been through a snapshot.
+	sum uint64
+}
+
+// KeyDigest sums up all that a shard remembers of keys. It is never zero.
+type KeyDigest uint64
+
+// hash is that of a table's nth receipt.
+func (r *Receipt) hash(n uint64) uint64 {
+	var room [len(Key{}) + 5*8]byte
+	b := append(room[:0], r.Key[:]...)
+	for _, v := range [...]uint64{n, r.Content, uint64(r.Shard), uint64(r.Position), uint64(r.Kept)} {
+		b = binary.LittleEndian.AppendUint64(b, v)
+	}
+	return xxh3.Hash(b)
+}
+
+func keyDigest(memories map[DatasetID]*memory) KeyDigest {
+	d := digest(func(c *codec) {
+		table(c, &memories, DatasetID.compare, func(c *codec, id *DatasetID, m **memory) {
+			id.code(c)
+			(*m).codeWith(c, func(t *keyTable, c *codec) {
+				known := uint64(len(t.index))
+				number(c, &t.first)
+				number(c, &known)
+				number(c, &t.sum)
+			})
+		})
+	})
+	return KeyDigest(binary.LittleEndian.Uint64(d[:]) | 1)
 }
 
 func (t *keyTable) find(key Key) (Receipt, bool) {
@@ -37,6 +69,7 @@ func (t *keyTable) add(r Receipt) {
 		t.index = map[Key]uint64{}
 	}
 	t.index[r.Key] = t.end()
+	t.sum += r.hash(t.end())
 	t.receipts = append(t.receipts, r)
 }
 
@@ -53,6 +86,7 @@ func (t *keyTable) forget(horizon order.Time) (highest uint64) {
 			delete(t.index, t.receipts[0].Key)
 		}
 		highest = max(highest, t.receipts[0].Content)
+		t.sum -= t.receipts[0].hash(t.first)
 		t.receipts = t.receipts[1:]
 	}
 	if len(t.receipts) == 0 {

@@ -161,6 +161,70 @@ func TestPausedWorkerCannotApplyOldRetention(t *testing.T) {
 	expect(w.append(w.home, &Expire{w.id}), Stale)
 }
 
+func TestRepeatedExpiryTakesNothingThatIsKept(t *testing.T) {
+	w, expect := scripted(t, threeBlocks())
+	repeat := func(kept Interval, clear ...BlockID) Verdict { return w.append(w.home, &Reexpire{w.id, kept, clear}) }
+	newest := func() BlockID { d := w.dataset(w.home); return d.Blocks[len(d.Blocks)-1].ID }
+	expect(repeat(Always), Stale) // there is nothing to repeat
+	expect(w.append(w.home, &Expire{w.id}), Applied)
+	first := w.dataset(w.home).Expiry
+	w.configure(1, 48*time.Hour)
+	kept := Interval{start.Add(-48 * time.Hour), first.Before}
+
+	w.ingest(row{kept.From - 1, "past"}, row{kept.To, "recent"})
+	expect(repeat(kept), Stale)
+	expect(repeat(Interval{kept.From + 1, kept.To}, newest()), Stale)
+	expect(repeat(Interval{kept.From, kept.To - 1}, newest()), Stale)
+	expect(repeat(kept, newest()), Applied)
+	d := w.dataset(w.home)
+	if rows := w.visible(&d, d.Block(newest())); len(rows) != 1 || d.Expiry != (Expiry{w.last, first.Before}) {
+		t.Errorf("the repeat left %v, and the expiry at %v", rows, d.Expiry)
+	}
+
+	// A worker that read the blocks and then paused knows nothing of what has come or changed since.
+	read := newest()
+	w.ingest(row{kept.From, "wanted now"})
+	expect(repeat(kept, read), Stale)
+	w.configure(1, 0)
+	expect(repeat(Always, read, newest()), Stale)
+}
+
+func TestReplicaWithOtherKeysIsNoticed(t *testing.T) {
+	for name, spoil := range map[string]func(*Machine, *memory){
+		"":             func(*Machine, *memory) {},
+		"a lost key":   func(_ *Machine, m *memory) { delete(m.batches.index, keyIn(0)) },
+		"an extra key": func(_ *Machine, m *memory) { m.deletes.add(Receipt{Key: keyIn(9)}) },
+		"a horizon":    func(_ *Machine, m *memory) { m.horizon++ },
+		"a receipt that changed in a snapshot": func(replica *Machine, m *memory) {
+			m.batches.receipts[0].Position++
+			_ = replica.Restore(replica.Snapshot(nil))
+		},
+	} {
+		w, expect := scripted(t, newWorld(1))
+		w.append(w.home, w.data(Batch{Key: keyIn(1), Keyed: true}, row{start, "to be forgotten"}))
+		w.now = start.Add(2 * window)
+		w.append(w.home, w.data(Batch{Key: keyIn(0), Keyed: true}, row{start, "a"}))
+		noticed, replica := false, NewMachine(w.layout, w.home)
+		replica.KeysDiffer = func(order.Position) { noticed = true }
+		if err := replica.Restore(w.logs[w.home].Snapshot(nil)); err != nil {
+			t.Fatal(err)
+		}
+		spoil(replica, replica.memories[w.id])
+		onBoth := func(r Record) Verdict {
+			v := expect(w.append(w.home, r), Applied)
+			encoded, _ := replica.Apply(w.last, w.now, Encode(r))
+			theirs, _ := DecodeVerdict(encoded)
+			expect(theirs, Applied)
+			return v
+		}
+		mark := onBoth(&Mark{})
+		onBoth(&Checkpoint{At: w.last, Blob: w.upload(row{}).Blob, Digest: mark.Digest, Keys: mark.Keys})
+		if noticed != (name != "") {
+			t.Errorf("%q: noticed is %v", name, noticed)
+		}
+	}
+}
+
 func TestDelayedSettingsCannotUndoLaterOnes(t *testing.T) {
 	w, expect := scripted(t, newWorld(1))
 	short := &Configure{w.id, Settings{Version: 1, Retention: time.Second, Requested: 1}, 1}
@@ -250,7 +314,7 @@ func FuzzRecords(f *testing.F) {
 		w.data(Batch{Keyed: true}, row{start, "a"}), w.compaction(all), w.restamp(), &Delete{Dataset: w.id, Covers: Always},
 		&Expire{w.id}, &Configure{w.id, Settings{2, 1, true, 2}, 2}, &a, &Open{Adopt: a, Receipts: []Receipt{{}}, Last: true},
 		&Settle{w.id, 1}, &Narrow{w.id, 1, 1}, &Drop{w.id, 1}, &Enlist{w.id}, &Purge{w.id}, &Mark{},
-		&Checkpoint{At: 5}, &Pin{"r", 1}, &Evict{"r", 9}, &Release{}, &Collected{},
+		&Reexpire{w.id, Always, []BlockID{1}}, &Checkpoint{At: 5, Keys: 1}, &Pin{"r", 1}, &Evict{"r", 9}, &Release{}, &Collected{},
 	}
 	for i, r := range seeds {
 		f.Add(Encode(r), Encode(seeds[(i+1)%len(seeds)]))

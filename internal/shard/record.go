@@ -84,6 +84,18 @@ type Delete struct {
 // Outcomes: Applied, Stale.
 type Expire struct{ Dataset DatasetID }
 
+// Reexpire repeats the last expiry, for events that have come since, while a
+// lengthened retention has yet to catch up with it. It counts only if it takes no
+// event that retention now keeps: each block that might hold one must be in Clear.
+//
+// Outcomes: Applied, Stale.
+type Reexpire struct {
+	Dataset DatasetID
+	// Clear lists blocks that were read, and have no event within Kept.
+	Kept  Interval
+	Clear []BlockID // ascending
+}
+
 // Configure changes settings and width in the home shard, creating the dataset
 // if need be. Settings.Version must be one above the current one.
 //
@@ -159,6 +171,9 @@ type Checkpoint struct {
 	Digest Digest
 	// Records is the catalog's count at the mark. It only paces checkpoints.
 	Records uint64
+	// Keys, if set, is from the mark's verdict. Each of the log's replicas compares
+	// it with its own. It has no say in the outcome, and is not kept.
+	Keys KeyDigest
 }
 
 // Pin holds trimming and collection at or below a position, for a reader that

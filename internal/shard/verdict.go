@@ -80,6 +80,7 @@ type Verdict struct {
 	Span        uint32         // of a Delete in the home shard
 	Raced       bool           // of a Compaction: a delete hit its inputs meanwhile
 	Digest      Digest         // of a Mark
+	Keys        KeyDigest      // of a Mark
 }
 
 // At returns where the record took effect, given where this copy was ordered.
@@ -122,4 +123,5 @@ func (v *Verdict) code(c *codec) {
 	if c.flag(&hasDigest); hasDigest {
 		c.raw(v.Digest[:])
 	}
+	trailing(c, &v.Keys)
 }

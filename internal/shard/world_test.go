@@ -77,7 +77,7 @@ func (w *world) tell(s order.Shard, record Record) {
 		w.truth[s] = append(w.truth[s], w.blobs[r.Block.Blob]...)
 	case *Delete:
 		w.truth[s] = slices.DeleteFunc(w.truth[s], func(e row) bool { return matches(r.Where, r.Covers, e) })
-	case *Expire:
+	case *Expire, *Reexpire:
 		w.truth[s] = slices.DeleteFunc(w.truth[s], func(e row) bool { return e.time < w.dataset(s).Expiry.Before })
 	}
 }

@@ -29,7 +29,7 @@ func TestAPI(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"tokens": testTokens, "isolation": testIsolation, "roles": testRoles, "formats": testFormats,
 		"values": testValues, "bad_events": testBadEvents, "keys": testKeys, "settings": testSettings,
-		"answers": testAnswers, "deletes": testDeletes, "retention": testRetention, "drops": testDrops,
+		"answers": testAnswers, "deletes": testDeletes, "retention": testRetention, "lengthened": testLengthenedRetention, "drops": testDrops,
 		"limits": testLimits, "commands": testCommands,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -353,6 +353,46 @@ func testRetention(t *testing.T, _ *harness.Cluster, me caller) {
 		}
 		return nil
 	})
+}
+
+func testLengthenedRetention(t *testing.T, _ *harness.Cluster, me caller) {
+	aged := func(n int, age time.Duration) string {
+		return fmt.Sprintf(`{"time": %d, "n": %d}`+"\n", time.Now().Add(-age).Unix(), n)
+	}
+	awaitExpiry := func(body, want string) (before any) {
+		saved := me.send("d", body).receipt()
+		harness.Eventually(t, "a retention delete", func() error {
+			r := me.query(totalsSQL)
+			expired := r.answer().Expired[saved.Shard]
+			if before = expired.Before; expired.Position < saved.Position {
+				return fmt.Errorf("got %s", r.body)
+			}
+			if r.rows() != want {
+				t.Fatalf("got %s, want %s", r.body, want)
+			}
+			return nil
+		})
+		return before
+	}
+	me.call("PUT", "/v1/datasets/d", `{"retention": "1h"}`).ok()
+	awaitExpiry(aged(1, 0)+aged(100, 2*time.Hour), "[[1,1]]")
+	me.call("PUT", "/v1/datasets/d", `{"retention": "48h"}`).ok()
+	first := awaitExpiry(aged(2, 0)+aged(100, 50*time.Hour), "[[2,3]]")
+	if second := awaitExpiry(aged(100, 60*time.Hour), "[[2,3]]"); second != first {
+		t.Errorf("before went from %v to %v", first, second)
+	}
+
+	// No delete can take the oldest of these without the one that is now kept, until that is past retention too.
+	const left = 6 * time.Second
+	lastKept := time.Now().Add(left - time.Second)
+	saved := me.send("d", aged(4, 0)+aged(8, 48*time.Hour-left)+aged(100, 50*time.Hour)).receipt()
+	for r := me.query(totalsSQL); time.Now().Before(lastKept); r = me.query(totalsSQL) {
+		if r.answer().Expired[saved.Shard].Position > saved.Position {
+			t.Fatalf("an event that retention keeps was taken: %s", r.body)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	awaitExpiry(aged(100, 50*time.Hour), "[[3,7]]")
 }
 
 func testDrops(t *testing.T, c *harness.Cluster, me caller) {
