@@ -14,8 +14,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/order"
 )
 
-// maxSmallBytes bounds every body but a batch of events.
-const maxSmallBytes = 2 << 20
+// MaxSmallBytes bounds every body but a batch of events.
+const MaxSmallBytes = 2 << 20
 
 var statusOf = map[fault.Code]int{
 	fault.BadRequest:           http.StatusBadRequest,
@@ -96,9 +96,9 @@ func writeJSON(w http.ResponseWriter, status int, reply any) {
 
 // ReadSmall reads a body that is not a batch of events.
 func ReadSmall(body io.Reader) ([]byte, error) {
-	data, err := io.ReadAll(io.LimitReader(body, maxSmallBytes+1))
-	if err == nil && len(data) > maxSmallBytes {
-		return nil, fault.New(fault.TooLarge, "this call's body may be %d bytes at most", maxSmallBytes)
+	data, err := io.ReadAll(io.LimitReader(body, MaxSmallBytes+1))
+	if err == nil && len(data) > MaxSmallBytes {
+		return nil, fault.New(fault.TooLarge, "this call's body may be %d bytes at most", MaxSmallBytes)
 	}
 	return data, err
 }

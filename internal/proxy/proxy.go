@@ -15,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -24,6 +26,10 @@ import (
 const (
 	maxTries    = 4
 	bufferBytes = 64 << 10
+	// maxHeldBytes bounds the bodies that are kept for another try. No token has
+	// been checked by then. Up to freeBytes cost less than their request, and don't count.
+	maxHeldBytes = 32 << 20
+	freeBytes    = 4 << 10
 )
 
 // Proxy is an http.Handler. Run Watch beside it.
@@ -31,6 +37,7 @@ type Proxy struct {
 	pools     map[cluster.Role]*pool
 	transport *http.Transport
 	reverse   *httputil.ReverseProxy
+	held      *semaphore.Weighted
 }
 
 // New returns a proxy to the ingest and query nodes among members. It calls
@@ -39,6 +46,7 @@ func New(members []cluster.Member, config *tls.Config, log *slog.Logger) *Proxy 
 	nodes := api.NewNodes(config)
 	p := &Proxy{
 		pools: map[cluster.Role]*pool{cluster.Ingest: {}, cluster.Query: {}},
+		held:  semaphore.NewWeighted(maxHeldBytes),
 		transport: &http.Transport{
 			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 			DisableCompression:  true,
@@ -84,13 +92,18 @@ func (p *Proxy) Watch(ctx context.Context) {
 
 // roundTrip tries nodes until one answers. A read can always go again. A write
 // goes again only if it never reached a node: otherwise a second node's 4xx
-// would tell the client that nothing had changed when something may have.
+// would tell the client that nothing had changed when something may have. So does
+// a read whose body there is no room to keep, since refusing it would let
+// strangers shut tenants out.
 func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 	role := api.RoleFor(r)
-	isRead := role == cluster.Query
-	body := r.Body
+	body, cost := r.Body, holdingCost(r)
+	repeatable := role == cluster.Query && p.held.TryAcquire(cost)
 	var held []byte
-	if isRead && body != nil {
+	if repeatable {
+		defer p.held.Release(cost)
+	}
+	if repeatable && body != nil {
 		var err error
 		if held, err = api.ReadSmall(body); err != nil {
 			return nil, err
@@ -117,11 +130,18 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 		if reply, err = b.send(p.transport, try); err == nil {
 			return reply, nil
 		}
-		if r.Context().Err() != nil || !isRead && !neverConnected(err) {
+		if r.Context().Err() != nil || !repeatable && !neverConnected(err) {
 			break
 		}
 	}
 	return nil, fault.New(fault.Unavailable, "no %s node answered: %v", role, err)
+}
+
+func holdingCost(r *http.Request) int64 {
+	if r.ContentLength < 0 {
+		return api.MaxSmallBytes
+	}
+	return max(min(r.ContentLength, api.MaxSmallBytes)-freeBytes, 0)
 }
 
 func neverConnected(err error) bool {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -81,6 +82,38 @@ func TestOnlyReadsAreResentAfterALostReply(t *testing.T) {
 	calls.Store(0)
 	if status, reply := post(t, url+"/v1/query", []byte("x")); status != 200 || reply != "x" {
 		t.Errorf("a read got %d %q", status, reply)
+	}
+}
+
+func TestStrangersCannotFillMemoryOrShutOthersOut(t *testing.T) {
+	const strangers, mayBeHeld = 100, maxHeldBytes / api.MaxSmallBytes
+	var refused atomic.Int32
+	url := front(t, false, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Content-Type") != "stranger" {
+			echo(w, r)
+			return
+		}
+		refused.Add(1)
+		w.WriteHeader(http.StatusUnauthorized)
+	})))
+	for range strangers {
+		body, unfinished := io.Pipe()
+		defer unfinished.Close()
+		go func() {
+			if resp, err := http.Post(url+"/v1/query", "stranger", body); err == nil {
+				resp.Body.Close()
+			}
+		}()
+		unfinished.Write(make([]byte, 2*bufferBytes))
+	}
+	for end := time.Now().Add(10 * time.Second); refused.Load() < strangers-mayBeHeld; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("%d unfinished bodies are being held", strangers-refused.Load())
+		}
+	}
+	long := strings.Repeat("x", 10*freeBytes)
+	if status, reply := post(t, url+"/v1/query", []byte(long)); status != 200 || reply != long {
+		t.Errorf("a tenant got %d and %d bytes", status, len(reply))
 	}
 }
 

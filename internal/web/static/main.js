@@ -23,7 +23,11 @@ function show(refusal = '') {
   showing = new AbortController();
   const link = new URLSearchParams(location.hash.slice(1));
   if (link.has('token')) { // the demo's link has one, which must not stay where people copy from
-    tokens.set('token', link.get('token'));
+    // Anyone can send such a link, and what is typed next would go to their tenant.
+    const held = tokens.get('token'), offered = link.get('token');
+    if (!held || held === offered || confirm('This link has a token of its own. Use it instead of the one that you signed in with?')) {
+      tokens.set('token', offered);
+    }
     link.delete('token');
     history.replaceState(null, '', `#${link}`);
   }
