@@ -17,7 +17,7 @@ type group struct {
 
 // A state is the progress of one aggregate in one group.
 type state struct {
-	n       int64 // values seen; for a ratio, events that met the filter
+	n       int64 // values seen; for a count or a ratio, events that met the filter
 	extreme workload.Code
 	sum     exactSum
 	seen    map[workload.Code]int64
@@ -29,10 +29,11 @@ func (g *group) add(q *workload.Query, e *workload.Event) {
 	g.rows++
 	for i := range q.Aggregates {
 		a, s := &q.Aggregates[i], &g.states[i]
-		if a.Func == workload.Ratio && holds(a.Filter, e.Get(a.Filter.Field)) {
-			s.n++
+		if a.Filter.Field != nil && !holds(a.Filter, e.Get(a.Filter.Field)) {
+			continue
 		}
 		if a.Field == nil {
+			s.n++
 			continue
 		}
 		v := e.Get(a.Field)
@@ -74,7 +75,7 @@ const (
 func (g *group) result(a workload.Aggregate, s *state) cell {
 	switch {
 	case a.Func == workload.Count:
-		return cell{number: float64(g.rows)}
+		return cell{number: float64(s.n)}
 	case a.Func == workload.Distinct && a.Approx:
 		// Two of a few values may collide in a sketch, which is one too few however small the count.
 		return cell{number: float64(len(s.seen)), slack: math.Ceil(float64(len(s.seen)) * distinctBounds)}
@@ -85,21 +86,29 @@ func (g *group) result(a workload.Aggregate, s *state) cell {
 	case s.n == 0:
 		return cell{text: "null"}
 	case a.Func == workload.Sum:
-		return cell{number: s.sum.rounded()}
+		return cell{number: s.sum.rounded() - float64(s.n*int64(a.Less))}
 	case a.Func == workload.Avg:
 		return within(s.sum.rounded()/float64(s.n), lastPlace)
 	case a.Func == workload.Percentile && a.Approx:
 		return within(number(a.Field, s.percentile(a.P)), percentileBounds)
 	case a.Func == workload.Percentile:
 		return cell{number: number(a.Field, s.percentile(a.P))}
+	case a.Func == workload.Interpolated:
+		below, part := math.Modf(a.P * float64(s.n-1))
+		low, high := number(a.Field, s.ranked(int64(below)+1)), number(a.Field, s.ranked(int64(below)+2))
+		return within(low+part*(high-low), lastPlace)
 	}
 	return cell{number: number(a.Field, s.extreme)}
 }
 
 func within(v, share float64) cell { return cell{number: v, slack: v * share} }
 
-func (s *state) percentile(p float64) (v workload.Code) {
-	rank := int64(math.Ceil(p * float64(s.n)))
+func (s *state) percentile(p float64) workload.Code {
+	return s.ranked(int64(math.Ceil(p * float64(s.n))))
+}
+
+// ranked counts from one. Past the last value it returns that.
+func (s *state) ranked(rank int64) (v workload.Code) {
 	for _, v = range slices.Sorted(maps.Keys(s.seen)) {
 		if rank -= s.seen[v]; rank <= 0 {
 			break

@@ -74,9 +74,20 @@ func (s *scan) leaders(keys []groupKey) []groupKey {
 		score float64
 	}
 	var top []entry
+	q := s.query
 	for _, key := range keys {
 		g := s.groups[key]
-		e := entry{key, g.result(s.query.Aggregates[0], &g.states[0]).number}
+		if g.rows < int64(q.MinEvents) {
+			continue
+		}
+		first := g.result(q.Aggregates[0], &g.states[0])
+		e := entry{key, first.number}
+		if first.text != "" {
+			e.score = math.Inf(1) // NULL sorts above every number
+		}
+		if q.Ascending {
+			e.score = -e.score
+		}
 		place, _ := slices.BinarySearchFunc(top, e, func(a, b entry) int {
 			if a.score != b.score {
 				return cmp.Compare(b.score, a.score)
@@ -84,8 +95,9 @@ func (s *scan) leaders(keys []groupKey) []groupKey {
 			return s.compareKeys(a.key, b.key)
 		})
 		top = slices.Insert(top, place, e)
-		top = top[:min(len(top), s.query.Top)]
+		top = top[:min(len(top), q.Skip+q.Top)]
 	}
+	top = top[min(len(top), q.Skip):]
 	for i, e := range top {
 		keys[i] = e.key
 	}

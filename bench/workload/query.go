@@ -22,6 +22,11 @@ type Query struct {
 	By         *Field
 	Aggregates []Aggregate
 	Top        int // if set, only this many rows, by the first aggregate; otherwise all, by their keys
+
+	// These three vary a Top.
+	Ascending bool
+	Skip      int // rows left out before the first
+	MinEvents int // groups with fewer events are left out
 }
 
 // A Condition compares a field with a value. Only numbers may use AtLeast.
@@ -56,23 +61,38 @@ const (
 	Max
 	Percentile
 	Distinct
+	Interpolated // percentile_cont
 )
 
 // An Aggregate is one computed column.
 type Aggregate struct {
 	Func   Func
 	Field  *Field    // nil for Count and Ratio
-	Filter Condition // for Ratio
-	P      float64   // for Percentile
+	Filter Condition // needed for Ratio; for the others, if set, the events that they take
+	Less   int       // for a Sum of integers: taken off each value, so that some are negative
+	P      float64   // for Percentile and Interpolated
 	Approx bool      // for Percentile and Distinct
 }
 
 func (a Aggregate) sql() string {
+	text := a.call()
+	if a.Filter.Field != nil {
+		text += " FILTER (WHERE " + a.Filter.SQL() + ")"
+	}
+	if a.Func == Ratio {
+		text += " / count(*)"
+	}
+	return text
+}
+
+func (a Aggregate) call() string {
 	switch {
-	case a.Func == Count:
+	case a.Func == Count, a.Func == Ratio:
 		return "count(*)"
-	case a.Func == Ratio:
-		return "count(*) FILTER (WHERE " + a.Filter.SQL() + ") / count(*)"
+	case a.Func == Sum && a.Less != 0:
+		return fmt.Sprintf("sum(%s - %d)", a.Field.Name, a.Less)
+	case a.Func == Interpolated:
+		return fmt.Sprintf("percentile_cont(%v) WITHIN GROUP (ORDER BY %s)", a.P, a.Field.Name)
 	case a.Func == Percentile && a.Approx:
 		return fmt.Sprintf("approx_percentile(%s, %v)", a.Field.Name, a.P)
 	case a.Func == Percentile:
@@ -119,9 +139,22 @@ func (q *Query) SQL() string {
 	}
 	switch list := strings.Join(keys, ", "); {
 	case q.Top > 0:
-		text += fmt.Sprintf(" GROUP BY %s ORDER BY v0 DESC, %s LIMIT %d", list, list, q.Top)
+		text += " GROUP BY " + list + q.ranking(list)
 	case len(keys) > 0:
 		text += " GROUP BY " + list + " ORDER BY " + list
+	}
+	return text
+}
+
+func (q *Query) ranking(keys string) (text string) {
+	if q.MinEvents > 0 {
+		text = fmt.Sprint(" HAVING count(*) >= ", q.MinEvents)
+	}
+	if text += " ORDER BY v0"; !q.Ascending {
+		text += " DESC"
+	}
+	if text += fmt.Sprintf(", %s LIMIT %d", keys, q.Top); q.Skip > 0 {
+		text += fmt.Sprint(" OFFSET ", q.Skip)
 	}
 	return text
 }
@@ -143,4 +176,9 @@ func (q *Query) conditions() (where []string) {
 	return where
 }
 
-func interval(d time.Duration) string { return fmt.Sprintf("%d minutes", d/time.Minute) }
+func interval(d time.Duration) string {
+	if d%time.Minute != 0 {
+		return fmt.Sprintf("%d seconds", d/time.Second)
+	}
+	return fmt.Sprintf("%d minutes", d/time.Minute)
+}

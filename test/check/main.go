@@ -33,10 +33,11 @@ func main() {
 }
 
 type loadFlags struct {
-	Seed     int           `default:"1" help:"Fixes the events, the requests and the faults."`
-	Duration time.Duration `default:"1m" help:"How long to go on for, at least."`
-	Rate     int           `default:"4000" help:"Events a second."`
-	Ease     int           `default:"1" help:"Make requests this many times less often, for many nodes on few processors."`
+	Seed      int           `default:"1" help:"Fixes the events, the requests and the faults."`
+	Duration  time.Duration `default:"1m" help:"How long to go on for, at least."`
+	Rate      int           `default:"4000" help:"Events a second."`
+	WatchRate int           `default:"400" help:"Further events a second, for the datasets that repeating queries watch."`
+	Ease      int           `default:"1" help:"Make requests this many times less often, for many nodes on few processors."`
 }
 
 // connect waits for a cluster, and creates the run's datasets in it.
@@ -44,7 +45,7 @@ func (f loadFlags) connect(t *nemesis.Topology, record *history.Recorder) (*driv
 	if err := t.AwaitRepair(drive.Patience); err != nil {
 		return nil, fmt.Errorf("the cluster did not start: %w", err)
 	}
-	cfg := drive.Config{Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Rate: f.Rate, Ease: max(1, f.Ease), Length: f.Duration}
+	cfg := drive.Config{Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Rate: f.Rate, WatchRate: f.WatchRate, Ease: max(1, f.Ease), Length: f.Duration}
 	for _, m := range t.Nodes {
 		switch node := (drive.Node{Name: m.Name, URL: "http://" + m.HTTP, Postgres: m.Postgres}); m.Role {
 		case "ingest":

@@ -20,6 +20,7 @@ type runCommand struct {
 	loadFlags
 	Faults    []string      `help:"Kinds of fault; all by default: ${faults}."`
 	Hold      time.Duration `default:"4s" help:"About how long a fault lasts. A long pause lasts nine times that."`
+	Rest      time.Duration `help:"How long to leave the cluster alone before each fault, so that its caches fill."`
 	Doom      string        `help:"End with a fault beyond the failure model: ${dooms}."`
 	Nodes     []int         `default:"3,3,2,3,2,2" help:"Numbers of log, blob, ingest, query, compactor and retention nodes."`
 	Shards    int           `default:"12"`
@@ -104,7 +105,7 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 	stop := d.Start(true)
 	d.CheckHealthy()
 	err = cluster.Run(nemesis.Schedule{
-		Seed: c.Seed, Kinds: c.Faults, Length: c.Duration, Hold: c.Hold, Patience: drive.Patience,
+		Seed: c.Seed, Kinds: c.Faults, Length: c.Duration, Hold: c.Hold, Rest: c.Rest, Patience: drive.Patience,
 		AwaitService: d.AwaitService, Record: record, Progress: os.Stdout,
 	})
 	if err != nil {

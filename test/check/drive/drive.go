@@ -27,7 +27,8 @@ type Config struct {
 	AdminToken    string
 	Ingest, Query []Node
 	KeyWindow     time.Duration
-	Rate          int           // events a second, over all standard datasets
+	Rate          int           // events a second, over the standard datasets that are not watched
+	WatchRate     int           // and over those that are
 	Ease          int           // clients act this many times less often, with larger batches
 	Length        time.Duration // roughly how long the run is, which paces the deletes
 }
@@ -116,6 +117,9 @@ func (d *Driver) readers(l *lane) []client {
 		sometimes(2*time.Second, 4, d.describe),
 		{period: time.Second, limit: 8, act: d.alert, regular: true},
 	}
+	for rule, w := range l.Watches {
+		all = append(all, client{period: w.Every, limit: 2, act: d.watch(rule), regular: true})
+	}
 	if l.index == 0 {
 		all = append(all, sometimes(time.Second, 8, d.tryToken))
 	}
@@ -125,6 +129,9 @@ func (d *Driver) readers(l *lane) []client {
 func (d *Driver) writers(l *lane) []client {
 	all := []client{sometimes(writePeriod, 64, d.write), sometimes(500*time.Millisecond, 8, d.resend)}
 	switch {
+	case l.Watches != nil:
+		// Results have to live through some deletes, and also to grow old between them.
+		all = append(all, sometimes(max(5*time.Second, d.cfg.Length/time.Duration(50*d.cfg.Ease)), 4, d.delete))
 	case l.Standard != nil:
 		// The oracle's work grows with the deletes times the events.
 		all = append(all, sometimes(max(2*time.Second, d.cfg.Length/time.Duration(50*d.cfg.Ease)), 4, d.delete))

@@ -31,6 +31,15 @@ func (d *Driver) alert(rng *rand.Rand, l *lane) {
 	}
 }
 
+// watch asks one rule over one window, for the whole run.
+func (d *Driver) watch(rule int) func(*rand.Rand, *lane) {
+	return func(rng *rand.Rand, l *lane) {
+		q := l.Watches[rule].At(rule, d.record.Now())
+		q.AllowPartial = rng.IntN(4) == 0
+		d.ask(oneOf(rng, d.cfg.Query...), l, q, 4*time.Second)
+	}
+}
+
 // anyQuery picks ranges that slide or stand still, with edges that cross recent blocks.
 func (d *Driver) anyQuery(rng *rand.Rand, l *lane) *history.Query {
 	now := d.record.Now().Milli()

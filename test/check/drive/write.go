@@ -22,14 +22,25 @@ func (d *Driver) newBatch(rng *rand.Rand, l *lane) history.Op {
 	id, now := d.nextID(), d.record.Now().Milli()
 	b := &history.Batch{Rows: 1 + rng.IntN(model.MaxRows), Start: now - 1000, End: now, Key: fmt.Sprint("batch-", id)}
 	if l.Standard != nil {
-		// The standard datasets have the four largest of the standard tenants' shares.
-		share := 0.48 / float64(l.Standard.Rank)
-		b.Rows = 20 + rng.IntN(1+int(2*share*float64(d.cfg.Rate*d.cfg.Ease)*writePeriod.Seconds()))
+		b.Rows = 20 + rng.IntN(1+int(2*d.rate(l)*float64(d.cfg.Ease)*writePeriod.Seconds()))
 	}
-	if rng.IntN(2) == 0 {
+	if l.Watches != nil && rng.IntN(8) == 0 {
+		// A producer that was held up sends events for times that windows have long covered.
+		late := rng.Int64N(50_000)
+		b.Start, b.End = b.Start-late, b.End-late
+	} else if rng.IntN(2) == 0 {
 		b.Key, b.Aged = uuid.Must(uuid.NewV7()).String(), true
 	}
 	return history.Op{Kind: history.Write, Dataset: l.index, ID: id, Batch: b}
+}
+
+// rate returns a standard dataset's events a second.
+func (d *Driver) rate(l *lane) float64 {
+	if l.Watches != nil {
+		return float64(d.cfg.WatchRate) / 2
+	}
+	// The others have the four largest of the standard tenants' shares.
+	return float64(d.cfg.Rate) * 0.48 / float64(l.Standard.Rank)
 }
 
 // write sends a new batch: most often until it is acknowledged, at times to two
@@ -67,6 +78,16 @@ func (d *Driver) delete(rng *rand.Rand, l *lane) {
 		{Form: model.BySecond, Value: now - rng.Int64N(8000)},
 	}
 	switch {
+	case l.Watches != nil:
+		// Most of these take away the leaders of a top N, or the values behind an extreme or a percentile.
+		forms = []history.Where{
+			{Form: model.ByUser, Value: 1 + rng.Int64N(3)},
+			{Form: model.ByUser, Value: 1 + rng.Int64N(20)},
+			{Form: model.ByUser, Value: 100 + rng.Int64N(10_000)},
+			{Form: model.ByHost, Value: 24*rng.Int64N(20) + rng.Int64N(8)},
+			{Form: model.ByService, Value: rng.Int64N(4)},
+			{Form: model.Slowest, Value: 100_000 + rng.Int64N(500_000)},
+		}
 	case l.Standard != nil:
 		forms = []history.Where{
 			{Form: model.ByUser, Value: 1 + rng.Int64N(40)},

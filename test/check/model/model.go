@@ -32,6 +32,8 @@ type Dataset struct {
 	// Standard is nil for a tally dataset.
 	Standard *workload.Tenant
 	Rules    []workload.Query
+	// Watches, if any, has one entry for each rule.
+	Watches []Watch
 }
 
 func (d *Dataset) String() string { return d.Tenant + "/" + d.Name }
@@ -51,9 +53,14 @@ func Datasets(seed int) []*Dataset {
 		{Partitions: 1, Autoscales: true},
 		{Partitions: 4, Resizes: true},
 		{Partitions: 2, Resizes: true, Expires: true},
+		{Partitions: 8, Watches: watches},
+		{Partitions: 4, Expires: true, Watches: watches},
 	} {
 		t := tenants[i]
 		d.Tenant, d.Name, d.Standard, d.Rules = t.Name, workload.Dataset, t, rules(t)
+		if d.Watches != nil {
+			d.Rules = watchedRules()
+		}
 		all = append(all, d)
 	}
 	return all
@@ -83,10 +90,11 @@ func (d *Dataset) StandardQuery(q *history.Query) workload.Query {
 	return rule
 }
 
-// The forms of a delete. The first three are for standard datasets.
+// The forms of a delete. The first four are for standard datasets.
 const (
 	ByUser = iota
 	ByHost
+	ByService
 	Slowest // events that took at least Value microseconds
 	ByTag
 	ByBatch
@@ -100,6 +108,8 @@ func StandardCondition(w *history.Where) workload.Condition {
 	switch w.Form {
 	case ByUser:
 		return workload.Condition{Field: workload.User, Op: workload.Equal, Value: workload.Code(w.Value)}
+	case ByService:
+		return workload.Condition{Field: workload.Service, Op: workload.Equal, Value: workload.Code(w.Value)}
 	case ByHost:
 		return workload.Condition{Field: workload.Host, Op: workload.Equal, Value: workload.Code(w.Value)}
 	}

@@ -24,9 +24,9 @@ type Schedule struct {
 	Kinds []string // empty for all
 	// Length is the least time to go on for. Every kind is injected at least once, however long that takes.
 	Length time.Duration
-	// Hold is about how long a fault lasts.
-	Hold     time.Duration
-	Patience time.Duration
+	// Hold is about how long a fault lasts, and Rest how long the cluster is left alone before it.
+	Hold, Rest time.Duration
+	Patience   time.Duration
 	// AwaitService returns once clients are served again.
 	AwaitService func() error
 	Record       *history.Recorder
@@ -78,6 +78,7 @@ func (c *Cluster) Run(s Schedule) error {
 			if round > 0 && time.Now().After(end) {
 				return nil
 			}
+			time.Sleep(s.Rest)
 			together := []kind{chosen[i]}
 			if len(extras) > 0 && rng.IntN(2) == 0 {
 				together = append(together, oneOf(rng, extras...))
