@@ -45,16 +45,22 @@ func (f loadFlags) connect(t *nemesis.Topology, record *history.Recorder) (*driv
 	if err := t.AwaitRepair(drive.Patience); err != nil {
 		return nil, fmt.Errorf("the cluster did not start: %w", err)
 	}
-	cfg := drive.Config{Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Rate: f.Rate, WatchRate: f.WatchRate, Ease: max(1, f.Ease), Length: f.Duration}
+	return drive.New(drive.Config{
+		Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Nodes: nodesOf(t), Authority: t.Authority, Trust: t.Trust,
+		Rate: f.Rate, WatchRate: f.WatchRate, Ease: max(1, f.Ease), Length: f.Duration,
+	}, record)
+}
+
+func nodesOf(t *nemesis.Topology) (nodes drive.Nodes) {
 	for _, m := range t.Nodes {
-		switch node := (drive.Node{Name: m.Name, URL: "http://" + m.HTTP, Postgres: m.Postgres}); m.Role {
+		switch node := (drive.Node{Name: m.Name, URL: t.URL(m), Postgres: m.Postgres}); m.Role {
 		case "ingest":
-			cfg.Ingest = append(cfg.Ingest, node)
+			nodes.Ingest = append(nodes.Ingest, node)
 		case "query":
-			cfg.Query = append(cfg.Query, node)
+			nodes.Query = append(nodes.Query, node)
 		}
 	}
-	return drive.New(cfg, record)
+	return nodes
 }
 
 // finish checks a cluster whose faults are over, and stops its clients.

@@ -28,6 +28,7 @@ type runCommand struct {
 	KeyWindow time.Duration `default:"1h" help:"It must be at least twice as long as any write can be held up."`
 	Memory    string        `default:"1GiB" help:"The budget of each process. A small one keeps the caches turning over."`
 	Hurry     bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
+	TLS       bool          `help:"Have every port speak TLS."`
 	Binary    string        `help:"The shardlog to check. By default it is built from this tree."`
 	Dir       string        `help:"Where to keep the record and the nodes' logs. By default a temporary folder, which stays only if the run fails."`
 }
@@ -92,7 +93,7 @@ func (c *runCommand) Run() (err error) {
 func (c *runCommand) exercise(record *history.Recorder) error {
 	cluster, err := nemesis.Start(nemesis.Config{
 		Binary: c.Binary, Dir: c.Dir, Nodes: [len(nemesis.Roles)]int(c.Nodes), Shards: c.Shards, Replicas: c.Replicas,
-		KeyWindow: c.KeyWindow, Memory: c.Memory, Hurry: c.Hurry, PartitionRate: float64(c.Rate / 20), Mounts: os.Getenv(isolated) != "",
+		KeyWindow: c.KeyWindow, Memory: c.Memory, Hurry: c.Hurry, TLS: c.TLS, PartitionRate: float64(c.Rate / 20), Mounts: os.Getenv(isolated) != "",
 	})
 	if err != nil {
 		return err
@@ -106,7 +107,7 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 	d.CheckHealthy()
 	err = cluster.Run(nemesis.Schedule{
 		Seed: c.Seed, Kinds: c.Faults, Length: c.Duration, Hold: c.Hold, Rest: c.Rest, Patience: drive.Patience,
-		AwaitService: d.AwaitService, Record: record, Progress: os.Stdout,
+		Clients: clients{d}, Record: record, Progress: os.Stdout,
 	})
 	if err != nil {
 		stop(0)
@@ -122,6 +123,20 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 	}
 	if errors.Is(err, nemesis.ErrStuck) {
 		return nil
+	}
+	return err
+}
+
+// clients joins the faults to the driver.
+type clients struct{ *drive.Driver }
+
+func (c clients) Follow(t *nemesis.Topology) { c.SetNodes(nodesOf(t)) }
+
+// AwaitService also checks that what was revoked during a fault has reached the nodes.
+func (c clients) AwaitService() error {
+	err := c.Driver.AwaitService()
+	if err == nil {
+		c.CheckRevoked(false)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package drive
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"io"
@@ -24,6 +25,15 @@ type request struct {
 	timeout             time.Duration
 	// replied, if set, is shown the header of a success.
 	replied func(http.Header)
+	grpc    bool
+}
+
+func newClient(trust *tls.Config, http2 bool) *http.Client {
+	t := &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: 20 * time.Second, TLSClientConfig: trust.Clone(), Protocols: new(http.Protocols)}
+	t.Protocols.SetHTTP1(!http2)
+	t.Protocols.SetHTTP2(http2)
+	t.Protocols.SetUnencryptedHTTP2(http2)
+	return &http.Client{Transport: t}
 }
 
 // anyTimeout mixes clients that outwait a pause with ones that hang up before the reply.
@@ -52,6 +62,9 @@ func (d *Driver) call(op *history.Op, r request, reply any) {
 		return
 	}
 	op.Status, op.RetryAfter = resp.StatusCode, resp.Header.Get("Retry-After") != ""
+	if op.OK() && r.grpc {
+		op.Status, op.Code, op.Message = grpcOutcome(resp)
+	}
 	if op.OK() {
 		if r.replied != nil {
 			r.replied(resp.Header)
@@ -59,6 +72,9 @@ func (d *Driver) call(op *history.Op, r request, reply any) {
 		if reply != nil && json.Unmarshal(text, reply) != nil {
 			op.Status, op.Code, op.Message = http.StatusInternalServerError, "unreadable", string(text)
 		}
+		return
+	}
+	if r.grpc {
 		return
 	}
 	var failure struct {
@@ -91,7 +107,11 @@ func (d *Driver) exchange(ctx context.Context, r request) (resp *http.Response, 
 			req.Header.Set(name, value)
 		}
 	}
-	if resp, err = d.http.Do(req); err != nil {
+	client := d.http
+	if r.grpc {
+		client = d.http2
+	}
+	if resp, err = client.Do(req); err != nil {
 		return nil, nil, err
 	}
 	defer resp.Body.Close()
@@ -101,7 +121,11 @@ func (d *Driver) exchange(ctx context.Context, r request) (resp *http.Response, 
 
 func (d *Driver) admin(rng *rand.Rand, method, path string, body, reply any) bool {
 	op := history.Op{Kind: history.Admin}
-	d.call(&op, request{node: oneOf(rng, d.cfg.Ingest...), method: method, path: path, token: d.cfg.AdminToken, body: body, timeout: 10 * time.Second}, reply)
+	d.call(&op, d.asAdmin(rng, method, path, body), reply)
 	d.record.Add(&op)
 	return op.OK()
+}
+
+func (d *Driver) asAdmin(rng *rand.Rand, method, path string, body any) request {
+	return request{node: d.ingestNode(rng), method: method, path: path, token: d.cfg.AdminToken, body: body, timeout: 10 * time.Second}
 }

@@ -3,8 +3,6 @@ package drive
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"sync"
 	"time"
 
 	"github.com/lanternwatch/shardlog/bench/oracle"
@@ -27,7 +25,7 @@ func (d *Driver) CheckHealthy() {
 			d.record.Lapse(history.Recovers, "%v takes no batch", l)
 		}
 		// The judge sees to it that a complete answer has the batch in it.
-		node, q := oneOf(rng, d.cfg.Query...), d.anyQuery(rng, l)
+		node, q := d.queryNode(rng), d.anyQuery(rng, l)
 		if !d.within(freshWithin, func() bool { return d.ask(node, l, q, freshWithin) }) {
 			d.record.Lapse(history.Fresh, "%s gave no complete answer on %v within %v", node.Name, l, freshWithin)
 		}
@@ -37,6 +35,7 @@ func (d *Driver) CheckHealthy() {
 		}
 	}
 	d.checkRevocation(rng, d.lanes[0])
+	d.CheckRevoked(true)
 }
 
 // CheckExpiry checks that all old events go, once the writers have stopped.
@@ -54,48 +53,10 @@ func (d *Driver) awaitExpiry(rng *rand.Rand, l *lane, among string) {
 	var answer oracle.Answer
 	expired := d.within(expiredWithin, func() bool {
 		var op history.Op
-		d.call(&op, request{node: oneOf(rng, d.cfg.Query...), method: "POST", path: "/v1/query", token: l.token, body: body, timeout: freshWithin}, &answer)
+		d.call(&op, request{node: d.queryNode(rng), method: "POST", path: "/v1/query", token: l.token, body: body, timeout: freshWithin}, &answer)
 		return op.OK() && string(answer.Rows) == "[[0]]"
 	})
 	if !expired {
 		d.record.Lapse(history.Retention, "%v still has %s events from before %s after %v; expired is %v", l, answer.Rows, before, expiredWithin, answer.Expired)
-	}
-}
-
-func (d *Driver) newToken(rng *rand.Rand, l *lane) (id, token string) {
-	var reply struct{ ID, Token string }
-	d.admin(rng, "POST", "/v1/tenants/"+l.Tenant+"/tokens", map[string]any{"scopes": []string{"ingest", "query", "manage"}}, &reply)
-	return reply.ID, reply.Token
-}
-
-func (d *Driver) useToken(node Node, l *lane, token string) *history.Op {
-	op := &history.Op{Kind: history.Admin}
-	d.call(op, request{node: node, method: "GET", path: "/v1/datasets/" + l.Name, token: token, timeout: 4 * time.Second}, nil)
-	return op
-}
-
-// tryToken uses a token the moment it is made. The judge allows no 401.
-func (d *Driver) tryToken(rng *rand.Rand, l *lane) {
-	if id, token := d.newToken(rng, l); token != "" {
-		var uses sync.WaitGroup
-		for _, i := range rng.Perm(len(d.cfg.Query))[:min(3, len(d.cfg.Query))] {
-			uses.Go(func() { d.record.Add(d.useToken(d.cfg.Query[i], l, token)) })
-		}
-		uses.Wait()
-		d.admin(rng, "DELETE", "/v1/tenants/"+l.Tenant+"/tokens/"+id, nil, nil)
-	}
-}
-
-func (d *Driver) checkRevocation(rng *rand.Rand, l *lane) {
-	var id, token string
-	node := oneOf(rng, d.cfg.Query...)
-	revoked := d.within(Patience, func() bool {
-		id, token = d.newToken(rng, l)
-		return token != "" && d.useToken(node, l, token).OK() && d.admin(rng, "DELETE", "/v1/tenants/"+l.Tenant+"/tokens/"+id, nil, nil)
-	})
-	if !revoked {
-		d.record.Lapse(history.Recovers, "a token could not be made, used and revoked")
-	} else if !d.within(revokedWithin, func() bool { return d.useToken(node, l, token).Status == http.StatusUnauthorized }) {
-		d.record.Lapse(history.Tokens, "%s still takes token %s, %v after it was revoked", node.Name, id, revokedWithin)
 	}
 }

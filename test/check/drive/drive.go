@@ -4,6 +4,7 @@ package drive
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -21,25 +22,33 @@ const Patience = 2 * time.Minute
 // A Node is one node that clients call.
 type Node struct{ Name, URL, Postgres string }
 
+// Nodes are all that clients call.
+type Nodes struct{ Ingest, Query []Node }
+
 // Config says what to drive, and how hard.
 type Config struct {
-	Seed          int
-	AdminToken    string
-	Ingest, Query []Node
-	KeyWindow     time.Duration
-	Rate          int           // events a second, over the standard datasets that are not watched
-	WatchRate     int           // and over those that are
-	Ease          int           // clients act this many times less often, with larger batches
-	Length        time.Duration // roughly how long the run is, which paces the deletes
+	Seed       int
+	AdminToken string
+	Nodes      Nodes
+	// Authority is the file that vouches for the nodes' certificates, and Trust the same for HTTP. Both are empty without TLS.
+	Authority string
+	Trust     *tls.Config
+	KeyWindow time.Duration
+	Rate      int           // events a second, over the standard datasets that are not watched
+	WatchRate int           // and over those that are
+	Ease      int           // clients act this many times less often, with larger batches
+	Length    time.Duration // roughly how long the run is, which paces the deletes
 }
 
 // A Driver runs the clients of one run.
 type Driver struct {
-	cfg    Config
-	record *history.Recorder
-	http   *http.Client
-	lanes  []*lane
-	lastID atomic.Int64
+	cfg         Config
+	record      *history.Recorder
+	http, http2 *http.Client
+	nodes       atomic.Pointer[Nodes]
+	revoked     revocations
+	lanes       []*lane
+	lastID      atomic.Int64
 
 	// retrying ends the tries of keyed requests, which outlast the clients that began them.
 	retrying context.Context
@@ -61,7 +70,8 @@ type lane struct {
 
 // New creates the run's tenants and datasets.
 func New(cfg Config, record *history.Recorder) (*Driver, error) {
-	d := &Driver{cfg: cfg, record: record, http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: 20 * time.Second}}}
+	d := &Driver{cfg: cfg, record: record, http: newClient(cfg.Trust, false), http2: newClient(cfg.Trust, true)}
+	d.SetNodes(cfg.Nodes)
 	d.retrying, d.giveUp = context.WithCancel(context.Background())
 	rng := d.rand(0)
 	for i, set := range model.Datasets(cfg.Seed) {
@@ -71,7 +81,7 @@ func New(cfg Config, record *history.Recorder) (*Driver, error) {
 			if !d.admin(rng, "PUT", "/v1/tenants/"+l.Tenant, struct{}{}, nil) {
 				return false
 			}
-			_, l.token = d.newToken(rng, l)
+			_, l.token = d.newToken(rng, l.Tenant)
 			return l.token != "" && d.configure(rng, l, l.Partitions, model.LongRetention)
 		})
 		if !ok {
@@ -80,6 +90,12 @@ func New(cfg Config, record *history.Recorder) (*Driver, error) {
 	}
 	return d, nil
 }
+
+// SetNodes changes which nodes are called from now on.
+func (d *Driver) SetNodes(nodes Nodes) { d.nodes.Store(&nodes) }
+
+func (d *Driver) ingestNode(rng *rand.Rand) Node { return oneOf(rng, d.nodes.Load().Ingest...) }
+func (d *Driver) queryNode(rng *rand.Rand) Node  { return oneOf(rng, d.nodes.Load().Query...) }
 
 func (d *Driver) rand(stream uint64) *rand.Rand {
 	return rand.New(rand.NewPCG(uint64(d.cfg.Seed), stream))
@@ -114,6 +130,7 @@ func (d *Driver) readers(l *lane) []client {
 	all := []client{
 		sometimes(250*time.Millisecond, 32, d.read),
 		sometimes(time.Second, 8, d.readByPostgres),
+		sometimes(time.Second, 1, d.readInSession()),
 		sometimes(2*time.Second, 4, d.describe),
 		{period: time.Second, limit: 8, act: d.alert, regular: true},
 	}
@@ -141,7 +158,10 @@ func (d *Driver) writers(l *lane) []client {
 		all = append(all, sometimes(1500*time.Millisecond, 4, d.delete), sometimes(2*time.Second, 2, d.writeFlawed))
 	}
 	if l.Standard == nil {
-		all = append(all, sometimes(700*time.Millisecond, 16, d.writeByOTLP))
+		all = append(all, sometimes(700*time.Millisecond, 16, d.writeByOTLP(otlp)), sometimes(time.Second, 16, d.writeByOTLP(grpc)))
+	}
+	if l.index == 0 {
+		all = append(all, sometimes(500*time.Millisecond, 1, d.newGuest().stay))
 	}
 	if l.Resizes {
 		all = append(all, sometimes(3*time.Second, 1, d.resize))

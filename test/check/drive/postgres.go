@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -21,18 +22,48 @@ import (
 // statusOfState gives a PostgreSQL error, by its class or in full, the status that the judge knows it by.
 var statusOfState = map[string]int{"28": 401, "42P01": 404, "53": 429, "57": 504, "58": 503, "08": 503}
 
-// readByPostgres asks over the PostgreSQL wire, where positions come as a notice and a partial answer is an error.
+const postgresTimeout = 8 * time.Second
+
+// A session is one connection over the PostgreSQL wire, where positions come as a notice and a partial answer is an error.
+type session struct {
+	node   Node
+	conn   *pgconn.PgConn // nil until it is first used
+	answer *oracle.Answer // to the statement that is running
+}
+
+// readByPostgres asks one query on a connection of its own.
 func (d *Driver) readByPostgres(rng *rand.Rand, l *lane) {
-	node := oneOf(rng, d.cfg.Query...)
-	if node.Postgres == "" {
+	s := &session{node: d.queryNode(rng)}
+	d.askIn(s, rng, l)
+	s.close()
+}
+
+// readInSession returns a client that keeps its connection through whatever happens, for as long as it can.
+func (d *Driver) readInSession() func(*rand.Rand, *lane) {
+	s := new(session)
+	return func(rng *rand.Rand, l *lane) {
+		if s.conn == nil || s.conn.IsClosed() {
+			*s = session{node: d.queryNode(rng)}
+		}
+		d.askIn(s, rng, l)
+	}
+}
+
+func (d *Driver) askIn(s *session, rng *rand.Rand, l *lane) {
+	if s.node.Postgres == "" {
 		return
 	}
-	op := history.Op{Kind: history.Read, Protocol: "postgres", Dataset: l.index, Node: node.Name, Query: d.anyQuery(rng, l), Sent: d.record.Now()}
-	answer, err := askPostgres(node, l, l.SQL(op.Query), rng.IntN(2) == 0)
+	op := history.Op{Kind: history.Read, Protocol: "postgres", Dataset: l.index, Node: s.node.Name, Query: d.anyQuery(rng, l), Sent: d.record.Now()}
+	ctx, cancel := context.WithTimeout(context.Background(), postgresTimeout)
+	defer cancel()
+	err := s.connect(ctx, l.Tenant, l.token, d.cfg.Authority)
+	if err == nil {
+		err = s.ask(ctx, l.SQL(op.Query), rng.IntN(2) == 0)
+	}
 	op.Returned = d.record.Now()
 	switch refusal, refused := errors.AsType[*pgconn.PgError](err); {
 	case err == nil:
-		op.Status, op.Answer = http.StatusOK, answer
+		op.Status, op.Answer = http.StatusOK, s.answer
 	case refused:
 		op.Status = cmp.Or(statusOfState[refusal.Code], statusOfState[refusal.Code[:2]], http.StatusInternalServerError)
 		op.Code, op.Message, op.RetryAfter = refusal.Code, refusal.Message, true
@@ -42,36 +73,49 @@ func (d *Driver) readByPostgres(rng *rand.Rand, l *lane) {
 	d.record.Add(&op)
 }
 
-func askPostgres(node Node, l *lane, sql string, extended bool) (*oracle.Answer, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 8*time.Second)
-	defer cancel()
-	cfg, err := pgconn.ParseConfig(fmt.Sprintf("postgres://%s@%s/shardlog?sslmode=disable", l.Tenant, node.Postgres))
-	if err != nil {
-		return nil, err
+func (s *session) connect(ctx context.Context, tenant, token, authority string) error {
+	if s.conn != nil {
+		return nil
 	}
-	answer := new(oracle.Answer)
-	cfg.Password, cfg.OnNotice = l.token, func(_ *pgconn.PgConn, n *pgconn.Notice) {
+	options := url.Values{"sslmode": {"disable"}}
+	if authority != "" {
+		options = url.Values{"sslmode": {"verify-full"}, "sslrootcert": {authority}}
+	}
+	cfg, err := pgconn.ParseConfig(fmt.Sprintf("postgres://%s@%s/shardlog?%s", tenant, s.node.Postgres, options.Encode()))
+	if err != nil {
+		return err
+	}
+	cfg.Password, cfg.OnNotice = token, func(_ *pgconn.PgConn, n *pgconn.Notice) {
 		for _, text := range []string{n.Message, n.Detail} {
 			if at := strings.Index(text, `{"positions"`); at >= 0 {
-				_ = json.Unmarshal([]byte(text[at:]), answer) // the judge notices missing positions
+				_ = json.Unmarshal([]byte(text[at:]), s.answer) // the judge notices missing positions
 			}
 		}
 	}
-	conn, err := pgconn.ConnectConfig(ctx, cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close(ctx)
+	s.conn, err = pgconn.ConnectConfig(ctx, cfg)
+	return err
+}
+
+func (s *session) ask(ctx context.Context, sql string, extended bool) error {
+	s.answer = new(oracle.Answer)
 	var result *pgconn.Result
 	if extended {
-		result = conn.ExecParams(ctx, sql, nil, nil, nil, nil).Read()
-	} else if results, err := conn.Exec(ctx, sql).ReadAll(); err != nil {
-		return nil, err
+		result = s.conn.ExecParams(ctx, sql, nil, nil, nil, nil).Read()
+	} else if results, err := s.conn.Exec(ctx, sql).ReadAll(); err != nil {
+		return err
 	} else {
 		result = results[0]
 	}
-	answer.Rows = rowsAsJSON(result)
-	return answer, result.Err
+	s.answer.Rows = rowsAsJSON(result)
+	return result.Err
+}
+
+func (s *session) close() {
+	if s.conn != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = s.conn.Close(ctx) // the node may be gone
+	}
 }
 
 // rowsAsJSON writes a result as the HTTP API would.

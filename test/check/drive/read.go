@@ -15,7 +15,7 @@ const censusSpan = 512
 func (d *Driver) read(rng *rand.Rand, l *lane) {
 	q := d.anyQuery(rng, l)
 	q.AllowPartial = rng.IntN(2) == 0
-	d.ask(oneOf(rng, d.cfg.Query...), l, q, max(anyTimeout(rng), 2*time.Second))
+	d.ask(d.queryNode(rng), l, q, max(anyTimeout(rng), 2*time.Second))
 }
 
 // alert asks a few rules over sliding windows of its own, and moves on to others now and then.
@@ -27,7 +27,7 @@ func (d *Driver) alert(rng *rand.Rand, l *lane) {
 		if l.Standard != nil {
 			q = &history.Query{Rule: (2*turn + i + l.index*5) % len(l.Rules), From: q.From, To: q.To}
 		}
-		d.ask(oneOf(rng, d.cfg.Query...), l, q, 4*time.Second)
+		d.ask(d.queryNode(rng), l, q, 4*time.Second)
 	}
 }
 
@@ -36,7 +36,7 @@ func (d *Driver) watch(rule int) func(*rand.Rand, *lane) {
 	return func(rng *rand.Rand, l *lane) {
 		q := l.Watches[rule].At(rule, d.record.Now())
 		q.AllowPartial = rng.IntN(4) == 0
-		d.ask(oneOf(rng, d.cfg.Query...), l, q, 4*time.Second)
+		d.ask(d.queryNode(rng), l, q, 4*time.Second)
 	}
 }
 
@@ -83,7 +83,7 @@ func (d *Driver) ask(node Node, l *lane, q *history.Query, timeout time.Duration
 
 func (d *Driver) describe(rng *rand.Rand, l *lane) {
 	op := history.Op{Kind: history.Describe, Dataset: l.index}
-	d.call(&op, request{node: oneOf(rng, d.cfg.Query...), method: "GET", path: "/v1/datasets/" + l.Name, token: l.token, timeout: 4 * time.Second}, &op.Settings)
+	d.call(&op, request{node: d.queryNode(rng), method: "GET", path: "/v1/datasets/" + l.Name, token: l.token, timeout: 4 * time.Second}, &op.Settings)
 	d.record.Add(&op)
 }
 
@@ -99,7 +99,7 @@ func (d *Driver) Audit() {
 			}
 		}
 		for _, q := range queries {
-			if !d.within(Patience, func() bool { return d.ask(oneOf(rng, d.cfg.Query...), l, q, 30*time.Second) }) {
+			if !d.within(Patience, func() bool { return d.ask(d.queryNode(rng), l, q, 30*time.Second) }) {
 				d.record.Lapse(history.Recovers, "%v has no complete answer to %s", l, l.SQL(q))
 				return
 			}

@@ -151,7 +151,7 @@ func (d *Driver) try(rng *rand.Rand, l *lane, op history.Op) bool {
 	switch {
 	case op.Kind == history.Delete:
 		d.sendDelete(rng, l, &op)
-	case op.Protocol == otlp:
+	case op.Protocol != "":
 		d.sendOTLP(rng, l, &op)
 	default:
 		d.sendBatch(rng, l, &op)
@@ -207,5 +207,5 @@ func (d *Driver) configure(rng *rand.Rand, l *lane, partitions int, retention ti
 }
 
 func (d *Driver) toIngest(rng *rand.Rand, l *lane, method, suffix string, body any, timeout time.Duration) request {
-	return request{node: oneOf(rng, d.cfg.Ingest...), method: method, path: "/v1/datasets/" + l.Name + suffix, token: l.token, body: body, timeout: timeout}
+	return request{node: d.ingestNode(rng), method: method, path: "/v1/datasets/" + l.Name + suffix, token: l.token, body: body, timeout: timeout}
 }

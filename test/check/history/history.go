@@ -42,6 +42,7 @@ const (
 	Configure Kind = "configure"
 	Describe  Kind = "describe"
 	Admin     Kind = "admin"
+	Visit     Kind = "visit" // a call by or about a tenant that comes and goes
 	Fault     Kind = "fault" // from Sent until it was healed at Returned
 	Lapse     Kind = "lapse" // something that was waited for did not happen
 	Tally     Kind = "tally" // the cluster's own counters
@@ -79,6 +80,7 @@ type Op struct {
 	Missing   []oracle.Shard                   `json:",omitzero"` // as an error names them
 	Settings  *Settings                        `json:",omitzero"`
 	Fault     *FaultInfo                       `json:",omitzero"`
+	Stay      *Stay                            `json:",omitzero"`
 	KeyWindow time.Duration                    `json:",omitzero"`
 	Promise   Promise                          `json:",omitzero"`
 	Counters  map[string]float64               `json:",omitzero"`
@@ -115,7 +117,20 @@ type Query struct {
 	From, To     int64         `json:",omitzero"`
 	AllowPartial bool          `json:",omitzero"`
 	Audit        bool          `json:",omitzero"`
+	Flood        bool          `json:",omitzero"` // it is one of too many
 }
+
+// A Stay is one life of a tenant, from its creation to its drop. The next has the same name where that is safe.
+type Stay struct {
+	Number int
+	// Step is Write (of the batch in the op's ID), Read or Drop. The first two use this stay's token, also after the drop.
+	Step Kind
+	// Rows is a read's result: a stay, a batch, and the count of its events.
+	Rows [][3]int `json:",omitzero"`
+}
+
+// StayRows is the size of a stay's batches.
+const StayRows = 5
 
 // Settings are those of a dataset that the checker changes.
 type Settings struct {

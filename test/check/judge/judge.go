@@ -77,6 +77,7 @@ func Judge(ops []*history.Op) *Verdict {
 		v.checkReply(op)
 	}
 	v.checkOrder()
+	v.checkStays()
 	for _, d := range v.datasets {
 		v.checkRepeats(d)
 		v.checkDeletePositions(d)
@@ -153,6 +154,9 @@ func (v *Verdict) show(op *history.Op) string {
 	d := v.datasets[op.Dataset]
 	fmt.Fprintf(&b, "%v-%v %s %s %s %v", op.Sent, op.Returned, op.Node, op.Protocol, op.Kind, d)
 	switch {
+	case op.Stay != nil:
+		b.Reset()
+		fmt.Fprintf(&b, "%v-%v %s %s %d in stay %d %v", op.Sent, op.Returned, op.Node, op.Stay.Step, op.ID, op.Stay.Number, op.Stay.Rows)
 	case op.Batch != nil:
 		fmt.Fprintf(&b, " batch %d of %d events, key %q", op.ID, op.Batch.Rows, op.Batch.Key)
 	case op.Where != nil:

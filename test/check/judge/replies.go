@@ -33,6 +33,8 @@ func (v *Verdict) checkReply(op *history.Op) {
 	case op.Receipt != nil && op.Receipt.Events != op.Batch.Rows:
 		v.violate(history.Whole, "the receipt counts other events than were sent", op)
 	case op.OK(), op.Code == op.Expect && op.Code != "":
+	case op.Stay != nil && (op.Status == 401 || op.Status == 404): // checkStays knows whether the tenant was there
+	case op.Code == "query_too_large" && op.Query != nil && op.Query.Flood:
 	case op.Status == 401 || op.Status == 403:
 		v.violate(history.Tokens, "a good token was refused", op)
 	case op.Status == 404 && d.Drops:

@@ -46,7 +46,8 @@ func served(op *history.Op) bool {
 // troubled leaves out the failures that clients bring on themselves.
 func troubled(op *history.Op) bool {
 	hungUp := op.Status == history.NoReply && op.Returned-op.Sent < history.Time(time.Second)
-	return op.Node != "" && (op.Answer != nil && op.Answer.Partial || (op.Status <= 0 || op.Status >= 500) && !hungUp)
+	shed := op.Query != nil && op.Query.Flood && op.Status == 429
+	return op.Node != "" && (shed || op.Answer != nil && op.Answer.Partial || (op.Status <= 0 || op.Status >= 500) && !hungUp)
 }
 
 func (v *Verdict) episodes() (all []episode) {
@@ -92,7 +93,12 @@ func (v *Verdict) episodes() (all []episode) {
 }
 
 func kindOf(op *history.Op) string {
-	if op.Protocol != "" {
+	switch {
+	case op.Stay != nil:
+		return string(op.Stay.Step) + " in a tenant's stay"
+	case op.Query != nil && op.Query.Flood:
+		return "read in a flood"
+	case op.Protocol != "":
 		return string(op.Kind) + " by " + op.Protocol
 	}
 	return string(op.Kind)
@@ -117,7 +123,7 @@ func (v *Verdict) checkValid() {
 	invalid := func(format string, args ...any) { v.violate(history.Valid, fmt.Sprintf(format, args...)) }
 	tried, succeeded := v.counts()
 	// Retries are left out: they would count a refusal again and again.
-	for _, kind := range []string{"write", "write by otlp", "delete"} {
+	for _, kind := range []string{"write", "write by otlp", "write by grpc", "delete"} {
 		tried[kind], succeeded[kind] = 0, 0
 	}
 	for _, d := range v.datasets {
@@ -129,10 +135,13 @@ func (v *Verdict) checkValid() {
 			}
 		}
 	}
-	for _, kind := range []string{"write", "read", "delete", "configure", "write by otlp", "read by postgres"} {
+	for _, kind := range []string{"write", "read", "delete", "configure", "write by otlp", "write by grpc", "read by postgres"} {
 		if succeeded[kind] == 0 || float64(succeeded[kind]) < leastShare*float64(tried[kind]) {
 			invalid("only %d of %d requests to %s succeeded at the first try", succeeded[kind], tried[kind], kind)
 		}
+	}
+	if succeeded["drop in a tenant's stay"] == 0 {
+		invalid("no tenant was dropped")
 	}
 	for _, d := range v.datasets {
 		saved := slices.DeleteFunc(slices.Clone(d.batches), func(b *change) bool { return b.ack == nil })

@@ -87,6 +87,8 @@ func (d *Dataset) StandardBatch(id int, b *history.Batch) workload.Batch {
 func (d *Dataset) StandardQuery(q *history.Query) workload.Query {
 	rule := d.Rules[q.Rule]
 	rule.Window, rule.From, rule.To = q.Window, q.From, q.To
+	// Audits must be of the same events, and now() lets in those that were in the future.
+	rule.UpToNow = rule.UpToNow && !q.Audit
 	return rule
 }
 

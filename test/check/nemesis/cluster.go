@@ -7,16 +7,12 @@ package nemesis
 import (
 	"bytes"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
-	"slices"
-	"strconv"
 	"syscall"
 	"time"
 )
@@ -39,7 +35,7 @@ type Config struct {
 	Shards, Replicas int
 	KeyWindow        time.Duration
 	Memory           string
-	Hurry            bool
+	Hurry, TLS       bool
 	PartitionRate    float64
 	// Mounts allows small file systems to be mounted. The caller should have a mount namespace of its own.
 	Mounts bool
@@ -48,10 +44,13 @@ type Config struct {
 // A Cluster is running processes. Its methods are for one goroutine.
 type Cluster struct {
 	Topology
-	cfg     Config
-	nodes   []*node
-	net     *network
-	proxies []net.Listener
+	cfg Config
+	// nodes are the members, and all has those that were removed too, by number.
+	nodes, all []*node
+	host       string // the loopback address that they listen on
+	port       int    // the last that was given out
+	net        *network
+	proxies    []net.Listener
 	// counters holds what the processes that were killed had counted.
 	counters map[string]float64
 }
@@ -75,6 +74,8 @@ func Start(cfg Config) (*Cluster, error) {
 		Version: 1, ID: rand.Text(), Secret: rand.Text() + rand.Text(), AdminToken: "sla_" + rand.Text(),
 		Shards: cfg.Shards, Replicas: cfg.Replicas, KeyWindow: Duration(cfg.KeyWindow), Hurry: cfg.Hurry, PartitionRate: cfg.PartitionRate,
 	}}
+	// The nodes listen on a loopback address that nothing else uses, so no port can be taken while one is down.
+	c.host, c.port = fmt.Sprintf("127.%d.%d.%d", 2+mathrand.IntN(250), mathrand.IntN(250), 1+mathrand.IntN(250)), 10_000
 	if err := c.found(); err != nil {
 		c.Close()
 		return nil, err
@@ -83,75 +84,6 @@ func Start(cfg Config) (*Cluster, error) {
 		c.start(n)
 	}
 	return c, nil
-}
-
-func (c *Cluster) found() error {
-	// The nodes listen on a loopback address that nothing else uses, so no port can be taken while one is down.
-	host, port := fmt.Sprintf("127.%d.%d.%d", 2+mathrand.IntN(250), mathrand.IntN(250), 1+mathrand.IntN(250)), 10_000
-	address := func() string {
-		for port++; port < 30_000; port++ {
-			if l, err := net.Listen("tcp4", net.JoinHostPort(host, strconv.Itoa(port))); err == nil {
-				l.Close()
-				break
-			}
-		}
-		return net.JoinHostPort(host, strconv.Itoa(port))
-	}
-	for r, role := range Roles {
-		for i := range c.cfg.Nodes[r] {
-			name := fmt.Sprint(role, "-", i+1)
-			n := &node{number: len(c.nodes), inRole: i, Member: Member{Name: name, Role: role, Host: name, HTTP: address(), Dir: filepath.Join(c.cfg.Dir, name)}}
-			if role == "query" {
-				n.Postgres = address()
-			}
-			if n.hasDisk() || role == "ingest" {
-				proxy, err := net.Listen("tcp4", ":0")
-				if err != nil {
-					return err
-				}
-				c.proxies, n.RPCListen, n.RPC = append(c.proxies, proxy), address(), proxy.Addr().String()
-				go c.net.serve(proxy, n.number, n.RPCListen)
-			}
-			c.nodes, c.Nodes = append(c.nodes, n), append(c.Nodes, n.Member)
-			if err := c.makeDisk(n); err != nil {
-				return err
-			}
-		}
-	}
-	for _, n := range c.nodes {
-		if err := c.writeFile(n); err != nil {
-			return err
-		}
-		if n.stores() {
-			if out, err := exec.Command(c.cfg.Binary, "init", "--cluster", n.Dir+".json", "--host", n.Host).CombinedOutput(); err != nil {
-				return fmt.Errorf("init %s: %w: %s", n.Name, err, out)
-			}
-		}
-	}
-	return nil
-}
-
-func (n *node) proxied() bool { return n.inRole < proxiedPerRole }
-func (n *node) stores() bool  { return n.Role == "log" || n.Role == "blob" }
-func (n *node) hasDisk() bool { return n.stores() || n.Role == "query" }
-
-// writeFile gives a node its own copy of the cluster file, with its own addresses for the proxies.
-func (c *Cluster) writeFile(n *node) error {
-	file := c.Topology
-	file.Nodes = slices.Clone(file.Nodes)
-	for i, peer := range c.nodes {
-		if _, port, err := net.SplitHostPort(peer.RPC); err == nil {
-			file.Nodes[i].RPC = net.JoinHostPort(callerAddress(n.number), port)
-			if !n.proxied() || !peer.proxied() {
-				file.Nodes[i].RPC = peer.RPCListen
-			}
-		}
-	}
-	text, err := json.Marshal(file)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(n.Dir+".json", text, 0o600)
 }
 
 func (n *node) alive() bool {
@@ -174,7 +106,7 @@ func (c *Cluster) start(n *node) {
 	}
 	defer out.Close()
 	args := []string{c.cfg.Binary, n.Role, "--cluster", n.Dir + ".json", "--node", n.Name, "--memory=" + c.cfg.Memory, "--clock-offset=" + n.offset.String()}
-	if len(c.nodes) > crowd && !n.stores() {
+	if c.crowded() && !n.stores() {
 		args = append([]string{"env", "GOMAXPROCS=2", "nice", "-n", "10"}, args...)
 	}
 	cmd := exec.Command(args[0], args[1:]...)
@@ -185,6 +117,9 @@ func (c *Cluster) start(n *node) {
 	}
 	exited := make(chan struct{})
 	n.process, n.exited, n.paused = cmd.Process, exited, false
+	if n.proxied() {
+		c.net.setProcess(n.number, cmd.Process.Pid)
+	}
 	go func() {
 		n.ending = cmd.Wait()
 		close(exited)
@@ -224,7 +159,7 @@ var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|
 
 // Crashes returns the start of each panic or data race in the nodes' logs.
 func (c *Cluster) Crashes() (found []string) {
-	for _, n := range c.nodes {
+	for _, n := range c.all {
 		text, _ := os.ReadFile(n.Dir + ".log") // no log, no panic
 		if at := crash.FindIndex(text); at != nil {
 			found = append(found, fmt.Sprintf("%s: %.1500s", n.Name, bytes.TrimSpace(text[at[0]:])))
@@ -235,15 +170,15 @@ func (c *Cluster) Crashes() (found []string) {
 
 // Close kills the nodes, and removes their data. Their logs stay.
 func (c *Cluster) Close() {
-	for _, n := range c.nodes {
+	for _, n := range c.all {
 		n.paused = true // not worth asking for its counters
 	}
-	c.stop(syscall.SIGKILL, c.nodes...)
+	c.stop(syscall.SIGKILL, c.all...)
 	c.net.close()
 	for _, proxy := range c.proxies {
 		proxy.Close()
 	}
-	for _, n := range c.nodes {
+	for _, n := range c.all {
 		if n.mounted {
 			_ = syscall.Unmount(n.Dir, syscall.MNT_DETACH) // it goes with the namespace anyway
 		}

@@ -22,6 +22,8 @@ type kind struct {
 	// alone marks faults that are never added on top of another.
 	alone     bool
 	needsRoot bool
+	// moves marks changes of membership. The moving is soon over, so a second fault always comes, and at once.
+	moves bool
 }
 
 var kinds = []kind{
@@ -33,6 +35,12 @@ var kinds = []kind{
 	{name: "long-pause", inject: func(s *strike) func() bool { return s.pause(s.oneOfEach()) }, holds: 9, alone: true},
 	{name: "rolling-restart", inject: (*strike).rollingRestart, alone: true},
 	{name: "drain", inject: (*strike).drain, holds: 2, alone: true},
+	{name: "replace-log", inject: func(s *strike) func() bool { return s.replace("log") }, moves: true, alone: true},
+	{name: "replace-blob", inject: func(s *strike) func() bool { return s.replace("blob") }, moves: true, alone: true},
+	{name: "replace-workers", inject: func(s *strike) func() bool { return s.replace("query", "compactor", "retention") }, moves: true, alone: true},
+	{name: "replace-dead-log", inject: func(s *strike) func() bool { return s.replaceDead("log") }, moves: true, damages: true},
+	{name: "replace-dead-blob", inject: func(s *strike) func() bool { return s.replaceDead("blob") }, moves: true, damages: true},
+	{name: "overload", inject: func(s *strike) func() bool { return s.clients.Flood(s.rng.Uint64()) }, alone: true},
 	{name: "cut-minority", inject: func(s *strike) func() bool { return s.cut(s.oneOfEach(), true) }},
 	{name: "cut-majority", inject: func(s *strike) func() bool { return s.cut(s.majority(), true) }},
 	{name: "cut-sequencer", inject: (*strike).cutSequencer},
@@ -51,8 +59,11 @@ var kinds = []kind{
 // A strike is one fault as it is injected.
 type strike struct {
 	*Cluster
-	rng  *rand.Rand
-	hold time.Duration
+	rng     *rand.Rand
+	hold    time.Duration
+	clients Clients
+	// unfinished is what the operator has yet to do once all faults are healed.
+	unfinished []step
 	// targets and err are for the record.
 	targets []string
 	err     error
@@ -161,25 +172,6 @@ func (s *strike) rollingRestart() func() bool {
 	return func() bool { return true }
 }
 
-// drain has a node of each role that can spare one hand its work to others, and then take it back.
-func (s *strike) drain() func() bool {
-	var drained []*node
-	for _, n := range s.oneOfEach() {
-		if s.admin("POST", "/v1/cluster/nodes/"+n.Name+"/drain", nil) == nil {
-			drained = append(drained, n)
-		}
-	}
-	return func() bool {
-		// Another fault may not be healed yet, so the calls have to wait for that by themselves.
-		for _, n := range drained {
-			go until(time.Now().Add(time.Minute), func() error {
-				return s.admin("PUT", "/v1/cluster/nodes/"+n.Name, map[string]string{"role": n.Role, "host": n.Host, "http": n.HTTP, "rpc": n.RPCListen, "postgres": n.Postgres})
-			})
-		}
-		return len(drained) > 0
-	}
-}
-
 func members(nodes []*node) map[int]bool {
 	set := map[int]bool{}
 	for _, n := range nodes {
@@ -200,18 +192,17 @@ func (s *strike) cut(nodes []*node, bothWays bool) func() bool {
 // nodes stay with it, so that a stale one has readers to mislead.
 func (s *strike) cutSequencer() func() bool {
 	leader := s.sequencer()[0]
-	side := map[int]bool{leader.number: true}
+	side, all := map[int]bool{leader.number: true}, s.all
+	isRole := func(number int, roles ...string) bool {
+		return number >= 0 && number < len(all) && slices.Contains(roles, all[number].Role)
+	}
 	for _, n := range s.nodes {
 		side[n.number] = side[n.number] || !n.stores() && n.inRole%2 == 0
 	}
 	return s.net.add(&trouble{cut: true, affects: func(from, to int) bool {
-		return side[from] != side[to] && s.isRole(from, "log", "query") && s.isRole(to, "log", "query") ||
-			side[from] != side[to] && (from == leader.number || to == leader.number) && !s.isRole(from, "blob") && !s.isRole(to, "blob")
+		return side[from] != side[to] && isRole(from, "log", "query") && isRole(to, "log", "query") ||
+			side[from] != side[to] && (from == leader.number || to == leader.number) && !isRole(from, "blob") && !isRole(to, "blob")
 	}})
-}
-
-func (s *strike) isRole(number int, roles ...string) bool {
-	return number >= 0 && number < len(s.nodes) && slices.Contains(roles, s.nodes[number].Role)
 }
 
 // bridge makes two sides that can't reach each other, and one node of each role that reaches both.

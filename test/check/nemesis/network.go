@@ -3,9 +3,15 @@
 package nemesis
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,21 +30,70 @@ type trouble struct {
 
 // network carries the traffic between nodes. Each node has one proxy in front of
 // it, and each caller is given its own loopback address to reach the proxies by,
-// which tells them who is calling.
+// which tells them who is calling. A node that joins has one address for all its
+// callers, in the control log. Those are told by which process has the socket.
 type network struct {
 	mu       sync.Mutex
 	troubles map[*trouble]bool
+	pids     map[int]int // by node
 	closed   bool
 	changed  chan struct{}
 }
 
 func newNetwork() *network {
-	return &network{troubles: map[*trouble]bool{}, changed: make(chan struct{})}
+	return &network{troubles: map[*trouble]bool{}, pids: map[int]int{}, changed: make(chan struct{})}
 }
 
 func callerAddress(node int) string { return fmt.Sprintf("127.1.%d.%d", node/250, 1+node%250) }
 
-func callerOf(ip net.IP) int { ip = ip.To4(); return int(ip[2])*250 + int(ip[3]) - 1 }
+// anyCaller is the address of the proxies for callers that have none of their own.
+const anyCaller = "127.1.255.1"
+
+// A party gives the number of the node at one end of a connection, or -1. It is asked only while there is trouble.
+type party func() int
+
+func known(node int) party { return func() int { return node } }
+
+func (n *network) callerOf(conn net.Conn) party {
+	ip := conn.LocalAddr().(*net.TCPAddr).IP.To4()
+	if ip.String() != anyCaller {
+		return known(int(ip[2])*250 + int(ip[3]) - 1)
+	}
+	return sync.OnceValue(func() int {
+		n.mu.Lock()
+		pids := maps.Clone(n.pids)
+		n.mu.Unlock()
+		socket := socketAt(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
+		for node, pid := range pids {
+			if hasOpen(pid, socket) {
+				return node
+			}
+		}
+		return -1
+	})
+}
+
+func (n *network) setProcess(node, pid int) { n.change(func() { n.pids[node] = pid }) }
+
+// socketAt returns the name that the socket with these ends has among a process's files.
+func socketAt(local, remote *net.TCPAddr) string {
+	hex := func(a *net.TCPAddr) string {
+		return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(a.IP.To4()), a.Port)
+	}
+	table, _ := os.ReadFile("/proc/net/tcp") // without it the caller is unknown
+	_, line, _ := bytes.Cut(table, []byte(hex(local)+" "+hex(remote)))
+	line, _, _ = bytes.Cut(line, []byte("\n"))
+	const inode = 6
+	if fields := bytes.Fields(line); len(fields) > inode {
+		return fmt.Sprintf("socket:[%s]", fields[inode])
+	}
+	return "gone"
+}
+
+func hasOpen(pid int, name string) bool {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is good
+	return slices.ContainsFunc(paths, func(path string) bool { target, _ := os.Readlink(path); return target == name })
+}
 
 func (n *network) change(edit func()) {
 	n.mu.Lock()
@@ -60,13 +115,15 @@ func (n *network) add(t *trouble) (heal func() bool) {
 func (n *network) close() { n.change(func() { n.closed = true }) }
 
 // cross waits until bytes may go from one node to another, and returns false if the connection is to break.
-func (n *network) cross(from, to int, sent time.Time) bool {
+func (n *network) cross(from, to party, sent time.Time) bool {
 	for {
 		var cut, broken bool
 		var wait time.Duration
 		n.mu.Lock()
-		for t := range n.troubles {
-			if !t.affects(from, to) {
+		troubles, changed, closed := slices.Collect(maps.Keys(n.troubles)), n.changed, n.closed
+		n.mu.Unlock()
+		for _, t := range troubles {
+			if !t.affects(from(), to()) {
 				continue
 			}
 			t.hits.Add(1)
@@ -75,8 +132,6 @@ func (n *network) cross(from, to int, sent time.Time) bool {
 				wait, broken = wait+200*time.Millisecond<<rand.IntN(3), roll < t.loss/10
 			}
 		}
-		changed, closed := n.changed, n.closed
-		n.mu.Unlock()
 		if closed || !cut {
 			time.Sleep(time.Until(sent.Add(wait)))
 			return !closed && !broken
@@ -86,7 +141,7 @@ func (n *network) cross(from, to int, sent time.Time) bool {
 }
 
 // serve passes connections on to a node until the listener is closed.
-func (n *network) serve(l net.Listener, node int, address string) {
+func (n *network) serve(l net.Listener, node party, address string) {
 	for {
 		caller, err := l.Accept()
 		if err != nil {
@@ -98,7 +153,7 @@ func (n *network) serve(l net.Listener, node int, address string) {
 			if !ip.IsLoopback() || ip.To4() == nil {
 				return
 			}
-			from := callerOf(ip)
+			from := n.callerOf(caller)
 			if !n.cross(from, node, time.Now()) {
 				return
 			}
@@ -113,7 +168,7 @@ func (n *network) serve(l net.Listener, node int, address string) {
 }
 
 // relay copies one direction of a connection. Its end has to cross the network too.
-func (n *network) relay(src, dst net.Conn, from, to int) {
+func (n *network) relay(src, dst net.Conn, from, to party) {
 	defer dst.Close()
 	defer src.Close()
 	buf := make([]byte, 4<<10)

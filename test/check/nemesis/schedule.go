@@ -27,10 +27,19 @@ type Schedule struct {
 	// Hold is about how long a fault lasts, and Rest how long the cluster is left alone before it.
 	Hold, Rest time.Duration
 	Patience   time.Duration
+	Clients    Clients
+	Record     *history.Recorder
+	Progress   io.Writer
+}
+
+// Clients is what the faults need of the cluster's clients.
+type Clients interface {
 	// AwaitService returns once clients are served again.
-	AwaitService func() error
-	Record       *history.Recorder
-	Progress     io.Writer
+	AwaitService() error
+	// Flood asks more of the query nodes than they can serve. Stop reports whether they refused any of it.
+	Flood(seed uint64) (stop func() bool)
+	// Follow tells the clients which nodes there are now.
+	Follow(*Topology)
 }
 
 // Kinds lists the kinds of fault within the failure model.
@@ -71,7 +80,6 @@ func (c *Cluster) Run(s Schedule) error {
 	if err != nil || len(chosen) == 0 {
 		return err
 	}
-	extras := slices.DeleteFunc(slices.Clone(chosen), func(k kind) bool { return k.alone || k.damages })
 	rng, end := rand.New(rand.NewPCG(uint64(s.Seed), 0)), time.Now().Add(s.Length)
 	for round := 0; ; round++ {
 		for _, i := range rng.Perm(len(chosen)) {
@@ -80,7 +88,7 @@ func (c *Cluster) Run(s Schedule) error {
 			}
 			time.Sleep(s.Rest)
 			together := []kind{chosen[i]}
-			if len(extras) > 0 && rng.IntN(2) == 0 {
+			if extras := onTopOf(chosen[i], chosen); len(extras) > 0 && (rng.IntN(2) == 0 || chosen[i].moves) {
 				together = append(together, oneOf(rng, extras...))
 			}
 			if err := c.episode(s, rand.New(rand.NewPCG(rng.Uint64(), 0)), together); err != nil {
@@ -90,24 +98,37 @@ func (c *Cluster) Run(s Schedule) error {
 	}
 }
 
+// onTopOf returns the kinds that may be added to a first. With one of a log's three replicas dead for good,
+// a second that restarts is meant to wait for an operator (docs/log.md), so none is restarted then.
+func onTopOf(first kind, chosen []kind) []kind {
+	return slices.DeleteFunc(slices.Clone(chosen), func(k kind) bool {
+		return k.alone || k.damages || first.name == "replace-dead-log" && strings.HasPrefix(k.name, "kill")
+	})
+}
+
 // episode injects faults, heals them in any order, and waits for the cluster to be whole again.
 func (c *Cluster) episode(s Schedule, rng *rand.Rand, together []kind) (err error) {
 	var ops []*history.Op
 	var heals []func()
+	var unfinished []step
 	for _, k := range together {
-		st := &strike{Cluster: c, rng: rng, hold: s.Hold}
+		st := &strike{Cluster: c, rng: rng, hold: s.Hold, clients: s.Clients}
 		op := &history.Op{Kind: history.Fault, Sent: s.Record.Now(), Fault: &history.FaultInfo{Kind: k.name}}
 		heal := k.inject(st)
 		op.Message = strings.Join(st.targets, " ")
 		fmt.Fprintf(s.Progress, "%v %s %.120s\n", op.Sent, k.name, op.Message)
 		ops, heals = append(ops, op), append(heals, func() { op.Fault.Bit, err = heal(), errors.Join(err, st.err) })
+		if unfinished = append(unfinished, st.unfinished...); k.moves && len(together) > 1 {
+			time.Sleep(time.Duration(rng.Int64N(int64(200 * time.Millisecond))))
+			continue
+		}
 		time.Sleep(time.Duration(max(1, k.holds))*s.Hold - time.Duration(rng.Int64N(int64(s.Hold/2))))
 	}
 	for _, i := range rng.Perm(len(heals)) {
 		heals[i]()
 	}
 	healed := s.Record.Now()
-	stuck := c.recover(s, together[0].damages)
+	stuck := c.recover(s, unfinished, together[0].damages)
 	for _, op := range ops {
 		op.Returned, op.Fault.Repaired = healed, s.Record.Now()
 		s.Record.Add(op)
@@ -119,8 +140,11 @@ func (c *Cluster) episode(s Schedule, rng *rand.Rand, together []kind) (err erro
 	return err
 }
 
-func (c *Cluster) recover(s Schedule, damaged bool) error {
+func (c *Cluster) recover(s Schedule, unfinished []step, damaged bool) error {
 	deadline := time.Now().Add(s.Patience)
+	if err := perform(deadline, unfinished); err != nil {
+		return err
+	}
 	for _, n := range c.nodes {
 		if err := until(deadline, func() error { c.revive(s.Record); _, err := c.status(n.Member); return err }); err != nil {
 			return err
@@ -129,7 +153,7 @@ func (c *Cluster) recover(s Schedule, damaged bool) error {
 	for _, n := range c.nodes {
 		n.mayExit = false
 	}
-	if err := s.AwaitService(); err != nil || !damaged {
+	if err := s.Clients.AwaitService(); err != nil || !damaged {
 		return err
 	}
 	return errors.Join(c.awaitScrub(deadline), c.AwaitRepair(time.Until(deadline)))

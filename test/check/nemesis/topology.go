@@ -4,11 +4,14 @@ package nemesis
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,7 +29,12 @@ type Topology struct {
 	KeyWindow     Duration `json:"key_window"`
 	Hurry         bool     `json:"hurry"`
 	PartitionRate float64  `json:"partition_rate,omitzero"`
+	TLSDir        string   `json:"tls_dir,omitzero"`
 	Nodes         []Member `json:"nodes"`
+
+	// Authority is the file that clients must trust, and Trust the same for HTTP. Both are empty without TLS.
+	Authority string      `json:"-"`
+	Trust     *tls.Config `json:"-"`
 }
 
 // A Duration is written as "1h".
@@ -50,6 +58,8 @@ type Member struct {
 	HTTP      string `json:"http"`
 	Postgres  string `json:"postgres,omitzero"`
 	Dir       string `json:"dir,omitzero"`
+	Joins     bool   `json:"joins,omitzero"`
+	Retired   bool   `json:"retired,omitzero"`
 }
 
 // LoadTopology reads a cluster file.
@@ -59,37 +69,45 @@ func LoadTopology(path string) (*Topology, error) {
 		return nil, err
 	}
 	t := new(Topology)
-	return t, json.Unmarshal(text, t)
+	if err := json.Unmarshal(text, t); err != nil {
+		return nil, err
+	}
+	t.Nodes = slices.DeleteFunc(t.Nodes, func(m Member) bool { return m.Retired })
+	return t, t.loadAuthority(filepath.Dir(path))
 }
 
-var probes = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
-func (t *Topology) get(m Member, path string) ([]byte, error) { return t.call(m, "GET", path, nil) }
-
-// admin makes a call that writes, on the first ingest node that takes it.
-func (t *Topology) admin(method, path string, request any) error {
-	var body []byte
-	var err error
-	if request != nil {
-		body, err = json.Marshal(request)
+// loadAuthority takes the folder that the cluster file is in.
+func (t *Topology) loadAuthority(dir string) error {
+	if t.TLSDir == "" {
+		return nil
 	}
-	for _, m := range t.Nodes {
-		if m.Role == "ingest" {
-			if _, err = t.call(m, method, path, body); err == nil {
-				break
-			}
-		}
+	if t.Authority = filepath.Join(t.TLSDir, "ca.crt"); !filepath.IsAbs(t.Authority) {
+		t.Authority = filepath.Join(dir, t.Authority)
 	}
+	pem, err := os.ReadFile(t.Authority)
+	t.Trust = &tls.Config{RootCAs: x509.NewCertPool()}
+	t.Trust.RootCAs.AppendCertsFromPEM(pem)
 	return err
 }
 
+// URL returns where a node takes HTTP calls.
+func (t *Topology) URL(m Member) string {
+	if t.Trust != nil {
+		return "https://" + m.HTTP
+	}
+	return "http://" + m.HTTP
+}
+
+func (t *Topology) get(m Member, path string) ([]byte, error) { return t.call(m, "GET", path, nil) }
+
 func (t *Topology) call(m Member, method, path string, body []byte) ([]byte, error) {
-	req, err := http.NewRequest(method, "http://"+m.HTTP+path, bytes.NewReader(body))
+	req, err := http.NewRequest(method, t.URL(m)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Authorization", "Bearer "+t.AdminToken)
-	resp, err := probes.Do(req)
+	probe := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: t.Trust}}
+	resp, err := probe.Do(req)
 	if err != nil {
 		return nil, err
 	}
@@ -108,6 +126,8 @@ type status struct {
 		Sequencers, Waiting, Leaderless, Moving, Damaged int
 		Short                                            int `json:"short_of_copies"`
 		Sure                                             *bool
+		Drained                                          bool // of a blob node
+		Replicas                                         *int // of a log node
 		DiskFull                                         bool `json:"disk_full"`
 	}
 }
