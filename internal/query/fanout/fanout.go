@@ -22,12 +22,10 @@ const (
 	// maxDirect is the most nodes that one node asks before it uses relays.
 	maxDirect = 48
 	// A try is slow once it has taken slowFactor times its usual wait, and at least
-	// minHedgeDelay. Both are generous because the second node's cache is cold, so
-	// that a second try costs many times what the first does.
+	// minHedgeDelay, which is above ordinary jitter. The factor is generous because the
+	// second node's cache is cold, so only cheap queries are raced that soon.
 	slowFactor    = 8
-	minHedgeDelay = 250 * time.Millisecond
-	// minStragglerDelay keeps ordinary jitter from making stragglers.
-	minStragglerDelay = 60 * time.Millisecond
+	minHedgeDelay = 60 * time.Millisecond
 	// crowd is how many tries it takes for the last few to count as stragglers.
 	crowd = 8
 )
@@ -201,7 +199,7 @@ func (g *gather[R]) all(ctx context.Context, tries []Try, past history) (total R
 		}
 		total.Add(o.Result)
 		if len(tries) >= crowd && left == max(1, len(tries)/10) && timer.Stop() {
-			timer.Reset(max(time.Since(start), minStragglerDelay))
+			timer.Reset(max(time.Since(start), minHedgeDelay))
 		}
 	}
 	return total, nil

@@ -173,7 +173,7 @@ func TestOneBadNodeCostsLittleTime(t *testing.T) {
 			for i := range 100 {
 				limit := work
 				if i < 3 && m != dead {
-					limit += 250 * time.Millisecond
+					limit += 60 * time.Millisecond
 				}
 				if missing, took := f.query(t, 64); len(missing) > 0 || took > limit {
 					t.Fatalf("mood %d, query %d: missing %v after %v", m, i, missing, took)
@@ -200,7 +200,7 @@ func TestAPausedNodeIsAvoidedUntilItAnswers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
 		f.moods["q1"] = paused
-		if _, took := f.query(t, 64); took > 300*time.Millisecond+work {
+		if _, took := f.query(t, 64); took > 150*time.Millisecond+work {
 			t.Errorf("the first query took %v", took)
 		}
 		if _, took := f.query(t, 64); took != work {
@@ -245,8 +245,25 @@ func TestAWideQueryGoesDownATreePastASlowNode(t *testing.T) {
 		}
 		synctest.Wait()
 		f.moods["q700"] = sluggish
-		if _, took := f.query(t, 8192); took > 2*minStragglerDelay {
+		if _, took := f.query(t, 8192); took > 120*time.Millisecond {
 			t.Errorf("took %v", took)
+		}
+	})
+}
+
+func TestAnUnreadableShardIsNamedThoughTheOnlyOtherNodeIsPaused(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		f.usual, f.moods["q1"] = work, paused
+		var own order.Shard
+		for f.peers["q0"].table.Load().Rank(own)[0].Name != "q0" {
+			own++
+		}
+		f.lost[own] = true
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		if _, missing, err := f.gather(ctx, "q0", false, []order.Shard{own}); len(missing) != 1 {
+			t.Errorf("missing %v: %v", missing, err)
 		}
 	})
 }

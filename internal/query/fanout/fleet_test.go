@@ -109,7 +109,7 @@ func TestNoQueryWaitsForASlowRelay(t *testing.T) {
 				}
 				return work
 			})
-			if took > 3*minStragglerDelay {
+			if took > 180*time.Millisecond {
 				t.Errorf("query %d took %v", i, took)
 			}
 		}

@@ -12,10 +12,13 @@ import (
 )
 
 const (
-	// silentAfter is how long a ping may go unanswered, with no other reply from
-	// the node either, before others are asked.
+	// These are how long a ping has gone unanswered, with no other reply either.
+	quietAfter  = 100 * time.Millisecond
 	silentAfter = 250 * time.Millisecond
-	pingTimeout = 5 * time.Second
+	// A ping waits about this many times for a processor. If this node's own are
+	// late, that much of the silence says nothing about the other node.
+	turnsPerPing = 8
+	pingTimeout  = 5 * time.Second
 	// retryEvery spaces the pings to a node that is down.
 	retryEvery = 500 * time.Millisecond
 	// shunFor is how long a node is avoided that cannot reach the log or the blobs,
@@ -28,6 +31,19 @@ const (
 	// slow all over does not double its own load.
 	triesPerHedge = 100
 	maxAllowance  = 10 * triesPerHedge
+	// reserve is the part of the allowance that early races leave alone.
+	reserve = maxAllowance / 2
+)
+
+// pulse tells a node that is dead, paused or cut off from one that is working.
+type pulse int
+
+const (
+	beating pulse = iota
+	// A quiet node may only be busy, so racing it comes out of the allowance.
+	quiet
+	// A silent one is raced whatever that costs, and gets no new tries.
+	silent
 )
 
 // Peers is what one node knows about the others. It has no heartbeat: a node is
@@ -53,10 +69,13 @@ type Peers struct {
 type health struct {
 	pinging bool
 	// pinged is when the ping under way began, or else when the last one ended.
-	pinged       time.Time
+	pinged time.Time
+	// late is the longest that this node was seen to wait for a processor since then.
+	late         time.Duration
 	down         bool
 	replied      time.Time
 	outrun       int
+	lastOutrun   time.Time
 	shunnedUntil time.Time
 	coldUntil    time.Time
 }
@@ -100,8 +119,14 @@ func (p *Peers) of(n *place.Node) *health {
 	return h
 }
 
-func (h *health) silent() bool {
-	return h.down || h.pinging && time.Since(h.pinged) >= silentAfter && time.Since(h.replied) >= silentAfter
+func (h *health) pulse() pulse {
+	switch unheard := min(time.Since(h.pinged), time.Since(h.replied)) - turnsPerPing*h.late; {
+	case h.down || h.pinging && unheard >= silentAfter:
+		return silent
+	case h.pinging && unheard >= quietAfter:
+		return quiet
+	}
+	return beating
 }
 
 // suspect reports whether a new try should go elsewhere.
@@ -115,19 +140,20 @@ func (p *Peers) suspect(n *place.Node) bool {
 	if h.down {
 		p.probe(n, h, retryEvery)
 	}
-	return h.silent() || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
+	return h.pulse() == silent || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
 }
 
-// silent tells a node that is dead, paused or cut off from one that is working.
-func (p *Peers) silent(n *place.Node) bool {
+// pulse also keeps the node pinged. The caller says how late it has been run.
+func (p *Peers) pulse(n *place.Node, late time.Duration) pulse {
 	if n.Name == p.self.Name {
-		return false
+		return beating
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	h := p.of(n)
+	h.late = max(h.late, late)
 	p.probe(n, h, checkEvery)
-	return h.silent()
+	return h.pulse()
 }
 
 // probe starts a ping, unless one is under way or ended lately. p.mu is held.
@@ -135,7 +161,7 @@ func (p *Peers) probe(n *place.Node, h *health, every time.Duration) {
 	if h.pinging || time.Since(h.pinged) < every {
 		return
 	}
-	if h.pinging, h.pinged = true, time.Now(); h.down {
+	if h.pinging, h.pinged, h.late = true, time.Now(), 0; h.down {
 		p.missed[n.Addr] = h
 	}
 	go func() {
@@ -172,20 +198,21 @@ func (p *Peers) replied(n *place.Node) {
 	p.allowance = min(p.allowance+1, maxAllowance)
 }
 
-func (p *Peers) spend() bool {
+func (p *Peers) spend(early bool) bool {
 	if p.Busy != nil && p.Busy() {
 		return false
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.allowance < triesPerHedge {
+	if left := p.allowance - triesPerHedge; left < 0 || early && left < reserve {
 		return false
 	}
 	p.allowance -= triesPerHedge
 	return true
 }
 
-func (p *Peers) hedgeWon(loser *place.Node, byFar bool) {
+// hedgeWon takes in that a try, begun at that time, has lost its race.
+func (p *Peers) hedgeWon(loser *place.Node, began time.Time, byFar bool) {
 	p.hedgesWon.Add(1)
 	if !byFar {
 		return
@@ -194,7 +221,15 @@ func (p *Peers) hedgeWon(loser *place.Node, byFar bool) {
 	defer p.mu.Unlock()
 	p.allowance = min(p.allowance+triesPerHedge, maxAllowance)
 	h := p.of(loser)
-	if h.outrun++; h.outrun >= maxOutrun {
+	if h.pulse() == quiet {
+		h.down = true // until the ping is answered
+	}
+	// One hiccup loses all the races under way. They count as one, since shunning
+	// moves all of the node's work to cold caches.
+	if began.Before(h.lastOutrun) {
+		return
+	}
+	if h.outrun, h.lastOutrun = h.outrun+1, time.Now(); h.outrun >= maxOutrun {
 		h.shunnedUntil = time.Now().Add(shunFor)
 	}
 }

@@ -4,10 +4,17 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/query/sched"
 )
 
-// checkEvery is how often a node that owes a reply is asked if it is alive.
-const checkEvery = 50 * time.Millisecond
+const (
+	// checkEvery is how often a node that owes a reply is asked if it is alive.
+	checkEvery = 50 * time.Millisecond
+	// A node that is merely busy often keeps a try waiting for less than earlyUntil.
+	// A race that begins sooner is a gamble, made only with allowance to spare.
+	earlyUntil = 250 * time.Millisecond
+)
 
 // race is a try, and perhaps a second one for the same shards.
 type race[R any] struct {
@@ -19,6 +26,8 @@ type race[R any] struct {
 	began, hedged time.Time
 	// paid is set if the second try came out of the allowance for hedging.
 	paid bool
+	// postponed is set while the try is slow, but could not be raced early.
+	postponed bool
 }
 
 // settle accounts for all of try's shards, with other nodes' help if need be.
@@ -33,7 +42,8 @@ func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-ch
 
 	check := time.NewTicker(checkEvery)
 	defer check.Stop()
-	var fallback *outcome[R] // a second try that fell short
+	var fallback *outcome[R]  // a second try that fell short
+	var unheard time.Duration // in whole checks, so that this node's own stalls do not count
 	for {
 		select {
 		case o := <-r.first:
@@ -44,21 +54,31 @@ func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-ch
 		case o := <-r.second:
 			if o.complete() {
 				// A narrow win shows only that both nodes are busy.
-				g.peers.hedgeWon(try.Node, r.paid && time.Since(r.hedged) < r.hedged.Sub(r.began)/2)
+				g.peers.hedgeWon(try.Node, r.began, r.paid && time.Since(r.hedged) < r.hedged.Sub(r.began)/2)
 				return o
 			}
 			fallback = &o
 		case <-slow:
-			if slow = nil; r.second == nil && r.hasRival() && g.peers.spend() {
-				r.paid = true
-				r.hedge(ctx)
+			slow, r.postponed = nil, r.early()
+			r.hedgeIfAffordable(ctx)
+		case due := <-check.C:
+			pulse := g.peers.pulse(try.Node, sched.Lateness(due))
+			if unheard += checkEvery; pulse == beating {
+				unheard = 0
 			}
-		case <-check.C:
-			switch silent := g.peers.silent(try.Node); {
-			case silent && fallback != nil:
-				return *fallback
-			case silent && r.second == nil && r.hasRival():
+			// Brief silence is reason to ask another node, but not to refuse.
+			switch lost := pulse == silent && unheard >= try.Patience; {
+			case pulse == silent && r.second == nil && r.hasRival():
 				r.hedge(ctx)
+			case lost && fallback != nil:
+				return *fallback
+			case lost && r.second == nil:
+				return outcome[R]{Result: Result[R]{Missing: try.Shards}}
+			case pulse == quiet && slowFactor*g.Usual < earlyUntil:
+				r.hedgeIfAffordable(ctx)
+			case r.postponed && !r.early():
+				r.postponed = false
+				r.hedgeIfAffordable(ctx)
 			}
 		case <-ctx.Done():
 			return outcome[R]{err: context.Cause(ctx)}
@@ -67,6 +87,15 @@ func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-ch
 }
 
 func (r *race[R]) hasRival() bool { return r.choose(r.try.Shards[0], r.past) != nil }
+
+func (r *race[R]) early() bool { return time.Since(r.began) < earlyUntil }
+
+func (r *race[R]) hedgeIfAffordable(ctx context.Context) {
+	if r.second == nil && r.hasRival() && r.peers.spend(r.early()) {
+		r.paid = true
+		r.hedge(ctx)
+	}
+}
 
 func (r *race[R]) hedge(ctx context.Context) {
 	r.peers.hedges.Add(1)

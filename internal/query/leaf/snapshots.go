@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/query/sched"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -29,7 +30,9 @@ type attempt struct {
 // at once, so that they share the log's quorum rounds.
 //
 // Patience runs from the last sign of progress. A node with thousands of shards
-// to load, or a long log to replay, is slow but need not refuse.
+// to load, or a long log to replay, is slow but need not refuse. Nor need one that
+// was paused or short of processors: a late look counts for two at most, so the
+// attempts have had many turns before they are given up.
 func (v *visit) snapshots(ctx context.Context, shards []order.Shard) ([]scan.View, error) {
 	v.Follow(shards)
 	waiting, giveUp := context.WithCancel(ctx)
@@ -42,18 +45,20 @@ func (v *visit) snapshots(ctx context.Context, shards []order.Shard) ([]scan.Vie
 			done <- struct{}{}
 		}()
 	}
-	watch := time.NewTicker(max(v.req.Patience/16, time.Millisecond))
+	step := max(v.req.Patience/32, time.Millisecond)
+	watch := time.NewTimer(step)
 	defer watch.Stop()
-	for left, progress := len(shards), time.Now(); left > 0; {
+	for left, idle := len(shards), time.Duration(0); left > 0; {
 		select {
 		case <-done:
-			left, progress = left-1, time.Now()
-		case <-watch.C:
-			if v.advancing(attempts) {
-				progress = time.Now()
-			} else if time.Since(progress) >= v.req.Patience {
+			left, idle = left-1, 0
+		case due := <-watch.C:
+			if idle += step + min(sched.Lateness(due), step); v.advancing(attempts) {
+				idle = 0
+			} else if idle >= v.req.Patience {
 				giveUp()
 			}
+			watch.Reset(step)
 		}
 	}
 

@@ -1,0 +1,101 @@
+package fanout
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/bubble"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+// pair is two nodes, and a shard that the first asks the second for.
+type pair struct {
+	*Peers
+	shard order.Shard
+}
+
+func newPair(t *testing.T) pair {
+	p := pair{Peers: newFleet(t, 2).peers["q0"]}
+	for p.table.Load().Rank(p.shard)[0].Name != "q1" {
+		p.shard++
+	}
+	return p
+}
+
+// ask runs a query that takes first on the shard's own node and second on the other.
+func (p pair) ask(t *testing.T, usual, first, second time.Duration) time.Duration {
+	began := time.Now()
+	_, err := Gather(t.Context(), p.Peers, Query[bool]{
+		Patience: patience, Usual: usual,
+		Ask: func(ctx context.Context, try Try) (bool, []order.Shard, error) {
+			if try.Node.Name == "q1" {
+				return true, nil, sleep(ctx, first)
+			}
+			return true, nil, sleep(ctx, second)
+		},
+	}, []order.Shard{p.shard})
+	if err != nil {
+		t.Error(err)
+	}
+	return time.Since(began)
+}
+
+// Both nodes are slow at random, pings too, so the second try often wins by luck.
+func TestNodesThatAreMerelyBusyAreHardlyRaced(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const queries = 5000
+		p, rng := newPair(t), rand.New(rand.NewPCG(1, 0))
+		p.ping = func(ctx context.Context, _ string) error { return sleep(ctx, 200*time.Millisecond) }
+		wait := func() time.Duration { return work + time.Duration(rng.Int64N(int64(300*time.Millisecond))) }
+		for range queries {
+			p.ask(t, work, wait(), wait())
+		}
+		if c := p.Counts(); c.Hedges > queries/50 {
+			t.Errorf("%+v in %d queries", c, queries)
+		}
+		t.Logf("%+v in %d queries", p.Counts(), queries)
+	})
+}
+
+func TestEarlyRacesLeaveEnoughForANodeThatIsReallySlow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newPair(t)
+		for range 50 {
+			p.ask(t, work, 100*time.Millisecond, time.Second)
+		}
+		if took := p.ask(t, work, time.Minute, work); took > 250*time.Millisecond+work {
+			t.Errorf("took %v", took)
+		}
+	})
+}
+
+func TestNeitherACostlyQueryNorABusyNodeRacesEarly(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newPair(t)
+		p.ping = func(ctx context.Context, _ string) error { return sleep(ctx, 200*time.Millisecond) }
+		p.ask(t, 40*time.Millisecond, 240*time.Millisecond, work)
+		time.Sleep(time.Second)
+		p.Busy = func() bool { return true }
+		p.ask(t, work, 240*time.Millisecond, work)
+		if c := p.Counts(); c.Hedges > 0 {
+			t.Errorf("%+v", c)
+		}
+	})
+}
+
+func TestOneHiccupDoesNotMoveANodesWork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newPair(t)
+		var queries sync.WaitGroup
+		for range 5 {
+			queries.Go(func() { p.ask(t, work, 100*time.Millisecond, work) })
+		}
+		queries.Wait()
+		if took := p.ask(t, work, work, time.Second); took != work {
+			t.Errorf("took %v", took)
+		}
+	})
+}
