@@ -173,7 +173,9 @@ func (c *cluster) snapshot(s order.Shard) *replay.Snapshot {
 }
 
 // compact merges all of a shard's blocks, and returns the names of the old ones.
-func (c *cluster) compact(s order.Shard) (replaced []string, err error) {
+func (c *cluster) compact(s order.Shard) (replaced []string, err error) { return c.compactInto(s, 1) }
+
+func (c *cluster) compactInto(s order.Shard, blocks int) (replaced []string, err error) {
 	ctx := context.WithoutCancel(c.Context())
 	snap, err := c.reader.Fresh(ctx, s, c.id)
 	if err != nil || len(snap.Blocks) == 0 {
@@ -189,14 +191,14 @@ func (c *cluster) compact(s order.Shard) (replaced []string, err error) {
 		}
 		kept, record.Inputs, replaced = append(kept, visible...), append(record.Inputs, b.ID), append(replaced, b.Blob.Name(s))
 	}
-	if len(kept) > 0 {
-		data, upload, err := encode(kept)
+	for part := range slices.Chunk(kept, max(1, (len(kept)+blocks-1)/blocks)) {
+		data, upload, err := encode(part)
 		id, naming := c.writer.NewBlob(ctx, s, 0)
 		upload.Blob, upload.Level = id, 1
 		if err = errors.Join(err, naming, c.blobs.Put(ctx, upload.Blob.Name(s), data)); err != nil {
 			return nil, err
 		}
-		record.Outputs = []shard.Upload{upload}
+		record.Outputs = append(record.Outputs, upload)
 	}
 	if result, err := c.writer.Append(ctx, s, record); err != nil || result.Outcome != shard.Applied {
 		return nil, err
