@@ -80,6 +80,21 @@ The price is that two dead log nodes, not yet retired, hold up logs whose voters
 With the asking switched off it revives a log in 11 of 200 seeds; with it, in none of 8,000. It also found that a rolled-back former voter whose peers were all wiped waited for ever, which harmed only its
 own readiness. It now asks the others too. My first two tests of the removal rule could not fail, since other rules held the voter in place; planting the bug showed that.
 
+**A review found that the file can be old too.** A node reads it only as it starts. B is restored from a backup and cut off; E, F and G are then added and take the log; C, which has left,
+is wiped and shut in with A and B. B asks the nodes that it knows, needs all but one, and revives the log: in 20 of 20 seeds. The simulator gave every node the final file from the first.
+C had read the new file, and so has anyone who forgets a move, since forgetting takes a restart. So frames now carry the sender's roll, a round needs those on its witnesses' rolls too,
+and any change of a roll restarts the round. My first version heeded every node that answered, and one that was no member and held a stale list then undid an operator's retirement of a
+dead node; an existing test caught that. The same review made the removal rule ask for the seal as well as the change. That is by argument: no run showed it.
+
+**Asking everyone costs messages: logs × replicas × nodes at a cold start.** `logbench -parts restart` with 16,384 logs, all nodes on 8 cores of a busy shared machine, in seconds:
+
+| Log nodes | Voters only | Everyone | Everyone, with rolls in frames |
+| --- | --- | --- | --- |
+| 5 | 0.63, 0.75 | 0.97, 0.87 | 0.71 |
+| 30 | 1.67, 1.51 | 5.34, 4.39 | 4.70 |
+
+I guessed that the scans of a round's reports were the cost. The last column had two shortcuts for them and gained nothing, so one was taken out again.
+
 **An older bug, found on the way.** The change shifted the simulator's runs, and seed 82356 then made no progress. A retirement arrived late, after the same sequencer had made that node a learner
 and proposed it as a voter, and emptied it. With two more disks lost, three of six voters were damaged and the log refused for good. A retirement now carries the sequencer's
 count of attempts, and loses to any later one (`38e0d9f`). With both changes, seeds 1 to 90,000 pass and all 16 planted bugs are caught.

@@ -1,13 +1,19 @@
 package contract
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -83,6 +89,11 @@ func foundFleet(t *testing.T) *fleet {
 
 // replace drains and removes one node in favour of another, while events arrive.
 func (f *fleet) replace(old, successor string) {
+	f.drain(old, successor)
+	f.run(0, "node", "remove", old)
+}
+
+func (f *fleet) drain(old, successor string) {
 	f.run(0, "node", "add", successor)
 	f.run(0, "node", "drain", old)
 	harness.Eventually(f.t, old+" is drained", func() error {
@@ -95,7 +106,36 @@ func (f *fleet) replace(old, successor string) {
 		}
 		return errors.Join(err, fmt.Errorf("%+v", status))
 	})
-	f.run(0, "node", "remove", old)
+}
+
+// enlist puts nodes of these roles in the file, for hosts 4 to 6.
+func (f *fleet) enlist(roles ...cluster.Role) {
+	for i := 4; i <= 6; i++ {
+		for j, role := range roles {
+			name := fmt.Sprint(role, "-", i)
+			f.file.Nodes = append(f.file.Nodes, cluster.Node{Joins: true, Dir: filepath.Join(f.dir, name), Member: cluster.Member{
+				Name: name, Role: role, Host: f.host(i),
+				RPC: fmt.Sprint(f.host(i), ":", 7401+2*j), HTTP: fmt.Sprint(f.host(i), ":", 7402+2*j),
+			}})
+		}
+	}
+	f.must(f.file.Save(f.path()))
+}
+
+func (f *fleet) stop() {
+	for _, stop := range f.stops {
+		stop()
+	}
+	f.stops = nil
+}
+
+func (f *fleet) checkTotals() {
+	f.t.Helper()
+	answer, err := f.user.Query(f.t.Context(), client.Query{SQL: totalsSQL})
+	f.must(err)
+	if want := fmt.Sprintf("[[%d %d]]", f.sent, f.sent*(f.sent-1)/2); fmt.Sprint(answer.Rows) != want {
+		f.t.Errorf("got %v, want %s", answer.Rows, want)
+	}
 }
 
 // The cluster must outlive every disk that it was founded on, and still start
@@ -110,16 +150,7 @@ func TestHostsOutliveTheirFounders(t *testing.T) {
 	f.run(1, "node", "drain", "log-1") // three copies need three hosts
 
 	storage := []cluster.Role{cluster.Log, cluster.Blob}
-	for i := 4; i <= 6; i++ {
-		for j, role := range storage {
-			name := fmt.Sprint(role, "-", i)
-			f.file.Nodes = append(f.file.Nodes, cluster.Node{Joins: true, Dir: filepath.Join(f.dir, name), Member: cluster.Member{
-				Name: name, Role: role, Host: f.host(i),
-				RPC: fmt.Sprint(f.host(i), ":", 7401+2*j), HTTP: fmt.Sprint(f.host(i), ":", 7402+2*j),
-			}})
-		}
-	}
-	f.must(f.file.Save(f.path()))
+	f.enlist(storage...)
 	f.start(4, 5, 6)
 	for i := 1; i <= 3; i++ {
 		for _, role := range storage {
@@ -127,9 +158,7 @@ func TestHostsOutliveTheirFounders(t *testing.T) {
 		}
 	}
 
-	for _, stop := range f.stops {
-		stop()
-	}
+	f.stop()
 	for i, n := range f.file.Nodes {
 		if n.Role.Stores() && !n.Joins {
 			f.file.Nodes[i].Retired = true
@@ -139,9 +168,78 @@ func TestHostsOutliveTheirFounders(t *testing.T) {
 	f.must(f.file.Save(f.path()))
 	f.start(1, 2, 3, 4, 5, 6)
 	f.send()
-	answer, err := f.user.Query(t.Context(), client.Query{SQL: totalsSQL})
-	f.must(err)
-	if want := fmt.Sprintf("[[%d %d]]", f.sent, f.sent*(f.sent-1)/2); fmt.Sprint(answer.Rows) != want {
-		t.Errorf("got %v, want %s", answer.Rows, want)
+	f.checkTotals()
+}
+
+// Once the logs have left them, the founders' disks are no part of the minority
+// that may fail. Alone, they look just like a small cluster after a power cut.
+func TestFoundersOnOldDisksServeNothing(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs all of 127.0.0.0/8")
 	}
+	t.Parallel()
+	f := foundFleet(t)
+	f.send()
+	f.stop()
+	backups := t.TempDir()
+	logDir := func(i int) string {
+		n, err := f.file.Node(fmt.Sprint("log-", i))
+		f.must(err)
+		return n.Dir
+	}
+	for i := 1; i <= 2; i++ {
+		f.must(os.CopyFS(filepath.Join(backups, fmt.Sprint(i)), os.DirFS(logDir(i))))
+	}
+
+	f.enlist(cluster.Log)
+	f.start(1, 2, 3, 4, 5, 6)
+	for i := 1; i <= 3; i++ {
+		f.drain(fmt.Sprint("log-", i), fmt.Sprint("log-", i+3))
+	}
+	f.send()
+	f.stop()
+
+	for i := 1; i <= 3; i++ {
+		f.must(os.RemoveAll(logDir(i)))
+	}
+	for i := 1; i <= 2; i++ {
+		f.must(os.CopyFS(logDir(i), os.DirFS(filepath.Join(backups, fmt.Sprint(i)))))
+	}
+	f.start(1, 2, 3)
+	f.expectRefusal("log-1", "cannot tell whether it has moved")
+
+	f.start(4, 5, 6)
+	f.checkTotals()
+	f.send()
+	f.checkTotals()
+}
+
+// expectRefusal waits for a node to give a reason, and then asks for longer than any timer of a hurried log.
+func (f *fleet) expectRefusal(node, reason string) {
+	harness.Eventually(f.t, node+" has heard from its peers", func() error {
+		resp, err := http.Get(f.url(node)[0] + "/readyz")
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		body, err := io.ReadAll(resp.Body)
+		if resp.StatusCode == http.StatusOK || strings.Contains(string(body), reason) {
+			return nil
+		}
+		return errors.Join(err, errors.New(string(body)))
+	})
+	ctx, cancel := context.WithTimeout(f.t.Context(), 8*time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	calls.Go(func() {
+		if answer, err := f.user.Query(ctx, client.Query{SQL: totalsSQL}); err == nil {
+			f.t.Errorf("a query got %v, after %d events were acknowledged", answer.Rows, f.sent)
+		}
+	})
+	calls.Go(func() { // to another dataset, since its outcome is left unknown
+		if receipt, err := f.user.Send(ctx, "other", client.Batch{Body: []byte(numbered(0, 1))}); err == nil {
+			f.t.Errorf("a batch got %+v", receipt)
+		}
+	})
 }

@@ -140,7 +140,9 @@ func (s *sequencer) removeVoter(target voters) bool {
 	}
 	// Enough must know of the changes so far to stop the former voters from
 	// reviving the log, after a minority has forgotten and spareWitnesses are silent.
-	knowing := rest.count(func(p *peer) bool { return p == n.self || working(p) && s.follower(p).match >= s.members.pos })
+	// One that lacks the seal could be outranked by a dead epoch's log that lacks the change.
+	through := max(s.members.pos, s.seal)
+	knowing := rest.count(func(p *peer) bool { return p == n.self || working(p) && s.follower(p).match >= through })
 	if knowing < min(len(rest), rest.majority()+spareWitnesses) {
 		return false
 	}

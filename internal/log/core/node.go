@@ -53,6 +53,7 @@ type Node struct {
 	requests   []protocol.Request
 	entries    []entry
 	candidates []placement.Node
+	roll       voters
 	buf        []byte
 }
 
@@ -81,12 +82,18 @@ func newNode(cfg Config) (*Node, error) {
 
 // enrol notes who may hold logs, without making members of them.
 func (n *Node) enrol(roll []log.Member) {
-	for _, p := range n.peers {
-		p.mayHoldLogs = false
-	}
+	var named voters
 	for _, m := range roll {
 		p := n.peer(placement.IDOf(m.Name))
-		p.mayHoldLogs, p.name, p.addr = true, m.Name, m.Addr
+		p.name, p.addr, named = m.Name, m.Addr, append(named, p)
+	}
+	changed := false
+	for _, p := range append(voters{n.self}, n.peers...) {
+		changed = changed || p.mayHoldLogs != named.has(p)
+		p.mayHoldLogs = named.has(p)
+	}
+	if changed {
+		n.each((*replica).restartRound)
 	}
 }
 
@@ -181,11 +188,6 @@ func (n *Node) SetMembers(members []log.Member) {
 		p.listed, p.host, p.draining = true, m.Host, m.Draining
 	}
 	n.membersAt = n.now
-	n.each(func(r *replica) {
-		if r.round != nil { // it may be waiting for this list
-			r.wake(0)
-		}
-	})
 }
 
 // Tick advances the node's timers by TickInterval.

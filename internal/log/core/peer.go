@@ -31,6 +31,8 @@ type peer struct {
 	listed, draining bool
 	// mayHoldLogs goes by the roll at first, and then by the list of members.
 	mayHoldLogs bool
+	// roll is those that may hold logs as far as it knows, which may be newer than what this node knows.
+	roll voters
 
 	incarnation incarnation
 	clock       order.Time // a time that its clock has reached
@@ -128,17 +130,23 @@ type frameHeader struct {
 	sent, echo uint64
 	clock      order.Time
 	health     health
-	// known is 16 bytes for each node: its id and the last incarnation heard of.
+	// known has knownBytes for each node: its id, the last incarnation heard of, and whether it may hold logs.
 	known []byte
+}
+
+const knownBytes = 17
+
+func (p *peer) appendKnown(dst []byte) []byte {
+	return wire.AppendBool(wire.AppendUint64(wire.AppendUint64(dst, uint64(p.id)), uint64(p.incarnation)), p.mayHoldLogs)
 }
 
 func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 	dst = wire.AppendUvarint(wire.AppendUvarint(dst, to.sent), to.received)
 	dst = append(wire.AppendUint64(dst, uint64(n.cfg.Clock())), byte(n.self.health))
 	dst = wire.AppendUvarint(dst, 1+len(n.peers))
-	dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(n.self.id)), uint64(n.self.incarnation))
+	dst = n.self.appendKnown(dst)
 	for _, p := range n.peers {
-		dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(p.id)), uint64(p.incarnation))
+		dst = p.appendKnown(dst)
 	}
 	return dst
 }
@@ -148,7 +156,7 @@ func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 func (n *Node) Receive(from placement.NodeID, frame []byte) error {
 	r := wire.NewReader(frame)
 	h := frameHeader{sent: r.Uvarint(), echo: r.Uvarint(), clock: order.Time(r.Uint64()), health: health(r.Byte())}
-	h.known = r.Raw(16 * r.Count(16))
+	h.known = r.Raw(knownBytes * r.Count(knownBytes))
 	n.messages = n.messages[:0]
 	for r.Len() > 0 {
 		n.messages = append(n.messages, n.readMessage(r))
@@ -172,9 +180,13 @@ func (n *Node) Receive(from placement.NodeID, frame []byte) error {
 // acceptHeader reports whether the frame passed between the current runs of both nodes.
 func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 	var sender, receiver incarnation
+	n.roll = n.roll[:0]
 	for r := wire.NewReader(h.known); r.Len() > 0; {
 		about, inc := n.peer(placement.NodeID(r.Uint64())), incarnation(r.Uint64())
 		n.learnIncarnation(about, inc)
+		if r.Byte() != 0 {
+			n.roll = append(n.roll, about)
+		}
 		switch about {
 		case p:
 			sender = inc
@@ -189,6 +201,10 @@ func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 		p.received, p.clock, p.health = h.sent, h.clock, h.health
 		p.frameWanted = p.frameWanted || !p.alive && p.sentAt < n.now ||
 			p.received-p.echoed > uint64(n.cfg.Tuning.WindowBytes/4)
+		if !slices.Equal(p.roll, n.roll) {
+			p.roll = slices.Clone(n.roll)
+			n.each((*replica).restartRound)
+		}
 	}
 	if receiver != n.self.incarnation {
 		return false

@@ -216,11 +216,7 @@ func (r *replica) onPeerChanged(p *peer) {
 
 // onRestart is called on learning of a new incarnation of p.
 func (r *replica) onRestart(p *peer) {
-	// The reports of one round must all come from runs that began before it did.
-	if r.round != nil {
-		r.round, r.tries = nil, 0
-		r.wake(0)
-	}
+	r.restartRound()
 	if p == r.node.self {
 		return
 	}

@@ -126,14 +126,25 @@ func (o *round) weigh(v voters, self *peer) finding {
 // still knows, or more of its present ones do than this: removeVoter sees to that.
 const spareWitnesses = 1
 
-// unheardWitnesses returns those that the log may have gone to, and that the round lacks.
-func (r *replica) unheardWitnesses() (unheard voters) {
+// unheardWitnesses returns up to most of those that the log may have gone to, and that the round lacks.
+func (r *replica) unheardWitnesses(most int) (unheard voters) {
 	for _, p := range r.node.peers {
-		if (p.mayHoldLogs || p.alive) && r.round.from(p) == nil {
+		if len(unheard) < most && r.round.from(p) == nil && (p.alive || r.round.names(p)) {
 			unheard = append(unheard, p)
 		}
 	}
 	return unheard
+}
+
+// names reports whether p is on this node's roll, or on that of a witness. A
+// roll may be as old as its process. But whoever forgot a move has started since,
+// so the last witness to start names nodes that knew then and have not forgotten.
+// The roll of a node that nobody names adds nothing to that.
+func (o *round) names(p *peer) bool {
+	named := func(q *peer) bool {
+		return q.mayHoldLogs || slices.ContainsFunc(o.reports, func(rep report) bool { return rep.from.roll.has(q) })
+	}
+	return p.mayHoldLogs || slices.ContainsFunc(o.reports, func(rep report) bool { return rep.from.roll.has(p) && named(rep.from) })
 }
 
 // mayHaveMoved reports whether the round needs the witnesses as well as the voters.
@@ -174,6 +185,15 @@ func (r *replica) probe() {
 	}
 	r.sendProbes(nil)
 	r.concludeRound()
+}
+
+// restartRound drops the reports so far. Those of one round must all be later
+// than the start of each run that made one, and than each roll that it goes by.
+func (r *replica) restartRound() {
+	if r.round != nil {
+		r.round, r.tries = nil, 0
+		r.wake(0)
+	}
 }
 
 // sendProbes asks the round's audience, apart from those in asked.
@@ -234,7 +254,7 @@ func (r *replica) onReport(from *peer, m *message) {
 func (r *replica) concludeRound() {
 	o, self := r.round, r.node.self
 	electorate := o.electorate()
-	if o.weigh(electorate, self) == tooFew || r.mayHaveMoved() && len(r.unheardWitnesses()) > spareWitnesses {
+	if o.weigh(electorate, self) == tooFew || r.mayHaveMoved() && len(r.unheardWitnesses(spareWitnesses+1)) > spareWitnesses {
 		return
 	}
 	r.round = nil

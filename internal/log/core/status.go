@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -103,9 +104,9 @@ func (r *replica) whyWaiting() string {
 	}
 	if r.round != nil && r.mayHaveMoved() {
 		var names []string
-		for _, p := range r.unheardWitnesses() {
+		for _, p := range r.unheardWitnesses(len(r.node.peers)) {
 			if !p.alive {
-				names = append(names, p.name)
+				names = append(names, cmp.Or(p.name, "a node that is not in this one's cluster file"))
 			}
 		}
 		if len(names) > spareWitnesses {

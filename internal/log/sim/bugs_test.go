@@ -36,6 +36,7 @@ var plantedBugs = []plantedBug{
 		"if rep.members.newerThan(members) {", "if len(members.voters) == 0 {"},
 	{"ask nobody whether the log has moved", "core/standing.go", " > spareWitnesses {", " > 99 {"},
 	{"ask only the founders whether it has", "core/node.go", "if cfg.Roll != nil {", "if false {"},
+	{"ask only those in a roll that may be old", "core/standing.go", "(p.alive || r.round.names(p))", "(p.alive || p.mayHoldLogs)"},
 	{"remove a voter while few know of the move", "core/balance.go", "rest.majority()+spareWitnesses", "0"},
 	{"confirm before committing in the new epoch", "core/clients.go", "if !s.sealed() {", "if false {"},
 	{"confirm in a round that began before the question", "core/clients.go", "question{*q, s.asked + 1,", "question{*q, max(1, s.asked),"},

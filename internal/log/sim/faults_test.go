@@ -385,7 +385,7 @@ func (w *world) setMembers(members []log.Member) {
 
 // tellMembers takes a while, so nodes act on different lists.
 func (w *world) tellMembers(p *process) {
-	if !w.listWithheld {
+	if !w.listWithheld && !p.host.listWithheld {
 		w.input(p, w.upTo(time.Second), func() { p.SetMembers(w.members) })
 	}
 }

@@ -112,16 +112,18 @@ func TestOldVotersDoNotReviveAMovedLog(t *testing.T) {
 				s.finish()
 			})
 		})
-		t.Run(members+" shut in", func(t *testing.T) {
-			runScript(t, func(s script) {
-				backup := s.moveBehindC(members)
-				s.split(func(h *host) bool { return h.index < 3 })
-				s.listWithheld = true
-				s.forgetMove(backup)
-				s.askAll(s.logs, time.Minute)
-				s.finish()
+		for _, goingBy := range []string{"list", "roll"} {
+			t.Run(members+" shut in with the "+goingBy, func(t *testing.T) {
+				runScript(t, func(s script) {
+					backup := s.moveBehindC(members)
+					s.split(func(h *host) bool { return h.index < 3 })
+					s.listWithheld = goingBy == "roll"
+					s.forgetMove(backup)
+					s.askAll(s.logs, time.Minute)
+					s.finish()
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -230,6 +232,15 @@ func TestLogsResumeAfterAPowerCutAndAWipe(t *testing.T) {
 			expect(s, s.oracle(order.Control), true, 2*time.Second)
 		})
 	})
+	t.Run("two are gone and then removed", func(t *testing.T) {
+		runScript(t, func(s script) {
+			s.list("ABCde")
+			powerCut(s, s.hosts[3], s.hosts[4])
+			expect(s, s.oracle(0), false, 10*time.Second)
+			s.list("ABC")
+			expect(s, s.oracle(0), true, 4*time.Second)
+		})
+	})
 	t.Run("two are gone", func(t *testing.T) {
 		runScript(t, func(s script) {
 			s.list("ABCde")
@@ -249,4 +260,41 @@ func TestLogsResumeAfterAPowerCutAndAWipe(t *testing.T) {
 			expect(s, s.oracle(order.Control), true, 2*time.Second)
 		})
 	})
+}
+
+// A running node does not read the file again, so it may never have heard of those that hold the log now.
+func TestOldVotersWithAnOldRollDoNotReviveAMovedLog(t *testing.T) {
+	for seed := range uint64(20) {
+		playScript(t, seed, 3, 7, func(s script) {
+			whole := s.roll
+			s.askAll(s.logs, 2*time.Second)
+			s.runFor(time.Second)
+			backup := s.b.dir.Clone()
+			s.cutOff(s.a)
+			s.list("aBCD")
+			s.askAll(s.logs, 20*time.Second)
+
+			// B starts from its backup, and reads a file that ends with D.
+			s.stop(s.b, false)
+			s.b.dir, s.b.listWithheld, s.roll = backup, true, whole[:4]
+			s.split(func(h *host) bool { return h.index < 2 })
+			s.start(s.b)
+			s.roll = whole
+			s.list("abcdEFG")
+			s.askAll(s.logs, 40*time.Second)
+			for _, o := range s.logs {
+				if !s.c.process.LogStatus(o.shard).Hollow || !s.hosts[3].process.LogStatus(o.shard).Hollow {
+					o.failf("C and D have not left")
+				}
+			}
+
+			s.stop(s.c, false)
+			s.c.dir = s.emptyDisk()
+			s.split(func(h *host) bool { return h.index < 3 })
+			s.start(s.c)
+			s.askAll(s.logs, 20*time.Second)
+			s.b.listWithheld = false
+			s.finish()
+		})
+	}
 }

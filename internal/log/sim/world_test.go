@@ -81,6 +81,8 @@ type host struct {
 
 	process *process // nil while it is down
 	backups []*disk.Fake
+	// listWithheld is the world's, for this host alone.
+	listWithheld bool
 	// faulty means that its disk has lost something that is not repaired yet.
 	faulty      bool
 	pausedUntil time.Duration
