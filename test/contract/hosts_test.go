@@ -207,6 +207,9 @@ func TestFoundersOnOldDisksServeNothing(t *testing.T) {
 	}
 	f.start(1, 2, 3)
 	f.expectRefusal("log-1", "cannot tell whether it has moved")
+	if t.Failed() {
+		return // two histories would never agree again
+	}
 
 	f.start(4, 5, 6)
 	f.checkTotals()
