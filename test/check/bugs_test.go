@@ -25,6 +25,7 @@ type plantedBug struct {
 const (
 	kills = "--faults=kill --hold=1s --duration=15s"
 	cuts  = "--faults=cut-minority,cut-majority --hold=5s --duration=30s"
+	calm  = "--faults=kill-sequencer --hold=1s --rest=8s --duration=25s --watch-rate=4000"
 )
 
 var plantedBugs = []plantedBug{
@@ -38,6 +39,12 @@ var plantedBugs = []plantedBug{
 		"window := windowIn(v, b, r.Plan.Range)", "window := windowIn(v, b, r.Plan.Range).Intersect(sql.Range{Min: int64(b.MinTime) + 1, Max: 1<<63 - 1})", kills},
 	{history.Exact, "a cached result is used for a block that the window only crosses", "query/scan/results.go",
 		" || !t.window.Covers(p.within.Min, p.within.Max) {", " {", kills},
+	{history.Exact, "a repeating query's merged results outlive a delete", "query/scan/shelf.go", " || !r.hidesSame(v, block, m) {", " {", calm},
+	{history.Exact, "a scan that is kept waiting leaves out a shard's rows", "query/leaf/leaf.go",
+		"result, err := v.cfg.Scanner.Scan(ctx, job, views)",
+		"began := time.Now()\nresult, err := v.cfg.Scanner.Scan(ctx, job, views)\n" +
+			"if time.Since(began) > 100*time.Millisecond && len(views) > 1 {\nresult, err = v.cfg.Scanner.Scan(ctx, job, views[1:])\n}",
+		"--faults=overload --hold=3s --duration=20s --watch-rate=4000"},
 	{history.Covers, "a query does not ask the log how far it has got", "query/leaf/snapshots.go",
 		"v.cfg.Log.Committed(ctx, a.shard)", "0, error(nil)", cuts},
 	{history.Forward, "a query node that is cut off answers from what it has", "query/leaf/snapshots.go",
@@ -65,6 +72,10 @@ var plantedBugs = []plantedBug{
 		"kind := kindOf(tenant.ID, plan, req.NoResultCache)\nif plan.Dataset == \"tally\" {\nkind.dataset.Tenant = 1\n}", kills},
 	{history.Tokens, "a token that a node has not seen is taken to be wrong", "control/view.go",
 		"if err := v.Sync(ctx); err != nil {", "if false {", cuts},
+	{history.Tenants, "a tenant takes over the id of one that was dropped", "control/machine.go",
+		"m.LastTenant++", "if !m.Dropped[m.LastTenant] {\nm.LastTenant++\n}\ndelete(m.Dropped, m.LastTenant)", kills},
+	{history.Tokens, "a dropped tenant's tokens are good for the next of its name", "control/machine.go",
+		"return t.Tenant == r.Tenant })", "return false })", kills},
 	{history.Errors, "a refusal does not say when to try again", "api/reply.go", `"Retry-After"`, `"X-Retry"`, cuts},
 	{history.Fresh, "a query node holds its first queries back for ten seconds", "query/query.go",
 		"func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {",
@@ -73,6 +84,11 @@ var plantedBugs = []plantedBug{
 		"--faults=pause --hold=1s --duration=15s"},
 	{history.Recovers, "a replica that lost its disk never counts again", "log/core/standing.go",
 		"if r.standing != behind || r.hollow ||", "if r.standing != behind || r.hollow || r.damaged ||", "--faults=empty-disk --hold=1s --duration=0s"},
+	{history.Recovers, "a log node that drains keeps its replicas", "node/members.go",
+		"log.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: m.Status == control.Draining",
+		"log.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: false", "--faults=replace-log,kill --hold=1s --duration=0s"},
+	{history.Recovers, "the scrub ends after its first pass", "blob/blobserver/scrub.go",
+		"!beat.Sleep(ctx, s.pace.ScrubEvery)", "!beat.Sleep(ctx, time.Hour)", "--faults=flipped-bits --hold=1s --duration=0s"},
 	{history.NoGuess, "a log carries on from one stale replica", "log/core/standing.go",
 		"undamaged >= v.majority()", "undamaged > 0", kills + " --doom=log-majority-lost"},
 	{history.NoGuess, "a missing block is taken to be empty", "query/scan/run.go",

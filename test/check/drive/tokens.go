@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -77,18 +78,32 @@ func (d *Driver) tryToken(rng *rand.Rand, l *lane) {
 	}
 }
 
-// checkRevocation revokes a token that a node has just accepted.
+// checkRevocation revokes a token that a node has just accepted, and with which a PostgreSQL session is open.
 func (d *Driver) checkRevocation(rng *rand.Rand, l *lane) {
 	var id, token string
 	node := d.queryNode(rng)
+	s := new(session)
+	defer func() { s.close() }()
+	inSession := func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), postgresTimeout)
+		defer cancel()
+		if err := s.connect(ctx, l.Tenant, token, d.cfg.Authority); err != nil {
+			return err
+		}
+		return s.ask(ctx, "SELECT count(*) FROM "+l.Name, false)
+	}
 	revoked := d.within(Patience, func() bool {
 		id, token = d.newToken(rng, l.Tenant)
-		return token != "" && d.useToken(node, l, token).OK() && d.revoke(rng, l, id, token)
+		s.close()
+		s = &session{node: node}
+		return token != "" && d.useToken(node, l, token).OK() && (node.Postgres == "" || inSession() == nil) && d.revoke(rng, l, id, token)
 	})
 	if !revoked {
 		d.record.Lapse(history.Recovers, "a token could not be made, used and revoked")
 	} else if !d.within(revokedWithin, func() bool { return d.useToken(node, l, token).Status == http.StatusUnauthorized }) {
 		d.record.Lapse(history.Tokens, "%s still takes token %s, %v after it was revoked", node.Name, id, revokedWithin)
+	} else if s.conn != nil && !d.within(revokedWithin, func() bool { return inSession() != nil }) {
+		d.record.Lapse(history.Tokens, "%s still answers a session of token %s, which it knows to be revoked", node.Name, id)
 	}
 }
 

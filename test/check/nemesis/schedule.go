@@ -140,58 +140,6 @@ func (c *Cluster) episode(s Schedule, rng *rand.Rand, together []kind) (err erro
 	return err
 }
 
-func (c *Cluster) recover(s Schedule, unfinished []step, damaged bool) error {
-	deadline := time.Now().Add(s.Patience)
-	if err := perform(deadline, unfinished); err != nil {
-		return err
-	}
-	for _, n := range c.nodes {
-		if err := until(deadline, func() error { c.revive(s.Record); _, err := c.status(n.Member); return err }); err != nil {
-			return err
-		}
-	}
-	for _, n := range c.nodes {
-		n.mayExit = false
-	}
-	if err := s.Clients.AwaitService(); err != nil || !damaged {
-		return err
-	}
-	return errors.Join(c.awaitScrub(deadline), c.AwaitRepair(time.Until(deadline)))
-}
-
-// revive restarts the nodes that ended by themselves, as a supervisor would.
-func (c *Cluster) revive(record *history.Recorder) {
-	for _, n := range c.nodes {
-		if n.alive() {
-			continue
-		}
-		if !n.mayExit {
-			record.Lapse(history.Recovers, "%s ended by itself (%v); see its log", n.Name, n.ending)
-		}
-		n.mayExit = false
-		c.start(n)
-	}
-}
-
-// awaitScrub waits until the blob nodes have looked at all that they hold, since one can't report damage that it has not found.
-func (c *Cluster) awaitScrub(deadline time.Time) error {
-	const passes = "blob_scrub_passes_total"
-	before := map[*node]float64{}
-	for _, n := range c.nodes {
-		if n.Role == "blob" && c.Hurry {
-			before[n] = c.metrics(n.Member)[passes]
-		}
-	}
-	return until(deadline, func() error {
-		for n, count := range before {
-			if c.metrics(n.Member)[passes] < count+2 {
-				return fmt.Errorf("%s has not scrubbed its disk", n.Name)
-			}
-		}
-		return nil
-	})
-}
-
 // Dooms lists the faults beyond the failure model.
 var Dooms = []string{"log-majority-lost", "logs-lost", "log-majority-damaged", "blobs-lost", "blobs-damaged"}
 

@@ -144,25 +144,6 @@ func (t *Topology) status(m Member) (s status, err error) {
 	return s, err
 }
 
-// AwaitRepair waits until each node is ready, and lacks none of its copies.
-func (t *Topology) AwaitRepair(limit time.Duration) error {
-	deadline := time.Now().Add(limit)
-	for _, m := range t.Nodes {
-		if err := until(deadline, func() error { _, err := t.status(m); return err }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func until(deadline time.Time, check func() error) error {
-	for ; ; time.Sleep(50 * time.Millisecond) {
-		if err := check(); err == nil || time.Now().After(deadline) {
-			return err
-		}
-	}
-}
-
 // metrics returns a node's series, less the prefix, each summed over its labels.
 // Of compactions it counts those that were committed.
 func (t *Topology) metrics(m Member) map[string]float64 {
@@ -182,7 +163,7 @@ func (t *Topology) metrics(m Member) map[string]float64 {
 var counted = []string{
 	"compactions_total", "compaction_delete_races_total", "checkpoints_total", "log_trimmed_records_total", "blobs_collected_total",
 	"readers_evicted_total", "log_elections_total", "log_damage_total", "blob_repaired_copies_total", "query_blocks_cached_total",
-	"query_rehearsals_total",
+	"query_rehearsals_total", "log_key_mismatches_total",
 }
 
 // Count adds to sums how much background work the nodes, or those named, have done since they started.
