@@ -53,11 +53,43 @@ Two nodes, the standard load at 200,000 events/s, with the log and the blobs in 
 | | Queries | Hedged | Won | Fetched |
 | --- | --: | --: | --: | --: |
 | First rule, after about 170 s | 6,138 | 727 (12%) | 316 | 5.2 GB |
-| Present rule, after about 250 s | 9,525 | 140 (1.5%) | 48 | 3.3 GB |
+| Second rule, after about 250 s | 9,525 | 140 (1.5%) | 48 | 3.3 GB |
 
-The second run also had four times the cache, so the bytes are not down to hedging alone. The present rule waits eight times
-the usual and 250 ms at least, and gives back the allowance only if the second try took under half as long as the first had
-already taken. The price is that a node which really is slow costs its queries 250 ms, so three such wins in a row shun it.
+The second run also had four times the cache, so the bytes are not down to hedging alone. The second rule waited eight times
+the usual and 250 ms at least, and gave back the allowance only if the second try took under half as long as the first had
+already taken. Three such wins in a row shun the node.
+
+**That rule (dcc6e36) failed two fault tests, and their limits were raised to fit it**: from 65 to 255 ms for a slow node, and from
+155 to 305 ms for a paused one. That was wrong, not least because alerts have 100 ms. It is the allowance that bounds a storm,
+whatever the floor. In 5b74ab7 the limits are back, and:
+
+- The floor is 60 ms again. With the factor still eight, only queries that usually take under 31 ms are raced before 250 ms.
+- Such early races may use only the upper half of the allowance, so that jitter can't spend what a slow node will need.
+- A ping unanswered for 100 ms is reason for a race that is paid for in the same way. Only at 250 ms is it free.
+- Races that overlap count as one towards shunning. Otherwise a hiccup of 70 ms would send a node's work to cold caches for 10 s.
+
+On virtual time, two nodes that each take 5 to 305 ms at random are raced 67 times in 5,000 queries. The standard load on three
+cores of a shared machine, 90 s at each of 100,000 and 200,000 events/s, had no race under either rule, so it shows no storm but
+does not tell them apart. Nor did a pause of 5 s (two races won under each). The runs in the table above were not repeated.
+
+Racing early exposed an older bug: a try on a silent node, with no other node left to ask, was awaited until the query's timeout.
+It is now given up after its patience.
+
+## A slow node refused though nothing had failed
+
+With the race detector on two cores, the test with 66 nodes and 8,192 partitions ended in `shards_unavailable` in two runs of
+three, and took 54 to 88 s. A trace showed two causes, both of them a node taking its own wait for a processor for another's fault:
+
+- Shards were given up after 2.5 s with no progress, when the log was in memory and had only to be called.
+- Pings looked unanswered, which set off hundreds of free races a second, up to five deep, each making a cold node load shards.
+
+Longer limits would only move the load at which that happens. Instead the waiter yields to the other goroutines and sees how late
+it is (`sched.Lateness`). A late look at the snapshots counts for two at most, and a ping is allowed eight times the lateness on top.
+Three runs then passed in 6.1 to 7.4 s. The two changes were not measured apart. A blob read still has a limit by the clock.
+
+The test that checks every answer against its history is another matter. Eight copies at once on two cores, with the race
+detector, missed its 20 s wait six times. No query was stuck (the slowest of 9,451 took 1.7 s), and a profile was flat: the wait is
+for 300 or 600 answers, and a quarter of a core gives about 15 a second. It was left as it is.
 
 ## A block is too long a turn
 
