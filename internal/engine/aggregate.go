@@ -22,6 +22,9 @@ type accumulator interface {
 	// merge reads what append wrote. ids gives our number for each group there.
 	merge(in *input, ids []uint32)
 	result(g uint32, w *sql.Warnings) (value.Value, error)
+	// takeFrom copies what append wrote, less what this one holds, or reports
+	// that it cannot tell what is left.
+	takeFrom(c *cut) bool
 }
 
 // aggregator is an accumulator that can be given rows.

@@ -88,6 +88,8 @@ func newEvents(p *Partial) *events {
 
 func (e *events) size() int { return e.bytes }
 
+func (e *events) empty() bool { return len(e.kept) == 0 }
+
 func (e *events) reset() {
 	clear(e.kept)
 	e.kept, e.bytes, e.bar, e.hasBar, e.tidy = e.kept[:0], 0, event{}, false, 0

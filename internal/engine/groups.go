@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/value"
 )
@@ -11,8 +12,11 @@ import (
 type groups struct {
 	partial    *Partial
 	table      interner
-	aggregates []aggregate
-	ids        []uint32 // scratch for merge
+	aggregates []aggregate // the plan's, and then rows if it is not one of them
+	// rows counts each group's rows, so that Without knows when the last has gone.
+	rows    *rowCounter
+	encoded []aggregator // the aggregates, with rows first
+	ids     []uint32     // scratch for merge
 }
 
 // aggregate is one of the plan's, with its FILTER.
@@ -26,7 +30,17 @@ func newGroups(p *Partial) *groups {
 	g := &groups{partial: p, table: newInterner(p, p.plan.Keys...), aggregates: make([]aggregate, len(p.plan.Aggs))}
 	for i, agg := range p.plan.Aggs {
 		g.aggregates[i] = aggregate{aggregator: newAggregator(p, agg), filter: compileFilter(agg.Filter)}
+		if counter, ok := g.aggregates[i].aggregator.(*rowCounter); ok && agg.Filter == nil && g.rows == nil {
+			g.rows = counter
+		} else {
+			g.encoded = append(g.encoded, g.aggregates[i].aggregator)
+		}
 	}
+	if g.rows == nil {
+		g.rows = new(rowCounter)
+		g.aggregates = append(g.aggregates, aggregate{aggregator: g.rows})
+	}
+	g.encoded = slices.Insert(g.encoded, 0, aggregator(g.rows))
 	g.grow()
 	return g
 }
@@ -39,6 +53,8 @@ func (g *groups) len() int {
 	}
 	return 1
 }
+
+func (g *groups) empty() bool { return g.len() == 0 || !g.keyed() && g.rows.counts[0] == 0 }
 
 // grow gives every aggregate a state for each group.
 func (g *groups) grow() {
@@ -112,7 +128,7 @@ func (g *groups) append(dst []byte, how encoding) []byte {
 	if g.keyed() {
 		dst = g.table.append(dst, how)
 	}
-	for _, a := range g.aggregates {
+	for _, a := range g.encoded {
 		dst = a.append(dst, how)
 	}
 	return dst
@@ -126,7 +142,7 @@ func (g *groups) merge(in *input) {
 		g.ids = g.table.merge(in, g.ids)
 		ids = g.ids
 	}
-	for _, a := range g.aggregates {
+	for _, a := range g.encoded {
 		// Many groups may be new at once, so charge one aggregate at a time.
 		if a.grow(g.len()); in.Err() != nil || p.err != nil || len(ids) > batchKeys && !p.charge(0) {
 			return

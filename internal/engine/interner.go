@@ -138,7 +138,7 @@ func (t *interner) notedColumn(s *scanner) *block.Column {
 		return nil
 	}
 	for _, c := range s.fields[t.exprs[0].Slot].parts() {
-		if c.HasNotes() && c.Dict.Len() > min((s.to-s.from)/32, 4096) {
+		if c.HasNotes() && c.Dict.Len() > min(s.rows()/32, 4096) {
 			return c
 		}
 	}

@@ -82,7 +82,7 @@ func (m *memo) forget() { m.ready, m.table = false, nil }
 func (m *memo) prepare(s *scanner) {
 	m.ready, m.table = true, nil
 	signatures, ok := m.countSignatures(s)
-	rows := uint64(s.to - s.from)
+	rows := uint64(s.rows())
 	m.hashed = signatures > min(max(8*rows, 1024), maxDirectEntries)
 	switch {
 	case !ok:

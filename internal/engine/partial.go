@@ -32,6 +32,8 @@ type Block struct {
 	Columns Columns
 	// Hidden is the rows that deletes and retention have removed.
 	Hidden RowSet
+	// Only, unless it is nil, is the rows to look at. The others cost a bit each.
+	Only RowSet
 	// Absent is strings that are known not to be in their columns. It only spares
 	// reading, and changes no result.
 	Absent []Needle
@@ -57,7 +59,7 @@ var ErrMalformed = errors.New("malformed partial result")
 var errReleased = errors.New("the partial result was released")
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	// fingerprintBytes is how much of the plan's fingerprint an encoding carries.
 	fingerprintBytes = 8
 	// chargeUnit is the step in which memory is charged, so that most small
@@ -74,6 +76,7 @@ type state interface {
 	append(dst []byte, how encoding) []byte
 	merge(in *input)
 	finish(ctx context.Context, out *output) error
+	empty() bool
 	reset()
 	size() int
 }

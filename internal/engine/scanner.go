@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -60,6 +61,7 @@ type scanner struct {
 	err error
 
 	from, to int // the rows that may be in span
+	most     int // how many rows Only leaves
 	base     int // the current chunk's first row
 	row      []value.Value
 
@@ -84,6 +86,9 @@ func newScanner(ctx context.Context, b Block, names []string, within sql.Range) 
 	s := scanners.Get().(*scanner)
 	s.ctx, s.Block, s.warnings, s.err = ctx, b, 0, nil
 	s.span = within.Intersect(sql.Range{Min: b.Header.MinTime, Max: b.Header.MaxTime})
+	if s.most = b.Header.Rows; b.Only != nil {
+		s.most = b.Only.Count()
+	}
 	s.row = slices.Grow(s.row[:0], len(names))[:len(names)]
 	s.fields = s.fields[:0]
 	for _, name := range names {
@@ -179,6 +184,11 @@ func (s *scanner) each(filter predicate, backwards bool, visit func(selection) b
 			s.base = s.from + (chunks-1-i)*chunkRows
 		}
 		rows := allRows[:min(chunkRows, s.to-s.base)]
+		if s.Only != nil {
+			if rows = s.onlyRows(len(rows)); len(rows) == 0 {
+				continue
+			}
+		}
 		if testTime {
 			rows = s.keepCodes(s.locate(s.time, rows), inSpan)
 		}
@@ -213,6 +223,22 @@ func (s *scanner) narrow() (inSpan codeRange, test bool) {
 	}
 	return codeRange{}, false
 }
+
+// onlyRows returns those of the chunk's first n rows that are in Only.
+func (s *scanner) onlyRows(n int) selection {
+	out := s.buffer()[:0]
+	for i := s.base >> 6; i <= (s.base+n-1)>>6; i++ {
+		for word := s.Only[i]; word != 0; word &= word - 1 {
+			if r := i<<6 + bits.TrailingZeros64(word) - s.base; r >= 0 && r < n {
+				out = append(out, uint16(r))
+			}
+		}
+	}
+	return out
+}
+
+// rows is the most rows that the scan can select.
+func (s *scanner) rows() int { return min(s.to-s.from, s.most) }
 
 func (s *scanner) dropHidden(rows selection) selection {
 	if len(rows) == 0 {

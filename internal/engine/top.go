@@ -53,7 +53,7 @@ type groupRow struct {
 
 func (r *groupRow) moveTo(group uint32) {
 	r.group, r.hasKeys = group, false
-	r.hasAggregate = append(r.hasAggregate[:0], make([]bool, len(r.groups.aggregates))...)
+	r.hasAggregate = append(r.hasAggregate[:0], make([]bool, len(r.groups.partial.plan.Aggs))...)
 }
 
 func (r *groupRow) keys() []value.Value {
