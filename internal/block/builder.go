@@ -50,6 +50,9 @@ func (b *Builder) Rows() int { return len(b.times) }
 // Fields counts the names that Field was given.
 func (b *Builder) Fields() int { return b.names.Len() }
 
+// Grow makes room for that many more rows. Growing by steps would hold them twice over.
+func (b *Builder) Grow(rows int) { b.times = slices.Grow(b.times, rows) }
+
 // EndRow gives the next row its time.
 func (b *Builder) EndRow(time int64) { b.times = append(b.times, time) }
 

@@ -17,6 +17,17 @@ type MergeInput struct {
 	Drop []uint64
 }
 
+func (in MergeInput) kept() int {
+	kept := in.Block.Rows
+	for w, word := range in.Drop {
+		if rows := in.Block.Rows - 64*w; rows < 64 {
+			word &= 1<<max(rows, 0) - 1
+		}
+		kept -= bits.OnesCount64(word)
+	}
+	return kept
+}
+
 // Merge puts the rows of several blocks in time order. Rows with equal times
 // keep the order of the inputs. Nothing of a dropped row is carried over.
 //
@@ -35,17 +46,17 @@ const MergeBytesPerRow = 80
 
 // NewMerge orders the rows. It reads only the time columns.
 func NewMerge(inputs []MergeInput) (*Merge, error) {
-	total := 0
+	total, kept := 0, 0
 	for _, in := range inputs {
-		total += in.Block.Rows
+		total, kept = total+in.Block.Rows, kept+in.kept()
 	}
 	if total > MaxRows {
 		return nil, tooLarge("more than %d rows", MaxRows)
 	}
-	m := &Merge{inputs: inputs, times: make([]int64, 0, total)}
+	m := &Merge{inputs: inputs, times: make([]int64, 0, kept)}
 	s := sorters.Get().(*sorter)
 	defer s.release()
-	s.origins = resize(s.origins, total)[:0]
+	s.origins = resize(s.origins, kept)[:0]
 	places := make([]uint32, total)
 	first := 0
 	for _, in := range inputs {
@@ -54,13 +65,18 @@ func NewMerge(inputs []MergeInput) (*Merge, error) {
 		if err != nil {
 			return nil, err
 		}
-		// The rows that are kept close up within times itself.
 		times, origins := m.times, s.origins
-		all := times[len(times):][:c.Rows]
-		c.Codes.widen(all, c.Base, c.Step)
-		for row, t := range all {
-			if w := row >> 6; w >= len(in.Drop) || in.Drop[w]>>(row&63)&1 == 0 {
-				times, origins = append(times, t), append(origins, uint32(first+row))
+		if len(in.Drop) == 0 {
+			times = times[:len(times)+c.Rows]
+			c.Codes.widen(times[len(m.times):], c.Base, c.Step)
+			for row := range c.Rows {
+				origins = append(origins, uint32(first+row))
+			}
+		} else {
+			for row := range c.Rows {
+				if w := row >> 6; w >= len(in.Drop) || in.Drop[w]>>(row&63)&1 == 0 {
+					times, origins = append(times, c.Int(row)), append(origins, uint32(first+row))
+				}
 			}
 		}
 		m.times, s.origins = times, origins

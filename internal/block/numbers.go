@@ -14,6 +14,9 @@ const (
 	// rawScale marks a value that is a floatKey and not a decimal.
 	rawScale     = 0xff
 	maxTimeScale = 9
+	// maxCopiedValues is the longest column of which the encoder makes a working copy.
+	// Only a huge batch of tiny events has a longer one.
+	maxCopiedValues = 1 << 22
 )
 
 var intPowers = [MaxScale + 1]int64{
@@ -68,6 +71,14 @@ func (e *encoder) putTimes(times []int64) {
 		var one [1]int64
 		divide(one[:], times[:1], scale)
 		e.endColumn(len(e.body), &entry{name: []byte(TimeField), kind: Time, count: len(times), scale: scale, base: one[0]})
+		return
+	}
+	if len(times) > maxCopiedValues {
+		divide(times, times, scale)
+		e.putInts([]byte(TimeField), Time, nil, times, scale)
+		for i := range times {
+			times[i] *= intPowers[scale]
+		}
 		return
 	}
 	e.vals = resize(e.vals, len(times))

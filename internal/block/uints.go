@@ -39,7 +39,7 @@ func putUints[T int64 | uint32](e *encoder, vals []T, base T, span uint64) {
 	if span == 0 {
 		return
 	}
-	if len(vals) >= minDeltas && ascends(vals) {
+	if len(vals) >= minDeltas && len(vals) <= maxCopiedValues && ascends(vals) {
 		e.deltas = resize(e.deltas, len(vals)-1)
 		var all uint64
 		for i := range e.deltas {

@@ -29,9 +29,9 @@ type arrowWalk struct {
 	// columnKeys has the key of each column that is a struct's, once it is known.
 	columnKeys []columnKey
 
-	reserve                              func(int) error
-	held, reserved, decompressed, visits int
-	stop                                 error
+	reserve                                     func(int) error
+	held, reserved, decompressed, visits, texts int
+	stop                                        error
 }
 
 // columnKey records its parent since a column under a map has many.
@@ -92,6 +92,16 @@ func (w *arrowWalk) Hold(bytes int) error {
 		w.reserveMore()
 	}
 	return w.stop
+}
+
+// holdText counts text past a body's worth, which only a dictionary can make, along
+// with the copies that encoding makes of it.
+func (w *arrowWalk) holdText(bytes int) bool {
+	const copies = 4
+	if w.texts += bytes; w.texts > MaxBodyBytes {
+		bytes *= copies
+	}
+	return w.Hold(bytes) == nil
 }
 
 func (w *arrowWalk) reserveMore() {
@@ -227,7 +237,7 @@ func (w *arrowWalk) textOf(a *ipc.Array, i int) ([]byte, bool) {
 	switch a.Type {
 	case ipc.Text:
 		text := a.Text(i)
-		return text, w.Hold(len(text)) == nil && w.validText(text)
+		return text, w.holdText(len(text)) && w.validText(text)
 	case ipc.Bytes:
 		if w.Hold(2*len(a.Bytes(i))) != nil {
 			return nil, false
@@ -245,7 +255,7 @@ func (w *arrowWalk) textOf(a *ipc.Array, i int) ([]byte, bool) {
 		t = time.Unix(n*(a.Unit/1e9), 0)
 	}
 	w.scratch = t.UTC().AppendFormat(w.scratch[:0], layout)
-	return w.scratch, w.Hold(len(w.scratch)) == nil
+	return w.scratch, w.holdText(len(w.scratch))
 }
 
 func (w *arrowWalk) timeMember(a *ipc.Array, i int) bool {

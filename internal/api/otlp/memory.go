@@ -7,6 +7,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
+// One request may take mostShares times the limit, and leastRequestBytes on any node.
+const mostShares, leastRequestBytes = 3, 384 << 20
+
 // memory is shared by the requests that ingest does not count yet. As there,
 // nobody waits, and a tenant's other requests may hold no more than is left free.
 type memory struct {
@@ -28,11 +31,14 @@ type holding struct {
 
 func (m *memory) open(tenant shard.TenantID) *holding { return &holding{of: m, tenant: tenant} }
 
-// grow lets one request pass the limit while the others hold little, or the largest could never be served.
+// grow lets one request pass the limit while the others hold little, or large ones could never be served.
 func (h *holding) grow(bytes int) error {
 	m := h.of
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if h.bytes+bytes > max(mostShares*m.limit, leastRequestBytes) {
+		return fault.New(fault.TooLarge, "the request would take more memory than this node has: send smaller batches")
+	}
 	if quiet := m.used-h.bytes <= m.limit/8; !quiet && m.tenants[h.tenant]-h.bytes > m.limit-m.used-bytes {
 		return fault.New(fault.OverLimit, "the node has no memory to spare for this tenant: send the request again shortly")
 	}

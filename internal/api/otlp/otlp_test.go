@@ -195,6 +195,13 @@ func TestOneTenantCannotTakeAllMemory(t *testing.T) {
 	}
 }
 
+func TestOneRequestCannotTakeAllMemory(t *testing.T) {
+	held := newMemory(128 << 20).open(1)
+	if err := held.grow(leastRequestBytes); err != nil || !fault.Is(held.grow(1), fault.TooLarge) {
+		t.Errorf("%d bytes are held: %v", held.bytes, err)
+	}
+}
+
 // Whatever is accepted must be a batch that ingest accepts too.
 func FuzzExport(f *testing.F) {
 	f.Add(false, true, []byte(someLogs))
