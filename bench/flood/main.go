@@ -28,6 +28,7 @@ type options struct {
 	Senders  int           `default:"300" help:"Flooding senders, each of which waits for its reply."`
 	Rows     int           `default:"5000" help:"Standard events in each of their batches."`
 	Line     string        `help:"Instead, send 64 MiB bodies that repeat this line."`
+	Timeout  time.Duration `default:"1m" help:"How long a flooding sender waits for a reply. Status 0 counts those that gave up."`
 	Duration time.Duration `default:"10s" help:"How long to measure, before the flood and during it."`
 	Binary   string        `help:"The shardlog to start. By default it is built."`
 	Cores    string        `help:"Its cores."`
@@ -68,10 +69,10 @@ func (o *options) run(ctx context.Context) error {
 		loud.Encoding, loud.Body = "", bytes.Repeat([]byte(o.Line+"\n"), 64<<20/(len(o.Line)+1))
 	}
 
-	fmt.Println("quiet tenant, alone:", send(ctx, client, quiet, 1, 10*time.Millisecond, o.Duration))
+	fmt.Println("quiet tenant, alone:", send(ctx, client, quiet, 1, 10*time.Millisecond, time.Minute, o.Duration))
 	flood := make(chan string)
-	go func() { flood <- send(ctx, client, loud, o.Senders, 0, o.Duration) }()
-	fmt.Println("quiet tenant, in the flood:", send(ctx, client, quiet, 1, 10*time.Millisecond, o.Duration))
+	go func() { flood <- send(ctx, client, loud, o.Senders, 0, o.Timeout, o.Duration) }()
+	fmt.Println("quiet tenant, in the flood:", send(ctx, client, quiet, 1, 10*time.Millisecond, time.Minute, o.Duration))
 	fmt.Println("the flood:", <-flood)
 	cluster.Sleep(ctx.Done(), time.Now().Add(o.Duration/2)) // compaction goes on
 	fmt.Print("peak MiB:")
@@ -97,7 +98,7 @@ func batch(token string, rows int) cluster.Request {
 }
 
 // send rests for gap after each receipt, and a little longer after a refusal.
-func send(ctx context.Context, client *cluster.Client, r cluster.Request, senders int, gap, duration time.Duration) string {
+func send(ctx context.Context, client *cluster.Client, r cluster.Request, senders int, gap, timeout, duration time.Duration) string {
 	const restAfterRefusal = 100 * time.Millisecond
 	var mu sync.Mutex
 	var waits []time.Duration
@@ -108,7 +109,9 @@ func send(ctx context.Context, client *cluster.Client, r cluster.Request, sender
 			for r, rest := r, gap; cluster.Sleep(ctx.Done(), time.Now().Add(rest)) && time.Now().Before(end); {
 				r.Key = uuid.NewString()
 				start := time.Now()
-				reply, err := client.Call(ctx, &r)
+				limited, cancel := context.WithTimeout(ctx, timeout)
+				reply, err := client.Call(limited, &r)
+				cancel()
 				mu.Lock()
 				if statuses[reply.Status]++; err == nil {
 					waits, rest = append(waits, time.Since(start).Round(100*time.Microsecond)), gap

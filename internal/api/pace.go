@@ -32,17 +32,21 @@ const (
 )
 
 // NewHTTPServer returns a server on which no client can hold a connection by being slow,
-// nor open them without bound.
-func NewHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
+// nor open them without bound. memoryBytes is the process's budget, or zero if it has none.
+func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Server {
 	var protocols http.Protocols // HTTP/2 is for gRPC
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
+	open := newConnections(ConnectionLimit(memoryBytes))
 	return &http.Server{
 		Protocols: &protocols,
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 64 << 10, WriteByteTimeout: patience},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w)}
+			if r.ProtoMajor == 1 && open.crowded() {
+				w.Header().Set("Connection", "close")
+			}
 			if r.ContentLength != 0 {
 				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience}
 				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
@@ -53,7 +57,7 @@ func NewHTTPServer(h http.Handler, log *slog.Logger) *http.Server {
 			h.ServeHTTP(x, r)
 			x.finish()
 		}),
-		ConnState:         newConnections(connectionLimit()).track,
+		ConnState:         open.track,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,

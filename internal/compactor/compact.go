@@ -30,6 +30,8 @@ type task struct {
 	shard   order.Shard
 	dataset shard.DatasetID
 	snap    *replay.Snapshot
+	// due is when the job was to start.
+	due order.Time
 	// conditions has the deletes parsed so far.
 	conditions map[order.Position]*sql.Condition
 }
@@ -58,7 +60,7 @@ func (n *Node) do(ctx context.Context, j job) error {
 	if j.Inputs = inputs; len(inputs) == 0 {
 		return nil
 	}
-	t := task{n, j.shard, j.dataset, snap, map[order.Position]*sql.Condition{}}
+	t := task{n, j.shard, j.dataset, snap, j.start, map[order.Position]*sql.Condition{}}
 	if j.Kind == plan.Erase {
 		return t.erase(ctx, inputs)
 	}
@@ -193,17 +195,16 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block) (ou
 		}
 		inputs[i], visible = block.MergeInput{Block: b, Drop: drop}, visible+b.Rows-drop.Count()
 	}
-	merge, err := block.NewMerge(inputs)
-	if err != nil {
-		return nil, nil, err
-	}
 	effort := block.Small
-	if j.Kind == plan.Fresh {
-		if cuts = plan.Cuts(merge.Times()); visible < plan.KeepRows {
-			effort = block.Fast
-		}
+	if j.Kind == plan.Fresh && visible < plan.KeepRows {
+		effort = block.Fast
 	}
-	if outputs, err = merge.Write(cuts, plan.MaxRows, effort); err != nil {
+	yield := t.cfg.Yield
+	if t.client.LogTime() > t.due.Add(t.policy.Fresh) {
+		yield = nil // queries would lose more by the backlog than they gain by going first
+	}
+	yielding(yield, func() { outputs, cuts, err = rewrite(inputs, j.Kind == plan.Fresh, effort, partRows) })
+	if err != nil {
 		return nil, nil, err
 	}
 	// The inputs are about to be deleted, so count before trusting the merge.

@@ -52,8 +52,10 @@ type Config struct {
 	MemoryBytes int64
 	// Processors is how many merges run at once, GOMAXPROCS by default.
 	Processors int
-	Hurry      bool
-	Now        func() time.Time
+	// Yield, if set, lowers the calling thread's priority for good.
+	Yield func()
+	Hurry bool
+	Now   func() time.Time
 }
 
 // Node is a compactor.

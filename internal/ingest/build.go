@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -26,11 +28,14 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*dataset.Block, err
 	if first.own != nil {
 		return first.own, nil
 	}
-	done, err := n.turns.take(ctx, first.tenant.ID)
+	done, err := n.turns.take(ctx, first.tenant.ID, first.patience)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
+	if !slices.ContainsFunc(batches, func(b *batch) bool { return !b.abandoned() }) {
+		return nil, errNoTurn
+	}
 	work := n.memory.openWork(first.held)
 	defer work.close()
 
@@ -67,7 +72,7 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *holding) 
 			return errMisjudged
 		}
 		before := events.Rows()
-		if err := n.parse(parser, b, work); err != nil {
+		if err := n.parse(parser, events, b, work); err != nil {
 			return err
 		}
 		if b.rows = events.Rows() - before; !b.charged {
@@ -80,7 +85,7 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *holding) 
 	return nil
 }
 
-func (n *Node) parse(parser event.Parser, b *batch, work *holding) error {
+func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work *holding) error {
 	text := buffer{held: work}
 	defer text.free()
 	data, err := decompress(&text, b.sent.data, b.encoding)
@@ -91,12 +96,18 @@ func (n *Node) parse(parser event.Parser, b *batch, work *holding) error {
 		n.metrics.bodyBytes.Add(float64(len(data)))
 	}
 	if b.format != event.Arrow {
-		if err := work.grow(columnBytes(data)); err != nil {
+		size, rows := measure(data)
+		if err := work.grow(size); err != nil {
 			return err
 		}
+		if size > n.memory.limit/2 {
+			// The runtime's limit is soft: it would let this come on top of the last one's garbage.
+			debug.FreeOSMemory()
+		}
+		events.Grow(rows)
 	}
 	b.Content = xxh3.Hash(data)
-	err = parser.Add(event.Body{Format: b.format, Data: data, Arrival: b.arrival, Reserve: work.grow})
+	err = parser.Add(event.Body{Format: b.format, Data: data, Arrival: b.arrival, Reserve: work.unfold})
 	if bad, ok := errors.AsType[*event.Error](err); ok {
 		return fault.New(fault.BadEvent, "%w", bad)
 	} else if errors.Is(err, event.ErrTooLarge) {
@@ -105,14 +116,16 @@ func (n *Node) parse(parser event.Parser, b *batch, work *holding) error {
 	return err
 }
 
-// columnBytes is about what JSON takes as columns and then as a block. A large body
-// is looked into, since tiny events take several times their text.
-func columnBytes(text []byte) int {
+// measure returns about what JSON takes as columns and then as a block. A large body
+// is looked into, since tiny events take several times their text. Then rows is
+// the most that it can have, and otherwise zero.
+func measure(text []byte) (size, rows int) {
 	const bytesPerRow, bytesPerValue = 16, 24
 	if len(text) < fullBytes {
-		return 3 * len(text)
+		return 3 * len(text), 0
 	}
-	return max(2*len(text), bytesPerRow*bytes.Count(text, []byte("{"))+bytesPerValue*bytes.Count(text, []byte(":")))
+	rows = min(bytes.Count(text, []byte("{")), len(text)/len("{},")+1)
+	return max(2*len(text), bytesPerRow*rows+bytesPerValue*bytes.Count(text, []byte(":"))), rows
 }
 
 func encode(events *block.Builder, batches []*batch) (*dataset.Block, error) {

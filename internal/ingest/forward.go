@@ -130,5 +130,5 @@ func (n *Node) gather(ctx context.Context, b *batch, sent []byte) (Receipt, erro
 	}
 	b.sent.data = append(b.sent.data, sent...)
 	b.textBytes = estimateText(sent, b.encoding)
-	return n.save(ctx, b)
+	return n.admit(ctx, b)
 }

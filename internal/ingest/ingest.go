@@ -26,6 +26,8 @@ const (
 	beat = 50 * time.Millisecond
 )
 
+var errBlobsBusy = fault.New(fault.OverLimit, "the blob service is overloaded: send the batch again shortly")
+
 // batch is a request that has arrived whole. It stays as it was sent until its
 // block is built, since that is both its smallest form and the one from which
 // several batches become one block without any copying.
@@ -38,6 +40,11 @@ type batch struct {
 	arrival  int64
 	held     *holding
 	sent     buffer
+	// patience is how long it may wait in each queue.
+	patience time.Duration
+	// came is when it was whole, and left is closed when its sender hangs up.
+	came time.Time
+	left <-chan struct{}
 	// textBytes estimates the decompressed body.
 	textBytes int
 	// forwarded is set once it has been passed between nodes, which happens only once.
@@ -52,10 +59,23 @@ type batch struct {
 	own *dataset.Block
 }
 
+// abandoned does not believe a sender that left at once: it may only have closed its half of the connection.
+func (b *batch) abandoned() bool {
+	select {
+	case <-b.left:
+		return time.Since(b.came) > overloadedWait
+	default:
+		return false
+	}
+}
+
 // Ingest saves a batch, whole or not at all.
 func (n *Node) Ingest(ctx context.Context, t Tenant, r Request) (Receipt, error) {
 	start := time.Now()
 	receipt, err := n.ingest(ctx, t, r)
+	if isShed(err) {
+		err = fault.From(err).After(n.overload.shed(t.ID, time.Now()))
+	}
 	err = classify(err)
 	n.metrics.answered(receipt, err, time.Since(start))
 	return receipt, err
@@ -69,6 +89,10 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	if err := n.rates.take(t, 0, time.Now()); err != nil {
 		return Receipt{}, err
 	}
+	if !n.overload.enter(t.ID) {
+		return Receipt{}, errTooMany
+	}
+	defer n.overload.leave(t.ID)
 	held := n.memory.open(t.ID)
 	defer held.close()
 	b := &batch{
@@ -87,7 +111,17 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	} else {
 		rand.Read(b.Key[:])
 	}
-	return n.save(ctx, b)
+	return n.admit(ctx, b)
+}
+
+// admit saves a batch that has just arrived whole.
+func (n *Node) admit(ctx context.Context, b *batch) (Receipt, error) {
+	b.patience, b.came, b.left = n.overload.patience(b.tenant.ID), time.Now(), ctx.Done()
+	receipt, err := n.save(ctx, b)
+	if err == nil && b.abandoned() {
+		n.overload.shed(b.tenant.ID, time.Now()) // the work was for nothing
+	}
+	return receipt, err
 }
 
 // save goes again only after a verdict that nothing was saved.
@@ -153,12 +187,13 @@ func (n *Node) saveGroup(to order.Shard, g *group) (dataset.Saved, error) {
 	}
 	saved, err := n.datasets.Save(ctx, id, to, *b)
 	if errors.Is(err, blob.ErrBusy) { // so no record of it was sent
-		return saved, fault.New(fault.OverLimit, "the blob service is overloaded: send the batch again shortly")
+		return saved, errBlobsBusy
 	} else if err != nil {
 		n.metrics.warnings.Do(func() { n.logger.Warn("cannot save a block", "dataset", id, "shard", to, "error", err) })
 		return saved, fault.New(fault.Unavailable, "the batch may or may not be saved, so send it again under its key: %w", err)
 	}
 	if saved.Position != 0 {
+		n.backlog.written.Store(&to)
 		n.metrics.blocks.Inc()
 		n.metrics.blockBytes.Add(float64(len(b.Bytes)))
 	}

@@ -166,7 +166,7 @@ func (j *joiner) lead(to order.Shard, s *stream, l *lane, g *group) {
 		}
 		close(g.done)
 	}()
-	timer.Reset(maxTurnWait)
+	timer.Reset(g.batches[0].patience)
 	select {
 	case l.slots <- struct{}{}:
 		defer func() { <-l.slots }()

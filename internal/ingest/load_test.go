@@ -168,7 +168,7 @@ func TestTurnsGoToTheLeastServed(t *testing.T) {
 		var wg sync.WaitGroup
 		var refused atomic.Int64
 		run := func(tenant shard.TenantID) {
-			done, err := turns.take(t.Context(), tenant)
+			done, err := turns.take(t.Context(), tenant, maxWait)
 			if err != nil {
 				refused.Add(1)
 				return
@@ -193,7 +193,7 @@ func TestTurnsGoToTheLeastServed(t *testing.T) {
 }
 
 func TestHugeRequestLeavesRoomForSmallOnes(t *testing.T) {
-	m := newMemory(1000)
+	m := newMemory(1000, 0)
 	huge, second, small := m.open(1), m.open(2), m.open(3)
 	if huge.grow(5000) != nil || second.grow(5000) == nil || small.grow(200) != nil || second.grow(200) == nil {
 		t.Fatalf("holdings are %d, %d and %d", huge.bytes, second.bytes, small.bytes)

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -17,6 +18,8 @@ const (
 	evictEvery = 100 * time.Millisecond
 	// maxWorkBytes is more than building a full shared block takes.
 	maxWorkBytes = 6 * fullBytes
+	// leastUnfoldBytes is what any node lets an Arrow stream unfold into: enough for the largest body of 64-bit values.
+	leastUnfoldBytes = 272 << 20
 )
 
 var errNoMemory = fault.New(fault.OverLimit, "the node has no memory to spare for this tenant: send the batch again shortly")
@@ -27,11 +30,16 @@ var errNoMemory = fault.New(fault.OverLimit, "the node has no memory to spare fo
 // left free. So k tenants that each want everything get a (k+1)th each, and the
 // last share is there for those who want little. While the others hold next to
 // nothing, one request may pass the limit, or the largest could never be served.
+//
+// With many tenants that share is next to nothing. So bodies may not take the
+// reserve, or they would leave no room to parse any of them, and none would be saved.
 type memory struct {
-	limit int
+	limit, reserve int
 
 	mu   sync.Mutex
 	used int
+	// working is the part of used that builds blocks.
+	working int
 	// excess is the sum of the holdings' own.
 	excess    int
 	tenants   map[shard.TenantID]int
@@ -55,10 +63,13 @@ type holding struct {
 	request *holding
 	// beside is what that request held at the time.
 	beside int
+	// unfolded belongs to the goroutine that builds the block.
+	unfolded int
 }
 
-func newMemory(limit int) *memory {
-	return &memory{limit: limit, tenants: map[shard.TenantID]int{}, uploads: map[*holding]upload{}}
+func newMemory(limit, processors int) *memory {
+	return &memory{limit: limit, reserve: min(processors*maxWorkBytes, limit/4),
+		tenants: map[shard.TenantID]int{}, uploads: map[*holding]upload{}}
 }
 
 func (m *memory) open(tenant shard.TenantID) *holding { return &holding{of: m, tenant: tenant} }
@@ -87,6 +98,9 @@ func (h *holding) grow(bytes int) error {
 		own += h.request.bytes
 	}
 	quiet, modestWork := m.used-own <= m.limit/8, h.request != nil && h.bytes+bytes <= maxWorkBytes
+	if h.request == nil {
+		free -= max(m.reserve-m.working, 0)
+	}
 	if quiet || modestWork && bytes <= free || m.tenants[h.tenant]-own <= free-bytes {
 		h.add(bytes)
 		return nil
@@ -99,6 +113,14 @@ func (h *holding) grow(bytes int) error {
 		})
 	}
 	return errNoMemory
+}
+
+// unfold is grow for a body whose size says nothing about its needs.
+func (h *holding) unfold(bytes int) error {
+	if h.unfolded += bytes; h.unfolded > max(h.of.limit, leastUnfoldBytes) {
+		return event.ErrTooLarge
+	}
+	return h.grow(bytes)
 }
 
 // adjust records memory that was freed, or that is already allocated.
@@ -118,7 +140,9 @@ func (h *holding) add(bytes int) {
 	m.excess -= h.excess()
 	h.bytes += bytes
 	m.excess += h.excess()
-	m.used += bytes
+	if m.used += bytes; h.request != nil {
+		m.working += bytes
+	}
 	if m.tenants[h.tenant] += bytes; m.tenants[h.tenant] == 0 {
 		delete(m.tenants, h.tenant)
 	}

@@ -14,6 +14,7 @@ type metrics struct {
 	batches                                          *prometheus.CounterVec
 	events, bodyBytes, blocks, blockBytes, forwarded prometheus.Counter
 	seconds                                          prometheus.Histogram
+	share                                            prometheus.Gauge
 	// warnings keeps an outage from flooding the node's log.
 	warnings rate.Sometimes
 }
@@ -37,6 +38,9 @@ func newMetrics(reg prometheus.Registerer, m *memory) *metrics {
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlog_ingest_seconds", Help: "Time from the start of a batch to its receipt.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
+		}),
+		share: with.NewGauge(prometheus.GaugeOpts{
+			Name: "shardlog_ingest_processor_share", Help: "The part of its time that a processor may work: below 1 while compaction is behind.",
 		}),
 		warnings: rate.Sometimes{Interval: 5 * time.Second},
 	}

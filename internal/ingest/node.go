@@ -47,6 +47,9 @@ type Config struct {
 	MemoryBytes int64
 	// Processors is how many batches are parsed at once, GOMAXPROCS by default.
 	Processors int
+	// MaxBatches is about how many may be in progress, 5,000 by default. Keep it well
+	// below the server's connections, or none is left on which to refuse the rest.
+	MaxBatches int
 	// JoinWait is the longest that a batch waits for others to share its block,
 	// 150 ms by default. If it is negative, each batch is a block.
 	JoinWait time.Duration
@@ -107,6 +110,8 @@ type Node struct {
 	memory    *memory
 	turns     *turns
 	rates     rates
+	overload  *overload
+	backlog   backlog
 	joiner    *joiner
 	metrics   *metrics
 	gatherers atomic.Pointer[place.Table]
@@ -117,6 +122,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.KeyWindow = cmp.Or(cfg.KeyWindow, time.Hour)
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 1<<30)
 	cfg.Processors = cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0))
+	cfg.MaxBatches = cmp.Or(cfg.MaxBatches, 5000)
 	cfg.JoinWait = cmp.Or(cfg.JoinWait, 150*time.Millisecond)
 	cfg.SaveTimeout = cmp.Or(cfg.SaveTimeout, 15*time.Second)
 	if cfg.Now == nil {
@@ -128,8 +134,9 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)},
 			KeyWindow: cfg.KeyWindow, Now: cfg.Now,
 		}),
-		memory: newMemory(int(cfg.MemoryBytes / 2)),
-		turns:  newTurns(cfg.Processors),
+		memory:   newMemory(int(cfg.MemoryBytes/2), cfg.Processors),
+		overload: newOverload(cfg.Processors, cfg.MaxBatches),
+		turns:    newTurns(cfg.Processors),
 	}
 	n.joiner = newJoiner(cfg.JoinWait, n.saveGroup)
 	n.metrics = newMetrics(reg, n.memory)
@@ -140,10 +147,11 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	return n
 }
 
-// Run forgets idle tenants and datasets and cuts off stalled senders, until ctx
-// ends. Calls in progress are left to finish.
+// Run forgets idle tenants and datasets, cuts off stalled senders and keeps pace
+// with compaction, until ctx ends. Calls in progress are left to finish.
 func (n *Node) Run(ctx context.Context) error {
-	tick := time.NewTicker(5 * time.Second)
+	const period = time.Second
+	tick := time.NewTicker(period)
 	defer tick.Stop()
 	for {
 		select {
@@ -153,6 +161,12 @@ func (n *Node) Run(ctx context.Context) error {
 			n.memory.sweep(now)
 			n.rates.sweep(now)
 			n.joiner.sweep(now)
+			limited, cancel := context.WithTimeout(ctx, period)
+			n.backlog.sample(limited, n.cfg.Log)
+			cancel()
+			share := n.backlog.share(n.overload.sweep(now))
+			n.turns.setShare(share)
+			n.metrics.share.Set(share)
 		}
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// maxTurnWait bounds the queue in time, as memory does in bytes.
-const maxTurnWait = 5 * time.Second
+// maxRest keeps one huge batch from idling a processor for minutes.
+const maxRest = time.Second
 
 // sharedFor is how long a tenant counts as being about.
 const sharedFor = 5 * time.Second
@@ -28,6 +28,8 @@ type turns struct {
 
 	mu   sync.Mutex
 	free int
+	// share is the part of its time that a processor works. It rests after each turn.
+	share float64
 	// last is the tenant that asked last, and sharedAt when it followed another.
 	last     shard.TenantID
 	sharedAt time.Time
@@ -44,11 +46,17 @@ type turnQueue struct {
 }
 
 func newTurns(processors int) *turns {
-	return &turns{half: (processors + 1) / 2, free: processors, tenants: map[shard.TenantID]*turnQueue{}}
+	return &turns{half: (processors + 1) / 2, free: processors, share: 1, tenants: map[shard.TenantID]*turnQueue{}}
+}
+
+func (t *turns) setShare(share float64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.share = share
 }
 
 // take waits for a processor, which done gives back.
-func (t *turns) take(ctx context.Context, tenant shard.TenantID) (done func(), err error) {
+func (t *turns) take(ctx context.Context, tenant shard.TenantID, patience time.Duration) (done func(), err error) {
 	t.mu.Lock()
 	q := t.tenants[tenant]
 	if q == nil {
@@ -66,7 +74,7 @@ func (t *turns) take(ctx context.Context, tenant shard.TenantID) (done func(), e
 		granted := make(chan struct{})
 		q.waiting = append(q.waiting, granted)
 		t.mu.Unlock()
-		if err := t.wait(ctx, tenant, q, granted); err != nil {
+		if err := t.wait(ctx, tenant, q, granted, patience); err != nil {
 			return nil, err
 		}
 	}
@@ -83,8 +91,8 @@ func (t *turns) start(q *turnQueue) {
 	t.floor = max(t.floor, q.served)
 }
 
-func (t *turns) wait(ctx context.Context, tenant shard.TenantID, q *turnQueue, granted chan struct{}) error {
-	timer := time.NewTimer(maxTurnWait)
+func (t *turns) wait(ctx context.Context, tenant shard.TenantID, q *turnQueue, granted chan struct{}, patience time.Duration) error {
+	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	select {
 	case <-granted:
@@ -109,6 +117,18 @@ func (t *turns) finish(tenant shard.TenantID, q *turnQueue, took time.Duration) 
 	q.running--
 	q.served += took
 	t.forgetIfIdle(tenant, q)
+	if t.share == 1 {
+		t.release()
+		return
+	}
+	time.AfterFunc(min(time.Duration(float64(took)*(1/t.share-1)), maxRest), func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.release()
+	})
+}
+
+func (t *turns) release() {
 	for t.free++; t.free > 0; t.free-- {
 		next := t.leastServed()
 		if next == nil {

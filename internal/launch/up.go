@@ -117,7 +117,7 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	defer cancel()
 	front := proxy.New(file.Founders(), identity.Peer(), log)
 	go front.Watch(ctx)
-	server := api.NewHTTPServer(front, log)
+	server := api.NewHTTPServer(front, 0, log)
 	go server.Serve(listener) // it ends with the Close below
 	defer server.Close()
 	if err := sup.awaitServing(ctx, api.NewNodes(identity.Peer())); err != nil || ctx.Err() != nil {

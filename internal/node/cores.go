@@ -1,10 +1,7 @@
 package node
 
 import (
-	"errors"
-	"os"
 	"runtime"
-	"strconv"
 	"syscall"
 )
 
@@ -21,20 +18,10 @@ func spareProcessor() int {
 // much less, a busy machine would pile up small blocks, and get busier.
 const backgroundNice = 5
 
-// yieldCores lets other processes on the machine go first. Linux keeps a priority
-// for each thread, which new threads inherit.
-func yieldCores() error {
-	threads, err := os.ReadDir("/proc/self/task")
-	if err != nil {
-		return syscall.Setpriority(syscall.PRIO_PROCESS, 0, backgroundNice)
+// yieldThread lets all others on the machine go before the calling thread. Only Linux
+// keeps a priority for each thread. It fails only if the thread is nicer already.
+func yieldThread() {
+	if runtime.GOOS == "linux" {
+		_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, backgroundNice)
 	}
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		// A thread may have ended, or be nicer already.
-		if err := syscall.Setpriority(syscall.PRIO_PROCESS, id, backgroundNice); err != nil &&
-			!errors.Is(err, syscall.ESRCH) && !errors.Is(err, syscall.EACCES) {
-			return err
-		}
-	}
-	return nil
 }

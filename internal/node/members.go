@@ -32,6 +32,7 @@ var (
 		return place.Node{Name: m.Name, Host: m.Host, Addr: m.RPC}
 	}}
 	compactorMembers = roster[crew.Member]{cluster.Compactor, crewMember}
+	compactorNames   = roster[string]{cluster.Compactor, func(m control.Member) string { return m.Name }}
 	retentionMembers = roster[crew.Member]{cluster.Retention, crewMember}
 )
 

@@ -172,7 +172,7 @@ func (n *node) ready() error {
 func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	n.api.Cluster, n.api.Role, n.api.View, n.api.Ready = n.file, n.self.Role, n.view, n.ready
 	n.api.Nodes = api.NewNodes(n.tls.Peer())
-	server := api.NewHTTPServer(api.NewHandler(n.api, n.logger, n.metrics), n.logger)
+	server := api.NewHTTPServer(api.NewHandler(n.api, n.logger, n.metrics), n.memory, n.logger)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

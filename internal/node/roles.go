@@ -58,7 +58,7 @@ func (n *node) beIngest() error {
 	cfg := ingest.Config{
 		Name: n.self.Name, Members: ingestMembers.founders(n.file),
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, KeyWindow: time.Duration(n.file.KeyWindow),
-		MemoryBytes: n.memory, Processors: spareProcessor(), Now: n.now,
+		MemoryBytes: n.memory, MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: spareProcessor(), Now: n.now,
 	}
 	if n.self.RPC != "" {
 		if cfg.Server, cfg.Peers, err = n.servePeers(); err != nil {
@@ -68,6 +68,8 @@ func (n *node) beIngest() error {
 	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
 	ingestMembers.watch(n, role.SetMembers)
+	role.SetCompactors(compactorNames.founders(n.file))
+	compactorNames.watch(n, role.SetCompactors)
 	n.checks = append(n.checks, n.view.Ready) // without it no token can be checked
 	n.api.Writes, n.api.OTLP = role, otlp.NewReceiver(role, n.memory/4)
 	return nil
@@ -123,12 +125,9 @@ func (n *node) beCompactor() error {
 		return err
 	}
 	n.spareCollections()
-	if err := yieldCores(); err != nil {
-		n.logger.Warn("cannot lower this process's priority", "error", err)
-	}
 	role := compactor.New(compactor.Config{
-		Processors: spareProcessor(),
-		Name:       n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
+		Processors: spareProcessor(), Yield: yieldThread,
+		Name: n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
 		MemoryBytes: n.memory / 2, // the other half is for shard state, and for garbage
 		Hurry:       n.file.Hurry, Now: n.now,
 	}, n.logger, n.metrics)

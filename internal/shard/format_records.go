@@ -49,6 +49,7 @@ const (
 	kindAskStart
 	kindAskImage
 	kindAskOrphans
+	kindAskBacklog
 )
 
 func (*Data) kind() kind        { return kindData }
@@ -76,6 +77,7 @@ func (*AskHandover) kind() kind { return kindAskHandover }
 func (*AskListed) kind() kind   { return kindAskListed }
 func (*AskStart) kind() kind    { return kindAskStart }
 func (*AskImage) kind() kind    { return kindAskImage }
+func (*AskBacklog) kind() kind  { return kindAskBacklog }
 func (*AskOrphans) kind() kind  { return kindAskOrphans }
 
 type message interface{ kind() kind }
@@ -93,6 +95,7 @@ var blanks = func() (byKind [256]func() message) {
 		blank[Adopt], blank[Open], blank[Settle], blank[Narrow], blank[Drop], blank[Enlist], blank[Purge],
 		blank[Mark], blank[Checkpoint], blank[Pin], blank[Evict], blank[Release], blank[Collected], blank[Reexpire],
 		blank[AskStanding], blank[AskHandover], blank[AskListed], blank[AskStart], blank[AskImage], blank[AskOrphans],
+		blank[AskBacklog],
 	} {
 		byKind[f().kind()] = f
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/order"
 )
@@ -72,6 +73,19 @@ type AskOrphans struct {
 
 	Orphans []BlobID
 	OpenEra Era
+}
+
+// AskBacklog asks how far compaction is behind.
+type AskBacklog struct {
+	// FreshAge is the mean time for which the rows of blocks from ingest have been in the shard.
+	FreshAge time.Duration
+	Readers  []ReaderAge
+}
+
+// ReaderAge is how long ago a reader renewed its pin.
+type ReaderAge struct {
+	Name   string
+	Silent time.Duration
 }
 
 // Inspector is the log's side of a question.
@@ -195,4 +209,30 @@ func (q *AskOrphans) answer(m *Machine) {
 func (q *AskOrphans) reply(c *codec) {
 	list(c, &q.Orphans, codeBlob)
 	number(c, &q.OpenEra)
+}
+
+func (*AskBacklog) ask(*codec) {}
+
+func (q *AskBacklog) answer(m *Machine) {
+	c := m.catalog
+	var rows, waited float64
+	for _, d := range c.datasets {
+		for _, b := range d.Blocks {
+			if b.Level == 0 {
+				rows, waited = rows+float64(b.Rows), waited+float64(b.Rows)*float64(c.Time-b.Added)
+			}
+		}
+	}
+	q.FreshAge = time.Duration(waited / max(rows, 1))
+	for _, pin := range c.Pins {
+		q.Readers = append(q.Readers, ReaderAge{pin.Reader, time.Duration(c.Time - pin.Time)})
+	}
+}
+
+func (q *AskBacklog) reply(c *codec) {
+	signed(c, &q.FreshAge)
+	list(c, &q.Readers, func(c *codec, r *ReaderAge) {
+		c.text(&r.Name)
+		signed(c, &r.Silent)
+	})
 }

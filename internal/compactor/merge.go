@@ -1,0 +1,67 @@
+package compactor
+
+import (
+	"runtime"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/compactor/plan"
+)
+
+// partRows is the most rows that are merged at once. Only a huge batch of tiny events
+// has more, and is a job of its own. It is a multiple of 64, as a word of Drop is.
+const partRows = 2 * plan.MaxRows
+
+// rewrite merges the inputs. If they are fresh, it parts their rows into lanes at cuts.
+func rewrite(inputs []block.MergeInput, fresh bool, effort block.Effort, partRows int) (outputs []*block.Block, cuts []int64, err error) {
+	parts := 1
+	if len(inputs) == 1 {
+		parts = (inputs[0].Block.Rows + partRows - 1) / partRows
+	}
+	for i := range parts {
+		part := inputs
+		if parts > 1 {
+			part = []block.MergeInput{only(inputs[0], i*partRows, (i+1)*partRows)}
+		}
+		merge, err := block.NewMerge(part)
+		if err != nil {
+			return nil, nil, err
+		}
+		if fresh && cuts == nil {
+			cuts = plan.Cuts(merge.Times())
+		}
+		written, err := merge.Write(cuts, plan.MaxRows, effort)
+		if err != nil {
+			return nil, nil, err
+		}
+		outputs = append(outputs, written...)
+	}
+	return outputs, cuts, nil
+}
+
+// only drops the rows outside [from, to) as well.
+func only(in block.MergeInput, from, to int) block.MergeInput {
+	drop := slices.Repeat([]uint64{^uint64(0)}, (in.Block.Rows+63)/64)
+	for w := from / 64; w < min(to/64, len(drop)); w++ {
+		if drop[w] = 0; w < len(in.Drop) {
+			drop[w] = in.Drop[w]
+		}
+	}
+	return block.MergeInput{Block: in.Block, Drop: drop}
+}
+
+// yielding does the work on a thread that ends with it, since only root may take a priority back.
+func yielding(yield, work func()) {
+	if yield == nil {
+		work()
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread()
+		yield()
+		work()
+	}()
+	<-done
+}

@@ -1,0 +1,47 @@
+package compactor
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+)
+
+func TestHugeBlockIsRewrittenInParts(t *testing.T) {
+	const total, part = 1000, 128
+	var rows []block.Row
+	var want, got []int64
+	drop := make([]uint64, 10) // short, as it may be
+	for i := range total {
+		rows = append(rows, block.Row{Time: int64(i*7919%total) * 1e12, Fields: map[string]any{"n": i}})
+		if i < part || i%3 == 0 && i < 64*len(drop) {
+			drop[i/64] |= 1 << (i % 64)
+		} else {
+			want = append(want, int64(i))
+		}
+	}
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	data, err := block.Build(rows, block.Fast)
+	must(err)
+	input, err := block.Open(data)
+	must(err)
+	outputs, _, err := rewrite([]block.MergeInput{{Block: input, Drop: drop}}, true, block.Fast, part)
+	must(err)
+	for _, b := range outputs {
+		kept, err := b.ReadRows()
+		must(err)
+		for _, row := range kept {
+			n := row.Fields["n"].(int64)
+			if got = append(got, n); row.Time != rows[n].Time || len(kept) > part {
+				t.Fatalf("row %d has time %d, in a block of %d", n, row.Time, len(kept))
+			}
+		}
+	}
+	if slices.Sort(got); !slices.Equal(got, want) {
+		t.Errorf("kept %v", got)
+	}
+}

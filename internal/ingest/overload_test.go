@@ -1,0 +1,183 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/bubble"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+func TestWaitingBodiesLeaveRoomToParse(t *testing.T) {
+	m := newMemory(256<<20, 2)
+	var admitted []*holding
+	for i := range 10_000 {
+		if h := m.open(shard.TenantID(i % 500)); h.grow(128<<10) == nil {
+			admitted = append(admitted, h)
+		}
+	}
+	for _, h := range admitted[:2] {
+		if err := m.openWork(h).grow(4 * fullBytes); err != nil {
+			t.Fatalf("with %d bodies waiting: %v", len(admitted), err)
+		}
+	}
+}
+
+func TestTooManyBatchesLeaveRoomForAModestTenant(t *testing.T) {
+	const most, tenants = 100, 20
+	o := newOverload(1, most)
+	for i := range 100 * most {
+		o.enter(shard.TenantID(i % tenants))
+	}
+	if o.batches != most || !o.enter(tenants) {
+		t.Fatalf("%d batches are in progress, or a newcomer was refused", o.batches)
+	}
+	o.leave(tenants)
+	if o.leave(0); !o.enter(1) {
+		t.Error("a place that came free was not given out")
+	}
+}
+
+// In a queue that is longer than its senders' patience, every batch is saved just too late.
+func TestImpatientSendersStillGetReceipts(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const takes, timeout, span = 200 * time.Millisecond, time.Second, 30 * time.Second
+		const capacity = int64(maxSaves * span / takes)
+		c := newCluster(t)
+		c.slowBlobs(takes)
+		n := c.node(Config{JoinWait: -1})
+		var inTime atomic.Int64
+		var wg sync.WaitGroup
+		for range 3 * capacity {
+			wg.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				if _, err := n.Ingest(ctx, acme, request("", "{}")); err == nil && ctx.Err() == nil {
+					inTime.Add(1)
+				}
+			})
+			time.Sleep(span / time.Duration(3*capacity))
+		}
+		wg.Wait()
+		if _, saved := c.saved(); inTime.Load() < capacity*9/10 || int64(saved) > inTime.Load()*11/10 {
+			t.Errorf("of a possible %d, %d were saved and %d acknowledged in time", capacity, saved, inTime.Load())
+		}
+		if n.overload.sweep(time.Now().Add(calmAfter+1)) || n.overload.patience(acme.ID) != maxWait {
+			t.Error("the node has not calmed down")
+		}
+	})
+}
+
+func TestRefusedBatchesComeBackSpreadOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newCluster(t).node(Config{MemoryBytes: 1 << 20, Processors: 1})
+		hog := n.memory.open(9)
+		defer hog.close()
+		hog.adjust(n.memory.limit * 3 / 4)
+		retryAfter := func(tenant Tenant) time.Duration {
+			_, err := n.Ingest(t.Context(), tenant, request("", "{}"))
+			if !fault.Is(err, fault.OverLimit) {
+				t.Fatal(err)
+			}
+			return fault.From(err).RetryAfter
+		}
+		bySecond := map[time.Duration]int{}
+		for range 10 * returnsPerProcessor {
+			if at := retryAfter(acme).Truncate(time.Second); bySecond[at] == returnsPerProcessor {
+				t.Fatalf("too many are due back after %v", at)
+			} else {
+				bySecond[at]++
+			}
+		}
+		for range 100 * returnsPerProcessor {
+			if wait := retryAfter(acme); wait > maxRetryAfter {
+				t.Fatalf("asked to wait %v", wait)
+			}
+		}
+		if wait := retryAfter(Tenant{ID: 2}); wait > time.Second {
+			t.Errorf("another tenant is asked to wait %v", wait)
+		}
+	})
+}
+
+func TestProcessorsRestOnlyForACompactorThatIsBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		alive, overloaded bool
+		after             time.Duration
+		rests             bool
+	}{
+		"keeping up":    {true, true, 10 * time.Second, false},
+		"behind":        {true, true, 90 * time.Second, true},
+		"catching up":   {true, false, 90 * time.Second, false},
+		"far behind":    {true, false, 6 * time.Minute, true},
+		"has been dead": {false, true, 6 * time.Minute, false},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			cluster := newCluster(t)
+			n := cluster.node(Config{Processors: 1})
+			n.SetCompactors([]string{"compactor"})
+			go n.Run(t.Context())
+			time.Sleep(time.Second / 2) // between the node's samples
+			for i := range c.after / time.Second {
+				r, err := n.Ingest(t.Context(), acme, request("", "{}"))
+				cluster.must(err)
+				pin := shard.Pin{Reader: "query"}
+				if c.alive || i == 0 {
+					pin.Reader = "compactor"
+				}
+				_, err = cluster.log.Append(t.Context(), r.Shard, shard.Encode(&pin))
+				cluster.must(err)
+				if c.overloaded {
+					n.overload.shed(2, time.Now())
+				}
+				time.Sleep(time.Second)
+			}
+			synctest.Wait()
+			const work = time.Millisecond
+			start := time.Now()
+			for range 10 {
+				done, err := n.turns.take(t.Context(), acme.ID, maxWait)
+				cluster.must(err)
+				time.Sleep(work)
+				done()
+			}
+			if took := time.Since(start); c.rests && took < 50*work || !c.rests && took != 10*work {
+				t.Errorf("%s: ten turns took %v", name, took)
+			}
+			time.Sleep(maxRest)
+		})
+	}
+}
+
+func TestTinyEventsTakeNoMoreThanTheyAreCharged(t *testing.T) {
+	body := "{}\n" + `{"time":1.000000001}` + "\n" + strings.Repeat("{}\n", 5<<20)
+	n := newCluster(t).node(Config{})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := n.Ingest(t.Context(), acme, request("", body))
+	runtime.ReadMemStats(&after)
+	columns, _ := measure([]byte(body))
+	// Receiving a body of unknown length grows its buffer fourfold at a time.
+	if took, charged := int(after.TotalAlloc-before.TotalAlloc), columns+2*len(body); err != nil || took > charged {
+		t.Errorf("allocated %d MiB where %d are charged: %v", took>>20, charged>>20, err)
+	}
+}
+
+func TestArrowUnfoldsNoFurtherThanTheBudget(t *testing.T) {
+	for _, limit := range []int{1 << 20, 400 << 20} {
+		m := newMemory(limit, 1)
+		work := m.openWork(m.open(1))
+		if work.unfold(max(limit, leastUnfoldBytes)) != nil || !errors.Is(work.unfold(1), event.ErrTooLarge) {
+			t.Errorf("%d bytes were unfolded with a limit of %d", work.bytes, limit)
+		}
+	}
+}
