@@ -113,6 +113,7 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		stop(0)
 	} else {
 		finish(d, stop, record)
+		d.CheckErased(cluster.Search)
 	}
 	record.Add(&history.Op{Kind: history.Tally, Sent: record.Now(), Counters: cluster.Counters()})
 	if err == nil && c.Doom != "" {

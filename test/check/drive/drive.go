@@ -47,6 +47,7 @@ type Driver struct {
 	http, http2 *http.Client
 	nodes       atomic.Pointer[Nodes]
 	revoked     revocations
+	dropped     sync.Map // when each stay's drop was acknowledged, by its number as text
 	lanes       []*lane
 	lastID      atomic.Int64
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
+	"strconv"
 	"time"
 
 	"github.com/lanternwatch/shardlog/test/check/history"
@@ -18,36 +20,44 @@ type guest struct {
 }
 
 type pass struct {
-	stay  int
-	token string
+	stay      int
+	id, token string
 }
 
 func (d *Driver) newGuest() *guest { return &guest{Driver: d} }
 
 func (g *guest) stay(rng *rand.Rand, _ *lane) {
-	p := pass{stay: g.nextID()}
-	if g.name == "" {
-		g.name = fmt.Sprintf("g%d_%d", g.cfg.Seed, p.stay)
-	}
-	var id string
-	if g.admin(rng, "PUT", "/v1/tenants/"+g.name, struct{}{}, nil) {
-		id, p.token = g.newToken(rng, g.name)
-	}
-	if p.token == "" {
+	p, ok := g.arrive(rng)
+	if !ok {
 		return
 	}
 	for range 1 + rng.IntN(3) {
-		for _, p := range []pass{g.last, p} {
-			if p.token != "" {
-				g.visit(rng, p)
-			}
+		if g.last.token != "" {
+			g.visit(rng, g.last)
 		}
+		g.visit(rng, p)
 	}
+	g.leave(rng, p)
+}
+
+func (g *guest) arrive(rng *rand.Rand) (p pass, ok bool) {
+	p.stay = g.nextID()
+	if g.name == "" {
+		g.name = fmt.Sprintf("g%d_%d", g.cfg.Seed, p.stay)
+	}
+	if g.admin(rng, "PUT", "/v1/tenants/"+g.name, struct{}{}, nil) {
+		p.id, p.token = g.newToken(rng, g.name)
+	}
+	return p, p.token != ""
+}
+
+func (g *guest) leave(rng *rand.Rand, p pass) {
 	op := history.Op{Kind: history.Visit, Stay: &history.Stay{Number: p.stay, Step: history.Drop}}
 	g.call(&op, g.asAdmin(rng, "DELETE", "/v1/tenants/"+g.name, nil), nil)
 	g.record.Add(&op)
 	if g.last = p; op.OK() {
-		g.revoked.add(id, p.token)
+		g.revoked.add(p.id, p.token)
+		g.dropped.Store(strconv.Itoa(p.stay), op.Returned)
 	} else {
 		g.name = "" // the tenant may still be there, or the drop may yet hit the next of its name
 	}
@@ -59,7 +69,7 @@ func (g *guest) visit(rng *rand.Rand, p pass) {
 	g.call(&write, request{
 		node: g.ingestNode(rng), method: "POST", path: "/v1/datasets/visits/events", token: p.token, timeout: 2 * time.Second,
 		header: map[string]string{"Content-Type": "application/x-ndjson"},
-		body:   bytes.Repeat(fmt.Appendf(nil, `{"stay":%d,"batch":%d}`+"\n", p.stay, write.ID), history.StayRows),
+		body:   bytes.Repeat(fmt.Appendf(nil, `{"stay":%d,"batch":%d,"mark":"MarkOf%[1]dStay"}`+"\n", p.stay, write.ID), history.StayRows),
 	}, nil)
 	g.record.Add(&write)
 
@@ -71,4 +81,39 @@ func (g *guest) visit(rng *rand.Rand, p pass) {
 	}, &answer)
 	read.Stay.Rows = answer.Rows
 	g.record.Add(&read)
+}
+
+// mark finds a stay's events in a file. A short string that is alone in its column is stored as it is.
+var mark = regexp.MustCompile(`MarkOf([0-9]+)Stay`)
+
+// CheckErased checks that the events of dropped tenants leave the disks. Search returns
+// what a pattern's group matches there, each with a file that has it. No fault may be in force.
+func (d *Driver) CheckErased(search func(*regexp.Regexp) map[string]string) {
+	rng, g := d.rand(5), d.newGuest()
+	var p pass
+	seen := d.within(Patience, func() (ok bool) {
+		if p, ok = g.arrive(rng); ok {
+			g.visit(rng, p)
+		}
+		return search(mark)[strconv.Itoa(p.stay)] != ""
+	})
+	if !seen {
+		d.record.Lapse(history.Valid, "a tenant's events can't be found on the disks, so their erasure can't be checked")
+		return
+	}
+	g.leave(rng, p)
+	var left string
+	erased := d.within(Patience, func() bool {
+		for stay, file := range search(mark) {
+			if at, dropped := d.dropped.Load(stay); dropped {
+				left = fmt.Sprintf("%s still has events of stay %s, whose tenant was dropped at %v", file, stay, at)
+				time.Sleep(time.Second)
+				return false
+			}
+		}
+		return true
+	})
+	if !erased {
+		d.record.Lapse(history.Erased, "%s", left)
+	}
 }

@@ -18,6 +18,7 @@ const (
 	Retention Promise = "retention"
 	InForce   Promise = "settings"
 	Tenants   Promise = "tenants"
+	Erased    Promise = "erased"
 	Tokens    Promise = "tokens"
 	Errors    Promise = "errors"
 	Fresh     Promise = "fresh"

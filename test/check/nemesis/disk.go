@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"syscall"
 	"time"
@@ -56,6 +57,21 @@ func (n *node) wipe() error {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(n.Dir, e.Name())))
 	}
 	return err
+}
+
+// Search returns what a pattern's first group matches on the members' disks, each with a file that has it.
+func (c *Cluster) Search(pattern *regexp.Regexp) map[string]string {
+	found := map[string]string{}
+	for _, n := range c.nodes {
+		_ = filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, _ error) error {
+			text, _ := os.ReadFile(path) // a folder, or a file that has been removed since
+			for _, match := range pattern.FindAllSubmatch(text, -1) {
+				found[string(match[1])] = path
+			}
+			return nil
+		})
+	}
+	return found
 }
 
 // save copies a dead node's disk, for rollBack.
