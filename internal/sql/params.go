@@ -27,7 +27,7 @@ func (s *Statement) InferParams(fields FieldTypes) []Param {
 		in.want(s.tree.LimitOffset, Param{Type: tNumber})
 		in.want(s.tree.WhereClause, Param{Type: tBool})
 		in.having(s.tree)
-		in.walk(s.tree.ProtoReflect())
+		walk(s.tree.ProtoReflect(), in.visit)
 	}
 	return in.params
 }
@@ -61,22 +61,12 @@ func (in *inference) having(tree *pg.SelectStmt) {
 		}
 	}
 	in.scratch.aliases = aliases
-	in.walk(tree.HavingClause.ProtoReflect())
+	walk(tree.HavingClause.ProtoReflect(), in.visit)
 	in.scratch.aliases = nil
 }
 
-// walk visits the innermost expressions first, so that a cast outranks what is round it.
-func (in *inference) walk(m protoreflect.Message) {
-	m.Range(func(f protoreflect.FieldDescriptor, v protoreflect.Value) bool {
-		if f.Message() != nil && f.IsList() {
-			for i := range v.List().Len() {
-				in.walk(v.List().Get(i).Message())
-			}
-		} else if f.Message() != nil {
-			in.walk(v.Message())
-		}
-		return true
-	})
+// visit must meet the innermost expressions first, so that a cast outranks what is round it.
+func (in *inference) visit(m protoreflect.Message) {
 	switch n := m.Interface().(type) {
 	case *pg.TypeCast:
 		if names := n.TypeName.GetNames(); len(names) > 0 {

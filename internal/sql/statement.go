@@ -18,6 +18,9 @@ type Statement struct {
 	isCondition            bool
 	params                 int
 	longNames              map[string]string // by the stand-in that was parsed
+	// blanks are the literals that stand for times, if a Form was parsed.
+	blanks map[string]int
+	times  []string
 }
 
 // Parse parses one SELECT. Its expressions are checked by Bind.

@@ -118,6 +118,9 @@ func (t *translator) literal(n *pg.A_Const) *Expr {
 	case *pg.A_Const_Boolval:
 		return t.constant(value.Bool(v.Boolval.Boolval))
 	case *pg.A_Const_Sval:
+		if i, ok := t.statement.blanks[v.Sval.Sval]; ok {
+			return t.constant(value.String(t.statement.times[i]))
+		}
 		return t.constant(value.String(v.Sval.Sval))
 	case *pg.A_Const_Fval:
 		text := strings.ReplaceAll(v.Fval.Fval, "_", "")

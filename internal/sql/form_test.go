@@ -1,0 +1,75 @@
+package sql
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// outline says all that a statement comes to.
+func outline(s *Statement) string {
+	plan, err := s.Bind(testNow)
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprint(plan.Dataset, plan.Range, plan.Fingerprint, plan.Filter, plan.Columns, plan.Having, plan.OrderBy, plan.Limit)
+}
+
+// checkForm reports whether a text's form could be used.
+func checkForm(t *testing.T, text string) bool {
+	form := FormOf(text)
+	parsed := form.Parse()
+	if parsed == nil {
+		return false
+	}
+	direct, err := Parse(text)
+	if err != nil {
+		t.Fatalf("%s: its form parses, but: %v", text, err)
+	}
+	if got, want := outline(form.Fill(parsed)), outline(direct); got != want {
+		t.Errorf("%s: by its form %s, but directly %s", text, got, want)
+	}
+	return true
+}
+
+var formTexts = map[string]bool{
+	"SELECT count(*) FROM d WHERE time >= '2027-01-04T08:00:00.5Z' AND time <'2027-01-04 09:00+01'":   true,
+	"SELECT date_bin('1m', time, '1970-01-01'), timestamp '2027-01-04' FROM d WHERE a = '2027-01-04'": true,
+	"SELECT 1 FROM d WHERE time BETWEEN '2027-01-04' AND '2027-13-45'":                                true,
+	"SELECT a FROM d ORDER BY '2027-01-04'":                                                           true,
+	"SELECT U&'2027-0041-0042' UESCAPE '-', E'2027-01-04'":                                            true,
+	"SELECT 1 -- since '2027-01-04'":                                                                  false,
+	`SELECT 1 AS "on '2027-01-04'"`:                                                                   false,
+	"SELECT $$ '2027-01-04' $$":                                                                       false,
+	"SELECT '2027-01-04'' and on'":                                                                    false,
+	"SELECT '2027-01-04'\n' 09:00'":                                                                   false,
+	"SELECT 'on '\n'2027-01-04'":                                                                      false,
+	"SELECT 'a '2027-01-04' b'":                                                                       false,
+}
+
+func TestAFormMeansWhatItsTextDoes(t *testing.T) {
+	for text, usable := range formTexts {
+		if checkForm(t, text) != usable {
+			t.Errorf("%s: want usable to be %v", text, usable)
+		}
+	}
+}
+
+func TestOneParseServesOtherTimes(t *testing.T) {
+	const first = "SELECT count(*) FROM d WHERE time >= '2027-01-04T08:00:00Z' AND time < '2027-01-04T09:00:00Z'"
+	second := strings.ReplaceAll(first, ":00Z", ":30.25Z")
+	if FormOf(first).Text != FormOf(second).Text {
+		t.Fatal("the forms differ")
+	}
+	direct, _ := Parse(second)
+	if got := outline(FormOf(second).Fill(FormOf(first).Parse())); got != outline(direct) {
+		t.Errorf("got %s, want %s", got, outline(direct))
+	}
+}
+
+func FuzzForm(f *testing.F) {
+	for text := range formTexts {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) { checkForm(t, text) })
+}
