@@ -23,3 +23,35 @@ them who is calling. A cut holds bytes back and delivers them on healing, as TCP
   gave the test its workload back.
 
 **A wrong guess.** I expected the faults to find lost or doubled events. They found none; see [the results](../docs/promises.md).
+
+## The scrub that was not late
+
+A run of 300 processes on four saturated cores failed `recovers` with "has not scrubbed its disk". Its logs were not kept. My first guess was a scrub that starves,
+or that chases new names and never ends a pass.
+
+- **Starving the same cluster did not stop the scrub.** I ran it three times on four cores, with busy loops on them, and read every blob node's count of passes
+  about every 10 s. Undisturbed, a node makes one a second. With median acknowledgements of 1 to 10 s it still made one every 1.4 to 4 s, and with 48 busy loops
+  about one in 9 s. The check needs two in 120 s. A pass reads pages of names in order, and can only be held up by names that keep coming faster than it reads.
+- **The checker's own round of the nodes was still going after 121, 144 and 240 s** in those runs. It asked each node for its status after the last had answered, let a node pass however
+  late it was first asked, and only then took the scrub's first count. With no time left, it looked once more and failed.
+- Those three runs were starved harder than the original, whose median acknowledgement was 500 ms, and each ended when one node took over 5 s to reply. So I
+  reproduced the message itself with 300 fake nodes that answer in 400 ms and scrub every 4 s. The old code failed with it, and the new passes in 8.6 s.
+
+All nodes are now asked at once, against the same two minutes. That is stricter in two ways: no node gets extra time by being late in the list, and a first count
+that could not be read is no longer taken for zero. A planted scrub that stops after one pass is caught. What took the processors in that run is still unknown.
+
+## Membership, tenants and overload
+
+**A node that joins has one address for all callers,** in the control log, so the address can't tell the proxy who is calling. Leaving such nodes without a proxy
+would have had partitions miss every node of a cluster that has outlived its founders. The proxy finds the process that holds the socket in `/proc` instead, and only once a network fault is in force.
+
+**A second fault comes within 200 ms of a change of members.** At this size a move takes a few seconds at most, so after the usual wait there would be little left to interrupt.
+
+**More that was wrong with the checker.**
+- The call that ends a drain named an address that the ingest node's file does not have. From the code, a founder with a proxy was refused, and the error was dropped,
+  so in a small cluster ingest, query and spare storage nodes stayed drained for the rest of the run. The call must now succeed, or `recovers` fails.
+- Two audits of a rule with `time <= now()` differed by one event, which had been in the future at the first (seed 402). Both answers were exact. Audits now leave that condition out.
+- A planted bug, by which a draining blob node never dropped a copy, was not caught. Compaction replaced all that it held, and it was drained after 31 s, which
+  breaks no promise. A log node that ignores its drain is planted instead.
+- A flood of 64 MiB nodes at 8,000 watched events a second failed `fresh` and `recovers`, and I suspected that they could not come back from overload. Without the flood they
+  fell behind too, after 30 s, and a top N of all history's users does not fit in such a node. With 256 MiB, service was back within 0.9 s of each flood.

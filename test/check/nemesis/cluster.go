@@ -118,7 +118,7 @@ func (c *Cluster) start(n *node) {
 	exited := make(chan struct{})
 	n.process, n.exited, n.paused = cmd.Process, exited, false
 	if n.proxied() {
-		c.net.setProcess(n.number, cmd.Process.Pid)
+		c.net.owners.set(n.number, cmd.Process.Pid)
 	}
 	go func() {
 		n.ending = cmd.Wait()

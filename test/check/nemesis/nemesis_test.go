@@ -111,11 +111,11 @@ func TestACallerIsToldByItsSocket(t *testing.T) {
 	}
 	defer conn.Close()
 	n := newNetwork()
-	n.setProcess(3, os.Getppid())
+	n.owners.set(3, os.Getppid())
 	if got := n.callerOf(conn)(); got != -1 {
 		t.Errorf("a stranger was taken for node %d", got)
 	}
-	n.setProcess(7, os.Getpid())
+	n.owners.set(7, os.Getpid())
 	if got := n.callerOf(conn)(); got != 7 {
 		t.Errorf("node 7 was taken for %d", got)
 	}

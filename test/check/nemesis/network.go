@@ -3,14 +3,10 @@
 package nemesis
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,15 +29,16 @@ type trouble struct {
 // which tells them who is calling. A node that joins has one address for all its
 // callers, in the control log. Those are told by which process has the socket.
 type network struct {
+	owners owners
+
 	mu       sync.Mutex
 	troubles map[*trouble]bool
-	pids     map[int]int // by node
 	closed   bool
 	changed  chan struct{}
 }
 
 func newNetwork() *network {
-	return &network{troubles: map[*trouble]bool{}, pids: map[int]int{}, changed: make(chan struct{})}
+	return &network{troubles: map[*trouble]bool{}, changed: make(chan struct{})}
 }
 
 func callerAddress(node int) string { return fmt.Sprintf("127.1.%d.%d", node/250, 1+node%250) }
@@ -59,40 +56,7 @@ func (n *network) callerOf(conn net.Conn) party {
 	if ip.String() != anyCaller {
 		return known(int(ip[2])*250 + int(ip[3]) - 1)
 	}
-	return sync.OnceValue(func() int {
-		n.mu.Lock()
-		pids := maps.Clone(n.pids)
-		n.mu.Unlock()
-		socket := socketAt(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
-		for node, pid := range pids {
-			if hasOpen(pid, socket) {
-				return node
-			}
-		}
-		return -1
-	})
-}
-
-func (n *network) setProcess(node, pid int) { n.change(func() { n.pids[node] = pid }) }
-
-// socketAt returns the name that the socket with these ends has among a process's files.
-func socketAt(local, remote *net.TCPAddr) string {
-	hex := func(a *net.TCPAddr) string {
-		return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(a.IP.To4()), a.Port)
-	}
-	table, _ := os.ReadFile("/proc/net/tcp") // without it the caller is unknown
-	_, line, _ := bytes.Cut(table, []byte(hex(local)+" "+hex(remote)))
-	line, _, _ = bytes.Cut(line, []byte("\n"))
-	const inode = 6
-	if fields := bytes.Fields(line); len(fields) > inode {
-		return fmt.Sprintf("socket:[%s]", fields[inode])
-	}
-	return "gone"
-}
-
-func hasOpen(pid int, name string) bool {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is good
-	return slices.ContainsFunc(paths, func(path string) bool { target, _ := os.Readlink(path); return target == name })
+	return sync.OnceValue(func() int { return n.owners.of(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)) })
 }
 
 func (n *network) change(edit func()) {
