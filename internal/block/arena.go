@@ -1,6 +1,9 @@
 package block
 
-import "unsafe"
+import (
+	"sync"
+	"unsafe"
+)
 
 // arena lends memory to columns that are dropped together, as a merge's are
 // after each field. That spares the garbage collector, and stays in cache.
@@ -9,10 +12,20 @@ type arena struct {
 	used  int
 }
 
+var arenas = sync.Pool{New: func() any { return new(arena) }}
+
+func borrowArena() *arena { return arenas.Get().(*arena) }
+
+func (a *arena) release() {
+	if a.reset(); 8*len(a.words) <= maxPooledBytes {
+		arenas.Put(a)
+	}
+}
+
 // reset takes everything back.
 func (a *arena) reset() { a.used = 0 }
 
-// allocate returns n zeros, from the heap if a is nil.
+// allocate returns n numbers of any value, from the heap if a is nil.
 func allocate[T Uint | float64](a *arena, n int) []T {
 	if a == nil || n == 0 {
 		return make([]T, n)
@@ -24,6 +37,5 @@ func allocate[T Uint | float64](a *arena, n int) []T {
 	}
 	lent := a.words[a.used : a.used+words]
 	a.used += words
-	clear(lent)
 	return unsafe.Slice((*T)(unsafe.Pointer(&lent[0])), n)
 }

@@ -162,6 +162,7 @@ func checkPromises(t *testing.T, b *Block) {
 
 func TestRoundTrip(t *testing.T) {
 	for seed := range uint64(300) {
+		varyLayout(t, seed)
 		r := rand.New(rand.NewPCG(seed, 1))
 		rows := randomRows(r, seed, randomSize(r))
 		wantRows(t, []*Block{mustBuild(t, rows, Effort(seed%2))}, rows)
@@ -227,7 +228,12 @@ func TestImpossibleInputIsRefused(t *testing.T) {
 }
 
 func TestEveryFlippedBitAndCutIsNoticed(t *testing.T) {
-	data := mustBuild(t, randomRows(rand.New(rand.NewPCG(5, 5)), 5, 40), Fast).Data()
+	flipEveryBit(t, mustBuild(t, randomRows(rand.New(rand.NewPCG(5, 5)), 5, 40), Fast).Data())
+	varyLayout(t, tinyPages)
+	flipEveryBit(t, mustBuild(t, randomRows(rand.New(rand.NewPCG(5, 5)), 5, 70), Fast).Data())
+}
+
+func flipEveryBit(t *testing.T, data []byte) {
 	read := func(data []byte) error {
 		b, err := Open(data)
 		if err == nil {
@@ -254,13 +260,19 @@ func reseal(data []byte) {
 		return
 	}
 	c, body := cursor{data: data[:n], at: PrefixBytes + 1}, data[n:]
-	for c.uvarint(); c.at < n; {
+	for columns := c.uvarint(); columns > 0 && c.at < n; columns-- {
 		at := c.at
 		var e entry
-		if e.read(&c); c.failed() || e.length+e.pages*pageBytes > len(body) {
+		if e.read(&c); c.failed() || e.length+e.filterPages*filterPageBytes > len(body) {
 			break
 		}
-		e.checksum, body = checksum(body[:e.length]), body[e.length+e.pages*pageBytes:]
+		e.checksum = checksum(body[:e.length])
+		for n := 0; n*tableBytes < len(e.table); n++ {
+			if from, to := e.pageStart(n), e.pageStart(n+1); from <= to && to <= e.length {
+				binary.LittleEndian.PutUint32(e.table[n*tableBytes+4:], checksum(body[from:to]))
+			}
+		}
+		body = body[e.length+e.filterPages*filterPageBytes:]
 		copy(data[at:c.at], e.append(nil))
 	}
 	binary.LittleEndian.PutUint32(data[4:], checksum(data[8:n]))
@@ -274,6 +286,7 @@ func readHostile(t *testing.T, data []byte) {
 		return
 	}
 	checkPromises(t, b)
+	readInParts(b)
 	if m, err := NewMerge([]MergeInput{{Block: b}, {Block: b, Drop: []uint64{5}}}); err == nil {
 		merged, _ := m.Write(nil, MaxRows, Fast)
 		for _, b := range merged {
@@ -284,8 +297,9 @@ func readHostile(t *testing.T, data []byte) {
 
 func TestForgedBlocks(t *testing.T) {
 	for seed := range uint64(60) {
+		varyLayout(t, seed)
 		r := rand.New(rand.NewPCG(seed, 4))
-		good := mustBuild(t, randomRows(r, seed, 1+r.IntN(500)), Effort(seed%2))
+		good := mustBuild(t, randomRows(r, seed, 1+r.IntN(900)), Effort(seed%2))
 		for range 100 {
 			data := slices.Clone(good.Data())
 			// Most of the structure is in the header and where columns begin.
@@ -338,13 +352,14 @@ func TestSparseFieldsCostByTheValue(t *testing.T) {
 
 func FuzzRead(f *testing.F) {
 	for seed := range uint64(24) {
+		varyLayout(f, seed/3)
 		r := rand.New(rand.NewPCG(seed, 6))
-		f.Add(mustBuild(f, randomRows(r, seed, []int{5, 60, 300}[seed%3]), Small).Data())
+		f.Add(mustBuild(f, randomRows(r, seed, []int{5, 130, 600}[seed%3]), Small).Data())
 	}
 	f.Fuzz(func(t *testing.T, data []byte) { readHostile(t, slices.Clone(data)) })
 }
 
-func testPacking[T Uint](t *testing.T) {
+func testPacking[T word](t *testing.T) {
 	r := rand.New(rand.NewPCG(9, 9))
 	for width := uint(1); width <= 64 && 1<<width-1 <= uint64(^T(0)); width++ {
 		if width > maxPackedWidth && width != 64 {
@@ -361,16 +376,14 @@ func testPacking[T Uint](t *testing.T) {
 			if unpack(got, packed[:len(packed)-8:len(packed)-8], width); !slices.Equal(got, want) {
 				t.Fatalf("%d bits: got %v, want %v", width, got, want)
 			}
-			if top := slices.Max(want); exceeds(want, top) || top > 0 && !exceeds(want, top-1) {
-				t.Fatalf("wrong about %v exceeding %d", want, top)
+			if top := greatest(want); top != slices.Max(want) {
+				t.Fatalf("the greatest of %v is not %d", want, top)
 			}
 		}
 	}
 }
 
 func TestPacking(t *testing.T) {
-	testPacking[uint8](t)
-	testPacking[uint16](t)
 	testPacking[uint32](t)
 	testPacking[uint64](t)
 }

@@ -15,6 +15,7 @@ const maxPooledBytes = 32 << 20
 type output struct {
 	rows, columns, fields int
 	sorted                bool
+	marks                 []byte
 	lastName              []byte
 	directory, body       []byte
 	err                   error
@@ -25,10 +26,11 @@ type encoder struct {
 	output
 	effort Effort
 
-	vals, deltas   []int64
-	codes, lengths []uint32
-	plane, text    []byte
-	huffman        huff0.Scratch
+	vals, deltas, lows, highs []int64
+	codes, lengths, patched   []uint32
+	plane, text, table        []byte
+	pageEnds                  []int
+	huffman                   huff0.Scratch
 }
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
@@ -54,11 +56,13 @@ func (o *output) extend(n int) []byte {
 }
 
 // endColumn enters the column whose bytes began at start.
-func (o *output) endColumn(start int, column *entry) {
+func (e *encoder) endColumn(start int, column *entry) {
+	o := &e.output
 	if short := column.minLength() - (len(o.body) - start); short > 0 {
 		clear(o.extend(short))
 	}
-	column.length, column.checksum = len(o.body)-start, checksum(o.body[start:])
+	column.length = len(o.body) - start
+	e.seal(start, column)
 	o.directory = column.append(o.directory)
 	if o.columns > 0 && string(column.name) != string(o.lastName) {
 		o.fields++
@@ -78,7 +82,7 @@ func (o *output) finish() ([]byte, error) {
 	if o.err != nil {
 		return nil, o.err
 	}
-	size := PrefixBytes + 1 + binary.MaxVarintLen32 + len(o.directory) + len(o.body)
+	size := PrefixBytes + 1 + binary.MaxVarintLen32 + len(o.directory) + len(o.marks) + len(o.body)
 	if size > MaxBytes {
 		return nil, tooLarge("more than %d bytes", MaxBytes)
 	}
@@ -86,61 +90,12 @@ func (o *output) finish() ([]byte, error) {
 	copy(b, magic)
 	b[3] = version
 	if o.sorted {
-		b[PrefixBytes] = 1
+		b[PrefixBytes] = markShift
 	}
 	b = append(binary.AppendUvarint(b, uint64(o.columns)), o.directory...)
+	b = append(b, o.marks...)
 	binary.LittleEndian.PutUint32(b[8:], uint32(len(b)))
 	binary.LittleEndian.PutUint32(b[12:], uint32(o.rows))
 	binary.LittleEndian.PutUint32(b[4:], checksum(b[8:]))
 	return append(b, o.body...), nil
-}
-
-// decoder reads one column. Apart from the cursor it is scratch space.
-type decoder struct {
-	cursor
-	// arena, if set, is where the column's memory comes from.
-	arena   *arena
-	plane   []byte
-	wide    []uint64
-	huffman huff0.Scratch
-}
-
-var decoders = sync.Pool{New: func() any { return new(decoder) }}
-
-// Decode verifies and decodes column i, given exactly the range that Info names.
-func (h *Header) Decode(i int, data []byte) (*Column, error) {
-	e := h.entry(i)
-	return h.decode(&e, data, nil)
-}
-
-func (h *Header) decode(e *entry, data []byte, a *arena) (*Column, error) {
-	if len(data) != e.length || checksum(data) != e.checksum {
-		return nil, damaged("column %q fails its checksum", e.name)
-	}
-	d := decoders.Get().(*decoder)
-	d.cursor, d.arena = cursor{data: data}, a
-	c := &Column{Kind: e.kind, Rows: h.Rows, Count: e.count, Step: 1}
-	c.Present = d.presence(e.count, h.Rows)
-	if e.kind == String {
-		d.texts(c, e)
-	} else {
-		d.numbers(c, e)
-	}
-	if e.kind == Time && h.Sorted && !c.Codes.ascend() {
-		d.fail("not sorted")
-	}
-	if d.at != len(data) && len(data) != e.minLength() {
-		d.fail("bytes left over")
-	}
-	if d.failed() {
-		return nil, damaged("column %q: %s", e.name, d.failure)
-	}
-	if d.data, d.arena = nil, nil; cap(d.plane)+8*cap(d.wide) <= maxPooledBytes {
-		decoders.Put(d)
-	}
-	return c, nil
-}
-
-func (u *Uints) ascend() bool {
-	return ascends(u.U8) && ascends(u.U16) && ascends(u.U32) && ascends(u.U64)
 }

@@ -40,6 +40,9 @@ type Column struct {
 	Direct bool
 
 	notes atomic.Pointer[notes]
+	// A slice keeps its notes in noted, from number firstNote on.
+	noted     *Column
+	firstNote int
 }
 
 // Index returns the number of row's value, if it has one.

@@ -14,8 +14,8 @@ import (
 // a string's bits lie in one page with its own checksum, so that a search for an
 // id reads one page of each block instead of megabytes.
 const (
-	pageBits  = 1024
-	pageBytes = pageBits/8 + 4
+	filterPageBits  = 1024
+	filterPageBytes = filterPageBits/8 + 4
 	// These give about one false hit in a hundred.
 	bitsPerEntry = 10
 	bitsSet      = 6
@@ -23,14 +23,14 @@ const (
 	// A smaller column costs little more to read than a page does, and one with
 	// few distinct strings is likely to have any that is asked for.
 	minFilterEntries = 4096
-	maxFilterRepeats = 8
+	maxFilterRepeats = 16
 )
 
 func filterPages(effort Effort, entries, count int) int {
 	if effort != Small || entries < minFilterEntries || entries*maxFilterRepeats < count {
 		return 0
 	}
-	return (entries*bitsPerEntry + pageBits - 1) / pageBits
+	return (entries*bitsPerEntry + filterPageBits - 1) / filterPageBits
 }
 
 // locate gives a key's page, and a word from which to cut its bits.
@@ -42,12 +42,12 @@ func locate(key []byte, pages int) (page int, picks uint64) {
 
 // pageChecksum also ties a page to its column and its place.
 func pageChecksum(column uint32, page int, data []byte) uint32 {
-	return crc32.Update(column+uint32(page), castagnoli, data[:pageBits/8])
+	return crc32.Update(column+uint32(page), castagnoli, data[:filterPageBits/8])
 }
 
 // putFilter takes its keys from packed if the column has a shape.
 func (e *encoder) putFilter(column *entry, entries *intern.List, shape idShape, packed []byte) {
-	filter := e.extend(column.pages * pageBytes)
+	filter := e.extend(column.filterPages * filterPageBytes)
 	clear(filter)
 	for i := range column.entries {
 		var key []byte
@@ -56,16 +56,16 @@ func (e *encoder) putFilter(column *entry, entries *intern.List, shape idShape, 
 		} else {
 			key = entries.At(uint32(i))
 		}
-		n, picks := locate(key, column.pages)
-		page := (*[pageBits / 8]byte)(filter[n*pageBytes:])
+		n, picks := locate(key, column.filterPages)
+		page := (*[filterPageBits / 8]byte)(filter[n*filterPageBytes:])
 		for range bitsSet {
-			page[picks%pageBits/8] |= 1 << (picks % 8)
-			picks /= pageBits
+			page[picks%filterPageBits/8] |= 1 << (picks % 8)
+			picks /= filterPageBits
 		}
 	}
-	for n := range column.pages {
-		page := filter[n*pageBytes:]
-		binary.LittleEndian.PutUint32(page[pageBits/8:], pageChecksum(column.checksum, n, page))
+	for n := range column.filterPages {
+		page := filter[n*filterPageBytes:]
+		binary.LittleEndian.PutUint32(page[filterPageBits/8:], pageChecksum(column.checksum, n, page))
 	}
 }
 
@@ -82,7 +82,7 @@ type Probe struct {
 // Probe prepares to look for a string in column i, if that has a filter.
 func (h *Header) Probe(i int, want string) (Probe, bool) {
 	e := h.entry(i)
-	if e.pages == 0 {
+	if e.filterPages == 0 {
 		return Probe{}, false
 	}
 	// A string that does not pack is not in the column, so any key will do for it.
@@ -92,20 +92,20 @@ func (h *Header) Probe(i int, want string) (Probe, bool) {
 		shape.pack(packed, key[len(key)-shape.chars():])
 		key = packed
 	}
-	page, picks := locate(key, e.pages)
-	return Probe{int64(h.places[i].offset) + int64(e.length+page*pageBytes), pageBytes, e.checksum, page, picks}, true
+	page, picks := locate(key, e.filterPages)
+	return Probe{int64(h.places[i].offset) + int64(e.length+page*filterPageBytes), filterPageBytes, e.checksum, page, picks}, true
 }
 
 // Absent reports whether the string is certainly not in the column.
 func (p Probe) Absent(data []byte) (bool, error) {
-	if len(data) != pageBytes || pageChecksum(p.column, p.page, data) != binary.LittleEndian.Uint32(data[pageBits/8:]) {
+	if len(data) != filterPageBytes || pageChecksum(p.column, p.page, data) != binary.LittleEndian.Uint32(data[filterPageBits/8:]) {
 		return false, damaged("a filter fails its checksum")
 	}
 	for range bitsSet {
-		if data[p.picks%pageBits/8]>>(p.picks%8)&1 == 0 {
+		if data[p.picks%filterPageBits/8]>>(p.picks%8)&1 == 0 {
 			return true, nil
 		}
-		p.picks /= pageBits
+		p.picks /= filterPageBits
 	}
 	return false, nil
 }

@@ -13,11 +13,14 @@ const PrefixBytes = 16
 
 const (
 	magic   = "SLB"
-	version = 1
+	version = 2
+
+	// kindBits is the part of an entry's kind byte that is not its shift.
+	kindBits = 3
 
 	maxColumns     = 1 + MaxFields*int(numKinds-1)
 	minEntryBytes  = 10
-	maxHeaderBytes = maxColumns * (MaxNameBytes + 48)
+	maxHeaderBytes = MaxBytes / 4
 
 	// A column's values and text may number at most freeExpansion, plus
 	// maxExpansion for each of its bytes. Writers pad to keep to that, so that a
@@ -42,6 +45,9 @@ type Header struct {
 	// Entries stay encoded: a query wants a few of several hundred.
 	raw    []byte
 	places []place
+	// marks[i] is the time of row (i+1) << markShift, if the block is sorted.
+	marks     []int64
+	markShift uint8
 }
 
 // place locates a column's entry in the header, and its bytes in the block.
@@ -69,7 +75,13 @@ type entry struct {
 	name          []byte
 	kind          Kind
 	count, length int
-	checksum      uint32
+	// checksum is the first page's.
+	checksum uint32
+
+	// shift is zero if the column is a single page. Otherwise a page has 1<<shift
+	// rows or 1<<dictShift entries, and table has a line for each.
+	shift, dictShift uint8
+	table            []byte
 
 	// Numbers are base plus a code of at most span. Times are then multiplied
 	// by 10^scale and floats divided by it, unless scale is rawScale.
@@ -80,21 +92,25 @@ type entry struct {
 	entries, textBytes int
 	// shapeCode is zero unless the strings are packed ids.
 	shapeCode int
-	// pages is the length of the filter that follows the column.
-	pages int
+	// filterPages is the length of the filter that follows the column.
+	filterPages int
 }
 
 func (e *entry) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(e.name)))
 	dst = append(dst, e.name...)
-	dst = append(dst, byte(e.kind))
+	dst = append(dst, byte(e.kind)|e.shift<<kindBits)
 	dst = binary.AppendUvarint(dst, uint64(e.count))
 	dst = binary.AppendUvarint(dst, uint64(e.length))
-	dst = binary.LittleEndian.AppendUint32(dst, e.checksum)
+	if e.shift == 0 {
+		dst = binary.LittleEndian.AppendUint32(dst, e.checksum)
+	} else {
+		dst = append(binary.AppendUvarint(append(dst, e.dictShift), uint64(e.pages())), e.table...)
+	}
 	if e.kind == String {
 		dst = binary.AppendUvarint(dst, uint64(e.entries))
 		dst = binary.AppendUvarint(dst, uint64(e.textBytes))
-		return binary.AppendUvarint(append(dst, byte(e.shapeCode)), uint64(e.pages))
+		return binary.AppendUvarint(append(dst, byte(e.shapeCode)), uint64(e.filterPages))
 	}
 	dst = append(dst, e.scale)
 	dst = binary.AppendVarint(dst, e.base)
@@ -103,15 +119,23 @@ func (e *entry) append(dst []byte) []byte {
 
 func (e *entry) read(c *cursor) {
 	*e = entry{name: c.take(c.count(MaxNameBytes))}
-	e.kind = Kind(c.byte())
+	kind := c.byte()
+	e.kind, e.shift = Kind(kind&(1<<kindBits-1)), kind>>kindBits
 	e.count = c.count(MaxRows)
 	e.length = c.count(MaxBytes)
-	e.checksum = c.uint32()
+	if e.shift == 0 {
+		e.checksum = c.uint32()
+	} else {
+		e.dictShift = c.byte()
+		if e.table = c.take(tableBytes * c.count(maxPages)); len(e.table) > 0 {
+			e.checksum = binary.LittleEndian.Uint32(e.table[4:])
+		}
+	}
 	if e.kind == String {
 		e.entries = c.count(e.count)
 		e.textBytes = c.count(MaxTextBytes)
 		e.shapeCode = c.count(uuidCode)
-		e.pages = c.count(e.entries)
+		e.filterPages = c.count(e.entries)
 		return
 	}
 	e.scale = c.byte()
@@ -127,7 +151,7 @@ func (e *entry) minLength() int {
 
 // valid reports whether every value that the entry allows is one of its kind.
 func (e *entry) valid(rows int) bool {
-	if e.count == 0 || e.count > rows || e.length < e.minLength() || e.top() < e.base {
+	if e.count == 0 || e.count > rows || e.length < e.minLength() || e.top() < e.base || e.shift != 0 && !e.validPages(rows) {
 		return false
 	}
 	switch e.kind {
@@ -178,9 +202,15 @@ func ReadHeader(data []byte) (*Header, error) {
 	}
 	h := &Header{Rows: int(binary.LittleEndian.Uint32(data[12:])), Bytes: int64(n), raw: slices.Clone(data[:n])}
 	c := cursor{data: h.raw, at: PrefixBytes}
-	h.Sorted = c.count(1) == 1
+	h.markShift = uint8(c.count(maxShift))
+	h.Sorted = h.markShift != 0
 	h.places = make([]place, c.count(min(maxColumns, n/minEntryBytes)))
-	h.readEntries(&c)
+	if h.readEntries(&c); h.Sorted && !c.failed() {
+		h.readMarks(&c)
+	}
+	if c.at != len(c.data) {
+		c.fail("bytes left over")
+	}
 	if c.failed() {
 		return nil, damaged("header: %s", c.failure)
 	}
@@ -196,7 +226,7 @@ func (h *Header) readEntries(c *cursor) {
 	for i := 0; i < len(h.places) && !c.failed(); i++ {
 		h.places[i] = place{uint32(c.at), uint32(h.Bytes)}
 		e.read(c)
-		h.Bytes += int64(e.length + e.pages*pageBytes)
+		h.Bytes += int64(e.length + e.filterPages*filterPageBytes)
 		h.TextBytes += int64(e.textBytes)
 		isTime := i == TimeColumn
 		if !e.valid(h.Rows) || h.Bytes > MaxBytes || isTime != (e.kind == Time) || isTime != (string(e.name) == TimeField) {
@@ -207,8 +237,30 @@ func (h *Header) readEntries(c *cursor) {
 		}
 		lastName, lastKind = e.name, e.kind
 	}
-	if len(h.places) == 0 || c.at != len(c.data) {
-		c.fail("wrong number of columns")
+	if len(h.places) == 0 {
+		c.fail("no columns")
+	}
+}
+
+func (h *Header) readMarks(c *cursor) {
+	n := (h.Rows - 1) >> h.markShift
+	if h.markShift < minShift || n > len(c.data)-c.at {
+		c.fail("impossible marks")
+		return
+	}
+	if n == 0 {
+		return
+	}
+	e, code := h.entry(TimeColumn), uint64(0)
+	h.marks = make([]int64, n)
+	for i := range h.marks {
+		step := c.uvarint()
+		if step > e.span-code {
+			c.fail("impossible marks")
+			return
+		}
+		code += step
+		h.marks[i] = (e.base + int64(code)) * intPowers[e.scale]
 	}
 }
 
@@ -255,7 +307,9 @@ func (h *Header) Find(name string) (first, end int) {
 }
 
 // Size is the memory that the header holds, in bytes.
-func (h *Header) Size() int { return int(unsafe.Sizeof(*h)) + cap(h.raw) + 8*cap(h.places) }
+func (h *Header) Size() int {
+	return int(unsafe.Sizeof(*h)) + cap(h.raw) + 8*cap(h.places) + 8*cap(h.marks)
+}
 
 // viewString is for bytes that will never change again.
 func viewString(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

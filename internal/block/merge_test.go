@@ -26,6 +26,7 @@ func mustMerge(t testing.TB, inputs []MergeInput, cuts []int64, maxRows int, eff
 
 func TestMergeKeepsExactlyTheRowsNotDropped(t *testing.T) {
 	for seed := range uint64(150) {
+		varyLayout(t, seed)
 		r := rand.New(rand.NewPCG(seed, 7))
 		var inputs []MergeInput
 		var want []Row

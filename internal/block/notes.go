@@ -16,6 +16,9 @@ func (c *Column) HasNotes() bool { return c.Kind == String && !(c.Direct && c.Di
 // to keep what they have worked out about it. This is the one part of a column
 // that changes. Only the notes of the highest owner so far are kept.
 func (c *Column) Notes(owner uint64) []atomic.Uint32 {
+	if c.noted != nil {
+		return c.noted.Notes(owner)[c.firstNote:][:c.Dict.Len()]
+	}
 	for {
 		old := c.notes.Load()
 		if old != nil && old.owner == owner {

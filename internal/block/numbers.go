@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 )
@@ -70,6 +71,7 @@ func (e *encoder) putTimes(times []int64) {
 		// Events that give no time share one, and millions of them fit in a body.
 		var one [1]int64
 		divide(one[:], times[:1], scale)
+		e.marks = make([]byte, (len(times)-1)>>markShift)
 		e.endColumn(len(e.body), &entry{name: []byte(TimeField), kind: Time, count: len(times), scale: scale, base: one[0]})
 		return
 	}
@@ -84,6 +86,9 @@ func (e *encoder) putTimes(times []int64) {
 	e.vals = resize(e.vals, len(times))
 	divide(e.vals, times, scale)
 	e.putInts([]byte(TimeField), Time, nil, e.vals, scale)
+	for step := 1 << markShift; e.sorted && step < len(times); step += 1 << markShift {
+		e.marks = binary.AppendUvarint(e.marks, uint64(e.vals[step]-e.vals[step-1<<markShift]))
+	}
 }
 
 // timeScale finds the coarsest of s, ms, µs and ns that loses nothing. Constant
@@ -185,24 +190,20 @@ func (e *encoder) putInts(name []byte, kind Kind, rows []uint32, vals []int64, s
 	for _, v := range vals {
 		lo, hi = min(lo, v), max(hi, v)
 	}
-	start := len(e.body)
-	e.putPresence(rows, len(vals))
-	putUints(e, vals, lo, uint64(hi-lo))
-	e.endColumn(start, &entry{name: name, kind: kind, count: len(vals), scale: scale, base: lo, span: uint64(hi - lo)})
+	start, span := len(e.body), uint64(hi-lo)
+	column := entry{name: name, kind: kind, count: len(vals), scale: scale, base: lo, span: span}
+	column.shift = e.rowShift(len(vals), codeBytes(len(vals), span), 0, pageBytes)
+	e.putRows(&column, rows, nil, func(from, to int) { putUints(e, vals[from:to], lo, span) })
+	e.endColumn(start, &column)
 }
 
-func (d *decoder) numbers(c *Column, e *entry) {
+// newNumbers makes room for c's values.
+func (d *decoder) newNumbers(c *Column, e *entry) {
 	if e.scale == rawScale {
-		c.Floats = allocate[float64](d.arena, e.count)
-		d.wide = resize(d.wide, e.count)
-		clear(d.wide)
-		fillUints(d, d.wide, e.span)
-		for i, code := range d.wide {
-			c.Floats[i] = toFloat(e.base+int64(code), rawScale)
-		}
+		c.Floats = allocate[float64](d.arena, c.Count)
 		return
 	}
-	c.Codes, c.MaxCode, c.Base = d.uints(e.count, e.span), e.span, e.base
+	c.Codes, c.MaxCode, c.Base = newUints(d.arena, c.Count, e.span), e.span, e.base
 	switch e.kind {
 	case Time:
 		c.Step = intPowers[e.scale]
@@ -210,11 +211,31 @@ func (d *decoder) numbers(c *Column, e *entry) {
 	case Float:
 		c.Divisor = float64(intPowers[e.scale])
 	case Bool:
-		if e.base == 1 {
-			for i := range c.Codes.U8 {
-				c.Codes.U8[i] = 1
-			}
-		}
 		c.Base, c.MaxCode = 0, uint64(e.top())
+	}
+}
+
+// numbers reads values [from, to), of which there are some.
+func (d *decoder) numbers(c *Column, e *entry, from, to int, sorted bool) {
+	switch {
+	case e.scale == rawScale:
+		d.wide = resize(d.wide, to-from)
+		fillWords(d, d.wide, &d.wideHighs, e.span)
+		for i, code := range d.wide {
+			c.Floats[from+i] = toFloat(e.base+int64(code), rawScale)
+		}
+	case e.kind == Bool && e.base == 1:
+		fill(c.Codes.U8[from:to], 1)
+	default:
+		// Differences ascend by nature, which leaves only the seam with the page before.
+		if ascending := d.codes(&c.Codes, from, to, e.span); ascending {
+			to = from + 1
+		}
+		if !sorted {
+			return
+		}
+		if seam := c.Codes.slice(max(from-1, 0), to); !seam.ascend() {
+			d.fail("not sorted")
+		}
 	}
 }

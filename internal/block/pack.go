@@ -1,9 +1,6 @@
 package block
 
-import (
-	"encoding/binary"
-	"unsafe"
-)
+import "encoding/binary"
 
 // Integers are packed lowest bit first, with nothing between them.
 
@@ -34,9 +31,10 @@ func pack[T int64 | uint32](out []byte, vals []T, base T, width uint) {
 	}
 }
 
-func unpack[T Uint](out []T, in []byte, width uint) {
-	if narrow, ok := any(out).([]uint8); ok {
-		n := unpackBytes(narrow, in, width)
+// unpack ignores what in has beyond the integers.
+func unpack[T word](out []T, in []byte, width uint) {
+	if narrow, ok := any(out).([]uint32); ok {
+		n := unpackVectors(narrow, in, width)
 		out, in = out[n:], in[n/8*int(width):]
 	}
 	mask := uint64(1)<<width - 1
@@ -60,38 +58,25 @@ func unpack[T Uint](out []T, in []byte, width uint) {
 	}
 }
 
-// unpackBytes spreads eight integers at a time over a word, by halves. It stops
-// short of the end, and returns how many it did.
-func unpackBytes(out, in []byte, width uint) (n int) {
-	fours := uint64(1)<<(4*width) - 1
-	twos := (uint64(1)<<(2*width) - 1) * 0x0000000100000001
-	ones := (uint64(1)<<width - 1) * 0x0001000100010001
-	for at := 0; n+8 <= len(out) && at+8 <= len(in); n, at = n+8, at+int(width) {
-		v := binary.LittleEndian.Uint64(in[at : at+8])
-		v = v&fours | v>>(4*width&63)&fours<<32
-		v = v&twos | v>>(2*width&63)&twos<<16
-		v = v&ones | v>>(width&63)&ones<<8
-		binary.LittleEndian.PutUint64(out[n:n+8], v)
+func greatest[T word](vals []T) (most T) {
+	if narrow, ok := any(vals).([]uint32); ok {
+		n, m := greatestOfVectors(narrow)
+		vals, most = vals[n:], T(m)
 	}
-	return n
+	for _, v := range vals {
+		most = max(most, v)
+	}
+	return most
 }
 
-// exceeds reports whether an integer is above limit. It adds the limit's
-// complement to a word of them at a time, and looks for a carry out of any.
-func exceeds[T Uint](vals []T, limit T) bool {
-	size := int(unsafe.Sizeof(limit))
-	lanes := ^uint64(0) / uint64(^T(0))
-	highs, add := lanes<<(8*size-1), lanes*uint64(^limit)
-	raw := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(vals))), len(vals)*size)
-	var carries uint64
-	for ; len(raw) >= 8; raw = raw[8:] {
-		v := binary.NativeEndian.Uint64(raw)
-		carries |= v&add | (v|add)&(v&^highs+add&^highs)
+func narrowTo8(out []uint8, in []uint32) {
+	for i := narrowVectorsTo8(out, in); i < len(out); i++ {
+		out[i] = uint8(in[i])
 	}
-	for _, v := range vals[len(vals)-len(raw)/size:] {
-		if v > limit {
-			return true
-		}
+}
+
+func narrowTo16(out []uint16, in []uint32) {
+	for i := narrowVectorsTo16(out, in); i < len(out); i++ {
+		out[i] = uint16(in[i])
 	}
-	return carries&highs != 0
 }

@@ -58,6 +58,28 @@ func (p *Presence) AppendRows(dst []uint32, from, to int) []uint32 {
 	return dst
 }
 
+// rowsOf turns the ascending numbers of values into their rows.
+func (p *Presence) rowsOf(values []uint32) {
+	w := 0
+	for i, value := range values {
+		switch {
+		case p == nil:
+			return
+		case p.Bits == nil:
+			values[i] = p.List[value]
+		default:
+			for p.ranks[w+1] <= value {
+				w++
+			}
+			word := p.Bits[w]
+			for range value - p.ranks[w] {
+				word &= word - 1
+			}
+			values[i] = uint32(w<<6 + bits.TrailingZeros64(word))
+		}
+	}
+}
+
 // Or sets the bit of each row that has a value. dst covers the whole block.
 func (p *Presence) Or(dst []uint64) {
 	for w, word := range p.Bits {
@@ -79,46 +101,66 @@ func (p *Presence) size() int {
 // row takes 32 bits of memory, and a bitmap with its ranks 1.5 for every row.
 func isListed(count, rows int) bool { return count < rows/21 }
 
-func (e *encoder) putPresence(rows []uint32, count int) {
+// putPresence writes which of n rows, from first on, have a value.
+func (e *encoder) putPresence(column *entry, rows []uint32, first, n int) {
 	switch {
-	case count == e.rows:
-	case isListed(count, e.rows):
-		putUints(e, rows, 0, uint64(e.rows-1))
+	case column.count == e.rows || len(rows) == 0:
+	case isListed(column.count, e.rows):
+		putUints(e, rows, uint32(first), uint64(n-1))
 	default:
-		e.plane = resize(e.plane, (e.rows+7)/8)
+		e.plane = resize(e.plane, (n+7)/8)
 		bitmap := e.plane
 		clear(bitmap)
 		for _, row := range rows {
-			bitmap[row>>3] |= 1 << (row & 7)
+			bitmap[(row-uint32(first))>>3] |= 1 << (row & 7)
 		}
 		e.putPlane(bitmap, e.effort)
 	}
 }
 
-func (d *decoder) presence(count, rows int) *Presence {
-	if count == rows {
+// newPresence makes room for c's, which is a piece of a column with count values in so many rows.
+func (d *decoder) newPresence(c *Column, count, rows int) *Presence {
+	switch {
+	case count == rows || c.Rows == 0:
 		return nil
+	case isListed(count, rows):
+		return &Presence{List: allocate[uint32](d.arena, c.Count)}
 	}
-	if isListed(count, rows) {
-		list := readUints[uint32](d, count, uint64(rows-1))
-		for i := 1; i < len(list); i++ {
-			if list[i] <= list[i-1] {
-				d.fail("rows out of order")
-			}
-		}
-		return &Presence{List: list}
-	}
-	words := (rows + 63) / 64
-	d.plane = resize(d.plane, 8*words)
-	clear(d.plane[8*words-8:])
-	d.readPlane(d.plane[:(rows+7)/8])
+	words := (c.Rows + 63) / 64
 	p := &Presence{Bits: allocate[uint64](d.arena, words), ranks: allocate[uint32](d.arena, words+1)}
-	for w := range p.Bits {
-		p.Bits[w] = binary.LittleEndian.Uint64(d.plane[8*w:])
-		p.ranks[w+1] = p.ranks[w] + uint32(bits.OnesCount64(p.Bits[w]))
+	p.ranks[0] = 0
+	return p
+}
+
+// presence reads a page's, given the rows and values that come before it.
+func (d *decoder) presence(p *Presence, row, value int, in page) {
+	if p.Bits == nil {
+		list := p.List[value:][:in.count]
+		if len(list) == 0 {
+			return
+		}
+		if fillWords(d, list, &d.highs, uint64(in.rows-1)); !rises(list) {
+			d.fail("rows out of order")
+		}
+		for i := 0; row > 0 && i < len(list); i++ {
+			list[i] += uint32(row)
+		}
+		return
 	}
-	if int(p.ranks[words]) != count || bits.Len64(p.Bits[words-1]) > rows-64*(words-1) {
+	words := (in.rows + 63) / 64
+	if d.plane = resize(d.plane, 8*words); in.count == 0 {
+		clear(d.plane)
+	} else {
+		clear(d.plane[8*words-8:])
+		d.readPlane(d.plane[:(in.rows+7)/8])
+	}
+	set, ranks, rank := p.Bits[row/64:][:words], p.ranks[row/64+1:][:words], uint32(value)
+	for w := range set {
+		set[w] = binary.LittleEndian.Uint64(d.plane[8*w:])
+		rank += uint32(bits.OnesCount64(set[w]))
+		ranks[w] = rank
+	}
+	if int(rank) != value+in.count || bits.Len64(set[words-1]) > in.rows-64*(words-1) {
 		d.fail("wrong rows marked present")
 	}
-	return p
 }

@@ -72,7 +72,7 @@ func (b *Block) Column(i int) (*Column, error) { return b.column(i, nil) }
 
 func (b *Block) column(i int, a *arena) (*Column, error) {
 	e := b.entry(i)
-	return b.decode(&e, b.data[b.places[i].offset:][:e.length], a)
+	return b.decode(&e, 0, e.pages(), b.data[b.places[i].offset:][:e.length], a)
 }
 
 // ReadRows decodes everything, with values as Column.Value gives them.

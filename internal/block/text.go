@@ -16,6 +16,8 @@ const (
 	textRaw = iota
 	textS2
 	textZstd
+	// A prefix that all have, and the rest of each in a plane.
+	textTails
 )
 
 // The forms of its packed ids.
@@ -29,6 +31,9 @@ const (
 	minS2Bytes   = 256
 	minZstdBytes = 1024
 )
+
+// spareText follows decoded strings, so that zstd, tails and a merge's hashing can move whole words.
+const spareText = 2 * moveBytes
 
 // These options are constants that the library accepts, so it returns no error.
 var (
@@ -56,27 +61,80 @@ func (e *encoder) putTexts(name []byte, rows, codes []uint32, entries *intern.Li
 	if shape.bytes != 0 {
 		n = len(entries.Data) / shape.bytes
 	}
-	e.putPresence(rows, len(rows))
-	if n < len(rows) {
-		putUints(e, codes, 0, uint64(n-1))
-	}
-	packed := entries.Data
+	t := texts{entries: entries, shape: shape, packed: entries.Data}
 	if shape.bytes == 0 {
-		shape, packed = e.packIDs(entries)
-	}
-	textBytes := len(entries.Data)
-	if shape.bytes != 0 {
-		textBytes = n * shape.chars()
-		e.putIDs(shape, packed)
-	} else {
-		e.putPlainTexts(entries)
+		t.shape, t.packed = e.packIDs(entries)
 	}
 	column := entry{
-		name: name, kind: String, count: len(rows), entries: n, textBytes: textBytes,
-		shapeCode: shape.code(), pages: filterPages(e.effort, n, len(rows)),
+		name: name, kind: String, count: len(rows), entries: n, textBytes: len(entries.Data),
+		shapeCode: t.shape.code(), filterPages: filterPages(e.effort, n, len(rows)),
 	}
-	if e.endColumn(start, &column); column.pages > 0 {
-		e.putFilter(&column, entries, shape, packed)
+	stored, target := len(entries.Data)+n, textPageFactor*pageBytes
+	if t.shape.bytes != 0 {
+		stored, column.textBytes = len(t.packed), n*t.shape.chars()
+		t.inPlanes = e.effort == Small && n >= minCoded && hasPattern(t.packed, t.shape.bytes)
+	}
+	if column.direct() {
+		column.shift = e.rowShift(n, stored, 0, target)
+		e.putRows(&column, rows, &t, func(from, to int) { e.putEntries(&t, from, to) })
+	} else {
+		column.shift = e.rowShift(len(rows), codeBytes(len(rows), uint64(n-1)), stored, pageBytes)
+		e.putRows(&column, rows, nil, func(from, to int) { putUints(e, codes[from:to], 0, uint64(n-1)) })
+		e.putDictionary(&column, &t, shiftFor(n, stored, target))
+	}
+	if e.endColumn(start, &column); column.filterPages > 0 {
+		e.putFilter(&column, entries, t.shape, t.packed)
+	}
+}
+
+// texts is the entries of a column that is being written.
+type texts struct {
+	entries *intern.List
+	// packed has them instead, if there is a shape.
+	shape    idShape
+	packed   []byte
+	inPlanes bool
+}
+
+// start is where entry i begins, spelled out. i may be one past the last.
+func (t *texts) start(i int) int {
+	if t.shape.bytes != 0 || i == 0 {
+		return i * t.shape.chars()
+	}
+	return int(t.entries.Ends[i-1])
+}
+
+func (e *encoder) putDictionary(column *entry, t *texts, shift uint8) {
+	if column.shift == 0 {
+		e.putEntries(t, 0, column.entries)
+		return
+	}
+	column.dictShift = shift
+	for from := 0; from < column.entries; from += 1 << shift {
+		to := min(from+1<<shift, column.entries)
+		e.body = binary.AppendUvarint(e.body, uint64(t.start(to)-t.start(from)))
+		e.putEntries(t, from, to)
+		e.pageEnds = append(e.pageEnds, len(e.body))
+	}
+}
+
+func (e *encoder) putEntries(t *texts, from, to int) {
+	if t.shape.bytes != 0 {
+		e.putIDs(t.shape, t.packed[from*t.shape.bytes:to*t.shape.bytes], t.inPlanes)
+		return
+	}
+	e.lengths = resize(e.lengths, to-from)
+	lo, hi, start := ^uint32(0), uint32(0), uint32(t.start(from))
+	for i, end := range t.entries.Ends[from:to] {
+		n := end - start
+		e.lengths[i], start = n, end
+		lo, hi = min(lo, n), max(hi, n)
+	}
+	e.body = binary.AppendUvarint(e.body, uint64(lo))
+	e.body = binary.AppendUvarint(e.body, uint64(hi-lo))
+	putUints(e, e.lengths, lo, uint64(hi-lo))
+	if text := t.entries.Data[t.start(from):t.start(to)]; len(text) < minS2Bytes || !e.putTails(text, e.lengths, int(lo)) {
+		e.putText(text)
 	}
 }
 
@@ -96,9 +154,9 @@ func (e *encoder) packIDs(entries *intern.List) (idShape, []byte) {
 	return shape, e.text
 }
 
-func (e *encoder) putIDs(shape idShape, packed []byte) {
+func (e *encoder) putIDs(shape idShape, packed []byte, inPlanes bool) {
 	form, n := byte(idsRaw), len(packed)/shape.bytes
-	if e.effort == Small && n >= minCoded && hasPattern(packed, shape.bytes) {
+	if inPlanes {
 		form = idsInPlanes
 	}
 	e.body = append(e.body, form, byte(len(shape.prefix)))
@@ -136,8 +194,8 @@ func hasPattern(packed []byte, width int) bool {
 	return spareBits >= width
 }
 
-func (e *encoder) putPlainTexts(entries *intern.List) {
-	form, text := byte(textRaw), entries.Data
+func (e *encoder) putText(text []byte) {
+	form := byte(textRaw)
 	switch {
 	case e.effort == Small && len(text) >= minZstdBytes:
 		w := zstdWriters.Get().(*zstd.Encoder)
@@ -152,94 +210,91 @@ func (e *encoder) putPlainTexts(entries *intern.List) {
 		e.body = binary.AppendUvarint(append(e.body, form), uint64(len(e.text)))
 		e.body = append(e.body, e.text...)
 	}
-
-	e.lengths = resize(e.lengths, entries.Len())
-	lo, hi, start := entries.Ends[0], uint32(0), uint32(0)
-	for i, end := range entries.Ends {
-		n := end - start
-		e.lengths[i], start = n, end
-		lo, hi = min(lo, n), max(hi, n)
-	}
-	e.body = binary.AppendUvarint(e.body, uint64(lo))
-	e.body = binary.AppendUvarint(e.body, uint64(hi-lo))
-	putUints(e, e.lengths, lo, uint64(hi-lo))
 }
 
-func (d *decoder) texts(c *Column, e *entry) {
-	if c.Direct = e.entries == e.count; !c.Direct {
+// newTexts makes room for c's codes, and for so many strings.
+func (d *decoder) newTexts(c *Column, e *entry, entries, textBytes int) {
+	if !c.Direct {
 		c.MaxCode = uint64(e.entries - 1)
-		c.Codes = d.uints(e.count, c.MaxCode)
+		c.Codes = newUints(d.arena, c.Count, c.MaxCode)
 	}
-	form := d.byte()
-	if e.shapeCode != 0 {
-		c.Dict = d.ids(e, form)
-	} else {
-		c.Dict = d.plainTexts(e, form)
-	}
-	if e.entries >= minTagged {
+	if entries >= minTagged && d.arena == nil {
 		c.Dict.tags = new(tags)
 	}
+	if c.Dict.shape = shapeOfCode(e.shapeCode); c.Dict.Packed() {
+		if entries*c.Dict.shape.chars() > textBytes {
+			d.fail("ids do not add up")
+			entries = 0
+		}
+		c.Dict.data = allocate[byte](d.arena, entries*c.Dict.shape.bytes)
+		return
+	}
+	c.Dict.data = allocate[byte](d.arena, textBytes+spareText)[:textBytes]
+	c.Dict.bounds = allocate[uint32](d.arena, entries+1)
+	c.Dict.bounds[0] = 0
 }
 
-func (d *decoder) plainTexts(e *entry, form byte) Strings {
-	data := d.plainText(form, e.textBytes)
-	shortest, span := d.count(e.textBytes), d.count(e.textBytes)
-	bounds := allocate[uint32](d.arena, e.entries+1)
-	fillUints(d, bounds[1:], uint64(span))
-	end := 0
+// texts reads a page's strings, the first of which is number first in s.
+func (d *decoder) texts(s *Strings, first int, in page) {
+	if s.Packed() {
+		d.ids(s, first, in)
+		return
+	}
+	shortest, span := d.count(in.textBytes), d.count(in.textBytes)
+	bounds := s.bounds[first:][:in.count+1]
+	fillWords(d, bounds[1:], &d.highs, uint64(span))
+	start := int(bounds[0])
+	end := start
 	for i := 1; i < len(bounds); i++ {
 		end += shortest + int(bounds[i])
 		bounds[i] = uint32(end)
 	}
-	if end != e.textBytes {
+	if end-start != in.textBytes || d.failed() {
 		d.fail("lengths do not add up")
+		return
 	}
-	return Strings{data: data, bounds: bounds}
-}
-
-func (d *decoder) plainText(form byte, n int) []byte {
-	// Spare capacity lets zstd, and a merge's hashing, load whole words.
-	text := allocate[byte](d.arena, n+16)[:n]
-	switch form {
+	switch text := s.data[start : end : end+spareText]; d.byte() {
 	case textRaw:
-		copy(text, d.take(n))
+		copy(text, d.take(len(text)))
 	case textS2:
-		coded := d.take(d.count(n))
-		if size, err := s2.DecodedLen(coded); err != nil || size != n {
+		coded := d.take(d.count(len(text)))
+		if size, err := s2.DecodedLen(coded); err != nil || size != len(text) {
 			d.fail("bad S2 length")
 		} else if _, err := s2.Decode(text, coded); err != nil {
 			d.fail("bad S2 data")
 		}
 	case textZstd:
-		out, err := zstdReader().DecodeAll(d.take(d.count(n)), text[:0])
-		if err != nil || len(out) != n {
+		if out, err := zstdReader().DecodeAll(d.take(d.count(len(text))), text[:0]); err != nil || len(out) != len(text) {
 			d.fail("bad zstd data")
+		} else {
+			copy(text, out) // Nothing moves, unless the library found other room.
 		}
-		return out
+	case textTails:
+		d.readTails(text, bounds, shortest)
 	default:
 		d.fail("bad text form")
 	}
-	return text
 }
 
-func (d *decoder) ids(e *entry, form byte) Strings {
-	shape := shapeOfCode(e.shapeCode)
-	shape.prefix = string(d.take(d.count(maxIDPrefix)))
-	if form > idsInPlanes || e.entries*shape.chars() != e.textBytes {
-		d.fail("ids do not add up")
-		return Strings{}
+func (d *decoder) ids(s *Strings, first int, in page) {
+	form, prefix, width := d.byte(), d.take(d.count(maxIDPrefix)), s.shape.bytes
+	if first == 0 {
+		s.shape.prefix = string(prefix)
 	}
-	data := allocate[byte](d.arena, e.entries*shape.bytes)
+	if form > idsInPlanes || string(prefix) != s.shape.prefix || in.count*s.shape.chars() != in.textBytes {
+		d.fail("ids do not add up")
+		return
+	}
+	data := s.data[first*width:][:in.count*width]
 	if form == idsRaw {
 		copy(data, d.take(len(data)))
-		return Strings{shape: shape, data: data}
+		return
 	}
-	d.plane = resize(d.plane, e.entries)
-	for at := range shape.bytes {
+	d.plane = resize(d.plane, in.count)
+	for at := range width {
 		d.readPlane(d.plane)
 		for i, b := range d.plane {
-			data[i*shape.bytes+at] = b
+			data[i*width+at] = b
 		}
 	}
-	return Strings{shape: shape, data: data}
 }

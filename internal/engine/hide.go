@@ -2,8 +2,10 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"math/bits"
 
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -23,9 +25,20 @@ func (s RowSet) Count() int {
 	return n
 }
 
+// within counts from the first of some rows, which is a multiple of 64.
+func (s RowSet) within(rows block.Span) RowSet {
+	if s == nil {
+		return nil
+	}
+	return s[rows.From/64 : (rows.To+63)/64]
+}
+
 // Hide returns b.Hidden plus the rows that match any of the conditions. It does
 // not change b.Hidden, and returns that very set if no other row matches.
 func Hide(ctx context.Context, b Block, conditions ...*sql.Condition) (RowSet, error) {
+	if b.Rows != (block.Span{}) {
+		return nil, errors.New("rows can be hidden only in a whole block")
+	}
 	copied := false
 	for _, c := range conditions {
 		if !c.Range.Overlaps(b.Header.MinTime, b.Header.MaxTime) {

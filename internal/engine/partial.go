@@ -30,6 +30,9 @@ type Block struct {
 	Header *block.Header
 	// Columns is asked for a column only once a row needs it.
 	Columns Columns
+	// Rows, unless it is zero, is the only rows that Columns' columns hold, as
+	// Header.Between gives them for a scan's range. Hide does not take it.
+	Rows block.Span
 	// Hidden is the rows that deletes and retention have removed.
 	Hidden RowSet
 	// Only, unless it is nil, is the rows to look at. The others cost a bit each.
@@ -182,6 +185,10 @@ func (p *Partial) fail(err error) {
 // a sorted block costs only its own rows.
 func (p *Partial) Scan(ctx context.Context, b Block, within sql.Range) error {
 	if p.err != nil || !within.Overlaps(b.Header.MinTime, b.Header.MaxTime) {
+		return p.err
+	}
+	if b.Rows != (block.Span{}) && !within.Empty() && !b.Rows.Covers(b.Header.Between(within.Min, within.Max)) {
+		p.fail(errors.New("the columns lack rows that are in range"))
 		return p.err
 	}
 	s := newScanner(ctx, b, p.plan.Fields, within)

@@ -86,8 +86,13 @@ func newScanner(ctx context.Context, b Block, names []string, within sql.Range) 
 	s := scanners.Get().(*scanner)
 	s.ctx, s.Block, s.warnings, s.err = ctx, b, 0, nil
 	s.span = within.Intersect(sql.Range{Min: b.Header.MinTime, Max: b.Header.MaxTime})
-	if s.most = b.Header.Rows; b.Only != nil {
-		s.most = b.Only.Count()
+	if b.Rows == (block.Span{}) {
+		s.Rows = b.Header.All()
+	}
+	// From here on, rows are counted as the columns count them.
+	s.Hidden, s.Only = b.Hidden.within(s.Rows), b.Only.within(s.Rows)
+	if s.most = s.Rows.Len(); s.Only != nil {
+		s.most = s.Only.Count()
 	}
 	s.row = slices.Grow(s.row[:0], len(names))[:len(names)]
 	s.fields = s.fields[:0]
@@ -207,7 +212,7 @@ func (s *scanner) each(filter predicate, backwards bool, visit func(selection) b
 // narrow sets from and to, and says whether each row's time must still be tested.
 func (s *scanner) narrow() (inSpan codeRange, test bool) {
 	h := s.Header
-	s.from, s.to = 0, h.Rows
+	s.from, s.to = 0, s.Rows.Len()
 	if s.span.Covers(h.MinTime, h.MaxTime) {
 		return codeRange{}, false
 	}
@@ -216,8 +221,8 @@ func (s *scanner) narrow() (inSpan codeRange, test bool) {
 	case t == nil || s.span.Empty():
 		s.to = 0
 	case h.Sorted:
-		s.from = sort.Search(h.Rows, func(i int) bool { return t.Int(i) >= s.span.Min })
-		s.to = sort.Search(h.Rows, func(i int) bool { return t.Int(i) > s.span.Max })
+		s.from = sort.Search(s.Rows.Len(), func(i int) bool { return t.Int(i) >= s.span.Min })
+		s.to = sort.Search(s.Rows.Len(), func(i int) bool { return t.Int(i) > s.span.Max })
 	default:
 		return codesBetween(t, bound{value.Time(s.span.Min), true}, bound{value.Time(s.span.Max), true}), true
 	}

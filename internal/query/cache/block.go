@@ -33,7 +33,8 @@ type key struct {
 	kind kind
 }
 
-func columnKey(k kind, column int) key { return key{Tag{Serial: uint64(column)}, k} }
+// pieceKey takes a block.Piece's ID.
+func pieceKey(k kind, piece uint64) key { return key{Tag{Serial: piece}, k} }
 
 // Block is all that is cached of one block.
 type Block struct {

@@ -2,7 +2,7 @@ package cache
 
 import (
 	"context"
-	"slices"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,57 +10,86 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/guard"
 )
 
-// Picking is what was fetched of a few rows. None of it enters the cache.
+// This file reads a few rows of a block. Nothing of that stays in the cache.
+
+// Find returns the rows of the whole block in which String column i is text. Unless
+// the reader is Whole, Fetch must have brought the column, and not narrowed. Find
+// computes and never waits.
+func (r *Reader) Find(i int, text string) ([]uint32, error) {
+	if c := r.decoded(i); c != nil {
+		return c.Search(nil, text), nil
+	}
+	p := r.head.header.Whole(i)
+	data, fetched := r.fetched[p.ID].([]byte)
+	switch {
+	case r.Whole():
+		data = r.head.whole[p.Offset:][:p.Length]
+	case fetched:
+		r.forget(pieceKey(kindBytes, p.ID))
+	default:
+		return nil, errors.New("a column was searched before it was fetched")
+	}
+	rows, err := r.head.header.Search(i, data, text)
+	if err != nil {
+		r.distrust(p)
+	}
+	return rows, err
+}
+
+// decoded returns all of column i, if that is at hand.
+func (r *Reader) decoded(i int) *block.Column {
+	c, ok := r.fetched[uint64(i)].(*block.Column)
+	if !ok {
+		c, _ = r.get(pieceKey(kindColumn, uint64(i))).(*block.Column)
+	}
+	return c
+}
+
+// Picking is what was fetched of a few rows.
 type Picking struct {
-	header  *block.Header
-	picker  *block.Picker
-	columns []int
-	got     []any // for each column: []byte or *block.Column
+	picker *block.Picker
+	from   *Block
 }
 
 // FetchRows brings to hand some ascending rows, at least one, of some columns and
 // of time. It waits for I/O and hardly computes. The reader must be open.
 func (r *Reader) FetchRows(ctx context.Context, from Getter, rows []uint32, columns []int) (*Picking, error) {
-	picker, err := r.head.header.NewPicker(rows)
+	picker, err := r.head.header.NewPicker(rows, columns)
 	if err != nil {
 		return nil, err
 	}
-	columns = append([]int{block.TimeColumn}, columns...)
-	slices.Sort(columns)
-	columns = slices.Compact(columns)
-	p := &Picking{r.head.header, picker, columns, make([]any, len(columns))}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelColumns)
-	for n, i := range columns {
-		info := p.header.Info(i)
-		if p.got[n] = r.get(columnKey(kindColumn, i)); p.got[n] != nil {
+	for _, i := range picker.Columns() {
+		if c := r.decoded(i); c != nil {
+			picker.Take(i, c)
 			continue
 		}
-		if r.Whole() {
-			p.got[n] = r.head.whole[info.Offset:][:info.Length]
-			continue
+		held, start := r.head.whole, int64(0)
+		if data, ok := r.fetched[uint64(i)].([]byte); ok {
+			held, start = data, r.head.header.Whole(i).Offset
 		}
-		fetch := func() (err error) {
-			p.got[n], err = r.fetch(ctx, from, info.Offset, info.Length)
-			return err
+		get := func(offset, length int64) ([]byte, error) {
+			if held != nil {
+				return held[offset-start:][:length], nil
+			}
+			return r.fetch(ctx, from, offset, length)
 		}
-		group.Go(func() error { return guard.Run(fetch) })
+		if held == nil {
+			group.Go(func() error { return guard.Run(func() error { return picker.Fetch(i, get) }) })
+		} else if err := picker.Fetch(i, get); err != nil {
+			return nil, errors.Join(err, group.Wait())
+		}
 	}
-	return p, group.Wait()
+	return &Picking{picker, r.Block}, group.Wait()
 }
 
 // Block returns the rows, in their order, as a block of their own. It numbers its
 // columns afresh. This computes and never waits.
 func (p *Picking) Block() (*block.Block, error) {
-	for n, i := range p.columns {
-		c, ok := p.got[n].(*block.Column)
-		if !ok {
-			var err error
-			if c, err = p.header.Decode(i, p.got[n].([]byte)); err != nil {
-				return nil, err
-			}
-		}
-		p.picker.Take(i, c)
+	b, err := p.picker.Block()
+	if err != nil {
+		p.from.forget(key{kind: kindHead}) // It may hold the bytes.
 	}
-	return p.picker.Block()
+	return b, err
 }

@@ -3,6 +3,8 @@ package cache
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +18,8 @@ const (
 	wholeBytes = 512 << 10
 	// parallelColumns bounds the fetches under way for one block.
 	parallelColumns = 8
+	// maxSpareRows is how many more rows than it needs a reader takes, to share another's pieces.
+	maxSpareRows = 1 << 17
 )
 
 // Getter is the part of blob.Store that the cache needs.
@@ -27,6 +31,27 @@ type Getter interface {
 type head struct {
 	header *block.Header
 	whole  []byte
+
+	mu sync.Mutex
+	// spans is the rows that readers were last narrowed to, latest first.
+	spans [4]block.Span
+}
+
+// share returns rows, or a few more whose pieces are likely to be cached. So the
+// start of a window, as it slides through a block, does not leave a trail of pieces.
+func (h *head) share(rows block.Span) block.Span {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	at := len(h.spans) - 1
+	for i, s := range h.spans {
+		if s.Covers(rows) && s.Len() <= rows.Len()+maxSpareRows {
+			at, rows = i, s
+			break
+		}
+	}
+	copy(h.spans[1:], h.spans[:at])
+	h.spans[0] = rows
+	return rows
 }
 
 // Reader is one goroutine's hold on a block. What it has fetched stays at hand
@@ -36,8 +61,10 @@ type head struct {
 // waits for I/O.
 type Reader struct {
 	*Block
-	head    *head
-	fetched map[int]any // by column: []byte or *block.Column
+	head *head
+	// rows is zero unless the reader is narrowed.
+	rows    block.Span
+	fetched map[uint64]any // by piece: []byte or *block.Column
 }
 
 // Reader returns a reader, which is open if the header is in memory.
@@ -98,7 +125,7 @@ func (b *Block) fetchHead(ctx context.Context, from Getter) (*head, error) {
 	if int64(len(data)) < size {
 		data = nil
 	}
-	return &head{header, data}, nil
+	return &head{header: header, whole: data}, nil
 }
 
 func (b *Block) fetch(ctx context.Context, from Getter, offset, length int64) ([]byte, error) {
@@ -117,9 +144,60 @@ func (b *Block) fetch(ctx context.Context, from Getter, offset, length int64) ([
 // Whole reports whether every column is at hand. The reader must be open.
 func (r *Reader) Whole() bool { return r.head.whole != nil }
 
+// Within returns a reader for the rows whose times are from least to greatest. If
+// they are a small part of a large sorted block, it is narrowed: it fetches and
+// decodes only their pages, and its columns hold only Rows. The two readers share
+// what they have fetched, and so belong to one goroutine. The reader must be open.
+func (r *Reader) Within(least, greatest int64) Reader {
+	if r.Whole() {
+		return *r
+	}
+	if r.fetched == nil {
+		r.fetched = map[uint64]any{}
+	}
+	narrowed, header := *r, r.head.header
+	switch rows := header.Between(least, greatest); {
+	case r.rows.Covers(rows):
+	case rows.Len() <= header.Rows/2:
+		narrowed.rows = r.head.share(rows)
+	default:
+		narrowed.rows = block.Span{}
+	}
+	return narrowed
+}
+
+// Rows is the rows that a narrowed reader's columns hold, and otherwise zero.
+func (r *Reader) Rows() block.Span { return r.rows }
+
+// pieces returns what the reader needs of column i.
+func (r *Reader) pieces(i int) []block.Piece {
+	if r.rows != (block.Span{}) && r.fetched[uint64(i)] == nil {
+		c := r.decoded(i)
+		if c == nil {
+			return r.head.header.Pieces(i, r.rows)
+		}
+		r.fetched[uint64(i)] = c // It must not be evicted now that the reader relies on it.
+	}
+	return []block.Piece{r.head.header.Whole(i)}
+}
+
+func (r *Reader) has(piece uint64) bool {
+	return r.fetched[piece] != nil || r.get(pieceKey(kindColumn, piece)) != nil
+}
+
 // Has reports whether column i is in memory now. The reader must be open.
 func (r *Reader) Has(i int) bool {
-	return r.Whole() || r.fetched[i] != nil || r.get(columnKey(kindColumn, i)) != nil
+	return r.Whole() || r.has(uint64(i)) || !slices.ContainsFunc(r.pieces(i), func(p block.Piece) bool { return !r.has(p.ID) })
+}
+
+// FetchBytes is the most that Fetch fetches. The reader must be open.
+func (r *Reader) FetchBytes(columns []int) (bytes int64) {
+	for _, i := range columns {
+		for _, p := range r.pieces(i) {
+			bytes += p.Length
+		}
+	}
+	return bytes
 }
 
 // Lacks reports whether column i is sure not to have a string, if a small read
@@ -143,17 +221,23 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	if r.Whole() {
 		return nil
 	}
-	b, header := r.Block, r.head.header
-	got := make([]any, len(columns))
+	var pieces []block.Piece
+	for _, i := range columns {
+		pieces = append(pieces, r.pieces(i)...)
+	}
+	b, got := r.Block, make([]any, len(pieces))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelColumns)
-	for n, i := range columns {
-		if got[n] = b.get(columnKey(kindColumn, i)); got[n] != nil {
+	for n, p := range pieces {
+		if got[n] = b.get(pieceKey(kindColumn, p.ID)); got[n] == nil {
+			got[n] = r.fetched[p.ID]
+		}
+		if got[n] != nil {
 			continue
 		}
 		fetch := func() (err error) {
-			got[n], err = b.load(ctx, columnKey(kindBytes, i), bulk, func() (any, int, error) {
-				data, err := b.fetchColumn(ctx, from, i, header.Info(i))
+			got[n], err = b.load(ctx, pieceKey(kindBytes, p.ID), bulk, func() (any, int, error) {
+				data, err := b.fetchPiece(ctx, from, p)
 				return data, cap(data), err
 			})
 			return err
@@ -164,19 +248,19 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 		return err
 	}
 	if r.fetched == nil {
-		r.fetched = make(map[int]any, len(columns))
+		r.fetched = make(map[uint64]any, len(pieces))
 	}
-	for n, i := range columns {
-		r.fetched[i] = got[n]
+	for n, p := range pieces {
+		r.fetched[p.ID] = got[n]
 	}
 	return nil
 }
 
-// fetchColumn reads from the disk if it can. A column goes to disk only when it
+// fetchPiece reads from the disk if it can. A piece goes to disk only when it
 // is fetched for the second time, so blocks that are soon compacted away, and
 // working sets that fit in memory, cost no writes.
-func (b *Block) fetchColumn(ctx context.Context, from Getter, i int, info block.ColumnInfo) ([]byte, error) {
-	c, fileKey := b.cache, columnKey(kindFile, i)
+func (b *Block) fetchPiece(ctx context.Context, from Getter, p block.Piece) ([]byte, error) {
+	c, fileKey := b.cache, pieceKey(kindFile, p.ID)
 	if f, ok := b.get(fileKey).(file); ok {
 		data, lost := c.files.read(ctx, f)
 		if data != nil {
@@ -187,11 +271,11 @@ func (b *Block) fetchColumn(ctx context.Context, from Getter, i int, info block.
 			b.forget(fileKey)
 		}
 	}
-	data, err := b.fetch(ctx, from, info.Offset, info.Length)
-	if err != nil || c.files == nil || info.Length > c.diskBytes/4 {
+	data, err := b.fetch(ctx, from, p.Offset, p.Length)
+	if err != nil || c.files == nil || p.Length > c.diskBytes/4 {
 		return data, err
 	}
-	if note := columnKey(kindFetched, i); b.get(note) == nil {
+	if note := pieceKey(kindFetched, p.ID); b.get(note) == nil {
 		b.put(note, true, 0, hot)
 	} else if b.get(fileKey) == nil {
 		c.files.write(data, func(f file) bool { return b.put(fileKey, f, f.diskBytes(), onDisk) })
@@ -202,36 +286,61 @@ func (b *Block) fetchColumn(ctx context.Context, from Getter, i int, info block.
 // Column returns column i, or nil if it must be fetched first. The reader must
 // be open.
 func (r *Reader) Column(ctx context.Context, i int) (*block.Column, error) {
-	k := columnKey(kindColumn, i)
+	if r.rows == (block.Span{}) {
+		if c, ok := r.get(pieceKey(kindColumn, uint64(i))).(*block.Column); ok {
+			return c, nil
+		}
+		return r.decode(ctx, r.head.header.Whole(i))
+	}
+	var decoded [2]*block.Column
+	pieces := r.pieces(i)
+	for n, p := range pieces {
+		var err error
+		if decoded[n], err = r.decode(ctx, p); decoded[n] == nil {
+			return nil, err
+		}
+	}
+	first := pieces[0].Rows.From
+	return decoded[0].Slice(block.Span{From: r.rows.From - first, To: r.rows.To - first}, decoded[1]), nil
+}
+
+// decode returns nil for a piece that must be fetched first.
+func (r *Reader) decode(ctx context.Context, p block.Piece) (*block.Column, error) {
+	k := pieceKey(kindColumn, p.ID)
 	if c, ok := r.get(k).(*block.Column); ok {
 		return c, nil
 	}
 	var data []byte
-	ring, source := bulk, columnKey(kindBytes, i)
-	switch have := r.fetched[i].(type) {
+	ring := bulk
+	switch have := r.fetched[p.ID].(type) {
 	case *block.Column:
 		return have, nil
 	case []byte:
 		data = have
-		defer r.forget(source)
+		defer r.forget(pieceKey(kindBytes, p.ID))
 	default:
 		if !r.Whole() {
 			return nil, nil
 		}
-		info := r.head.header.Info(i)
-		data = r.head.whole[info.Offset : info.Offset+info.Length]
-		ring, source = hot, key{kind: kindHead}
+		data, ring = r.head.whole[p.Offset:][:p.Length], hot
 	}
 	v, err := r.load(ctx, k, ring, func() (any, int, error) {
-		c, err := r.head.header.Decode(i, data)
+		c, err := r.head.header.DecodePiece(p, data)
 		if err != nil {
-			// The next try must start from the blob service.
-			r.forget(source)
-			r.forget(columnKey(kindFile, i))
+			r.distrust(p)
 			return nil, 0, err
 		}
 		return c, c.Size(), nil
 	})
 	c, _ := v.(*block.Column)
 	return c, err
+}
+
+// distrust makes the next try start from the blob service.
+func (r *Reader) distrust(p block.Piece) {
+	if r.Whole() {
+		r.forget(key{kind: kindHead})
+	}
+	r.forget(pieceKey(kindBytes, p.ID))
+	r.forget(pieceKey(kindFile, p.ID))
 }

@@ -1,0 +1,91 @@
+package engine
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// pieces decodes only what some rows of a block need.
+type pieces struct {
+	*block.Block
+	rows block.Span
+}
+
+func (p pieces) Column(i int) (*block.Column, error) {
+	var decoded [2]*block.Column
+	needed := p.Pieces(i, p.rows)
+	for n, piece := range needed {
+		var err error
+		if decoded[n], err = p.DecodePiece(piece, p.Data()[piece.Offset:][:piece.Length]); err != nil {
+			return nil, err
+		}
+	}
+	first := needed[0].Rows.From
+	return decoded[0].Slice(block.Span{From: p.rows.From - first, To: p.rows.To - first}, decoded[1]), nil
+}
+
+func TestSomeRowsOfALargeBlockAgreeWithReference(t *testing.T) {
+	var shape Shape
+	for _, f := range fieldMakers {
+		shape.Fields = append(shape.Fields, f.name)
+	}
+	slices.Sort(shape.Fields)
+	rng := rand.New(rand.NewPCG(3, 8))
+	var events []block.Row
+	for range 3 { // Each draws its own densities, so that pages differ.
+		events = append(events, randomRows(rng, 17_000)...)
+	}
+	slices.SortStableFunc(events, func(a, b block.Row) int { return cmp.Compare(a.Time, b.Time) })
+	data, err := block.Build(events, block.Small)
+	if err != nil {
+		t.Fatal(err)
+	}
+	opened, err := block.Open(data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hidden, later := make(RowSet, (len(events)+63)/64), 0
+	for i := range hidden {
+		hidden[i] = rng.Uint64() & rng.Uint64()
+	}
+	for range 150 {
+		first := rng.IntN(len(events) - 1000)
+		if rng.IntN(2) == 0 {
+			first = (1+rng.IntN(3))<<14 - rng.IntN(1000)
+		}
+		within := sql.Range{Min: events[first].Time, Max: events[first+rng.IntN(1000)].Time}
+		var visible []block.Row
+		for row, e := range events {
+			if within.Contains(e.Time) && !hidden.Has(row) {
+				visible = append(visible, e)
+			}
+		}
+		text := queryMaker{rng}.query()
+		ref := reference{plan: planOf(t, text)}
+		want := ref.answer(visible, shape.Fields)
+		if ref.overflow {
+			continue
+		}
+		rows := opened.Between(within.Min, within.Max)
+		later += oneIf(rows.From > 0)
+		p := Share(ref.plan, func(string) *Dictionary { return NewDictionary(1 << 30) }).NewPartial(nil)
+		_ = p.Scan(t.Context(), Block{Header: opened.Header, Columns: pieces{opened, rows}, Rows: rows, Hidden: hidden}, within.Intersect(ref.plan.Range))
+		got, err := p.Finish(t.Context(), shape)
+		if err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+		compareAnswers(t, text, &ref, got, want)
+	}
+	if later < 30 {
+		t.Errorf("only %d scans began past the first row", later)
+	}
+	p := Share(planOf(t, "SELECT count(*) FROM d"), nil).NewPartial(nil)
+	if rows := (block.Span{To: 64}); p.Scan(t.Context(), Block{Header: opened.Header, Columns: pieces{opened, rows}, Rows: rows}, sql.AllTime) == nil {
+		t.Error("scanned all time with some of the rows")
+	}
+}
