@@ -52,7 +52,9 @@ const (
 
 	// Percentages of the memory budget. The rest is for catalogs, buffers, and
 	// the room that the garbage collector needs.
-	cacheShare      = 33
+	cacheShare      = 48 // of which queries may take back lentShare
+	keptShare       = 30 // the part of that for repeating queries' results
+	lentShare       = 15
 	dictionaryShare = 9
 	workingShare    = 35
 	statementShare  = 4
@@ -175,15 +177,19 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.datasets = dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now})
 	n.cache = cache.New(cache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
+		Reclaimed: func() int64 { return max(n.memory.Used()-memoryBytes/100*(workingShare-lentShare), 0) },
 	}, logger)
 	scanner := scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare, cfg.Hurry)
 	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
-		Applied: scanner.Applied,
+		Applied: func(s order.Shard, c *shard.Catalog, r shard.Record) {
+			scanner.Applied(r)
+			scanner.NoteHeir(s, c, r)
+		},
 	})
 	n.ahead = ahead.New(ahead.Config{
 		Scanner: scanner, Peek: n.peek, Busy: func() bool { return cfg.Load() > standbyLoad },
-		CPU: n.cpu, Memory: n.memory, WorkBytes: n.queryMemory / 2, Cache: n.cache, KeepBytes: memoryBytes / 100 * cacheShare / 2,
+		CPU: n.cpu, Memory: n.memory, WorkBytes: n.queryMemory / 2, Cache: n.cache, KeepBytes: memoryBytes / 100 * keptShare,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{
 		Layout: n.layout, Log: cfg.Log, Shards: n.shards, Cache: n.cache,

@@ -171,10 +171,10 @@ func TestCachedResultsNeverOutliveWhatTheyDependOn(t *testing.T) {
 	c.must(err)
 	expect(countAll, "[[100]]", 1)
 
+	// One that hits it has its rows taken out of the result.
 	for k, want := range []string{"[[90]]", "[[80]]"} {
 		_, err = c.deleteKey(int64(k))
 		c.must(err)
-		expect(countAll, want, 0)
 		expect(countAll, want, 1)
 	}
 	c.send(events(10, 1000)) // Above the deletes, so all ten count.

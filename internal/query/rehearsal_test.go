@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/cache"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/query/shelf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -26,6 +27,8 @@ type stage struct {
 	rng     *rand.Rand
 	scanner *scan.Scanner
 	job     scan.Job
+	// keysPerGroup is more than one where a delete should not take whole groups.
+	keysPerGroup int64
 	// clock is the time of events that arrive now. It runs far behind the wall's.
 	clock   int64
 	visible []event
@@ -68,16 +71,25 @@ func (s *stage) rewrite(v *scan.View, chosen func(*shard.Block) bool) {
 		}
 	}
 	slices.SortFunc(kept, func(a, b event) int { return int(a.time - b.time) })
-	for list := range slices.Chunk(kept, 100+s.rng.IntN(200)) {
+	most := 100 + s.rng.IntN(400)
+	if len(record.Inputs) == 1 {
+		most = len(kept) + 1
+	}
+	for list := range slices.Chunk(kept, most) {
 		data, upload, err := encode(list)
 		id, naming := s.writer.NewBlob(s.Context(), 0, 0)
 		upload.Blob, upload.Level = id, level
 		s.must(errors.Join(err, naming, s.blobs.Put(s.Context(), id.Name(0), data)))
 		record.Outputs = append(record.Outputs, upload)
 	}
-	if len(record.Inputs) > 0 {
-		_, err := s.writer.Append(s.Context(), 0, record)
-		s.must(err)
+	if len(record.Inputs) == 0 {
+		return
+	}
+	result, err := s.writer.Append(s.Context(), 0, record)
+	if s.must(err); result.Outcome == shard.Applied {
+		s.reader.Follow(0)
+		s.snapshot(0)
+		s.reader.Peek(0, func(c *shard.Catalog) { s.scanner.NoteHeir(0, c, record) })
 	}
 }
 
@@ -113,11 +125,16 @@ func (s *stage) recent() *scene {
 
 func (s *stage) change() {
 	switch n := s.rng.IntN(100); {
-	case n < 75 || len(s.past) == 0:
+	case n < 62 || len(s.past) == 0:
 		s.arrive()
-	case n < 88:
+	case n < 72:
+		if v := &s.recent().view; len(v.Blocks) > 0 {
+			erased := v.Blocks[s.rng.IntN(len(v.Blocks))]
+			s.rewrite(v, func(b *shard.Block) bool { return b == erased && b.Level > 0 })
+		}
+	case n < 85:
 		s.rewrite(&s.recent().view, func(b *shard.Block) bool { return b.Level == 0 })
-	case n < 91:
+	case n < 87:
 		s.rewrite(&s.recent().view, func(*shard.Block) bool { return s.rng.IntN(20) == 0 })
 	case n < 95:
 		k := s.rng.Int64N(2000)
@@ -144,28 +161,28 @@ func (s *stage) slide(width int64) {
 }
 
 func (s *stage) check(at *scene) scan.Stats {
-	var sums [2000]struct{ count, sum int64 }
+	var sums [2000]struct{ count, sum, most int64 }
 	for _, e := range at.visible {
 		if s.job.Plan.Range.Contains(e.time) {
-			sums[e.k].count++
-			sums[e.k].sum += e.v
+			sum := &sums[e.k/s.keysPerGroup]
+			sum.count, sum.sum, sum.most = sum.count+1, sum.sum+e.v, max(sum.most, e.v)
 		}
 	}
-	want := [][3]int64{}
+	want := [][4]int64{}
 	for k, sum := range sums {
 		if sum.count > 0 {
-			want = append(want, [3]int64{int64(k), sum.count, sum.sum})
+			want = append(want, [4]int64{int64(k), sum.count, sum.sum, sum.most})
 		}
 	}
 	result, err := s.scanner.Scan(s.Context(), &s.job, []scan.View{at.view})
 	s.must(err)
-	got := [][3]int64{}
+	got := [][4]int64{}
 	if result.Partial != nil {
 		defer result.Partial.Release()
 		finished, err := result.Partial.Finish(s.Context(), engine.Shape{MaxRows: MaxRows})
 		s.must(err)
 		for _, row := range finished.Rows {
-			got = append(got, [3]int64{row[0].Int(), row[1].Int(), row[2].Int()})
+			got = append(got, [4]int64{row[0].Int(), row[1].Int(), row[2].Int(), row[3].Int()})
 		}
 	}
 	if !slices.Equal(got, want) {
@@ -177,33 +194,40 @@ func (s *stage) check(at *scene) scan.Stats {
 // Whatever was rehearsed, at whichever position and for whichever window, a scan
 // gives the result of its own view and window.
 func TestRehearsalsNeverChangeAnAnswer(t *testing.T) {
-	for seed, width := range []int64{0, 30, 100, 0, 50, 200} {
+	for seed, width := range []int64{0, 30, 100, 0, 50, 200, 0, 30} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &stage{cluster: newCluster(t, 1, 1), rng: rand.New(rand.NewPCG(uint64(seed), 1))}
 			s.clock = time.Now().Add(-24 * time.Hour).UnixNano()
 			blocks := cache.New(cache.Config{MemoryBytes: 1 << (20 + 4*(seed%2))}, slog.New(slog.DiscardHandler))
-			s.scanner = scan.New(blocks, s.blobs, 2, int64(seed%3)<<20, false)
-			plan, err := s.nodes[0].plan(tenant.ID, "SELECT k, count(*), sum(v) FROM d GROUP BY k ORDER BY k", 0, nil)
+			s.scanner = scan.New(blocks, s.blobs, 2, int64(seed%3)<<20, seed != 1)
+			key := "k"
+			if s.keysPerGroup = 1; seed >= 4 {
+				key, s.keysPerGroup = "floor(k / 100)", 100
+			}
+			plan, err := s.nodes[0].plan(tenant.ID, "SELECT "+key+", count(*), sum(v), max(v) FROM d GROUP BY 1 ORDER BY 1", 0, nil)
 			s.must(err)
 			s.job = scan.Job{
 				Dataset: s.id, Plan: plan, CPU: sched.New(2, time.Now).Begin(1), Memory: budget.NewPool(1<<30).Open(1, 0),
-				Patience: time.Minute, Shelf: &scan.Shelf{},
+				Patience: time.Minute, Shelf: &shelf.Shelf{},
 			}
 			var stats scan.Stats
 			var shelved int64
 			for range 250 {
 				s.change()
 				s.slide(width)
-				s.must(s.scanner.Rehearse(t.Context(), &s.job, &s.recent().view, scan.Rehearsal{
-					Step: min(width, 1) * second, Slack: s.rng.Int64N(5 * second),
-					Soon: s.rng.IntN(2) == 0, Fresh: s.rng.IntN(3) > 0, Whole: s.rng.IntN(4) == 0, Standby: s.rng.IntN(20) == 0,
-					Room: s.rng.Int64N(20<<20) - 1<<20,
-				}))
+				how := &scan.Rehearsal{
+					Job: s.job, Step: min(width, 1) * second, Slack: s.rng.Int64N(second),
+					Effort: scan.Effort(min(s.rng.IntN(12), 2+s.rng.IntN(3))), Soon: s.rng.IntN(2) == 0, Tight: s.rng.IntN(10) == 0,
+				}
+				if s.job.Room = s.rng.Int64N(20<<20) - 1<<20; s.rng.IntN(3) > 0 {
+					s.scanner.Rehearse(t.Context(), []*scan.Rehearsal{how}, &s.recent().view, func(int) int64 { return s.job.Room })
+					s.must(how.Err)
+				}
 				s.slide(width)
 				stats.Add(s.check(s.recent()))
 				shelved = max(shelved, s.job.Shelf.Size())
 			}
-			if shelved == 0 || stats.BlocksCached < stats.BlocksScanned {
+			if shelved == 0 || s.scanner.Counts().Mended == 0 || stats.BlocksCached < stats.BlocksScanned {
 				t.Errorf("too little was prepared: %d bytes, %+v", shelved, stats)
 			}
 		})

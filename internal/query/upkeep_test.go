@@ -26,8 +26,10 @@ func TestARepeatingQueryKeepsNothingOfBlocksThatLeftTheLiveSet(t *testing.T) {
 	rewrite()
 	var level bytes
 	c.eventually("results are merged", func() bool {
+		now := c.nodes[0].ahead.Stats()
+		merged := now.Merged > 0 && now.Bytes == level.ahead
 		level = kept("[[0 1]]")
-		return level.cached > 0 && level.ahead > bare
+		return merged && level.cached > 0 && level.ahead > bare
 	})
 	for range rewrites {
 		before := c.nodes[0].ahead.Stats().Rehearsals

@@ -169,7 +169,7 @@ func (f *follower) replay(page log.Page) error {
 			return err
 		}
 		if count++; record != nil && f.reader.cfg.Applied != nil {
-			f.reader.cfg.Applied(record)
+			f.reader.cfg.Applied(f.shard, f.catalog, record)
 		}
 		switch r := record.(type) {
 		case *shard.Mark:

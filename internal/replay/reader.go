@@ -39,7 +39,7 @@ type Config struct {
 	Changed func(order.Shard)
 	// Applied, if set, is shown each record that has changed a catalog. It sees none
 	// that a checkpoint stood in for, and must not block or call the Reader.
-	Applied func(shard.Record)
+	Applied func(order.Shard, *shard.Catalog, shard.Record)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }

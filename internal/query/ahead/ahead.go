@@ -9,6 +9,7 @@ package ahead
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/cache"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/query/shelf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -27,7 +29,8 @@ const (
 	// maxHabits bounds the queries that are remembered for one tenant.
 	maxHabits = 4096
 	// habitBytes is about what one takes, besides its results.
-	habitBytes = 4 << 10
+	habitBytes      = 4 << 10
+	smallShelfBytes = 512 << 10
 	// A standby doubles a query's cost, so only one over standbyRows gets it. It is
 	// told of the query again after retellAfter, well before it would give up.
 	standbyRows = 3 << 20
@@ -82,7 +85,7 @@ type dataset struct {
 	changes uint64
 	looked  time.Time
 	busy    bool // what Config.Busy said then
-	// rehearsing is set while a round is under way. It alone fills the shelves.
+	// rehearsing is set while a round is under way.
 	rehearsing bool
 }
 
@@ -95,18 +98,18 @@ type watched struct {
 // habit is a query that repeats, or may.
 type habit struct {
 	rhythm
-	shelf *scan.Shelf
+	shelf *shelf.Shelf
 	bytes int64 // as charged
 	rows  int64 // in the blocks of its last window
 	// cost is the processor time of the last run and of preparing for it.
 	cost, prepared time.Duration
 	// caughtUp is the dataset's count of changes at the last rehearsal.
 	caughtUp uint64
-	// joined is set if it has been in a party since then.
-	joined bool
+	// asking counts the runs under way.
+	asking int
 	// readyFor is the last run after which the final preparations were made.
 	readyFor time.Time
-	// failed stops rehearsals until the query is asked again.
+	// failed stops work ahead until the query is answered again.
 	failed bool
 	// standby is set if another node serves the query. told is when one was last
 	// asked to stand by for this one.
@@ -125,14 +128,15 @@ func New(cfg Config, logger *slog.Logger) *Runner {
 // Stats are sizes now, and counts since the start.
 type Stats struct {
 	Habits, Bytes, Rehearsals int64
-	Busy                      time.Duration
+	scan.Counts
+	Busy time.Duration
 }
 
 // Stats returns the runner's figures.
 func (r *Runner) Stats() Stats {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return Stats{int64(r.habits), r.bytes, r.rehearsals.Load(), time.Duration(r.busy.Load())}
+	return Stats{int64(r.habits), r.bytes, r.rehearsals.Load(), r.cfg.Scanner.Counts(), time.Duration(r.busy.Load())}
 }
 
 // Scan scans with what was prepared for the query, and expects it again.
@@ -140,30 +144,44 @@ func (r *Runner) Scan(ctx context.Context, job *scan.Job, views []scan.View) (sc
 	if !job.Plan.Grouped || job.NoResultCache {
 		return r.cfg.Scanner.Scan(ctx, job, views)
 	}
-	key, began, helped := keyOf(job.Plan), time.Now(), *job
+	began, helped := time.Now(), *job
 	r.mu.Lock()
-	if d := r.datasets[job.Dataset]; d != nil && d.habits[key] != nil {
-		helped.Shelf = d.habits[key].shelf
-	}
-	r.mu.Unlock()
-
-	result, err := r.cfg.Scanner.Scan(ctx, &helped, views)
-	if err != nil || result.Partial == nil {
-		return result, err
-	}
-	cost, rows := job.CPU.Used(), rowsIn(views, job.Plan.Range)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if d, h := r.habit(job.Dataset, key); h != nil {
-		h.observe(job.Plan, began)
-		h.cost, h.prepared, h.failed = cost+h.prepared, 0, false
-		h.standby, h.rows = false, rows
+	d, h := r.habit(job.Dataset, job.Plan)
+	if h != nil {
+		h.asking++
+		helped.Shelf, helped.Room = h.shelf, r.room(d.tenant, h)
+		if h.period == 0 { // It may never come again.
+			helped.Room = min(helped.Room, r.cfg.KeepBytes/16)
+		}
 		for i := range views {
 			d.watch(views[i].Shard, began)
 		}
 	}
-	return result, nil
+	r.mu.Unlock()
+	if h == nil {
+		return r.cfg.Scanner.Scan(ctx, job, views)
+	}
+
+	var result scan.Result
+	err := errUnfinished
+	defer func() {
+		cost, rows := job.CPU.Used(), rowsIn(views, job.Plan.Range)
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		h.asking--
+		h.observe(job.Plan, began)
+		h.cost, h.prepared, h.rows = cost+h.prepared, 0, rows
+		h.standby, h.failed = false, err != nil || result.Partial == nil
+		if result.Kept || err != nil {
+			h.caughtUp = 0
+		}
+		r.charge(d.tenant, h, habitBytes+h.shelf.Size())
+	}()
+	result, err = r.cfg.Scanner.Scan(ctx, &helped, views)
+	return result, err
 }
+
+var errUnfinished = errors.New("the scan panicked")
 
 // WantsStandby reports whether to tell another node of a query that was just
 // scanned here: one that repeats, and would be slow to work out from nothing.
@@ -186,7 +204,7 @@ func (r *Runner) WantsStandby(id shard.DatasetID, plan *sql.Plan) bool {
 func (r *Runner) Expect(id shard.DatasetID, plan *sql.Plan, shards []order.Shard) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if d, h := r.habit(id, keyOf(plan)); h != nil {
+	if d, h := r.habit(id, plan); h != nil {
 		now := time.Now()
 		h.observe(plan, now)
 		h.standby, h.failed = true, false
@@ -208,22 +226,27 @@ func rowsIn(views []scan.View, window sql.Range) (rows int64) {
 }
 
 // habit finds or makes one, or returns nil if there is no room. r.mu is held.
-func (r *Runner) habit(id shard.DatasetID, key habitKey) (*dataset, *habit) {
-	d, t := r.datasets[id], r.tenants[id.Tenant]
+func (r *Runner) habit(id shard.DatasetID, plan *sql.Plan) (*dataset, *habit) {
+	d, t, key := r.datasets[id], r.tenants[id.Tenant], keyOf(plan)
 	if d != nil && d.habits[key] != nil {
 		return d, d.habits[key]
 	}
 	if t == nil {
 		t = &tenant{}
 	}
-	if t.habits >= maxHabits || r.room(t) < habitBytes {
+	if t.habits >= maxHabits || r.room(t, &habit{}) < habitBytes {
 		return nil, nil
 	}
 	if r.tenants[id.Tenant] = t; d == nil {
 		d = &dataset{id: id, tenant: t, habits: map[habitKey]*habit{}, shards: map[order.Shard]*watched{}}
 		r.datasets[id] = d
 	}
-	h := &habit{shelf: &scan.Shelf{}}
+	h := &habit{shelf: &shelf.Shelf{}, failed: true, rhythm: rhythm{plan: plan, last: time.Now()}}
+	for other, like := range d.habits { // The same query over another window has pieces in common.
+		if other.fingerprint == key.fingerprint && like.shelf.Size() > h.shelf.Size() {
+			h.shelf = like.shelf.Clone()
+		}
+	}
 	d.habits[key] = h
 	t.habits++
 	r.habits++
@@ -242,12 +265,16 @@ func (d *dataset) watch(s order.Shard, now time.Time) {
 	d.shards[s].asked = now
 }
 
-// room returns how much more a tenant may keep. The last quarter of the budget
-// is only for those who have less than an equal share. r.mu is held.
-func (r *Runner) room(t *tenant) int64 {
+// room returns how much more a habit may keep. The last quarter of the budget is
+// only for small shelves, which save the most for their size, and for tenants
+// who have less than an equal share. r.mu is held.
+func (r *Runner) room(t *tenant, h *habit) int64 {
 	share := r.cfg.KeepBytes / int64(max(len(r.tenants), 1))
-	return max(r.cfg.KeepBytes/4*3-r.bytes, min(share-t.bytes, r.cfg.KeepBytes-r.bytes))
+	return max(r.cfg.KeepBytes/4*3-r.bytes, min(max(share-t.bytes, smallShelfBytes-h.bytes), r.cfg.KeepBytes-r.bytes))
 }
+
+// tight reports whether what is merely useful should make way for what is needed. r.mu is held.
+func (r *Runner) tight() bool { return r.bytes > r.cfg.KeepBytes/8*5 }
 
 // charge sets what a habit holds. r.mu is held.
 func (r *Runner) charge(t *tenant, h *habit, bytes int64) {

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -19,6 +18,8 @@ const (
 	longest  = 16 * time.Minute
 	// lead is how long before a query is due its last preparations are made.
 	lead = 2 * time.Second
+	// leastSlack is how far off even a punctual query's window is allowed to be.
+	leastSlack = 100 * time.Millisecond
 	// A query that comes as often as frequent meets the same fresh blocks several
 	// times. One that costs heavy would be slow to scan them even once.
 	frequent = 4 * time.Second
@@ -51,6 +52,8 @@ type rhythm struct {
 	period time.Duration
 	// step is how far each end of the window moves in a period.
 	step sql.Range
+	// jitter is about the most by which periods have lately differed.
+	jitter time.Duration
 }
 
 // observe takes in a run.
@@ -59,7 +62,11 @@ func (r *rhythm) observe(plan *sql.Plan, now time.Time) {
 		if plan.Now <= r.plan.Now {
 			return // Another try of the same query, or one that was overtaken.
 		}
-		r.period = min(time.Duration(plan.Now-r.plan.Now), longest)
+		period := min(time.Duration(plan.Now-r.plan.Now), longest)
+		if r.period > 0 {
+			r.jitter = max((period - r.period).Abs(), r.jitter*3/4)
+		}
+		r.period = period
 		r.step = sql.Range{Min: moved(r.plan.Range.Min, plan.Range.Min), Max: moved(r.plan.Range.Max, plan.Range.Max)}
 	}
 	r.plan, r.last = plan, now
@@ -98,7 +105,7 @@ func (r *rhythm) soon(now time.Time) bool {
 }
 
 // next returns the plan of the first run that is not overdue, and how it moves.
-func (r *rhythm) next(now time.Time) (*sql.Plan, scan.Rehearsal) {
+func (r *rhythm) next(now time.Time) (next *sql.Plan, stride, slack int64) {
 	plan, step, runs := *r.plan, r.step, int64(1)
 	if r.period > 0 {
 		const most = 1 << 12 // keeps the products in range
@@ -108,9 +115,9 @@ func (r *rhythm) next(now time.Time) (*sql.Plan, scan.Rehearsal) {
 	}
 	plan.Range.Min += runs * step.Min
 	plan.Range.Max += runs * step.Max
-	slack := max(step.Min, step.Max) / 8
+	slack = min(int64(leastSlack+2*r.jitter), max(step.Min, step.Max))
 	if r.period < frequent {
-		slack *= 8 // Such queries are often of several people, and so irregular.
+		slack = max(step.Min, step.Max) // Such queries are often of several people, and so irregular.
 	}
-	return &plan, scan.Rehearsal{Step: step.Min, Slack: slack}
+	return &plan, step.Min, slack
 }

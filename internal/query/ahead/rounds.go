@@ -13,14 +13,13 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 const (
 	tick = 100 * time.Millisecond
 	// lookEvery is how often a dataset's shards are checked for changes.
 	lookEvery = 400 * time.Millisecond
-	// A round is one dataset's rehearsals, one after another. These bound the
+	// A round is one dataset's rehearsals. These bound the
 	// rounds under way, and so their memory. The scheduler shares out processors.
 	maxRounds       = 32
 	maxTenantRounds = 4
@@ -82,7 +81,7 @@ func (r *Runner) due(now time.Time) (due []*dataset, idle bool) {
 		if now.Sub(d.looked) >= lookEvery {
 			r.look(d, now)
 		}
-		if r.rounds < maxRounds && d.tenant.rounds < maxTenantRounds && d.neediest(now) != nil {
+		if r.rounds < maxRounds && d.tenant.rounds < maxTenantRounds && d.needy(now) {
 			d.rehearsing = true
 			d.tenant.rounds++
 			r.rounds++
@@ -107,20 +106,16 @@ func (r *Runner) look(d *dataset, now time.Time) {
 		delete(d.shards, s)
 		for _, h := range d.habits {
 			h.shelf.Drop(s)
+			r.charge(d.tenant, h, habitBytes+h.shelf.Size())
 		}
 	}
-	crowded := d.tenant.habits > maxHabits/2 || r.room(d.tenant) < habitBytes
+	crowded := d.tenant.habits > maxHabits/2 || r.tight()
 	for key, h := range d.habits {
-		switch alive := h.alive(now); {
-		case alive && !d.pauses(h):
-		case !alive && (crowded || now.Sub(h.last) > longest):
+		if h.asking == 0 && !h.alive(now) && (crowded || now.Sub(h.last) > longest) {
 			r.charge(d.tenant, h, 0)
 			delete(d.habits, key)
 			d.tenant.habits--
 			r.habits--
-		case h.bytes > habitBytes:
-			h.shelf = &scan.Shelf{}
-			r.charge(d.tenant, h, habitBytes)
 		}
 	}
 	if len(d.habits) == 0 {
@@ -131,130 +126,136 @@ func (r *Runner) look(d *dataset, now time.Time) {
 	}
 }
 
+// effort returns how far to keep up with changes for a habit. r.mu is held.
+func (r *Runner) effort(d *dataset, h *habit, now time.Time) scan.Effort {
+	switch {
+	case h.failed || !h.alive(now) || h.standby && (d.busy || r.tight()):
+		return scan.Tidy
+	case h.standby:
+		return scan.Standby
+	}
+	return scan.Settled
+}
+
+// needsLastTouch reports whether a query is about to come, and would be slow or wasteful as it is.
 func (h *habit) needsLastTouch(now time.Time) bool {
-	return !h.standby && h.readyFor != h.last && h.soon(now)
+	return !h.standby && !h.failed && h.readyFor != h.last && (h.period < frequent || h.cost > heavy) && h.soon(now)
 }
 
-// pauses reports whether a habit is not to be rehearsed for now.
-func (d *dataset) pauses(h *habit) bool { return h.failed || h.standby && d.busy }
-
-// needy reports whether a habit wants a rehearsal.
-func (d *dataset) needy(h *habit, now time.Time) bool {
-	return (h.caughtUp < d.changes || h.needsLastTouch(now)) && !d.pauses(h) && h.alive(now)
-}
-
-func (d *dataset) neediest(now time.Time) *habit {
-	return d.first(func(h *habit) bool { return d.needy(h, now) })
-}
-
-// first returns, of the habits that pass a test, the one due first.
-func (d *dataset) first(test func(*habit) bool) (first *habit) {
+func (d *dataset) needy(now time.Time) bool {
 	for _, h := range d.habits {
-		if test(h) && (first == nil || h.due().Before(first.due())) {
-			first = h
+		if h.caughtUp < d.changes || h.needsLastTouch(now) {
+			return true
 		}
 	}
-	return first
+	return false
 }
 
-// errand is one rehearsal, with all that it needs from under the lock.
-type errand struct {
-	habit  *habit
-	plan   *sql.Plan
-	shelf  *scan.Shelf
-	how    scan.Rehearsal
-	shards []order.Shard
+// party is habits that are rehearsed together, with all that it needs from under the lock.
+type party struct {
+	habits     []*habit
+	rehearsals []*scan.Rehearsal
+	shards     []order.Shard
 }
 
+// round rehearses what has changed, and breaks off for queries that are about to come.
 func (r *Runner) round(ctx context.Context, d *dataset) {
 	cpu := r.cfg.CPU.BeginSpare(sched.Tenant(d.id.Tenant))
-	defer func() { r.busy.Add(int64(cpu.End())) }()
-	for {
-		if p := r.nextParty(d); p != nil {
-			// An error that lasts is met again by the habit that it belongs to.
-			_ = r.guarded(func() error { return r.scanTogether(ctx, d, p, cpu) })
-		}
-		e := r.nextErrand(ctx, d)
-		if e == nil {
-			return
-		}
-		r.runErrand(ctx, d, e, cpu)
-	}
-}
-
-func (r *Runner) guarded(work func() error) error {
-	err := guard.Run(work)
-	if p, ok := errors.AsType[*guard.Panic](err); ok {
-		r.logger.Error("preparing a query panicked", "panic", p.Value, "stack", string(p.Stack))
-	}
-	return err
-}
-
-func (r *Runner) runErrand(ctx context.Context, d *dataset, e *errand, cpu *sched.Job) {
-	before := cpu.Used()
-	err := r.guarded(func() error { return r.rehearse(ctx, d.id, e, cpu) })
-	r.rehearsals.Add(1)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if e.habit.failed = err != nil && !errors.Is(err, budget.ErrBusy); e.how.Fresh {
-		e.habit.prepared = cpu.Used() - before
-	}
-	r.charge(d.tenant, e.habit, habitBytes+e.shelf.Size())
-}
-
-// nextErrand returns nil, and ends the round, if there is nothing to do.
-func (r *Runner) nextErrand(ctx context.Context, d *dataset) *errand {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := time.Now()
-	if now.Sub(d.looked) >= lookEvery {
-		r.look(d, now)
-	}
-	h := d.neediest(now)
-	if h == nil || ctx.Err() != nil {
+	defer func() {
+		r.busy.Add(int64(cpu.End()))
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		d.rehearsing = false
 		d.tenant.rounds--
 		r.rounds--
-		return nil
+	}()
+	var looked time.Time
+	urgent := func() {
+		if time.Since(looked) >= tick {
+			r.rehearse(ctx, d, r.gather(d, true), cpu, func() {})
+			looked = time.Now()
+		}
 	}
-	return r.errandFor(d, h, now)
+	urgent()
+	r.rehearse(ctx, d, r.gather(d, false), cpu, urgent)
 }
 
-// errandFor counts the habit as rehearsed. r.mu is held.
-func (r *Runner) errandFor(d *dataset, h *habit, now time.Time) *errand {
-	e := &errand{habit: h, shelf: h.shelf}
-	e.plan, e.how = h.next(now)
-	e.how.Room, e.how.Soon = r.room(d.tenant), !h.standby && h.soon(now)
-	e.how.Standby = h.standby
-	lastTouch := h.needsLastTouch(now)
-	if lastTouch {
-		e.how.Fresh, e.how.Whole, h.readyFor = h.period < frequent || h.cost > heavy, h.period >= frequent && h.cost > heavy, h.last
+// gather returns the habits that need their last touch, or else those that are
+// behind, and counts them as rehearsed. Those due first go first.
+func (r *Runner) gather(d *dataset, lastTouch bool) *party {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p, now, since := &party{}, time.Now(), d.changes
+	for _, h := range d.habits {
+		if lastTouch && h.needsLastTouch(now) || !lastTouch && h.caughtUp < d.changes {
+			p.habits = append(p.habits, h)
+		}
+	}
+	slices.SortFunc(p.habits, func(a, b *habit) int { return a.due().Compare(b.due()) })
+	for _, h := range p.habits {
+		how := &scan.Rehearsal{Effort: r.effort(d, h, now), Soon: h.readyFor == h.last && h.alive(now), Tight: r.tight()}
+		how.Job = scan.Job{Dataset: d.id, Patience: blobPatience, Shelf: h.shelf}
+		if how.Plan, how.Step, how.Slack = h.next(now); how.Effort == scan.Tidy {
+			how.Plan = h.plan // There is no telling when it will come.
+		}
+		if lastTouch {
+			if how.Effort, h.readyFor, since = scan.Fresh, h.last, 0; h.period >= frequent {
+				how.Effort = scan.Joined
+			}
+		}
+		since, h.caughtUp = min(since, h.caughtUp), d.changes
+		p.rehearsals = append(p.rehearsals, how)
 	}
 	for s, w := range d.shards {
-		if lastTouch || w.changed > h.caughtUp {
-			e.shards = append(e.shards, s)
+		if w.changed > since || since == 0 {
+			p.shards = append(p.shards, s)
 		}
 	}
-	h.caughtUp, h.joined = d.changes, false
-	return e
+	return p
 }
 
-func (r *Runner) rehearse(ctx context.Context, id shard.DatasetID, e *errand, cpu *sched.Job) error {
-	memory := r.cfg.Memory.Open(budget.Tenant(id.Tenant), r.cfg.WorkBytes)
-	defer memory.Close()
-	job := &scan.Job{Dataset: id, Plan: e.plan, CPU: cpu, Memory: memory, Patience: blobPatience, Shelf: e.shelf}
-	for _, s := range e.shards {
+func (r *Runner) rehearse(ctx context.Context, d *dataset, p *party, cpu *sched.Job, between func()) {
+	if len(p.habits) == 0 {
+		return
+	}
+	for _, how := range p.rehearsals {
+		how.CPU, how.Memory = cpu, r.cfg.Memory.Open(budget.Tenant(d.id.Tenant), r.cfg.WorkBytes)
+		defer how.Memory.Close()
+	}
+	before := cpu.Used()
+	for _, s := range p.shards {
 		// Nothing holds these blocks. If one is collected, it was replaced, and
 		// that brings another rehearsal.
-		v, ok := r.cfg.Peek(id, s)
-		if !ok {
-			continue
+		if v, ok := r.cfg.Peek(d.id, s); ok && ctx.Err() == nil {
+			r.cfg.Scanner.Rehearse(ctx, p.rehearsals, &v, func(i int) int64 {
+				between()
+				return r.recharge(d, p.habits[i])
+			})
 		}
-		before := e.shelf.Size()
-		if err := r.cfg.Scanner.Rehearse(ctx, job, &v, e.how); err != nil {
-			return err
-		}
-		e.how.Room -= e.shelf.Size() - before
 	}
-	return nil
+	r.rehearsals.Add(int64(len(p.habits)))
+	each := (cpu.Used() - before) / time.Duration(len(p.habits))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, how := range p.rehearsals {
+		h := p.habits[i]
+		if panicked, ok := errors.AsType[*guard.Panic](how.Err); ok {
+			r.logger.Error("preparing a query panicked", "panic", panicked.Value, "stack", string(panicked.Stack))
+		}
+		if how.Err != nil && !h.failed { // It may have missed shards.
+			h.failed, h.caughtUp = !errors.Is(how.Err, budget.ErrBusy), 0
+		}
+		if how.Effort >= scan.Fresh {
+			h.prepared = each
+		}
+		r.charge(d.tenant, h, habitBytes+h.shelf.Size())
+	}
+}
+
+// recharge brings a habit's charge up to date, and returns its room.
+func (r *Runner) recharge(d *dataset, h *habit) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.charge(d.tenant, h, habitBytes+h.shelf.Size())
+	return r.room(d.tenant, h)
 }

@@ -24,6 +24,8 @@ type Config struct {
 	// Dir is a folder for the cache alone, which it empties. Nil means no disk.
 	Dir       disk.Dir
 	DiskBytes int64
+	// Reclaimed, if set, says how much of MemoryBytes is wanted elsewhere just now.
+	Reclaimed func() int64
 }
 
 // Scope is one dataset's part of one shard.
@@ -45,14 +47,18 @@ type Cache struct {
 	rings [numRings]ring
 
 	// lent is the part of the memory that is held elsewhere.
-	lent atomic.Int64
+	lent      atomic.Int64
+	reclaimed func() int64
 
 	fetches, fetchedBytes, diskHits, evictions atomic.Int64
 }
 
 // New returns an empty cache, which the caller must Close.
 func New(cfg Config, logger *slog.Logger) *Cache {
-	c := &Cache{memoryBytes: cfg.MemoryBytes, diskBytes: cfg.DiskBytes, groups: map[Scope]*Group{}}
+	c := &Cache{memoryBytes: cfg.MemoryBytes, diskBytes: cfg.DiskBytes, groups: map[Scope]*Group{}, reclaimed: cfg.Reclaimed}
+	if c.reclaimed == nil {
+		c.reclaimed = func() int64 { return 0 }
+	}
 	if cfg.Dir != nil {
 		c.files = openFiles(cfg.Dir, logger)
 	}

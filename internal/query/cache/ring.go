@@ -71,8 +71,8 @@ func (r *ring) victim() *item {
 }
 
 // crowded returns a ring that must give something up, or nil. c.mu is held.
-func (c *Cache) crowded() *ring {
-	switch own := c.memoryBytes - c.lent.Load(); {
+func (c *Cache) crowded(own int64) *ring {
+	switch {
 	case c.rings[onDisk].bytes > c.diskBytes:
 		return &c.rings[onDisk]
 	case c.rings[hot].bytes+c.rings[bulk].bytes <= own:
@@ -85,7 +85,8 @@ func (c *Cache) crowded() *ring {
 
 // shrink evicts until the budgets hold. c.mu is held.
 func (c *Cache) shrink() {
-	for r := c.crowded(); r != nil; r = c.crowded() {
+	own := max(c.memoryBytes-c.lent.Load()-c.reclaimed(), 0)
+	for r := c.crowded(own); r != nil; r = c.crowded(own) {
 		it := r.victim()
 		it.owner.mu.Lock()
 		c.remove(it)

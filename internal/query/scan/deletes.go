@@ -3,11 +3,13 @@ package scan
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/shelf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -24,47 +26,94 @@ type conditionKey struct {
 // immutable. Expiry has no part in it, as that only narrows the time range.
 type hiddenRows struct {
 	through order.Position
-	rows    engine.RowSet
-	count   int
+	count   uint32
+	// few lists the rows by the first delete that hid them, so a list for an
+	// earlier position is the start of this one. many is in its place once they
+	// are more than maxFew.
+	few  []uint32
+	many engine.RowSet
 }
 
-// hiddenTag has a zero digest, which no fingerprint is.
+var noneHidden = &hiddenRows{}
+
+// maxFew is where a list gets larger than a set, and about where scanning the
+// other rows again is as quick as taking these out of results.
+func maxFew(b *shard.Block) uint32 { return max(b.Rows/32, 64) }
+
+func (h *hiddenRows) set(b *shard.Block) engine.RowSet {
+	if len(h.few) == 0 {
+		return h.many
+	}
+	set := make(engine.RowSet, (b.Rows+63)/64)
+	for _, row := range h.few {
+		set[row>>6] |= 1 << (row & 63)
+	}
+	return set
+}
+
+// member describes what is left of a gap's rows.
+func (h *hiddenRows) member(g shelf.Gap) shelf.Member {
+	return shelf.Member{ID: g.Block.ID, Within: g.Within, Through: h.through, Rows: g.Block.Rows, Hidden: h.count}
+}
+
+// hiddenTag has a zero digest, which no other tag has.
 func hiddenTag(through order.Position) cache.Tag { return cache.Tag{Serial: uint64(through)} }
 
 // knownHidden returns the cached rows for the longest run of deletes that has
 // them, and the deletes after that run.
-func knownHidden(entry *cache.Block, deletes []shard.Predicate) (hiddenRows, []shard.Predicate) {
+func knownHidden(entry *cache.Block, deletes []shard.Predicate) (*hiddenRows, []shard.Predicate) {
 	for i, d := range slices.Backward(deletes) {
-		if h, ok := entry.Derived(hiddenTag(d.Position)).(hiddenRows); ok {
+		if h, ok := entry.Derived(hiddenTag(d.Position)).(*hiddenRows); ok {
 			return h, deletes[i+1:]
 		}
 	}
-	return hiddenRows{}, deletes
+	return noneHidden, deletes
 }
 
 // applyPending brings t.hidden up to the view's position.
 func (w *worker) applyPending(ctx context.Context, t *task) error {
 	// Panels come in bunches, so another may have done it since prepare looked.
-	if t.hidden, t.pending = knownHidden(t.entry, t.view.DeletesFor(t.meta)); len(t.pending) == 0 {
+	if t.hidden, t.pending = knownHidden(t.entry, t.view.DeletesFor(t.Block)); len(t.pending) == 0 {
 		return nil
 	}
-	rows := t.hidden.rows
+	h, set := *t.hidden, t.hidden.set(t.Block)
+	h.few = slices.Clip(h.few)
 	for _, d := range t.pending {
 		c, err := w.condition(d)
-		if err == nil {
-			rows, err = engine.Hide(ctx, w.source.block(rows), c)
-		}
 		if err != nil {
 			return err
 		}
+		before := set
+		if set, err = engine.Hide(ctx, w.source.block(before), c); err != nil {
+			return err
+		}
+		switch count := uint32(set.Count()); {
+		case count > maxFew(t.Block):
+			h.count, h.few, h.many = count, nil, set
+		case count > h.count:
+			h.count, h.few = count, appendAdded(h.few, before, set)
+		}
+		h.through = d.Position
 	}
-	h := hiddenRows{t.pending[len(t.pending)-1].Position, rows, rows.Count()}
-	t.entry.Keep(hiddenTag(h.through), h, 8*len(h.rows))
+	t.entry.Keep(hiddenTag(h.through), &h, 4*cap(h.few)+8*len(h.many))
 	if t.hidden.through != 0 {
 		t.entry.Forget(hiddenTag(t.hidden.through))
 	}
-	t.hidden, t.pending = h, nil
+	t.hidden, t.pending = &h, nil
 	return nil
+}
+
+// appendAdded appends the rows that after has and before lacks, in order.
+func appendAdded(rows []uint32, before, after engine.RowSet) []uint32 {
+	for i, word := range after {
+		if before != nil {
+			word &^= before[i]
+		}
+		for ; word != 0; word &= word - 1 {
+			rows = append(rows, uint32(64*i+bits.TrailingZeros64(word)))
+		}
+	}
+	return rows
 }
 
 func (r *run) condition(d shard.Predicate) (*sql.Condition, error) {

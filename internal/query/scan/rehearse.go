@@ -4,307 +4,348 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/query/guard"
+	"github.com/lanternwatch/shardlog/internal/query/shelf"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 const (
-	// Results are merged into a bundle once there are minFanIn of them that take
-	// foldWork to merge, counting pieceWork for each besides its bytes.
-	minFanIn  = 4
-	foldWork  = 32 << 10
-	pieceWork = 512
-	// maxFoldBytes bounds what goes into one bundle.
-	maxFoldBytes = 64 << 20
-	// wholeWork takes some milliseconds to merge.
-	wholeWork = 1 << 20
+	// strideRows is how many rows' columns are counted on to stay in the cache
+	// while all of a party's plans pass over them.
+	strideRows = 1 << 20
 	// A standby leaves out blocks that compaction will merge again, which come to
-	// about a million rows a shard, and merges results only once they are many.
+	// about a million rows a shard, and merges pieces only once they are many.
 	standbyBlockRows = 1 << 18
 	standbyPieces    = 64
-	// minUses is how many queries a bundle must outlast to be worth making.
+	// minUses is how many queries a merged piece must outlast to be worth making.
 	minUses = 3
 )
 
-// Rehearsal says how much of a query's work to do before it is asked.
+// Effort is how much of a query's work to do before it is asked.
+type Effort uint8
+
+// The efforts. Each does all that the one before does.
+const (
+	// Tidy only drops the pieces that can no longer be used as they are.
+	Tidy Effort = iota
+	// Standby is for a query that another node serves. It bounds the work of taking over.
+	Standby
+	// Settled covers all that compaction has written.
+	Settled
+	// Fresh is for a query that is about to come. It also covers fresh blocks, which
+	// last only seconds, and brings the rows at the window's ends to hand.
+	Fresh
+	// Joined also merges all large pieces into one, for that query alone.
+	Joined
+)
+
+// Rehearsal is work for a query that is expected.
 type Rehearsal struct {
+	// Job has the plan of that query. Its Room is not used.
+	Job
+	Effort Effort
 	// Step is how far the window's start moves from one query to the next, and
 	// Slack is how far off the guess of either end may be.
 	Step, Slack int64
-	// Soon says that the query is about to come, so the blocks that the ends of
-	// its window cross should be in memory.
+	// Soon says that the query is about to come, and so what was made for it alone must stay.
 	Soon bool
-	// Fresh asks for the result over blocks that compaction has not seen yet.
-	// They last only seconds, so that pays only if the query comes first.
-	Fresh bool
-	// Whole asks for all large results to be merged into one, for this query alone.
-	Whole bool
-	// Standby says that another node serves the query. Only enough is done to
-	// bound the work of taking over.
-	Standby bool
-	// Room is by how many bytes the shelf may grow. Below zero it must shrink.
-	Room int64
+	// Tight asks for memory to be spared at the cost of later work.
+	Tight bool
+	// Err is set if the rehearsal fails. It is then left out of later calls.
+	Err error
 }
 
-// Rehearse does work that the job's plan is expected to need, and leaves the
-// results in the cache and on the job's shelf. Whatever it does or fails to do,
-// later scans give the same answers.
-func (s *Scanner) Rehearse(ctx context.Context, job *Job, v *View, how Rehearsal) error {
-	r := s.newRun(job)
-	r.rehearsal = &how
-	part := job.Shelf.get(v.Shard)
-	part.bundles = slices.Clone(part.bundles)
-	err := r.rehearse(ctx, v, &part)
-	// Even after an error, what has gone from the shard must go from the shelf.
-	part.bundles = r.prune(v, part.bundles)
-	if err == nil && len(r.failures) == 0 {
-		part.bundles, err = r.fold(ctx, v, part.bundles)
+// Rehearse does work that a party of queries on one dataset is expected to need,
+// and leaves the results on their shelves. It takes a few blocks at a time for
+// all of them, newest first, so that each column is fetched and decoded once. Before
+// each step for a member it asks by how much that one's shelf may grow; below zero
+// it must shrink. Whatever it does or fails to do, later scans give the same answers.
+func (s *Scanner) Rehearse(ctx context.Context, party []*Rehearsal, v *View, room func(i int) int64) {
+	var company []string
+	for _, h := range party {
+		if h.Effort > Tidy && len(v.Deletes) > 0 {
+			company = append(company, h.Plan.Fields...)
+		}
 	}
-	job.Shelf.put(v.Shard, part)
-	if err != nil || !how.Whole || how.Room <= 0 {
+	slices.Sort(company)
+	company = slices.Compact(company)
+
+	players := make([]player, len(party))
+	for i, h := range party {
+		r := s.newRun(&h.Job, stocking)
+		r.step, r.slack, r.company, r.inPassing = h.Step, h.Slack, company, h.Effort < Fresh
+		players[i] = player{run: r, how: h, view: v}
+	}
+	each := func(step func(*player) error) {
+		for i := range players {
+			if p := &players[i]; p.how.Err == nil {
+				p.room.Store(room(i))
+				p.how.Err = guard.Run(func() error { return step(p) })
+			}
+		}
+	}
+	var blocks []*shard.Block
+	each(func(p *player) error {
+		err := p.refresh(ctx)
+		p.findOwed()
+		for _, g := range p.owed {
+			blocks = append(blocks, g.Block)
+		}
 		return err
+	})
+	for _, first := range strides(blocks, s.workers/2) {
+		each(func(p *player) error { return p.stock(ctx, first) })
 	}
-	b, err := r.mergeAll(ctx, v, part.bundles)
-	if b != nil {
-		part.bundles = append(slices.Clip(part.bundles), b)
-		job.Shelf.put(v.Shard, part)
+	each(func(p *player) error { return p.finish(ctx) })
+}
+
+// strides cuts blocks into runs of strideRows, with at least so many blocks each to
+// keep workers busy. It returns the first block of each run, the last run first.
+func strides(blocks []*shard.Block, least int) (starts []shard.BlockID) {
+	slices.SortFunc(blocks, func(a, b *shard.Block) int { return cmp.Compare(a.ID, b.ID) })
+	var rows, count int
+	for i, b := range slices.Backward(slices.Compact(blocks)) {
+		if rows, count = rows+int(b.Rows), count+1; i == 0 || rows >= strideRows && count >= least {
+			starts, rows, count = append(starts, b.ID), 0, 0
+		}
 	}
+	return starts
+}
+
+// player is one query's part in a call to Rehearse.
+type player struct {
+	*run
+	how  *Rehearsal
+	view *View
+	// owed are the gaps still to scan, by block, as of seen.
+	owed []shelf.Gap
+	seen []*shelf.Piece
+}
+
+// refresh leaves only pieces that the next query can use, mended if need be.
+func (p *player) refresh(ctx context.Context) error {
+	v, window := p.view, p.Plan.Range
+	window.Min -= p.how.Step // The next query may come early.
+	var useless, stale []*shelf.Piece
+	for _, piece := range p.Shelf.Get(v.Shard) {
+		switch fit := shelf.FitOf(piece, &v.Dataset, window); {
+		case piece.Fingerprint != p.shared.Fingerprint(), piece.Once && !p.how.Soon, fit == shelf.Unfit:
+			useless = append(useless, piece)
+		case fit != shelf.Current && (p.how.Effort == Tidy || piece.Level == 0):
+			useless = append(useless, piece)
+		case fit != shelf.Current:
+			stale = append(stale, piece)
+		}
+	}
+	spoiled, err := p.mend(ctx, v, stale)
+	if err != nil {
+		spoiled = stale // What has gone from the shard must go from the shelf.
+	}
+	p.drop(append(useless, spoiled...))
 	return err
 }
 
-// owed lists the blocks that a rehearsal should scan, by id, and notes in part
-// that they were seen.
-func (r *run) owed(v *View, part *shelved) (settled, fresh []task) {
-	_, taken := r.pick(v, part.bundles)
-	spoiled := len(v.Deletes) > 0 && v.Deletes[len(v.Deletes)-1].Position > part.deleted
-	if spoiled {
-		part.deleted = v.Deletes[len(v.Deletes)-1].Position
+func (p *player) drop(pieces []*shelf.Piece) {
+	p.Shelf.Change(p.view.Shard, pieces, nil)
+	for _, piece := range pieces {
+		p.room.Add(piece.Size())
 	}
-	for _, t := range r.appendBlocks(nil, v, taken) {
-		switch t.hidden, t.pending = knownHidden(t.entry, v.DeletesFor(t.meta)); {
-		case t.rest:
-		case t.meta.Level == 0:
-			fresh = append(fresh, t)
-		case r.worthRehearsing(&t, t.meta.ID > part.rehearsed, spoiled):
-			settled = append(settled, t)
-		}
-	}
-	if len(v.Blocks) > 0 {
-		part.rehearsed = v.Blocks[len(v.Blocks)-1].ID
-	}
-	return settled, fresh
 }
 
-func (r *run) rehearse(ctx context.Context, v *View, part *shelved) error {
-	settled, fresh := r.owed(v, part)
-	if len(settled) > 0 {
-		r.discard = true
-		if err := r.do(ctx, settled); err != nil {
+func (p *player) findOwed() {
+	if p.owed, p.seen = nil, p.Shelf.Get(p.view.Shard); p.how.Effort == Tidy {
+		return
+	}
+	for g := range p.cover(p.view).Gaps() {
+		spared := p.how.Effort == Standby && (g.Block.Rows < standbyBlockRows || !g.Whole())
+		if g.Block.Level > 0 && !spared && len(p.keepable(g)) > 0 {
+			p.owed = append(p.owed, g)
+		}
+	}
+}
+
+// stock scans what is owed from a block on.
+func (p *player) stock(ctx context.Context, first shard.BlockID) error {
+	if len(p.owed) == 0 || p.owed[len(p.owed)-1].Block.ID < first || len(p.failures) > 0 {
+		return nil
+	}
+	if !slices.Equal(p.seen, p.Shelf.Get(p.view.Shard)) {
+		p.findOwed() // The query has come meanwhile, and done some itself.
+	}
+	at, _ := slices.BinarySearchFunc(p.owed, first, func(g shelf.Gap, id shard.BlockID) int { return cmp.Compare(g.Block.ID, id) })
+	tasks := p.tasksFor(p.owed[at:])
+	if p.owed = p.owed[:at]; p.room.Load() <= 0 {
+		return nil
+	}
+	err := p.do(ctx, tasks)
+	p.seen = p.Shelf.Get(p.view.Shard)
+	return err
+}
+
+func (p *player) tasksFor(gaps []shelf.Gap) []task {
+	tasks := make([]task, len(gaps))
+	for i, g := range gaps {
+		tasks[i] = task{view: p.view, Gap: g}
+	}
+	return tasks
+}
+
+func (p *player) finish(ctx context.Context) error {
+	if p.how.Effort == Tidy || len(p.failures) > 0 {
+		return nil
+	}
+	if p.how.Effort >= Fresh && p.room.Load() > 0 {
+		if err := p.lastTouch(ctx); err != nil {
 			return err
 		}
 	}
-	if !r.rehearsal.Fresh || r.rehearsal.Room <= 0 {
+	if err := p.fold(ctx); err != nil {
+		return err
+	}
+	if p.how.Tight || p.room.Load() < 0 {
+		p.shrink()
+	}
+	if p.how.Effort < Joined || p.room.Load() <= 0 {
 		return nil
 	}
-	b, err := r.bundleFresh(ctx, fresh)
-	if b != nil {
-		part.bundles = append(part.bundles, b)
+	// Fresh blocks may be compacted before the query comes, which would spoil it all.
+	pieces := slices.DeleteFunc(p.cover(p.view).Pieces, func(piece *shelf.Piece) bool { return piece.Level == 0 })
+	if !shelf.WorthJoining(pieces) {
+		return nil
+	}
+	joined, err := p.merge(ctx, pieces)
+	if err == nil {
+		joined.Once = true
+		p.Shelf.Change(p.view.Shard, nil, []*shelf.Piece{joined})
 	}
 	return err
 }
 
-func (r *run) worthRehearsing(t *task, isNew, spoiled bool) bool {
-	if r.rehearsal.Standby && t.meta.Rows < standbyBlockRows {
-		return false
-	}
-	if all := whole(t); t.window.Covers(all.within.Min, all.within.Max) {
-		// A result that was evicted is left until the query is near. Making it again at
-		// every change would, in a small cache, cost more than never working ahead.
-		_, keep := r.lookUp(t, all)
-		return (keep || len(t.pending) > 0) && (isNew || spoiled || r.rehearsal.Soon)
-	}
-	if t.meta.Rows >= 2*sliceRows {
-		// A new block's columns are in memory now, for the dataset's other plans.
-		return r.rehearsal.Soon || isNew && !r.rehearsal.Standby
-	}
-	return r.rehearsal.Soon && !r.prepare(t)
-}
-
-// bundleFresh scans fresh blocks into one result. A few stray events stretch most
-// of them past any window, so it keeps clear of the window's ends, and leaves the
-// rows there to the query.
-func (r *run) bundleFresh(ctx context.Context, tasks []task) (*bundle, error) {
-	b := &bundle{fingerprint: r.shared.Fingerprint(), rank: 1}
-	kept := tasks[:0]
-	for _, t := range tasks {
-		within := whole(&t).within
-		if within.Min < t.window.Min {
-			within.Min = t.window.Min + r.rehearsal.Slack
-		}
-		if within.Max > t.window.Max {
-			within.Max = t.window.Max - r.rehearsal.Slack
-		}
-		if t.window = within; !within.Empty() && len(t.pending) == 0 {
-			kept, b.members = append(kept, t), append(b.members, t.member())
-		}
-	}
-	if len(kept) == 0 {
-		return nil, nil
-	}
-	r.discard = false
-	if err := r.do(ctx, kept); err != nil || r.total == nil {
-		return nil, err
-	}
-	defer r.total.Release()
-	if len(r.failures) > 0 {
-		return nil, nil
-	}
-	slot := r.CPU.Slot()
-	if err := slot.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	defer slot.Release()
-	var err error
-	if b.result, err = r.total.Freeze(); err != nil {
-		return nil, err
-	}
-	r.rehearsal.Room -= b.size()
-	return b, nil
-}
-
-// member describes the task's rows. It must have no pending deletes.
-func (t *task) member() member {
-	return member{id: t.meta.ID, within: t.window.Intersect(whole(t).within), through: t.hidden.through, hidden: t.hidden.count}
-}
-
-// prune drops the bundles that no query can use any more. Those inside larger
-// ones are kept for when the window's start reaches them, if there is room.
-func (r *run) prune(v *View, bundles []*bundle) []*bundle {
-	window := r.Plan.Range
-	window.Min -= r.rehearsal.Step // The next query may come early.
-	var places []int
-	bundles = slices.DeleteFunc(bundles, func(b *bundle) (ok bool) {
-		places, ok = r.fits(v, b, window, nil, places[:0])
-		return !ok || b.once && (r.rehearsal.Whole || !r.rehearsal.Soon)
-	})
-	if r.rehearsal.Room >= 0 {
-		return bundles
-	}
-	picked, _ := r.pick(v, bundles)
-	if len(picked) == len(bundles) && len(picked) > 0 {
-		return picked[:len(picked)-1]
-	}
-	return picked
-}
-
-// fold merges neighbouring results into bundles, and those into larger ones, so
-// that a query over n blocks merges about log n things.
-func (r *run) fold(ctx context.Context, v *View, bundles []*bundle) ([]*bundle, error) {
-	lasting := slices.DeleteFunc(slices.Clone(bundles), func(b *bundle) bool { return b.once })
-	pieces := r.pieces(v, lasting, (minUses-1)*r.rehearsal.Step)
-	if r.rehearsal.Standby && len(pieces) < standbyPieces {
-		return bundles, nil
-	}
-	for rank := 0; len(pieces) >= minFanIn && slices.ContainsFunc(pieces, func(b *bundle) bool { return b.rank >= rank }); rank++ {
-		// From the newest back, so that what is left over lies at the window's
-		// start, where a bundle would soon be broken.
-		for end := len(pieces); end > 0 && r.rehearsal.Room > 0; {
-			start, full := foldable(pieces[:end], rank)
-			if full {
-				b, err := r.merge(ctx, pieces[start:end], rank+1)
-				if err != nil {
-					return bundles, err
-				}
-				r.rehearsal.Room -= b.size()
-				bundles, pieces = append(bundles, b), slices.Replace(pieces, start, end, b)
-			}
-			end = start
-		}
-	}
-	return bundles, nil
-}
-
-// pieces lists the results that the next queries would merge, with each block's
-// own as a bundle of rank zero. Blocks of one level are alike in their spread of
-// times and in how long they live, so the list is by level, and then by age.
-// It leaves out those that begin within margin of the window's start.
-func (r *run) pieces(v *View, bundles []*bundle, margin int64) []*bundle {
-	pieces, taken := r.pick(v, bundles)
-	for _, t := range r.appendBlocks(nil, v, taken) {
-		if t.rest || t.meta.Level == 0 {
+// lastTouch scans fresh blocks into one piece. A few stray events stretch most of
+// them past any window, so it keeps clear of the window's ends.
+func (p *player) lastTouch(ctx context.Context) error {
+	var fresh, edges []shelf.Gap
+	piece := &shelf.Piece{Fingerprint: p.shared.Fingerprint(), Rank: 1}
+	for g := range p.cover(p.view).Gaps() {
+		if g.Block.Level > 0 {
+			edges = append(edges, g)
 			continue
 		}
-		t.hidden, t.pending = knownHidden(t.entry, v.DeletesFor(t.meta))
-		if known, _ := r.lookUp(&t, whole(&t)); known != nil && len(t.pending) == 0 {
-			pieces = append(pieces, &bundle{members: []member{t.member()}, result: *known, level: t.meta.Level})
+		all := shelf.Times(g.Block)
+		if g.Within != shelf.WindowIn(&p.view.Dataset, g.Block, p.Plan.Range).Intersect(all) {
+			continue // These are the ends that an earlier piece kept clear of.
+		}
+		if g.Within.Min > all.Min {
+			g.Within.Min += p.slack + p.step*(freshLife/max(p.step, 1))
+		}
+		if g.Within.Max < all.Max {
+			g.Within.Max -= p.slack
+		}
+		if !g.Within.Empty() && shelf.LastDelete(&p.view.Dataset, g.Block) == 0 {
+			fresh, piece.Members = append(fresh, g), append(piece.Members, noneHidden.member(g))
+			piece.Weight += int64(g.Block.Rows)
 		}
 	}
-	pieces = slices.DeleteFunc(pieces, func(b *bundle) bool { return b.members[0].within.Min < r.Plan.Range.Min+margin })
-	slices.SortFunc(pieces, func(a, b *bundle) int {
-		return cmp.Or(cmp.Compare(a.level, b.level), cmp.Compare(a.members[0].id, b.members[0].id))
+	warm := p.aside(warming)
+	cold := slices.DeleteFunc(p.tasksFor(edges), func(t task) bool { return t.Rows() > 2*sliceRows || warm.prepare(&t) })
+	if err := warm.do(ctx, cold); err != nil {
+		return err
+	}
+	warm.release()
+
+	r := p.aside(bundling)
+	defer r.release()
+	if err := r.do(ctx, p.tasksFor(fresh)); err != nil || r.sum == nil || len(r.failures) > 0 {
+		return err
+	}
+	slot := r.CPU.Slot()
+	defer slot.Release()
+	err := slot.Acquire(ctx)
+	if err == nil {
+		piece.Result, err = r.sum.Freeze()
+	}
+	if err == nil {
+		p.room.Add(-piece.Size())
+		p.Shelf.Change(p.view.Shard, nil, []*shelf.Piece{piece})
+	}
+	return err
+}
+
+// freshLife is about how long a block stays fresh, in nanoseconds.
+const freshLife = 15e9
+
+func (p *player) fold(ctx context.Context) (err error) {
+	lasting := slices.DeleteFunc(slices.Clone(p.Shelf.Get(p.view.Shard)), func(piece *shelf.Piece) bool { return piece.Once })
+	pieces := shelf.NewCover(lasting, p.shared.Fingerprint(), &p.view.Dataset, p.Plan.Range).Pieces
+	if p.how.Effort == Standby && len(pieces) < standbyPieces {
+		return nil
+	}
+	pieces = slices.DeleteFunc(pieces, func(piece *shelf.Piece) bool {
+		return piece.Final && piece.Rank == 0 || p.endsWithin(piece, minUses-1)
 	})
-	return pieces
+	var made []*shelf.Piece
+	shelf.Fold(pieces, func(run []*shelf.Piece) (merged *shelf.Piece) {
+		if p.room.Load() > 0 {
+			if merged, err = p.merge(ctx, run); err == nil {
+				made = append(made, merged)
+			}
+		}
+		return merged
+	})
+	p.Shelf.Change(p.view.Shard, nil, made)
+	p.merged.Add(int64(len(made)))
+	return err
 }
 
-// foldable returns where the last run of pieces up to a rank starts, and whether
-// it is enough for a bundle. The run is never empty.
-func foldable(pieces []*bundle, rank int) (start int, full bool) {
-	last := pieces[len(pieces)-1]
-	if last.rank != rank || last.final {
-		return len(pieces) - 1, false
-	}
-	var count, work, bytes int
-	for i, b := range slices.Backward(pieces) {
-		if bytes += b.result.Size(); b != last && (b.level != last.level || b.rank > rank || b.final || bytes > maxFoldBytes) {
-			return i + 1, false
-		}
-		if work += b.result.Work() + pieceWork; b.rank == rank {
-			count++
-		}
-		if count >= minFanIn && work >= foldWork {
-			return i, true
-		}
-	}
-	return 0, false
+// endsWithin reports whether the window's start will reach a piece within so many queries.
+func (p *player) endsWithin(piece *shelf.Piece, queries int64) bool {
+	return piece.Span().Min < p.Plan.Range.Min+queries*p.step
 }
 
-// mergeAll returns one bundle for all that is known of the window, or nil if the
-// query would do about as well without.
-func (r *run) mergeAll(ctx context.Context, v *View, bundles []*bundle) (*bundle, error) {
-	pieces := r.pieces(v, bundles, 0)
-	// Fresh blocks may be compacted before the query comes, which would spoil it all.
-	pieces = slices.DeleteFunc(pieces, func(b *bundle) bool { return b.level == 0 })
-	var work, bytes int
-	for _, b := range pieces {
-		work, bytes = work+b.result.Work(), bytes+b.result.Size()
+// shrink drops the bulky pieces that lie inside others, and which the window's
+// start is not about to uncover. If that is not enough, the bulkiest of the rest goes.
+func (p *player) shrink() {
+	const bulkyBytes = 4 << 10
+	used := map[*shelf.Piece]bool{}
+	var bulkiest *shelf.Piece
+	for _, piece := range p.cover(p.view).Pieces {
+		if used[piece] = true; bulkiest == nil || piece.Size() > bulkiest.Size() {
+			bulkiest = piece
+		}
 	}
-	// Much of what a merge leaves in place would have to be read to freeze it.
-	if len(pieces) < minFanIn || work < wholeWork || bytes > min(2*work, maxFoldBytes) {
-		return nil, nil
+	spare := slices.DeleteFunc(slices.Clone(p.Shelf.Get(p.view.Shard)), func(piece *shelf.Piece) bool {
+		return used[piece] || piece.Size() < bulkyBytes || p.step > 0 && p.endsWithin(piece, minUses) && p.room.Load() >= 0
+	})
+	if len(spare) == 0 && bulkiest != nil && p.room.Load() < -bulkiest.Size() {
+		spare = append(spare, bulkiest)
 	}
-	b, err := r.merge(ctx, pieces, 1)
-	if err != nil {
-		return nil, err
-	}
-	b.once = true
-	return b, nil
+	p.drop(spare)
 }
 
-func (r *run) merge(ctx context.Context, pieces []*bundle, rank int) (*bundle, error) {
-	slot, partial := r.CPU.Slot(), r.shared.NewPartial(r.Memory)
+func (p *player) merge(ctx context.Context, pieces []*shelf.Piece) (*shelf.Piece, error) {
+	slot, partial := p.CPU.Slot(), p.shared.NewPartial(p.Memory)
 	defer slot.Release()
 	defer partial.Release()
-	merged, work := &bundle{fingerprint: r.shared.Fingerprint(), level: pieces[0].level, rank: rank}, 0
-	for _, b := range pieces {
+	merged := shelf.Piece{Fingerprint: p.shared.Fingerprint(), Level: pieces[0].Level}
+	var members []shelf.Member
+	var work int
+	for _, piece := range pieces {
 		if err := slot.Yield(ctx); err != nil {
 			return nil, err
 		}
-		if err := partial.MergeFrozen(b.result); err != nil {
+		if err := partial.MergeFrozen(piece.Result); err != nil {
 			return nil, err
 		}
-		merged.members, work = append(merged.members, b.members...), work+b.result.Work()+pieceWork
+		members, work = append(members, piece.Members...), work+piece.Work()
+		merged.Weight, merged.Rank = merged.Weight+piece.Weight, max(merged.Rank, piece.Rank+1)
 	}
-	slices.SortFunc(merged.members, func(a, b member) int { return cmp.Compare(a.id, b.id) })
-	var err error
-	merged.result, err = partial.Freeze()
-	merged.final = merged.result.Work() > work/10*9
-	return merged, err
+	result, err := partial.Freeze()
+	if err != nil {
+		return nil, err
+	}
+	merged.Final = result.Work() > work/10*9
+	piece := merged.With(members, result)
+	p.room.Add(-piece.Size())
+	return piece, nil
 }

@@ -10,7 +10,9 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/cache"
 	"github.com/lanternwatch/shardlog/internal/query/guard"
+	"github.com/lanternwatch/shardlog/internal/query/shelf"
 )
 
 const (
@@ -27,25 +29,56 @@ const (
 	maxReadAhead = 32 << 20
 )
 
-// run is one call to Scan or Rehearse.
+// purpose is what a run's scanning is for.
+type purpose uint8
+
+const (
+	// answering makes a sum, and pieces along the way.
+	answering purpose = iota
+	// stocking makes only pieces.
+	stocking
+	// bundling makes only a sum.
+	bundling
+	// warming does too, but only for the sake of bringing the rows to hand.
+	warming
+)
+
+// run is one job's part in a call to Scan or Rehearse.
 type run struct {
 	*Scanner
 	*Job
-	store  *patientStore
-	shared *engine.Shared
-	// rehearsal is nil for a query. discard is set while the point is only to fill
-	// the cache, and no total is kept.
-	rehearsal *Rehearsal
-	discard   bool
+	purpose purpose
+	store   *patientStore
+	shared  *engine.Shared
+	group   *cache.Group // the last that prepare used
 
-	failing atomic.Bool // whether failures has any
-	// tooLargeRows is the largest block whose result was too large to cache.
-	tooLargeRows atomic.Uint32
+	// step and slack are as in Rehearsal, and zero for a query.
+	step, slack int64
+	// company is the fields that the rest of the party reads.
+	company []string
+	// inPassing is set if nobody is expected to want the columns afterwards.
+	inPassing bool
+	kept      bool // as in Result
+
+	room    atomic.Int64 // what is left of the job's
+	failing atomic.Bool  // whether failures has any
 
 	mu       sync.Mutex
-	total    *engine.Partial
+	sum      *engine.Partial
+	offered  map[*View][]*shelf.Piece
 	stats    Stats
 	failures map[order.Shard]Failure
+}
+
+// aside returns a run of the same job whose sum and failures are its own.
+func (r *run) aside(why purpose) *run {
+	return &run{Scanner: r.Scanner, Job: r.Job, purpose: why, store: r.store, shared: r.shared, company: r.company, inPassing: r.inPassing}
+}
+
+func (r *run) release() {
+	if r.sum != nil {
+		r.sum.Release()
+	}
 }
 
 // wave is the plumbing for a set of tasks. Fetchers take cold tasks and make
@@ -60,8 +93,12 @@ type wave struct {
 	vacancies atomic.Int32
 }
 
-// do evaluates the tasks into r.total.
+// do evaluates the tasks into r.sum, or onto the shelf.
 func (r *run) do(ctx context.Context, tasks []task) error {
+	if len(tasks) == 0 {
+		return nil
+	}
+	defer r.shelve()
 	w := &wave{run: r, cold: make(chan *task, len(tasks)), ready: make(chan *task, len(tasks))}
 	w.windowBytes = min(maxReadAhead, r.Memory.Limit()/4+1)
 	w.window = semaphore.NewWeighted(w.windowBytes)
@@ -73,10 +110,10 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 		} else {
 			w.cold <- t
 		}
-		if t.known != nil {
-			work += t.known.Work() / mergeDiscount
+		if t.piece != nil {
+			work += t.piece.Result.Work() / mergeDiscount
 		} else {
-			work += int(t.meta.Rows)
+			work += int(t.Rows())
 		}
 	}
 	close(w.cold)
@@ -102,7 +139,7 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 	}
 	// Merging large results, as of exact distinct counts, costs about as much as
 	// scanning did, and is done by one worker. Then more of them gain little.
-	if r.tooLargeRows.Load() > 0 {
+	if r.Shelf != nil && !r.Shelf.Wants(0) {
 		work /= largeResultFactor
 	}
 	w.vacancies.Store(int32(min(r.workers, len(tasks), 1+work/rowsPerWorker) - 1))
@@ -130,7 +167,7 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 	// A small block comes whole with its header, and a large one's columns are
 	// known only from its header. Either way there is one reservation, since
 	// waiting for a second while holding the first could deadlock.
-	if n := t.entry.OpenBytes(); n == int64(t.meta.Bytes) {
+	if n := t.entry.OpenBytes(); n == int64(t.Block.Bytes) {
 		if err := w.reserve(ctx, t, n); err != nil {
 			return err
 		}
@@ -159,7 +196,7 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 
 // probe lets a search for an id pass over a block without fetching any column.
 func (w *wave) probe(ctx context.Context, t *task) error {
-	if t.known != nil {
+	if t.losses != nil {
 		return nil
 	}
 	for _, needle := range engine.Needles(w.Plan, t.reader.Header()) {
@@ -193,7 +230,7 @@ func (w *wave) drop(ctx context.Context, t *task, err error) error {
 		w.window.Release(t.readAhead)
 		_ = w.Memory.Grow(-t.readAhead) // Shrinking cannot fail.
 	}
-	s, meta := t.view.Shard, t.meta
+	s, meta := t.view.Shard, t.Block
 	*t = task{}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -16,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/guard"
 	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/query/shelf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -36,8 +38,10 @@ type Job struct {
 	// Patience is how long to wait for a blob.
 	Patience      time.Duration
 	NoResultCache bool
-	// Shelf has what rehearsals made for this query. It may be nil.
-	Shelf *Shelf
+	// Shelf has what earlier runs and rehearsals left for this query, and may grow
+	// by Room bytes. If it is nil, nothing is kept.
+	Shelf *shelf.Shelf
+	Room  int64
 }
 
 // Stats count what went into a result.
@@ -56,6 +60,8 @@ type Result struct {
 	// It is nil if no block had anything to add, and if there are Failures.
 	Partial *engine.Partial
 	Stats   Stats
+	// Kept is set if the scan put pieces on the shelf that a rehearsal should see to.
+	Kept bool
 	// Failures says why shards could not be read. Their other rows were mixed in
 	// with the rest, so nothing is kept: scan again without them.
 	Failures map[order.Shard]Failure
@@ -69,22 +75,39 @@ type Failure struct {
 
 // Scanner is safe for concurrent use.
 type Scanner struct {
-	cache        *cache.Cache
-	blobs        cache.Getter
-	workers      int
-	hurry        bool
-	conditions   *memo.Map[conditionKey, *sql.Condition]
-	dictionaries *dictionaries
+	cache          *cache.Cache
+	blobs          cache.Getter
+	workers        int
+	hurry          bool
+	sliceRows      int64
+	mended, merged atomic.Int64
+	conditions     *memo.Map[conditionKey, *sql.Condition]
+	dictionaries   *dictionaries
+	heirs          *memo.Map[heirKey, shelf.Heir]
 }
 
 // New returns a scanner that gives one job at most that many goroutines to compute on.
 func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64, hurry bool) *Scanner {
-	return &Scanner{
-		hurry: hurry,
+	s := &Scanner{
+		hurry: hurry, sliceRows: sliceRows,
 		cache: c, blobs: blobs, workers: workers,
 		conditions: memo.New[conditionKey, *sql.Condition](conditionBytes), dictionaries: newDictionaries(dictionaryBytes),
+		heirs: memo.New[heirKey, shelf.Heir](maxHeirs),
 	}
+	if hurry {
+		s.sliceRows = hurrySliceRows
+	}
+	return s
 }
+
+// Counts are of pieces, since the start.
+type Counts struct {
+	// Mended were carried through a delete or a rewrite, and Merged were made of others.
+	Mended, Merged int64
+}
+
+// Counts returns the scanner's figures.
+func (s *Scanner) Counts() Counts { return Counts{s.mended.Load(), s.merged.Load()} }
 
 // Applied takes note of a record that this node has replayed.
 func (s *Scanner) Applied(record shard.Record) {
@@ -103,17 +126,29 @@ func (s *Scanner) Applied(record shard.Record) {
 // Scan evaluates the job's plan over exactly the visible rows of the views. An
 // error is the query's, not a shard's.
 func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, error) {
-	r := s.newRun(job)
-	tasks := r.tasks(views)
+	r := s.newRun(job, answering)
+	var tasks []task
+	for i := range views {
+		v := &views[i]
+		c := r.cover(v)
+		// Fresh pieces go stale all the time, and are not worth mending.
+		if stale := slices.DeleteFunc(c.Stale, func(p *shelf.Piece) bool { return p.Level == 0 }); len(stale) > 0 {
+			if _, err := r.mend(ctx, v, stale); err != nil {
+				return Result{}, err
+			}
+			c = r.cover(v)
+		}
+		tasks = appendTasks(tasks, v, c)
+	}
 	// A query for the newest few events should not read all of history. So the
 	// likeliest blocks go first, in growing waves, until no other can matter.
 	wave := len(tasks)
 	if !job.Plan.Grouped && job.Plan.Limit != sql.NoLimit {
-		wave, r.total = firstWave, r.shared.NewPartial(job.Memory)
-		if r.total.NewestFirst() {
-			slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(b.meta.MaxTime, a.meta.MaxTime) })
+		wave, r.sum = firstWave, r.shared.NewPartial(job.Memory)
+		if r.sum.NewestFirst() {
+			slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(b.Block.MaxTime, a.Block.MaxTime) })
 		} else {
-			slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(a.meta.MinTime, b.meta.MinTime) })
+			slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(a.Block.MinTime, b.Block.MinTime) })
 		}
 	}
 	for ; len(tasks) > 0; wave *= 2 {
@@ -121,23 +156,22 @@ func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, err
 		if err := r.do(ctx, tasks[:wave]); err != nil {
 			return Result{}, err
 		}
-		if tasks = tasks[wave:]; r.total != nil {
-			tasks = narrow(tasks, r.total.Wanted())
+		if tasks = tasks[wave:]; r.sum != nil {
+			tasks = narrow(tasks, r.sum.Wanted())
 		}
 	}
 	if len(r.failures) > 0 {
-		if r.total != nil {
-			r.total.Release()
-		}
+		r.release()
 		return Result{Failures: r.failures}, nil
 	}
-	return Result{Partial: r.total, Stats: r.stats}, nil
+	return Result{Partial: r.sum, Stats: r.stats, Kept: r.kept}, nil
 }
 
 const firstWave = 2
 
-func (s *Scanner) newRun(job *Job) *run {
-	r := &run{Scanner: s, Job: job, store: &patientStore{store: s.blobs, patience: job.Patience}}
+func (s *Scanner) newRun(job *Job, why purpose) *run {
+	r := &run{Scanner: s, Job: job, purpose: why, store: &patientStore{store: s.blobs, patience: job.Patience}}
+	r.room.Store(job.Room)
 	r.shared = engine.Share(job.Plan, func(field string) *engine.Dictionary {
 		return s.dictionaries.get(dictionaryKey{job.Dataset, field}, time.Now())
 	})
@@ -147,7 +181,7 @@ func (s *Scanner) newRun(job *Job) *run {
 // narrow keeps the tasks that have times in the range.
 func narrow(tasks []task, wanted sql.Range) []task {
 	return slices.DeleteFunc(tasks, func(t task) bool {
-		return !t.window.Intersect(wanted).Overlaps(int64(t.meta.MinTime), int64(t.meta.MaxTime))
+		return !t.Within.Intersect(wanted).Overlaps(int64(t.Block.MinTime), int64(t.Block.MaxTime))
 	})
 }
 

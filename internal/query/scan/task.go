@@ -6,88 +6,57 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/shelf"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// task is one block to evaluate, or one bundle to merge.
+// task is one piece to merge, or else some work on one block: scanning a gap, or
+// finding its losses.
 type task struct {
 	view  *View
-	meta  *shard.Block
-	entry *cache.Block
-	// window is the plan's range, less what has expired in this block.
-	window sql.Range
-	// rest is set if a bundle has the block's other rows.
-	rest bool
-	// bundled is how many blocks known stands for, if it is a bundle's result.
-	bundled int
+	piece *shelf.Piece
+	shelf.Gap
+	losses []*loss
 
 	// The rest is set by prepare.
+	entry  *cache.Block
 	reader cache.Reader
-	hidden hiddenRows
+	hidden *hiddenRows
 	// pending are the deletes that hidden does not cover yet.
 	pending []shard.Predicate
-	// known is the block's cached result under hidden, if there is one.
-	known *engine.Frozen
 	// absent has a string that the plan needs and the block lacks, if one is known.
 	absent []engine.Needle
 	// readAhead is what was reserved for fetching the block.
 	readAhead int64
 }
 
-// tasks lists what there is to do for the rows in the plan's range.
-func (r *run) tasks(views []View) (tasks []task) {
-	for i := range views {
-		v := &views[i]
-		picked, taken := r.pick(v, r.Shelf.get(v.Shard).bundles)
-		for _, b := range picked {
-			tasks = append(tasks, task{view: v, meta: v.Block(b.members[0].id), known: &b.result, bundled: len(b.members)})
-		}
-		tasks = r.appendBlocks(tasks, v, taken)
-	}
-	return tasks
+// cover splits a view's rows in the plan's range between the shelf and scanning.
+func (r *run) cover(v *View) *shelf.Cover {
+	return shelf.NewCover(r.Shelf.Get(v.Shard), r.shared.Fingerprint(), &v.Dataset, r.Plan.Range)
 }
 
-// appendBlocks adds tasks for the rows in range that bundles have not taken.
-func (r *run) appendBlocks(tasks []task, v *View, taken []*member) []task {
-	var group *cache.Group
-	add := func(b *shard.Block, window sql.Range, rest bool) {
-		if !window.Overlaps(int64(b.MinTime), int64(b.MaxTime)) {
-			return
-		}
-		if group == nil {
-			group = r.group(v)
-		}
-		tasks = append(tasks, task{view: v, meta: b, entry: group.Block(b, v.Position), window: window, rest: rest})
+// appendTasks lists what there is to do for a cover.
+func appendTasks(tasks []task, v *View, c *shelf.Cover) []task {
+	for _, p := range c.Pieces {
+		tasks = append(tasks, task{view: v, piece: p})
 	}
-	for i, b := range v.Blocks {
-		window := windowIn(v, b, r.Plan.Range)
-		if taken == nil || taken[i] == nil {
-			add(b, window, false)
-			continue
-		}
-		for _, part := range taken[i].outside(window) {
-			add(b, part, true)
-		}
+	for gap := range c.Gaps() {
+		tasks = append(tasks, task{view: v, Gap: gap})
 	}
 	return tasks
-}
-
-func (r *run) group(v *View) *cache.Group {
-	return r.cache.Group(cache.Scope{Dataset: r.Dataset, Shard: v.Shard})
 }
 
 // prepare finds out what the cache has for a task, and reports whether that is
 // all that it is likely to need.
 func (r *run) prepare(t *task) (ready bool) {
-	if t.bundled > 0 {
+	if t.piece != nil {
 		return true
 	}
-	t.hidden, t.pending = knownHidden(t.entry, t.view.DeletesFor(t.meta))
-	t.known, _ = r.lookUp(t, whole(t))
-	if t.known != nil && len(t.pending) == 0 {
-		return true
+	if scope := (cache.Scope{Dataset: r.Dataset, Shard: t.view.Shard}); r.group == nil || r.group.Scope != scope {
+		r.group = r.cache.Group(scope)
 	}
+	t.entry = r.group.Block(t.Block, t.view.Position)
+	t.hidden, t.pending = knownHidden(t.entry, t.view.DeletesFor(t.Block))
 	t.reader = t.entry.Reader()
 	if t.reader.Header() == nil {
 		return false
@@ -107,16 +76,20 @@ func (r *run) columns(t *task) (columns []int) {
 		if !c.Range.Covers(header.MinTime, header.MaxTime) {
 			columns = append(columns, block.TimeColumn)
 		}
-		for _, name := range c.Fields {
-			for i, end := header.Find(name); i < end; i++ {
-				columns = append(columns, i)
-			}
-		}
+		columns = appendColumns(columns, header, c.Fields)
 	}
-	// Most deletes miss most blocks, which leaves a known result good.
-	if t.known == nil && t.absent == nil {
-		columns = engine.AppendColumns(columns, r.Plan, engine.Block{Header: header}, t.window)
+	if t.losses == nil && t.absent == nil {
+		columns = engine.AppendColumns(columns, r.Plan, engine.Block{Header: header}, t.Within)
 	}
 	slices.Sort(columns)
 	return slices.Compact(columns)
+}
+
+func appendColumns(columns []int, header *block.Header, fields []string) []int {
+	for _, name := range fields {
+		for i, end := header.Find(name); i < end; i++ {
+			columns = append(columns, i)
+		}
+	}
+	return columns
 }

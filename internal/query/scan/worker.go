@@ -16,7 +16,7 @@ type worker struct {
 	slot    *sched.Slot
 	source  source
 	partial *engine.Partial
-	scratch *engine.Partial // for a block whose result is cached
+	scratch *engine.Partial // for a result that is kept apart
 	stats   Stats
 }
 
@@ -63,19 +63,28 @@ func (w *worker) next() *task {
 }
 
 func (w *worker) evaluate(ctx context.Context, t *task) error {
-	if w.source.reader = &t.reader; t.entry != nil {
-		t.entry.NoteUse(w.rehearsal != nil && w.rehearsal.Standby)
+	if t.piece != nil {
+		w.stats.BlocksCached += int64(len(t.piece.Members))
+		return w.total().MergeFrozen(t.piece.Result)
 	}
+	w.source.reader = &t.reader
+	t.entry.NoteUse(w.inPassing || t.losses != nil)
 	if len(t.pending) > 0 {
 		if err := w.applyPending(ctx, t); err != nil {
 			return err
 		}
-		t.known = nil // It was for fewer deletes.
 	}
-	if w.partial == nil && !w.discard {
+	if t.losses != nil {
+		return w.weighLosses(ctx, t)
+	}
+	return w.scanGap(ctx, t)
+}
+
+func (w *worker) total() *engine.Partial {
+	if w.partial == nil {
 		w.partial = w.shared.NewPartial(w.Memory)
 	}
-	return w.addBlock(ctx, t)
+	return w.partial
 }
 
 // handIn adds the worker's result to the run's. It merges outside the lock, so
@@ -86,9 +95,9 @@ func (w *worker) handIn(ctx context.Context) error {
 	}
 	for w.partial != nil {
 		w.mu.Lock()
-		other := w.total
-		if w.total = nil; other == nil {
-			w.total, w.partial = w.partial, nil
+		other := w.sum
+		if w.sum = nil; other == nil {
+			w.sum, w.partial = w.partial, nil
 			w.run.stats.Add(w.stats)
 		}
 		w.mu.Unlock()
