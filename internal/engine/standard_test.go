@@ -1,0 +1,162 @@
+package engine
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/lanternwatch/shardlog/bench/workload"
+	"github.com/lanternwatch/shardlog/internal/block"
+	parser "github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+var byKind = flag.Bool("by-kind", false, "whether BenchmarkStandard also times each kind of query apart")
+
+// standardLoad is one tenant of the standard load.
+type standardLoad struct {
+	*workload.Tenant
+	seq          uint32
+	dictionaries map[string]*Dictionary
+}
+
+// fresh makes the next batch. Each producer sends one a second.
+func (l *standardLoad) fresh(b *testing.B, rows int) *block.Block {
+	l.seq++
+	start := epoch/1e6 + 1000*int64(l.seq/workload.Producers)
+	body, _ := new(workload.Encoder).Encode(nil, &workload.Batch{
+		Tenant: l.Tenant, Seq: l.seq, Producer: int(l.seq % workload.Producers), Rows: rows, Start: start, End: start + 1000,
+	})
+	var builder block.Builder
+	text, err := zstd.DecodeTo(nil, body)
+	if err == nil {
+		err = parser.Parse(&builder, parser.Body{Data: text})
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	data, _ := builder.Encode(block.Fast)
+	made, _ := block.Open(data)
+	return made
+}
+
+func (l *standardLoad) blocks(b *testing.B, n, batches, rows int) (all []Block) {
+	for range n {
+		made, inputs := l.fresh(b, rows), []block.MergeInput(nil)
+		if batches > 1 {
+			for inputs = append(inputs, block.MergeInput{Block: made}); len(inputs) < batches; {
+				inputs = append(inputs, block.MergeInput{Block: l.fresh(b, rows)})
+			}
+			m, _ := block.NewMerge(inputs)
+			merged, err := m.Write(nil, block.MaxRows, block.Fast)
+			if err != nil {
+				b.Fatal(err)
+			}
+			made = merged[0]
+		}
+		all = append(all, Block{Header: made.Header, Columns: &decoded{Block: made, columns: make([]*block.Column, made.NumColumns())}})
+	}
+	return all
+}
+
+// plans returns the repeating queries, by kind. Their windows end just after the latest batch.
+func (l *standardLoad) plans(b *testing.B) map[string][]*sql.Plan {
+	now := time.Unix(0, epoch).Add(time.Duration(l.seq/workload.Producers+1) * time.Second)
+	plans := map[string][]*sql.Plan{}
+	add := func(q workload.Query) {
+		statement, err := sql.Parse(q.SQL())
+		if err != nil {
+			b.Fatal(err)
+		}
+		plan, _ := statement.Bind(now.UnixNano())
+		if plans["all"] = append(plans["all"], plan); *byKind {
+			plans[q.Kind] = append(plans[q.Kind], plan)
+		}
+	}
+	for _, a := range l.Alerts() {
+		add(a.Query)
+	}
+	for _, d := range l.Dashboards() {
+		for _, p := range d.Panels {
+			if q := p.At(now); p.Range == 0 {
+				add(q.Approximate())
+			} else {
+				add(q)
+			}
+		}
+	}
+	return plans
+}
+
+func (l *standardLoad) share(plan *sql.Plan) *Shared {
+	return Share(plan, func(field string) *Dictionary {
+		if l.dictionaries[field] == nil {
+			l.dictionaries[field] = NewDictionary(math.MaxInt32)
+		}
+		return l.dictionaries[field]
+	})
+}
+
+// BenchmarkStandard runs a tenant's repeating queries over its decoded blocks, in the
+// ways that a node does. Its figures are for one query and one block.
+func BenchmarkStandard(b *testing.B) {
+	for _, size := range []struct{ blocks, batches, rows int }{{200, 1, 130}, {100, 1, 1000}, {40, 1, 5000}, {30, 20, 150}, {4, 100, 1000}} {
+		b.Run(fmt.Sprintf("%dx%d", size.batches, size.rows), func(b *testing.B) {
+			l := &standardLoad{Tenant: workload.Tenants(1, 1e6)[2], dictionaries: map[string]*Dictionary{}}
+			blocks := l.blocks(b, size.blocks, size.batches, size.rows)
+			for kind, plans := range l.plans(b) {
+				l.measure(b, strings.ReplaceAll(kind, " ", "-"), plans, blocks)
+			}
+		})
+	}
+}
+
+func (l *standardLoad) measure(b *testing.B, kind string, plans []*sql.Plan, blocks []Block) {
+	cache := make([]Frozen, len(plans)*len(blocks))
+	way := func(name string, do func(s *Shared, cache []Frozen)) {
+		all := func() {
+			for i, plan := range plans {
+				do(l.share(plan), cache[i*len(blocks):][:len(blocks)])
+			}
+		}
+		all() // This decodes the columns and fills the dictionaries.
+		b.Run(name+"/"+kind, func(b *testing.B) {
+			for b.Loop() {
+				all()
+			}
+			each := float64(b.Elapsed()) / float64(b.N*len(cache))
+			b.ReportMetric(each/1000, "µs/block")
+			b.ReportMetric(each/float64(blocks[0].Header.Rows), "ns/row")
+		})
+	}
+	way("scan", func(s *Shared, _ []Frozen) {
+		p := s.NewPartial(nil)
+		for _, block := range blocks {
+			_ = p.Scan(b.Context(), block, s.plan.Range)
+		}
+		p.Release()
+	})
+	way("fill", func(s *Shared, cache []Frozen) {
+		for i, block := range blocks {
+			p := l.share(s.plan).NewPartial(nil)
+			_ = p.Scan(b.Context(), block, sql.AllTime)
+			cache[i], _ = p.Freeze()
+			p.Release()
+		}
+	})
+	way("bundle", func(s *Shared, cache []Frozen) {
+		p := s.NewPartial(nil)
+		for _, f := range cache {
+			_ = p.MergeFrozen(f)
+		}
+		if _, err := p.Freeze(); err != nil {
+			b.Fatal(err)
+		}
+		p.Release()
+	})
+}
