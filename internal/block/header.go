@@ -273,6 +273,9 @@ func (h *Header) entry(i int) (e entry) {
 }
 
 func (h *Header) name(i int) string {
+	if entry := h.raw[h.places[i].entry:]; entry[0] < 0x80 {
+		return viewString(entry[1:][:entry[0]])
+	}
 	c := cursor{data: h.raw, at: int(h.places[i].entry)}
 	return viewString(c.take(c.count(MaxNameBytes)))
 }

@@ -110,18 +110,22 @@ func (c *counter) addValue(g uint32, _ value.Value) bool {
 	return true
 }
 
-func (c *counter) addColumn(_ *scanner, l located, groups []uint32) bool {
-	c.count(len(l.rows), groups)
+func (c *counter) addColumn(s *scanner, l located, groups []uint32) bool {
+	c.count(s, len(l.rows), groups)
 	return true
 }
 
-func (c *counter) count(rows int, groups []uint32) {
-	counts := c.counts
-	if groups == nil {
-		counts[0] += uint64(rows)
-	}
-	for _, g := range groups {
-		counts[g]++
+func (c *counter) count(s *scanner, rows int, groups []uint32) {
+	switch g, sole := s.soleGroup(groups); {
+	case sole:
+		c.counts[g] += uint64(rows)
+	case len(c.counts) <= 64 && rows >= 256:
+		countFew(c.counts, groups)
+	default:
+		counts := c.counts
+		for _, g := range groups {
+			counts[g]++
+		}
 	}
 }
 
@@ -152,7 +156,7 @@ type rowCounter struct{ counter }
 func (c *rowCounter) bind() {}
 
 func (c *rowCounter) add(s *scanner, rows selection, groupOf *perRow) {
-	c.count(len(rows), s.groupsOf(groupOf, rows))
+	c.count(s, len(rows), s.groupsOf(groupOf, rows))
 }
 
 // summer is sum and avg.
@@ -179,15 +183,18 @@ func (a *summer) addValue(g uint32, v value.Value) bool {
 }
 
 func (a *summer) addColumn(s *scanner, l located, groups []uint32) bool {
-	switch l.column.Kind {
-	case block.Int:
+	g, sole := s.soleGroup(groups)
+	switch c := l.column; {
+	case c.Kind == block.Int && sole:
+		a.sums.AddIntsTo(g, s.intsOf(l))
+	case c.Kind == block.Int:
 		a.sums.AddInts(groups, s.intsOf(l))
-	case block.Float:
-		if c := l.column; c.Floats == nil {
-			a.sums.AddDecimals(groups, s.intsOf(l), c.Divisor)
-		} else {
-			a.sums.AddFloats(groups, s.floatsOf(l))
-		}
+	case c.Floats != nil:
+		a.sums.AddFloats(groups, s.floatsOf(l))
+	case c.Kind == block.Float && sole:
+		a.sums.AddDecimalsTo(g, s.intsOf(l), c.Divisor)
+	case c.Kind == block.Float:
+		a.sums.AddDecimals(groups, s.intsOf(l), c.Divisor)
 	default:
 		return false
 	}
@@ -266,6 +273,9 @@ func (a *extreme) addValue(g uint32, v value.Value) bool {
 func (a *extreme) addColumn(s *scanner, l located, groups []uint32) bool {
 	if l.column.Kind == block.String || l.column.Kind == block.Bool {
 		return false
+	}
+	if g, sole := s.soleGroup(groups); sole && l.column.Floats == nil {
+		return a.addValue(g, valueOfCode(l.column, bestCode(l, a.side)))
 	}
 	side := float64(a.side)
 	for i, x := range s.floatsOf(l) {

@@ -74,7 +74,7 @@ var typeOfColumn = [...]value.Type{block.Time: value.TypeTime, block.Bool: value
 
 func (c *comparison) bind(s *scanner) outlook {
 	c.general.memo.forget()
-	f := &s.fields[c.slot]
+	f := s.field(c.slot)
 	c.index, c.column, c.mixed = -1, nil, f.end-f.first > 1
 	quiet, most, passing, open := true, 0, 0, false
 	for i := f.first; i < f.end; i++ {

@@ -144,7 +144,7 @@ type presence struct {
 }
 
 func (p *presence) bind(s *scanner) outlook {
-	f, values := &s.fields[p.slot[0]], 0
+	f, values := s.field(p.slot[0]), 0
 	for i := f.first; i < f.end; i++ {
 		values += s.Header.Info(i).Count
 	}

@@ -103,7 +103,7 @@ func (s *scanner) term(e *sql.Expr, rows selection, level int) (out []float64, o
 	return out, true
 }
 
-func fill(out []float64, x float64) {
+func fill[T any](out []T, x T) {
 	out[0] = x
 	for n := 1; n < len(out); n *= 2 {
 		copy(out[n:], out[:n])

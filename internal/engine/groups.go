@@ -109,6 +109,7 @@ func (g *groups) add(s *scanner, rows selection) {
 		if !g.table.number(s, rows, groupOf) {
 			return
 		}
+		s.oneGroup = s.alike
 		g.grow()
 	}
 	taken := s.taken

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -73,9 +74,9 @@ func Hide(ctx context.Context, b Block, conditions ...*sql.Condition) (RowSet, e
 func AppendColumns(dst []int, plan *sql.Plan, b Block, within sql.Range) []int {
 	h := b.Header
 	needsTime := !plan.Grouped || !within.Covers(h.MinTime, h.MaxTime)
-	for _, name := range plan.Fields {
+	for slot, name := range plan.Fields {
 		if name == sql.TimeField {
-			needsTime = true
+			needsTime = needsTime || !bucketsOnly(plan, slot, sql.Range{Min: h.MinTime, Max: h.MaxTime})
 			continue
 		}
 		for i, end := h.Find(name); i < end; i++ {
@@ -86,4 +87,19 @@ func AppendColumns(dst []int, plan *sql.Plan, b Block, within sql.Range) []int {
 		dst = append(dst, timeColumn)
 	}
 	return dst
+}
+
+// bucketsOnly reports whether a plan reads the slot of time only for keys that are
+// the same all through span.
+func bucketsOnly(plan *sql.Plan, slot int, span sql.Range) bool {
+	reads := func(e *sql.Expr) bool { return e != nil && slices.Contains(e.Slots, slot) }
+	varies := func(key *sql.Expr) bool {
+		if !reads(key) {
+			return false
+		}
+		grid, ok := key.Grid()
+		return !ok || bucketsIn(grid, span) > 1
+	}
+	return !reads(plan.Filter) && !slices.ContainsFunc(plan.Keys, varies) &&
+		!slices.ContainsFunc(plan.Aggs, func(a *sql.Agg) bool { return reads(a.Arg) || reads(a.Filter) })
 }

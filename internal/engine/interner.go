@@ -2,7 +2,9 @@ package engine
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -51,12 +53,42 @@ func newInterner(p *Partial, exprs ...*sql.Expr) interner {
 func (t *interner) size() int { return t.own.size() + 4*len(t.stubs) }
 
 func (t *interner) reset() {
-	for number := uint32(0); len(t.stubs) > 0 && int(number) < t.own.len(); number++ {
-		if ref, ok := stubRef(t.own.key(number)); ok {
-			t.stubs[ref-sharedRef] = 0
+	if t.own.len() > len(t.stubs)/16 {
+		clear(t.stubs)
+	} else {
+		for number := range uint32(t.own.len()) {
+			if ref, ok := stubRef(t.own.key(number)); ok {
+				t.stubs[ref-sharedRef] = 0
+			}
 		}
 	}
 	t.own.reset()
+}
+
+// spareStubs has slices of zeros, by the logarithm of their room. A partial of a
+// few rows would otherwise spend its time clearing a word for all that a dictionary has.
+var spareStubs [32]sync.Pool
+
+// growStubs lengthens stubs to n. What lies beyond its length is always zero.
+func (t *interner) growStubs(n int) {
+	if n > cap(t.stubs) {
+		class := bits.Len(uint(n - 1))
+		longer, _ := spareStubs[class].Get().([]uint32)
+		if longer == nil {
+			longer = make([]uint32, 1<<class)
+		}
+		t.stubs = append(longer[:0], t.stubs...)
+	}
+	t.stubs = t.stubs[:n]
+}
+
+// release gives up the stubs. Keys stay where they are, as a Result may share them.
+func (t *interner) release() {
+	if len(t.stubs) > 0 {
+		t.reset()
+		spareStubs[bits.Len(uint(cap(t.stubs)-1))].Put(t.stubs) //lint:ignore SA6002 The slice's header is nothing beside it.
+	}
+	*t = interner{}
 }
 
 func (t *interner) bind() {
@@ -125,7 +157,7 @@ func (t *interner) number(s *scanner, rows selection, refOf *perRow) bool {
 		return t.numberByMemo(s, rows, refOf, true)
 	}
 	ok := t.numberByNotes(s, c, rows, refOf)
-	if ok {
+	if s.alike = false; ok {
 		t.useStubs(refOf[:], rows)
 	}
 	return ok
@@ -138,7 +170,7 @@ func (t *interner) notedColumn(s *scanner) *block.Column {
 		return nil
 	}
 	for _, c := range s.fields[t.exprs[0].Slot].parts() {
-		if c.HasNotes() && c.Dict.Len() > min(s.rows()/32, 4096) {
+		if c.HasNotes() && c.Dict.Len() > min(s.rows()/32+1, 4096) {
 			return c
 		}
 	}
@@ -245,7 +277,7 @@ func (t *interner) addStub(ref uint32) uint32 {
 	number := t.own.addStub(ref)
 	if int(ref-sharedRef) >= len(t.stubs) {
 		t.shared = t.dictionary.keys()
-		t.stubs = extend(t.stubs, t.shared.len())
+		t.growStubs(t.shared.len())
 	}
 	t.stubs[ref-sharedRef] = number + 1
 	return number

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"math"
 	"math/bits"
+	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/value"
@@ -35,6 +37,9 @@ var noCodes = codeRange{lo: 1}
 
 // codesBetween returns the codes of c whose values are within the bounds.
 func codesBetween(c *block.Column, lower, upper bound) codeRange {
+	if lo, hi, ok := intsBetween(lower, upper); ok && (c.Kind == block.Int || c.Kind == block.Time) {
+		return codesOfInts(c, lo, hi)
+	}
 	first, last := uint64(0), c.MaxCode
 	if !lower.admits(valueOfCode(c, last), 1) || !upper.admits(valueOfCode(c, first), -1) {
 		return noCodes
@@ -56,10 +61,42 @@ func codesBetween(c *block.Column, lower, upper bound) codeRange {
 	return codeRange{lo: first, hi: last}
 }
 
+// intsBetween returns bounds that are integers or times as inclusive ones.
+func intsBetween(lower, upper bound) (lo, hi int64, ok bool) {
+	end := func(b bound, open, side int64) (int64, bool) {
+		if b.value.IsNull() {
+			return open, true
+		}
+		n, k := b.value.Int(), b.value.Kind()
+		return n + side*int64(oneIf(!b.inclusive)), (k == value.KindInt || k == value.KindTime) && n != ^open
+	}
+	lo, loOK := end(lower, math.MinInt64, 1)
+	hi, hiOK := end(upper, math.MaxInt64, -1)
+	return lo, hi, loOK && hiOK
+}
+
+// codesOfInts returns the codes of an Int or Time column whose values are from lo to hi inclusive.
+func codesOfInts(c *block.Column, lo, hi int64) codeRange {
+	if hi < c.Base {
+		return noCodes
+	}
+	r, step := codeRange{hi: c.MaxCode}, uint64(1)
+	if c.Kind == block.Time {
+		step = uint64(c.Step)
+	}
+	if r.hi = min(r.hi, uint64(hi-c.Base)/step); lo > c.Base {
+		r.lo = (uint64(lo-c.Base)-1)/step + 1
+	}
+	return r
+}
+
 // keepCodes returns the rows whose code is in r.
 func (s *scanner) keepCodes(l located, r codeRange) selection {
 	if r.lo > r.hi {
 		return l.rows[:len(l.rows)*oneIf(r.outside)]
+	}
+	if r.lo == 0 && r.hi == l.column.MaxCode {
+		return l.rows[:len(l.rows)*oneIf(!r.outside)]
 	}
 	out := s.buffer()
 	if hasVectors && len(l.at) >= 64 && l.at.solid() && l.column.Codes.U64 == nil {
@@ -123,7 +160,46 @@ func keepByVectors(out *[chunkRows]uint16, l located, r codeRange) selection {
 	// The odd values are tested with some of those before them, which are shifted out.
 	match(last, l.first+n-64, 1)
 	matches[last] = (matches[last]^flip)>>(64-n%64) ^ flip
+	found := 0
+	for _, word := range matches[:last+1] {
+		found += bits.OnesCount64(word ^ flip)
+	}
+	switch {
+	case found == n:
+		return l.rows
+	case found > n/12 && l.rows.solid():
+		return selectMany(out, matches[:(n+63)/64], flip)
+	}
 	return selectMatches(out, l.rows, matches[:last+1], flip)
+}
+
+// placesOfBits has the places of each byte's bits, in 16-bit lanes.
+var placesOfBits = func() (table [256][2]uint64) {
+	for b := range table {
+		for i, rest := 0, uint(b); rest != 0; i, rest = i+1, rest&(rest-1) {
+			table[b][i/4] |= uint64(bits.TrailingZeros(rest)) << (16 * (i % 4))
+		}
+	}
+	return table
+}()
+
+// selectMany is selectMatches for rows without gaps, and takes the same time
+// however many match. It writes eight rows at once, the spare ones to be
+// overwritten. Only little-endian processors have vectors, and so get here.
+//
+//go:noinline
+func selectMany(out *[chunkRows]uint16, matches []uint64, flip uint64) selection {
+	const lanes = 0x0001_0001_0001_0001
+	var n, first uint64 // n is never past first's lanes, which keeps the writes within out.
+	for _, word := range matches[:min(len(matches), chunkRows/64)] {
+		word ^= flip
+		for range 8 {
+			places, to := &placesOfBits[byte(word)], (*[2]uint64)(unsafe.Pointer(&out[n%chunkRows]))
+			to[0], to[1] = places[0]+first, places[1]+first
+			n, first, word = n+uint64(bits.OnesCount8(byte(word))), first+8*lanes, word>>8
+		}
+	}
+	return out[:n]
 }
 
 //go:noinline
@@ -263,4 +339,56 @@ func groupAt(groups []uint32, i int) uint32 {
 		return 0
 	}
 	return groups[i]
+}
+
+// soleGroup returns the group of all that groupsOf returned, if it is known to be one.
+func (s *scanner) soleGroup(groups []uint32) (uint32, bool) {
+	return groupAt(groups, 0), groups == nil || s.oneGroup
+}
+
+// bestCode returns the greatest of the rows' codes if side is 1, or else the least.
+func bestCode(l located, side int) uint64 {
+	flip := -uint64(oneIf(side != 1))
+	switch codes := &l.column.Codes; {
+	case codes.U8 != nil:
+		return greatest(codes.U8[l.first:], l.at, flip)
+	case codes.U16 != nil:
+		return greatest(codes.U16[l.first:], l.at, flip)
+	case codes.U32 != nil:
+		return greatest(codes.U32[l.first:], l.at, flip)
+	default:
+		return greatest(codes.U64[l.first:], l.at, flip)
+	}
+}
+
+// greatest returns the code that is greatest with the bits in flip inverted.
+//
+//go:noinline
+func greatest[T block.Uint](codes []T, at selection, flip uint64) uint64 {
+	var best uint64
+	for _, v := range at {
+		best = max(best, uint64(codes[v])^flip)
+	}
+	return best ^ flip
+}
+
+// countFew adds each of groups, which must be below 64, to counts. Rows take turns
+// among four tallies, so that a common group's additions do not wait for each other.
+//
+//go:noinline
+func countFew(counts []uint64, groups []uint32) {
+	var tallies [64][4]uint32
+	for ; len(groups) >= 4; groups = groups[4:] {
+		tallies[groups[0]%64][0]++
+		tallies[groups[1]%64][1]++
+		tallies[groups[2]%64][2]++
+		tallies[groups[3]%64][3]++
+	}
+	for _, g := range groups {
+		tallies[g%64][0]++
+	}
+	for g := range counts {
+		t := &tallies[g]
+		counts[g] += uint64(t[0] + t[1] + t[2] + t[3])
+	}
 }

@@ -16,7 +16,7 @@ func TestKeepCodesAtEveryWidthAndLength(t *testing.T) {
 		n, first := 1+rng.IntN(pick(rng, 200, chunkRows)), rng.IntN(70)
 		top := pick[uint64](rng, math.MaxUint8, math.MaxUint16, math.MaxUint32, math.MaxUint64)
 		draw := func() uint64 { return pick(rng, 0, top, top/2, top/2+1, rng.Uint64()&top) }
-		c := new(block.Column)
+		c := &block.Column{MaxCode: top}
 		for range first + n {
 			switch codes := &c.Codes; top {
 			case math.MaxUint8:

@@ -76,6 +76,11 @@ func (m *memo) note(e *sql.Expr) {
 	}
 }
 
+// readsTime reports whether times within span can make a difference.
+func (m *memo) readsTime(span sql.Range) bool {
+	return m.exactTime || slices.ContainsFunc(m.grids, func(g sql.Grid) bool { return bucketsIn(g, span) > 1 })
+}
+
 // forget must be called before each block.
 func (m *memo) forget() { m.ready, m.table = false, nil }
 
@@ -134,8 +139,9 @@ func (m *memo) distinguishes(s *scanner, exprs []*sql.Expr) bool {
 
 // sign gives each row a signature: one digit for each field and grid, in a mixed
 // radix. It is offset plus the row's code in column if that is enough, and
-// otherwise offset plus its element of s.signatures.
-func (m *memo) sign(s *scanner, rows selection) (offset uint32, column *block.Column) {
+// otherwise offset plus its element of s.signatures, unless it is not varied and
+// is just offset.
+func (m *memo) sign(s *scanner, rows selection) (offset uint32, column *block.Column, varied bool) {
 	stride, started := uint32(1), false
 	start := func() {
 		if !started {
@@ -149,9 +155,12 @@ func (m *memo) sign(s *scanner, rows selection) (offset uint32, column *block.Co
 	for _, slot := range m.fields {
 		codes := uint32(1)
 		for _, c := range s.fields[slot].parts() {
-			if stride == 1 && c.Present == nil && !m.hashed {
+			switch {
+			case c.Present == nil && c.MaxCode == 0:
+				offset += codes * stride
+			case c.Present == nil && stride == 1 && !m.hashed:
 				offset, column = 1, c
-			} else {
+			default:
 				start()
 				addCodes(&s.signatures, s.locate(c, rows), codes*stride, stride)
 			}
@@ -168,16 +177,16 @@ func (m *memo) sign(s *scanner, rows selection) (offset uint32, column *block.Co
 		}
 		stride *= uint32(bucketsIn(grid, s.span))
 	}
-	if column == nil {
+	if m.hashed {
 		start()
 	}
-	return offset, column
+	return offset, column, started || column != nil
 }
 
 // onlyBucket returns the bucket of all the rows, if it is easy to see that they have one.
 func (s *scanner) onlyBucket(rows selection, grid sql.Grid) (uint32, bool) {
-	if !s.Header.Sorted {
-		return 0, bucketsIn(grid, s.span) == 1
+	if one := bucketsIn(grid, s.span) == 1; one || !s.Header.Sorted {
+		return 0, one
 	}
 	origin, width := grid.Floor(s.span.Min), uint64(grid.Width)
 	bucket := uint64(s.time.Int(s.base+int(rows[0]))-origin) / width
@@ -202,19 +211,22 @@ func addBuckets(s *scanner, rows selection, grid sql.Grid, stride uint32) {
 // It reports whether the scan may go on.
 func (m *memo) classify(s *scanner, rows selection, classOf *perRow, work func(selection)) bool {
 	if !m.ready {
-		if !s.load(m.slots) {
+		if !s.load(m.fields) || m.readsTime(s.span) && !s.load(m.slots) {
 			return false
 		}
 		m.prepare(s)
 	}
-	taken := s.taken
+	taken, alike := s.taken, false
 	switch {
 	case m.table == nil:
 		work(rows)
 	case m.hashed:
 		m.classifyHashed(s, rows, classOf, work)
 	default:
-		switch offset, c := m.sign(s, rows); {
+		switch offset, c, varied := m.sign(s, rows); {
+		case !varied:
+			classifyAlike(&m.table[offset], rows, classOf, work)
+			alike = true
 		case c == nil:
 			classifyBy(m, m.table[offset:], s.signatures[:], rows, classOf, s.buffer(), work)
 		case c.Codes.U8 != nil:
@@ -227,8 +239,24 @@ func (m *memo) classify(s *scanner, rows selection, classOf *perRow, work func(s
 			classifyBy(m, m.table[offset:], c.Codes.U64[s.base:], rows, classOf, s.buffer(), work)
 		}
 	}
-	s.taken = taken
+	s.taken, s.alike = taken, alike
 	return s.err == nil
+}
+
+// classifyAlike is classifyBy for rows that all have one signature.
+func classifyAlike(entry *uint32, rows selection, classOf *perRow, work func(selection)) {
+	if *entry == 0 {
+		work(rows[:1])
+		*entry = classOf[rows[0]] + 1
+	}
+	class := *entry - 1
+	if rows.solid() {
+		fill(classOf[:len(rows)], class)
+		return
+	}
+	for _, r := range rows {
+		classOf[r%chunkRows] = class
+	}
 }
 
 func classifyBy[T block.Uint](m *memo, table []uint32, signatures []T, rows selection, classOf *perRow,
@@ -301,7 +329,7 @@ func (m *memo) pair(signature uint32) *[2]uint32 {
 // classifyHashed cannot look a row up a second time, since its pair may be gone
 // by then. So a row whose class is awaited notes which row will give it.
 func (m *memo) classifyHashed(s *scanner, rows selection, classOf *perRow, work func(selection)) {
-	offset, _ := m.sign(s, rows)
+	offset, _, _ := m.sign(s, rows)
 	fresh, waiting := s.buffer()[:0], s.buffer()[:0]
 	for _, r := range rows {
 		signature := offset + s.signatures[r%chunkRows]

@@ -152,6 +152,9 @@ func (p *Partial) Release() {
 	if p.budget != nil && p.charged > 0 {
 		_ = p.budget.Grow(int64(-p.charged)) // Returning memory cannot fail.
 	}
+	if g, ok := p.state.(*groups); ok {
+		g.table.release()
+	}
 	*p = Partial{plan: p.plan, shared: p.shared, err: errReleased}
 }
 

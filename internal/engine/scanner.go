@@ -39,9 +39,10 @@ func (rows selection) solid() bool { return len(rows) == 0 || int(rows[len(rows)
 
 // field is where one slot's values are in the current block.
 type field struct {
-	first, end int // column indexes
-	loaded     bool
-	columns    [4]*block.Column // one for each kind but time
+	name          string
+	first, end    int // column indexes, once found
+	found, loaded bool
+	columns       [4]*block.Column // one for each kind but time
 }
 
 func (f *field) parts() []*block.Column { return f.columns[:f.end-f.first] }
@@ -64,6 +65,9 @@ type scanner struct {
 	most     int // how many rows Only leaves
 	base     int // the current chunk's first row
 	row      []value.Value
+	// alike is set if the latest rows to be numbered are known to have one ref, and
+	// oneGroup if that is so of the chunk's groups.
+	alike, oneGroup bool
 
 	selections []*[chunkRows]uint16
 	taken      int // how many of selections are in use
@@ -97,13 +101,20 @@ func newScanner(ctx context.Context, b Block, names []string, within sql.Range) 
 	s.row = slices.Grow(s.row[:0], len(names))[:len(names)]
 	s.fields = s.fields[:0]
 	for _, name := range names {
-		f := field{first: timeColumn, end: timeColumn + 1}
-		if name != sql.TimeField {
-			f.first, f.end = b.Header.Find(name)
-		}
-		s.fields = append(s.fields, f)
+		s.fields = append(s.fields, field{name: name})
 	}
 	return s
+}
+
+// field looks a slot up in the header only when it is wanted: a filter rules out
+// most small blocks by its first term.
+func (s *scanner) field(slot int) *field {
+	f := &s.fields[slot]
+	if !f.found {
+		f.first, f.end = s.Header.Find(f.name)
+		f.found = true
+	}
+	return f
 }
 
 // release drops every reference to the block, so that the pool pins no columns.
@@ -137,7 +148,7 @@ func (s *scanner) column(i int) *block.Column {
 // load fetches the columns of some slots, and reports whether it could.
 func (s *scanner) load(slots []int) bool {
 	for _, slot := range slots {
-		f := &s.fields[slot]
+		f := s.field(slot)
 		for i := f.first; i < f.end && !f.loaded; i++ {
 			if f.columns[i-f.first] = s.column(i); s.err != nil {
 				return false
@@ -151,7 +162,7 @@ func (s *scanner) load(slots []int) bool {
 // absent reports whether no row of the block has any of the slots.
 func (s *scanner) absent(slots []int) bool {
 	for _, slot := range slots {
-		if f := &s.fields[slot]; f.first < f.end {
+		if f := s.field(slot); f.first < f.end {
 			return false
 		}
 	}
@@ -170,15 +181,20 @@ func (s *scanner) buffer() *[chunkRows]uint16 {
 // each calls visit, until it returns false, with the rows of each chunk that
 // are in span, are not hidden and pass filter.
 func (s *scanner) each(filter predicate, backwards bool, visit func(selection) bool) {
+	// A filter that cannot warn may see rows that are hidden or out of span. It goes
+	// first, since it keeps few rows and is quickest on rows without gaps.
+	var early predicate
 	if filter != nil {
-		switch filter.bind(s).keeps {
-		case noRows:
+		switch o := filter.bind(s); {
+		case o.keeps == noRows:
 			return
-		case everyRow:
+		case o.keeps == everyRow:
 			filter = nil
+		case o.quiet:
+			early, filter = filter, nil
 		}
 	}
-	inSpan, testTime := s.narrow()
+	testTime := s.narrow()
 	chunks := (s.to - s.from + chunkRows - 1) / chunkRows
 	for i := 0; i < chunks && s.err == nil; i++ {
 		if s.err = s.ctx.Err(); s.err != nil {
@@ -190,12 +206,13 @@ func (s *scanner) each(filter predicate, backwards bool, visit func(selection) b
 		}
 		rows := allRows[:min(chunkRows, s.to-s.base)]
 		if s.Only != nil {
-			if rows = s.onlyRows(len(rows)); len(rows) == 0 {
-				continue
-			}
+			rows = s.onlyRows(len(rows))
 		}
-		if testTime {
-			rows = s.keepCodes(s.locate(s.time, rows), inSpan)
+		if early != nil && len(rows) > 0 {
+			rows = early.keep(s, rows)
+		}
+		if testTime && len(rows) > 0 {
+			rows = s.keepInSpan(rows)
 		}
 		if s.Hidden != nil {
 			rows = s.dropHidden(rows)
@@ -210,23 +227,28 @@ func (s *scanner) each(filter predicate, backwards bool, visit func(selection) b
 }
 
 // narrow sets from and to, and says whether each row's time must still be tested.
-func (s *scanner) narrow() (inSpan codeRange, test bool) {
+func (s *scanner) narrow() (test bool) {
 	h := s.Header
 	s.from, s.to = 0, s.Rows.Len()
-	if s.span.Covers(h.MinTime, h.MaxTime) {
-		return codeRange{}, false
-	}
-	t := s.column(timeColumn)
 	switch {
-	case t == nil || s.span.Empty():
+	case s.span.Covers(h.MinTime, h.MaxTime):
+	case s.span.Empty():
 		s.to = 0
-	case h.Sorted:
-		s.from = sort.Search(s.Rows.Len(), func(i int) bool { return t.Int(i) >= s.span.Min })
-		s.to = sort.Search(s.Rows.Len(), func(i int) bool { return t.Int(i) > s.span.Max })
-	default:
-		return codesBetween(t, bound{value.Time(s.span.Min), true}, bound{value.Time(s.span.Max), true}), true
+	case !h.Sorted:
+		return true
+	case s.column(timeColumn) != nil:
+		s.from = sort.Search(s.Rows.Len(), func(i int) bool { return s.time.Int(i) >= s.span.Min })
+		s.to = sort.Search(s.Rows.Len(), func(i int) bool { return s.time.Int(i) > s.span.Max })
 	}
-	return codeRange{}, false
+	return false
+}
+
+func (s *scanner) keepInSpan(rows selection) selection {
+	t := s.column(timeColumn)
+	if t == nil {
+		return nil
+	}
+	return s.keepCodes(s.locate(t, rows), codesOfInts(t, s.span.Min, s.span.Max))
 }
 
 // onlyRows returns those of the chunk's first n rows that are in Only.
@@ -287,6 +309,18 @@ func (s *scanner) locate(c *block.Column, rows selection) located {
 		return located{c, kept[:len(present)], allRows[:len(present)], first}
 	}
 	at, n := s.buffer(), 0
+	if c.Present.Bits == nil {
+		rest := rows
+		for i, row := range c.Present.List[first:] {
+			if int(row) > s.base+int(rows[len(rows)-1]) {
+				break
+			}
+			skip, ok := slices.BinarySearch(rest, uint16(int(row)-s.base))
+			kept[n%chunkRows], at[n%chunkRows], rest = rest[skip], uint16(i), rest[skip:]
+			n += oneIf(ok)
+		}
+		return located{c, kept[:n], at[:n], first}
+	}
 	for _, r := range rows {
 		i, ok := c.Present.Index(s.base + int(r))
 		kept[n%chunkRows], at[n%chunkRows] = r, uint16(i-first)
@@ -306,8 +340,8 @@ func (s *scanner) find(slot int, r uint16) (*block.Column, int) {
 	return nil, 0
 }
 
-// eval computes e, whose slots must be loaded, for row r. A string may share a
-// column's memory.
+// eval computes e, whose slots must be loaded, for row r. Time need not be if e is
+// the same all through the span. A string may share a column's memory.
 func (s *scanner) eval(e *sql.Expr, r uint16) value.Value {
 	if e.Op == sql.OpSlot {
 		return valueAt(s.find(e.Slot, r))
@@ -320,7 +354,11 @@ func (s *scanner) eval(e *sql.Expr, r uint16) value.Value {
 		return value.Null
 	}
 	for _, slot := range e.Slots {
-		s.row[slot] = valueAt(s.find(slot, r))
+		if s.fields[slot].loaded {
+			s.row[slot] = valueAt(s.find(slot, r))
+		} else {
+			s.row[slot] = value.Time(s.span.Min)
+		}
 	}
 	return e.Eval(s.row, &s.warnings)
 }

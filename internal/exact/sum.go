@@ -19,6 +19,9 @@ import (
 // least 2^-11 in size.
 const fractionBits = 63
 
+// maxPlainDivisor is the largest by which no integer but zero gets too small to split exactly.
+const maxPlainDivisor = 1 << (fractionBits - 52)
+
 // sum is whole + fraction/2^63 + the wide accumulator, if it has one. Each
 // addend puts less than 2^63 into either part, so neither can overflow.
 type sum struct {
@@ -118,12 +121,7 @@ func split(x float64) (w, f int64, ok bool) {
 // AddInts adds values[i] to groups[i], or to group 0 if groups is nil.
 func (s *Sums) AddInts(groups []uint32, values []int64) {
 	if groups == nil {
-		total := s.sums[0].whole
-		for _, v := range values {
-			total.add(v)
-		}
-		s.sums[0].whole = total
-		s.sums[0].count += uint64(len(values))
+		s.AddIntsTo(0, values)
 		return
 	}
 	sums := s.sums
@@ -132,6 +130,16 @@ func (s *Sums) AddInts(groups []uint32, values []int64) {
 		a.whole.add(values[i])
 		a.count++
 	}
+}
+
+// AddIntsTo adds values to group g.
+func (s *Sums) AddIntsTo(g uint32, values []int64) {
+	total := s.sums[g].whole
+	for _, v := range values {
+		total = total.plus(v)
+	}
+	s.sums[g].whole = total
+	s.sums[g].count += uint64(len(values))
 }
 
 // AddFloats adds values[i] to groups[i], or to group 0 if groups is nil.
@@ -159,7 +167,7 @@ func (s *Sums) AddFloats(groups []uint32, values []float64) {
 // AddDecimals is AddFloats of float64(digits[i]) / divisor, where no digits are
 // above 2^53 in size.
 func (s *Sums) AddDecimals(groups []uint32, digits []int64, divisor float64) {
-	if divisor > 1<<(fractionBits-52) {
+	if divisor > maxPlainDivisor {
 		var batch [256]float64
 		for len(digits) > 0 {
 			values := batch[:min(len(batch), len(digits))]
@@ -171,7 +179,6 @@ func (s *Sums) AddDecimals(groups []uint32, digits []int64, divisor float64) {
 		}
 		return
 	}
-	// No quotient but zero is too small to split exactly, so nothing need be checked.
 	sums, rests, g := s.sums, s.allRests()[:len(s.sums)], uint32(0)
 	for i, n := range digits {
 		if i < len(groups) {
@@ -188,6 +195,26 @@ func (s *Sums) AddDecimals(groups []uint32, digits []int64, divisor float64) {
 			b.rounded = true
 		}
 	}
+}
+
+// AddDecimalsTo is AddDecimals for one group, whose sum can stay in registers.
+func (s *Sums) AddDecimalsTo(g uint32, digits []int64, divisor float64) {
+	if divisor > maxPlainDivisor {
+		for _, n := range digits {
+			s.AddFloat(g, float64(n)/divisor)
+		}
+		return
+	}
+	a, b := &s.sums[g], &s.allRests()[g]
+	whole, fraction, some := a.whole, b.fraction, int64(0)
+	for _, n := range digits {
+		x := float64(n) / divisor
+		w := int64(x)
+		f := int64((x - float64(w)) * (1 << fractionBits))
+		whole, fraction, some = whole.plus(w), fraction.plus(f), some|f
+	}
+	a.whole, a.count = whole, a.count+uint64(len(digits))
+	b.fraction, b.rounded = fraction, b.rounded || some != 0
 }
 
 func (s *Sums) wideOf(a *rest) *wide {
@@ -412,6 +439,13 @@ func uvarint(b []byte) (v uint64, n int) {
 type int128 struct{ lo, hi uint64 }
 
 func (a *int128) add(v int64) { a.add128(int128{uint64(v), uint64(v >> 63)}) }
+
+// plus is add for a number that should stay in registers.
+func (a int128) plus(v int64) int128 {
+	lo, carry := bits.Add64(a.lo, uint64(v), 0)
+	hi, _ := bits.Add64(a.hi, uint64(v>>63), carry)
+	return int128{lo, hi}
+}
 
 func (a *int128) add128(b int128) {
 	lo, carry := bits.Add64(a.lo, b.lo, 0)
