@@ -10,12 +10,15 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/order"
+	_ "github.com/lanternwatch/shardlog/internal/slack" // as in a real node
 	"github.com/lanternwatch/shardlog/test/logcluster"
 )
 
@@ -34,6 +37,10 @@ type bench struct {
 
 func main() {
 	logcluster.RunIfNode(logtest.NewChain)
+	// The generator's idle threads would spin on the nodes' cores, and its collections,
+	// over thousands of stacks, would count as the log's waits.
+	runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/2))
+	debug.SetGCPercent(800)
 	b := &bench{}
 	flag.StringVar(&b.Dir, "dir", os.TempDir(), "a folder on the disk to measure")
 	flag.IntVar(&b.Nodes, "nodes", 5, "log processes")
@@ -80,6 +87,9 @@ func (b *bench) run(clients, followers int, parts []string) (err error) {
 	}
 	fmt.Printf("start:     %d logs formatted and all taking appends in %.2f s\n", b.Shards, time.Since(start).Seconds())
 
+	if err := b.awaitBalance(); err != nil {
+		return err
+	}
 	for range followers {
 		client := b.cluster.Client()
 		defer client.Close()
@@ -103,6 +113,15 @@ func (b *bench) run(clients, followers int, parts []string) (err error) {
 		}
 	}
 	return nil
+}
+
+// awaitBalance waits out the handovers that follow a first start, by some seconds.
+func (b *bench) awaitBalance() error {
+	for wait := 8 * time.Second; ; wait = 2 * time.Second {
+		if c, err := b.costOf(func() error { time.Sleep(wait); return b.ctx.Err() }); err != nil || c.elections == 0 {
+			return err
+		}
+	}
 }
 
 // usage is the nodes' reports at one time.

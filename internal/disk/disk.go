@@ -11,6 +11,7 @@ type Dir interface {
 	Create(name string) (File, error)
 	Open(name string) (File, error)
 	Rename(from, to string) error
+	// Remove may leave the file's room taken until shortly after Sync.
 	Remove(name string) error
 	// List returns the file names, sorted.
 	List() ([]string, error)

@@ -16,7 +16,7 @@ func OpenDir(path string) (Dir, error) {
 	if err := mkdirDurably(path); err != nil {
 		return nil, err
 	}
-	return osDir(path), nil
+	return &osDir{root: path}, nil
 }
 
 func mkdirDurably(path string) error {
@@ -30,19 +30,22 @@ func mkdirDurably(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return classify(err)
 	}
-	return osDir(parent).Sync()
+	return syncDir(parent)
 }
 
-type osDir string
+type osDir struct {
+	root    string
+	removed removals
+}
 
-func (d osDir) path(name string) (string, error) {
+func (d *osDir) path(name string) (string, error) {
 	if !filepath.IsLocal(name) || strings.ContainsRune(name, filepath.Separator) {
 		return "", fmt.Errorf("file name %q: %w", name, fs.ErrInvalid)
 	}
-	return filepath.Join(string(d), name), nil
+	return filepath.Join(d.root, name), nil
 }
 
-func (d osDir) open(name string, flags int) (File, error) {
+func (d *osDir) open(name string, flags int) (File, error) {
 	path, err := d.path(name)
 	if err != nil {
 		return nil, err
@@ -54,10 +57,10 @@ func (d osDir) open(name string, flags int) (File, error) {
 	return osFile{f}, nil
 }
 
-func (d osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
-func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
+func (d *osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+func (d *osDir) Open(name string) (File, error)   { return d.open(name, 0) }
 
-func (d osDir) Rename(from, to string) error {
+func (d *osDir) Rename(from, to string) error {
 	fromPath, fromErr := d.path(from)
 	toPath, toErr := d.path(to)
 	if err := errors.Join(fromErr, toErr); err != nil {
@@ -66,16 +69,16 @@ func (d osDir) Rename(from, to string) error {
 	return classify(os.Rename(fromPath, toPath))
 }
 
-func (d osDir) Remove(name string) error {
+func (d *osDir) Remove(name string) error {
 	path, err := d.path(name)
 	if err != nil {
 		return err
 	}
-	return os.Remove(path)
+	return d.removed.add(path)
 }
 
-func (d osDir) List() ([]string, error) {
-	entries, err := os.ReadDir(string(d))
+func (d *osDir) List() ([]string, error) {
+	entries, err := os.ReadDir(d.root)
 	var names []string
 	for _, e := range entries {
 		if !e.IsDir() {
@@ -85,17 +88,24 @@ func (d osDir) List() ([]string, error) {
 	return names, err
 }
 
-func (d osDir) Sync() error {
-	f, err := os.Open(string(d))
+func (d *osDir) Sync() error {
+	removed := d.removed.take()
+	err := syncDir(d.root)
+	d.removed.release(removed, err == nil)
+	return err
+}
+
+func syncDir(path string) error {
+	f, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
 }
 
-func (d osDir) Free() (int64, error) {
+func (d *osDir) Free() (int64, error) {
 	var st syscall.Statfs_t
-	if err := syscall.Statfs(string(d), &st); err != nil {
+	if err := syscall.Statfs(d.root, &st); err != nil {
 		return 0, err
 	}
 	return int64(st.Bavail) * int64(st.Bsize), nil

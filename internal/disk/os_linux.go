@@ -3,6 +3,8 @@ package disk
 import (
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 func syncData(f *os.File) error { return onDescriptor(f, "fdatasync", syscall.Fdatasync) }
@@ -12,6 +14,21 @@ func allocate(f *os.File, size int64) error {
 		return nil
 	}
 	return onDescriptor(f, "fallocate", func(fd int) error { return syscall.Fallocate(fd, 0, 0, size) })
+}
+
+// isLastHandle reports whether f is the only way left to its file. The kernel grants
+// a write lease only if nobody else, in any process, has the file open.
+func isLastHandle(f *os.File) bool {
+	var st syscall.Stat_t
+	return onDescriptor(f, "fstat", func(fd int) error { return syscall.Fstat(fd, &st) }) == nil && st.Nlink == 0 &&
+		lease(f, syscall.F_WRLCK) == nil && lease(f, syscall.F_UNLCK) == nil
+}
+
+func lease(f *os.File, kind int) error {
+	return onDescriptor(f, "fcntl", func(fd int) error {
+		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, kind)
+		return err
+	})
 }
 
 // onDescriptor keeps a concurrent Close from handing the number to another file.

@@ -10,3 +10,5 @@ import (
 func syncData(f *os.File) error { return f.Sync() }
 
 func allocate(*os.File, int64) error { return errors.ErrUnsupported }
+
+func isLastHandle(*os.File) bool { return false }

@@ -114,6 +114,7 @@ func (n *node) connectBlobs() (blob.Store, error) {
 }
 
 func (n *node) beLog() error {
+	logserver.UseFewThreads()
 	listener, err := n.listenRPC()
 	if err != nil {
 		return err

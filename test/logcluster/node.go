@@ -55,6 +55,7 @@ func runNode(spec string, machine func(order.Shard) log.Machine) error {
 	if err := json.Unmarshal([]byte(spec), &a); err != nil {
 		return err
 	}
+	logserver.UseFewThreads()
 	dir, err := disk.OpenDir(a.Dir)
 	if err != nil {
 		return err

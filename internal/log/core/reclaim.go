@@ -27,6 +27,7 @@ type space struct {
 
 type pass struct {
 	keepFrom wal.Segment
+	began    Ticks
 	slot     int
 	ticket   wal.Ticket // of the last batch that has had its share
 }
@@ -87,7 +88,7 @@ func (n *Node) tickSpace() {
 	pressed := s.free < 4*(s.live+t.HeadroomBytes)
 	worthIt := garbage > 2*s.live+t.BusySlackBytes || (quiet || pressed) && garbage > s.live/2+t.QuietSlackBytes
 	if (worthIt || s.rewriteWanted) && s.free > s.live {
-		s.pass, s.rewriteWanted = &pass{keepFrom: n.wal.Roll()}, false
+		s.pass, s.rewriteWanted = &pass{keepFrom: n.wal.Roll(), began: n.now}, false
 	}
 }
 
@@ -111,8 +112,10 @@ func (n *Node) reclaim() {
 	if p == nil || n.wal.Segment() < p.keepFrom {
 		return
 	}
-	// The share grows with what is live, so that slow fsyncs cannot drag a pass out.
-	share := max(4*n.cfg.Tuning.ChunkBytes, int(min(n.space.live/64, maxPassShareBytes)))
+	// The share starts small and doubles every second, up to a size that goes by
+	// what is live, so that slow fsyncs cannot drag a pass out.
+	chunk := n.cfg.Tuning.ChunkBytes
+	share := min((1+chunk/4)<<min((n.now-p.began)/second, 8), max(4*chunk, int(min(n.space.live/64, maxPassShareBytes))))
 	for start := n.wal.Backlog(); p.slot < len(n.replicas); {
 		if p.ticket == n.wal.Ticket() || n.wal.Backlog()-start >= share {
 			p.ticket = n.wal.Ticket()

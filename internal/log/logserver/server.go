@@ -9,6 +9,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -68,6 +70,15 @@ type Status = core.Status
 // cluster. Nodes that join later start on an empty folder without it.
 func Format(dir disk.Dir, cluster log.Cluster, name string) error {
 	return core.Format(core.Config{Name: name, Cluster: cluster, Dir: dir, Tuning: core.DefaultTuning(false)})
+}
+
+// UseFewThreads is for a process that is only a log node. The node works under one
+// lock, so further threads only wake each other, and let each garbage collection
+// take every core from the machine's other nodes. The runtime's own setting wins.
+func UseFewThreads() {
+	if cores := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(max(2, cores/4), 4))
+	}
 }
 
 // Server is one log node.

@@ -1,0 +1,41 @@
+package disk
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestRemovalSparesWhoeverStillHasTheFile(t *testing.T) {
+	root := t.TempDir()
+	d, data := &osDir{root: root}, bytes.Repeat([]byte{7}, 3*freeStepBytes)
+	for _, name := range []string{"open", "linked", "alone"} {
+		must(t, os.WriteFile(filepath.Join(root, name), data, 0o600))
+	}
+	reader, err := os.Open(filepath.Join(root, "open"))
+	must(t, err)
+	defer reader.Close()
+	must(t, os.Link(filepath.Join(root, "linked"), filepath.Join(root, "backup")))
+	for _, name := range []string{"open", "linked", "alone"} {
+		must(t, d.Remove(name))
+	}
+
+	time.Sleep(10 * freePause)
+	held := d.removed.unsynced
+	if info, err := held[2].Stat(); err != nil || info.Size() != int64(len(data)) {
+		t.Fatalf("a file was cut before its removal was durable: %v, %v", info, err)
+	}
+	must(t, d.Sync())
+	for _, err := held[2].Stat(); err == nil; _, err = held[2].Stat() { // until the last is closed
+		time.Sleep(freePause)
+	}
+	if got, _ := io.ReadAll(reader); !bytes.Equal(got, data) {
+		t.Errorf("a reader was left with %d bytes", len(got))
+	}
+	if got := content(t, d, "backup"); !bytes.Equal(got, data) {
+		t.Errorf("a link was left with %d bytes", len(got))
+	}
+}
