@@ -69,6 +69,7 @@ type Volume struct {
 	cfg          Config
 	logger       *slog.Logger
 	young, elder *lane
+	slices       chan struct{} // a semaphore of maxSlices
 	full         atomic.Bool
 	counters     struct{ syncs, diskErrors, damageFound, movedBytes, erasedBytes atomic.Int64 }
 
@@ -98,6 +99,7 @@ func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
 	v := &Volume{
 		cfg: cfg, logger: logger,
 		segments: map[fileID]*segment{}, unmarked: map[*segment]struct{}{}, writing: map[string]chan struct{}{},
+		slices: make(chan struct{}, maxSlices),
 	}
 	v.young, v.elder = &lane{volume: v}, &lane{volume: v}
 	if err := v.load(); err != nil {

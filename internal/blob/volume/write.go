@@ -17,6 +17,9 @@ const (
 	// syncSpacing is the least time between the fsyncs of a busy lane, unless a
 	// batch fills. An fsync costs far more CPU than the put that it is for.
 	syncSpacing = 4 * time.Millisecond
+	// Large objects are synced in slices of sliceBytes, maxSlices at a time.
+	sliceBytes = 4 << 20
+	maxSlices  = 2
 )
 
 // write is an object on its way to the disk.
@@ -225,11 +228,9 @@ func (v *Volume) writeLarge(w *write) error {
 		return err
 	}
 	front := append(appendHeader(nil, w.name, at), w.object.Table...)
-	if _, err = f.WriteAt(front, 0); err == nil {
-		_, err = f.WriteAt(w.object.Data, int64(len(front)))
-	}
-	if err == nil {
-		err = v.sync(f)
+	_, err = f.WriteAt(front, 0)
+	for done := 0; done < len(w.object.Data) && err == nil; done += sliceBytes {
+		err = v.writeSlice(f, w.object.Data[done:min(done+sliceBytes, len(w.object.Data))], len(front)+done)
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		err = dir.Rename(partial, at.fileName())
@@ -246,6 +247,17 @@ func (v *Volume) writeLarge(w *write) error {
 	v.install(w, at)
 	v.mu.Unlock()
 	return nil
+}
+
+// writeSlice lets large objects reach the disk one slice at a time. A disk serves
+// in order, so each small fsync on it would otherwise wait for all of them whole.
+func (v *Volume) writeSlice(f disk.File, slice []byte, offset int) error {
+	if _, err := f.WriteAt(slice, int64(offset)); err != nil {
+		return err
+	}
+	v.slices <- struct{}{}
+	defer func() { <-v.slices }()
+	return v.sync(f)
 }
 
 func (v *Volume) sync(f disk.File) error {
