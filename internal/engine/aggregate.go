@@ -129,9 +129,9 @@ func (c *counter) count(s *scanner, rows int, groups []uint32) {
 	}
 }
 
-func (c *counter) append(dst []byte, _ encoding) []byte {
-	for _, n := range c.counts {
-		dst = wire.AppendUvarint(dst, n)
+func (c *counter) append(dst []byte, how encoding) []byte {
+	for g := range how.groups(len(c.counts)) {
+		dst = wire.AppendUvarint(dst, c.counts[g])
 	}
 	return dst
 }
@@ -201,8 +201,8 @@ func (a *summer) addColumn(s *scanner, l located, groups []uint32) bool {
 	return true
 }
 
-func (a *summer) append(dst []byte, _ encoding) []byte {
-	for g := range uint32(a.groups) {
+func (a *summer) append(dst []byte, how encoding) []byte {
+	for g := range how.groups(a.groups) {
 		dst = a.sums.Append(dst, g)
 	}
 	return dst
@@ -286,9 +286,9 @@ func (a *extreme) addColumn(s *scanner, l located, groups []uint32) bool {
 	return true
 }
 
-func (a *extreme) append(dst []byte, _ encoding) []byte {
-	for _, v := range a.best {
-		dst = value.AppendBinary(dst, v)
+func (a *extreme) append(dst []byte, how encoding) []byte {
+	for g := range how.groups(len(a.best)) {
+		dst = value.AppendBinary(dst, a.best[g])
 	}
 	return dst
 }

@@ -142,7 +142,7 @@ func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 			for i, block := range blocks() {
 				_ = [...]*Partial{total, remote}[i%2].Scan(ctx, block, sql.AllTime)
 			}
-			data, _ := remote.Append(nil)
+			data, _ := remote.Append(nil, Ask{})
 			_ = total.MergeBytes(data)
 			remote.Release()
 		})
@@ -217,7 +217,7 @@ func BenchmarkNodes(b *testing.B) {
 				sent = 0
 				for n := 1; n < nodes; n++ {
 					p := mergeCached(plans[n], caches[n])
-					data, _ := p.Append(nil)
+					data, _ := p.Append(nil, Ask{Abridged: true})
 					p.Release()
 					sent += len(data)
 					_ = total.MergeBytes(data)

@@ -77,6 +77,18 @@ func (d *Dictionary) refer(keys [][]byte, refs []uint32) {
 	}
 }
 
+// find returns a key's number, if it has one. d may be nil.
+func (d *Dictionary) find(key []byte) (number uint32, ok bool) {
+	if d == nil {
+		return 0, false
+	}
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	var id [1]uint32
+	ok = d.table.find([][]byte{key}, id[:]) == 0
+	return id[0], ok
+}
+
 // add numbers the keys that were not found, if it may.
 func (d *Dictionary) add(keys [][]byte, ids []uint32) {
 	var batch [batchKeys][]byte
@@ -119,6 +131,15 @@ type Shared struct {
 	plan         *sql.Plan
 	dictionaries map[int]*Dictionary // by slot
 	fingerprint  sql.Fingerprint
+	hurry        bool
+}
+
+// Hurried returns s, except that it takes the shortcuts that are meant for large
+// results on small ones too, so that small tests reach them.
+func (s *Shared) Hurried() *Shared {
+	hurried := *s
+	hurried.hurry = true
+	return &hurried
 }
 
 // Share gives a plan a dictionary for each field that is its only key or is

@@ -90,7 +90,7 @@ func run(t *testing.T, rng *rand.Rand, plan *sql.Plan, blocks []Block, shape Sha
 	}
 	if rng.IntN(2) == 0 {
 		_ = total.Merge(node)
-	} else if data, err := node.Append(nil); err != nil {
+	} else if data, err := node.Append(nil, Ask{}); err != nil {
 		return nil, err
 	} else {
 		_ = total.MergeBytes(data)

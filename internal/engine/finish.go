@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -34,12 +35,14 @@ type Shape struct {
 	// TypeOf, if set, gives the one type that a field has in the dataset, or
 	// TypeAny. It types a column that has no values to go by.
 	TypeOf func(field string) value.Type
+	// Asked is what all encodings that went into the partial were written for.
+	Asked Ask
 }
 
 // Finish returns the plan's result over all that the partial holds. Rows that
 // ORDER BY leaves tied are ordered by their keys if they are groups, and newest
 // first if they are events. The result shares the partial's memory and stays
-// charged to it, so Release is the only call that may follow.
+// charged to it, so Release is the only call that may follow. The error may be a *Doubt.
 func (p *Partial) Finish(ctx context.Context, shape Shape) (*Result, error) {
 	if p.plan.Dataset == "" {
 		b, err := loneEvent()
@@ -57,7 +60,11 @@ func (p *Partial) Finish(ctx context.Context, shape Shape) (*Result, error) {
 			out.addColumn(c.Name, c.Expr.Type, c.Expr.Field())
 		}
 	}
-	p.fail(p.state.finish(ctx, out))
+	err := p.state.finish(ctx, out)
+	if _, doubtful := errors.AsType[*Doubt](err); doubtful {
+		return nil, err
+	}
+	p.fail(err)
 	p.fail(tooLarge(out.warnings))
 	if !p.charge(out.bytes) {
 		return nil, p.err

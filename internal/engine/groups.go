@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/value"
@@ -17,6 +19,15 @@ type groups struct {
 	rows    *rowCounter
 	encoded []aggregator // the aggregates, with rows first
 	ids     []uint32     // scratch for merge
+
+	// score is nil unless the plan is a top N that has a ranking.
+	score     func(group uint32) float64
+	ranking   ranking
+	books     []heldBook
+	heldBytes int
+	pageInput input // scratch
+	omissions omissions
+	doubts    doubts
 }
 
 // aggregate is one of the plan's, with its FILTER.
@@ -41,6 +52,9 @@ func newGroups(p *Partial) *groups {
 		g.aggregates = append(g.aggregates, aggregate{aggregator: g.rows})
 	}
 	g.encoded = slices.Insert(g.encoded, 0, aggregator(g.rows))
+	if r, ok := rankingOf(p.plan); ok {
+		g.rankBy(r)
+	}
 	g.grow()
 	return g
 }
@@ -54,7 +68,9 @@ func (g *groups) len() int {
 	return 1
 }
 
-func (g *groups) empty() bool { return g.len() == 0 || !g.keyed() && g.rows.counts[0] == 0 }
+func (g *groups) empty() bool {
+	return g.len() == 0 && len(g.books) == 0 || !g.keyed() && g.rows.counts[0] == 0
+}
 
 // grow gives every aggregate a state for each group.
 func (g *groups) grow() {
@@ -65,6 +81,7 @@ func (g *groups) grow() {
 
 func (g *groups) reset() {
 	g.table.reset()
+	g.books, g.heldBytes, g.omissions = nil, 0, omissions{}
 	for _, a := range g.aggregates {
 		a.reset()
 	}
@@ -72,7 +89,7 @@ func (g *groups) reset() {
 }
 
 func (g *groups) size() int {
-	n := g.table.size()
+	n := g.table.size() + g.heldBytes + 12*len(g.omissions.whole)
 	for _, a := range g.aggregates {
 		n += a.size()
 	}
@@ -125,12 +142,22 @@ func (g *groups) add(s *scanner, rows selection) {
 	}
 }
 
+// append leaves out what is in held books only if how is shared.
 func (g *groups) append(dst []byte, how encoding) []byte {
+	cut := -1.0
+	if how.whole = g.named(how.ask.Whole); how.ask.Abridged && g.score != nil {
+		how.only, cut = g.leaders(how.whole)
+	} else if !how.shared {
+		g.openAll()
+	}
 	if g.keyed() {
 		dst = g.table.append(dst, how)
 	}
 	for _, a := range g.encoded {
 		dst = a.append(dst, how)
+	}
+	if how.abridged {
+		dst = g.omissions.append(dst, how.groups(g.len()), cut)
 	}
 	return dst
 }
@@ -150,18 +177,34 @@ func (g *groups) merge(in *input) {
 		}
 		a.merge(in, ids)
 	}
+	if in.abridged {
+		g.omissions.merge(in, ids, g.len())
+	}
 }
 
-// finish works out, for each group, only what HAVING and ORDER BY need, and the
-// rest only for the groups that are returned.
 func (g *groups) finish(ctx context.Context, out *output) error {
+	var among encoding
+	if g.score != nil {
+		among.only = g.contenders(ctx, &out.shape.Asked)
+	} else if g.omissions.parts > 0 {
+		return ErrMalformed
+	}
+	err := g.finishAmong(ctx, out, among.groups(g.len()))
+	return cmp.Or(g.doubt(&out.shape.Asked), err) // An error may come of a doubtful value.
+}
+
+// finishAmong works out, for each group, only what HAVING and ORDER BY need, and the
+// rest only for the groups that are returned.
+func (g *groups) finishAmong(ctx context.Context, out *output, ids iter.Seq[uint32]) error {
 	plan := g.partial.plan
 	row := groupRow{groups: g, values: make([]value.Value, len(plan.Keys)+len(plan.Aggs))}
 	top := newTopGroups(plan)
-	for id := range uint32(g.len()) {
-		if err := out.check(ctx, id, top.size()); err != nil {
+	step := uint32(0)
+	for id := range ids {
+		if err := out.check(ctx, step, top.size()); err != nil {
 			return err
 		}
+		step++
 		if plan.Having == nil && top.hopeless(g, id, &out.warnings) {
 			continue
 		}

@@ -285,6 +285,15 @@ func (t *interner) addStub(ref uint32) uint32 {
 
 // append encodes the keys in own.
 func (t *interner) append(dst []byte, how encoding) []byte {
+	if how.only != nil {
+		if dst = wire.AppendUvarint(dst, len(how.only)); !how.shared {
+			dst = append(dst, 0) // So few keys need no origin.
+		}
+		for _, ref := range how.only {
+			dst = wire.AppendBytes(dst, t.key(ref))
+		}
+		return dst
+	}
 	dst = wire.AppendUvarint(dst, t.own.len())
 	if !how.shared && len(t.stubs) > 0 {
 		return t.appendSpelledOut(dst)

@@ -16,6 +16,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -63,6 +65,8 @@ var errReleased = errors.New("the partial result was released")
 
 const (
 	formatVersion = 3
+	// abridgedMark is added to the version of an encoding that says what it leaves out.
+	abridgedMark = 0x80
 	// fingerprintBytes is how much of the plan's fingerprint an encoding carries.
 	fingerprintBytes = 8
 	// chargeUnit is the step in which memory is charged, so that most small
@@ -91,6 +95,32 @@ type encoding struct {
 	withoutBags bool
 	// shared lets values be written as their numbers in the partial's dictionaries.
 	shared bool
+	// only, unless it is nil, has the groups to write. If shared is set, none may
+	// be in a dictionary, unless the keys are written apart.
+	only []uint32
+	// abridged adds what has been left out, here or before. ask may allow more to
+	// be, except from the groups in whole.
+	abridged bool
+	ask      Ask
+	whole    map[uint32]bool
+}
+
+// groups yields those to write, out of n.
+func (how *encoding) groups(n int) iter.Seq[uint32] {
+	only := how.only
+	if only != nil {
+		n = len(only)
+	}
+	return func(yield func(uint32) bool) {
+		for i := range uint32(n) {
+			if only != nil {
+				i = only[i]
+			}
+			if !yield(i) {
+				return
+			}
+		}
+	}
 }
 
 // input is an encoded partial that is being merged.
@@ -98,8 +128,8 @@ type input struct {
 	wire.Reader
 	// trusted bytes came from Freeze in this process. Others are also put
 	// through the checks that cost more than merging does.
-	trusted bool
-	shared  bool // as in encoding
+	trusted          bool
+	shared, abridged bool // as in encoding
 	// from has the bags that were left out, if they were.
 	from *Partial
 }
@@ -116,6 +146,9 @@ type Partial struct {
 	in       input
 	bags     []*exact.Bags // of its percentiles
 	inPlace  int           // of the latest encoding: see Frozen.Work
+	// abridged is set once an abridged encoding has been merged.
+	abridged  bool
+	shortcuts Shortcuts
 
 	budget  Budget
 	charged int
@@ -143,7 +176,7 @@ func (s *Shared) NewPartial(budget Budget) *Partial {
 // than a new one for scanning and freezing one block after another.
 func (p *Partial) Reset() {
 	p.state.reset()
-	p.warnings, p.err = 0, nil
+	p.warnings, p.err, p.abridged, p.shortcuts = 0, nil, false, 0
 	p.charge(0)
 }
 
@@ -232,20 +265,40 @@ func (p *Partial) NewestFirst() bool {
 type Frozen struct {
 	data    []byte
 	inPlace int
+	book    *book // more groups, or nil
 }
 
 // Size is the memory that f holds, in bytes.
-func (f Frozen) Size() int { return cap(f.data) }
+func (f Frozen) Size() int { return cap(f.data) + f.book.size() }
 
 // Work is about how many bytes of keys and counts take as long to merge as f does.
 // The sorted values of exact percentiles, which are searched where they lie, count
-// for nothing, and numbers from a dictionary for little.
-func (f Frozen) Work() int { return len(f.data) - f.inPlace }
+// for nothing, and numbers from a dictionary and the pages of a top N for little.
+func (f Frozen) Work() int {
+	if f.book != nil {
+		return len(f.data) + 2*len(f.book.pages)
+	}
+	return len(f.data) - f.inPlace
+}
 
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Freeze returns a copy of what the partial holds now.
-func (p *Partial) Freeze() (Frozen, error) { return p.freeze(encoding{shared: true}) }
+func (p *Partial) Freeze() (Frozen, error) {
+	if g, ok := p.state.(*groups); ok {
+		if g.openAll(); p.err == nil && g.worthPaging() {
+			return p.freezePaged(g)
+		}
+	}
+	return p.freeze(encoding{shared: true})
+}
+
+func (p *Partial) freezePaged(g *groups) (Frozen, error) {
+	b, others := g.makeBook()
+	f, err := p.freeze(encoding{shared: true, only: others})
+	f.book = b
+	return f, err
+}
 
 func (p *Partial) freeze(how encoding) (Frozen, error) {
 	if p.err != nil {
@@ -258,20 +311,22 @@ func (p *Partial) freeze(how encoding) (Frozen, error) {
 		*buf, data = data, bytes.Clone(data)
 		encodeBuffers.Put(buf)
 	}
-	return Frozen{data, p.inPlace}, nil
+	return Frozen{data: data, inPlace: p.inPlace}, p.err
 }
 
 // Append encodes the partial for MergeBytes on another node.
-func (p *Partial) Append(dst []byte) ([]byte, error) {
+func (p *Partial) Append(dst []byte, ask Ask) ([]byte, error) {
 	if p.err != nil {
 		return dst, p.err
 	}
-	return p.append(dst, encoding{}), nil
+	dst = p.append(dst, encoding{abridged: ask.Abridged, ask: ask})
+	return dst, p.err
 }
 
 func (p *Partial) append(dst []byte, how encoding) []byte {
 	p.inPlace = 0
-	dst = append(append(dst, formatVersion), p.fingerprint(how.shared)...)
+	how.abridged = how.abridged || p.abridged
+	dst = append(append(dst, formatVersion|byte(abridgedMark*oneIf(how.abridged))), p.fingerprint(how.shared)...)
 	return p.state.append(wire.AppendUvarint(dst, p.warnings), how)
 }
 
@@ -288,12 +343,22 @@ func (p *Partial) Merge(other *Partial) error {
 	shared := p.shared.fingerprint == other.shared.fingerprint
 	f, err := other.freeze(encoding{shared: shared, withoutBags: true})
 	p.fail(err)
-	return p.merge(input{*wire.NewReader(f.data), true, shared, other})
+	if g, ok := p.state.(*groups); p.merge(input{Reader: *wire.NewReader(f.data), trusted: true, shared: shared, from: other}) == nil && ok {
+		for _, h := range other.state.(*groups).books {
+			g.hold(heldBook{h.book, slices.Clone(h.opened)})
+		}
+		p.charge(0)
+	}
+	return p.err
 }
 
 // MergeFrozen adds what f holds.
 func (p *Partial) MergeFrozen(f Frozen) error {
-	return p.merge(input{*wire.NewReader(f.data), true, true, nil})
+	if p.merge(input{Reader: *wire.NewReader(f.data), trusted: true, shared: true}) == nil && f.book != nil {
+		p.state.(*groups).hold(heldBook{f.book, make([]bool, len(f.book.pages))})
+		p.charge(0)
+	}
+	return p.err
 }
 
 // MergeBytes adds a partial that Append wrote, or fails with ErrMalformed. The
@@ -306,7 +371,10 @@ func (p *Partial) merge(from input) error {
 	}
 	in := &p.in
 	*in = from
-	if in.Byte() != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.fingerprint(in.shared)) {
+	version := in.Byte()
+	in.abridged = version&abridgedMark != 0
+	p.abridged = p.abridged || in.abridged
+	if version&^abridgedMark != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.fingerprint(in.shared)) {
 		p.fail(fmt.Errorf("%w: it is of another plan or version", ErrMalformed))
 		return p.err
 	}

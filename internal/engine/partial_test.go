@@ -301,9 +301,13 @@ func TestDamagedBytesNeverCrash(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 5))
 	for _, text := range everyState {
 		plan := planOf(t, text)
-		good := freezeOf(t, plan, 150).data
+		p := NewPartial(plan, nil)
+		_ = p.MergeFrozen(freezeOf(t, plan, 150))
+		whole, _ := p.Append(nil, Ask{})
+		p.shared = p.shared.Hurried()
+		abridged, _ := p.Append(nil, Ask{Abridged: true})
 		for range 250 * *datasets {
-			data := bytes.Clone(good)
+			data := bytes.Clone(pick(rng, whole, abridged))
 			for range 1 + rng.IntN(3) {
 				at := rng.IntN(len(data))
 				if rng.IntN(4) == 0 { // a huge number in place of a small one
@@ -321,6 +325,7 @@ func useBytes(t *testing.T, plan *sql.Plan, data []byte) {
 	p := NewPartial(plan, &testBudget{limit: 1 << 26})
 	_, _ = p.MergeBytes(data), p.MergeBytes(data)
 	_, _ = p.Freeze()
+	_, _ = p.Append(nil, Ask{Abridged: true})
 	_, _ = p.Finish(t.Context(), Shape{})
 }
 

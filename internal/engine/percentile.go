@@ -39,6 +39,8 @@ type percentile struct {
 	// others counts the values of other types, by group.
 	others     map[uint32]map[value.Value]uint64
 	otherBytes int
+	// windows has, for a group that came clamped, where its numbers are still true.
+	windows map[uint32]exact.Window
 }
 
 func newPercentile(p *Partial, agg *sql.Agg) *percentile {
@@ -48,8 +50,8 @@ func newPercentile(p *Partial, agg *sql.Agg) *percentile {
 }
 
 func (a *percentile) grow(n int) { a.groups = n; a.numbers.Grow(n) }
-func (a *percentile) reset()     { a.numbers.Reset(); a.others, a.otherBytes = nil, 0 }
-func (a *percentile) size() int  { return a.numbers.Size() + a.otherBytes }
+func (a *percentile) reset()     { a.numbers.Reset(); a.others, a.otherBytes, a.windows = nil, 0, nil }
+func (a *percentile) size() int  { return a.numbers.Size() + a.otherBytes + 64*len(a.windows) }
 
 func (a *percentile) ofTimes() bool {
 	return a.agg.Arg.Type == value.TypeTime && a.agg.Func == sql.AggPercentileDisc
@@ -109,9 +111,15 @@ func (a *percentile) addColumn(s *scanner, l located, groups []uint32) bool {
 
 func (a *percentile) append(dst []byte, how encoding) []byte {
 	const runCost = 64 // as many bytes of other states take as long to merge
+	windows := maps.Clone(a.windows)
 	for g := uint32(0); int(g) < a.groups && !how.withoutBags; g++ {
 		before := len(dst)
-		dst = a.numbers.Append(dst, g)
+		if w, ok := a.likelyWindow(g, &how); ok {
+			dst, windows = a.numbers.AppendClamped(dst, g, w), narrowed(windows, g, w)
+			a.partial.shortcuts |= Windows
+		} else {
+			dst = a.numbers.Append(dst, g)
+		}
 		a.partial.inPlace += max(len(dst)-before-runCost, 0)
 	}
 	dst = wire.AppendUvarint(dst, len(a.others))
@@ -121,7 +129,43 @@ func (a *percentile) append(dst []byte, how encoding) []byte {
 			dst = wire.AppendUvarint(value.AppendBinary(dst, v), n)
 		}
 	}
+	if how.abridged {
+		dst = wire.AppendUvarint(dst, len(windows))
+		for g, w := range windows {
+			dst = w.Append(wire.AppendUvarint(dst, g))
+		}
+	}
 	return dst
+}
+
+// likelyWindow guesses where the percentile of a whole group lies, from this part
+// of it. Batches go to shards at random, so the parts are much alike. The margin is
+// six standard deviations, and some more since the events of a batch are not independent.
+func (a *percentile) likelyWindow(g uint32, how *encoding) (w exact.Window, ok bool) {
+	if !how.ask.Abridged || how.whole[g] {
+		return w, false
+	}
+	n, p := float64(a.numbers.Count(g)), a.agg.Fraction
+	deviation := math.Sqrt(n * p * (1 - p))
+	margin := 6*deviation + n*min(p, 1-p)/8 + 16
+	if a.partial.shared.hurry {
+		margin = 3*deviation + 2
+	}
+	if n < 4*margin {
+		return w, false
+	}
+	return a.numbers.Around(g, discreteIndex(a.agg, uint64(n)), uint64(margin)), true
+}
+
+func narrowed(windows map[uint32]exact.Window, g uint32, w exact.Window) map[uint32]exact.Window {
+	if windows == nil {
+		windows = map[uint32]exact.Window{}
+	}
+	if before, ok := windows[g]; ok {
+		w = w.Intersect(before)
+	}
+	windows[g] = w
+	return windows
 }
 
 func (a *percentile) merge(in *input, ids []uint32) {
@@ -143,6 +187,17 @@ func (a *percentile) merge(in *input, ids []uint32) {
 			a.addOther(ids[g], v, n)
 		}
 	}
+	if !in.abridged {
+		return
+	}
+	for range in.Count(5) {
+		g, w := in.Uvarint(), exact.ReadWindow(&in.Reader)
+		if g >= uint64(len(ids)) {
+			in.Fail()
+			return
+		}
+		a.windows = narrowed(a.windows, ids[g], w)
+	}
 }
 
 func (a *percentile) result(g uint32, w *sql.Warnings) (value.Value, error) {
@@ -159,7 +214,11 @@ func (a *percentile) result(g uint32, w *sql.Warnings) (value.Value, error) {
 }
 
 func (a *percentile) at(g uint32, index uint64) value.Value {
-	switch n := a.numbers.At(g, index); {
+	n := a.numbers.At(g, index)
+	if w, clamped := a.windows[g]; clamped && !w.Contains(n) {
+		a.partial.state.(*groups).doubts.add(g)
+	}
+	switch {
 	case n.IsFloat:
 		return value.Float(n.Float)
 	case a.ofTimes():

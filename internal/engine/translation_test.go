@@ -74,7 +74,7 @@ func answerOnNodes(t *testing.T, plan *sql.Plan, dictionaries []*Dictionary, blo
 			total = p
 			continue
 		}
-		data, _ := p.Append(nil)
+		data, _ := p.Append(nil, Ask{})
 		_ = total.MergeBytes(data)
 	}
 	return total.Finish(t.Context(), Shape{})

@@ -31,6 +31,9 @@ func (s *Shared) Without(f Frozen, gone *Partial, deletes []*sql.Condition, with
 	if !grouped || gone.err != nil || gone.warnings != 0 || gone.shared.fingerprint != s.fingerprint {
 		return Frozen{}, false
 	}
+	if g.openAll(); f.book != nil {
+		return s.withoutPaged(f, g, func(thawed Frozen) (Frozen, bool) { return s.Without(thawed, gone, deletes, within) })
+	}
 	c := &cut{input: input{Reader: *wire.NewReader(f.data)}, deletes: deletes, within: within}
 	if c.Byte() != formatVersion || !bytes.Equal(c.Raw(fingerprintBytes), gone.fingerprint(true)) {
 		return Frozen{}, false
@@ -40,7 +43,7 @@ func (s *Shared) Without(f Frozen, gone *Partial, deletes []*sql.Condition, with
 	if !g.takeFrom(c) || c.Done() != nil {
 		return Frozen{}, false
 	}
-	return Frozen{c.out, int(int64(f.inPlace) * int64(min(len(c.out), len(f.data))) / int64(len(f.data)))}, true
+	return Frozen{data: c.out, inPlace: int(int64(f.inPlace) * int64(min(len(c.out), len(f.data))) / int64(len(f.data)))}, true
 }
 
 // cut is the copying of an encoded partial without some of its rows. The states

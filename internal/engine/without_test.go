@@ -53,7 +53,7 @@ func scanAll(t *testing.T, s *Shared, blocks []Block) *Partial {
 func answerOf(t *testing.T, s *Shared, f Frozen, remote bool) (string, error) {
 	p := s.NewPartial(nil)
 	if _ = p.MergeFrozen(f); remote {
-		data, _ := p.Append(nil)
+		data, _ := p.Append(nil, Ask{})
 		p = NewPartial(s.plan, nil)
 		_ = p.MergeBytes(data)
 	}

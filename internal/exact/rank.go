@@ -81,7 +81,10 @@ func (s Scale) limits(n Number) [2]keyLimit {
 // At returns the number that would be at index rank, which must be below Count,
 // if group g were sorted. It is quickselect over all runs at once: a pivot costs
 // a binary search in each, so the time hardly depends on their length.
-func (b *Bags) At(g uint32, rank uint64) Number {
+func (b *Bags) At(g uint32, rank uint64) Number { return b.near(g, rank, 0) }
+
+// near is At for any index that is within slack of rank.
+func (b *Bags) near(g uint32, rank, slack uint64) Number {
 	piles := b.piles(make([]*pile, 0, 4), g)
 	live := allCandidates(piles)
 	limits := make([][2]keyLimit, len(piles))
@@ -104,7 +107,7 @@ func (b *Bags) At(g uint32, rank uint64) Number {
 			c.upTo = c.cut(c.below, limits[c.pile][1])
 			below, upTo = below+c.values(c.below), upTo+c.values(c.upTo)
 		}
-		if below <= rank && rank < upTo {
+		if below <= rank+slack && rank < upTo+slack {
 			return pivot
 		}
 		kept := live[:0]

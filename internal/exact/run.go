@@ -19,6 +19,8 @@ type run struct {
 	base                 int64
 	entries              int
 	keyBytes, totalBytes uint8
+	// skipped is how many values the totals count that come before data.
+	skipped uint64
 }
 
 // maxRunValues is far above any real count, and keeps sums of them from wrapping.
@@ -44,7 +46,7 @@ func (r *run) before(i int) uint64 {
 	if r.totalBytes == 0 || i == 0 {
 		return uint64(i)
 	}
-	return r.field(i*int(r.keyBytes+r.totalBytes)-int(r.totalBytes), r.totalBytes)
+	return r.field(i*int(r.keyBytes+r.totalBytes)-int(r.totalBytes), r.totalBytes) - r.skipped
 }
 
 // after returns the first entry in [lo, hi) whose key is above key, or hi.
@@ -66,7 +68,7 @@ type unpacked struct{ distances, counts [256]uint64 }
 func (r *run) unpack(u *unpacked, from int) (distances, counts []uint64) {
 	n, stride := min(len(u.counts), r.entries-from), int(r.keyBytes+r.totalBytes)
 	distances, counts = u.distances[:n], u.counts[:n]
-	data, before, i := r.data[from*stride:], r.before(from), 0
+	data, before, i := r.data[from*stride:], r.before(from)+r.skipped, 0
 	keyBits, keyMask, totalMask := 8*r.keyBytes, uint64(1)<<(8*r.keyBytes)-1, uint64(1)<<(8*r.totalBytes)-1
 	switch {
 	case r.totalBytes == 0:

@@ -243,6 +243,9 @@ func (s *Sums) Int(g uint32) (small int64, large *big.Int) {
 // Float returns group g's sum rounded once, to nearest and ties to even. It is
 // infinite if float64 cannot hold it.
 func (s *Sums) Float(g uint32) float64 {
+	if w := s.sums[g].whole; s.Whole(g) && w.fitsInt64() {
+		return float64(int64(w.lo))
+	}
 	a := s.at(g)
 	if a.wide == 0 {
 		return roundFixed(a.whole, a.fraction)

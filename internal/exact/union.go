@@ -39,7 +39,7 @@ func (p *pile) extent() extent {
 	}
 	for i := range p.runs {
 		r := &p.runs[i]
-		e.lo, e.hi = min(e.lo, r.base), max(e.hi, r.key(r.entries-1))
+		e.lo, e.hi = min(e.lo, r.key(0)), max(e.hi, r.key(r.entries-1))
 		e.entries, e.values = e.entries+r.entries, e.values+r.before(r.entries)
 	}
 	return e

@@ -166,7 +166,7 @@ func (e *errand) finish(ctx context.Context, reply *leaf.Reply) (err error) {
 	if reply.Partial == nil {
 		reply.Partial = engine.NewPartial(e.plan, e.memory)
 	}
-	shape := engine.Shape{MaxRows: MaxRows, Fields: slices.Sorted(maps.Keys(reply.Contents.Fields))}
+	shape := engine.Shape{MaxRows: MaxRows, Asked: e.req.Ask, Fields: slices.Sorted(maps.Keys(reply.Contents.Fields))}
 	shape.TypeOf = func(field string) value.Type {
 		types := reply.Contents.Fields[field]
 		if i := slices.Index(e.plan.Named, field); i >= 0 && i < len(reply.Known) {
@@ -174,9 +174,16 @@ func (e *errand) finish(ctx context.Context, reply *leaf.Reply) (err error) {
 		}
 		return soleType[types]
 	}
-	reply.Result, err = reply.Partial.Finish(ctx, shape)
-	reply.Partial, reply.Contents.Fields = nil, nil
+	if reply.Result, err = reply.Partial.Finish(ctx, shape); err == nil {
+		e.node.metrics.noteShortcuts(reply.Partial.Shortcuts())
+		reply.Partial, reply.Contents.Fields = nil, nil
+	}
 	return err
+}
+
+func doubtOf(err error) *engine.Doubt {
+	doubt, _ := errors.AsType[*engine.Doubt](err)
+	return doubt
 }
 
 // soleType gives TypeAny for a field of no type or of several.

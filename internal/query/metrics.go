@@ -7,13 +7,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/query/cache"
 )
 
 // metrics have no label for tenants or shards, of which there are thousands.
 type metrics struct {
-	queries                           *prometheus.CounterVec
+	queries, shortcuts, doubts        *prometheus.CounterVec
 	seconds                           prometheus.Histogram
 	rows, blocksScanned, blocksCached prometheus.Counter
 	busySeconds, panics               prometheus.Counter
@@ -51,7 +52,9 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	counter("rescans_total", "Scans begun again because a block could not be read.", n.leaf.Rescans)
 	counter("unreadable_shards_total", "Times that this node gave a shard up.", n.leaf.Unreadable)
 	return &metrics{
-		queries: f.NewCounterVec(opts("requests_total", "Queries that clients sent to this node, by outcome."), []string{"outcome"}),
+		queries:   f.NewCounterVec(opts("requests_total", "Queries that clients sent to this node, by outcome."), []string{"outcome"}),
+		shortcuts: f.NewCounterVec(opts("shortcuts_total", "Replies and answers that were made without going through all of a large result, by how."), []string{"kind"}),
+		doubts:    f.NewCounterVec(opts("doubts_total", "Queries asked again because replies left out too much, by what was then asked for whole."), []string{"whole"}),
 		seconds: f.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlog_query_duration_seconds", Help: "Time from a query's arrival to its outcome.",
 			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2, 5, 10, 30},
@@ -61,6 +64,14 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 		blocksCached:  f.NewCounter(opts("blocks_cached_total", "Cached results of blocks in this node's answers.")),
 		busySeconds:   f.NewCounter(opts("busy_seconds_total", "Time for which queries held this node's processors.")),
 		panics:        f.NewCounter(opts("panics_total", "Queries that met a bug.")),
+	}
+}
+
+func (m *metrics) noteShortcuts(taken engine.Shortcuts) {
+	for i, name := range engine.ShortcutNames {
+		if taken>>i&1 != 0 {
+			m.shortcuts.WithLabelValues(name).Inc()
+		}
 	}
 }
 

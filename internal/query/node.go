@@ -142,9 +142,10 @@ type Node struct {
 	telling     chan struct{} // a token for each message to a standby
 
 	statements *memo.Map[statementKey, *sql.Statement]
-	// spans and waits are guesses, which save time and decide nothing.
-	spans *memo.Map[shard.DatasetID, uint32]
-	waits *memo.Map[queryKind, time.Duration]
+	// spans, waits and unabridged are guesses, which save time and decide nothing.
+	spans      *memo.Map[shard.DatasetID, uint32]
+	waits      *memo.Map[queryKind, time.Duration]
+	unabridged *memo.Map[queryKind, time.Time]
 }
 
 // New registers the node's handlers with cfg.Server. The caller must Run it.
@@ -169,6 +170,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		statements: memo.New[statementKey, *sql.Statement](int(memoryBytes / 100 * statementShare)),
 		spans:      memo.New[shard.DatasetID, uint32](maxGuesses),
 		waits:      memo.New[queryKind, time.Duration](maxGuesses),
+		unabridged: memo.New[queryKind, time.Time](maxGuesses),
 	}
 	n.queryMemory = n.memory.Largest() * 2 / 3
 	n.peers = fanout.NewPeers(cfg.Name, n.ping)

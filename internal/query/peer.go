@@ -20,7 +20,7 @@ import (
 // A change to a message gets a new method name. Nodes of two versions then see
 // each other as down, and each serves the shards itself.
 const (
-	methodRead = "query.read.2"
+	methodRead = "query.read.3"
 	methodPing = "query.ping.1"
 )
 
@@ -107,11 +107,15 @@ func (e *errand) replyTo(ctx context.Context, req *leaf.Request) ([]byte, error)
 	}
 	defer slot.Release()
 	if req.Finish && reply.IsWhole() {
-		if err := e.finish(slot.Polite(ctx), reply); err != nil {
+		// Given the partial result, the coordinator will have the same doubt.
+		if err := e.finish(slot.Polite(ctx), reply); err != nil && doubtOf(err) == nil {
 			return nil, err
 		}
 	}
-	encoded, err := reply.Append(nil, e.plan)
+	encoded, err := reply.Append(nil, e.plan, req.Ask)
+	if reply.Partial != nil {
+		e.node.metrics.noteShortcuts(reply.Partial.Shortcuts())
+	}
 	if len(encoded) > rpc.MaxMessageBytes {
 		return nil, budget.ErrTooLarge
 	}

@@ -27,6 +27,9 @@ const (
 	maxPatience = 4 * time.Second
 )
 
+// unabridgedFor is how long a kind of query asks for whole replies once it has needed them.
+const unabridgedFor = 5 * time.Minute
+
 var errTimeout = fault.New(fault.Timeout, "the query ran past its timeout")
 
 // Query runs a query, and gives it up when ctx ends. The caller must Release the answer.
@@ -81,15 +84,33 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, patience t
 		SQL: req.SQL, Params: req.Params, Now: now,
 		MemoryBytes: cmp.Or(tenant.Limits.QueryMemoryBytes, n.queryMemory), NoResultCache: req.NoResultCache,
 	}
-	var answer *Answer
+	failed, _ := n.unabridged.Get(kind)
+	whole.Ask.Abridged = time.Since(failed) > unabridgedFor
+	// Each try stands alone, on snapshots of its own, so nothing is held between them.
+	for {
+		answer, err := n.try(ctx, whole, plan, kind, req.AllowPartial)
+		doubt := doubtOf(err)
+		if doubt == nil || !whole.Ask.Abridged {
+			return answer, err
+		}
+		if whole.Ask = doubt.Next; whole.Ask.Abridged {
+			n.metrics.doubts.WithLabelValues("groups").Inc()
+		} else {
+			n.metrics.doubts.WithLabelValues("all").Inc()
+			n.unabridged.Put(kind, time.Now(), 1)
+		}
+	}
+}
+
+func (n *Node) try(ctx context.Context, whole leaf.Request, plan *sql.Plan, kind queryKind, allowPartial bool) (answer *Answer, err error) {
 	err = n.attempt(ctx, whole, plan, func(e *errand) error {
-		if answer, err = e.coordinate(ctx, kind, req.AllowPartial); err != nil {
+		if answer, err = e.coordinate(ctx, kind, allowPartial); err != nil {
 			return err
 		}
 		// The rows stay charged to the errand until the outbox has taken them over.
 		waiting, cancel := context.WithTimeout(ctx, maxMemoryWait)
 		defer cancel()
-		answer.release, err = n.outbox.Enter(waiting, budget.Tenant(tenant.ID), sizeOf(answer.Rows))
+		answer.release, err = n.outbox.Enter(waiting, budget.Tenant(whole.Dataset.Tenant), sizeOf(answer.Rows))
 		return err
 	})
 	return answer, err

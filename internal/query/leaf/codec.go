@@ -29,7 +29,7 @@ func (q *Request) Append(dst []byte) []byte {
 	dst = wire.AppendBool(dst, q.NoResultCache)
 	dst = wire.AppendBool(dst, q.Finish)
 	dst = wire.AppendBool(dst, q.IfWhole)
-	return appendValues(dst, q.Params)
+	return appendValues(q.Ask.Append(dst), q.Params)
 }
 
 // DecodeRequest reads what Request.Append wrote.
@@ -48,6 +48,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 		NoResultCache: r.Bool(),
 		Finish:        r.Bool(),
 		IfWhole:       r.Bool(),
+		Ask:           engine.ReadAsk(r),
 		Params:        readValues(r),
 	}
 	if q.Op > Expect {
@@ -57,7 +58,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 }
 
 // Append encodes the reply. plan is nil unless the request was a Scan.
-func (p *Reply) Append(dst []byte, plan *sql.Plan) ([]byte, error) {
+func (p *Reply) Append(dst []byte, plan *sql.Plan, ask engine.Ask) ([]byte, error) {
 	dst = append(dst, fingerprint(plan)...)
 	dst = wire.AppendUvarint(dst, len(p.Read))
 	for _, s := range p.Read {
@@ -91,7 +92,7 @@ func (p *Reply) Append(dst []byte, plan *sql.Plan) ([]byte, error) {
 		return appendResult(dst, p.Result), nil
 	}
 	if dst = wire.AppendBool(dst, p.Partial != nil); p.Partial != nil {
-		return p.Partial.Append(dst)
+		return p.Partial.Append(dst, ask)
 	}
 	return dst, nil
 }

@@ -46,6 +46,8 @@ type Request struct {
 	// IfWhole says to scan only if Shards prove to be all of the dataset's.
 	// Otherwise the reply is good for its Home alone.
 	IfWhole bool
+	// Ask is how the partial result is to be encoded.
+	Ask engine.Ask
 }
 
 // Reply covers the shards in Read, each from one snapshot, and holds nothing of

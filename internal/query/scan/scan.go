@@ -175,6 +175,9 @@ func (s *Scanner) newRun(job *Job, why purpose) *run {
 	r.shared = engine.Share(job.Plan, func(field string) *engine.Dictionary {
 		return s.dictionaries.get(dictionaryKey{job.Dataset, field}, time.Now())
 	})
+	if s.hurry {
+		r.shared = r.shared.Hurried()
+	}
 	return r
 }
 
