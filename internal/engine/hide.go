@@ -26,6 +26,19 @@ func (s RowSet) Count() int {
 	return n
 }
 
+// With returns the set, of a block of so many rows, with some more. It does not change s.
+func (s RowSet) With(rows int, more []uint32) RowSet {
+	if len(more) == 0 {
+		return s
+	}
+	with := make(RowSet, (rows+63)/64)
+	copy(with, s)
+	for _, row := range more {
+		with[row>>6] |= 1 << (row & 63)
+	}
+	return with
+}
+
 // within counts from the first of some rows, which is a multiple of 64.
 func (s RowSet) within(rows block.Span) RowSet {
 	if s == nil {

@@ -15,6 +15,19 @@ type Needle struct {
 // Needles lists strings without any one of which a block has no row for the plan.
 func Needles(plan *sql.Plan, h *block.Header) []Needle { return appendNeedles(nil, plan.Filter, h) }
 
+// SoleNeedle returns a string such that the block's rows that have it are exactly
+// those that match the condition, as they are for the usual delete of one user.
+func SoleNeedle(c *sql.Condition, h *block.Header) (Needle, bool) {
+	if c.Filter == nil || c.Filter.Op != sql.OpEq || !c.Range.Covers(h.MinTime, h.MaxTime) {
+		return Needle{}, false
+	}
+	if needles := appendNeedles(nil, c.Filter, h); len(needles) == 1 {
+		first, _ := h.Find(c.Filter.Args[0].Name)
+		return needles[0], first == needles[0].Column // The field holds nothing but strings.
+	}
+	return Needle{}, false
+}
+
 func appendNeedles(dst []Needle, e *sql.Expr, h *block.Header) []Needle {
 	switch {
 	case e == nil:

@@ -5,9 +5,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // pieces decodes only what some rows of a block need.
@@ -87,5 +89,20 @@ func TestSomeRowsOfALargeBlockAgreeWithReference(t *testing.T) {
 	p := Share(planOf(t, "SELECT count(*) FROM d"), nil).NewPartial(nil)
 	if rows := (block.Span{To: 64}); p.Scan(t.Context(), Block{Header: opened.Header, Columns: pieces{opened, rows}, Rows: rows}, sql.AllTime) == nil {
 		t.Error("scanned all time with some of the rows")
+	}
+}
+
+func TestOnlyAPlainEqualityIsASoleNeedle(t *testing.T) {
+	b := blockOf(t,
+		block.Row{Time: epoch, Fields: map[string]any{"who": "a", "mixed": "a", "n": 1}},
+		block.Row{Time: epoch + 10*value.Day, Fields: map[string]any{"who": "b", "mixed": 1}})
+	between := "'" + time.Unix(0, epoch+value.Day).UTC().Format(time.RFC3339) + "'"
+	for text, want := range map[string]bool{
+		"who = 'a'": true, "who != 'a'": false, "NOT who = 'a'": false, "who = 'a' AND n = 2": false, "who = 'a' OR n = 2": false,
+		"who = 'a' AND time > " + between: false, "lower(who) = 'a'": false, "mixed = 'a'": false, "n = 'a'": false, "none = 'a'": false,
+	} {
+		if needle, ok := SoleNeedle(conditionOf(t, text), b.Header); ok != want || ok && (needle.Text != "a" || b.Header.Info(needle.Column).Name != "who") {
+			t.Errorf("%s gave %v, %v", text, needle, ok)
+		}
 	}
 }

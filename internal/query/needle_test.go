@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -23,6 +24,68 @@ func (s *countedStore) Get(ctx context.Context, name string, offset, length int6
 	return s.Store.Get(ctx, name, offset, length)
 }
 
+// saveKept saves rows, whose times ascend, as one block in the compactor's form.
+func (c *cluster) saveKept(list []block.Row, fields ...shard.Field) {
+	data, err := block.Build(list, block.Small)
+	c.must(err)
+	headerBytes, _ := block.HeaderBytes(data)
+	to, err := c.writer.Route(c.Context(), c.id, shard.Key{})
+	c.must(err)
+	upload := shard.Upload{
+		Rows: uint32(len(list)), HeaderBytes: uint32(headerBytes), MinTime: order.Time(list[0].Time), MaxTime: order.Time(list[len(list)-1].Time),
+	}
+	_, err = c.writer.Save(c.Context(), c.id, to, dataset.Block{Bytes: data, Upload: upload, Batches: []shard.Batch{{}}, Fields: fields})
+	c.must(err)
+}
+
+func TestEdgesAndDeletesReadOnlyPartsOfALargeBlock(t *testing.T) {
+	const rows = 200_000
+	store := new(countedStore)
+	c := newCluster(t, 1, 1, func(cfg *Config) { store.Store, cfg.Blobs = cfg.Blobs, store })
+	userOf := func(i int) string { return fmt.Sprint("user-", i/2*7919%30_011) }
+	valueOf := func(i int) int { return int(uint32(i) * 2654435761) }
+	list, deleted := make([]block.Row, rows), map[string]bool{}
+	for i := range list {
+		list[i] = block.Row{Time: int64(i) * 1e9, Fields: map[string]any{"who": userOf(i), "v": valueOf(i)}}
+	}
+	c.saveKept(list, shard.Field{Name: "v", Types: shard.Number}, shard.Field{Name: "who", Types: shard.String})
+	// check returns the bytes that the query fetched.
+	check := func(from, to int) int64 {
+		t.Helper()
+		count, sum, before := 0, 0, store.bytes.Load()
+		for i := from; i < to; i++ {
+			if !deleted[userOf(i)] {
+				count, sum = count+1, sum+valueOf(i)
+			}
+		}
+		at := func(i int) string { return time.Unix(int64(i), 0).UTC().Format(time.RFC3339) }
+		c.expect(fmt.Sprintf("SELECT count(*), sum(v) FROM d WHERE time >= '%s' AND time < '%s'", at(from), at(to)), fmt.Sprintf("[[%d %d]]", count, sum))
+		return store.bytes.Load() - before
+	}
+	remove := func(who string) {
+		_, err := c.writer.Delete(t.Context(), c.id, dataset.Deletion{Where: "who = '" + who + "'"})
+		c.must(err)
+		deleted[who] = true
+	}
+	if fetched := check(131_000, 140_000); fetched > 4*rows/3 {
+		t.Errorf("an edge fetched %d bytes, and all of v takes %d", fetched, 4*rows)
+	}
+	if remove("nobody"); check(131_001, 140_000) > 1000 {
+		t.Error("a delete that the filter rules out fetched a column")
+	}
+	for _, row := range []int{131_071, 131_072, 0, rows - 1} {
+		remove(userOf(row))
+		check(131_002, 140_000)
+		check(rows-100, rows)
+	}
+	check(0, rows)
+	for row := range 2 * 6 { // These are too many to search for one by one.
+		remove(userOf(135_000 + row))
+	}
+	check(131_002, 140_000)
+	check(0, rows)
+}
+
 func TestSearchForAnIDFetchesOnlyTheBlockThatHasIt(t *testing.T) {
 	const blocks, rows = 4, 40_000
 	idOf := func(n int) string { return fmt.Sprintf("%x", shard.KeyOf(fmt.Sprint(n))) }
@@ -33,16 +96,7 @@ func TestSearchForAnIDFetchesOnlyTheBlockThatHasIt(t *testing.T) {
 		for i := range list {
 			list[i] = block.Row{Time: int64(i), Fields: map[string]any{"id": idOf(b*rows + i), "v": b}}
 		}
-		data, err := block.Build(list, block.Small)
-		c.must(err)
-		headerBytes, _ := block.HeaderBytes(data)
-		to, err := c.writer.Route(t.Context(), c.id, shard.Key{})
-		c.must(err)
-		_, err = c.writer.Save(t.Context(), c.id, to, dataset.Block{
-			Bytes: data, Upload: shard.Upload{Rows: rows, HeaderBytes: uint32(headerBytes), MaxTime: order.Time(rows - 1)},
-			Batches: []shard.Batch{{}}, Fields: []shard.Field{{Name: "id", Types: shard.String}, {Name: "v", Types: shard.Number}},
-		})
-		c.must(err)
+		c.saveKept(list, shard.Field{Name: "id", Types: shard.String}, shard.Field{Name: "v", Types: shard.Number})
 	}
 	needle := idOf(2*rows + 7)
 	c.expect("SELECT count(*) FROM d WHERE id = 'nothing'", "[[0]]")

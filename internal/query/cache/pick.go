@@ -12,12 +12,11 @@ import (
 
 // This file reads a few rows of a block. Nothing of that stays in the cache.
 
-// Find returns the rows of the whole block in which String column i is text. Unless
-// the reader is Whole, Fetch must have brought the column, and not narrowed. Find
-// computes and never waits.
-func (r *Reader) Find(i int, text string) ([]uint32, error) {
+// Find returns the rows of the whole block in which String column i is text, or
+// not ok if all of the column must be fetched first. It computes and never waits.
+func (r *Reader) Find(i int, text string) (rows []uint32, ok bool, err error) {
 	if c := r.decoded(i); c != nil {
-		return c.Search(nil, text), nil
+		return c.Search(nil, text), true, nil
 	}
 	p := r.head.header.Whole(i)
 	data, fetched := r.fetched[p.ID].([]byte)
@@ -27,13 +26,12 @@ func (r *Reader) Find(i int, text string) ([]uint32, error) {
 	case fetched:
 		r.forget(pieceKey(kindBytes, p.ID))
 	default:
-		return nil, errors.New("a column was searched before it was fetched")
+		return nil, false, nil
 	}
-	rows, err := r.head.header.Search(i, data, text)
-	if err != nil {
+	if rows, err = r.head.header.Search(i, data, text); err != nil {
 		r.distrust(p)
 	}
-	return rows, err
+	return rows, true, err
 }
 
 // decoded returns all of column i, if that is at hand.

@@ -218,7 +218,7 @@ func (r *Reader) Lacks(ctx context.Context, from Getter, i int, want string) (bo
 
 // Fetch brings the columns to hand, in parallel. The reader must be open.
 func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
-	if r.Whole() {
+	if r.Whole() || len(columns) == 0 {
 		return nil
 	}
 	var pieces []block.Piece

@@ -116,7 +116,7 @@ func TestFindingAndPickingLeaveNothingInTheCache(t *testing.T) {
 	if err := r.Fetch(t.Context(), store, []int{columnWho}); err != nil {
 		t.Fatal(err)
 	}
-	rows, err := r.Find(columnWho, who)
+	rows, _, err := r.Find(columnWho, who)
 	if err != nil || !slices.Equal(rows, want) {
 		t.Fatalf("found %v, want %v: %v", rows, want, err)
 	}

@@ -14,8 +14,14 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// conditionBytes bounds the text of the delete conditions that are kept parsed.
-const conditionBytes = 1 << 20
+const (
+	// conditionBytes bounds the text of the delete conditions that are kept parsed.
+	conditionBytes = 1 << 20
+	// With more deletes than these to apply to a block, it is cheaper to decode
+	// their column once, and to fetch it without asking its filter.
+	maxSearches = 4
+	maxProbes   = 8
+)
 
 type conditionKey struct {
 	tenant shard.TenantID
@@ -41,14 +47,7 @@ var noneHidden = &hiddenRows{}
 func maxFew(b *shard.Block) uint32 { return max(b.Rows/32, 64) }
 
 func (h *hiddenRows) set(b *shard.Block) engine.RowSet {
-	if len(h.few) == 0 {
-		return h.many
-	}
-	set := make(engine.RowSet, (b.Rows+63)/64)
-	for _, row := range h.few {
-		set[row>>6] |= 1 << (row & 63)
-	}
-	return set
+	return h.many.With(int(b.Rows), h.few)
 }
 
 // member describes what is left of a gap's rows.
@@ -79,12 +78,9 @@ func (w *worker) applyPending(ctx context.Context, t *task) error {
 	h, set := *t.hidden, t.hidden.set(t.Block)
 	h.few = slices.Clip(h.few)
 	for _, d := range t.pending {
-		c, err := w.condition(d)
-		if err != nil {
-			return err
-		}
 		before := set
-		if set, err = engine.Hide(ctx, w.source.block(before), c); err != nil {
+		var err error
+		if set, err = w.hide(ctx, t, before, d); err != nil {
 			return err
 		}
 		switch count := uint32(set.Count()); {
@@ -100,6 +96,42 @@ func (w *worker) applyPending(ctx context.Context, t *task) error {
 		t.entry.Forget(hiddenTag(t.hidden.through))
 	}
 	t.hidden, t.pending = &h, nil
+	return nil
+}
+
+// hide returns the rows that are hidden, with those that a delete matches.
+func (w *worker) hide(ctx context.Context, t *task, hidden engine.RowSet, d shard.Predicate) (engine.RowSet, error) {
+	c, err := w.condition(d)
+	if err != nil || slices.Contains(t.missed, d.Position) {
+		return hidden, err
+	}
+	// A small block's columns are decoded for its queries anyway.
+	if needle, ok := engine.SoleNeedle(c, t.reader.Header()); ok && len(t.pending) <= maxSearches+len(t.missed) && !t.reader.Whole() {
+		rows, err := w.source.find(needle)
+		return hidden.With(int(t.Block.Rows), rows), err
+	}
+	return engine.Hide(ctx, w.source.block(hidden), c)
+}
+
+// probeDeletes lets the delete of a rare string pass over a block without fetching any column.
+func (w *wave) probeDeletes(ctx context.Context, t *task) error {
+	for _, d := range t.pending[:min(len(t.pending), maxProbes)] {
+		c, err := w.condition(d)
+		if err != nil {
+			continue
+		}
+		needle, ok := engine.SoleNeedle(c, t.reader.Header())
+		if !ok || t.reader.Has(needle.Column) {
+			continue
+		}
+		lacks, err := t.reader.Lacks(ctx, w.store, needle.Column, needle.Text)
+		if err != nil {
+			return err
+		}
+		if lacks {
+			t.missed = append(t.missed, d.Position)
+		}
+	}
 	return nil
 }
 

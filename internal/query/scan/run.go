@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -175,20 +176,25 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 	if err := t.reader.Open(ctx, w.store); err != nil {
 		return unreadable{err}
 	}
-	if t.reader.Whole() {
+	if t.narrow(); t.reader.Whole() {
 		return nil
 	}
 	if err := w.probe(ctx, t); err != nil {
 		return unreadable{err}
 	}
-	columns, bytes := w.columns(t), int64(0)
-	for _, i := range columns {
-		bytes += t.reader.Header().Info(i).Length
+	if err := w.probeDeletes(ctx, t); err != nil {
+		return unreadable{err}
 	}
-	if err := w.reserve(ctx, t, bytes); err != nil {
+	whole, some := w.deleteColumns(t), w.gapColumns(t)
+	some = slices.DeleteFunc(some, func(i int) bool { return slices.Contains(whole, i) })
+	if err := w.reserve(ctx, t, t.reader.FetchBytes(whole)+t.narrowed.FetchBytes(some)); err != nil {
 		return err
 	}
-	if err := t.reader.Fetch(ctx, w.store, columns); err != nil {
+	err := t.reader.Fetch(ctx, w.store, whole)
+	if err == nil {
+		err = t.narrowed.Fetch(ctx, w.store, some)
+	}
+	if err != nil {
 		return unreadable{err}
 	}
 	return nil
@@ -200,7 +206,7 @@ func (w *wave) probe(ctx context.Context, t *task) error {
 		return nil
 	}
 	for _, needle := range engine.Needles(w.Plan, t.reader.Header()) {
-		if t.reader.Has(needle.Column) {
+		if t.narrowed.Has(needle.Column) {
 			continue
 		}
 		lacks, err := t.reader.Lacks(ctx, w.store, needle.Column, needle.Text)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/cache"
 	"github.com/lanternwatch/shardlog/internal/query/shelf"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -19,11 +20,14 @@ type task struct {
 	losses []*loss
 
 	// The rest is set by prepare.
-	entry  *cache.Block
-	reader cache.Reader
-	hidden *hiddenRows
+	entry *cache.Block
+	// reader is for the whole block, and narrowed, once that is open, for the gap.
+	reader, narrowed cache.Reader
+	hidden           *hiddenRows
 	// pending are the deletes that hidden does not cover yet.
 	pending []shard.Predicate
+	// missed is those of them that are known to match no row.
+	missed []order.Position
 	// absent has a string that the plan needs and the block lacks, if one is known.
 	absent []engine.Needle
 	// readAhead is what was reserved for fetching the block.
@@ -61,16 +65,24 @@ func (r *run) prepare(t *task) (ready bool) {
 	if t.reader.Header() == nil {
 		return false
 	}
-	return t.reader.Whole() || !slices.ContainsFunc(r.columns(t), func(i int) bool { return !t.reader.Has(i) })
+	if t.narrow(); t.reader.Whole() {
+		return true
+	}
+	return hasAll(&t.reader, r.deleteColumns(t)) && hasAll(&t.narrowed, r.gapColumns(t))
 }
 
-// columns lists what a task is likely to read. Anything else, such as the
-// fields of a *, is fetched when the engine asks for it.
-func (r *run) columns(t *task) (columns []int) {
+func (t *task) narrow() { t.narrowed = t.reader.Within(t.Within.Min, t.Within.Max) }
+
+func hasAll(reader *cache.Reader, columns []int) bool {
+	return !slices.ContainsFunc(columns, func(i int) bool { return !reader.Has(i) })
+}
+
+// deleteColumns lists what the pending deletes read, which they read whole.
+func (r *run) deleteColumns(t *task) (columns []int) {
 	header := t.reader.Header()
 	for _, d := range t.pending {
 		c, err := r.condition(d)
-		if err != nil || !c.Range.Overlaps(header.MinTime, header.MaxTime) {
+		if err != nil || !c.Range.Overlaps(header.MinTime, header.MaxTime) || slices.Contains(t.missed, d.Position) {
 			continue
 		}
 		if !c.Range.Covers(header.MinTime, header.MaxTime) {
@@ -78,11 +90,17 @@ func (r *run) columns(t *task) (columns []int) {
 		}
 		columns = appendColumns(columns, header, c.Fields)
 	}
-	if t.losses == nil && t.absent == nil {
-		columns = engine.AppendColumns(columns, r.Plan, engine.Block{Header: header}, t.Within)
-	}
 	slices.Sort(columns)
 	return slices.Compact(columns)
+}
+
+// gapColumns lists what scanning the gap is likely to read. Anything else, such as
+// the fields of a *, is fetched when the engine asks for it.
+func (r *run) gapColumns(t *task) []int {
+	if t.losses != nil || t.absent != nil {
+		return nil
+	}
+	return engine.AppendColumns(nil, r.Plan, engine.Block{Header: t.reader.Header()}, t.Within)
 }
 
 func appendColumns(columns []int, header *block.Header, fields []string) []int {

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -77,6 +78,7 @@ func (w *worker) evaluate(ctx context.Context, t *task) error {
 	if t.losses != nil {
 		return w.weighLosses(ctx, t)
 	}
+	w.source.reader = &t.narrowed
 	return w.scanGap(ctx, t)
 }
 
@@ -128,23 +130,50 @@ type source struct {
 }
 
 func (s *source) block(hidden engine.RowSet) engine.Block {
-	return engine.Block{Header: s.reader.Header(), Columns: s, Hidden: hidden}
+	return engine.Block{Header: s.reader.Header(), Columns: s, Rows: s.reader.Rows(), Hidden: hidden}
 }
 
 func (s *source) Column(i int) (*block.Column, error) {
 	c, err := s.reader.Column(s.ctx, i)
 	if c == nil && err == nil {
-		s.slot.Release()
-		err = s.reader.Fetch(s.ctx, s.store, []int{i})
-		if err := s.slot.Acquire(s.ctx); err != nil {
+		if err := s.fetch(i); err != nil {
 			return nil, err
 		}
-		if err == nil {
-			c, err = s.reader.Column(s.ctx, i)
+		if c, err = s.reader.Column(s.ctx, i); c == nil && err == nil {
+			err = errors.New("a column was fetched and is not at hand")
 		}
 	}
 	if err != nil {
 		return nil, unreadable{err}
 	}
 	return c, nil
+}
+
+// find returns the rows that have a string.
+func (s *source) find(needle engine.Needle) ([]uint32, error) {
+	rows, ok, err := s.reader.Find(needle.Column, needle.Text)
+	if !ok {
+		if err := s.fetch(needle.Column); err != nil {
+			return nil, err
+		}
+		if rows, ok, err = s.reader.Find(needle.Column, needle.Text); !ok {
+			err = errors.New("a column was fetched and is not at hand")
+		}
+	}
+	if err != nil {
+		return nil, unreadable{err}
+	}
+	return rows, nil
+}
+
+func (s *source) fetch(i int) error {
+	s.slot.Release()
+	err := s.reader.Fetch(s.ctx, s.store, []int{i})
+	if err := s.slot.Acquire(s.ctx); err != nil {
+		return err
+	}
+	if err != nil {
+		return unreadable{err}
+	}
+	return nil
 }
