@@ -4,7 +4,7 @@
 load had overloaded writes on purpose. So I did, with the whole cluster on one or two cores. That found three ways to collapse. Whether one of them is what
 happened on the real machines, I can't say; the first fits best, since it needs many tenants and takes a while to build.
 
-All figures are single runs on a shared machine, whose load was between 20 and 490 on 32 cores. "Before" is 6bfb950. No run that finished had a wrong answer or a wrong total.
+All figures are single runs on a shared machine, whose load was between 20 and 490 on 32 cores. "Before" is 6bfb950, and the change is 620d109 and d9e2075. No run that finished had a wrong answer or a wrong total.
 
 ## Many tenants
 
@@ -23,6 +23,8 @@ That is 75 tenants, offering 900,000 events/s to one core. Refused batches come 
 
 In the last run 290 to 1,340 batches a second got 429. Other peaks were log 81, blob 113, query 240, compactor 193 and retention 40 MiB. **It was still refusing
 40 s after the overload**, while the retries drained: 1,200 tiny batches a second take most of that core even without them.
+A longer run of 5114902, with 800,000 offered (`--event-scale 0.01`, `overload:80`), saved 168k to 283k in each 10 s, drifting down, with ingest at 207 MiB. It was stopped
+after 110 s of overload for want of disk, so its answers were not checked.
 
 Several things were wrong together, and I did not measure them apart:
 
@@ -53,6 +55,21 @@ writes. So ingest rests its processors instead, which bites only on a heavy load
 
 My first version collapsed by itself, to 18,000 events/s. The cores that ingest gave up went to the query nodes, and the compactor, at nice 5, stayed at 0.06 of one. Now only
 merges that are on time run at nice 5. The second version halved ingest's share for each 4 s of backlog and swung between 47k and 400k; it is now 8 s.
+
+| 600,000 offered for 180 s | Before | d9e2075, or nearly |
+| --- | --- | --- |
+| Saved, of what was due in the overload | 229k/s | 201k/s |
+| Saved in each 10 s | 157k to 386k | 92k to 398k, and down to 42k just afterwards |
+| Batches refused, or not sent | 64% | 70% |
+| Mean acknowledgement, by 10 s | rose to 6.6 s | 0.5 to 2.5 s |
+| Live blocks, by thirds of the run | 2,140, 4,360, 5,930 | 185, 1,280, 914 |
+| Queries answered | 2%, and none in the minute after | 31% |
+| Writes no longer refused after | about 30 s | about 45 s |
+| Peak MiB of 512: log, blob, ingest, query, compactor, retention | 39, 295, 381, 450, 449, 29 | 45, 266, 232, 455, 468, 36 |
+
+So an eighth of the writes bought a level number of blocks. Some of the gain in queries may be from changes to query nodes between the two commits. **Neither is back within its limits in 10 s.** Senders retry for 30 s, and
+query nodes still refused most queries a minute later: their windows then hold several times the usual rows, and they and the blob nodes that feed them take over half the core.
+That is also why the rate still swings.
 
 ## What did not happen
 
