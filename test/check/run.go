@@ -29,6 +29,7 @@ type runCommand struct {
 	Memory    string        `default:"1GiB" help:"The budget of each process. A small one keeps the caches turning over."`
 	Hurry     bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
 	TLS       bool          `help:"Have every port speak TLS."`
+	Require   []string      `help:"Counters that must not stay at zero, as the report names them, such as query_shortcuts_total:pages. They show that a path was taken."`
 	Binary    string        `help:"The shardlog to check. By default it is built from this tree."`
 	Dir       string        `help:"Where to keep the record and the nodes' logs. By default a temporary folder, which stays only if the run fails."`
 }
@@ -115,7 +116,13 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		finish(d, stop, record)
 		d.CheckErased(cluster.Search)
 	}
-	record.Add(&history.Op{Kind: history.Tally, Sent: record.Now(), Counters: cluster.Counters()})
+	counters := cluster.Counters()
+	record.Add(&history.Op{Kind: history.Tally, Sent: record.Now(), Counters: counters})
+	for _, series := range c.Require {
+		if counters[series] == 0 {
+			record.Lapse(history.Valid, "shardlog_%s stayed at zero", series)
+		}
+	}
 	if err == nil && c.Doom != "" {
 		err = c.doom(cluster, d, record)
 	}

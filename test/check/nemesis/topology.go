@@ -145,7 +145,7 @@ func (t *Topology) status(m Member) (s status, err error) {
 }
 
 // metrics returns a node's series, less the prefix, each summed over its labels.
-// Of compactions it counts those that were committed.
+// A series with one label is also there as "name:value". Of compactions it counts those that were committed.
 func (t *Topology) metrics(m Member) map[string]float64 {
 	text, _ := t.get(m, "/metrics") // a node that is down has none
 	sums := map[string]float64{}
@@ -155,7 +155,11 @@ func (t *Topology) metrics(m Member) map[string]float64 {
 			continue
 		}
 		value, _ := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndexByte(line, ' '):]), 64)
-		sums[line[:strings.IndexAny(line, "{ ")]] += value
+		name := line[:strings.IndexAny(line, "{ ")]
+		sums[name] += value
+		if parts := strings.Split(line, `"`); len(parts) == 3 {
+			sums[name+":"+parts[1]] += value
+		}
 	}
 	return sums
 }
@@ -163,16 +167,17 @@ func (t *Topology) metrics(m Member) map[string]float64 {
 var counted = []string{
 	"compactions_total", "compaction_delete_races_total", "checkpoints_total", "log_trimmed_records_total", "blobs_collected_total",
 	"readers_evicted_total", "log_elections_total", "log_damage_total", "blob_repaired_copies_total", "query_blocks_cached_total",
-	"query_rehearsals_total", "log_key_mismatches_total",
+	"query_rehearsals_total", "log_key_mismatches_total", "query_shortcuts_total", "query_doubts_total",
 }
 
 // Count adds to sums how much background work the nodes, or those named, have done since they started.
 func (t *Topology) Count(sums map[string]float64, only ...string) {
 	for _, m := range t.Nodes {
 		if len(only) == 0 || slices.Contains(only, m.Name) {
-			metrics := t.metrics(m)
-			for _, name := range counted {
-				sums[name] += metrics[name]
+			for series, value := range t.metrics(m) {
+				if name, _, _ := strings.Cut(series, ":"); slices.Contains(counted, name) {
+					sums[series] += value
+				}
 			}
 		}
 	}
