@@ -16,6 +16,9 @@ type Ask struct {
 	Abridged bool
 	// Whole has the keys of groups that are not to be abridged all the same.
 	Whole [][]byte
+	// Numbering has, by aggregate, the dictionary whose numbers may stand for the
+	// values that it counts, or zero.
+	Numbering []DictionaryID
 }
 
 // Append encodes the ask.
@@ -23,6 +26,10 @@ func (a *Ask) Append(dst []byte) []byte {
 	dst = wire.AppendUvarint(wire.AppendBool(dst, a.Abridged), len(a.Whole))
 	for _, key := range a.Whole {
 		dst = wire.AppendBytes(dst, key)
+	}
+	dst = wire.AppendUvarint(dst, len(a.Numbering))
+	for _, id := range a.Numbering {
+		dst = append(dst, id[:]...)
 	}
 	return dst
 }
@@ -32,6 +39,10 @@ func ReadAsk(r *wire.Reader) Ask {
 	a := Ask{Abridged: r.Bool()}
 	for range r.Count(1) {
 		a.Whole = append(a.Whole, r.Bytes())
+	}
+	a.Numbering = make([]DictionaryID, r.Count(len(DictionaryID{})))
+	for i := range a.Numbering {
+		copy(a.Numbering[i][:], r.Raw(len(DictionaryID{})))
 	}
 	return a
 }
@@ -119,10 +130,12 @@ const (
 	LeadersOnly
 	// Windows says that a percentile's numbers were.
 	Windows
+	// Numbers says that distinct values were written in the reader's numbers.
+	Numbers
 )
 
 // ShortcutNames has a name for each bit of Shortcuts, from the lowest.
-var ShortcutNames = []string{"pages", "leaders", "windows"}
+var ShortcutNames = []string{"pages", "leaders", "windows", "numbers"}
 
 // Shortcuts returns those that were taken in encoding or finishing the partial.
 func (p *Partial) Shortcuts() Shortcuts { return p.shortcuts }

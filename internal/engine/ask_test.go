@@ -66,6 +66,12 @@ func (o outcomes) note(p *Partial) {
 func gather(t *testing.T, rng *rand.Rand, nodes []*testNode, plan, reordered *sql.Plan, seen outcomes) (*Result, error) {
 	ask := Ask{Abridged: true}
 	for try := 1; ; try++ {
+		if ask.Abridged {
+			ask.Numbering = nodes[0].share(plan).Numbering()
+		}
+		if rng.IntN(20) == 0 {
+			clear(pick(rng, nodes...).dictionaries)
+		}
 		send := func(from, to *Partial) {
 			sent := ReadAsk(wire.NewReader(ask.Append(nil)))
 			data, err := from.Append(nil, sent)
@@ -73,6 +79,12 @@ func gather(t *testing.T, rng *rand.Rand, nodes []*testNode, plan, reordered *sq
 				t.Fatal(err)
 			}
 			seen.note(from)
+			for _, l := range from.Lessons() {
+				if d := nodes[0].dictionaries[l.Field]; d != nil && rng.IntN(4) > 0 {
+					l.numbers = l.numbers[rng.IntN(2)*len(l.numbers)/2:]
+					_ = l.Learn(d.Answer) // It fails if the dictionary has been replaced.
+				}
+			}
 		}
 		var partials []*Partial
 		for _, n := range nodes {
@@ -136,7 +148,7 @@ func heavyQuery(rng *rand.Rand) (text, reordered string) {
 	}
 	agg := fmt.Sprintf("percentile_%s(%v) WITHIN GROUP (ORDER BY %s%s)", pick(rng, "disc", "cont"), pick(rng, 0, 0.01, 0.5, 0.5, 0.6, 0.95, 1), number(), pick(rng, "", " DESC"))
 	agg = pick(rng, agg, agg, "count(DISTINCT who)", "count(DISTINCT who), count(DISTINCT ms), "+agg)
-	text = pick(rng, "SELECT "+agg+" FROM e", "SELECT zone, "+agg+" FROM e GROUP BY 1", "SELECT who, "+agg+" FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT 5",
+	text = pick(rng, "SELECT "+agg+" FROM e", "SELECT zone, "+agg+" FROM e WHERE signed > "+fmt.Sprint(rng.IntN(200)-90)+" GROUP BY 1", "SELECT who, "+agg+" FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT 5",
 		"SELECT date_trunc('minute', time), zone, "+agg+" FROM e GROUP BY 1, 2")
 	return text, text
 }

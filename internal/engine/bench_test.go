@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -16,6 +17,7 @@ import (
 )
 
 var largeBlocks = flag.Int("large-blocks", 4, "how many blocks of a million rows the benchmarks scan")
+var benchNodes = flag.Int("nodes", 3, "how many nodes BenchmarkNodes has")
 var useDictionaries = flag.Bool("dictionaries", true, "whether the benchmarks share dictionaries between queries")
 
 // benchQueries are the eight of docs/benchmarks.md and some other common shapes.
@@ -193,15 +195,15 @@ func BenchmarkLargeBlocks(b *testing.B) {
 	benchmark(b, func(b *testing.B) []Block { return narrowBlocks(b, *largeBlocks, 1_000_000, true) })
 }
 
-// BenchmarkNodes answers from the cached results of three nodes, each with its
-// own dictionaries and two workers. Two of them send theirs to the third.
+// BenchmarkNodes answers from the cached results of some nodes, each with its own
+// dictionaries and two workers. All send theirs to the first. "wait" is what the
+// slowest of those takes, and then the first.
 func BenchmarkNodes(b *testing.B) {
-	const nodes = 3
+	nodes := *benchNodes
 	blocks := sync.OnceValue(func() []Block { return narrowBlocks(b, 4**largeBlocks, 250_000, true) })
 	for _, q := range benchQueries {
 		b.Run(q.name, func(b *testing.B) {
-			var plans [nodes]*Shared
-			var caches [nodes][]Frozen
+			plans, caches := make([]*Shared, nodes), make([][]Frozen, nodes)
 			for n := range plans {
 				plans[n] = Share(planOf(b, q.text), func(string) *Dictionary { return NewDictionary(1 << 30) })
 			}
@@ -212,26 +214,46 @@ func BenchmarkNodes(b *testing.B) {
 				caches[i%nodes] = append(caches[i%nodes], f)
 			}
 			var sent int
+			var wait time.Duration
+			ask := Ask{Abridged: true, Numbering: plans[0].Numbering()}
 			once := func() {
+				start := time.Now()
 				total := mergeCached(plans[0], caches[0])
+				slowest, first := time.Since(start), time.Duration(0)
 				sent = 0
 				for n := 1; n < nodes; n++ {
+					start = time.Now()
 					p := mergeCached(plans[n], caches[n])
-					data, _ := p.Append(nil, Ask{Abridged: true})
+					data, _ := p.Append(nil, ask)
+					slowest = max(slowest, time.Since(start))
+					for _, l := range p.Lessons() {
+						_ = l.Learn(plans[0].dictionaries[slices.Index(plans[0].plan.Fields, l.Field)].Answer)
+					}
 					p.Release()
 					sent += len(data)
+					start = time.Now()
 					_ = total.MergeBytes(data)
+					first += time.Since(start)
 				}
+				start = time.Now()
 				if _, err := total.Finish(b.Context(), Shape{}); err != nil {
 					b.Fatal(err)
 				}
+				wait += slowest + first + time.Since(start)
 				total.Release()
 			}
 			once()
+			wait = 0
 			for b.Loop() {
 				once()
 			}
+			kept := 0
+			for _, f := range slices.Concat(caches...) {
+				kept += f.Size()
+			}
+			b.ReportMetric(float64(kept), "B/kept")
 			b.ReportMetric(float64(sent), "B/sent")
+			b.ReportMetric(wait.Seconds()*1000/float64(b.N), "wait-ms")
 		})
 	}
 }

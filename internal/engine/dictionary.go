@@ -19,6 +19,7 @@ const (
 
 	maxSharedKeyBytes  = 256
 	maxDictionaryBytes = 1 << 30
+	maxDictionaryKeys  = maxDictionaryBytes / 16
 )
 
 // Dictionary numbers the values of one field for all of a node's queries, so
@@ -30,7 +31,7 @@ const (
 // using one, or which one, never changes an answer.
 type Dictionary struct {
 	serial uint64
-	id     dictionaryID
+	id     DictionaryID
 	limit  int
 	size   atomic.Int64
 	closed atomic.Bool
@@ -38,7 +39,9 @@ type Dictionary struct {
 	mu    sync.RWMutex
 	table keyTable
 
-	translations translations
+	// translations are of other nodes' numbers, and outward into them.
+	translations, outward translations
+	learning              atomic.Bool
 }
 
 var dictionarySerials atomic.Uint64
@@ -50,9 +53,11 @@ func NewDictionary(limit int64) *Dictionary {
 	return d
 }
 
-// Size is the memory that d holds, in bytes. Translations from other nodes'
-// dictionaries can add half to what its values take, even after it has closed.
-func (d *Dictionary) Size() int64 { return d.size.Load() + d.translations.bytes.Load() }
+// Size is the memory that d holds, in bytes. Translations to and from other nodes'
+// dictionaries can each add half to what its values take, even after it has closed.
+func (d *Dictionary) Size() int64 {
+	return d.size.Load() + d.translations.bytes.Load() + d.outward.bytes.Load()
+}
 
 // Close stops d from growing. Partials can go on using it.
 func (d *Dictionary) Close() {
@@ -118,6 +123,11 @@ func (d *Dictionary) add(keys [][]byte, ids []uint32) {
 	}
 }
 
+func (d *Dictionary) length() int {
+	keys := d.keys()
+	return keys.len()
+}
+
 // keys returns the keys so far, for reading by number. They never move or change.
 func (d *Dictionary) keys() keyTable {
 	d.mu.RLock()
@@ -174,6 +184,21 @@ func Share(plan *sql.Plan, dictionaryOf func(field string) *Dictionary) *Shared 
 // Fingerprint stands in for the plan's in the key of a cached Frozen. It differs
 // if a dictionary has been replaced, since the numbers then mean nothing.
 func (s *Shared) Fingerprint() sql.Fingerprint { return s.fingerprint }
+
+// countedBy returns the dictionary of a count(DISTINCT), or nil.
+func (s *Shared) countedBy(agg *sql.Agg) *Dictionary {
+	if agg.Func != sql.AggCountDistinct {
+		return nil
+	}
+	return s.dictionaryFor([]*sql.Expr{agg.Arg})
+}
+
+// WantsLeader reports whether replies to the plan gain from an Ask's Numbering.
+func WantsLeader(plan *sql.Plan) bool {
+	return slices.ContainsFunc(plan.Aggs, func(agg *sql.Agg) bool {
+		return agg.Func == sql.AggCountDistinct && agg.Arg.Op == sql.OpSlot && !agg.Arg.IsTime()
+	})
+}
 
 func (s *Shared) dictionaryFor(exprs []*sql.Expr) *Dictionary {
 	if len(exprs) != 1 || exprs[0].Op != sql.OpSlot {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -19,18 +20,22 @@ type distinct struct {
 	values interner
 	// own and shared hold the two kinds of ref.
 	own, shared exact.Sets
+	theirs      theirs
+	place       int // among the plan's aggregates
 	groups      int
 	refs, ids   []uint32 // scratch
 }
 
 func newDistinct(p *Partial, agg *sql.Agg) *distinct {
-	d := &distinct{values: newInterner(p, agg.Arg)}
+	d := &distinct{values: newInterner(p, agg.Arg), place: slices.Index(p.plan.Aggs, agg)}
 	d.values.distinct = true
 	return d
 }
 
-func (d *distinct) bind()     { d.values.bind() }
-func (d *distinct) size() int { return d.values.size() + d.own.Size() + d.shared.Size() }
+func (d *distinct) bind() { d.values.bind() }
+func (d *distinct) size() int {
+	return d.values.size() + d.own.Size() + d.shared.Size() + d.theirs.Size()
+}
 
 func (d *distinct) grow(n int) {
 	d.groups = n
@@ -44,6 +49,7 @@ func (d *distinct) reset() {
 	d.values.reset()
 	d.own.Reset()
 	d.shared.Reset()
+	d.theirs = theirs{}
 }
 
 func (d *distinct) add(s *scanner, rows selection, groupOf *perRow) {
@@ -79,6 +85,13 @@ func addRefsFrom(s *scanner, sets *exact.Sets, first uint32, rows selection, gro
 }
 
 func (d *distinct) append(dst []byte, how encoding) []byte {
+	if how.numbered {
+		return d.appendNumbered(dst, how)
+	}
+	return d.appendOwn(dst, how)
+}
+
+func (d *distinct) appendOwn(dst []byte, how encoding) []byte {
 	if d.values.dictionary != nil && !how.shared {
 		return d.appendSpelledOut(dst)
 	}
@@ -169,6 +182,9 @@ func (d *distinct) merge(in *input, groups []uint32) {
 			return
 		}
 	}
+	if in.numbered {
+		d.mergeNumbered(in, groups)
+	}
 }
 
 // addRefs adds to group g the values at some places of d.refs. It overwrites places.
@@ -207,6 +223,9 @@ func (d *distinct) addRefs(g uint32, places []uint32) {
 }
 
 func (d *distinct) result(g uint32, _ *sql.Warnings) (value.Value, error) {
+	if d.theirs.id != (DictionaryID{}) { // The dictionary that was named has been replaced.
+		d.values.partial.state.(*groups).doubts.hopeless = true
+	}
 	n := d.own.Count(g)
 	if d.values.dictionary != nil {
 		n += d.shared.Count(g)

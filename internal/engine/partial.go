@@ -64,7 +64,7 @@ var ErrMalformed = errors.New("malformed partial result")
 var errReleased = errors.New("the partial result was released")
 
 const (
-	formatVersion = 3
+	formatVersion = 4
 	// abridgedMark is added to the version of an encoding that says what it leaves out.
 	abridgedMark = 0x80
 	// fingerprintBytes is how much of the plan's fingerprint an encoding carries.
@@ -103,6 +103,8 @@ type encoding struct {
 	abridged bool
 	ask      Ask
 	whole    map[uint32]bool
+	// numbered adds sets in another node's numbers.
+	numbered bool
 }
 
 // groups yields those to write, out of n.
@@ -128,8 +130,8 @@ type input struct {
 	wire.Reader
 	// trusted bytes came from Freeze in this process. Others are also put
 	// through the checks that cost more than merging does.
-	trusted          bool
-	shared, abridged bool // as in encoding
+	trusted                    bool
+	shared, abridged, numbered bool // as in encoding
 	// from has the bags that were left out, if they were.
 	from *Partial
 }
@@ -146,9 +148,10 @@ type Partial struct {
 	in       input
 	bags     []*exact.Bags // of its percentiles
 	inPlace  int           // of the latest encoding: see Frozen.Work
-	// abridged is set once an abridged encoding has been merged.
-	abridged  bool
-	shortcuts Shortcuts
+	// abridged and numbered are set once such an encoding has been merged.
+	abridged, numbered bool
+	lessons            []*Lesson
+	shortcuts          Shortcuts
 
 	budget  Budget
 	charged int
@@ -176,7 +179,7 @@ func (s *Shared) NewPartial(budget Budget) *Partial {
 // than a new one for scanning and freezing one block after another.
 func (p *Partial) Reset() {
 	p.state.reset()
-	p.warnings, p.err, p.abridged, p.shortcuts = 0, nil, false, 0
+	p.warnings, p.err, p.abridged, p.numbered, p.shortcuts = 0, nil, false, false, 0
 	p.charge(0)
 }
 
@@ -325,8 +328,8 @@ func (p *Partial) Append(dst []byte, ask Ask) ([]byte, error) {
 
 func (p *Partial) append(dst []byte, how encoding) []byte {
 	p.inPlace = 0
-	how.abridged = how.abridged || p.abridged
-	dst = append(append(dst, formatVersion|byte(abridgedMark*oneIf(how.abridged))), p.fingerprint(how.shared)...)
+	how.abridged, how.numbered, p.lessons = how.abridged || p.abridged, len(how.ask.Numbering) > 0 || p.numbered, nil
+	dst = append(append(dst, formatVersion|byte(abridgedMark*oneIf(how.abridged)|numberedMark*oneIf(how.numbered))), p.fingerprint(how.shared)...)
 	return p.state.append(wire.AppendUvarint(dst, p.warnings), how)
 }
 
@@ -372,9 +375,9 @@ func (p *Partial) merge(from input) error {
 	in := &p.in
 	*in = from
 	version := in.Byte()
-	in.abridged = version&abridgedMark != 0
-	p.abridged = p.abridged || in.abridged
-	if version&^abridgedMark != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.fingerprint(in.shared)) {
+	in.abridged, in.numbered = version&abridgedMark != 0, version&numberedMark != 0
+	p.abridged, p.numbered = p.abridged || in.abridged, p.numbered || in.numbered
+	if version&^(abridgedMark|numberedMark) != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.fingerprint(in.shared)) {
 		p.fail(fmt.Errorf("%w: it is of another plan or version", ErrMalformed))
 		return p.err
 	}

@@ -305,7 +305,7 @@ func TestDamagedBytesNeverCrash(t *testing.T) {
 		_ = p.MergeFrozen(freezeOf(t, plan, 150))
 		whole, _ := p.Append(nil, Ask{})
 		p.shared = p.shared.Hurried()
-		abridged, _ := p.Append(nil, Ask{Abridged: true})
+		abridged, _ := p.Append(nil, Ask{Abridged: true, Numbering: []DictionaryID{{1}, {1}}})
 		for range 250 * *datasets {
 			data := bytes.Clone(pick(rng, whole, abridged))
 			for range 1 + rng.IntN(3) {

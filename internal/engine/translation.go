@@ -9,9 +9,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
-// dictionaryID tells a dictionary from all others, on any node and at any time.
-type dictionaryID [16]byte
-
 const (
 	// A reply earns a translation if it has one key for this many in its dictionary.
 	translationShare = 256
@@ -21,17 +18,17 @@ const (
 	minTranslationBytes = 4 << 10
 )
 
-// translation gives, for each number in another node's dictionary, the same
-// value's shared ref in ours, or zero if that is not known. Neither dictionary
+// translation gives, for each number in one node's dictionary, the same
+// value's shared ref in another's, or zero if that is not known. Neither dictionary
 // ever changes a number, so an entry is right for good. Losing one costs a hash.
 type translation []atomic.Uint32
 
-// translations is those into one dictionary.
+// translations is those into one dictionary, or out of it.
 type translations struct {
 	bytes atomic.Int64
 
 	mu      sync.Mutex
-	from    map[dictionaryID]keptTranslation
+	from    map[DictionaryID]keptTranslation
 	replies uint64
 }
 
@@ -42,7 +39,7 @@ type keptTranslation struct {
 
 // get returns the translation for a reply of some keys from a dictionary of the
 // given length. It may be shorter than that, or nil, so that all fit in room bytes.
-func (ts *translations) get(id dictionaryID, length, keys int, room int64) translation {
+func (ts *translations) get(id DictionaryID, length, keys int, room int64) translation {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	ts.replies++
@@ -53,7 +50,7 @@ func (ts *translations) get(id dictionaryID, length, keys int, room int64) trans
 	if length <= len(refs) || keys < length/translationShare {
 		return refs
 	}
-	maps.DeleteFunc(ts.from, func(_ dictionaryID, t keptTranslation) bool {
+	maps.DeleteFunc(ts.from, func(_ DictionaryID, t keptTranslation) bool {
 		stale := ts.replies-t.lastUsed > staleAfter
 		if stale {
 			ts.bytes.Add(-t.refs.size())
@@ -71,12 +68,14 @@ func (ts *translations) get(id dictionaryID, length, keys int, room int64) trans
 		}
 	}
 	if ts.from == nil {
-		ts.from = map[dictionaryID]keptTranslation{}
+		ts.from = map[DictionaryID]keptTranslation{}
 	}
 	ts.from[id] = keptTranslation{longer, ts.replies}
 	ts.bytes.Add(longer.size() - refs.size())
 	return longer
 }
+
+func (d *Dictionary) translationRoom() int64 { return max(d.size.Load()/2, minTranslationBytes) }
 
 func (t translation) size() int64 { return 4 * int64(len(t)) }
 
@@ -117,11 +116,11 @@ func (t *interner) readOrigin(in *input, n int) (o origin) {
 	if length == 0 {
 		return o
 	}
-	var id dictionaryID
+	var id DictionaryID
 	copy(id[:], in.Raw(len(id)))
 	o.numbers = *wire.NewReader(in.Bytes())
 	if d := t.dictionary; d != nil && in.Err() == nil {
-		o.refs = d.translations.get(id, length, n, max(d.size.Load()/2, minTranslationBytes))
+		o.refs = d.translations.get(id, length, n, d.translationRoom())
 	}
 	return o
 }

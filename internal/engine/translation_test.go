@@ -84,12 +84,12 @@ func TestTranslationsStayBounded(t *testing.T) {
 	const room = 10_000
 	var ts translations
 	for i := range 3 * staleAfter {
-		ts.get(dictionaryID{byte(i), byte(i >> 8)}, 400, 400, room)
+		ts.get(DictionaryID{byte(i), byte(i >> 8)}, 400, 400, room)
 		if ts.bytes.Load() > room {
 			t.Fatalf("%d bytes", ts.bytes.Load())
 		}
 	}
-	if _, ok := ts.from[dictionaryID{}]; ok || len(ts.from) == 0 {
+	if _, ok := ts.from[DictionaryID{}]; ok || len(ts.from) == 0 {
 		t.Errorf("%d translations are kept, the first among them: %v", len(ts.from), ok)
 	}
 }

@@ -206,16 +206,7 @@ func (s *Sets) dropRepeats(t *set) {
 	if len(s.seen) < s.words {
 		s.seen = make([]uint64, s.words+s.words/4)
 	}
-	seen, ids, n := s.seen, t.loose, 0
-	for _, id := range ids {
-		word := seen[id/64]
-		seen[id/64], ids[n] = word|1<<(id%64), id
-		n += int(^word >> (id % 64) & 1)
-	}
-	t.loose = ids[:n]
-	for _, id := range t.loose {
-		seen[id/64] = 0
-	}
+	t.loose = unique(t.loose, s.seen)
 }
 
 // contents returns group g as either distinct ids or a bitmap, good until the next call.
@@ -258,10 +249,13 @@ func (s *Sets) Count(g uint32) int {
 
 // AppendIDs appends the ids of group g, each once.
 func (s *Sets) AppendIDs(dst []uint32, g uint32) []uint32 {
+	if p := s.onlyPiece(g); p != nil {
+		return p.appendIDs(dst)
+	}
 	ids, bitmap := s.contents(g)
-	dst = append(dst, ids...)
-	for i, word := range bitmap {
-		dst = appendBits(dst, i, word)
+	var buf [256 + 64]uint32
+	for next := 0; len(ids) > 0 || next < len(bitmap); ids, next = unpackWords(&buf, bitmap, next) {
+		dst = append(dst, ids...)
 	}
 	return dst
 }
@@ -279,9 +273,20 @@ func (s *Sets) Append(dst []byte, g uint32) []byte {
 }
 
 // Merge adds a set that Append wrote to group g, and goes on referring to the
-// bytes. They must be this process's own: ReadSet is for any others.
-func (s *Sets) Merge(g uint32, r *wire.Reader) {
-	p, t := readPiece(r), &s.sets[g]
+// bytes. They must be this process's own: MergeChecked is for any others.
+func (s *Sets) Merge(g uint32, r *wire.Reader) { s.merge(g, readPiece(r)) }
+
+// MergeChecked is Merge that fails unless the set's ids are below limit.
+func (s *Sets) MergeChecked(g uint32, r *wire.Reader, limit int) {
+	if p := readPiece(r); p.count == 0 || p.within(limit) {
+		s.merge(g, p)
+	} else {
+		r.Fail()
+	}
+}
+
+func (s *Sets) merge(g uint32, p piece) {
+	t := &s.sets[g]
 	if p.count == 0 {
 		return
 	}

@@ -65,3 +65,45 @@ func TestRepeatedIDsTakeLittleRoom(t *testing.T) {
 		t.Errorf("%d ids take %d bytes", s.Count(0), s.Size())
 	}
 }
+
+func TestPackedSetsLoseIDsAndAreChecked(t *testing.T) {
+	var packer Packer
+	gapped := 0
+	for seed := range uint64(600) {
+		rng := rand.New(rand.NewPCG(seed, 5))
+		ids, limit := make([]uint32, 1+rng.IntN(1<<rng.IntN(12))), 0
+		for i := range ids {
+			ids[i] = rng.Uint32N(2<<(seed%17)) >> rng.IntN(3) * [...]uint32{1, 1, longGap}[seed%3]
+			limit = max(limit, int(ids[i])+1)
+		}
+		want := slices.Compact(slices.Sorted(slices.Values(ids)))
+		data := packer.Append(nil, ids)
+		if readPiece(wire.NewReader(data)).gaps {
+			gapped++
+		}
+		var s Sets
+		s.Grow(1)
+		short, enough := wire.NewReader(data), wire.NewReader(data)
+		s.MergeChecked(0, short, limit-1)
+		s.MergeChecked(0, enough, limit)
+		s.AddTo(0, want[:1])
+		if got := slices.Sorted(slices.Values(s.AppendIDs(nil, 0))); short.Err() == nil || enough.Done() != nil || !slices.Equal(got, want) {
+			t.Fatalf("seed %d: %d of %d ids; errors %v and %v", seed, len(got), len(want), short.Err(), enough.Err())
+		}
+		var gone, left []uint32
+		for _, id := range want {
+			if rng.IntN(1+int(seed%5)) == 0 {
+				gone = append(gone, id)
+			} else {
+				left = append(left, id)
+			}
+		}
+		r := wire.NewReader(AppendSetWithout(nil, wire.NewReader(data), gone))
+		if got := slices.Sorted(slices.Values(ReadSet(nil, r, limit))); r.Done() != nil || !slices.Equal(got, left) {
+			t.Fatalf("seed %d: %d ids are left, want %d", seed, len(got), len(left))
+		}
+	}
+	if gapped == 0 {
+		t.Error("no set had gaps")
+	}
+}

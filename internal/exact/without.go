@@ -73,7 +73,9 @@ func AppendSetWithout(dst []byte, r *wire.Reader, ids []uint32) []byte {
 		p.count -= int(*at >> bit & 1)
 		*at &^= 1 << bit
 	}
-	if len(ids) > 0 {
+	if len(ids) > 0 && p.gaps {
+		p.dropGaps(ids)
+	} else if len(ids) > 0 {
 		kept, from, width := make([]byte, 0, len(p.list)), 0, p.width()
 		for at := 0; at < len(p.list); at += width {
 			if id := p.listed(at, width); id >= ids[0] && id <= ids[len(ids)-1] {
@@ -89,6 +91,28 @@ func AppendSetWithout(dst []byte, r *wire.Reader, ids []uint32) []byte {
 		return append(dst, 0)
 	}
 	return p.append(dst)
+}
+
+// dropGaps gives p a list without some ids, which ascend.
+func (p *piece) dropGaps(ids []uint32) {
+	kept, id, gap := make([]byte, 0, len(p.list)), uint32(8*len(p.bitmap)), 0
+	for _, step := range p.list {
+		if id, gap = id+uint32(step), gap+int(step); step == longGap {
+			continue
+		}
+		for len(ids) > 0 && ids[0] < id {
+			ids = ids[1:]
+		}
+		if len(ids) > 0 && ids[0] == id {
+			p.count--
+			continue
+		}
+		for ; gap >= longGap; gap -= longGap {
+			kept = append(kept, longGap)
+		}
+		kept, gap = append(kept, byte(gap)), 0
+	}
+	p.list, p.gaps = kept, len(kept) > 0
 }
 
 // SkipBag passes over a bag.

@@ -69,7 +69,7 @@ func TestLargeResultsCrossNodesAbridgedAndAreStillExact(t *testing.T) {
 		check()
 		c.unplug[1]()
 		check()
-		for _, kind := range []string{"leaders", "windows"} {
+		for _, kind := range []string{"leaders", "windows", "numbers"} {
 			if c.counted(func(m *metrics) prometheus.Counter { return m.shortcuts.WithLabelValues(kind) }) == 0 {
 				t.Errorf("%d nodes never used %s", nodes, kind)
 			}

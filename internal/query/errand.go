@@ -33,6 +33,8 @@ type errand struct {
 	plan   *sql.Plan // nil unless req.Op is Scan
 	cpu    *sched.Job
 	memory *budget.Account
+	// numbers is set while this node leads: it has the dictionaries that replies use.
+	numbers *engine.Shared
 }
 
 // attempt runs do with an errand, and again with another for as long as other
@@ -75,12 +77,17 @@ type pieces = fanout.Result[piece]
 // gather has the shards read by the nodes that they are assigned to. A try that
 // lost a race may outlive the call, so nothing in the errand may change once it has begun.
 func (e *errand) gather(ctx context.Context, ifWhole bool, shards []order.Shard) (pieces, error) {
+	fromHome := e.req.Op == leaf.Scan && shards[0] == e.node.layout.Home(e.req.Dataset) && !e.req.Relay
 	return fanout.Gather(ctx, e.node.peers, fanout.Query[piece]{
-		Patience: e.req.Patience, Usual: e.req.Usual, Direct: e.req.Relay,
+		Patience: e.req.Patience, Usual: e.req.Usual, Direct: e.req.Relay && !e.req.Lead,
+		Lead: fromHome && e.req.Ask.Abridged && engine.WantsLeader(e.plan),
 		Ask: func(ctx context.Context, try fanout.Try) (p piece, failed []order.Shard, err error) {
 			req := e.req
 			req.IfWhole, req.Shards, req.Relay, req.Patience = ifWhole, try.Shards, try.Relay, try.Patience
-			req.Finish = req.Op == leaf.Scan && len(try.Shards) == len(shards) && shards[0] == e.node.layout.Home(req.Dataset) && !e.req.Relay
+			req.Finish = fromHome && len(try.Shards) == len(shards)
+			if req.Lead = try.Lead; try.Lead {
+				req.Leader = try.Node.Addr
+			}
 			err = guard.Run(func() error {
 				if try.Node.Name == e.node.name {
 					p.Reply, err = e.serve(ctx, &req)
@@ -107,7 +114,10 @@ func (e *errand) serve(ctx context.Context, req *leaf.Request) (*leaf.Reply, err
 		return reply, err
 	}
 	relay := *e
-	relay.req = *req
+	if relay.req, relay.numbers = *req, nil; req.Lead {
+		relay.numbers = e.node.scanner.Share(req.Dataset, e.plan)
+		relay.req.Ask.Numbering = relay.numbers.Numbering()
+	}
 	got, err := relay.gather(ctx, req.IfWhole, req.Shards)
 	if err != nil {
 		return nil, err
@@ -146,6 +156,9 @@ func (e *errand) merge(ctx context.Context, got pieces, shards []order.Shard) (*
 
 // mergePartial leaves only the total charged to the query's memory.
 func (e *errand) mergePartial(total *leaf.Reply, p piece) error {
+	if total.Partial == nil && e.numbers != nil && (p.Partial == nil || !e.numbers.Made(p.Partial)) {
+		total.Partial = e.numbers.NewPartial(e.memory)
+	}
 	switch {
 	case total.Partial == nil && p.Partial != nil:
 		total.Partial = p.Partial

@@ -130,6 +130,7 @@ type Node struct {
 	datasets *dataset.Client
 	shards   *replay.Reader
 	cache    *cache.Cache
+	scanner  *scan.Scanner
 	ahead    *ahead.Runner
 	leaf     *leaf.Leaf
 
@@ -140,6 +141,7 @@ type Node struct {
 	// queryMemory is a query's limit unless its tenant has another.
 	queryMemory int64
 	telling     chan struct{} // a token for each message to a standby
+	learning    chan struct{} // and for each lesson
 
 	statements *memo.Map[statementKey, *sql.Statement]
 	// spans, waits and unabridged are guesses, which save time and decide nothing.
@@ -163,6 +165,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n := &Node{
 		name: cfg.Name, layout: shard.Layout{Shards: uint32(cfg.Shards)}, now: cfg.Now, logger: logger, pool: cfg.Peers,
 		telling:    make(chan struct{}, maxTellings),
+		learning:   make(chan struct{}, maxLessons),
 		gate:       sched.NewGate(maxQueries, maxQueueWait),
 		cpu:        sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
 		memory:     budget.NewPool(memoryBytes / 100 * workingShare),
@@ -182,6 +185,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		Reclaimed: func() int64 { return max(n.memory.Used()-memoryBytes/100*(workingShare-lentShare), 0) },
 	}, logger)
 	scanner := scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare, cfg.Hurry)
+	n.scanner = scanner
 	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
 		Applied: func(s order.Shard, c *shard.Catalog, r shard.Record) {
@@ -199,6 +203,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	}, logger)
 	n.metrics = newMetrics(n, registry)
 	cfg.Server.Handle(methodRead, n.handleRead)
+	cfg.Server.Handle(methodNumber, n.handleNumber)
 	cfg.Server.Handle(methodPing, n.handlePing)
 	return n, nil
 }

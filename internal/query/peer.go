@@ -20,8 +20,9 @@ import (
 // A change to a message gets a new method name. Nodes of two versions then see
 // each other as down, and each serves the shards itself.
 const (
-	methodRead = "query.read.3"
-	methodPing = "query.ping.1"
+	methodRead   = "query.read.4"
+	methodNumber = "query.number.1"
+	methodPing   = "query.ping.1"
 )
 
 // finalCodes are the failures that end a query wherever they happen. They cross
@@ -115,6 +116,7 @@ func (e *errand) replyTo(ctx context.Context, req *leaf.Request) ([]byte, error)
 	encoded, err := reply.Append(nil, e.plan, req.Ask)
 	if reply.Partial != nil {
 		e.node.metrics.noteShortcuts(reply.Partial.Shortcuts())
+		e.node.learn(req, reply.Partial.Lessons())
 	}
 	if len(encoded) > rpc.MaxMessageBytes {
 		return nil, budget.ErrTooLarge

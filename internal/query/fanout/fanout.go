@@ -37,6 +37,8 @@ type Try struct {
 	Shards []order.Shard
 	// Relay asks the node to gather the shards from others.
 	Relay bool
+	// Lead is set with Relay if the shards are all that were asked for.
+	Lead bool
 	// Patience is how long the node should wait for the log or for a blob
 	// before it gives a shard up.
 	Patience time.Duration
@@ -57,6 +59,8 @@ type Query[R any] struct {
 	Usual time.Duration
 	// Direct forbids relays. A relay sets it, so that the tree has two levels.
 	Direct bool
+	// Lead has the first shard's node do the gathering, if that takes more than one.
+	Lead bool
 }
 
 // Result has each shard that was asked for in one of Replies, or in Missing.
@@ -75,7 +79,9 @@ func (r *Result[R]) Add(other Result[R]) {
 func Gather[R any](ctx context.Context, peers *Peers, q Query[R], shards []order.Shard) (Result[R], error) {
 	g := &gather[R]{Query: q, peers: peers, table: peers.table.Load()}
 	tries, _ := g.assign(shards, history{})
-	if len(tries) > maxDirect && !q.Direct {
+	if len(tries) > 1 && q.Lead {
+		tries = []Try{{Node: tries[0].Node, Shards: shards, Relay: true, Lead: true, Patience: q.Patience}}
+	} else if len(tries) > maxDirect && !q.Direct {
 		tries = g.bundle(tries)
 	}
 	return g.all(ctx, tries, history{})

@@ -23,6 +23,8 @@ func (q *Request) Append(dst []byte) []byte {
 	dst = wire.AppendVarint(dst, q.Patience)
 	dst = wire.AppendBool(dst, q.Relay)
 	dst = wire.AppendVarint(dst, q.Usual)
+	dst = wire.AppendBool(dst, q.Lead)
+	dst = wire.AppendString(dst, q.Leader)
 	dst = wire.AppendString(dst, q.SQL)
 	dst = wire.AppendVarint(dst, q.Now)
 	dst = wire.AppendVarint(dst, q.MemoryBytes)
@@ -42,6 +44,8 @@ func DecodeRequest(b []byte) (*Request, error) {
 		Patience:      time.Duration(r.Varint()),
 		Relay:         r.Bool(),
 		Usual:         time.Duration(r.Varint()),
+		Lead:          r.Bool(),
+		Leader:        r.Text(),
 		SQL:           r.Text(),
 		Now:           r.Varint(),
 		MemoryBytes:   r.Varint(),

@@ -32,6 +32,10 @@ type Request struct {
 	// Relay asks the node to pass the request on, and Usual is for it to hedge by.
 	Relay bool
 	Usual time.Duration
+	// Lead asks a relay to gather as a coordinator would, and in its own numbers.
+	// Leader is its address, which goes on to the nodes that it asks.
+	Lead   bool
+	Leader string
 
 	// The rest is for Scan. Every node plans the query anew from the first three.
 	SQL    string

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 const (
@@ -49,6 +50,27 @@ type dictionaries struct {
 
 func newDictionaries(budget int64) *dictionaries {
 	return &dictionaries{budget: budget, all: map[dictionaryKey]*dictionary{}}
+}
+
+// Share gives a plan the dataset's dictionaries.
+func (s *Scanner) Share(id shard.DatasetID, plan *sql.Plan) *engine.Shared {
+	shared := engine.Share(plan, func(field string) *engine.Dictionary {
+		return s.dictionaries.get(dictionaryKey{id, field}, time.Now())
+	})
+	if s.hurry {
+		return shared.Hurried()
+	}
+	return shared
+}
+
+// Dictionary returns a field's dictionary, if it has one now.
+func (s *Scanner) Dictionary(id shard.DatasetID, field string) *engine.Dictionary {
+	s.dictionaries.mu.Lock()
+	defer s.dictionaries.mu.Unlock()
+	if d := s.dictionaries.all[dictionaryKey{id, field}]; d != nil {
+		return d.Dictionary
+	}
+	return nil
 }
 
 // get returns a field's dictionary, or nil if there is no room for one.

@@ -172,12 +172,7 @@ const firstWave = 2
 func (s *Scanner) newRun(job *Job, why purpose) *run {
 	r := &run{Scanner: s, Job: job, purpose: why, store: &patientStore{store: s.blobs, patience: job.Patience}}
 	r.room.Store(job.Room)
-	r.shared = engine.Share(job.Plan, func(field string) *engine.Dictionary {
-		return s.dictionaries.get(dictionaryKey{job.Dataset, field}, time.Now())
-	})
-	if s.hurry {
-		r.shared = r.shared.Hurried()
-	}
+	r.shared = s.Share(job.Dataset, job.Plan)
 	return r
 }
 

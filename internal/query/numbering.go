@@ -1,0 +1,66 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/guard"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/wire"
+)
+
+// A query for distinct counts is led by the node of its dataset's home shard, so
+// that the others always send to the same node, and can do so in its numbers. They
+// learn those here, after they have replied.
+
+const (
+	// maxLessons bounds the lessons that are under way, and lessonTimeout how long
+	// each is. One that is dropped comes again with the next query.
+	maxLessons    = 16
+	lessonTimeout = 10 * time.Second
+)
+
+// learn asks the request's leader for the numbers that its reply had to do without.
+func (n *Node) learn(req *leaf.Request, lessons []*engine.Lesson) {
+	for _, lesson := range lessons {
+		select {
+		case n.learning <- struct{}{}:
+		default:
+			return
+		}
+		head := wire.AppendString(wire.AppendString(wire.AppendUvarint(nil, req.Dataset.Tenant), req.Dataset.Name), lesson.Field)
+		go func(addr string) {
+			defer func() { <-n.learning }()
+			ctx, cancel := context.WithTimeout(context.Background(), lessonTimeout)
+			defer cancel()
+			_ = guard.Run(func() error {
+				return lesson.Learn(func(question []byte) ([]byte, error) { return n.pool.Call(ctx, addr, methodNumber, head, question) })
+			})
+		}(req.Leader)
+	}
+}
+
+func (n *Node) handleNumber(ctx context.Context, body []byte) (answer []byte, err error) {
+	r := wire.NewReader(body)
+	id, field, question := shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()}, r.Text(), r.Rest()
+	d := n.scanner.Dictionary(id, field)
+	if d == nil || r.Err() != nil {
+		return nil, errors.New("there is no such dictionary")
+	}
+	cpu := n.cpu.Begin(sched.Tenant(id.Tenant))
+	defer func() { n.metrics.busySeconds.Add(cpu.End().Seconds()) }()
+	slot := cpu.Slot()
+	if err := slot.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer slot.Release()
+	err = guard.Run(func() error {
+		answer, err = d.Answer(question)
+		return err
+	})
+	return answer, err
+}
