@@ -50,6 +50,8 @@ func (c *cluster) node(cfg Config) *Node {
 	cfg.Log, cfg.Blobs, cfg.Shards = c.log, c.blobs, testShards
 	n := New(cfg, slog.New(slog.DiscardHandler), nil)
 	c.Cleanup(func() {
+		n.turns.mu.Lock() // a processor comes back from its rest on a timer
+		defer n.turns.mu.Unlock()
 		if used := n.memory.inUse(); used != 0 || len(n.turns.tenants) != 0 || n.turns.free != n.cfg.Processors {
 			c.Errorf("an idle node holds %d bytes, and has %d processors free", used, n.turns.free)
 		}
