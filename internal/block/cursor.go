@@ -53,6 +53,10 @@ func (c *cursor) uint32() uint32 {
 }
 
 func (c *cursor) uvarint() uint64 {
+	if c.at < len(c.data) && c.data[c.at] < 0x80 {
+		c.at++
+		return uint64(c.data[c.at-1])
+	}
 	v, n := binary.Uvarint(c.data[c.at:])
 	if n <= 0 {
 		c.fail("bad varint")
@@ -69,6 +73,10 @@ func (c *cursor) varint() int64 {
 
 // count reads a number that is at most limit.
 func (c *cursor) count(limit int) int {
+	if c.at < len(c.data) && int(c.data[c.at]) <= min(limit, 0x7f) {
+		c.at++
+		return int(c.data[c.at-1])
+	}
 	v := c.uvarint()
 	if v > uint64(limit) {
 		c.fail("size out of range")

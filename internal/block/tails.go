@@ -1,5 +1,7 @@
 package block
 
+import "encoding/binary"
+
 // Short strings with a common start, such as "user-231448", give a compressor one
 // match each and nothing else. It is smaller and several times quicker, both ways,
 // to store that start once, and the tails back to back.
@@ -38,8 +40,8 @@ func (e *encoder) putTails(text []byte, lengths []uint32, shortest int) bool {
 	return true
 }
 
-// readTails fills text, which has spareText beyond it. No string is shorter than shortest.
-func (d *decoder) readTails(text []byte, bounds []uint32, shortest int) {
+// readTails fills text, which has spareText beyond it, and whose strings have the given lengths.
+func (d *decoder) readTails(text []byte, bounds []uint32, shortest, longest int) {
 	prefix := d.take(int(d.byte()))
 	if len(prefix) > shortest {
 		d.fail("prefix too long")
@@ -48,17 +50,31 @@ func (d *decoder) readTails(text []byte, bounds []uint32, shortest int) {
 	total := len(text) - len(prefix)*(len(bounds)-1)
 	d.tails = resize(d.tails, total+moveBytes)
 	d.readPlane(d.tails[:total])
-	var start [moveBytes]byte
-	copy(start[:], prefix)
-	text, tails, from, to := text[:cap(text)], d.tails, 0, 0
+	if len(prefix) <= moveBytes && longest-len(prefix) <= moveBytes {
+		joinShort(text[:cap(text)], prefix, d.tails, bounds)
+		return
+	}
+	tails := d.tails
 	for i := 1; i < len(bounds); i++ {
-		n := int(bounds[i]-bounds[i-1]) - len(prefix)
-		if n <= moveBytes && len(prefix) <= moveBytes {
-			*(*[moveBytes]byte)(text[to:]) = start
-			*(*[moveBytes]byte)(text[to+len(prefix):]) = [moveBytes]byte(tails[from:])
-		} else {
-			copy(text[to+copy(text[to:], prefix):], tails[from:from+n])
-		}
-		from, to = from+n, to+len(prefix)+n
+		s := text[bounds[i-1]-bounds[0] : bounds[i]-bounds[0]]
+		tails = tails[copy(s[copy(s, prefix):], tails):]
+	}
+}
+
+// joinShort moves two words for each prefix and each tail, and lets the next overwrite what was too much.
+//
+//go:noinline
+func joinShort(text, prefix, tails []byte, bounds []uint32) {
+	var start [moveBytes]byte
+	n, le := uint(copy(start[:], prefix)), binary.LittleEndian
+	a, b, first, from := le.Uint64(start[:]), le.Uint64(start[8:]), bounds[0], uint(0)
+	for _, bound := range bounds[:len(bounds)-1] {
+		to := uint(bound - first)
+		out, in := (*[2 * moveBytes]byte)(text[to:to+2*moveBytes]), (*[moveBytes]byte)(tails[to-from:to-from+moveBytes])
+		le.PutUint64(out[:], a)
+		le.PutUint64(out[8:], b)
+		le.PutUint64(out[n:], le.Uint64(in[:]))
+		le.PutUint64(out[n+8:], le.Uint64(in[8:]))
+		from += n
 	}
 }

@@ -270,7 +270,7 @@ func (d *decoder) texts(s *Strings, first int, in page) {
 			copy(text, out) // Nothing moves, unless the library found other room.
 		}
 	case textTails:
-		d.readTails(text, bounds, shortest)
+		d.readTails(text, bounds, shortest, shortest+span)
 	default:
 		d.fail("bad text form")
 	}
