@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -72,10 +73,19 @@ func WriteError(w http.ResponseWriter, err error) {
 // jsonAppender is a reply that is large or frequent enough to encode itself.
 type jsonAppender interface{ AppendJSON(dst []byte) []byte }
 
+// Growing a new buffer for a dashboard's answer costs about as much as filling it.
+var replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+const maxPooledBytes = 512 << 10
+
 func writeJSON(w http.ResponseWriter, status int, reply any) {
 	var body []byte
 	if a, ok := reply.(jsonAppender); ok {
-		body = append(a.AppendJSON(make([]byte, 0, 1024)), '\n')
+		room := replyBuffers.Get().(*[]byte)
+		defer replyBuffers.Put(room)
+		if body = append(a.AppendJSON((*room)[:0]), '\n'); cap(body) <= maxPooledBytes {
+			*room = body
+		}
 	} else {
 		var buf bytes.Buffer
 		enc := json.NewEncoder(&buf)

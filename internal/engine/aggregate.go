@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/exact"
 	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/grow"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/value"
 	"github.com/lanternwatch/shardlog/internal/wire"
@@ -79,7 +80,7 @@ func extend[T any](s []T, n int) []T {
 		return s
 	}
 	if n > cap(s) {
-		s = slices.Grow(s, max(n-len(s), len(s)))
+		s = grow.By(s, max(n-len(s), len(s)))
 	}
 	clear(s[len(s):n])
 	return s[:n]

@@ -93,7 +93,8 @@ type output struct {
 	bytes    int
 	seen     map[string]struct{}
 	key      []byte
-	fields   []string // for each column, the field that it shows, or ""
+	room     []value.Value // for rows to come
+	fields   []string      // for each column, the field that it shows, or ""
 }
 
 func (o *output) addColumn(name string, t value.Type, field string) {
@@ -118,6 +119,19 @@ func (o *output) skip() bool {
 	}
 	o.offset--
 	return true
+}
+
+// newRow cuts rows from one allocation, unless DISTINCT may drop most of them.
+func (o *output) newRow(width int) []value.Value {
+	if o.partial.plan.Distinct {
+		return make([]value.Value, width)
+	}
+	if len(o.room) < width {
+		o.room = make([]value.Value, width*min(len(o.Rows)+1, 64))
+	}
+	row := o.room[:width:width]
+	o.room = o.room[width:]
+	return row
 }
 
 func (o *output) add(row []value.Value) {

@@ -224,7 +224,7 @@ func (g *groups) finishAmong(ctx context.Context, out *output, ids iter.Seq[uint
 			continue
 		}
 		row.moveTo(ranked.group)
-		values := make([]value.Value, len(plan.Columns))
+		values := out.newRow(len(plan.Columns))
 		for c, column := range plan.Columns {
 			values[c] = row.eval(column.Expr, &out.warnings)
 		}

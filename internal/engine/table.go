@@ -6,10 +6,10 @@ import (
 	"hash/maphash"
 	"math"
 	"math/bits"
-	"slices"
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/grow"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/value"
 	"github.com/lanternwatch/shardlog/internal/wire"
@@ -79,7 +79,7 @@ func (t *keyTable) appendKeys(dst []byte, used []uint64, n int, gaps bool) []byt
 		count += bits.OnesCount64(word)
 	}
 	room := count * (t.end(n)/max(n, 1) + 2)
-	dst = slices.Grow(dst, room+oneIf(gaps)*len(nullKey)*(n-count))
+	dst = grow.By(dst, room+oneIf(gaps)*len(nullKey)*(n-count))
 	for id := 0; id < n; {
 		rest, next := used[id/64]>>(id%64), min((id|63)+1, n)
 		if rest&1 != 0 {
@@ -113,7 +113,7 @@ func (t *keyTable) reserve(n int) {
 	}
 	old, width := t.slots, bits.Len(uint(need-1)|15)
 	t.slots, t.shift = make([]uint64, 1<<width), uint8(64-width)
-	t.starts = slices.Grow(t.starts, len(t.slots)/2-len(t.starts))
+	t.starts = grow.By(t.starts, len(t.slots)/2-len(t.starts))
 	for _, slot := range old {
 		if slot != 0 {
 			t.place(slot)
@@ -222,10 +222,10 @@ func (t *keyTable) addStub(ref uint32) uint32 {
 
 func (t *keyTable) makeRoom(keyBytes int) {
 	if need := keyBytes + binary.MaxVarintLen32; cap(t.data)-len(t.data) < need {
-		t.data = slices.Grow(t.data, len(t.data)+need) // append alone would grow by only a quarter.
+		t.data = grow.By(t.data, len(t.data)+need) // append alone would grow by only a quarter.
 	}
 	if len(t.starts) == cap(t.starts) {
-		t.starts = slices.Grow(t.starts, len(t.starts))
+		t.starts = grow.By(t.starts, len(t.starts))
 	}
 }
 

@@ -1,9 +1,9 @@
 package exact
 
 import (
-	"slices"
 	"unsafe"
 
+	"github.com/lanternwatch/shardlog/internal/grow"
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
@@ -30,7 +30,7 @@ type pile struct {
 // push appends key, doubling the room when it runs out.
 func push[K looseKey](keys []K, key K) []K {
 	if len(keys) == cap(keys) {
-		keys = slices.Grow(keys, max(len(keys), 4))
+		keys = grow.By(keys, max(len(keys), 4))
 	}
 	return append(keys, key)
 }
@@ -50,7 +50,7 @@ func (b *Bags) Grow(n int) {
 	if n <= len(b.first) {
 		return
 	}
-	b.first = slices.Grow(b.first, n-len(b.first))[:n] // Reset left the spare ones empty.
+	b.first = grow.By(b.first, n-len(b.first))[:n] // Reset left the spare ones empty.
 }
 
 // Reset drops all groups. It keeps a bounded part of their memory.

@@ -3,8 +3,8 @@ package exact
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/grow"
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
@@ -118,7 +118,7 @@ func reserve(dst []byte, n int) []byte {
 	if n <= cap(dst)-len(dst) {
 		return dst
 	}
-	return slices.Grow(dst, max(n, len(dst)))
+	return grow.By(dst, max(n, len(dst)))
 }
 
 func readRun(r *wire.Reader) run {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/lanternwatch/shardlog/internal/grow"
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
@@ -52,7 +53,7 @@ type Sets struct {
 // Grow adds empty sets until there are n.
 func (s *Sets) Grow(n int) {
 	if n > len(s.sets) {
-		s.sets = slices.Grow(s.sets, n-len(s.sets))[:n] // Reset left the spare ones empty.
+		s.sets = grow.By(s.sets, n-len(s.sets))[:n] // Reset left the spare ones empty.
 	}
 }
 
@@ -171,7 +172,7 @@ func (s *Sets) makeRoom(t *set) {
 	if s.worthBitmap(t) {
 		s.fold(t)
 	} else {
-		t.loose = slices.Grow(t.loose, max(len(t.loose), 8))
+		t.loose = grow.By(t.loose, max(len(t.loose), 8))
 	}
 	s.bytes += t.size() - before
 }

@@ -9,9 +9,9 @@ import (
 	"math"
 	"math/big"
 	"math/bits"
-	"slices"
 	"unsafe"
 
+	"github.com/lanternwatch/shardlog/internal/grow"
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func (s *Sums) allRests() []rest {
 
 func lengthen[T any](s []T, n int) []T {
 	if n > cap(s) {
-		s = slices.Grow(s, max(n-len(s), len(s))) // append would grow by only a quarter.
+		s = grow.By(s, max(n-len(s), len(s))) // append would grow by only a quarter.
 	}
 	if n > len(s) {
 		s = append(s, make([]T, n-len(s))...)

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/grow"
 )
 
 // maxDense bounds how many keys a union counts in place.
@@ -123,14 +125,14 @@ func (u *union[K]) count(p *pile, e *extent) {
 	}
 }
 
-func resize[K sortKey](s []K, n int) []K { return slices.Grow(s[:0], n)[:n] }
+func resize[K sortKey](s []K, n int) []K { return grow.By(s[:0], n)[:n] }
 
 // tally counts each key's distance from lo, or appends it to tail if it is too large for dense.
 //
 //go:noinline
 func tally[K sortKey, L looseKey](dense, tail []K, keys []L, lo int64) []K {
 	n := len(tail)
-	tail = slices.Grow(tail, len(keys))[:n+len(keys)]
+	tail = grow.By(tail, len(keys))[:n+len(keys)]
 	for _, k := range keys {
 		if d := uint64(int64(k) - lo); d < uint64(len(dense)) {
 			dense[d]++

@@ -14,6 +14,14 @@ func spareProcessor() int {
 	return cores
 }
 
+// spareProcessors is spareProcessor for a query node. There a short query starts at
+// once beside long ones that cannot yet yield, and so needs a thread too.
+func spareProcessors() int {
+	cores := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(cores + max(cores/2, 1))
+	return cores
+}
+
 // backgroundNice gives a thread a third of the usual share of a contested core. With
 // much less, a busy machine would pile up small blocks, and get busier.
 const backgroundNice = 5

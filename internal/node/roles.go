@@ -89,10 +89,11 @@ func (n *node) beQuery() error {
 		n.logger.Warn("going on without a disk cache", "error", err)
 	}
 	n.collectOften()
+	takeShortTurns()
 	role, err := query.New(query.Config{
 		Name: n.self.Name, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers,
-		MemoryBytes: n.memory, CacheDir: cacheDir, Load: new(loadMeter).Load, Hurry: n.file.Hurry, Now: n.now,
+		Processors: spareProcessors(), MemoryBytes: n.memory, CacheDir: cacheDir, Load: new(loadMeter).Load, Hurry: n.file.Hurry, Now: n.now,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err

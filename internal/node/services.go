@@ -115,6 +115,7 @@ func (n *node) connectBlobs() (blob.Store, error) {
 
 func (n *node) beLog() error {
 	logserver.UseFewThreads()
+	takeShortTurns()
 	listener, err := n.listenRPC()
 	if err != nil {
 		return err
@@ -149,6 +150,7 @@ func (n *node) beLog() error {
 }
 
 func (n *node) beBlob() error {
+	takeShortTurns()
 	listener, err := n.listenRPC()
 	if err != nil {
 		return err

@@ -20,9 +20,7 @@ func (a *Answer) AppendJSON(dst []byte) []byte {
 		dst = appendText(append(dst, `{"name":`...), c.Name)
 		return append(appendText(append(dst, `,"type":`...), c.Type), '}')
 	})
-	dst = appendList(append(dst, `,"rows":`...), a.Rows, func(dst []byte, row []value.Value) []byte {
-		return appendList(dst, row, value.AppendJSON)
-	})
+	dst = appendRows(append(dst, `,"rows":`...), a.Rows)
 	dst = appendByShard(append(dst, `,"positions":`...), a.Positions, appendUint)
 	dst = appendByShard(append(dst, `,"expired":`...), a.Expired, func(dst []byte, e Expiry) []byte {
 		dst = appendUint(append(dst, `{"position":`...), e.Position)
@@ -34,6 +32,26 @@ func (a *Answer) AppendJSON(dst []byte) []byte {
 	dst = appendList(append(dst, `,"warnings":`...), a.Warnings, appendText)
 	stats, _ := json.Marshal(a.Stats) // Finite numbers cannot fail.
 	return append(append(append(dst, `,"stats":`...), stats...), '}')
+}
+
+// appendRows copies a time that is the last one again, as a chart's buckets mostly
+// are. That is several times cheaper than writing it.
+func appendRows(dst []byte, rows [][]value.Value) []byte {
+	var last value.Value
+	var from, to int // where last is in dst
+	appendValue := func(dst []byte, v value.Value) []byte {
+		switch {
+		case v.Kind() != value.KindTime:
+			return value.AppendJSON(dst, v)
+		case v == last:
+			return append(dst, dst[from:to]...)
+		}
+		last, from = v, len(dst)
+		dst = value.AppendJSON(dst, v)
+		to = len(dst)
+		return dst
+	}
+	return appendList(dst, rows, func(dst []byte, row []value.Value) []byte { return appendList(dst, row, appendValue) })
 }
 
 func appendText(dst []byte, s string) []byte { return value.AppendJSON(dst, value.String(s)) }

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"shard", "engine", "event"},
 	{"sql", "block", "exact", "sketch"},
 	{"rpc", "certs", "disk", "cluster", "place", "fault"},
-	{"order", "wire", "value", "intern", "beat", "slack", "bubble"},
+	{"order", "wire", "value", "intern", "beat", "slack", "grow", "bubble"},
 }
 
 // pure packages decide, and leave I/O to their callers.

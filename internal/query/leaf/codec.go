@@ -3,6 +3,7 @@ package leaf
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -53,7 +54,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 		Finish:        r.Bool(),
 		IfWhole:       r.Bool(),
 		Ask:           engine.ReadAsk(r),
-		Params:        readValues(r),
+		Params:        readValues(r, 0),
 	}
 	if q.Op > Expect {
 		r.Fail()
@@ -163,7 +164,7 @@ func readResult(r *wire.Reader) *engine.Result {
 		result.Warnings = append(result.Warnings, r.Text())
 	}
 	rows, width := r.Uvarint(), len(result.Columns)
-	values := readValues(r)
+	values := readValues(r, int(min(rows, math.MaxInt32))*width)
 	if rows > math.MaxInt32 || int(rows)*width != len(values) {
 		r.Fail()
 		return nil
@@ -183,8 +184,9 @@ func appendValues(dst []byte, values []value.Value) []byte {
 }
 
 // readValues reads to the end.
-func readValues(r *wire.Reader) (values []value.Value) {
-	for rest := r.Rest(); len(rest) > 0; {
+func readValues(r *wire.Reader, expected int) (values []value.Value) {
+	rest := r.Rest()
+	for values = slices.Grow(values, min(expected, len(rest))); len(rest) > 0; {
 		v, after, err := value.Decode(rest)
 		if err != nil {
 			r.Fail()

@@ -34,7 +34,8 @@ const (
 type class int
 
 const (
-	short class = iota
+	light class = iota // short, and its tenant has used little since it was last idle
+	short
 	long
 	huge
 	spare
@@ -44,8 +45,9 @@ const (
 
 // Scheduler hands out slots, one for each goroutine that may compute.
 //
-// Short jobs go before long ones, and long ones never fill every slot. One long
-// job may always run, so none starves. Within a class the tenant that has used
+// Short jobs go before long ones, and long ones never fill every slot. Of the short
+// ones, those of tenants that were idle just now go first. One job of each of these
+// classes may always run, so none starves. Within a class the tenant that has used
 // least goes first, and within a tenant the job of the lowest rank.
 //
 // Spare jobs, which nobody waits for, have up to half the slots if those are
@@ -78,6 +80,7 @@ type tenant struct {
 	id      account
 	jobs    int
 	used    time.Duration
+	spent   time.Duration // the part of used since it was last idle
 	waiters [classes][]*Slot // by rank
 }
 
@@ -139,7 +142,7 @@ func (s *Scheduler) Swamped(id Tenant) bool {
 	}
 	now := s.now()
 	stale := func(l *Slot) bool { return now.Sub(l.queued) > swampWait }
-	return slices.ContainsFunc(t.waiters[short], stale) || slices.ContainsFunc(t.waiters[long], stale)
+	return slices.ContainsFunc(t.waiters[:huge], func(queue []*Slot) bool { return slices.ContainsFunc(queue, stale) })
 }
 
 // End finishes the job, once its slots are released, and returns the time for
@@ -291,7 +294,13 @@ func (s *Scheduler) release(l *Slot, spent time.Duration) {
 	l.held = false
 	s.running[l.class]--
 	l.job.used += spent
-	l.job.tenant.used += spent
+	t := l.job.tenant
+	t.used += spent
+	for t.spent += spent; t.spent >= shortJob && len(t.waiters[light]) > 0; {
+		waiter := t.waiters[light][0]
+		s.dequeue(waiter)
+		s.enqueue(waiter)
+	}
 }
 
 // before ranks a tenant's jobs. One that has used far less goes first, so a heavy
@@ -310,6 +319,8 @@ func (s *Scheduler) enqueue(l *Slot) {
 		l.class = huge
 	} else if l.size > 0 {
 		l.class = long
+	} else if t.spent < shortJob {
+		l.class = light
 	}
 	queue := t.waiters[l.class]
 	if len(queue) == 0 {
@@ -346,7 +357,7 @@ func (s *Scheduler) dispatch() {
 		}
 		t := slices.MinFunc(s.waiting[c], func(a, b *tenant) int { return int(a.used - b.used) })
 		switch c {
-		case short:
+		case light, short:
 			s.floor = max(s.floor, t.used)
 		case spare:
 			s.spareFloor = max(s.spareFloor, t.used)
@@ -373,15 +384,19 @@ func (s *Scheduler) hugeSlots() int {
 }
 
 func (s *Scheduler) nextClass() (class, bool) {
-	// A long job cannot be stopped in the middle of a merge, so short ones do
-	// not count the slots that long ones hold. The Go runtime shares the
-	// processors until the long jobs next yield, and then they wait.
-	if len(s.waiting[short]) > 0 && s.running[short] < s.slots {
+	// A job cannot be stopped in the middle of a merge or of decoding a column, so
+	// light and short ones do not count the slots of the classes after them. The
+	// kernel shares the processors until those next yield, and then they wait.
+	if len(s.waiting[light]) > 0 && s.running[light] < s.slots {
+		return light, true
+	}
+	brief := s.running[light] + s.running[short]
+	if len(s.waiting[short]) > 0 && (s.running[short] == 0 || brief < s.slots) {
 		return short, true
 	}
 	busy := s.busy()
 	switch spares := len(s.waiting[spare]) > 0; {
-	case spares && s.running[spare] < max(s.slots/4, 1) && s.running[short]+s.running[spare] < s.slots:
+	case spares && s.running[spare] < max(s.slots/4, 1) && brief+s.running[spare] < s.slots:
 		return spare, true
 	case len(s.waiting[long]) > 0 && (s.running[long] == 0 || busy < s.longSlots):
 		return long, true

@@ -75,6 +75,29 @@ func TestShortJobsDoNotWaitForLongOnesNorStarveThem(t *testing.T) {
 	})
 }
 
+func TestAQuietTenantDoesNotWaitForABusyOnesShortJobs(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := New(2, time.Now)
+		var wg sync.WaitGroup
+		for range 100 { // None is long, and none yields.
+			j := s.Begin(1)
+			wg.Go(func() {
+				defer j.End()
+				slot := j.Slot()
+				defer slot.Release()
+				if slot.Acquire(t.Context()) == nil {
+					time.Sleep(shortJob / 2)
+				}
+			})
+		}
+		time.Sleep(10*shortJob + quantum)
+		if _, took := compute(t.Context(), s.Begin(2), 3); took != 3*quantum {
+			t.Errorf("took %v", took)
+		}
+		wg.Wait()
+	})
+}
+
 func TestAMiddlingJobPassesItsTenantsHugeOnes(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := New(1, time.Now)

@@ -1,0 +1,1 @@
+# Keeping one tenant from slowing the others
