@@ -22,7 +22,7 @@ const (
 	minPagedGroups      = 2048
 	hurryMinPagedGroups = 16
 	sparsest            = 128
-	// heldDiscount is how many bytes of held pages are charged as one. They are
+	// heldDiscount is how many bytes of a Frozen's pages are charged as one. They are
 	// nearly always the cache's, but need not stay so.
 	heldDiscount = 8
 )
@@ -60,6 +60,24 @@ func (b *book) bytesOf(i int) []byte {
 type heldBook struct {
 	*book
 	opened []bool
+	charge int
+}
+
+func (b *book) held(charge int) heldBook { return heldBook{b, make([]bool, len(b.pages)), charge} }
+
+// lendBooks returns what another partial should hold to have g's groups, and which
+// groups it must merge besides, or nil for all in the table. Making a book takes a
+// fraction of the time that merging its groups would.
+func (g *groups) lendBooks() (books []heldBook, others []uint32) {
+	for _, h := range g.books {
+		h.opened = slices.Clone(h.opened)
+		books = append(books, h)
+	}
+	if !g.worthPaging() {
+		return books, nil
+	}
+	b, others := g.makeBook()
+	return append(books, b.held(b.size())), others
 }
 
 // worthPaging reports whether Freeze should make a book.
@@ -141,14 +159,21 @@ func readRefs(refs []uint32, r *wire.Reader, number uint32) []uint32 {
 	return refs
 }
 
-// hold adds a book, without reading it if it is ranked as the plan is. Plans that
+// hold adds books, without reading those that are ranked as the plan is. Plans that
 // differ only in their ORDER BY share results.
-func (g *groups) hold(h heldBook) {
-	if g.score == nil || h.by != g.ranking {
-		g.openBook(h)
-		return
+func (p *Partial) hold(books ...heldBook) error {
+	for _, h := range books {
+		if p.err != nil {
+			break
+		}
+		if g := p.state.(*groups); g.score == nil || h.by != g.ranking {
+			g.openBook(h)
+		} else {
+			g.books, g.heldBytes = append(g.books, h), g.heldBytes+h.charge
+		}
+		p.charge(0)
 	}
-	g.books, g.heldBytes = append(g.books, h), g.heldBytes+h.size()/heldDiscount
+	return p.err
 }
 
 func (g *groups) mergePage(h heldBook, i int) {
@@ -222,7 +247,7 @@ func (s *Shared) withoutPaged(f Frozen, gone *groups, cut func(Frozen) (Frozen, 
 		}
 	}
 	p := s.NewPartial(nil)
-	g, h := p.state.(*groups), heldBook{f.book, make([]bool, len(f.book.pages))}
+	g, h := p.state.(*groups), f.book.held(0)
 	g.rankBy(f.book.by)
 	_ = p.MergeFrozen(Frozen{data: f.data})
 	for i, page := range h.pages {

@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -344,22 +343,21 @@ func (p *Partial) fingerprint(shared bool) []byte {
 // one when it comes to goroutines.
 func (p *Partial) Merge(other *Partial) error {
 	shared := p.shared.fingerprint == other.shared.fingerprint
-	f, err := other.freeze(encoding{shared: shared, withoutBags: true})
-	p.fail(err)
-	if g, ok := p.state.(*groups); p.merge(input{Reader: *wire.NewReader(f.data), trusted: true, shared: shared, from: other}) == nil && ok {
-		for _, h := range other.state.(*groups).books {
-			g.hold(heldBook{h.book, slices.Clone(h.opened)})
-		}
-		p.charge(0)
+	how := encoding{shared: shared, withoutBags: true}
+	var books []heldBook
+	if g, ok := other.state.(*groups); ok && shared && other.err == nil {
+		books, how.only = g.lendBooks()
 	}
-	return p.err
+	f, err := other.freeze(how)
+	p.fail(err)
+	_ = p.merge(input{Reader: *wire.NewReader(f.data), trusted: true, shared: shared, from: other})
+	return p.hold(books...)
 }
 
 // MergeFrozen adds what f holds.
 func (p *Partial) MergeFrozen(f Frozen) error {
 	if p.merge(input{Reader: *wire.NewReader(f.data), trusted: true, shared: true}) == nil && f.book != nil {
-		p.state.(*groups).hold(heldBook{f.book, make([]bool, len(f.book.pages))})
-		p.charge(0)
+		return p.hold(f.book.held(f.book.size() / heldDiscount))
 	}
 	return p.err
 }
