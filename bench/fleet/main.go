@@ -77,7 +77,7 @@ func main() {
 	var cli struct {
 		Grow    growCommand    `cmd:"" help:"Run a light standard load on fleets of several sizes, and measure each node's costs."`
 		Plot    plotCommand    `cmd:"" help:"Draw the results of grow as SVG."`
-		Balance balanceCommand `cmd:"" help:"Work out how evenly hashing shares the standard load among nodes. It starts nothing."`
+		Balance balanceCommand `cmd:"" help:"Work out how evenly the standard load is shared among nodes. It starts nothing."`
 		Wide    wideCommand    `cmd:"" help:"Time a query over 8,192 partitions, with a slow node and with a tenth of the nodes lost."`
 	}
 	log.SetFlags(log.Ltime)

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // MaxObjectBytes bounds one object.
@@ -33,9 +35,9 @@ type Store interface {
 
 // Advisor is a Store to which some names are cheaper to write than others.
 type Advisor interface {
-	// Advise returns an ending for a new name that is about to be put. It applies
+	// Advise returns an ending for a shard's new name that is about to be put. It applies
 	// to a name whose last part is 24 hex digits, and is the value of the last three.
-	Advise() (ending uint16)
+	Advise(order.Shard) (ending uint16)
 }
 
 type leaveByKey struct{}

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -114,6 +115,9 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 
 // SetMembers names all the compactors.
 func (n *Node) SetMembers(members []crew.Member) { n.crew.SetMembers(members) }
+
+// SetOverrides names the shards that were moved between compactors.
+func (n *Node) SetOverrides(o place.Overrides) { n.crew.SetOverrides(o) }
 
 // Ready reports whether the node is at work.
 func (n *Node) Ready() error {

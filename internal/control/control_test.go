@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
 )
 
 func logNode(name string) cluster.Member {
@@ -172,4 +173,27 @@ func TestAnAddressIsOnOneHost(t *testing.T) {
 	wantCode(t, admin.AddMember(ctx, logNode("e")), "")
 	wantCode(t, admin.Retire(ctx, "a", Removed), "")
 	wantCode(t, admin.AddMember(ctx, heir), "")
+}
+
+func TestMovesPlannedOnOldOverridesAreVoid(t *testing.T) {
+	ctx, l := t.Context(), newLog()
+	admin := NewAdmin(runView(t, l, ignore), 3)
+	wantCode(t, admin.SetLoads(ctx, place.Loads{1: 10, 2: 20}), "")
+	wantCode(t, admin.SetLoads(ctx, place.Loads{1: 0, 3: 30}), "")
+	wantCode(t, admin.MoveShards(ctx, 0, Moves{cluster.Query: {1: {First: "a"}, 2: {First: "a", Next: "b"}}}), "")
+	wantCode(t, admin.MoveShards(ctx, 0, Moves{cluster.Query: {3: {First: "c"}}}), fault.Conflict)
+	wantCode(t, admin.view.Sync(ctx), "")
+	before := admin.view.Placement()
+	wantCode(t, admin.MoveShards(ctx, before.Version, Moves{cluster.Query: {1: {}}}), "")
+
+	fromSnapshot := runView(t, l, ignore)
+	for _, v := range []*View{admin.view, fromSnapshot} {
+		wantCode(t, v.Sync(ctx), "")
+		if p := v.Placement(); fmt.Sprint(p.Loads, p.overrides) != "map[2:20 3:30] map[query:map[2:{a b}]]" {
+			t.Errorf("got %v and %v", p.Loads, p.overrides)
+		}
+	}
+	if len(before.overrides[cluster.Query]) != 2 {
+		t.Error("a placement changed after it was handed out")
+	}
 }

@@ -65,7 +65,13 @@ func (m *Machine) Apply(pos order.Position, at order.Time, data []byte) ([]byte,
 }
 
 func (m *Machine) change(pos order.Position, at order.Time, r record) verdict {
-	if r.Op == opSetMember {
+	switch r.Op {
+	case opSetLoads:
+		m.Loads = overlay(m.Loads, r.Loads)
+		return verdict{}
+	case opMoveShards:
+		return m.move(pos, r)
+	case opSetMember:
 		if r.MembersSeen != m.MembersVersion {
 			return refuse(fault.Unavailable, "the members changed meanwhile: send the request again")
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
 )
 
 // formatVersion covers records and snapshots. See docs/formats/control.md.
@@ -21,6 +22,8 @@ const (
 	opAddToken    op = "add_token"
 	opRevokeToken op = "revoke_token"
 	opSetMember   op = "set_member"
+	opSetLoads    op = "set_loads"
+	opMoveShards  op = "move_shards"
 )
 
 type record struct {
@@ -39,6 +42,11 @@ type record struct {
 	Member    Member       `json:"member,omitzero"`
 	// MembersSeen is the members' version that the sender's checks were made against.
 	MembersSeen order.Position `json:"members_seen,omitempty"`
+
+	Loads place.Loads `json:"loads,omitempty"`
+	Moves Moves       `json:"moves,omitempty"`
+	// MovesSeen is the version of the overrides that Moves were planned on.
+	MovesSeen order.Position `json:"moves_seen,omitempty"`
 }
 
 // verdict is a refusal, or empty.
@@ -63,7 +71,7 @@ func decodeRecord(data []byte) (record, error) {
 		return r, errors.New("control record has no request id")
 	}
 	switch r.Op {
-	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember:
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opMoveShards:
 		return r, nil
 	}
 	return r, fmt.Errorf("control record has unknown op %q: upgrade this node", r.Op)

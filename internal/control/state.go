@@ -1,5 +1,5 @@
-// Package control keeps the cluster's members, tenants and tokens in the control
-// log. Machine is the state that its replicas hold, View follows it on every
+// Package control keeps the cluster's members, placement, tenants and tokens in the
+// control log. Machine is the state that its replicas hold, View follows it on every
 // node, and Admin changes it. While that log is down, views keep what they know.
 package control
 
@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -103,6 +104,11 @@ type state struct {
 	Dropped map[shard.TenantID]bool `json:"dropped"`
 	// Tokens are found by their hash.
 	Tokens map[string]Token `json:"tokens"`
+	// Loads and Overrides are replaced, never changed, since views hand them out.
+	Loads     place.Loads `json:"loads,omitempty"`
+	Overrides Moves       `json:"overrides,omitempty"`
+	// MovesVersion is the position of the last change to Overrides.
+	MovesVersion order.Position `json:"moves_version,omitempty"`
 	// Recent holds the latest requests, oldest first, so that a repeat gets the
 	// first verdict. Forgotten is the position of the last one to leave it.
 	Recent    []request      `json:"recent"`

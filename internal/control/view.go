@@ -51,17 +51,19 @@ type Watchers struct {
 	Members []func([]Member)
 	// Loaded are given the first list that is read from the log, even if it is the founders.
 	Loaded []func([]Member)
+	// Placement are called when the members or the overrides have changed, after Members.
+	Placement []func()
 	// Drops are called once View.Dropped is true of more tenants.
 	Drops []func()
 }
 
 // Run follows the control log until ctx ends.
 func (v *View) Run(ctx context.Context, watchers Watchers) {
-	var toldMembers order.Position
+	var toldMembers, toldMoves order.Position
 	var toldDrops int
 	tell := func() {
 		v.mu.RLock()
-		version, drops := v.machine.MembersVersion, len(v.machine.Dropped)
+		version, moves, drops := v.machine.MembersVersion, v.machine.MovesVersion, len(v.machine.Dropped)
 		v.mu.RUnlock()
 		if version != toldMembers {
 			for _, watch := range watchers.Members {
@@ -72,12 +74,17 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 			watch(v.Members())
 		}
 		watchers.Loaded = nil
+		if version != toldMembers || moves != toldMoves {
+			for _, watch := range watchers.Placement {
+				watch()
+			}
+		}
 		if drops != toldDrops {
 			for _, watch := range watchers.Drops {
 				watch()
 			}
 		}
-		toldMembers, toldDrops = version, drops
+		toldMembers, toldMoves, toldDrops = version, moves, drops
 	}
 	const minPause = 20 * time.Millisecond
 	for pause := minPause; ctx.Err() == nil; pause = min(2*pause, maxLoadPause) {

@@ -34,7 +34,7 @@ type Crew struct {
 
 // New starts following the shards that fall to cfg.Name. Close the Reader.
 func New(cfg replay.Config, members []Member) *Crew {
-	c := &Crew{due: map[order.Shard]time.Time{}}
+	c := &Crew{table: place.NewTable(nil), due: map[order.Shard]time.Time{}}
 	cfg.Changed = func(s order.Shard) { c.LookAgain(s, 0) }
 	c.cfg, c.Reader = cfg, replay.New(cfg)
 	c.SetMembers(members)
@@ -47,17 +47,33 @@ func (c *Crew) SetMembers(members []Member) {
 	for i, m := range members {
 		nodes[i] = place.Node{Name: m.Name, Host: m.Host}
 	}
-	table := place.NewTable(nodes)
 	c.mu.Lock()
-	c.table = table
+	c.table = c.table.WithNodes(nodes)
 	c.mu.Unlock()
 	for s := range order.Shard(c.cfg.Layout.Shards) {
-		if _, mine := c.ahead(s); mine {
-			c.Reader.Follow(s)
-			c.LookAgain(s, 0)
-		} else {
-			c.Reader.Drop(s)
+		c.reassign(s)
+	}
+}
+
+// SetOverrides moves some shards. It must not be called while SetMembers is.
+func (c *Crew) SetOverrides(overrides place.Overrides) {
+	c.mu.Lock()
+	old := c.table.Overrides()
+	c.table = c.table.WithOverrides(overrides)
+	c.mu.Unlock()
+	for s := range order.Shard(c.cfg.Layout.Shards) {
+		if old[s] != overrides[s] {
+			c.reassign(s)
 		}
+	}
+}
+
+func (c *Crew) reassign(s order.Shard) {
+	if _, mine := c.ahead(s); mine {
+		c.Reader.Follow(s)
+		c.LookAgain(s, 0)
+	} else {
+		c.Reader.Drop(s)
 	}
 }
 

@@ -109,7 +109,7 @@ func (c *Client) NewBlob(ctx context.Context, s order.Shard, lead time.Duration)
 	rand.Read(b.Unique[:])
 	if store, ok := c.Blobs.(blob.Advisor); ok {
 		end := b.Unique[len(b.Unique)-2:]
-		binary.BigEndian.PutUint16(end, uint16(end[0])>>4<<12|store.Advise())
+		binary.BigEndian.PutUint16(end, uint16(end[0])>>4<<12|store.Advise(s))
 	}
 	return b, nil
 }

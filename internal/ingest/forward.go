@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,7 +30,14 @@ const (
 
 // SetMembers names all the ingest nodes.
 func (n *Node) SetMembers(members []place.Node) {
-	n.gatherers.Store(place.NewTable(slices.DeleteFunc(slices.Clone(members), func(m place.Node) bool { return m.Addr == "" })))
+	members = slices.DeleteFunc(slices.Clone(members), func(m place.Node) bool { return m.Addr == "" })
+	n.gatherers.Store(cmp.Or(n.gatherers.Load(), new(place.Table)).WithNodes(members))
+}
+
+// SetOverrides names the shards that were moved between ingest nodes. It must
+// not be called while SetMembers is.
+func (n *Node) SetOverrides(o place.Overrides) {
+	n.gatherers.Store(n.gatherers.Load().WithOverrides(o))
 }
 
 // gatherer returns the address of the node that should save b, if that is another.

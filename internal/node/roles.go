@@ -68,6 +68,7 @@ func (n *node) beIngest() error {
 	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
 	ingestMembers.watch(n, role.SetMembers)
+	n.watchOverrides(cluster.Ingest, role.SetOverrides)
 	role.SetCompactors(compactorNames.founders(n.file))
 	compactorNames.watch(n, role.SetCompactors)
 	n.checks = append(n.checks, n.view.Ready) // without it no token can be checked
@@ -101,6 +102,7 @@ func (n *node) beQuery() error {
 	n.add(role)
 	n.checks = append(n.checks, n.view.Ready)
 	queryMembers.watch(n, role.SetMembers)
+	n.watchOverrides(cluster.Query, role.SetOverrides)
 	n.api.Reads = role
 	return n.servePostgres(role)
 }
@@ -134,6 +136,7 @@ func (n *node) beCompactor() error {
 	}, n.logger, n.metrics)
 	n.add(role)
 	compactorMembers.watch(n, role.SetMembers)
+	n.watchOverrides(cluster.Compactor, role.SetOverrides)
 	return nil
 }
 
@@ -149,5 +152,6 @@ func (n *node) beRetention() error {
 	n.add(role)
 	retentionMembers.watch(n, role.SetMembers)
 	n.watchers.Drops = append(n.watchers.Drops, role.TenantsChanged)
+	n.balance(role)
 	return nil
 }

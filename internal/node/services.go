@@ -77,11 +77,11 @@ func (n *node) connectLog() {
 	n.view = control.NewView(client, n.file.Founders(), n.logger)
 }
 
-// besideEveryBlobNode reports whether each blob node shares its host with a node of this role.
-func (n *node) besideEveryBlobNode() bool {
+// besideEveryBlobNode reports whether each blob node shares its host with a node of the role.
+func (n *node) besideEveryBlobNode(role cluster.Role) bool {
 	hosts := map[string]bool{}
 	for _, other := range n.file.Nodes {
-		hosts[other.Host] = hosts[other.Host] || other.Role == n.self.Role
+		hosts[other.Host] = hosts[other.Host] || other.Role == role
 	}
 	return !slices.ContainsFunc(blobMembers.listed(n.file), func(m blob.Member) bool { return !hosts[m.Host] })
 }
@@ -100,9 +100,12 @@ func (n *node) connectBlobs() (blob.Store, error) {
 		return blobs3.Open(store.JoinPath(n.file.ID).String())
 	}
 	cfg := blobclient.Config{RPC: n.rpc(), Members: blobMembers.founders(n.file), Replicas: n.file.Replicas}
-	cfg.Host, cfg.WriteNearby, cfg.LateBytes = n.self.Host, n.besideEveryBlobNode(), min(n.memory/8, 128<<20)
+	cfg.Host, cfg.WriteNearby, cfg.LateBytes = n.self.Host, n.besideEveryBlobNode(n.self.Role), min(n.memory/8, 128<<20)
 	if n.self.Role != cluster.Query {
 		cfg.HedgeAfter = backgroundHedgeAfter
+	}
+	if (n.self.Role == cluster.Ingest || n.self.Role == cluster.Compactor) && n.besideEveryBlobNode(cluster.Query) {
+		cfg.ReadOn = n.queryHosts()
 	}
 	client, err := blobclient.New(cfg, n.logger, n.metrics)
 	if err != nil {

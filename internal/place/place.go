@@ -1,11 +1,17 @@
-// Package place assigns shards to the nodes of a role by rendezvous hashing.
+// Package place assigns shards to the nodes of a role: by rendezvous hashing,
+// except for those that were moved to even out the load.
+//
+// It hashes hosts rather than names. So roles that run on the same hosts put a
+// shard on the same one, and its blocks need not cross the network between them.
 //
 // Placement only keeps caches warm. Any node can serve any shard, so two nodes
-// that disagree about the members waste work and nothing else.
+// that disagree about it waste work and nothing else.
 package place
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -18,7 +24,7 @@ const Depth = 4
 
 // Node is a query node or a worker.
 type Node struct {
-	// Name is the node's identity, and all that its shards depend on.
+	// Name is the node's identity.
 	Name string
 	// Host is its failure domain.
 	Host string
@@ -26,12 +32,33 @@ type Node struct {
 	Addr string
 }
 
+// Seat is all that a node's shards depend on. A role's first node on a host has
+// the host's seat, and any others have their own.
+type Seat string
+
+// Override puts a shard elsewhere than hashing would.
+type Override struct {
+	First Seat `json:"first"`
+	// Next, if set, ranks second, and gets ready to take the shard over.
+	Next Seat `json:"next,omitempty"`
+}
+
+// Overrides are read-only once they are shared.
+type Overrides map[order.Shard]Override
+
 // Table ranks a fixed set of nodes for each shard. It is safe for concurrent
 // use. Ranks are worked out on first use, so that a change of members costs an
 // idle node nothing.
 type Table struct {
-	nodes []Node
-	seeds []uint64
+	*hashed
+	overrides Overrides
+}
+
+// hashed is the part of a table that overrides leave alone.
+type hashed struct {
+	nodes  []Node
+	seeds  []uint64
+	seated map[Seat]*Node
 
 	mu    sync.RWMutex
 	ranks map[order.Shard][]*Node
@@ -39,16 +66,72 @@ type Table struct {
 
 // NewTable copies nodes. Their order does not matter.
 func NewTable(nodes []Node) *Table {
-	t := &Table{nodes: slices.Clone(nodes), ranks: map[order.Shard][]*Node{}}
-	for _, n := range nodes {
-		t.seeds = append(t.seeds, xxh3.HashString(n.Name))
+	h := &hashed{nodes: slices.Clone(nodes), seated: make(map[Seat]*Node, len(nodes)), ranks: map[order.Shard][]*Node{}}
+	// Shorter names go first, so that adding query-10 does not unseat query-2.
+	slices.SortFunc(h.nodes, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), strings.Compare(a.Name, b.Name))
+	})
+	for i, n := range h.nodes {
+		seat := Seat(n.Host)
+		if h.seated[seat] != nil {
+			seat += Seat("/" + n.Name)
+		}
+		h.seated[seat], h.seeds = &h.nodes[i], append(h.seeds, xxh3.HashString(string(seat)))
 	}
-	return t
+	return &Table{hashed: h}
 }
 
-// Rank returns up to Depth nodes for a shard, best first. The second is on
-// another host than the first, if there is one. The result is read-only.
+// WithNodes returns a table for other nodes, with the same overrides.
+func (t *Table) WithNodes(nodes []Node) *Table { return NewTable(nodes).WithOverrides(t.overrides) }
+
+// WithOverrides returns a table for the same nodes. Seats that none has are ignored.
+func (t *Table) WithOverrides(o Overrides) *Table { return &Table{t.hashed, o} }
+
+// Overrides returns those that the table was given.
+func (t *Table) Overrides() Overrides { return t.overrides }
+
+// SameSeats reports whether two roles would put every shard on the same host,
+// given the same overrides.
+func (t *Table) SameSeats(other *Table) bool {
+	for seat := range t.seated {
+		if other.seated[seat] == nil {
+			return false
+		}
+	}
+	return len(t.seated) == len(other.seated)
+}
+
+// Rank returns up to Depth nodes for a shard, best first. The second is the
+// shard's Next, or else on another host than the first, if there is one. The
+// result is read-only.
 func (t *Table) Rank(shard order.Shard) []*Node {
+	ranked := t.byHash(shard)
+	o, ok := t.overrides[shard]
+	if !ok || len(ranked) == 0 {
+		return ranked
+	}
+	first, second := cmp.Or(t.seated[o.First], ranked[0]), t.seated[o.Next]
+	if i := slices.IndexFunc(ranked, func(n *Node) bool { return n.Host != first.Host }); second == nil && i >= 0 {
+		second = ranked[i]
+	}
+	moved := append(make([]*Node, 0, Depth), first)
+	for _, n := range append([]*Node{second}, ranked...) {
+		if n != nil && len(moved) < Depth && !slices.Contains(moved, n) {
+			moved = append(moved, n)
+		}
+	}
+	return moved
+}
+
+// Next returns the node that is about to take a shard over, or nil.
+func (t *Table) Next(shard order.Shard) *Node {
+	if next := t.overrides[shard].Next; next != "" {
+		return t.seated[next]
+	}
+	return nil
+}
+
+func (t *hashed) byHash(shard order.Shard) []*Node {
 	t.mu.RLock()
 	ranked, ok := t.ranks[shard]
 	t.mu.RUnlock()
@@ -61,7 +144,7 @@ func (t *Table) Rank(shard order.Shard) []*Node {
 	return ranked
 }
 
-func (t *Table) rank(shard order.Shard) []*Node {
+func (t *hashed) rank(shard order.Shard) []*Node {
 	key := mix(uint64(shard) + 1)
 	ranked := t.top(key)
 	if len(ranked) < 2 || ranked[1].Host != ranked[0].Host {
@@ -77,7 +160,7 @@ func (t *Table) rank(shard order.Shard) []*Node {
 
 // top returns the nodes with the highest scores. It takes one pass, since the
 // first query over 8,192 shards makes it for each of them, over 1,500 nodes.
-func (t *Table) top(key uint64) []*Node {
+func (t *hashed) top(key uint64) []*Node {
 	var scores [Depth + 1]uint64
 	var indexes [Depth + 1]int
 	for i, seed := range t.seeds {
@@ -99,7 +182,7 @@ func (t *Table) top(key uint64) []*Node {
 }
 
 // best returns the allowed node with the highest score, or nil.
-func (t *Table) best(key uint64, allowed func(*Node) bool) *Node {
+func (t *hashed) best(key uint64, allowed func(*Node) bool) *Node {
 	var best *Node
 	var top uint64
 	for i, seed := range t.seeds {

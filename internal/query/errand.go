@@ -110,6 +110,7 @@ func (e *errand) serve(ctx context.Context, req *leaf.Request) (*leaf.Reply, err
 		reply, err := e.node.leaf.Serve(ctx, req, leaf.Means{Plan: e.plan, CPU: e.cpu, Memory: e.memory})
 		if err == nil {
 			e.node.tellStandbys(req, e.plan)
+			e.node.tellHeirs(req)
 		}
 		return reply, err
 	}

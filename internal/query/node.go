@@ -142,6 +142,7 @@ type Node struct {
 	queryMemory int64
 	telling     chan struct{} // a token for each message to a standby
 	learning    chan struct{} // and for each lesson
+	shadowing   chan struct{} // and for each scan passed to an heir
 
 	statements *memo.Map[statementKey, *sql.Statement]
 	// spans, waits and unabridged are guesses, which save time and decide nothing.
@@ -166,6 +167,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		name: cfg.Name, layout: shard.Layout{Shards: uint32(cfg.Shards)}, now: cfg.Now, logger: logger, pool: cfg.Peers,
 		telling:    make(chan struct{}, maxTellings),
 		learning:   make(chan struct{}, maxLessons),
+		shadowing:  make(chan struct{}, maxShadows),
 		gate:       sched.NewGate(maxQueries, maxQueueWait),
 		cpu:        sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
 		memory:     budget.NewPool(memoryBytes / 100 * workingShare),
@@ -204,6 +206,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.metrics = newMetrics(n, registry)
 	cfg.Server.Handle(methodRead, n.handleRead)
 	cfg.Server.Handle(methodNumber, n.handleNumber)
+	cfg.Server.Handle(methodShadow, n.handleShadow)
 	cfg.Server.Handle(methodPing, n.handlePing)
 	return n, nil
 }
@@ -237,3 +240,6 @@ func (n *Node) Ready() error {
 // SetMembers replaces the nodes that shards are assigned to. Leave out those
 // that are draining. A node that is left out still answers.
 func (n *Node) SetMembers(members []Member) { n.peers.SetMembers(members) }
+
+// SetOverrides names the shards that were moved between query nodes, or are being.
+func (n *Node) SetOverrides(o place.Overrides) { n.peers.SetOverrides(o) }

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lanternwatch/shardlog/internal/balance"
 	"github.com/lanternwatch/shardlog/internal/beat"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/crew"
@@ -148,6 +149,21 @@ func (n *Node) TenantsChanged() {
 	for _, s := range n.crew.Reader.Following() {
 		n.crew.LookAgain(s, n.timing.round)
 	}
+}
+
+// Work reads the counters of the shards in which this worker's turn is first.
+func (n *Node) Work() map[order.Shard]balance.Work {
+	work := map[order.Shard]balance.Work{}
+	for _, s := range n.crew.Reader.Following() {
+		if v, ok := n.crew.View(s); ok && v.Changed != 0 && n.crew.Turn(s, v.Pins) == 0 {
+			w := balance.Work{Records: v.Records, At: v.Time}
+			for _, d := range v.Datasets {
+				w.Events += d.RowsIngested
+			}
+			work[s] = w
+		}
+	}
+	return work
 }
 
 // Ready reports whether the node is at work.

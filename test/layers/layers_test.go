@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"node", "proxy"},
 	{"api"},
 	{"ingest", "query", "compactor", "retention", "web"},
-	{"crew"},
+	{"crew", "balance"},
 	{"control", "replay", "dataset"},
 	{"log", "blob"},
 	{"shard", "engine", "event"},

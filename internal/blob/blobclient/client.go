@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -39,6 +40,8 @@ type Config struct {
 	// WriteNearby has one copy of what it writes stay on that host. That spares the
 	// network, but fills disks unevenly unless every host has such a writer.
 	WriteNearby bool
+	// ReadOn, if set, tells the host that will read a shard's objects, which then keeps a copy too.
+	ReadOn func(order.Shard) (host string)
 }
 
 // Client is safe for concurrent use, and one is enough for a process. It does
@@ -61,8 +64,8 @@ var _ blob.Store = (*Client)(nil)
 type view struct {
 	*placement.Map
 	nodes []*node
-	// nearby lists the groups that have a home on the client's host.
-	nearby func() []placement.Group
+	// cheapest lists, by the host that will read them, the groups to write to.
+	cheapest func() map[string][]placement.Group
 }
 
 type node struct {
@@ -99,7 +102,7 @@ func (c *Client) newView(m *placement.Map, old []*node) *view {
 	for _, n := range old {
 		known[n.addr] = n
 	}
-	v := &view{Map: m, nearby: sync.OnceValue(func() []placement.Group { return groupsOn(m, c.cfg.Host) })}
+	v := &view{Map: m, cheapest: sync.OnceValue(func() map[string][]placement.Group { return c.cheapestGroups(m) })}
 	for _, member := range m.Members {
 		if known[member.Addr] == nil {
 			known[member.Addr] = &node{addr: member.Addr}

@@ -83,17 +83,21 @@ type health struct {
 // NewPeers returns a node's view of a cluster that holds only itself.
 func NewPeers(self string, ping func(ctx context.Context, addr string) error) *Peers {
 	p := &Peers{self: place.Node{Name: self}, born: time.Now(), ping: ping, allowance: maxAllowance}
+	p.table.Store(place.NewTable(nil))
 	p.SetMembers(nil)
 	return p
 }
 
 // SetMembers replaces the nodes that shards are assigned to.
 func (p *Peers) SetMembers(members []place.Node) {
-	p.table.Store(place.NewTable(members))
+	p.table.Store(p.table.Load().WithNodes(members))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.health, p.missed = map[string]*health{}, map[string]*health{}
 }
+
+// SetOverrides moves some shards. It must not be called while SetMembers is.
+func (p *Peers) SetOverrides(o place.Overrides) { p.table.Store(p.table.Load().WithOverrides(o)) }
 
 // Assigned reports whether this node is the first or second choice for a shard.
 func (p *Peers) Assigned(s order.Shard) bool {

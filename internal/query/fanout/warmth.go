@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/order"
@@ -52,5 +53,22 @@ func (p *Peers) cold(n *place.Node) bool {
 func (p *Peers) Standbys(shards []order.Shard) []Try {
 	g := &gather[struct{}]{peers: p, table: p.table.Load(), coldToo: true}
 	tries, _ := g.assign(shards, history{nodes: []string{p.self.Name}})
+	return tries
+}
+
+// Heirs returns the other nodes that are about to take over some of the shards.
+func (p *Peers) Heirs(shards []order.Shard) (tries []Try) {
+	table := p.table.Load()
+	for _, s := range shards {
+		heir := table.Next(s)
+		if heir == nil || heir.Name == p.self.Name || p.suspect(heir) {
+			continue
+		}
+		i := slices.IndexFunc(tries, func(t Try) bool { return t.Node == heir })
+		if i < 0 {
+			i, tries = len(tries), append(tries, Try{Node: heir})
+		}
+		tries[i].Shards = append(tries[i].Shards, s)
+	}
 	return tries
 }

@@ -1,0 +1,143 @@
+package balance
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/bubble"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/order"
+)
+
+const shards, workers = 200, 3
+
+// fleet has a query node and an ingest node on each of 16 hosts, compactors on 12 others, and a load.
+type fleet struct {
+	log  *logtest.Log
+	view *control.View
+	stop [workers]context.CancelFunc
+
+	// burst multiplies the load of shard 0.
+	burst  atomic.Uint64
+	events [shards]atomic.Uint64
+}
+
+func rate(s order.Shard) uint64 { return 1000 + 100_000/(1+uint64(s)/16) }
+
+func newFleet(t *testing.T) *fleet {
+	var members []cluster.Member
+	for role, hosts := range map[cluster.Role][2]int{cluster.Query: {0, 16}, cluster.Ingest: {0, 16}, cluster.Compactor: {16, 28}} {
+		for i := hosts[0]; i < hosts[1]; i++ {
+			members = append(members, cluster.Member{Name: fmt.Sprint(role, "-", i), Role: role, Host: fmt.Sprint("host-", i)})
+		}
+	}
+	f := &fleet{log: logtest.New(func(order.Shard) log.Machine { return control.NewMachine() })}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	logger := slog.New(slog.DiscardHandler)
+	running.Go(func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Second) {
+			for s := range order.Shard(shards) {
+				f.events[s].Add(rate(s))
+			}
+			f.events[0].Add(rate(0) * f.burst.Load())
+		}
+	})
+	for w := range workers {
+		time.Sleep(4300 * time.Millisecond)
+		view := control.NewView(f.log, members, logger)
+		work := func() map[order.Shard]Work {
+			work := map[order.Shard]Work{}
+			for s := w; s < shards; s += workers {
+				work[order.Shard(s)] = Work{Events: f.events[s].Load(), At: order.TimeOf(time.Now())}
+			}
+			return work
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		f.view, f.stop[w] = view, stop
+		running.Go(func() { view.Run(t.Context(), control.Watchers{}) })
+		running.Go(func() {
+			_ = New(Config{View: view, Admin: control.NewAdmin(view, 3), Work: work}, logger, nil).Run(ctx)
+		})
+	}
+	return f
+}
+
+func (f *fleet) busiest(role cluster.Role) float64 {
+	table, _ := f.view.Placement().Table(role)
+	by, total := map[string]float64{}, 0.0
+	for s := range order.Shard(shards) {
+		by[table.Rank(s)[0].Name] += float64(rate(s))
+		total += float64(rate(s))
+	}
+	return slices.Max(slices.Collect(maps.Values(by))) * float64(len(by)) / total
+}
+
+func (f *fleet) awaitMoves(t *testing.T) {
+	for waited := 0; f.view.Placement().Version == 0; waited++ {
+		if time.Sleep(time.Second); waited > 120 {
+			t.Fatal("no shard was moved")
+		}
+	}
+}
+
+func TestShardsMoveAfterAHandoverAndThenStay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		hashed := f.busiest(cluster.Query)
+		f.awaitMoves(t)
+		time.Sleep(defaultPace.handover - 2*time.Second)
+		if got := f.busiest(cluster.Query); got != hashed || hashed < 1.3 {
+			t.Fatalf("the busiest had %.2f times the mean, and %.2f before the handover was over", hashed, got)
+		}
+		time.Sleep(2 * defaultPace.period)
+		for _, role := range roles {
+			if got := f.busiest(role); got > 1.12 {
+				t.Errorf("the busiest %s node has %.2f times the mean", role, got)
+			}
+		}
+		queries, _ := f.view.Placement().Table(cluster.Query)
+		gatherers, _ := f.view.Placement().Table(cluster.Ingest)
+		for s := range order.Shard(shards) {
+			if queries.Rank(s)[0].Host != gatherers.Rank(s)[0].Host {
+				t.Fatalf("shard %d is gathered on another host than it is read on", s)
+			}
+		}
+
+		settled, _ := f.log.Committed(t.Context(), order.Control)
+		time.Sleep(10 * time.Minute)
+		f.burst.Store(50)
+		time.Sleep(time.Second)
+		f.burst.Store(0)
+		time.Sleep(10 * time.Minute)
+		if end, _ := f.log.Committed(t.Context(), order.Control); end != settled {
+			t.Errorf("a steady load and a brief burst made %d control records", end-settled)
+		}
+	})
+}
+
+func TestAnyWorkerFinishesMovesOnceTheControlLogIsBack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		f.awaitMoves(t)
+		f.log.SetHook(func(context.Context, logtest.Call) error { return log.ErrUnavailable })
+		f.stop[0]()
+		f.stop[1]()
+		time.Sleep(10 * time.Minute)
+		f.log.SetHook(nil)
+		time.Sleep(2 * defaultPace.handover)
+		if got := f.busiest(cluster.Query); got > 1.12 {
+			t.Errorf("the busiest has %.2f times the mean", got)
+		}
+	})
+}

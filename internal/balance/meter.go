@@ -1,0 +1,56 @@
+package balance
+
+import (
+	"math"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
+)
+
+const (
+	// recordEvents is how many events cost what a record does, with its block,
+	// its batches and the queries that meet them.
+	recordEvents = 500
+	// A load is recorded anew once it is off by driftShare, and by at least driftEvents.
+	// Every node reads each such record, so a steady shard must make none.
+	driftShare, driftEvents = 0.12, 1000
+)
+
+// Work is a shard's counters, as of its record at At.
+type Work struct {
+	Events, Records uint64
+	At              order.Time
+}
+
+// meter turns readings into loads.
+type meter struct {
+	last  map[order.Shard]Work
+	rates map[order.Shard]float64 // up to last
+}
+
+// read takes the readings after a period, and returns the loads that were off from
+// those recorded in it and in the one before. So a brief burst moves nothing.
+func (m *meter) read(work map[order.Shard]Work, period time.Duration, recorded place.Loads) place.Loads {
+	changes, rates := place.Loads{}, make(map[order.Shard]float64, len(work))
+	for s, w := range work {
+		last, ok := m.last[s]
+		if !ok || w.Events < last.Events || w.Records < last.Records {
+			continue // new here, or a dataset has gone
+		}
+		// By the log's clock, a replay that is catching up does not look like a surge.
+		seconds := max(time.Duration(w.At-last.At), period*9/10).Seconds()
+		rates[s] = float64(w.Events-last.Events+recordEvents*(w.Records-last.Records)) / seconds
+		before, ok := m.rates[s]
+		if !ok {
+			continue
+		}
+		was := float64(recorded[s])
+		nearest := min(max(was, min(before, rates[s])), max(before, rates[s]), math.MaxUint32)
+		if math.Abs(nearest-was) >= max(driftShare*was, driftEvents) {
+			changes[s] = place.Load(nearest)
+		}
+	}
+	m.last, m.rates = work, rates
+	return changes
+}

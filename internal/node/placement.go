@@ -1,0 +1,46 @@
+package node
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/lanternwatch/shardlog/internal/balance"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/retention"
+)
+
+// watchOverrides has set called with a role's overrides whenever they may have changed.
+func (n *node) watchOverrides(role cluster.Role, set func(place.Overrides)) {
+	n.watchers.Placement = append(n.watchers.Placement, func() {
+		table, _ := n.view.Placement().Table(role)
+		set(table.Overrides())
+	})
+}
+
+// queryHosts returns a function that tells on which host a shard's queries run.
+func (n *node) queryHosts() func(order.Shard) string {
+	var table atomic.Pointer[place.Table]
+	table.Store(place.NewTable(queryMembers.founders(n.file)))
+	queryMembers.watch(n, func(nodes []place.Node) { table.Store(table.Load().WithNodes(nodes)) })
+	n.watchOverrides(cluster.Query, func(o place.Overrides) { table.Store(table.Load().WithOverrides(o)) })
+	return func(s order.Shard) string {
+		if ranked := table.Load().Rank(s); len(ranked) > 0 {
+			return ranked[0].Host
+		}
+		return ""
+	}
+}
+
+// balance does nothing on a single machine, whose nodes share its processors
+// anyway, unless the cluster is in a hurry and so is being tested.
+func (n *node) balance(worker *retention.Node) {
+	elsewhere := func(other cluster.Node) bool { return other.Machine() != n.self.Machine() }
+	if !n.file.Hurry && !slices.ContainsFunc(n.file.Nodes, elsewhere) {
+		return
+	}
+	cfg := balance.Config{View: n.view, Admin: control.NewAdmin(n.view, n.file.Replicas), Work: worker.Work, Hurry: n.file.Hurry}
+	n.tasks = append(n.tasks, balance.New(cfg, n.logger, n.metrics).Run)
+}
