@@ -74,7 +74,7 @@ func busiest(table *place.Table, loads place.Loads) float64 {
 
 func settle(table *place.Table, loads place.Loads) *place.Table {
 	for overrides := (place.Overrides{}); ; table = table.WithOverrides(overrides) {
-		moves := table.Even(loads, 0)
+		moves := table.Even(place.Strain{Loads: loads})
 		if len(moves) == 0 {
 			return table
 		}

@@ -1,6 +1,7 @@
 // Package balance evens out the load that hashing shares unevenly. It runs in every
 // retention worker, which records its shards' loads in the control log and then
 // moves shards off busy query nodes and compactors by another record.
+// Query nodes record there how busy their hosts are, which corrects the loads.
 //
 // A move takes two steps. For a handover the new node ranks second and warms its
 // caches, and only then does it rank first. Any worker can take either step. None
@@ -25,6 +26,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/place"
 )
 
+const period = 15 * time.Second
+
 // calm is the most of the total load that may have changed in a period for shards
 // to be moved. More than that, and other workers probably have news too.
 const calm = 0.1
@@ -37,12 +40,15 @@ type pace struct {
 	period time.Duration
 	// handover lets the new node see each query that comes once a minute, and work it out.
 	handover time.Duration
+	// settle is how long the placement and the loads must have stood for the hosts'
+	// readings to be of them.
+	settle time.Duration
 	// floor is the load below which a node is no trouble, however idle the others are.
 	floor place.Load
 }
 
 var (
-	defaultPace = pace{period: 15 * time.Second, handover: 75 * time.Second, floor: 50_000}
+	defaultPace = pace{period: period, handover: 75 * time.Second, settle: busyPeriods * period, floor: 50_000}
 	hurryPace   = pace{period: 2 * time.Second, handover: 4 * time.Second}
 )
 
@@ -65,6 +71,9 @@ type Balancer struct {
 	meter meter
 	// loads are those of the last period.
 	loads place.Loads
+	// steady is for how long they have been alike, and still for how long no shard has been moved.
+	steady, still time.Duration
+	version       order.Position
 	// moving has the handovers under way, and for how long this worker has known of each.
 	moving map[move]time.Duration
 }
@@ -77,7 +86,7 @@ type move struct {
 
 // New returns a balancer, which the caller must Run. The registerer may be nil.
 func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Balancer {
-	b := &Balancer{cfg: cfg, pace: defaultPace, logger: logger, moved: promauto.With(reg).NewCounter(prometheus.CounterOpts{
+	b := &Balancer{cfg: cfg, pace: defaultPace, still: defaultPace.settle, logger: logger, moved: promauto.With(reg).NewCounter(prometheus.CounterOpts{
 		Name: "shardlog_shards_moved_total", Help: "Moves of a shard off a busy node that this worker began.",
 	})}
 	if cfg.Hurry {
@@ -110,7 +119,7 @@ func (b *Balancer) step(ctx context.Context) error {
 		}
 		p = b.cfg.View.Placement()
 	}
-	moves, begun := b.plan(p)
+	moves, begun := b.plan(p, b.cfg.View.Busy())
 	if len(moves) == 0 {
 		return nil
 	}
@@ -123,7 +132,15 @@ func (b *Balancer) step(ctx context.Context) error {
 }
 
 // plan is called once a period. It ends the handovers that are due, or else begins new ones.
-func (b *Balancer) plan(p control.Placement) (moves control.Moves, begun int) {
+func (b *Balancer) plan(p control.Placement, busy map[string]control.Busy) (moves control.Moves, begun int) {
+	if b.steady += b.pace.period; !alike(b.loads, p.Loads) {
+		b.steady = 0
+	}
+	if b.still += b.pace.period; p.Version != b.version || len(b.moving) > 0 {
+		b.still = 0
+	}
+	// A load is recorded two periods after it has changed.
+	settled := b.steady > max(b.pace.settle-3*b.pace.period, 0) && b.still >= b.pace.settle
 	moves, moving := control.Moves{}, map[move]time.Duration{}
 	for _, role := range roles {
 		table, leader := p.Table(role)
@@ -138,16 +155,32 @@ func (b *Balancer) plan(p control.Placement) (moves control.Moves, begun int) {
 				changes[s] = arrived
 			}
 		}
-		if len(changes) == 0 && alike(b.loads, p.Loads) {
-			changes = table.Even(p.Loads, b.pace.floor)
+		if len(changes) == 0 && settled {
+			strain := place.Strain{Loads: p.Loads, Floor: b.pace.floor}
+			if role == cluster.Query {
+				strain.Busy = shares(busy)
+			}
+			changes = table.Even(strain)
 			begun += len(changes)
 		}
 		if len(changes) > 0 {
 			moves[role] = changes
 		}
 	}
-	b.loads, b.moving = p.Loads, moving
+	b.loads, b.version, b.moving = p.Loads, p.Version, moving
 	return moves, begun
+}
+
+// shares is nil if no host has given a reading.
+func shares(busy map[string]control.Busy) map[string]float64 {
+	if len(busy) == 0 {
+		return nil
+	}
+	shares := make(map[string]float64, len(busy))
+	for host, b := range busy {
+		shares[host] = float64(max(b.Percent, 1)) / 100
+	}
+	return shares
 }
 
 func alike(before, now place.Loads) bool {

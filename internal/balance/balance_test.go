@@ -34,7 +34,8 @@ type fleet struct {
 
 func rate(s order.Shard) uint64 { return 1000 + 100_000/(1+uint64(s)/16) }
 
-func newFleet(t *testing.T) *fleet {
+// slowness, if set, is how busy each host is for each million events a second.
+func newFleet(t *testing.T, slowness func(host string) float64) *fleet {
 	var members []cluster.Member
 	for role, hosts := range map[cluster.Role][2]int{cluster.Query: {0, 16}, cluster.Ingest: {0, 16}, cluster.Compactor: {16, 28}} {
 		for i := hosts[0]; i < hosts[1]; i++ {
@@ -70,15 +71,32 @@ func newFleet(t *testing.T) *fleet {
 			_ = New(Config{View: view, Admin: control.NewAdmin(view, 3), Work: work}, logger, nil).Run(ctx)
 		})
 	}
+	for _, m := range members {
+		if slowness != nil && m.Role == cluster.Query {
+			read := func() float64 { return slowness(m.Host) * f.loads(cluster.Query)[m.Host] / 1e6 }
+			gauge := Gauge{View: f.view, Admin: control.NewAdmin(f.view, 3), Self: m, Read: read}
+			running.Go(func() { _ = gauge.Run(t.Context(), logger) })
+		}
+	}
 	return f
 }
 
-func (f *fleet) busiest(role cluster.Role) float64 {
+func (f *fleet) loads(role cluster.Role) map[string]float64 {
 	table, _ := f.view.Placement().Table(role)
-	by, total := map[string]float64{}, 0.0
+	by := map[string]float64{}
 	for s := range order.Shard(shards) {
-		by[table.Rank(s)[0].Name] += float64(rate(s))
-		total += float64(rate(s))
+		by[table.Rank(s)[0].Host] += float64(rate(s))
+	}
+	return by
+}
+
+func (f *fleet) busiest(role cluster.Role) float64 { return spread(f.loads(role)) }
+
+// spread is the highest value over the mean.
+func spread(by map[string]float64) float64 {
+	var total float64
+	for _, v := range by {
+		total += v
 	}
 	return slices.Max(slices.Collect(maps.Values(by))) * float64(len(by)) / total
 }
@@ -93,7 +111,7 @@ func (f *fleet) awaitMoves(t *testing.T) {
 
 func TestShardsMoveAfterAHandoverAndThenStay(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		f := newFleet(t)
+		f := newFleet(t, nil)
 		hashed := f.busiest(cluster.Query)
 		f.awaitMoves(t)
 		time.Sleep(defaultPace.handover - 2*time.Second)
@@ -128,7 +146,7 @@ func TestShardsMoveAfterAHandoverAndThenStay(t *testing.T) {
 
 func TestAnyWorkerFinishesMovesOnceTheControlLogIsBack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		f := newFleet(t)
+		f := newFleet(t, nil)
 		f.awaitMoves(t)
 		f.log.SetHook(func(context.Context, logtest.Call) error { return log.ErrUnavailable })
 		f.stop[0]()
@@ -138,6 +156,29 @@ func TestAnyWorkerFinishesMovesOnceTheControlLogIsBack(t *testing.T) {
 		time.Sleep(2 * defaultPace.handover)
 		if got := f.busiest(cluster.Query); got > 1.12 {
 			t.Errorf("the busiest has %.2f times the mean", got)
+		}
+	})
+}
+
+func TestHostsOfUnlikeSpeedsEndUpEquallyBusy(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		slowness := func(host string) float64 { return 1.5 + float64(host[len(host)-1]%2) }
+		f := newFleet(t, slowness)
+		time.Sleep(10 * time.Minute)
+		busy, version := f.loads(cluster.Query), f.view.Placement().Version
+		for host := range busy {
+			busy[host] *= slowness(host)
+		}
+		var records atomic.Int64
+		f.log.SetHook(func(_ context.Context, c logtest.Call) error {
+			if c.Record != nil && c.Done {
+				records.Add(1)
+			}
+			return nil
+		})
+		time.Sleep(10 * time.Minute)
+		if got := spread(busy); got > 1.17 || f.view.Placement().Version != version || records.Load() > 16*6 {
+			t.Errorf("the busiest is at %.2f times the mean, or shards went on moving; %d records since", got, records.Load())
 		}
 	})
 }

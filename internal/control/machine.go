@@ -69,6 +69,9 @@ func (m *Machine) change(pos order.Position, at order.Time, r record) verdict {
 	case opSetLoads:
 		m.Loads = overlay(m.Loads, r.Loads)
 		return verdict{}
+	case opSetBusy:
+		m.setBusy(r.Host, Busy{r.Percent, at})
+		return verdict{}
 	case opMoveShards:
 		return m.move(pos, r)
 	case opSetMember:

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"maps"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/fault"
@@ -12,6 +13,22 @@ import (
 
 // Moves are overrides by role. In a change, a zero override removes the shard's.
 type Moves map[cluster.Role]place.Overrides
+
+// BusyLasts is how long a host's word on how busy it is counts, by the log's clock.
+const BusyLasts = 3 * time.Minute
+
+// Busy is how much of its processors a host has lately used.
+type Busy struct {
+	Percent uint8      `json:"percent"`
+	At      order.Time `json:"at"`
+}
+
+// Busy returns the hosts' readings, all of which lie within BusyLasts of the latest.
+func (v *View) Busy() map[string]Busy {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return maps.Clone(v.machine.Busy)
+}
 
 // Placement is where shards go, and why. All of it is read-only. It decides who
 // works, so a node that is behind with it loses time and nothing else.
@@ -57,9 +74,22 @@ func (a *Admin) SetLoads(ctx context.Context, loads place.Loads) error {
 	return a.submit(ctx, record{Op: opSetLoads, Loads: loads})
 }
 
+// SetBusy records how busy a host is.
+func (a *Admin) SetBusy(ctx context.Context, host string, percent uint8) error {
+	return a.submit(ctx, record{Op: opSetBusy, Host: host, Percent: percent})
+}
+
 // MoveShards changes overrides, unless any has changed since the version seen.
 func (a *Admin) MoveShards(ctx context.Context, seen order.Position, moves Moves) error {
 	return a.submit(ctx, record{Op: opMoveShards, Moves: moves, MovesSeen: seen})
+}
+
+func (m *Machine) setBusy(host string, b Busy) {
+	if m.Busy == nil {
+		m.Busy = map[string]Busy{}
+	}
+	maps.DeleteFunc(m.Busy, func(_ string, old Busy) bool { return old.At.Add(BusyLasts) < b.At })
+	m.Busy[host] = b
 }
 
 func (m *Machine) move(pos order.Position, r record) verdict {

@@ -23,6 +23,7 @@ const (
 	opRevokeToken op = "revoke_token"
 	opSetMember   op = "set_member"
 	opSetLoads    op = "set_loads"
+	opSetBusy     op = "set_busy"
 	opMoveShards  op = "move_shards"
 )
 
@@ -43,8 +44,10 @@ type record struct {
 	// MembersSeen is the members' version that the sender's checks were made against.
 	MembersSeen order.Position `json:"members_seen,omitempty"`
 
-	Loads place.Loads `json:"loads,omitempty"`
-	Moves Moves       `json:"moves,omitempty"`
+	Loads   place.Loads `json:"loads,omitempty"`
+	Host    string      `json:"host,omitempty"`
+	Percent uint8       `json:"percent,omitempty"`
+	Moves   Moves       `json:"moves,omitempty"`
 	// MovesSeen is the version of the overrides that Moves were planned on.
 	MovesSeen order.Position `json:"moves_seen,omitempty"`
 }
@@ -71,7 +74,7 @@ func decodeRecord(data []byte) (record, error) {
 		return r, errors.New("control record has no request id")
 	}
 	switch r.Op {
-	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opMoveShards:
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opSetBusy, opMoveShards:
 		return r, nil
 	}
 	return r, fmt.Errorf("control record has unknown op %q: upgrade this node", r.Op)

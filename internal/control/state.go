@@ -107,6 +107,8 @@ type state struct {
 	// Loads and Overrides are replaced, never changed, since views hand them out.
 	Loads     place.Loads `json:"loads,omitempty"`
 	Overrides Moves       `json:"overrides,omitempty"`
+	// Busy is by host.
+	Busy map[string]Busy `json:"busy,omitempty"`
 	// MovesVersion is the position of the last change to Overrides.
 	MovesVersion order.Position `json:"moves_version,omitempty"`
 	// Recent holds the latest requests, oldest first, so that a repeat gets the

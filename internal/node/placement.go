@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 
@@ -34,13 +35,24 @@ func (n *node) queryHosts() func(order.Shard) string {
 	}
 }
 
-// balance does nothing on a single machine, whose nodes share its processors
-// anyway, unless the cluster is in a hurry and so is being tested.
+// spansMachines is false if all nodes share the same processors, so that moving shards would gain nothing.
+func (n *node) spansMachines() bool {
+	return slices.ContainsFunc(n.file.Nodes, func(other cluster.Node) bool { return other.Machine() != n.self.Machine() })
+}
+
+// balance runs on a single machine too if the cluster is in a hurry, so that tests meet moves.
 func (n *node) balance(worker *retention.Node) {
-	elsewhere := func(other cluster.Node) bool { return other.Machine() != n.self.Machine() }
-	if !n.file.Hurry && !slices.ContainsFunc(n.file.Nodes, elsewhere) {
+	if n.spansMachines() || n.file.Hurry {
+		cfg := balance.Config{View: n.view, Admin: control.NewAdmin(n.view, n.file.Replicas), Work: worker.Work, Hurry: n.file.Hurry}
+		n.tasks = append(n.tasks, balance.New(cfg, n.logger, n.metrics).Run)
+	}
+}
+
+// reportBusy leaves a hurried cluster to go by loads alone, since a reading takes a minute.
+func (n *node) reportBusy() {
+	if !n.spansMachines() || n.file.Hurry {
 		return
 	}
-	cfg := balance.Config{View: n.view, Admin: control.NewAdmin(n.view, n.file.Replicas), Work: worker.Work, Hurry: n.file.Hurry}
-	n.tasks = append(n.tasks, balance.New(cfg, n.logger, n.metrics).Run)
+	gauge := balance.Gauge{View: n.view, Admin: control.NewAdmin(n.view, n.file.Replicas), Self: n.self.Member, Read: new(loadMeter).Load}
+	n.tasks = append(n.tasks, func(ctx context.Context) error { return gauge.Run(ctx, n.logger) })
 }

@@ -103,6 +103,7 @@ func (n *node) beQuery() error {
 	n.checks = append(n.checks, n.view.Ready)
 	queryMembers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Query, role.SetOverrides)
+	n.reportBusy()
 	n.api.Reads = role
 	return n.servePostgres(role)
 }

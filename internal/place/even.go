@@ -8,11 +8,16 @@ import (
 )
 
 const (
-	// Moving starts when a node has more than tolerated times the mean load, and
+	// Moving starts when a node is at more than tolerated times the even level, and
 	// goes on down to aim. The gap keeps a load that wavers from moving shards.
 	tolerated, aim = 1.12, 1.04
 	// A move must take leastGain of its load off the busier of the two nodes.
 	leastGain = 0.002
+	// A host that is less busy than easy keeps its shards.
+	easy = 0.4
+	// immovable is the work that a host gets whatever its shards, such as receiving
+	// batches and keeping others' copies, as a share of the mean load.
+	immovable = 0.4
 	// maxMoves bounds one plan.
 	maxMoves = 256
 )
@@ -23,59 +28,93 @@ type Load uint32
 // Loads leave out the shards that make next to none.
 type Loads map[order.Shard]Load
 
-// bin is a node while moves are planned.
-type bin struct {
-	seat    Seat
-	load    float64
-	movable []order.Shard
-	stuck   bool
+// Strain is what is known of how busy the nodes are.
+type Strain struct {
+	Loads Loads
+	// Floor is the load below which a node keeps its shards, however idle others are.
+	Floor Load
+	// Busy, if set, is the share of its processors that each host used under the
+	// present placement. Then it is that which is evened out, so that a host gets less
+	// if it is slow, has other work, or has costly queries. A host that is left out
+	// may be dead, and neither gives shards nor takes any.
+	Busy map[string]float64
 }
 
-// Even plans the moves that would even out the nodes' loads, as the overrides that
-// begin them. It leaves alone nodes with less than floor, and counts a shard that is
-// moving already as having arrived. The same table and loads give the same plan.
-func (t *Table) Even(loads Loads, floor Load) Overrides {
-	bins, mean := t.bins(loads)
+// bin is a node while moves are planned.
+type bin struct {
+	node *Node
+	seat Seat
+	load float64
+	// level is what is evened out. It rises by cost for each unit of load.
+	level, cost float64
+	movable     []order.Shard
+}
+
+func (b *bin) add(load float64) { b.load, b.level = b.load+load, b.level+load*b.cost }
+
+// Even plans the moves that would even out the nodes, as the overrides that begin them.
+// A shard that is moving already counts as having arrived. The same input gives the same plan.
+func (t *Table) Even(s Strain) Overrides {
+	bins := t.bins(s.Loads)
+	if s.Busy != nil {
+		bins = calibrate(bins, s.Busy)
+	}
+	var even, give float64
+	for _, b := range bins {
+		even, give = even+b.level/b.cost, give+1/b.cost
+	}
+	even /= give
 	moves := Overrides{}
-	for limit := tolerated * mean; len(moves) < maxMoves; {
+	for limit := tolerated * even; len(moves) < maxMoves; {
 		var from, to *bin
 		for _, b := range bins {
-			if !b.stuck && b.load > max(limit, float64(floor)) && (from == nil || b.load > from.load) {
+			troubled := b.level > limit && b.load > float64(s.Floor) && (s.Busy == nil || b.level > easy)
+			if troubled && len(b.movable) > 0 && (from == nil || b.level > from.level) {
 				from = b
 			}
-			if to == nil || b.load < to.load {
+			if to == nil || b.level < to.level {
 				to = b
 			}
 		}
 		if from == nil {
 			break
 		}
-		best, most := -1, leastGain*from.load
-		for i, s := range from.movable {
-			load := float64(loads[s])
-			if gain := min(load, from.load-to.load-load); gain > most {
-				best, most = i, gain
-			}
+		if shard, ok := from.pass(to, s.Loads); ok {
+			moves[shard], limit = Override{First: from.seat, Next: to.seat}, aim*even
+		} else {
+			from.movable = nil
 		}
-		if from.stuck = best < 0; from.stuck {
-			continue
-		}
-		s := from.movable[best]
-		from.movable = slices.Delete(from.movable, best, best+1)
-		from.load, to.load = from.load-float64(loads[s]), to.load+float64(loads[s])
-		moves[s], limit = Override{First: from.seat, Next: to.seat}, aim*mean
 	}
 	return moves
 }
 
-func (t *Table) bins(loads Loads) (bins []*bin, mean float64) {
+// pass moves the shard that leaves the busier of the two least busy.
+func (b *bin) pass(to *bin, loads Loads) (s order.Shard, ok bool) {
+	best, lowest := -1, (1-leastGain)*b.level
+	for i, s := range b.movable {
+		load := float64(loads[s])
+		if peak := max(b.level-load*b.cost, to.level+load*to.cost); peak < lowest {
+			best, lowest = i, peak
+		}
+	}
+	if best < 0 {
+		return 0, false
+	}
+	s = b.movable[best]
+	b.movable = slices.Delete(b.movable, best, best+1)
+	b.add(-float64(loads[s]))
+	to.add(float64(loads[s]))
+	return s, true
+}
+
+func (t *Table) bins(loads Loads) (bins []*bin) {
 	of := make(map[*Node]*bin, len(t.nodes))
 	for _, seat := range slices.Sorted(maps.Keys(t.seated)) {
-		b := &bin{seat: seat}
-		of[t.seated[seat]], bins = b, append(bins, b)
+		b := &bin{node: t.seated[seat], seat: seat, cost: 1}
+		of[b.node], bins = b, append(bins, b)
 	}
 	if len(bins) == 0 {
-		return nil, 0
+		return nil
 	}
 	for _, s := range slices.Sorted(maps.Keys(loads)) {
 		b := of[t.Next(s)]
@@ -83,10 +122,29 @@ func (t *Table) bins(loads Loads) (bins []*bin, mean float64) {
 			b = of[t.Rank(s)[0]]
 			b.movable = append(b.movable, s)
 		}
-		b.load += float64(loads[s])
-		mean += float64(loads[s]) / float64(len(bins))
+		b.add(float64(loads[s]))
 	}
-	return bins, mean
+	return bins
+}
+
+// calibrate makes the levels of a host's nodes average how busy it is.
+func calibrate(bins []*bin, busy map[string]float64) []*bin {
+	bins = slices.DeleteFunc(bins, func(b *bin) bool { return busy[b.node.Host] == 0 })
+	base := 1.0
+	for _, b := range bins {
+		base += immovable * b.load / float64(len(bins))
+	}
+	loads, nodes := map[string]float64{}, map[string]float64{}
+	for _, b := range bins {
+		loads[b.node.Host] += base + b.load
+		nodes[b.node.Host]++
+	}
+	for _, b := range bins {
+		host := b.node.Host
+		b.cost = busy[host] * nodes[host] / loads[host]
+		b.level = b.cost * (base + b.load)
+	}
+	return bins
 }
 
 // Arrived returns what a shard's override should be once any move of it is over:

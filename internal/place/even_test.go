@@ -45,7 +45,7 @@ func busiest(t *Table, loads Loads) float64 {
 // settle plans moves and carries them out, until there are none.
 func settle(t *testing.T, table *Table, loads Loads) *Table {
 	for range 10 {
-		moves, all := table.Even(loads, 0), Overrides{}
+		moves, all := table.Even(Strain{Loads: loads}), Overrides{}
 		if len(moves) == 0 {
 			return table
 		}
@@ -93,7 +93,7 @@ func TestFewMovesEvenOutTheLoad(t *testing.T) {
 			}
 		}
 	}
-	if moves := NewTable(hosts("query", 64)).Even(loads, 2_000_000); len(moves) > 0 {
+	if moves := NewTable(hosts("query", 64)).Even(Strain{Loads: loads, Floor: 2_000_000}); len(moves) > 0 {
 		t.Errorf("%d shards left nodes below the floor", len(moves))
 	}
 }
@@ -126,5 +126,44 @@ func TestRolesOnTheSameHostsAgree(t *testing.T) {
 	}
 	if fewer := NewTable(hosts("compactor", 19)); queries.SameSeats(fewer) || fewer.SameSeats(queries) {
 		t.Error("19 hosts pass for 20")
+	}
+}
+
+func TestSlowHostsGetLessAndSilentOnesNothing(t *testing.T) {
+	loads, table := zipf(), NewTable(hosts("query", 64))
+	// A third of the hosts are half as fast. host-1 says nothing.
+	measure := func(full float64) (busy map[string]float64, spread float64) {
+		busy = map[string]float64{}
+		for _, n := range table.nodes {
+			busy[n.Host] = 200_000 / full
+		}
+		for s, load := range loads {
+			busy[table.Rank(s)[0].Host] += float64(load) / full
+		}
+		for i := 0; i < 64; i += 3 {
+			busy[fmt.Sprint("host-", i)] *= 2
+		}
+		delete(busy, "host-1")
+		sorted := slices.Sorted(maps.Values(busy))
+		return busy, sorted[len(sorted)-1] / sorted[len(sorted)/2]
+	}
+	if idle, _ := measure(10e6); len(table.Even(Strain{Loads: loads, Busy: idle})) > 0 {
+		t.Error("shards left hosts that had time to spare")
+	}
+	for round, overrides := 0, (Overrides{}); ; round++ {
+		busy, spread := measure(2e6)
+		moves := table.Even(Strain{Loads: loads, Busy: busy})
+		t.Logf("the busiest host is at %.2f times the median, and %d shards move", spread, len(moves))
+		if len(moves) == 0 && spread <= tolerated {
+			return
+		} else if round == 3 {
+			t.Fatal("the hosts are still uneven")
+		}
+		for s, m := range moves {
+			if overrides[s] = (Override{First: m.Next}); m.First == "host-1" || m.Next == "host-1" {
+				t.Fatal("a shard moved to or from the silent host")
+			}
+		}
+		table = table.WithOverrides(overrides)
 	}
 }

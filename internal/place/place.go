@@ -90,6 +90,9 @@ func (t *Table) WithOverrides(o Overrides) *Table { return &Table{t.hashed, o} }
 // Overrides returns those that the table was given.
 func (t *Table) Overrides() Overrides { return t.overrides }
 
+// First returns the node that has a host's seat, or nil.
+func (t *Table) First(host string) *Node { return t.seated[Seat(host)] }
+
 // SameSeats reports whether two roles would put every shard on the same host,
 // given the same overrides.
 func (t *Table) SameSeats(other *Table) bool {
