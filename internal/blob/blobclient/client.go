@@ -29,7 +29,7 @@ type Config struct {
 	// Members is the founding list, good until SetMembers.
 	Members  []blob.Member
 	Replicas int
-	// HedgeAfter is how long a small read waits before it asks a second node too,
+	// HedgeAfter is the least that a small read waits before it asks a second node too,
 	// 20 ms by default. A caller that nobody waits for should allow much longer.
 	HedgeAfter time.Duration
 	// LateBytes bounds what one slow node can make the client hold for puts that have
@@ -54,6 +54,8 @@ type Client struct {
 	viewMu sync.Mutex
 	outbox outbox
 	seed   maphash.Seed
+
+	hedgeAfter hedgeDelay
 
 	hedges, abandoned prometheus.Counter
 }
@@ -92,7 +94,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Cl
 		hedges:    counter("hedged_reads_total", "Reads sent to another node because the first was slow."),
 		abandoned: counter("abandoned_copies_total", "Copies left to repair because their node was too far behind."),
 	}
-	c.outbox.client = c
+	c.outbox.client, c.hedgeAfter.least = c, cfg.HedgeAfter
 	c.view.Store(c.newView(placement.New(cfg.Members, cfg.Replicas), nil))
 	return c, nil
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A read goes to a second node after Config.HedgeAfter, plus the time that its
+	// A read goes to a second node after the client's hedgeDelay, plus the time that its
 	// bytes would take at hedgeBytesPerSecond.
 	hedgeBytesPerSecond = 50 << 20
 	// slowFor is how long a node that lost to a hedge is asked last.
@@ -76,7 +76,7 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 		asked: map[string]bool{}, waiting: map[string]bool{},
 	}
 	s.orderHomes()
-	hedge := c.cfg.HedgeAfter + time.Duration(max(request.Length, 0))*time.Second/hedgeBytesPerSecond
+	hedge, hedged := c.hedgeAfter.get()+time.Duration(max(request.Length, 0))*time.Second/hedgeBytesPerSecond, false
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
 	for s.askNext(ctx); len(s.waiting) > 0; {
@@ -86,12 +86,16 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 		case <-timer.C:
 			if s.askNext(ctx) {
 				c.hedges.Inc()
+				hedged = true
 			} else if s.absent() || time.Since(s.began) > readTimeout {
 				return protocol.GetReply{}, s.failure()
 			}
 			hedge = min(2*hedge, protocol.SearchTimeout/4)
 		case a := <-s.answers:
 			if s.record(a) {
+				if a.addr == s.homes[0].addr {
+					c.hedgeAfter.firstAnswered(hedged)
+				}
 				return a.reply, a.err
 			}
 			s.askNext(ctx)
