@@ -209,7 +209,7 @@ func TestPagesLoseRowsAndKeepTheirCeilingsTrue(t *testing.T) {
 			if !ok {
 				t.Fatalf("%s cannot lose %s", text, where)
 			}
-			paged += oneIf(rest.book != nil)
+			paged += oneIf(rest.numbered != nil && rest.numbered.frozen.book != nil)
 			_ = total.MergeFrozen(rest)
 			got, err := total.Finish(t.Context(), Shape{})
 			if err != nil {

@@ -227,7 +227,7 @@ func BenchmarkNodes(b *testing.B) {
 					data, _ := p.Append(nil, ask)
 					slowest = max(slowest, time.Since(start))
 					for _, l := range p.Lessons() {
-						_ = l.Learn(plans[0].dictionaries[slices.Index(plans[0].plan.Fields, l.Field)].Answer)
+						_ = l.Learn(plans[0].used[slices.Index(plans[0].slots, slices.Index(plans[0].plan.Fields, l.Field))].Answer)
 					}
 					p.Release()
 					sent += len(data)
@@ -266,4 +266,32 @@ func mergeCached(plan *Shared, cache []Frozen) *Partial {
 	_ = workers[0].Merge(workers[1])
 	workers[1].Release()
 	return workers[0]
+}
+
+// BenchmarkDictionary fills one with a million users, and then looks them up in no order.
+func BenchmarkDictionary(b *testing.B) {
+	keys := make([][]byte, 1<<20)
+	for i, n := range rand.New(rand.NewPCG(1, 1)).Perm(len(keys)) {
+		keys[i] = value.AppendBinary(nil, value.String(fmt.Sprint("user-", n)))
+	}
+	var d *Dictionary
+	referAll := func() {
+		var refs [batchKeys]uint32
+		for batch := range slices.Chunk(keys, batchKeys) {
+			d.refer(batch, refs[:])
+		}
+	}
+	b.Run("add", func(b *testing.B) {
+		for b.Loop() {
+			d = NewDictionary(1 << 30)
+			referAll()
+		}
+		b.ReportMetric(float64(d.Size())/float64(len(keys)), "B/value")
+	})
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	b.Run("find", func(b *testing.B) {
+		for b.Loop() {
+			referAll()
+		}
+	})
 }

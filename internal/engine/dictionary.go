@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -19,7 +21,7 @@ const (
 
 	maxSharedKeyBytes  = 256
 	maxDictionaryBytes = 1 << 30
-	maxDictionaryKeys  = maxDictionaryBytes / 16
+	maxDictionaryKeys  = maxDictionaryBytes / 8
 )
 
 // Dictionary numbers the values of one field for all of a node's queries, so
@@ -36,8 +38,11 @@ type Dictionary struct {
 	size   atomic.Int64
 	closed atomic.Bool
 
-	mu    sync.RWMutex
-	table keyTable
+	mu     sync.RWMutex
+	values lexicon
+
+	lineage        *lineage
+	previous, next atomic.Pointer[Dictionary] // See renewal.go.
 
 	// translations are of other nodes' numbers, and outward into them.
 	translations, outward translations
@@ -49,6 +54,7 @@ var dictionarySerials atomic.Uint64
 // NewDictionary returns a dictionary that closes itself at about limit bytes.
 func NewDictionary(limit int64) *Dictionary {
 	d := &Dictionary{serial: dictionarySerials.Add(1), limit: int(min(limit, maxDictionaryBytes))}
+	d.lineage = &lineage{serial: d.serial, recipes: map[sql.Fingerprint]weak.Pointer[recipe]{}}
 	_, _ = rand.Read(d.id[:]) // It never fails.
 	return d
 }
@@ -72,7 +78,7 @@ func (d *Dictionary) Closed() bool { return d.closed.Load() }
 // refer sets refs to the keys' shared refs, or to zero for those that get none.
 func (d *Dictionary) refer(keys [][]byte, refs []uint32) {
 	d.mu.RLock()
-	missing, closed := d.table.find(keys, refs), d.Closed()
+	missing, closed := d.values.find(keys, refs), d.Closed()
 	d.mu.RUnlock()
 	if missing > 0 && !closed {
 		d.add(keys, refs)
@@ -90,7 +96,7 @@ func (d *Dictionary) find(key []byte) (number uint32, ok bool) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	var id [1]uint32
-	ok = d.table.find([][]byte{key}, id[:]) == 0
+	ok = d.values.find([][]byte{key}, id[:]) == 0
 	return id[0], ok
 }
 
@@ -106,13 +112,12 @@ func (d *Dictionary) add(keys [][]byte, ids []uint32) {
 		}
 	}
 	d.mu.Lock()
-	if t := &d.table; d.Closed() {
+	if t := &d.values; d.Closed() {
 		t.find(rest, batchIDs[:]) // Some may have got in since we looked.
 	} else {
-		t.intern(rest, batchIDs[:], false)
-		size := cap(t.data) + 4*cap(t.starts) + 8*len(t.slots)
-		d.size.Store(int64(size))
-		d.closed.Store(size >= d.limit)
+		t.intern(rest, batchIDs[:])
+		d.size.Store(int64(t.size()))
+		d.closed.Store(t.size() >= d.limit)
 	}
 	d.mu.Unlock()
 	for i, next := 0, 0; i < len(keys); i++ {
@@ -132,16 +137,21 @@ func (d *Dictionary) length() int {
 func (d *Dictionary) keys() keyTable {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return keyTable{data: d.table.data, starts: d.table.starts}
+	return keyTable{data: d.values.list.data, starts: d.values.list.starts}
 }
 
 // Shared is a plan together with the dictionaries that it runs with. It is
 // immutable. Partials of one Shared merge faster than others.
 type Shared struct {
-	plan         *sql.Plan
-	dictionaries map[int]*Dictionary // by slot
-	fingerprint  sql.Fingerprint
-	hurry        bool
+	plan *sql.Plan
+	// For each of slots there is a dictionary in used, its serial, and in earlier
+	// either itself or a forerunner whose numbers some Frozen may still have.
+	slots         []int
+	used, earlier []*Dictionary
+	serials       []uint64
+	// key covers the plan and the dictionaries' lineages, and fingerprint their serials too.
+	key, fingerprint sql.Fingerprint
+	hurry            bool
 }
 
 // Hurried returns s, except that it takes the shortcuts that are meant for large
@@ -155,7 +165,7 @@ func (s *Shared) Hurried() *Shared {
 // Share gives a plan a dictionary for each field that is its only key or is
 // counted by count(DISTINCT). dictionaryOf may return nil.
 func Share(plan *sql.Plan, dictionaryOf func(field string) *Dictionary) *Shared {
-	s := &Shared{plan: plan, fingerprint: plan.Fingerprint}
+	s := &Shared{plan: plan, key: plan.Fingerprint}
 	var exprs []*sql.Expr
 	if plan.Grouped && len(plan.Keys) == 1 {
 		exprs = append(exprs, plan.Keys[0])
@@ -166,24 +176,37 @@ func Share(plan *sql.Plan, dictionaryOf func(field string) *Dictionary) *Shared 
 		}
 	}
 	for _, e := range exprs {
-		if e.Op != sql.OpSlot || e.IsTime() || s.dictionaries[e.Slot] != nil {
+		if e.Op != sql.OpSlot || e.IsTime() || slices.Contains(s.slots, e.Slot) {
 			continue
 		}
 		if d := dictionaryOf(e.Name); d != nil {
-			if s.dictionaries == nil {
-				s.dictionaries = map[int]*Dictionary{}
-			}
-			s.dictionaries[e.Slot] = d
-			text := binary.AppendUvarint(slices.Clone(s.fingerprint[:]), uint64(e.Slot))
-			s.fingerprint = sha256.Sum256(binary.AppendUvarint(text, d.serial))
+			s.slots, s.used = append(s.slots, e.Slot), append(s.used, d)
+			s.key = digest(s.key, uint64(e.Slot), d.lineage.serial)
 		}
 	}
+	s.seal()
 	return s
 }
 
-// Fingerprint stands in for the plan's in the key of a cached Frozen. It differs
-// if a dictionary has been replaced, since the numbers then mean nothing.
-func (s *Shared) Fingerprint() sql.Fingerprint { return s.fingerprint }
+// seal works out what follows from used.
+func (s *Shared) seal() {
+	s.earlier, s.serials, s.fingerprint = nil, nil, s.key
+	for i, d := range s.used {
+		s.earlier, s.serials = append(s.earlier, cmp.Or(d.previous.Load(), d)), append(s.serials, d.serial)
+		if d.serial != d.lineage.serial {
+			s.fingerprint = digest(s.fingerprint, ^uint64(i), d.serial)
+		}
+	}
+}
+
+func digest(f sql.Fingerprint, a, b uint64) sql.Fingerprint {
+	text := append(make([]byte, 0, len(f)+16), f[:]...)
+	return sha256.Sum256(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(text, a), b))
+}
+
+// Fingerprint stands in for the plan's in the key of a cached Frozen. It differs if a
+// dictionary has been replaced other than by Renew, since the numbers then mean nothing.
+func (s *Shared) Fingerprint() sql.Fingerprint { return s.key }
 
 // countedBy returns the dictionary of a count(DISTINCT), or nil.
 func (s *Shared) countedBy(agg *sql.Agg) *Dictionary {
@@ -204,5 +227,8 @@ func (s *Shared) dictionaryFor(exprs []*sql.Expr) *Dictionary {
 	if len(exprs) != 1 || exprs[0].Op != sql.OpSlot {
 		return nil
 	}
-	return s.dictionaries[exprs[0].Slot]
+	if i := slices.Index(s.slots, exprs[0].Slot); i >= 0 {
+		return s.used[i]
+	}
+	return nil
 }

@@ -159,7 +159,7 @@ type Partial struct {
 
 // NewPartial returns an empty partial. A nil budget sets no limit.
 func NewPartial(plan *sql.Plan, budget Budget) *Partial {
-	return (&Shared{plan: plan, fingerprint: plan.Fingerprint}).NewPartial(budget)
+	return (&Shared{plan: plan, key: plan.Fingerprint, fingerprint: plan.Fingerprint}).NewPartial(budget)
 }
 
 // NewPartial returns an empty partial that uses the dictionaries.
@@ -268,15 +268,25 @@ type Frozen struct {
 	data    []byte
 	inPlace int
 	book    *book // more groups, or nil
+	// numbered stands in for the rest if the partial had dictionaries.
+	numbered *numbered
 }
 
 // Size is the memory that f holds, in bytes.
-func (f Frozen) Size() int { return cap(f.data) + f.book.size() }
+func (f Frozen) Size() int {
+	if f.numbered != nil {
+		return f.numbered.size
+	}
+	return cap(f.data) + f.book.size()
+}
 
 // Work is about how many bytes of keys and counts take as long to merge as f does.
 // The sorted values of exact percentiles, which are searched where they lie, count
 // for nothing, and numbers from a dictionary and the pages of a top N for little.
 func (f Frozen) Work() int {
+	if f.numbered != nil {
+		return f.numbered.work
+	}
 	if f.book != nil {
 		return len(f.data) + 2*len(f.book.pages)
 	}
@@ -287,6 +297,14 @@ var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Freeze returns a copy of what the partial holds now.
 func (p *Partial) Freeze() (Frozen, error) {
+	f, err := p.freezeWhole()
+	if err != nil {
+		return Frozen{}, err
+	}
+	return p.shared.track(f)
+}
+
+func (p *Partial) freezeWhole() (Frozen, error) {
 	if g, ok := p.state.(*groups); ok {
 		if g.openAll(); p.err == nil && g.worthPaging() {
 			return p.freezePaged(g)
@@ -356,6 +374,9 @@ func (p *Partial) Merge(other *Partial) error {
 
 // MergeFrozen adds what f holds.
 func (p *Partial) MergeFrozen(f Frozen) error {
+	if p.err == nil {
+		f, p.err = p.shared.resolve(f, p.budget)
+	}
 	if p.merge(input{Reader: *wire.NewReader(f.data), trusted: true, shared: true}) == nil && f.book != nil {
 		return p.hold(f.book.held(f.book.size() / heldDiscount))
 	}

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -159,4 +160,29 @@ func (l *standardLoad) measure(b *testing.B, kind string, plans []*sql.Plan, blo
 		}
 		p.Release()
 	})
+}
+
+// BenchmarkRenewal carries the results of a tenant's repeating queries, over
+// blocks of 100,000 rows, into a new dictionary of users.
+func BenchmarkRenewal(b *testing.B) {
+	l := &standardLoad{Tenant: workload.Tenants(1, 1e6)[2], dictionaries: map[string]*Dictionary{}}
+	blocks := l.blocks(b, 4, 100, 1000)
+	var kept []Frozen
+	for _, plan := range l.plans(b)["all"] {
+		for _, block := range blocks {
+			p := l.share(plan).NewPartial(nil)
+			_ = p.Scan(b.Context(), block, sql.AllTime)
+			f, _ := p.Freeze()
+			kept = append(kept, f)
+		}
+	}
+	for b.Loop() {
+		next := l.dictionaries[workload.User.Name].Renew()
+		l.dictionaries[workload.User.Name] = next
+		if err := next.Carry(b.Context(), func(field string) *Dictionary { return l.dictionaries[field] }, func() {}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	runtime.KeepAlive(kept)
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(blocks)*blocks[0].Header.Rows), "ns/row")
 }

@@ -77,6 +77,14 @@ func (ts *translations) get(id DictionaryID, length, keys int, room int64) trans
 
 func (d *Dictionary) translationRoom() int64 { return max(d.size.Load()/2, minTranslationBytes) }
 
+// forget drops the translation from a dictionary that is gone.
+func (ts *translations) forget(id DictionaryID) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.bytes.Add(-ts.from[id].refs.size())
+	delete(ts.from, id)
+}
+
 func (t translation) size() int64 { return 4 * int64(len(t)) }
 
 // numberList encodes each key's number in the writer's dictionary: as one more

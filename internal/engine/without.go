@@ -27,12 +27,23 @@ func (s *Shared) Without(f Frozen, gone *Partial, deletes []*sql.Condition, with
 	if gone.Empty() {
 		return f, true
 	}
+	f, err := s.resolve(f, gone.budget)
+	if err != nil {
+		return Frozen{}, false
+	}
+	if rest, ok = s.without(f, gone, deletes, within); ok {
+		rest, err = s.track(rest)
+	}
+	return rest, ok && err == nil
+}
+
+func (s *Shared) without(f Frozen, gone *Partial, deletes []*sql.Condition, within sql.Range) (Frozen, bool) {
 	g, grouped := gone.state.(*groups)
 	if !grouped || gone.err != nil || gone.warnings != 0 || gone.shared.fingerprint != s.fingerprint {
 		return Frozen{}, false
 	}
 	if g.openAll(); f.book != nil {
-		return s.withoutPaged(f, g, func(thawed Frozen) (Frozen, bool) { return s.Without(thawed, gone, deletes, within) })
+		return s.withoutPaged(f, g, func(thawed Frozen) (Frozen, bool) { return s.without(thawed, gone, deletes, within) })
 	}
 	c := &cut{input: input{Reader: *wire.NewReader(f.data)}, deletes: deletes, within: within}
 	if c.Byte() != formatVersion || !bytes.Equal(c.Raw(fingerprintBytes), gone.fingerprint(true)) {

@@ -130,7 +130,7 @@ func TestWithoutTellsTheCommonCases(t *testing.T) {
 			s := Share(planOf(t, text), func(string) *Dictionary { return dictionary })
 			f, _ := scanAll(t, s, blocks).Freeze()
 			rest, ok := s.Without(f, scanAll(t, s, d.taken), []*sql.Condition{d.by}, sql.AllTime)
-			if !ok || bytes.Contains(rest.data, []byte("forgotten")) {
+			if plain, _ := s.resolve(rest, nil); !ok || bytes.Contains(plain.data, []byte("forgotten")) {
 				t.Fatalf("%s: ok is %v, or the deleted value is still there", text, ok)
 			}
 			rescanned, _ := scanAll(t, s, d.after).Freeze()

@@ -56,6 +56,7 @@ const (
 	keptShare       = 30 // the part of that for repeating queries' results
 	lentShare       = 15
 	dictionaryShare = 9
+	borrowedShare   = 9 // what dictionaries may take from the cache besides
 	workingShare    = 35
 	statementShare  = 4
 	unsentShare     = 4 // for each tenant
@@ -184,9 +185,12 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.datasets = dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now})
 	n.cache = cache.New(cache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
-		Reclaimed: func() int64 { return max(n.memory.Used()-memoryBytes/100*(workingShare-lentShare), 0) },
+		Reclaimed: func() int64 {
+			return max(n.memory.Used()-memoryBytes/100*(workingShare-lentShare), 0) +
+				max(n.scanner.DictionaryBytes()-memoryBytes/100*dictionaryShare, 0)
+		},
 	}, logger)
-	scanner := scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*dictionaryShare, cfg.Hurry)
+	scanner := scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry)
 	n.scanner = scanner
 	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,

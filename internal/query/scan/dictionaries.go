@@ -1,10 +1,14 @@
 package scan
 
 import (
+	"context"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/guard"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -12,16 +16,18 @@ import (
 const (
 	// dictionaryOverhead is charged for each, which bounds how many there are.
 	dictionaryOverhead = 4 << 10
-	// closedLife is how long a full dictionary is kept. A new one can take the
-	// values that are current, but makes the results cached under the old useless.
-	closedLife = 30 * time.Minute
-	// A value cannot be taken out of a dictionary, so the values of deleted events
-	// are erased by dropping it: after erasureWait, which lets deletes share the cost
-	// of building it and its results again. None outlives maxLife, which takes care of
-	// retention, and of deletes that this node did not see.
-	erasureWait      = time.Hour
-	hurryErasureWait = 5 * time.Second
-	maxLife          = 24 * time.Hour
+	// Renewing a dictionary erases the values that no kept result has any more, and
+	// makes room in one that is full. Each is looked at every renewalPeriod. One
+	// whose renewal takes over two thirds of that is dropped, with its results.
+	renewalPeriod      = 30 * time.Minute
+	hurryRenewalPeriod = 3 * time.Second
+	// erasureWatch is how long after a delete it is renewed every time: until the
+	// last block with hidden rows has been rewritten, and its results have gone.
+	erasureWatch = 25 * time.Hour
+	// maxLife takes care of retention, and of deletes that this node did not see.
+	maxLife = 6 * time.Hour
+	// abandoned is longer than any repeating query's period.
+	abandoned = 25 * time.Minute
 	// weighEvery is how often all dictionaries are added up.
 	weighEvery = 100 * time.Millisecond
 )
@@ -32,15 +38,22 @@ type dictionaryKey struct {
 }
 
 type dictionary struct {
-	*engine.Dictionary
-	made, used, ends time.Time
-	timer            *time.Timer // drops it at ends
+	*engine.Dictionary // the latest of its line
+	made, used         time.Time
+	// deleted is when the dataset last had a delete, as far as is known.
+	deleted time.Time
+	timer   *time.Timer
 }
 
 // dictionaries keeps a node's engine.Dictionary values within a budget. Losing
 // one costs time and nothing else.
 type dictionaries struct {
 	budget int64
+	period time.Duration
+	// renewing has a value while one is, which then takes up to twice its room.
+	renewing        chan struct{}
+	bytes           atomic.Int64
+	renewed, failed atomic.Int64
 
 	mu      sync.Mutex
 	all     map[dictionaryKey]*dictionary
@@ -48,8 +61,12 @@ type dictionaries struct {
 	full    bool
 }
 
-func newDictionaries(budget int64) *dictionaries {
-	return &dictionaries{budget: budget, all: map[dictionaryKey]*dictionary{}}
+func newDictionaries(budget int64, hurry bool) *dictionaries {
+	ds := &dictionaries{budget: budget, period: renewalPeriod, renewing: make(chan struct{}, 1), all: map[dictionaryKey]*dictionary{}}
+	if hurry {
+		ds.period = hurryRenewalPeriod
+	}
+	return ds
 }
 
 // Share gives a plan the dataset's dictionaries.
@@ -81,63 +98,138 @@ func (ds *dictionaries) get(key dictionaryKey, now time.Time) *engine.Dictionary
 		ds.weigh(now)
 	}
 	d := ds.all[key]
-	if d == nil && (ds.full || int64(len(ds.all)+1)*dictionaryOverhead > ds.budget) {
-		return nil
-	}
-	if d == nil || d.Closed() && now.Sub(d.made) > closedLife && !ds.full {
-		ds.drop(key)
-		made := &dictionary{Dictionary: engine.NewDictionary(ds.budget / 3), made: now, ends: now.Add(maxLife)}
-		made.timer = time.AfterFunc(maxLife, func() {
-			ds.mu.Lock()
-			defer ds.mu.Unlock()
-			if ds.all[key] == made {
-				ds.drop(key)
-			}
-		})
-		d, ds.all[key] = made, made
+	if d == nil {
+		if ds.full || int64(len(ds.all)+1)*dictionaryOverhead > ds.budget {
+			return nil
+		}
+		// Many are made together, and should not fall due together.
+		d = &dictionary{Dictionary: engine.NewDictionary(ds.budget / 3), made: now}
+		d.timer = time.AfterFunc(ds.period/2+rand.N(ds.period/2), func() { ds.tend(key, d) })
+		ds.all[key] = d
 	}
 	d.used = now
 	return d.Dictionary
 }
 
-// drop needs ds.mu.
-func (ds *dictionaries) drop(key dictionaryKey) {
-	if d := ds.all[key]; d != nil {
-		d.Close()
-		d.timer.Stop()
-		delete(ds.all, key)
+// tend renews a dictionary if it is due, or drops it.
+func (ds *dictionaries) tend(key dictionaryKey, d *dictionary) {
+	if !ds.due(key, d, time.Now()) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), ds.period*2/3)
+	defer cancel()
+	// Whatever the renewal is doing then, it must not put off the erasure.
+	late := context.AfterFunc(ctx, func() { ds.abandon(key, d) })
+	select {
+	case ds.renewing <- struct{}{}:
+		defer func() { <-ds.renewing }()
+	case <-ctx.Done():
+		return
+	}
+	if guard.Run(func() error { return ds.renew(ctx, key, d) }) == nil && late() {
+		ds.renewed.Add(1)
 	}
 }
 
-// erase has the dataset's dictionaries dropped within a wait.
-func (ds *dictionaries) erase(id shard.DatasetID, now time.Time, wait time.Duration) {
+func (ds *dictionaries) due(key dictionaryKey, d *dictionary, now time.Time) bool {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	if ds.weigh(now); ds.all[key] != d {
+		return false
+	}
+	due := now.Sub(d.deleted) < erasureWatch || now.Sub(d.made) > maxLife || d.Closed() && !ds.full
+	if due && now.Sub(d.used) > abandoned {
+		ds.drop(key)
+		return false
+	}
+	d.timer.Reset(ds.period)
+	return due
+}
+
+func (ds *dictionaries) renew(ctx context.Context, key dictionaryKey, d *dictionary) error {
+	ds.mu.Lock()
+	if ds.all[key] != d {
+		ds.mu.Unlock()
+		return nil
+	}
+	next := d.Renew()
+	d.Dictionary, d.made = next, time.Now()
+	ds.mu.Unlock()
+	dictionaryOf := func(field string) *engine.Dictionary {
+		ds.mu.Lock()
+		defer ds.mu.Unlock()
+		if other := ds.all[dictionaryKey{key.dataset, field}]; other != nil {
+			return other.Dictionary
+		}
+		return nil
+	}
+	// It takes half of one processor at most.
+	rested := time.Now()
+	return next.Carry(ctx, dictionaryOf, func() {
+		if worked := time.Since(rested); worked > time.Millisecond {
+			time.Sleep(min(worked, ds.period/100))
+			rested = time.Now()
+		}
+	})
+}
+
+func (ds *dictionaries) abandon(key dictionaryKey, d *dictionary) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	if ds.all[key] == d {
+		ds.drop(key)
+		ds.failed.Add(1)
+	}
+}
+
+// drop needs ds.mu.
+func (ds *dictionaries) drop(key dictionaryKey) {
+	d := ds.all[key]
+	d.Close()
+	d.timer.Stop()
+	delete(ds.all, key)
+	ds.bytes.Store(max(ds.bytes.Load()-d.Size()-dictionaryOverhead, 0))
+}
+
+// deleted has the dataset's dictionaries renewed from now on, or if all of it has gone, dropped.
+func (ds *dictionaries) deleted(id shard.DatasetID, now time.Time, all bool) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	for key, d := range ds.all {
-		if key.dataset == id && now.Add(wait).Before(d.ends) {
-			d.ends = now.Add(wait)
-			d.timer.Reset(wait)
+		if key.dataset == id {
+			if d.deleted = now; all {
+				ds.drop(key)
+			}
 		}
 	}
 }
 
-// weigh brings the dictionaries within the budget. Idle ones go first. If all
-// are in use, dropping one would only have it built again, so they stop growing.
+// weigh brings the dictionaries within the budget. Idle ones go first. If all are
+// in use, dropping one would only have it built again, so they stop growing: first
+// the large ones of tenants that have more than an equal share.
 func (ds *dictionaries) weigh(now time.Time) {
-	const idle, abandoned, small = 3 * time.Minute, time.Hour, 1 << 20
+	const idle, forgotten, small = 3 * time.Minute, time.Hour, 1 << 20
 	var total int64
 	for _, d := range ds.all {
 		total += d.Size() + dictionaryOverhead
 	}
+	shares := map[shard.TenantID]int64{}
 	for key, d := range ds.all {
-		if unused := now.Sub(d.used); unused > abandoned || unused > idle && total > ds.budget*3/4 {
+		if unused := now.Sub(d.used); unused > forgotten || unused > idle && total > ds.budget*3/4 {
 			total -= d.Size() + dictionaryOverhead
 			ds.drop(key)
+		} else if total > ds.budget*7/8 {
+			shares[key.dataset.Tenant] += d.Size()
 		}
 	}
+	ds.bytes.Store(total)
 	ds.weighed, ds.full = now, total > ds.budget
-	for _, d := range ds.all {
-		if ds.full && (d.Size() > small || total > ds.budget*5/4) && !d.Closed() {
+	if total <= ds.budget*7/8 {
+		return
+	}
+	for key, d := range ds.all {
+		greedy := shares[key.dataset.Tenant]*int64(len(shares)) > ds.budget
+		if !d.Closed() && (d.Size() > small && (greedy || ds.full) || total > ds.budget*9/8) {
 			d.Close()
 		}
 	}

@@ -91,7 +91,7 @@ func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64,
 	s := &Scanner{
 		hurry: hurry, sliceRows: sliceRows,
 		cache: c, blobs: blobs, workers: workers,
-		conditions: memo.New[conditionKey, *sql.Condition](conditionBytes), dictionaries: newDictionaries(dictionaryBytes),
+		conditions: memo.New[conditionKey, *sql.Condition](conditionBytes), dictionaries: newDictionaries(dictionaryBytes, hurry),
 		heirs: memo.New[heirKey, shelf.Heir](maxHeirs),
 	}
 	if hurry {
@@ -109,17 +109,21 @@ type Counts struct {
 // Counts returns the scanner's figures.
 func (s *Scanner) Counts() Counts { return Counts{s.mended.Load(), s.merged.Load()} }
 
+// DictionaryBytes is about how much memory the dictionaries hold.
+func (s *Scanner) DictionaryBytes() int64 { return s.dictionaries.bytes.Load() }
+
+// Renewals counts the dictionaries that have been renewed, and those that were dropped for failing to be.
+func (s *Scanner) Renewals() (done, failed int64) {
+	return s.dictionaries.renewed.Load(), s.dictionaries.failed.Load()
+}
+
 // Applied takes note of a record that this node has replayed.
 func (s *Scanner) Applied(record shard.Record) {
-	wait := erasureWait
-	if s.hurry {
-		wait = hurryErasureWait
-	}
 	switch r := record.(type) {
 	case *shard.Delete:
-		s.dictionaries.erase(r.Dataset, time.Now(), wait)
+		s.dictionaries.deleted(r.Dataset, time.Now(), false)
 	case *shard.Purge:
-		s.dictionaries.erase(r.Dataset, time.Now(), 0)
+		s.dictionaries.deleted(r.Dataset, time.Now(), true)
 	}
 }
 
