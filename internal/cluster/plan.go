@@ -83,7 +83,7 @@ func (n *Node) Addresses() []*string {
 // its machine. A budget is a ceiling, and of very many nodes most are idle.
 const MinMemory = 256 << 20
 
-var memoryWeight = map[Role]int64{Log: 2, Blob: 1, Ingest: 2, Query: 4, Compactor: 2, Retention: 1}
+var memoryWeight = map[Role]int64{Log: 2, Blob: 1, Ingest: 2, Query: 8, Compactor: 2, Retention: 1}
 
 // MemoryShare divides a machine's memory among the nodes that run on it, and
 // returns the part of the given one.
