@@ -67,12 +67,19 @@ func BenchmarkErase(b *testing.B) {
 	for i := 0; i < len(drop); i += 150 {
 		drop[i] = 1
 	}
-	b.ReportAllocs()
-	var out *block.Block
-	for b.Loop() {
-		out = must(must(block.NewMerge([]block.MergeInput{{Block: in, Drop: drop}})).Write(nil, block.MaxRows, block.Small))[0]
-	}
-	report(b, out.Rows, len(out.Data()))
+	input, out := block.MergeInput{Block: in, Drop: drop}, in
+	b.Run("merge", func(b *testing.B) {
+		for b.Loop() {
+			out = must(must(block.NewMerge([]block.MergeInput{input})).Write(nil, block.MaxRows, block.Small))[0]
+		}
+		report(b, out.Rows, len(out.Data()))
+	})
+	b.Run("erase", func(b *testing.B) {
+		for b.Loop() {
+			out, _, _ = block.Erase(input, block.Small)
+		}
+		report(b, out.Rows, len(out.Data()))
+	})
 }
 
 // BenchmarkEdge decodes 50,000 rows of four columns. Its figures are for a row of the whole block.

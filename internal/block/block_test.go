@@ -287,6 +287,9 @@ func readHostile(t *testing.T, data []byte) {
 	}
 	checkPromises(t, b)
 	readInParts(b)
+	if erased, ok, _ := Erase(MergeInput{b, []uint64{2}}, Fast); ok {
+		checkPromises(t, erased)
+	}
 	if m, err := NewMerge([]MergeInput{{Block: b}, {Block: b, Drop: []uint64{5}}}); err == nil {
 		merged, _ := m.Write(nil, MaxRows, Fast)
 		for _, b := range merged {

@@ -96,6 +96,50 @@ func TestMergeErasesDroppedRows(t *testing.T) {
 	}
 }
 
+func TestEraseLeavesNothingOfTheDroppedRows(t *testing.T) {
+	for seed := range uint64(150) {
+		varyLayout(t, seed)
+		r := rand.New(rand.NewPCG(seed, 11))
+		rows := randomRows(r, seed, randomSize(r))
+		slices.SortStableFunc(rows, func(a, b Row) int { return cmp.Compare(a.Time, b.Time) })
+		drop, dropped := make([]uint64, (len(rows)+63)/64), map[int]bool{}
+		for n, at := 0, 0; n < len(rows)/maxErasedShare; n++ {
+			at = []int{0, len(rows) - 1, min(at+1, len(rows)-1), r.IntN(len(rows)), r.IntN(len(rows))}[r.IntN(5)]
+			drop[at/64] |= 1 << (at % 64)
+			dropped[at] = true
+		}
+		var want []Row
+		for i, row := range rows {
+			if row.Fields["who"] = fmt.Sprint("kept", i%7); dropped[i] {
+				row.Fields["who"], row.Fields["private"] = "secret", 1
+			} else {
+				want = append(want, row)
+			}
+		}
+		in := MergeInput{mustBuild(t, rows, Effort(r.IntN(2))), drop}
+		out, ok, err := Erase(in, Effort(seed%2))
+		if !ok || err != nil {
+			t.Fatalf("seed %d: %v, %v", seed, ok, err)
+		}
+		wantRows(t, []*Block{out}, want)
+		for i := 1; i < out.NumColumns(); i++ {
+			c := mustColumn(t, out, i)
+			used := map[string]bool{}
+			for v := 0; c.Kind == String && v < c.Count; v++ {
+				used[c.Text(v)] = true
+			}
+			if !c.Direct && c.Dict.Len() != len(used) || out.Info(i).Name == "private" {
+				t.Fatalf("seed %d: %+v has something that no row has", seed, out.Info(i))
+			}
+		}
+	}
+	for _, in := range []MergeInput{{mustBuild(t, []Row{{Time: 2}, {Time: 1}}, Fast), nil}, {mustBuild(t, []Row{{}}, Fast), []uint64{1}}} {
+		if _, ok, err := Erase(in, Fast); ok || err != nil {
+			t.Errorf("%v, %v for a block that needs a merge", ok, err)
+		}
+	}
+}
+
 func TestMergeRefusesTooManyFields(t *testing.T) {
 	var inputs []MergeInput
 	for _, prefix := range strings.Fields("a b") {

@@ -182,15 +182,20 @@ func (w *mergeWriter) placesOf(p part, dense bool) []uint32 {
 func (w *mergeWriter) listHeld(dense bool) {
 	total := len(w.times)
 	if dense {
-		for len(w.every) < total {
-			w.every = append(w.every, uint32(len(w.every)))
-		}
-		w.held = w.every[:total]
+		w.held = w.counting(total)
 		return
 	}
 	w.marked[total>>6] &^= 1 << (total & 63)
 	w.listed = listBits(w.listed, w.marked, total)
 	w.held = w.listed
+}
+
+// counting returns the numbers below n, which are read-only.
+func (w *mergeWriter) counting(n int) []uint32 {
+	for len(w.every) < n {
+		w.every = append(w.every, uint32(len(w.every)))
+	}
+	return w.every[:n]
 }
 
 // listBits reuses dst for the numbers of the set bits, of which there are at most

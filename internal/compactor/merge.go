@@ -14,6 +14,11 @@ const partRows = 2 * plan.MaxRows
 
 // rewrite merges the inputs. If they are fresh, it parts their rows into lanes at cuts.
 func rewrite(inputs []block.MergeInput, fresh bool, effort block.Effort, partRows int) (outputs []*block.Block, cuts []int64, err error) {
+	if len(inputs) == 1 && !fresh && inputs[0].Block.Rows <= plan.MaxRows {
+		if out, ok, err := block.Erase(inputs[0], effort); ok || err != nil {
+			return []*block.Block{out}, nil, err
+		}
+	}
 	parts := 1
 	if len(inputs) == 1 {
 		parts = (inputs[0].Block.Rows + partRows - 1) / partRows
