@@ -86,7 +86,7 @@ func (o *output) finish() ([]byte, error) {
 	if size > MaxBytes {
 		return nil, tooLarge("more than %d bytes", MaxBytes)
 	}
-	b := make([]byte, PrefixBytes+1, size)
+	b := make([]byte, PrefixBytes+1, size-len(o.body))
 	copy(b, magic)
 	b[3] = version
 	if o.sorted {
@@ -97,5 +97,5 @@ func (o *output) finish() ([]byte, error) {
 	binary.LittleEndian.PutUint32(b[8:], uint32(len(b)))
 	binary.LittleEndian.PutUint32(b[12:], uint32(o.rows))
 	binary.LittleEndian.PutUint32(b[4:], checksum(b[8:]))
-	return append(b, o.body...), nil
+	return append(b, o.body...), nil // Unlike make, this does not clear what it is about to fill.
 }

@@ -42,7 +42,7 @@ type Merge struct {
 }
 
 // MergeBytesPerRow is the scratch space of a Merge.
-const MergeBytesPerRow = 80
+const MergeBytesPerRow = 84
 
 // NewMerge orders the rows. It reads only the time columns.
 func NewMerge(inputs []MergeInput) (*Merge, error) {

@@ -10,7 +10,7 @@ import (
 
 // mergeWriter writes a merge's outputs side by side, one field at a time, so
 // that only one field is ever decoded. The values of each type are scattered to
-// their rows' places, closed up, and encoded in one slice for each output.
+// where they belong among that field's, and encoded in one slice for each output.
 type mergeWriter struct {
 	*Merge
 	*encoder
@@ -23,12 +23,12 @@ type mergeWriter struct {
 	arena     arena
 	parts     []part
 	described []entry
-	// marked has a bit for each place that was given a value, the spare one too.
+	// marked has a bit for each place that has a value, and ranks counts those before each word.
 	marked []uint64
-	// held lists those places, without the spare one, once values are closed up.
-	// It is a part of listed, or of every, which simply counts.
+	ranks  []uint32
+	// held lists those places. It is a part of listed, or of every, which simply counts.
 	held, listed, every []uint32
-	scratch             []uint32
+	targets, scratch    []uint32
 
 	values  []int64
 	scales  []uint8
@@ -44,6 +44,9 @@ type part struct {
 	*Column
 	input int
 	scale uint8
+	// targets is where each value goes: its place's index in held, or if its row is
+	// dropped, one past the last.
+	targets []uint32
 }
 
 var mergeWriters = sync.Pool{New: func() any { return new(mergeWriter) }}
@@ -124,11 +127,10 @@ func (w *mergeWriter) writeField(name []byte, sources []source) error {
 				if err != nil {
 					return err
 				}
-				w.parts = append(w.parts, part{c, int(s.input), entries[i].scale})
+				w.parts = append(w.parts, part{Column: c, input: int(s.input), scale: entries[i].scale})
 			}
 		}
-		clear(w.marked)
-		if group[0] == String {
+		if w.arrange(); group[0] == String {
 			w.writeTexts(name)
 		} else {
 			w.writeNumbers(name, group[0])
@@ -152,42 +154,65 @@ func (w *mergeWriter) dense() bool {
 	return len(w.parts) == len(w.inputs)
 }
 
-// placesOf returns the place of each of a part's values, valid until the next
-// call, and marks them unless the field is dense.
-func (w *mergeWriter) placesOf(p part, dense bool) []uint32 {
-	places := w.places[p.input]
-	if p.Present != nil {
-		rows := p.Present.List
-		if rows == nil {
-			w.scratch = listBits(w.scratch, p.Present.Bits, p.Count)
-			rows = w.scratch
+// arrange sets held, and the parts' targets. A rare field's values so stay close
+// together, where at their rows' places each would have a cache line to itself.
+func (w *mergeWriter) arrange() {
+	total, values := len(w.times), 0
+	if w.dense() {
+		for i := range w.parts {
+			w.parts[i].targets = w.places[i]
 		}
-		w.scratch = resize(w.scratch, len(rows))
-		held := w.scratch
-		for i, row := range rows {
-			held[i] = places[row]
-		}
-		places = held
-	}
-	if !dense {
-		marked := w.marked
-		for _, place := range places {
-			marked[place>>6] |= 1 << (place & 63)
-		}
-	}
-	return places
-}
-
-// listHeld fills held from marked.
-func (w *mergeWriter) listHeld(dense bool) {
-	total := len(w.times)
-	if dense {
 		w.held = w.counting(total)
 		return
 	}
+	for _, p := range w.parts {
+		values += p.Count
+	}
+	w.targets = resize(w.targets, values)
+	clear(w.marked)
+	free := w.targets
+	for i := range w.parts {
+		p := &w.parts[i]
+		p.targets, free = free[:p.Count], free[p.Count:]
+		var rows []uint32
+		switch {
+		case p.Present == nil:
+			rows = w.counting(p.Count)
+		case p.Present.Bits == nil:
+			rows = p.Present.List
+		default:
+			w.scratch = listBits(w.scratch, p.Present.Bits, p.Count)
+			rows = w.scratch
+		}
+		mark(w.marked, p.targets, rows, w.places[p.input])
+	}
 	w.marked[total>>6] &^= 1 << (total & 63)
-	w.listed = listBits(w.listed, w.marked, total)
-	w.held = w.listed
+	w.ranks = resize(w.ranks, len(w.marked))
+	marked, ranks, held := w.marked, w.ranks, 0
+	for i, word := range marked {
+		ranks[i] = uint32(held)
+		held += bits.OnesCount64(word)
+	}
+	w.listed = resize(w.listed, held+1)
+	rank(w.listed, w.targets, marked, ranks)
+	w.held = w.listed[:held]
+}
+
+// mark sets targets to the places of rows, and their bits in marked.
+func mark(marked []uint64, targets, rows, places []uint32) {
+	for i, row := range rows[:len(targets)] {
+		place := places[row]
+		targets[i] = place
+		marked[place>>6] |= 1 << (place & 63)
+	}
+}
+
+// rank turns each place in targets into the number of marks before it, and lists it there.
+func rank(list, targets []uint32, marked []uint64, ranks []uint32) {
+	for i, place := range targets {
+		at := ranks[place>>6] + uint32(bits.OnesCount64(marked[place>>6]&(1<<(place&63)-1)))
+		targets[i], list[at] = at, place
+	}
 }
 
 // counting returns the numbers below n, which are read-only.
@@ -220,16 +245,6 @@ func listBits(dst []uint32, words []uint64, n int) []uint32 {
 	return dst[:n]
 }
 
-// closeUp moves the values at the held places to the front.
-func closeUp[T any](values []T, held []uint32) {
-	if len(held) == len(values)-1 {
-		return
-	}
-	for i, place := range held {
-		values[i] = values[place]
-	}
-}
-
 // eachOutput calls write for each output that has some of the held values:
 // those numbered [from, to), in the given rows.
 func (w *mergeWriter) eachOutput(write func(from, to int, rows []uint32)) {
@@ -253,28 +268,22 @@ func (w *mergeWriter) eachOutput(write func(from, to int, rows []uint32)) {
 }
 
 func (w *mergeWriter) writeNumbers(name []byte, kind Kind) {
-	w.values, w.scales = resize(w.values, len(w.times)+1), resize(w.scales, len(w.times)+1)
-	values, scales, dense := w.values, w.scales, w.dense()
+	w.values, w.scales = resize(w.values, len(w.held)+1), resize(w.scales, len(w.held)+1)
+	values, scales := w.values, w.scales
 	mixed := slices.ContainsFunc(w.parts, func(p part) bool { return p.scale != w.parts[0].scale })
 	for _, p := range w.parts {
-		places := w.placesOf(p, dense)
-		scatterSums(values, places, p.Codes.U8, p.Base)
-		scatterSums(values, places, p.Codes.U16, p.Base)
-		scatterSums(values, places, p.Codes.U32, p.Base)
-		scatterSums(values, places, p.Codes.U64, p.Base)
+		scatterSums(values, p.targets, p.Codes.U8, p.Base)
+		scatterSums(values, p.targets, p.Codes.U16, p.Base)
+		scatterSums(values, p.targets, p.Codes.U32, p.Base)
+		scatterSums(values, p.targets, p.Codes.U64, p.Base)
 		for i, f := range p.Floats {
-			values[places[i]] = floatKey(f)
+			values[p.targets[i]] = floatKey(f)
 		}
 		if mixed {
-			for _, place := range places {
-				scales[place] = p.scale
+			for _, target := range p.targets {
+				scales[target] = p.scale
 			}
 		}
-	}
-	w.listHeld(dense)
-	closeUp(values, w.held)
-	if mixed {
-		closeUp(scales, w.held)
 	}
 	scale := w.parts[0].scale
 	if scale != 0 {
@@ -289,8 +298,8 @@ func (w *mergeWriter) writeNumbers(name []byte, kind Kind) {
 	})
 }
 
-func scatterSums[T Uint](dst []int64, places []uint32, codes []T, base int64) {
+func scatterSums[T Uint](dst []int64, targets []uint32, codes []T, base int64) {
 	for i, code := range codes {
-		dst[places[i]] = base + int64(code)
+		dst[targets[i]] = base + int64(code)
 	}
 }

@@ -2,9 +2,9 @@ package block
 
 import "slices"
 
-func scatterCodes[T Uint](dst, places []uint32, codes []T, recode []uint32) {
+func scatterCodes[T Uint](dst, targets []uint32, codes []T, recode []uint32) {
 	for i, code := range codes {
-		dst[places[i]] = recode[code]
+		dst[targets[i]] = recode[code]
 	}
 }
 
@@ -14,23 +14,20 @@ func (w *mergeWriter) writeTexts(name []byte) {
 	if slices.ContainsFunc(w.parts, func(p part) bool { return p.Dict.shape != shape }) {
 		shape = idShape{}
 	}
-	unique, dense := w.nearlyUnique(shape), w.dense()
-	w.picks = resize(w.picks, len(w.times)+1)
+	unique := w.nearlyUnique(shape)
+	w.picks = resize(w.picks, len(w.held)+1)
 	w.pool.Reset()
 	for _, p := range w.parts {
 		w.gather(p, shape, unique)
-		places := w.placesOf(p, dense)
-		scatterCodes(w.picks, places, p.Codes.U8, w.recode)
-		scatterCodes(w.picks, places, p.Codes.U16, w.recode)
-		scatterCodes(w.picks, places, p.Codes.U32, w.recode)
+		scatterCodes(w.picks, p.targets, p.Codes.U8, w.recode)
+		scatterCodes(w.picks, p.targets, p.Codes.U16, w.recode)
+		scatterCodes(w.picks, p.targets, p.Codes.U32, w.recode)
 		if p.Direct {
-			for i, place := range places {
-				w.picks[place] = w.recode[i]
+			for i, target := range p.targets {
+				w.picks[target] = w.recode[i]
 			}
 		}
 	}
-	w.listHeld(dense)
-	closeUp(w.picks, w.held)
 	w.recode = resize(w.recode, w.pool.Len())
 	clear(w.recode)
 	w.eachOutput(func(from, to int, rows []uint32) {
