@@ -277,12 +277,11 @@ func (d *approxDistinct) add(s *scanner, rows selection, groupOf *perRow) {
 	if !ok {
 		return
 	}
-	groups := s.groupsOf(groupOf, rows)
+	tokens := s.present[:len(rows)]
 	for i, r := range rows {
-		if token := tokenOf[r%chunkRows]; token != 0 {
-			d.bytes += d.sketches[groupAt(groups, i)].Add(sketch.Token(token))
-		}
+		tokens[i] = tokenOf[r%chunkRows]
 	}
+	d.bytes += sketch.AddAll(d.sketches, s.groupsOf(groupOf, rows), tokens)
 }
 
 func (d *approxDistinct) append(dst []byte, _ encoding) []byte {

@@ -223,9 +223,9 @@ func (a *approxPercentile) takeFrom(c *cut) bool {
 }
 
 func (d *approxDistinct) takeFrom(c *cut) bool {
-	return c.states(sketch.SkipDistinct, func(g uint32) (same bool) {
-		c.copy(func() { same = d.sketches[g].LeftNoMark(&c.Reader) })
-		return same
+	return c.states(sketch.SkipDistinct, func(g uint32) (ok bool) {
+		c.out, ok = d.sketches[g].AppendWithout(c.out, &c.Reader)
+		return ok
 	})
 }
 

@@ -125,6 +125,7 @@ func TestWithoutTellsTheCommonCases(t *testing.T) {
 		"SELECT who, sum(ms) FROM e GROUP BY 1",
 		"SELECT host, count(DISTINCT who), avg(ms), min(ms), max(ms), approx_percentile(ms, 0.5) FROM e GROUP BY 1",
 		"SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY ms), count(*) FILTER (WHERE ms > 1) FROM e",
+		"SELECT approx_count_distinct(host), approx_count_distinct(who) FILTER (WHERE ms = 4.321) FROM e",
 	} {
 		for _, dictionary := range []*Dictionary{nil, NewDictionary(1 << 30)} {
 			s := Share(planOf(t, text), func(string) *Dictionary { return dictionary })
@@ -138,6 +139,31 @@ func TestWithoutTellsTheCommonCases(t *testing.T) {
 			if want, _ := answerOf(t, s, rescanned, true); got != want || err != nil {
 				t.Errorf("%s: got %.500s, %v, want %.500s", text, got, err, want)
 			}
+		}
+	}
+}
+
+// Registers can lose a value only if others have hidden it.
+func TestWithoutOfManyApproximateValues(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 17))
+	for _, users := range []int{2049, 30_000} {
+		events := make([]block.Row, users)
+		for i := range events {
+			events[i] = block.Row{Time: epoch, Fields: map[string]any{"who": i}}
+		}
+		blocks, told := []Block{blockOf(t, events...)}, 0
+		s := Share(planOf(t, "SELECT approx_count_distinct(who) FROM e"), nil)
+		f, _ := scanAll(t, s, blocks).Freeze()
+		for who := range 150 {
+			d := deleteFrom(t, rng, blocks, [][]block.Row{events}, fmt.Sprint("who = ", who))
+			rest, ok := s.Without(f, scanAll(t, s, d.taken), nil, sql.AllTime)
+			if rescanned, _ := scanAll(t, s, d.after).Freeze(); ok && !bytes.Equal(rest.data, rescanned.data) {
+				t.Fatalf("%d users are wrong without user %d", users, who)
+			}
+			told += oneIf(ok)
+		}
+		if users > 10_000 && told < 30 {
+			t.Errorf("it could tell only %d times", told)
 		}
 	}
 }

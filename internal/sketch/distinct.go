@@ -16,7 +16,7 @@ const (
 
 	tokenBits = 31
 	rankBits  = 6
-	// maxTokens is where a set of tokens gets as large as the registers.
+	// maxTokens is about where a set of tokens gets as large as the registers.
 	maxTokens = registers / 8
 )
 
@@ -26,10 +26,19 @@ const (
 type Distinct struct {
 	ranks *[registers]uint8
 	// tokens is an open hash table at most half full.
-	tokens []Token
+	tokens []tally
 	count  int
-	tables []Token
+	tables []tally
 }
+
+// tally is a token and how often it came, so that it can be taken out again. At
+// its highest, times stands for that many or more.
+type tally struct {
+	token Token
+	times uint32
+}
+
+const tallyBytes = 8
 
 // Token is a hash cut to 31 bits without losing its register or its rank: the
 // top bits of the hash, then the rank. It is never zero.
@@ -53,40 +62,73 @@ func (d *Distinct) Add(token Token) int {
 		*r = max(*r, uint8(token%(1<<rankBits)))
 		return 0
 	}
-	mask := Token(len(d.tokens) - 1)
-	at := token >> rankBits
-	for ; len(d.tokens) > 0 && d.tokens[at&mask] != 0; at++ {
-		if d.tokens[at&mask] == token {
-			return 0
+	return d.add(tally{token, 1})
+}
+
+// AddAll counts tokens[i], unless it is zero, in sketches[groups[i]], or in the
+// first if groups is nil. It returns by how many bytes they grew.
+func AddAll(sketches []Distinct, groups, tokens []uint32) (grown int) {
+	d := &sketches[0]
+	for i, token := range tokens {
+		if i < len(groups) {
+			d = &sketches[groups[i]]
+		}
+		if d.ranks != nil { // A zero changes nothing here.
+			r := &d.ranks[token>>(tokenBits-indexBits)%registers]
+			*r = max(*r, uint8(token%(1<<rankBits)))
+		} else if token != 0 {
+			grown += d.add(tally{Token(token), 1})
 		}
 	}
-	if 2*d.count == len(d.tokens) {
-		return d.grow(d.count == maxTokens) + d.Add(token)
+	return grown
+}
+
+func (d *Distinct) add(t tally) int {
+	if d.ranks != nil {
+		return d.Add(t.token)
 	}
-	d.tokens[at&mask] = token
-	d.count++
+	slot := d.find(t.token)
+	switch {
+	case slot != nil && slot.token != 0:
+		slot.times = uint32(min(uint64(slot.times)+uint64(t.times), math.MaxUint32))
+	case 2*d.count == len(d.tokens):
+		return d.grow(d.count == maxTokens) + d.add(t)
+	default:
+		*slot = t
+		d.count++
+	}
 	return 0
 }
 
+// find returns a token's slot, or the empty one where it belongs, or nil if there is no table.
+func (d *Distinct) find(token Token) *tally {
+	for at := token >> rankBits; len(d.tokens) > 0; at++ {
+		if slot := &d.tokens[at&Token(len(d.tokens)-1)]; slot.token == token || slot.token == 0 {
+			return slot
+		}
+	}
+	return nil
+}
+
 func (d *Distinct) grow(toRegisters bool) int {
-	old, before := d.tokens, 4*len(d.tables)
+	old, before := d.tokens, tallyBytes*len(d.tables)
 	if toRegisters {
 		*d = Distinct{ranks: new([registers]uint8)}
 	} else {
 		// A table lies after its forerunners, so that Reset can keep them all.
 		n := max(4*len(old), 16)
-		d.tables = append(d.tables, make([]Token, n)...)
+		d.tables = append(d.tables, make([]tally, n)...)
 		d.tokens, d.count = d.tables[len(d.tables)-n:], 0
 	}
-	for _, token := range old {
-		if token != 0 {
-			d.Add(token)
+	for _, t := range old {
+		if t.token != 0 {
+			d.add(t)
 		}
 	}
 	if toRegisters {
 		return registers - before
 	}
-	return 4*len(d.tables) - before
+	return tallyBytes*len(d.tables) - before
 }
 
 // Estimate returns about how many distinct hashes were added. It uses Otmar
@@ -132,25 +174,31 @@ func (d *Distinct) Append(dst []byte) []byte {
 		return append(wire.AppendUvarint(dst, maxTokens+1), d.ranks[:]...)
 	}
 	dst = wire.AppendUvarint(dst, d.count)
-	for _, token := range d.tokens {
-		if token != 0 {
-			dst = wire.AppendUint32(dst, uint32(token))
+	for _, t := range d.tokens {
+		if t.token != 0 {
+			dst = t.append(dst)
 		}
 	}
 	return dst
 }
 
+func (t tally) append(dst []byte) []byte {
+	return wire.AppendUvarint(wire.AppendUint32(dst, uint32(t.token)), t.times)
+}
+
+func readTally(r *wire.Reader) tally { return tally{Token(r.Uint32()), r.Uvarint32()} }
+
 // Merge adds a sketch that Append wrote, and returns by how many bytes d grew.
 func (d *Distinct) Merge(r *wire.Reader) (grown int) {
 	n := int(r.Uvarint32())
 	if n <= maxTokens {
-		for b := r.Raw(4 * n); len(b) > 0; b = b[4:] {
-			token := Token(binary.LittleEndian.Uint32(b))
-			if rank := token % (1 << rankBits); rank == 0 || rank > maxRank || token>>tokenBits != 0 {
+		for range n {
+			t := readTally(r)
+			if rank := t.token % (1 << rankBits); rank == 0 || rank > maxRank || t.token>>tokenBits != 0 || t.times == 0 {
 				r.Fail()
 				break
 			}
-			grown += d.Add(token)
+			grown += d.add(t)
 		}
 		return grown
 	}

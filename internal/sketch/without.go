@@ -1,6 +1,7 @@
 package sketch
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/lanternwatch/shardlog/internal/wire"
@@ -53,25 +54,51 @@ func (m *magnitudes) appendWithout(dst []byte, r *wire.Reader) []byte {
 }
 
 // SkipDistinct passes over a Distinct.
-func SkipDistinct(r *wire.Reader) { readRanks(r) }
-
-// readRanks returns a sketch's registers, or nil if it has tokens.
-func readRanks(r *wire.Reader) []byte {
-	if n := int(r.Uvarint32()); n <= maxTokens {
-		r.Raw(4 * n)
-		return nil
+func SkipDistinct(r *wire.Reader) {
+	n := r.Uvarint32()
+	if n > maxTokens {
+		r.Raw(registers)
+		return
 	}
-	return r.Raw(registers)
+	for range n {
+		readTally(r)
+	}
 }
 
-// LeftNoMark reports whether a sketch would be the same had none of d's hashes gone into it.
-func (d *Distinct) LeftNoMark(r *wire.Reader) bool {
-	ranks := readRanks(r)
-	if d.ranks != nil || ranks == nil {
-		return d.ranks == nil && d.count == 0
+// AppendWithout appends a sketch as it would be had d's hashes not gone into it,
+// which they must have, or reports that there is no telling.
+func (d *Distinct) AppendWithout(dst []byte, r *wire.Reader) (_ []byte, ok bool) {
+	n := r.Uvarint32()
+	if d.ranks != nil {
+		return dst, false
 	}
-	for _, token := range d.tokens {
-		if token != 0 && uint8(token%(1<<rankBits)) >= ranks[token>>(tokenBits-indexBits)%registers] {
+	if n > maxTokens {
+		ranks := r.Raw(registers)
+		return append(wire.AppendUvarint(dst, n), ranks...), d.leftNoMark(ranks)
+	}
+	left := make([]tally, 0, n)
+	for range n {
+		t := readTally(r)
+		if gone := d.find(t.token); gone != nil && gone.token != 0 {
+			if t.times == math.MaxUint32 || t.times < gone.times {
+				return dst, false
+			}
+			t.times -= gone.times
+		}
+		if t.times > 0 {
+			left = append(left, t)
+		}
+	}
+	dst = wire.AppendUvarint(dst, len(left))
+	for _, t := range left {
+		dst = t.append(dst)
+	}
+	return dst, true
+}
+
+func (d *Distinct) leftNoMark(ranks []byte) bool {
+	for _, t := range d.tokens {
+		if t.token != 0 && uint8(t.token%(1<<rankBits)) >= ranks[t.token>>(tokenBits-indexBits)%registers] {
 			return false
 		}
 	}
@@ -80,5 +107,5 @@ func (d *Distinct) LeftNoMark(r *wire.Reader) bool {
 	for i := 0; i < len(ranks) && others <= maxTokens; i++ {
 		others += int(min(ranks[i], 1))
 	}
-	return others > maxTokens
+	return d.count == 0 || others > maxTokens
 }
