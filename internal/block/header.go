@@ -1,11 +1,14 @@
 package block
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
 	"unsafe"
+
+	"github.com/zeebo/xxh3"
 )
 
 // PrefixBytes is how much of a block's start HeaderBytes needs.
@@ -45,6 +48,9 @@ type Header struct {
 	// Entries stay encoded: a query wants a few of several hundred.
 	raw    []byte
 	places []place
+	// tags has a byte of hash for each name. A small block is seldom in the
+	// processor's cache, and a search of the names would miss it at every step.
+	tags []byte
 	// marks[i] is the time of row (i+1) << markShift, if the block is sorted.
 	marks     []int64
 	markShift uint8
@@ -223,11 +229,13 @@ func (h *Header) readEntries(c *cursor) {
 	var e entry
 	var lastName []byte
 	var lastKind Kind
+	h.tags = make([]byte, len(h.places))
 	for i := 0; i < len(h.places) && !c.failed(); i++ {
 		h.places[i] = place{uint32(c.at), uint32(h.Bytes)}
 		e.read(c)
 		h.Bytes += int64(e.length + e.filterPages*filterPageBytes)
 		h.TextBytes += int64(e.textBytes)
+		h.tags[i] = nameTag(viewString(e.name))
 		isTime := i == TimeColumn
 		if !e.valid(h.Rows) || h.Bytes > MaxBytes || isTime != (e.kind == Time) || isTime != (string(e.name) == TimeField) {
 			c.fail("impossible column")
@@ -302,16 +310,30 @@ func (h *Header) Find(name string) (first, end int) {
 	if name == TimeField {
 		return TimeColumn, TimeColumn + 1
 	}
-	first = 1 + sort.Search(len(h.places)-1, func(i int) bool { return h.name(i+1) >= name })
+	if len(h.tags) > maxTagged {
+		first = 1 + sort.Search(len(h.places)-1, func(i int) bool { return h.name(i+1) >= name })
+	} else {
+		for tag := nameTag(name); first == 0 || first < len(h.tags) && h.name(first) != name; {
+			skip := bytes.IndexByte(h.tags[first+1:], tag)
+			if first += 1 + skip; skip < 0 {
+				return len(h.tags), len(h.tags)
+			}
+		}
+	}
 	for end = first; end < len(h.places) && h.name(end) == name; {
 		end++
 	}
 	return first, end
 }
 
+// maxTagged is the most columns among which looking through the tags is quicker than a search.
+const maxTagged = 1024
+
+func nameTag(name string) byte { return byte(xxh3.HashString(name)) }
+
 // Size is the memory that the header holds, in bytes.
 func (h *Header) Size() int {
-	return int(unsafe.Sizeof(*h)) + cap(h.raw) + 8*cap(h.places) + 8*cap(h.marks)
+	return int(unsafe.Sizeof(*h)) + cap(h.raw) + 9*cap(h.places) + 8*cap(h.marks)
 }
 
 // viewString is for bytes that will never change again.

@@ -186,3 +186,46 @@ func BenchmarkRenewal(b *testing.B) {
 	runtime.KeepAlive(kept)
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(blocks)*blocks[0].Header.Rows), "ns/row")
 }
+
+// BenchmarkWithout takes one user's rows out of the repeating queries' results over a
+// million rows. It reports for what share of the results that lose rows it cannot tell.
+func BenchmarkWithout(b *testing.B) {
+	l := &standardLoad{Tenant: workload.Tenants(1, 1e6)[2], dictionaries: map[string]*Dictionary{}}
+	whole, rng := l.blocks(b, 1, 200, 5000)[0], l.Rand("erasures")
+	var deletes []*sql.Condition
+	var hidden []RowSet
+	for range 20 {
+		by, _ := sql.ParseCondition(workload.Erasure(rng).SQL())
+		rows, _ := Hide(b.Context(), whole, by)
+		deletes, hidden = append(deletes, by), append(hidden, rows)
+	}
+	for kind, plans := range l.plans(b) {
+		var cuts []func() bool
+		for _, plan := range plans {
+			s := l.share(plan)
+			scan := func(only RowSet) *Partial {
+				p, some := s.NewPartial(nil), whole
+				some.Only = only
+				_ = p.Scan(b.Context(), some, sql.AllTime)
+				return p
+			}
+			f, _ := scan(nil).Freeze()
+			for i, rows := range hidden {
+				if gone := scan(rows); rows != nil && !gone.Empty() {
+					cuts = append(cuts, func() bool { _, ok := s.Without(f, gone, deletes[i:i+1], sql.AllTime); return ok })
+				}
+			}
+		}
+		b.Run(kind, func(b *testing.B) {
+			untold := 0
+			for b.Loop() {
+				for _, cut := range cuts {
+					untold += oneIf(!cut())
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/1000/float64(b.N*len(cuts)), "µs/result")
+			b.ReportMetric(100*float64(len(cuts))/float64(len(plans)*len(hidden)), "%touched")
+			b.ReportMetric(100*float64(untold)/float64(b.N*len(cuts)), "%untold")
+		})
+	}
+}

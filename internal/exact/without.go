@@ -193,16 +193,29 @@ func (t *thinnedRun) appendRest(dst []byte) []byte {
 	dst = reserve(head.append(append(dst, byte(t.scale))), len(t.data)+8)
 	stride, from, fewer := int(t.keyBytes+t.totalBytes), 0, uint64(0)
 	for _, i := range append(places, t.entries) {
-		start := len(dst)
-		dst = append(dst, t.data[from*stride:i*stride]...)
-		// No total falls below zero, so the bytes after it are left as they were.
-		for at := start + int(t.keyBytes); t.totalBytes > 0 && fewer > 0 && at < len(dst); at += stride {
-			total := dst[at : at+8]
-			binary.LittleEndian.PutUint64(total, binary.LittleEndian.Uint64(total)-fewer)
-		}
+		dst = t.appendLowered(dst, t.data[from*stride:i*stride], fewer)
 		if from, fewer = i, fewer+t.taken[i]; i < t.entries && t.taken[i] == t.before(i+1)-t.before(i) {
 			from++
 		}
+	}
+	return dst
+}
+
+// appendLowered appends entries with their totals lowered. dst must have eight
+// bytes of room beyond them.
+func (r *run) appendLowered(dst, entries []byte, by uint64) []byte {
+	start, stride := len(dst), int(r.keyBytes+r.totalBytes)
+	if dst = append(dst, entries...); r.totalBytes == 0 || by == 0 {
+		return dst
+	}
+	// No total falls below zero, so the bytes after it are written as they were. They
+	// are read from entries where they can be, which need not wait for the last write.
+	out, at := dst[start:cap(dst)], int(r.keyBytes)
+	for ; at+8 <= len(entries); at += stride {
+		binary.LittleEndian.PutUint64(out[at:], binary.LittleEndian.Uint64(entries[at:])-by)
+	}
+	for ; at < len(entries); at += stride {
+		binary.LittleEndian.PutUint64(out[at:], binary.LittleEndian.Uint64(out[at:])-by)
 	}
 	return dst
 }
