@@ -63,7 +63,7 @@ var ErrMalformed = errors.New("malformed partial result")
 var errReleased = errors.New("the partial result was released")
 
 const (
-	formatVersion = 5
+	formatVersion = 6
 	// abridgedMark is added to the version of an encoding that says what it leaves out.
 	abridgedMark = 0x80
 	// fingerprintBytes is how much of the plan's fingerprint an encoding carries.

@@ -14,7 +14,7 @@ const (
 	// pageKeys is where a pile starts a new page rather than move its narrow keys again.
 	pageKeys = 1 << 12
 	// tinyRun is the most values that take less room loose than as a run.
-	tinyRun = 8
+	tinyRun = 16
 )
 
 // pile is the numbers of one group that came in one scale.
@@ -173,7 +173,7 @@ func (b *Bags) seal(p *pile) {
 
 func (b *Bags) keep(p *pile, r run) {
 	p.runs = append(p.runs, r)
-	b.bytes += int(unsafe.Sizeof(r)) + len(r.data)
+	b.bytes += int(unsafe.Sizeof(r)) + len(r.index) + len(r.data)
 }
 
 // Append encodes group g, with one run for each scale.
@@ -196,25 +196,29 @@ func (b *Bags) Append(dst []byte, g uint32) []byte {
 func (b *Bags) Merge(g uint32, r *wire.Reader, trusted bool) {
 	for range r.Byte() {
 		scale, u := Scale(r.Byte()), readRun(r)
-		if r.Err() != nil || scale > Floats || !trusted && !b.wellFormed(&u) {
+		if r.Err() != nil || scale > Floats || !trusted && !u.wellFormed(b.unpacked()) {
 			r.Fail()
 			return
 		}
-		if u.totalBytes > 0 || u.entries > tinyRun {
+		if u.values > tinyRun {
 			b.keep(b.pile(g, scale), u)
 			continue
 		}
-		for i := range u.entries {
-			b.Add(g, scale, u.key(i))
-		}
+		u.each(b.unpacked(), func(distances, counts []uint64) {
+			for i, d := range distances {
+				for range counts[i] {
+					b.Add(g, scale, u.base+int64(d))
+				}
+			}
+		})
 	}
 }
 
-func (b *Bags) wellFormed(r *run) bool {
+func (b *Bags) unpacked() *unpacked {
 	if b.scratch == nil {
 		b.scratch = new(unpacked)
 	}
-	return r.ascends(b.scratch)
+	return b.scratch
 }
 
 // Join adds a group of other to group g, without sorting anything. The two then
@@ -242,7 +246,7 @@ func (b *Bags) Count(g uint32) uint64 {
 			n += uint64(len(page))
 		}
 		for i := range p.runs {
-			n += p.runs[i].before(p.runs[i].entries)
+			n += p.runs[i].values
 		}
 	}
 	return n

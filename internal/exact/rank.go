@@ -12,44 +12,44 @@ type candidates struct {
 	run    *run
 	narrow []int32
 	broad  []int64
-	lo, hi int
+	lo, hi int // places among the keys, or ranks in the run
 	// below and upTo are where the last pivot cut it.
 	below, upTo int
 	pile        int
 }
 
-func (c *candidates) key(i int) int64 {
+func (c *candidates) len() int { return c.hi - c.lo }
+
+func (c *candidates) key(u *unpacked, i int) int64 {
 	switch {
 	case c.run != nil:
-		return c.run.key(i)
+		return c.run.at(u, uint64(i))
 	case c.narrow != nil:
 		return int64(c.narrow[i])
 	}
 	return c.broad[i]
 }
 
-// values counts the values in the entries from lo up to end.
-func (c *candidates) values(end int) uint64 {
+// cut sets below and upTo to the ends of the values within two limits, the lower
+// first. It moves loose ones to the front.
+func (c *candidates) cut(u *unpacked, limits [2]keyLimit) {
 	if c.run != nil {
-		return c.run.before(end) - c.run.before(c.lo)
+		ranks := c.run.ranksOf(u, limits)
+		c.below, c.upTo = min(max(int(ranks[0]), c.lo), c.hi), min(max(int(ranks[1]), c.lo), c.hi)
+		return
 	}
-	return uint64(end - c.lo)
+	c.below = c.cutLoose(c.lo, limits[0])
+	c.upTo = c.cutLoose(c.below, limits[1])
 }
 
-// cut returns the end of the entries from lo on whose keys are within limit,
-// moving loose ones to the front.
-func (c *candidates) cut(lo int, limit keyLimit) int {
+func (c *candidates) cutLoose(lo int, limit keyLimit) int {
 	switch {
-	case limit.none || lo == c.hi:
+	case limit.none:
 		return lo
 	case c.narrow != nil:
 		return lo + partition(c.narrow[lo:c.hi], limit.key)
-	case c.broad != nil:
-		return lo + partition(c.broad[lo:c.hi], limit.key)
-	case c.run.key(lo) > limit.key:
-		return lo
 	}
-	return c.run.after(limit.key, lo+1, c.hi)
+	return lo + partition(c.broad[lo:c.hi], limit.key)
 }
 
 //go:noinline
@@ -78,6 +78,15 @@ func (s Scale) limits(n Number) [2]keyLimit {
 	return [2]keyLimit{{below, !anyBelow}, {upTo, !anyUpTo}}
 }
 
+// limitsOfKey is limits for the number that a key of another scale stands for.
+func (s Scale) limitsOfKey(of Scale, key int64) [2]keyLimit {
+	// Only large decimals share a number with their neighbours.
+	if size := max(key, -(key + 1)); s == of && (s == Integers || size < 1<<50 || s == Floats && size < maxFloatKey-1) {
+		return [2]keyLimit{{key - 1, key == math.MinInt64}, {key: key}}
+	}
+	return s.limits(of.number(key))
+}
+
 // At returns the number that would be at index rank, which must be below Count,
 // if group g were sorted. It is quickselect over all runs at once: a pivot costs
 // a binary search in each, so the time hardly depends on their length.
@@ -91,21 +100,16 @@ func (b *Bags) near(g uint32, rank, slack uint64) Number {
 	random := rand.NewPCG(rank, 0)
 	for round := 1; ; round++ {
 		// Aiming does well on most data, and drawing keeps the worst case rare.
-		from, key := pickPivot(live, random, rank, round%4 != 0)
+		from, key := pickPivot(b.unpacked(), live, random, rank, round%4 != 0)
 		pivot := piles[from].scale.number(key)
-		if len(piles) == 1 {
-			limits[0] = [2]keyLimit{{key - 1, key == math.MinInt64}, {key: key}}
-		} else {
-			for i, p := range piles {
-				limits[i] = p.scale.limits(pivot)
-			}
+		for i, p := range piles {
+			limits[i] = p.scale.limitsOfKey(piles[from].scale, key)
 		}
 		var below, upTo uint64
 		for i := range live {
 			c := &live[i]
-			c.below = c.cut(c.lo, limits[c.pile][0])
-			c.upTo = c.cut(c.below, limits[c.pile][1])
-			below, upTo = below+c.values(c.below), upTo+c.values(c.upTo)
+			c.cut(b.unpacked(), limits[c.pile])
+			below, upTo = below+uint64(c.below-c.lo), upTo+uint64(c.upTo-c.lo)
 		}
 		if below <= rank+slack && rank < upTo+slack {
 			return pivot
@@ -143,36 +147,37 @@ func allCandidates(piles []*pile) []candidates {
 			all = append(all, candidates{broad: p.broad, hi: len(p.broad), pile: i})
 		}
 		for j := range p.runs {
-			all = append(all, candidates{run: &p.runs[j], hi: p.runs[j].entries, pile: i})
+			all = append(all, candidates{run: &p.runs[j], lo: int(p.runs[j].from), hi: int(p.runs[j].to), pile: i})
 		}
 	}
 	return all
 }
 
-// pickPivot draws one of the remaining entries or, if aim is set, one that is
+// pickPivot draws one of the remaining values or, if aim is set, one that is
 // likely to be just on the roomier side of rank, so that the cut drops the most.
-func pickPivot(live []candidates, random *rand.PCG, rank uint64, aim bool) (pile int, key int64) {
-	entries, values := 0, uint64(0)
+func pickPivot(u *unpacked, live []candidates, random *rand.PCG, rank uint64, aim bool) (pile int, key int64) {
+	var values uint64
 	for i := range live {
-		entries += live[i].hi - live[i].lo
-		values += live[i].values(live[i].hi)
+		values += uint64(live[i].len())
 	}
-	at, i := int(random.Uint64()%uint64(entries)), 0
-	for ; at >= live[i].hi-live[i].lo; i++ {
-		at -= live[i].hi - live[i].lo
+	at, i := int(random.Uint64()%max(values, 1)&math.MaxInt), 0
+	for ; at >= live[i].len(); i++ {
+		at -= live[i].len()
 	}
 	c, share := &live[i], min(float64(rank)/float64(values|1), 1)
-	switch n := c.hi - c.lo; {
+	switch n := c.len(); {
 	case !aim:
 	case c.run != nil:
-		at = min(int((0.05+0.9*share)*float64(n)), n-1)
+		// The run's values are a sample of all that remain, as good as its size allows.
+		margin := min(2*math.Sqrt((share*(1-share)+1/float64(n))/float64(n))+0.001, 0.1)
+		at = min(max(int((share+math.Copysign(margin, 0.5-share))*float64(n)), 0), n-1)
 	case n >= 256:
 		var sample [32]int64
 		for i := range sample {
-			sample[i] = c.key(c.lo + int(random.Uint64()%uint64(n)))
+			sample[i] = c.key(u, c.lo+int(random.Uint64()%uint64(n)))
 		}
 		slices.Sort(sample[:])
 		return c.pile, sample[2+int(share*float64(len(sample)-5))]
 	}
-	return c.pile, c.key(c.lo + at)
+	return c.pile, c.key(u, c.lo+at)
 }

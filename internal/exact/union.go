@@ -32,7 +32,7 @@ func cover[K looseKey](e *extent, keys []K) {
 	e.entries, e.values = e.entries+len(keys), e.values+uint64(len(keys))
 }
 
-func (p *pile) extent() extent {
+func (p *pile) extent(u *unpacked) extent {
 	e := extent{lo: math.MaxInt64, hi: math.MinInt64}
 	cover(&e, p.narrow)
 	cover(&e, p.broad)
@@ -41,28 +41,28 @@ func (p *pile) extent() extent {
 	}
 	for i := range p.runs {
 		r := &p.runs[i]
-		e.lo, e.hi = min(e.lo, r.key(0)), max(e.hi, r.key(r.entries-1))
-		e.entries, e.values = e.entries+r.entries, e.values+r.before(r.entries)
+		e.lo, e.hi = min(e.lo, r.at(u, r.from)), max(e.hi, r.at(u, r.to-1))
+		e.entries, e.values = e.entries+r.keys(), e.values+r.to-r.from
 	}
 	return e
 }
 
 // denseKeys returns how many keys, from the lowest up, are worth counting in
 // place. Keys crowd near the low end in most data, and then only a tail is sorted.
-func (p *pile) denseKeys(e *extent) int {
+func (p *pile) denseKeys(e *extent, u *unpacked) int {
 	var sample [32]uint64
 	if e.entries < 8*len(sample) {
 		return 0
 	}
 	parts, skipped := allCandidates([]*pile{p}), 0
 	for i := range sample {
-		at := i * (e.entries / len(sample))
-		for ; at-skipped >= parts[0].hi; parts = parts[1:] {
-			skipped += parts[0].hi
+		at := i * int(e.values/uint64(len(sample)))
+		for ; at-skipped >= parts[0].len() && len(parts) > 1; parts = parts[1:] {
+			skipped += parts[0].len()
 		}
 		c := &parts[0]
 		// Runs are sorted, so even steps might hit the same part of each.
-		sample[i] = uint64(c.key((at-skipped+i*i*(c.hi/61))%c.hi) - e.lo)
+		sample[i] = uint64(c.key(u, c.lo+(at-skipped+i*i*(c.len()/61))%c.len()) - e.lo)
 	}
 	slices.Sort(sample[:])
 	most := min(4*uint64(e.entries), maxDense)
@@ -80,6 +80,7 @@ type union[K sortKey] struct {
 
 	starts   [1 << maxRadixBits]uint32
 	unpacked unpacked
+	writer   runWriter
 }
 
 var (
@@ -89,7 +90,8 @@ var (
 
 // appendUnion encodes a pile, which must not be empty, as one run.
 func appendUnion(dst []byte, p *pile) []byte {
-	e := p.extent()
+	var u unpacked
+	e := p.extent(&u)
 	if e.span() <= math.MaxUint32 && e.values <= math.MaxUint32 {
 		return appendUnionOf[uint32](&narrowUnions, dst, p, &e)
 	}
@@ -100,9 +102,10 @@ func appendUnionOf[K sortKey](pool *sync.Pool, dst []byte, p *pile, e *extent) [
 	u := pool.Get().(*union[K])
 	u.count(p, e)
 	distances, counts := u.sorted(e.span())
-	dst = appendRun(dst, e.lo, distances, counts)
+	addSorted(&u.writer, &u.unpacked, distances, counts)
+	dst = u.writer.finish(dst, e.lo)
 	const maxKept = 1 << 23
-	if cap(u.dense)+cap(u.tail)+cap(u.tailCounts)+cap(u.spare)+cap(u.distances) <= maxKept {
+	if cap(u.dense)+cap(u.tail)+cap(u.tailCounts)+cap(u.spare)+cap(u.distances)+cap(u.writer.data) <= maxKept {
 		pool.Put(u)
 	}
 	return dst
@@ -110,7 +113,7 @@ func appendUnionOf[K sortKey](pool *sync.Pool, dst []byte, p *pile, e *extent) [
 
 // count puts each key in dense or in tail. Only if there are runs has the tail counts.
 func (u *union[K]) count(p *pile, e *extent) {
-	u.dense = resize(u.dense, p.denseKeys(e))
+	u.dense = resize(u.dense, p.denseKeys(e, &u.unpacked))
 	clear(u.dense)
 	u.tail, u.tailCounts = tally(u.dense, u.tail[:0], p.narrow, e.lo), u.tailCounts[:0]
 	u.tail = tally(u.dense, u.tail, p.broad, e.lo)
@@ -146,8 +149,7 @@ func tally[K sortKey, L looseKey](dense, tail []K, keys []L, lo int64) []K {
 
 func (u *union[K]) countRun(r *run, offset uint64) {
 	dense := u.dense
-	for from := 0; from < r.entries; from += len(u.unpacked.counts) {
-		distances, counts := r.unpack(&u.unpacked, from)
+	r.each(&u.unpacked, func(distances, counts []uint64) {
 		i := 0
 		for ; i < len(distances) && offset+distances[i] < uint64(len(dense)); i++ {
 			dense[offset+distances[i]] += K(counts[i])
@@ -155,10 +157,10 @@ func (u *union[K]) countRun(r *run, offset uint64) {
 		for ; i < len(distances); i++ {
 			u.tail, u.tailCounts = append(u.tail, K(offset+distances[i])), append(u.tailCounts, K(counts[i]))
 		}
-	}
+	})
 }
 
-// sorted returns what count found, as appendRun takes it.
+// sorted returns what count found, as addSorted takes it.
 func (u *union[K]) sorted(span uint64) (distances, counts []K) {
 	tail, tailCounts := u.tail, u.tailCounts
 	if u.spare = resize(u.spare, len(tail)+len(tailCounts)); len(tailCounts) > 0 {

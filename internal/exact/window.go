@@ -73,24 +73,26 @@ func (b *Bags) AppendClamped(dst []byte, g uint32, w Window) []byte {
 	piles := b.piles(make([]*pile, 0, 4), g)
 	dst = append(dst, byte(len(piles)))
 	for _, p := range piles {
-		dst = appendUnion(append(dst, byte(p.scale)), p.clamp(p.scale.limits(w.lo)[0], p.scale.limits(w.hi)[1]))
+		dst = appendUnion(append(dst, byte(p.scale)), p.clamp(b.unpacked(), p.scale.limits(w.lo)[0], p.scale.limits(w.hi)[1]))
 	}
 	return dst
 }
 
 // clamp returns a pile that shares p's memory, in which the keys within low are
 // its last, and those beyond high the first.
-func (p *pile) clamp(low, high keyLimit) *pile {
+func (p *pile) clamp(u *unpacked, low, high keyLimit) *pile {
 	clamped := &pile{scale: p.scale}
 	var below, above uint64
 	for _, c := range allCandidates([]*pile{p}) {
-		from := c.cut(0, low)
-		to := c.cut(from, high)
-		below, above = below+c.values(from), above+c.values(c.hi)-c.values(to)
+		c.cut(u, [2]keyLimit{low, high})
+		from, to := c.below, c.upTo
+		below, above = below+uint64(from), above+uint64(c.hi-to)
 		switch {
 		case from == to:
 		case c.run != nil:
-			clamped.runs = append(clamped.runs, c.run.slice(from, to))
+			part := *c.run
+			part.from, part.to = uint64(from), uint64(to)
+			clamped.runs = append(clamped.runs, part)
 		case c.narrow != nil:
 			clamped.pages = append(clamped.pages, c.narrow[from:to])
 		default:
@@ -108,13 +110,8 @@ func (p *pile) clamp(low, high keyLimit) *pile {
 	return clamped
 }
 
-// slice returns some of r's entries, for a union to read. It cannot be encoded as it is.
-func (r *run) slice(from, to int) run {
-	s, stride := *r, int(r.keyBytes+r.totalBytes)
-	s.data, s.entries, s.skipped = r.data[from*stride:to*stride], to-from, r.skipped+r.before(from)
-	return s
-}
-
 func repeated(key int64, n uint64) run {
-	return run{data: wire.AppendUint64(make([]byte, 1, 9), n), base: key, entries: 1, keyBytes: 1, totalBytes: 8}
+	var w runWriter
+	w.add([]uint64{0}, []uint64{n})
+	return run{base: key, values: n, frames: 1, data: w.data, to: n}
 }

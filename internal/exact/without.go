@@ -1,9 +1,8 @@
 package exact
 
 import (
-	"encoding/binary"
+	"maps"
 	"slices"
-	"sort"
 
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
@@ -123,17 +122,17 @@ func SkipBag(r *wire.Reader) {
 	}
 }
 
-// thinnedRun is a run and how many values to take from some of its entries.
+// thinnedRun is a run and how many values to take from some of its keys.
 type thinnedRun struct {
 	run
 	scale Scale
-	taken map[int]uint64
+	taken map[int64]uint64
 }
 
 func readBag(r *wire.Reader) []thinnedRun {
 	runs := make([]thinnedRun, r.Byte())
 	for i := range runs {
-		runs[i] = thinnedRun{scale: Scale(r.Byte()), run: readRun(r), taken: map[int]uint64{}}
+		runs[i] = thinnedRun{scale: Scale(r.Byte()), run: readRun(r), taken: map[int64]uint64{}}
 	}
 	return runs
 }
@@ -141,81 +140,78 @@ func readBag(r *wire.Reader) []thinnedRun {
 // AppendWithout appends a bag less the numbers of group g, and reports whether it
 // had them all. A number may have come to the two in different scales.
 func (b *Bags) AppendWithout(dst []byte, r *wire.Reader, g uint32) (_ []byte, ok bool) {
-	runs := readBag(r)
+	runs, ok := readBag(r), true
 	for _, gone := range readBag(wire.NewReader(b.Append(nil, g))) {
-		for from, to := 0, 0; from < gone.entries; from = to {
-			to = gone.after(gone.key(from), from, gone.entries)
-			number, wanted := gone.scale.number(gone.key(from)), gone.before(to)-gone.before(from)
-			for i := range runs {
-				wanted -= runs[i].take(number, wanted)
+		gone.each(new(unpacked), func(distances, counts []uint64) {
+			for i, wanted := range counts {
+				for j := range runs {
+					wanted -= runs[j].take(b.unpacked(), runs[j].scale.limitsOfKey(gone.scale, gone.base+int64(distances[i])), wanted)
+				}
+				ok = ok && wanted == 0
 			}
-			if wanted > 0 {
-				return dst, false
-			}
-		}
+		})
 	}
 	piles := len(dst)
 	dst = append(dst, 0)
 	for i := range runs {
 		before := len(dst)
-		if dst = runs[i].appendRest(dst); len(dst) > before {
+		if dst = runs[i].appendRest(dst, b.unpacked()); len(dst) > before {
 			dst[piles]++
 		}
 	}
-	return dst, true
+	return dst, ok
 }
 
-// take marks up to wanted values that equal n, and returns how many it did.
-func (t *thinnedRun) take(n Number, wanted uint64) (taken uint64) {
-	i := sort.Search(t.entries, func(i int) bool { return t.scale.number(t.key(i)).compare(n) >= 0 })
-	for ; taken < wanted && i < t.entries && t.scale.number(t.key(i)).compare(n) == 0; i++ {
-		if some := min(t.before(i+1)-t.before(i)-t.taken[i], wanted-taken); some > 0 {
-			t.taken[i] += some
-			taken += some
+// take marks up to wanted values that lie between two limits, and returns how many it did.
+func (t *thinnedRun) take(u *unpacked, limits [2]keyLimit, wanted uint64) (taken uint64) {
+	ranks := t.ranksOf(u, limits)
+	for rank := ranks[0]; rank < ranks[1] && taken < wanted; {
+		key, end := limits[1].key, ranks[1]
+		if limits[0].none || limits[0].key != key-1 {
+			key = t.at(u, rank)
+			end = t.ranksOf(u, [2]keyLimit{{none: true}, {key: key}})[1]
 		}
+		some := min(end-rank-t.taken[key], wanted-taken)
+		t.taken[key] += some
+		rank, taken = end, taken+some
 	}
 	return taken
 }
 
 // appendRest appends the scale and the values that were not taken, if there are any.
-func (t *thinnedRun) appendRest(dst []byte) []byte {
-	places, emptied := make([]int, 0, len(t.taken)+1), 0
-	for i, n := range t.taken {
-		if places = append(places, i); n == t.before(i+1)-t.before(i) {
-			emptied++
+// Frames that lose none are copied.
+func (t *thinnedRun) appendRest(dst []byte, u *unpacked) []byte {
+	w := runWriter{frames: make([]frame, 0, t.frames), data: make([]byte, 0, len(t.data)+64)}
+	keys := slices.Sorted(maps.Keys(t.taken))
+	var lost uint64
+	for _, n := range t.taken {
+		lost += n
+	}
+	var next frame
+	for i := range t.frames {
+		f := next
+		next = t.frame(i + 1)
+		// One that may become the last is unpacked all the same, to find its last key.
+		if untouched := len(keys) == 0 || uint64(keys[0]-t.base) >= next.distance; untouched && next.rank+lost < t.values {
+			w.begin(f.distance, 0, next.rank-f.rank)
+			w.data = append(w.data, t.data[f.place:next.place]...)
+			continue
+		}
+		distances, counts := t.unpack(u, f)
+		n := 0
+		for j, d := range distances {
+			if distances[n], counts[n] = d, counts[j]; len(keys) > 0 && keys[0] == t.base+int64(d) {
+				counts[n] -= t.taken[keys[0]]
+				keys = keys[1:]
+			}
+			n += int(min(counts[n], 1))
+		}
+		if n > 0 {
+			w.add(distances[:n], counts[:n])
 		}
 	}
-	if emptied == t.entries {
+	if w.values == 0 {
 		return dst
 	}
-	slices.Sort(places)
-	head := run{base: t.base, entries: t.entries - emptied, keyBytes: t.keyBytes, totalBytes: t.totalBytes}
-	dst = reserve(head.append(append(dst, byte(t.scale))), len(t.data)+8)
-	stride, from, fewer := int(t.keyBytes+t.totalBytes), 0, uint64(0)
-	for _, i := range append(places, t.entries) {
-		dst = t.appendLowered(dst, t.data[from*stride:i*stride], fewer)
-		if from, fewer = i, fewer+t.taken[i]; i < t.entries && t.taken[i] == t.before(i+1)-t.before(i) {
-			from++
-		}
-	}
-	return dst
-}
-
-// appendLowered appends entries with their totals lowered. dst must have eight
-// bytes of room beyond them.
-func (r *run) appendLowered(dst, entries []byte, by uint64) []byte {
-	start, stride := len(dst), int(r.keyBytes+r.totalBytes)
-	if dst = append(dst, entries...); r.totalBytes == 0 || by == 0 {
-		return dst
-	}
-	// No total falls below zero, so the bytes after it are written as they were. They
-	// are read from entries where they can be, which need not wait for the last write.
-	out, at := dst[start:cap(dst)], int(r.keyBytes)
-	for ; at+8 <= len(entries); at += stride {
-		binary.LittleEndian.PutUint64(out[at:], binary.LittleEndian.Uint64(entries[at:])-by)
-	}
-	for ; at < len(entries); at += stride {
-		binary.LittleEndian.PutUint64(out[at:], binary.LittleEndian.Uint64(out[at:])-by)
-	}
-	return dst
+	return w.finish(append(dst, byte(t.scale)), t.base)
 }
