@@ -6,6 +6,8 @@ per column. A kept block has up to a million rows and must take at most 22 bytes
 All figures are from `bench/writepath` on one pinned core of a machine that was busy with other work (load 15 to 60 on 32
 cores). Sizes are exact. Times moved by up to 2x between runs, so lists give every run, in order.
 
+Version 2 replaced the planes and cut columns into pages: see [block-pages](block-pages.md).
+
 **One layout, two efforts.** The reader is the same; the writer is told how hard to try.
 
 | 100 blocks of 1,000, merged, before filters | Narrow B/event | ns/event | Standard B/event | ns/event |
