@@ -190,7 +190,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 				max(n.scanner.DictionaryBytes()-memoryBytes/100*dictionaryShare, 0)
 		},
 	}, logger)
-	scanner := scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry)
+	scanner := scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry, logger)
 	n.scanner = scanner
 	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,

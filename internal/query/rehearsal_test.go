@@ -199,7 +199,7 @@ func TestRehearsalsNeverChangeAnAnswer(t *testing.T) {
 			s := &stage{cluster: newCluster(t, 1, 1), rng: rand.New(rand.NewPCG(uint64(seed), 1))}
 			s.clock = time.Now().Add(-24 * time.Hour).UnixNano()
 			blocks := cache.New(cache.Config{MemoryBytes: 1 << (20 + 4*(seed%2))}, slog.New(slog.DiscardHandler))
-			s.scanner = scan.New(blocks, s.blobs, 2, int64(seed%3)<<20, seed != 1)
+			s.scanner = scan.New(blocks, s.blobs, 2, int64(seed%3)<<20, seed != 1, slog.Default())
 			key := "k"
 			if s.keysPerGroup = 1; seed >= 4 {
 				key, s.keysPerGroup = "floor(k / 100)", 100

@@ -54,7 +54,7 @@ func TestAfterADeleteRepeatingQueriesShareTheirReads(t *testing.T) {
 	logger, cpu, memory := slog.New(slog.DiscardHandler), sched.New(2, time.Now), budget.NewPool(1<<30)
 	held := cache.New(cache.Config{MemoryBytes: 28 << 20}, logger) // The columns take 36 MiB.
 	runner := ahead.New(ahead.Config{
-		Scanner: scan.New(held, c.blobs, 2, 0, false), CPU: cpu, Memory: memory, WorkBytes: 1 << 28, Cache: held, KeepBytes: 1 << 20,
+		Scanner: scan.New(held, c.blobs, 2, 0, false, slog.Default()), CPU: cpu, Memory: memory, WorkBytes: 1 << 28, Cache: held, KeepBytes: 1 << 20,
 		Peek: func(shard.DatasetID, order.Shard) (scan.View, bool) { return *view.Load(), true },
 		Busy: func() bool { return false },
 	}, logger)

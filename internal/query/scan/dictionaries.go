@@ -2,6 +2,8 @@ package scan
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -50,6 +52,7 @@ type dictionary struct {
 type dictionaries struct {
 	budget int64
 	period time.Duration
+	logger *slog.Logger
 	// renewing has a value while one is, which then takes up to twice its room.
 	renewing        chan struct{}
 	bytes           atomic.Int64
@@ -61,8 +64,8 @@ type dictionaries struct {
 	full    bool
 }
 
-func newDictionaries(budget int64, hurry bool) *dictionaries {
-	ds := &dictionaries{budget: budget, period: renewalPeriod, renewing: make(chan struct{}, 1), all: map[dictionaryKey]*dictionary{}}
+func newDictionaries(budget int64, hurry bool, logger *slog.Logger) *dictionaries {
+	ds := &dictionaries{budget: budget, period: renewalPeriod, logger: logger, renewing: make(chan struct{}, 1), all: map[dictionaryKey]*dictionary{}}
 	if hurry {
 		ds.period = hurryRenewalPeriod
 	}
@@ -126,7 +129,12 @@ func (ds *dictionaries) tend(key dictionaryKey, d *dictionary) {
 	case <-ctx.Done():
 		return
 	}
-	if guard.Run(func() error { return ds.renew(ctx, key, d) }) == nil && late() {
+	err := guard.Run(func() error { return ds.renew(ctx, key, d) })
+	if bug, ok := errors.AsType[*guard.Panic](err); ok {
+		ds.logger.Error("renewing a dictionary panicked", "error", bug, "stack", string(bug.Stack))
+	} else if err != nil {
+		ds.logger.Warn("a dictionary was dropped, and the results that used it will be made again", "tenant", key.dataset.Tenant, "error", err)
+	} else if late() {
 		ds.renewed.Add(1)
 	}
 }

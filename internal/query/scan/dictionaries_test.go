@@ -2,6 +2,7 @@ package scan
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func keepUsing(ds *dictionaries, key dictionaryKey, span time.Duration) (changes
 
 func TestDictionariesAreKeptApartAndBounded(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		ds := newDictionaries(10*dictionaryOverhead, false)
+		ds := newDictionaries(10*dictionaryOverhead, false, slog.Default())
 		get := func(key dictionaryKey) *engine.Dictionary { return ds.get(key, time.Now()) }
 		first := get(keyOf(1, "user"))
 		if first == nil || first != get(keyOf(1, "user")) || first == get(keyOf(2, "user")) {
@@ -51,7 +52,7 @@ func TestDictionariesAreKeptApartAndBounded(t *testing.T) {
 
 func TestDictionariesAreRenewedForAsLongAsADeleteIsBeingErased(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		s := New(nil, nil, 1, 1<<20, false)
+		s := New(nil, nil, 1, 1<<20, false, slog.Default())
 		ds, mine := s.dictionaries, keyOf(1, "user")
 		ds.get(mine, time.Now())
 		s.Applied(&shard.Delete{Dataset: keyOf(2, "").dataset})
@@ -72,7 +73,7 @@ func TestDictionariesAreRenewedForAsLongAsADeleteIsBeingErased(t *testing.T) {
 func TestADictionaryThatIsNotRenewedInTimeIsDropped(t *testing.T) {
 	for _, stuck := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {
-			ds, key := newDictionaries(1<<20, false), keyOf(1, "user")
+			ds, key := newDictionaries(1<<20, false, slog.Default()), keyOf(1, "user")
 			d := ds.get(key, time.Now())
 			ds.deleted(key.dataset, time.Now(), false)
 			if stuck {

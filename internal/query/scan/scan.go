@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -87,11 +88,11 @@ type Scanner struct {
 }
 
 // New returns a scanner that gives one job at most that many goroutines to compute on.
-func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64, hurry bool) *Scanner {
+func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64, hurry bool, logger *slog.Logger) *Scanner {
 	s := &Scanner{
 		hurry: hurry, sliceRows: sliceRows,
 		cache: c, blobs: blobs, workers: workers,
-		conditions: memo.New[conditionKey, *sql.Condition](conditionBytes), dictionaries: newDictionaries(dictionaryBytes, hurry),
+		conditions: memo.New[conditionKey, *sql.Condition](conditionBytes), dictionaries: newDictionaries(dictionaryBytes, hurry, logger),
 		heirs: memo.New[heirKey, shelf.Heir](maxHeirs),
 	}
 	if hurry {
