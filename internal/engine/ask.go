@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"math"
+
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
@@ -14,6 +16,8 @@ type Ask struct {
 	// answer: the groups far behind in a top N, and the numbers far from a
 	// percentile. It says how much that may come to, and Finish checks.
 	Abridged bool
+	// Share is about how much of the query's rows the writer has, from 0 to 1.
+	Share float64
 	// Whole has the keys of groups that are not to be abridged all the same.
 	Whole [][]byte
 	// Numbering has, by aggregate, the dictionary whose numbers may stand for the
@@ -23,7 +27,7 @@ type Ask struct {
 
 // Append encodes the ask.
 func (a *Ask) Append(dst []byte) []byte {
-	dst = wire.AppendUvarint(wire.AppendBool(dst, a.Abridged), len(a.Whole))
+	dst = wire.AppendUvarint(wire.AppendUint64(wire.AppendBool(dst, a.Abridged), math.Float64bits(a.Share)), len(a.Whole))
 	for _, key := range a.Whole {
 		dst = wire.AppendBytes(dst, key)
 	}
@@ -36,7 +40,10 @@ func (a *Ask) Append(dst []byte) []byte {
 
 // ReadAsk reads what Append wrote, and shares its memory.
 func ReadAsk(r *wire.Reader) Ask {
-	a := Ask{Abridged: r.Bool()}
+	a := Ask{Abridged: r.Bool(), Share: math.Float64frombits(r.Uint64())}
+	if !(a.Share >= 0 && a.Share <= 1) {
+		r.Fail()
+	}
 	for range r.Count(1) {
 		a.Whole = append(a.Whole, r.Bytes())
 	}
@@ -83,7 +90,7 @@ func (g *groups) doubt(asked *Ask) error {
 	case d.hopeless || len(asked.Whole) > 0:
 		return &Doubt{}
 	}
-	next := Ask{Abridged: true}
+	next := Ask{Abridged: true, Share: asked.Share}
 	for group := range d.groups {
 		var key []byte
 		if g.keyed() {

@@ -64,7 +64,7 @@ func (o outcomes) note(p *Partial) {
 
 // gather answers on the first node, with the last ones behind a relay at times.
 func gather(t *testing.T, rng *rand.Rand, nodes []*testNode, plan, reordered *sql.Plan, seen outcomes) (*Result, error) {
-	ask := Ask{Abridged: true}
+	ask := Ask{Abridged: true, Share: 1 / float64(pick(rng, 1, len(nodes), len(nodes)))}
 	for try := 1; ; try++ {
 		if ask.Abridged {
 			ask.Numbering = nodes[0].share(plan).Numbering()
@@ -142,7 +142,13 @@ func heavyQuery(rng *rand.Rand) (text, reordered string) {
 	if rng.IntN(2) == 0 {
 		score := pick(rng, "count(*)", "count(rare)", "count(*) FILTER (WHERE status = 500)", "sum("+number()+")", "sum("+number()+")")
 		keys := pick(rng, "who", "who", "who", "who, zone")
-		text = fmt.Sprintf("SELECT %s, %s a, sum(status) b%s FROM e GROUP BY %s ORDER BY ", keys, score, pick(rng, "", ", min(ms), avg(raw)"), keys)
+		floor := fmt.Sprint(pick(rng, " > ", " >= "), pick(rng, 0, 2, 5, 20, 99.5, 3000))
+		having := pick(rng, "", "", "", "HAVING "+score+floor, "HAVING count(*) % 2 = 0 AND "+score+floor, "HAVING count(*) < 50",
+			"HAVING sum(status)"+floor, "HAVING "+score+floor+" OR count(*) = 3")
+		text = fmt.Sprintf("SELECT %s, %s a, sum(status) b%s FROM e GROUP BY %s %s ORDER BY ", keys, score, pick(rng, "", ", min(ms), avg(raw)"), keys, having)
+		if having != "" && rng.IntN(2) == 0 {
+			return text + pick(rng, "a DESC", "who", "b LIMIT 7"), text + "a DESC LIMIT 1"
+		}
 		limit := fmt.Sprint(" LIMIT ", pick(rng, 1, 3, 10, 40), pick(rng, "", "", " OFFSET 2"))
 		return text + "a DESC" + pick(rng, "", " NULLS LAST", " NULLS LAST, b", ", who DESC") + limit, text + pick(rng, "b DESC", "a DESC NULLS LAST", "a DESC", "a") + limit
 	}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"iter"
 	"slices"
-
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // groups is the state of a plan with GROUP BY or aggregates. A group is known
@@ -20,9 +18,10 @@ type groups struct {
 	encoded []aggregator // the aggregates, with rows first
 	ids     []uint32     // scratch for merge
 
-	// score is nil unless the plan is a top N that has a ranking.
+	// score is nil unless the plan has a ranking.
 	score     func(group uint32) float64
 	ranking   ranking
+	goal      bar // before any group is offered
 	books     []heldBook
 	heldBytes int
 	pageInput input // scratch
@@ -52,7 +51,8 @@ func newGroups(p *Partial) *groups {
 		g.aggregates = append(g.aggregates, aggregate{aggregator: g.rows})
 	}
 	g.encoded = slices.Insert(g.encoded, 0, aggregator(g.rows))
-	if r, ok := rankingOf(p.plan); ok {
+	if r, goal, ok := rankingOf(p.plan); ok {
+		g.goal = goal
 		g.rankBy(r)
 	}
 	g.grow()
@@ -146,7 +146,7 @@ func (g *groups) add(s *scanner, rows selection) {
 func (g *groups) append(dst []byte, how encoding) []byte {
 	cut := -1.0
 	if how.whole = g.named(how.ask.Whole); how.ask.Abridged && g.score != nil {
-		how.only, cut = g.leaders(how.whole)
+		how.only, cut = g.leaders(how.ask.Share, how.whole)
 	} else if !how.shared {
 		g.openAll()
 	}
@@ -197,7 +197,7 @@ func (g *groups) finish(ctx context.Context, out *output) error {
 // rest only for the groups that are returned.
 func (g *groups) finishAmong(ctx context.Context, out *output, ids iter.Seq[uint32]) error {
 	plan := g.partial.plan
-	row := groupRow{groups: g, values: make([]value.Value, len(plan.Keys)+len(plan.Aggs))}
+	row := g.newRow()
 	top := newTopGroups(plan)
 	step := uint32(0)
 	for id := range ids {

@@ -11,86 +11,18 @@ import (
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
-// This file finds the groups that a top N by a count or a sum can have, without
+// This file finds the groups that a plan with a ranking can return, without
 // knowing all about the others: what lies in unopened pages (pages.go), and what
 // other nodes left out. For those it has bounds. Scores are floats, and serve only
 // to rule groups out, by a margin. The rest are then ordered exactly.
 
 const (
-	// maxLeaders is the most rows that a top N may need and still count as one.
-	maxLeaders = 4096
-	// An abridged top N has the groups that score more than its last row, over this.
+	// An abridged top N has the groups that score more than its bar, over this.
 	leaderShare = 4
 	// minAbridgedGroups is how many groups are cheap enough to send as they are.
 	minAbridgedGroups      = 512
 	hurryMinAbridgedGroups = 16
-	// roundingMargin is far more than adding up any number of bounds can lose.
-	roundingMargin = 1e-9
 )
-
-// ranking is the aggregate that a top N is by.
-type ranking struct {
-	aggregate  int
-	nullsFirst bool
-}
-
-// rankingOf requires that every aggregate can encode only some of its groups.
-func rankingOf(plan *sql.Plan) (r ranking, ok bool) {
-	needed := rowsNeeded(plan)
-	if len(plan.Keys) == 0 || len(plan.OrderBy) == 0 || plan.Having != nil || plan.Distinct || needed == 0 || needed > maxLeaders {
-		return r, false
-	}
-	first := plan.OrderBy[0]
-	r = ranking{first.Expr.Slot - len(plan.Keys), first.NullsFirst}
-	if !first.Desc || first.Expr.Op != sql.OpSlot || r.aggregate < 0 {
-		return r, false
-	}
-	for i, agg := range plan.Aggs {
-		switch agg.Func {
-		case sql.AggCountRows, sql.AggCount, sql.AggSum:
-		case sql.AggAvg, sql.AggMin, sql.AggMax:
-			if i == r.aggregate {
-				return r, false
-			}
-		default:
-			return r, false
-		}
-	}
-	return r, true
-}
-
-// rankBy sets score. A group with a lower one comes later, if the higher is above zero.
-func (g *groups) rankBy(r ranking) {
-	var a accumulator = g.aggregates[r.aggregate].aggregator
-	if f, ok := a.(*feeder); ok {
-		a = f.collector
-	}
-	switch g.ranking = r; a := a.(type) {
-	case *rowCounter:
-		g.score = func(id uint32) float64 { return float64(a.counts[id]) }
-	case *counter:
-		g.score = func(id uint32) float64 { return float64(a.counts[id]) }
-	case *summer:
-		g.score = func(id uint32) float64 {
-			if r.nullsFirst && a.sums.Count(id) == 0 {
-				return math.Inf(1)
-			}
-			return a.sums.Float(id)
-		}
-	}
-}
-
-// ceilingOf returns the most that a part with some score, or no part at all, adds
-// to a group's. A sum that might overflow is always looked at, as it is an error.
-func ceilingOf(score float64) float64 {
-	if math.Abs(score) > 1e290 {
-		return math.Inf(1)
-	}
-	return max(score, 0)
-}
-
-// below reports whether a sum of ceilings is surely below a score.
-func below(ceilings, score float64) bool { return ceilings*(1+roundingMargin) < score }
 
 // omissions is what abridged encodings have left out of the groups.
 type omissions struct {
@@ -152,29 +84,6 @@ func (o *omissions) merge(in *input, ids []uint32, groups int) {
 	}
 }
 
-// bar is the score of the last row of a top N, as far as it is known.
-type bar struct {
-	needed int
-	scores []float64
-	score  float64 // zero until enough have scored more
-}
-
-func (b *bar) offer(score float64) {
-	if score > b.score {
-		if b.scores = append(b.scores, score); len(b.scores) >= 2*b.needed+32 {
-			b.settle()
-		}
-	}
-}
-
-func (b *bar) settle() float64 {
-	if len(b.scores) > b.needed || len(b.scores) == b.needed && b.score == 0 {
-		slices.SortFunc(b.scores, func(x, y float64) int { return cmp.Compare(y, x) })
-		b.scores, b.score = b.scores[:b.needed], b.scores[b.needed-1]
-	}
-	return b.score
-}
-
 // survey is the outcome of opening the pages that matter.
 type survey struct {
 	// bar is that of the groups that were counted.
@@ -196,11 +105,11 @@ func (s *survey) inClosedPage(g *groups, group uint32) (number uint32, closed bo
 
 // survey opens pages, the most promising first, until what any group in the others
 // can score is enough below the bar. Only the groups that count go towards that.
-func (g *groups) survey(ctx context.Context, counts func(group uint32) bool, enough func(ceiling, bar float64) bool) (s survey) {
+func (g *groups) survey(ctx context.Context, b bar, counts func(group uint32) bool, enough func(ceiling, bar float64) bool) (s survey) {
 	s.held = g.heldCeilings()
-	b, ceilings := bar{needed: rowsNeeded(g.partial.plan)}, make([]float64, len(s.held))
+	ceilings := make([]float64, len(s.held))
 	offer := func(group uint32) {
-		if score := g.score(group); score > b.score && counts(group) {
+		if score := g.score(group); b.needed > 0 && score > b.score && counts(group) {
 			b.offer(score)
 		}
 	}
@@ -242,7 +151,7 @@ func (g *groups) survey(ctx context.Context, counts func(group uint32) bool, eno
 
 // leaders returns the groups to put in an abridged encoding, and the most that any
 // other scores. If it would leave out few, it returns nil and -1, for all of them.
-func (g *groups) leaders(whole map[uint32]bool) (ids []uint32, cut float64) {
+func (g *groups) leaders(share float64, whole map[uint32]bool) (ids []uint32, cut float64) {
 	least := minAbridgedGroups
 	if g.partial.shared.hurry {
 		least = hurryMinAbridgedGroups
@@ -250,7 +159,7 @@ func (g *groups) leaders(whole map[uint32]bool) (ids []uint32, cut float64) {
 	var s survey
 	if len(g.books) > 0 || g.len() >= least {
 		finite := func(group uint32) bool { return !math.IsInf(ceilingOf(g.score(group)), 0) }
-		s = g.survey(context.Background(), finite, func(ceiling, bar float64) bool { return below(ceiling, bar/leaderShare) })
+		s = g.survey(context.Background(), bar{score: g.goal.score * share, needed: g.goal.needed}, finite, func(ceiling, bar float64) bool { return below(ceiling, bar/leaderShare) })
 	}
 	cut, ids = s.bar/leaderShare, []uint32{}
 	for group := range uint32(g.len()) {
@@ -274,7 +183,13 @@ func (g *groups) contenders(ctx context.Context, asked *Ask) []uint32 {
 		_, whole := o.missing(group)
 		return whole || named[group]
 	}
-	s := g.survey(ctx, isWhole, func(ceiling, bar float64) bool { return below(ceiling+o.bound, bar) })
+	row, having := g.newRow(), g.partial.plan.Having
+	isKept := func(group uint32) bool {
+		row.moveTo(group)
+		row.err = nil // It comes up again if the group is a contender.
+		return isWhole(group) && (having == nil || row.eval(having, new(sql.Warnings)).Bool() && row.err == nil)
+	}
+	s := g.survey(ctx, g.goal, isKept, func(ceiling, bar float64) bool { return below(ceiling+o.bound, bar) })
 	ids, unsure := []uint32{}, []uint32{}
 	for group := range uint32(g.len()) {
 		score := g.score(group)
@@ -299,7 +214,7 @@ func (g *groups) contenders(ctx context.Context, asked *Ask) []uint32 {
 // doubtLeaders names those of the groups that the next try is likely to need. A
 // mistake here costs only another try.
 func (g *groups) doubtLeaders(groups []uint32) {
-	o, likely := &g.omissions, bar{needed: rowsNeeded(g.partial.plan)}
+	o, likely := &g.omissions, g.goal
 	for _, group := range groups {
 		if score := g.score(group); !math.IsInf(score, 0) {
 			likely.offer(score)

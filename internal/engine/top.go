@@ -51,6 +51,10 @@ type groupRow struct {
 	err          error
 }
 
+func (g *groups) newRow() groupRow {
+	return groupRow{groups: g, values: make([]value.Value, len(g.partial.plan.Keys)+len(g.partial.plan.Aggs))}
+}
+
 func (r *groupRow) moveTo(group uint32) {
 	r.group, r.hasKeys = group, false
 	r.hasAggregate = append(r.hasAggregate[:0], make([]bool, len(r.groups.partial.plan.Aggs))...)

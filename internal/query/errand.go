@@ -85,6 +85,7 @@ func (e *errand) gather(ctx context.Context, ifWhole bool, shards []order.Shard)
 			req := e.req
 			req.IfWhole, req.Shards, req.Relay, req.Patience = ifWhole, try.Shards, try.Relay, try.Patience
 			req.Finish = fromHome && len(try.Shards) == len(shards)
+			req.Ask.Share *= float64(len(try.Shards)) / float64(len(shards))
 			if req.Lead = try.Lead; try.Lead {
 				req.Leader = try.Node.Addr
 			}

@@ -20,7 +20,7 @@ import (
 // A change to a message gets a new method name. Nodes of two versions then see
 // each other as down, and each serves the shards itself.
 const (
-	methodRead   = "query.read.5"
+	methodRead   = "query.read.6"
 	methodNumber = "query.number.1"
 	methodPing   = "query.ping.1"
 )

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/budget"
@@ -85,7 +86,7 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, patience t
 		MemoryBytes: cmp.Or(tenant.Limits.QueryMemoryBytes, n.queryMemory), NoResultCache: req.NoResultCache,
 	}
 	failed, _ := n.unabridged.Get(kind)
-	whole.Ask.Abridged = time.Since(failed) > unabridgedFor
+	whole.Ask = engine.Ask{Abridged: time.Since(failed) > unabridgedFor, Share: 1}
 	// Each try stands alone, on snapshots of its own, so nothing is held between them.
 	for {
 		answer, err := n.try(ctx, whole, plan, kind, req.AllowPartial)
