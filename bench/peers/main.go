@@ -29,7 +29,7 @@ type options struct {
 	Cores    string        `placeholder:"0-7" help:"The systems' cores. By default the first half, up to 8."`
 	GenCores string        `placeholder:"8-15" help:"The client's cores. By default the second half."`
 	Clients  int           `default:"8" help:"Batches in flight."`
-	Slides   int           `default:"40" help:"Repeats of each sliding query, the first 4 of them warm-up."`
+	Slides   int           `default:"40" help:"Repeats of each sliding query, the first 4 of them warm-up. Peers, which keep no results, are asked at every fourth."`
 	Quiet    time.Duration `default:"30s" help:"How long Shardlog must idle before its compaction counts as done."`
 	Tools    string        `type:"path" help:"Where to keep the installed peers. By default in the user's cache."`
 	Binary   string        `help:"The shardlog to start. By default it is built."`
@@ -53,8 +53,8 @@ func (o *options) starters() map[string]starter {
 }
 
 func (o *options) fillDefaults() error {
-	if o.Events < 10*batchSize || o.Slides < 5 || o.Clients < 1 {
-		return errors.New("at least 10,000 events, 5 slides and 1 client are needed")
+	if o.Events < 10*batchSize || o.Slides < 8 || o.Slides%4 != 0 || o.Clients < 1 {
+		return errors.New("at least 10,000 events, 1 client, and 8 slides or a higher multiple of 4 are needed")
 	}
 	if n := runtime.NumCPU(); o.Cores == "" && o.GenCores == "" {
 		o.Cores, o.GenCores = fmt.Sprintf("0-%d", min(8, max(1, n/2))-1), fmt.Sprintf("%d-%d", n/2, n-1)

@@ -43,14 +43,21 @@ type trial struct {
 }
 
 func (t *trial) run(ctx context.Context) error {
+	last := time.Now()
+	lap := func(what string) {
+		log.Printf("%s: %s took %.0f s", t.Name, what, time.Since(last).Seconds())
+		last = time.Now()
+	}
 	if err := t.ingest(ctx); err != nil {
 		return fmt.Errorf("ingest: %w", err)
 	}
+	lap("ingest")
 	if err := optional(ctx, t.prepare); err != nil {
 		return err
 	}
 	if t.prepare != nil {
 		t.settle(ctx)
+		lap("preparing")
 	}
 	for i := range queries {
 		if q := &queries[i]; q.text[t.dialect] != "" {
@@ -59,6 +66,8 @@ func (t *trial) run(ctx context.Context) error {
 			}
 		}
 	}
+	lap("Q1 to Q8")
+	defer lap("sliding")
 	for i, q := range slidingQueries {
 		if err := t.slide(ctx, q, t.data.hour+i*t.Slides*t.slideBatches()); err != nil {
 			return err
@@ -176,18 +185,24 @@ func (o *options) slideBatches() int { return max(1, o.Events/batchSize/720) }
 
 // slide repeats a query over the last hour as events arrive, starting after some batches.
 func (t *trial) slide(ctx context.Context, q *query, sent int) error {
-	const gap, warmups = 250 * time.Millisecond, 4
+	const warmups = 4
+	// A system that keeps no results does the same work at each step, so a sample of them will do.
+	stride := 1
+	if t.readers == nil {
+		stride = warmups
+	}
+	gap, asked := 250*time.Millisecond*time.Duration(min(stride, 2)), 0
 	var total spent
 	var readersBefore time.Duration
-	for step := range t.Slides {
+	for step := 0; step+stride <= t.Slides; step += stride {
 		if step == warmups {
-			total, readersBefore = spent{}, cpu(t.readers)
+			total, readersBefore, asked = spent{}, cpu(t.readers), 0
 		}
 		due := time.Now().Add(gap)
-		if err := cmp.Or(t.send(ctx, t.data.batches[sent:][:t.slideBatches()]), optional(ctx, t.flush)); err != nil {
+		if err := cmp.Or(t.send(ctx, t.data.batches[sent:][:stride*t.slideBatches()]), optional(ctx, t.flush)); err != nil {
 			return err
 		}
-		sent += t.slideBatches()
+		sent += stride * t.slideBatches()
 		cluster.Sleep(ctx.Done(), due) // lets the insert's own background work pass
 		p := t.params
 		p.to = t.data.timeOf(sent)
@@ -196,9 +211,9 @@ func (t *trial) slide(ctx context.Context, q *query, sent int) error {
 		if err != nil {
 			return err
 		}
-		total = spent{total.cpu + s.cpu, total.wall + s.wall, total.readers + s.readers}
+		total, asked = spent{total.cpu + s.cpu, total.wall + s.wall, total.readers + s.readers}, asked+1
 	}
 	between := cpu(t.readers) - readersBefore - total.readers
-	t.Queries[q.name+" sliding"] = costOf(total.cpu+between, total.wall, t.Slides-warmups)
+	t.Queries[q.name+" sliding"] = costOf(total.cpu+between, total.wall, asked)
 	return nil
 }
