@@ -1,9 +1,11 @@
 package compactor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -30,18 +32,32 @@ type task struct {
 	shard   order.Shard
 	dataset shard.DatasetID
 	snap    *replay.Snapshot
-	// due is when the job was to start.
-	due order.Time
+	// yieldsUntil is when queries would begin to lose more by the backlog than they gain by going first.
+	yieldsUntil order.Time
 	// conditions has the deletes parsed so far.
 	conditions map[order.Position]*sql.Condition
 }
 
 func (n *Node) do(ctx context.Context, j job) error {
-	weight := n.weight(j)
+	if j.Kind == plan.Erase {
+		return n.work(ctx, j) // it takes memory for one block at a time, and lets others in between
+	}
+	return n.withMemory(ctx, j.Inputs, func() error { return n.work(ctx, j) })
+}
+
+func (n *Node) withMemory(ctx context.Context, blocks []*shard.Block, work func() error) error {
+	var weight int64
+	for _, b := range blocks {
+		weight = min(weight+plan.Memory(b), n.cfg.MemoryBytes)
+	}
 	if err := n.memory.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	defer n.memory.Release(weight)
+	return work()
+}
+
+func (n *Node) work(ctx context.Context, j job) error {
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
 
@@ -60,41 +76,35 @@ func (n *Node) do(ctx context.Context, j job) error {
 	if j.Inputs = inputs; len(inputs) == 0 {
 		return nil
 	}
-	t := task{n, j.shard, j.dataset, snap, j.start, map[order.Position]*sql.Condition{}}
+	t := task{n, j.shard, j.dataset, snap, j.start.Add(n.policy.Fresh), map[order.Position]*sql.Condition{}}
 	if j.Kind == plan.Erase {
+		t.yieldsUntil = math.MaxInt64 // queries lose nothing by this backlog
 		return t.erase(ctx, inputs)
 	}
 	return t.compact(ctx, j.Job)
 }
 
-func (n *Node) weight(j job) int64 {
-	var sum, most int64
-	for _, b := range j.Inputs {
-		w := plan.Memory(b)
-		sum, most = sum+w, max(most, w)
-	}
-	if j.Kind == plan.Erase {
-		sum = most // one block at a time
-	}
-	return min(sum, n.cfg.MemoryBytes)
-}
-
 // erase reads only the columns that the deletes name, and rewrites only the
-// blocks in which they match.
+// blocks in which they match. Its snapshot holds up collection, so after a while
+// it leaves the remaining blocks to another job.
 func (t *task) erase(ctx context.Context, blocks []*shard.Block) error {
 	restamp := shard.Restamp{Dataset: t.dataset, Stamp: t.snap.Position}
 	var failure error
-	for _, b := range blocks {
-		hidden, err := t.hidesRows(ctx, b)
-		switch {
-		case err == nil && hidden:
-			err = t.compact(ctx, plan.Alone(b))
-		case err == nil:
-			restamp.Blocks = append(restamp.Blocks, b.ID)
+	began := time.Now()
+	for i, b := range blocks {
+		if failure == nil && time.Since(began) > t.policy.Fresh/2 { // a block that fails must not shield those behind it
+			break
 		}
-		if failure == nil {
-			failure = err
-		}
+		failure = cmp.Or(failure, t.withMemory(ctx, blocks[i:i+1], func() error {
+			hidden, err := t.hidesRows(ctx, b)
+			switch {
+			case err == nil && hidden:
+				err = t.compact(ctx, plan.Alone(b))
+			case err == nil:
+				restamp.Blocks = append(restamp.Blocks, b.ID)
+			}
+			return err
+		}))
 	}
 	if len(restamp.Blocks) > 0 {
 		if _, err := t.append(ctx, &restamp); err != nil {
@@ -200,8 +210,8 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block) (ou
 		effort = block.Fast
 	}
 	yield := t.cfg.Yield
-	if t.client.LogTime() > t.due.Add(t.policy.Fresh) {
-		yield = nil // queries would lose more by the backlog than they gain by going first
+	if t.client.LogTime() > t.yieldsUntil {
+		yield = nil
 	}
 	yielding(yield, func() { outputs, cuts, err = rewrite(inputs, j.Kind == plan.Fresh, effort, partRows) })
 	if err != nil {

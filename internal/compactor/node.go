@@ -32,8 +32,8 @@ const (
 	tick = 100 * time.Millisecond
 	// workers is high because small jobs mostly wait on the network.
 	workers = 64
-	// maxErasing keeps a delete's long jobs, of which weeks of history make
-	// thousands, from taking all the workers from fresh blocks.
+	// maxErasing keeps a delete's jobs, of which weeks of history make thousands, from taking
+	// all the workers from fresh blocks. Nor do they get more than half the processors.
 	maxErasing = 4
 	jobTimeout = 2 * time.Minute
 	// restAfterFailure keeps a block that cannot be read from being tried in a loop.
@@ -212,7 +212,7 @@ func (n *Node) take(j job) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if j.Kind == plan.Erase {
-		if n.erasing == maxErasing {
+		if n.erasing == min(maxErasing, (cap(n.cores)+1)/2) {
 			return false
 		}
 		n.erasing++

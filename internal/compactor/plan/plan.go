@@ -7,6 +7,7 @@ package plan
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -150,7 +151,7 @@ func (p Policy) eraseBy(d *shard.Dataset, b *shard.Block, now order.Time) order.
 	if deletes := d.DeletesFor(b); len(deletes) >= urgentDeletes {
 		due = deletes[urgentDeletes-1].Time
 	} else if len(deletes) > 0 {
-		due = deletes[0].Time.Add(p.Erase)
+		due = deletes[0].Time.Add(p.Erase - p.headStart(b))
 	}
 	if d.ExpiredIn(b) {
 		// If retention has been lengthened, the rows went when a shorter one said so.
@@ -158,6 +159,13 @@ func (p Policy) eraseBy(d *shard.Dataset, b *shard.Block, now order.Time) order.
 		due = min(due, max(b.Added, b.MinTime.Add(retention)).Add(p.EraseExpired))
 	}
 	return due
+}
+
+// headStart spreads a pass over the last quarter of the wait, so that it is a trickle of
+// rewrites and not a storm. Blocks go in steps, each of which shares one record.
+func (p Policy) headStart(b *shard.Block) time.Duration {
+	lot := time.Duration(binary.LittleEndian.Uint16(b.Blob.Unique[:]))
+	return (p.Erase / 4 >> 16 * lot).Truncate(p.Fresh / 2)
 }
 
 func (p Policy) appendFresh(jobs []Job, fresh []*shard.Block) []Job {

@@ -147,3 +147,23 @@ func TestCutsHoldAtTheEndOfTime(t *testing.T) {
 		t.Errorf("overflow: %v", cuts)
 	}
 }
+
+func TestAPassIsSpreadOutAndEndsInTime(t *testing.T) {
+	const blocks = 1000
+	rng, d := rand.New(rand.NewPCG(3, 3)), shard.Dataset{Deletes: []shard.Predicate{{Position: 6, Time: start}}}
+	for id := range shard.BlockID(blocks) {
+		b := &shard.Block{ID: id, Stamp: 5, Upload: shard.Upload{Rows: MaxRows, Level: uint8(levelOf(Main, 2))}}
+		b.Blob.Unique[0], b.Blob.Unique[1] = byte(rng.Uint32()), byte(rng.Uint32())
+		d.Blocks = append(d.Blocks, b)
+	}
+	wait, done := Default.eraseWait(&d), map[shard.BlockID]bool{}
+	for now := start; len(done) < blocks; {
+		j := Default.Jobs(&d, now, func(id shard.BlockID) bool { return done[id] })[0]
+		if now = max(now, j.Due); now < start.Add(wait*3/4) || now > start.Add(wait) || len(j.Inputs) > blocks/50 {
+			t.Fatalf("%d blocks are due after %v of %v", len(j.Inputs), time.Duration(now-start), wait)
+		}
+		for _, b := range j.Inputs {
+			done[b.ID] = true
+		}
+	}
+}
