@@ -82,6 +82,7 @@ func (o *options) Run(ctx context.Context) error {
 	t := trial{options: o, expected: map[string]table{}}
 	t.data = newDataset(rand.Uint64(), start, o.Events/batchSize, len(slidingQueries)*o.Slides*o.slideBatches())
 	t.params = params{needle: t.data.events[o.Events/3].trace, recent: start.Add(55 * time.Minute)}
+	t.workOutAnswers()
 	var scores []score
 	var failures []error
 	for _, name := range o.Systems {

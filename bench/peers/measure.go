@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -69,7 +71,7 @@ func (t *trial) run(ctx context.Context) error {
 	lap("Q1 to Q8")
 	defer lap("sliding")
 	for i, q := range slidingQueries {
-		if err := t.slide(ctx, q, t.data.hour+i*t.Slides*t.slideBatches()); err != nil {
+		if err := t.slide(ctx, q, t.slideStart(i)); err != nil {
 			return err
 		}
 	}
@@ -113,7 +115,7 @@ func (t *trial) ingest(ctx context.Context) error {
 	}
 	t.BytesPerEvent = float64(size) / events
 	log.Printf("%s: %.0f events/s, %.0f per CPU-second, %.1f bytes each", t.Name, t.EventsPerSec, t.EventsPerCPU, t.BytesPerEvent)
-	_, err = t.ask(ctx, &countAll, t.params, t.data.hour, false)
+	_, err = t.ask(ctx, &countAll, t.params, false)
 	return err
 }
 
@@ -134,8 +136,8 @@ func (t *trial) settle(ctx context.Context) time.Duration {
 
 type spent struct{ cpu, wall, readers time.Duration }
 
-// ask runs a query once over the first batches, and checks its answer off the clock.
-func (t *trial) ask(ctx context.Context, q *query, p params, batches int, cached bool) (spent, error) {
+// ask runs a query once, and checks its answer off the clock.
+func (t *trial) ask(ctx context.Context, q *query, p params, cached bool) (spent, error) {
 	text := q.in(t.dialect, p)
 	readers, before, start := cpu(t.readers), cpu(t.pids), time.Now()
 	reply, err := t.query(ctx, text, cached)
@@ -146,11 +148,7 @@ func (t *trial) ask(ctx context.Context, q *query, p params, batches int, cached
 		rows, err = t.parse(reply)
 	}
 	if err == nil {
-		key := q.in(shardlogSQL, p)
-		if t.expected[key] == nil {
-			t.expected[key] = q.expect(t.data.events[:batches*batchSize], p)
-		}
-		err = t.expected[key].check(rows, q.keys, t.dialect == shardlogSQL)
+		err = t.expected[q.in(shardlogSQL, p)].check(rows, q.keys, t.dialect == shardlogSQL)
 	}
 	if err != nil {
 		return s, fmt.Errorf("%s (%s): %w", q.name, text, err)
@@ -165,8 +163,8 @@ func (t *trial) firstTime(ctx context.Context, q *query) error {
 	for range 4 {
 		var total spent
 		runs := 0
-		for ; total.wall < sampleTime || runs < 2; runs++ {
-			s, err := t.ask(ctx, q, t.params, t.data.hour, false)
+		for ; total.wall < sampleTime; runs++ {
+			s, err := t.ask(ctx, q, t.params, false)
 			if err != nil {
 				return err
 			}
@@ -182,6 +180,42 @@ func (t *trial) firstTime(ctx context.Context, q *query) error {
 
 // slideBatches returns the batches that arrive between two sliding queries: five seconds' worth.
 func (o *options) slideBatches() int { return max(1, o.Events/batchSize/720) }
+
+// slideStart returns the batches that are in before a sliding query's first step.
+func (t *trial) slideStart(query int) int { return t.data.hour + query*t.Slides*t.slideBatches() }
+
+func (t *trial) hourUpTo(batches int) params {
+	p := t.params
+	p.to = t.data.timeOf(batches)
+	p.from = p.to.Add(-time.Hour)
+	return p
+}
+
+// workOutAnswers fills in expected, before any clock starts.
+func (t *trial) workOutAnswers() {
+	var mu sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	add := func(q *query, p params, batches int) {
+		workers.Go(func() error {
+			want := q.expect(t.data.events[:batches*batchSize], p)
+			mu.Lock()
+			defer mu.Unlock()
+			t.expected[q.in(shardlogSQL, p)] = want
+			return nil
+		})
+	}
+	add(&countAll, t.params, t.data.hour)
+	for i := range queries {
+		add(&queries[i], t.params, t.data.hour)
+	}
+	for i, q := range slidingQueries {
+		for sent := t.slideStart(i) + t.slideBatches(); sent <= t.slideStart(i+1); sent += t.slideBatches() {
+			add(q, t.hourUpTo(sent), sent)
+		}
+	}
+	_ = workers.Wait()
+}
 
 // slide repeats a query over the last hour as events arrive, starting after some batches.
 func (t *trial) slide(ctx context.Context, q *query, sent int) error {
@@ -204,10 +238,7 @@ func (t *trial) slide(ctx context.Context, q *query, sent int) error {
 		}
 		sent += stride * t.slideBatches()
 		cluster.Sleep(ctx.Done(), due) // lets the insert's own background work pass
-		p := t.params
-		p.to = t.data.timeOf(sent)
-		p.from = p.to.Add(-time.Hour)
-		s, err := t.ask(ctx, q, p, sent, true)
+		s, err := t.ask(ctx, q, t.hourUpTo(sent), true)
 		if err != nil {
 			return err
 		}
