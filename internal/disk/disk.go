@@ -31,6 +31,8 @@ type File interface {
 	Truncate(size int64) error
 	Size() (int64, error)
 	Sync() error
+	// Uncache hints that a synced range will not be read soon.
+	Uncache(offset, length int64)
 	Close() error
 }
 

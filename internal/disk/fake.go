@@ -337,6 +337,8 @@ func (f *fakeFile) Sync() error {
 	})
 }
 
+func (*fakeFile) Uncache(_, _ int64) {}
+
 func (f *fakeFile) Close() error {
 	f.dir.mu.Lock()
 	defer f.dir.mu.Unlock()

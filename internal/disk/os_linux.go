@@ -16,6 +16,13 @@ func allocate(f *os.File, size int64) error {
 	return onDescriptor(f, "fallocate", func(fd int) error { return syscall.Fallocate(fd, 0, 0, size) })
 }
 
+// Uncache keeps a last, partial page, which the next append would have to read back.
+func (f osFile) Uncache(offset, length int64) {
+	if length -= (offset + length) % int64(os.Getpagesize()); length > 0 {
+		_ = onDescriptor(f.File, "fadvise", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
+	}
+}
+
 // isLastHandle reports whether f is the only way left to its file. The kernel grants
 // a write lease only if nobody else, in any process, has the file open.
 func isLastHandle(f *os.File) bool {

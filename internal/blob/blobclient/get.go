@@ -116,7 +116,7 @@ func (s *search) orderHomes() {
 	homes := s.view.Homes(group)
 	var shunned []*node
 	for i := range homes {
-		home := homes[(i+int(group))%len(homes)]
+		home := homes[(i+s.view.FirstAsked(group))%len(homes)]
 		n := s.view.nodes[home]
 		if n.slowUntil.Load() > s.began.UnixNano() || s.client.pool.Suspect(n.addr) {
 			shunned = append(shunned, n)

@@ -57,7 +57,7 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 	defer leave()
 	objects := make([]volume.Object, len(puts))
 	for i, p := range puts {
-		if objects[i] = (volume.Object{Name: p.Name, Span: p.Object}); !p.Object.Intact(p.Name) {
+		if objects[i] = (volume.Object{Name: p.Name, Span: p.Object, Spare: s.isSpare(p.Name)}); !p.Object.Intact(p.Name) {
 			objects[i].Err = fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
 		}
 	}
@@ -78,6 +78,7 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	if err != nil {
 		return rpc.Reply{}, err
 	}
+	s.noteRead(m.Name)
 	if m.Length == blob.ToEnd && m.Offset >= 0 {
 		if e, ok := s.volume.Stat(m.Name); ok && int64(e.Size)-m.Offset > protocol.MaxUnsizedBytes {
 			return rpc.Reply{Parts: protocol.GetReply{Outcome: protocol.SizeOnly, Size: int64(e.Size)}.Encode()}, nil

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,6 +84,9 @@ func (c Config) pace() Pace {
 
 // Server is one blob node.
 type Server struct {
+	// outOfTurn is a moving share of the reads, out of wholeShare, that another home would get first.
+	outOfTurn atomic.Int64
+
 	cfg     Config
 	pace    Pace
 	logger  *slog.Logger

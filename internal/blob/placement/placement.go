@@ -144,6 +144,9 @@ func (m *Map) Find(name string) (Node, bool) {
 // not change the slice.
 func (m *Map) Homes(g Group) []Node { return m.homes[g] }
 
+// FirstAsked returns the index in Homes of the one that readers try first, unless they share a host with another.
+func (m *Map) FirstAsked(g Group) int { return int(g) % len(m.homes[g]) }
+
 // Choose returns up to Replicas nodes on distinct hosts: the group's homes,
 // with stand-ins for those that skip rejects. The caller must not change the slice.
 func (m *Map) Choose(g Group, skip func(Node) bool) []Node {

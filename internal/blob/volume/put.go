@@ -14,6 +14,8 @@ import (
 type Object struct {
 	Name string
 	checksum.Span
+	// Spare means that readers will ask for another copy, so this one need not stay in memory.
+	Spare bool
 	// Err is set if the object was not stored. One that has it already is skipped.
 	Err error
 }
@@ -77,7 +79,7 @@ func (v *Volume) store(l *lane, objects []*Object) {
 	var small []*Object
 	var writes []*write
 	for _, o := range objects {
-		w := &write{name: o.Name, object: o.Span, sum: o.Sum()}
+		w := &write{name: o.Name, object: o.Span, sum: o.Sum(), spare: o.Spare}
 		switch have, err := v.holds(w); {
 		case have || err != nil:
 			o.Err = err

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ type write struct {
 	name   string
 	object checksum.Span
 	sum    checksum.Sum
+	spare  bool
 	moving *location // where it is now, if it is being moved
 }
 
@@ -132,6 +134,9 @@ func (l *lane) commit(b *batch) error {
 		l.abandon()
 		return err
 	}
+	if !slices.ContainsFunc(b.writes, func(w *write) bool { return !w.spare }) {
+		seg.file.Uncache(seg.size, b.bytes)
+	}
 	v.mu.Lock()
 	seg.size += b.bytes
 	for i, w := range b.writes {
@@ -231,6 +236,9 @@ func (v *Volume) writeLarge(w *write) error {
 	_, err = f.WriteAt(front, 0)
 	for done := 0; done < len(w.object.Data) && err == nil; done += sliceBytes {
 		err = v.writeSlice(f, w.object.Data[done:min(done+sliceBytes, len(w.object.Data))], len(front)+done)
+		if w.spare {
+			f.Uncache(0, int64(len(front)+done+sliceBytes))
+		}
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		err = dir.Rename(partial, at.fileName())

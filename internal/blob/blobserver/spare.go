@@ -1,0 +1,31 @@
+package blobserver
+
+import "github.com/lanternwatch/shardlog/internal/blob/placement"
+
+// Readers all ask an object's homes in one order, so most copies are never read. Finding
+// memory to cache those is the largest cost of a put, and crowds out the copies that are read.
+// But a node with readers on its own host, or with a peer down, is asked out of turn, and caches all.
+
+const (
+	wholeShare = 1 << 20
+	// recentReads is about how many reads the share is taken over.
+	recentReads = 64
+)
+
+func (s *Server) isAskedFirst(name string) bool {
+	r, g := s.peers.roster.Load(), placement.GroupOf(name)
+	return r.member && r.Homes(g)[r.FirstAsked(g)] == r.self
+}
+
+// noteRead may lose an update to a race, which a share can bear.
+func (s *Server) noteRead(name string) {
+	share := s.outOfTurn.Load()
+	if share -= share / recentReads; !s.isAskedFirst(name) {
+		share += wholeShare / recentReads
+	}
+	s.outOfTurn.Store(share)
+}
+
+func (s *Server) isSpare(name string) bool {
+	return s.outOfTurn.Load() < wholeShare/8 && !s.isAskedFirst(name)
+}
