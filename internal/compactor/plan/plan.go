@@ -148,10 +148,12 @@ func (p Policy) eraseWait(d *shard.Dataset) time.Duration {
 // eraseBy returns when b must be checked for hidden rows, or the end of time.
 func (p Policy) eraseBy(d *shard.Dataset, b *shard.Block, now order.Time) order.Time {
 	due := order.Time(math.MaxInt64)
-	if deletes := d.DeletesFor(b); len(deletes) >= urgentDeletes {
-		due = deletes[urgentDeletes-1].Time
-	} else if len(deletes) > 0 {
+	if deletes := d.DeletesFor(b); len(deletes) > 0 {
 		due = deletes[0].Time.Add(p.Erase - p.headStart(b))
+		// Where their number starts the pass, blocks set out at different numbers.
+		if urgent := urgentDeletes - int(b.Blob.Unique[2])%(urgentDeletes/4); len(deletes) >= urgent {
+			due = min(due, deletes[urgent-1].Time)
+		}
 	}
 	if d.ExpiredIn(b) {
 		// If retention has been lengthened, the rows went when a shorter one said so.
