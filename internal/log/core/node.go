@@ -226,10 +226,8 @@ func (n *Node) Unwritten() int {
 	return bytes
 }
 
-// Write passes new entries to the followers and to the disk together. How often
-// to call it is the driver's trade between latency and fsyncs. If it returns a
-// batch, the driver must write that without holding up the node, and then call Synced.
-func (n *Node) Write() *wal.Batch {
+// Offer passes new entries to the followers ahead of the next Write.
+func (n *Node) Offer() {
 	for _, s := range n.proposing {
 		if s.seq == s {
 			s.writeTail()
@@ -237,6 +235,13 @@ func (n *Node) Write() *wal.Batch {
 	}
 	clear(n.proposing)
 	n.proposing, n.proposedBytes = n.proposing[:0], 0
+}
+
+// Write passes new entries to the followers and to the disk together. How often
+// to call it is the driver's trade between latency and fsyncs. If it returns a
+// batch, the driver must write that without holding up the node, and then call Synced.
+func (n *Node) Write() *wal.Batch {
+	n.Offer()
 	n.reclaim()
 	batch := n.wal.Take()
 	if batch != nil {

@@ -32,10 +32,6 @@ import (
 const (
 	// maxInputsPerFlush bounds how long a flush is put off for the sake of batching.
 	maxInputsPerFlush = 32
-	// An fsync and its frames cost as much CPU as dozens of appends. So a node
-	// writes at once only if it has not lately, or if that many are waiting.
-	writeEvery        = 5 * time.Millisecond
-	worthWritingBytes = 16 << 10
 
 	freeSpaceEvery = 250 * time.Millisecond
 	fullDiskRetry  = 200 * time.Millisecond
@@ -92,7 +88,7 @@ type Server struct {
 	mu            sync.Mutex
 	node          *core.Node
 	inputs        int // since the last flush
-	wroteAt       time.Time
+	pacer         pacer
 	writeTimer    *time.Timer
 	writeTimerSet bool
 	// running is Run's context, and is nil before it starts.
@@ -133,16 +129,18 @@ func (s *Server) with(input func(*core.Node)) {
 		return
 	}
 	s.inputs = 0
-	if bytes := s.node.Unwritten(); bytes >= worthWritingBytes || bytes > 0 && time.Since(s.wroteAt) >= writeEvery {
-		s.wroteAt = time.Now()
+	switch s.pacer.next(time.Now(), s.node.Unwritten()) {
+	case write:
 		if batch := s.node.Write(); batch != nil {
 			s.batches <- batch
 		}
+	case offer:
+		s.node.Offer()
 	}
 	s.node.Flush()
-	if !s.writeTimerSet && s.node.Unwritten() > 0 {
+	if s.pacer.left = s.node.Unwritten(); s.pacer.left > 0 && !s.writeTimerSet {
 		s.writeTimerSet = true
-		s.writeTimer.Reset(writeEvery - time.Since(s.wroteAt))
+		s.writeTimer.Reset(time.Until(s.pacer.due()))
 	}
 }
 
