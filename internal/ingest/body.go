@@ -57,8 +57,8 @@ func (b *buffer) fill(r io.Reader, first, expected, limit int) error {
 		if len(b.data) == cap(b.data) {
 			// The extra byte is for the read that finds the end.
 			n := min(max(4*len(b.data), first), limit+1)
-			if len(b.data) <= expected {
-				n = min(n, expected+1)
+			if len(b.data) <= expected && expected < max(n, 8*len(b.data)) {
+				n = expected + 1 // rather than copy most of it once more
 			}
 			if err := b.grow(n); err != nil {
 				return err

@@ -184,6 +184,8 @@ func (n *Node) saveGroup(to order.Shard, g *group) (dataset.Saved, error) {
 	defer cancel()
 	if g.patient {
 		ctx = blob.LeaveBy(ctx, time.Now().Truncate(beat).Add(beat))
+	} else if g.convoy != nil {
+		ctx = blob.LeaveBy(ctx, g.convoy.leaveBy(time.Now()))
 	}
 	saved, err := n.datasets.Save(ctx, id, to, *b)
 	if errors.Is(err, blob.ErrBusy) { // so no record of it was sent

@@ -47,7 +47,10 @@ type joiner struct {
 type stream struct {
 	pace
 	unanswered int
-	lanes      map[order.Shard]*lane
+	// busiest is the most that were unanswered at once, lately.
+	busiest int
+	convoy  *convoy // that is gathering
+	lanes   map[order.Shard]*lane
 }
 
 // lane is one shard's part of a stream.
@@ -55,6 +58,8 @@ type lane struct {
 	open                  *group
 	saving, savingBatches int
 	lastCame              time.Time
+	// boarding is set while the open group waits for a convoy.
+	boarding bool
 	// slots is a semaphore of maxSaves.
 	slots chan struct{}
 }
@@ -65,6 +70,7 @@ type group struct {
 	bytes   int
 	// patient is set if it waits its full time, and not just for the lane.
 	patient bool
+	convoy  *convoy // if it left with one
 	// closed is closed when no more may join, and done once there is an outcome.
 	closed, done chan struct{}
 
@@ -110,6 +116,9 @@ func (j *joiner) enter(s *stream, l *lane, b *batch, alone bool, now time.Time) 
 	patient := s.arrive(now, s.unanswered > 0) && j.maxWait > 0
 	company := now.Sub(l.lastCame) < 2*j.maxWait
 	s.unanswered++
+	if s.busiest = max(s.busiest, s.unanswered); !patient && j.maxWait > 0 {
+		j.board(s, l, now)
+	}
 	l.lastCame = now
 	g := l.open
 	if g == nil || alone || !g.admits(b) {
@@ -123,6 +132,7 @@ func (j *joiner) enter(s *stream, l *lane, b *batch, alone bool, now time.Time) 
 	if g != l.open || full || l.canSend() {
 		l.close(g)
 	}
+	s.reviewConvoy()
 	return g, len(g.batches) - 1
 }
 
@@ -132,7 +142,7 @@ func (g *group) admits(b *batch) bool {
 }
 
 func (l *lane) canSend() bool {
-	return l.open != nil && !l.open.patient && l.saving < busySaves && l.savingBatches < busyBatches
+	return l.open != nil && !l.open.patient && !l.boarding && l.saving < busySaves && l.savingBatches < busyBatches
 }
 
 func (l *lane) close(g *group) {
@@ -164,6 +174,7 @@ func (j *joiner) lead(to order.Shard, s *stream, l *lane, g *group) {
 		if l.saving, l.savingBatches = l.saving-1, l.savingBatches-len(g.batches); l.canSend() {
 			l.close(l.open)
 		}
+		s.reviewConvoy()
 		close(g.done)
 	}()
 	timer.Reset(g.batches[0].patience)

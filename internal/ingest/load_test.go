@@ -80,6 +80,18 @@ func TestSendersThatAwaitReceiptsKeepTheirRate(t *testing.T) {
 	}
 }
 
+func TestSendersThatAwaitReceiptsTravelTogether(t *testing.T) {
+	const senders = 8
+	unjoined, _, _ := traffic(t, Config{JoinWait: -1}, 1, senders, 0)
+	if batches, blocks, _ := traffic(t, Config{}, 1, senders, 0); batches < unjoined*8/10 || blocks > batches/(senders-1) {
+		t.Fail()
+	}
+	// Spread over nodes at random, they never come in the numbers expected.
+	if batches, _, _ := traffic(t, Config{}, 2, senders, 0); batches < unjoined*7/10 {
+		t.Fail()
+	}
+}
+
 func TestFloodLeavesMemoryForOtherTenants(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t)
