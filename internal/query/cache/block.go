@@ -3,9 +3,12 @@ package cache
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -158,8 +161,9 @@ type flight struct {
 // nothing about the block.
 var errAbandoned = errors.New("load abandoned")
 
-// load returns the item, and runs fill for it unless somebody else is doing so.
-func (b *Block) load(ctx context.Context, k key, r ringID, fill func() (any, int, error)) (any, error) {
+// load returns the item, and runs fill for it unless somebody else is doing so. They
+// may have more patience than the caller, who waits for no longer than that, unless it is zero.
+func (b *Block) load(ctx context.Context, k key, r ringID, patience time.Duration, fill func() (any, int, error)) (any, error) {
 	for {
 		b.mu.Lock()
 		if it := b.items[k]; it != nil {
@@ -177,8 +181,14 @@ func (b *Block) load(ctx context.Context, k key, r ringID, fill func() (any, int
 			return b.fly(ctx, f, k, r, fill)
 		}
 		b.mu.Unlock()
+		var late <-chan time.Time
+		if patience > 0 {
+			late = time.After(patience)
+		}
 		select {
 		case <-f.done:
+		case <-late:
+			return nil, fmt.Errorf("%w: another reader's fetch has taken too long", blob.ErrUnavailable)
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +26,18 @@ const (
 // Getter is the part of blob.Store that the cache needs.
 type Getter interface {
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+}
+
+// Patient is a Getter that gives up after a time.
+type Patient interface {
+	Patience(length int64) time.Duration
+}
+
+func patienceOf(from Getter, length int64) time.Duration {
+	if p, ok := from.(Patient); ok {
+		return p.Patience(length)
+	}
+	return 0
 }
 
 // head is a block's header, with all its bytes if the block is small.
@@ -94,7 +107,7 @@ func (r *Reader) Open(ctx context.Context, from Getter) error {
 	if r.head != nil {
 		return nil
 	}
-	v, err := r.load(ctx, key{kind: kindHead}, hot, func() (any, int, error) {
+	v, err := r.load(ctx, key{kind: kindHead}, hot, patienceOf(from, r.OpenBytes()), func() (any, int, error) {
 		h, err := r.fetchHead(ctx, from)
 		if err != nil {
 			return nil, 0, err
@@ -236,7 +249,7 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 			continue
 		}
 		fetch := func() (err error) {
-			got[n], err = b.load(ctx, pieceKey(kindBytes, p.ID), bulk, func() (any, int, error) {
+			got[n], err = b.load(ctx, pieceKey(kindBytes, p.ID), bulk, patienceOf(from, p.Length), func() (any, int, error) {
 				data, err := b.fetchPiece(ctx, from, p)
 				return data, cap(data), err
 			})
@@ -324,7 +337,7 @@ func (r *Reader) decode(ctx context.Context, p block.Piece) (*block.Column, erro
 		}
 		data, ring = r.head.whole[p.Offset:][:p.Length], hot
 	}
-	v, err := r.load(ctx, k, ring, func() (any, int, error) {
+	v, err := r.load(ctx, k, ring, 0, func() (any, int, error) {
 		c, err := r.head.header.DecodePiece(p, data)
 		if err != nil {
 			r.distrust(p)

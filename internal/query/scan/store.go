@@ -29,12 +29,16 @@ type patientStore struct {
 	down atomic.Bool
 }
 
+func (s *patientStore) Patience(length int64) time.Duration {
+	return s.patience + time.Duration(length)*slowestByte
+}
+
 func (s *patientStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if s.down.Load() {
 		return nil, blob.ErrUnavailable
 	}
 	before := s.successes.Load()
-	waiting, cancel := context.WithTimeout(ctx, s.patience+time.Duration(length)*slowestByte)
+	waiting, cancel := context.WithTimeout(ctx, s.Patience(length))
 	defer cancel()
 	for {
 		data, err := s.store.Get(waiting, name, offset, length)

@@ -80,7 +80,7 @@ type tenant struct {
 	id      account
 	jobs    int
 	used    time.Duration
-	spent   time.Duration // the part of used since it was last idle
+	spent   time.Duration    // the part of used since it was last idle
 	waiters [classes][]*Slot // by rank
 }
 
