@@ -313,6 +313,21 @@ func TestSurvivorsAreMovedOnce(t *testing.T) {
 	}
 }
 
+// A real disk frees a removed file only once its folder has been synced.
+func TestFailedLargePutGivesItsRoomBack(t *testing.T) {
+	f := open(t, newDisk(1))
+	var last disk.Op
+	f.dir.SetHook(func(op disk.Op, _ string) error {
+		if last = op; op == disk.OpWrite {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	if err := f.put(nameOf(0, testLargeBytes)); err == nil || last != disk.OpSyncDir {
+		t.Errorf("the put ended with %s, and %v", last, err)
+	}
+}
+
 func TestFullDisk(t *testing.T) {
 	f := open(t, newDisk(1))
 	f.dir.SetCapacity(500_000)

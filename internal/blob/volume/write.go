@@ -249,6 +249,7 @@ func (v *Volume) writeLarge(w *write) error {
 	if err != nil {
 		dir.Remove(partial)
 		dir.Remove(at.fileName())
+		dir.Sync() // or the room stays taken, on a disk that may be full
 		return err
 	}
 	v.mu.Lock()
