@@ -2,6 +2,7 @@ package contract
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -42,6 +43,10 @@ func TestUnreadAnswersHoldUpOnlyTheirTenantsLargeOnes(t *testing.T) {
 
 	db, err := pgx.Connect(t.Context(), "postgres://me:"+me.token+"@"+node.Postgres+"?sslmode=disable")
 	if err != nil {
+		t.Fatal(err)
+	}
+	// Left alone, the kernel grows this buffer as answers are read, until a whole one fits unread.
+	if err := db.PgConn().Conn().(*net.TCPConn).SetReadBuffer(256 << 10); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := db.Exec(t.Context(), large+";"+large, pgx.QueryExecModeSimpleProtocol); err != nil {
