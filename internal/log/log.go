@@ -21,6 +21,7 @@ type Machine interface {
 	Check(record []byte) error
 	// Apply must be a pure function of the records so far. An error means that
 	// this build cannot read the record, and the replica must not go past it.
+	// Replicas compare their verdicts, and one that differs from the rest is rebuilt.
 	Apply(pos order.Position, at order.Time, record []byte) (verdict []byte, err error)
 	// Inspect answers a question without changing the state.
 	Inspect(question []byte) ([]byte, error)

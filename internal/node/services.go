@@ -8,9 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
-
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/blob/blobs3"
@@ -123,9 +120,6 @@ func (n *node) beLog() error {
 	if err != nil {
 		return err
 	}
-	mismatches := promauto.With(n.metrics).NewCounter(prometheus.CounterOpts{
-		Name: "shardlog_log_key_mismatches_total", Help: "Checkpoints at which a replica here had other idempotency keys than the one that was asked.",
-	})
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
 		Roll: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry,
@@ -133,12 +127,7 @@ func (n *node) beLog() error {
 			if id == order.Control {
 				return control.NewMachine()
 			}
-			m := shard.NewMachine(n.layout(), id)
-			m.KeysDiffer = func(mark order.Position) {
-				mismatches.Inc()
-				n.logger.Error("another replica remembers other idempotency keys: wipe the one that differs from the rest", "shard", id, "position", mark)
-			}
-			return m
+			return shard.NewMachine(n.layout(), id)
 		},
 	}, n.logger, n.metrics)
 	if err != nil {

@@ -176,8 +176,6 @@ func (f *follower) replay(page log.Page) error {
 			if f.image != nil {
 				f.image.At, f.image.Records = e.Position, f.catalog.Records
 				f.image.Bytes, f.image.Digest = f.catalog.Image()
-				verdict, _ := shard.DecodeVerdict(e.Verdict) // Replay has just read it
-				f.image.Keys = verdict.Keys
 			}
 		case *shard.Evict:
 			if r.Reader == f.reader.cfg.Name && e.Position > f.pin.record {

@@ -215,8 +215,6 @@ type Image struct {
 	Records uint64
 	Bytes   []byte
 	Digest  shard.Digest
-	// Keys is as the replica that delivered the mark had them.
-	Keys shard.KeyDigest
 }
 
 // Mark appends a mark, and returns the image at it or at a later one.

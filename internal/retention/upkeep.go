@@ -65,7 +65,7 @@ func (n *Node) checkpoint(ctx context.Context, s order.Shard) error {
 			return err
 		}
 	}
-	record := shard.Checkpoint{At: image.At, Digest: image.Digest, Records: image.Records, Keys: image.Keys}
+	record := shard.Checkpoint{At: image.At, Digest: image.Digest, Records: image.Records}
 	if record.Blob, err = n.client.NewBlob(ctx, s, 0); err != nil {
 		return err
 	}

@@ -14,9 +14,7 @@ func (r *Checkpoint) apply(c *Catalog) Verdict {
 	if n := len(c.Checkpoints); n > 0 && r.At <= c.Checkpoints[n-1].At {
 		return void(Stale)
 	}
-	kept := *r
-	kept.Keys = 0
-	c.Checkpoints = append(c.Checkpoints, kept)
+	c.Checkpoints = append(c.Checkpoints, *r)
 	return Verdict{}
 }
 

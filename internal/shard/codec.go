@@ -63,14 +63,6 @@ func number[T ~uint8 | ~uint32 | ~uint64](c *codec, p *T) {
 	c.require(uint64(*p) == v)
 }
 
-// trailing codes a number that is last in its message, and is left out if zero.
-func trailing[T ~uint64](c *codec, p *T) {
-	if c.decoding && c.in.Len() > 0 || !c.decoding && *p != 0 {
-		number(c, p)
-		c.require(*p != 0)
-	}
-}
-
 func signed[T ~int64](c *codec, p *T) {
 	if c.decoding {
 		*p = T(c.in.Varint())

@@ -234,10 +234,7 @@ func (r *Reexpire) code(c *codec) {
 	codeAscending(c, &r.Clear)
 }
 
-func (r *Checkpoint) code(c *codec) {
-	codeCheckpoint(c, r)
-	trailing(c, &r.Keys)
-}
+func (r *Checkpoint) code(c *codec) { codeCheckpoint(c, r) }
 
 func (r *Pin) code(c *codec) {
 	c.text(&r.Reader)

@@ -28,7 +28,7 @@ type keyTable struct {
 	sum uint64
 }
 
-// KeyDigest sums up all that a shard remembers of keys. It is never zero.
+// KeyDigest sums up all that a shard remembers of keys.
 type KeyDigest uint64
 
 // hash is that of a table's nth receipt.
@@ -53,7 +53,7 @@ func keyDigest(memories map[DatasetID]*memory) KeyDigest {
 			})
 		})
 	})
-	return KeyDigest(binary.LittleEndian.Uint64(d[:]) | 1)
+	return KeyDigest(binary.LittleEndian.Uint64(d[:]))
 }
 
 func (t *keyTable) find(key Key) (Receipt, bool) {

@@ -13,18 +13,12 @@ const maxMarks = 8
 
 // Machine is a shard's state on the log's replicas.
 type Machine struct {
-	// KeysDiffer, if set, is called when another replica had other keys at a mark.
-	// One replica can't tell which of the two is right, so it goes on serving:
-	// were it to stop, a single bad one could stop all the good ones for ever.
-	KeysDiffer func(mark order.Position)
-
 	catalog  *Catalog
 	memories map[DatasetID]*memory
 	// uploads has the first verdict on each record that named a blob of an open
 	// era, void ones too: a writer that was told no has gone again elsewhere.
 	uploads map[BlobID]firstVerdict
-	// marks have no blobs. Their Keys are not in snapshots, so a restored one has none.
-	marks []Checkpoint
+	marks   []Checkpoint // without blobs
 }
 
 type firstVerdict struct {
@@ -104,15 +98,12 @@ func (m *Machine) judge(record Record) Verdict {
 	case *Mark:
 		v := r.apply(c)
 		v.Keys = keyDigest(m.memories)
-		m.marks = append(m.marks[max(0, len(m.marks)+1-maxMarks):], Checkpoint{At: c.Position, Digest: v.Digest, Keys: v.Keys})
+		m.marks = append(m.marks[max(0, len(m.marks)+1-maxMarks):], Checkpoint{At: c.Position, Digest: v.Digest})
 		return v
 	case *Checkpoint:
 		i := slices.IndexFunc(m.marks, func(mark Checkpoint) bool { return mark.At == r.At })
 		if i < 0 {
 			return void(Stale)
-		}
-		if ours := m.marks[i].Keys; ours != r.Keys && ours != 0 && r.Keys != 0 && m.KeysDiffer != nil {
-			m.KeysDiffer(r.At)
 		}
 		if m.marks[i].Digest != r.Digest {
 			return void(WrongDigest)
@@ -190,7 +181,6 @@ func (m *Machine) Restore(snapshot []byte) error {
 	if err := decode(snapshot, fresh.code); err != nil {
 		return fmt.Errorf("shard %d snapshot: %w", m.catalog.shard, err)
 	}
-	fresh.KeysDiffer = m.KeysDiffer
 	*m = *fresh
 	return nil
 }

@@ -204,22 +204,14 @@ func TestReplicaWithOtherKeysIsNoticed(t *testing.T) {
 		w.append(w.home, w.data(Batch{Key: keyIn(1), Keyed: true}, row{start, "to be forgotten"}))
 		w.now = start.Add(2 * window)
 		w.append(w.home, w.data(Batch{Key: keyIn(0), Keyed: true}, row{start, "a"}))
-		noticed, replica := false, NewMachine(w.layout, w.home)
-		replica.KeysDiffer = func(order.Position) { noticed = true }
+		replica := NewMachine(w.layout, w.home)
 		if err := replica.Restore(w.logs[w.home].Snapshot(nil)); err != nil {
 			t.Fatal(err)
 		}
 		spoil(replica, replica.memories[w.id])
-		onBoth := func(r Record) Verdict {
-			v := expect(w.append(w.home, r), Applied)
-			encoded, _ := replica.Apply(w.last, w.now, Encode(r))
-			theirs, _ := DecodeVerdict(encoded)
-			expect(theirs, Applied)
-			return v
-		}
-		mark := onBoth(&Mark{})
-		onBoth(&Checkpoint{At: w.last, Blob: w.upload(row{}).Blob, Digest: mark.Digest, Keys: mark.Keys})
-		if noticed != (name != "") {
+		mark := expect(w.append(w.home, &Mark{}), Applied)
+		theirs, _ := replica.Apply(w.last, w.now, Encode(&Mark{}))
+		if noticed := string(theirs) != string(mark.encode()); noticed != (name != "") {
 			t.Errorf("%q: noticed is %v", name, noticed)
 		}
 	}
@@ -314,7 +306,7 @@ func FuzzRecords(f *testing.F) {
 		w.data(Batch{Keyed: true}, row{start, "a"}), w.compaction(all), w.restamp(), &Delete{Dataset: w.id, Covers: Always},
 		&Expire{w.id}, &Configure{w.id, Settings{2, 1, true, 2}, 2}, &a, &Open{Adopt: a, Receipts: []Receipt{{}}, Last: true},
 		&Settle{w.id, 1}, &Narrow{w.id, 1, 1}, &Drop{w.id, 1}, &Enlist{w.id}, &Purge{w.id}, &Mark{},
-		&Reexpire{w.id, Always, []BlockID{1}}, &Checkpoint{At: 5, Keys: 1}, &Pin{"r", 1}, &Evict{"r", 9}, &Release{}, &Collected{},
+		&Reexpire{w.id, Always, []BlockID{1}}, &Checkpoint{At: 5}, &Pin{"r", 1}, &Evict{"r", 9}, &Release{}, &Collected{},
 	}
 	for i, r := range seeds {
 		f.Add(Encode(r), Encode(seeds[(i+1)%len(seeds)]))

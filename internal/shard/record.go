@@ -171,9 +171,6 @@ type Checkpoint struct {
 	Digest Digest
 	// Records is the catalog's count at the mark. It only paces checkpoints.
 	Records uint64
-	// Keys, if set, is from the mark's verdict. Each of the log's replicas compares
-	// it with its own. It has no say in the outcome, and is not kept.
-	Keys KeyDigest
 }
 
 // Pin holds trimming and collection at or below a position, for a reader that

@@ -80,7 +80,7 @@ type Verdict struct {
 	Span        uint32         // of a Delete in the home shard
 	Raced       bool           // of a Compaction: a delete hit its inputs meanwhile
 	Digest      Digest         // of a Mark
-	Keys        KeyDigest      // of a Mark
+	Keys        KeyDigest      // of a Mark, for the log's replicas to compare
 }
 
 // At returns where the record took effect, given where this copy was ordered.
@@ -122,6 +122,6 @@ func (v *Verdict) code(c *codec) {
 	hasDigest := v.Digest != Digest{}
 	if c.flag(&hasDigest); hasDigest {
 		c.raw(v.Digest[:])
+		number(c, &v.Keys)
 	}
-	trailing(c, &v.Keys)
 }

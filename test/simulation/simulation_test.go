@@ -314,22 +314,6 @@ func (w *world) read(d *dice) {
 	w.record.note(got.Positions, func() { w.record.answers = append(w.record.answers, a) })
 }
 
-// checkKeysAreCompared finds checkpoints that give the log's replicas no key digest to compare.
-func (w *world) checkKeysAreCompared(s order.Shard) {
-	var start shard.AskStart
-	_, errAsk := shard.Ask(w.t.Context(), w.logs, s, &start)
-	page, errRead := w.logs.Read(w.t.Context(), s, start.Floor, 1<<20)
-	if errAsk != nil || errRead != nil {
-		w.t.Error(errAsk, errRead)
-	}
-	for _, e := range page.Entries {
-		record, _ := shard.Decode(e.Record)
-		if c, ok := record.(*shard.Checkpoint); ok && c.Keys == 0 {
-			w.t.Errorf("shard %d's checkpoint at %d has no key digest", s, e.Position)
-		}
-	}
-}
-
 // checkEverythingDrains lets retention pass over all the data.
 func (w *world) checkEverythingDrains() {
 	width, keep := shard.Width(1), time.Second
@@ -345,7 +329,6 @@ func (w *world) checkEverythingDrains() {
 		if n := w.logs.Len(s); n > 40 {
 			w.t.Errorf("shard %d keeps %d records", s, n)
 		}
-		w.checkKeysAreCompared(s)
 	}
 	d, err := w.query[0].Load().Describe(w.t.Context(), reader, name)
 	if err != nil || d.Blocks != 0 || len(d.Shards) != 1 {

@@ -166,8 +166,7 @@ func (s *sequencer) onMembersCommitted(before voters) {
 // and stops taking records until it has them all.
 func (s *sequencer) handOver(acceptable func(*peer) bool) bool {
 	for _, f := range s.followers {
-		able := f != s.learner && s.node.fit(f.peer) && f.flags&(flagGood|flagHoley) == flagGood &&
-			f.match+closeEnough >= s.commit.pos
+		able := f != s.learner && s.node.fit(f.peer) && f.sound() && f.match+closeEnough >= s.commit.pos
 		if able && acceptable(f.peer) &&
 			(s.heir == nil || placement.Score(s.shard, f.peer.id) > placement.Score(s.shard, s.heir.peer.id)) {
 			s.heir = f

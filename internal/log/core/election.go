@@ -35,7 +35,7 @@ func (r *replica) bidDelay() Ticks {
 
 func (r *replica) mayBid() bool {
 	self := r.node.self
-	return r.standing == good && r.halted == nil && !r.holey() && self.health&stalled == 0 &&
+	return r.standing == good && r.halted == nil && !r.outvoted && !r.holey() && self.health&stalled == 0 &&
 		r.latest.voters.has(self) && r.latest.voters.majorityAlive()
 }
 

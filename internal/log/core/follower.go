@@ -54,6 +54,7 @@ func (r *replica) onAppend(m *message) {
 		r.writeEntries(m.pos+order.Position(known), commit, n.entries[known:])
 	}
 	r.applyThrough(commit, nil)
+	r.compareVerdicts(m)
 	r.tidy()
 	r.checkBar()
 	r.ack(true)
@@ -62,7 +63,7 @@ func (r *replica) onAppend(m *message) {
 // ack tells the leader where this replica stands.
 func (r *replica) ack(accepted bool) {
 	r.sendSynced(r.leader, message{
-		kind: msgAck, flags: r.flags() | flagIf(accepted, flagYes), serial: r.attempt,
+		kind: msgAck, flags: r.flags() | r.opinion | flagIf(accepted, flagYes), serial: r.attempt,
 		pos: max(r.matched, r.commit.pos), commit: r.commit.pos,
 	})
 }

@@ -22,7 +22,7 @@ const (
 	msgBid
 	// msgVote: flagYes.
 	msgVote
-	// msgAppend: serial is the attempt, body the entries after pos; commit.
+	// msgAppend: serial is the attempt, body the entries after pos; commit, verdicts.
 	msgAppend
 	// msgAck: the sender matches through pos; serial, commit, flags.
 	msgAck
@@ -54,6 +54,9 @@ const (
 	// flagHoley marks a replica that lacks some untrimmed entries.
 	flagHoley
 	flagVouched
+	// flagAgrees and flagDiffers are a follower's opinion of the sequencer's verdicts.
+	flagAgrees
+	flagDiffers
 )
 
 func flagIf(condition bool, f flags) flags {
@@ -70,7 +73,8 @@ type message struct {
 	epoch       epoch
 	serial      uint64
 	pos, commit order.Position
-	lastEpoch   epoch // with pos, the end of the sender's log
+	lastEpoch   epoch       // with pos, the end of the sender's log
+	verdicts    verdictHash // through commit
 	body        []byte
 }
 
@@ -82,7 +86,8 @@ func (m *message) append(dst []byte) []byte {
 	dst = wire.AppendUvarint(append(dst, byte(m.kind), byte(m.flags)), m.slot)
 	dst = wire.AppendUvarint(wire.AppendUvarint(dst, m.epoch), m.serial)
 	dst = wire.AppendUvarint(wire.AppendUvarint(dst, m.pos), m.commit)
-	return wire.AppendBytes(wire.AppendUvarint(dst, m.lastEpoch), m.body)
+	dst = wire.AppendUvarint(wire.AppendUvarint(dst, m.lastEpoch), m.verdicts)
+	return wire.AppendBytes(dst, m.body)
 }
 
 func (n *Node) readMessage(r *wire.Reader) message {
@@ -90,7 +95,7 @@ func (n *Node) readMessage(r *wire.Reader) message {
 		kind: messageKind(r.Byte()), flags: flags(r.Byte()), slot: int(r.Uvarint32()),
 		epoch: epoch(r.Uvarint()), serial: r.Uvarint(),
 		pos: order.Position(r.Uvarint()), commit: order.Position(r.Uvarint()),
-		lastEpoch: epoch(r.Uvarint()), body: r.Bytes(),
+		lastEpoch: epoch(r.Uvarint()), verdicts: verdictHash(r.Uvarint()), body: r.Bytes(),
 	}
 	if m.kind < msgProbe || m.kind > msgNotSequencer || m.slot >= len(n.replicas) {
 		r.Fail()

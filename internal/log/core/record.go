@@ -111,6 +111,7 @@ func (r *replica) loadCheckpoint(ref wal.Ref, in *wire.Reader) error {
 func (r *replica) reset(st state, chunks []chunk, base order.Position, tail []entry) {
 	r.account(-r.cachedBytes, -r.uncommittedBytes)
 	r.state, r.latest, r.halted = st, st.members, nil
+	r.opinion, r.outvoted = 0, false
 	r.history = history{chunks: chunks, base: base}
 	for _, e := range tail {
 		if r.end() >= r.commit.pos {

@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
@@ -17,6 +19,7 @@ type state struct {
 	trimmed    order.Position
 	members    membership
 	machine    log.Machine // nil until it is first needed
+	verdicts   verdictHash
 }
 
 func (s *state) append(dst []byte) []byte {
@@ -24,7 +27,7 @@ func (s *state) append(dst []byte) []byte {
 	dst = wire.AppendUvarint(wire.AppendVarint(dst, s.commitTime), s.trimmed)
 	dst = wire.AppendBool(s.members.append(dst), s.machine != nil)
 	if s.machine != nil {
-		dst = s.machine.Snapshot(dst)
+		dst = s.machine.Snapshot(wire.AppendUint64(dst, uint64(s.verdicts)))
 	}
 	return dst
 }
@@ -38,7 +41,7 @@ func (r *replica) readState(in *wire.Reader) (state, error) {
 	if !in.Bool() {
 		return s, in.Done()
 	}
-	s.machine = r.node.cfg.Machine(r.shard)
+	s.verdicts, s.machine = verdictHash(in.Uint64()), r.node.cfg.Machine(r.shard)
 	return s, s.machine.Restore(in.Rest())
 }
 
@@ -76,6 +79,9 @@ type replica struct {
 	matched  order.Position // through which its entries are known to be the leader's
 	attempt  uint64         // the leader's latest
 	incoming *incomingImage
+	opinion  flags // of the leader's verdicts
+	// outvoted means that a majority has other verdicts, so it must not lead.
+	outvoted bool
 
 	due               Ticks
 	tries             int // since the last success, for backing off
@@ -115,7 +121,7 @@ func (r *replica) apply(pos order.Position, e *entry) error {
 		if err != nil {
 			return err
 		}
-		e.verdict = slices.Clone(verdict)
+		e.verdict, r.verdicts = slices.Clone(verdict), verdictHash(xxh3.HashSeed(verdict, uint64(r.verdicts)))
 	case entryMembers:
 		r.members = membership{pos, r.node.parseVoters(e.data)}
 	case entryTrim:
@@ -133,7 +139,7 @@ func (r *replica) raiseEpoch(e epoch) {
 		r.seq.resign()
 	}
 	r.epoch, r.vote, r.ballot, r.leader = e, 0, nil, nil
-	r.matched, r.attempt, r.incoming = 0, 0, nil
+	r.matched, r.attempt, r.incoming, r.opinion = 0, 0, nil, 0
 	r.writeVote()
 	r.snooze(r.backoff() + r.bidDelay())
 }

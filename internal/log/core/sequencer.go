@@ -31,13 +31,18 @@ type follower struct {
 	attempt   uint64
 	flags     flags  // from its last acknowledgement
 	confirmed uint64 // the last round
-	image     *outgoingImage
+	// Its verdicts are the sequencer's through agreedAt, and if differsAt is set, not through that.
+	agreedAt, differsAt order.Position
+	image               *outgoingImage
 	// imageAt is the position of the last image, above which it will need entries.
 	imageAt    order.Position
 	progressAt Ticks
 }
 
-func (f *follower) counts() bool { return f.flags&flagGood != 0 }
+func (f *follower) counts() bool { return f.flags&(flagGood|flagDiffers) == flagGood }
+
+// sound is true of one that counts, and has every untrimmed entry.
+func (f *follower) sound() bool { return f.counts() && f.flags&flagHoley == 0 }
 
 func (r *replica) lead() {
 	n := r.node
@@ -169,13 +174,13 @@ func (s *sequencer) feed(f *follower) (more bool) {
 func (s *sequencer) sendEntries(f *follower, entries []entry) {
 	n := s.node
 	n.buf = appendEntries(n.buf[:0], entries)
-	s.send(f.peer, message{kind: msgAppend, serial: f.attempt, pos: f.sent, commit: s.commit.pos, body: n.buf})
+	s.send(f.peer, message{kind: msgAppend, serial: f.attempt, pos: f.sent, commit: s.commit.pos, verdicts: s.verdicts, body: n.buf})
 	f.sent += order.Position(len(entries))
 }
 
 func (s *sequencer) rewind(f *follower, to order.Position) {
 	s.node.rounds++
-	f.attempt, f.sent, f.image = s.node.rounds, to, nil
+	f.attempt, f.sent, f.image, f.differsAt = s.node.rounds, to, nil, 0
 	s.markDirty()
 	s.wake(retryAfter)
 }
@@ -205,6 +210,7 @@ func (s *sequencer) onAck(f *follower, m *message) {
 	f.match, f.commit, f.flags = max(f.match, m.pos), max(f.commit, m.commit), m.flags
 	if f.image == nil { // an image goes over entries that a holey follower matches
 		f.sent = max(f.sent, f.match)
+		f.noteOpinion(m)
 	}
 	if !f.counts() { // this may be an old acknowledgement, so keep asking
 		s.wake(maxRetryAfter)
@@ -218,6 +224,9 @@ func (s *sequencer) onAck(f *follower, m *message) {
 		s.rewind(f, f.match)
 	case m.has(flagHoley) && s.sealed():
 		s.startImage(f)
+	}
+	if s.settleDisagreements(); s.seq != s {
+		return
 	}
 	s.advanceCommit()
 	if s.seq == s && f == s.learner {
@@ -292,7 +301,7 @@ func (s *sequencer) onTimer() {
 		s.tries = 0
 	}
 	for _, f := range s.followers {
-		current := f.match == s.end() && f.commit == s.commit.pos && f.flags&(flagGood|flagHoley) == flagGood
+		current := f.match == s.end() && f.commit == s.commit.pos && f.sound()
 		if current || !f.peer.alive {
 			continue
 		}

@@ -302,7 +302,7 @@ func (n *Node) Vouch() {
 			r.damaged, r.trimmed = false, max(r.trimmed, r.floor())
 			r.checkpoint()
 		}
-		r.tries = 0
+		r.tries, r.outvoted = 0, false
 		r.wake(0)
 	})
 }

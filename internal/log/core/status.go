@@ -15,6 +15,7 @@ import (
 type Counters struct {
 	Appended, Confirmed, Trimmed, Syncs                uint64
 	Elections, MemberChanges, Images, Reclaims, Damage uint64
+	Disagreements                                      uint64
 }
 
 // Status is a node's view of itself, for operators.
@@ -60,7 +61,7 @@ func (n *Node) Status() Status {
 		if r.moving() {
 			s.Moving++
 		}
-		if r.standing != good || r.halted != nil || r.holey() {
+		if r.standing != good || r.halted != nil || r.holey() || r.disagrees() {
 			if s.Waiting++; s.Why == "" {
 				s.Why = fmt.Sprintf("log %d %s", r.shard, r.whyWaiting())
 			}
@@ -95,6 +96,9 @@ func (n *Node) lacksLogs() bool {
 func (r *replica) whyWaiting() string {
 	if r.halted != nil {
 		return fmt.Sprintf("has a record at %d that this build cannot apply: %v", r.commit.pos+1, r.halted)
+	}
+	if r.disagrees() {
+		return "has other verdicts than its peers, and waits for a majority of replicas that agree"
 	}
 	if r.holey() && !r.hasLeader() {
 		return fmt.Sprintf("has lost the entries through %d, and no peer offers them: vouch for this disk to give them up", r.floor())

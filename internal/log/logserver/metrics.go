@@ -36,6 +36,8 @@ var statusMetrics = []metric{
 		func(s *Status) uint64 { return s.Counters.Reclaims }),
 	newMetric(counter, "damage_total", "Times that damage was found on this disk.",
 		func(s *Status) uint64 { return s.Counters.Damage }),
+	newMetric(counter, "disagreements_total", "Times that a replica here had other verdicts than its sequencer.",
+		func(s *Status) uint64 { return s.Counters.Disagreements }),
 	newMetric(gauge, "replicas", "Logs with a replica here.", func(s *Status) int { return s.Replicas }),
 	newMetric(gauge, "sequencers", "Logs that this node orders.", func(s *Status) int { return s.Sequencers }),
 	newMetric(gauge, "waiting_replicas", "Replicas that do not count toward a commit yet.",

@@ -15,7 +15,7 @@ import (
 
 const (
 	// peerService carries frames one way, after a protocol.Hint that names the sender.
-	peerService = "log.peer.2"
+	peerService = "log.peer.3"
 	redialAfter = 100 * time.Millisecond
 	// silentRedialAfter spares a healed link from waiting out TCP's backoff.
 	silentRedialAfter = 3 * time.Second

@@ -42,6 +42,8 @@ var plantedBugs = []plantedBug{
 	{"confirm in a round that began before the question", "core/clients.go", "question{*q, s.asked + 1,", "question{*q, max(1, s.asked),"},
 	{"commit an earlier epoch's entry by counting copies", "core/sequencer.go", " || pos < s.seal {", " {"},
 	{"stamp by the sequencer's own clock", "core/sequencer.go", "order.Time { return p.clock }", "order.Time { return n.self.clock }"},
+	{"count a follower that has other verdicts", "core/sequencer.go", "f.flags&(flagGood|flagDiffers) == flagGood", "f.flags&flagGood != 0"},
+	{"rebuild a follower on the sequencer's word alone", "core/verdicts.go", "case f.differsAt <= s.upheldThrough():", "case true:"},
 	{"drop old segments before all is copied", "core/reclaim.go", "if c := &r.chunks[i]; c.ref.Segment < keepFrom {", "if c := &r.chunks[i]; false {"},
 }
 
@@ -80,7 +82,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				}
 			}
 			cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-failfast",
-				"-run=^(TestSeeds|TestOldVoters.*|TestAVoterStays.*)$", ".")
+				"-run=^(TestSeeds|TestOldVoters.*|TestAVoterStays.*|.*Verdicts.*)$", ".")
 			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000")
 			output, _ := cmd.CombinedOutput()
 			if found := finding.Find(output); found != nil {

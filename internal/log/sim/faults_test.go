@@ -92,7 +92,7 @@ func (w *world) stop(h *host, powerCut bool) {
 			_ = p.writing.Write()
 			h.dir.SetHook(nil)
 		}
-		w.reached.add(p.Status().Counters)
+		w.count(p)
 		h.process, h.pausedUntil = nil, 0
 		w.refuseConnections(h)
 	}

@@ -7,10 +7,10 @@ import (
 	"sort"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // oracle is the one true history of a log: the first replica to apply a
@@ -31,6 +31,8 @@ type oracle struct {
 	electedAt order.Position
 	// voters is the newest committed ones, and all that have been proposed since.
 	voters []placement.NodeID
+	// spoiling is the host whose machine goes wrong at its next record.
+	spoiling *host
 }
 
 func newOracle(w *world, shard order.Shard) *oracle {
@@ -67,6 +69,17 @@ type machine struct {
 	logtest.Chain
 	oracle *oracle
 	host   *host
+	// spoiled is state that has gone wrong. It shows in every verdict.
+	spoiled bool
+}
+
+func (m *machine) Snapshot(dst []byte) []byte {
+	return m.Chain.Snapshot(wire.AppendBool(dst, m.spoiled))
+}
+
+func (m *machine) Restore(snapshot []byte) error {
+	m.spoiled = snapshot[0] != 0
+	return m.Chain.Restore(snapshot[1:])
 }
 
 func (m *machine) Apply(pos order.Position, at order.Time, record []byte) ([]byte, error) {
@@ -86,6 +99,12 @@ func (m *machine) Apply(pos order.Position, at order.Time, record []byte) ([]byt
 	default:
 		e.Record = slices.Clone(record)
 		o.records, o.committed = append(o.records, e), pos
+	}
+	if o.spoiling == m.host {
+		o.spoiling, o.w.spoiled, m.spoiled = nil, true, true
+	}
+	if m.spoiled {
+		verdict = append(slices.Clone(verdict), '!')
 	}
 	return verdict, err
 }
@@ -162,7 +181,7 @@ func (w *world) converge() {
 		await(o.flaw)
 	}
 	for _, h := range w.hosts {
-		w.reached.add(h.process.Status().Counters)
+		w.count(h.process)
 	}
 }
 
@@ -202,8 +221,13 @@ type coverage struct {
 	elections, memberChanges, images, reclaims, damage uint64
 }
 
-func (c *coverage) add(n core.Counters) {
-	c.merge(coverage{elections: n.Elections, memberChanges: n.MemberChanges, images: n.Images, reclaims: n.Reclaims, damage: n.Damage})
+// count takes in a process's counters, once it has done all that it will.
+func (w *world) count(p *process) {
+	n := p.Status().Counters
+	if n.Disagreements > 0 && !w.spoiled {
+		w.failf("%s saw a disagreement where there was none", p.host.name)
+	}
+	w.reached.merge(coverage{elections: n.Elections, memberChanges: n.MemberChanges, images: n.Images, reclaims: n.Reclaims, damage: n.Damage})
 }
 
 func (c *coverage) fields() []*uint64 {

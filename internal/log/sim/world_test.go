@@ -65,6 +65,7 @@ type world struct {
 	huntUntil    time.Duration
 	// overwhelmed means that a majority's disks may be gone, so the logs may refuse for good.
 	overwhelmed bool
+	spoiled     bool // some machine has been made to give wrong verdicts
 	requests    uint64
 	reached     coverage
 }

@@ -89,8 +89,8 @@ func Judge(ops []*history.Op) *Verdict {
 			v.checkTally(d)
 		}
 	}
-	if n := v.counters()["log_key_mismatches_total"]; n > 0 {
-		v.violate(history.Keys, fmt.Sprintf("log replicas found %v times that they remember other keys than their peers", n))
+	if n := v.counters()["log_disagreements_total"]; n > 0 {
+		v.violate(history.Keys, fmt.Sprintf("log replicas found %v times that their keys or verdicts differ from their peers'", n))
 	}
 	v.checkValid()
 	slices.SortStableFunc(v.Violations, func(a, b Violation) int { return cmp.Compare(a.at(), b.at()) })

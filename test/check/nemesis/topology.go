@@ -167,7 +167,7 @@ func (t *Topology) metrics(m Member) map[string]float64 {
 var counted = []string{
 	"compactions_total", "compaction_delete_races_total", "checkpoints_total", "log_trimmed_records_total", "blobs_collected_total",
 	"readers_evicted_total", "log_elections_total", "log_damage_total", "blob_repaired_copies_total", "query_blocks_cached_total",
-	"query_rehearsals_total", "log_key_mismatches_total", "query_shortcuts_total", "query_doubts_total", "query_mended_results_total",
+	"query_rehearsals_total", "log_disagreements_total", "query_shortcuts_total", "query_doubts_total", "query_mended_results_total",
 	"query_merged_results_total", "shards_moved_total", "query_dictionary_renewals_total", "query_dictionary_losses_total",
 }
 

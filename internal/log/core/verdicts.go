@@ -1,0 +1,72 @@
+package core
+
+import "github.com/lanternwatch/shardlog/internal/order"
+
+// Every replica applies every record, so each can check the sequencer's verdicts.
+// They differ only through a bug or bad memory, but a replica that has lost one
+// key would then count a batch twice. So each keeps a hash of all its verdicts,
+// and the sequencer sends its own with the commit point.
+//
+// One replica can't tell which of the two is right, but a majority can. A follower
+// that differs stops counting, so a sequencer that is alone commits nothing more,
+// and resigns. Whoever differs from a majority gets an image in place of its state.
+
+// A verdictHash covers the verdicts of all records through some position.
+type verdictHash uint64
+
+// compareVerdicts forms a follower's opinion, if it stands just where the sequencer did.
+func (r *replica) compareVerdicts(m *message) {
+	switch {
+	case m.commit != r.commit.pos:
+		r.opinion &^= flagAgrees
+	case m.verdicts == r.verdicts:
+		r.opinion, r.outvoted = flagAgrees, false
+	case r.opinion != flagDiffers:
+		r.opinion = flagDiffers
+		r.node.counters.Disagreements++
+		r.node.cfg.Logger.Error("this replica's verdicts differ from the sequencer's", "shard", r.shard, "position", m.commit)
+	}
+}
+
+func (r *replica) disagrees() bool { return r.outvoted || r.opinion == flagDiffers }
+
+func (f *follower) noteOpinion(m *message) {
+	if m.has(flagAgrees) {
+		f.agreedAt = max(f.agreedAt, m.commit)
+	}
+	if !m.has(flagDiffers) {
+		f.differsAt = 0
+	} else if f.differsAt == 0 {
+		f.differsAt = m.commit
+	}
+}
+
+// settleDisagreements lets the majority's verdicts stand. With no majority either
+// way the log waits, since a guess could spread the wrong state.
+func (s *sequencer) settleDisagreements() {
+	dissenters := 0
+	for _, f := range s.followers {
+		switch {
+		case f.differsAt == 0:
+		case f.differsAt <= s.upheldThrough():
+			s.startImage(f)
+		case f != s.learner:
+			dissenters++
+		}
+	}
+	if dissenters >= s.latest.voters.majority() {
+		s.node.cfg.Logger.Error("a majority has other verdicts, so this replica will be rebuilt", "shard", s.shard)
+		s.outvoted = true
+		s.resign()
+	}
+}
+
+// upheldThrough is the position through which a majority has the sequencer's verdicts.
+func (s *sequencer) upheldThrough() order.Position {
+	return agreed(s.latest.voters, func(p *peer) order.Position {
+		if p == s.node.self {
+			return s.commit.pos
+		}
+		return s.follower(p).agreedAt
+	})
+}
