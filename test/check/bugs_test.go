@@ -3,7 +3,6 @@
 package main
 
 import (
-	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,10 +11,9 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/plant"
 )
 
-// A plantedBug is an edit to the real source, made in a build overlay so that no
-// shipped build has a switch that could turn it on.
 type plantedBug struct {
 	breaks                     history.Promise
 	name, file, correct, wrong string
@@ -98,34 +96,17 @@ var plantedBugs = []plantedBug{
 
 func TestPlantedBugsStillApply(t *testing.T) {
 	for _, bug := range plantedBugs {
-		bug.plant(t)
+		t.Run(bug.name, func(t *testing.T) { bug.overlay(t) })
 	}
 }
 
-// plant returns the path of the file and its new text.
-func (b plantedBug) plant(t *testing.T) (path, text string) {
-	path, err := filepath.Abs(filepath.Join("../../internal", b.file))
-	if err != nil {
-		t.Fatal(err)
-	}
-	source, err := os.ReadFile(path)
-	if n := strings.Count(string(source), b.correct); err != nil || n != 1 {
-		t.Errorf("%s: %s has %q %d times (%v); plant the same bug in the code as it is now", b.name, b.file, b.correct, n, err)
-	}
-	return path, strings.Replace(string(source), b.correct, b.wrong, 1)
+func (b plantedBug) overlay(t *testing.T) string {
+	return plant.Overlay(t, filepath.Join("../../internal", b.file), b.correct, b.wrong)
 }
 
-func (b plantedBug) build(t *testing.T) (binary string) {
-	path, text := b.plant(t)
-	dir := t.TempDir()
-	source, overlay, binary := filepath.Join(dir, "bug.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "shardlog")
-	replacements, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: source}})
-	for name, content := range map[string][]byte{source: []byte(text), overlay: replacements} {
-		if err := os.WriteFile(name, content, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "../../cmd/shardlog").CombinedOutput(); err != nil {
+func (b plantedBug) build(t *testing.T) string {
+	binary := filepath.Join(t.TempDir(), "shardlog")
+	if out, err := exec.Command("go", "build", "-overlay", b.overlay(t), "-o", binary, "../../cmd/shardlog").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return binary

@@ -1,17 +1,15 @@
 package sim
 
 import (
-	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/test/plant"
 )
 
-// A plantedBug is an edit to the real source, made in a build overlay so that
-// production code has no switch that could turn it on.
 type plantedBug struct {
 	name, file, correct, wrong string
 }
@@ -49,21 +47,12 @@ var plantedBugs = []plantedBug{
 
 func TestPlantedBugsStillApply(t *testing.T) {
 	for _, bug := range plantedBugs {
-		bug.plant(t)
+		t.Run(bug.name, func(t *testing.T) { bug.overlay(t) })
 	}
 }
 
-// plant returns the path of the file and its new text.
-func (b plantedBug) plant(t *testing.T) (path, text string) {
-	path, err := filepath.Abs(filepath.Join("..", b.file))
-	if err != nil {
-		t.Fatal(err)
-	}
-	source, err := os.ReadFile(path)
-	if n := strings.Count(string(source), b.correct); err != nil || n != 1 {
-		t.Fatalf("%s: %s has %q %d times: %v", b.name, b.file, b.correct, n, err)
-	}
-	return path, strings.Replace(string(source), b.correct, b.wrong, 1)
+func (b plantedBug) overlay(t *testing.T) string {
+	return plant.Overlay(t, filepath.Join("..", b.file), b.correct, b.wrong)
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -73,15 +62,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	finding := regexp.MustCompile(`(SHARDLOG_SIM_SEED=\d+ fails|seed \d+: at) .*`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			path, text := bug.plant(t)
-			source, overlay := filepath.Join(t.TempDir(), "bug.go"), filepath.Join(t.TempDir(), "overlay.json")
-			replacements, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: source}})
-			for name, content := range map[string][]byte{source: []byte(text), overlay: replacements} {
-				if err := os.WriteFile(name, content, 0o600); err != nil {
-					t.Fatal(err)
-				}
-			}
-			cmd := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=0", "-failfast",
+			cmd := exec.Command("go", "test", "-overlay", bug.overlay(t), "-vet=off", "-count=1", "-timeout=0", "-failfast",
 				"-run=^(TestSeeds|TestOldVoters.*|TestAVoterStays.*|.*Verdicts.*)$", ".")
 			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000")
 			output, _ := cmd.CombinedOutput()

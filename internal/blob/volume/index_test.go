@@ -1,0 +1,74 @@
+package volume
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestIndexAgainstMap(t *testing.T) {
+	rng := rand.New(rand.NewPCG(4, 0))
+	var x index
+	model := map[string]location{}
+	for step := range 60_000 {
+		n := rng.IntN(3000)
+		name := fmt.Sprint(n) + strings.Repeat("x", n%250)
+		want, wantHad := model[name]
+		var old location
+		var had bool
+		if growing := step/10_000%2 == 0; (rng.IntN(10) > 0) == growing {
+			model[name] = location{file: fileID(rng.Uint64()), offset: rng.Uint32(), size: 5, sum: 6, group: 7, large: n%2 == 0, damaged: n%3 == 0}
+			old, had = x.set(name, model[name])
+		} else {
+			delete(model, name)
+			old, had = x.remove(name)
+		}
+		if old != want || had != wantHad {
+			t.Fatalf("step %d: %v %v, want %v %v", step, old, had, want, wantHad)
+		}
+		if step%1000 == 0 {
+			var got []string
+			x.ascend(name, func(name []byte, _ location) bool { got = append(got, string(name)); return true })
+			if want := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(s string) bool { return s < name }); !slices.Equal(got, want) {
+				t.Fatalf("step %d: %d names from %s, want %d", step, len(got), name, len(want))
+			}
+		}
+	}
+	if len(x.branches) < 2 {
+		t.Errorf("only %d branches were tried", len(x.branches))
+	}
+	for name := range model {
+		if _, had := x.remove(name); !had {
+			t.Fatal("lost ", name)
+		}
+	}
+	if _, found := x.get("0"); found || len(x.branches) > 0 {
+		t.Errorf("%d branches are left", len(x.branches))
+	}
+}
+
+func TestIndexMemoryAndLongWalk(t *testing.T) {
+	const count = 50_000
+	heap := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	f := open(t, newDisk(1))
+	before := heap()
+	for i := range count {
+		f.bind(fmt.Sprintf("s/%05x/%08x/%024x", i%64, i/1000, rand.Uint64()), location{})
+	}
+	if each := (heap() - before) / count; each > 100 {
+		t.Errorf("%d bytes of heap per copy", each)
+	}
+	if got := len(f.List("s/", "", 2*count)); got != count {
+		t.Errorf("listed %d", got)
+	}
+}
