@@ -119,7 +119,7 @@ func (t *task) hidesRows(ctx context.Context, b *shard.Block) (bool, error) {
 	if t.snap.ExpiredIn(b) {
 		return true, nil
 	}
-	source, err := openRemote(ctx, t.cfg.Blobs, t.shard, b)
+	source, err := replay.OpenBlock(ctx, t.cfg.Blobs, t.shard, b)
 	if err != nil {
 		return false, err
 	}
@@ -179,7 +179,7 @@ func (t *task) fetch(ctx context.Context, blocks []*shard.Block) ([]*block.Block
 				opened[i], err = block.Open(data)
 			}
 			if err == nil {
-				err = checkHeader(opened[i].Header, b)
+				err = replay.CheckHeader(opened[i].Header, b)
 			}
 			if err != nil {
 				return fmt.Errorf("reading %s: %w", b.Blob.Name(t.shard), err)

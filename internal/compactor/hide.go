@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -45,39 +43,4 @@ func (o *once) Column(i int) (column *block.Column, err error) {
 		o.decoded[i] = column
 	}
 	return column, err
-}
-
-// remote reads single columns from the blob store.
-type remote struct {
-	*block.Header
-	get func(offset, length int64) ([]byte, error)
-}
-
-func openRemote(ctx context.Context, store blob.Store, s order.Shard, b *shard.Block) (remote, error) {
-	r := remote{get: func(offset, length int64) ([]byte, error) { return store.Get(ctx, b.Blob.Name(s), offset, length) }}
-	data, err := r.get(0, int64(b.HeaderBytes))
-	if err == nil {
-		r.Header, err = block.ReadHeader(data)
-	}
-	if err == nil {
-		err = checkHeader(r.Header, b)
-	}
-	return r, err
-}
-
-func (r remote) Column(i int) (*block.Column, error) {
-	info := r.Info(i)
-	data, err := r.get(info.Offset, info.Length)
-	if err != nil {
-		return nil, err
-	}
-	return r.Decode(i, data)
-}
-
-// checkHeader catches a blob that is intact, but is not the block that the log names.
-func checkHeader(h *block.Header, b *shard.Block) error {
-	if h.Rows != int(b.Rows) || h.Bytes != int64(b.Bytes) || h.MinTime != int64(b.MinTime) || h.MaxTime != int64(b.MaxTime) {
-		return fmt.Errorf("%w: its header differs from its record", block.ErrDamaged)
-	}
-	return nil
 }

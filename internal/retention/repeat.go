@@ -2,13 +2,13 @@ package retention
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/crew"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -82,23 +82,11 @@ func (n *Node) repeatExpiry(ctx context.Context, s order.Shard, id shard.Dataset
 
 // holdsAny reads a block's times, and nothing else of it.
 func (n *Node) holdsAny(ctx context.Context, s order.Shard, b *shard.Block, within shard.Interval) (bool, error) {
-	name := b.Blob.Name(s)
-	data, err := n.cfg.Blobs.Get(ctx, name, 0, int64(b.HeaderBytes))
+	stored, err := replay.OpenBlock(ctx, n.cfg.Blobs, s, b)
 	if err != nil {
 		return false, err
 	}
-	h, err := block.ReadHeader(data)
-	if err != nil {
-		return false, err
-	}
-	if h.Rows != int(b.Rows) || h.MinTime != int64(b.MinTime) || h.MaxTime != int64(b.MaxTime) {
-		return false, fmt.Errorf("%w: the header of %s differs from its record", block.ErrDamaged, name)
-	}
-	info := h.Info(block.TimeColumn)
-	if data, err = n.cfg.Blobs.Get(ctx, name, info.Offset, info.Length); err != nil {
-		return false, err
-	}
-	times, err := h.Decode(block.TimeColumn, data)
+	times, err := stored.Column(block.TimeColumn)
 	if err != nil {
 		return false, err
 	}
