@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"regexp"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -211,16 +210,6 @@ func (s *server) routeProfiles() {
 			serve(w, r)
 		})
 	}
-}
-
-var datasetName = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
-
-func datasetOf(r *http.Request) (string, error) {
-	name := r.PathValue("dataset")
-	if !datasetName.MatchString(name) {
-		return "", fault.New(fault.BadRequest, "a dataset's name must match %s", datasetName)
-	}
-	return name, nil
 }
 
 // forever is the retention of a dataset that has none.

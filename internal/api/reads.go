@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -62,8 +63,8 @@ func (s *server) query(r *http.Request, t control.Tenant) (any, error) {
 }
 
 func (s *server) describe(r *http.Request, t control.Tenant) (any, error) {
-	name, err := datasetOf(r)
-	if err != nil {
+	name := r.PathValue("dataset")
+	if err := dataset.CheckName(name); err != nil {
 		return nil, err
 	}
 	d, err := s.Reads.Describe(r.Context(), reader(t), name)

@@ -20,8 +20,8 @@ import (
 // Version is the format of the file that this build reads and writes.
 const Version = 1
 
-// MaxShards bounds a cluster's shard count.
-const MaxShards = 1 << 16
+// maxShards bounds a cluster's shard count.
+const maxShards = 1 << 16
 
 const minSecretBytes = 16
 
@@ -195,8 +195,8 @@ func (f *File) Validate() error {
 		return errors.New("id is missing")
 	case len(f.Secret) < minSecretBytes || len(f.AdminToken) < minSecretBytes:
 		return fmt.Errorf("secret and admin_token need at least %d characters each", minSecretBytes)
-	case f.Shards < 1 || f.Shards > MaxShards:
-		return fmt.Errorf("shards must be from 1 to %d", MaxShards)
+	case f.Shards < 1 || f.Shards > maxShards:
+		return fmt.Errorf("shards must be from 1 to %d", maxShards)
 	case f.Replicas != 1 && f.Replicas != 3 && f.Replicas != 5:
 		return errors.New("replicas must be 3 or 5, or 1 for a cluster that survives no lost disk")
 	case f.BlobStore != "" && !strings.HasPrefix(f.BlobStore, "s3://"):

@@ -79,9 +79,9 @@ func (n *Node) Addresses() []*string {
 	return addrs
 }
 
-// MinMemory is the least that a node is given by default, however many share
+// minMemory is the least that a node is given by default, however many share
 // its machine. A budget is a ceiling, and of very many nodes most are idle.
-const MinMemory = 256 << 20
+const minMemory = 256 << 20
 
 var memoryWeight = map[Role]int64{Log: 2, Blob: 1, Ingest: 2, Query: 8, Compactor: 2, Retention: 1}
 
@@ -103,5 +103,5 @@ func (f *File) MemoryShare(self Node, machineBytes int64) int64 {
 	}
 	// The rest is for the page cache, which blob reads live on.
 	usable := machineBytes / 10 * 6
-	return max(usable/max(total, 1)*memoryWeight[self.Role], MinMemory)
+	return max(usable/max(total, 1)*memoryWeight[self.Role], minMemory)
 }

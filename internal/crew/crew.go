@@ -17,8 +17,8 @@ import (
 // depth is how many workers follow each shard.
 const depth = 3
 
-// Member is a worker. Its name is also that of its pins.
-type Member struct{ Name, Host string }
+// Member is a worker. Its name is also that of its pins, and it needs no address.
+type Member = place.Node
 
 // Crew is one worker's view of its shards.
 type Crew struct {
@@ -43,12 +43,8 @@ func New(cfg replay.Config, members []Member) *Crew {
 
 // SetMembers shares the shards out anew.
 func (c *Crew) SetMembers(members []Member) {
-	nodes := make([]place.Node, len(members))
-	for i, m := range members {
-		nodes[i] = place.Node{Name: m.Name, Host: m.Host}
-	}
 	c.mu.Lock()
-	c.table = c.table.WithNodes(nodes)
+	c.table = c.table.WithNodes(members)
 	c.mu.Unlock()
 	for s := range order.Shard(c.cfg.Layout.Shards) {
 		c.reassign(s)

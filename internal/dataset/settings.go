@@ -3,6 +3,7 @@ package dataset
 import (
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 	"time"
 
@@ -10,6 +11,16 @@ import (
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
+
+var validName = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
+
+// CheckName returns a fault unless a dataset may have that name.
+func CheckName(name string) error {
+	if !validName.MatchString(name) {
+		return fault.New(fault.BadRequest, "the dataset name %.80q does not match %s", name, validName)
+	}
+	return nil
+}
 
 // Change names the settings to change. A nil one keeps its value.
 type Change struct {

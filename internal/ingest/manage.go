@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
-	"regexp"
 	"time"
 
 	"github.com/google/uuid"
@@ -22,12 +21,10 @@ const (
 	manageTimeout = 30 * time.Second
 )
 
-var datasetName = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
-
 // identify checks what every call names.
 func identify(t Tenant, name, key string) (shard.DatasetID, error) {
-	if !datasetName.MatchString(name) {
-		return shard.DatasetID{}, fault.New(fault.BadRequest, "the dataset name %.80q does not match %s", name, datasetName)
+	if err := dataset.CheckName(name); err != nil {
+		return shard.DatasetID{}, err
 	}
 	if len(key) > maxKeyBytes {
 		return shard.DatasetID{}, fault.New(fault.BadRequest, "an idempotency key may have %d bytes", maxKeyBytes)

@@ -5,18 +5,18 @@ import (
 	"syscall"
 )
 
-// spareProcessor returns how many cores there are for long computations, and lets
+// coresForWork returns how many cores there are for long computations, and lets
 // Go run one thread more. Go does not look at the network while all its threads
 // are busy, whereas the kernel lets a thread that wakes go first.
-func spareProcessor() int {
+func coresForWork() int {
 	cores := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(cores + 1)
 	return cores
 }
 
-// spareProcessors is spareProcessor for a query node. There a short query starts at
+// coresForQueries is coresForWork for a query node. There a short query starts at
 // once beside long ones that cannot yet yield, and so needs a thread too.
-func spareProcessors() int {
+func coresForQueries() int {
 	cores := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(cores + max(cores/2, 1))
 	return cores

@@ -6,10 +6,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/crew"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/place"
-	"github.com/lanternwatch/shardlog/internal/query"
 )
 
 // roster turns the cluster's members into one role's own kind of list.
@@ -25,18 +23,14 @@ var (
 	blobMembers = roster[blob.Member]{cluster.Blob, func(m control.Member) blob.Member {
 		return blob.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: m.Status == control.Draining}
 	}}
-	queryMembers = roster[query.Member]{cluster.Query, func(m control.Member) query.Member {
-		return query.Member{Name: m.Name, Host: m.Host, Addr: m.RPC}
-	}}
-	ingestMembers = roster[place.Node]{cluster.Ingest, func(m control.Member) place.Node {
-		return place.Node{Name: m.Name, Host: m.Host, Addr: m.RPC}
-	}}
-	compactorMembers = roster[crew.Member]{cluster.Compactor, crewMember}
+	queryMembers     = roster[place.Node]{cluster.Query, placed}
+	ingestMembers    = roster[place.Node]{cluster.Ingest, placed}
+	compactorMembers = roster[place.Node]{cluster.Compactor, placed}
+	retentionMembers = roster[place.Node]{cluster.Retention, placed}
 	compactorNames   = roster[string]{cluster.Compactor, func(m control.Member) string { return m.Name }}
-	retentionMembers = roster[crew.Member]{cluster.Retention, crewMember}
 )
 
-func crewMember(m control.Member) crew.Member { return crew.Member{Name: m.Name, Host: m.Host} }
+func placed(m control.Member) place.Node { return place.Node{Name: m.Name, Host: m.Host, Addr: m.RPC} }
 
 // pick keeps a draining node only if it has data to hand over.
 func (r roster[M]) pick(members []control.Member) []M {

@@ -58,7 +58,7 @@ func (n *node) beIngest() error {
 	cfg := ingest.Config{
 		Name: n.self.Name, Members: ingestMembers.founders(n.file),
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, KeyWindow: time.Duration(n.file.KeyWindow),
-		MemoryBytes: n.memory, MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: spareProcessor(), Now: n.now,
+		MemoryBytes: n.memory, MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.now,
 	}
 	if n.self.RPC != "" {
 		if cfg.Server, cfg.Peers, err = n.servePeers(); err != nil {
@@ -94,7 +94,7 @@ func (n *node) beQuery() error {
 	role, err := query.New(query.Config{
 		Name: n.self.Name, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers,
-		Processors: spareProcessors(), MemoryBytes: n.memory, CacheDir: cacheDir, Load: new(loadMeter).Load, Hurry: n.file.Hurry, Now: n.now,
+		Processors: coresForQueries(), MemoryBytes: n.memory, CacheDir: cacheDir, Load: new(loadMeter).Load, Hurry: n.file.Hurry, Now: n.now,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err
@@ -130,7 +130,7 @@ func (n *node) beCompactor() error {
 	}
 	n.spareCollections()
 	role := compactor.New(compactor.Config{
-		Processors: spareProcessor(), Yield: yieldThread,
+		Processors: coresForWork(), Yield: yieldThread,
 		Name: n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
 		MemoryBytes: n.memory / 2, // the other half is for shard state, and for garbage
 		Hurry:       n.file.Hurry, Now: n.now,
