@@ -8,7 +8,6 @@
 package harness
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,9 +22,8 @@ import (
 const command = "github.com/lanternwatch/shardlog/cmd/shardlog"
 
 var (
-	binDir   string
-	buildsMu sync.Mutex
-	builds   = map[string]func() (string, error){}
+	binDir string
+	built  = sync.OnceValues(build)
 )
 
 // Main runs a package's tests, and removes what was built for them.
@@ -40,31 +38,24 @@ func Main(m *testing.M) {
 	os.Exit(code)
 }
 
-// Binary builds shardlog with the build tags, once per process, and returns its
-// path. Without tags, SHARDLOG_BINARY names one to use instead.
-func Binary(t testing.TB, tags ...string) string {
+// Binary builds shardlog, once per process, and returns its path. SHARDLOG_BINARY
+// names one to use instead.
+func Binary(t testing.TB) string {
 	t.Helper()
-	if path := os.Getenv("SHARDLOG_BINARY"); path != "" && len(tags) == 0 {
+	if path := os.Getenv("SHARDLOG_BINARY"); path != "" {
 		return path
 	}
 	if binDir == "" {
 		t.Fatal("this package's TestMain must call harness.Main")
 	}
-	key := strings.Join(tags, ",")
-	buildsMu.Lock()
-	if builds[key] == nil {
-		builds[key] = sync.OnceValues(func() (string, error) { return build(key) })
-	}
-	once := builds[key]
-	buildsMu.Unlock()
-	path, err := once()
+	path, err := built()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-func build(tags string) (string, error) {
+func build() (string, error) {
 	// A test in a nested module lacks the binary's dependencies, so build in the root.
 	dir, err := exec.Command("go", "list", "-find", "-f", "{{.Module.Dir}}", command).Output()
 	if err != nil {
@@ -74,8 +65,8 @@ func build(tags string) (string, error) {
 	if err := touchSources(root); err != nil {
 		return "", err
 	}
-	path := filepath.Join(binDir, cmp.Or(tags, "plain"), "shardlog")
-	args := []string{"build", "-C", root, "-buildvcs=false", "-o", path, "-tags", tags}
+	path := filepath.Join(binDir, "shardlog")
+	args := []string{"build", "-C", root, "-buildvcs=false", "-o", path}
 	if Race() {
 		args = append(args, "-race")
 	}

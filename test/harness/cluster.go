@@ -37,14 +37,8 @@ type Cluster struct {
 // and restart nodes, pass --no-restart.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	return StartBinary(t, Binary(t), flags...)
-}
-
-// StartBinary is Start for a binary with build tags.
-func StartBinary(t testing.TB, binary string, flags ...string) *Cluster {
-	t.Helper()
 	c := &Cluster{t: t, Dir: t.TempDir()}
-	c.command = append([]string{binary, "up", "--dir", c.Dir, "--listen", "127.0.0.1:0"}, flags...)
+	c.command = append([]string{Binary(t), "up", "--dir", c.Dir, "--listen", "127.0.0.1:0"}, flags...)
 	t.Cleanup(func() {
 		c.Kill()
 		CheckLogs(t, filepath.Join(c.Dir, "logs"))
