@@ -101,6 +101,7 @@ func TestPage(t *testing.T) {
 	testDemo(p, c)
 	token := c.Tenant("acme")
 	testHostileText(p, c, token)
+	testTokenInLink(p, token, c.Tenant("stranger"))
 	testCluster(p, c)
 	testPartial(p, c, token)
 }
@@ -174,6 +175,27 @@ func testHostileText(p page, c *harness.Cluster, token string) {
 	p.await(`text('#error')`, "<img src=x")
 	if got := p.eval(`{ try { $('#table').innerHTML = '<b>'; } catch (e) { return e.name; } }`); got != "TypeError" {
 		p.t.Error("the policy lets scripts write markup")
+	}
+}
+
+// Anyone can send a link with a token, so it replaces another only with the user's consent.
+func testTokenInLink(p page, mine, theirs string) {
+	for _, step := range []struct {
+		offered  string
+		consents bool
+		asks     int
+		held     string
+	}{
+		{offered: theirs, asks: 1, held: mine},
+		{offered: mine, held: mine},
+		{offered: theirs, consents: true, asks: 1, held: theirs},
+		{offered: mine, consents: true, asks: 1, held: mine},
+	} {
+		p.eval(fmt.Sprintf(`{ window.asks = 0; window.confirm = () => (window.asks++, %t); location.hash = 'token=%s'; }`, step.consents, step.offered))
+		p.await(`location.href.includes('slt_')`, "false")
+		if got, want := p.eval(`[window.asks, sessionStorage.getItem('token')]`), fmt.Sprintf("%d,%s", step.asks, step.held); got != want {
+			p.t.Fatalf("after %+v, the questions asked and the token held are %s", step, got)
+		}
 	}
 }
 
