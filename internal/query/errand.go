@@ -40,19 +40,33 @@ type errand struct {
 // attempt runs do with an errand, and again with another for as long as other
 // queries hold the memory that it needs. Each time it first queues for twice what
 // it had reached, so little work is lost.
-func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do func(*errand) error) error {
+func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do func(*errand) error) (err error) {
 	if n.cpu.Swamped(sched.Tenant(req.Dataset.Tenant)) {
 		return sched.ErrBusy
 	}
 	cpu := n.cpu.Begin(sched.Tenant(req.Dataset.Tenant))
-	defer func() { n.metrics.busySeconds.Add(cpu.End().Seconds()) }()
+	var kind queryKind
+	if plan != nil {
+		kind = kindOf(req.Dataset.Tenant, plan, req.NoResultCache)
+	}
+	wasHuge, _ := n.huge.Get(kind)
+	if wasHuge {
+		cpu.ExpectHuge()
+	}
+	defer func() {
+		used := cpu.End()
+		n.metrics.busySeconds.Add(used.Seconds())
+		if isHuge := sched.Huge(used, err != nil); isHuge != wasHuge && plan != nil {
+			n.huge.Put(kind, isHuge, 1)
+		}
+	}()
 	once := func(memory *budget.Account) error {
 		defer memory.Close()
 		return do(&errand{node: n, req: req, plan: plan, cpu: cpu, memory: memory})
 	}
 	memory := n.memory.Open(budget.Tenant(req.Dataset.Tenant), req.MemoryBytes)
 	for left := maxMemoryWait; ; {
-		err := once(memory)
+		err = once(memory)
 		if !errors.Is(err, budget.ErrBusy) || left <= 0 {
 			return err
 		}

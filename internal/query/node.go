@@ -146,9 +146,10 @@ type Node struct {
 	shadowing   chan struct{} // and for each scan passed to an heir
 
 	statements *memo.Map[statementKey, *sql.Statement]
-	// spans, waits and unabridged are guesses, which save time and decide nothing.
+	// These are guesses, which save time and decide nothing.
 	spans      *memo.Map[shard.DatasetID, uint32]
 	waits      *memo.Map[queryKind, time.Duration]
+	huge       *memo.Map[queryKind, bool] // whether its last run here was
 	unabridged *memo.Map[queryKind, time.Time]
 }
 
@@ -176,6 +177,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		statements: memo.New[statementKey, *sql.Statement](int(memoryBytes / 100 * statementShare)),
 		spans:      memo.New[shard.DatasetID, uint32](maxGuesses),
 		waits:      memo.New[queryKind, time.Duration](maxGuesses),
+		huge:       memo.New[queryKind, bool](maxGuesses),
 		unabridged: memo.New[queryKind, time.Time](maxGuesses),
 	}
 	n.queryMemory = n.memory.Largest() * 2 / 3

@@ -102,6 +102,7 @@ type Job struct {
 	tenant         *tenant
 	serial         uint64
 	used, expected time.Duration
+	notorious      bool
 }
 
 // Begin starts a job, which the caller must End.
@@ -170,9 +171,12 @@ func (j *Job) CouldWiden() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	most := s.slots
-	if j.tenant.id.spare {
+	switch {
+	case j.tenant.id.spare:
 		most /= 2
-	} else if j.used >= shortJob {
+	case j.huge() && s.running[huge] >= s.hugeSlots():
+		return false
+	case j.used >= shortJob:
 		most = s.longSlots
 	}
 	return s.busy() < most
@@ -183,6 +187,18 @@ func (j *Job) Expect(d time.Duration) {
 	j.s.mu.Lock()
 	defer j.s.mu.Unlock()
 	j.expected += d
+}
+
+// ExpectHuge has the job count as huge as soon as it is no longer short. It must
+// come before the job's first slot.
+func (j *Job) ExpectHuge() { j.notorious = true }
+
+func (j *Job) huge() bool { return j.used >= hugeJob || j.notorious && j.used >= shortJob }
+
+// Huge reports whether a job that used so much was huge, or was on its way to be
+// when it failed.
+func Huge(used time.Duration, failed bool) bool {
+	return used >= hugeJob || failed && used >= hugeJob/4
 }
 
 // Slot is one goroutine's right to compute. It must be released around any
@@ -315,7 +331,7 @@ func (s *Scheduler) enqueue(l *Slot) {
 	t := l.job.tenant
 	if l.queued = s.now(); t.id.spare {
 		l.class = spare
-	} else if l.job.used >= hugeJob {
+	} else if l.job.huge() {
 		l.class = huge
 	} else if l.size > 0 {
 		l.class = long

@@ -164,6 +164,30 @@ func TestHugeAndSpareJobsLeaveRoom(t *testing.T) {
 	})
 }
 
+func TestAJobThatWasHugeBeforeIsHeldBackEarly(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := New(12, time.Now)
+		s.Begin(2).End()
+		monster := s.Begin(1)
+		monster.ExpectHuge()
+		var wg sync.WaitGroup
+		for range 12 {
+			wg.Go(func() { compute(t.Context(), monster, 20) })
+		}
+		for _, want := range []int{12, 4} {
+			time.Sleep(quantum / 2)
+			synctest.Wait()
+			s.mu.Lock()
+			if s.busy() != want {
+				t.Errorf("slots by class: %v, want %d in all", s.running, want)
+			}
+			s.mu.Unlock()
+			time.Sleep(5 * quantum)
+		}
+		wg.Wait()
+	})
+}
+
 func TestUnderOverloadWhatIsTakenInGetsDone(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := New(1, time.Now)
