@@ -33,47 +33,49 @@ func (s script) giveEachTheLog() {
 	}
 }
 
-func TestAReplicaWithOtherVerdictsIsRebuilt(t *testing.T) {
+// withOddReplica plays a script for each part that the odd one can have. The spare
+// replica is a follower, and sound.
+func withOddReplica(t *testing.T, play func(s script, o *oracle, odd, spare *host)) {
 	for name, offset := range map[string]int{"sequencer": 0, "follower": 1} {
 		t.Run(name, func(t *testing.T) {
-			runScript(t, func(s script) {
-				s.askAll(s.logs, 5*time.Second)
-				o := s.oracle(0)
-				odd := s.hosts[(o.sequencer.index+offset)%3]
-				s.spoil(o, odd)
-				before := o.returned
-				if s.askAll(s.logs, 3*time.Second); o.returned == before || o.spoiling != nil {
-					o.failf("has stopped, or was never spoiled")
-				}
-				for _, h := range s.hosts[:3] {
-					s.stop(h, true)
-					s.start(h)
-				}
-				s.giveEachTheLog()
-			})
+			for seed := range uint64(5) {
+				playScript(t, seed, 3, 3, func(s script) {
+					s.askAll(s.logs, 5*time.Second)
+					s.runFor(time.Second)
+					o := s.oracle(0)
+					play(s, o, s.hosts[(o.sequencer.index+offset)%3], s.hosts[(o.sequencer.index+2)%3])
+					s.giveEachTheLog()
+				})
+			}
 		})
 	}
 }
 
+func TestAReplicaWithOtherVerdictsIsRebuilt(t *testing.T) {
+	withOddReplica(t, func(s script, o *oracle, odd, _ *host) {
+		s.spoil(o, odd)
+		before := o.returned
+		if s.askAll(s.logs, 3*time.Second); o.returned == before || o.spoiling != nil {
+			o.failf("has stopped, or was never spoiled")
+		}
+		for _, h := range s.hosts {
+			s.stop(h, true)
+			s.start(h)
+		}
+	})
+}
+
 // The sequencer and the one follower that it reaches can't tell which of them is right.
 func TestALogWaitsForAMajorityOfEqualVerdicts(t *testing.T) {
-	for name, offset := range map[string]int{"sequencer": 0, "follower": 1} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, func(s script) {
-				s.askAll(s.logs, 5*time.Second)
-				o := s.oracle(0)
-				s.runFor(time.Second)
-				s.cutOff(s.hosts[(o.sequencer.index+2)%3])
-				s.spoil(o, s.hosts[(o.sequencer.index+offset)%3])
-				s.runFor(time.Second)
-				before := o.committed
-				if s.askAll([]*oracle{o}, 3*time.Second); o.committed != before {
-					o.failf("went on from %d to %d", before, o.committed)
-				}
-				s.mendNetwork()
-				s.runFor(5 * time.Second)
-				s.giveEachTheLog()
-			})
-		})
-	}
+	withOddReplica(t, func(s script, o *oracle, odd, spare *host) {
+		s.cutOff(spare)
+		s.spoil(o, odd)
+		s.runFor(time.Second)
+		before := o.committed
+		if s.askAll([]*oracle{o}, 3*time.Second); o.committed != before {
+			o.failf("went on from %d to %d", before, o.committed)
+		}
+		s.mendNetwork()
+		s.runFor(5 * time.Second)
+	})
 }

@@ -277,7 +277,7 @@ func (s *strike) oldDisk() func() bool {
 	return func() bool { return true }
 }
 
-// flipBits damages files under running nodes, and then restarts them, since a log node reads its files only as it starts.
+// flipBits damages files under running nodes, and then restarts them, so that they also have to start from those files.
 func (s *strike) flipBits() func() bool {
 	nodes, flipped := s.minority(), 0
 	for _, n := range nodes {
