@@ -33,7 +33,7 @@ func (r *run) keepable(g shelf.Gap) []shelf.Gap {
 // scanGap adds a gap's rows to the worker's result, and keeps what it can of them.
 func (w *worker) scanGap(ctx context.Context, t *task) error {
 	w.stats.BlocksScanned++
-	w.stats.RowsScanned += t.Rows()
+	w.stats.RowsScanned += t.rowsToRead()
 	b := w.source.block(t.hidden.set(t.Block))
 	b.Absent = t.absent
 	var kept []shelf.Gap

@@ -114,7 +114,7 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 		if t.piece != nil {
 			work += t.piece.Result.Work() / mergeDiscount
 		} else {
-			work += int(t.Rows())
+			work += int(t.rowsToRead())
 		}
 	}
 	close(w.cold)

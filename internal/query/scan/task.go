@@ -34,6 +34,15 @@ type task struct {
 	readAhead int64
 }
 
+// rowsToRead guesses how many rows scanning a task's gap goes through. A few
+// stray events stretch a fresh block's times, which then say nothing of that.
+func (t *task) rowsToRead() int64 {
+	if h := t.reader.Header(); t.Block.Level == 0 && (h == nil || !h.Sorted) {
+		return int64(t.Block.Rows)
+	}
+	return t.Rows()
+}
+
 // cover splits a view's rows in the plan's range between the shelf and scanning.
 func (r *run) cover(v *View) *shelf.Cover {
 	return shelf.NewCover(r.Shelf.Get(v.Shard), r.shared.Fingerprint(), &v.Dataset, r.Plan.Range)
