@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/grow"
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
@@ -254,7 +254,7 @@ func reserve(dst []byte, n int) []byte {
 	if n <= cap(dst)-len(dst) {
 		return dst
 	}
-	return slices.Grow(dst, max(n, len(dst)))
+	return grow.By(dst, max(n, len(dst)))
 }
 
 func byteWidth(v uint64) uint8 { return uint8(bits.Len64(v|1)+7) / 8 }

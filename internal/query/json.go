@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/lanternwatch/shardlog/internal/grow"
 	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/value"
 )
@@ -51,7 +52,10 @@ func appendRows(dst []byte, rows [][]value.Value) []byte {
 		to = len(dst)
 		return dst
 	}
-	return appendList(dst, rows, func(dst []byte, row []value.Value) []byte { return appendList(dst, row, appendValue) })
+	return appendList(dst, rows, func(dst []byte, row []value.Value) []byte {
+		const usualRowBytes = 1 << 10
+		return appendList(grow.By(dst, usualRowBytes), row, appendValue)
+	})
 }
 
 func appendText(dst []byte, s string) []byte { return value.AppendJSON(dst, value.String(s)) }

@@ -299,6 +299,14 @@ func TestAWideQueryGoesThroughRelays(t *testing.T) {
 	c.expect(text, "[[1000 4500 0]]")
 }
 
+func TestRepeatedTimesInJSON(t *testing.T) {
+	early, late := value.Time(0), value.Time(1_500_000_000)
+	rows := slices.Repeat([][]value.Value{{early, value.Null}, {early, late}, {late, value.Int(0)}, {late, early}}, 5000)
+	if want, err := json.Marshal(rows); err != nil || string(appendRows(nil, rows)) != string(want) {
+		t.Errorf("the rows differ from encoding/json's: %v", err)
+	}
+}
+
 func TestTheJSONOfAnAnswer(t *testing.T) {
 	at := time.Date(2027, 1, 4, 9, 0, 41, 250e6, time.UTC)
 	a := &Answer{

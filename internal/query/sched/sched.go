@@ -142,8 +142,8 @@ func (s *Scheduler) Swamped(id Tenant) bool {
 		return false
 	}
 	now := s.now()
-	stale := func(l *Slot) bool { return now.Sub(l.queued) > swampWait }
-	return slices.ContainsFunc(t.waiters[:huge], func(queue []*Slot) bool { return slices.ContainsFunc(queue, stale) })
+	stale := func(l *Slot) bool { return now.Sub(l.queued) > swampWait && l.job.used < hugeJob }
+	return slices.ContainsFunc(t.waiters[:], func(queue []*Slot) bool { return slices.ContainsFunc(queue, stale) })
 }
 
 // End finishes the job, once its slots are released, and returns the time for

@@ -189,6 +189,11 @@ func TestAJobThatWasHugeBeforeIsHeldBackEarly(t *testing.T) {
 }
 
 func TestUnderOverloadWhatIsTakenInGetsDone(t *testing.T) {
+	overload(t, func(*Job) {})
+	overload(t, (*Job).ExpectHuge)
+}
+
+func overload(t *testing.T, prepare func(*Job)) {
 	bubble.Test(t, func(t *testing.T) {
 		s := New(1, time.Now)
 		var wg sync.WaitGroup
@@ -198,6 +203,7 @@ func TestUnderOverloadWhatIsTakenInGetsDone(t *testing.T) {
 				continue
 			}
 			j := s.Begin(1)
+			prepare(j)
 			wg.Go(func() {
 				defer j.End()
 				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
