@@ -67,11 +67,41 @@ The 5 ms rule also works against this target whenever the load is too light to g
 | p99, ms | 19; 11; 14 | 56; 151; 124 |
 | p99 in median bare fsyncs (0.17 to 0.28 ms) | 109; 45; 55 | **200; 552; 569: missed** |
 
-The peak has doubled, so the two columns' waits are at different rates. Twenty fsyncs here are 4 to 6 ms, about our median. The tail's cause is not found. The two worst runs had a reclaim pass
+The peak has doubled, so the two columns' waits are at different rates. Twenty fsyncs here are 4 to 6 ms, about our median. The tail's causes were found [later](#the-tail). The two worst runs had a reclaim pass
 in the timed part and the third had none, and the virtual cores waited 3 to 12 s in all for the host's (under 0.3 s for the older commit). The peak parts, which began within a second of the first start,
 also counted 631 to 1,594 elections, and the later parts none; I did not check that they were all handovers.
 
 One log of two million records was read at about 650,000 a second, with no node above 53 MB. After the whole benchmark and a restart, the same part ended with a node at 462 MB;
 I have not looked into that. With everything on one core, ten seconds at the peak (24,000 a second) caused no election.
+
+## The tail
+
+**Still missed: 61 to 91 bare fsyncs, from 107 to 138.** All figures here are from one 8-core virtual machine with five nodes and the generator on it, and one ext4 disk. Its host was shared: the
+same run could differ twofold. I logged every hold of a node's lock over 2 ms and every write over 3 ms, and then took one suspect away at a time.
+
+| Suspect | Evidence | Verdict |
+| --- | --- | --- |
+| Five writers on one disk | Alone, five threads that each append 25 KB and sync take 0.58 ms (p99 1.3): nearly three bare fsyncs. An entry often waits out one at a follower before its own. | 5 to 12 of the 20 are gone before any code runs |
+| Waiting for a core | The same writes inside the nodes took 1.1 ms (p99 8). The lock was held for 2 to 6 ms over inputs that usually take microseconds. Some thread was waiting for a core for 2.8 s of a run with 4 s of load. | **The largest.** 45 threads woke each other for one append at a time |
+| Garbage collection | At 65,000 a second, p99 14.0 ms, and 5.2 with none in any process. With two threads a node, 6.0 and 4.6. | **Real**, mostly because a collection takes every idle thread |
+| Removing files | Removing 256 MB stopped another file's fsync for 34 ms; the file system discards as it frees. In steps of 2 MiB the worst was 2.4 ms. A pass also removed its files in the commit path, and added 1 MiB to each batch. | **Real**, and fits the two runs above that had a pass |
+| The 16 KiB rule | At 2 KB: half as many fsyncs again, and p99 9.8 and 9.5 ms against 6.1 and 7.6. | Innocent at this rate |
+| Handovers | The "elections" came 5 s after a first start, in whichever part was running. | The benchmark now waits for them |
+
+So (d95e438) a log node runs two to four threads, a pass starts at 64 KiB a batch, and `disk` frees any large file in steps. The generator also got half the threads and fewer collections, so part of the
+gain below is the measurement's. `logbench -parts peak,latency -duration 8s`, three runs of each in turn; none had a pass:
+
+| | Before | d95e438 |
+| --- | --- | --- |
+| Peak, thousands a second | 104, 133, 131 | 120, 143, 139 |
+| Per CPU-second at the peak | 28,006; 31,185; 30,130 | 32,782; 34,406; 32,442 |
+| p99 at half of it, ms | 32, 26, 25 | 16, 19, 15 |
+| In bare fsyncs (0.18 to 0.25 ms) | 129, 107, 138 | **68, 91, 61** |
+
+Idle was 3.0% of a core, and all logs took appends 0.18 s after a kill and 2.1 s after a pause. The best that I saw in any setting, with no collector at all, was 29. So I doubt that 20 can be had with five nodes on one
+disk and a few cores: half of a peak that is bound by CPU still takes nearly all the peak's CPU.
+
+**What did not pay.** One thread a node is the cheapest (22,000 per CPU-second at half load, against 19,000), but its p99 was 19 and 22 ms, since an fsync stops the node until the runtime notices. Letting the heap grow
+fourfold made p99 worse (25 and 19 ms, at a higher peak). Writing zeros ahead, so that an fsync changes no metadata, takes the bare case from 0.58 to 0.36 ms, but moved p99 only from 12.0 to 11.2 and doubles the bytes.
 
 **Not done.** A snapshot is taken, and a chunk is read, while the node does nothing else, so one very large machine or a cold disk delays every log on it.
