@@ -83,15 +83,7 @@ func (o *options) Run(ctx context.Context) error {
 	t.data = newDataset(rand.Uint64(), start, o.Events/batchSize, len(slidingQueries)*o.Slides*o.slideBatches())
 	t.params = params{needle: t.data.events[o.Events/3].trace, recent: start.Add(55 * time.Minute)}
 	t.workOutAnswers()
-	var scores []score
-	var failures []error
-	for _, name := range o.Systems {
-		if err := t.runSystem(ctx, name); err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", name, err))
-			continue
-		}
-		scores = append(scores, t.score)
-	}
+	scores, failures := t.runAll(ctx)
 	fmt.Printf("%d events, cores %s; every answer of these systems was checked\n", t.data.hour*batchSize, o.Cores)
 	printScores(os.Stdout, scores)
 	if o.JSON != "" {
@@ -99,6 +91,31 @@ func (o *options) Run(ctx context.Context) error {
 		failures = append(failures, err, os.WriteFile(o.JSON, text, 0o644))
 	}
 	return errors.Join(failures...)
+}
+
+// runAll returns the scores of the systems that finished, in order.
+func (t *trial) runAll(ctx context.Context) (scores []score, failures []error) {
+	trials, failures := make([]*trial, len(t.Systems)), make([]error, len(t.Systems))
+	var run func(i int)
+	run = func(i int) {
+		if i == len(trials) || trials[i] != nil {
+			return
+		}
+		trials[i] = new(*t)
+		if t.Systems[i] == "shardlog" {
+			// Its last merges come on timers: a few seconds of work in two minutes.
+			trials[i].meanwhile = func() { run(i + 1) }
+		}
+		if err := trials[i].runSystem(ctx, t.Systems[i]); err != nil {
+			failures[i] = fmt.Errorf("%s: %w", t.Systems[i], err)
+		}
+	}
+	for i := range trials {
+		if run(i); failures[i] == nil {
+			scores = append(scores, trials[i].score)
+		}
+	}
+	return scores, failures
 }
 
 func (t *trial) runSystem(ctx context.Context, name string) error {

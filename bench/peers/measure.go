@@ -40,6 +40,8 @@ type trial struct {
 	data     *dataset
 	params   params
 	expected map[string]table // by the query's text, for all systems
+	// meanwhile, if set, runs while the system waits for its background work after ingest.
+	meanwhile func()
 	*system
 	score
 }
@@ -108,7 +110,12 @@ func (t *trial) ingest(ctx context.Context) error {
 	if err := optional(ctx, t.flush, t.finish); err != nil {
 		return err
 	}
+	var other sync.WaitGroup
+	if t.meanwhile != nil {
+		other.Go(t.meanwhile)
+	}
 	t.EventsPerCPU = events / (t.settle(ctx) - before).Seconds()
+	other.Wait()
 	size, err := t.size(ctx)
 	if err != nil {
 		return err
