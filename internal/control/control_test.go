@@ -61,7 +61,8 @@ func TestTokenLife(t *testing.T) {
 	if again, _ := admin.PutTenant(ctx, "acme", LimitsChange{}); again != tenant {
 		t.Fatalf("a repeat changed %+v to %+v", tenant, again)
 	}
-	if snapshot, _, _ := l.Inspect(ctx, order.Control, nil); bytes.Contains(snapshot, []byte(token[4:])) {
+	packed, _, _ := l.Inspect(ctx, order.Control, nil)
+	if snapshot, _ := unpack(packed); !bytes.Contains(snapshot, []byte(id)) || bytes.Contains(snapshot, []byte(token[4:])) {
 		t.Fatal("the token is stored in the clear")
 	}
 

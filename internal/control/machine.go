@@ -1,9 +1,15 @@
 package control
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/order"
@@ -18,8 +24,8 @@ const (
 // Machine is the control log's state. It implements log.Machine.
 type Machine struct {
 	state
-	// encoded caches the snapshot, which every node asks for as it starts.
-	encoded []byte
+	// packed caches the compressed snapshot, which every node asks for as it starts.
+	packed []byte
 	// tokenCounts is by tenant. Every node applies every record, so adding a
 	// token must not look at all the others.
 	tokenCounts map[string]int
@@ -56,7 +62,7 @@ func (m *Machine) Apply(pos order.Position, at order.Time, data []byte) ([]byte,
 		return encode(refuse(fault.Unavailable, "the request took so long that its outcome is unknown: send it again")), nil
 	}
 	v := m.change(pos, at, r)
-	m.encoded = nil
+	m.packed = nil
 	m.Recent = append(m.Recent, request{ID: r.Request, Position: pos, Verdict: v})
 	if len(m.Recent) > rememberedRequests {
 		m.Forgotten, m.Recent = m.Recent[0].Position, m.Recent[1:]
@@ -126,16 +132,29 @@ func (s *state) tokensOf(tenant string) []Token {
 	return tokens
 }
 
-// Inspect implements log.Machine. The answer to any question is the snapshot.
-func (m *Machine) Inspect([]byte) ([]byte, error) { return m.Snapshot(nil), nil }
+// Inspect implements log.Machine. The answer to any question is the snapshot, compressed.
+func (m *Machine) Inspect([]byte) ([]byte, error) {
+	if m.packed == nil {
+		var packed bytes.Buffer
+		w, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
+		if _, err := w.Write(encode(m.state)); cmp.Or(err, w.Close()) != nil {
+			return nil, errors.New("cannot compress the control state")
+		}
+		m.packed = packed.Bytes()
+	}
+	return slices.Clone(m.packed), nil
+}
+
+func unpack(packed []byte) ([]byte, error) {
+	r, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(r)
+}
 
 // Snapshot implements log.Machine.
-func (m *Machine) Snapshot(dst []byte) []byte {
-	if m.encoded == nil {
-		m.encoded = encode(m.state)
-	}
-	return append(dst, m.encoded...)
-}
+func (m *Machine) Snapshot(dst []byte) []byte { return append(dst, encode(m.state)...) }
 
 // Restore implements log.Machine.
 func (m *Machine) Restore(snapshot []byte) error {

@@ -105,6 +105,9 @@ func (v *View) load(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	snapshot, pos, err := v.log.Inspect(ctx, order.Control, nil)
+	if err == nil {
+		snapshot, err = unpack(snapshot)
+	}
 	if err != nil {
 		return err
 	}

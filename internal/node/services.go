@@ -61,7 +61,7 @@ func logCluster(file *cluster.File) log.Cluster {
 
 // connectLog is for every role, since all of them follow the control log.
 func (n *node) connectLog() {
-	cfg := logclient.Config{Cluster: logCluster(n.file), RPC: n.rpc(), Rest: followRest}
+	cfg := logclient.Config{Cluster: logCluster(n.file), RPC: n.rpc(), Rest: followRest, Crowd: len(n.file.Nodes)}
 	if n.file.Hurry {
 		cfg.Rest = hurriedFollowRest
 	}

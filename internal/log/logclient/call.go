@@ -16,6 +16,10 @@ import (
 // promptFollowTries is how often a subscription is tried before it rests between tries.
 const promptFollowTries = 6
 
+// These are about how often the whole crowd tries again to follow the control log, and
+// to get its state. That is large: sent to all at once, it would reach none in time.
+const controlFollowEvery, controlInspectEvery = time.Millisecond, 5 * time.Millisecond
+
 // A call is one request through all its tries. It is pending at one node, or
 // waits to be retried, or has its reply.
 type call struct {
@@ -147,11 +151,23 @@ func (c *Client) retry(k *call, why string) {
 		}
 		return
 	}
-	wait := min(time.Millisecond<<min(k.tries-2, 8), 100*time.Millisecond)
-	if k.tries > 50 {
-		wait *= 4
-	}
+	wait := c.retryAfter(k)
 	time.AfterFunc(wait/2+rand.N(wait), func() { c.start(k) })
+}
+
+func (c *Client) retryAfter(k *call) time.Duration {
+	longest := 100 * time.Millisecond
+	if k.tries > 50 {
+		longest *= 4
+	}
+	// Every client makes these two calls, however idle it is.
+	switch crowd := time.Duration(c.cfg.Crowd); {
+	case k.Shard == order.Control && k.Op == protocol.OpFollow:
+		longest = max(longest, crowd*controlFollowEvery)
+	case k.Shard == order.Control && k.Op == protocol.OpInspect && crowd*controlInspectEvery > longest:
+		return crowd * controlInspectEvery
+	}
+	return min(time.Millisecond<<min(k.tries-2, 16), longest)
 }
 
 func (c *Client) onReply(n *node, p *protocol.Reply) {

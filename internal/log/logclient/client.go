@@ -29,6 +29,9 @@ type Config struct {
 	// it asks for more, unless another call shows that its log has moved on.
 	// Without it, each record costs a round trip to each of its followers.
 	Rest time.Duration
+	// Crowd is about how many clients the logs have. The more, the more patient each
+	// is with a control log that has no sequencer, which their tries would keep so.
+	Crowd int
 }
 
 // Client implements log.Log, with one connection to each log node that it uses.
