@@ -129,16 +129,18 @@ func checkPromises(t *testing.T, b *Block) {
 			t.Fatalf("Find(%q) = [%d, %d), without %d", info.Name, first, end, i)
 		}
 		if c.Present != nil {
-			from := c.Rows / 3
-			first, _ := c.Present.Index(from)
-			rows := c.Present.AppendRows(nil, from, c.Rows)
-			for j, row := range rows {
-				if v, ok := c.Index(int(row)); !ok || v != first+j {
-					t.Fatalf("%q: row %d has value %d, %v", info.Name, row, v, ok)
+			next := 0
+			for row := range c.Rows {
+				v, ok := c.Index(row)
+				if v != next {
+					t.Fatalf("%q: row %d comes after %d values, not %d", info.Name, row, v, next)
+				}
+				if ok {
+					next++
 				}
 			}
-			if first+len(rows) != c.Count {
-				t.Fatalf("%q: %d rows present of %d", info.Name, first+len(rows), c.Count)
+			if next != c.Count {
+				t.Fatalf("%q: %d rows present of %d", info.Name, next, c.Count)
 			}
 		}
 		for v := range c.Count {

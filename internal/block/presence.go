@@ -31,33 +31,6 @@ func (p *Presence) Index(row int) (i int, ok bool) {
 	return int(p.ranks[w]) + bits.OnesCount64(p.Bits[w]&(bit-1)), p.Bits[w]&bit != 0
 }
 
-// AppendRows appends the rows in [from, to) that have a value. Their values are
-// consecutive, starting at Index(from).
-func (p *Presence) AppendRows(dst []uint32, from, to int) []uint32 {
-	if from >= to {
-		return dst
-	}
-	lo, _ := p.Index(from)
-	hi, _ := p.Index(to)
-	if p.Bits == nil {
-		return append(dst, p.List[lo:hi]...)
-	}
-	start := len(dst)
-	dst = slices.Grow(dst, hi-lo)[:start+hi-lo]
-	out := dst[start:]
-	w := from >> 6
-	word := p.Bits[w] &^ (1<<(from&63) - 1)
-	for i := range out {
-		for word == 0 {
-			w++
-			word = p.Bits[w]
-		}
-		out[i] = uint32(w<<6 + bits.TrailingZeros64(word))
-		word &= word - 1
-	}
-	return dst
-}
-
 // rowsOf turns the ascending numbers of values into their rows.
 func (p *Presence) rowsOf(values []uint32) {
 	w := 0

@@ -160,17 +160,23 @@ func keepByVectors(out *[chunkRows]uint16, l located, r codeRange) selection {
 	// The odd values are tested with some of those before them, which are shifted out.
 	match(last, l.first+n-64, 1)
 	matches[last] = (matches[last]^flip)>>(64-n%64) ^ flip
+	return selectBits(out, l.rows, matches[:(n+63)/64], flip)
+}
+
+// selectBits returns the rows whose place has a bit in matches that differs from
+// flip's. No bit past the last row may.
+func selectBits(out *[chunkRows]uint16, rows selection, matches []uint64, flip uint64) selection {
 	found := 0
-	for _, word := range matches[:last+1] {
+	for _, word := range matches {
 		found += bits.OnesCount64(word ^ flip)
 	}
 	switch {
-	case found == n:
-		return l.rows
-	case found > n/12 && l.rows.solid():
-		return selectMany(out, matches[:(n+63)/64], flip)
+	case found == len(rows):
+		return rows
+	case hasVectors && found > len(rows)/12 && rows.solid():
+		return selectMany(out, matches, flip)
 	}
-	return selectMatches(out, l.rows, matches[:last+1], flip)
+	return selectMatches(out, rows, matches, flip)
 }
 
 // placesOfBits has the places of each byte's bits, in 16-bit lanes.

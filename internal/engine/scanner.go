@@ -302,11 +302,8 @@ func (s *scanner) locate(c *block.Column, rows selection) located {
 	first, _ := c.Present.Index(s.base)
 	kept := s.buffer()
 	if rows.solid() {
-		present := c.Present.AppendRows(s.present[:0], s.base, s.base+len(rows))
-		for i, row := range present {
-			kept[i%chunkRows] = uint16(int(row) - s.base)
-		}
-		return located{c, kept[:len(present)], allRows[:len(present)], first}
+		present := presentRows(kept, c.Present, first, s.base, len(rows))
+		return located{c, present, allRows[:len(present)], first}
 	}
 	at, n := s.buffer(), 0
 	if c.Present.Bits == nil {
@@ -327,6 +324,30 @@ func (s *scanner) locate(c *block.Column, rows selection) located {
 		n += oneIf(ok)
 	}
 	return located{c, kept[:n], at[:n], first}
+}
+
+// presentRows returns those of n rows from base on that have a value. first is
+// the number of the first such value.
+func presentRows(out *[chunkRows]uint16, p *block.Presence, first, base, n int) selection {
+	if p.Bits == nil {
+		rows := out[:0]
+		for _, row := range p.List[first:] {
+			if int(row) >= base+n {
+				break
+			}
+			rows = append(rows, uint16(int(row)-base))
+		}
+		return rows
+	}
+	var aligned [chunkRows / 64]uint64
+	words, from, shift := aligned[:(n+63)/64], p.Bits[base/64:], uint(base%64)
+	for i := range words {
+		if words[i] = from[i] >> shift; i+1 < len(from) {
+			words[i] |= from[i+1] << (64 - shift)
+		}
+	}
+	words[len(words)-1] &= ^uint64(0) >> (-uint(n) % 64)
+	return selectBits(out, allRows[:n], words, 0)
 }
 
 // find returns the column and the place in it of a loaded slot's value in row
