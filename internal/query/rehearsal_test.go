@@ -72,7 +72,7 @@ func (s *stage) rewrite(v *scan.View, chosen func(*shard.Block) bool) {
 	}
 	slices.SortFunc(kept, func(a, b event) int { return int(a.time - b.time) })
 	most := 100 + s.rng.IntN(400)
-	if len(record.Inputs) == 1 {
+	if len(record.Inputs) == 1 || level > 1 && s.rng.IntN(4) > 0 {
 		most = len(kept) + 1
 	}
 	for list := range slices.Chunk(kept, most) {
@@ -132,9 +132,18 @@ func (s *stage) change() {
 			erased := v.Blocks[s.rng.IntN(len(v.Blocks))]
 			s.rewrite(v, func(b *shard.Block) bool { return b == erased && b.Level > 0 })
 		}
-	case n < 85:
+	case n < 76:
+		left := 2 + s.rng.IntN(3)
+		s.rewrite(&s.recent().view, func(b *shard.Block) bool {
+			chosen := left > 0 && b.Level == 1
+			if chosen {
+				left--
+			}
+			return chosen
+		})
+	case n < 86:
 		s.rewrite(&s.recent().view, func(b *shard.Block) bool { return b.Level == 0 })
-	case n < 87:
+	case n < 88:
 		s.rewrite(&s.recent().view, func(*shard.Block) bool { return s.rng.IntN(20) == 0 })
 	case n < 95:
 		k := s.rng.Int64N(2000)
@@ -217,9 +226,9 @@ func TestRehearsalsNeverChangeAnAnswer(t *testing.T) {
 				s.slide(width)
 				how := &scan.Rehearsal{
 					Job: s.job, Step: min(width, 1) * second, Slack: s.rng.Int64N(second),
-					Effort: scan.Effort(min(s.rng.IntN(12), 2+s.rng.IntN(3))), Soon: s.rng.IntN(2) == 0, Tight: s.rng.IntN(10) == 0,
+					Effort: scan.Effort(min(s.rng.IntN(16), 3+s.rng.IntN(3))), Soon: s.rng.IntN(2) == 0, Tight: s.rng.IntN(10) == 0,
 				}
-				if s.job.Room = s.rng.Int64N(20<<20) - 1<<20; s.rng.IntN(3) > 0 {
+				if s.job.Room = s.rng.Int64N(20<<20) - 1<<20; s.rng.IntN(5) > 0 {
 					s.scanner.Rehearse(t.Context(), []*scan.Rehearsal{how}, &s.recent().view, func(int) int64 { return s.job.Room })
 					s.must(how.Err)
 				}

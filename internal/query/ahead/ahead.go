@@ -111,10 +111,24 @@ type habit struct {
 	readyFor time.Time
 	// failed stops work ahead until the query is answered again.
 	failed bool
-	// standby is set if another node serves the query. told is when one was last
-	// asked to stand by for this one.
-	standby bool
-	told    time.Time
+	// duties differ by shard: a node may serve one, and stand by for another.
+	duties map[order.Shard]duty
+	// told is when other nodes were last asked to stand by for this one.
+	told time.Time
+}
+
+// duty is when a query last read a shard here, and when another node last said
+// that it had read it there.
+type duty struct{ served, expected time.Time }
+
+// serves reports whether the query's next run is expected to read any shard here.
+func (h *habit) serves(now time.Time) bool {
+	for _, d := range h.duties {
+		if h.recent(d.served, now) {
+			return true
+		}
+	}
+	return false
 }
 
 // New returns a runner, which the caller must Run.
@@ -155,6 +169,7 @@ func (r *Runner) Scan(ctx context.Context, job *scan.Job, views []scan.View) (sc
 		}
 		for i := range views {
 			d.watch(views[i].Shard, began)
+			h.duties[views[i].Shard] = duty{served: began}
 		}
 	}
 	r.mu.Unlock()
@@ -171,7 +186,7 @@ func (r *Runner) Scan(ctx context.Context, job *scan.Job, views []scan.View) (sc
 		h.asking--
 		h.observe(job.Plan, began)
 		h.cost, h.prepared, h.rows = cost+h.prepared, 0, rows
-		h.standby, h.failed = false, err != nil || result.Partial == nil
+		h.failed = err != nil || result.Partial == nil
 		if result.Kept || err != nil {
 			h.caughtUp = 0
 		}
@@ -207,9 +222,12 @@ func (r *Runner) Expect(id shard.DatasetID, plan *sql.Plan, shards []order.Shard
 	if d, h := r.habit(id, plan); h != nil {
 		now := time.Now()
 		h.observe(plan, now)
-		h.standby, h.failed = true, false
+		if !h.serves(now) {
+			h.failed = false
+		}
 		for _, s := range shards {
 			d.watch(s, now)
+			h.duties[s] = duty{expected: now}
 		}
 	}
 }
@@ -241,7 +259,7 @@ func (r *Runner) habit(id shard.DatasetID, plan *sql.Plan) (*dataset, *habit) {
 		d = &dataset{id: id, tenant: t, habits: map[habitKey]*habit{}, shards: map[order.Shard]*watched{}}
 		r.datasets[id] = d
 	}
-	h := &habit{shelf: &shelf.Shelf{}, failed: true, rhythm: rhythm{plan: plan, last: time.Now()}}
+	h := &habit{shelf: &shelf.Shelf{}, failed: true, duties: map[order.Shard]duty{}, rhythm: rhythm{plan: plan, last: time.Now()}}
 	for other, like := range d.habits { // The same query over another window has pieces in common.
 		if other.fingerprint == key.fingerprint && like.shelf.Size() > h.shelf.Size() {
 			h.shelf = like.shelf.Clone()

@@ -87,8 +87,11 @@ func (r *rhythm) alive(now time.Time) bool {
 	if r.period == 0 && r.plan.Range.Max < r.plan.Now-int64(firstGuess) {
 		return false
 	}
-	return now.Sub(r.last) < max(patience, r.period*5/2)
+	return r.recent(r.last, now)
 }
+
+// recent reports whether a run at that time is reason to expect another.
+func (r *rhythm) recent(run, now time.Time) bool { return now.Sub(run) < max(patience, r.period*5/2) }
 
 // due is when the run after the last should come.
 func (r *rhythm) due() time.Time {

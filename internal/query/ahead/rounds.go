@@ -106,6 +106,7 @@ func (r *Runner) look(d *dataset, now time.Time) {
 		delete(d.shards, s)
 		for _, h := range d.habits {
 			h.shelf.Drop(s)
+			delete(h.duties, s)
 			r.charge(d.tenant, h, habitBytes+h.shelf.Size())
 		}
 	}
@@ -126,20 +127,27 @@ func (r *Runner) look(d *dataset, now time.Time) {
 	}
 }
 
-// effort returns how far to keep up with changes for a habit. r.mu is held.
-func (r *Runner) effort(d *dataset, h *habit, now time.Time) scan.Effort {
-	switch {
-	case h.failed || !h.alive(now) || h.standby && (d.busy || r.tight()):
-		return scan.Tidy
-	case h.standby:
+// effort returns how far to keep up with a shard's changes for a habit. r.mu is held.
+func (r *Runner) effort(d *dataset, h *habit, s order.Shard, lastTouch bool, now time.Time) scan.Effort {
+	switch duty := h.duties[s]; {
+	case h.failed || !h.alive(now):
+	case h.recent(duty.served, now) && lastTouch && h.period >= frequent:
+		return scan.Joined
+	case h.recent(duty.served, now) && lastTouch:
+		return scan.Fresh
+	case h.recent(duty.served, now):
+		return scan.Settled
+	case h.recent(duty.expected, now) && (d.busy || r.tight()):
+		return scan.Mend
+	case h.recent(duty.expected, now):
 		return scan.Standby
 	}
-	return scan.Settled
+	return scan.Tidy
 }
 
 // needsLastTouch reports whether a query is about to come, and would be slow or wasteful as it is.
 func (h *habit) needsLastTouch(now time.Time) bool {
-	return !h.standby && !h.failed && h.readyFor != h.last && (h.period < frequent || h.cost > heavy) && h.soon(now)
+	return !h.failed && h.readyFor != h.last && (h.period < frequent || h.cost > heavy) && h.soon(now) && h.serves(now)
 }
 
 func (d *dataset) needy(now time.Time) bool {
@@ -155,7 +163,9 @@ func (d *dataset) needy(now time.Time) bool {
 type party struct {
 	habits     []*habit
 	rehearsals []*scan.Rehearsal
-	shards     []order.Shard
+	// efforts has one for each habit, for each shard to visit.
+	efforts   map[order.Shard][]scan.Effort
+	lastTouch bool
 }
 
 // round rehearses what has changed, and breaks off for queries that are about to come.
@@ -185,7 +195,7 @@ func (r *Runner) round(ctx context.Context, d *dataset) {
 func (r *Runner) gather(d *dataset, lastTouch bool) *party {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p, now, since := &party{}, time.Now(), d.changes
+	p, now, since := &party{efforts: map[order.Shard][]scan.Effort{}, lastTouch: lastTouch}, time.Now(), d.changes
 	for _, h := range d.habits {
 		if lastTouch && h.needsLastTouch(now) || !lastTouch && h.caughtUp < d.changes {
 			p.habits = append(p.habits, h)
@@ -193,22 +203,22 @@ func (r *Runner) gather(d *dataset, lastTouch bool) *party {
 	}
 	slices.SortFunc(p.habits, func(a, b *habit) int { return a.due().Compare(b.due()) })
 	for _, h := range p.habits {
-		how := &scan.Rehearsal{Effort: r.effort(d, h, now), Soon: h.readyFor == h.last && h.alive(now), Tight: r.tight()}
+		how := &scan.Rehearsal{Soon: h.readyFor == h.last && h.alive(now), Tight: r.tight()}
 		how.Job = scan.Job{Dataset: d.id, Patience: blobPatience, Shelf: h.shelf}
-		if how.Plan, how.Step, how.Slack = h.next(now); how.Effort == scan.Tidy {
+		if how.Plan, how.Step, how.Slack = h.next(now); !h.alive(now) {
 			how.Plan = h.plan // There is no telling when it will come.
 		}
 		if lastTouch {
-			if how.Effort, h.readyFor, since = scan.Fresh, h.last, 0; h.period >= frequent {
-				how.Effort = scan.Joined
-			}
+			h.readyFor, since = h.last, 0
 		}
 		since, h.caughtUp = min(since, h.caughtUp), d.changes
 		p.rehearsals = append(p.rehearsals, how)
 	}
 	for s, w := range d.shards {
 		if w.changed > since || since == 0 {
-			p.shards = append(p.shards, s)
+			for _, h := range p.habits {
+				p.efforts[s] = append(p.efforts[s], r.effort(d, h, s, lastTouch, now))
+			}
 		}
 	}
 	return p
@@ -223,7 +233,10 @@ func (r *Runner) rehearse(ctx context.Context, d *dataset, p *party, cpu *sched.
 		defer how.Memory.Close()
 	}
 	before := cpu.Used()
-	for _, s := range p.shards {
+	for s, efforts := range p.efforts {
+		for i, how := range p.rehearsals {
+			how.Effort = efforts[i]
+		}
 		// Nothing holds these blocks. If one is collected, it was replaced, and
 		// that brings another rehearsal.
 		if v, ok := r.cfg.Peek(d.id, s); ok && ctx.Err() == nil {
@@ -245,7 +258,7 @@ func (r *Runner) rehearse(ctx context.Context, d *dataset, p *party, cpu *sched.
 		if how.Err != nil && !h.failed { // It may have missed shards.
 			h.failed, h.caughtUp = !errors.Is(how.Err, budget.ErrBusy), 0
 		}
-		if how.Effort >= scan.Fresh {
+		if p.lastTouch {
 			h.prepared = each
 		}
 		r.charge(d.tenant, h, habitBytes+h.shelf.Size())

@@ -52,7 +52,7 @@ func (h *hiddenRows) set(b *shard.Block) engine.RowSet {
 
 // member describes what is left of a gap's rows.
 func (h *hiddenRows) member(g shelf.Gap) shelf.Member {
-	return shelf.Member{ID: g.Block.ID, Within: g.Within, Through: h.through, Rows: g.Block.Rows, Hidden: h.count}
+	return shelf.Member{ID: g.Block.ID, Within: g.Within, Whole: g.Whole(), Through: h.through, Rows: g.Block.Rows, Hidden: h.count}
 }
 
 // hiddenTag has a zero digest, which no other tag has.

@@ -100,3 +100,31 @@ func (r *run) shelve() {
 	}
 	r.offered = nil
 }
+
+// merge returns one piece for the rows of several, which share none.
+func (r *run) merge(ctx context.Context, pieces []*shelf.Piece) (*shelf.Piece, error) {
+	slot, partial := r.CPU.Slot(), r.shared.NewPartial(r.Memory)
+	defer slot.Release()
+	defer partial.Release()
+	merged := shelf.Piece{Fingerprint: r.shared.Fingerprint(), Level: pieces[0].Level}
+	var members []shelf.Member
+	var work int
+	for _, piece := range pieces {
+		if err := slot.Yield(ctx); err != nil {
+			return nil, err
+		}
+		if err := partial.MergeFrozen(piece.Result); err != nil {
+			return nil, err
+		}
+		members, work = append(members, piece.Members...), work+piece.Work()
+		merged.Weight, merged.Rank = merged.Weight+piece.Weight, max(merged.Rank, piece.Rank+1)
+	}
+	result, err := partial.Freeze()
+	if err != nil {
+		return nil, err
+	}
+	merged.Final = result.Work() > work/10*9
+	piece := merged.With(members, result)
+	r.room.Add(-piece.Size())
+	return piece, nil
+}

@@ -17,11 +17,15 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// Deleting one user touches nearly every large block, and erasure later rewrites
-// them all. This file carries pieces through both without scanning them again.
+// Compaction rewrites blocks, and deleting one user touches nearly every large
+// one. This file carries pieces through both without scanning their rows again.
 
-// maxHeirs bounds the rewritten blocks that are remembered.
-const maxHeirs = 1 << 16
+// maxHeirs bounds the rewritten blocks that are remembered. A compaction of more
+// than maxHeirInputs is of fresh blocks, which have no pieces of their own.
+const (
+	maxHeirs      = 1 << 16
+	maxHeirInputs = 64
+)
 
 type heirKey struct {
 	shard order.Shard
@@ -31,12 +35,14 @@ type heirKey struct {
 // NoteHeir takes note of a record that has just changed a shard's catalog.
 func (s *Scanner) NoteHeir(id order.Shard, c *shard.Catalog, record shard.Record) {
 	r, ok := record.(*shard.Compaction)
-	if !ok || len(r.Inputs) != 1 || len(r.Outputs) != 1 {
+	if !ok || len(r.Outputs) != 1 || len(r.Inputs) > maxHeirInputs {
 		return
 	}
 	if blocks := c.Dataset(r.Dataset).Blocks; len(blocks) > 0 {
 		if b := blocks[len(blocks)-1]; b.Blob == r.Outputs[0].Blob {
-			s.heirs.Put(heirKey{id, r.Inputs[0]}, shelf.Heir{ID: b.ID, Rows: b.Rows, Stamp: r.Stamp}, 1)
+			for _, input := range r.Inputs {
+				s.heirs.Put(heirKey{id, input}, shelf.Heir{Block: b, Stamp: r.Stamp, Inputs: len(r.Inputs)}, 1)
+			}
 		}
 	}
 }
@@ -51,13 +57,44 @@ func (s *Scanner) inherit(v *View, p *shelf.Piece) *shelf.Piece {
 			if !ok {
 				return nil
 			}
-			if m, ok = m.Inherit(heir); !ok {
+			if m, ok = heir.Inherit(m); !ok {
 				return nil
 			}
 		}
 		members[i] = m
 	}
 	return p.With(members, p.Result)
+}
+
+// reunite merges the pieces of blocks that were merged, where each of those has one.
+// It returns the others of the stale pieces, followed by the new ones, which it shelves.
+func (r *run) reunite(ctx context.Context, v *View, stale []*shelf.Piece) ([]*shelf.Piece, error) {
+	families := map[shelf.Heir][]*shelf.Piece{}
+	for _, p := range stale {
+		if m := p.Members[0]; len(p.Members) == 1 && m.Whole && v.Block(m.ID) == nil {
+			if heir, ok := r.heirs.Get(heirKey{v.Shard, m.ID}); ok && heir.Inputs > 1 {
+				families[heir] = append(families[heir], p)
+			}
+		}
+	}
+	for heir, family := range families {
+		members := make([]shelf.Member, len(family))
+		for i, p := range family {
+			members[i] = p.Members[0]
+		}
+		m, ok := heir.Inherit(members...)
+		if !ok || !r.Plan.Range.Covers(m.Within.Min, m.Within.Max) {
+			continue
+		}
+		p, err := r.merge(ctx, family)
+		if err != nil {
+			return nil, err
+		}
+		p.Members, p.Level, p.Rank, p.Final = []shelf.Member{m}, heir.Level, 0, false
+		r.Shelf.Change(v.Shard, family, []*shelf.Piece{p})
+		stale = append(slices.DeleteFunc(slices.Clone(stale), func(p *shelf.Piece) bool { return slices.Contains(family, p) }), p)
+	}
+	return stale, nil
 }
 
 // A loss is what deletes have taken from a member.
@@ -72,6 +109,9 @@ type loss struct {
 // mend replaces pieces with ones that are current in the view, where it can. It
 // returns those that it could not, and leaves them on the shelf.
 func (r *run) mend(ctx context.Context, v *View, stale []*shelf.Piece) (spoiled []*shelf.Piece, err error) {
+	if stale, err = r.reunite(ctx, v, stale); err != nil {
+		return nil, err
+	}
 	var old, mended, behind, successors []*shelf.Piece
 	for _, p := range stale {
 		next := r.inherit(v, p)

@@ -29,6 +29,8 @@ type Effort uint8
 const (
 	// Tidy only drops the pieces that can no longer be used as they are.
 	Tidy Effort = iota
+	// Mend carries the others through deletes and compaction, but scans nothing new.
+	Mend
 	// Standby is for a query that another node serves. It bounds the work of taking over.
 	Standby
 	// Settled covers all that compaction has written.
@@ -154,7 +156,7 @@ func (p *player) drop(pieces []*shelf.Piece) {
 }
 
 func (p *player) findOwed() {
-	if p.owed, p.seen = nil, p.Shelf.Get(p.view.Shard); p.how.Effort == Tidy {
+	if p.owed, p.seen = nil, p.Shelf.Get(p.view.Shard); p.how.Effort < Standby {
 		return
 	}
 	for g := range p.cover(p.view).Gaps() {
@@ -192,7 +194,7 @@ func (p *player) tasksFor(gaps []shelf.Gap) []task {
 }
 
 func (p *player) finish(ctx context.Context) error {
-	if p.how.Effort == Tidy || len(p.failures) > 0 {
+	if p.how.Effort < Standby || len(p.failures) > 0 {
 		return nil
 	}
 	if p.how.Effort >= Fresh && p.room.Load() > 0 {
@@ -321,31 +323,4 @@ func (p *player) shrink() {
 		spare = append(spare, bulkiest)
 	}
 	p.drop(spare)
-}
-
-func (p *player) merge(ctx context.Context, pieces []*shelf.Piece) (*shelf.Piece, error) {
-	slot, partial := p.CPU.Slot(), p.shared.NewPartial(p.Memory)
-	defer slot.Release()
-	defer partial.Release()
-	merged := shelf.Piece{Fingerprint: p.shared.Fingerprint(), Level: pieces[0].Level}
-	var members []shelf.Member
-	var work int
-	for _, piece := range pieces {
-		if err := slot.Yield(ctx); err != nil {
-			return nil, err
-		}
-		if err := partial.MergeFrozen(piece.Result); err != nil {
-			return nil, err
-		}
-		members, work = append(members, piece.Members...), work+piece.Work()
-		merged.Weight, merged.Rank = merged.Weight+piece.Weight, max(merged.Rank, piece.Rank+1)
-	}
-	result, err := partial.Freeze()
-	if err != nil {
-		return nil, err
-	}
-	merged.Final = result.Work() > work/10*9
-	piece := merged.With(members, result)
-	p.room.Add(-piece.Size())
-	return piece, nil
 }

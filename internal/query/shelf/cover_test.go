@@ -79,15 +79,29 @@ func TestEachInstantOfEachBlockIsInOnePieceOrGap(t *testing.T) {
 	}
 }
 
-func TestAnHeirMustLackJustWhatWasHidden(t *testing.T) {
-	m := Member{ID: 1, Through: 10, Rows: 100, Hidden: 3}
-	for heir, want := range map[Heir]bool{
-		{ID: 2, Rows: 97, Stamp: 10}: true,
-		{ID: 2, Rows: 96, Stamp: 12}: false, // A later delete took one more.
-		{ID: 2, Rows: 97, Stamp: 9}:  false, // Expiry took three others.
+func TestAnHeirMustHaveJustTheMembersRows(t *testing.T) {
+	a, b := Member{ID: 1, Whole: true, Through: 10, Rows: 100, Hidden: 3}, Member{ID: 2, Whole: true, Rows: 97}
+	slice := b
+	slice.Whole = false
+	for why, c := range map[string]struct {
+		rows    uint32
+		stamp   order.Position
+		inputs  int
+		members []Member
+		want    bool
+	}{
+		"erased":                            {97, 10, 1, []Member{a}, true},
+		"a slice of a sole input":           {97, 10, 1, []Member{slice}, true},
+		"merged":                            {194, 10, 2, []Member{a, b}, true},
+		"a later delete took one more":      {96, 12, 1, []Member{a}, false},
+		"expiry took three others":          {97, 9, 1, []Member{a}, false},
+		"an input is missing":               {97, 10, 2, []Member{b}, false},
+		"an input is there twice":           {194, 10, 2, []Member{b, b}, false},
+		"only a slice of one of the inputs": {194, 10, 2, []Member{a, slice}, false},
 	} {
-		if _, ok := m.Inherit(heir); ok != want {
-			t.Errorf("%+v: %v", heir, ok)
+		heir := Heir{Block: &shard.Block{ID: 3, Upload: shard.Upload{Rows: c.rows}}, Stamp: c.stamp, Inputs: c.inputs}
+		if _, ok := heir.Inherit(c.members...); ok != c.want {
+			t.Errorf("%s: %v", why, ok)
 		}
 	}
 }

@@ -15,6 +15,8 @@ import (
 type Member struct {
 	ID     shard.BlockID
 	Within sql.Range
+	// Whole is set if that is all of the block's times.
+	Whole bool
 	// Through is the last delete that applied to the block, or zero.
 	Through order.Position
 	// Rows is the whole block's, and Hidden how many of those were hidden. Hidden
@@ -41,7 +43,7 @@ type Piece struct {
 
 // Size is the memory that the piece holds, in bytes.
 func (p *Piece) Size() int64 {
-	const overhead, perMember = 128, 40
+	const overhead, perMember = 128, 48
 	return int64(overhead + perMember*len(p.Members) + p.Result.Size())
 }
 
@@ -60,19 +62,6 @@ func (p *Piece) With(members []Member, result engine.Frozen) *Piece {
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	next.Members, next.Result = members, result
 	return &next
-}
-
-// Heir is the block that compaction wrote in place of one other.
-type Heir struct {
-	ID    shard.BlockID
-	Rows  uint32
-	Stamp order.Position
-}
-
-// Inherit returns the member in terms of its block's heir, if that has just the same rows.
-func (m Member) Inherit(h Heir) (Member, bool) {
-	// The heir lacks all that was hidden from m, so if the numbers agree it lacks nothing else.
-	return Member{ID: h.ID, Within: m.Within, Rows: h.Rows}, m.Through <= h.Stamp && m.Rows-m.Hidden == h.Rows
 }
 
 // Times returns a block's range of times.
