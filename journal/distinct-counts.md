@@ -41,7 +41,7 @@ count twice. So whether a value has a number never changes once anyone has asked
 for good. A cached result's key and its first bytes both name the dictionaries, so one from a replaced dictionary is never read.
 The generated tests run with dictionaries that are missing, full from the start, filling up midway, and different on the two sides of a merge.
 
-A value can't be taken out of a dictionary, so a delete has the whole dictionary dropped an hour later. No query can see it meanwhile.
+A value can't be taken out of a dictionary, so a delete had the whole dictionary dropped an hour later. It is now [renewed](dictionary-renewal.md).
 
 **A wrong guess.** After this, the slowest panels of the standard load were still the largest tenant's distinct users. Its few
 shards lay on both query nodes, so I blamed sending the values, and tried reading a dataset of up to four shards on one

@@ -70,6 +70,31 @@ Whole queries cost more than the table says. `bench/peers --systems shardlog`, 2
 cores with a load average above 1,000, one run at 96e730f, CPU in ms: Q1 18, Q2 265, Q3 74, Q4 757, Q5 651, Q6 907, Q7 10, Q8 4.9.
 That Q4 is about twice the 355 ms that ClickHouse took on a quiet day. The dataset lay on two nodes, so half of its values were sorted and sent.
 
+## The standard load's own mix
+
+`BenchmarkStandard` runs one tenant's 156 repeating queries over its real events. Its profiles showed what the queries above hide:
+
+- A few late events stretch every fresh block past the window, so each scan began by testing times, kept 98% of the rows one at a time, and left
+  the filter rows with gaps. A filter that can't warn now goes first, and dense matches become rows eight at a time, from a table (4d7abe8).
+- On 130 rows, a fifth of the time went to finding fields in the header and a sixth to a binary search for the window's codes. Fields are now found when
+  first needed, by a byte of hash (73cf1eb), and the codes by division.
+- A chunk in one time bucket has one group, and needs no lookups. A block in one bucket needs no time column at all, which this benchmark,
+  with its columns decoded, can't show.
+
+Microseconds for one query over one block, at 0349af7 and e5a31b6, which also has other changes to percentiles and top N. Each is the best of six
+alternating runs on one core, at a load average of 40. Single runs differed by up to twice, so only the first two gains of the first column are sure.
+
+| Block | Into a running result | A new partial, scanned and frozen |
+| --- | --: | --: |
+| Fresh, 130 rows | 2.8 to 1.9 | 10.7 to 11.7 |
+| Fresh, 1,000 rows | 5.3 to 3.3 | 9.8 to 9.4 |
+| Compacted, 3,000 rows | 9.3 to 8.7 | 19.9 to 18.8 |
+| Compacted, 100,000 rows | 190 to 173 | 268 to 252 |
+
+We had suspected the fixed costs: a SHA-256 for each dictionary, and some 25 allocations for each partial. They are most of the second column's first row, and were left, because a
+node pays them once for each query or worker and not for each block. In a profile of two query nodes under the standard load (150,000 events/s,
+three shared cores, one minute), scans were 56% of the time, nearly all of it over compacted blocks, and no function had over 5%. What is left to gain is in scanning a row fewer times.
+
 ## How it is checked
 
 Generated queries over generated events are compared with a row-at-a-time reference, rows and warnings both, with the
