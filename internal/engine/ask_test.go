@@ -69,8 +69,8 @@ func gather(t *testing.T, rng *rand.Rand, nodes []*testNode, plan, reordered *sq
 		if ask.Abridged {
 			ask.Numbering = nodes[0].share(plan).Numbering()
 		}
-		if rng.IntN(20) == 0 {
-			clear(pick(rng, nodes...).dictionaries)
+		if rng.IntN(10) == 0 {
+			clear(pick(rng, nodes[0], pick(rng, nodes...)).dictionaries)
 		}
 		send := func(from, to *Partial) {
 			sent := ReadAsk(wire.NewReader(ask.Append(nil)))
@@ -227,5 +227,106 @@ func TestPagesLoseRowsAndKeepTheirCeilingsTrue(t *testing.T) {
 	}
 	if paged == 0 {
 		t.Error("nothing was paged")
+	}
+}
+
+// unevenRows is one node's few rows. Its leaders and its percentiles are somewhat its own,
+// and it has a little of many keys, so that what it leaves out often decides the answer.
+func unevenRows(rng *rand.Rand, keys int) (rows []block.Row) {
+	shift, tail := rng.IntN(1<<rng.IntN(8)), 1+rng.IntN(30)
+	for key := range keys {
+		n := rng.IntN(tail + 1)
+		switch {
+		case key < 6 && rng.IntN(4) == 0, key >= 6 && rng.IntN(12) > 0:
+		case rng.IntN(10) == 0:
+			n = -n
+		default:
+			n = 60 + rng.IntN(60)
+		}
+		rows = append(rows, block.Row{Time: epoch, Fields: map[string]any{"who": key, "n": n, "ms": shift + rng.IntN(100)}})
+	}
+	rng.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+	return rows
+}
+
+func TestWhatNodesLeaveOutCannotChangeACloseAnswer(t *testing.T) {
+	var plans []*sql.Plan
+	for _, text := range []string{
+		"SELECT who, sum(n) FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
+		"SELECT who, sum(n) FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT 4",
+		"SELECT who, sum(n) FROM e GROUP BY 1 HAVING sum(n) >= 110",
+		"SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY ms) FROM e",
+		"SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY ms) FROM e",
+		"SELECT count(DISTINCT who) FROM e WHERE n > 20",
+	} {
+		plans = append(plans, planOf(t, text))
+	}
+	for seed := range 60 * *datasets {
+		rng := rand.New(rand.NewPCG(seed, 23))
+		keys, nodes, events := pick(rng, 24, 80), make([]*testNode, 2+rng.IntN(7)), []block.Row(nil)
+		for i := range nodes {
+			rows := unevenRows(rng, keys)
+			nodes[i] = &testNode{dictionaries: map[string]*Dictionary{}, limit: 1 << 30, blocks: []Block{blockOf(t, rows...)}}
+			if rng.IntN(2) == 0 { // The keys are then in several pages.
+				d := NewDictionary(1 << 30)
+				for _, key := range rng.Perm(4 * pageWidth) {
+					d.refer([][]byte{value.AppendBinary(nil, value.Int(int64(key)))}, []uint32{0})
+				}
+				nodes[i].dictionaries["who"] = d
+			}
+			events = append(events, rows...)
+		}
+		for _, plan := range append(plans, plans[len(plans)-1]) {
+			ref := reference{plan: plan}
+			got, err := gather(t, rng, nodes, plan, plan, outcomes{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			compareAnswers(t, fmt.Sprint("seed ", seed, ": ", plan.Aggs), &ref, got, ref.answer(events, nil))
+		}
+	}
+}
+
+// On a second try the named groups are whole, though the rows may have changed since the first.
+func TestAGroupThatNoNodeSentCanStillWin(t *testing.T) {
+	plan := planOf(t, "SELECT who, sum(n) FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT 1")
+	keyOf := func(who int) []byte { return value.AppendBinary(nil, value.Int(int64(who))) }
+	const hidden = 3 * pageWidth
+	for _, c := range []struct{ here, senders int }{{0, 6}, {60, 3}} {
+		ask := Ask{Abridged: true}
+		for node := range c.senders + 1 {
+			ask.Whole = append(ask.Whole, keyOf(node))
+		}
+		var total *Partial
+		for node := range c.senders + 1 {
+			d := NewDictionary(1 << 30)
+			for who := range hidden + 1 {
+				d.refer([][]byte{keyOf(who)}, []uint32{0})
+			}
+			rows := []block.Row{{Fields: map[string]any{"who": node, "n": 100}}, {Fields: map[string]any{"who": hidden, "n": 20}}}
+			if node == 0 {
+				rows[1].Fields["n"] = c.here
+			}
+			for who := 0; who < 2*hurryMinPagedGroups && (node > 0 || c.here > 0); who++ {
+				rows = append(rows, block.Row{Fields: map[string]any{"who": 100 + who, "n": 1}})
+			}
+			if node == 0 && c.here == 0 { // Then only the bound speaks for it.
+				rows = rows[:1]
+			}
+			shared := Share(plan, func(string) *Dictionary { return d }).Hurried()
+			scanned, p := shared.NewPartial(nil), shared.NewPartial(nil)
+			_ = scanned.Scan(t.Context(), blockOf(t, rows...), sql.AllTime)
+			f, _ := scanned.Freeze()
+			if _ = p.MergeFrozen(f); node == 0 {
+				total = p
+				continue
+			}
+			data, _ := p.Append(nil, ask)
+			_ = total.MergeBytes(data)
+		}
+		result, err := total.Finish(t.Context(), Shape{Asked: ask})
+		if _, doubtful := errors.AsType[*Doubt](err); !doubtful {
+			t.Errorf("%+v: got %v and %v, though a group with 120 was left out", c, result, err)
+		}
 	}
 }

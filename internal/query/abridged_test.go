@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -76,6 +77,40 @@ func TestLargeResultsCrossNodesAbridgedAndAreStillExact(t *testing.T) {
 		}
 		if c.counted(func(m *metrics) prometheus.Counter { return m.doubts.WithLabelValues("groups") }) == 0 {
 			t.Errorf("%d nodes never had a doubt", nodes)
+		}
+	}
+}
+
+func TestALedOrAbridgedQueryLeavesOutJustTheShardThatIsLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 64)
+	c.must(c.resize(8))
+	lost, saved := c.layout.ReadSet(c.id, 8)[3], map[order.Shard][]event{}
+	for first := int64(0); len(saved) < 8; first += 50 {
+		list := events(100, 0)
+		for i := range list {
+			list[i].k, list[i].v = 1000/int64(i+1), first+int64(i)
+		}
+		to := c.send(list).shard
+		saved[to] = append(saved[to], list...)
+	}
+	const text = "SELECT count(DISTINCT v), percentile_disc(1) WITHIN GROUP (ORDER BY v) FROM d"
+	for round := range 4 { // The first ones leave numbers learned.
+		if round == 3 {
+			c.silence(lost)
+			delete(saved, lost)
+		}
+		var values []int64
+		for _, list := range saved {
+			for _, e := range list {
+				values = append(values, e.v)
+			}
+		}
+		values = slices.Compact(slices.Sorted(slices.Values(values)))
+		a, err := c.nodes[round].Query(t.Context(), tenant, Request{SQL: text, AllowPartial: true})
+		c.must(err)
+		if want := fmt.Sprintf("[[%d %d]]", len(values), values[len(values)-1]); fmt.Sprint(a.Rows) != want || len(a.Positions) != len(saved) {
+			t.Errorf("round %d gave %v from %d shards, want %s", round, a.Rows, len(a.Positions), want)
 		}
 	}
 }
