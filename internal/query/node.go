@@ -202,7 +202,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		},
 	})
 	n.ahead = ahead.New(ahead.Config{
-		Scanner: scanner, Peek: n.peek, Busy: func() bool { return cfg.Load() > standbyLoad },
+		Scanner: scanner, Peek: n.peek, Owns: n.peers.Owns, Busy: func() bool { return cfg.Load() > standbyLoad },
 		CPU: n.cpu, Memory: n.memory, WorkBytes: n.queryMemory / 2, Cache: n.cache, KeepBytes: memoryBytes / 100 * keptShare,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{

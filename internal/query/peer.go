@@ -20,7 +20,7 @@ import (
 // A change to a message gets a new method name. Nodes of two versions then see
 // each other as down, and each serves the shards itself.
 const (
-	methodRead   = "query.read.6"
+	methodRead   = "query.read.7"
 	methodNumber = "query.number.1"
 	methodPing   = "query.ping.1"
 )
@@ -80,7 +80,7 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if req.Op == leaf.Expect {
+	if req.Op == leaf.Mention || req.Op == leaf.Expect {
 		return nil, n.standBy(req)
 	}
 	var plan *sql.Plan

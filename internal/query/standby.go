@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/query/ahead"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -16,14 +17,20 @@ const (
 )
 
 // tellStandbys passes a repeating query, which this node has just served, to the
-// nodes that would serve it otherwise. They then keep its results up to date too.
+// nodes that would serve it otherwise.
 func (n *Node) tellStandbys(served *leaf.Request, plan *sql.Plan) {
-	if served.Op != leaf.Scan || served.NoResultCache || !n.ahead.WantsStandby(served.Dataset, plan) {
+	if served.Op != leaf.Scan || served.NoResultCache {
+		return
+	}
+	tell, large := n.ahead.WantsStandby(served.Dataset, plan)
+	if !tell {
 		return
 	}
 	for _, try := range n.peers.Standbys(served.Shards) {
 		req := *served
-		req.Op, req.Shards = leaf.Expect, try.Shards
+		if req.Op, req.Shards = leaf.Mention, try.Shards; large {
+			req.Op = leaf.Expect
+		}
 		select {
 		case n.telling <- struct{}{}:
 		default:
@@ -44,7 +51,7 @@ func (n *Node) standBy(req *leaf.Request) error {
 	if err == nil {
 		n.peers.NoteStandIn(req.Shards)
 		n.leaf.Follow(req.Shards)
-		n.ahead.Expect(req.Dataset, plan, req.Shards)
+		n.ahead.Expect(ahead.Notice{Dataset: req.Dataset, Plan: plan, Shards: req.Shards, Large: req.Op == leaf.Expect})
 	}
 	return err
 }

@@ -31,10 +31,6 @@ const (
 	// habitBytes is about what one takes, besides its results.
 	habitBytes      = 4 << 10
 	smallShelfBytes = 512 << 10
-	// A standby doubles a query's cost, so only one over standbyRows gets it. It is
-	// told of the query again after retellAfter, well before it would give up.
-	standbyRows = 3 << 20
-	retellAfter = patience / 4
 )
 
 // Config is what a Runner needs.
@@ -46,6 +42,8 @@ type Config struct {
 	CPU  *sched.Scheduler
 	// Busy reports whether the processors have no time for standing by.
 	Busy func() bool
+	// Owns reports whether a shard that another node has served is soon to be this one's again.
+	Owns func(order.Shard) bool
 	// Memory is for work under way, of which one rehearsal may hold WorkBytes.
 	Memory    *budget.Pool
 	WorkBytes int64
@@ -93,6 +91,7 @@ type watched struct {
 	asked   time.Time
 	version version
 	changed uint64 // the dataset's count when version last changed
+	succession
 }
 
 // habit is a query that repeats, or may.
@@ -119,7 +118,10 @@ type habit struct {
 
 // duty is when a query last read a shard here, and when another node last said
 // that it had read it there.
-type duty struct{ served, expected time.Time }
+type duty struct {
+	served, expected time.Time
+	large            bool // as in Notice
+}
 
 // serves reports whether the query's next run is expected to read any shard here.
 func (h *habit) serves(now time.Time) bool {
@@ -168,7 +170,9 @@ func (r *Runner) Scan(ctx context.Context, job *scan.Job, views []scan.View) (sc
 			helped.Room = min(helped.Room, r.cfg.KeepBytes/16)
 		}
 		for i := range views {
-			d.watch(views[i].Shard, began)
+			if w := d.watch(views[i].Shard, began); w.served(began) {
+				d.inherit(w)
+			}
 			h.duties[views[i].Shard] = duty{served: began}
 		}
 	}
@@ -197,40 +201,6 @@ func (r *Runner) Scan(ctx context.Context, job *scan.Job, views []scan.View) (sc
 }
 
 var errUnfinished = errors.New("the scan panicked")
-
-// WantsStandby reports whether to tell another node of a query that was just
-// scanned here: one that repeats, and would be slow to work out from nothing.
-func (r *Runner) WantsStandby(id shard.DatasetID, plan *sql.Plan) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	d := r.datasets[id]
-	if d == nil {
-		return false
-	}
-	h := d.habits[keyOf(plan)]
-	if h == nil || h.period == 0 || h.rows < standbyRows || time.Since(h.told) < retellAfter {
-		return false
-	}
-	h.told = time.Now()
-	return true
-}
-
-// Expect keeps a query's results up to date, although another node serves it.
-func (r *Runner) Expect(id shard.DatasetID, plan *sql.Plan, shards []order.Shard) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if d, h := r.habit(id, plan); h != nil {
-		now := time.Now()
-		h.observe(plan, now)
-		if !h.serves(now) {
-			h.failed = false
-		}
-		for _, s := range shards {
-			d.watch(s, now)
-			h.duties[s] = duty{expected: now}
-		}
-	}
-}
 
 func rowsIn(views []scan.View, window sql.Range) (rows int64) {
 	for i := range views {
@@ -276,11 +246,12 @@ func (r *Runner) habit(id shard.DatasetID, plan *sql.Plan) (*dataset, *habit) {
 	return d, h
 }
 
-func (d *dataset) watch(s order.Shard, now time.Time) {
+func (d *dataset) watch(s order.Shard, now time.Time) *watched {
 	if d.shards[s] == nil {
 		d.shards[s] = &watched{}
 	}
 	d.shards[s].asked = now
+	return d.shards[s]
 }
 
 // room returns how much more a habit may keep. The last quarter of the budget is

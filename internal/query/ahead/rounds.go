@@ -137,7 +137,9 @@ func (r *Runner) effort(d *dataset, h *habit, s order.Shard, lastTouch bool, now
 		return scan.Fresh
 	case h.recent(duty.served, now):
 		return scan.Settled
-	case h.recent(duty.expected, now) && (d.busy || r.tight()):
+	case h.recent(duty.expected, now) && d.shards[s].inherited:
+		return scan.Settled
+	case h.recent(duty.expected, now) && (!duty.large || d.busy || r.tight()):
 		return scan.Mend
 	case h.recent(duty.expected, now):
 		return scan.Standby

@@ -41,6 +41,13 @@ func (p *Peers) NoteStandIn(shards []order.Shard) {
 	}
 }
 
+// Owns reports whether this node is a shard's first choice. One that has just
+// restarted says no, while those that stand in for it are busy catching up.
+func (p *Peers) Owns(s order.Shard) bool {
+	ranked := p.table.Load().Rank(s)
+	return p.Age() > warmUp/3 && len(ranked) > 0 && ranked[0].Name == p.self.Name
+}
+
 // cold reports whether a node is known to have restarted lately.
 func (p *Peers) cold(n *place.Node) bool {
 	p.mu.Lock()

@@ -18,7 +18,9 @@ const (
 	Describe Op = iota
 	// Scan wants a query's partial result.
 	Scan
-	// Expect wants no reply. It says that a Scan like it may come.
+	// Mention and Expect want no reply. They say that a Scan like this one may come,
+	// and Expect that it is large enough to prepare for even so.
+	Mention
 	Expect
 )
 
