@@ -13,8 +13,9 @@ const (
 	tolerated, aim = 1.12, 1.04
 	// A move must take leastGain of its load off the busier of the two nodes.
 	leastGain = 0.002
-	// A host that is less busy than easy keeps its shards.
-	easy = 0.4
+	// A host that is less busy than easy keeps its shards. One that is swamped gives
+	// them up without a handover, since a cold node will answer sooner than it does.
+	easy, swamped = 0.4, 0.95
 	// immovable is the work that a host gets whatever its shards, such as receiving
 	// batches and keeping others' copies, as a share of the mean load.
 	immovable = 0.4
@@ -81,6 +82,9 @@ func (t *Table) Even(s Strain) Overrides {
 		}
 		if shard, ok := from.pass(to, s.Loads); ok {
 			moves[shard], limit = Override{First: from.seat, Next: to.seat}, aim*even
+			if s.Busy[from.node.Host] >= swamped {
+				moves[shard] = Override{First: to.seat}
+			}
 		} else {
 			from.movable = nil
 		}

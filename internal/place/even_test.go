@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -150,6 +151,18 @@ func TestSlowHostsGetLessAndSilentOnesNothing(t *testing.T) {
 	if idle, _ := measure(10e6); len(table.Even(Strain{Loads: loads, Busy: idle})) > 0 {
 		t.Error("shards left hosts that had time to spare")
 	}
+	busy, _ := measure(2e6)
+	atOnce := 0
+	for s, m := range table.Even(Strain{Loads: loads, Busy: busy}) {
+		if full := busy[table.Rank(s)[0].Host] >= swamped; full != (m.Next == "") {
+			t.Errorf("a shard leaves a host that is %.2f busy by %+v", busy[table.Rank(s)[0].Host], m)
+		} else if full {
+			atOnce++
+		}
+	}
+	if atOnce == 0 {
+		t.Error("no host was swamped")
+	}
 	for round, overrides := 0, (Overrides{}); ; round++ {
 		busy, spread := measure(2e6)
 		moves := table.Even(Strain{Loads: loads, Busy: busy})
@@ -160,7 +173,7 @@ func TestSlowHostsGetLessAndSilentOnesNothing(t *testing.T) {
 			t.Fatal("the hosts are still uneven")
 		}
 		for s, m := range moves {
-			if overrides[s] = (Override{First: m.Next}); m.First == "host-1" || m.Next == "host-1" {
+			if overrides[s] = (Override{First: cmp.Or(m.Next, m.First)}); m.First == "host-1" || m.Next == "host-1" {
 				t.Fatal("a shard moved to or from the silent host")
 			}
 		}
