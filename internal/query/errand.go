@@ -49,15 +49,13 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 	if plan != nil {
 		kind = kindOf(req.Dataset.Tenant, plan, req.NoResultCache)
 	}
-	wasHuge, _ := n.huge.Get(kind)
-	if wasHuge {
-		cpu.ExpectHuge()
-	}
+	repute, _ := n.reputes.Get(kind)
+	cpu.SetRepute(repute)
 	defer func() {
 		used := cpu.End()
 		n.metrics.busySeconds.Add(used.Seconds())
-		if isHuge := sched.Huge(used, err != nil); isHuge != wasHuge && plan != nil {
-			n.huge.Put(kind, isHuge, 1)
+		if next := repute.After(used, err != nil, isTooLarge(err)); next != repute && plan != nil {
+			n.reputes.Put(kind, next, 1)
 		}
 	}()
 	once := func(memory *budget.Account) error {
@@ -78,6 +76,11 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		}
 		left -= time.Since(start)
 	}
+}
+
+func isTooLarge(err error) bool {
+	f, ok := errors.AsType[*fault.Error](err)
+	return ok && f.Code == fault.QueryTooLarge || errors.Is(err, budget.ErrTooLarge)
 }
 
 // piece is a reply whose partial result, if it came from afar, is still encoded.

@@ -149,7 +149,7 @@ type Node struct {
 	// These are guesses, which save time and decide nothing.
 	spans      *memo.Map[shard.DatasetID, uint32]
 	waits      *memo.Map[queryKind, time.Duration]
-	huge       *memo.Map[queryKind, bool] // whether its last run here was
+	reputes    *memo.Map[queryKind, sched.Repute]
 	unabridged *memo.Map[queryKind, time.Time]
 }
 
@@ -177,7 +177,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		statements: memo.New[statementKey, *sql.Statement](int(memoryBytes / 100 * statementShare)),
 		spans:      memo.New[shard.DatasetID, uint32](maxGuesses),
 		waits:      memo.New[queryKind, time.Duration](maxGuesses),
-		huge:       memo.New[queryKind, bool](maxGuesses),
+		reputes:    memo.New[queryKind, sched.Repute](maxGuesses),
 		unabridged: memo.New[queryKind, time.Time](maxGuesses),
 	}
 	n.queryMemory = n.memory.Largest() * 2 / 3

@@ -102,7 +102,7 @@ type Job struct {
 	tenant         *tenant
 	serial         uint64
 	used, expected time.Duration
-	notorious      bool
+	repute         Repute
 }
 
 // Begin starts a job, which the caller must End.
@@ -174,7 +174,7 @@ func (j *Job) CouldWiden() bool {
 	switch {
 	case j.tenant.id.spare:
 		most /= 2
-	case j.huge() && s.running[huge] >= s.hugeSlots():
+	case j.huge() && s.running[huge] >= s.hugeSlots(), j.repute == Hopeless && s.inCompany():
 		return false
 	case j.used >= shortJob:
 		most = s.longSlots
@@ -187,18 +187,6 @@ func (j *Job) Expect(d time.Duration) {
 	j.s.mu.Lock()
 	defer j.s.mu.Unlock()
 	j.expected += d
-}
-
-// ExpectHuge has the job count as huge as soon as it is no longer short. It must
-// come before the job's first slot.
-func (j *Job) ExpectHuge() { j.notorious = true }
-
-func (j *Job) huge() bool { return j.used >= hugeJob || j.notorious && j.used >= shortJob }
-
-// Huge reports whether a job that used so much was huge, or was on its way to be
-// when it failed.
-func Huge(used time.Duration, failed bool) bool {
-	return used >= hugeJob || failed && used >= hugeJob/4
 }
 
 // Slot is one goroutine's right to compute. It must be released around any
@@ -392,8 +380,12 @@ func (s *Scheduler) busy() (slots int) {
 	return slots
 }
 
+func (s *Scheduler) inCompany() bool {
+	return !s.switched.IsZero() && s.now().Sub(s.switched) <= company
+}
+
 func (s *Scheduler) hugeSlots() int {
-	if s.switched.IsZero() || s.now().Sub(s.switched) > company {
+	if !s.inCompany() {
 		return s.longSlots
 	}
 	return s.slots / 3

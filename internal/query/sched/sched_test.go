@@ -169,7 +169,7 @@ func TestAJobThatWasHugeBeforeIsHeldBackEarly(t *testing.T) {
 		s := New(12, time.Now)
 		s.Begin(2).End()
 		monster := s.Begin(1)
-		monster.ExpectHuge()
+		monster.SetRepute(Ordinary.After(hugeJob, false, false))
 		var wg sync.WaitGroup
 		for range 12 {
 			wg.Go(func() { compute(t.Context(), monster, 20) })
@@ -188,9 +188,23 @@ func TestAJobThatWasHugeBeforeIsHeldBackEarly(t *testing.T) {
 	})
 }
 
+func TestAJobThatRanOutOfMemoryStaysNarrowInCompany(t *testing.T) {
+	s, repute := New(12, time.Now), Ordinary.After(hugeJob/2, true, true)
+	j := s.Begin(1)
+	if j.SetRepute(repute); !j.CouldWiden() {
+		t.Error("it was held back though alone")
+	}
+	if s.Begin(2).End(); j.CouldWiden() {
+		t.Error("it was not held back")
+	}
+	if repute.After(hugeJob, false, false) != Hopeless || repute.After(shortJob, false, false) != Ordinary {
+		t.Error("only a cheap run should clear it")
+	}
+}
+
 func TestUnderOverloadWhatIsTakenInGetsDone(t *testing.T) {
 	overload(t, func(*Job) {})
-	overload(t, (*Job).ExpectHuge)
+	overload(t, func(j *Job) { j.SetRepute(Huge) })
 }
 
 func overload(t *testing.T, prepare func(*Job)) {
