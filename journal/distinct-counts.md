@@ -57,5 +57,5 @@ was not kept. The panels are slow on one node as well. My next guess, not tested
 dashboard. In the same runs, many of that tenant's slowest queries found almost no block cached. A delete of a common user would do that,
 since it changes nearly every large block.
 
-**Not solved.** Top users still costs a cache miss or two for each key of each block. A field of unique ids fills its dictionary
+**Not solved.** Top users still costs a cache miss or two for each key of each block ([no longer](abridged-replies.md)). A field of unique ids fills its dictionary
 for no gain.

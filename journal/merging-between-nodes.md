@@ -47,7 +47,8 @@ in CPU ms. The order was after, before (aa6636e), after, before. Q2 should not h
 did not: 10.2 against 9.9 ns a row over two nodes, in one run. So Q4's gain above probably comes from allocating less, which I did not
 check. Q6's is within the noise. Neither ClickHouse nor the standard load was run again for this entry.
 
-**Not solved.** These are factors of 1.1 to 4, and the slowest queries miss their limits by ten and more.
+**Not solved.** These are factors of 1.1 to 4, and the slowest queries miss their limits by ten and more. ([Later](abridged-replies.md),
+the first two of these were built another way, and the third for distinct counts.)
 
 - Top users sends and merges every group. Asking each node for its leaders and a bound, and then for a few exact totals, would avoid that.
 - A percentile sends each group's distinct values. A first round of coarse counts would leave one narrow range to send.
