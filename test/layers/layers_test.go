@@ -32,7 +32,7 @@ var layers = [][]string{
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "sql", "engine", "block", "event", "exact", "sketch", "value", "log/core", "compactor/plan"}
+var pure = []string{"shard", "sql", "engine", "block", "event", "exact", "sketch", "value", "log/core", "compactor/plan", "query/shelf"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")

@@ -83,6 +83,8 @@ type dataset struct {
 	changes uint64
 	looked  time.Time
 	busy    bool // what Config.Busy said then
+	// touching is about the longest that last preparations have lately taken.
+	touching time.Duration
 	// rehearsing is set while a round is under way.
 	rehearsing bool
 }

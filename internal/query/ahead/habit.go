@@ -16,8 +16,10 @@ const (
 	// longer. It is remembered for longest, which is thus the longest period.
 	patience = 75 * time.Second
 	longest  = 16 * time.Minute
-	// lead is how long before a query is due its last preparations are made.
-	lead = 2 * time.Second
+	// The last preparations for a query begin between leastLead and lead before it
+	// is due. The later, the fewer rows come after them.
+	leastLead = 400 * time.Millisecond
+	lead      = 2 * time.Second
 	// leastSlack is how far off even a punctual query's window is allowed to be.
 	leastSlack = 100 * time.Millisecond
 	// A query that comes as often as frequent meets the same fresh blocks several
@@ -101,10 +103,10 @@ func (r *rhythm) due() time.Time {
 	return r.last.Add(r.period)
 }
 
-// soon reports whether that run is about to come.
-func (r *rhythm) soon(now time.Time) bool {
+// soon reports whether it is time for the last preparations for that run, if they take so long.
+func (r *rhythm) soon(now time.Time, taking time.Duration) bool {
 	left := r.due().Sub(now)
-	return r.period > 0 && left > 0 && left <= min(lead, r.period*2/3)
+	return r.period > 0 && left > 0 && left <= min(leastLead+2*(taking+r.jitter), lead, r.period*2/3)
 }
 
 // next returns the plan of the first run that is not overdue, and how it moves.

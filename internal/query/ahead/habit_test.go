@@ -31,8 +31,8 @@ func TestTheNextRunOfASlidingQueryIsForeseen(t *testing.T) {
 	}{{70, 120, false, true}, {119, 120, true, true}, {130, 180, false, true}, {215, 240, false, false}} {
 		want, _ := at(c.next)
 		_, now := at(c.now)
-		if got, _, _ := r.next(now); got.Range != want.Range || keyOf(want) != keyOf(r.plan) || r.soon(now) != c.soon || r.alive(now) != c.alive {
-			t.Errorf("after %d s: %v, want %v; soon %v, alive %v", c.now, got.Range, want.Range, r.soon(now), r.alive(now))
+		if got, _, _ := r.next(now); got.Range != want.Range || keyOf(want) != keyOf(r.plan) || r.soon(now, time.Second) != c.soon || r.alive(now) != c.alive {
+			t.Errorf("after %d s: %v, want %v; soon %v, alive %v", c.now, got.Range, want.Range, r.soon(now, time.Second), r.alive(now))
 		}
 	}
 }

@@ -148,13 +148,13 @@ func (r *Runner) effort(d *dataset, h *habit, s order.Shard, lastTouch bool, now
 }
 
 // needsLastTouch reports whether a query is about to come, and would be slow or wasteful as it is.
-func (h *habit) needsLastTouch(now time.Time) bool {
-	return !h.failed && h.readyFor != h.last && (h.period < frequent || h.cost > heavy) && h.soon(now) && h.serves(now)
+func (d *dataset) needsLastTouch(h *habit, now time.Time) bool {
+	return !h.failed && h.readyFor != h.last && (h.period < frequent || h.cost > heavy) && h.soon(now, d.touching) && h.serves(now)
 }
 
 func (d *dataset) needy(now time.Time) bool {
 	for _, h := range d.habits {
-		if h.caughtUp < d.changes || h.needsLastTouch(now) {
+		if h.caughtUp < d.changes || d.needsLastTouch(h, now) {
 			return true
 		}
 	}
@@ -199,7 +199,7 @@ func (r *Runner) gather(d *dataset, lastTouch bool) *party {
 	defer r.mu.Unlock()
 	p, now, since := &party{efforts: map[order.Shard][]scan.Effort{}, lastTouch: lastTouch}, time.Now(), d.changes
 	for _, h := range d.habits {
-		if lastTouch && h.needsLastTouch(now) || !lastTouch && h.caughtUp < d.changes {
+		if lastTouch && d.needsLastTouch(h, now) || !lastTouch && h.caughtUp < d.changes {
 			p.habits = append(p.habits, h)
 		}
 	}
@@ -234,7 +234,7 @@ func (r *Runner) rehearse(ctx context.Context, d *dataset, p *party, cpu *sched.
 		how.CPU, how.Memory = cpu, r.cfg.Memory.Open(budget.Tenant(d.id.Tenant), r.cfg.WorkBytes)
 		defer how.Memory.Close()
 	}
-	before := cpu.Used()
+	before, began := cpu.Used(), time.Now()
 	for s, efforts := range p.efforts {
 		for i, how := range p.rehearsals {
 			how.Effort = efforts[i]
@@ -252,6 +252,9 @@ func (r *Runner) rehearse(ctx context.Context, d *dataset, p *party, cpu *sched.
 	each := (cpu.Used() - before) / time.Duration(len(p.habits))
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if p.lastTouch {
+		d.touching = max(time.Since(began), d.touching/32*31)
+	}
 	for i, how := range p.rehearsals {
 		h := p.habits[i]
 		if panicked, ok := errors.AsType[*guard.Panic](how.Err); ok {

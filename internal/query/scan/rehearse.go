@@ -18,6 +18,9 @@ const (
 	// about a million rows a shard, and merges pieces only once they are many.
 	standbyBlockRows = 1 << 18
 	standbyPieces    = 64
+	// It repays a debt standbyBlocks at a time. All at once would swamp a machine
+	// that has only just become idle enough to stand by.
+	standbyBlocks = 2
 	// minUses is how many queries a merged piece must outlast to be worth making.
 	minUses = 3
 )
@@ -164,6 +167,9 @@ func (p *player) findOwed() {
 		if g.Block.Level > 0 && !spared && len(p.keepable(g)) > 0 {
 			p.owed = append(p.owed, g)
 		}
+	}
+	if p.how.Effort == Standby {
+		p.owed = p.owed[max(len(p.owed)-standbyBlocks, 0):]
 	}
 }
 
