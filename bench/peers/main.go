@@ -98,13 +98,17 @@ func (t *trial) runAll(ctx context.Context) (scores []score, failures []error) {
 	trials, failures := make([]*trial, len(t.Systems)), make([]error, len(t.Systems))
 	var run func(i int)
 	run = func(i int) {
-		if i == len(trials) || trials[i] != nil {
+		if trials[i] != nil {
 			return
 		}
 		trials[i] = new(*t)
 		if t.Systems[i] == "shardlog" {
 			// Its last merges come on timers: a few seconds of work in two minutes.
-			trials[i].meanwhile = func() { run(i + 1) }
+			trials[i].meanwhile = func(settled context.Context) {
+				for next := i + 1; next < len(trials) && settled.Err() == nil; next++ {
+					run(next)
+				}
+			}
 		}
 		if err := trials[i].runSystem(ctx, t.Systems[i]); err != nil {
 			failures[i] = fmt.Errorf("%s: %w", t.Systems[i], err)

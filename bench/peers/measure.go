@@ -40,8 +40,8 @@ type trial struct {
 	data     *dataset
 	params   params
 	expected map[string]table // by the query's text, for all systems
-	// meanwhile, if set, runs while the system waits for its background work after ingest.
-	meanwhile func()
+	// meanwhile, if set, runs while the system waits for its background work after ingest, until settled ends.
+	meanwhile func(settled context.Context)
 	*system
 	score
 }
@@ -111,10 +111,12 @@ func (t *trial) ingest(ctx context.Context) error {
 		return err
 	}
 	var other sync.WaitGroup
+	settled, done := context.WithCancel(ctx)
 	if t.meanwhile != nil {
-		other.Go(t.meanwhile)
+		other.Go(func() { t.meanwhile(settled) })
 	}
 	t.EventsPerCPU = events / (t.settle(ctx) - before).Seconds()
+	done()
 	other.Wait()
 	size, err := t.size(ctx)
 	if err != nil {
