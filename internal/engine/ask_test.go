@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -74,6 +75,13 @@ func gather(t *testing.T, rng *rand.Rand, nodes []*testNode, plan, reordered *sq
 		}
 		send := func(from, to *Partial) {
 			sent := ReadAsk(wire.NewReader(ask.Append(nil)))
+			from.Spread = func(n int, work func(int)) {
+				var all sync.WaitGroup
+				for i := range n {
+					all.Go(func() { work(i) })
+				}
+				all.Wait()
+			}
 			data, err := from.Append(nil, sent)
 			if err = errors.Join(err, to.MergeBytes(data)); err != nil {
 				t.Fatal(err)

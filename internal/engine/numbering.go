@@ -26,6 +26,9 @@ const (
 	// A lesson is worth a call from minLessonKeys, and has lessonKeys at most.
 	minLessonKeys = 64
 	lessonKeys    = 1 << 15
+	// Sets of spreadBytes take milliseconds to translate, and are cut into maxSpread parts.
+	spreadBytes = 512 << 10
+	maxSpread   = 16
 )
 
 // DictionaryID tells a dictionary from all others, on any node and at any time.
@@ -76,23 +79,58 @@ func (d *distinct) appendNumbered(dst []byte, how encoding) []byte {
 		return dst
 	}
 
-	buf := encodeBuffers.Get().(*[]byte)
-	defer encodeBuffers.Put(buf)
-	sets, rest := (*buf)[:0], distinct{values: d.values, own: d.own, groups: d.groups}
+	parts, p := make([]translated, 1), d.values.partial
+	if p.Spread != nil && (d.shared.Size() >= spreadBytes || p.shared.hurry) {
+		parts = make([]translated, min(d.groups, maxSpread))
+	}
+	work := func(i int) { parts[i] = d.translate(refs, i*d.groups/len(parts), (i+1)*d.groups/len(parts)) }
+	if len(parts) == 1 {
+		work(0)
+	} else {
+		p.Spread(len(parts), work)
+	}
+	rest := distinct{values: d.values, own: d.own, groups: d.groups}
 	rest.shared.Grow(d.groups)
-	var packer exact.Packer
-	for g := range uint32(d.groups) {
-		var unknown []uint32
-		d.ids, unknown = refs.apply(d.shared.AppendIDs(d.ids[:0], g), d.refs[:0])
-		rest.shared.AddTo(g, unknown)
-		d.refs, d.ids = unknown, d.theirs.AppendIDs(d.ids, g)
-		if sets = packer.Append(sets, d.ids); len(d.ids) > 0 {
-			d.values.partial.shortcuts |= Numbers
+	for _, part := range parts {
+		for g, unknown := range part.unknown {
+			rest.shared.AddTo(g, unknown)
+		}
+		if part.known {
+			p.shortcuts |= Numbers
 		}
 	}
-	*buf = sets
 	d.planLesson(to, refs, &rest.shared)
-	return append(append(rest.appendSpelledOut(dst), to[:]...), sets...)
+	dst = append(rest.appendSpelledOut(dst), to[:]...)
+	for _, part := range parts {
+		dst = append(dst, part.sets...)
+	}
+	return dst
+}
+
+// translated is some groups' sets in another node's numbers, and what had none there.
+type translated struct {
+	sets    []byte
+	known   bool // whether the sets hold anything
+	unknown map[uint32][]uint32
+}
+
+// translate only reads d, so that ranges of groups can go side by side.
+func (d *distinct) translate(refs translation, from, to int) translated {
+	t := translated{unknown: map[uint32][]uint32{}}
+	var (
+		lister exact.Lister
+		packer exact.Packer
+		ids    []uint32
+	)
+	for g := uint32(from); g < uint32(to); g++ {
+		var unknown []uint32
+		if ids, unknown = refs.apply(lister.AppendIDs(ids[:0], &d.shared, g), nil); len(unknown) > 0 {
+			t.unknown[g] = unknown
+		}
+		ids = lister.AppendIDs(ids, &d.theirs.Sets, g)
+		t.sets, t.known = packer.Append(t.sets, ids), t.known || len(ids) > 0
+	}
+	return t
 }
 
 // apply replaces numbers by their translations, and moves those that have none to unknown.

@@ -139,6 +139,10 @@ type input struct {
 // is for one goroutine at a time. After an error it may hold part of what was
 // being added, so it gives that error until Reset.
 type Partial struct {
+	// Spread, if set, lets Append use more processors. It calls work for each number
+	// below n, perhaps side by side, and returns when all are done.
+	Spread func(n int, work func(i int))
+
 	plan     *sql.Plan
 	shared   *Shared
 	filter   predicate // nil if the plan has none

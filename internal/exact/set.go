@@ -254,8 +254,31 @@ func (s *Sets) AppendIDs(dst []uint32, g uint32) []uint32 {
 		return p.appendIDs(dst)
 	}
 	ids, bitmap := s.contents(g)
+	return appendWords(append(dst, ids...), bitmap)
+}
+
+// Lister lists sets without changing them, so several can work on one Sets at once.
+type Lister struct{ union []uint64 }
+
+// AppendIDs appends the ids of group g, some perhaps more than once.
+func (l *Lister) AppendIDs(dst []uint32, s *Sets, g uint32) []uint32 {
+	t := &s.sets[g]
+	if len(t.bitmap) == 0 && (t.listed() < s.words/2 || s.onlyPiece(g) != nil) {
+		for i := range t.pieces {
+			dst = t.pieces[i].appendIDs(dst)
+		}
+		return append(dst, t.loose...)
+	}
+	l.union = append(append(l.union[:0], t.bitmap...), make([]uint64, s.words-len(t.bitmap))...)
+	t.setBits(l.union)
+	return appendWords(dst, l.union)
+}
+
+func appendWords(dst []uint32, bitmap []uint64) []uint32 {
 	var buf [256 + 64]uint32
-	for next := 0; len(ids) > 0 || next < len(bitmap); ids, next = unpackWords(&buf, bitmap, next) {
+	for next := 0; next < len(bitmap); {
+		var ids []uint32
+		ids, next = unpackWords(&buf, bitmap, next)
 		dst = append(dst, ids...)
 	}
 	return dst

@@ -113,6 +113,9 @@ func (e *errand) replyTo(ctx context.Context, req *leaf.Request) ([]byte, error)
 			return nil, err
 		}
 	}
+	if reply.Partial != nil {
+		reply.Partial.Spread = func(n int, work func(int)) { e.cpu.Spread(ctx, n, work) }
+	}
 	encoded, err := reply.Append(nil, e.plan, req.Ask)
 	if reply.Partial != nil {
 		e.node.metrics.noteShortcuts(reply.Partial.Shortcuts())
