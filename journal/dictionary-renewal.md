@@ -43,3 +43,7 @@ prefix once would shrink that, and was not built.
 **How it is checked.** Three goroutines keep, merge and bundle results under dictionaries of all ages while a fourth renews them
 without pause, and each answer is compared with one that uses none. Another test looks for a deleted value's bytes in the successor, and for
 the old dictionary on the heap. Under `--hurry` a dataset with deletes is renewed every 3 s, so the checker meets it all the time.
+
+**The deadline was hurried too, at first,** to 2 s. With 50,000 watched events a second on six saturated cores (seed 660101), renewals missed it 261 times.
+Each miss threw away results that then had to be scanned again, and the run failed `fresh` twice. The deadline is now 20 minutes at either pace. The same run
+then lost no dictionary and passed, though a few of its queries still took 8 s: that load is more than those cores can carry.

@@ -20,9 +20,11 @@ const (
 	dictionaryOverhead = 4 << 10
 	// Renewing a dictionary erases the values that no kept result has any more, and
 	// makes room in one that is full. Each is looked at every renewalPeriod. One
-	// whose renewal takes over two thirds of that is dropped, with its results.
+	// whose renewal takes over renewalPatience is dropped, with its results. Hurrying
+	// does not shorten that, or a busy node would lose results, and so get busier.
 	renewalPeriod      = 30 * time.Minute
 	hurryRenewalPeriod = 3 * time.Second
+	renewalPatience    = 20 * time.Minute
 	// erasureWatch is how long after a delete it is renewed every time: until the
 	// last block with hidden rows has been rewritten, and its results have gone.
 	erasureWatch = 25 * time.Hour
@@ -45,6 +47,8 @@ type dictionary struct {
 	// deleted is when the dataset last had a delete, as far as is known.
 	deleted time.Time
 	timer   *time.Timer
+	// tended is set from when a renewal falls due until it has succeeded.
+	tended bool
 }
 
 // dictionaries keeps a node's engine.Dictionary values within a budget. Losing
@@ -119,7 +123,7 @@ func (ds *dictionaries) tend(key dictionaryKey, d *dictionary) {
 	if !ds.due(key, d, time.Now()) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), ds.period*2/3)
+	ctx, cancel := context.WithTimeout(context.Background(), renewalPatience)
 	defer cancel()
 	// Whatever the renewal is doing then, it must not put off the erasure.
 	late := context.AfterFunc(ctx, func() { ds.abandon(key, d) })
@@ -136,6 +140,9 @@ func (ds *dictionaries) tend(key dictionaryKey, d *dictionary) {
 		ds.logger.Warn("a dictionary was dropped, and the results that used it will be made again", "tenant", key.dataset.Tenant, "error", err)
 	} else if late() {
 		ds.renewed.Add(1)
+		ds.mu.Lock()
+		defer ds.mu.Unlock()
+		d.tended = false
 	}
 }
 
@@ -151,6 +158,8 @@ func (ds *dictionaries) due(key dictionaryKey, d *dictionary, now time.Time) boo
 		return false
 	}
 	d.timer.Reset(ds.period)
+	due = due && !d.tended
+	d.tended = d.tended || due
 	return due
 }
 

@@ -90,3 +90,19 @@ func TestADictionaryThatIsNotRenewedInTimeIsDropped(t *testing.T) {
 		})
 	}
 }
+
+func TestAHurriedNodeThatIsBusyKeepsItsDictionaries(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		ds, key := newDictionaries(1<<20, true, slog.Default()), keyOf(1, "user")
+		ds.get(key, time.Now())
+		ds.deleted(key.dataset, time.Now(), false)
+		ds.renewing <- struct{}{}
+		time.Sleep(time.Minute)
+		<-ds.renewing
+		time.Sleep(hurryRenewalPeriod)
+		if done, lost := ds.renewed.Load(), ds.failed.Load(); done != 2 || lost > 0 {
+			t.Errorf("after a wait it was renewed %d times and lost %d times", done, lost)
+		}
+		ds.deleted(key.dataset, time.Now(), true)
+	})
+}
