@@ -2,7 +2,6 @@ package leaf
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -155,6 +154,9 @@ func appendResult(dst []byte, result *engine.Result) []byte {
 	return dst
 }
 
+// maxRows is more than any answer may have. Rows without columns take no bytes, so nothing else bounds them.
+const maxRows = 1 << 22
+
 func readResult(r *wire.Reader) *engine.Result {
 	result := &engine.Result{}
 	for range r.Count(2) {
@@ -164,8 +166,8 @@ func readResult(r *wire.Reader) *engine.Result {
 		result.Warnings = append(result.Warnings, r.Text())
 	}
 	rows, width := r.Uvarint(), len(result.Columns)
-	values := readValues(r, int(min(rows, math.MaxInt32))*width)
-	if rows > math.MaxInt32 || int(rows)*width != len(values) {
+	values := readValues(r, int(min(rows, maxRows))*width)
+	if rows > maxRows || int(rows)*width != len(values) {
 		r.Fail()
 		return nil
 	}
