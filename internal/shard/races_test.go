@@ -210,9 +210,9 @@ func TestReplicaWithOtherKeysIsNoticed(t *testing.T) {
 		}
 		spoil(replica, replica.memories[w.id])
 		mark := expect(w.append(w.home, &Mark{}), Applied)
-		theirs, _ := replica.Apply(w.last, w.now, Encode(&Mark{}))
-		if noticed := string(theirs) != string(mark.encode()); noticed != (name != "") {
-			t.Errorf("%q: noticed is %v", name, noticed)
+		theirs, err := replica.Apply(w.last, w.now, Encode(&Mark{}))
+		if noticed := string(theirs) != string(mark.encode()); err != nil || noticed != (name != "") {
+			t.Errorf("%q: noticed is %v, and the error %v", name, noticed, err)
 		}
 	}
 }

@@ -300,6 +300,8 @@ func (w *world) flush(p *process) {
 			p.writing = batch
 			w.write(p, w.diskDelay(p.host))
 		}
+	} else if p.Unwritten() > 0 && w.chance(0.5) {
+		p.Offer()
 	}
 	if p.Flush(); p.Unwritten() > 0 {
 		w.input(p, w.upTo(ms), func() {})
