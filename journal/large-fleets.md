@@ -59,7 +59,24 @@ every timeout makes more work. Nothing sheds that load. On real machines a log n
 - **Ranking** 1,500 nodes for a shard took four passes, 18 µs. One takes 7 (429e6b4). The first query over 8,192 shards does it for each.
 - **A change of members** had every role work out its placement again, and **adding a token** looked at every other token, on every node. Both mended, neither measured.
 - **Threads.** 1,500 processes with threads for 32 cores could pass the kernel's 32,768 process ids. `up` now gives a crowded role fewer.
-- **Balance** is not mended. Placing by load needs a table that all nodes agree on, and moves warm caches. Few large nodes avoid the problem.
+- **Balance** was mended later: see [placement](placement.md).
 - **A wide query on starved nodes multiplies its own work.** Not mended. With 66 nodes in one process under the race detector, the test over 8,192 partitions took 9 s on
   8 cores. On 2 it had not ended after 35 s, and had 57,000 goroutines. Presumably every node looks silent, and second tries for a silent node are not rationed.
-- **Not tried:** starting 1,500 nodes when there are 3,000 tenants already. Each would fetch the whole control state from one log node.
+
+## A cold start of 1,560 processes never ended
+
+This was on 16 machines of 2 cores, with 94 query nodes on each and a log node on five. A new cluster took about 90 s to serve. Killed whole and started again with 3,000 tenants, it had 14 of 320 sampled query nodes ready after
+183 s, when I gave up. Every process asked for the control log up to ten times a second until it had a sequencer, which presumably kept the log nodes too busy to keep one. And each wanted the whole state at once.
+
+Now the wait between those tries grows with the number of nodes, and the state is sent compressed (cc9444d, both together). The same restart had 15 of the 16 machines ready in 82 s; the last, with a log node, was not quite at 101 s. Few nodes became ready
+between 35 and 72 s, and I did not find out why. With log nodes on machines of their own it took 19 s; that layout was not tried without the change. The price is that after the control log's sequencer fails,
+a fleet of 1,500 may take 2 s longer to learn of a revoked token. A longer time for the handshake was written too and dropped: the transport caps it at 4 s.
+
+**Left as they are:**
+
+- **The list of incarnations in each log frame,** 17 bytes for each log node. With 16 of them that is under 300 bytes, and an idle log node's profile was half system calls, which go by frames. Recovery from old disks rests on that list.
+- **A cold start asking every log node about every log.** The number of shards is fixed, so each node's part is too: a log node with more peers has fewer replicas. It is a safety check, and log nodes on their own cores were ready in 2 s.
+- **Blob comparisons.** They were not among the first entries of an idle blob node's profile at 64 nodes. Making them rarer would leave missing copies missing for longer.
+
+**Wrong guess.** I blamed the 1 s waits of 1,500 query nodes on their low priority. At normal priority, on two machines fewer, queries and acknowledgements were far worse. More cores mended it ([figures](../docs/scale.md#with-more-cores)).
+The worst seconds were those in which the benchmark read every process's metrics.

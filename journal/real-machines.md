@@ -19,7 +19,7 @@ and after each delete of a busy user, and by then its columns have left the cach
 user, and exact percentiles, over tens of millions of rows on several nodes. More machines do not help them. Cheaper merging between nodes came after these runs
 ([distinct counts](distinct-counts.md)).
 
-**Hashing is lopsided.** At 20M events/s a few machines were full while the median had a third to spare. The ten largest tenants had 1.25% of their queries refused, against 0.08% overall; I did not trace those to the full machines.
+**Hashing is lopsided.** At 20M events/s a few machines were full while the median had a third to spare. The ten largest tenants had 1.25% of their queries refused, against 0.08% overall; I did not trace those to the full machines. See [placement](placement.md) for what followed.
 
 **A suspect cleared.** The final code's first run at 500,000 events/s on 16 cores was worse than an earlier commit's, and I suspected 5d869d4, which makes a query
 wait while others are worked ahead with it. I ran three clusters with it and three without, at the same time, on separate machines, with one seed and a five-minute warm-up.
