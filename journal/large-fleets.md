@@ -79,4 +79,4 @@ a fleet of 1,500 may take 2 s longer to learn of a revoked token. A longer time 
 - **Blob comparisons.** They were not among the first entries of an idle blob node's profile at 64 nodes. Making them rarer would leave missing copies missing for longer.
 
 **Wrong guess.** I blamed the 1 s waits of 1,500 query nodes on their low priority. At normal priority, on two machines fewer, queries and acknowledgements were far worse. More cores mended it ([figures](../docs/scale.md#with-more-cores)).
-The worst seconds were those in which the benchmark read every process's metrics.
+On the small machines, the worst seconds came just after the benchmark had read every process's metrics.
