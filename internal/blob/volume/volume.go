@@ -70,6 +70,7 @@ type Volume struct {
 	logger       *slog.Logger
 	young, elder *lane
 	slices       chan struct{} // a semaphore of maxSlices
+	sliceGrowth  atomic.Int64  // bytes above the least
 	full         atomic.Bool
 	counters     struct{ syncs, diskErrors, damageFound, movedBytes, erasedBytes atomic.Int64 }
 

@@ -18,9 +18,11 @@ const (
 	// syncSpacing is the least time between the fsyncs of a busy lane, unless a
 	// batch fills. An fsync costs far more CPU than the put that it is for.
 	syncSpacing = 4 * time.Millisecond
-	// Large objects are synced in slices of sliceBytes, maxSlices at a time.
-	sliceBytes = 4 << 20
-	maxSlices  = 2
+	// Large objects are synced in slices, maxSlices at a time. Slices grow slowly from
+	// leastSliceBytes, and fall back to it when one takes the disk longer than slowSlice.
+	maxSlices                       = 2
+	leastSliceBytes, mostSliceBytes = 512 << 10, 4 << 20
+	slowSlice                       = 20 * time.Millisecond
 )
 
 // write is an object on its way to the disk.
@@ -234,10 +236,11 @@ func (v *Volume) writeLarge(w *write) error {
 	}
 	front := append(appendHeader(nil, w.name, at), w.object.Table...)
 	_, err = f.WriteAt(front, 0)
-	for done := 0; done < len(w.object.Data) && err == nil; done += sliceBytes {
-		err = v.writeSlice(f, w.object.Data[done:min(done+sliceBytes, len(w.object.Data))], len(front)+done)
-		if w.spare {
-			f.Uncache(0, int64(len(front)+done+sliceBytes))
+	for rest, offset := w.object.Data, len(front); len(rest) > 0 && err == nil; {
+		n := min(len(rest), leastSliceBytes+int(v.sliceGrowth.Load()))
+		err = v.writeSlice(f, rest[:n], offset)
+		if rest, offset = rest[n:], offset+n; w.spare {
+			f.Uncache(0, int64(offset))
 		}
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
@@ -266,7 +269,14 @@ func (v *Volume) writeSlice(f disk.File, slice []byte, offset int) error {
 	}
 	v.slices <- struct{}{}
 	defer func() { <-v.slices }()
-	return v.sync(f)
+	began := time.Now()
+	err := v.sync(f)
+	if time.Since(began) > slowSlice {
+		v.sliceGrowth.Store(0)
+	} else {
+		v.sliceGrowth.Store(min(v.sliceGrowth.Load()+leastSliceBytes/8, mostSliceBytes-leastSliceBytes))
+	}
+	return err
 }
 
 func (v *Volume) sync(f disk.File) error {
