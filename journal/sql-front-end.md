@@ -53,3 +53,12 @@ Grafana's `floor(extract(epoch FROM time)/300)` is computed in integers. A float
   bind (`split_part`), which agree when spelled another way.
 - To see that this test can fail, four bugs were planted: `>` as `>=` in the time range, `NOT IN` ignoring NULL, a last-place error in wide sums, and `\_` as a wildcard. They failed 7, 8, 7 and 2 of the 8 seeds.
 - Fuzzing found nothing, in 1.6 million mutated texts and 1.3 million generated expressions. That is under four minutes on three cores.
+
+## One parse for a dashboard
+
+Panels write new times into every text, so each missed the statement cache on every node that it reached: 167 µs to parse, against 37 to bind. `Form` now
+blanks out what looks like a quoted time (5114902). Finding literals properly would take PostgreSQL's scanner, which is C too, or a second scanner to keep
+in step with it. So it guesses, and the one parse checks that each blank came out as a whole constant. Times written as numbers still miss.
+
+It hardly shows in `bench/peers`, and nor did reusing the answer's buffer. The sliding Q2 and Q3 took 43 to 55 and 32 to 54 ms of CPU over five runs on a shared machine, with and without
+that. A query's fixed costs were not the bulk: finishing Q2's 3,000 rows was 5%, while the query nodes switched threads about 200 times a step, mostly over fresh blocks, I guess.

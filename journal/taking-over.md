@@ -1,0 +1,29 @@
+# Taking over from a query node
+
+**Problem.** Short runs at 200,000 events/s were back within the limits at once when a query node was killed. With full windows at 400,000 they were not back in a minute:
+
+    go run ./bench/standard --rate 400k --warmup 5m --duration 130s --disturb pause:query@10s+20s --disturb kill:query@70s \
+        --cores 0-6 --gen-cores 7 --check-for 3s
+
+The second node was told only of queries over 3M rows, and did nothing for them above 65% load, which is where this run sits. So it met each of
+the dead node's queries cold, one at a time as they fell due, and a third of the alerts fall due together.
+
+**Options.** Keeping a second copy of all results would nearly double the largest cost of query nodes, all the time; it was not built. Instead (b5557f0) every repeating query
+is mentioned to the second node, which only remembers it. When it takes over it rehearses all of them together, so that columns are decoded once, and before most are due.
+
+It learns of the takeover from its traffic: three queries over a second, with no word of any served elsewhere. I first meant to use the health of peers, but in a
+large fleet the second node may never have called the first, and a restart can be over before it pings. A false alarm costs one dataset's catching up.
+
+One run each, with two query nodes. The host was busy, and the generator's one core was too: its own lag was 84 and 96 ms at p99, and counts in the waits.
+The second run also has 38b7d86, which mended standing by for datasets of several shards, so the gain is not this change's alone.
+
+| | Before (7c986b3) | After |
+| --- | --- | --- |
+| Back after the pause | not before the kill | 3 s |
+| Alerts over 100 ms in the first rush after the kill, of about 1,030 | 280 | 15 |
+| The slowest of those | 2.3 s | 255 ms |
+| Alert p99 outside the faults' first 10 s (ten largest) | 660 (1,080) ms | 93 (108) ms |
+| Back after the kill | **no** | **no** |
+
+**The kill is still a miss at this rate.** The catching up took about 15 s, and after it single seconds still passed the limits. With two nodes one takes all the
+work, with its own half of the processors for working ahead, and the restarted one catches up on the same cores. A larger fleet spreads that; it was not run.
