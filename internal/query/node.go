@@ -229,6 +229,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.leaf.Run(ctx)
 	rehearsals.Wait()
 	n.stopped.Store(true)
+	n.scanner.Close()
 	n.shards.Close()
 	n.cache.Close()
 	return nil

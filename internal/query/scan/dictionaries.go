@@ -61,6 +61,10 @@ type dictionaries struct {
 	renewing        chan struct{}
 	bytes           atomic.Int64
 	renewed, failed atomic.Int64
+	// open ends with close, which then waits for tending.
+	open    context.Context
+	stop    context.CancelFunc
+	tending sync.WaitGroup
 
 	mu      sync.Mutex
 	all     map[dictionaryKey]*dictionary
@@ -70,10 +74,21 @@ type dictionaries struct {
 
 func newDictionaries(budget int64, hurry bool, logger *slog.Logger) *dictionaries {
 	ds := &dictionaries{budget: budget, period: renewalPeriod, logger: logger, renewing: make(chan struct{}, 1), all: map[dictionaryKey]*dictionary{}}
-	if hurry {
+	if ds.open, ds.stop = context.WithCancel(context.Background()); hurry {
 		ds.period = hurryRenewalPeriod
 	}
 	return ds
+}
+
+// close drops all dictionaries for good, and waits for their renewals to stop.
+func (ds *dictionaries) close() {
+	ds.mu.Lock()
+	ds.stop()
+	for key := range ds.all {
+		ds.drop(key)
+	}
+	ds.mu.Unlock()
+	ds.tending.Wait()
 }
 
 // Share gives a plan the dataset's dictionaries.
@@ -106,7 +121,7 @@ func (ds *dictionaries) get(key dictionaryKey, now time.Time) *engine.Dictionary
 	}
 	d := ds.all[key]
 	if d == nil {
-		if ds.full || int64(len(ds.all)+1)*dictionaryOverhead > ds.budget {
+		if ds.full || ds.open.Err() != nil || int64(len(ds.all)+1)*dictionaryOverhead > ds.budget {
 			return nil
 		}
 		// Many are made together, and should not fall due together.
@@ -123,7 +138,8 @@ func (ds *dictionaries) tend(key dictionaryKey, d *dictionary) {
 	if !ds.due(key, d, time.Now()) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), renewalPatience)
+	defer ds.tending.Done()
+	ctx, cancel := context.WithTimeout(ds.open, renewalPatience)
 	defer cancel()
 	// Whatever the renewal is doing then, it must not put off the erasure.
 	late := context.AfterFunc(ctx, func() { ds.abandon(key, d) })
@@ -136,6 +152,8 @@ func (ds *dictionaries) tend(key dictionaryKey, d *dictionary) {
 	err := guard.Run(func() error { return ds.renew(ctx, key, d) })
 	if bug, ok := errors.AsType[*guard.Panic](err); ok {
 		ds.logger.Error("renewing a dictionary panicked", "error", bug, "stack", string(bug.Stack))
+	} else if ds.open.Err() != nil {
+		return
 	} else if err != nil {
 		ds.logger.Warn("a dictionary was dropped, and the results that used it will be made again", "tenant", key.dataset.Tenant, "error", err)
 	} else if late() {
@@ -146,6 +164,7 @@ func (ds *dictionaries) tend(key dictionaryKey, d *dictionary) {
 	}
 }
 
+// due reports whether to renew a dictionary now, and if so adds to ds.tending.
 func (ds *dictionaries) due(key dictionaryKey, d *dictionary, now time.Time) bool {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
@@ -158,9 +177,12 @@ func (ds *dictionaries) due(key dictionaryKey, d *dictionary, now time.Time) boo
 		return false
 	}
 	d.timer.Reset(ds.period)
-	due = due && !d.tended
-	d.tended = d.tended || due
-	return due
+	if !due || d.tended {
+		return false
+	}
+	d.tended = true
+	ds.tending.Add(1)
+	return true
 }
 
 func (ds *dictionaries) renew(ctx context.Context, key dictionaryKey, d *dictionary) error {

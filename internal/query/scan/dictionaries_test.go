@@ -103,6 +103,11 @@ func TestAHurriedNodeThatIsBusyKeepsItsDictionaries(t *testing.T) {
 		if done, lost := ds.renewed.Load(), ds.failed.Load(); done != 2 || lost > 0 {
 			t.Errorf("after a wait it was renewed %d times and lost %d times", done, lost)
 		}
-		ds.deleted(key.dataset, time.Now(), true)
+		ds.renewing <- struct{}{}
+		time.Sleep(time.Minute)
+		began := time.Now()
+		if ds.close(); time.Since(began) > 0 || ds.get(key, time.Now()) != nil {
+			t.Error("a renewal held up closing, or a dictionary was made after it")
+		}
 	})
 }

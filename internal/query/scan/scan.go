@@ -101,6 +101,9 @@ func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64,
 	return s
 }
 
+// Close stops the work that the scanner does in the background. Scans still succeed.
+func (s *Scanner) Close() { s.dictionaries.close() }
+
 // Counts are of pieces, since the start.
 type Counts struct {
 	// Mended were carried through a delete or a rewrite, and Merged were made of others.
