@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/query/budget"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -307,6 +308,9 @@ func TestLargeBlocksGiveThePlainAnswerThroughDeletesAndRewrites(t *testing.T) {
 			cfg.MemoryBytes = 96 << 20 // Columns and results are then evicted all the time.
 		}
 	})
+	for _, n := range c.nodes { // Only the caches are to be short of room.
+		n.memory, n.queryMemory = budget.NewPool(1<<30), 1<<29
+	}
 	c.must(c.resize(width))
 	e := &estate{cluster: c, rng: rand.New(rand.NewPCG(seed, 1)), shards: c.layout.ReadSet(c.id, uint32(width)), deletes: map[string]func(block.Row) bool{}}
 	e.users, e.began = rand.NewZipf(e.rng, 1.05, 20, 200_000), time.Now().Add(-24*time.Hour).Truncate(time.Hour).UnixNano()
