@@ -1,5 +1,7 @@
 # Doing the work of repeating queries ahead of time
 
+[Shelves](shelves.md) later replaced the bundles described here, and solved most of the last section.
+
 **Problem.** With results cached per block ([query caches](query-caches-and-hedging.md)), the standard load missed its limits on
 waits. The answers' own statistics said why: a panel on its tenth refresh scanned 100 blocks and found none cached. Everything since a
 query's last run is new to it, and compaction replaces much of what is not. For the largest tenant that is 12 million rows for each alert,

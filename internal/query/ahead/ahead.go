@@ -168,9 +168,6 @@ func (r *Runner) Scan(ctx context.Context, job *scan.Job, views []scan.View) (sc
 	if h != nil {
 		h.asking++
 		helped.Shelf, helped.Room = h.shelf, r.room(d.tenant, h)
-		if h.period == 0 { // It may never come again.
-			helped.Room = min(helped.Room, r.cfg.KeepBytes/16)
-		}
 		for i := range views {
 			if w := d.watch(views[i].Shard, began); w.served(began) {
 				d.inherit(w)
@@ -261,7 +258,11 @@ func (d *dataset) watch(s order.Shard, now time.Time) *watched {
 // who have less than an equal share. r.mu is held.
 func (r *Runner) room(t *tenant, h *habit) int64 {
 	share := r.cfg.KeepBytes / int64(max(len(r.tenants), 1))
-	return max(r.cfg.KeepBytes/4*3-r.bytes, min(max(share-t.bytes, smallShelfBytes-h.bytes), r.cfg.KeepBytes-r.bytes))
+	room := max(r.cfg.KeepBytes/4*3-r.bytes, min(max(share-t.bytes, smallShelfBytes-h.bytes), r.cfg.KeepBytes-r.bytes))
+	if h.period == 0 { // It may never come again.
+		room = min(room, max(max(r.cfg.KeepBytes/16, smallShelfBytes)-h.bytes, 0))
+	}
+	return room
 }
 
 // tight reports whether what is merely useful should make way for what is needed. r.mu is held.
