@@ -303,14 +303,3 @@ func (a *extreme) merge(in *input, ids []uint32) {
 }
 
 func (a *extreme) result(g uint32, _ *sql.Warnings) (value.Value, error) { return a.best[g], nil }
-
-// value reads what value.AppendBinary wrote. A string may share the input's memory.
-func (in *input) value() value.Value {
-	v, rest, ok := readValue(in.Rest())
-	if !ok {
-		in.Fail()
-		return value.Null
-	}
-	in.Reader = *wire.NewReader(rest)
-	return v
-}

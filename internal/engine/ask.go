@@ -125,24 +125,3 @@ func (g *groups) named(keys [][]byte) map[uint32]bool {
 	}
 	return found
 }
-
-// Shortcuts is a set of the ways in which a partial has been spared work.
-type Shortcuts uint8
-
-// The shortcuts, which ShortcutNames has in the same order.
-const (
-	// SkippedPages says that a top N was found without merging all cached groups.
-	SkippedPages Shortcuts = 1 << iota
-	// LeadersOnly says that groups were left out of an encoding.
-	LeadersOnly
-	// Windows says that a percentile's numbers were.
-	Windows
-	// Numbers says that distinct values were written in the reader's numbers.
-	Numbers
-)
-
-// ShortcutNames has a name for each bit of Shortcuts, from the lowest.
-var ShortcutNames = []string{"pages", "leaders", "windows", "numbers"}
-
-// Shortcuts returns those that were taken in encoding or finishing the partial.
-func (p *Partial) Shortcuts() Shortcuts { return p.shortcuts }

@@ -212,18 +212,19 @@ func TestPagesLoseRowsAndKeepTheirCeilingsTrue(t *testing.T) {
 			text := "SELECT who, " + score + " FROM e %s GROUP BY 1 ORDER BY 2 DESC LIMIT " + pick(rng, "1", "10", "4000")
 			where := pick(rng, "signed < 0", "rare >= 0", "who > 'u2'", "zone >= 0", fmt.Sprintf("who = '%v'", pick(rng, events...).Fields["who"]))
 			shared := node.share(planOf(t, fmt.Sprintf(text, "")))
-			all, gone, total, hidden := shared.NewPartial(nil), shared.NewPartial(nil), shared.NewPartial(nil), b
+			all, gone, total := shared.NewPartial(nil), shared.NewPartial(nil), shared.NewPartial(nil)
 			_ = all.Scan(t.Context(), b, sql.AllTime)
 			f, _ := all.Freeze()
-			if hidden.Only, _ = Hide(t.Context(), b, conditionOf(t, where)); hidden.Only == nil {
+			hidden, _ := Hide(t.Context(), b, conditionOf(t, where))
+			if hidden == nil {
 				continue
 			}
-			_ = gone.Scan(t.Context(), hidden, sql.AllTime)
+			_ = gone.Scan(t.Context(), showing(b, hidden), sql.AllTime)
 			rest, ok := shared.Without(f, gone, nil, sql.AllTime)
 			if !ok {
 				t.Fatalf("%s cannot lose %s", text, where)
 			}
-			paged += oneIf(rest.numbered != nil && rest.numbered.frozen.book != nil)
+			paged += oneIf(rest.tracked != nil && rest.tracked.frozen.book != nil)
 			_ = total.MergeFrozen(rest)
 			got, err := total.Finish(t.Context(), Shape{})
 			if err != nil {

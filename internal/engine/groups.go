@@ -8,7 +8,8 @@ import (
 )
 
 // groups is the state of a plan with GROUP BY or aggregates. A group is known
-// by the number of its key, or of its stub, in the table's own. A plan with no keys always has group 0.
+// by the number of its key, or of its stub, in table.own. A plan with no keys
+// always has group 0.
 type groups struct {
 	partial    *Partial
 	table      interner

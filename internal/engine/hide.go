@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/bits"
-	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -80,39 +79,4 @@ func Hide(ctx context.Context, b Block, conditions ...*sql.Condition) (RowSet, e
 		}
 	}
 	return b.Hidden, nil
-}
-
-// AppendColumns appends the columns that scanning a block for plan may read, so
-// that a caller can fetch them together. It leaves out those that only * needs.
-func AppendColumns(dst []int, plan *sql.Plan, b Block, within sql.Range) []int {
-	h := b.Header
-	needsTime := !plan.Grouped || !within.Covers(h.MinTime, h.MaxTime)
-	for slot, name := range plan.Fields {
-		if name == sql.TimeField {
-			needsTime = needsTime || !bucketsOnly(plan, slot, sql.Range{Min: h.MinTime, Max: h.MaxTime})
-			continue
-		}
-		for i, end := h.Find(name); i < end; i++ {
-			dst = append(dst, i)
-		}
-	}
-	if needsTime {
-		dst = append(dst, timeColumn)
-	}
-	return dst
-}
-
-// bucketsOnly reports whether a plan reads the slot of time only for keys that are
-// the same all through span.
-func bucketsOnly(plan *sql.Plan, slot int, span sql.Range) bool {
-	reads := func(e *sql.Expr) bool { return e != nil && slices.Contains(e.Slots, slot) }
-	varies := func(key *sql.Expr) bool {
-		if !reads(key) {
-			return false
-		}
-		grid, ok := key.Grid()
-		return !ok || bucketsIn(grid, span) > 1
-	}
-	return !reads(plan.Filter) && !slices.ContainsFunc(plan.Keys, varies) &&
-		!slices.ContainsFunc(plan.Aggs, func(a *sql.Agg) bool { return reads(a.Arg) || reads(a.Filter) })
 }

@@ -195,17 +195,6 @@ func (t *interner) numberByNotes(s *scanner, c *block.Column, rows selection, re
 	return true
 }
 
-// codesOf returns each row's place in a column's strings.
-func (s *scanner) codesOf(l located) []int64 {
-	if !l.column.Direct {
-		return s.intsOf(l)
-	}
-	for i, at := range l.at {
-		s.ints[i%chunkRows] = int64(l.first + int(at))
-	}
-	return s.ints[:len(l.at)]
-}
-
 // readNotes sets refOf for the located rows, and returns those of all the rows
 // for which it is still zero.
 func (s *scanner) readNotes(notes []atomic.Uint32, l located, rows selection, refOf *perRow) selection {

@@ -398,3 +398,14 @@ func countFew(counts []uint64, groups []uint32) {
 		counts[g] += uint64(t[0] + t[1] + t[2] + t[3])
 	}
 }
+
+// codesOf returns each row's place in a column's strings.
+func (s *scanner) codesOf(l located) []int64 {
+	if !l.column.Direct {
+		return s.intsOf(l)
+	}
+	for i, at := range l.at {
+		s.ints[i%chunkRows] = int64(l.first + int(at))
+	}
+	return s.ints[:len(l.at)]
+}

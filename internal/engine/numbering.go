@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/internal/exact"
+	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
@@ -19,8 +20,6 @@ import (
 // only it may count. Any other reader keeps the numbers apart and passes them on.
 
 const (
-	// numberedMark is added to the version of an encoding that has such sets.
-	numberedMark = 0x40
 	// refused is in a translation for a value that will never have a number there.
 	refused = 1
 	// A lesson is worth a call from minLessonKeys, and has lessonKeys at most.
@@ -30,9 +29,6 @@ const (
 	spreadBytes = 512 << 10
 	maxSpread   = 16
 )
-
-// DictionaryID tells a dictionary from all others, on any node and at any time.
-type DictionaryID [16]byte
 
 // Numbering returns what to put in an Ask for a partial of s to merge the replies.
 func (s *Shared) Numbering() (ids []DictionaryID) {
@@ -44,9 +40,6 @@ func (s *Shared) Numbering() (ids []DictionaryID) {
 	}
 	return ids
 }
-
-// Made reports whether p uses the same dictionaries as s.
-func (s *Shared) Made(p *Partial) bool { return s.fingerprint == p.shared.fingerprint }
 
 // theirs is the values of a count(DISTINCT) that are known by their numbers in
 // another node's dictionary.
@@ -262,4 +255,19 @@ func (d *Dictionary) Answer(question []byte) ([]byte, error) {
 		}
 	}
 	return answer, in.Done()
+}
+
+// WantsLeader reports whether replies to the plan gain from an Ask's Numbering.
+func WantsLeader(plan *sql.Plan) bool {
+	return slices.ContainsFunc(plan.Aggs, func(agg *sql.Agg) bool {
+		return agg.Func == sql.AggCountDistinct && agg.Arg.Op == sql.OpSlot && !agg.Arg.IsTime()
+	})
+}
+
+// countedBy returns the dictionary of a count(DISTINCT), or nil.
+func (s *Shared) countedBy(agg *sql.Agg) *Dictionary {
+	if agg.Func != sql.AggCountDistinct {
+		return nil
+	}
+	return s.dictionaryFor([]*sql.Expr{agg.Arg})
 }

@@ -9,15 +9,20 @@
 // evaluates an expression once for all rows that have the same codes (memo.go),
 // and it runs the commonest comparisons and aggregates on a column's codes
 // directly (kernels.go). docs/formats/partial.md has the encoding.
+//
+// The rest spares work on large results, and changes no answer:
+//
+//	frozen.go, without.go      results for a cache, and taking deleted rows out of them
+//	dictionary.go, renewal.go  numbers for a field's values, shared by a node's queries
+//	ranking.go, pages.go       a top N that merges only the groups that may be in it
+//	ask.go, leaders.go         replies that leave out what cannot matter
+//	translation.go             one node's numbers in another's
+//	numbering.go               distinct values sent as the reader's numbers
 package engine
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"iter"
-	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/exact"
@@ -36,8 +41,6 @@ type Block struct {
 	Rows block.Span
 	// Hidden is the rows that deletes and retention have removed.
 	Hidden RowSet
-	// Only, unless it is nil, is the rows to look at. The others cost a bit each.
-	Only RowSet
 	// Absent is strings that are known not to be in their columns. It only spares
 	// reading, and changes no result.
 	Absent []Needle
@@ -57,17 +60,9 @@ type Budget interface {
 	Grow(n int64) error
 }
 
-// ErrMalformed means that bytes are not an encoded partial of this plan.
-var ErrMalformed = errors.New("malformed partial result")
-
 var errReleased = errors.New("the partial result was released")
 
 const (
-	formatVersion = 6
-	// abridgedMark is added to the version of an encoding that says what it leaves out.
-	abridgedMark = 0x80
-	// fingerprintBytes is how much of the plan's fingerprint an encoding carries.
-	fingerprintBytes = 8
 	// chargeUnit is the step in which memory is charged, so that most small
 	// blocks cost no call to a budget that other threads share.
 	chargeUnit = 16 << 10
@@ -85,54 +80,6 @@ type state interface {
 	empty() bool
 	reset()
 	size() int
-}
-
-// encoding is how a partial is written.
-type encoding struct {
-	// withoutBags leaves out the numbers of exact percentiles, for a reader that
-	// can take them from the partial itself and so save sorting them.
-	withoutBags bool
-	// shared lets values be written as their numbers in the partial's dictionaries.
-	shared bool
-	// only, unless it is nil, has the groups to write. If shared is set, none may
-	// be in a dictionary, unless the keys are written apart.
-	only []uint32
-	// abridged adds what has been left out, here or before. ask may allow more to
-	// be, except from the groups in whole.
-	abridged bool
-	ask      Ask
-	whole    map[uint32]bool
-	// numbered adds sets in another node's numbers.
-	numbered bool
-}
-
-// groups yields those to write, out of n.
-func (how *encoding) groups(n int) iter.Seq[uint32] {
-	only := how.only
-	if only != nil {
-		n = len(only)
-	}
-	return func(yield func(uint32) bool) {
-		for i := range uint32(n) {
-			if only != nil {
-				i = only[i]
-			}
-			if !yield(i) {
-				return
-			}
-		}
-	}
-}
-
-// input is an encoded partial that is being merged.
-type input struct {
-	wire.Reader
-	// trusted bytes came from Freeze in this process. Others are also put
-	// through the checks that cost more than merging does.
-	trusted                    bool
-	shared, abridged, numbered bool // as in encoding
-	// from has the bags that were left out, if they were.
-	from *Partial
 }
 
 // Partial is a plan's result over the events that it has been given so far. It
@@ -266,101 +213,6 @@ func (p *Partial) NewestFirst() bool {
 	return ok && e.byTime != oldestFirst
 }
 
-// Frozen is an immutable, compact partial for a cache. Any number of goroutines
-// may merge it into partials with the same Fingerprint: their Shared's, or else their plan's.
-type Frozen struct {
-	data    []byte
-	inPlace int
-	book    *book // more groups, or nil
-	// numbered stands in for the rest if the partial had dictionaries.
-	numbered *numbered
-}
-
-// Size is the memory that f holds, in bytes.
-func (f Frozen) Size() int {
-	if f.numbered != nil {
-		return f.numbered.size
-	}
-	return cap(f.data) + f.book.size()
-}
-
-// Work is about how many bytes of keys and counts take as long to merge as f does.
-// The sorted values of exact percentiles, which are searched where they lie, count
-// for nothing, and numbers from a dictionary and the pages of a top N for little.
-func (f Frozen) Work() int {
-	if f.numbered != nil {
-		return f.numbered.work
-	}
-	if f.book != nil {
-		return len(f.data) + 2*len(f.book.pages)
-	}
-	return len(f.data) - f.inPlace
-}
-
-var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// Freeze returns a copy of what the partial holds now.
-func (p *Partial) Freeze() (Frozen, error) {
-	f, err := p.freezeWhole()
-	if err != nil {
-		return Frozen{}, err
-	}
-	return p.shared.track(f)
-}
-
-func (p *Partial) freezeWhole() (Frozen, error) {
-	if g, ok := p.state.(*groups); ok {
-		if g.openAll(); p.err == nil && g.worthPaging() {
-			return p.freezePaged(g)
-		}
-	}
-	return p.freeze(encoding{shared: true})
-}
-
-func (p *Partial) freezePaged(g *groups) (Frozen, error) {
-	b, others := g.makeBook()
-	f, err := p.freeze(encoding{shared: true, only: others})
-	f.book = b
-	return f, err
-}
-
-func (p *Partial) freeze(how encoding) (Frozen, error) {
-	if p.err != nil {
-		return Frozen{}, p.err
-	}
-	const maxKept = 16 << 20
-	buf := encodeBuffers.Get().(*[]byte)
-	data := p.append((*buf)[:0], how)
-	if cap(data) <= maxKept {
-		*buf, data = data, bytes.Clone(data)
-		encodeBuffers.Put(buf)
-	}
-	return Frozen{data: data, inPlace: p.inPlace}, p.err
-}
-
-// Append encodes the partial for MergeBytes on another node.
-func (p *Partial) Append(dst []byte, ask Ask) ([]byte, error) {
-	if p.err != nil {
-		return dst, p.err
-	}
-	dst = p.append(dst, encoding{abridged: ask.Abridged, ask: ask})
-	return dst, p.err
-}
-
-func (p *Partial) append(dst []byte, how encoding) []byte {
-	p.inPlace = 0
-	how.abridged, how.numbered, p.lessons = how.abridged || p.abridged, len(how.ask.Numbering) > 0 || p.numbered, nil
-	dst = append(append(dst, formatVersion|byte(abridgedMark*oneIf(how.abridged)|numberedMark*oneIf(how.numbered))), p.fingerprint(how.shared)...)
-	return p.state.append(wire.AppendUvarint(dst, p.warnings), how)
-}
-
-func (p *Partial) fingerprint(shared bool) []byte {
-	if shared {
-		return p.shared.fingerprint[:fingerprintBytes]
-	}
-	return p.plan.Fingerprint[:fingerprintBytes]
-}
-
 // Merge adds what other holds. The two may then share memory, so they count as
 // one when it comes to goroutines.
 func (p *Partial) Merge(other *Partial) error {
@@ -376,40 +228,26 @@ func (p *Partial) Merge(other *Partial) error {
 	return p.hold(books...)
 }
 
-// MergeFrozen adds what f holds.
-func (p *Partial) MergeFrozen(f Frozen) error {
-	if p.err == nil {
-		f, p.err = p.shared.resolve(f, p.budget)
-	}
-	if p.merge(input{Reader: *wire.NewReader(f.data), trusted: true, shared: true}) == nil && f.book != nil {
-		return p.hold(f.book.held(f.book.size() / heldDiscount))
-	}
-	return p.err
-}
+// Empty reports whether merging the partial into another would change nothing.
+func (p *Partial) Empty() bool { return p.err == nil && p.warnings == 0 && p.state.empty() }
 
-// MergeBytes adds a partial that Append wrote, or fails with ErrMalformed. The
-// partial may go on referring to data, so the caller must not reuse it.
-func (p *Partial) MergeBytes(data []byte) error { return p.merge(input{Reader: *wire.NewReader(data)}) }
+// Shortcuts is a set of the ways in which a partial has been spared work.
+type Shortcuts uint8
 
-func (p *Partial) merge(from input) error {
-	if p.err != nil {
-		return p.err
-	}
-	in := &p.in
-	*in = from
-	version := in.Byte()
-	in.abridged, in.numbered = version&abridgedMark != 0, version&numberedMark != 0
-	p.abridged, p.numbered = p.abridged || in.abridged, p.numbered || in.numbered
-	if version&^(abridgedMark|numberedMark) != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.fingerprint(in.shared)) {
-		p.fail(fmt.Errorf("%w: it is of another plan or version", ErrMalformed))
-		return p.err
-	}
-	p.warnings |= sql.Warnings(in.Uvarint())
-	p.state.merge(in)
-	if in.Done() != nil {
-		p.fail(ErrMalformed)
-	}
-	*in = input{}
-	p.charge(0)
-	return p.err
-}
+// The shortcuts, which ShortcutNames has in the same order.
+const (
+	// SkippedPages says that a top N was found without merging all cached groups.
+	SkippedPages Shortcuts = 1 << iota
+	// LeadersOnly says that groups were left out of an encoding.
+	LeadersOnly
+	// Windows says that a percentile's numbers were.
+	Windows
+	// Numbers says that distinct values were written in the reader's numbers.
+	Numbers
+)
+
+// ShortcutNames has a name for each bit of Shortcuts, from the lowest.
+var ShortcutNames = []string{"pages", "leaders", "windows", "numbers"}
+
+// Shortcuts returns those that were taken in encoding or finishing the partial.
+func (p *Partial) Shortcuts() Shortcuts { return p.shortcuts }

@@ -25,7 +25,7 @@ type lineage struct {
 
 	mu sync.Mutex
 	// Neither of these keeps anything alive.
-	results []weak.Pointer[numbered]
+	results []weak.Pointer[tracked]
 	recipes map[sql.Fingerprint]weak.Pointer[recipe]
 	pruneAt int
 }
@@ -36,9 +36,9 @@ type recipe struct {
 	lineages []uint64
 }
 
-// numbered is the body of a Frozen that was made with dictionaries. It must not
+// tracked is the body of a Frozen that was made with dictionaries. It must not
 // keep them alive, or their values would outlast them.
-type numbered struct {
+type tracked struct {
 	recipe     *recipe
 	size, work int // as it was made, since its holder has accounted for those
 	lastUse    atomic.Uint64
@@ -48,7 +48,7 @@ type numbered struct {
 	serials []uint64 // of the dictionaries whose numbers frozen has
 }
 
-// trackingBytes is what a numbered and its weak pointer take.
+// trackingBytes is what one of those and its weak pointer take.
 const trackingBytes = 176
 
 // uses counts results as they are made, and so tells which were merged lately.
@@ -59,7 +59,7 @@ func (s *Shared) track(f Frozen) (Frozen, error) {
 	if len(s.used) == 0 {
 		return f, nil
 	}
-	n := &numbered{recipe: s.used[0].lineage.recipeOf(s), size: f.Size() + trackingBytes, work: f.Work(), frozen: f, serials: s.serials}
+	n := &tracked{recipe: s.used[0].lineage.recipeOf(s), size: f.Size() + trackingBytes, work: f.Work(), frozen: f, serials: s.serials}
 	n.lastUse.Store(uses.Add(1))
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -73,7 +73,7 @@ func (s *Shared) track(f Frozen) (Frozen, error) {
 			return Frozen{}, err
 		}
 	}
-	return Frozen{numbered: n}, nil
+	return Frozen{tracked: n}, nil
 }
 
 func (l *lineage) recipeOf(s *Shared) *recipe {
@@ -106,7 +106,7 @@ func (r *recipe) with(dictionaryOf func(i int, field string) *Dictionary) *Share
 	return &s
 }
 
-func (l *lineage) add(n *numbered) {
+func (l *lineage) add(n *tracked) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.results) >= l.pruneAt {
@@ -117,7 +117,7 @@ func (l *lineage) add(n *numbered) {
 
 // prune forgets what has been collected. It needs l.mu.
 func (l *lineage) prune() {
-	l.results = slices.DeleteFunc(l.results, func(p weak.Pointer[numbered]) bool { return p.Value() == nil })
+	l.results = slices.DeleteFunc(l.results, func(p weak.Pointer[tracked]) bool { return p.Value() == nil })
 	for key, r := range l.recipes {
 		if r.Value() == nil {
 			delete(l.recipes, key)
@@ -128,7 +128,7 @@ func (l *lineage) prune() {
 
 // resolve returns f in s's numbers, as a Frozen that is not tracked.
 func (s *Shared) resolve(f Frozen, budget Budget) (Frozen, error) {
-	n := f.numbered
+	n := f.tracked
 	if n == nil {
 		return f, nil
 	}
@@ -143,7 +143,7 @@ func (s *Shared) resolve(f Frozen, budget Budget) (Frozen, error) {
 
 // convert returns the result in the numbers of to, and keeps that if they are newer.
 // It finds its own dictionaries by way of known's. It needs n.mu.
-func (n *numbered) convert(known, to *Shared, budget Budget) (Frozen, error) {
+func (n *tracked) convert(known, to *Shared, budget Budget) (Frozen, error) {
 	if slices.Equal(n.serials, to.serials) {
 		return n.frozen, nil
 	}
@@ -227,23 +227,23 @@ func (d *Dictionary) Carry(ctx context.Context, dictionaryOf func(field string) 
 	return nil
 }
 
-func (n *numbered) carryTo(s *Shared) (Frozen, error) {
+func (n *tracked) carryTo(s *Shared) (Frozen, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.convert(s, s, nil)
 }
 
-func (l *lineage) byLastUse() []weak.Pointer[numbered] {
+func (l *lineage) byLastUse() []weak.Pointer[tracked] {
 	l.mu.Lock()
 	l.prune()
 	results := slices.Clone(l.results)
 	l.mu.Unlock()
-	lastUse := make(map[weak.Pointer[numbered]]uint64, len(results))
+	lastUse := make(map[weak.Pointer[tracked]]uint64, len(results))
 	for _, p := range results {
 		if n := p.Value(); n != nil {
 			lastUse[p] = n.lastUse.Load()
 		}
 	}
-	slices.SortFunc(results, func(a, b weak.Pointer[numbered]) int { return cmp.Compare(lastUse[b], lastUse[a]) })
+	slices.SortFunc(results, func(a, b weak.Pointer[tracked]) int { return cmp.Compare(lastUse[b], lastUse[a]) })
 	return results
 }

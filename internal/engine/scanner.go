@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -62,7 +61,6 @@ type scanner struct {
 	err error
 
 	from, to int // the rows that may be in span
-	most     int // how many rows Only leaves
 	base     int // the current chunk's first row
 	row      []value.Value
 	// alike is set if the latest rows to be numbered are known to have one ref, and
@@ -94,10 +92,7 @@ func newScanner(ctx context.Context, b Block, names []string, within sql.Range) 
 		s.Rows = b.Header.All()
 	}
 	// From here on, rows are counted as the columns count them.
-	s.Hidden, s.Only = b.Hidden.within(s.Rows), b.Only.within(s.Rows)
-	if s.most = s.Rows.Len(); s.Only != nil {
-		s.most = s.Only.Count()
-	}
+	s.Hidden = b.Hidden.within(s.Rows)
 	s.row = slices.Grow(s.row[:0], len(names))[:len(names)]
 	s.fields = s.fields[:0]
 	for _, name := range names {
@@ -205,10 +200,7 @@ func (s *scanner) each(filter predicate, backwards bool, visit func(selection) b
 			s.base = s.from + (chunks-1-i)*chunkRows
 		}
 		rows := allRows[:min(chunkRows, s.to-s.base)]
-		if s.Only != nil {
-			rows = s.onlyRows(len(rows))
-		}
-		if early != nil && len(rows) > 0 {
+		if early != nil {
 			rows = early.keep(s, rows)
 		}
 		if testTime && len(rows) > 0 {
@@ -251,21 +243,8 @@ func (s *scanner) keepInSpan(rows selection) selection {
 	return s.keepCodes(s.locate(t, rows), codesOfInts(t, s.span.Min, s.span.Max))
 }
 
-// onlyRows returns those of the chunk's first n rows that are in Only.
-func (s *scanner) onlyRows(n int) selection {
-	out := s.buffer()[:0]
-	for i := s.base >> 6; i <= (s.base+n-1)>>6; i++ {
-		for word := s.Only[i]; word != 0; word &= word - 1 {
-			if r := i<<6 + bits.TrailingZeros64(word) - s.base; r >= 0 && r < n {
-				out = append(out, uint16(r))
-			}
-		}
-	}
-	return out
-}
-
 // rows is the most rows that the scan can select.
-func (s *scanner) rows() int { return min(s.to-s.from, s.most) }
+func (s *scanner) rows() int { return s.to - s.from }
 
 func (s *scanner) dropHidden(rows selection) selection {
 	if len(rows) == 0 {
@@ -348,67 +327,6 @@ func presentRows(out *[chunkRows]uint16, p *block.Presence, first, base, n int) 
 	}
 	words[len(words)-1] &= ^uint64(0) >> (-uint(n) % 64)
 	return selectBits(out, allRows[:n], words, 0)
-}
-
-// find returns the column and the place in it of a loaded slot's value in row
-// r, or nil if it has none.
-func (s *scanner) find(slot int, r uint16) (*block.Column, int) {
-	for _, c := range s.fields[slot].parts() {
-		if i, ok := c.Index(s.base + int(r)); ok {
-			return c, i
-		}
-	}
-	return nil, 0
-}
-
-// eval computes e, whose slots must be loaded, for row r. Time need not be if e is
-// the same all through the span. A string may share a column's memory.
-func (s *scanner) eval(e *sql.Expr, r uint16) value.Value {
-	if e.Op == sql.OpSlot {
-		return valueAt(s.find(e.Slot, r))
-	}
-	// One evaluation over long strings can be slow, so a chunk is too long to wait.
-	if s.err == nil {
-		s.err = s.ctx.Err()
-	}
-	if s.err != nil {
-		return value.Null
-	}
-	for _, slot := range e.Slots {
-		if s.fields[slot].loaded {
-			s.row[slot] = valueAt(s.find(slot, r))
-		} else {
-			s.row[slot] = value.Time(s.span.Min)
-		}
-	}
-	return e.Eval(s.row, &s.warnings)
-}
-
-// valueAt returns value i of c, or NULL if c is nil.
-func valueAt(c *block.Column, i int) value.Value {
-	switch {
-	case c == nil:
-		return value.Null
-	case c.Kind == block.String:
-		return value.String(c.Text(i))
-	case c.Floats != nil:
-		return value.Float(c.Floats[i])
-	}
-	return valueOfCode(c, c.Codes.At(i))
-}
-
-// valueOfCode returns what a code stands for in any column but one of strings.
-// It never falls as the code rises.
-func valueOfCode(c *block.Column, code uint64) value.Value {
-	switch c.Kind {
-	case block.Time:
-		return value.Time(c.Base + int64(code)*c.Step)
-	case block.Bool:
-		return value.Bool(code == 1)
-	case block.Int:
-		return value.Int(c.Base + int64(code))
-	}
-	return value.Float(float64(c.Base+int64(code)) / c.Divisor)
 }
 
 // without returns the rows that are not among some, which is a subset of them.

@@ -205,7 +205,9 @@ func BenchmarkWithout(b *testing.B) {
 			s := l.share(plan)
 			scan := func(only RowSet) *Partial {
 				p, some := s.NewPartial(nil), whole
-				some.Only = only
+				if only != nil {
+					some = showing(whole, only)
+				}
 				_ = p.Scan(b.Context(), some, sql.AllTime)
 				return p
 			}

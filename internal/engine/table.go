@@ -6,11 +6,8 @@ import (
 	"hash/maphash"
 	"math"
 	"math/bits"
-	"unsafe"
 
-	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/grow"
-	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/value"
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
@@ -258,90 +255,4 @@ func (t *keyTable) warm(hashes []uint32) uint64 {
 		sum += uint64(t.data[start] + t.data[min(int(start)+16, len(t.data)-1)])
 	}
 	return sum
-}
-
-// keys fills dst as by Bytes, with a shortcut for short ones.
-func (in *input) keys(dst [][]byte) {
-	rest := in.Reader
-	b, at := rest.Rest(), 0
-	for len(dst) > 0 && at < len(b) && b[at] < 0x80 && at+int(b[at]) < len(b) {
-		end := at + 1 + int(b[at])
-		dst[0], dst, at = b[at+1:end], dst[1:], end
-	}
-	in.Raw(at)
-	for i := range dst {
-		dst[i] = in.Bytes()
-	}
-}
-
-func holdsValues(b []byte, n int) bool {
-	for ok := true; n > 0; n-- {
-		if _, b, ok = readValue(b); !ok {
-			return false
-		}
-	}
-	return len(b) == 0
-}
-
-// readValue is value.Decode, except that a short string shares b's memory,
-// which must not change while the value is in use.
-func readValue(b []byte) (v value.Value, rest []byte, ok bool) {
-	if len(b) > 2 && value.Kind(b[0]) == value.KindString && b[1] < 0x80 && int(b[1]) <= len(b)-2 {
-		return value.String(unsafe.String(&b[2], b[1])), b[2+b[1]:], true
-	}
-	v, rest, err := value.Decode(b)
-	return v, rest, err == nil
-}
-
-// keyBatch is scratch space for the keys of some rows.
-type keyBatch struct {
-	data []byte
-	ends [batchKeys]int
-	keys [batchKeys][]byte
-	ids  [batchKeys]uint32
-}
-
-// appendValue encodes what e comes to for row r.
-func (s *scanner) appendValue(dst []byte, e *sql.Expr, r uint16) []byte {
-	if e.Op != sql.OpSlot {
-		return value.AppendBinary(dst, s.eval(e, r))
-	}
-	c, i := s.find(e.Slot, r)
-	return s.appendValueAt(dst, c, i)
-}
-
-func (s *scanner) appendValueAt(dst []byte, c *block.Column, i int) []byte {
-	if c == nil || c.Kind != block.String {
-		return value.AppendBinary(dst, valueAt(c, i))
-	}
-	if !c.Direct {
-		i = int(c.Codes.At(i))
-	}
-	// This is AppendBinary for a short string, without making the string.
-	start := len(dst)
-	dst = c.Dict.Append(append(dst, byte(value.KindString), 0), i)
-	if n := len(dst) - start - 2; n < 0x80 {
-		dst[start+1] = byte(n)
-		return dst
-	}
-	return value.AppendBinary(dst[:start], value.String(c.Dict.At(i)))
-}
-
-// encodeKeys encodes what the expressions come to for as many of the first rows
-// as make a batch. The keys are good until the next call.
-func (s *scanner) encodeKeys(exprs []*sql.Expr, rows selection) [][]byte {
-	b := &s.keys
-	data, n := b.data[:0], 0
-	for ; n < min(len(rows), batchKeys) && len(data) < batchBytes; n++ {
-		for _, e := range exprs {
-			data = s.appendValue(data, e, rows[n])
-		}
-		b.ends[n] = len(data)
-	}
-	start := 0
-	for i, end := range b.ends[:n] {
-		b.keys[i], start = data[start:end], end
-	}
-	b.data = data
-	return b.keys[:n]
 }

@@ -11,9 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
-// Empty reports whether merging the partial into another would change nothing.
-func (p *Partial) Empty() bool { return p.err == nil && p.warnings == 0 && p.state.empty() }
-
 // Without returns what f would be had some of its rows been hidden, at about the
 // cost of copying it. gone is a partial of s that was given just those rows. If
 // ok is false there is no telling, and the others must be scanned again. That is

@@ -17,6 +17,15 @@ type deletion struct {
 	after, taken []Block
 }
 
+// showing returns the block with all but some rows hidden.
+func showing(b Block, rows RowSet) Block {
+	b.Hidden = make(RowSet, len(rows))
+	for i, word := range rows {
+		b.Hidden[i] = ^word
+	}
+	return b
+}
+
 func deleteFrom(t *testing.T, rng *rand.Rand, blocks []Block, rows [][]block.Row, text string) deletion {
 	d := deletion{by: conditionOf(t, text)}
 	for i, b := range blocks {
@@ -24,14 +33,14 @@ func deleteFrom(t *testing.T, rng *rand.Rand, blocks []Block, rows [][]block.Row
 		if err != nil {
 			t.Fatal(err)
 		}
-		taken, copies := b, []block.Row(nil)
-		taken.Only = make(RowSet, (b.Header.Rows+63)/64)
+		only, copies := make(RowSet, (b.Header.Rows+63)/64), []block.Row(nil)
 		for r := range b.Header.Rows {
 			if hidden.Has(r) && !b.Hidden.Has(r) {
-				taken.Only[r/64] |= 1 << (r % 64)
+				only[r/64] |= 1 << (r % 64)
 				copies = append(copies, rows[i][r])
 			}
 		}
+		taken := showing(b, only)
 		if len(copies) > 0 && rng.IntN(2) == 0 { // Their own block may store them in another way.
 			taken = blockOf(t, copies...)
 		}

@@ -1,10 +1,15 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/value"
 )
+
+// What a scan will need of a block is told here from its header, so that a caller
+// can fetch that much, or nothing.
 
 // Needle is a string to look for in a column.
 type Needle struct {
@@ -41,4 +46,39 @@ func appendNeedles(dst []Needle, e *sql.Expr, h *block.Header) []Needle {
 		}
 	}
 	return dst
+}
+
+// AppendColumns appends the columns that scanning a block for plan may read, so
+// that a caller can fetch them together. It leaves out those that only * needs.
+func AppendColumns(dst []int, plan *sql.Plan, b Block, within sql.Range) []int {
+	h := b.Header
+	needsTime := !plan.Grouped || !within.Covers(h.MinTime, h.MaxTime)
+	for slot, name := range plan.Fields {
+		if name == sql.TimeField {
+			needsTime = needsTime || !bucketsOnly(plan, slot, sql.Range{Min: h.MinTime, Max: h.MaxTime})
+			continue
+		}
+		for i, end := h.Find(name); i < end; i++ {
+			dst = append(dst, i)
+		}
+	}
+	if needsTime {
+		dst = append(dst, timeColumn)
+	}
+	return dst
+}
+
+// bucketsOnly reports whether a plan reads the slot of time only for keys that are
+// the same all through span.
+func bucketsOnly(plan *sql.Plan, slot int, span sql.Range) bool {
+	reads := func(e *sql.Expr) bool { return e != nil && slices.Contains(e.Slots, slot) }
+	varies := func(key *sql.Expr) bool {
+		if !reads(key) {
+			return false
+		}
+		grid, ok := key.Grid()
+		return !ok || bucketsIn(grid, span) > 1
+	}
+	return !reads(plan.Filter) && !slices.ContainsFunc(plan.Keys, varies) &&
+		!slices.ContainsFunc(plan.Aggs, func(a *sql.Agg) bool { return reads(a.Arg) || reads(a.Filter) })
 }
