@@ -77,7 +77,7 @@ func (e *encoder) putTimes(times []int64) {
 	}
 	if len(times) > maxCopiedValues {
 		divide(times, times, scale)
-		e.putInts([]byte(TimeField), Time, nil, times, scale)
+		e.putScaledTimes(times, scale)
 		for i := range times {
 			times[i] *= intPowers[scale]
 		}
@@ -85,9 +85,14 @@ func (e *encoder) putTimes(times []int64) {
 	}
 	e.vals = resize(e.vals, len(times))
 	divide(e.vals, times, scale)
-	e.putInts([]byte(TimeField), Time, nil, e.vals, scale)
+	e.putScaledTimes(e.vals, scale)
+}
+
+// putScaledTimes writes the column, and the marks that a sorted block's header must have.
+func (e *encoder) putScaledTimes(times []int64, scale uint8) {
+	e.putInts([]byte(TimeField), Time, nil, times, scale)
 	for step := 1 << markShift; e.sorted && step < len(times); step += 1 << markShift {
-		e.marks = binary.AppendUvarint(e.marks, uint64(e.vals[step]-e.vals[step-1<<markShift]))
+		e.marks = binary.AppendUvarint(e.marks, uint64(times[step]-times[step-1<<markShift]))
 	}
 }
 
