@@ -5,6 +5,9 @@
 // which says where each column lies, and Header.Decode turns one column's bytes
 // into an immutable Column. A field has one column for each Kind of value that
 // it holds, and a row has a value in at most one of them.
+//
+// A large column is cut into pages, so that a reader can take only a range of
+// times (Header.Pieces), a few rows (Picker) or one string's rows (Header.Search).
 package block
 
 import (
@@ -82,4 +85,33 @@ func tooLarge(format string, args ...any) error {
 
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// Block is a whole block in memory.
+type Block struct {
+	*Header
+	data []byte
+}
+
+// Open reads the header of a whole block, and keeps data.
+func Open(data []byte) (*Block, error) {
+	h, err := ReadHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	if h.Bytes != int64(len(data)) {
+		return nil, damaged("%d bytes where the header says %d", len(data), h.Bytes)
+	}
+	return &Block{h, data}, nil
+}
+
+// Data returns the block's bytes, which are read-only.
+func (b *Block) Data() []byte { return b.data }
+
+// Column decodes column i, anew on each call.
+func (b *Block) Column(i int) (*Column, error) { return b.column(i, nil) }
+
+func (b *Block) column(i int, a *arena) (*Column, error) {
+	e := b.entry(i)
+	return b.decode(&e, 0, e.pages(), b.data[b.places[i].offset:][:e.length], a)
 }

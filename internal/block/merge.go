@@ -220,17 +220,3 @@ func fill[T any](s []T, v T) {
 		s[i] = v
 	}
 }
-
-// widen sets dst[i] to base + code i * step.
-func (u *Uints) widen(dst []int64, base, step int64) {
-	widen(dst, u.U8, base, step)
-	widen(dst, u.U16, base, step)
-	widen(dst, u.U32, base, step)
-	widen(dst, u.U64, base, step)
-}
-
-func widen[T Uint](dst []int64, codes []T, base, step int64) {
-	for i, code := range codes {
-		dst[i] = base + int64(code)*step
-	}
-}

@@ -53,16 +53,6 @@ func (p *Presence) rowsOf(values []uint32) {
 	}
 }
 
-// Or sets the bit of each row that has a value. dst covers the whole block.
-func (p *Presence) Or(dst []uint64) {
-	for w, word := range p.Bits {
-		dst[w] |= word
-	}
-	for _, row := range p.List {
-		dst[row>>6] |= 1 << (row & 63)
-	}
-}
-
 func (p *Presence) size() int {
 	if p == nil {
 		return 0

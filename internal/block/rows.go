@@ -46,35 +46,6 @@ func (b *Builder) addRows(rows []Row) error {
 	return nil
 }
 
-// Block is a whole block in memory.
-type Block struct {
-	*Header
-	data []byte
-}
-
-// Open reads the header of a whole block, and keeps data.
-func Open(data []byte) (*Block, error) {
-	h, err := ReadHeader(data)
-	if err != nil {
-		return nil, err
-	}
-	if h.Bytes != int64(len(data)) {
-		return nil, damaged("%d bytes where the header says %d", len(data), h.Bytes)
-	}
-	return &Block{h, data}, nil
-}
-
-// Data returns the block's bytes, which are read-only.
-func (b *Block) Data() []byte { return b.data }
-
-// Column decodes column i, anew on each call.
-func (b *Block) Column(i int) (*Column, error) { return b.column(i, nil) }
-
-func (b *Block) column(i int, a *arena) (*Column, error) {
-	e := b.entry(i)
-	return b.decode(&e, 0, e.pages(), b.data[b.places[i].offset:][:e.length], a)
-}
-
 // ReadRows decodes everything, with values as Column.Value gives them.
 func (b *Block) ReadRows() ([]Row, error) {
 	rows := make([]Row, b.Rows)

@@ -61,10 +61,6 @@ func (u *Uints) slice(from, to int) Uints {
 	return Uints{}
 }
 
-func (u *Uints) ascend() bool {
-	return ascends(u.U8) && ascends(u.U16) && ascends(u.U32) && ascends(u.U64)
-}
-
 func (s *Strings) slice(from, to int) Strings {
 	if s.Packed() {
 		return Strings{data: s.data[from*s.shape.bytes : to*s.shape.bytes], shape: s.shape}

@@ -176,3 +176,21 @@ func readPacked[W word](d *decoder, out []W, mark byte) uint {
 	unpack(out, in, width)
 	return width
 }
+
+// widen sets dst[i] to base + code i * step.
+func (u *Uints) widen(dst []int64, base, step int64) {
+	widen(dst, u.U8, base, step)
+	widen(dst, u.U16, base, step)
+	widen(dst, u.U32, base, step)
+	widen(dst, u.U64, base, step)
+}
+
+func widen[T Uint](dst []int64, codes []T, base, step int64) {
+	for i, code := range codes {
+		dst[i] = base + int64(code)*step
+	}
+}
+
+func (u *Uints) ascend() bool {
+	return ascends(u.U8) && ascends(u.U16) && ascends(u.U32) && ascends(u.U64)
+}

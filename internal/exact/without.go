@@ -52,11 +52,6 @@ func (s *Sums) AppendWithout(dst []byte, r *wire.Reader, g uint32) (_ []byte, su
 	return left.Append(dst, 0), !gone.rounded || a.count == 0 || b.fraction != int128{} || b.wide != 0
 }
 
-func (a *int128) subtract(b int128) {
-	a.add128(int128{^b.lo, ^b.hi})
-	a.add(1)
-}
-
 // SkipSet passes over a set.
 func SkipSet(r *wire.Reader) { readPiece(r) }
 

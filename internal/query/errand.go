@@ -78,11 +78,6 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 	}
 }
 
-func isTooLarge(err error) bool {
-	f, ok := errors.AsType[*fault.Error](err)
-	return ok && f.Code == fault.QueryTooLarge || errors.Is(err, budget.ErrTooLarge)
-}
-
 // piece is a reply whose partial result, if it came from afar, is still encoded.
 type piece struct {
 	*leaf.Reply
@@ -213,11 +208,6 @@ func (e *errand) finish(ctx context.Context, reply *leaf.Reply) (err error) {
 	return err
 }
 
-func doubtOf(err error) *engine.Doubt {
-	doubt, _ := errors.AsType[*engine.Doubt](err)
-	return doubt
-}
-
 // soleType gives TypeAny for a field of no type or of several.
 var soleType = map[shard.Types]value.Type{shard.Boolean: value.TypeBool, shard.Number: value.TypeNumber, shard.String: value.TypeString}
 
@@ -232,23 +222,4 @@ func checkCover(reply *leaf.Reply, shards []order.Shard) error {
 		return fault.New(fault.Internal, "the replies do not cover each shard once")
 	}
 	return nil
-}
-
-// classify turns any error into one that is fit for a client.
-func (n *Node) classify(err error) *fault.Error {
-	if p, ok := errors.AsType[*guard.Panic](err); ok {
-		n.metrics.panics.Inc()
-		n.logger.Error("a query panicked", "panic", p.Value, "stack", string(p.Stack))
-		return fault.New(fault.Internal, "the query met a bug, which has been logged")
-	}
-	if _, ok := errors.AsType[*sql.Error](err); ok {
-		return fault.New(fault.BadQuery, "%w", err)
-	}
-	switch {
-	case errors.Is(err, budget.ErrTooLarge):
-		return fault.New(fault.QueryTooLarge, "%w: narrow it, group by less, or use the approx_ functions", err)
-	case errors.Is(err, budget.ErrBusy), errors.Is(err, budget.ErrUnread), errors.Is(err, sched.ErrBusy):
-		return fault.New(fault.OverLimit, "%w", err)
-	}
-	return fault.From(err)
 }

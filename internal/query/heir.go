@@ -8,11 +8,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 )
 
-// While a shard is being moved, the node that serves it has its heir do each scan
-// too, for no reply. The heir's caches thus become just what serving would make them.
+// While a shard is being moved, the node that serves it has the next one, its heir,
+// do each scan too, for no reply. The heir's caches thus become just what serving
+// would make them.
 
 const (
-	methodShadow = "query.shadow.1"
 	// maxShadows bounds the scans that one node has under way on its heirs, and
 	// shadowTimeout how long each is.
 	maxShadows    = 64
@@ -27,17 +27,9 @@ func (n *Node) tellHeirs(served *leaf.Request) {
 	for _, try := range n.peers.Heirs(served.Shards) {
 		req := *served
 		req.Shards = try.Shards
-		select {
-		case n.shadowing <- struct{}{}:
-		default:
+		if !n.shadowing.start(func(ctx context.Context) { _, _ = n.pool.Call(ctx, try.Node.Addr, methodShadow, req.Append(nil)) }) {
 			return
 		}
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), shadowTimeout)
-			defer cancel()
-			_, _ = n.pool.Call(ctx, try.Node.Addr, methodShadow, req.Append(nil))
-			<-n.shadowing
-		}()
 	}
 }
 

@@ -21,7 +21,7 @@ func TestAnHeirIsWarmWhenItTakesOver(t *testing.T) {
 
 	move(place.Override{First: "1", Next: "2"})
 	c.expect(text, want)
-	c.eventually("the heir reads the block", func() bool { return fetches(2) > 0 && len(c.nodes[1].shadowing) == 0 })
+	c.eventually("the heir reads the block", func() bool { return fetches(2) > 0 && len(c.nodes[1].shadowing.running) == 0 })
 	if fetches(0) > 0 || fetches(1) == 0 {
 		t.Fatal("the shard was not served by its first node")
 	}

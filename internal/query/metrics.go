@@ -42,9 +42,9 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	gauge("repeating", "Queries that are remembered in case they repeat.", func() int64 { return n.ahead.Stats().Habits })
 	gauge("repeating_bytes", "Memory that they and their merged results hold.", func() int64 { return n.ahead.Stats().Bytes })
 	counter("rehearsals_total", "Times that a repeating query was prepared for.", func() int64 { return n.ahead.Stats().Rehearsals })
+	f.NewCounterFunc(opts("rehearsal_seconds_total", "Time for which that held this node's processors."), func() float64 { return n.ahead.Stats().Busy.Seconds() })
 	counter("mended_results_total", "Kept results that were carried through a delete or an erasure without a rescan.", func() int64 { return n.ahead.Stats().Mended })
 	counter("merged_results_total", "Kept results that were made by merging others.", func() int64 { return n.ahead.Stats().Merged })
-	f.NewCounterFunc(opts("rehearsal_seconds_total", "Time for which that held this node's processors."), func() float64 { return n.ahead.Stats().Busy.Seconds() })
 	counter("dictionary_renewals_total", "Dictionaries that were rid of unused values, with their results kept.", func() int64 {
 		done, _ := n.scanner.Renewals()
 		return done
@@ -53,7 +53,7 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 		_, failed := n.scanner.Renewals()
 		return failed
 	})
-	f.NewGaugeFunc(prometheus.GaugeOpts(opts("dictionary_bytes", "Memory that dictionaries hold.")), func() float64 { return float64(n.scanner.DictionaryBytes()) })
+	gauge("dictionary_bytes", "Memory that dictionaries hold.", n.scanner.DictionaryBytes)
 	counter("memory_waits_total", "Times that a query had to queue for memory and start again.", n.memory.Waits)
 	counter("hedges_total", "Second tries begun while the first was under way.", func() int64 { return n.peers.Counts().Hedges })
 	counter("hedges_won_total", "Second tries that beat the first.", func() int64 { return n.peers.Counts().HedgesWon })

@@ -6,9 +6,12 @@
 //	leaf    fresh snapshots of shards, and the messages between nodes
 //	ahead   the work of repeating queries, done before they are asked
 //	scan    snapshots to a partial result: deletes, read-ahead, cached results
+//	shelf   a repeating query's kept results, and which of them a snapshot can use
 //	cache   blocks and what is derived from them
 //	sched   processors and admission, fairly between tenants
 //	budget  the working memory of queries
+//	memo    a bounded map for what is cheap to lose
+//	guard   a panic as one query's error
 //
 // docs/queries.md is the operator's view.
 package query
@@ -111,6 +114,7 @@ type Config struct {
 	// processes too. Work that can be spared is left out when it is high. Nil means 0.
 	Load func() float64
 
+	// Hurry shortens upkeep and lowers thresholds, so that small tests reach all paths.
 	Hurry bool
 	// Now is the wall clock behind now(), time.Now by default.
 	Now func() time.Time
@@ -141,9 +145,8 @@ type Node struct {
 	outbox *budget.Outbox
 	// queryMemory is a query's limit unless its tenant has another.
 	queryMemory int64
-	telling     chan struct{} // a token for each message to a standby
-	learning    chan struct{} // and for each lesson
-	shadowing   chan struct{} // and for each scan passed to an heir
+	// These are for messages to standbys, lessons, and scans passed to heirs.
+	telling, learning, shadowing detached
 
 	statements *memo.Map[statementKey, *sql.Statement]
 	// These are guesses, which save time and decide nothing.
@@ -167,9 +170,9 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	memoryBytes := cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
 	n := &Node{
 		name: cfg.Name, layout: shard.Layout{Shards: uint32(cfg.Shards)}, now: cfg.Now, logger: logger, pool: cfg.Peers,
-		telling:    make(chan struct{}, maxTellings),
-		learning:   make(chan struct{}, maxLessons),
-		shadowing:  make(chan struct{}, maxShadows),
+		telling:    newDetached(maxTellings, tellTimeout),
+		learning:   newDetached(maxLessons, lessonTimeout),
+		shadowing:  newDetached(maxShadows, shadowTimeout),
 		gate:       sched.NewGate(maxQueries, maxQueueWait),
 		cpu:        sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
 		memory:     budget.NewPool(memoryBytes / 100 * workingShare),
@@ -192,17 +195,16 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 				max(n.scanner.DictionaryBytes()-memoryBytes/100*dictionaryShare, 0)
 		},
 	}, logger)
-	scanner := scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry, logger)
-	n.scanner = scanner
+	n.scanner = scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry, logger)
 	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
 		Applied: func(s order.Shard, c *shard.Catalog, r shard.Record) {
-			scanner.Applied(r)
-			scanner.NoteHeir(s, c, r)
+			n.scanner.Applied(r)
+			n.scanner.NoteHeir(s, c, r)
 		},
 	})
 	n.ahead = ahead.New(ahead.Config{
-		Scanner: scanner, Peek: n.peek, Owns: n.peers.Owns, Busy: func() bool { return cfg.Load() > standbyLoad },
+		Scanner: n.scanner, Peek: n.peek, Owns: n.peers.Owns, Busy: func() bool { return cfg.Load() > standbyLoad },
 		CPU: n.cpu, Memory: n.memory, WorkBytes: n.queryMemory / 2, Cache: n.cache, KeepBytes: memoryBytes / 100 * keptShare,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{

@@ -26,21 +26,17 @@ const (
 
 // learn asks the request's leader for the numbers that its reply had to do without.
 func (n *Node) learn(req *leaf.Request, lessons []*engine.Lesson) {
+	addr := req.Leader
 	for _, lesson := range lessons {
-		select {
-		case n.learning <- struct{}{}:
-		default:
-			return
-		}
 		head := wire.AppendString(wire.AppendString(wire.AppendUvarint(nil, req.Dataset.Tenant), req.Dataset.Name), lesson.Field)
-		go func(addr string) {
-			defer func() { <-n.learning }()
-			ctx, cancel := context.WithTimeout(context.Background(), lessonTimeout)
-			defer cancel()
+		started := n.learning.start(func(ctx context.Context) {
 			_ = guard.Run(func() error {
 				return lesson.Learn(func(question []byte) ([]byte, error) { return n.pool.Call(ctx, addr, methodNumber, head, question) })
 			})
-		}(req.Leader)
+		})
+		if !started {
+			return
+		}
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 const (
 	methodRead   = "query.read.7"
 	methodNumber = "query.number.1"
+	methodShadow = "query.shadow.1"
 	methodPing   = "query.ping.1"
 )
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/guard"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/sched"
-	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/value"
 )
@@ -30,8 +28,6 @@ const (
 
 // unabridgedFor is how long a kind of query asks for whole replies once it has needed them.
 const unabridgedFor = 5 * time.Minute
-
-var errTimeout = fault.New(fault.Timeout, "the query ran past its timeout")
 
 // Query runs a query, and gives it up when ctx ends. The caller must Release the answer.
 func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {
@@ -144,38 +140,6 @@ func (e *errand) coordinate(ctx context.Context, kind queryKind, allowPartial bo
 	return e.answer(ctx, reply)
 }
 
-type statementKey struct {
-	tenant TenantID
-	text   string
-}
-
-// statementBytesPerChar is about what a parsed statement takes for its text.
-const statementBytesPerChar = 40
-
-// plan parses a text, unless its form keeps coming. One that is seen for the first
-// time is only noted, so that one-off queries do not push out the alert rules,
-// which return once a minute.
-func (n *Node) plan(tenant TenantID, text string, now int64, params []value.Value) (*sql.Plan, error) {
-	form := sql.FormOf(text)
-	key := statementKey{tenant, form.Text}
-	parsed, seen := n.statements.Get(key)
-	if !seen {
-		n.statements.Put(key, nil, len(key.text)+64)
-	} else if parsed == nil {
-		if parsed = form.Parse(); parsed != nil {
-			n.statements.Put(key, parsed, len(key.text)*statementBytesPerChar)
-		}
-	}
-	if parsed != nil {
-		return form.Fill(parsed).Bind(now, params...)
-	}
-	statement, err := sql.Parse(text)
-	if err != nil {
-		return nil, err
-	}
-	return statement.Bind(now, params...)
-}
-
 // answer finishes the query from the reply for all of its shards.
 func (e *errand) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error) {
 	if reply.Result == nil {
@@ -215,26 +179,4 @@ func (e *errand) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error)
 		}
 	}
 	return a, nil
-}
-
-// queryKind is shared by queries that should take about as long as each other.
-type queryKind struct {
-	dataset     shard.DatasetID
-	fingerprint sql.Fingerprint
-	windowBits  int
-	uncached    bool
-}
-
-func kindOf(tenant TenantID, plan *sql.Plan, uncached bool) queryKind {
-	window := max(min(plan.Range.Max, plan.Now), 0) - max(plan.Range.Min, 0)
-	return queryKind{shard.DatasetID{Tenant: tenant, Name: plan.Dataset}, plan.Fingerprint, bits.Len64(uint64(max(window, 0))), uncached}
-}
-
-// nextUsual falls fast, since a first run is cold, and rises slowly, so that a
-// slow node is not taken for the new normal.
-func nextUsual(usual, took time.Duration) time.Duration {
-	if usual == 0 {
-		return took
-	}
-	return min((usual+3*took)/4, usual+usual/4)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 )
 
@@ -70,8 +69,4 @@ func (e *errand) trueSpan(got pieces) (uint32, error) {
 	}
 	e.node.spans.Put(e.req.Dataset, home.Span, 1)
 	return home.Span, nil
-}
-
-func missing(shards []order.Shard) *fault.Error {
-	return fault.Missing(slices.Sorted(slices.Values(shards)))
 }

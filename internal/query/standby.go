@@ -31,17 +31,9 @@ func (n *Node) tellStandbys(served *leaf.Request, plan *sql.Plan) {
 		if req.Op, req.Shards = leaf.Mention, try.Shards; large {
 			req.Op = leaf.Expect
 		}
-		select {
-		case n.telling <- struct{}{}:
-		default:
+		if !n.telling.start(func(ctx context.Context) { _, _ = n.pool.Call(ctx, try.Node.Addr, methodRead, req.Append(nil)) }) {
 			return
 		}
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), tellTimeout)
-			defer cancel()
-			_, _ = n.pool.Call(ctx, try.Node.Addr, methodRead, req.Append(nil))
-			<-n.telling
-		}()
 	}
 }
 

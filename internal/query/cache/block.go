@@ -24,11 +24,11 @@ type kind uint8
 
 const (
 	kindHead    kind = iota // *head
-	kindBytes               // a column's []byte, between fetching and decoding
+	kindBytes               // a piece's []byte, between fetching and decoding
 	kindColumn              // *block.Column
-	kindFetched             // a note that a column was fetched before
-	kindFile                // a column's file
-	kindDerived
+	kindFetched             // a note that a piece was fetched before
+	kindFile                // a piece's file
+	kindDerived             // what Keep was given
 )
 
 type key struct {
@@ -36,7 +36,7 @@ type key struct {
 	kind kind
 }
 
-// pieceKey takes a block.Piece's ID.
+// pieceKey takes a block.Piece's ID, which for a whole column is its index.
 func pieceKey(k kind, piece uint64) key { return key{Tag{Serial: piece}, k} }
 
 // Block is all that is cached of one block.

@@ -120,14 +120,6 @@ func (l *Leaf) Serve(ctx context.Context, req *Request, means Means) (*Reply, er
 	return &reply, nil
 }
 
-func (c *Contents) addBlocks(blocks []*shard.Block) {
-	for _, b := range blocks {
-		c.Blocks++
-		c.Bytes += int64(b.Bytes)
-		c.Rows += int64(b.Rows)
-	}
-}
-
 // scan fills in the partial result, and returns the views that it is of.
 func (v *visit) scan(ctx context.Context, views []scan.View, means Means) ([]scan.View, error) {
 	job := &scan.Job{

@@ -139,3 +139,11 @@ func (r *Reply) Absorb(other *Reply) {
 	}
 	r.Stats.Add(other.Stats)
 }
+
+func (c *Contents) addBlocks(blocks []*shard.Block) {
+	for _, b := range blocks {
+		c.Blocks++
+		c.Bytes += int64(b.Bytes)
+		c.Rows += int64(b.Rows)
+	}
+}

@@ -32,7 +32,8 @@ type heirKey struct {
 	id    shard.BlockID
 }
 
-// NoteHeir takes note of a record that has just changed a shard's catalog.
+// NoteHeir remembers which block a compaction wrote, if that is the record that has
+// just changed a shard's catalog.
 func (s *Scanner) NoteHeir(id order.Shard, c *shard.Catalog, record shard.Record) {
 	r, ok := record.(*shard.Compaction)
 	if !ok || len(r.Outputs) != 1 || len(r.Inputs) > maxHeirInputs {

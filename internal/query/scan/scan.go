@@ -1,5 +1,9 @@
 // Package scan evaluates a plan over snapshots of shards. It picks the blocks,
 // applies deletes and expiry, reads ahead, and spreads the work over processors.
+//
+// For a repeating query it also leaves results on a shelf (keep.go), carries them
+// through deletes and compaction (mend.go), and makes them before they are asked
+// for (rehearse.go).
 package scan
 
 import (
@@ -87,7 +91,8 @@ type Scanner struct {
 	heirs          *memo.Map[heirKey, shelf.Heir]
 }
 
-// New returns a scanner that gives one job at most that many goroutines to compute on.
+// New returns a scanner, which the caller must Close. It gives one job at most
+// workers goroutines to compute on, and keeps dictionaries within dictionaryBytes.
 func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64, hurry bool, logger *slog.Logger) *Scanner {
 	s := &Scanner{
 		hurry: hurry, sliceRows: sliceRows,
@@ -121,7 +126,8 @@ func (s *Scanner) Renewals() (done, failed int64) {
 	return s.dictionaries.renewed.Load(), s.dictionaries.failed.Load()
 }
 
-// Applied takes note of a record that this node has replayed.
+// Applied has deleted values erased from the dictionaries, if a record that this
+// node has replayed calls for it.
 func (s *Scanner) Applied(record shard.Record) {
 	switch r := record.(type) {
 	case *shard.Delete:
@@ -175,6 +181,7 @@ func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, err
 	return Result{Partial: r.sum, Stats: r.stats, Kept: r.kept}, nil
 }
 
+// firstWave is how many blocks a query with a LIMIT reads before it looks at what it has.
 const firstWave = 2
 
 func (s *Scanner) newRun(job *Job, why purpose) *run {
