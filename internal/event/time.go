@@ -1,8 +1,6 @@
 package event
 
-import (
-	"time"
-)
+import "time"
 
 // endOfTime is the start of 2262, in seconds. Times must lie below it.
 const endOfTime = 9214646400

@@ -55,18 +55,18 @@ func (e *Expr) Eval(row []value.Value, w *Warnings) value.Value {
 				return v
 			}
 		}
-		return e.Apply(a, b, value.Null, w)
+		return e.apply(a, b, value.Null, w)
 	}
 	var args [3]value.Value
 	for i, arg := range e.Args {
 		args[i] = arg.Eval(row, w)
 	}
-	return e.Apply(args[0], args[1], args[2], w)
+	return e.apply(args[0], args[1], args[2], w)
 }
 
-// Apply computes an operator from OpNot on, given its arguments' values. Pass
+// apply computes an operator from OpNot on, given its arguments' values. Pass
 // NULL for those that it does not have.
-func (e *Expr) Apply(a, b, c value.Value, w *Warnings) value.Value {
+func (e *Expr) apply(a, b, c value.Value, w *Warnings) value.Value {
 	switch {
 	case e.Op == OpCall:
 		return e.call(a, b, c, w)
@@ -112,63 +112,6 @@ func (op Op) holds(order int) bool {
 func (e *Expr) fit(v value.Value) value.Value {
 	if v.Kind() == value.KindBig && !e.aggregated {
 		return value.Float(v.Float())
-	}
-	return v
-}
-
-// function is a scalar function. Expr.call sees to NULLs and wrong types, so
-// eval gets only values that match params.
-type function struct {
-	params []value.Type // TypeAny accepts every type
-	result value.Type   // TypeAny: that of the arguments
-	eval   evalFunc
-	// optional are values for the last params, where a call leaves them out.
-	optional []value.Value
-	// acceptsNull has eval called even if an argument is NULL.
-	acceptsNull bool
-	onNull      nullMeaning
-	// patternSteps, if set, is what each byte of the first argument may cost.
-	patternSteps *int
-	// grid, if set, gives the buckets in which a call on the event's time is constant.
-	grid func(call *Expr) Grid
-	// rising says that the result never falls as the first argument, a time, rises.
-	rising bool
-}
-
-type evalFunc = func(a, b, c value.Value) value.Value
-
-// nullMeaning is what a function means when it returns NULL.
-type nullMeaning uint8
-
-const (
-	outOfRange nullMeaning = iota // raises the expression's warning
-	justNull
-	tooLarge // raises TooLarge
-)
-
-func (e *Expr) call(a, b, c value.Value, w *Warnings) value.Value {
-	f := e.fn
-	if !f.acceptsNull {
-		types := [3]value.Type{a.Type(), b.Type(), c.Type()}
-		wrong := false
-		for i, want := range f.params {
-			if types[i] == value.TypeAny {
-				return value.Null
-			}
-			wrong = wrong || want != value.TypeAny && types[i] != want
-		}
-		if wrong {
-			*w |= e.Warn
-			return value.Null
-		}
-	}
-	if f.patternSteps != nil && *f.patternSteps*len(a.Str()) > maxPatternWork {
-		*w |= TooLarge
-		return value.Null
-	}
-	v := e.fit(f.eval(a, b, c))
-	if v.IsNull() {
-		*w |= [...]Warnings{outOfRange: e.Warn, justNull: 0, tooLarge: TooLarge}[f.onNull]
 	}
 	return v
 }

@@ -8,18 +8,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/value"
 )
 
-// Short names for the tables of functions.
-const (
-	tAny      = value.TypeAny
-	tBool     = value.TypeBool
-	tNumber   = value.TypeNumber
-	tString   = value.TypeString
-	tTime     = value.TypeTime
-	tInterval = value.TypeInterval
-)
-
-func takes(types ...value.Type) []value.Type { return types }
-
 var mathFunctions = map[string]*function{
 	"abs": {params: takes(tNumber), result: tNumber, eval: func(a, _, _ value.Value) value.Value {
 		if a.Float() < 0 {

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // maxColumns bounds the select list, as PostgreSQL does, and GROUP BY and ORDER BY too.
@@ -261,27 +259,4 @@ func (p *planner) keepRows() {
 	for _, key := range out.OrderBy {
 		p.addKey(key.Expr)
 	}
-}
-
-// where translates a condition, and splits it into a time range and the rest.
-func (t *translator) where(node *pg.Node) (Range, *Expr) {
-	if node == nil {
-		return AllTime, nil
-	}
-	t.noAggregates = "WHERE"
-	condition := t.only(t.expr(node), tBool, "WHERE")
-	t.noAggregates = ""
-
-	times := AllTime
-	var rest []*Expr
-	for _, term := range conjuncts(nil, t.withoutNot(condition, false)) {
-		r, exact := timesOf(term)
-		if times = times.Intersect(r); !exact {
-			rest = append(rest, term)
-		}
-	}
-	if filter := t.logic(OpAnd, rest...); filter.Value != value.Bool(true) {
-		return times, filter
-	}
-	return times, nil
 }

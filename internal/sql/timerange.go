@@ -3,6 +3,8 @@ package sql
 import (
 	"math"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/lanternwatch/shardlog/internal/value"
 )
 
@@ -150,4 +152,27 @@ func slope(e *Expr) int {
 		}
 	}
 	return 0
+}
+
+// where translates a condition, and splits it into a time range and the rest.
+func (t *translator) where(node *pg.Node) (Range, *Expr) {
+	if node == nil {
+		return AllTime, nil
+	}
+	t.noAggregates = "WHERE"
+	condition := t.only(t.expr(node), tBool, "WHERE")
+	t.noAggregates = ""
+
+	times := AllTime
+	var rest []*Expr
+	for _, term := range conjuncts(nil, t.withoutNot(condition, false)) {
+		r, exact := timesOf(term)
+		if times = times.Intersect(r); !exact {
+			rest = append(rest, term)
+		}
+	}
+	if filter := t.logic(OpAnd, rest...); filter.Value != value.Bool(true) {
+		return times, filter
+	}
+	return times, nil
 }
