@@ -222,9 +222,19 @@ func (s *Sets) contents(g uint32) (ids []uint32, bitmap []uint64) {
 		s.bytes += t.size() - before
 		return t.loose, nil
 	}
-	s.union = append(append(s.union[:0], t.bitmap...), make([]uint64, s.words-len(t.bitmap))...)
-	t.setBits(s.union)
-	return nil, s.union
+	return nil, s.unite(t)
+}
+
+// unite returns all of t as a bitmap, good until the next call.
+func (s *Sets) unite(t *set) []uint64 {
+	s.union = t.appendUnion(s.union[:0], s.words)
+	return s.union
+}
+
+func (t *set) appendUnion(empty []uint64, words int) []uint64 {
+	bitmap := append(append(empty, t.bitmap...), make([]uint64, words-len(t.bitmap))...)
+	t.setBits(bitmap)
+	return bitmap
 }
 
 // onlyPiece returns the piece that is all of group g, if there is one.
@@ -240,7 +250,14 @@ func (s *Sets) Count(g uint32) int {
 	if p := s.onlyPiece(g); p != nil {
 		return p.count
 	}
-	ids, bitmap := s.contents(g)
+	var ids []uint32
+	var bitmap []uint64
+	// Counting needs no list, so a bitmap pays for far fewer ids than it does otherwise.
+	if t := &s.sets[g]; t.listed() > s.words/16 {
+		bitmap = s.unite(t)
+	} else {
+		ids, bitmap = s.contents(g)
+	}
 	n := len(ids)
 	for _, word := range bitmap {
 		n += bits.OnesCount64(word)
@@ -269,8 +286,7 @@ func (l *Lister) AppendIDs(dst []uint32, s *Sets, g uint32) []uint32 {
 		}
 		return append(dst, t.loose...)
 	}
-	l.union = append(append(l.union[:0], t.bitmap...), make([]uint64, s.words-len(t.bitmap))...)
-	t.setBits(l.union)
+	l.union = t.appendUnion(l.union[:0], s.words)
 	return appendWords(dst, l.union)
 }
 
