@@ -131,7 +131,7 @@ func (r random) answer(t *testing.T, text string, blocks []*block.Block, deletes
 		check(shard.MergeFrozen(cached))
 	}
 	for _, shard := range shards[1:] {
-		data, err := shard.Append(nil)
+		data, err := shard.Append(nil, engine.Ask{})
 		check(err)
 		check(shards[0].MergeBytes(data))
 	}
