@@ -27,3 +27,7 @@ The second run also has 38b7d86, which mended standing by for datasets of severa
 
 **The kill is still a miss at this rate.** The catching up took about 15 s, and after it single seconds still passed the limits. With two nodes one takes all the
 work, with its own half of the processors for working ahead, and the restarted one catches up on the same cores. A larger fleet spreads that; it was not run.
+
+At 300,000 events/s (0f339dc, one run, `--duration 135s --disturb kill:query@5s`) it was back in 4 s and every limit held, also when the restarted node took its shards back.
+
+The test of this failed 5 times in 40 on busy cores. A standby that had not yet loaded a shard forgot what it had just been told of it, until it was told again.

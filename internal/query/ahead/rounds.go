@@ -19,6 +19,8 @@ const (
 	tick = 100 * time.Millisecond
 	// lookEvery is how often a dataset's shards are checked for changes.
 	lookEvery = 400 * time.Millisecond
+	// loading is how long a standby may take to load a shard that it was just told of.
+	loading = 30 * time.Second
 	// A round is one dataset's rehearsals. These bound the
 	// rounds under way, and so their memory. The scheduler shares out processors.
 	maxRounds       = 32
@@ -101,6 +103,9 @@ func (r *Runner) look(d *dataset, now time.Time) {
 				d.changes++
 				w.version, w.changed = is, d.changes
 			}
+			continue
+		}
+		if now.Sub(w.asked) < loading {
 			continue
 		}
 		delete(d.shards, s)
