@@ -41,3 +41,22 @@ the clock, so filling in history is not mistaken for lateness. In a three-hour m
 
 **Checked** by running the real state machine through all 22,680 orders of two compactors, a restamp, a
 delete, a late batch and retention. The search finds both planted mistakes, which stamp at commit time.
+
+## What erasure costs
+
+The standard load at 200,000 events/s on 7 cores, over 60M rows of history, with a delete every 15 s for each tenant and the wait cut to 80 s, so that one whole pass fell in the 70 s measured. One run of each, same seed.
+Nearly every block holds the user: 24 and 40 were restamped, while about 70M rows were rewritten. Against runs without a pass, **a row costs about 0.9 µs**, half in the compactor and half in the blob nodes, and 83 bytes of disk writes.
+
+That is cheap for one pass and ruinous for thirty, which is what 14 days of history get at a delete every 10 minutes. Pacing cannot mend that. It would take a longer bound, or erasing in place.
+
+What pacing could mend, by reading the code: all of a partition's blocks fell due at one instant; a job held a block's memory and its snapshot for 64 blocks on end; and being overdue, it stopped yielding to queries. Now (905dd0b, 91e62ed) each
+block has its own time in the last quarter of the wait, so the bound holds and passes come up to a seventh more often. A job takes memory by the block, ends after 5 s, and always yields.
+
+| | Before | Paced |
+| --- | --- | --- |
+| Alert p99, ms | 36.5 | 30.5 |
+| Panel p99, ms (558 panels) | 248 | 450 |
+| Compactor's peak memory | 1.12 GB | 0.81 GB |
+| Live blocks, middle third | 1,350 | 1,360 |
+
+**I could not show that queries gain.** Half the cores were idle, so fresh merges starved in neither run, and a quarter of 80 s is still a burst.

@@ -101,6 +101,9 @@ gain below is the measurement's. `logbench -parts peak,latency -duration 8s`, th
 Idle was 3.0% of a core, and all logs took appends 0.18 s after a kill and 2.1 s after a pause. The best that I saw in any setting, with no collector at all, was 29. So I doubt that 20 can be had with five nodes on one
 disk and a few cores: half of a peak that is bound by CPU still takes nearly all the peak's CPU.
 
+**The host is a cause too.** Later, d95e438 gave 265 fsyncs in a run from which the host stole 36 CPU-seconds, and 104 with 10 stolen. With the linger of 090a738 it was 175 with 34 stolen and 82 with 1.4, and 174 and 235 in
+two runs where I did not count. On six cores of a shared Intel machine the two commits gave 53 and 68, and 67 and 68.
+
 **What did not pay.** One thread a node is the cheapest (22,000 per CPU-second at half load, against 19,000), but its p99 was 19 and 22 ms, since an fsync stops the node until the runtime notices. Letting the heap grow
 fourfold made p99 worse (25 and 19 ms, at a higher peak). Writing zeros ahead, so that an fsync changes no metadata, takes the bare case from 0.58 to 0.36 ms, but moved p99 only from 12.0 to 11.2 and doubles the bytes.
 

@@ -85,3 +85,50 @@ while another is about. The median now less than doubles. The p99 of a lone send
 Memory held with 600 senders and 256 MiB a process: ingest peaked at 219 MiB, the compactor at 226 and blob nodes at 91. Blob nodes now refuse puts past a third of their
 budget, which ingest passes on as 429, but no run has pushed them that far. Bodies of 8 million `{"a":1}` peaked at 497 and 447 MiB of 512. Bodies of 22 million `{}`
 still pass it (545 and 569, and ingest 643 of 640): the API requires that they be accepted, and a batch must be one block.
+
+## A second look
+
+One 8-core virtual machine, the standard load at 400,000 events/s, single runs of 40 to 75 s unless it says otherwise. **Its host was shared**: unchanged ingest code cost from 2.0 to 2.5 µs, which is more than most effects here. A profile, in µs per event:
+
+| | | Of which |
+| --- | --- | --- |
+| Ingest | 2.2 | parsing 1.0, zstd 0.3, encoding 0.2; HTTP, sockets and the scheduler 0.6 |
+| Blob | 1.2 to 1.5 | the kernel finding and clearing pages for its cache, 0.5 |
+| Compactor | 0.8 | merging 0.6 |
+| Log | 0.6 | nearly all wake-ups and system calls |
+
+Hashing does not show, and the load does not pass through `up`'s proxy. **Disk writes are 219 to 239 bytes an event**: 68 to 78 on each blob node, and at most 1 on each log node.
+
+**The total did not measurably fall.** With a 4-minute warm-up it was 5.0 µs before the last three changes below and 5.6 after, on a busier host: the generator's own lag had gone from 14 to 37 ms.
+
+**Copies that nobody reads** (2fb150f) now leave the page cache once synced. Blob nodes cost 1.07 and 1.08 µs, against 1.31, 1.48 and 1.49 in the runs just before, and 1.17 in an earlier, shorter one.
+
+**Convoys** (6d3a3e8). The narrow benchmark's eight senders made 565 blocks of 622 batches a second, and 247 fsyncs on each blob node. Now a dataset's waiting senders are kept in step, and a log node lingers 1 ms over a burst (090a738). Blob fsyncs fell
+to 112 a second. 10M events gave 264,000 per CPU-second before, and 297,000, 313,000, 316,000 and 401,000 after, with no fewer events a second. So 360,000 is missed at the median there. On six cores of a shared Intel machine, 20M events gave 414,000
+and 422,000; DuckDB had 112,000 in the first of those runs. A lone sender's median wait was 3.4 and 3.2 ms, against 3.4 and 3.6.
+My first convoy waited its full time for senders that had gone to another node, and cost a quarter of their rate in the simulated test. It now leaves after 1 ms once no receipt is outstanding.
+
+### Fewer, larger fresh blocks do not pay
+
+| Hold, and beat | Blocks a second | Acknowledgement p99 | Query nodes, µs | All roles, events per CPU-second |
+| --- | --- | --- | --- | --- |
+| 150 and 50 ms (kept) | 170 | 228 ms | 2.24 | 135,000 |
+| 300 and 50 ms | 99 | 375 ms | 2.22 | 140,000 |
+| 250 and 100 ms | 114 | 365 ms | 2.12 | 138,000 |
+
+I expected a tenth or more. 4% is within the noise, and is not worth half of the room under the 500 ms limit. I did not try compacting earlier.
+
+Nor did these: huge pages for the heaps (138,000 against 143,000; narrow, 302,000 to 345,000), 200 MB of room for a blob node's garbage (1.22 against 1.25 µs), and emptier string tables in the parser (no change in `BenchmarkShared`).
+
+### Stalls
+
+A thread beside the cluster synced 4 KB every 20 ms. Nearly all its waits over 15 ms came with 20 to 85 MB written meanwhile: three copies of a merged block, each synced whole. Freeing files [can stall a disk too](log-storage.md#the-tail), but hardly showed. On a disk capped at 200 MiB/s:
+
+| Large blobs are synced | Its worst wait | Acknowledgement p99, and worst | Large puts on a fast disk, MB/s |
+| --- | --- | --- | --- |
+| Whole | 345 ms | 290, 480 ms | 1,150 to 1,440 |
+| By 4 MiB, two at a time (df3da61) | 175 ms | 310, 530 ms | 1,330 to 1,540, and once 330 |
+| By 1 MiB, one at a time | 80 ms | 260, 340 ms | 1,040 to 1,240 |
+| By 0.5 to 4 MiB, as the disk keeps up (6aa4460, kept) | 99 ms | 248, 335 ms | 1,300 to 1,600 |
+
+An acknowledgement waits for two fsyncs in a row, so this probably explains the one p99 of 890 ms at 1M events/s. I did not reproduce that run.
