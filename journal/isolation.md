@@ -38,13 +38,14 @@ Others' p99 in ms, calm and disturbed. Bold misses the limit.
 | Huge by repute, monster only | 27, 41 | 39, 66 | | |
 | The same, on the busy host | 33, 64 | **118, 260** | 33, 50 | 118, 188 |
 | One processor for the hopeless, on the busy host | **31, 64** | 76, 126 | 31, 32 | 76, 59 |
+| The same, at 0f339dc | **24, 77** | **45, 98** | 24, 33 | 45, 55 |
 
 The fourth row suggests that threads and turns matter for the burst and not for the monster, but the host slowed during it, and the generator's own lag
 reached 110 ms. The two were not measured apart. A p99 of a minute's panels is their fifth slowest or so, which makes this a noisy test.
 
-**The burst now holds, and the monster is about at the limit, more often past it than not.** Giving it one processor did not visibly help, against my
+**The burst now holds, but the monster is still a miss: 1.5 to 3.3 times for alerts.** Giving it one processor did not visibly help, against my
 expectation. What is left is probably the collector: the monster keeps millions of small sets and bags, marking them took over 200 ms in the last trace,
-and Go marks on every idle thread meanwhile. States without pointers would mend that.
+and Go marks on every idle thread meanwhile. States without pointers should mend that. The monster's minute here also begins while some alerts are on their first run.
 
 ## Not built
 
