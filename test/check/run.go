@@ -114,7 +114,9 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		stop(0)
 	} else {
 		finish(d, stop, record)
-		d.CheckErased(cluster.Search)
+		began := time.Now()
+		d.CheckErased(drive.ErasureBounds(c.Hurry), cluster.Search)
+		fmt.Println("waited", time.Since(began).Round(time.Second), "for erasure")
 	}
 	counters := cluster.Counters()
 	record.Add(&history.Op{Kind: history.Tally, Sent: record.Now(), Counters: counters})

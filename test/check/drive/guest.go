@@ -86,9 +86,32 @@ func (g *guest) visit(rng *rand.Rand, p pass) {
 // mark finds a stay's events in a file. A short string that is alone in its column is stored as it is.
 var mark = regexp.MustCompile(`MarkOf([0-9]+)Stay`)
 
+// Erasure is how long a dropped tenant's events may stay on the disks of a healthy cluster.
+type Erasure struct {
+	// Committed is for a stay that met no fault. Orphaned is for the others, of which
+	// a fault may have left an upload that no log names.
+	Committed, Orphaned time.Duration
+}
+
+// The timers of docs/upkeep.md and docs/blob-service.md, without --hurry.
+const (
+	// Three checkpoints of a quiet shard, the eviction of a reader, and the blob service's own bound.
+	usualCollection = 3*time.Minute + 30*time.Second + 5*time.Minute + time.Second
+	// The time that an upload has to be committed in, and the next search for orphans.
+	usualOrphanSearch = 5*time.Minute + 10*time.Minute
+)
+
+// ErasureBounds returns the bounds for a cluster with or without --hurry.
+func ErasureBounds(hurry bool) Erasure {
+	if hurry {
+		return Erasure{Committed: Patience, Orphaned: Patience}
+	}
+	return Erasure{Committed: usualCollection, Orphaned: usualOrphanSearch + usualCollection}
+}
+
 // CheckErased checks that the events of dropped tenants leave the disks. Search returns
 // what a pattern's group matches there, each with a file that has it. No fault may be in force.
-func (d *Driver) CheckErased(search func(*regexp.Regexp) map[string]string) {
+func (d *Driver) CheckErased(bounds Erasure, search func(*regexp.Regexp) map[string]string) {
 	rng, g := d.rand(5), d.newGuest()
 	var p pass
 	seen := d.within(Patience, func() (ok bool) {
@@ -102,18 +125,25 @@ func (d *Driver) CheckErased(search func(*regexp.Regexp) map[string]string) {
 		return
 	}
 	g.leave(rng, p)
-	var left string
-	erased := d.within(Patience, func() bool {
-		for stay, file := range search(mark) {
-			if at, dropped := d.dropped.Load(stay); dropped {
-				left = fmt.Sprintf("%s still has events of stay %s, whose tenant was dropped at %v", file, stay, at)
-				time.Sleep(time.Second)
-				return false
+	began := time.Now()
+	erased := func(bound time.Duration, counts func(stay string) bool) bool {
+		var left string
+		ok := d.within(bound-time.Since(began), func() bool {
+			for stay, file := range search(mark) {
+				if at, dropped := d.dropped.Load(stay); dropped && counts(stay) {
+					left = fmt.Sprintf("%s still has events of stay %s, whose tenant was dropped at %v", file, stay, at)
+					time.Sleep(time.Second)
+					return false
+				}
 			}
+			return true
+		})
+		if !ok {
+			d.record.Lapse(history.Erased, "after %v: %s", bound, left)
 		}
-		return true
-	})
-	if !erased {
-		d.record.Lapse(history.Erased, "%s", left)
+		return ok
+	}
+	if erased(bounds.Committed, func(stay string) bool { return stay == strconv.Itoa(p.stay) }) {
+		erased(bounds.Orphaned, func(string) bool { return true })
 	}
 }
