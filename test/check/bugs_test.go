@@ -75,6 +75,8 @@ var plantedBugs = []plantedBug{
 	{history.Tokens, "a dropped tenant's tokens are good for the next of its name", "control/machine.go",
 		"return t.Tenant == r.Tenant })", "return false })", kills},
 	{history.Erased, "a dropped tenant's datasets are kept", "retention/node.go", "&& n.cfg.Dropped(d.ID.Tenant) {", "&& false {", kills},
+	{history.Erased, "a block with deleted rows is rewritten only with others", "compactor/plan/plan.go",
+		"Erase: 2 * time.Second,", "Erase: time.Hour,", kills},
 	{history.Errors, "a refusal does not say when to try again", "api/reply.go", `"Retry-After"`, `"X-Retry"`, cuts},
 	{history.Fresh, "a query node holds its first queries back for ten seconds", "query/query.go",
 		"func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {",

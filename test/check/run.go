@@ -116,6 +116,9 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		finish(d, stop, record)
 		began := time.Now()
 		d.CheckErased(drive.ErasureBounds(c.Hurry), cluster.Search)
+		if c.Hurry {
+			d.CheckHiddenErased(cluster.Search)
+		}
 		fmt.Println("waited", time.Since(began).Round(time.Second), "for erasure")
 	}
 	counters := cluster.Counters()

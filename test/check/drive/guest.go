@@ -147,3 +147,31 @@ func (d *Driver) CheckErased(bounds Erasure, search func(*regexp.Regexp) map[str
 		erased(bounds.Orphaned, func(string) bool { return true })
 	}
 }
+
+// CheckHiddenErased checks that deleted events leave the disks, though others of their batch stay.
+// It is for a cluster with --hurry, since otherwise a block waits ten minutes to be rewritten.
+func (d *Driver) CheckHiddenErased(search func(*regexp.Regexp) map[string]string) {
+	rng, g := d.rand(6), d.newGuest()
+	var p pass
+	post := func(call string, body any) bool {
+		var op history.Op
+		g.call(&op, request{
+			node: g.ingestNode(rng), method: "POST", path: "/v1/datasets/hidden/" + call, token: p.token, timeout: 2 * time.Second,
+			header: map[string]string{"Content-Type": "application/json"}, body: body,
+		}, nil)
+		return op.OK()
+	}
+	file := func() string { return search(mark)[strconv.Itoa(p.stay)] }
+	seen := d.within(Patience, func() (ok bool) {
+		p, ok = g.arrive(rng)
+		return ok && post("events", fmt.Appendf(nil, `[{"n":1},{"n":2,"mark":"MarkOf%dStay"},{"n":3}]`, p.stay)) && file() != ""
+	})
+	if !seen || !d.within(Patience, func() bool { return post("deletes", map[string]string{"where": "n = 2"}) }) {
+		d.record.Lapse(history.Valid, "an event can't be found on the disks and deleted, so its erasure can't be checked")
+		return
+	}
+	var left string
+	if !d.within(Patience, func() bool { time.Sleep(time.Second); left = file(); return left == "" }) {
+		d.record.Lapse(history.Erased, "after %v: %s still has a deleted event", Patience, left)
+	}
+}
