@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -115,10 +116,12 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 	} else {
 		finish(d, stop, record)
 		began := time.Now()
-		d.CheckErased(drive.ErasureBounds(c.Hurry), cluster.Search)
+		var hidden sync.WaitGroup
 		if c.Hurry {
-			d.CheckHiddenErased(cluster.Search)
+			hidden.Go(func() { d.CheckHiddenErased(cluster.Search) })
 		}
+		d.CheckErased(drive.ErasureBounds(c.Hurry), cluster.Search)
+		hidden.Wait()
 		fmt.Println("waited", time.Since(began).Round(time.Second), "for erasure")
 	}
 	counters := cluster.Counters()

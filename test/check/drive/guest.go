@@ -166,6 +166,8 @@ func (d *Driver) CheckHiddenErased(search func(*regexp.Regexp) map[string]string
 		p, ok = g.arrive(rng)
 		return ok && post("events", fmt.Appendf(nil, `[{"n":1},{"n":2,"mark":"MarkOf%dStay"},{"n":3}]`, p.stay)) && file() != ""
 	})
+	// A fresh block is rewritten anyway, within 7.5 s. After that, only erasure will touch it.
+	time.Sleep(12 * time.Second)
 	if !seen || !d.within(Patience, func() bool { return post("deletes", map[string]string{"where": "n = 2"}) }) {
 		d.record.Lapse(history.Valid, "an event can't be found on the disks and deleted, so its erasure can't be checked")
 		return
