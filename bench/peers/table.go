@@ -48,4 +48,3 @@ func printScores(out io.Writer, scores []score) {
 	w.Flush()
 	printGoals(out, scores)
 }
-
