@@ -98,3 +98,7 @@ I guessed that the scans of a round's reports were the cost. The last column had
 **An older bug, found on the way.** The change shifted the simulator's runs, and seed 82356 then made no progress. A retirement arrived late, after the same sequencer had made that node a learner
 and proposed it as a voter, and emptied it. With two more disks lost, three of six voters were damaged and the log refused for good. A retirement now carries the sequencer's
 count of attempts, and loses to any later one (`38e0d9f`). With both changes, seeds 1 to 90,000 pass and all 16 planted bugs are caught.
+
+**Two more, found by others.** A reviewer broke the first version within minutes: a node that was started before later ones were listed asked only its own old roll. Frames now carry each
+sender's roll (80a1720). And seed 52055780, one of 100,000 new ones, had two sequencers in one epoch of a log with a single replica: a sole voter led before its vote was synced, and a power cut freed
+that vote. It had committed nothing. It now waits for the sync.

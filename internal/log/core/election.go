@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
 )
 
 // A ballot is a bid to be the sequencer, or the poll that comes before one.
@@ -55,8 +56,26 @@ func (r *replica) bid() {
 	r.snooze(r.backoff() + staggerBy) // two fsyncs are on the way
 	r.canvass(message{kind: msgBid})
 	if r.ballot.tally(r.node.self, r.latest.voters) {
-		r.lead()
+		r.node.soleBids = append(r.node.soleBids, soleBid{r, r.ballot, r.ticket})
 	}
+}
+
+// A soleBid is that of a log's only voter. It is won once its vote is durable, or a
+// power cut could free that vote for another. Other bids are not even sent before that.
+type soleBid struct {
+	replica *replica
+	ballot  *ballot
+	ticket  wal.Ticket
+}
+
+func (n *Node) settleSoleBids() {
+	n.soleBids = slices.DeleteFunc(n.soleBids, func(b soleBid) bool {
+		durable := b.ticket <= n.wal.Synced()
+		if r := b.replica; durable && r.ballot == b.ballot && n.replicas[r.slot] == r && r.mayBid() {
+			r.lead()
+		}
+		return durable
+	})
 }
 
 func (r *replica) canvass(m message) {

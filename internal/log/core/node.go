@@ -33,6 +33,7 @@ type Node struct {
 	proposing     []*sequencer // with entries for Write
 	proposedBytes int
 	unsynced      []unsyncedTail
+	soleBids      []soleBid
 	rounds        uint64
 	heardOf       int // the slots that lacksLogs has passed
 	learners      int
@@ -288,4 +289,5 @@ func (n *Node) Synced() {
 	rest := copy(n.unsynced, n.unsynced[done:])
 	clear(n.unsynced[rest:])
 	n.unsynced = n.unsynced[:rest]
+	n.settleSoleBids()
 }
