@@ -2,6 +2,8 @@
 
 **Problem.** 40M events/s on 512 cores leaves 12.8 µs for each event, the network's cost included. The figures are in [docs/scaling.md](../docs/scaling.md).
 
+## The first runs
+
 **First try,** 1M events/s on 16 cores. System time was as large as user time. About 256 bytes an event crossed between machines, three quarters of them as
 copies of blocks, and the tunnel took about a core for each 50 MB/s that a machine sent. A log node spent a quarter of a core on a few hundred appends a
 second, three quarters of it in system calls and wake-ups.
@@ -28,5 +30,35 @@ like runs is threefold or more, so single rows of the table say little about a c
 
 **Why 40M was not tried.** It needs 78,000 events/s a core. 64 cores missed six limits at 62,000 and collapsed at 78,000.
 
-**What I would try next,** none of it built: make a compacted block's results from those of its inputs; scan only the rows that a delete newly hides, for the
-aggregates that can subtract; place shards by load, in the control log; and partition large top-N merges by key.
+What followed from these: [shelves](shelves.md), [taking rows out](taking-rows-out.md), [abridged replies](abridged-replies.md) and [placement](placement.md).
+
+## After that work (37b6d10)
+
+Query nodes cost 2.5 to 3.3 µs an event with full windows, and the rate that holds every limit went from none to about 45,000 events/s a core, on 16 and 64 cores.
+
+**Where an event's 13.3 µs went,** at 9.6M events/s on 256 cores:
+
+| Query | Ingest | Blob | Compactor | Log, retention | The tunnel | Stolen | In no process |
+| --: | --: | --: | --: | --: | --: | --: | --: |
+| 2.8 | 2.6 | 1.6 | 0.9 | 0.4 | 1.4 | 1.6 | 2.0 |
+
+The kernel took 5.7 µs of it, as much as all user code (5.9). No role is the limit by itself now. Query nodes' profile is flat: no function has 5%, scans have 50%, of which numbering values is 20 points, and decoding is down to 4%.
+Ingest spends 38% parsing and 13% decompressing. Blob nodes spend 57% in system calls.
+
+**Why 40M was again not tried.** At its rate for each core, 16 cores were 90% busy and refused a quarter of the queries. All four runs whose median machine was 60% busy or more missed the limit on alerts. So the cost must fall to
+about 7 µs, and it would be over 8 even if queries were free and nothing were stolen, at 256 cores' figures.
+
+**Wrong guess: that a lower rate would hold on 256 cores.** From 9.6M to 6M on the same machines, the ten largest tenants' alerts went from 200 to 214 ms and their panels from 340 to 260 (before that run's faults).
+Two causes are mixed, and I did not separate them. Their queries touch many machines, and the worst of 32 lost 37% of its time. And exact `count(DISTINCT user_id)` over tens of millions of rows is slow: it was all of the
+three slowest panels in each 16- and 64-core run of this commit but the overloaded one, and at 9.6M the three slowest alerts too. At 6M the worst moment before the faults was instead one mid-sized tenant's, for 2 to 3 s, and I don't know why.
+
+**A starved machine sets the tail.** In the long run, alert p99 was 41 to 79 ms in the six minutes when no machine lost over 26% of its time, and 136 to 445 ms in the 24 when one lost more (correlation by the minute, 0.74).
+Those were also the first six minutes, so it is not proof. Balancing did its part: the worst machine's query node did 0.11 of a core against a mean of 0.28. But it still had a log node, and a twentieth of the clients' requests.
+I left it in, since taking it out would have measured another cluster.
+
+**History still costs.** Compactors' CPU doubled in those 30 minutes, and they sent 182 bytes an event against 85 in short runs. I suspect erasure after the 214 deletes, and did not check. First-time queries slow down as
+rows pile up: the slowest scanned 806M rows in 22 s, since a shard is read by one node, here of 3 cores. A panel that turns to `approx_*` at 100M rows is a new query, and took 16 s once.
+
+**The generator can be what is measured.** One 8-core generator at 3M events/s was 72% busy, lagged by 89 ms at p99, and alerts missed. With 4 cores for each 1M it lagged by 4 to 6 ms.
+
+**What I would try next,** none of it built: have a starved machine fail its readiness check, so that clients leave it; split a large distinct count by value between nodes; send fewer bytes and make fewer system calls for each event.
