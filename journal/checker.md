@@ -55,3 +55,24 @@ would have had partitions miss every node of a cluster that has outlived its fou
   breaks no promise. A log node that ignores its drain is planted instead.
 - A flood of 64 MiB nodes at 8,000 watched events a second failed `fresh` and `recovers`, and I suspected that they could not come back from overload. Without the flood they
   fell behind too, after 30 s, and a top N of all history's users does not fit in such a node. With 256 MiB, service was back within 0.9 s of each flood.
+
+## The last check
+
+**Erasure without `--hurry`.** Seed 660103 failed `erased` after two minutes, which no document promises at that pace. The bound is now the sum of the documented timers, and two minutes
+under `--hurry` as before. That seed, with flags of my own choosing, then took 6 min 8 s against 8 min 31 s.
+
+**Deleted events** had no check of erasure at all. My first one could not fail: it deleted at once, while the block was fresh and about to be rewritten anyway, and the planted bug got through. It now waits 12 s.
+
+**Saturation.** I put two runs on each 8-core machine, and two of them never came back to health. In the 15-process one, working ahead was 52% of a query node's processor time in one 4 s profile,
+while 36% of its queries had failed. Each node takes up to half the processors for that, whatever else runs there. In the 128 MiB one the time went to collecting garbage and to fetching small blocks again.
+I tried two scratch builds on the same seeds and 4 cores, once each, on other machines of the same kind:
+
+| Build | 15 processes | 128 MiB |
+| --- | --- | --- |
+| As it is | failed `fresh` | saturated, and stopped by hand |
+| No work ahead while the processors are over 90% busy | passed | over a minute between some faults; stopped by hand |
+| That, and compaction never yields | passed | failed `fresh`; stopped by hand |
+
+The first change looks worth having, and neither is a cure. Neither was measured under the standard load, where it could cost latency just when it matters, so neither is in.
+
+**A wrong guess.** I took the takeover scenario's timeouts for a slower replay. The earlier code replayed no faster on these machines (55 s against 40), and the node had 12% of a core.
