@@ -17,18 +17,16 @@ const (
 	ScopeManage = "manage"
 )
 
-// Limits bound what a tenant may take of each node. In a change, nil keeps a
-// limit and zero lifts it.
-type Limits struct {
-	EventsPerSecond   *int64 `json:"events_per_second,omitempty"`
-	ConcurrentQueries *int64 `json:"concurrent_queries,omitempty"`
-	QueryMemoryBytes  *int64 `json:"query_memory_bytes,omitempty"`
-}
+// Limits bound what a tenant may make the cluster keep or compute. The keys are
+// the names in docs/quotas.md. In a change, zero restores a limit's default.
+type Limits map[string]int64
 
 // Tenant owns datasets and tokens.
 type Tenant struct {
-	Name   string `json:"name"`
-	Limits Limits `json:"limits"`
+	Name string `json:"name"`
+	// Limits has those that the admin has set, and InForce the defaults too.
+	Limits  Limits `json:"limits"`
+	InForce Limits `json:"limits_in_force"`
 }
 
 // Token is a tenant's credential.
@@ -38,6 +36,8 @@ type Token struct {
 	Token   string    `json:"token,omitempty"`
 	Scopes  []string  `json:"scopes"`
 	Created time.Time `json:"created,omitzero"`
+	Name    string    `json:"name,omitempty"`
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // Member is a node as the cluster knows it. Addresses are host:port.
@@ -58,6 +58,8 @@ type NodeStatus struct {
 	Ready  bool   `json:"ready"`
 	// Problem says why it is not ready.
 	Problem string `json:"problem,omitempty"`
+	// Warning says what will become a problem unless an operator acts.
+	Warning string `json:"warning,omitempty"`
 	// Detail is a storage node's own account of itself.
 	Detail map[string]any `json:"detail,omitempty"`
 	// Vitals are a few of its metrics, such as "replay_lag_seconds".
@@ -88,6 +90,9 @@ func (c *Client) remove(ctx context.Context, path string) error {
 
 // PutTenant creates a tenant if need be, and changes its limits.
 func (c *Client) PutTenant(ctx context.Context, name string, change Limits) (Tenant, error) {
+	if change == nil {
+		change = Limits{}
+	}
 	var t Tenant
 	err := c.callJSON(ctx, call{method: http.MethodPut, path: tenantPath(name)}, change, &t)
 	return t, err
@@ -107,8 +112,22 @@ func (c *Client) DropTenant(ctx context.Context, name string) error {
 
 // CreateToken makes a token. If a reply is lost, a token that nobody knows may stay in the list.
 func (c *Client) CreateToken(ctx context.Context, tenant string, scopes ...string) (Token, error) {
+	return c.IssueToken(ctx, tenant, TokenSpec{Scopes: scopes})
+}
+
+// TokenSpec describes a token to make.
+type TokenSpec struct {
+	Scopes []string `json:"scopes"`
+	// Name says what it is for.
+	Name string `json:"name,omitempty"`
+	// ExpiresIn is a duration such as "720h". Without it the token lasts until it is revoked.
+	ExpiresIn string `json:"expires_in,omitempty"`
+}
+
+// IssueToken is CreateToken with a name or an expiry.
+func (c *Client) IssueToken(ctx context.Context, tenant string, spec TokenSpec) (Token, error) {
 	var t Token
-	err := c.callJSON(ctx, call{method: http.MethodPost, path: tenantPath(tenant) + "/tokens"}, map[string]any{"scopes": scopes}, &t)
+	err := c.callJSON(ctx, call{method: http.MethodPost, path: tenantPath(tenant) + "/tokens"}, spec, &t)
 	return t, err
 }
 
@@ -152,8 +171,22 @@ func (c *Client) ForceRemoveNode(ctx context.Context, name string) error {
 	return c.remove(ctx, nodePath(name)+"?force=true")
 }
 
-// Vouch gives an operator's word that a log node's disk is no older than it
-// should be. Acknowledged events are lost if the word is wrong.
-func (c *Client) Vouch(ctx context.Context, name string) error {
-	return c.callJSON(ctx, call{method: http.MethodPost, path: nodePath(name) + "/vouch"}, nil, nil)
+// Usage is what a tenant keeps and has computed.
+type Usage struct {
+	Datasets int `json:"datasets"`
+	// Events counts each saved event once, deleted or not.
+	Events int64 `json:"events"`
+	// Bytes is one copy of the live blocks.
+	Bytes           int64   `json:"bytes"`
+	FieldBytes      int64   `json:"field_bytes"`
+	QueryCPUSeconds float64 `json:"query_cpu_seconds"`
+	// SilentNodes are query nodes whose time is left out.
+	SilentNodes []string `json:"silent_nodes"`
+}
+
+// Usage returns a tenant's usage.
+func (c *Client) Usage(ctx context.Context, tenant string) (Usage, error) {
+	var usage Usage
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: tenantPath(tenant) + "/usage"}, nil, &usage)
+	return usage, err
 }

@@ -83,7 +83,8 @@ func New(cfg Config) (*Client, error) {
 	cfg.RetryFor = cmp.Or(cfg.RetryFor, 2*time.Minute)
 	if cfg.HTTPClient == nil {
 		var err error
-		if cfg.HTTPClient, err = httpClientTrusting(cfg.CAFile); err != nil {
+		cfg.HTTPClient, err = httpClientTrusting(cfg.CAFile)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -156,12 +157,15 @@ type call struct {
 	isRead       bool
 	// extraTime is how long the cluster was told that it may take.
 	extraTime time.Duration
+	// stream, if set, reads a success in place of the JSON decoder.
+	stream func(*http.Response) error
 }
 
 func (c *Client) callJSON(ctx context.Context, k call, request, reply any) error {
 	if request != nil {
 		var err error
-		if k.body, err = json.Marshal(request); err != nil {
+		k.body, err = json.Marshal(request)
+		if err != nil {
 			return err
 		}
 		if k.header == nil {
@@ -245,6 +249,9 @@ func (c *Client) try(ctx context.Context, base string, k call, reply any) error 
 		return err
 	}
 	defer resp.Body.Close()
+	if k.stream != nil && resp.StatusCode == http.StatusOK {
+		return k.stream(resp)
+	}
 	body, err := io.ReadAll(resp.Body)
 	if err != nil {
 		return err

@@ -45,7 +45,8 @@ func TestWriterSavesEachEventOnceThroughFailures(t *testing.T) {
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if calls++; calls%5 == 0 {
+		calls++
+		if calls%5 == 0 {
 			refuse(w, 429, "over_limit")
 			return
 		}

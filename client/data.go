@@ -21,8 +21,9 @@ const (
 
 // Batch is events that are saved whole or not at all.
 type Batch struct {
-	// Body is not compressed: Send does that.
-	Body []byte
+	// Body is compressed by Send, unless Compressed says that it is zstd already.
+	Body       []byte
+	Compressed bool
 	// ContentType is NDJSON by default.
 	ContentType string
 	// Key is a new one by default. Give one to resend a batch across calls.
@@ -63,7 +64,9 @@ func (c *Client) Send(ctx context.Context, dataset string, b Batch) (Receipt, er
 		"Content-Type":    {cmp.Or(b.ContentType, NDJSON)},
 		"Idempotency-Key": {b.Key},
 	}}
-	if len(b.Body) > compressAboveBytes {
+	if b.Compressed {
+		k.header.Set("Content-Encoding", "zstd")
+	} else if len(b.Body) > compressAboveBytes {
 		k.body = compressor().EncodeAll(b.Body, make([]byte, 0, len(b.Body)/4))
 		k.header.Set("Content-Encoding", "zstd")
 	}
@@ -72,38 +75,34 @@ func (c *Client) Send(ctx context.Context, dataset string, b Batch) (Receipt, er
 	return r, err
 }
 
-// Delete removes the events that match a SQL condition, and returns the
-// delete's position in each shard. An empty key means a new one.
-func (c *Client) Delete(ctx context.Context, dataset, where, key string) (map[int]uint64, error) {
-	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", header: http.Header{
-		"Idempotency-Key": {cmp.Or(key, NewKey())},
-	}}
-	var reply struct{ Positions map[int]uint64 }
-	err := c.callJSON(ctx, k, map[string]string{"where": where}, &reply)
-	return reply.Positions, err
-}
-
 // Query is a question about one dataset.
 type Query struct {
 	SQL string
 	// AllowPartial accepts an answer that lacks shards. Check Answer.Partial.
 	AllowPartial bool
+	// RefuseUnknownFields makes a field that no event has had an error, and not NULL with a warning.
+	RefuseUnknownFields bool
 	// Timeout is 30 s by default.
 	Timeout time.Duration
+	// Now, if set, is the value of now().
+	Now time.Time
 }
 
 // Answer is exact over the events at or below Positions.
 type Answer struct {
 	Columns []Column `json:"columns"`
 	// Rows hold nil, bool, string and json.Number, which keeps large sums exact.
-	Rows          [][]any        `json:"rows"`
-	Positions     map[int]uint64 `json:"positions"`
-	Expired       map[int]Expiry `json:"expired"`
-	Now           time.Time      `json:"now"`
-	Partial       bool           `json:"partial"`
-	MissingShards []int          `json:"missing_shards"`
-	Warnings      []string       `json:"warnings"`
-	Stats         Stats          `json:"stats"`
+	Rows      [][]any        `json:"rows"`
+	Positions map[int]uint64 `json:"positions"`
+	Expired   map[int]Expiry `json:"expired"`
+	// ShardsByDataset is set if the statement read several datasets, and then ExpiredByDataset takes the place of Expired.
+	ShardsByDataset  map[string][]int          `json:"shards_by_dataset,omitempty"`
+	ExpiredByDataset map[string]map[int]Expiry `json:"expired_by_dataset,omitempty"`
+	Now              time.Time                 `json:"now"`
+	Partial          bool                      `json:"partial"`
+	MissingShards    []int                     `json:"missing_shards"`
+	Warnings         []string                  `json:"warnings"`
+	Stats            Stats                     `json:"stats"`
 }
 
 // Column has the type "time", "string", "number", "boolean" or "mixed".
@@ -131,6 +130,12 @@ func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
 	timeout := cmp.Or(q.Timeout, 30*time.Second)
 	k := call{method: http.MethodPost, path: "/v1/query", isRead: true, extraTime: timeout}
 	request := map[string]any{"sql": q.SQL, "allow_partial": q.AllowPartial, "timeout": timeout.String()}
+	if !q.Now.IsZero() {
+		request["now"] = q.Now
+	}
+	if q.RefuseUnknownFields {
+		request["unknown_fields"] = "error"
+	}
 	var a Answer
 	if err := c.callJSON(ctx, k, request, &a); err != nil {
 		return nil, err
@@ -144,6 +149,8 @@ type Settings struct {
 	// Retention is a duration such as "336h", or "forever".
 	Retention string `json:"retention,omitempty"`
 	Autoscale *bool  `json:"autoscale,omitempty"`
+	// EraseWithin is how long deleted events may stay on the disks, such as "168h".
+	EraseWithin string `json:"erase_within,omitempty"`
 }
 
 // Dataset describes a dataset.
@@ -166,6 +173,17 @@ type Field struct {
 func (c *Client) Configure(ctx context.Context, dataset string, change Settings) (Settings, error) {
 	var s Settings
 	err := c.callJSON(ctx, call{method: http.MethodPut, path: datasetPath(dataset), extraTime: time.Minute}, change, &s)
+	return s, err
+}
+
+// Reconfigure is Configure for a dataset that must exist already.
+func (c *Client) Reconfigure(ctx context.Context, dataset string, change Settings) (Settings, error) {
+	request := struct {
+		Settings
+		Create bool `json:"create"`
+	}{Settings: change}
+	var s Settings
+	err := c.callJSON(ctx, call{method: http.MethodPut, path: datasetPath(dataset), extraTime: time.Minute}, request, &s)
 	return s, err
 }
 

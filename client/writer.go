@@ -97,7 +97,8 @@ func (w *Writer) Write(ctx context.Context, event any) error {
 // WriteJSON adds an event that is JSON already, and does not keep the slice.
 // After an error the event has not been added.
 func (w *Writer) WriteJSON(ctx context.Context, event []byte) error {
-	if event = bytes.TrimSpace(event); bytes.IndexByte(event, '\n') >= 0 {
+	event = bytes.TrimSpace(event)
+	if bytes.IndexByte(event, '\n') >= 0 {
 		var line bytes.Buffer
 		if err := json.Compact(&line, event); err != nil {
 			return err

@@ -25,17 +25,117 @@ paths:
         "200": {description: Fsynced on a majority, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/deletes:
+    get:
+      operationId: listDeletes
+      summary: List the deletes that are not yet erased from the disks, oldest first (manage)
+      parameters: [{$ref: "#/components/parameters/dataset"}]
+      responses:
+        "200":
+          description: The deletes
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [deletes]
+                properties:
+                  deletes:
+                    type: array
+                    items: {type: object, required: [where, created], properties: {where: {type: string}, created: {$ref: "#/components/schemas/Time"}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: deleteEvents
       summary: Delete the events that match a condition (manage)
       parameters: [{$ref: "#/components/parameters/dataset"}, {$ref: "#/components/parameters/key"}]
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, additionalProperties: false, required: [where], properties: {where: {type: string}}}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [where]
+              properties:
+                where: {type: string}
+                force: {type: boolean, description: "Accept a field, or a type of a field, that is not known"}
+                dry_run: {type: boolean, description: Only count the events that match}
+                timeout: {type: string, description: Of a dry run, default: 30s}
       responses:
         "200":
-          description: Every shard has it
-          content: {application/json: {schema: {type: object, required: [positions], properties: {positions: {$ref: "#/components/schemas/Positions"}}}}}
+          description: Every shard has it, or else a dry run's count
+          content: {application/json: {schema: {type: object, required: [positions], properties: {matched: {$ref: "#/components/schemas/Count"}, positions: {$ref: "#/components/schemas/Positions"}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries:
+    get:
+      operationId: listQueries
+      summary: List the tenant's running and recent slow queries, on all query nodes (query)
+      responses:
+        "200": &listedQueries
+          description: The running ones first, and the latest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries]
+                properties:
+                  queries:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, sql, running]
+                      properties:
+                        id: {type: string}
+                        sql: {type: string}
+                        running: {type: boolean}
+                        node: {type: string}
+                        started: {$ref: "#/components/schemas/Time"}
+                        elapsed_ms: {type: number}
+                        error: {type: string}
+                  silent_nodes: {$ref: "#/components/schemas/Strings"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}:
+    delete:
+      operationId: cancelQuery
+      summary: Cancel a query, which then gets 409 cancelled (query)
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: It has ended or soon will, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/queries:
+    get:
+      operationId: listQueriesOfTenant
+      summary: List a tenant's running and recent slow queries (admin)
+      parameters: [{$ref: "#/components/parameters/tenant"}]
+      responses:
+        "200": *listedQueries
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/queries/{id}:
+    delete:
+      operationId: cancelQueryOfTenant
+      summary: Cancel a tenant's query. Query nodes take this call (admin)
+      parameters: [{$ref: "#/components/parameters/tenant"}, {name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {description: It has ended or soon will, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/usage:
+    get:
+      operationId: getUsage
+      summary: What a tenant keeps and has computed (admin)
+      parameters: [{$ref: "#/components/parameters/tenant"}]
+      responses:
+        "200":
+          description: The usage
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, bytes, query_cpu_seconds]
+                properties:
+                  events: {$ref: "#/components/schemas/Count"}
+                  bytes: {$ref: "#/components/schemas/Count"}
+                  datasets: {$ref: "#/components/schemas/Count"}
+                  field_bytes: {$ref: "#/components/schemas/Count"}
+                  query_cpu_seconds: {type: number}
+                  silent_nodes: {$ref: "#/components/schemas/Strings"}
         default: {$ref: "#/components/responses/Error"}
   /v1/query:
     post:
@@ -44,6 +144,16 @@ paths:
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Query"}}}}
       responses:
         "200": {description: Exact for its positions, content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/export:
+    post:
+      operationId: export
+      summary: Stream a dataset's events as Parquet (query)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [dataset], properties: {dataset: {$ref: "#/components/schemas/DatasetName"}, where: {type: string}}}}}
+      responses:
+        "200": {description: The file. A failure breaks the reply off; see backup.md, content: {application/vnd.apache.parquet: {}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets:
     get:
@@ -80,15 +190,130 @@ paths:
       operationId: exportLogs
       summary: OTLP logs (ingest)
       parameters: &otlpParameters
-        - {name: Shardlog-Dataset, in: header, schema: {$ref: "#/components/schemas/Name"}}
-        - {$ref: "#/components/parameters/encoding"}
+        - {name: Shardlog-Dataset, in: header, schema: {$ref: "#/components/schemas/DatasetName"}}
+        - {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, snappy, deflate, identity]}}
       requestBody: &otlpRequest {required: true, content: {application/x-protobuf: {}, application/json: {}}}
       responses: &otlpResponses
         "200": {description: "OTLP's export response; see otlp.md", content: {application/x-protobuf: {}, application/json: {}}}
         default: {description: "As OTLP has it", content: {application/x-protobuf: {}, application/json: {}}}
   /v1/traces:
     post: {operationId: exportTraces, summary: OTLP traces (ingest), parameters: *otlpParameters, requestBody: *otlpRequest, responses: *otlpResponses}
+  /loki/api/v1/push:
+    post:
+      operationId: lokiPush
+      summary: Loki's push API (ingest)
+      parameters: *otlpParameters
+      requestBody: *otlpRequest
+      responses: {"204": {description: Saved; see shippers.md}, default: {description: As Loki has it, content: {text/plain: {}}}}
+  /_bulk:
+    post:
+      operationId: bulk
+      summary: Elasticsearch's bulk API (ingest)
+      requestBody: &bulkRequest {required: true, content: {application/x-ndjson: {}, application/json: {}}}
+      responses: &bulkResponses
+        "200": {description: An item for each action; see shippers.md, content: {application/json: {}}}
+        default: {description: As Elasticsearch has it, content: {application/json: {}}}
+    put: {operationId: putBulk, summary: The same (ingest), requestBody: *bulkRequest, responses: *bulkResponses}
+  /{dataset}/_bulk:
+    parameters: [{$ref: "#/components/parameters/dataset"}]
+    post: {operationId: bulkTo, summary: The same with a default index (ingest), requestBody: *bulkRequest, responses: *bulkResponses}
+    put: {operationId: putBulkTo, summary: The same with a default index (ingest), requestBody: *bulkRequest, responses: *bulkResponses}
+  /{dataset}/_doc/_bulk:
+    parameters: [{$ref: "#/components/parameters/dataset"}]
+    post: {operationId: bulkToType, summary: The same for clients of Elasticsearch 6 (ingest), requestBody: *bulkRequest, responses: *bulkResponses}
 
+  /v1/alerts:
+    get:
+      operationId: listRules
+      summary: List the alert rules, with their states (query)
+      responses:
+        "200":
+          description: The rules, by name
+          content: {application/json: {schema: {type: object, required: [rules], properties: {rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/alerts/{rule}:
+    parameters: [{$ref: "#/components/parameters/rule"}]
+    get:
+      operationId: getRule
+      summary: An alert rule, its state and its alerts (query)
+      responses: &rule
+        "200": {description: The rule, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putRule
+      summary: Run a rule's query once, and create or replace the rule (manage)
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
+      responses: *rule
+    delete: {operationId: deleteRule, summary: Delete a rule and resolve its alerts (manage), responses: *done}
+  /v1/alerts/{rule}/history:
+    parameters: [{$ref: "#/components/parameters/rule"}]
+    get:
+      operationId: ruleHistory
+      summary: A rule's latest changes, oldest first, as webhooks get them (query)
+      responses:
+        "200":
+          description: The changes
+          content: {application/json: {schema: {type: object, required: [changes], properties: {changes: {type: array, items: {$ref: "#/components/schemas/Change"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/dashboards:
+    get:
+      operationId: listDashboards
+      summary: List dashboards (query)
+      responses:
+        "200":
+          description: The dashboards, by name
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [dashboards]
+                properties:
+                  dashboards: {type: array, items: {type: object, properties: {name: {type: string}, bytes: {type: integer}, updated: {$ref: "#/components/schemas/Time"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/dashboards/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}]
+    get:
+      operationId: getDashboard
+      summary: A dashboard (query)
+      responses:
+        "200": {description: The object that was put, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putDashboard
+      summary: Keep any JSON object as a dashboard (manage)
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses: *done
+    delete: {operationId: deleteDashboard, summary: Delete a dashboard (manage), responses: *done}
+
+  /v1/audit:
+    get:
+      operationId: listAudit
+      summary: List the latest deletes, and changes to datasets, tenants, limits, tokens and nodes, oldest first (admin)
+      parameters: [{name: subject, in: query, description: Only this tenant's or this node's, schema: {type: string}}]
+      responses:
+        "200":
+          description: The audit log
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, dropped]
+                properties:
+                  dropped: {type: integer, description: "Earlier entries that are no longer kept, or that the reply had no room for"}
+                  missing_shards: {type: array, items: {type: integer}, description: The entries of their datasets are missing}
+                  entries:
+                    type: array
+                    items:
+                      type: object
+                      required: [position, time, action, subject, detail]
+                      properties:
+                        position: {type: integer}
+                        time: {type: string, format: date-time}
+                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, put_dataset, delete_events, drop_dataset]}
+                        shard: {type: integer, description: "The log that position is in, unless that is the control log"}
+                        subject: {type: string, description: The tenant or the node}
+                        detail: {type: string}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tenants:
     get:
       operationId: listTenants
@@ -123,7 +348,7 @@ paths:
       summary: Make a token (admin)
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, additionalProperties: false, required: [scopes], properties: {scopes: {$ref: "#/components/schemas/Scopes"}}}}}
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [scopes], properties: {name: {type: string}, expires_in: {type: string}, scopes: {$ref: "#/components/schemas/Scopes"}}}}}
       responses:
         "200": {description: The only time that it is shown, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -155,11 +380,58 @@ paths:
   /v1/cluster/nodes/{node}/drain:
     parameters: [{$ref: "#/components/parameters/node"}]
     post: {operationId: drainNode, summary: Have a node hand over its work and data (admin), responses: *done}
-  /v1/cluster/nodes/{node}/vouch:
-    parameters: [{$ref: "#/components/parameters/node"}]
-    post: {operationId: vouchForNode, summary: Give your word that a log node's disk is not an old copy (admin), responses: *done}
-  /v1/node/vouch:
-    post: {operationId: vouchAtNode, summary: The same on the log node's own port (admin), responses: *done}
+  /v1/cluster/recovery:
+    post:
+      operationId: recoverLogs
+      summary: Plan how the logs that wait could resume, and carry out what the body allows (admin)
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                vouch: {type: boolean, description: Your word that no log node that answers was restored from an old copy}
+                accept_loss: {type: string, description: The loss of a plan that you have read}
+                reconcile: {type: boolean, description: "Finish an accepted loss, if that is all that any log needs"}
+      responses:
+        "200": {description: The plan as it stood before, content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryPlan"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/node/control:
+    get:
+      operationId: copyControlState
+      summary: Any node's copy of the control state, for a node that starts while the control log is down (admin)
+      responses:
+        "200": {description: The copy, content: {application/json: {schema: {type: object, required: [position, state]}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/node/histories:
+    post:
+      operationId: exchangeHistories
+      summary: Raise and return the latest history of each log that a node which stores nothing knows of, for the node that plans a recovery (admin)
+      requestBody: {required: true, content: {application/json: {schema: {type: object, additionalProperties: {type: integer}}}}}
+      responses:
+        "200": {description: By shard, content: {application/json: {schema: {type: object, additionalProperties: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/node/recovery:
+    get:
+      operationId: surveyLogNode
+      summary: What a log node holds of each log, for the node that plans a recovery (admin)
+      responses:
+        "200": {description: The survey, content: {application/json: {schema: {type: object, required: [node, incarnation]}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: recoverLogNode
+      summary: A recovery plan's orders to one log node; 409 if it has restarted since its survey (admin)
+      requestBody: {required: true, content: {application/json: {schema: {type: object, required: [incarnation]}}}}
+      responses: *done
+  /v1/node/listed:
+    put:
+      operationId: listNodes
+      summary: Put joining or retired nodes in any node's cluster file (admin)
+      requestBody: {content: {application/json: {schema: {type: object, properties: {nodes: {type: array, items: {type: object}}}}}}}
+      responses:
+        "200": {description: The file's joiners and retired nodes, content: {application/json: {schema: {type: object, properties: {nodes: {type: array, items: {type: object}}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/node:
     get:
       operationId: nodeStatus
@@ -184,8 +456,9 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
-    dataset: {name: dataset, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    dataset: {name: dataset, in: path, required: true, schema: {$ref: "#/components/schemas/DatasetName"}}
     tenant: {name: tenant, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
+    rule: {name: rule, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}
     node: {name: node, in: path, required: true, schema: {type: string}}
     key: {name: Idempotency-Key, in: header, description: Makes a resend safe. An empty one is refused., schema: {type: string, minLength: 1, maxLength: 128}}
     encoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, identity]}}
@@ -196,6 +469,7 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   schemas:
     Name: {type: string, pattern: "^[a-z_][a-z0-9_]{0,62}$"}
+    DatasetName: {type: string, pattern: "^[a-z_][a-z0-9_.-]{0,62}$"}
     Strings: {type: array, items: {type: string}}
     Shards: {type: array, items: {type: integer}}
     Count: {type: integer, format: int64, minimum: 0}
@@ -213,9 +487,86 @@ components:
             code:
               type: string
               enum: [bad_request, bad_event, bad_query, unauthorized, forbidden, not_found, request_timeout, conflict, too_large, unsupported_media_type,
-                key_reused, key_expired, query_too_large, numeric_overflow, over_limit, unavailable, shards_unavailable, timeout, internal]
+                key_reused, key_expired, quota_exceeded, cancelled, query_too_large, numeric_overflow, over_limit, unavailable, shards_unavailable, timeout, internal]
             message: {type: string}
             missing_shards: {$ref: "#/components/schemas/Shards"}
+    RecoveryPlan:
+      type: object
+      required: [disks, waiting, short_of_replicas]
+      properties:
+        disks:
+          type: array
+          items:
+            type: object
+            required: [node, replicas]
+            properties: {node: {type: string}, silence: {type: string}, replicas: {type: object, description: By state, additionalProperties: {type: integer}}}
+        waiting:
+          type: array
+          items:
+            type: object
+            required: [need, control, shards]
+            properties:
+              need: {type: string, enum: [time, vouching, loss, disk, reconciling]}
+              control: {type: boolean}
+              shards: {$ref: "#/components/schemas/Shards"}
+              intact: {$ref: "#/components/schemas/Strings"}
+              silent: {$ref: "#/components/schemas/Strings"}
+              empty: {$ref: "#/components/schemas/Strings"}
+              damaged: {$ref: "#/components/schemas/Strings"}
+              vouched: {type: boolean, description: A majority has been vouched for already}
+              source: {type: string}
+              complete_until: {$ref: "#/components/schemas/Time"}
+        short_of_replicas: {type: integer}
+        outdated: {type: boolean, description: The disks that answer are known to lack committed records}
+        running: {$ref: "#/components/schemas/Strings"}
+        loss: {type: string}
+    RuleName: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$"}
+    Labels: {type: object, additionalProperties: {type: string}}
+    Values: {type: object, additionalProperties: {type: number}}
+    Rule:
+      type: object
+      required: [sql]
+      description: The read-only properties come only from GET
+      properties:
+        name: {$ref: "#/components/schemas/RuleName"}
+        sql: {type: string}
+        every: {type: string, default: 1m}
+        for: {type: string, default: 0s}
+        unknown_fields: {type: string, enum: ["null", error], default: error}
+        erase_labels: {type: boolean, default: false, description: Erase the labels of deleted events from the history}
+        labels: {$ref: "#/components/schemas/Labels"}
+        annotations: {$ref: "#/components/schemas/Labels"}
+        notify: {type: array, maxItems: 16, items: {type: object, required: [type, url], properties: {type: {type: string, enum: [webhook, alertmanager]}, url: {type: string}}}}
+        state: {type: string, readOnly: true, enum: [ok, pending, firing, unknown]}
+        error: {type: string, readOnly: true, description: Why the rule is unknown}
+        evaluated_at: {type: string, format: date-time, nullable: true, readOnly: true}
+        positions: {type: object, readOnly: true, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        warnings: {type: array, readOnly: true, items: {type: string}}
+        alerts:
+          type: array
+          readOnly: true
+          items:
+            type: object
+            properties: {labels: {$ref: "#/components/schemas/Labels"}, values: {$ref: "#/components/schemas/Values"}, state: {type: string, enum: [pending, firing]}, since: {$ref: "#/components/schemas/Time"}}
+        alerts_omitted: {type: integer, readOnly: true, description: "In a list of rules, the number of alerts that there was no room for. Ask for the rule itself."}
+        undelivered: {type: array, readOnly: true, items: {type: object, properties: {type: {type: string}, url: {type: string}, changes: {type: integer}, error: {type: string}}}}
+    Change:
+      type: object
+      required: [id, seq, tenant, rule, state, labels, values, now]
+      properties:
+        id: {type: string}
+        seq: {$ref: "#/components/schemas/Count"}
+        tenant: {type: string}
+        rule: {type: string}
+        state: {type: string, enum: [firing, resolved, unknown, known]}
+        labels: {$ref: "#/components/schemas/Labels"}
+        values: {$ref: "#/components/schemas/Values"}
+        annotations: {$ref: "#/components/schemas/Labels"}
+        now: {$ref: "#/components/schemas/Time"}
+        positions: {$ref: "#/components/schemas/Positions"}
+        error: {type: string}
+        reason: {type: string, enum: [deleted]}
+        erased: {type: boolean, description: Labels that came from deleted events have been replaced}
     Receipt:
       type: object
       required: [events, shard, position, duplicate]
@@ -224,25 +575,41 @@ components:
       type: object
       additionalProperties: false
       required: [sql]
-      properties: {sql: {type: string}, allow_partial: {type: boolean}, timeout: {type: string, example: 30s}, result_cache: {type: boolean, default: true}}
+      properties:
+        sql: {type: string}
+        allow_partial: {type: boolean}
+        timeout: {type: string, example: 30s}
+        result_cache: {type: boolean, default: true}
+        unknown_fields: {type: string, enum: ["null", error], default: "null"}
+        now: {$ref: "#/components/schemas/Time"}
+        until_now: {type: boolean, default: false, description: Leaves out events whose time is after now()}
     Answer:
       type: object
-      required: [columns, rows, positions, expired, now, partial, missing_shards, warnings, stats]
+      required: [columns, rows, positions, now, partial, missing_shards, warnings, stats]
       properties:
         columns:
           type: array
           items: {type: object, required: [name, type], properties: {name: {type: string}, type: {type: string, enum: [time, string, number, boolean, mixed]}}}
         rows: {type: array, items: {type: array, items: {nullable: true}}}
         positions: {$ref: "#/components/schemas/Positions"}
-        expired:
+        expired: {$ref: "#/components/schemas/Expired"}
+        shards_by_dataset:
           type: object
-          description: The latest retention delete, by shard
-          additionalProperties: {type: object, properties: {position: {$ref: "#/components/schemas/Count"}, before: {$ref: "#/components/schemas/Time"}}}
+          description: Present if the statement read several datasets
+          additionalProperties: {$ref: "#/components/schemas/Shards"}
+        expired_by_dataset:
+          type: object
+          description: Takes the place of expired if the statement read several datasets
+          additionalProperties: {$ref: "#/components/schemas/Expired"}
         now: {$ref: "#/components/schemas/Time"}
         partial: {type: boolean}
         missing_shards: {$ref: "#/components/schemas/Shards"}
         warnings: {$ref: "#/components/schemas/Strings"}
         stats: {type: object, required: [rows_scanned, blocks_scanned, blocks_cached, elapsed_ms], additionalProperties: {type: number}}
+    Expired:
+      type: object
+      description: The latest retention delete, by shard
+      additionalProperties: {type: object, properties: {position: {$ref: "#/components/schemas/Count"}, before: {$ref: "#/components/schemas/Time"}}}
     Settings:
       type: object
       additionalProperties: false
@@ -250,35 +617,61 @@ components:
         partitions: {type: integer, minimum: 1, maximum: 8192, description: A power of two}
         retention: {type: string, description: A duration such as 336h or "forever"}
         autoscale: {type: boolean}
+        erase_within: {type: string, description: "How long deleted events may stay on the disks: 168h at first, and 10m at least"}
+        create: {type: boolean, default: true, description: "If false, a dataset that does not exist is 404"}
     Dataset:
       type: object
       description: Only GET gives more than the settings.
-      required: [name, partitions, retention, autoscale]
+      required: [name, partitions, retention, autoscale, erase_within]
       properties:
         name: {$ref: "#/components/schemas/Name"}
         partitions: {type: integer}
         retention: {type: string}
         autoscale: {type: boolean}
+        erase_within: {type: string}
         shards: {$ref: "#/components/schemas/Shards"}
         fields: {type: array, items: {type: object, properties: {name: {type: string}, types: {$ref: "#/components/schemas/Strings"}}}}
         blocks: {$ref: "#/components/schemas/Count"}
         bytes: {$ref: "#/components/schemas/Count"}
     Limits:
       type: object
-      description: Each is for one node, and 0 lifts it.
+      description: See quotas.md. In a change, 0 restores the default.
       additionalProperties: false
       properties:
         events_per_second: {$ref: "#/components/schemas/Count"}
         concurrent_queries: {$ref: "#/components/schemas/Count"}
         query_memory_bytes: {$ref: "#/components/schemas/Count"}
+        batches_per_second: {$ref: "#/components/schemas/Count"}
+        value_bytes: {$ref: "#/components/schemas/Count"}
+        datasets: {$ref: "#/components/schemas/Count"}
+        dataset_names: {$ref: "#/components/schemas/Count"}
+        partitions: {$ref: "#/components/schemas/Count"}
+        field_names: {$ref: "#/components/schemas/Count"}
+        field_bytes: {$ref: "#/components/schemas/Count"}
+        dataset_changes_per_minute: {$ref: "#/components/schemas/Count"}
+        deletes_per_second: {$ref: "#/components/schemas/Count"}
+        deletes_at_once: {$ref: "#/components/schemas/Count"}
+        delete_condition_bytes: {$ref: "#/components/schemas/Count"}
+        pending_deletes: {$ref: "#/components/schemas/Count"}
+        pending_delete_bytes: {$ref: "#/components/schemas/Count"}
+        alert_rules: {$ref: "#/components/schemas/Count"}
+        alerts_per_rule: {$ref: "#/components/schemas/Count"}
+        alert_rule_bytes: {$ref: "#/components/schemas/Count"}
+        alert_evaluations_per_minute: {$ref: "#/components/schemas/Count"}
+        dashboards: {$ref: "#/components/schemas/Count"}
+        alert_state_bytes: {$ref: "#/components/schemas/Count"}
+        stored_bytes: {$ref: "#/components/schemas/Count"}
+        remembered_keys: {$ref: "#/components/schemas/Count"}
+        dashboard_bytes: {$ref: "#/components/schemas/Count"}
+        definition_changes_per_minute: {$ref: "#/components/schemas/Count"}
     Tenant:
       type: object
       required: [name, limits]
-      properties: {name: {$ref: "#/components/schemas/Name"}, limits: {$ref: "#/components/schemas/Limits"}}
+      properties: {name: {$ref: "#/components/schemas/Name"}, limits: {$ref: "#/components/schemas/Limits"}, limits_in_force: {$ref: "#/components/schemas/Limits"}}
     Token:
       type: object
       required: [id, scopes]
-      properties: {id: {type: string}, token: {type: string}, scopes: {$ref: "#/components/schemas/Scopes"}, created: {$ref: "#/components/schemas/Time"}}
+      properties: {id: {type: string}, name: {type: string}, expires: {$ref: "#/components/schemas/Time"}, token: {type: string}, scopes: {$ref: "#/components/schemas/Scopes"}, created: {$ref: "#/components/schemas/Time"}}
     Member:
       type: object
       required: [role, host, http]
@@ -295,6 +688,7 @@ components:
       properties: &status
         ready: {type: boolean}
         problem: {type: string}
+        warning: {type: string}
         detail: {type: object, description: A storage node's account of itself}
         vitals: {type: object, additionalProperties: {type: number}}
     Cluster:

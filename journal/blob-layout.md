@@ -70,3 +70,33 @@ four cores were the limit. A node spent 36% of its time writing, 18% on checksum
 
 So the busy machine was not the reason, and large puts met their target there only because its disk was slow. With cores to spare they doubled, but so did the disk. The later commit is
 somewhat worse at the lower rate and on large puts; the ranges overlap, and I have not looked for a cause.
+
+## Starting with millions of large objects
+
+Each merged block is a file, and a starting node read a header from every one. The million objects timed above were small, and in the page cache.
+With 2 million files and an emptied page cache, `Open` took **71 s**, and with a manifest **7.0 s** (`BenchmarkOpenManyLarge`, one run, an 8-core virtual machine; the files are tiny, since no data is read).
+
+The manifest is a cache that can't be stale: a file never changes, its id is never used again, and the folder's listing says which exist. So it is never fsynced, and a damaged entry costs only
+the reading of headers. I did not try putting objects' names in file names, which would do without it: that changes the format, and a name can be longer than a file name may be.
+
+The scrub read 16 MiB/s, which is 44 days for 64 TB, and began again at every start. It now reads as fast as a pass in 12 days needs, and keeps its place. That is arithmetic: no such node was run.
+
+**A later check of that arithmetic** paced a thousandth of a pass on a simulated clock, with a spinning disk's reads (15 ms, and 120 MB/s). With copies of 30 MiB a pass took **16.2 days**: the limiter saved up only 100 ms of
+its allowance, so most of the time spent reading was lost. It now saves up a second, and a pass takes under 13 days with copies of 3, 30 or 96 MiB.
+
+Starting takes about 3 s for each million files, so the 10 s hold up to about three million. **A 64 TB node has that many only if its blocks average 20 MB,** and a busy stream's are 2 to 8 MB. Nearly half of the time is listing the folder. Larger nodes would need large objects
+packed into fewer files, which is not built.
+
+## An index for each group
+
+**Problem.** When two nodes differ in a few placement groups, each lists its copies of those. The index was one tree by name, and a group is in a name's last digits, so each listing read the whole tree.
+A node that restarts in a large fleet does that once for each of its peers.
+
+| With 4 million copies (`BenchmarkLargeIndex`, one run, a busy machine) | One tree | A tree for each group (bdae16a, kept) |
+| --- | --: | --: |
+| One group's copies, for repair | 273 ms | 0.08 ms |
+| One shard's copies by name, in a search for orphans | 0.03 ms | 3.9 ms |
+| `Open` with 2 million files, from memory | 6.2 s | 6.3 s |
+
+A listing by name now merges the trees. That is the worst case, a node that holds all 4,096 groups. In a fleet, where there are many shards to list, a node holds few groups. The scrub and the manifest go group by group, and merge nothing.
+A second index would have cost half as much memory again, and a filter of groups in each leaf gains only a constant factor. Those two were settled by argument.

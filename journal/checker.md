@@ -76,3 +76,18 @@ I tried two scratch builds on the same seeds and 4 cores, once each, on other ma
 The first change looks worth having, and neither is a cure. Neither was measured under the standard load, where it could cost latency just when it matters, so neither is in.
 
 **A wrong guess.** I took the takeover scenario's timeouts for a slower replay. The earlier code replayed no faster on these machines (55 s against 40), and the node had 12% of a core.
+
+## After views, alerts and backups
+
+**New clients are off by default.** Adding them to every run would have changed what each earlier seed does. Exports, dry runs and restored backups are recorded as answers, so they needed no judge of their own.
+
+**Spread scans** begin at 16 million rows, which no run reaches. Lowering that under `--hurry` would have changed the product for the checker's sake, so a build overlay does it.
+
+**Two planted bugs got through,** because the runs don't reach their paths: a shard that leaves its dataset, and a pass that proves too wide. I planted others where the runs do reach, and the paths are listed as not checked.
+
+**A seed is no regression test.** With the sole voter's bug put back, seed 52055780 passed: pledges had changed what the seed does. A scripted test now has that bug planted against it.
+
+**The one wrong result came from the slowest build.** Under the race detector two readings of the log's clock differed by over 250 ms, and the code took an unsteady offset for none at all. So a node that was five hours ahead
+evaluated rules by its own clock. No ordinary build showed it. A node now evaluates nothing until it has a prompt reading of stamps that advance, and keeps its last calibration while it can't get another.
+
+**An attack that was made harder did nothing.** With nine events in place of eight, each batch of `unmergeable-blocks` had too many names and was refused. `valid-run` caught that.

@@ -1,5 +1,7 @@
 # Erasing values from dictionaries
 
+Since [views](views.md), each view moves to a new dictionary by itself, and the rest of what is described here is gone.
+
 **Problem.** A [dictionary](distinct-counts.md) never forgets a value, so it was dropped an hour after any delete, after half an
 hour of being full, and daily. Every kept result with its numbers went with it. Under the standard load each tenant deletes every ten
 minutes, so once an hour all of its top-N and distinct queries would scan their whole windows again. We knew this from the code:

@@ -38,3 +38,23 @@ with `arrow-go`; no other writer has been tried. 640,000 fuzzed streams gave no 
 **What went wrong.** Decoding zstd straight into a bounded buffer, I took `ErrDecoderSizeExceeded` to be the only sign that the buffer was too
 small. The library's assembly reports it as a corrupt block instead, so a valid body that shrank more than 12 times could get a 400. The first test with
 repetitive events caught it. Any error within one block of the buffer's end now means "try a larger one".
+
+## Three more tries
+
+**Problem.** Parsing was a quarter of the write path's CPU, and half of it for wide events. `BenchmarkShared` parses and encodes four bodies of 600 events. These are ns an event, the best (and median) of six alternating runs on one core.
+
+| | Narrow | Standard | Log lines |
+| --- | --- | --- | --- |
+| Before | 302 (308) | 572 (582) | 262 (267) |
+| A cache of whole members (d78ad78, removed in 01a4909) | 338 (343) | 641 (647) | 308 (309) |
+| First members, nested objects and times in the hot loop (01a4909) | 285 (289) | 550 (558) | 267 (275) |
+| Stages, the hot loop in assembly, and cheaper bitmaps and ids in the encoder | 245 (252) | 498 (514) | 251 (254) |
+| And four guesses for each key, where there were two (c4dc4d1, kept) | 246 (251) | 478 (494) | 244 (255) |
+
+**The cache** cut the text at commas and braces with AVX2, and looked each piece up by its bytes, so that `"region":"eu-west-1"` was neither parsed nor interned again. I expected half the time. But the scan cost 6 ns for every piece,
+hit or miss, and 8 of an event's 20 members still missed: times, ids, measurements and users. Those are the dear ones anyway.
+
+**The assembly** takes about 55 instructions for a short string, where the compiler's loop took about 190, so I expected a third of the time. It gave much less, because each member's start depends on the last one's end, a chain of some 25 cycles that
+no instruction count shortens. Under the standard load, side by side with 01a4909's parser, ingest took 4% less CPU, and 9% less with wide events. It is kept for the wide ones, narrowly. The same loop in Go serves other processors, and the tests compare both with the reference.
+
+Nor did these pay: looking up a stage's strings in two passes without branches (490 against 478), and libzstd through cgo in place of the Go decoder (325 against 321 ns an event in batches of 1,000, and 448 against 455 in batches of 100). Neither was committed.

@@ -48,7 +48,7 @@ hold the dataset, but that is up to 8,192 shards, most of which never did.
 
 A node merges all its shards into one reply, so "take the first reply for each shard" does not work: a hedge splits a node's
 shards over several others, and by the time the first node's reply arrives, part of it may already be counted. Instead, a try
-is settled either by its own reply or by the *whole* of its second try, which is settled the same way (`fanout/race.go`).
+is settled either by its own reply or by the *whole* of its second try, which is settled the same way (`fanout/hedge.go`).
 Before an answer is made, `checkCover` checks again that each shard is there once.
 
 Inside a node it is the same. Blocks of all shards go into one partial result per goroutine, so a block that can't be read

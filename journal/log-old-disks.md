@@ -29,9 +29,9 @@ wiped node and is wiped itself before anyone hears. Only one of the real voters 
 enough, because its majorities overlap the old one's.
 
 **The price.** With three replicas, a restart needs both other nodes. One dead node and one restart stop the log, where Raft would go on. We accept that, since a wrong answer
-is worse than none. Five replicas, or a spare node to replace the dead one, avoid it.
+is worse than none. Five replicas, or a spare node to replace the dead one, avoid it. [Pledges](log-pledges.md) have since removed most of that price.
 
-**Not covered.** A wrong vouch is not healed: a replica that returns with records that were given up must be emptied by hand.
+Recovery by an operator has [its own page](log-operator-recovery.md).
 
 ## A log that has moved
 

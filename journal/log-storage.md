@@ -107,4 +107,4 @@ two runs where I did not count. On six cores of a shared Intel machine the two c
 **What did not pay.** One thread a node is the cheapest (22,000 per CPU-second at half load, against 19,000), but its p99 was 19 and 22 ms, since an fsync stops the node until the runtime notices. Letting the heap grow
 fourfold made p99 worse (25 and 19 ms, at a higher peak). Writing zeros ahead, so that an fsync changes no metadata, takes the bare case from 0.58 to 0.36 ms, but moved p99 only from 12.0 to 11.2 and doubles the bytes.
 
-**Not done.** A snapshot is taken, and a chunk is read, while the node does nothing else, so one very large machine or a cold disk delays every log on it.
+**Later.** Snapshots were taken, and chunks read, while the node did nothing else. [That has changed](log-slow-nodes.md), and that page has the p99 with a rewrite in the run.

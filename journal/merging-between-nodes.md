@@ -55,3 +55,5 @@ the first two of these were built another way, and the third for distinct counts
 - A coordinator with none of the dataset's shards has no dictionary, and hashes everything. Giving it one would keep values on a node
   that doesn't see their deletes. Passing the query to a node that has a shard would be better.
 - Replies are merged one after another, on one processor.
+
+**Removed later.** Once the sender kept a map to the reader's numbers ([abridged replies](abridged-replies.md)), the receiver's map of option 3 gained nothing beside it, and was deleted.

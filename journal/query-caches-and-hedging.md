@@ -1,5 +1,7 @@
 # What a query node keeps, and when it asks another
 
+[Views](views.md) have since replaced the results that were kept for each block.
+
 All figures here were taken on three cores of a machine that other builds and tests were loading heavily (load average 30 to 60
 on 32 cores). Counts can be trusted; times are only good for comparing runs that alternated.
 

@@ -62,3 +62,31 @@ rows pile up: the slowest scanned 806M rows in 22 s, since a shard is read by on
 **The generator can be what is measured.** One 8-core generator at 3M events/s was 72% busy, lagged by 89 ms at p99, and alerts missed. With 4 cores for each 1M it lagged by 4 to 6 ms.
 
 **What I would try next,** none of it built: have a starved machine fail its readiness check, so that clients leave it; split a large distinct count by value between nodes; send fewer bytes and make fewer system calls for each event.
+
+## 40M events/s (c98cad7)
+
+It was run on 1,020 cores, and [the figures](../docs/scaling.md#40-million-events-a-second) are in the docs. All events were saved and nothing was wrong, but alerts and panels missed their limits. What it and the smaller runs before it showed:
+
+**At 78,000 events/s a core the cluster does not degrade; it collapses.** 5M events/s on 64 cores (ee97d77) ran the machines at 97%, a third of it in the tunnel, and about 3% of queries were answered. Two loops kept it there.
+
+- A reader that waited for the blob node on its own host soon asked a second one, over the network. On a busy machine the local node is slow for lack of a processor, and a remote read costs the same machine more
+  of it. There were 650,000 such reads, and query nodes fetched 142 bytes an event. A local read now has at least 300 ms (09522e0). A local node that is really stuck costs that much more.
+- A view's step gave up on a slow blob, and then each query scanned for itself ([views](views.md#wrong-guesses)).
+
+That rate was not run again after the mends, so they are not shown to cure it. The machines would still be nearly full, which is why 40M was not tried on 512 cores.
+
+**A node thought itself short of cores too early.** A query node whose threads wait for cores refuses the large scans that a view will soon cover. The threshold, a ratio of 1.5, had been set on one machine.
+With five roles and a tunnel on each host, a healthy node at half load shows 1 to 2. The threshold is now 3 (cce0c49). No run compares the two values alone.
+
+**The largest tenants changed their queries in the run.** The load turns exact distinct counts and percentiles to `approx_*` once a query covers 100M rows. The largest tenants passed that late in the run, so each of their
+panels became a new query over 100M rows, all at once. Each needed a view built. Those panels took 20 to 30 s, the same tenants' alerts waited behind them, and then the tenants reached their limit on queries at once.
+The burst began at the same time, so **the run can't say what the burst alone costs**. A real tenant does the same by opening a large new dashboard, so this is a defect and not an artefact. [Views](views.md) has one cause, and its mend (15c94f4).
+
+**Before that, alerts were at twice their limit.** The median machine was 47 to 60% busy. At any time 8 to 14 of the 170 lost over 15% of their time to the hypervisor, and the worst 40%. That is 5 to 8% of the machines,
+and a p99 allows for 1% of the requests. Shards move off such a machine, but its log node and its share of clients stay. I think that this sets the tail, but did not separate it from the other causes.
+
+**Hosts with a log node were the busiest,** by about eight points. A log node sent some 9,700 TCP segments a second, and the tunnel took over a core on such a host. At this size log nodes should have machines of their own.
+
+**Wrong guess: that there would be a second run.** Starting 190 machines took 7.5 minutes and cost nearly as much as the ten minutes of load. So the run was not repeated after its findings, and it does not say how many cores would hold every limit.
+
+**Not built:** clients and sequencers that leave a slow machine within seconds. The stalls of the earlier runs are still not explained. Each process now keeps a [flight recording](../docs/operations.md#when-a-node-stalls), so the next one leaves evidence.

@@ -22,6 +22,7 @@ record of a change therefore acts as its fence.
 **Autoscaling** samples only the home shard, since keys spread evenly. A load 50 times higher cannot
 justify 256 times the partitions if the width only follows the load. So a load past eight times the limit
 is given 16 times the room, on the guess that it is still rising; an ordinary one is given 1.5 times.
+That guess was later kept to datasets of 16 shards or more, because of what it did to a backfill (cb97efd): it left the dataset far too wide, and [each group of shards has its own views](views.md).
 
 **Checked** by running the real state machine through all 83,160 orders of a shrink, a regrowth, three
 tries of a key, a narrowing and a stale Open (`TestModelOfKeyHandover`). The search finds both planted

@@ -1,6 +1,6 @@
 # Doing the work of repeating queries ahead of time
 
-[Shelves](shelves.md) later replaced the bundles described here, and solved most of the last section.
+[Shelves](shelves.md) later replaced the bundles described here, and solved most of the last section. [Views](views.md) then replaced shelves, and all work ahead of time.
 
 **Problem.** With results cached per block ([query caches](query-caches-and-hedging.md)), the standard load missed its limits on
 waits. The answers' own statistics said why: a panel on its tenth refresh scanned 100 blocks and found none cached. Everything since a

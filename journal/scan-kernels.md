@@ -100,3 +100,11 @@ three shared cores, one minute), scans were 56% of the time, nearly all of it ov
 Generated queries over generated events are compared with a row-at-a-time reference, rows and warnings both, with the
 events cut three ways and merged by every route. `-datasets 120` passes. Of ten faults that I then planted by hand,
 the tests missed one, in `max` of integers past 2^53, which now has its own case.
+
+## Widening by vectors
+
+Turning a column's codes into int64 was 15% of Q2, Q3, Q4 and Q6 together. It now has an AVX2 loop, and it and the range tests prefetch 4 KiB ahead. On two virtual machines, two runs each and not in turn,
+Q1 went from 0.20-0.25 to 0.17-0.19 ns a row and Q2 from 6.3-10 to 5.1-5.7. The others were within the noise, which was large.
+
+The goal of 4 times ClickHouse on Q1 to Q8, with none under 1.5, is **not reliably met**. `bench/peers --systems shardlog,clickhouse`, on two cores of a busy machine and against its LZ4 table alone, gave 4.3, 3.1 and 3.5.
+The worst was Q8, at 2.0, 0.9 and 1.5. Q4 (1.7 to 2.1) and Q6 (2.4 to 3.1) wait for memory. Q7 and Q8 take 4 to 10 ms of CPU, of which 0.8 ms is what any query costs: HTTP, two nodes and a round of the log.

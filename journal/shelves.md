@@ -1,5 +1,7 @@
 # Shelves: keeping results through deletes and compaction
 
+[Views](views.md) replaced shelves in 8251dcd. The last commit that has them is 4b5de55.
+
 **Problem.** Once five-minute windows were full, query nodes cost 7 to 16 µs an event, where short runs showed 3. At 400,000 events/s on seven cores they refused
 up to a tenth of all queries. The metrics said why. In one minute, with 24 million new events, queries scanned 8.8 *billion* rows while their clients waited, and the
 caches evicted 150,000 entries. Each block's result sat in the same CLOCK ring as fresh blocks' columns, and is read once a minute; a column is read many times a second. So the

@@ -1,6 +1,6 @@
 # What an event costs to write
 
-**Problem.** The cluster has 10 µs of CPU for each event, and queries want half. At the tag `baseline` the write path took 7.4 µs on a
+**Problem.** The cluster has 10 µs of CPU for each event, and queries want half. At 2631253, the baseline, the write path took 7.4 µs on a
 busy machine: ingest 3.5, blob 1.5, compactor 1.3, log 1.0. Three quarters of the blob and log nodes' time was in the kernel, and hardly any of that was for bytes:
 250 blocks a second made 146 fsyncs on each blob node and 177 on each log node.
 
@@ -9,7 +9,7 @@ busy machine: ingest 3.5, blob 1.5, compactor 1.3, log 1.0. Three quarters of th
 `bench/standard` at 1M events/s on 10 cores, 30 s after 12 s of warm-up, on an otherwise quiet AMD EPYC machine; `bench/peers` ran meanwhile on other
 cores and the same disk. Runs alternated, and are in order. The baseline's first was slowed by its host. No answer was wrong.
 
-| | `baseline` | b5fb2a6 |
+| | 2631253 | b5fb2a6 |
 | --- | --- | --- |
 | Ingest, µs per event | 3.11, 2.34, 2.53 | 2.05, 1.81, 1.81 |
 | Blob | 1.76, 0.93, 1.01 | 0.74, 0.69, 0.67 |
@@ -57,6 +57,8 @@ Workers now wait 500 ms. The compactor also runs at nice 5 on all its cores, whe
 **The runtime's monitor thread** took 18% of a log node, in naps of 20 µs (`internal/slack`). With a millisecond of timer slack, log nodes cost 0.39, 0.43 and 0.38 µs
 per event, against 0.47, 0.54 and 0.49 at the same time without. The whole cluster gained -1, 6 and 2%. Setting the slack before the runtime starts and undoing it
 for the other threads failed, since the runtime clones threads from one that runs no Go code.
+It has since been removed (57f4894). The monitor sometimes starts a thread itself, which inherits its slack and then runs goroutines, so its own test failed now and then.
+A gain that the whole cluster did not show clearly was not worth late timers and a signal handler in C.
 
 **Outliers** (cb47b72). One event that is days late made every time in a fresh block 30 bits wide. Coding only such columns as planes took shared blocks from 39.5 bytes an event to about 36.
 
@@ -71,7 +73,7 @@ for the other threads failed, since the runtime clones threads from one that run
 
 `bench/flood` on four cores with 512 MiB a process, for 3 s, in the same sitting as the table above. 300 senders flood, and another tenant sends one small batch at a time.
 
-| The other tenant's wait, ms | `baseline` | b5fb2a6 |
+| The other tenant's wait, ms | 2631253 | b5fb2a6 |
 | --- | --- | --- |
 | Alone, p50 | 4.2, 2.6, 3.0 | 3.8, 3.2, 2.6 |
 | In the flood, p50 | 45, 27, 32 | 5.6, 4.7, 4.8 |
@@ -132,3 +134,78 @@ A thread beside the cluster synced 4 KB every 20 ms. Nearly all its waits over 1
 | By 0.5 to 4 MiB, as the disk keeps up (6aa4460, kept) | 99 ms | 248, 335 ms | 1,300 to 1,600 |
 
 An acknowledgement waits for two fsyncs in a row, so this probably explains the one p99 of 890 ms at 1M events/s. I did not reproduce that run.
+
+## A third look: one merge, and a leaner blob node
+
+**Problem.** At bc6673b the write path took 4.3 µs an event, and the goal was 0.65 of that. A profile at 400,000 events/s showed what could be avoided: a second merge of nearly
+every event; blob nodes finding and clearing pages to cache what nobody reads (19% of their time); 113 collections in 140 s that each emptied their pool of buffers; and CRC-32C over
+cold data (6% of blob nodes, 7% of compactors).
+
+Four builds ran in turn, in rotated order, on each of four 8-core virtual machines: the standard load at 300,000 events/s on six cores, 80 s after 70 s of warm-up. No answer was wrong.
+The figures are µs an event for ingest, blob, compactor and log together. Machines differ more than builds, so read along a row.
+
+| Machine | bc6673b | With d36f960 and 9f34e10: checksum, direct writes, kept buffers | And 4a75fb4: one merge (kept) | And a hold of 250 ms, on a beat of 100 |
+| --- | --: | --: | --: | --: |
+| 1 | 4.16 | 3.65 | (4.93, disturbed by another benchmark) | 3.33 |
+| 2 | 6.18 | 6.27 | 5.70 | 5.40 |
+| 3 | 5.10 | 5.05 | 4.49 | 4.38 |
+| 4 | 5.23 | 5.02 | 4.69 | 4.47 |
+| Acknowledgement p99, ms | 212 to 236 | 210 to 260 | 214 to 255 | 355 to 390 |
+
+Blob nodes fell by 26 to 33% and compactors by 20 to 24%. **The whole fell by only 8 to 12%, so the goal is missed.** Ingest is half of the cost and did not move. Runs this short
+see few of the old second merges.
+
+- **One merge.** A stream that would fill a block of 65,536 rows in 40 s waits for that, and is merged once at full effort. A slower one is merged after 10 s as before, since it needs a second
+  merge anyway, and waiting would only leave queries more small blocks. The price: up to four times as many fresh blocks are live, and kept blocks can be a quarter of the size.
+  Ingest's sign of a backlog, the mean age of fresh rows, had to allow for the deliberate wait.
+- **The checksum** is the same CRC-32C, so no format changed. Folding with VPCLMULQDQ does 8 KiB chunks at 8.1 to 10.0 GB/s from memory, against 4.2 to 4.7 for the standard library,
+  and 42 to 44 against 22 from the cache (`BenchmarkChunks`, three runs). `klauspost/crc32` has such code, but has it switched off for this polynomial.
+- **Direct writes** are for large objects only. Segments are read while they are written, and mixing the two kinds of I/O in one file is a known source of stale pages.
+- **A longer hold** gained another 2 to 5% for 145 ms of every acknowledgement. That is the second time it has lost. It was three constants, and was not committed.
+
+**Wrong guess.** I expected a third off the whole from these, since a trial had shown a third off two roles. Those two were 43% of it.
+
+**What is left** is flat. Ingest: parsing 1.05 µs, zstd 0.37, encoding 0.19, HTTP and sockets 0.45. No line of the parser has over 4% of it. Blob and log nodes are now mostly wake-ups and system
+calls, which cost the same at any rate and so shrink as a node gets busier. Not tried: libzstd in place of the Go decoder, and a parser that remembers whole members.
+
+## A fourth look: fewer threads
+
+**Problem.** The write path was still at 0.9 of bc6673b's CPU. A profile with the kernel in it showed 8,800 context switches a second at 200,000 events/s, for 320 batches.
+Go wakes a second thread whenever a goroutine becomes ready beside an idle processor, and that thread mostly finds nothing to do. So each message cost several switches.
+
+Four builds ran side by side on the same six busy cores, with their data in memory, once. These are ms of CPU a second, and in brackets the switches.
+
+| | Ingest | Blob | Log |
+| --- | --- | --- | --- |
+| As it was | 365 (2,200) | 126 (2,100) | 69 (3,000) |
+| Raw system calls on sockets, which don't wake the runtime's monitor thread | 354 (2,000) | 122 (2,000) | 62 (2,300) |
+| `GOMAXPROCS=1` | 318 (1,100) | 104 (1,200) | 51 (1,900) |
+| Both | 331 (1,000) | 104 (1,200) | 48 (1,300) |
+
+Raw calls add nothing to one processor, and were not committed. One processor can't be the rule, so `base/elastic` (6686275) fits their number to the load: more within 100 ms, and fewer after 2 s.
+Then four builds of 392dac1 ran side by side on a quiet machine, on six cores each, at 400,000 events/s, three times.
+
+| | Write path, µs an event | Alert p99, ms | Panel p99 | Acknowledgement p99 |
+| --- | --- | --- | --- | --- |
+| A fixed number of processors | 3.71, 3.94, 3.67 | 47, 37, 47 | 200, 385, 158 | 285, 355, 222 |
+| Elastic (kept) | 3.46, 3.63, 3.37 | 55, 42, 63 | 196, 365, 122 | 285, 365, 224 |
+| Elastic, and slower to grow | 3.29, 3.59, 3.36 | 49, 34, 60 | 178, 365, 166 | 310, 355, 285 |
+| Elastic, and a linger of 250 ms, sent every 100 | 3.27, 3.44, 3.26 | 60, 33, 36 | 204, 335, 134 | 390, 435, 355 |
+
+It saves 7 to 8%. **It is not free:** the median alert takes 0.3 ms longer, and over the nine elastic runs the alerts' p99 averaged 48 ms against 43. A read can now wait behind an fsync until the runtime takes the processor back.
+The longer linger gains 4% for about 100 ms of the acknowledgements' p99, and loses for the third time.
+
+**The result** with [the parser's changes](event-parser.md#three-more-tries) is [0.73 to 0.76 of bc6673b](../docs/benchmarks.md#the-write-path). **The goal of 0.65 is missed.** What is left, in µs an event:
+
+| | | Of which |
+| --- | --- | --- |
+| Ingest | 1.6 | reading members 0.35, zstd 0.3, dictionaries 0.2, encoding 0.15; HTTP, sockets and the scheduler 0.4 |
+| Compactor | 0.65 | merging 0.5, in which no function has a tenth |
+| Blob | 0.55 | two thirds in the kernel: sockets, the page cache, fsync and wake-ups |
+| Log | 0.43 | two thirds in the kernel, nearly all of it wake-ups and sockets |
+
+The shares are from profiles on another machine, scaled. With small batches, two fifths of ingest is spent outside building blocks, in `net/http`, sockets and the scheduler. With wide events, reading members and their dictionaries are nearly half of it, and zstd a fifth.
+
+**Wrong guesses.** I took the parser for bound by its instructions and zstd for slow because it is in Go, and planned on 0.6 µs from the two. They gave about 0.1.
+
+**What could still reach 0.65** is a trade that we have not wanted: the longer linger, or kept blocks that are not sorted by time, so that a merge only joins its inputs. The second was not built, since the edges of every window rely on that order.

@@ -139,7 +139,8 @@ type cluster struct {
 // startCluster returns a cluster to close even if it fails.
 func startCluster(parent string) (c *cluster, err error) {
 	c = &cluster{}
-	if c.dir, err = os.MkdirTemp(parent, "blobbench"); err != nil {
+	c.dir, err = os.MkdirTemp(parent, "blobbench")
+	if err != nil {
 		return c, err
 	}
 	var members []blob.Member
@@ -151,7 +152,8 @@ func startCluster(parent string) (c *cluster, err error) {
 		defer l.Close()
 		name := fmt.Sprint("blob-", i)
 		p := &process{spec: nodeSpec{Name: name, Dir: filepath.Join(c.dir, name)}}
-		if p.socket, err = l.File(); err != nil {
+		p.socket, err = l.File()
+		if err != nil {
 			return c, err
 		}
 		c.nodes, members = append(c.nodes, p), append(members, blob.Member{Name: name, Addr: l.Addr().String()})
@@ -166,7 +168,8 @@ func startCluster(parent string) (c *cluster, err error) {
 			return c, err
 		}
 	}
-	if c.client, err = blobclient.New(blobclient.Config{RPC: credentials, Members: members, Replicas: copies}, logger, nil); err != nil {
+	c.client, err = blobclient.New(blobclient.Config{RPC: credentials, Members: members, Replicas: copies}, logger, nil)
+	if err != nil {
 		return c, err
 	}
 	_, err = c.await(0)

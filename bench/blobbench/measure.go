@@ -166,7 +166,8 @@ func million(c *cluster, o options) error {
 		len(names), float64(len(names))/time.Since(began).Seconds(), perCopy(full), idle.Resident/copies>>20)
 	for round := range o.rounds + 1 {
 		p, wipe := c.nodes[round%copies], round == o.rounds
-		if p.kill(); wipe {
+		p.kill()
+		if wipe {
 			err = os.RemoveAll(p.spec.Dir)
 		}
 		began := time.Now()

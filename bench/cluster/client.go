@@ -128,7 +128,8 @@ func (c *Client) JSON(ctx context.Context, method, path, token string, in, out a
 	r := &Request{Method: method, Path: path, Token: token}
 	var err error
 	if in != nil {
-		if r.Body, err = json.Marshal(in); err != nil {
+		r.Body, err = json.Marshal(in)
+		if err != nil {
 			return err
 		}
 	}

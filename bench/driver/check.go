@@ -43,7 +43,8 @@ func newSample(size int) *sample {
 
 // offer takes an answer, and frees the rows of whichever one is not kept.
 func (s *sample) offer(in stratum, k keptRead) {
-	if s.seen[in]++; len(s.kept[in]) < s.size {
+	s.seen[in]++
+	if len(s.kept[in]) < s.size {
 		s.kept[in] = append(s.kept[in], k)
 		return
 	}
@@ -106,13 +107,16 @@ func (d *driver) finalReads(ctx context.Context) (final []keptRead) {
 	var mu sync.Mutex
 	_ = d.each(ctx, max(4, len(d.tenants)/50), func(ctx context.Context, t *tenant) error {
 		queries := []workload.Query{workload.Total()}
-		if t == d.tenants[len(d.tenants)/2] {
+		timeout := patience
+		if d.Backfilled != "" {
+			timeout = hugePatience
+		} else if t == d.tenants[len(d.tenants)/2] {
 			queries = append(queries, t.Audit()...)
 		}
 		for _, q := range queries {
-			read, err := d.ask(ctx, t, q)
+			read, err := d.ask(ctx, t, q, timeout)
 			for try := 0; err != nil && try < 10 && cluster.Sleep(ctx.Done(), time.Now().Add(time.Second)); try++ {
-				read, err = d.ask(ctx, t, q)
+				read, err = d.ask(ctx, t, q, timeout)
 			}
 			if err != nil {
 				d.recordError("final check", err)

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternwatch/shardlog/bench/cluster"
 	"github.com/lanternwatch/shardlog/bench/report"
 	"github.com/lanternwatch/shardlog/bench/workload"
@@ -48,10 +50,23 @@ func (d *driver) disturb(ctx context.Context, n int, x report.Disturbance) {
 		d.update(func(r *report.Result) { r.Notes = append(r.Notes, text) })
 	}
 	if d.Slice == 0 && (x.Kind == report.Kill || x.Kind == report.Pause) {
-		nodes := d.client.Cluster.Find(x.Target)
-		name := nodes[n%len(nodes)].Name
-		note("on %s", name)
-		if err := d.signal(ctx, x, name); err != nil {
+		target, all := x.Nodes()
+		nodes := d.client.Cluster.Find(target)
+		if !all {
+			nodes = nodes[n%len(nodes):][:1]
+		}
+		var signals errgroup.Group
+		for _, node := range nodes {
+			note("on %s", node.Name)
+			signals.Go(func() error { return d.signal(ctx, x, node.Name) })
+		}
+		if err := signals.Wait(); err != nil {
+			note("FAILED: %v", err)
+			d.update(func(r *report.Result) { r.Skipped = append(r.Skipped, x) })
+		}
+	}
+	if d.Slice == 0 && x.Kind == report.Starve {
+		if err := d.starve(ctx, x); err != nil {
 			note("FAILED: %v", err)
 			d.update(func(r *report.Result) { r.Skipped = append(r.Skipped, x) })
 		}
@@ -61,6 +76,15 @@ func (d *driver) disturb(ctx context.Context, n int, x report.Disturbance) {
 			note("%v", d.monster(ctx, t, d.at(x.At+x.For)))
 		}
 	}
+}
+
+func (d *driver) starve(ctx context.Context, x report.Disturbance) error {
+	restore, err := d.client.Cluster.Confine(x.Number(4))
+	if err != nil {
+		return err
+	}
+	cluster.Sleep(ctx.Done(), d.at(x.At+x.For))
+	return restore()
 }
 
 func (d *driver) signal(ctx context.Context, x report.Disturbance, node string) error {

@@ -29,9 +29,13 @@ type Config struct {
 
 	HistoryRows float64 // over all generators
 	HistorySpan time.Duration
-	Retention   [2]time.Duration // of the tenants of even and of odd rank
-	Partitions  int              // at the start; 0 leaves the default
-	DeleteGap   time.Duration    // the mean time between two deletes of one tenant
+	// DenseSpan, if set, is how much history at the full rate comes after that, up to the start.
+	DenseSpan  time.Duration
+	Retention  [2]time.Duration // of the tenants of even and of odd rank
+	Partitions int              // at the start; 0 leaves the default
+	DeleteGap  time.Duration    // the mean time between two deletes of one tenant
+	// Backfilled, if set, is the file of a Backfill, whose tenant is run in place of the plan's.
+	Backfilled string
 
 	SamplePerKind int           // answers kept for the oracle, for each class and kind of query
 	CheckFor      time.Duration // how long the oracle may spend on them
@@ -45,9 +49,11 @@ const (
 	// patience is how long a request is waited for, and a refused batch tried again.
 	patience = 30 * time.Second
 	// drainTime is how long after the run a write of unknown outcome is still tried.
-	drainTime   = time.Minute
-	burstFactor = 50
-	datasetPath = "/v1/datasets/" + workload.Dataset
+	drainTime = time.Minute
+	// hugePatience is how long a first-time query past a billion rows may take.
+	hugePatience = 15 * time.Minute
+	burstFactor  = 50
+	datasetPath  = "/v1/datasets/" + workload.Dataset
 )
 
 type tenant struct {
@@ -66,9 +72,10 @@ type driver struct {
 	allTenants int
 	tenants    []*tenant
 	start, end time.Time // of warm-up and run together
-	historyEnd time.Time
-	running    sync.WaitGroup // the schedules, and the requests that they began
-	encoders   chan *encoder
+	// The thin history ends at historyEnd, and the dense one runs from there to denseEnd.
+	historyEnd, denseEnd time.Time
+	running              sync.WaitGroup // the schedules, and the requests that they began
+	encoders             chan *encoder
 
 	mu     sync.Mutex
 	result *report.Result
@@ -88,29 +95,56 @@ func Run(ctx context.Context, c *cluster.Cluster, cfg Config) (*report.Result, e
 	for range cores {
 		d.encoders <- new(encoder)
 	}
-	d.chooseTenants()
-	if err := d.validate(); err != nil {
-		return nil, err
+	run := d.runNew
+	if d.Backfilled != "" {
+		run = d.runBackfilled
 	}
-	if err := d.each(ctx, 128, d.create); err != nil {
-		return nil, err
-	}
-	if err := d.fill(ctx); err != nil {
-		return nil, fmt.Errorf("filling in history: %w", err)
-	}
-	if err := d.load(ctx); err != nil {
+	if err := run(ctx); err != nil {
 		return nil, err
 	}
 	d.check(ctx)
 	return d.result, ctx.Err()
 }
 
+func (d *driver) runNew(ctx context.Context) error {
+	d.chooseTenants()
+	if err := d.validate(); err != nil {
+		return err
+	}
+	if err := d.each(ctx, 128, d.create); err != nil {
+		return err
+	}
+	if err := d.fillHistory(ctx); err != nil {
+		return fmt.Errorf("filling in history: %w", err)
+	}
+	return d.load(ctx)
+}
+
+func (d *driver) runBackfilled(ctx context.Context) error {
+	save, err := d.adoptBackfilled(ctx)
+	if err != nil {
+		return err
+	}
+	if err := d.validate(); err != nil {
+		return err
+	}
+	err = d.load(ctx)
+	return errors.Join(err, save())
+}
+
+func (d *driver) addTenant(w *workload.Tenant, retention time.Duration) *tenant {
+	t := &tenant{Tenant: w, batches: make(chan struct{}, maxInFlight), queries: make(chan struct{}, maxInFlight)}
+	t.ledger.Name, t.ledger.Retention = w.Name, retention
+	d.tenants = append(d.tenants, t)
+	return t
+}
+
 func (d *driver) chooseTenants() {
 	all := workload.Tenants(d.Plan.Seed, d.Plan.Rate)
 	d.allTenants = len(all)
 	for _, w := range workload.Slice(all, d.Slice, d.Plan.Generators) {
-		t := &tenant{Tenant: w, batches: make(chan struct{}, maxInFlight), queries: make(chan struct{}, maxInFlight)}
-		t.ledger.Name, t.ledger.Retention = w.Name, d.Retention[w.Rank%2]
+		w.ExtraFields = d.Plan.ExtraFields
+		t := d.addTenant(w, d.Retention[w.Rank%2])
 		if w.Rank <= 10 {
 			t.cohort |= report.Top
 		}
@@ -119,7 +153,6 @@ func (d *driver) chooseTenants() {
 				t.cohort |= report.Noisy
 			}
 		}
-		d.tenants = append(d.tenants, t)
 	}
 	d.result.Slices, d.result.Tenants = []int{d.Slice}, len(d.tenants)
 }
@@ -129,10 +162,11 @@ func (d *driver) validate() error {
 		return errors.New("this generator has no tenants: use fewer generators, or a higher rate")
 	}
 	for _, x := range d.Plan.Disturbances {
+		target, _ := x.Nodes()
 		switch {
 		case x.At+x.For > d.Plan.Duration || x.At >= d.Plan.Duration:
 			return fmt.Errorf("%s does not end within the run", x)
-		case (x.Kind == report.Kill || x.Kind == report.Pause) && len(d.client.Cluster.Find(x.Target)) == 0:
+		case (x.Kind == report.Kill || x.Kind == report.Pause) && len(d.client.Cluster.Find(target)) == 0:
 			return fmt.Errorf("%s names no role or node of the cluster", x)
 		case d.culprit(x) > d.allTenants:
 			return fmt.Errorf("%s: there are only %d tenants", x, d.allTenants)
@@ -154,12 +188,17 @@ func (d *driver) each(ctx context.Context, atOnce int, f func(context.Context, *
 func (d *driver) create(ctx context.Context, t *tenant) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if t.token, err = d.client.NewTenant(ctx, t.Name); err != nil {
+	t.token, err = d.client.NewTenant(ctx, t.Name)
+	if err != nil {
 		return err
 	}
 	if _, err := d.client.Call(ctx, &cluster.Request{Method: http.MethodGet, Path: datasetPath, Token: t.token}); err == nil {
 		return fmt.Errorf("tenant %s has a dataset already: use a new seed", t.Name)
 	}
+	return d.configure(ctx, t)
+}
+
+func (d *driver) configure(ctx context.Context, t *tenant) error {
 	settings := map[string]any{"retention": t.ledger.Retention.String()}
 	if d.Partitions > 0 {
 		settings["partitions"] = d.Partitions
@@ -183,6 +222,9 @@ func (d *driver) load(ctx context.Context) error {
 	defer cancel()
 	for _, t := range d.tenants {
 		d.schedule(runCtx, t)
+		if d.Plan.QueryScale > 0 {
+			d.running.Go(func() { d.explore(ctx, t) }) // Its huge queries may outlast the drain.
+		}
 	}
 	for i, x := range d.Plan.Disturbances {
 		d.running.Go(func() { d.disturb(runCtx, i, x) })
@@ -233,7 +275,8 @@ func (d *driver) recordError(doing string, err error) {
 	}
 	d.update(func(r *report.Result) {
 		f := r.Errors[kind]
-		if f.Count++; f.Example == "" {
+		f.Count++
+		if f.Example == "" {
 			f.Example = err.Error()
 		}
 		r.Errors[kind] = f
@@ -243,7 +286,8 @@ func (d *driver) recordError(doing string, err error) {
 // wrong records a broken promise.
 func (d *driver) wrong(err error) {
 	d.update(func(r *report.Result) {
-		if r.Checks.Wrong++; len(r.Checks.Violations) < report.MaxViolations {
+		r.Checks.Wrong++
+		if len(r.Checks.Violations) < report.MaxViolations {
 			r.Checks.Violations = append(r.Checks.Violations, err.Error())
 		}
 	})

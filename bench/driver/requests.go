@@ -35,27 +35,57 @@ func (d *driver) encode(b workload.Batch) []byte {
 	return slices.Clone(e.buf)
 }
 
-// fill sends each tenant's history, oldest first, as fast as the cluster takes it.
-func (d *driver) fill(ctx context.Context) error {
+// fillHistory sends the thin history, and then the dense one.
+func (d *driver) fillHistory(ctx context.Context) error {
+	d.denseEnd = time.Now()
+	if d.Plan.Start != 0 && d.DenseSpan > 0 {
+		d.denseEnd = time.Unix(d.Plan.Start, 0)
+	}
+	d.historyEnd = d.denseEnd.Add(-d.DenseSpan)
+	for _, t := range d.tenants {
+		t.historyRows = int64(d.HistoryRows * t.Rate / d.Plan.Rate)
+	}
+	err := d.fill(ctx, d.historyEnd.Add(-d.HistorySpan), d.historyEnd, d.HistoryRows)
+	if err != nil || d.DenseSpan == 0 {
+		return err
+	}
+	// Filling takes time, which must be filled too. Each pass is shorter than the last
+	// as long as the cluster takes events faster than the run's rate.
+	const closeEnough, maxPasses = 3 * time.Second, 20
+	from := d.historyEnd
+	for pass := 1; ; pass++ {
+		err := d.fill(ctx, from, d.denseEnd, d.Plan.Rate*d.Plan.EventScale*d.denseEnd.Sub(from).Seconds())
+		if err != nil || time.Since(d.denseEnd) < closeEnough || pass == maxPasses {
+			return err
+		}
+		from, d.denseEnd = d.denseEnd, time.Now()
+	}
+}
+
+// fill sends this generator's part of some rows that are spread evenly over a time,
+// oldest first, as fast as the cluster takes them.
+func (d *driver) fill(ctx context.Context, from, to time.Time, allRows float64) error {
 	type job struct {
 		tenant *tenant
 		batch  workload.Batch
 	}
 	var jobs []job
-	d.historyEnd = time.Now()
+	var total int64
+	began := time.Now()
 	for _, t := range d.tenants {
-		t.historyRows = int64(d.HistoryRows * t.Rate / d.Plan.Rate)
-		d.result.HistoryRows += t.historyRows
+		rows := int64(allRows * t.Rate / d.Plan.Rate)
+		total += rows
 		timeOf := func(row int64) time.Time {
-			return d.historyEnd.Add(-seconds(d.HistorySpan.Seconds() * (1 - float64(row)/float64(t.historyRows))))
+			return from.Add(seconds(to.Sub(from).Seconds() * float64(row) / float64(rows)))
 		}
-		for row := int64(0); row < t.historyRows; row += workload.MaxBatch {
-			next, producer := min(row+workload.MaxBatch, t.historyRows), int(row/workload.MaxBatch%workload.Producers)
+		for row := int64(0); row < rows; row += workload.MaxBatch {
+			next, producer := min(row+workload.MaxBatch, rows), int(row/workload.MaxBatch%workload.Producers)
 			jobs = append(jobs, job{t, t.batch(producer, int(next-row), timeOf(row), timeOf(next))})
 		}
 	}
+	d.result.HistoryRows += total
 	slices.SortFunc(jobs, func(a, b job) int { return cmp.Compare(a.batch.End, b.batch.End) })
-	d.Logf("filling in %s rows of history for %d tenants", report.Count(float64(d.result.HistoryRows)), len(d.tenants))
+	d.Logf("filling in %s rows of history for %d tenants", report.Count(float64(total)), len(d.tenants))
 	senders, sendCtx := errgroup.WithContext(ctx)
 	senders.SetLimit(32 * cap(d.encoders))
 	for _, j := range jobs {
@@ -72,7 +102,7 @@ func (d *driver) fill(ctx context.Context) error {
 	if err := cmp.Or(senders.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	d.Logf("filled at %s events/s", report.Count(float64(d.result.HistoryRows)/time.Since(d.historyEnd).Seconds()))
+	d.Logf("filled at %s events/s", report.Count(float64(total)/time.Since(began).Seconds()))
 	return nil
 }
 
@@ -142,14 +172,15 @@ func (t *tenant) queryRequest(sql string, timeout time.Duration) *cluster.Reques
 }
 
 // ask sends a query to another node only if one does not reply. A refusal is final.
-func (d *driver) ask(ctx context.Context, t *tenant, q workload.Query) (*oracle.Read, error) {
+func (d *driver) ask(ctx context.Context, t *tenant, q workload.Query, timeout time.Duration) (*oracle.Read, error) {
 	read := &oracle.Read{Query: q, Sent: time.Now()}
-	reply, err := d.client.Call(ctx, t.queryRequest(q.SQL(), patience))
+	reply, err := d.client.Call(ctx, t.queryRequest(q.SQL(), timeout))
 	read.Returned = time.Now()
 	if err != nil {
 		return nil, fmt.Errorf("%w (%s)", err, q.SQL())
 	}
-	if err = json.Unmarshal(reply.Body, &read.Answer); err != nil || read.Answer.Partial {
+	err = json.Unmarshal(reply.Body, &read.Answer)
+	if err != nil || read.Answer.Partial {
 		err = fmt.Errorf("%s: the answer to %q is unreadable or partial: %.300s", t.Name, q.SQL(), reply.Body)
 		d.wrong(err)
 		return nil, err

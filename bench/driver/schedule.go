@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 var errBacklog = errors.New("too many of the tenant's requests are unanswered")
 
-// schedule starts everything that a tenant does. No schedule waits for a reply.
+// schedule starts all that a tenant does regularly. No schedule waits for a reply.
 func (d *driver) schedule(ctx context.Context, t *tenant) {
 	phases := t.Rand("phases")
 	for p := range workload.Producers {
@@ -25,9 +26,8 @@ func (d *driver) schedule(ctx context.Context, t *tenant) {
 	if d.Plan.QueryScale == 0 {
 		return
 	}
-	alerts := t.Alerts()
+	alerts := t.SomeAlerts(cmp.Or(d.Plan.Rules, workload.Rules))
 	d.running.Go(func() { d.alert(ctx, t, alerts) })
-	d.running.Go(func() { d.explore(ctx, t) })
 	for _, board := range t.Dashboards() {
 		d.running.Go(func() { d.refresh(ctx, t, board) })
 	}
@@ -55,9 +55,11 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 // produce sends what one producer gathers, once a second or when its batch is full.
 func (d *driver) produce(ctx context.Context, t *tenant, producer int, phase float64) {
+	every := cmp.Or(d.Plan.SendEvery, time.Second).Seconds()
+	maxBatch := workload.MaxBatch * max(every, 1)
 	pace := func(at time.Time) (rate, period float64) {
 		rate = t.Rate * d.Plan.EventScale * d.surge(t, at) / workload.Producers
-		return rate, min(1, workload.MaxBatch/rate)
+		return rate, min(every, maxBatch/rate)
 	}
 	_, period := pace(d.start)
 	from, owed := d.start.Add(-seconds(phase*period)), phase
@@ -68,7 +70,7 @@ func (d *driver) produce(ctx context.Context, t *tenant, producer int, phase flo
 			return
 		}
 		owed += rate * period
-		if rows := min(int(owed), workload.MaxBatch); rows > 0 {
+		if rows := int(min(owed, maxBatch)); rows > 0 {
 			owed -= float64(rows)
 			b := t.batch(producer, rows, from, due)
 			d.begin(t, t.batches, report.Ack, due, func() error { return d.sendLive(ctx, t, b, due) })
@@ -109,10 +111,19 @@ func (d *driver) refresh(ctx context.Context, t *tenant, board workload.Dashboar
 	}
 }
 
+// ofThisRun keeps a backfilled tenant from repeating the random choices of its earlier runs.
+func (d *driver) ofThisRun(purpose string) string {
+	if d.Backfilled == "" {
+		return purpose
+	}
+	return fmt.Sprint(purpose, d.Plan.Seed)
+}
+
 func (d *driver) explore(ctx context.Context, t *tenant) {
-	rng, seen := t.Rand("first-time"), map[string]bool{}
+	rng, seen := t.Rand(d.ofThisRun("first-time")), map[string]bool{}
 	for due := d.start; ; {
-		if due = due.Add(seconds(rng.ExpFloat64() / t.FirstTimeRate / d.Plan.QueryScale)); !d.await(ctx, due) {
+		due = due.Add(seconds(rng.ExpFloat64() / t.FirstTimeRate / d.Plan.QueryScale))
+		if !d.await(ctx, due) {
 			return
 		}
 		q := t.FirstTime(rng)
@@ -124,14 +135,18 @@ func (d *driver) explore(ctx context.Context, t *tenant) {
 		if d.rowsWithin(t, q.Window, due) > 1e9 {
 			class = report.HugeFirstTime
 		}
+		if class == report.HugeFirstTime && d.Plan.WithoutHuge {
+			continue
+		}
 		d.beginQuery(ctx, t, class, due, q, q.Window)
 	}
 }
 
 func (d *driver) erase(ctx context.Context, t *tenant) {
-	rng := t.Rand("deletes")
+	rng := t.Rand(d.ofThisRun("deletes"))
 	for due := d.start; d.DeleteGap > 0; {
-		if due = due.Add(seconds(rng.ExpFloat64() * d.DeleteGap.Seconds())); !d.await(ctx, due) {
+		due = due.Add(seconds(rng.ExpFloat64() * d.DeleteGap.Seconds()))
+		if !d.await(ctx, due) {
 			return
 		}
 		where := workload.Erasure(rng)
@@ -141,26 +156,43 @@ func (d *driver) erase(ctx context.Context, t *tenant) {
 
 // beginQuery asks a query that looks back over span (0 for all history).
 func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration) {
-	if d.rowsWithin(t, span, due) > workload.ApproxPast {
+	volume := report.Volume{Rows: d.rowsWithin(t, span, due), FullRows: t.Rate * d.Plan.EventScale * span.Seconds()}
+	if span == 0 {
+		volume.FullRows = volume.Rows
+	}
+	if volume.Rows > workload.ApproxPast {
 		q = q.Approximate()
+	}
+	timeout := patience
+	if class == report.HugeFirstTime {
+		timeout = hugePatience
 	}
 	d.begin(t, t.queries, class, due, func() error {
 		d.record(t, report.Lag, due, nil)
-		ctx, cancel := context.WithTimeout(ctx, patience+time.Second)
+		ctx, cancel := context.WithTimeout(ctx, timeout+time.Second)
 		defer cancel()
-		read, err := d.ask(ctx, t, q)
-		if err == nil {
-			d.keep(t, class, due, read)
+		read, err := d.ask(ctx, t, q, timeout)
+		if err != nil {
+			return err
 		}
-		return err
+		if d.second(due) >= d.Plan.Warmup {
+			volume.WaitSeconds = read.Returned.Sub(due).Seconds()
+			d.update(func(r *report.Result) { r.Volumes[class].Add(volume) })
+		}
+		d.keep(t, class, due, read)
+		return nil
 	})
 }
 
 // rowsWithin estimates how many rows a tenant has in the span before now (0 for all history).
 func (d *driver) rowsWithin(t *tenant, span time.Duration, now time.Time) float64 {
-	live, history := now.Sub(d.start), d.HistorySpan
-	if span > 0 {
-		live, history = min(live, span), min(history, max(0, span-now.Sub(d.historyEnd)))
+	within := func(from, to time.Time) float64 {
+		if start := now.Add(-span); span > 0 && start.After(from) {
+			from = start
+		}
+		return max(0, to.Sub(from).Seconds())
 	}
-	return t.Rate*d.Plan.EventScale*live.Seconds() + float64(t.historyRows)*history.Seconds()/d.HistorySpan.Seconds()
+	dense := within(d.start, now) + within(d.historyEnd, d.denseEnd)
+	thin := within(d.historyEnd.Add(-d.HistorySpan), d.historyEnd)
+	return t.Rate*d.Plan.EventScale*dense + float64(t.historyRows)*thin/d.HistorySpan.Seconds()
 }

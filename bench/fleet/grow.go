@@ -60,11 +60,13 @@ func (g *growCommand) Run(ctx context.Context) error {
 			return err
 		}
 		p.print()
-		if points = append(points, p); g.JSON == "" {
+		points = append(points, p)
+		if g.JSON == "" {
 			continue
 		}
 		text, err := json.Marshal(points)
-		if err = errors.Join(err, os.WriteFile(g.JSON, append(text, '\n'), 0o644)); err != nil {
+		err = errors.Join(err, os.WriteFile(g.JSON, append(text, '\n'), 0o644))
+		if err != nil {
 			return err
 		}
 	}
@@ -89,7 +91,8 @@ func (g *growCommand) measure(ctx context.Context, size int) (point, error) {
 	if err != nil {
 		return p, err
 	}
-	if fmt.Print(result.Details(), "\n", result.Summary()); result.Checks.Wrong > 0 {
+	fmt.Print(result.Details(), "\n", result.Summary())
+	if result.Checks.Wrong > 0 {
 		return p, errors.New("some answers were wrong")
 	}
 	file := result.File()

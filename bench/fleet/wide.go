@@ -72,7 +72,8 @@ func (w *wideCommand) Run(ctx context.Context) error {
 }
 
 func (r *wideRun) fill(ctx context.Context) (err error) {
-	if r.token, err = r.client.NewTenant(ctx, "wide"); err != nil {
+	r.token, err = r.client.NewTenant(ctx, "wide")
+	if err != nil {
 		return err
 	}
 	began := time.Now()
@@ -107,7 +108,8 @@ func (r *wideRun) phase(ctx context.Context, name string, queries int, disturb f
 	for range queries {
 		began := time.Now()
 		reply, err := r.client.Call(ctx, &cluster.Request{Method: http.MethodPost, Path: "/v1/query", Token: r.token, Body: []byte(wideQuery)})
-		if waits = append(waits, time.Since(began)); err != nil {
+		waits = append(waits, time.Since(began))
+		if err != nil {
 			failed++
 			log.Printf("%.200v", err)
 		} else if err := checkWide(reply.Body); err != nil {

@@ -113,7 +113,8 @@ func send(ctx context.Context, client *cluster.Client, r cluster.Request, sender
 				reply, err := client.Call(limited, &r)
 				cancel()
 				mu.Lock()
-				if statuses[reply.Status]++; err == nil {
+				statuses[reply.Status]++
+				if err == nil {
 					waits, rest = append(waits, time.Since(start).Round(100*time.Microsecond)), gap
 				} else {
 					rest = restAfterRefusal
@@ -122,7 +123,8 @@ func send(ctx context.Context, client *cluster.Client, r cluster.Request, sender
 			}
 		})
 	}
-	if wg.Wait(); len(waits) == 0 {
+	wg.Wait()
+	if len(waits) == 0 {
 		return fmt.Sprint("replies ", statuses)
 	}
 	slices.Sort(waits)

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -13,9 +13,9 @@ import (
 func measureKeys() error {
 	const records, batchesEach = 720, 100
 	fmt.Printf("A log replica that remembers %d keys\n", records*batchesEach)
-	before, now := heapMB(), order.TimeOf(time.Now())
+	before, now := heapMB(), logtypes.TimeOf(time.Now())
 	m := shard.NewMachine(shard.Layout{Shards: 1}, 0)
-	for pos := range order.Position(records) {
+	for pos := range logtypes.Position(records) {
 		record := &shard.Data{Dataset: shard.DatasetID{Tenant: 1, Name: "events"}, Block: kept(now, 1), KeyWindow: time.Hour}
 		for i := range batchesEach {
 			record.Batches = append(record.Batches, shard.Batch{Key: shard.KeyOf(fmt.Sprint(pos, i)), Keyed: true})

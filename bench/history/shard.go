@@ -8,17 +8,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 // filled is a cluster of one shard, with its log and blobs in memory. Its old
 // blocks are in the log alone, so only a query of recent events can be answered.
 type filled struct {
-	*dataset.Client
+	*writer.Client
 	id     shard.DatasetID
 	reader *replay.Reader
 	recent int // events that exist
@@ -40,8 +40,8 @@ type filled struct {
 func measureShard(ctx context.Context, blocks int) error {
 	fmt.Printf("A shard with %d live blocks\n", blocks)
 	layout := shard.Layout{Shards: 1}
-	f := &filled{id: shard.DatasetID{Tenant: 1, Name: "events"}, Client: dataset.New(dataset.Config{
-		Log:   logtest.New(func(s order.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+	f := &filled{id: shard.DatasetID{Tenant: 1, Name: "events"}, Client: writer.New(writer.Config{
+		Log:   logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
 		Blobs: blobtest.NewStore(), Layout: layout, KeyWindow: time.Hour, Now: time.Now,
 	})}
 	if err := f.fill(ctx, blocks); err != nil {
@@ -55,7 +55,7 @@ func measureShard(ctx context.Context, blocks int) error {
 	return errors.Join(f.takeOver(ctx), f.upkeep(ctx))
 }
 
-func (f *filled) apply(ctx context.Context, r shard.Record) (order.Position, error) {
+func (f *filled) apply(ctx context.Context, r shard.Record) (logtypes.Position, error) {
 	result, err := f.Append(ctx, 0, r)
 	if err == nil && result.Outcome != shard.Applied {
 		err = fmt.Errorf("%T was judged %v", r, result.Outcome)
@@ -68,15 +68,15 @@ func (f *filled) add(ctx context.Context, u shard.Upload) error {
 	return err
 }
 
-func kept(from order.Time, width time.Duration) shard.Upload {
+func kept(from logtypes.Time, width time.Duration) shard.Upload {
 	return shard.Upload{
-		Blob: randomBlob(order.TimeOf(time.Now())), Rows: plan.MaxRows, Bytes: 30 << 20, HeaderBytes: 20 << 10,
+		Blob: randomBlob(logtypes.TimeOf(time.Now())), Rows: plan.MaxRows, Bytes: 30 << 20, HeaderBytes: 20 << 10,
 		MinTime: from, MaxTime: from.Add(width), Level: uint8(plan.Main)<<4 | 1,
 	}
 }
 
 func (f *filled) fill(ctx context.Context, blocks int) error {
-	first, width := order.TimeOf(time.Now().Add(-span-time.Hour)), span/time.Duration(blocks)
+	first, width := logtypes.TimeOf(time.Now().Add(-span-time.Hour)), span/time.Duration(blocks)
 	for i := range blocks {
 		if err := f.add(ctx, kept(first.Add(time.Duration(i)*width), width)); err != nil {
 			return err
@@ -97,7 +97,7 @@ func (f *filled) checkpoint(ctx context.Context) error {
 		return err
 	}
 	show("heap of each replica and reader", heapMB()-before, "MB")
-	record := shard.Checkpoint{At: catalog.Position, Digest: image.Digest, Records: image.Records, Blob: randomBlob(order.TimeOf(time.Now()))}
+	record := shard.Checkpoint{At: catalog.Position, Digest: image.Digest, Records: image.Records, Blob: randomBlob(logtypes.TimeOf(time.Now()))}
 	_, err = f.apply(ctx, &record)
 	return errors.Join(err, f.Blobs.Put(ctx, record.Blob.Name(0), image.Bytes))
 }
@@ -111,14 +111,15 @@ func (f *filled) addTail(ctx context.Context) error {
 				return err
 			}
 		}
-		now := order.TimeOf(time.Now())
+		now := logtypes.TimeOf(time.Now())
 		data, err := block.Build([]block.Row{{Time: int64(now)}}, block.Fast)
 		if err != nil {
 			return err
 		}
 		header, err := block.HeaderBytes(data)
 		u := shard.Upload{Blob: randomBlob(now), Rows: 1, Bytes: uint32(len(data)), HeaderBytes: uint32(header), MinTime: now, MaxTime: now}
-		if err = errors.Join(err, f.Blobs.Put(ctx, u.Blob.Name(0), data)); err != nil {
+		err = errors.Join(err, f.Blobs.Put(ctx, u.Blob.Name(0), data))
+		if err != nil {
 			return err
 		}
 		snap, err := f.reader.Fresh(ctx, 0, f.id)
@@ -171,7 +172,7 @@ func (f *filled) upkeep(ctx context.Context) error {
 	}
 	snap.Release()
 	f.reader.Drop(0) // so that it does not compete
-	now, input := order.TimeOf(time.Now()), len(snap.Blocks)
+	now, input := logtypes.TimeOf(time.Now()), len(snap.Blocks)
 	var suspects shard.AskOrphans
 	for _, b := range snap.Blocks[:min(2000, input)] {
 		suspects.Blobs = append(suspects.Blobs, b.Blob)

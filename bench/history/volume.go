@@ -6,11 +6,11 @@ import (
 	"os"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -22,7 +22,8 @@ func measureVolume(parent string, copies int, ownFiles bool) error {
 	}
 	defer os.RemoveAll(path)
 	var cfg volume.Config
-	if cfg.Dir, err = disk.OpenDir(path); err != nil {
+	cfg.Dir, err = disk.OpenDir(path)
+	if err != nil {
 		return err
 	}
 	if ownFiles {
@@ -56,7 +57,7 @@ func fillVolume(cfg volume.Config, copies int) error {
 	for done := 0; done < copies; {
 		batch := make([]volume.Object, min(10_000, copies-done))
 		for i := range batch {
-			name := randomBlob(order.TimeOf(time.Now())).Name(order.Shard(rand.N(16384)))
+			name := randomBlob(logtypes.TimeOf(time.Now())).Name(logtypes.Shard(rand.N(16384)))
 			batch[i] = volume.Object{Name: name, Span: checksum.Seal(name, []byte{1})}
 		}
 		v.PutAll(batch)
@@ -70,7 +71,7 @@ func fillVolume(cfg volume.Config, copies int) error {
 	return v.Close()
 }
 
-func randomBlob(at order.Time) shard.BlobID {
+func randomBlob(at logtypes.Time) shard.BlobID {
 	b := shard.BlobID{Era: shard.EraOf(at)}
 	for i := range b.Unique {
 		b.Unique[i] = byte(rand.Uint32())

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // trimEvery is how many positions a log grows by between trims, and how many it keeps.
@@ -21,8 +21,8 @@ const trimEvery = 200
 var record = make([]byte, recordBytes)
 
 // unevenShard draws a shard by Zipf's law with exponent 1.
-func (b *bench) unevenShard() order.Shard {
-	return order.Shard(min(b.Shards, int(math.Pow(float64(b.Shards+1), rand.Float64()))) - 1)
+func (b *bench) unevenShard() logtypes.Shard {
+	return logtypes.Shard(min(b.Shards, int(math.Pow(float64(b.Shards+1), rand.Float64()))) - 1)
 }
 
 // appendUneven returns when the record was acknowledged. It also trims now and then, as retention would.
@@ -47,7 +47,7 @@ func inParallel(n int, do func(i int) error) error {
 
 func (b *bench) appendToAll() error {
 	return inParallel(b.Shards, func(i int) error {
-		_, err := b.clients[i%len(b.clients)].Append(b.ctx, order.Shard(i), record)
+		_, err := b.clients[i%len(b.clients)].Append(b.ctx, logtypes.Shard(i), record)
 		return err
 	})
 }
@@ -110,8 +110,8 @@ func (b *bench) latency() error {
 	}
 	fmt.Println("latency:  ", c.of(len(waits)))
 	p99, fsync := quantile(waits, 0.99), quantile(fsyncs, 0.5)
-	fmt.Printf("           p50 %v, p99 %v, p99.9 %v; a bare fsync p50 %v, p99 %v; so p99 is %.1f median fsyncs\n",
-		quantile(waits, 0.5), p99, quantile(waits, 0.999), fsync, quantile(fsyncs, 0.99), float64(p99)/float64(fsync))
+	fmt.Printf("           p50 %v, p99 %v, p99.9 %v, slowest %v; a bare fsync p50 %v, p99 %v; so p99 is %.1f median fsyncs\n",
+		quantile(waits, 0.5), p99, quantile(waits, 0.999), quantile(waits, 1), fsync, quantile(fsyncs, 0.99), float64(p99)/float64(fsync))
 	return nil
 }
 
@@ -125,7 +125,8 @@ func (b *bench) bareFsyncs() (times []time.Duration, err error) {
 	defer f.Close()
 	for len(times) < 500 && err == nil {
 		start := time.Now()
-		if _, err = f.Write(record); err == nil {
+		_, err = f.Write(record)
+		if err == nil {
 			err = f.Sync()
 		}
 		times = append(times, time.Since(start))
@@ -146,7 +147,7 @@ func (b *bench) committed() error {
 		for len(waits) < 100 && err == nil {
 			start := time.Now()
 			err = inParallel(width, func(i int) error {
-				_, err := b.clients[0].Committed(b.ctx, order.Shard(i))
+				_, err := b.clients[0].Committed(b.ctx, logtypes.Shard(i))
 				return err
 			})
 			waits = append(waits, time.Since(start))
@@ -172,7 +173,7 @@ func (b *bench) idle() error {
 // replay fills one log with two million records and reads them back.
 func (b *bench) replay() error {
 	const records = 2_000_000
-	client, shard := b.clients[0], order.Shard(b.Shards-1)
+	client, shard := b.clients[0], logtypes.Shard(b.Shards-1)
 	after, err := client.Committed(b.ctx, shard)
 	if err != nil {
 		return err

@@ -15,10 +15,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
-	_ "github.com/lanternwatch/shardlog/internal/slack" // as in a real node
 	"github.com/lanternwatch/shardlog/test/logcluster"
 )
 
@@ -36,7 +34,7 @@ type bench struct {
 }
 
 func main() {
-	logcluster.RunIfNode(logtest.NewChain)
+	logcluster.RunIfNode(newMachine)
 	// The generator's idle threads would spin on the nodes' cores, and its collections,
 	// over thousands of stacks, would count as the log's waits.
 	runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/2))
@@ -50,10 +48,12 @@ func main() {
 	flag.Float64Var(&b.rate, "rate", 0, "appends a second for the latency part (default half of the peak)")
 	flag.DurationVar(&b.duration, "duration", 10*time.Second, "length of each timed part")
 	clients := flag.Int("clients", 4, "client connections to each node")
-	parts := flag.String("parts", "peak,latency,committed,idle,kill,pause,restart", "what to measure; also: replay")
+	parts := flag.String("parts", "peak,latency,committed,idle,kill,pause,restart", "what to measure; also: replay, starve")
 	followers := flag.Int("followers", 0, "further clients, each following every log")
 	procs := flag.String("procs", "", "GOMAXPROCS of each node, for when they share few cores")
+	stateMB := flag.Int("state-mb", 0, "size of the state of each of the last four logs, which every rewrite of a node's files has to write")
 	flag.Parse()
+	os.Setenv(stateVariable, fmt.Sprint(b.Shards, *stateMB))
 	if *procs != "" {
 		os.Setenv("GOMAXPROCS", *procs) // this process has read it already
 	}
@@ -67,13 +67,15 @@ func (b *bench) run(clients, followers int, parts []string) (err error) {
 	var cancel func()
 	b.ctx, cancel = context.WithTimeout(context.Background(), 10*time.Minute+10*b.duration)
 	defer cancel()
-	if b.Dir, err = os.MkdirTemp(b.Dir, "logbench-"); err != nil {
+	b.Dir, err = os.MkdirTemp(b.Dir, "logbench-")
+	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(b.Dir)
 
 	start := time.Now()
-	if b.cluster, err = logcluster.Start(b.Options); err != nil {
+	b.cluster, err = logcluster.Start(b.Options)
+	if err != nil {
 		return err
 	}
 	defer b.cluster.Close()
@@ -93,14 +95,14 @@ func (b *bench) run(clients, followers int, parts []string) (err error) {
 	for range followers {
 		client := b.cluster.Client()
 		defer client.Close()
-		for shard := range order.Shard(b.Shards) {
+		for shard := range logtypes.Shard(b.Shards) {
 			client.Follow(shard, 0, func(log.Page, error) {})
 		}
 	}
 	for _, part := range parts {
 		measure := map[string]func() error{
 			"peak": b.peak, "latency": b.latency, "committed": b.committed, "idle": b.idle,
-			"kill": b.kill, "pause": b.pause, "restart": b.restart, "replay": b.replay,
+			"kill": b.kill, "pause": b.pause, "restart": b.restart, "replay": b.replay, "starve": b.starve,
 		}[part]
 		if measure == nil {
 			return fmt.Errorf("no part %q", part)
@@ -141,7 +143,7 @@ func (b *bench) usage() (u usage, err error) {
 // cost is what the nodes spent while something ran.
 type cost struct {
 	elapsed, cpu, busiestCPU   time.Duration
-	syncs, elections, reclaims uint64
+	syncs, elections, rewrites uint64
 	largestBytes               int64
 }
 
@@ -161,12 +163,12 @@ func (b *bench) costOf(work func() error) (c cost, err error) {
 		c.cpu, c.busiestCPU, c.largestBytes = c.cpu+cpu, max(c.busiestCPU, cpu), max(c.largestBytes, a.ResidentBytes)
 		c.syncs += a.Counters.Syncs - before[i].Counters.Syncs
 		c.elections += a.Counters.Elections - before[i].Counters.Elections
-		c.reclaims += a.Counters.Reclaims - before[i].Counters.Reclaims
+		c.rewrites += a.Counters.Rewrites - before[i].Counters.Rewrites
 	}
 	return c, err
 }
 
 func (c cost) of(calls int) string {
-	return fmt.Sprintf("%.0f a second, %.0f per CPU-second of all nodes; %d fsyncs, %d reclaim passes, %d elections, largest node %d MB",
-		float64(calls)/c.elapsed.Seconds(), float64(calls)/c.cpu.Seconds(), c.syncs, c.reclaims, c.elections, c.largestBytes>>20)
+	return fmt.Sprintf("%.0f a second, %.0f per CPU-second of all nodes; %d fsyncs, %d rewrites, %d elections, largest node %d MB",
+		float64(calls)/c.elapsed.Seconds(), float64(calls)/c.cpu.Seconds(), c.syncs, c.rewrites, c.elections, c.largestBytes>>20)
 }

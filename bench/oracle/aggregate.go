@@ -40,7 +40,8 @@ func (g *group) add(q *workload.Query, e *workload.Event) {
 		if v == workload.Absent {
 			continue
 		}
-		switch s.n++; a.Func {
+		s.n++
+		switch a.Func {
 		case workload.Sum, workload.Avg:
 			s.sum.add(number(a.Field, v))
 		case workload.Min, workload.Max:
@@ -110,7 +111,8 @@ func (s *state) percentile(p float64) workload.Code {
 // ranked counts from one. Past the last value it returns that.
 func (s *state) ranked(rank int64) (v workload.Code) {
 	for _, v = range slices.Sorted(maps.Keys(s.seen)) {
-		if rank -= s.seen[v]; rank <= 0 {
+		rank -= s.seen[v]
+		if rank <= 0 {
 			break
 		}
 	}

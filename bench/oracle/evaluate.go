@@ -112,6 +112,7 @@ func (s *scan) add(b *workload.Batch, from int64, erased []workload.Condition) {
 		return
 	}
 	q, width := s.query, workload.Code(s.query.Bucket.Milliseconds())
+	deleted := newMatcher(erased)
 	var e workload.Event
 	var last *group
 	var lastKey groupKey
@@ -124,7 +125,7 @@ events:
 			}
 		}
 		at := e.Get(workload.Time)
-		if int64(at) < from || int64(at) >= s.to || anyHolds(erased, &e) {
+		if int64(at) < from || int64(at) >= s.to || deleted.matches(&e) {
 			continue
 		}
 		var key groupKey
@@ -135,7 +136,8 @@ events:
 			key.by = e.Get(q.By)
 		}
 		if last == nil || key != lastKey {
-			if last, lastKey = s.groups[key], key; last == nil {
+			last, lastKey = s.groups[key], key
+			if last == nil {
 				last = newGroup(q)
 				s.groups[key] = last
 			}
@@ -148,14 +150,35 @@ func holds(c workload.Condition, value workload.Code) bool {
 	return value == c.Value || value > c.Value && c.Op == workload.AtLeast
 }
 
-func anyHolds(conditions []workload.Condition, e *workload.Event) bool {
-	var field *workload.Field
-	var value workload.Code
+// A matcher tests an event against many conditions. Nearly all deletes name one
+// user, and hundreds may be pending, so those are kept as a set.
+type matcher struct {
+	users  []bool // by code
+	others []workload.Condition
+}
+
+func newMatcher(conditions []workload.Condition) (m matcher) {
 	for _, c := range conditions {
-		if c.Field != field {
-			field, value = c.Field, e.Get(c.Field)
+		if c.Field != workload.User || c.Op != workload.Equal {
+			m.others = append(m.others, c)
+			continue
 		}
-		if holds(c, value) {
+		if short := int(c.Value) + 1 - len(m.users); short > 0 {
+			m.users = append(m.users, make([]bool, short)...)
+		}
+		m.users[c.Value] = true
+	}
+	return m
+}
+
+func (m *matcher) matches(e *workload.Event) bool {
+	if len(m.users) > 0 {
+		if user := e.Get(workload.User); int(user) < len(m.users) && m.users[user] {
+			return true
+		}
+	}
+	for _, c := range m.others {
+		if holds(c, e.Get(c.Field)) {
 			return true
 		}
 	}

@@ -105,6 +105,13 @@ func (l *Ledger) AddDelete(d Delete) {
 	l.deletes = append(l.deletes, d)
 }
 
+// Sent returns the writes and the deletes, in the order in which they were added.
+func (l *Ledger) Sent() ([]Write, []Delete) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.writes, l.deletes
+}
+
 // AddRead records an answer for CheckPositions.
 func (l *Ledger) AddRead(r *Read) {
 	l.mu.Lock()

@@ -3,7 +3,8 @@
 //   node embedded.js clickhouse|duckdb DIR PORT THREADS
 //
 // POST /insert takes NDJSON for the table "events". POST /sql takes a statement,
-// and returns its rows with tabs between the values.
+// and returns its rows with tabs between the values. ClickHouse also takes
+// /insert?TABLE, and /json, which returns each row as a JSON array.
 const fs = require('fs'), http = require('http');
 const [engine, dir, port, threads] = process.argv.slice(2);
 
@@ -13,10 +14,12 @@ const engines = {
     return async () => {
       const session = new Session(dir);
       session.query(`SET max_threads=${threads}, use_query_cache=0, use_query_condition_cache=0, use_uncompressed_cache=0,
-        async_insert=0, input_format_parallel_parsing=0, date_time_input_format='best_effort'`);
+        async_insert=0, input_format_parallel_parsing=0, date_time_input_format='best_effort',
+        output_format_json_quote_64bit_integers=0`);
       return {
-        insert: body => session.insert({ table: 'events', values: body, format: 'JSONEachRow' }),
+        insert: (body, table) => session.insert({ table, values: body, format: 'JSONEachRow' }),
         sql: async text => (await session.queryAsync(text, { format: 'TabSeparated' })).bytes(),
+        json: async text => (await session.queryAsync(`${text} SETTINGS date_time_output_format='iso'`, { format: 'JSONCompactEachRow' })).bytes(),
       };
     };
   },
@@ -54,8 +57,9 @@ engines[engine]().then(connect => {
       for await (const chunk of request) chunks.push(chunk);
       const body = Buffer.concat(chunks);
       connection = idle.pop() ?? await connect();
-      if (request.url === '/insert') await connection.insert(body);
-      response.end(request.url === '/sql' ? await connection.sql(body.toString()) : '');
+      const [path, table = 'events'] = request.url.slice(1).split('?');
+      if (path === 'insert') await connection.insert(body, table);
+      response.end(path === 'sql' || path === 'json' ? await connection[path](body.toString()) : '');
     } catch (error) {
       response.writeHead(500).end(String(error));
     }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -100,4 +101,27 @@ func (d *dataset) makeBatch(rng *rand.Rand, batch int) {
 		text = e.appendJSON(text)
 	}
 	d.batches[batch] = text
+}
+
+// rebatch cuts the events of some batches into requests of another size.
+func rebatch(batches [][]byte, size int) (requests [][]byte) {
+	if size == batchSize {
+		return batches
+	}
+	var request []byte
+	events := 0
+	for _, batch := range batches {
+		for line := range bytes.Lines(batch) {
+			request = append(request, line...)
+			events++
+			if events%size == 0 {
+				requests = append(requests, bytes.Clone(request))
+				request = request[:0]
+			}
+		}
+	}
+	if len(request) > 0 {
+		requests = append(requests, request)
+	}
+	return requests
 }

@@ -39,7 +39,7 @@ func printGoals(out io.Writer, scores []score) {
 	}
 	goal(ours.BytesPerEvent <= 22, nil, "%.1f bytes per event (goal 22)", ours.BytesPerEvent)
 	if bestIngest > 0 {
-		goal(ours.EventsPerCPU >= 3*bestIngest, ingestPeers, "ingest %.2fx the best peer (goal 3x)", ours.EventsPerCPU/bestIngest)
+		goal(ours.EventsPerCPU >= 4*bestIngest, ingestPeers, "ingest %.2fx the best peer (goal 4x)", ours.EventsPerCPU/bestIngest)
 	} else {
 		goal(true, ingestPeers, "ingest")
 	}
@@ -50,11 +50,12 @@ func printGoals(out io.Writer, scores []score) {
 	gain := func(name string) float64 { return clickhouse[name] / ours.Queries[name].CPU }
 	mean, worst := 1.0, queries[0].name
 	for _, q := range queries {
-		if mean *= math.Pow(gain(q.name), 1/float64(len(queries))); gain(q.name) < gain(worst) {
+		mean *= math.Pow(gain(q.name), 1/float64(len(queries)))
+		if gain(q.name) < gain(worst) {
 			worst = q.name
 		}
 	}
-	goal(mean >= 1.5 && gain(worst) >= 0.7, queryPeers, "Q1-Q8 %.2fx ClickHouse (goal 1.5x), worst %s %.2fx (goal 0.7x)", mean, worst, gain(worst))
+	goal(mean >= 4 && gain(worst) >= 1.5, queryPeers, "Q1-Q8 %.2fx ClickHouse (goal 4x), worst %s %.2fx (goal 1.5x)", mean, worst, gain(worst))
 	for _, name := range queryNames()[len(queries):] {
 		goal(gain(name) >= 100, queryPeers, "%s %.1fx ClickHouse (goal 100x)", name, gain(name))
 	}

@@ -20,7 +20,8 @@ func TestNoGoalIsMetAgainstAPeerThatDidNotFinish(t *testing.T) {
 		{1000, "clickhouse clickhouse-zstd duckdb victorialogs", "met met met met met"},
 		{1000, "clickhouse clickhouse-zstd victorialogs", "met UNKNOWN met met met"},
 		{1000, "clickhouse-zstd duckdb victorialogs", "met UNKNOWN UNKNOWN UNKNOWN UNKNOWN"},
-		{2, "clickhouse", "met MISSED UNKNOWN MISSED MISSED"},
+		{2, "clickhouse", "met MISSED MISSED MISSED MISSED"},
+		{5, "clickhouse", "met UNKNOWN UNKNOWN MISSED MISSED"},
 		{1000, "", "met UNKNOWN UNKNOWN"},
 	} {
 		scores := []score{scoreOf("shardlog", c.speed)}

@@ -24,17 +24,20 @@ import (
 )
 
 type options struct {
-	Systems  []string      `default:"shardlog,clickhouse,clickhouse-zstd,duckdb,victorialogs" enum:"shardlog,clickhouse,clickhouse-zstd,clickhouse-durable,duckdb,victorialogs" help:"Which to run, in order, of ${enum}."`
-	Events   int           `default:"20000000" help:"Events in the hour. They are held in memory, 300 bytes each."`
-	Cores    string        `placeholder:"0-7" help:"The systems' cores. By default the first half, up to 8."`
-	GenCores string        `placeholder:"8-15" help:"The client's cores. By default the second half."`
-	Clients  int           `default:"8" help:"Batches in flight."`
-	Slides   int           `default:"40" help:"Repeats of each sliding query, the first 4 of them warm-up. Peers, which keep no results, are asked at every fourth."`
-	Quiet    time.Duration `default:"30s" help:"How long Shardlog must idle before its compaction counts as done."`
-	Tools    string        `type:"path" help:"Where to keep the installed peers. By default in the user's cache."`
-	Binary   string        `help:"The shardlog to start. By default it is built."`
-	JSON     string        `name:"json" placeholder:"FILE" help:"Also write the figures there."`
-	UpFlags  []string      `arg:"" optional:"" help:"After --, flags for shardlog up."`
+	Systems    []string        `default:"shardlog,clickhouse,clickhouse-zstd,duckdb,victorialogs" enum:"shardlog,clickhouse,clickhouse-zstd,clickhouse-durable,duckdb,victorialogs" help:"Which to run, in order, of ${enum}."`
+	Events     int             `default:"20000000" help:"Events in the hour. They are held in memory, 300 bytes each."`
+	Cores      string          `placeholder:"0-7" help:"The systems' cores. By default the first half, up to 8."`
+	GenCores   string          `placeholder:"8-15" help:"The client's cores. By default the second half."`
+	Clients    int             `default:"8" help:"Batches in flight."`
+	Batch      int             `default:"1000" help:"Events in each request of the ingest step."`
+	IngestOnly bool            `help:"Stop after the ingest step, and its check of the count."`
+	Slides     int             `default:"40" help:"Repeats of each sliding query, the first 4 of them warm-up. Peers, which keep no results, are asked at every fourth."`
+	Quiet      time.Duration   `default:"30s" help:"How long Shardlog must idle before its compaction counts as done."`
+	Tools      string          `type:"path" help:"Where to keep the installed peers. By default in the user's cache."`
+	Binary     string          `help:"The shardlog to start. By default it is built."`
+	JSON       string          `name:"json" placeholder:"FILE" help:"Also write the figures there."`
+	Standard   standardOptions `embed:"" prefix:"standard-" group:"The standard load"`
+	UpFlags    []string        `arg:"" optional:"" help:"After --, flags for shardlog up."`
 }
 
 // A starter starts a system with its data in an empty folder.
@@ -53,7 +56,7 @@ func (o *options) starters() map[string]starter {
 }
 
 func (o *options) fillDefaults() error {
-	if o.Events < 10*batchSize || o.Slides < 8 || o.Slides%4 != 0 || o.Clients < 1 {
+	if o.Events < 10*batchSize || o.Slides < 8 || o.Slides%4 != 0 || o.Clients < 1 || o.Batch < 1 {
 		return errors.New("at least 10,000 events, 1 client, and 8 slides or a higher multiple of 4 are needed")
 	}
 	if n := runtime.NumCPU(); o.Cores == "" && o.GenCores == "" {
@@ -77,11 +80,15 @@ func (o *options) Run(ctx context.Context) error {
 	if err := cluster.PinSelf(o.GenCores); err != nil {
 		return err
 	}
+	if o.Standard.Rate > 0 {
+		return o.runStandard(ctx)
+	}
 	log.Printf("making %d events", o.Events)
 	start := time.Now().Add(-time.Hour).Truncate(time.Minute)
 	t := trial{options: o, expected: map[string]table{}}
 	t.data = newDataset(rand.Uint64(), start, o.Events/batchSize, len(slidingQueries)*o.Slides*o.slideBatches())
 	t.params = params{needle: t.data.events[o.Events/3].trace, recent: start.Add(55 * time.Minute)}
+	t.requests = rebatch(t.data.batches[:t.data.hour], o.Batch)
 	t.workOutAnswers()
 	scores, failures := t.runAll(ctx)
 	fmt.Printf("%d events, cores %s; every answer of these systems was checked\n", t.data.hour*batchSize, o.Cores)
@@ -115,7 +122,8 @@ func (t *trial) runAll(ctx context.Context) (scores []score, failures []error) {
 		}
 	}
 	for i := range trials {
-		if run(i); failures[i] == nil {
+		run(i)
+		if failures[i] == nil {
 			scores = append(scores, trials[i].score)
 		}
 	}
@@ -128,7 +136,8 @@ func (t *trial) runSystem(ctx context.Context, name string) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	if t.system, err = t.starters()[name](ctx, dir); err != nil {
+	t.system, err = t.starters()[name](ctx, dir)
+	if err != nil {
 		return err
 	}
 	defer t.stop()

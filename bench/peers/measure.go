@@ -38,6 +38,7 @@ func costOf(cpu, wall time.Duration, runs int) cost {
 type trial struct {
 	*options
 	data     *dataset
+	requests [][]byte // the first hour, as the ingest step sends it
 	params   params
 	expected map[string]table // by the query's text, for all systems
 	// meanwhile, if set, runs while the system waits for its background work after ingest, until settled ends.
@@ -56,6 +57,9 @@ func (t *trial) run(ctx context.Context) error {
 		return fmt.Errorf("ingest: %w", err)
 	}
 	lap("ingest")
+	if t.IngestOnly {
+		return nil
+	}
 	if err := optional(ctx, t.prepare); err != nil {
 		return err
 	}
@@ -103,7 +107,7 @@ func (t *trial) send(ctx context.Context, batches [][]byte) error {
 func (t *trial) ingest(ctx context.Context) error {
 	events := float64(t.data.hour * batchSize)
 	before, start := cpu(t.pids), time.Now()
-	if err := t.send(ctx, t.data.batches[:t.data.hour]); err != nil {
+	if err := t.send(ctx, t.requests); err != nil {
 		return err
 	}
 	t.EventsPerSec = events / time.Since(start).Seconds()
@@ -215,6 +219,10 @@ func (t *trial) workOutAnswers() {
 		})
 	}
 	add(&countAll, t.params, t.data.hour)
+	if t.IngestOnly {
+		_ = workers.Wait()
+		return
+	}
 	for i := range queries {
 		add(&queries[i], t.params, t.data.hour)
 	}

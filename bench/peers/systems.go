@@ -61,7 +61,8 @@ func (o *options) startShardlog(ctx context.Context, dir string) (*system, error
 		return nil, err
 	}
 	for _, n := range c.Nodes {
-		if s.pids = append(s.pids, n.PID); n.Role == "query" {
+		s.pids = append(s.pids, n.PID)
+		if n.Role == "query" {
 			s.readers = append(s.readers, n.PID)
 		}
 	}

@@ -4,17 +4,19 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 )
 
 // The kinds of disturbance, and what their Target is.
 const (
-	Kill     = "kill"     // a role or a node's name
+	Kill     = "kill"     // a role, a node's name, or "all-" and a role
 	Pause    = "pause"    // likewise
 	Mark     = "mark"     // a label for a fault that something else injects
 	Burst    = "burst"    // the rank of the tenant that jumps 50x; the median one by default
 	Monster  = "monster"  // the rank of the tenant that asks; the largest by default
 	Overload = "overload" // the factor on every tenant's events; 2 by default
+	Starve   = "starve"   // what the cores are divided by; 4 by default
 )
 
 // A Disturbance is something that happens some seconds after the warm-up.
@@ -25,7 +27,7 @@ type Disturbance struct {
 	For    int    `json:"for"`
 }
 
-var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
+var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload|starve)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
 
 // ParseDisturbance reads KIND[:TARGET]@AT[+FOR], such as "pause:log@1m+20s". FOR is 30s by default.
 func ParseDisturbance(text string) (Disturbance, error) {
@@ -47,6 +49,9 @@ func ParseDisturbance(text string) (Disturbance, error) {
 	}
 	return d, err
 }
+
+// Nodes returns the role or the name that a kill or a pause is aimed at, and whether it hits all that have it.
+func (d Disturbance) Nodes() (target string, all bool) { return strings.CutPrefix(d.Target, "all-") }
 
 // Number returns the target as a number, or fallback if there is none.
 func (d Disturbance) Number(fallback float64) float64 {
@@ -73,7 +78,7 @@ func (d Disturbance) Excuses(second int, cohort Cohort) bool {
 	switch {
 	case d.fault():
 		return second >= d.At && second < d.At+recoverWithin
-	case d.Kind == Overload || cohort&Noisy != 0:
+	case d.Kind == Overload || d.Kind == Starve || cohort&Noisy != 0:
 		return second >= d.At && second < d.At+d.For+recoverWithin
 	}
 	return false

@@ -55,7 +55,8 @@ func (h Histogram) count() (total int) {
 func (h Histogram) quantile(p float64) (wait time.Duration) {
 	rank := int(math.Ceil(p*float64(h.count()) - 1e-9))
 	for _, wait = range slices.Sorted(maps.Keys(h)) {
-		if rank -= h[wait]; rank <= 0 {
+		rank -= h[wait]
+		if rank <= 0 {
 			break
 		}
 	}

@@ -117,18 +117,25 @@ func (r *Result) Judge() []Verdict {
 		"answered>=99.9%", fmt.Sprintf("%.2f%%, top10 %.2f%%", 100*all.answered(), 100*top.answered()),
 		heldIf(min(all.answered(), top.answered()) >= leastAnswered),
 	})
-	verdicts = append(verdicts, r.judgeLevels()...)
+	if huge := all[HugeFirstTime]; huge.count() > 0 {
+		v := r.Volumes[HugeFirstTime]
+		verdicts = append(verdicts, Verdict{
+			HugeFirstTime.String() + " finish",
+			fmt.Sprintf("%d of %d, %s rows, %.2f ns of wait a row", huge.count()-huge[Never], huge.count(), Count(v.Rows), 1e9*v.WaitSeconds/max(v.Rows, 1)),
+			heldIf(huge[Never] == 0),
+		})
+	}
 	for _, d := range r.Plan.Disturbances {
 		switch d.Kind {
 		case Burst, Monster:
 			verdicts = append(verdicts, r.judgeIsolation(d))
-		case Overload:
+		case Overload, Starve:
 			verdicts = append(verdicts, r.judgeOverload(d))
 		default:
 			verdicts = append(verdicts, r.judgeRecovery(d, d.At))
 		}
 	}
-	return verdicts
+	return append(verdicts, r.judgeLevels()...)
 }
 
 func (r *Result) judgeAnswers() Verdict {
@@ -170,10 +177,24 @@ func (r *Result) judgeRecovery(d Disturbance, from int) Verdict {
 			break
 		}
 	}
+	if v.Status == Missed {
+		v.Measured += fmt.Sprintf(" (alerts %s, panels %s)", r.classRecovery(waitLimits[0], from, end), r.classRecovery(waitLimits[2], from, end))
+	}
 	if v.Status == Missed && !r.waits(between(max(0, d.At-30), d.At)).hold() {
 		v.Measured += " (missed before it too)"
 	}
 	return v
+}
+
+// classRecovery is judgeRecovery's measure for one limit alone.
+func (r *Result) classRecovery(l waitLimit, from, end int) string {
+	holds := func(from, to int) bool { return r.waits(between(from, to))[l.class].quantile(l.p) <= l.most }
+	for s := from; s+3 <= end; s++ {
+		if holds(s, s+3) && holds(s, min(end, s+30)) {
+			return fmt.Sprintf("%ds", s-from)
+		}
+	}
+	return "not back"
 }
 
 func (r *Result) judgeOverload(d Disturbance) Verdict {

@@ -1,12 +1,19 @@
 package report
 
-// A quantity is level if its mean over the run's last third is at most levelGrowth
-// times that over the middle third, plus an allowance for retained data. Means
-// over thirds even out the sawtooth of work that is done in rounds.
+import (
+	"fmt"
+	"math"
+)
+
+// A quantity is level if the least-squares line through its samples rises over the
+// measured run by at most levelGrowth of their mean, plus an allowance for retained
+// data and two standard errors for the sawtooth of work that is done in rounds.
 const (
-	levelGrowth = 1.2
+	levelGrowth = 0.1
 	// rowsPerBlock is how many retained rows excuse one more live block.
 	rowsPerBlock = 100_000
+	// minLevelSamples is the fewest from which a slope and its error mean anything.
+	minLevelSamples = 6
 )
 
 func (r *Result) judgeLevels() []Verdict {
@@ -28,29 +35,54 @@ func (r *Result) judgeLevels() []Verdict {
 			memory = append(memory, n)
 		}
 	}
-	retained := float64(r.events(0, r.Plan.Duration)) / 3 / rowsPerBlock
+	retained := float64(r.events(0, r.Plan.Duration)) / rowsPerBlock
+	// This is how far, as a share of its mean, something rises that has grown
+	// steadily from zero since the warm-up began.
+	steady := float64(r.Plan.Duration) / (float64(r.Plan.Warmup) + float64(r.Plan.Duration)/2)
 	return []Verdict{
-		judgeLevel("live blocks", blocks, retained),
-		judgeLevel("log length", records, 0),
-		judgeLevel("memory", memory, 0),
-		judgeLevel("uncollected blobs", uncollected, 0),
+		judgeLevel("live blocks", blocks, retained, steady),
+		judgeLevel("log length", records, 0, steady),
+		judgeLevel("memory", memory, 0, steady),
+		judgeLevel("uncollected blobs", uncollected, 0, steady),
 	}
 }
 
-func judgeLevel(name string, series []float64, allowance float64) Verdict {
-	third := len(series) / 3
-	if third == 0 {
-		return Verdict{name + " level", "no samples", Unknown}
+// judgeLevel takes evenly spaced samples. The verdict is Unknown if the run is so
+// short, or so noisy, that steady growth would have passed too.
+func judgeLevel(name string, series []float64, allowance, steady float64) Verdict {
+	if len(series) < minLevelSamples {
+		return Verdict{name + " level", "too few samples", Unknown}
 	}
-	mean := func(values []float64) (sum float64) {
-		for _, v := range values {
-			sum += v
-		}
-		return sum / float64(len(values))
+	mean, rise, standardError := fitLine(series)
+	tolerated := levelGrowth*mean + 2*standardError
+	v := Verdict{name + " level", fmt.Sprintf("%s, %+.0f%% over the run", Count(mean), 100*rise/max(mean, 1)), Held}
+	switch {
+	case rise > tolerated+allowance:
+		v.Status = Missed
+	case mean > 0 && steady*mean <= tolerated:
+		v.Status = Unknown
 	}
-	n := len(series)
-	first, middle, last := mean(series[:third]), mean(series[n-2*third:n-third]), mean(series[n-third:])
-	return Verdict{name + " level", Count(first) + ">" + Count(middle) + ">" + Count(last), heldIf(last <= levelGrowth*middle+allowance)}
+	return v
+}
+
+// fitLine returns the samples' mean, how far their least-squares line rises from
+// the first to the last, and the standard error of that.
+func fitLine(series []float64) (mean, rise, standardError float64) {
+	n := float64(len(series))
+	for _, y := range series {
+		mean += y / n
+	}
+	place := func(i int) float64 { return float64(i)/(n-1) - 0.5 }
+	var spread, residuals float64
+	for i, y := range series {
+		spread += place(i) * place(i)
+		rise += place(i) * (y - mean)
+	}
+	rise /= spread
+	for i, y := range series {
+		residuals += math.Pow(y-mean-rise*place(i), 2)
+	}
+	return mean, rise, math.Sqrt(residuals / (n - 2) / spread)
 }
 
 // usageAt returns the last sample at or before a second.

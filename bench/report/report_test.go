@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -73,11 +74,26 @@ func TestVerdicts(t *testing.T) {
 }
 
 func TestSteadyGrowthIsNotLevel(t *testing.T) {
-	if v := judgeLevel("x", []float64{2, 3, 4, 5, 6, 7}, 0); v.Status != Missed {
-		t.Errorf("growth: %+v", v)
-	}
-	if v := judgeLevel("x", []float64{0, 5, 9, 3, 4, 9}, 0); v.Status != Held {
-		t.Errorf("sawtooth: %+v", v)
+	for name, c := range map[string]struct {
+		warmup int
+		at     func(second float64) float64
+		want   Status
+	}{
+		"growth from zero":          {60, func(s float64) float64 { return s }, Missed},
+		"after a long warm-up":      {600, func(s float64) float64 { return s }, Missed},
+		"too short a run to tell":   {6000, func(s float64) float64 { return s }, Unknown},
+		"a sawtooth":                {60, func(s float64) float64 { return 100 + math.Mod(s, 45) }, Held},
+		"a sawtooth on a slow rise": {60, func(s float64) float64 { return 100 + math.Mod(s, 45) + s/4 }, Missed},
+	} {
+		r := NewResult(Plan{Warmup: c.warmup, Duration: 300})
+		for second := 0; second <= r.Plan.Duration; second += 2 {
+			u := Usage{Second: second}
+			u.Sums = map[string]float64{MetricLogRecords: c.at(float64(c.warmup + second))}
+			r.Usage = append(r.Usage, u)
+		}
+		if v := r.judgeLevels()[1]; v.Status != c.want {
+			t.Errorf("%s: got %+v, want %s", name, v, c.want)
+		}
 	}
 }
 

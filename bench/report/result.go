@@ -64,6 +64,13 @@ type Plan struct {
 	Copies       int           `json:"copies"` // of each blob
 	Cores        int           `json:"cores"`  // given to the cluster; 0 if not known
 	Disturbances []Disturbance `json:"disturbances"`
+	// SendEvery is how often producers send, if not once a second, and ExtraFields how much wider than standard events are.
+	SendEvery   time.Duration `json:"send_every,omitempty"`
+	ExtraFields int           `json:"extra_fields,omitempty"`
+	// Rules is how many alert rules each tenant has, if not the standard number.
+	Rules int `json:"rules,omitempty"`
+	// WithoutHuge leaves out the first-time queries past a billion rows.
+	WithoutHuge bool `json:"without_huge,omitempty"`
 }
 
 // LevelGap returns the seconds between two samples of the datasets. Sampling
@@ -88,6 +95,8 @@ type Result struct {
 	Final       Level    `json:"final"`   // after the run
 	FinalRows   int64    `json:"final_rows"`
 	Checks      Checks   `json:"checks"`
+	// Volumes is of the queries that were answered after the warm-up.
+	Volumes [classes]Volume `json:"volumes"`
 
 	Errors       map[string]Failure `json:"errors"`  // by class and code
 	Skipped      []Disturbance      `json:"skipped"` // faults that could not be injected
@@ -102,6 +111,20 @@ type Result struct {
 type Second struct {
 	Waits  [classes][cohorts]Histogram `json:"waits"`
 	Events int64                       `json:"events"` // that were acknowledged, sooner or later
+}
+
+// A Volume adds up the rows that the queries of a class covered.
+type Volume struct {
+	Rows float64 `json:"rows"`
+	// FullRows is what their windows would have held at the full rate. Queries over
+	// all history add their Rows.
+	FullRows    float64 `json:"full_rows"`
+	WaitSeconds float64 `json:"wait_seconds"`
+}
+
+// Add counts more queries.
+func (v *Volume) Add(o Volume) {
+	*v = Volume{v.Rows + o.Rows, v.FullRows + o.FullRows, v.WaitSeconds + o.WaitSeconds}
 }
 
 // A Level is the size of all datasets.
@@ -189,6 +212,9 @@ func (r *Result) Merge(o *Result) error {
 		for _, s := range list {
 			r.AddSlow(Class(class), s)
 		}
+	}
+	for class, v := range o.Volumes {
+		r.Volumes[class].Add(v)
 	}
 	r.Final.Add(o.Final)
 	r.Checks.merge(&o.Checks)

@@ -1,11 +1,13 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 )
 
 // maxSummary keeps the summary within what tools that show the end of a log keep.
@@ -49,14 +51,22 @@ func (r *Result) Summary() string {
 	p := r.Plan
 	head := fmt.Sprintf("standard load %s/s, %d tenants, %ds after %ds warm-up, history %s rows, seed %d, generators %d/%d\n",
 		Count(p.Rate), r.Tenants, p.Duration, p.Warmup, Count(float64(r.HistoryRows)), p.Seed, len(r.Slices), p.Generators)
+	if p.SendEvery != 0 || p.ExtraFields != 0 {
+		head += fmt.Sprintf("VARIANT: producers send every %v, events have %d more fields\n", cmp.Or(p.SendEvery, time.Second), p.ExtraFields)
+	}
 	if p.EventScale != 1 || p.QueryScale != 1 {
 		head += fmt.Sprintf("NOT STANDARD: events x%g, queries x%g\n", p.EventScale, p.QueryScale)
 	}
-	verdicts, tally := r.Judge(), map[Status]int{}
-	for _, v := range verdicts {
-		tally[v.Status]++
+	if p.Rules != 0 {
+		head += fmt.Sprintf("NOT STANDARD: %d alert rules a tenant\n", p.Rules)
 	}
-	tail := r.costs() + fmt.Sprintf("limits: %d held, %d missed, %d unknown\n", tally[Held], tally[Missed], tally[Unknown])
+	if p.WithoutHuge {
+		head += "WITHOUT the first-time queries past a billion rows\n"
+	}
+	head += r.fullness()
+	verdicts := r.Judge()
+	levelsFrom := len(verdicts) - len(r.judgeLevels())
+	tail := r.costs() + "limits: " + tally(verdicts[:levelsFrom]) + "; levels: " + tally(verdicts[levelsFrom:]) + "\n"
 	// With very many disturbances, the lines that do not fit go before the summary.
 	var above, within string
 	for _, v := range verdicts {
@@ -68,6 +78,25 @@ func (r *Result) Summary() string {
 		}
 	}
 	return above + head + within + tail
+}
+
+func tally(verdicts []Verdict) string {
+	counts := map[Status]int{}
+	for _, v := range verdicts {
+		counts[v.Status]++
+	}
+	return fmt.Sprintf("%d held, %d missed, %d unknown", counts[Held], counts[Missed], counts[Unknown])
+}
+
+// fullness says how much of their rows at the full rate the queries' windows held.
+func (r *Result) fullness() string {
+	const full = 95
+	percent := func(c Class) float64 { return 100 * r.Volumes[c].Rows / max(r.Volumes[c].FullRows, 1) }
+	label := "windows"
+	if min(percent(Alert), percent(ShortPanel)) < full {
+		label = "THIN windows"
+	}
+	return fmt.Sprintf("%s: alerts %.0f%% full, panels %.0f%%\n", label, percent(Alert), percent(ShortPanel))
 }
 
 func (r *Result) costs() string {
@@ -94,7 +123,7 @@ func (r *Result) costs() string {
 			largest, peak = max(largest, u.Roles[role].LargestMemory), max(peak, u.memory())
 		}
 		cpu += used
-		byRole = append(byRole, role+" "+Count(events/max(used, 0.01)))
+		byRole = append(byRole, fmt.Sprintf("%s %.2f", role, 1e6*used/max(events, 1)))
 		peaks = append(peaks, role+" "+Count(largest))
 	}
 	grew := func(metric string) string { return Count(max(0, last.Sums[metric]-first.Sums[metric])) }
@@ -102,7 +131,7 @@ func (r *Result) costs() string {
 		grew(MetricCompactions), grew(MetricCheckpoints), grew(MetricTrimmed), grew(MetricCollected),
 		r.waits(between(0, r.Plan.Duration))[Erasure].count(), r.Checks.Expiring, Count(last.Sums[MetricBlobBytes]))
 	fmt.Fprintf(&b, "peak memory %sB; largest node: %s\n", Count(peak), strings.Join(peaks, ", "))
-	fmt.Fprintf(&b, "%.0f events/CPU-s (%.1f cores busy); by role: %s\n",
+	fmt.Fprintf(&b, "%.0f events/CPU-s (%.1f cores busy); us/event: %s\n",
 		events/max(cpu, 0.01), cpu/float64(last.Second-first.Second), strings.Join(byRole, ", "))
 	return b.String()
 }

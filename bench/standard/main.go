@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/bench/cluster"
 	"github.com/lanternwatch/shardlog/bench/driver"
 	"github.com/lanternwatch/shardlog/bench/report"
+	"github.com/lanternwatch/shardlog/bench/workload"
 )
 
 // A count is a number that may end in k, M or G.
@@ -44,7 +45,10 @@ type runCommand struct {
 	Warmup      time.Duration `default:"1m" help:"Load before that; in a minute every alert has run once."`
 	History     *count        `help:"Rows to fill in first. By default, one minute's worth."`
 	HistorySpan time.Duration `default:"2h" help:"The time that they are spread over."`
-	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, pause:ROLE, burst[:RANK], monster[:RANK], overload[:FACTOR], or mark for a fault made elsewhere. AT counts from the end of the warm-up."`
+	Dense       time.Duration `help:"Also fill in this much history at the full rate, up to the start. With 1h, all windows are full."`
+	Backfilled  string        `type:"existingfile" help:"The record from bench/backfill. Run only its tenant, with --long-retention, and add to the record."`
+	WithoutHuge bool          `help:"Leave out the first-time queries past a billion rows, to tell what they cost."`
+	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, pause:ROLE, burst[:RANK], monster[:RANK], overload[:FACTOR], or mark for a fault made elsewhere. AT counts from the end of the warm-up."`
 	output
 
 	Cluster  string   `group:"Cluster" type:"existingfile" help:"The cluster.json of a running cluster. Without it, one is started."`
@@ -67,12 +71,15 @@ type runCommand struct {
 	Sample         int           `group:"Details" default:"25" help:"Answers to keep for the oracle, for each class and kind of query."`
 	CheckFor       time.Duration `group:"Details" default:"30s" help:"How long the oracle may spend on them, after the run."`
 	EventScale     float64       `group:"Details" default:"1" help:"Not standard: scales each tenant's events, to try many tenants lightly."`
+	SendEvery      time.Duration `group:"Details" help:"A variant: how often each producer sends, in place of once a second. Past a second, batches may grow in proportion."`
+	ExtraFields    int           `group:"Details" help:"A variant: widens each event by up to 200 fields."`
+	Rules          int           `group:"Details" help:"Not standard: how many alert rules each tenant has."`
 	QueryScale     float64       `group:"Details" default:"1" help:"Not standard: scales each tenant's queries."`
 }
 
 func (c *runCommand) Validate() error {
 	switch {
-	case c.Rate < 1 || c.Duration < time.Second || c.Warmup < 0 || c.HistorySpan <= 0 || c.EventScale <= 0 || c.QueryScale < 0:
+	case c.Rate < 1 || c.Duration < time.Second || c.Warmup < 0 || c.HistorySpan <= 0 || c.EventScale <= 0 || c.QueryScale < 0 || c.Dense < 0 || c.Rules < 0:
 		return errors.New("rates and times must be positive")
 	case c.Slice < 0 || c.Slice >= c.Generators:
 		return errors.New("--slice must be below --generators")
@@ -88,13 +95,15 @@ func (c *runCommand) config() (driver.Config, error) {
 	cfg := driver.Config{
 		Plan: report.Plan{
 			Seed: c.Seed, Rate: float64(c.Rate), EventScale: c.EventScale, QueryScale: c.QueryScale,
+			SendEvery: max(c.SendEvery, 0), ExtraFields: min(max(c.ExtraFields, 0), workload.MaxExtraFields),
 			Start: c.StartAt, Warmup: int(c.Warmup.Seconds()), Duration: int(c.Duration.Seconds()),
 			Generators: c.Generators, Copies: c.Copies, Cores: cluster.CountCores(c.Cores),
+			Rules: c.Rules, WithoutHuge: c.WithoutHuge,
 		},
 		Slice:       c.Slice,
-		HistoryRows: 60 * float64(c.Rate) * c.EventScale, HistorySpan: c.HistorySpan,
+		HistoryRows: 60 * float64(c.Rate) * c.EventScale, HistorySpan: c.HistorySpan, DenseSpan: c.Dense,
 		Retention:  [2]time.Duration{c.ShortRetention, c.LongRetention},
-		Partitions: c.Partitions, DeleteGap: c.DeleteGap,
+		Partitions: c.Partitions, DeleteGap: c.DeleteGap, Backfilled: c.Backfilled,
 		SamplePerKind: c.Sample, CheckFor: c.CheckFor,
 		Logf: log.Printf,
 	}
@@ -143,8 +152,11 @@ func (c *runCommand) reach(ctx context.Context) (target *cluster.Cluster, stop f
 	dir, remove := c.Dir, func() {}
 	if dir != "" {
 		err = os.MkdirAll(dir, 0o700)
-	} else if dir, err = os.MkdirTemp("", "shardlog-bench-"); err == nil {
-		remove = func() { os.RemoveAll(dir) }
+	} else {
+		dir, err = os.MkdirTemp("", "shardlog-bench-")
+		if err == nil {
+			remove = func() { os.RemoveAll(dir) }
+		}
 	}
 	if err != nil {
 		return nil, nil, err

@@ -13,7 +13,7 @@ func TestAShortRunIsCheckedAndRight(t *testing.T) {
 		t.Skip("starts a cluster")
 	}
 	command := runCommand{
-		Rate: 50e3, EventScale: 0.05, QueryScale: 1, Duration: 8 * time.Second, HistorySpan: 2 * time.Hour,
+		Rate: 50e3, EventScale: 0.05, QueryScale: 1, Duration: 8 * time.Second, HistorySpan: 2 * time.Hour, Dense: time.Minute,
 		Dir: t.TempDir(), UpFlags: []string{"--hurry", "--shards", "8"}, Copies: 3, Generators: 1,
 		ShortRetention: 90 * time.Minute, LongRetention: 336 * time.Hour, DeleteGap: 5 * time.Second,
 		Sample: 10, CheckFor: time.Minute,

@@ -6,7 +6,7 @@ const MaxBatch = 5000
 // A Batch names the events of one request. Its Seq must be unique within the
 // tenant, which makes the events' ids unique too.
 type Batch struct {
-	Tenant     *Tenant
+	Tenant     *Tenant `json:"-"`
 	Seq        uint32
 	Producer   int
 	Rows       int

@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"strconv"
 	"time"
 
@@ -70,7 +71,10 @@ func (c *Encoder) Encode(buf []byte, b *Batch) (body []byte, textBytes int) {
 		c.number(Duration, e.drawn(Duration))
 		c.number(Bytes, e.drawn(Bytes))
 		c.number(User, e.user())
-		c.attributes(&e)
+		c.attributes(&e, b.Tenant.services[e.service].attributes[:])
+		for extra := range slices.Chunk(extraFields[:b.Tenant.ExtraFields], len(c.phrase)) {
+			c.attributes(&e, extra)
+		}
 		c.w.Boundary()
 	}
 	c.w.Literal([]byte(eventEnd))
@@ -81,8 +85,8 @@ func (c *Encoder) Encode(buf []byte, b *Batch) (body []byte, textBytes int) {
 
 const eventEnd = "}\n"
 
-func (c *Encoder) attributes(e *Event) {
-	for _, f := range &e.batch.Tenant.services[e.service].attributes {
+func (c *Encoder) attributes(e *Event, some []*Field) {
+	for _, f := range some {
 		code := e.drawn(f)
 		if code == Absent {
 			continue

@@ -60,6 +60,9 @@ func (f *Field) JSON(c Code) string {
 	return strconv.FormatInt(int64(c), 10)
 }
 
+// MarshalText gives the field's name, so that a condition can be saved.
+func (f *Field) MarshalText() ([]byte, error) { return []byte(f.Name), nil }
+
 func (f *Field) literal(c Code) string { return strings.ReplaceAll(f.JSON(c), `"`, "'") }
 
 var (
@@ -202,7 +205,8 @@ func newAttributes() (pool []*Field) {
 	for i, noun := range nouns {
 		for _, prefix := range prefixes {
 			f := newField(prefix+"_"+noun.name, noun.kind)
-			if f.spread = noun.spread; f.spread == nil {
+			f.spread = noun.spread
+			if f.spread == nil {
 				f.among(noun.choices, noun.skew, "")
 			}
 			f.attribute, f.optional = true, i >= len(nouns)*2/3
@@ -211,3 +215,20 @@ func newAttributes() (pool []*Field) {
 	}
 	return pool
 }
+
+// MaxExtraFields bounds Tenant.ExtraFields.
+const MaxExtraFields = 200
+
+// extraFields widen events. They are of the attributes' kinds, and no query reads them.
+var extraFields = func() (extra []*Field) {
+	for i := range MaxExtraFields {
+		model := attributes[i*29%len(attributes)]
+		f := newField(fmt.Sprintf("%s_%d", model.Name, i), model.Kind)
+		f.spread, f.attribute, f.optional = model.spread, true, i%4 == 3
+		if f.spread == nil {
+			f.among(model.choices, 1.5, "")
+		}
+		extra = append(extra, f)
+	}
+	return extra
+}()

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -47,6 +48,24 @@ const (
 // SQL writes the condition.
 func (c Condition) SQL() string {
 	return c.Field.Name + " " + string(c.Op) + " " + c.Field.literal(c.Value)
+}
+
+// UnmarshalJSON looks the field up by its name, since fields are compared by identity.
+func (c *Condition) UnmarshalJSON(text []byte) error {
+	var saved struct {
+		Field string
+		Op    Op
+		Value Code
+	}
+	if err := json.Unmarshal(text, &saved); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(fields, func(f *Field) bool { return f.Name == saved.Field })
+	if i < 0 {
+		return fmt.Errorf("the workload has no field %q", saved.Field)
+	}
+	*c = Condition{fields[i], saved.Op, saved.Value}
+	return nil
 }
 
 // A Func is an aggregate function.
@@ -150,10 +169,12 @@ func (q *Query) ranking(keys string) (text string) {
 	if q.MinEvents > 0 {
 		text = fmt.Sprint(" HAVING count(*) >= ", q.MinEvents)
 	}
-	if text += " ORDER BY v0"; !q.Ascending {
+	text += " ORDER BY v0"
+	if !q.Ascending {
 		text += " DESC"
 	}
-	if text += fmt.Sprintf(", %s LIMIT %d", keys, q.Top); q.Skip > 0 {
+	text += fmt.Sprintf(", %s LIMIT %d", keys, q.Top)
+	if q.Skip > 0 {
 		text += fmt.Sprint(" OFFSET ", q.Skip)
 	}
 	return text

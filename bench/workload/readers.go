@@ -15,9 +15,15 @@ type Alert struct {
 	Offset time.Duration // into the minute
 }
 
-// Alerts returns the tenant's 100 different rules. A third run in the minute's first 5 seconds.
-func (t *Tenant) Alerts() []Alert {
-	const rules, rush = 100, 5 * time.Second
+// Rules is how many alert rules a tenant has in the standard load.
+const Rules = 100
+
+// Alerts returns the tenant's different rules. A third run in the minute's first 5 seconds.
+func (t *Tenant) Alerts() []Alert { return t.SomeAlerts(Rules) }
+
+// SomeAlerts is Alerts for another number of rules, of up to a few thousand.
+func (t *Tenant) SomeAlerts(rules int) []Alert {
+	const rush = 5 * time.Second
 	rng := t.Rand("alerts")
 	var alerts []Alert
 	for seen := map[string]bool{}; len(alerts) < rules; {
@@ -73,7 +79,8 @@ func (t *Tenant) Dashboards() []Dashboard {
 		for range 10 + rng.IntN(11) {
 			p := Panel{measure(rng, rng.Int()), span}
 			bucket, splits := time.Minute, []*Field{nil, nil, Service, Region, Status, Shape}
-			if panels++; (panels+t.Rank)%5 == 0 {
+			panels++
+			if (panels+t.Rank)%5 == 0 {
 				p.Range, bucket, splits = 0, time.Hour, []*Field{nil, nil, Region, Level}
 			}
 			p.query.Where = t.scope(rng, 0.4)

@@ -31,6 +31,8 @@ type Tenant struct {
 	Rate          float64 // events a second
 	PanelRate     float64 // dashboard panels a second
 	FirstTimeRate float64 // queries a second that were never seen before
+	// ExtraFields is how many fields each event has beyond the standard ones. Set it before any batch is made.
+	ExtraFields int
 
 	seed     uint64
 	services [serviceCount]service
@@ -78,7 +80,8 @@ func groupSizes(share float64) []float64 {
 	var sizes []float64
 	owed := 0.0
 	for rank := 1.0; rank <= GroupTenants; rank++ {
-		if owed += share / rank; owed >= 0.75/rank {
+		owed += share / rank
+		if owed >= 0.75/rank {
 			sizes = append(sizes, 1/rank)
 			owed -= 1 / rank
 		}

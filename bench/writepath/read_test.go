@@ -5,7 +5,12 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // kept is a million standard events, as the compactor leaves them.
@@ -146,6 +151,28 @@ func BenchmarkDelete(b *testing.B) {
 			}
 			report(b, in.Rows, fetched)
 			b.ReportMetric(float64(gets), "gets")
+		})
+	}
+}
+
+// BenchmarkDeleteSearch finds the rows of one delete, and of many together, in a kept block of the standard load.
+func BenchmarkDeleteSearch(b *testing.B) {
+	in := merge(fresh(standard(), 44, 5000), block.Small)
+	store := blobtest.NewStore()
+	stored := &shard.Block{Upload: must(ingest.Describe(in.Data())).Upload}
+	stored.Bytes = uint32(in.Bytes)
+	must(0, store.Put(b.Context(), stored.Blob.Name(0), in.Data()))
+	for _, deletes := range []int{1, 3, 400} {
+		var criteria []*engine.Criterion
+		for i := range deletes {
+			criteria = append(criteria, must(replay.Criterion(shard.Predicate{Where: fmt.Sprintf("user_id = 'user-%d'", 5000+7*i)})))
+		}
+		b.Run(fmt.Sprint(deletes), func(b *testing.B) {
+			for b.Loop() {
+				source := must(replay.OpenBlock(b.Context(), store, 0, stored))
+				must(engine.Search(b.Context(), replay.DecodeOnce(source.Header, source, func(int64) error { return nil }), criteria))
+			}
+			report(b, in.Rows, 0)
 		})
 	}
 }

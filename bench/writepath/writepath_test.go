@@ -16,13 +16,13 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/lanternwatch/shardlog/bench/workload"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -34,7 +34,7 @@ type source func(rows int) []byte
 var sources = []struct {
 	name string
 	open func() source
-}{{"narrow", narrow}, {"standard", standard}}
+}{{"narrow", narrow}, {"standard", standard}, {"logs", logs}}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -79,6 +79,25 @@ func narrow() source {
 				`"method":%q,"status":%d,"level":%q,"duration_ms":%.3f,"bytes":%d,"user_id":"user-%06d","trace_id":"%016x"}`+"\n",
 				at, service, host, regions[host%8], endpoints.Uint64(), methods[r.IntN(len(methods))], status, level,
 				20*math.Exp(r.NormFloat64()), int(1500*math.Exp(1.2*r.NormFloat64())), users.Uint64()*7919%1_000_000, r.Uint64())
+		}
+		return body
+	}
+}
+
+// logs gives lines of prose, nearly all distinct, which is the most work for a block's word filter.
+func logs() source {
+	r := rand.New(rand.NewPCG(3, 4))
+	var n int64
+	return func(rows int) (body []byte) {
+		for range rows {
+			n++
+			line := [...]string{
+				fmt.Sprintf("GET /api/v1/orders/%d from 10.%d.%d.%d returned 200 in %dms", r.IntN(1e7), r.IntN(4), r.IntN(256), r.IntN(256), r.IntN(900)),
+				fmt.Sprintf("user u%d added item %d to the cart, which now holds %d items", r.IntN(1e6), r.IntN(5e4), r.IntN(9)),
+				fmt.Sprintf("retrying job %08x after %dms: connection to db-%d was refused", r.Uint32(), r.IntN(5000), r.IntN(12)),
+			}[r.IntN(3)]
+			body = fmt.Appendf(body, `{"time":%d,"service":"service-%02d","body":%q,"trace_id":"%016x%016x"}`+"\n",
+				startMillis+n, r.IntN(40), line, r.Uint64(), r.Uint64())
 		}
 		return body
 	}
@@ -223,7 +242,7 @@ func BenchmarkIngest(b *testing.B) {
 				body, _ := encoder.Encode(nil, &batch)
 				bodies = append(bodies, body)
 			}
-			machine := func(s order.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) }
+			machine := func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) }
 			node := ingest.New(ingest.Config{Log: logtest.New(machine), Blobs: blobtest.NewStore(), Shards: 1}, slog.Default(), nil)
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {

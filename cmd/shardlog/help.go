@@ -17,7 +17,7 @@ Then, with your own events:
 func (*upCommand) Help() string {
 	return `Every node is a process of its own, and stops when this does. DIR/cluster.json has the addresses and the admin token, and DIR/logs the nodes' output.
 
-    shardlog up --dir data --demo                # sample events, and a link to a chart
+    shardlog up --dir data --demo                # sample events, a dashboard and an alert
     shardlog up --dir data --listen :7400 --tls  # for other machines, which trust data/tls/ca.crt`
 }
 
@@ -38,7 +38,10 @@ func (*initCommand) Help() string {
 }
 
 func (*hostCommand) Help() string {
-	return "It stays in the foreground, as systemd wants: deploy/shardlog.service is a unit for it. The nodes' output goes to the folder logs, beside their data."
+	return `It stays in the foreground, as systemd wants: deploy/shardlog.service is a unit for it. The nodes' output goes to the folder logs, beside their data.
+
+    shardlog host --cluster cluster.json --host a --listen :7400
+    shardlog host --cluster cluster.json --host d --join blob,ingest,query,compactor   # a new host, with a copy of the file`
 }
 
 func (*roleCommand) Help() string {

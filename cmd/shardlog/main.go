@@ -9,10 +9,13 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/cli"
 )
 
@@ -24,13 +27,24 @@ type commands struct {
 	Init  initCommand  `cmd:"" group:"Start a cluster" help:"Format one host's disks, once in a cluster's life."`
 	Host  hostCommand  `cmd:"" group:"Start a cluster" help:"Run one host's nodes, and restart those that die."`
 
-	Send cli.Send `cmd:"" group:"Use it" help:"Send events from files or standard input."`
-	SQL  cli.SQL  `cmd:"" group:"Use it" name:"sql" help:"Run a query."`
+	Send    cli.Send    `cmd:"" group:"Use it" help:"Send events from files or standard input."`
+	SQL     cli.SQL     `cmd:"" group:"Use it" name:"sql" help:"Run a query."`
+	Queries cli.Queries `cmd:"" group:"Use it" help:"List running and slow queries, or cancel one."`
+	Delete  cli.Delete  `cmd:"" group:"Use it" help:"Count the events that match a condition, and delete them."`
+	Dataset cli.Dataset `cmd:"" group:"Use it" help:"List, show, set up and drop datasets."`
+	Alert   cli.Alert   `cmd:"" group:"Use it" help:"Apply, test and watch alert rules."`
+	Export  cli.Export  `cmd:"" group:"Use it" help:"Write a dataset's events to a Parquet file."`
 
 	Status cli.Status `cmd:"" group:"Look after it" help:"Show how every node is doing."`
 	Tenant cli.Tenant `cmd:"" group:"Look after it" help:"Create, list and drop tenants."`
 	Token  cli.Token  `cmd:"" group:"Look after it" help:"Create, list and revoke tokens."`
-	Node   cli.Node   `cmd:"" group:"Look after it" help:"Add, drain, remove and vouch for nodes."`
+	Node   cli.Node   `cmd:"" group:"Look after it" help:"Add, drain and remove nodes."`
+	Audit  cli.Audit  `cmd:"" group:"Look after it" help:"List the latest deletes, and changes to datasets, tenants, tokens and nodes."`
+
+	Recover cli.Recover `cmd:"" group:"Look after it" help:"Show why logs wait and what could be lost, and resume them."`
+	Backup  cli.Backup  `cmd:"" group:"Look after it" help:"Copy the running cluster to a folder or to S3."`
+	Restore cli.Restore `cmd:"" group:"Look after it" help:"Make a cluster from a backup."`
+	Version cli.Version `cmd:"" group:"Look after it" help:"Show which build this is."`
 
 	Log       roleCommand `cmd:"" group:"Run one node" help:"Keep replicas of the shards' ordered logs."`
 	Blob      roleCommand `cmd:"" group:"Run one node" help:"Keep copies of blocks and checkpoints."`
@@ -50,6 +64,7 @@ func main() {
 		kong.Name("shardlog"),
 		kong.Description(overview),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(readDuration)),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Bind(slog.New(slog.NewTextHandler(os.Stderr, nil))),
 	)
@@ -58,4 +73,15 @@ func main() {
 		err = fmt.Errorf("%w: give --ca the cluster's tls/ca.crt", err)
 	}
 	command.FatalIfErrorf(err)
+}
+
+// readDuration takes days too, as the API does.
+func readDuration(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
+		return err
+	}
+	d, err := duration.Parse(text)
+	target.SetInt(int64(d))
+	return err
 }

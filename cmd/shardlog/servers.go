@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/backup"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cli"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -37,6 +40,20 @@ func (f memoryFlag) nodeArgs() []string {
 		return nil
 	}
 	return []string{"--memory", fmt.Sprint(int64(f.Memory))}
+}
+
+type notifyFlag struct {
+	NotifyAllow []string `placeholder:"HOST|CIDR[:PORT]" help:"Where alert rules may send notifications, such as hooks.example.com:443 or 10.0.0.0/8. Give every host the same list. 'up' on loopback also allows loopback."`
+}
+
+// notifyArgs also checks the list, since a node would complain only in its own log.
+func (f notifyFlag) notifyArgs() ([]string, error) {
+	var args []string
+	for _, entry := range f.NotifyAllow {
+		args = append(args, "--notify-allow="+entry)
+	}
+	_, err := notify.NewPolicy(f.NotifyAllow, nil)
+	return args, err
 }
 
 type insecureFlag struct {
@@ -79,19 +96,28 @@ func (f shapeFlags) shape() cluster.Shape {
 }
 
 type upCommand struct {
-	Dir       string `required:"" help:"Folder for the cluster's data. Run again on it to bring the same cluster back."`
-	Listen    string `default:"127.0.0.1:7400" help:"Address that takes every call. Port 0 picks one."`
-	Demo      bool   `help:"Also feed live sample events, and print a link to their chart."`
-	NoRestart bool   `help:"Leave a node that dies dead."`
+	Dir        string `required:"" help:"Folder for the cluster's data. Run again on it to bring the same cluster back."`
+	Listen     string `default:"127.0.0.1:7400" help:"Address that takes every call. Port 0 picks one."`
+	Demo       bool   `help:"Also feed live sample events with an incident, and print links to a dashboard and an alert."`
+	NoRestart  bool   `help:"Leave a node that dies dead."`
+	MuteAlerts *bool  `negatable:"" help:"Have alert rules notify nobody, or notify again. The cluster remembers it."`
 	shapeFlags
 	memoryFlag
+	notifyFlag
 }
 
 func (c *upCommand) Run(ctx context.Context, log *slog.Logger) error {
+	notifyArgs, err := c.notifyArgs()
+	if err != nil {
+		return err
+	}
 	return launch.Up(ctx, launch.UpConfig{
-		Dir: c.Dir, Listen: c.Listen, Shape: c.shape(), Restart: !c.NoRestart, NodeArgs: c.nodeArgs(),
+		Dir: c.Dir, Listen: c.Listen, Shape: c.shape(), MuteAlerts: c.MuteAlerts, Restart: !c.NoRestart, NodeArgs: append(c.nodeArgs(), notifyArgs...),
 		Serving: func(ctx context.Context, m launch.Manifest) {
 			fmt.Printf("Shardlog serves its API and its web page at %s, on %d nodes. Ctrl-C stops it.\n", m.URL, len(m.Nodes))
+			if i := slices.IndexFunc(m.Nodes, func(n launch.ManifestNode) bool { return n.Postgres != "" }); i >= 0 {
+				fmt.Printf("PostgreSQL clients connect to %s, with a tenant as the user and its token as the password.\n", m.Nodes[i].Postgres)
+			}
 			if !c.Demo {
 				fmt.Printf("For a tenant and its first token:\n\n  %s tenant create NAME --cluster %s\n\n", os.Args[0], c.Dir)
 			} else if err := cli.Demo(ctx, m, os.Stdout); err != nil && ctx.Err() == nil {
@@ -107,13 +133,43 @@ type planCommand struct {
 	Dir       string   `default:"/var/lib/shardlog" help:"Folder for data on each host."`
 	FirstPort int      `default:"7401" help:"Each host's nodes listen on ports from this one up."`
 	shapeFlags
+	notifyFlag
+
+	From       string `group:"To restore a backup onto the hosts" placeholder:"FOLDER|s3://BUCKET/PREFIX" help:"Where the backups are kept. The shards, the key window and the admin token are then the backup's."`
+	Backup     int    `group:"To restore a backup onto the hosts" placeholder:"NUMBER" help:"Which backup. The latest by default."`
+	MuteAlerts bool   `group:"To restore a backup onto the hosts" help:"Have the cluster notify nobody, as a drill should."`
 }
 
-func (c *planCommand) Run() error {
+// planRestore returns the command that fills a host's folders.
+func (c *planCommand) planRestore(ctx context.Context, file *cluster.File) (command string, err error) {
+	if c.From == "" {
+		return "init", nil
+	}
+	from, err := backup.Open(c.From)
+	if err != nil {
+		return "", err
+	}
+	manifest, err := from.Manifest(ctx, c.Backup)
+	if err != nil {
+		return "", err
+	}
+	launch.PlanRestore(file, manifest)
+	return fmt.Sprintf("restore --from '%s'", c.From), nil
+}
+
+func (c *planCommand) Run(ctx context.Context) error {
 	if _, err := os.Stat(c.Cluster); err == nil {
 		return fmt.Errorf("%s exists, and a cluster cannot start without its file: choose another name", c.Cluster)
 	}
+	if _, err := notify.NewPolicy(c.NotifyAllow, nil); err != nil {
+		return err
+	}
 	file := cluster.New(c.shape(), c.Dir)
+	file.NotifyAllow, file.MuteAlerts = c.NotifyAllow, c.MuteAlerts
+	firstCommand, err := c.planRestore(ctx, file)
+	if err != nil {
+		return err
+	}
 	file.Spread(c.Hosts, c.FirstPort)
 	if err := cmp.Or(file.Validate(), file.MayRun(file.Nodes...)); err != nil {
 		return err
@@ -126,13 +182,14 @@ func (c *planCommand) Run() error {
 	if err := file.Save(c.Cluster); err != nil {
 		return err
 	}
-	fmt.Printf("Copy %s to every host, and run there:\n\n  shardlog init --cluster %[1]s --host HOST   # only the first time\n  shardlog host --cluster %[1]s --host HOST\n", c.Cluster)
+	fmt.Printf("Copy %s to every host, and run there:\n\n  shardlog %[2]s --cluster %[1]s --host HOST   # only the first time\n  shardlog host --cluster %[1]s --host HOST\n", c.Cluster, firstCommand)
 	return nil
 }
 
 type certsCommand struct {
 	Cluster string   `required:"" placeholder:"FILE" help:"The cluster file. If it had no TLS, it is changed to have it."`
 	Also    []string `placeholder:"NAME" help:"More names or addresses for every certificate, such as a load balancer's."`
+	For     []string `placeholder:"HOST" help:"Hosts that are about to join, and so are not in the file yet."`
 }
 
 func (c *certsCommand) Run() error {
@@ -141,19 +198,23 @@ func (c *certsCommand) Run() error {
 		return err
 	}
 	if file.TLSDir != "" {
-		return issueCerts(file, c.Cluster, c.Also)
+		return issueCerts(file, c.Cluster, c.Also, c.For...)
 	}
 	file.Network = cluster.Network{TLSDir: cluster.DefaultTLSDir}
-	if err := issueCerts(file, c.Cluster, c.Also); err != nil {
+	if err := issueCerts(file, c.Cluster, c.Also, c.For...); err != nil {
 		return err
 	}
 	fmt.Printf("%s now asks for TLS. Copy it too, and restart all hosts together: nodes with and without TLS cannot talk.\n", c.Cluster)
 	return file.Save(c.Cluster)
 }
 
-func issueCerts(file *cluster.File, path string, also []string) error {
+func issueCerts(file *cluster.File, path string, also []string, newHosts ...string) error {
 	dir := file.CertsDir(path)
-	issued, err := certs.Issue(dir, file.Machines(also...), time.Now())
+	machines := file.Machines(also...)
+	for _, host := range newHosts {
+		machines[host] = slices.Concat(machines[host], also, []string{host})
+	}
+	issued, err := certs.Issue(dir, machines, time.Now())
 	if err != nil {
 		return err
 	}
@@ -174,18 +235,29 @@ type hostFlags struct {
 
 type initCommand struct{ hostFlags }
 
-func (c *initCommand) Run() error { return launch.Init(c.Cluster, c.Host) }
+func (c *initCommand) Run(ctx context.Context) error { return launch.Init(ctx, c.Cluster, c.Host) }
 
 type hostCommand struct {
 	hostFlags
-	NoRestart bool `help:"Leave a node that dies dead."`
+	Listen    string `placeholder:"ADDRESS" help:"Take any call here and pass it to a live node, so that a plain load balancer will do."`
+	NoRestart bool   `help:"Leave a node that dies dead."`
+
+	Join      []cluster.Role `placeholder:"ROLE" enum:"log,blob,ingest,query,compactor,retention" help:"Join a running cluster as a new host, with a node of each of these roles. Safe to repeat."`
+	Dir       string         `default:"/var/lib/shardlog" help:"With --join: the folder for data."`
+	FirstPort int            `default:"7401" help:"With --join: the nodes listen on ports from this one up."`
 	insecureFlag
 	memoryFlag
+	notifyFlag
 }
 
 func (c *hostCommand) Run(ctx context.Context, log *slog.Logger) error {
+	notifyArgs, err := c.notifyArgs()
+	if err != nil {
+		return err
+	}
 	return launch.Host(ctx, launch.HostConfig{
-		ClusterPath: c.Cluster, Host: c.Host, Restart: !c.NoRestart, NodeArgs: c.nodeArgs(), InsecureNetwork: c.InsecureNetwork,
+		ClusterPath: c.Cluster, Host: c.Host, Restart: !c.NoRestart, NodeArgs: append(c.nodeArgs(), notifyArgs...), InsecureNetwork: c.InsecureNetwork,
+		Listen: c.Listen, Joiners: cluster.Joiners(c.Host, c.Join, c.Dir, c.FirstPort),
 	}, log)
 }
 
@@ -194,6 +266,8 @@ type roleCommand struct {
 	Node    string `required:"" help:"This node's name in it."`
 	insecureFlag
 	memoryFlag
+	notifyFlag
+	Front       []string      `hidden:"" help:"Addresses that pass calls on to the cluster, which alerts may not notify."`
 	ClockOffset time.Duration `hidden:"" help:"Moves this node's wall clock, to test skew."`
 }
 
@@ -201,5 +275,6 @@ func (c *roleCommand) Run(ctx context.Context, command *kong.Context, log *slog.
 	return node.Run(ctx, node.Config{
 		ClusterPath: c.Cluster, Name: c.Node, Role: cluster.Role(command.Command()),
 		MemoryBytes: int64(c.Memory), ClockOffset: c.ClockOffset, InsecureNetwork: c.InsecureNetwork,
+		NotifyAllow: c.NotifyAllow, Fronts: c.Front,
 	}, log)
 }

@@ -8,17 +8,26 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 // done is the reply of a call that has nothing more to say.
 type done struct{}
 
 type tenantReply struct {
-	Name   string         `json:"name"`
-	Limits control.Limits `json:"limits"`
+	Name string `json:"name"`
+	// Limits has those that the admin has set, and InForce the defaults too.
+	Limits  quota.Limits `json:"limits"`
+	InForce quota.Limits `json:"limits_in_force"`
+}
+
+func tenantReplyOf(t control.Tenant) tenantReply {
+	return tenantReply{t.Name, t.Limits, t.Limits.InForce()}
 }
 
 func (s *server) routeAdminWrites() {
@@ -35,22 +44,23 @@ func (s *server) routeAdminWrites() {
 		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Draining)
 	})
 	s.handleAdmin("DELETE /v1/cluster/nodes/{node}", s.removeNode)
-	s.handleAdmin("POST /v1/cluster/nodes/{node}/vouch", s.vouch)
+	s.handleAdmin("POST /v1/cluster/recovery", s.recoverLogs)
 }
 
 func (s *server) routeAdminReads() {
 	s.handleAdmin("GET /v1/tenants", s.listTenants)
 	s.handleAdmin("GET /v1/tenants/{tenant}/tokens", s.listTokens)
 	s.handleAdmin("GET /v1/cluster", s.clusterStatus)
+	s.handleAdmin("GET /v1/audit", s.listAudit)
 }
 
 func (s *server) putTenant(r *http.Request) (any, error) {
-	var change control.LimitsChange
+	var change quota.Change
 	if err := readJSON(r, &change); err != nil {
 		return nil, err
 	}
 	t, err := s.admin.PutTenant(r.Context(), r.PathValue("tenant"), change)
-	return tenantReply{t.Name, t.Limits}, err
+	return tenantReplyOf(t), err
 }
 
 func (s *server) listTenants(r *http.Request) (any, error) {
@@ -59,19 +69,29 @@ func (s *server) listTenants(r *http.Request) (any, error) {
 	}
 	list := []tenantReply{}
 	for _, t := range s.View.Tenants() {
-		list = append(list, tenantReply{t.Name, t.Limits})
+		list = append(list, tenantReplyOf(t))
 	}
 	return map[string]any{"tenants": list}, nil
 }
 
 func (s *server) createToken(r *http.Request) (any, error) {
 	var body struct {
-		Scopes []control.Scope `json:"scopes"`
+		Scopes    []control.Scope `json:"scopes"`
+		Name      string          `json:"name"`
+		ExpiresIn string          `json:"expires_in"`
 	}
 	if err := readJSON(r, &body); err != nil {
 		return nil, err
 	}
-	id, token, err := s.admin.CreateToken(r.Context(), r.PathValue("tenant"), body.Scopes)
+	spec := control.TokenSpec{Scopes: body.Scopes, Name: body.Name}
+	if body.ExpiresIn != "" {
+		lifetime, err := duration.Parse(body.ExpiresIn)
+		if err != nil || lifetime <= 0 {
+			return nil, apierr.New(apierr.BadRequest, `expires_in must be a duration such as "720h"`)
+		}
+		spec.Lifetime = lifetime
+	}
+	id, token, err := s.admin.CreateToken(r.Context(), r.PathValue("tenant"), spec)
 	return map[string]any{"id": id, "token": token, "scopes": body.Scopes}, err
 }
 
@@ -81,11 +101,18 @@ func (s *server) listTokens(r *http.Request) (any, error) {
 	}
 	tenant := r.PathValue("tenant")
 	if _, ok := s.View.Tenant(tenant); !ok {
-		return nil, fault.New(fault.NotFound, "there is no tenant %.63q", tenant)
+		return nil, apierr.New(apierr.NotFound, "there is no tenant %.63q", tenant)
 	}
 	list := []any{}
 	for _, t := range s.View.Tokens(tenant) {
-		list = append(list, map[string]any{"id": t.ID, "scopes": t.Scopes, "created": t.Created.Std()})
+		entry := map[string]any{"id": t.ID, "scopes": t.Scopes, "created": t.Created.Std()}
+		if t.Name != "" {
+			entry["name"] = t.Name
+		}
+		if t.Expires != 0 {
+			entry["expires"] = t.Expires.Std()
+		}
+		list = append(list, entry)
 	}
 	return map[string]any{"tokens": list}, nil
 }
@@ -97,7 +124,7 @@ func (s *server) addNode(r *http.Request) (any, error) {
 	}
 	m.Name = r.PathValue("node")
 	if m.Role == cluster.Blob && s.Cluster.BlobStore != "" {
-		return nil, fault.New(fault.Conflict, "a cluster with a blob_store has no blob nodes")
+		return nil, apierr.New(apierr.Conflict, "a cluster with a blob_store has no blob nodes")
 	}
 	return m, s.admin.AddMember(r.Context(), m)
 }
@@ -111,7 +138,7 @@ func (s *server) removeNode(r *http.Request) (any, error) {
 			return nil, err
 		}
 	default:
-		return nil, fault.New(fault.BadRequest, "force must be true or false")
+		return nil, apierr.New(apierr.BadRequest, "force must be true or false")
 	}
 	return done{}, s.admin.Retire(r.Context(), name, control.Removed)
 }
@@ -128,11 +155,26 @@ func (s *server) checkDrained(ctx context.Context, name string) error {
 		return nil
 	}
 	m := members[i]
-	probe, cancel := context.WithTimeout(ctx, probeTimeout)
+	// A node that has been seen drained may take in a straggler, from a peer that has not heard of the
+	// drain yet, and pass it on. So one that is draining is given a while to be empty again.
+	deadline := time.Now().Add(drainGrace)
+	for s.mayHoldData(ctx, m) {
+		if m.Status != control.Draining || time.Now().After(deadline) || !beat.Sleep(ctx, drainPollEvery) {
+			return apierr.New(apierr.Conflict, "%s is alive and not drained: drain it and wait, or force its removal and be a copy short until repair is done", name)
+		}
+	}
+	return ctx.Err()
+}
+
+const drainGrace, drainPollEvery = 20 * time.Second, 200 * time.Millisecond
+
+// mayHoldData reports whether a storage node answers, and is not drained.
+func (s *server) mayHoldData(ctx context.Context, m control.Member) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	body, err := s.Nodes.call(probe, http.MethodGet, m.Member, "/v1/node", s.Cluster.AdminToken)
+	body, err := s.Nodes.call(ctx, http.MethodGet, m.Member, "/v1/node", s.Cluster.AdminToken)
 	if err != nil && !errors.Is(err, ErrNotReady) {
-		return ctx.Err()
+		return false
 	}
 	var status struct {
 		Detail struct {
@@ -140,28 +182,10 @@ func (s *server) checkDrained(ctx context.Context, name string) error {
 			Replicas *int // of a log node
 		}
 	}
-	if d := &status.Detail; json.Unmarshal(body, &status) == nil && m.Status == control.Draining && (d.Drained || d.Replicas != nil && *d.Replicas == 0) {
-		return nil
+	if json.Unmarshal(body, &status) != nil || m.Status != control.Draining {
+		return true
 	}
-	return fault.New(fault.Conflict, "%s is alive and not drained: drain it and wait, or force its removal and be a copy short until repair is done", name)
-}
-
-// vouch goes by the members that this node knows, since the control log may be
-// among those that wait for the operator's word.
-func (s *server) vouch(r *http.Request) (any, error) {
-	members := s.View.Members()
-	i := slices.IndexFunc(members, func(m control.Member) bool {
-		return m.Name == r.PathValue("node") && m.Role == cluster.Log && m.Status != control.Removed
-	})
-	if i < 0 {
-		return nil, fault.New(fault.NotFound, "there is no such log node")
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), 30*time.Second)
-	defer cancel()
-	if _, err := s.Nodes.call(ctx, http.MethodPost, members[i].Member, "/v1/node/vouch", s.Cluster.AdminToken); err != nil {
-		return nil, fault.New(fault.Unavailable, "%s: %v", members[i].Name, err)
-	}
-	return done{}, nil
+	return !status.Detail.Drained && (status.Detail.Replicas == nil || *status.Detail.Replicas > 0)
 }
 
 type memberStatus struct {
@@ -178,7 +202,7 @@ func (s *server) clusterStatus(r *http.Request) (any, error) {
 		Nodes          []memberStatus `json:"nodes"`
 	}{Shards: s.Cluster.Shards, Replicas: s.Cluster.Replicas}
 	if err := s.View.Sync(r.Context()); err != nil {
-		reply.ControlProblem = fault.From(err).Message
+		reply.ControlProblem = apierr.From(err).Message
 	}
 	for _, m := range s.View.Members() {
 		if m.Status != control.Removed {

@@ -9,56 +9,87 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"regexp"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/lanternwatch/shardlog/internal/api/otlp"
+	"github.com/lanternwatch/shardlog/internal/alert"
+	"github.com/lanternwatch/shardlog/internal/api/elastic"
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/export"
+	"github.com/lanternwatch/shardlog/internal/flight"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/web"
 )
 
 // Config is one node, as its HTTP port shows it.
 type Config struct {
 	Cluster *cluster.File
-	Role    cluster.Role
-	View    *control.View
-	Nodes   *Nodes
-	// Ready returns nil if the node can do its job, or else why not.
+	// ClusterPath is where Cluster was read from.
+	ClusterPath string
+	Role        cluster.Role
+	View        *control.View
+	Log         shard.Inspector
+	Nodes       *Nodes
+	// MemoryBytes is the process's budget.
+	MemoryBytes int64
+	// Ready returns nil once the node has started and caught up, or else why not.
 	Ready func() error
+	// Problem, if set, returns what keeps a node that has started from doing all of its job.
+	Problem func() error
+	// Flight returns the process's flight recording.
+	Flight func() []flight.Sample
+	// Warning, if set, returns what will become a problem unless an operator acts, or nothing.
+	Warning func() string
 	// Detail, if set, is the node's account of itself for operators.
 	Detail func() any
-	// Vouch is set on log nodes, Writes on ingest nodes and Reads on query nodes.
-	Vouch  func(context.Context) error
-	Writes Writes
-	Reads  Reads
-	// OTLP goes with Writes.
-	OTLP *otlp.Receiver
+	// Witness is set on the nodes that store nothing.
+	Witness Witness
+	// Reconcile makes the shards consistent after an accepted loss.
+	Reconcile func(context.Context) error
+	// LogNode is set on log nodes, Writes on ingest nodes and Reads on query nodes.
+	LogNode LogNode
+	Writes  Writes
+	Reads   Reads
+	// DryRuns and Intake go with Writes.
+	DryRuns DryRunner
+	Intake  *intake.Intake
+	// Exports goes with Reads.
+	Exports *export.Exporter
+	// Alerts goes with Writes and with Reads.
+	Alerts *alert.Store
 }
 
 type server struct {
 	Config
-	mux       *http.ServeMux
-	admin     *control.Admin
-	adminHash [sha256.Size]byte
-	log       *slog.Logger
-	metrics   prometheus.Gatherer
-	requests  *prometheus.CounterVec
-	durations *prometheus.HistogramVec
+	// reconciling keeps a repeated call from voiding the round that the first has begun.
+	reconciling sync.Mutex
+	mux         *http.ServeMux
+	admin       *control.Admin
+	adminHash   [sha256.Size]byte
+	bodies      smallBodies
+	log         *slog.Logger
+	metrics     prometheus.Gatherer
+	requests    *prometheus.CounterVec
+	durations   *prometheus.HistogramVec
 }
 
 // NewHandler returns a node's calls, to be served by NewHTTPServer.
 func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http.Handler {
 	s := &server{
 		Config:    cfg,
+		bodies:    smallBodies{memoryBytes: cfg.MemoryBytes},
 		mux:       http.NewServeMux(),
 		admin:     control.NewAdmin(cfg.View, cfg.Cluster.Replicas),
 		adminHash: sha256.Sum256([]byte(cfg.Cluster.AdminToken)),
@@ -77,26 +108,35 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 	s.routeProfiles()
 	if cfg.Writes != nil {
 		s.routeWrites()
-		s.routeOTLP()
+		s.routeShippers()
+		s.routeAlertWrites()
 		s.routeAdminWrites()
 	}
 	if cfg.Reads != nil {
 		web.Route(s.mux)
 		s.routeReads()
+		s.routeAlertReads()
 		s.routeAdminReads()
 	}
 	s.handle("/", func(r *http.Request) (any, error) {
 		if role := RoleFor(r); role != cfg.Role {
-			return nil, fault.New(fault.NotFound, "this is a %s node: if that call exists, %s nodes answer it", cfg.Role, role)
+			return nil, apierr.New(apierr.NotFound, "this node's role is %s: if that call exists, %s nodes answer it", cfg.Role, role)
 		}
-		return nil, fault.New(fault.NotFound, "there is no call %s %.200s", r.Method, r.URL.Path)
+		return nil, apierr.New(apierr.NotFound, "there is no call %s %.200s", r.Method, r.URL.Path)
 	})
-	return s.mux
+	if cfg.Writes == nil && cfg.Reads == nil {
+		return s.mux
+	}
+	s.routeLokiProbe()
+	return elastic.RouteProbes(s.mux)
 }
+
+var cancelPath = regexp.MustCompile(`^/v1/(tenants/[^/]+/)?queries/`)
 
 // RoleFor returns the role that answers a call: query if it reads, ingest if it writes.
 func RoleFor(r *http.Request) cluster.Role {
-	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.URL.Path == "/v1/query" {
+	cancels := r.Method == http.MethodDelete && cancelPath.MatchString(r.URL.Path)
+	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.URL.Path == "/v1/query" || r.URL.Path == exportPath || cancels {
 		return cluster.Query
 	}
 	return cluster.Ingest
@@ -109,10 +149,13 @@ func (s *server) handle(route string, call func(*http.Request) (any, error)) {
 // handleWith sends a call's reply as JSON, unless that is an http.Handler and so sends itself.
 func (s *server) handleWith(route string, call func(*http.Request) (any, error), fail func(http.ResponseWriter, *http.Request, error)) {
 	durations, succeeded := s.durations.WithLabelValues(route), s.requests.WithLabelValues(route, "ok")
+	for _, code := range apierr.Codes {
+		s.requests.WithLabelValues(route, string(code))
+	}
 	s.mux.HandleFunc(route, func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		if reply, err := s.survive(route, call, r); err != nil {
-			s.requests.WithLabelValues(route, string(fault.From(err).Code)).Inc()
+			s.requests.WithLabelValues(route, string(apierr.From(err).Code)).Inc()
 			fail(w, r, err)
 		} else if own, ok := reply.(http.Handler); ok {
 			succeeded.Inc()
@@ -130,7 +173,7 @@ func (s *server) survive(route string, call func(*http.Request) (any, error), r 
 	defer func() {
 		if p := recover(); p != nil {
 			s.log.Error("panic in a call", "route", route, "panic", p, "stack", string(debug.Stack()))
-			err = fault.New(fault.Internal, "the node met a bug, and has logged it")
+			err = apierr.New(apierr.Internal, "the node met a bug, and has logged it")
 		}
 	}()
 	return call(r)
@@ -138,28 +181,43 @@ func (s *server) survive(route string, call func(*http.Request) (any, error), r 
 
 // handleTenant registers a call for a tenant's token with the scope.
 func (s *server) handleTenant(route string, scope control.Scope, call func(*http.Request, control.Tenant) (any, error)) {
+	s.handleGrant(route, scope, func(r *http.Request, grant control.Grant) (any, error) { return call(r, grant.Tenant) })
+}
+
+// handleGrant is handleTenant for a call that needs to know which token was used.
+func (s *server) handleGrant(route string, scope control.Scope, call func(*http.Request, control.Grant) (any, error)) {
 	s.handle(route, func(r *http.Request) (any, error) {
-		tenant, err := s.authorize(r, scope)
+		grant, err := s.authorize(r, scope)
 		if err != nil {
 			return nil, err
 		}
-		return call(r, tenant)
+		if body, ok := r.Body.(*pacedBody); ok {
+			body.account = &bodyAccount{of: &s.bodies, tenant: grant.Tenant.ID}
+			defer body.account.close()
+		}
+		return call(r, grant)
 	})
 }
 
-func (s *server) authorize(r *http.Request, scope control.Scope) (control.Tenant, error) {
+func (s *server) authorize(r *http.Request, scope control.Scope) (control.Grant, error) {
 	token, err := bearer(r)
 	if err != nil {
-		return control.Tenant{}, err
+		return control.Grant{}, err
 	}
 	if s.isAdmin(token) {
-		return control.Tenant{}, fault.New(fault.Forbidden, "the admin token belongs to no tenant: use a tenant's token")
+		return control.Grant{}, apierr.New(apierr.Forbidden, "the admin token belongs to no tenant: use a tenant's token")
 	}
 	grant, err := s.View.Authenticate(r.Context(), token)
-	if err == nil && !slices.Contains(grant.Scopes, scope) {
-		err = fault.New(fault.Forbidden, "the token lacks the %s scope", scope)
+	if err == nil {
+		noteValidToken(r)
 	}
-	return grant.Tenant, err
+	if err == nil && !slices.Contains(grant.Scopes, scope) {
+		err = apierr.New(apierr.Forbidden, "the token lacks the %s scope", scope)
+	}
+	if err == nil {
+		err = countRequest(r, grant.Tenant.ID)
+	}
+	return grant, err
 }
 
 // handleAdmin registers a call for the admin token.
@@ -174,13 +232,17 @@ func (s *server) handleAdmin(route string, call func(*http.Request) (any, error)
 
 func (s *server) checkAdmin(r *http.Request) error {
 	token, err := bearer(r)
-	if err != nil || s.isAdmin(token) {
+	if err != nil {
 		return err
+	}
+	if s.isAdmin(token) {
+		noteValidToken(r)
+		return nil
 	}
 	if _, err := s.View.Authenticate(r.Context(), token); err != nil {
 		return err
 	}
-	return fault.New(fault.Forbidden, "this call needs the admin token")
+	return apierr.New(apierr.Forbidden, "this call needs the admin token")
 }
 
 func (s *server) isAdmin(token string) bool {
@@ -190,8 +252,9 @@ func (s *server) isAdmin(token string) bool {
 
 func bearer(r *http.Request) (string, error) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if token = strings.TrimSpace(token); token == "" || !strings.EqualFold(scheme, "Bearer") {
-		return "", fault.New(fault.Unauthorized, "send the header Authorization: Bearer TOKEN")
+	token = strings.TrimSpace(token)
+	if token == "" || !strings.EqualFold(scheme, "Bearer") {
+		return "", apierr.New(apierr.Unauthorized, "send the header Authorization: Bearer TOKEN")
 	}
 	return token, nil
 }
@@ -201,6 +264,7 @@ func (s *server) routeProfiles() {
 		"GET /debug/pprof/":        pprof.Index,
 		"GET /debug/pprof/profile": pprof.Profile,
 		"GET /debug/pprof/trace":   pprof.Trace,
+		"GET /debug/flight":        func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, s.Flight()) },
 	} {
 		s.mux.HandleFunc(route, func(w http.ResponseWriter, r *http.Request) {
 			if err := s.checkAdmin(r); err != nil {
@@ -217,21 +281,16 @@ const forever = "forever"
 
 // settingsReply is a dataset's settings as the API writes them.
 type settingsReply struct {
-	Name       string `json:"name"`
-	Partitions int    `json:"partitions"`
-	Retention  string `json:"retention"`
-	Autoscale  bool   `json:"autoscale"`
+	Name        string `json:"name"`
+	Partitions  int    `json:"partitions"`
+	Retention   string `json:"retention"`
+	Autoscale   bool   `json:"autoscale"`
+	EraseWithin string `json:"erase_within"`
 }
 
-// formatRetention writes "336h", as people do, and not "336h0m0s".
 func formatRetention(d time.Duration) string {
-	switch {
-	case d == 0:
+	if d == 0 {
 		return forever
-	case d%time.Hour == 0:
-		return strconv.Itoa(int(d/time.Hour)) + "h"
-	case d%time.Minute == 0:
-		return strings.TrimSuffix(d.String(), "0s")
 	}
-	return d.String()
+	return duration.Format(d)
 }

@@ -7,46 +7,68 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 const (
-	minConnections = 1000
+	minConnections = 256
 	maxConnections = 10_000
 	// connectionBytes is about what one takes in buffers and stacks.
 	connectionBytes = 40 << 10
-	// A connection that has rested for less than minRest is probably about to be used.
-	minRest  = time.Second
+	// restingBytes is what a process takes of its budget before it does any work.
+	restingBytes = 64 << 20
+	// A connection that has been idle for less than minIdle is probably about to be used.
+	minIdle = time.Second
+	// roomWait is how long a newcomer waits for room, and how long it then has to show a token.
 	roomWait = 250 * time.Millisecond
 	roomPoll = 5 * time.Millisecond
 )
 
-// connections bounds a server's open connections. At the bound, a newcomer takes
-// the place of the one that has gone longest without a request. Making it wait
-// instead would let idle strangers shut out health checks and real clients.
+// connections bounds a server's open connections. Only one that is serving a request
+// with a valid token is sure to stay. At the bound, a newcomer takes the place of
+// another: of an anonymous one if those are many, or else of the one that has been
+// idle longest. Making it wait instead would let strangers shut out real clients.
 //
 // Evicting one that is in use breaks a request, whose sender comes straight back and
 // evicts another. So when all are in use, replies close their connections in good
 // order, and a newcomer waits a moment for that.
+//
+// So that they are never all in use for long, a tenant may have only as many requests
+// in progress as there would be places left. One tenant gets half, and k get a (k+1)th each.
 type connections struct {
 	limit int
 
-	mu sync.Mutex
-	// open maps a connection to its place in resting, or to nil during a request.
-	open    map[net.Conn]*list.Element
-	resting list.List
+	mu   sync.Mutex
+	open map[net.Conn]*connection
+	// idle has those whose last request had a valid token, and anonymous the others
+	// that may be evicted. Both are of *connection, oldest first.
+	idle, anonymous list.List
+	// anonymousRequests counts the requests in progress that have shown no valid token.
+	anonymousRequests int
+	// byTenant counts the tenants' requests in progress, and tenantRequests is the sum.
+	byTenant       map[shard.TenantID]int
+	tenantRequests int
 }
 
-type resting struct {
-	conn  net.Conn
+type connection struct {
+	conn net.Conn
+	// The requests in progress, of which HTTP/2 allows several.
+	authenticated, anonymous int
+	// trusted is set if the last request to end had a valid token.
+	trusted bool
+	// queue is nil while the connection can't be evicted.
+	queue *list.List
+	place *list.Element
 	since time.Time
 }
 
 // ConnectionLimit leaves half of the process's descriptors for files and peers, and
-// three quarters of its memory for work. Past its budget a process does little but collect garbage.
+// three quarters of its spare memory for work. Past its budget a process does little but collect garbage.
 func ConnectionLimit(memoryBytes int64) int {
 	limit := uint64(maxConnections)
 	if memoryBytes > 0 {
-		limit = min(limit, max(uint64(memoryBytes)/4/connectionBytes, minConnections))
+		limit = min(limit, uint64(max((memoryBytes-restingBytes)/4/connectionBytes, minConnections)))
 	}
 	if files := new(syscall.Rlimit); syscall.Getrlimit(syscall.RLIMIT_NOFILE, files) == nil {
 		limit = min(limit, files.Cur/2)
@@ -55,28 +77,27 @@ func ConnectionLimit(memoryBytes int64) int {
 }
 
 func newConnections(limit int) *connections {
-	return &connections{limit: limit, open: map[net.Conn]*list.Element{}}
+	return &connections{limit: limit, open: map[net.Conn]*connection{}, byTenant: map[shard.TenantID]int{}}
 }
 
 // track is an http.Server's ConnState. While it waits, the server accepts no more.
-func (cs *connections) track(c net.Conn, state http.ConnState) {
+func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if state == http.StateNew {
-		cs.awaitRoom()
-	} else if !cs.forget(c) {
-		return // it was evicted
-	}
 	switch state {
-	case http.StateNew, http.StateIdle:
-		cs.open[c] = cs.resting.PushBack(resting{c, time.Now()})
-	case http.StateActive:
-		cs.open[c] = nil
-	}
-	if len(cs.open) > cs.limit {
-		evicted := cs.resting.Front().Value.(resting).conn // the newcomer itself, if all others are busy
-		cs.forget(evicted)
-		go evicted.Close() // TLS says goodbye, which may block
+	case http.StateNew:
+		cs.awaitRoom()
+		c := &connection{conn: conn}
+		cs.open[conn] = c
+		cs.requeue(c)
+		if len(cs.open) > cs.limit {
+			victim, _ := cs.victim() // the newcomer itself, if all others are busy
+			cs.evict(victim)
+		}
+	case http.StateClosed, http.StateHijacked:
+		if c := cs.open[conn]; c != nil {
+			cs.forget(c)
+		}
 	}
 }
 
@@ -88,9 +109,29 @@ func (cs *connections) awaitRoom() {
 	}
 }
 
+// victim returns the connection to evict next, if any, and whether it has had its time.
+func (cs *connections) victim() (c *connection, overdue bool) {
+	idle, anonymous := oldestOf(&cs.idle), oldestOf(&cs.anonymous)
+	if cs.anonymous.Len() > max(cs.limit/4, 1) {
+		return anonymous, time.Since(anonymous.since) >= roomWait
+	}
+	c = anonymous
+	if c == nil || idle != nil && idle.since.Before(c.since) {
+		c = idle
+	}
+	return c, c != nil && time.Since(c.since) >= minIdle
+}
+
+func oldestOf(queue *list.List) *connection {
+	if queue.Len() == 0 {
+		return nil
+	}
+	return queue.Front().Value.(*connection)
+}
+
 func (cs *connections) allInUse() bool {
-	oldest := cs.resting.Front()
-	return oldest == nil || time.Since(oldest.Value.(resting).since) < minRest
+	_, overdue := cs.victim()
+	return !overdue
 }
 
 // crowded reports whether a reply should close its connection.
@@ -100,11 +141,138 @@ func (cs *connections) crowded() bool {
 	return len(cs.open) > cs.limit*9/10 && cs.allInUse()
 }
 
-func (cs *connections) forget(c net.Conn) (known bool) {
-	place, known := cs.open[c]
-	if place != nil {
-		cs.resting.Remove(place)
+// requeue puts a connection at the back of the queue that it now belongs in.
+func (cs *connections) requeue(c *connection) {
+	c.dequeue()
+	switch {
+	case cs.open[c.conn] != c || c.authenticated > 0:
+		return
+	case c.trusted && c.anonymous == 0:
+		c.queue = &cs.idle
+	default:
+		c.queue = &cs.anonymous
 	}
-	delete(cs.open, c)
-	return known
+	c.place, c.since = c.queue.PushBack(c), time.Now()
+}
+
+func (c *connection) dequeue() {
+	if c.queue != nil {
+		c.queue.Remove(c.place)
+		c.queue = nil
+	}
+}
+
+func (cs *connections) forget(c *connection) {
+	c.dequeue()
+	delete(cs.open, c.conn)
+}
+
+func (cs *connections) evict(c *connection) {
+	cs.forget(c)
+	go c.conn.Close() // TLS says goodbye, which may block
+}
+
+// request is one request's hold on its connection.
+type request struct {
+	of            *connections
+	conn          *connection
+	authenticated bool
+	// tenant is whose share the request counts against, if counted is set.
+	tenant  shard.TenantID
+	counted bool
+	// early is set by answered.
+	early bool
+}
+
+// begin counts a request as anonymous. The caller must end it.
+func (cs *connections) begin(conn net.Conn) *request {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c := cs.open[conn]
+	if c == nil { // it was evicted
+		c = &connection{conn: conn}
+	}
+	c.anonymous++
+	cs.anonymousRequests++
+	cs.requeue(c)
+	// Streams of HTTP/2 must not multiply what strangers can hold.
+	if cs.anonymousRequests > cs.limit && c.anonymous > 1 && c.queue != nil {
+		cs.evict(c)
+	}
+	return &request{of: cs, conn: c}
+}
+
+// setAuthenticated says whether the request protects its connection from eviction.
+func (r *request) setAuthenticated(authenticated bool) {
+	r.of.mu.Lock()
+	defer r.of.mu.Unlock()
+	r.count(-1)
+	r.authenticated = authenticated
+	r.count(1)
+	r.of.requeue(r.conn)
+}
+
+// setTenant reports whether the tenant has room for the request.
+func (r *request) setTenant(tenant shard.TenantID) bool {
+	cs := r.of
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if !r.counted && cs.byTenant[tenant] < cs.limit-cs.tenantRequests {
+		r.tenant, r.counted = tenant, true
+		cs.byTenant[tenant]++
+		cs.tenantRequests++
+	}
+	return r.counted
+}
+
+func (r *request) leaveTenant() {
+	if !r.counted {
+		return
+	}
+	cs := r.of
+	r.counted = false
+	cs.tenantRequests--
+	cs.byTenant[r.tenant]--
+	if cs.byTenant[r.tenant] == 0 {
+		delete(cs.byTenant, r.tenant)
+	}
+}
+
+// answered is for a request that was answered before its body had arrived. Its connection is the first to be evicted.
+func (r *request) answered() {
+	r.setAuthenticated(false)
+	r.of.mu.Lock()
+	defer r.of.mu.Unlock()
+	r.leaveTenant()
+	r.early = true
+	r.conn.expire()
+}
+
+// expire puts a connection that may be evicted at the front of its queue, as if it had had its time.
+func (c *connection) expire() {
+	if c.queue != nil {
+		c.queue.MoveToFront(c.place)
+		c.since = time.Time{}
+	}
+}
+
+func (r *request) end() {
+	r.of.mu.Lock()
+	defer r.of.mu.Unlock()
+	r.leaveTenant()
+	r.count(-1)
+	r.conn.trusted = r.authenticated
+	r.of.requeue(r.conn)
+	if r.early {
+		r.conn.expire()
+	}
+}
+
+func (r *request) count(n int) {
+	if r.authenticated {
+		r.conn.authenticated += n
+		return
+	}
+	r.conn.anonymous += n
+	r.of.anonymousRequests += n
 }

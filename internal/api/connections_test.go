@@ -8,15 +8,23 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/bubble"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 func TestIdleConnectionsMakeWayAndBusyOnesDoNot(t *testing.T) {
 	cs := newConnections(2)
-	connect := func(states ...http.ConnState) net.Conn {
+	connect := func() net.Conn {
 		c, _ := net.Pipe()
-		for _, s := range append([]http.ConnState{http.StateNew}, states...) {
-			cs.track(c, s)
+		cs.track(c, http.StateNew)
+		return c
+	}
+	withToken := func(ended bool) net.Conn {
+		c := connect()
+		r := cs.begin(c)
+		r.setAuthenticated(true)
+		if ended {
+			r.end()
 		}
 		return c
 	}
@@ -28,10 +36,10 @@ func TestIdleConnectionsMakeWayAndBusyOnesDoNot(t *testing.T) {
 		}
 		cs.track(c, http.StateClosed)
 	}
-	busy, idle := connect(http.StateActive), connect(http.StateActive, http.StateIdle)
+	busy, idle := withToken(false), withToken(true)
 	silent := connect()
 	wantClosed("the idle one", idle)
-	second := connect(http.StateActive)
+	second := withToken(false)
 	wantClosed("the silent one", silent)
 	wantClosed("one too many", connect())
 	cs.track(second, http.StateClosed)
@@ -44,7 +52,7 @@ func TestIdleConnectionsMakeWayAndBusyOnesDoNot(t *testing.T) {
 }
 
 func TestACrowdIsReadBeforeItIsEvicted(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		cs := newConnections(10)
 		var served sync.WaitGroup
 		for range 100 {
@@ -71,7 +79,7 @@ func TestConnectionsFitTheBudget(t *testing.T) {
 }
 
 func TestOnlyConnectionsInUseMakeACrowd(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		cs := newConnections(10)
 		for range 10 {
 			if cs.crowded() {
@@ -81,8 +89,58 @@ func TestOnlyConnectionsInUseMakeACrowd(t *testing.T) {
 			cs.track(c, http.StateNew)
 		}
 		fresh := cs.crowded()
-		if time.Sleep(minRest); !fresh || cs.crowded() {
+		time.Sleep(minIdle)
+		if !fresh || cs.crowded() {
 			t.Errorf("crowded is %v at first, and %v once they have rested", fresh, cs.crowded())
 		}
 	})
+}
+
+func TestRequestsWithoutATokenHoldNothing(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		cs := newConnections(100)
+		connect := func() (net.Conn, *request) {
+			c, _ := net.Pipe()
+			cs.track(c, http.StateNew)
+			return c, cs.begin(c)
+		}
+		kept, r := connect()
+		r.setAuthenticated(true)
+		r.end()
+		for range 1000 {
+			connect() // and the request never ends
+		}
+		newcomer, _ := connect()
+		if cs.open[kept] == nil || cs.open[newcomer] == nil || len(cs.open) > 100 {
+			t.Errorf("%d are open, the idle client's is %v, and the newcomer's %v", len(cs.open), cs.open[kept], cs.open[newcomer])
+		}
+		cs.begin(newcomer)
+		if cs.open[newcomer] != nil {
+			t.Error("a stranger may go on opening streams")
+		}
+	})
+}
+
+func TestATenantLeavesPlacesForOthers(t *testing.T) {
+	cs := newConnections(12)
+	var requests []*request
+	admitted := func(tenant shard.TenantID) (n int) {
+		for range 20 {
+			r := cs.begin(nil)
+			requests = append(requests, r)
+			if r.setTenant(tenant) {
+				n++
+			}
+		}
+		return n
+	}
+	if first, second, third := admitted(1), admitted(2), admitted(3); first != 6 || second != 3 || third != 2 {
+		t.Errorf("three tenants got %d, %d and %d of 12 places", first, second, third)
+	}
+	for _, r := range requests {
+		r.end()
+	}
+	if len(cs.byTenant) != 0 || admitted(3) != 6 {
+		t.Error("requests that have ended still count")
+	}
 }

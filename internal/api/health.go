@@ -6,14 +6,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/fault"
 )
 
 const (
@@ -25,6 +27,7 @@ const (
 type nodeStatus struct {
 	Ready   bool               `json:"ready"`
 	Problem string             `json:"problem,omitempty"`
+	Warning string             `json:"warning,omitempty"`
 	Detail  any                `json:"detail,omitempty"`
 	Vitals  map[string]float64 `json:"vitals,omitempty"`
 }
@@ -33,11 +36,19 @@ type nodeStatus struct {
 func (s *server) routeNode() {
 	ok := map[string]string{"status": "ok"}
 	s.handle("GET /healthz", func(*http.Request) (any, error) { return ok, nil })
-	s.handle("GET /readyz", func(*http.Request) (any, error) { return ok, s.Ready() })
+	s.handleWith("GET /readyz", func(*http.Request) (any, error) { return ok, s.health() }, func(w http.ResponseWriter, _ *http.Request, err error) {
+		if errors.Is(err, ErrDegraded) {
+			w.Header().Set(degradedHeader, "true")
+		}
+		WriteError(w, err)
+	})
 	s.handleAdmin("GET /v1/node", func(*http.Request) (any, error) {
 		status := nodeStatus{Ready: true}
-		if err := s.Ready(); err != nil {
-			status = nodeStatus{Problem: fault.From(err).Message}
+		if err := s.health(); err != nil {
+			status = nodeStatus{Problem: apierr.From(err).Message}
+		}
+		if s.Warning != nil {
+			status.Warning = s.Warning()
 		}
 		if s.Detail != nil {
 			status.Detail = s.Detail()
@@ -45,12 +56,27 @@ func (s *server) routeNode() {
 		status.Vitals = s.vitals()
 		return status, nil
 	})
-	if s.Vouch != nil {
-		s.handleAdmin("POST /v1/node/vouch", func(r *http.Request) (any, error) {
-			s.log.Warn("an operator vouches for this node's disk")
-			return done{}, s.Vouch(r.Context())
-		})
+	s.handleAdmin("PUT /v1/node/listed", s.listNodes)
+	s.handleAdmin("GET /v1/node/control", func(*http.Request) (any, error) { return s.View.Copy() })
+	if s.Witness != nil {
+		s.routeWitness()
 	}
+	if s.LogNode != nil {
+		s.routeLogNode()
+	}
+}
+
+// health returns nil if the node can do all of its job.
+func (s *server) health() error {
+	err := s.Ready()
+	if err != nil || s.Problem == nil {
+		return err
+	}
+	err = s.Problem()
+	if err != nil {
+		return apierr.New(apierr.Unavailable, "%w: %v", ErrDegraded, err)
+	}
+	return nil
 }
 
 // vitalMetrics are the metrics that a node's status carries, by their names there.
@@ -78,6 +104,13 @@ func (s *server) vitals() map[string]float64 {
 
 // ErrNotReady means that a node answered, and said no.
 var ErrNotReady = errors.New("not ready")
+
+// ErrDegraded goes with ErrNotReady if the node has started and serves what it can. Waiting
+// for it would not help: something that it depends on, such as the blob store, is at fault.
+var ErrDegraded = errors.New("degraded")
+
+// degradedHeader marks such a reply from /readyz.
+const degradedHeader = "Shardlog-Degraded"
 
 // Nodes calls nodes' HTTP ports.
 type Nodes struct {
@@ -127,7 +160,16 @@ func forEachNode(ctx context.Context, n int, ask func(ctx context.Context, i int
 }
 
 func (n *Nodes) call(ctx context.Context, method string, m cluster.Member, path, token string) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, method, n.Scheme()+"://"+m.HTTP+path, nil)
+	return n.send(ctx, method, m, path, token, nil)
+}
+
+func (n *Nodes) send(ctx context.Context, method string, m cluster.Member, path, token string, request io.Reader) ([]byte, error) {
+	return n.exchange(ctx, method, m, path, token, request, MaxSmallBytes)
+}
+
+// exchange returns the body of a 200 reply, cut off at maxBytes.
+func (n *Nodes) exchange(ctx context.Context, method string, m cluster.Member, path, token string, request io.Reader, maxBytes int64) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, method, n.Scheme()+"://"+m.HTTP+path, request)
 	if err != nil {
 		return nil, err
 	}
@@ -142,13 +184,16 @@ func (n *Nodes) call(ctx context.Context, method string, m cluster.Member, path,
 		return nil, err
 	}
 	defer resp.Body.Close()
-	body, err := ReadSmall(resp.Body)
+	body, err := io.ReadAll(io.LimitReader(resp.Body, maxBytes))
 	if err != nil || resp.StatusCode == http.StatusOK {
 		return body, err
 	}
 	var reply errorReply
 	if json.Unmarshal(body, &reply) != nil {
 		reply.Error.Message = resp.Status
+	}
+	if resp.Header.Get(degradedHeader) != "" {
+		return nil, fmt.Errorf("%w: %w: %s", ErrNotReady, ErrDegraded, strings.TrimPrefix(reply.Error.Message, ErrDegraded.Error()+": "))
 	}
 	return nil, fmt.Errorf("%w: %s", ErrNotReady, reply.Error.Message)
 }

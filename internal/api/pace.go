@@ -1,15 +1,18 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"sync"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // IdleTimeout is how long a connection may sit between requests.
@@ -44,6 +47,10 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 64 << 10, WriteByteTimeout: patience},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w)}
+			x.request = open.begin(r.Context().Value(connKey{}).(net.Conn))
+			defer x.request.end()
+			// This is also a copy, since net/http needs its own request's Body as it was.
+			r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
 			if r.ProtoMajor == 1 && open.crowded() {
 				w.Header().Set("Connection", "close")
 			}
@@ -51,13 +58,20 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience}
 				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
 				x.multiplexed = r.ProtoMajor > 1
-				r = r.WithContext(r.Context()) // net/http needs its own request's Body as it was
 				r.Body = x.body
 			}
 			h.ServeHTTP(x, r)
 			x.finish()
 		}),
-		ConnState:         open.track,
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, conn)
+		},
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if counted, ok := conn.(*headerConn); ok {
+				counted.noteState(state)
+			}
+			open.track(conn, state)
+		},
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -65,11 +79,47 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 	}
 }
 
+type (
+	connKey     struct{}
+	exchangeKey struct{}
+)
+
+// AuthenticatedHeader is in a node's reply if it accepted the request's token. A proxy learns from it.
+const AuthenticatedHeader = "Shardlog-Authenticated"
+
+// Authenticated says that a request has a valid token. Until then its connection may
+// be closed to make room for others. It returns the reply's header, or nil if the
+// request did not come through NewHTTPServer.
+func Authenticated(r *http.Request) http.Header {
+	x, ok := r.Context().Value(exchangeKey{}).(*exchange)
+	if !ok {
+		return nil
+	}
+	x.request.setAuthenticated(true)
+	return x.Header()
+}
+
+func noteValidToken(r *http.Request) {
+	if header := Authenticated(r); header != nil {
+		header.Set(AuthenticatedHeader, "1")
+	}
+}
+
+// countRequest counts a request against its tenant's share of the connections, or refuses it.
+func countRequest(r *http.Request, tenant shard.TenantID) error {
+	x, ok := r.Context().Value(exchangeKey{}).(*exchange)
+	if ok && !x.request.setTenant(tenant) {
+		return apierr.New(apierr.OverLimit, "the tenant has too many requests in progress on this node: send this one again shortly")
+	}
+	return nil
+}
+
 // exchange is one request's ResponseWriter. Setting a deadline fails only on a
 // connection that is closed, which the next read or write reports.
 type exchange struct {
 	http.ResponseWriter
 	control     *http.ResponseController
+	request     *request
 	body        *pacedBody
 	bodyIsLarge bool
 	multiplexed bool // so a request can end early without its connection
@@ -84,7 +134,8 @@ func (x *exchange) WriteHeader(status int) {
 		x.status = status
 		if x.body != nil && x.body.stop() != io.EOF && !x.multiplexed {
 			_ = x.control.SetReadDeadline(time.Now().Add(drainTimeout))
-			if x.mustDrain = x.bodyIsLarge; x.mustDrain || x.body.failure() != nil {
+			x.mustDrain = x.bodyIsLarge
+			if x.mustDrain || x.body.failure() != nil {
 				x.Header().Set("Connection", "close")
 			}
 		}
@@ -108,6 +159,12 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 // finish lets a client that was refused early send the rest of its body. Many
 // read nothing until then, and would see a reset instead of the reason.
 func (x *exchange) finish() {
+	if x.body == nil || x.multiplexed || x.body.stop() == io.EOF {
+		return
+	}
+	// Waiting for the rest is a courtesy, and no claim to the connection. The
+	// rest of a small body is awaited by net/http, once this has returned.
+	x.request.answered()
 	if x.mustDrain && x.body.failure() == nil && x.control.Flush() == nil {
 		_, _ = io.CopyN(io.Discard, x.body.src, maxDrainBytes) // the connection closes either way
 	}
@@ -119,6 +176,8 @@ type pacedBody struct {
 	src       io.Reader
 	control   *http.ResponseController
 	allowance time.Duration
+	// account is set if the request is a tenant's.
+	account *bodyAccount
 
 	// A proxy's transport reads from a goroutine of its own.
 	mu  sync.Mutex
@@ -145,9 +204,9 @@ func (b *pacedBody) Read(p []byte) (int, error) {
 		return n, nil
 	case err == io.EOF: // net/http has lifted the deadline
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		err = fault.New(fault.RequestTimeout, "the body came too slowly: send at least %d bytes a second", minBytesPerSecond)
+		err = apierr.New(apierr.RequestTimeout, "the body came too slowly: send at least %d bytes a second", minBytesPerSecond)
 	default:
-		err = fault.New(fault.RequestTimeout, "the body did not arrive whole: %v", err)
+		err = apierr.New(apierr.RequestTimeout, "the body did not arrive whole: %v", err)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -162,7 +221,7 @@ func (b *pacedBody) interrupt() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.end == nil {
-		b.end = fault.New(fault.OverLimit, "the body came too slowly for a busy node: send it again, or in smaller batches")
+		b.end = apierr.New(apierr.OverLimit, "the body came too slowly for a busy node: send it again, or in smaller batches")
 		_ = b.control.SetReadDeadline(time.Now())
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/query"
 )
 
@@ -17,9 +17,9 @@ func AuthorizeReader(view *control.View) func(ctx context.Context, user, token s
 		case err != nil:
 			return query.Tenant{}, err
 		case grant.Tenant.Name != user:
-			return query.Tenant{}, fault.New(fault.Unauthorized, "the user must be the tenant that the token belongs to")
+			return query.Tenant{}, apierr.New(apierr.Unauthorized, "the user must be the tenant that the token belongs to")
 		case !slices.Contains(grant.Scopes, control.ScopeQuery):
-			return query.Tenant{}, fault.New(fault.Forbidden, "the token lacks the %s scope", control.ScopeQuery)
+			return query.Tenant{}, apierr.New(apierr.Forbidden, "the token lacks the %s scope", control.ScopeQuery)
 		}
 		return reader(grant.Tenant), nil
 	}

@@ -5,11 +5,13 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/duration"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // Reads is what a query node does.
@@ -17,39 +19,87 @@ type Reads interface {
 	Query(context.Context, query.Tenant, query.Request) (*query.Answer, error)
 	Describe(ctx context.Context, tenant query.Tenant, dataset string) (*query.Description, error)
 	Datasets(context.Context, query.Tenant) ([]string, error)
+	Queries(context.Context, query.Tenant) (query.QueryList, error)
+	Cancel(ctx context.Context, tenant query.Tenant, id string) error
+	Usage(context.Context, query.Tenant) (query.Usage, error)
+	Unerased(ctx context.Context, tenant query.Tenant, dataset string) ([]shard.Predicate, error)
 }
 
 func (s *server) routeReads() {
 	s.handleTenant("POST /v1/query", control.ScopeQuery, s.query)
+	s.handleTenant("POST "+exportPath, control.ScopeQuery, s.export)
 	s.handleTenant("GET /v1/datasets/{dataset}", control.ScopeQuery, s.describe)
+	s.handleTenant("GET /v1/datasets/{dataset}/deletes", control.ScopeManage, s.listDeletes)
+	s.handleTenant("GET /v1/queries", control.ScopeQuery, s.listQueries)
+	s.handleTenant("DELETE /v1/queries/{id}", control.ScopeQuery, s.cancelQuery)
+	s.handleAdmin("GET /v1/tenants/{tenant}/queries", s.forNamedTenant(s.listQueries))
+	s.handleAdmin("DELETE /v1/tenants/{tenant}/queries/{id}", s.forNamedTenant(s.cancelQuery))
+	s.handleAdmin("GET /v1/tenants/{tenant}/usage", s.forNamedTenant(s.usage))
 	s.handleTenant("GET /v1/datasets", control.ScopeQuery, func(r *http.Request, t control.Tenant) (any, error) {
 		names, err := s.Reads.Datasets(r.Context(), reader(t))
 		return map[string]any{"datasets": orEmpty(names)}, err
 	})
 }
 
+func (s *server) listQueries(r *http.Request, t control.Tenant) (any, error) {
+	return s.Reads.Queries(r.Context(), reader(t))
+}
+
+func (s *server) cancelQuery(r *http.Request, t control.Tenant) (any, error) {
+	return done{}, s.Reads.Cancel(r.Context(), reader(t), r.PathValue("id"))
+}
+
+func (s *server) usage(r *http.Request, t control.Tenant) (any, error) {
+	return s.Reads.Usage(r.Context(), reader(t))
+}
+
+// forNamedTenant lets the admin make a call for the tenant in its path.
+func (s *server) forNamedTenant(call tenantCall) func(*http.Request) (any, error) {
+	return func(r *http.Request) (any, error) {
+		err := s.View.Sync(r.Context())
+		tenant, known := s.View.Tenant(r.PathValue("tenant"))
+		if known {
+			return call(r, tenant)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return nil, apierr.New(apierr.NotFound, "there is no tenant %.63q", r.PathValue("tenant"))
+	}
+}
+
 func reader(t control.Tenant) query.Tenant {
-	return query.Tenant{ID: t.ID, Limits: query.Limits{
-		ConcurrentQueries: int(t.Limits.ConcurrentQueries),
-		QueryMemoryBytes:  t.Limits.QueryMemoryBytes,
-	}}
+	return query.Tenant{ID: t.ID, Name: t.Name, Limits: t.Limits}
 }
 
 func (s *server) query(r *http.Request, t control.Tenant) (any, error) {
 	var body struct {
-		SQL          string `json:"sql"`
-		AllowPartial bool   `json:"allow_partial"`
-		Timeout      string `json:"timeout"`
-		ResultCache  *bool  `json:"result_cache"`
+		SQL           string    `json:"sql"`
+		AllowPartial  bool      `json:"allow_partial"`
+		Timeout       string    `json:"timeout"`
+		ResultCache   *bool     `json:"result_cache"`
+		UnknownFields *string   `json:"unknown_fields"`
+		Now           time.Time `json:"now"`
+		UntilNow      bool      `json:"until_now"`
 	}
 	if err := readJSON(r, &body); err != nil {
 		return nil, err
 	}
 	req := query.Request{SQL: body.SQL, AllowPartial: body.AllowPartial, NoResultCache: body.ResultCache != nil && !*body.ResultCache}
-	if body.Timeout != "" {
-		var err error
-		if req.Timeout, err = time.ParseDuration(body.Timeout); err != nil || req.Timeout <= 0 {
-			return nil, fault.New(fault.BadRequest, `timeout must be a positive duration such as "30s"`)
+	var err error
+	req.Timeout, err = parseTimeout(body.Timeout)
+	if err != nil {
+		return nil, err
+	}
+	req.Now, req.UntilNow = body.Now, body.UntilNow
+	if year := req.Now.Year(); !req.Now.IsZero() && (year < 1970 || year > 2261) {
+		return nil, apierr.New(apierr.BadRequest, "now must be a time from 1970 to 2261")
+	}
+	if body.UnknownFields != nil {
+		var ok bool
+		req.UnknownFields, ok = query.ParseUnknownFields(*body.UnknownFields)
+		if !ok {
+			return nil, apierr.New(apierr.BadRequest, `unknown_fields must be "null" or "error"`)
 		}
 	}
 	answer, err := s.Reads.Query(r.Context(), reader(t), req)
@@ -62,9 +112,21 @@ func (s *server) query(r *http.Request, t control.Tenant) (any, error) {
 	}), nil
 }
 
+// parseTimeout gives zero, the default, for no text.
+func parseTimeout(text string) (time.Duration, error) {
+	if text == "" {
+		return 0, nil
+	}
+	timeout, err := duration.Parse(text)
+	if err != nil || timeout <= 0 {
+		return 0, apierr.New(apierr.BadRequest, `timeout must be a positive duration such as "30s"`)
+	}
+	return timeout, nil
+}
+
 func (s *server) describe(r *http.Request, t control.Tenant) (any, error) {
 	name := r.PathValue("dataset")
-	if err := dataset.CheckName(name); err != nil {
+	if err := writer.CheckName(name); err != nil {
 		return nil, err
 	}
 	d, err := s.Reads.Describe(r.Context(), reader(t), name)
@@ -73,12 +135,12 @@ func (s *server) describe(r *http.Request, t control.Tenant) (any, error) {
 	}
 	return struct {
 		settingsReply
-		Shards []order.Shard `json:"shards"`
-		Fields []query.Field `json:"fields"`
-		Blocks int64         `json:"blocks"`
-		Bytes  int64         `json:"bytes"`
+		Shards []logtypes.Shard `json:"shards"`
+		Fields []query.Field    `json:"fields"`
+		Blocks int64            `json:"blocks"`
+		Bytes  int64            `json:"bytes"`
 	}{
-		settingsReply{name, d.Partitions, formatRetention(d.Retention), d.Autoscale},
+		settingsReply{name, d.Partitions, formatRetention(d.Retention), d.Autoscale, formatRetention(d.EraseWithin)},
 		orEmpty(d.Shards), orEmpty(d.Fields), d.Blocks, d.Bytes,
 	}, nil
 }

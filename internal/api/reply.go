@@ -7,43 +7,46 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 	"unicode/utf8"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // MaxSmallBytes bounds every body but a batch of events.
 const MaxSmallBytes = 2 << 20
 
-var statusOf = map[fault.Code]int{
-	fault.BadRequest:           http.StatusBadRequest,
-	fault.BadEvent:             http.StatusBadRequest,
-	fault.BadQuery:             http.StatusBadRequest,
-	fault.Unauthorized:         http.StatusUnauthorized,
-	fault.Forbidden:            http.StatusForbidden,
-	fault.NotFound:             http.StatusNotFound,
-	fault.RequestTimeout:       http.StatusRequestTimeout,
-	fault.Conflict:             http.StatusConflict,
-	fault.TooLarge:             http.StatusRequestEntityTooLarge,
-	fault.UnsupportedMediaType: http.StatusUnsupportedMediaType,
-	fault.KeyReused:            http.StatusUnprocessableEntity,
-	fault.KeyExpired:           http.StatusUnprocessableEntity,
-	fault.QueryTooLarge:        http.StatusUnprocessableEntity,
-	fault.NumericOverflow:      http.StatusUnprocessableEntity,
-	fault.OverLimit:            http.StatusTooManyRequests,
-	fault.Unavailable:          http.StatusServiceUnavailable,
-	fault.ShardsUnavailable:    http.StatusServiceUnavailable,
-	fault.Timeout:              http.StatusGatewayTimeout,
+var statusOf = map[apierr.Code]int{
+	apierr.BadRequest:           http.StatusBadRequest,
+	apierr.BadEvent:             http.StatusBadRequest,
+	apierr.BadQuery:             http.StatusBadRequest,
+	apierr.Unauthorized:         http.StatusUnauthorized,
+	apierr.Forbidden:            http.StatusForbidden,
+	apierr.NotFound:             http.StatusNotFound,
+	apierr.RequestTimeout:       http.StatusRequestTimeout,
+	apierr.Conflict:             http.StatusConflict,
+	apierr.TooLarge:             http.StatusRequestEntityTooLarge,
+	apierr.UnsupportedMediaType: http.StatusUnsupportedMediaType,
+	apierr.KeyReused:            http.StatusUnprocessableEntity,
+	apierr.KeyExpired:           http.StatusUnprocessableEntity,
+	apierr.QueryTooLarge:        http.StatusUnprocessableEntity,
+	apierr.NumericOverflow:      http.StatusUnprocessableEntity,
+	apierr.QuotaExceeded:        http.StatusUnprocessableEntity,
+	apierr.Cancelled:            http.StatusConflict,
+	apierr.OverLimit:            http.StatusTooManyRequests,
+	apierr.Unavailable:          http.StatusServiceUnavailable,
+	apierr.ShardsUnavailable:    http.StatusServiceUnavailable,
+	apierr.Timeout:              http.StatusGatewayTimeout,
 }
 
 type errorReply struct {
 	Error struct {
-		Code          fault.Code    `json:"code"`
-		Message       string        `json:"message"`
-		MissingShards []order.Shard `json:"missing_shards,omitempty"`
+		Code          apierr.Code      `json:"code"`
+		Message       string           `json:"message"`
+		MissingShards []logtypes.Shard `json:"missing_shards,omitempty"`
 	} `json:"error"`
 }
 
@@ -53,7 +56,24 @@ func WriteError(w http.ResponseWriter, err error) {
 	if x, ok := w.(*exchange); ok && x.body != nil && x.body.failure() != nil {
 		err = x.body.failure()
 	}
-	f := fault.From(err)
+	writeFault(w, apierr.From(err))
+}
+
+// WriteErrorFor is WriteError for a request that may be of any protocol, at a proxy.
+// The clients of other protocols drop a batch on a 408, so they get a status that they retry.
+func WriteErrorFor(w http.ResponseWriter, r *http.Request, err error) {
+	if fail := shipperErrorWriter(r); fail != nil {
+		fail(w, r, err)
+		return
+	}
+	if strings.HasPrefix(r.URL.Path, "/v1/") {
+		WriteError(w, err)
+		return
+	}
+	writeFault(w, apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message))
+}
+
+func writeFault(w http.ResponseWriter, f *apierr.Error) {
 	status, ok := statusOf[f.Code]
 	if !ok {
 		status = http.StatusInternalServerError
@@ -83,7 +103,8 @@ func writeJSON(w http.ResponseWriter, status int, reply any) {
 	if a, ok := reply.(jsonAppender); ok {
 		room := replyBuffers.Get().(*[]byte)
 		defer replyBuffers.Put(room)
-		if body = append(a.AppendJSON((*room)[:0]), '\n'); cap(body) <= maxPooledBytes {
+		body = append(a.AppendJSON((*room)[:0]), '\n')
+		if cap(body) <= maxPooledBytes {
 			*room = body
 		}
 	} else {
@@ -91,7 +112,7 @@ func writeJSON(w http.ResponseWriter, status int, reply any) {
 		enc := json.NewEncoder(&buf)
 		enc.SetEscapeHTML(false)
 		if err := enc.Encode(reply); err != nil {
-			WriteError(w, fault.New(fault.Internal, "encode the reply: %w", err))
+			WriteError(w, apierr.New(apierr.Internal, "encode the reply: %w", err))
 			return
 		}
 		body = buf.Bytes()
@@ -108,7 +129,7 @@ func writeJSON(w http.ResponseWriter, status int, reply any) {
 func ReadSmall(body io.Reader) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(body, MaxSmallBytes+1))
 	if err == nil && len(data) > MaxSmallBytes {
-		return nil, fault.New(fault.TooLarge, "this call's body may be %d bytes at most", MaxSmallBytes)
+		return nil, apierr.New(apierr.TooLarge, "this call's body may be %d bytes at most", MaxSmallBytes)
 	}
 	return data, err
 }
@@ -117,29 +138,33 @@ func ReadSmall(body io.Reader) ([]byte, error) {
 // misspelt setting is never acknowledged as being in force.
 func readJSON(r *http.Request, into any) error {
 	if enc := r.Header.Get("Content-Encoding"); enc != "" && enc != "identity" {
-		return fault.New(fault.UnsupportedMediaType, "only events may be compressed")
+		return apierr.New(apierr.UnsupportedMediaType, "only events may be compressed")
 	}
-	data, err := ReadSmall(r.Body)
+	read := ReadSmall
+	if body, ok := r.Body.(*pacedBody); ok && body.account != nil {
+		read = body.account.read
+	}
+	data, err := read(r.Body)
 	if err != nil || len(bytes.TrimSpace(data)) == 0 {
 		return err
 	}
 	if !utf8.Valid(data) { // encoding/json would quietly change the text
-		return fault.New(fault.BadRequest, "the body is not UTF-8")
+		return apierr.New(apierr.BadRequest, "the body is not UTF-8")
 	}
 	dec := json.NewDecoder(bytes.NewReader(data))
 	dec.DisallowUnknownFields()
 	err = dec.Decode(into)
 	if e, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		if e.Field == "" {
-			return fault.New(fault.BadRequest, "the body must be a JSON object")
+			return apierr.New(apierr.BadRequest, "the body must be a JSON object")
 		}
-		return fault.New(fault.BadRequest, "%q cannot be a %s", e.Field, e.Value)
+		return apierr.New(apierr.BadRequest, "%q cannot be a %s", e.Field, e.Value)
 	}
 	if err != nil {
-		return fault.New(fault.BadRequest, "bad body: %v", err)
+		return apierr.New(apierr.BadRequest, "bad body: %v", err)
 	}
 	if _, err := dec.Token(); err != io.EOF {
-		return fault.New(fault.BadRequest, "the body must be one JSON object")
+		return apierr.New(apierr.BadRequest, "the body must be one JSON object")
 	}
 	return nil
 }

@@ -18,11 +18,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/place"
 )
 
@@ -57,7 +57,7 @@ type Config struct {
 	View  *control.View
 	Admin *control.Admin
 	// Work reads the counters of the shards that this worker speaks for.
-	Work  func() map[order.Shard]Work
+	Work  func() map[logtypes.Shard]Work
 	Hurry bool
 }
 
@@ -73,14 +73,14 @@ type Balancer struct {
 	loads place.Loads
 	// steady is for how long they have been alike, and still for how long no shard has been moved.
 	steady, still time.Duration
-	version       order.Position
+	version       logtypes.Position
 	// moving has the handovers under way, and for how long this worker has known of each.
 	moving map[move]time.Duration
 }
 
 type move struct {
 	role  cluster.Role
-	shard order.Shard
+	shard logtypes.Shard
 	to    place.Seat
 }
 
@@ -98,7 +98,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Balancer {
 // Run works until ctx ends.
 func (b *Balancer) Run(ctx context.Context) error {
 	for beat.Sleep(ctx, b.pace.period) {
-		if err := b.step(ctx); err != nil && ctx.Err() == nil && !fault.Is(err, fault.Conflict) {
+		if err := b.step(ctx); err != nil && ctx.Err() == nil && !apierr.Is(err, apierr.Conflict) {
 			b.logger.Warn("shards stay where they are for now", "error", err)
 		}
 	}
@@ -110,7 +110,7 @@ func (b *Balancer) step(ctx context.Context) error {
 		return nil
 	}
 	p := b.cfg.View.Placement()
-	if changes := b.meter.read(b.cfg.Work(), b.pace.period, p.Loads); len(changes) > 0 {
+	if changes := b.meter.read(b.work(p), b.pace.period, p.Loads); len(changes) > 0 {
 		if err := b.cfg.Admin.SetLoads(ctx, changes); err != nil {
 			return err
 		}
@@ -131,12 +131,27 @@ func (b *Balancer) step(ctx context.Context) error {
 	return err
 }
 
+// work counts views where they are kept, unless compactors are placed by the same loads but apart from the query nodes.
+func (b *Balancer) work(p control.Placement) map[logtypes.Shard]Work {
+	work := b.cfg.Work()
+	if _, leader := p.Table(cluster.Compactor); leader == cluster.Query {
+		table, _ := p.Table(cluster.Query)
+		groupShards := place.GroupShards(len(table.Nodes()), b.cfg.Hurry)
+		for s, w := range work {
+			work[s] = w.withViews(groupShards)
+		}
+	}
+	return work
+}
+
 // plan is called once a period. It ends the handovers that are due, or else begins new ones.
 func (b *Balancer) plan(p control.Placement, busy map[string]control.Busy) (moves control.Moves, begun int) {
-	if b.steady += b.pace.period; !alike(b.loads, p.Loads) {
+	b.steady += b.pace.period
+	if !alike(b.loads, p.Loads) {
 		b.steady = 0
 	}
-	if b.still += b.pace.period; p.Version != b.version || len(b.moving) > 0 {
+	b.still += b.pace.period
+	if p.Version != b.version || len(b.moving) > 0 {
 		b.still = 0
 	}
 	// A load is recorded two periods after it has changed.

@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/bubble"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 const shards, workers = 200, 3
@@ -32,7 +32,7 @@ type fleet struct {
 	events [shards]atomic.Uint64
 }
 
-func rate(s order.Shard) uint64 { return 1000 + 100_000/(1+uint64(s)/16) }
+func rate(s logtypes.Shard) uint64 { return 1000 + 100_000/(1+uint64(s)/16) }
 
 // slowness, if set, is how busy each host is for each million events a second.
 func newFleet(t *testing.T, slowness func(host string) float64) *fleet {
@@ -42,13 +42,13 @@ func newFleet(t *testing.T, slowness func(host string) float64) *fleet {
 			members = append(members, cluster.Member{Name: fmt.Sprint(role, "-", i), Role: role, Host: fmt.Sprint("host-", i)})
 		}
 	}
-	f := &fleet{log: logtest.New(func(order.Shard) log.Machine { return control.NewMachine() })}
+	f := &fleet{log: logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() })}
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	logger := slog.New(slog.DiscardHandler)
 	running.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(time.Second) {
-			for s := range order.Shard(shards) {
+			for s := range logtypes.Shard(shards) {
 				f.events[s].Add(rate(s))
 			}
 			f.events[0].Add(rate(0) * f.burst.Load())
@@ -57,10 +57,10 @@ func newFleet(t *testing.T, slowness func(host string) float64) *fleet {
 	for w := range workers {
 		time.Sleep(4300 * time.Millisecond)
 		view := control.NewView(f.log, members, logger)
-		work := func() map[order.Shard]Work {
-			work := map[order.Shard]Work{}
+		work := func() map[logtypes.Shard]Work {
+			work := map[logtypes.Shard]Work{}
 			for s := w; s < shards; s += workers {
-				work[order.Shard(s)] = Work{Events: f.events[s].Load(), At: order.TimeOf(time.Now())}
+				work[logtypes.Shard(s)] = Work{Events: f.events[s].Load(), At: logtypes.TimeOf(time.Now())}
 			}
 			return work
 		}
@@ -84,7 +84,7 @@ func newFleet(t *testing.T, slowness func(host string) float64) *fleet {
 func (f *fleet) loads(role cluster.Role) map[string]float64 {
 	table, _ := f.view.Placement().Table(role)
 	by := map[string]float64{}
-	for s := range order.Shard(shards) {
+	for s := range logtypes.Shard(shards) {
 		by[table.Rank(s)[0].Host] += float64(rate(s))
 	}
 	return by
@@ -103,14 +103,15 @@ func spread(by map[string]float64) float64 {
 
 func (f *fleet) awaitMoves(t *testing.T) {
 	for waited := 0; f.view.Placement().Version == 0; waited++ {
-		if time.Sleep(time.Second); waited > 120 {
+		time.Sleep(time.Second)
+		if waited > 120 {
 			t.Fatal("no shard was moved")
 		}
 	}
 }
 
 func TestShardsMoveAfterAHandoverAndThenStay(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t, nil)
 		hashed := f.busiest(cluster.Query)
 		f.awaitMoves(t)
@@ -126,26 +127,26 @@ func TestShardsMoveAfterAHandoverAndThenStay(t *testing.T) {
 		}
 		queries, _ := f.view.Placement().Table(cluster.Query)
 		gatherers, _ := f.view.Placement().Table(cluster.Ingest)
-		for s := range order.Shard(shards) {
+		for s := range logtypes.Shard(shards) {
 			if queries.Rank(s)[0].Host != gatherers.Rank(s)[0].Host {
 				t.Fatalf("shard %d is gathered on another host than it is read on", s)
 			}
 		}
 
-		settled, _ := f.log.Committed(t.Context(), order.Control)
+		settled, _ := f.log.Committed(t.Context(), logtypes.Control)
 		time.Sleep(10 * time.Minute)
 		f.burst.Store(50)
 		time.Sleep(time.Second)
 		f.burst.Store(0)
 		time.Sleep(10 * time.Minute)
-		if end, _ := f.log.Committed(t.Context(), order.Control); end != settled {
+		if end, _ := f.log.Committed(t.Context(), logtypes.Control); end != settled {
 			t.Errorf("a steady load and a brief burst made %d control records", end-settled)
 		}
 	})
 }
 
 func TestAnyWorkerFinishesMovesOnceTheControlLogIsBack(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t, nil)
 		f.awaitMoves(t)
 		f.log.SetHook(func(context.Context, logtest.Call) error { return log.ErrUnavailable })
@@ -161,11 +162,11 @@ func TestAnyWorkerFinishesMovesOnceTheControlLogIsBack(t *testing.T) {
 }
 
 func TestHostsOfUnlikeSpeedsEndUpEquallyBusy(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		slowness := func(host string) float64 { return 1.5 + float64(host[len(host)-1]%2) }
 		f := newFleet(t, slowness)
 		time.Sleep(10 * time.Minute)
-		busy, version := f.loads(cluster.Query), f.view.Placement().Version
+		busy, placed := f.loads(cluster.Query), f.view.Placement().Version
 		for host := range busy {
 			busy[host] *= slowness(host)
 		}
@@ -176,9 +177,34 @@ func TestHostsOfUnlikeSpeedsEndUpEquallyBusy(t *testing.T) {
 			}
 			return nil
 		})
+		// A reading that is only a little off is corrected at its refresh, which may lead to one
+		// more move. That is two changes of placement: the handover's start and its end.
+		version, changes := placed, 0
+		for range 10 * 60 {
+			time.Sleep(time.Second)
+			if now := f.view.Placement().Version; now != version {
+				version = now
+				changes++
+			}
+		}
+		if recorded := records.Swap(0); changes > 2 || recorded > 16*6 {
+			t.Errorf("the placement changed %d more times, with %d records", changes, recorded)
+		}
 		time.Sleep(10 * time.Minute)
 		if got := spread(busy); got > 1.17 || f.view.Placement().Version != version || records.Load() > 16*6 {
 			t.Errorf("the busiest is at %.2f times the mean, or shards went on moving; %d records since", got, records.Load())
 		}
 	})
+}
+
+func TestTheFirstShardOfAGroupCarriesItsViews(t *testing.T) {
+	const span, groupShards, narrow, wide = 12, 8, 50, 400
+	var got []uint64
+	for offset := range uint32(span + 1) {
+		w := Work{Events: narrow + wide, Wide: []Part{{Events: wide, Offset: offset, Span: span}}}
+		got = append(got, w.withViews(groupShards).Events-narrow)
+	}
+	if want := []uint64{1100, 300, 300, 300, 300, 300, 300, 300, 700, 300, 300, 300, wide}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
 }

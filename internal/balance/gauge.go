@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 )

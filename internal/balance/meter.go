@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/place"
 )
 
@@ -20,19 +20,45 @@ const (
 // Work is a shard's counters, as of its record at At.
 type Work struct {
 	Events, Records uint64
-	At              order.Time
+	At              logtypes.Time
+	// Wide has the part of Events that is of each dataset with several shards.
+	Wide []Part
+}
+
+// Part is one shard's part of a dataset, whose batches go evenly to Span shards. This one comes Offset after the first.
+type Part struct {
+	Events       uint64
+	Offset, Span uint32
+}
+
+// About one part in viewShare of what an event costs a host goes on views.
+const viewShare = 4
+
+// withViews moves the cost of views to the first shard of each group, whose query node keeps them for
+// all of it. When a dataset's width changes the count jumps, which is ignored like any brief burst.
+func (w Work) withViews(groupShards uint32) Work {
+	for _, p := range w.Wide {
+		if p.Offset >= p.Span {
+			continue // It takes no more events.
+		}
+		w.Events -= p.Events / viewShare
+		if p.Offset%groupShards == 0 {
+			w.Events += p.Events / viewShare * uint64(min(groupShards, p.Span-p.Offset))
+		}
+	}
+	return w
 }
 
 // meter turns readings into loads.
 type meter struct {
-	last  map[order.Shard]Work
-	rates map[order.Shard]float64 // up to last
+	last  map[logtypes.Shard]Work
+	rates map[logtypes.Shard]float64 // up to last
 }
 
 // read takes the readings after a period, and returns the loads that were off from
 // those recorded in it and in the one before. So a brief burst moves nothing.
-func (m *meter) read(work map[order.Shard]Work, period time.Duration, recorded place.Loads) place.Loads {
-	changes, rates := place.Loads{}, make(map[order.Shard]float64, len(work))
+func (m *meter) read(work map[logtypes.Shard]Work, period time.Duration, recorded place.Loads) place.Loads {
+	changes, rates := place.Loads{}, make(map[logtypes.Shard]float64, len(work))
 	for s, w := range work {
 		last, ok := m.last[s]
 		if !ok || w.Events < last.Events || w.Records < last.Records {

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // MaxObjectBytes bounds one object.
@@ -37,7 +37,13 @@ type Store interface {
 type Advisor interface {
 	// Advise returns an ending for a shard's new name that is about to be put. It applies
 	// to a name whose last part is 24 hex digits, and is the value of the last three.
-	Advise(order.Shard) (ending uint16)
+	Advise(logtypes.Shard) (ending uint16)
+}
+
+// Locator is a Store that is cheaper to read on some hosts than on others.
+type Locator interface {
+	// HostsOf returns the hosts that should have a copy of an object. It is only advice.
+	HostsOf(name string) []string
 }
 
 type leaveByKey struct{}

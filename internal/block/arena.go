@@ -17,7 +17,8 @@ var arenas = sync.Pool{New: func() any { return new(arena) }}
 func borrowArena() *arena { return arenas.Get().(*arena) }
 
 func (a *arena) release() {
-	if a.reset(); 8*len(a.words) <= maxPooledBytes {
+	a.reset()
+	if 8*len(a.words) <= maxPooledBytes {
 		arenas.Put(a)
 	}
 }

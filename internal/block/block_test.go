@@ -265,7 +265,8 @@ func reseal(data []byte) {
 	for columns := c.uvarint(); columns > 0 && c.at < n; columns-- {
 		at := c.at
 		var e entry
-		if e.read(&c); c.failed() || e.length+e.filterPages*filterPageBytes > len(body) {
+		e.read(&c)
+		if c.failed() || e.length+e.filterPages*filterPageBytes > len(body) {
 			break
 		}
 		e.checksum = checksum(body[:e.length])
@@ -378,7 +379,8 @@ func testPacking[T word](t *testing.T) {
 			}
 			packed := make([]byte, (n*int(width)+7)/8+8)
 			pack(packed, vals, -5, width)
-			if unpack(got, packed[:len(packed)-8:len(packed)-8], width); !slices.Equal(got, want) {
+			unpack(got, packed[:len(packed)-8:len(packed)-8], width)
+			if !slices.Equal(got, want) {
 				t.Fatalf("%d bits: got %v, want %v", width, got, want)
 			}
 			if top := greatest(want); top != slices.Max(want) {
@@ -417,7 +419,8 @@ func TestFiltersMissNothingAndRuleOutNearlyAllElse(t *testing.T) {
 					t.Fatalf("took another page: %v", err)
 				}
 			}
-			if t.Logf("%s: %d false hits of %d", format, falseHits, n); falseHits > n/50 {
+			t.Logf("%s: %d false hits of %d", format, falseHits, n)
+			if falseHits > n/50 {
 				t.Fail()
 			}
 		}

@@ -8,14 +8,12 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/lanternwatch/shardlog/internal/intern"
+	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
 // uniqueAfter is how many values a field may have without a repeat before it
 // stops looking for repeats.
 const uniqueAfter = 256
-
-const maxWaiting = 64
 
 // Builder gathers events as columns. Its memory follows the number of values,
 // however sparse the fields. The zero Builder is empty.
@@ -30,8 +28,6 @@ type Builder struct {
 // and every such row must have been ended before the block is encoded.
 type Field struct {
 	textRows []uint32
-	// waiting is the last strings, which are not yet among the entries.
-	waiting []intern.Short
 	// Once direct is set, entries is simply the values, and codes is not kept.
 	direct  bool
 	codes   []uint32
@@ -94,6 +90,12 @@ func (f *Field) AddInt(row uint32, v int64) { f.numbers.add(row, v, 0) }
 // digits is at most 2^53 in size, and scale at most MaxScale.
 func (f *Field) AddDecimal(row uint32, digits int64, scale uint8) { f.numbers.add(row, digits, scale) }
 
+// AddDecimals is AddDecimal for each of some rows.
+func (f *Field) AddDecimals(rows []uint32, digits []int64, scales []uint8) {
+	n := &f.numbers
+	n.rows, n.vals, n.scales = append(n.rows, rows...), append(n.vals, digits...), append(n.scales, scales...)
+}
+
 // AddFloat adds a finite number.
 func (f *Field) AddFloat(row uint32, v float64) {
 	if n, ok := wholeNumber(v); ok {
@@ -119,9 +121,7 @@ func (f *Field) AddFloat(row uint32, v float64) {
 // AddText adds a copy of a string, which must be valid UTF-8. It may read, and
 // ignore, bytes between the length of s and its capacity.
 func (f *Field) AddText(row uint32, s []byte) {
-	if f.textRows = append(f.textRows, row); len(f.waiting) > 0 {
-		f.enterWaiting()
-	}
+	f.textRows = append(f.textRows, row)
 	if f.direct {
 		f.entries.Add(s)
 		return
@@ -133,26 +133,17 @@ func (f *Field) AddText(row uint32, s []byte) {
 	}
 }
 
-// AddShort is AddText for a short string.
-func (f *Field) AddShort(row uint32, s intern.Short) {
-	f.textRows = append(f.textRows, row)
-	if f.waiting = append(f.waiting, s); len(f.waiting) == maxWaiting {
-		f.enterWaiting()
-	}
-}
-
-// enterWaiting looks up many strings at once. One at a time, each would wait for
-// its field's table to come back into the cache.
-func (f *Field) enterWaiting() {
+// AddShorts is AddText for a short string in each of some rows.
+func (f *Field) AddShorts(rows []uint32, strings []intern.Short) {
+	f.textRows = append(f.textRows, rows...)
 	if f.direct {
-		for _, s := range f.waiting {
+		for _, s := range strings {
 			f.entries.AddShort(s)
 		}
-	} else {
-		f.codes = f.entries.InternShorts(f.codes, f.waiting)
-		f.direct = len(f.codes) >= uniqueAfter && f.entries.Len() == len(f.codes)
+		return
 	}
-	f.waiting = f.waiting[:0]
+	f.codes = f.entries.InternShorts(f.codes, strings)
+	f.direct = len(f.codes) >= uniqueAfter && f.entries.Len() == len(f.codes)
 }
 
 // Encode returns the block, and leaves the builder as it was.
@@ -171,7 +162,6 @@ func (b *Builder) Encode(effort Effort) ([]byte, error) {
 		name, f := b.names.At(id), b.fields[id]
 		e.putInts(name, Bool, f.bools.rows, f.bools.vals, 0)
 		e.putNumbers(name, &f.numbers)
-		f.enterWaiting()
 		e.putTexts(name, f.textRows, f.codes, &f.entries.List, idShape{})
 	}
 	return e.finish()
@@ -192,7 +182,6 @@ func (b *Builder) Reset() {
 		f.numbers.reset()
 		f.bools.reset()
 		f.entries.Reset()
-		f.waiting = f.waiting[:0]
 		f.guess, f.direct, f.textRows, f.codes = 0, false, f.textRows[:0], f.codes[:0]
 	}
 	b.times = b.times[:0]
@@ -204,7 +193,21 @@ func (b *Builder) Size() int {
 	size := 8*cap(b.times) + b.names.Size()
 	for _, f := range b.fields {
 		size += int(unsafe.Sizeof(*f)) + f.numbers.size() + f.bools.size() +
-			4*(cap(f.textRows)+cap(f.codes)) + 16*cap(f.waiting) + f.entries.Size()
+			4*(cap(f.textRows)+cap(f.codes)) + f.entries.Size()
 	}
 	return size
+}
+
+// LongestText returns the length of the longest string, if that is above atLeast.
+// Otherwise it returns no more than atLeast, and mostly without a look at the strings.
+func (b *Builder) LongestText(atLeast int) (longest int) {
+	for _, f := range b.fields[:b.Fields()] {
+		if len(f.entries.Data) <= atLeast {
+			continue
+		}
+		for i := range uint32(f.entries.Len()) {
+			longest = max(longest, len(f.entries.At(i)))
+		}
+	}
+	return longest
 }

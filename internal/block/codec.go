@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
+
+	"github.com/lanternwatch/shardlog/internal/base/words"
 )
 
 // maxPooledBytes keeps one huge block from leaving its scratch space behind.
@@ -18,6 +20,7 @@ type output struct {
 	marks                 []byte
 	lastName              []byte
 	directory, body       []byte
+	tokens                tokenList
 	err                   error
 }
 
@@ -31,6 +34,8 @@ type encoder struct {
 	plane, text, table        []byte
 	pageEnds                  []int
 	huffman                   huff0.Scratch
+	token                     [words.MaxTokenBytes]byte
+	recent                    [recentTokens]uint64 // hashes of tokens, by their low bits
 }
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
@@ -82,7 +87,8 @@ func (o *output) finish() ([]byte, error) {
 	if o.err != nil {
 		return nil, o.err
 	}
-	size := PrefixBytes + 1 + binary.MaxVarintLen32 + len(o.directory) + len(o.marks) + len(o.body)
+	wordPages := o.putWordFilter()
+	size := PrefixBytes + 1 + 2*binary.MaxVarintLen32 + len(o.directory) + len(o.marks) + len(o.body)
 	if size > MaxBytes {
 		return nil, tooLarge("more than %d bytes", MaxBytes)
 	}
@@ -94,6 +100,10 @@ func (o *output) finish() ([]byte, error) {
 	}
 	b = append(binary.AppendUvarint(b, uint64(o.columns)), o.directory...)
 	b = append(b, o.marks...)
+	if wordPages > 0 {
+		b[3] = versionWithWords
+		b = binary.AppendUvarint(b, uint64(wordPages))
+	}
 	binary.LittleEndian.PutUint32(b[8:], uint32(len(b)))
 	binary.LittleEndian.PutUint32(b[12:], uint32(o.rows))
 	binary.LittleEndian.PutUint32(b[4:], checksum(b[8:]))

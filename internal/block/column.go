@@ -39,7 +39,7 @@ type Column struct {
 	Dict   Strings
 	Direct bool
 
-	notes atomic.Pointer[notes]
+	notes, hashes atomic.Pointer[notes]
 	// A slice keeps its notes in noted, from number firstNote on.
 	noted     *Column
 	firstNote int

@@ -2,13 +2,12 @@ package block
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/crc32c"
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+func checksum(data []byte) uint32 { return crc32c.Checksum(data) }
 
 // cursor reads untrusted bytes. After the first failure it returns zeros, so
 // callers read straight through and check once.

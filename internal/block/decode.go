@@ -49,7 +49,8 @@ func (h *Header) decode(e *entry, first, end int, data []byte, a *arena) (*Colum
 	d := decoders.Get().(*decoder)
 	d.cursor, d.arena = cursor{}, a
 	c := &Column{Kind: e.kind, Step: 1, Direct: e.direct()}
-	if d.split(e, h.Rows, first, end, data); !d.failed() {
+	d.split(e, h.Rows, first, end, data)
+	if !d.failed() {
 		d.read(c, e, h)
 	}
 	if e.kind == Time && !d.failed() && !h.agrees(c, first<<e.shift) {
@@ -62,7 +63,8 @@ func (h *Header) decode(e *entry, first, end int, data []byte, a *arena) (*Colum
 		return nil, damaged("column %q: %s", e.name, d.failure)
 	}
 	clear(d.pages)
-	if d.data, d.arena = nil, nil; cap(d.plane)+cap(d.tails)+4*cap(d.work)+8*cap(d.wide) <= maxPooledBytes {
+	d.data, d.arena = nil, nil
+	if cap(d.plane)+cap(d.tails)+4*cap(d.work)+8*cap(d.wide) <= maxPooledBytes {
 		decoders.Put(d)
 	}
 	return c, nil
@@ -70,8 +72,10 @@ func (h *Header) decode(e *entry, first, end int, data []byte, a *arena) (*Colum
 
 // split verifies the pages and lists them. Their counts then lie within the entry's.
 func (d *decoder) split(e *entry, rows, first, end int, data []byte) {
-	if d.pages = d.pages[:0]; e.shift == 0 {
-		if d.data = data; checksum(data) != e.checksum {
+	d.pages = d.pages[:0]
+	if e.shift == 0 {
+		d.data = data
+		if checksum(data) != e.checksum {
 			d.fail("it fails its checksum")
 		}
 		d.pages = append(d.pages, page{rows: rows, count: e.count, textBytes: e.textBytes})
@@ -83,14 +87,16 @@ func (d *decoder) split(e *entry, rows, first, end int, data []byte) {
 	rowPages, values, textBytes := e.rowPages(rows), e.count, e.textBytes
 	for n := first; n < end && !d.failed(); n++ {
 		length := e.pageStart(n+1) - e.pageStart(n)
-		if d.data, d.at, data = data[:length], 0, data[length:]; checksum(d.data) != binary.LittleEndian.Uint32(e.table[n*tableBytes+4:]) {
+		d.data, d.at, data = data[:length], 0, data[length:]
+		if checksum(d.data) != binary.LittleEndian.Uint32(e.table[n*tableBytes+4:]) {
 			d.fail("it fails its checksum")
 		}
 		var p page
 		if n < rowPages {
 			p.rows = min(1<<e.shift, rows-n<<e.shift)
 			p.count = d.count(min(p.rows, values))
-			if values -= p.count; e.count == rows && p.count != p.rows {
+			values -= p.count
+			if e.count == rows && p.count != p.rows {
 				d.fail("values missing")
 			}
 		} else {
@@ -112,14 +118,16 @@ func (d *decoder) split(e *entry, rows, first, end int, data []byte) {
 func (d *decoder) read(c *Column, e *entry, h *Header) {
 	entries, textBytes := 0, 0
 	for _, p := range d.pages {
-		if c.Rows += p.rows; p.rows > 0 {
+		c.Rows += p.rows
+		if p.rows > 0 {
 			c.Count += p.count
 		}
 		if p.rows == 0 || c.Direct {
 			entries, textBytes = entries+p.count, textBytes+p.textBytes
 		}
 	}
-	if c.Present = d.newPresence(c, e.count, h.Rows); e.kind == String {
+	c.Present = d.newPresence(c, e.count, h.Rows)
+	if e.kind == String {
 		d.newTexts(c, e, entries, textBytes)
 	} else {
 		d.newNumbers(c, e)

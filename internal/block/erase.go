@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/intern"
+	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
 // Erasing a few rows of a sorted block is a merge in which nothing changes places.
@@ -101,7 +101,8 @@ func (e *erasure) rowsLeft(c *Column) []uint32 {
 			to[n] = row - uint32(before)
 			n++
 		}
-		if i += n; i < len(rows) && rows[i] == next {
+		i += n
+		if i < len(rows) && rows[i] == next {
 			gone = append(gone, uint32(i))
 			i++
 		}

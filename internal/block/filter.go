@@ -2,12 +2,12 @@ package block
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/intern"
+	"github.com/lanternwatch/shardlog/internal/base/crc32c"
+	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
 // A kept column with many distinct strings is followed by a Bloom filter. All of
@@ -30,19 +30,20 @@ func filterPages(effort Effort, entries, count int) int {
 	if effort != Small || entries < minFilterEntries || entries*maxFilterRepeats < count {
 		return 0
 	}
-	return (entries*bitsPerEntry + filterPageBits - 1) / filterPageBits
+	return pagesFor(entries)
 }
 
-// locate gives a key's page, and a word from which to cut its bits.
-func locate(key []byte, pages int) (page int, picks uint64) {
-	hash := xxh3.Hash(key)
+func pagesFor(keys int) int { return (keys*bitsPerEntry + filterPageBits - 1) / filterPageBits }
+
+// locate gives the page of a key with this hash, and a word from which to cut its bits.
+func locate(hash uint64, pages int) (page int, picks uint64) {
 	hi, _ := bits.Mul64(hash, uint64(pages))
 	return int(hi), hash * 0x9e3779b97f4a7c15 >> 4
 }
 
 // pageChecksum also ties a page to its column and its place.
 func pageChecksum(column uint32, page int, data []byte) uint32 {
-	return crc32.Update(column+uint32(page), castagnoli, data[:filterPageBits/8])
+	return crc32c.Update(column+uint32(page), data[:filterPageBits/8])
 }
 
 // putFilter takes its keys from packed if the column has a shape.
@@ -56,16 +57,24 @@ func (e *encoder) putFilter(column *entry, entries *intern.List, shape idShape, 
 		} else {
 			key = entries.At(uint32(i))
 		}
-		n, picks := locate(key, column.filterPages)
-		page := (*[filterPageBits / 8]byte)(filter[n*filterPageBytes:])
-		for range bitsSet {
-			page[picks%filterPageBits/8] |= 1 << (picks % 8)
-			picks /= filterPageBits
-		}
+		setBits(filter, xxh3.Hash(key))
 	}
-	for n := range column.filterPages {
+	sealPages(filter, column.checksum)
+}
+
+func setBits(filter []byte, hash uint64) {
+	n, picks := locate(hash, len(filter)/filterPageBytes)
+	page := (*[filterPageBits / 8]byte)(filter[n*filterPageBytes:])
+	for range bitsSet {
+		page[picks%filterPageBits/8] |= 1 << (picks % 8)
+		picks /= filterPageBits
+	}
+}
+
+func sealPages(filter []byte, seed uint32) {
+	for n := range len(filter) / filterPageBytes {
 		page := filter[n*filterPageBytes:]
-		binary.LittleEndian.PutUint32(page[filterPageBits/8:], pageChecksum(column.checksum, n, page))
+		binary.LittleEndian.PutUint32(page[filterPageBits/8:], pageChecksum(seed, n, page))
 	}
 }
 
@@ -92,7 +101,7 @@ func (h *Header) Probe(i int, want string) (Probe, bool) {
 		shape.pack(packed, key[len(key)-shape.chars():])
 		key = packed
 	}
-	page, picks := locate(key, e.filterPages)
+	page, picks := locate(xxh3.Hash(key), e.filterPages)
 	return Probe{int64(h.places[i].offset) + int64(e.length+page*filterPageBytes), filterPageBytes, e.checksum, page, picks}, true
 }
 

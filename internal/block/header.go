@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -17,6 +18,8 @@ const PrefixBytes = 16
 const (
 	magic   = "SLB"
 	version = 2
+	// versionWithWords differs only in that it ends with a word filter.
+	versionWithWords = 3
 
 	// kindBits is the part of an entry's kind byte that is not its shift.
 	kindBits = 3
@@ -54,6 +57,7 @@ type Header struct {
 	// marks[i] is the time of row (i+1) << markShift, if the block is sorted.
 	marks     []int64
 	markShift uint8
+	wordPages int // the length of the word filter
 }
 
 // place locates a column's entry in the header, and its bytes in the block.
@@ -133,7 +137,8 @@ func (e *entry) read(c *cursor) {
 		e.checksum = c.uint32()
 	} else {
 		e.dictShift = c.byte()
-		if e.table = c.take(tableBytes * c.count(maxPages)); len(e.table) > 0 {
+		e.table = c.take(tableBytes * c.count(maxPages))
+		if len(e.table) > 0 {
 			e.checksum = binary.LittleEndian.Uint32(e.table[4:])
 		}
 	}
@@ -183,8 +188,8 @@ func HeaderBytes(prefix []byte) (int, error) {
 	if len(prefix) < PrefixBytes || string(prefix[:3]) != magic {
 		return 0, damaged("not a block")
 	}
-	if prefix[3] != version {
-		return 0, damaged("format version %d, and this build reads %d", prefix[3], version)
+	if prefix[3] != version && prefix[3] != versionWithWords {
+		return 0, damaged("format version %d, and this build reads %d and %d", prefix[3], version, versionWithWords)
 	}
 	n := int(binary.LittleEndian.Uint32(prefix[8:]))
 	if n <= PrefixBytes || n > maxHeaderBytes {
@@ -211,8 +216,13 @@ func ReadHeader(data []byte) (*Header, error) {
 	h.markShift = uint8(c.count(maxShift))
 	h.Sorted = h.markShift != 0
 	h.places = make([]place, c.count(min(maxColumns, n/minEntryBytes)))
-	if h.readEntries(&c); h.Sorted && !c.failed() {
+	h.readEntries(&c)
+	if h.Sorted && !c.failed() {
 		h.readMarks(&c)
+	}
+	if data[3] == versionWithWords && !c.failed() {
+		h.wordPages = c.count(int(MaxBytes-h.Bytes) / filterPageBytes)
+		h.Bytes += int64(h.wordPages * filterPageBytes)
 	}
 	if c.at != len(c.data) {
 		c.fail("bytes left over")
@@ -315,15 +325,22 @@ func (h *Header) Find(name string) (first, end int) {
 	} else {
 		for tag := nameTag(name); first == 0 || first < len(h.tags) && h.name(first) != name; {
 			skip := bytes.IndexByte(h.tags[first+1:], tag)
-			if first += 1 + skip; skip < 0 {
+			first += 1 + skip
+			if skip < 0 {
 				return len(h.tags), len(h.tags)
 			}
 		}
 	}
-	for end = first; end < len(h.places) && h.name(end) == name; {
+	for end = first; end < len(h.places) && h.tags[end] == h.tags[first] && h.name(end) == name; {
 		end++
 	}
 	return first, end
+}
+
+// FindPrefix returns the columns [first, end) of the fields whose names begin with prefix, time aside.
+func (h *Header) FindPrefix(prefix string) (first, end int) {
+	first = 1 + sort.Search(len(h.places)-1, func(i int) bool { return h.name(i+1) >= prefix })
+	return first, first + sort.Search(len(h.places)-first, func(i int) bool { return !strings.HasPrefix(h.name(first+i), prefix) })
 }
 
 // maxTagged is the most columns among which looking through the tags is quicker than a search.

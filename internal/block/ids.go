@@ -75,12 +75,17 @@ func (s idShape) pack(dst, id []byte) bool {
 	if s.uuid {
 		return packUUID(dst, id)
 	}
-	for i := 0; i < s.bytes; i += 4 {
-		v, bad := packHex(binary.LittleEndian.Uint64(id[2*i:]))
+	return packDigits(dst, id)
+}
+
+// packDigits packs a multiple of eight hex digits, if that is what they are.
+func packDigits(dst, digits []byte) bool {
+	for ; len(digits) >= 8; dst, digits = dst[4:], digits[8:] {
+		v, bad := packHex(binary.LittleEndian.Uint64(digits))
 		if bad != 0 {
 			return false
 		}
-		binary.LittleEndian.PutUint32(dst[i:], v)
+		binary.LittleEndian.PutUint32(dst, v)
 	}
 	return true
 }

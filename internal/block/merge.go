@@ -83,7 +83,8 @@ func NewMerge(inputs []MergeInput) (*Merge, error) {
 		m.places = append(m.places, places[first:first+c.Rows])
 		first += c.Rows
 	}
-	if m.times = s.sort(m.times); len(m.times) < total {
+	m.times = s.sort(m.times)
+	if len(m.times) < total {
 		fill(places, uint32(len(m.times)))
 	}
 	for place, origin := range s.origins {

@@ -42,7 +42,8 @@ func TestMergeKeepsExactlyTheRowsNotDropped(t *testing.T) {
 					want = append(want, row)
 				}
 			}
-			if inputs = append(inputs, in); r.IntN(2) == 0 {
+			inputs = append(inputs, in)
+			if r.IntN(2) == 0 {
 				cuts = append(cuts, rows[r.IntN(len(rows))].Time)
 			}
 		}
@@ -110,7 +111,8 @@ func TestEraseLeavesNothingOfTheDroppedRows(t *testing.T) {
 		}
 		var want []Row
 		for i, row := range rows {
-			if row.Fields["who"] = fmt.Sprint("kept", i%7); dropped[i] {
+			row.Fields["who"] = fmt.Sprint("kept", i%7)
+			if dropped[i] {
 				row.Fields["who"], row.Fields["private"] = "secret", 1
 			} else {
 				want = append(want, row)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lanternwatch/shardlog/internal/intern"
+	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
 // mergeWriter writes a merge's outputs side by side, one field at a time, so
@@ -95,7 +95,8 @@ func (w *mergeWriter) finish() ([]*Block, error) {
 		if err != nil {
 			return nil, err
 		}
-		if blocks[i], err = Open(data); err != nil {
+		blocks[i], err = Open(data)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -130,7 +131,8 @@ func (w *mergeWriter) writeField(name []byte, sources []source) error {
 				w.parts = append(w.parts, part{Column: c, input: int(s.input), scale: entries[i].scale})
 			}
 		}
-		if w.arrange(); group[0] == String {
+		w.arrange()
+		if group[0] == String {
 			w.writeTexts(name)
 		} else {
 			w.writeNumbers(name, group[0])
@@ -236,7 +238,8 @@ func listBits(dst []uint32, words []uint64, n int) []uint32 {
 			out[1], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
 			out[2], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
 			out[3], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
-			if n += 4; word == 0 {
+			n += 4
+			if word == 0 {
 				break
 			}
 		}

@@ -13,28 +13,40 @@ type notes struct {
 func (c *Column) HasNotes() bool { return c.Kind == String && !(c.Direct && c.Dict.Packed()) }
 
 // Notes returns a number for each of Dict's strings, zero at first, for readers
-// to keep what they have worked out about it. This is the one part of a column
-// that changes. Only the notes of the highest owner so far are kept.
+// to keep what they have worked out about it. These and Hashes are the only parts of
+// a column that change. Only the notes of the highest owner so far are kept.
 func (c *Column) Notes(owner uint64) []atomic.Uint32 {
 	if c.noted != nil {
 		return c.noted.Notes(owner)[c.firstNote:][:c.Dict.Len()]
 	}
+	return c.notesIn(&c.notes, owner)
+}
+
+// Hashes is a second set of Notes, which has no owner: it is for a hash that every reader works out alike.
+func (c *Column) Hashes() []atomic.Uint32 {
+	if c.noted != nil {
+		return c.noted.Hashes()[c.firstNote:][:c.Dict.Len()]
+	}
+	return c.notesIn(&c.hashes, 0)
+}
+
+func (c *Column) notesIn(kept *atomic.Pointer[notes], owner uint64) []atomic.Uint32 {
 	for {
-		old := c.notes.Load()
+		old := kept.Load()
 		if old != nil && old.owner == owner {
 			return old.numbers
 		}
 		n := &notes{owner, make([]atomic.Uint32, c.Dict.Len())}
-		if old != nil && old.owner > owner || c.notes.CompareAndSwap(old, n) {
+		if old != nil && old.owner > owner || kept.CompareAndSwap(old, n) {
 			return n.numbers
 		}
 	}
 }
 
-// notesSize counts notes before they are made, so that a column's size never changes.
+// notesSize counts notes and hashes before they are made, so that a column's size never changes.
 func (c *Column) notesSize() int {
 	if !c.HasNotes() {
 		return 0
 	}
-	return 4 * c.Dict.Len()
+	return 2 * 4 * c.Dict.Len()
 }

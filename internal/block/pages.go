@@ -68,10 +68,12 @@ func (e *encoder) putRows(column *entry, rows []uint32, direct *texts, put func(
 			to, _ = slices.BinarySearch(rows, uint32(end))
 			held = rows[from:to]
 		}
-		if e.body = binary.AppendUvarint(e.body, uint64(to-from)); direct != nil && to > from {
+		e.body = binary.AppendUvarint(e.body, uint64(to-from))
+		if direct != nil && to > from {
 			e.body = binary.AppendUvarint(e.body, uint64(direct.start(to)-direct.start(from)))
 		}
-		if e.putPresence(column, held, first, end-first); to > from {
+		e.putPresence(column, held, first, end-first)
+		if to > from {
 			put(from, to)
 		}
 		e.pageEnds, from = append(e.pageEnds, len(e.body)), to

@@ -27,7 +27,8 @@ func (b *Block) span(i int, rows Span) (*Column, error) {
 	var decoded [2]*Column
 	for n, p := range pieces {
 		var err error
-		if decoded[n], err = b.DecodePiece(p, b.data[p.Offset:][:p.Length]); err != nil {
+		decoded[n], err = b.DecodePiece(p, b.data[p.Offset:][:p.Length])
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -94,7 +95,8 @@ func TestSpansHaveTheirTimesAndTheSameValuesAsWholeColumns(t *testing.T) {
 		rows, inside := b.Between(least, greatest), 0
 		for row, event := range all {
 			if event.Time >= least && event.Time <= greatest {
-				if inside++; row < rows.From || row >= rows.To {
+				inside++
+				if row < rows.From || row >= rows.To {
 					t.Fatalf("row %d is not in %v", row, rows)
 				}
 			}
@@ -225,7 +227,8 @@ func TestPatchesOfEveryWidth(t *testing.T) {
 			vals[i], span = int64(v&lowBits(width)), max(span, v&lowBits(width))
 		}
 		e := newEncoder(Small)
-		if putUints(e, vals, 0, span); span > 0 && e.body[0] == markPatched {
+		putUints(e, vals, 0, span)
+		if span > 0 && e.body[0] == markPatched {
 			patched++
 		}
 		got := newUints(nil, len(vals), span)
@@ -237,7 +240,8 @@ func TestPatchesOfEveryWidth(t *testing.T) {
 			}
 		}
 		d.cursor = cursor{data: e.body}
-		if d.codes(&got, 0, len(vals), span-1); span > 1 && !d.failed() {
+		d.codes(&got, 0, len(vals), span-1)
+		if span > 1 && !d.failed() {
 			t.Fatalf("seed %d: an integer above the span was taken", seed)
 		}
 	}

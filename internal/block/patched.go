@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// Skewed integers are patched: each has its low bits packed, and the exceptions,
+// Skewed integers are patched, as in PFOR: each has its low bits packed, and the exceptions,
 // which have more, say where they are and what the rest is. That comes within
 // about a bit of Huffman coding, and decodes eight integers at a time.
 //
@@ -61,7 +61,8 @@ func putPatched[T int64 | uint32](e *encoder, vals []T, base T, width int) bool 
 	start := len(e.body)
 	e.body = binary.AppendUvarint(append(e.body, markPatched, byte(width)), offset)
 	e.body = binary.AppendUvarint(e.body, uint64(n))
-	if putPacked(e, e.lows, 0, low); n > 0 {
+	putPacked(e, e.lows, 0, low)
+	if n > 0 {
 		putPacked(e, highs, 0, packedWidth(bits.Len64(allHighs)))
 		e.putPlaces(places, len(vals))
 	}
@@ -91,11 +92,9 @@ func splitBits[T int64 | uint32](lows, highs []int64, places []uint32, vals []T,
 func (e *encoder) putPlaces(places []uint32, n int) {
 	if len(places) >= n/7 {
 		e.body = append(e.body, placesInBitmap)
-		bitmap := e.extend((n + 7) / 8)
-		clear(bitmap)
-		for _, at := range places {
-			bitmap[at>>3] |= 1 << (at & 7)
-		}
+		end := len(e.body) + (n+7)/8
+		fillBitmap(e.extend((n+63)/64*8), places, 0)
+		e.body = e.body[:end]
 		return
 	}
 	var next, all uint32
@@ -131,7 +130,8 @@ func readPatched[W word](d *decoder, out []W, scratch *[]W) {
 func patchByGaps[W word](d *decoder, out, highs []W, low uint) {
 	at := uint64(0)
 	for i, gap := range d.places[:len(highs)] {
-		if at += uint64(gap); at >= uint64(len(out)) {
+		at += uint64(gap)
+		if at >= uint64(len(out)) {
 			d.fail("patch out of range")
 			return
 		}

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/intern"
+	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
 // maxGapBytes is how much that is not wanted is fetched to save a request.
@@ -121,7 +121,8 @@ func (c *picked) fetch(pages []int, get Get) error {
 		var data []byte
 		if length := c.pageStart(pages[n-1]+1) - start; length > 0 {
 			var err error
-			if data, err = get(c.offset+int64(start), int64(length)); err != nil {
+			data, err = get(c.offset+int64(start), int64(length))
+			if err != nil {
 				return err
 			}
 			if len(data) != length {
@@ -147,7 +148,8 @@ func (p *Picker) pickRows(c *picked) error {
 			page = c.pageOf(row)
 			a.reset()
 			var err error
-			if source, err = p.header.decode(&c.entry, page, page+1, c.held[page], a); err != nil {
+			source, err = p.header.decode(&c.entry, page, page+1, c.held[page], a)
+			if err != nil {
 				return err
 			}
 			first = page << c.shift
@@ -194,7 +196,8 @@ func (p *Picker) lookUp(c *picked) error {
 			page = n
 			a.reset()
 			var err error
-			if source, err = p.header.decode(&c.entry, page, page+1, c.held[page], a); err != nil {
+			source, err = p.header.decode(&c.entry, page, page+1, c.held[page], a)
+			if err != nil {
 				return err
 			}
 		}

@@ -31,8 +31,33 @@ func (p *Presence) Index(row int) (i int, ok bool) {
 	return int(p.ranks[w]) + bits.OnesCount64(p.Bits[w]&(bit-1)), p.Bits[w]&bit != 0
 }
 
-// rowsOf turns the ascending numbers of values into their rows.
-func (p *Presence) rowsOf(values []uint32) {
+// Keep copies those of some rows, counted from base, that have a value to kept, and
+// returns how many they are. kept must be as long as rows, and p a bitmap.
+//
+//go:noinline
+func (p *Presence) Keep(kept []uint16, base int, rows []uint16) (n int) {
+	words := p.Bits
+	for _, r := range rows {
+		row := uint(base) + uint(r)
+		kept[n] = r
+		n += int(words[row/64] >> (row % 64) & 1)
+	}
+	return n
+}
+
+// Number sets numbers to Index, less first, of each row from base. p must be a bitmap.
+//
+//go:noinline
+func (p *Presence) Number(numbers []uint16, base int, rows []uint16, first int) {
+	words, ranks := p.Bits, p.ranks
+	for i, r := range rows[:len(numbers)] {
+		row := uint(base) + uint(r)
+		numbers[i] = uint16(int(ranks[row/64]) + bits.OnesCount64(words[row/64]&(1<<(row%64)-1)) - first)
+	}
+}
+
+// RowsOf turns the ascending numbers of values into their rows.
+func (p *Presence) RowsOf(values []uint32) {
 	w := 0
 	for i, value := range values {
 		switch {
@@ -71,13 +96,29 @@ func (e *encoder) putPresence(column *entry, rows []uint32, first, n int) {
 	case isListed(column.count, e.rows):
 		putUints(e, rows, uint32(first), uint64(n-1))
 	default:
-		e.plane = resize(e.plane, (n+7)/8)
-		bitmap := e.plane
-		clear(bitmap)
-		for _, row := range rows {
-			bitmap[(row-uint32(first))>>3] |= 1 << (row & 7)
+		e.plane = resize(e.plane, (n+63)/64*8)
+		fillBitmap(e.plane, rows, uint32(first))
+		e.putPlane(e.plane[:(n+7)/8], e.effort)
+	}
+}
+
+// fillBitmap sets the bits of ascending places, less first, and clears the others. The bitmap is whole words.
+// It keeps the current word in a register, since reading back what was just stored would stall each step.
+//
+//go:noinline
+func fillBitmap(bitmap []byte, places []uint32, first uint32) {
+	clear(bitmap)
+	var word uint64
+	var last uint32
+	for _, place := range places {
+		place -= first
+		at := place >> 6 << 3
+		if at != last {
+			word = 0
 		}
-		e.putPlane(bitmap, e.effort)
+		word |= 1 << (place & 63)
+		binary.LittleEndian.PutUint64(bitmap[at:at+8], word)
+		last = at
 	}
 }
 
@@ -102,7 +143,8 @@ func (d *decoder) presence(p *Presence, row, value int, in page) {
 		if len(list) == 0 {
 			return
 		}
-		if fillWords(d, list, &d.highs, uint64(in.rows-1)); !rises(list) {
+		fillWords(d, list, &d.highs, uint64(in.rows-1))
+		if !rises(list) {
 			d.fail("rows out of order")
 		}
 		for i := 0; row > 0 && i < len(list); i++ {
@@ -111,7 +153,8 @@ func (d *decoder) presence(p *Presence, row, value int, in page) {
 		return
 	}
 	words := (in.rows + 63) / 64
-	if d.plane = resize(d.plane, 8*words); in.count == 0 {
+	d.plane = resize(d.plane, 8*words)
+	if in.count == 0 {
 		clear(d.plane)
 	} else {
 		clear(d.plane[8*words-8:])

@@ -1,6 +1,9 @@
 package block
 
-import "slices"
+import (
+	"bytes"
+	"unsafe"
+)
 
 // Search returns the rows in which String column i is text, given exactly the range
 // that Info names. It decodes a page at a time into scratch space, and stops
@@ -22,7 +25,8 @@ func (h *Header) Search(i int, data []byte, text string) (rows []uint32, err err
 		if err != nil {
 			return nil, err
 		}
-		if code = c.Dict.Index(text, 0); code >= 0 {
+		code = c.Dict.Index(text, 0)
+		if code >= 0 {
 			code += (page - rowPages) << e.dictShift
 		} else if page == e.pages()-1 {
 			return nil, nil
@@ -55,7 +59,7 @@ func (c *Column) Search(dst []uint32, text string) []uint32 {
 	for ; at >= 0; at = c.Dict.Index(text, at+1) {
 		dst = append(dst, uint32(at))
 	}
-	c.Present.rowsOf(dst[start:])
+	c.Present.RowsOf(dst[start:])
 	return dst
 }
 
@@ -64,17 +68,33 @@ func (c *Column) appendRowsOfCode(dst []uint32, code int) []uint32 {
 	dst = appendPlaces(dst, c.Codes.U8, uint8(code))
 	dst = appendPlaces(dst, c.Codes.U16, uint16(code))
 	dst = appendPlaces(dst, c.Codes.U32, uint32(code))
-	c.Present.rowsOf(dst[start:])
+	c.Present.RowsOf(dst[start:])
 	return dst
 }
 
+// appendPlaces appends the places of the codes that are want.
 func appendPlaces[T Uint](dst []uint32, codes []T, want T) []uint32 {
+	// The processor looks for one byte many at a time, and few codes share their lowest. That
+	// is no help if the byte is one that most codes have among their higher bytes.
+	const commonBytes = 4
+	size := int(unsafe.Sizeof(want))
+	if size > 1 && byte(want) < commonBytes {
+		for at, code := range codes {
+			if code == want {
+				dst = append(dst, uint32(at))
+			}
+		}
+		return dst
+	}
+	all := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(codes))), size*len(codes))
 	for at := 0; ; at++ {
-		skip := slices.Index(codes[at:], want)
+		skip := bytes.IndexByte(all[size*at:], byte(want))
 		if skip < 0 {
 			return dst
 		}
-		at += skip
-		dst = append(dst, uint32(at))
+		at += skip / size
+		if codes[at] == want {
+			dst = append(dst, uint32(at))
+		}
 	}
 }

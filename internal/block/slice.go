@@ -7,7 +7,8 @@ import "math/bits"
 // with the dictionary that c was decoded without. Memory and notes stay shared.
 func (c *Column) Slice(rows Span, dict *Column) *Column {
 	if dict == nil {
-		if dict = c; rows.Len() == c.Rows {
+		dict = c
+		if rows.Len() == c.Rows {
 			return c
 		}
 	}

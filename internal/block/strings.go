@@ -65,6 +65,9 @@ func (s *Strings) Index(want string, from int) int {
 		key = packed[:s.shape.bytes]
 	}
 	n := s.Len()
+	if s.tags == nil && !s.Packed() && len(key) > 0 && from < n {
+		return s.indexByEnding(key, from)
+	}
 	if s.tags == nil {
 		for i := from; i < n; i++ {
 			// Strings of one column tend to differ at the end.
@@ -81,9 +84,23 @@ func (s *Strings) Index(want string, from int) int {
 		if skip < 0 {
 			break
 		}
-		if i += skip; second[i] == byte(tag>>8) && bytes.Equal(s.stored(i), key) {
+		i += skip
+		if second[i] == byte(tag>>8) && bytes.Equal(s.stored(i), key) {
 			return i
 		}
+	}
+	return -1
+}
+
+// indexByEnding is Index for plain strings and a key that is not empty. It looks at the last
+// byte first, since the strings of one column tend to differ there, and often have one length.
+func (s *Strings) indexByEnding(key []byte, from int) int {
+	data, last, start := s.data, key[len(key)-1], s.bounds[from]
+	for i, end := range s.bounds[from+1:] {
+		if int(end-start) == len(key) && data[end-1] == last && bytes.Equal(data[start:end], key) {
+			return from + i
+		}
+		start = end
 	}
 	return -1
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/lanternwatch/shardlog/internal/intern"
+	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
 // The forms of a column's strings.
@@ -82,9 +82,11 @@ func (e *encoder) putTexts(name []byte, rows, codes []uint32, entries *intern.Li
 		e.putRows(&column, rows, nil, func(from, to int) { putUints(e, codes[from:to], 0, uint64(n-1)) })
 		e.putDictionary(&column, &t, shiftFor(n, stored, target))
 	}
-	if e.endColumn(start, &column); column.filterPages > 0 {
+	e.endColumn(start, &column)
+	if column.filterPages > 0 {
 		e.putFilter(&column, entries, t.shape, t.packed)
 	}
+	e.addTokens(&column, entries, t.shape, t.packed)
 }
 
 // texts is the entries of a column that is being written.
@@ -146,10 +148,14 @@ func (e *encoder) packIDs(entries *intern.List) (idShape, []byte) {
 		return idShape{}, nil
 	}
 	e.text = resize(e.text, entries.Len()*shape.bytes)
+	plainHex := shape.prefix == "" && !shape.uuid
 	for i, end := range entries.Ends {
-		if int(end) != (i+1)*chars || !shape.pack(e.text[i*shape.bytes:], entries.Data[i*chars:end]) {
+		if int(end) != (i+1)*chars || !plainHex && !shape.pack(e.text[i*shape.bytes:], entries.Data[i*chars:end]) {
 			return idShape{}, nil
 		}
+	}
+	if plainHex && !packDigits(e.text, entries.Data) { // all of them at once
+		return idShape{}, nil
 	}
 	return shape, e.text
 }
@@ -221,7 +227,8 @@ func (d *decoder) newTexts(c *Column, e *entry, entries, textBytes int) {
 	if entries >= minTagged && d.arena == nil {
 		c.Dict.tags = new(tags)
 	}
-	if c.Dict.shape = shapeOfCode(e.shapeCode); c.Dict.Packed() {
+	c.Dict.shape = shapeOfCode(e.shapeCode)
+	if c.Dict.Packed() {
 		if entries*c.Dict.shape.chars() > textBytes {
 			d.fail("ids do not add up")
 			entries = 0

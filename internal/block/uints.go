@@ -66,7 +66,8 @@ func packedWidth(width int) int {
 }
 
 func putPacked[T int64 | uint32](e *encoder, vals []T, base T, width int) {
-	if e.body = append(e.body, byte(width)); width > 0 {
+	e.body = append(e.body, byte(width))
+	if width > 0 {
 		pack(e.extend((len(vals)*width+7)/8+8), vals, base, uint(width))
 		e.body = e.body[:len(e.body)-8]
 	}
@@ -113,7 +114,8 @@ func (d *decoder) codes(u *Uints, from, to int, span uint64) (ascending bool) {
 		return true
 	}
 	d.work = resize(d.work, to-from)
-	if ascending = fillWords(d, d.work, &d.highs, span); u.U8 != nil {
+	ascending = fillWords(d, d.work, &d.highs, span)
+	if u.U8 != nil {
 		narrowTo8(u.U8[from:to], d.work)
 	} else {
 		narrowTo16(u.U16[from:to], d.work)
@@ -169,7 +171,8 @@ func readPacked[W word](d *decoder, out []W, mark byte) uint {
 	}
 	// What follows is passed too, so that whole words can be loaded up to the end.
 	in := d.data[d.at:]
-	if d.take((len(out)*int(width) + 7) / 8); d.failed() || width == 0 {
+	d.take((len(out)*int(width) + 7) / 8)
+	if d.failed() || width == 0 {
 		clear(out)
 		return 0
 	}

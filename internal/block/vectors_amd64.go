@@ -36,7 +36,8 @@ var expansions = func() (all [256][8]int8) {
 	for set := range all {
 		next := int8(0)
 		for i := range 8 {
-			if all[set][i] = -1; set>>i&1 != 0 {
+			all[set][i] = -1
+			if set>>i&1 != 0 {
 				all[set][i] = next
 				next++
 			}

@@ -31,12 +31,11 @@ type Identity struct {
 
 // Load reads a machine's identity, and refuses one that its peers would.
 func Load(dir, machine string) (*Identity, error) {
-	pem, err := os.ReadFile(CAPath(dir))
+	trust, err := Trust(dir)
 	if err != nil {
-		return nil, fmt.Errorf("%w: copy it from where 'shardlog certs' was run", err)
+		return nil, err
 	}
-	id := &Identity{authority: x509.NewCertPool()}
-	id.authority.AppendCertsFromPEM(pem)
+	id := &Identity{authority: trust.RootCAs}
 	own, err := loadPair(dir, machine)
 	if err == nil {
 		_, err = own.Leaf.Verify(x509.VerifyOptions{Roots: id.authority, DNSName: machine})
@@ -53,6 +52,17 @@ func Load(dir, machine string) (*Identity, error) {
 		id.served = append(id.served, public)
 	}
 	return id, nil
+}
+
+// Trust is for a client of the cluster that has no certificate of its own.
+func Trust(dir string) (*tls.Config, error) {
+	pem, err := os.ReadFile(CAPath(dir))
+	if err != nil {
+		return nil, fmt.Errorf("%w: copy it from where 'shardlog certs' was run", err)
+	}
+	authority := x509.NewCertPool()
+	authority.AppendCertsFromPEM(pem)
+	return &tls.Config{RootCAs: authority}, nil
 }
 
 func loadPair(dir, name string) (tls.Certificate, error) {
@@ -82,6 +92,9 @@ func (id *Identity) Public() *tls.Config {
 
 // HTTP is Public with HTTP/2, which gRPC needs.
 func (id *Identity) HTTP() *tls.Config {
+	if id == nil {
+		return nil
+	}
 	config := id.Public()
 	config.NextProtos = []string{"h2", "http/1.1"}
 	return config

@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 var allScopes = []string{client.ScopeIngest, client.ScopeQuery, client.ScopeManage}
@@ -53,6 +54,11 @@ func (c *Status) Run(ctx context.Context) error {
 	} else {
 		writeTable(os.Stdout, rows, nil)
 		fmt.Printf("\n%d shards, %d replicas, %d of %d nodes ready\n", status.Shards, status.Replicas, len(status.Nodes)-unready, len(status.Nodes))
+		for _, n := range status.Nodes {
+			if n.Warning != "" {
+				fmt.Printf("WARNING: %s: %s\n", n.Name, n.Warning)
+			}
+		}
 	}
 	switch {
 	case status.ControlProblem != "":
@@ -84,10 +90,14 @@ type Tenant struct {
 	Create named `cmd:"" help:"Create a tenant, and print a token with every scope."`
 	Limit  struct {
 		named
-		EventsPerSecond   *int64 `help:"On each ingest node."`
-		ConcurrentQueries *int64 `help:"On each query node."`
-		QueryMemoryBytes  *int64 `help:"For one query on one node."`
-	} `cmd:"" help:"Change a tenant's limits. 0 lifts one."`
+		Set               map[string]int64 `arg:"" optional:"" placeholder:"LIMIT=N" help:"Limits to change, such as datasets=1000. 0 restores a default."`
+		EventsPerSecond   *int64           `help:"Short for events_per_second=N."`
+		ConcurrentQueries *int64           `help:"Short for concurrent_queries=N."`
+		QueryMemoryBytes  *int64           `help:"Short for query_memory_bytes=N."`
+	} `cmd:"" help:"Change a tenant's limits, and print those in force."`
+	Usage struct {
+		Name string `arg:"" optional:"" help:"The tenant. By default all, the largest first."`
+	} `cmd:"" help:"Print what tenants keep and have computed."`
 	List struct{} `cmd:"" help:"List tenants and their limits."`
 	Drop named    `cmd:"" help:"Delete a tenant, its tokens and all of its events."`
 }
@@ -100,15 +110,17 @@ func (c *Tenant) Run(ctx context.Context, command *kong.Context) error {
 	}
 	switch command.Selected().Name {
 	case "create":
+		if earlier, _ := api.Tokens(ctx, c.Create.Name); len(earlier) > 0 {
+			fmt.Fprintf(os.Stderr, "The tenant %s exists already. This is one more token for it, and the other %d stay good.\n", c.Create.Name, len(earlier))
+		}
 		if _, err := api.PutTenant(ctx, c.Create.Name, client.Limits{}); err != nil {
 			return err
 		}
-		return printNewToken(ctx, api, c.Create.Name, allScopes)
+		return printNewToken(ctx, api, c.Create.Name, client.TokenSpec{Scopes: allScopes})
 	case "limit":
-		_, err := api.PutTenant(ctx, c.Limit.Name, client.Limits{
-			EventsPerSecond: c.Limit.EventsPerSecond, ConcurrentQueries: c.Limit.ConcurrentQueries, QueryMemoryBytes: c.Limit.QueryMemoryBytes,
-		})
-		return err
+		return c.changeLimits(ctx, api)
+	case "usage":
+		return printUsage(ctx, api, c.Usage.Name)
 	case "drop":
 		return api.DropTenant(ctx, c.Drop.Name)
 	}
@@ -116,22 +128,42 @@ func (c *Tenant) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	limit := func(n *int64) string {
-		if n == nil {
-			return ""
-		}
-		return fmt.Sprint(*n)
-	}
-	rows := [][]string{{"tenant", "events per second", "concurrent queries", "query memory bytes"}}
+	rows := [][]string{{"tenant", "limits other than the defaults"}}
 	for _, t := range tenants {
-		rows = append(rows, []string{t.Name, limit(t.Limits.EventsPerSecond), limit(t.Limits.ConcurrentQueries), limit(t.Limits.QueryMemoryBytes)})
+		var set []string
+		for _, name := range slices.Sorted(maps.Keys(t.Limits)) {
+			set = append(set, fmt.Sprint(name, "=", t.Limits[name]))
+		}
+		rows = append(rows, []string{t.Name, strings.Join(set, " ")})
+	}
+	writeTable(os.Stdout, rows, func(int) bool { return false })
+	return nil
+}
+
+func (c *Tenant) changeLimits(ctx context.Context, api *client.Client) error {
+	change := client.Limits{}
+	maps.Copy(change, c.Limit.Set)
+	for limit, amount := range map[quota.Limit]*int64{
+		quota.EventsPerSecond: c.Limit.EventsPerSecond, quota.ConcurrentQueries: c.Limit.ConcurrentQueries, quota.QueryMemoryBytes: c.Limit.QueryMemoryBytes,
+	} {
+		if amount != nil {
+			change[limit.String()] = *amount
+		}
+	}
+	tenant, err := api.PutTenant(ctx, c.Limit.Name, change)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{{"limit", "in force"}}
+	for _, name := range slices.Sorted(maps.Keys(tenant.InForce)) {
+		rows = append(rows, []string{name, fmt.Sprint(tenant.InForce[name])})
 	}
 	writeTable(os.Stdout, rows, func(col int) bool { return col > 0 })
 	return nil
 }
 
-func printNewToken(ctx context.Context, api *client.Client, tenant string, scopes []string) error {
-	token, err := api.CreateToken(ctx, tenant, scopes...)
+func printNewToken(ctx context.Context, api *client.Client, tenant string, spec client.TokenSpec) error {
+	token, err := api.IssueToken(ctx, tenant, spec)
 	if err == nil {
 		fmt.Println(token.Token)
 	}
@@ -142,8 +174,10 @@ func printNewToken(ctx context.Context, api *client.Client, tenant string, scope
 type Token struct {
 	Connection
 	Create struct {
-		Tenant string   `arg:""`
-		Scopes []string `required:"" enum:"ingest,query,manage" help:"Some of ingest, query and manage."`
+		Tenant    string   `arg:""`
+		Scopes    []string `required:"" enum:"ingest,query,manage" help:"Some of ingest, query and manage."`
+		Name      string   `help:"What it is for."`
+		ExpiresIn string   `placeholder:"DURATION" help:"How long it lasts. By default, until it is revoked."`
 	} `cmd:"" help:"Print a new token. It cannot be shown again."`
 	List struct {
 		Tenant string `arg:""`
@@ -162,7 +196,7 @@ func (c *Token) Run(ctx context.Context, command *kong.Context) error {
 	}
 	switch command.Selected().Name {
 	case "create":
-		return printNewToken(ctx, api, c.Create.Tenant, c.Create.Scopes)
+		return printNewToken(ctx, api, c.Create.Tenant, client.TokenSpec{Scopes: c.Create.Scopes, Name: c.Create.Name, ExpiresIn: c.Create.ExpiresIn})
 	case "revoke":
 		return api.RevokeToken(ctx, c.Revoke.Tenant, c.Revoke.ID)
 	}
@@ -170,9 +204,13 @@ func (c *Token) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	rows := [][]string{{"id", "scopes", "created"}}
+	rows := [][]string{{"id", "scopes", "created", "expires", "name"}}
 	for _, t := range tokens {
-		rows = append(rows, []string{t.ID, strings.Join(t.Scopes, ","), t.Created.Format(time.RFC3339)})
+		expires := ""
+		if !t.Expires.IsZero() {
+			expires = t.Expires.Format(time.RFC3339)
+		}
+		rows = append(rows, []string{t.ID, strings.Join(t.Scopes, ","), t.Created.Format(time.RFC3339), expires, t.Name})
 	}
 	writeTable(os.Stdout, rows, nil)
 	return nil
@@ -187,7 +225,6 @@ type Node struct {
 		named
 		Force bool `help:"Even a live storage node that is not drained. What it holds is a copy short until that is repaired."`
 	} `cmd:"" help:"Forget a node that is drained, or dead for good."`
-	Vouch named `cmd:"" help:"Give your word that a waiting log node's disk is not an old copy. If it is, acknowledged events are lost."`
 }
 
 // Run runs the subcommand.
@@ -200,12 +237,7 @@ func (c *Node) Run(ctx context.Context, command *kong.Context) error {
 	case "drain":
 		return api.DrainNode(ctx, c.Drain.Name)
 	case "remove":
-		if c.Remove.Force {
-			return api.ForceRemoveNode(ctx, c.Remove.Name)
-		}
-		return api.RemoveNode(ctx, c.Remove.Name)
-	case "vouch":
-		return api.Vouch(ctx, c.Vouch.Name)
+		return c.remove(ctx, api)
 	}
 	if c.Cluster == "" {
 		return errors.New("give --cluster, the file that lists the new node")

@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -68,23 +69,22 @@ func (c Connection) config(retryFor time.Duration) (client.Config, *cluster.File
 	if dir := file.CertsDir(c.filePath()); dir != "" && c.CA == "" {
 		cfg.CAFile = certs.CAPath(dir)
 	}
-	cfg.URLs = nil
-	for _, n := range file.Nodes {
-		switch n.Role {
-		case cluster.Ingest:
-			cfg.URLs = append(cfg.URLs, file.URL(n.HTTP))
-		case cluster.Query:
-			cfg.QueryURLs = append(cfg.QueryURLs, file.URL(n.HTTP))
-		}
-	}
+	cfg.URLs, cfg.QueryURLs = file.URLsOf(cluster.Ingest), file.URLsOf(cluster.Query)
 	return cfg, file, nil
 }
 
 func (c Connection) file() (*cluster.File, error) { return cluster.Load(c.filePath()) }
 
+// filePath finds the cluster file. It may be given as the folder of 'up', or as the manifest there.
 func (c Connection) filePath() string {
-	if info, err := os.Stat(c.Cluster); err == nil && info.IsDir() {
+	info, err := os.Stat(c.Cluster)
+	if err == nil && info.IsDir() {
 		return filepath.Join(c.Cluster, launch.TopologyName)
+	}
+	text, _ := os.ReadFile(c.Cluster) // loading it reports any error
+	var manifest struct{ URL string }
+	if json.Unmarshal(text, &manifest) == nil && manifest.URL != "" {
+		return filepath.Join(filepath.Dir(c.Cluster), launch.TopologyName)
 	}
 	return c.Cluster
 }

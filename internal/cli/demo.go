@@ -2,75 +2,159 @@ package cli
 
 import (
 	"context"
+	_ "embed"
+	"errors"
 	"fmt"
 	"io"
-	"math"
-	"math/rand/v2"
+	"net"
+	"net/url"
 	"os"
 	"time"
 
 	"github.com/lanternwatch/shardlog/client"
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/launch"
 )
 
 const (
-	demoTenant  = "demo"
-	demoDataset = "requests"
-	demoTick    = 100 * time.Millisecond
-	demoPast    = 5 * time.Minute
-	demoRecent  = `SELECT time FROM requests WHERE time > now() - interval '5 minutes' LIMIT 1`
-	demoQuery   = `SELECT service, count(*) AS requests, count(*) FILTER (WHERE status >= 500) AS errors,
+	demoTenant        = "demo"
+	demoRequests      = "requests"
+	demoTraces        = "traces"
+	demoDashboardName = "shop"
+	demoTick          = 200 * time.Millisecond
+	demoPast          = 15 * time.Minute
+	demoLatest        = `SELECT max(time) FROM requests WHERE time > now() - interval '15 minutes' AND time <= now()`
+	demoQuery         = `SELECT service, count(*) AS requests, count(*) FILTER (WHERE status >= 500) AS errors,
            percentile_disc(0.99) WITHIN GROUP (ORDER BY duration_ms) AS p99_ms
     FROM requests WHERE time > now() - interval '1 minute' GROUP BY 1 ORDER BY 2 DESC`
 )
 
+//go:embed demo_dashboard.json
+var demoDashboard []byte
+
+// demoRule fires and resolves with the recurring incident.
+var demoRule = client.Rule{
+	Name: "errors", Every: "2s",
+	SQL: `SELECT service, count(*) AS errors FROM requests
+WHERE status >= 500 AND time > now() - interval '30 seconds'
+GROUP BY service HAVING count(*) > 30`,
+	Labels: map[string]string{"severity": "page"},
+	Annotations: map[string]string{
+		"explore": url.Values{"dataset": {demoRequests}, "by": {"service"}, "filter": {`{"field":"status","op":">=","value":500}`}}.Encode(),
+	},
+}
+
 // Demo feeds a made-up shop's requests to a cluster until ctx ends, and tells
-// the reader of out how to query them.
+// the reader of out how to look at them.
 func Demo(ctx context.Context, m launch.Manifest, out io.Writer) error {
-	admin, err := client.New(client.Config{URLs: []string{m.URL}, Token: m.AdminToken, CAFile: m.CA})
+	api, token, err := createDemoTenant(ctx, m)
 	if err != nil {
 		return err
 	}
-	if _, err := admin.PutTenant(ctx, demoTenant, client.Limits{}); err != nil {
+	requests := api.NewWriter(demoRequests, client.WriterConfig{Linger: 250 * time.Millisecond})
+	defer requests.Close(ctx)
+	spans := api.NewWriter(demoTraces, client.WriterConfig{})
+	defer spans.Close(ctx)
+
+	fed, err := demoResumption(ctx, api)
+	if err != nil {
 		return err
+	}
+	shop := newShop(time.Now())
+	catchUp := func() error {
+		for now := time.Now(); fed.Add(demoTick).Before(now); fed = fed.Add(demoTick) {
+			newRequests, newSpans := shop.traffic(fed, demoTick)
+			err := writeAll(ctx, requests, newRequests)
+			if err != nil {
+				return err
+			}
+			err = writeAll(ctx, spans, newSpans)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err = catchUp()
+	if err != nil {
+		return err
+	}
+	// A rule is refused until its fields are known.
+	err = errors.Join(requests.Flush(ctx), spans.Flush(ctx))
+	if err != nil {
+		return err
+	}
+	err = saveDemoDefinitions(ctx, api)
+	if err != nil {
+		return err
+	}
+	shop.prolong(time.Now())
+	invite(out, m, token)
+	for err == nil && beat.Sleep(ctx, demoTick) {
+		err = catchUp()
+	}
+	return err
+}
+
+func createDemoTenant(ctx context.Context, m launch.Manifest) (*client.Client, string, error) {
+	admin, err := client.New(client.Config{URLs: []string{m.URL}, Token: m.AdminToken, CAFile: m.CA})
+	if err != nil {
+		return nil, "", err
+	}
+	_, err = admin.PutTenant(ctx, demoTenant, client.Limits{})
+	if err != nil {
+		return nil, "", err
 	}
 	token, err := admin.CreateToken(ctx, demoTenant, allScopes...)
 	if err != nil {
-		return err
+		return nil, "", err
 	}
 	api := admin.WithToken(token.Token)
-	if _, err := api.Configure(ctx, demoDataset, client.Settings{Retention: "24h"}); err != nil {
+	for _, dataset := range []string{demoRequests, demoTraces} {
+		_, err = api.Configure(ctx, dataset, client.Settings{Retention: "24h"})
+		if err != nil {
+			return nil, "", err
+		}
+	}
+	return api, token.Token, nil
+}
+
+// demoResumption is the time from which events are made up: where an earlier run
+// stopped, or else far enough back that a chart opens full.
+func demoResumption(ctx context.Context, api *client.Client) (time.Time, error) {
+	answer, err := api.Query(ctx, client.Query{SQL: demoLatest})
+	if err != nil {
+		return time.Time{}, err
+	}
+	latest, found := answer.Rows[0][0].(string)
+	if !found {
+		return time.Now().Add(-demoPast), nil
+	}
+	return time.Parse(time.RFC3339Nano, latest)
+}
+
+// saveDemoDefinitions leaves the dashboard and the rule as they are if an earlier
+// run made them, since the user may have changed them.
+func saveDemoDefinitions(ctx context.Context, api *client.Client) error {
+	dashboards, err := api.Dashboards(ctx)
+	if err != nil || len(dashboards) > 0 {
 		return err
 	}
-	w := api.NewWriter(demoDataset, client.WriterConfig{Linger: 250 * time.Millisecond})
-	defer w.Close(ctx)
-	// An empty chart is given a past, so that it opens full.
-	fed := time.Now()
-	if past, err := api.Query(ctx, client.Query{SQL: demoRecent}); err != nil {
+	_, err = api.PutRule(ctx, demoRule)
+	if err != nil {
 		return err
-	} else if len(past.Rows) == 0 {
-		fed = fed.Add(-demoPast)
 	}
-	for first := true; ; first = false {
-		for now := time.Now(); fed.Before(now); fed = fed.Add(demoTick) {
-			// Traffic swells and ebbs, so that a chart has something to show.
-			for range 30 + int(15*math.Sin(float64(fed.UnixMilli())/15_000)) {
-				if err := w.Write(ctx, demoEvent(fed.Add(-rand.N(demoTick)))); err != nil {
-					return err
-				}
-			}
-		}
-		if first {
-			if err := w.Flush(ctx); err != nil {
-				return err
-			}
-			invite(out, m, token.Token)
-		}
-		if !beat.Sleep(ctx, demoTick) {
-			return nil
+	return api.PutDashboard(ctx, demoDashboardName, demoDashboard)
+}
+
+func writeAll(ctx context.Context, w *client.Writer, events []map[string]any) error {
+	for _, event := range events {
+		err := w.Write(ctx, event)
+		if err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func invite(out io.Writer, m launch.Manifest, token string) {
@@ -78,31 +162,17 @@ func invite(out io.Writer, m launch.Manifest, token string) {
 	if m.CA != "" {
 		env += " SHARDLOG_CA=" + m.CA
 	}
-	fmt.Fprintf(out, "About 300 sample events a second are arriving. Watch them at\n\n")
-	fmt.Fprintf(out, "  %s/#dataset=%s&by=service&token=%s\n\nor, in another terminal:\n\n", m.URL, demoDataset, token)
-	fmt.Fprintf(out, "  export %s\n  %s sql \"%s\"\n\n", env, os.Args[0], demoQuery)
-}
-
-func demoEvent(at time.Time) map[string]any {
-	services := []string{"catalog", "search", "cart", "checkout", "payments"}
-	regions := []string{"eu-west", "us-east", "ap-south"}
-	service := min(rand.N(len(services)), rand.N(len(services)))
-	duration := 8 * float64(1+service) * math.Exp(0.6*rand.NormFloat64())
-	status, failing := 200, 0.004
-	if services[service] == "checkout" && at.Unix()%90 < 15 { // a recurring incident
-		duration, failing = 5*duration, 0.2
+	fmt.Fprintf(out, "\nA made-up shop is sending about %d requests a second. Its dashboard is at\n\n", shopRequestsPerSecond)
+	fmt.Fprintf(out, "  %s/#view=dashboards&dashboard=%s&token=%s\n\n", m.URL, demoDashboardName, token)
+	fmt.Fprintf(out, "Its checkout is failing now, as it does every %.0f minutes. To find out why, start from the alert:\n\n", incidentEvery.Minutes())
+	fmt.Fprintf(out, "  %s/#view=alerts&rule=%s&token=%s\n\nOr, in another terminal:\n\n", m.URL, demoRule.Name, token)
+	fmt.Fprintf(out, "  export %s\n  %s sql \"%s\"\n  %[2]s alert history %[4]s\n", env, os.Args[0], demoQuery, demoRule.Name)
+	for _, node := range m.Nodes {
+		host, port, err := net.SplitHostPort(node.Postgres)
+		if err == nil {
+			fmt.Fprintf(out, "  PGPASSWORD=$SHARDLOG_TOKEN psql -h %s -p %s -U %s\n", host, port, demoTenant)
+			break
+		}
 	}
-	if roll := rand.Float64(); roll < failing {
-		status = 503
-	} else if roll > 0.97 {
-		status = 404
-	}
-	return map[string]any{
-		"time":        at.UnixMilli(),
-		"service":     services[service],
-		"region":      regions[rand.N(len(regions))],
-		"status":      status,
-		"duration_ms": math.Round(duration*10) / 10,
-		"user_id":     fmt.Sprintf("u%d", int(rand.ExpFloat64()*2000)),
-	}
+	fmt.Fprintln(out)
 }

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +30,9 @@ const maxBodyBytes = 64 << 20
 type Send struct {
 	Connection
 	Dataset string   `arg:"" help:"Dataset to add to. The first batch creates it."`
-	Files   []string `arg:"" optional:"" help:"NDJSON, JSON or Arrow stream files, plain, gzip or zstd. Standard input by default."`
+	Files   []string `arg:"" optional:"" help:"NDJSON, JSON, CSV or Arrow stream files, plain, gzip or zstd, or Parquet files. Standard input by default."`
+	Format  string   `short:"f" enum:"auto,csv,parquet,lines" default:"auto" help:"One of csv, parquet and lines, where each line is an event's body. By default, names with .csv and .parquet are taken for those."`
+	Text    []string `placeholder:"COLUMN" help:"CSV columns that stay text even where they look like numbers."`
 }
 
 // Run sends the files one after another, and stops at the first failure.
@@ -44,10 +48,11 @@ func (c *Send) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &sender{api: api, dataset: c.Dataset}
+	s := &sender{api: api, dataset: c.Dataset, format: c.Format, asText: c.Text}
 	began := time.Now()
 	for _, name := range c.Files {
-		if err = s.sendFile(ctx, name, bar); err != nil {
+		err = s.sendFile(ctx, name, bar)
+		if err != nil {
 			err = fmt.Errorf("%s: %w", name, err)
 			break
 		}
@@ -73,17 +78,22 @@ func newProgressBar(files []string) (*progressbar.ProgressBar, error) {
 	if !known || total == 0 {
 		total = -1
 	}
+	return newByteBar(total, "sending"), nil
+}
+
+// newByteBar shows only on a terminal. A total of -1 is unknown.
+func newByteBar(total int64, description string) *progressbar.ProgressBar {
 	return progressbar.NewOptions64(total,
 		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
 		progressbar.OptionSetWriter(os.Stderr),
-		progressbar.OptionSetDescription("sending"),
+		progressbar.OptionSetDescription(description),
 		progressbar.OptionShowBytes(true),
 		progressbar.OptionShowCount(),
 		progressbar.OptionThrottle(100*time.Millisecond),
 		progressbar.OptionClearOnFinish(),
 		// Otherwise a goroutine of the bar's own draws it, and races with its end.
 		progressbar.OptionSetSpinnerChangeInterval(0),
-	), nil
+	)
 }
 
 // progress never fails a read, as the bar would if a file grew past its first size.
@@ -97,6 +107,8 @@ func (p progress) Write(b []byte) (int, error) {
 type sender struct {
 	api     *client.Client
 	dataset string
+	format  string
+	asText  []string
 	saved   atomic.Int64
 }
 
@@ -106,7 +118,8 @@ func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.Pro
 	file := os.Stdin
 	if name != "-" {
 		var err error
-		if file, err = os.Open(name); err != nil {
+		file, err = os.Open(name)
+		if err != nil {
 			return err
 		}
 		defer file.Close()
@@ -114,7 +127,11 @@ func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.Pro
 	// A read from a pipe or a terminal cannot be interrupted, so don't wait for one.
 	result := make(chan error, 1)
 	go func() {
-		result <- s.send(ctx, io.TeeReader(file, progress{bar}))
+		if format := s.formatOf(name); format == "parquet" {
+			result <- s.sendEvents(ctx, func(emit func([]byte) error) error { return eachParquetRow(file, emit) })
+		} else {
+			result <- s.send(ctx, format, io.TeeReader(file, progress{bar}))
+		}
 	}()
 	select {
 	case err := <-result:
@@ -124,7 +141,15 @@ func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.Pro
 	}
 }
 
-func (s *sender) send(ctx context.Context, src io.Reader) error {
+func (s *sender) formatOf(name string) string {
+	extension := filepath.Ext(strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(name), ".gz"), ".zst"))
+	if s.format == "auto" && (extension == ".csv" || extension == ".parquet") {
+		return extension[1:]
+	}
+	return s.format
+}
+
+func (s *sender) send(ctx context.Context, format string, src io.Reader) error {
 	in := bufio.NewReaderSize(src, 256<<10)
 	magic, _ := in.Peek(2) // a failure comes again at the next read
 	switch string(magic) {
@@ -133,19 +158,31 @@ func (s *sender) send(ctx context.Context, src io.Reader) error {
 		if err != nil {
 			return err
 		}
-		return s.send(ctx, plain)
+		return s.send(ctx, format, plain)
 	case "\x28\xb5":
 		plain, err := zstd.NewReader(in)
 		if err != nil {
 			return err
 		}
 		defer plain.Close()
-		return s.send(ctx, plain)
+		return s.send(ctx, format, plain)
 	case "\xff\xff":
 		return s.sendArrow(ctx, in)
 	}
+	return s.sendEvents(ctx, func(emit func([]byte) error) error {
+		switch format {
+		case "csv":
+			return eachCSVRow(in, s.asText, emit)
+		case "lines":
+			return eachLine(in, emit)
+		}
+		return eachEvent(in, emit)
+	})
+}
+
+func (s *sender) sendEvents(ctx context.Context, each func(emit func([]byte) error) error) error {
 	w := s.api.NewWriter(s.dataset, client.WriterConfig{OnReceipt: s.count})
-	err := eachEvent(in, func(event []byte) error { return w.WriteJSON(ctx, event) })
+	err := each(func(event []byte) error { return w.WriteJSON(ctx, event) })
 	if closeErr := w.Close(ctx); closeErr != nil {
 		return closeErr
 	}

@@ -115,7 +115,8 @@ func writeTable(w io.Writer, rows [][]string, alignRight func(col int) bool) {
 	for _, row := range append([][]string{rows[0], rule}, rows[1:]...) {
 		for i, cell := range row {
 			pad := strings.Repeat(" ", widths[i]-utf8.RuneCountInString(cell))
-			if row[i] = cell + pad; alignRight != nil && alignRight(i) {
+			row[i] = cell + pad
+			if alignRight != nil && alignRight(i) {
 				row[i] = pad + cell
 			}
 		}

@@ -59,7 +59,19 @@ type File struct {
 	Network
 	// BlobStore is an s3:// URL that stands in for blob nodes.
 	BlobStore string `json:"blob_store,omitempty"`
-	Nodes     []Node `json:"nodes"`
+	// NotifyAllow lists where alert rules may send their changes. Each node adds its --notify-allow.
+	NotifyAllow []string `json:"notify_allow,omitempty"`
+	// MuteAlerts has alerts' changes recorded and then dropped, as in a drill.
+	MuteAlerts bool `json:"mute_alerts,omitempty"`
+	// Restores names the backup that the founders' folders are filled from, if they do not start empty.
+	Restores *Backup `json:"restores,omitempty"`
+	Nodes    []Node  `json:"nodes"`
+}
+
+// Backup names one finished backup. Its Run tells it from one of that Number in another place.
+type Backup struct {
+	Number int    `json:"number"`
+	Run    string `json:"run"`
 }
 
 // Tuning decides when work is done, never what is true, so it may change at any time.
@@ -117,7 +129,8 @@ func Load(path string) (*File, error) {
 	dec := json.NewDecoder(bytes.NewReader(data))
 	dec.DisallowUnknownFields()
 	var f File
-	if err = dec.Decode(&f); err == nil {
+	err = dec.Decode(&f)
+	if err == nil {
 		err = f.Validate()
 	}
 	if err != nil {
@@ -145,7 +158,8 @@ func WriteJSON(path string, v any) error {
 		return err
 	}
 	_, err = tmp.Write(append(data, '\n'))
-	if err = errors.Join(err, tmp.Sync(), tmp.Close()); err == nil {
+	err = errors.Join(err, tmp.Sync(), tmp.Close())
+	if err == nil {
 		err = Rename(tmp.Name(), path)
 	}
 	if err != nil {

@@ -34,6 +34,16 @@ func (n Network) URL(addr string) string {
 	return "http://" + addr
 }
 
+// URLsOf returns the URLs of a role's nodes that are not retired.
+func (f *File) URLsOf(role Role) (urls []string) {
+	for _, n := range f.Nodes {
+		if n.Role == role && !n.Retired {
+			urls = append(urls, f.URL(n.HTTP))
+		}
+	}
+	return urls
+}
+
 // MayListen refuses an address that would put tokens and events on a network in the clear.
 func (n Network) MayListen(addr string) error {
 	if n.TLSDir != "" || n.InsecureNetwork {

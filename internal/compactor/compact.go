@@ -6,41 +6,84 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 const (
 	fetchers = 16
 	// uploadLead gives large outputs longer to commit before their era closes.
 	uploadLead = 5 * time.Second
+	// ordinaryTextBytes is so little decoded text that it is not worth a wait.
+	ordinaryTextBytes = 1 << 20
 )
 
 // task is a job and the snapshot that it works from.
 type task struct {
 	*Node
-	shard   order.Shard
+	shard   logtypes.Shard
 	dataset shard.DatasetID
 	snap    *replay.Snapshot
-	// yieldsUntil is when queries would begin to lose more by the backlog than they gain by going first.
-	yieldsUntil order.Time
-	// conditions has the deletes parsed so far.
-	conditions map[order.Position]*sql.Condition
+	// due is when the job should have begun.
+	due logtypes.Time
+	// slow is set if the job has the slow queue. Otherwise searchLeft is the processor time that it may still search for.
+	slow       bool
+	searchLeft time.Duration
+	// conditions has deletes that were parsed, in conditionBytes, and hiddenRows the results of searches.
+	conditions     map[logtypes.Position]*engine.Criterion
+	conditionBytes int
+	hiddenRows     map[shard.BlockID]engine.RowSet
+}
+
+// catchPanic turns a panic into an error, so that one block can't end every compactor that meets it.
+func catchPanic(work func() error) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
+		}
+	}()
+	return work()
+}
+
+// compute runs work on a processor, with memory for the text that it decodes. Nothing
+// that holds either waits for the memory of withMemory, so the two can't deadlock.
+func (n *Node) compute(ctx context.Context, decodedBytes int64, work func() error) error {
+	if decodedBytes > ordinaryTextBytes {
+		weight := min(decodedBytes, n.cfg.MemoryBytes/2)
+		err := n.decoded.Acquire(ctx, weight)
+		if err != nil {
+			return err
+		}
+		defer n.decoded.Release(weight)
+		if weight > n.cfg.MemoryBytes/4 {
+			runtime.GC() // The runtime's limit is soft, and would let this come on top of the last job's garbage.
+		}
+	}
+	select {
+	case n.cores <- struct{}{}:
+		defer func() { <-n.cores }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return catchPanic(work)
 }
 
 func (n *Node) do(ctx context.Context, j job) error {
-	if j.Kind == plan.Erase {
-		return n.work(ctx, j) // it takes memory for one block at a time, and lets others in between
+	// Erasure and searches take memory for one block at a time, and the slow queue only after its search.
+	if j.Kind == plan.Erase || j.Kind == plan.Search || j.slow {
+		return n.work(ctx, j)
 	}
 	return n.withMemory(ctx, j.Inputs, func() error { return n.work(ctx, j) })
 }
@@ -62,26 +105,47 @@ func (n *Node) work(ctx context.Context, j job) error {
 	defer cancel()
 
 	// A snapshot that lags is safe: it can only make the record void.
-	snap, err := n.crew.Reader.AtLeast(ctx, j.shard, j.dataset, 0)
+	snap, err := n.worker.Reader.AtLeast(ctx, j.shard, j.dataset, 0)
 	if err != nil {
 		return err
 	}
-	defer snap.Release()
+	if j.slow {
+		// It may take minutes, and would keep all of the shard's garbage from being collected.
+		// If one of its own blocks is collected meanwhile, the job was void anyway.
+		snap.Release()
+	} else {
+		defer snap.Release()
+	}
 	inputs := make([]*shard.Block, 0, len(j.Inputs))
 	for _, planned := range j.Inputs {
 		if b := snap.Block(planned.ID); b != nil {
 			inputs = append(inputs, b)
 		}
 	}
-	if j.Inputs = inputs; len(inputs) == 0 {
+	j.Inputs = inputs
+	if len(inputs) == 0 {
 		return nil
 	}
-	t := task{n, j.shard, j.dataset, snap, j.start.Add(n.policy.Fresh), map[order.Position]*sql.Condition{}}
+	t := task{
+		Node: n, shard: j.shard, dataset: j.dataset, snap: snap, due: j.start,
+		slow: j.slow, searchLeft: costlySearch,
+		conditions: map[logtypes.Position]*engine.Criterion{}, hiddenRows: map[shard.BlockID]engine.RowSet{},
+	}
+	if j.Kind == plan.Search {
+		return t.saveVectors(ctx, inputs, j.helped && !j.slow)
+	}
 	if j.Kind == plan.Erase {
-		t.yieldsUntil = math.MaxInt64 // queries lose nothing by this backlog
+		t.due = math.MaxInt64 // queries lose nothing by this backlog
 		return t.erase(ctx, inputs)
 	}
-	return t.compact(ctx, j.Job)
+	if !j.slow {
+		return t.compact(ctx, j.Job)
+	}
+	j.Inputs, err = t.searchAhead(ctx, inputs)
+	if err != nil {
+		return err
+	}
+	return n.withMemory(ctx, j.Inputs, func() error { return t.compact(ctx, j.Job) })
 }
 
 // erase reads only the columns that the deletes name, and rewrites only the
@@ -95,18 +159,21 @@ func (t *task) erase(ctx context.Context, blocks []*shard.Block) error {
 		if failure == nil && time.Since(began) > t.policy.Fresh/2 { // a block that fails must not shield those behind it
 			break
 		}
-		failure = cmp.Or(failure, t.withMemory(ctx, blocks[i:i+1], func() error {
-			hidden, err := t.hidesRows(ctx, b)
-			switch {
-			case err == nil && hidden:
-				err = t.compact(ctx, plan.Alone(b))
-			case err == nil:
-				restamp.Blocks = append(restamp.Blocks, b.ID)
-			}
-			return err
-		}))
+		hidden, err := t.hidesRows(ctx, b)
+		switch {
+		case err == nil && hidden:
+			err = t.withMemory(ctx, blocks[i:i+1], func() error { return t.compact(ctx, plan.Alone(b)) })
+		case err == nil:
+			restamp.Blocks = append(restamp.Blocks, b.ID)
+		}
+		delete(t.hiddenRows, b.ID)
+		failure = cmp.Or(failure, err)
+		if errors.Is(err, errCostly) {
+			break
+		}
 	}
 	if len(restamp.Blocks) > 0 {
+		slices.Sort(restamp.Blocks)
 		if _, err := t.append(ctx, &restamp); err != nil {
 			return err
 		}
@@ -116,7 +183,7 @@ func (t *task) erase(ctx context.Context, blocks []*shard.Block) error {
 }
 
 func (t *task) hidesRows(ctx context.Context, b *shard.Block) (bool, error) {
-	if t.snap.ExpiredIn(b) {
+	if t.snap.ExpiredIn(b) && !t.slow {
 		return true, nil
 	}
 	source, err := replay.OpenBlock(ctx, t.cfg.Blobs, t.shard, b)
@@ -124,7 +191,7 @@ func (t *task) hidesRows(ctx context.Context, b *shard.Block) (bool, error) {
 		return false, err
 	}
 	drop, err := t.hidden(ctx, b, source.Header, source)
-	return drop.Count() > 0, err
+	return drop.Count() > 0 || t.snap.ExpiredIn(b), err
 }
 
 func (t *task) compact(ctx context.Context, j plan.Job) error {
@@ -132,11 +199,27 @@ func (t *task) compact(ctx context.Context, j plan.Job) error {
 	if err != nil {
 		return err
 	}
-	outputs, cuts, err := t.merge(ctx, j, inputs)
+	headers := make([]*block.Header, len(inputs))
+	for i, b := range inputs {
+		headers[i] = b.Header
+	}
+	runs := t.policy.Runs(headers)
+	for _, run := range runs {
+		part := j.Part(run)
+		if len(runs) == 1 || part.Changes() {
+			err = cmp.Or(t.compactRun(ctx, part, inputs[run.From:run.To], run.DecodedBytes), err)
+		}
+	}
+	return err
+}
+
+func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block, decodedBytes int64) error {
+	outputs, cuts, err := t.merge(ctx, j, inputs, decodedBytes)
 	if errors.Is(err, block.ErrTooLarge) && len(j.Inputs) > 1 {
-		a, b := j, j
-		a.Inputs, b.Inputs = j.Inputs[:len(j.Inputs)/2], j.Inputs[len(j.Inputs)/2:]
-		return errors.Join(t.compact(ctx, a), t.compact(ctx, b))
+		half := len(inputs) / 2
+		return errors.Join(
+			t.compactRun(ctx, j.Part(plan.Run{To: half, Full: true}), inputs[:half], decodedBytes),
+			t.compactRun(ctx, j.Part(plan.Run{From: half, To: len(inputs), Full: true}), inputs[half:], decodedBytes))
 	}
 	if err != nil {
 		return err
@@ -151,9 +234,10 @@ func (t *task) compact(ctx context.Context, j plan.Job) error {
 		headerBytes, _ := block.HeaderBytes(b.Data()) // it has just been opened
 		u := shard.Upload{
 			Rows: uint32(b.Rows), Bytes: uint32(b.Bytes), HeaderBytes: uint32(headerBytes),
-			MinTime: order.Time(b.MinTime), MaxTime: order.Time(b.MaxTime), Level: uint8(j.LevelOf(cuts, order.Time(b.MinTime))),
+			MinTime: logtypes.Time(b.MinTime), MaxTime: logtypes.Time(b.MaxTime), Level: uint8(j.LevelOf(cuts, logtypes.Time(b.MinTime))),
 		}
-		if u.Blob, err = t.client.NewBlob(ctx, t.shard, uploadLead); err != nil {
+		u.Blob, err = t.client.NewBlob(ctx, t.shard, uploadLead)
+		if err != nil {
 			return err
 		}
 		record.Outputs = append(record.Outputs, u)
@@ -190,13 +274,7 @@ func (t *task) fetch(ctx context.Context, blocks []*shard.Block) ([]*block.Block
 	return opened, g.Wait()
 }
 
-func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block) (outputs []*block.Block, cuts []int64, err error) {
-	select {
-	case t.cores <- struct{}{}:
-		defer func() { <-t.cores }()
-	case <-ctx.Done():
-		return nil, nil, ctx.Err()
-	}
+func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, decodedBytes int64) (outputs []*block.Block, cuts []int64, err error) {
 	inputs, visible := make([]block.MergeInput, len(opened)), 0
 	for i, b := range opened {
 		drop, err := t.hidden(ctx, j.Inputs[i], b.Header, b)
@@ -205,15 +283,24 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block) (ou
 		}
 		inputs[i], visible = block.MergeInput{Block: b, Drop: drop}, visible+b.Rows-drop.Count()
 	}
+	if len(opened) == 1 && decodedBytes > t.cfg.MemoryBytes/2 && visible == opened[0].Rows {
+		return opened, nil, nil // a copy, whose level says that it is not to be merged
+	}
+	if decodedBytes > t.cfg.MemoryBytes { // which only a single block can be
+		return nil, nil, errTooLarge
+	}
 	effort := block.Small
 	if j.Kind == plan.Fresh && visible < plan.KeepRows {
 		effort = block.Fast
 	}
-	yield := t.cfg.Yield
-	if t.client.LogTime() > t.yieldsUntil {
-		yield = nil
+	write := func() (err error) {
+		outputs, cuts, err = rewrite(inputs, j.Kind == plan.Fresh, effort, t.partRows())
+		return err
 	}
-	yielding(yield, func() { outputs, cuts, err = rewrite(inputs, j.Kind == plan.Fresh, effort, partRows) })
+	err = t.compute(ctx, decodedBytes, func() (err error) {
+		withNiceness(t.cfg.Yield, nicenessFor(time.Duration(t.client.LogTime()-t.due), t.policy.Fresh), func() { err = catchPanic(write) })
+		return err
+	})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -225,6 +312,11 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block) (ou
 		return nil, nil, fmt.Errorf("the merge is off by %d rows", visible)
 	}
 	return outputs, cuts, nil
+}
+
+// partRows is the most rows of one block that fit in memory at once.
+func (n *Node) partRows() int {
+	return int(min(max(n.cfg.MemoryBytes/(2*block.MergeBytesPerRow), plan.KeepRows), maxPartRows)) &^ 63
 }
 
 func (t *task) commit(ctx context.Context, record *shard.Compaction) error {
@@ -259,7 +351,7 @@ func (t *task) commit(ctx context.Context, record *shard.Compaction) error {
 func (t *task) append(ctx context.Context, r shard.Record) (shard.Verdict, error) {
 	result, err := t.client.Append(ctx, t.shard, r)
 	if err == nil {
-		_ = t.crew.Reader.Await(ctx, t.shard, result.Position) // at worst, a void job
+		_ = t.worker.Reader.Await(ctx, t.shard, result.Position) // at worst, a void job
 	}
 	return result.Verdict, err
 }

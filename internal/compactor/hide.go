@@ -2,45 +2,118 @@ package compactor
 
 import (
 	"context"
-	"fmt"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
+// maxConditionBytes bounds the parsed deletes that one job keeps.
+const maxConditionBytes = 12 << 20
+
+// vectorTimeout is how long a deletion vector is waited for.
+const vectorTimeout = 5 * time.Second
+
+// searchAhead finds the hidden rows of a slow job's first blocks before it takes any
+// memory, and returns those blocks. The rest are left to another job.
+func (t *task) searchAhead(ctx context.Context, blocks []*shard.Block) ([]*shard.Block, error) {
+	began := time.Now()
+	for i, b := range blocks {
+		if i > 1 && time.Since(began) > slowTurn {
+			return blocks[:i], nil
+		}
+		_, err := t.hidesRows(ctx, b)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return blocks, nil
+}
+
 // hidden returns the rows of b that the snapshot's deletes and expiry hide.
-func (t *task) hidden(ctx context.Context, b *shard.Block, header *block.Header, columns engine.Columns) (engine.RowSet, error) {
-	var conditions []*sql.Condition
-	if t.snap.ExpiredIn(b) {
-		conditions = append(conditions, &sql.Condition{Range: sql.Range{Max: int64(t.snap.Expiry.Before) - 1}})
+func (t *task) hidden(ctx context.Context, b *shard.Block, header *block.Header, columns engine.Columns) (rows engine.RowSet, err error) {
+	rows, known := t.hiddenRows[b.ID]
+	if known || !t.snap.ExpiredIn(b) && len(t.snap.DeletesFor(b)) == 0 {
+		return rows, nil
 	}
-	for _, d := range t.snap.DeletesFor(b) {
-		if t.conditions[d.Position] == nil {
-			parsed, err := sql.ParseCondition(d.Where)
-			if err != nil {
-				return nil, fmt.Errorf("the delete at %d: %w", d.Position, err)
-			}
-			t.conditions[d.Position] = parsed
+	hider := t.hider(ctx, b)
+	err = t.metered(ctx, b, header, func(ctx context.Context) (err error) {
+		in := t.columnsOf(header, columns)
+		if t.snap.ExpiredIn(b) {
+			in.Hidden, err = engine.Hide(ctx, in, &sql.Condition{Range: sql.Range{Max: int64(t.snap.Expiry.Before) - 1}})
 		}
-		conditions = append(conditions, t.conditions[d.Position])
+		if err == nil {
+			rows, err = hider.Hide(ctx, in, t.snap.DeletesFor(b), nil)
+		}
+		return err
+	})
+	if err == nil {
+		t.hiddenRows[b.ID] = rows
 	}
-	return engine.Hide(ctx, engine.Block{Header: header, Columns: &once{from: columns}}, conditions...)
+	return rows, err
 }
 
-// once decodes each column once, however many deletes name it.
-type once struct {
-	from    engine.Columns
-	decoded map[int]*block.Column
+// hider starts from b's deletion vector. One that can't be read only means more to search.
+func (t *task) hider(ctx context.Context, b *shard.Block) *replay.Hider {
+	ctx, cancel := context.WithTimeout(ctx, vectorTimeout)
+	defer cancel()
+	vector, _ := replay.ReadVector(ctx, t.cfg.Blobs, t.shard, b)
+	return &replay.Hider{Block: b, Vector: vector, Criterion: t.criterion}
 }
 
-func (o *once) Column(i int) (column *block.Column, err error) {
-	if column = o.decoded[i]; column == nil {
-		if column, err = o.from.Column(i); o.decoded == nil {
-			o.decoded = map[int]*block.Column{}
+// columnsOf decodes no more of a block's text than the compactor has room for.
+func (t *task) columnsOf(header *block.Header, from engine.Columns) engine.Block {
+	room := t.cfg.MemoryBytes
+	return replay.DecodeOnce(header, from, func(textBytes int64) error {
+		room -= textBytes
+		if room < 0 {
+			return errTooLarge
 		}
-		o.decoded[i] = column
+		return nil
+	})
+}
+
+// metered runs a search of b on a processor, or in the slow queue. Outside that queue it
+// ends with errCostly once the job has searched for longer than its rows should take.
+func (t *task) metered(ctx context.Context, b *shard.Block, header *block.Header, work func(context.Context) error) (err error) {
+	exceeded := func() error {
+		t.markSlow(t.dataset)
+		if t.slow {
+			return nil
+		}
+		return errCostly
 	}
-	return column, err
+	search := func(ctx context.Context) error {
+		if !t.slow && len(t.snap.DeletesFor(b)) > 0 && t.isSlow(t.dataset.Tenant) {
+			return errCostly // another job has found that out meanwhile
+		}
+		began := threadTime()
+		err := work(ctx)
+		t.searchLeft -= threadTime() - began
+		return err
+	}
+	t.searchLeft += costlyPerRow * time.Duration(b.Rows)
+	limited := func() error { return withCPULimit(ctx, t.searchLeft, exceeded, search) }
+	if t.slow {
+		withNiceness(t.cfg.Yield, backgroundNiceness, func() { err = catchPanic(limited) })
+	} else {
+		err = t.compute(ctx, header.TextBytes, limited)
+	}
+	return err
+}
+
+// criterion parses a delete, and keeps it for the job's other blocks if there is room.
+func (t *task) criterion(d shard.Predicate) (*engine.Criterion, error) {
+	if c := t.conditions[d.Position]; c != nil {
+		return c, nil
+	}
+	c, err := replay.Criterion(d)
+	if err == nil && t.conditionBytes+c.Bytes() <= maxConditionBytes {
+		t.conditions[d.Position] = c
+		t.conditionBytes += c.Bytes()
+	}
+	return c, err
 }

@@ -1,16 +1,18 @@
 package compactor
 
 import (
+	"math"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
 )
 
-// partRows is the most rows that are merged at once. Only a huge batch of tiny events
+// maxPartRows is the most rows that are merged at once. Only a huge batch of tiny events
 // has more, and is a job of its own. It is a multiple of 64, as a word of Drop is.
-const partRows = 2 * plan.MaxRows
+const maxPartRows = 2 * plan.MaxRows
 
 // rewrite merges the inputs. If they are fresh, it parts their rows into lanes at cuts.
 func rewrite(inputs []block.MergeInput, fresh bool, effort block.Effort, partRows int) (outputs []*block.Block, cuts []int64, err error) {
@@ -48,16 +50,17 @@ func rewrite(inputs []block.MergeInput, fresh bool, effort block.Effort, partRow
 func only(in block.MergeInput, from, to int) block.MergeInput {
 	drop := slices.Repeat([]uint64{^uint64(0)}, (in.Block.Rows+63)/64)
 	for w := from / 64; w < min(to/64, len(drop)); w++ {
-		if drop[w] = 0; w < len(in.Drop) {
+		drop[w] = 0
+		if w < len(in.Drop) {
 			drop[w] = in.Drop[w]
 		}
 	}
 	return block.MergeInput{Block: in.Block, Drop: drop}
 }
 
-// yielding does the work on a thread that ends with it, since only root may take a priority back.
-func yielding(yield, work func()) {
-	if yield == nil {
+// withNiceness does the work on a thread that ends with it, since only root may take a priority back.
+func withNiceness(yield func(steps int), steps int, work func()) {
+	if yield == nil || steps == 0 {
 		work()
 		return
 	}
@@ -65,8 +68,19 @@ func yielding(yield, work func()) {
 	go func() {
 		defer close(done)
 		runtime.LockOSThread()
-		yield()
+		yield(steps)
 		work()
 	}()
 	<-done
+}
+
+// backgroundNiceness puts a thread behind every role's, with a sixth of the usual share of a contested core.
+const backgroundNiceness = 8
+
+// nicenessFor is the niceness of a job that is some time overdue. Its share rises with the
+// backlog: after grace it is level with the log, and ahead of the queries that the
+// backlog makes dearer. Otherwise a busy machine would pile up small blocks, and get busier.
+func nicenessFor(overdue, grace time.Duration) int {
+	left := 1 - float64(max(overdue, 0))/float64(grace)
+	return int(math.Ceil(backgroundNiceness * max(left, 0)))
 }

@@ -21,7 +21,8 @@ func TestHugeBlockIsRewrittenInParts(t *testing.T) {
 		}
 	}
 	must := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -36,12 +37,14 @@ func TestHugeBlockIsRewrittenInParts(t *testing.T) {
 		must(err)
 		for _, row := range kept {
 			n := row.Fields["n"].(int64)
-			if got = append(got, n); row.Time != rows[n].Time || len(kept) > part {
+			got = append(got, n)
+			if row.Time != rows[n].Time || len(kept) > part {
 				t.Fatalf("row %d has time %d, in a block of %d", n, row.Time, len(kept))
 			}
 		}
 	}
-	if slices.Sort(got); !slices.Equal(got, want) {
+	slices.Sort(got)
+	if !slices.Equal(got, want) {
 		t.Errorf("kept %v", got)
 	}
 }

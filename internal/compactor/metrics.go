@@ -3,12 +3,15 @@ package compactor
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 type metrics struct {
 	compactions        *prometheus.CounterVec
 	races, rows, bytes prometheus.Counter
 	wasted, restamped  prometheus.Counter
+	searched, helped   prometheus.Counter
 	debt               prometheus.Gauge
 }
 
@@ -25,10 +28,14 @@ func newMetrics(reg prometheus.Registerer) metrics {
 		bytes:     counter("bytes_total", "Bytes written by compactions that committed."),
 		wasted:    counter("wasted_rows_total", "Rows written by compactions that were void."),
 		restamped: counter("restamped_blocks_total", "Blocks found to have no deleted rows."),
+		searched:  counter("searched_blocks_total", "Blocks whose deletion vectors were brought up to date."),
+		helped:    counter("helped_blocks_total", "Blocks that query nodes searched for deleted rows."),
 		debt: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shardlog_compaction_debt_blocks", Help: "Blocks whose compaction is due and has not begun."}),
 	}
-	m.compactions.WithLabelValues(committed)
+	for _, outcome := range []string{committed, "error", shard.InputGone.String(), shard.DeleteForgotten.String(), shard.EraClosed.String(), shard.Stale.String()} {
+		m.compactions.WithLabelValues(outcome)
+	}
 	return m
 }
 

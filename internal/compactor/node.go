@@ -17,15 +17,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
-	"github.com/lanternwatch/shardlog/internal/crew"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
@@ -45,16 +46,18 @@ const (
 // Config is what a compactor needs.
 type Config struct {
 	Name    string
-	Members []crew.Member
+	Members []worker.Member
 	Log     log.Log
 	Blobs   blob.Store
 	Layout  shard.Layout
-	// MemoryBytes bounds the jobs in progress. A single larger one runs alone.
+	// MemoryBytes bounds the jobs in progress, and half as much again their decoded text. A single larger one runs alone.
 	MemoryBytes int64
 	// Processors is how many merges run at once, GOMAXPROCS by default.
 	Processors int
-	// Yield, if set, lowers the calling thread's priority for good.
-	Yield func()
+	// Helpers, if set, share the searches of long histories.
+	Helpers *remotesearch.Client
+	// Yield, if set, makes the calling thread nicer by some steps, for good.
+	Yield func(steps int)
 	Hurry bool
 	Now   func() time.Time
 }
@@ -63,61 +66,78 @@ type Config struct {
 type Node struct {
 	cfg     Config
 	policy  plan.Policy
-	crew    *crew.Crew
-	client  *dataset.Client
+	worker  *worker.Worker
+	client  *writer.Client
 	logger  *slog.Logger
 	metrics metrics
 	memory  *semaphore.Weighted
+	// decoded is the memory for decoded text, which is known only once a job has its inputs.
+	decoded *semaphore.Weighted
 	cores   chan struct{}
 	running atomic.Bool
+	// helpedRows is the size from which a shard's searches are helped.
+	helpedRows uint64
 
 	mu sync.Mutex
 	// waiting has each shard's due jobs. A new look at a shard replaces them, so
 	// that a compactor which has fallen behind takes bigger jobs, not more.
-	waiting map[order.Shard][]job
+	waiting map[logtypes.Shard][]job
 	busy    map[blockKey]bool
-	erasing int // jobs in progress
+	// erasing and searching count the jobs of those kinds in progress.
+	erasing, searching int
+	// jobsOf counts each tenant's jobs in progress.
+	jobsOf   map[shard.TenantID]int
+	slow     slowQueue
+	failures map[blockKey]*failure
 }
 
 type blockKey struct {
-	shard order.Shard
+	shard logtypes.Shard
 	id    shard.BlockID
 }
 
 type job struct {
 	plan.Job
-	shard   order.Shard
+	shard   logtypes.Shard
 	dataset shard.DatasetID
 	// start orders the jobs. Those that can wait are put back, but not for ever.
-	start order.Time
+	start logtypes.Time
+	// round is its place among its tenant's jobs.
+	round int
+	// searches is set if deletes apply to its blocks, and slow once it has the slow queue.
+	searches, slow bool
+	// helped is set for a search that query nodes should share.
+	helped bool
 }
 
 // New returns a compactor that has begun to replay its shards. Run it.
 func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 1<<30)
 	n := &Node{
-		cfg: cfg, policy: plan.Default, logger: logger,
-		client:  dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now}),
+		cfg: cfg, policy: plan.Default, helpedRows: helpedRows, logger: logger,
+		client:  writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now}),
 		memory:  semaphore.NewWeighted(cfg.MemoryBytes),
+		decoded: semaphore.NewWeighted(cfg.MemoryBytes / 2),
+		jobsOf:  map[shard.TenantID]int{}, failures: map[blockKey]*failure{}, slow: slowQueue{tenants: map[shard.TenantID]*slowTenant{}},
 		cores:   make(chan struct{}, cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0))),
-		waiting: map[order.Shard][]job{}, busy: map[blockKey]bool{},
+		waiting: map[logtypes.Shard][]job{}, busy: map[blockKey]bool{},
 	}
 	if cfg.Hurry {
-		n.policy = plan.Hurry
+		n.policy, n.helpedRows = plan.Hurry, hurriedHelpedRows
 	}
 	n.policy.JobBytes = cfg.MemoryBytes
 	n.metrics = newMetrics(reg)
-	n.crew = crew.New(replay.Config{
+	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
 	}, cfg.Members)
 	return n
 }
 
 // SetMembers names all the compactors.
-func (n *Node) SetMembers(members []crew.Member) { n.crew.SetMembers(members) }
+func (n *Node) SetMembers(members []worker.Member) { n.worker.SetMembers(members) }
 
 // SetOverrides names the shards that were moved between compactors.
-func (n *Node) SetOverrides(o place.Overrides) { n.crew.SetOverrides(o) }
+func (n *Node) SetOverrides(o place.Overrides) { n.worker.SetOverrides(o) }
 
 // Ready reports whether the node is at work.
 func (n *Node) Ready() error {
@@ -130,7 +150,7 @@ func (n *Node) Ready() error {
 // Run works until ctx ends.
 func (n *Node) Run(ctx context.Context) error {
 	var work sync.WaitGroup
-	defer n.crew.Reader.Close()
+	defer n.worker.Reader.Close()
 	defer work.Wait()
 	n.running.Store(true)
 	defer n.running.Store(false)
@@ -144,7 +164,7 @@ func (n *Node) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			for _, view := range n.crew.Due() {
+			for _, view := range n.worker.Due() {
 				n.look(view)
 			}
 			queue = n.queue()
@@ -152,12 +172,12 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 		for ; len(queue) > 0 && len(slots) < workers; queue = queue[1:] {
 			j := queue[0]
-			if !n.take(j) {
+			if !n.take(&j) {
 				continue
 			}
 			slots <- struct{}{}
 			work.Go(func() {
-				n.finish(j, n.do(ctx, j))
+				n.finish(j, catchPanic(func() error { return n.do(ctx, j) }))
 				<-slots
 				select {
 				case freed <- struct{}{}:
@@ -169,30 +189,51 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // look plans a shard's jobs.
-func (n *Node) look(v crew.View) {
+func (n *Node) look(v worker.View) {
 	// A stand-by leaves a live worker ahead of it time to do the job.
-	now := n.client.LogTime().Add(-time.Duration(n.crew.Turn(v.Shard, v.Pins)) * 3 * n.policy.Fresh)
+	turn := n.worker.Turn(v.Shard, v.Pins)
+	now := n.client.LogTime().Add(-time.Duration(turn) * 3 * n.policy.Fresh)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	failing := n.forgetFailures(v.Shard, func(id shard.DatasetID, b shard.BlockID) bool {
+		return slices.ContainsFunc(v.Datasets, func(d worker.Dataset) bool { return d.ID == id && d.Block(b) != nil })
+	})
 	var due []job
 	for _, d := range v.Datasets {
-		for _, j := range n.policy.Jobs(&d.Dataset, now, func(id shard.BlockID) bool { return n.busy[blockKey{v.Shard, id}] }) {
-			if j.Due > now {
-				n.crew.LookAgain(v.Shard, time.Duration(j.Due-now))
+		if len(d.Blocks) == 0 {
+			continue
+		}
+		policy := n.policy
+		policy.EraseFirst = failing[d.ID]
+		helped := n.cfg.Helpers != nil && (len(d.Deletes) > 0 || d.Announcement != nil) && d.Rows() >= n.helpedRows
+		for _, j := range policy.Jobs(&d.Dataset, now, func(id shard.BlockID) bool { return n.busy[blockKey{v.Shard, id}] }) {
+			// A pass over a long history is overdue long before it ends, and a stand-by would only do the same blocks
+			// again. No answer needs a search, so that can wait until the worker ahead has lost its pin.
+			if j.Kind == plan.Search && turn > 0 {
+				n.worker.LookAgain(v.Shard, n.policy.Fresh)
 				continue
 			}
-			due = append(due, job{j, v.Shard, d.ID, j.Due.Add(time.Duration(j.Kind) * n.policy.Fresh)})
+			if j.Due > now {
+				n.worker.LookAgain(v.Shard, time.Duration(j.Due-now))
+				continue
+			}
+			due = append(due, job{
+				Job: j, shard: v.Shard, dataset: d.ID, start: j.Due.Add(time.Duration(j.Kind) * n.policy.Fresh),
+				helped:   j.Kind == plan.Search && helped,
+				searches: j.Kind == plan.Search || slices.ContainsFunc(j.Inputs, func(b *shard.Block) bool { return len(d.DeletesFor(b)) > 0 }),
+			})
 		}
 		if len(d.Blocks) > 1 {
-			n.crew.LookAgain(v.Shard, agePoll*n.policy.Quiet)
+			n.worker.LookAgain(v.Shard, agePoll*n.policy.Quiet)
 		}
 	}
-	if n.waiting[v.Shard] = due; len(due) == 0 {
+	n.waiting[v.Shard] = due
+	if len(due) == 0 {
 		delete(n.waiting, v.Shard)
 	}
 }
 
-// queue lists the waiting jobs, the most overdue first.
+// queue lists the waiting jobs, in the order in which to start them.
 func (n *Node) queue() (jobs []job) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -203,20 +244,40 @@ func (n *Node) queue() (jobs []job) {
 		}
 	}
 	n.metrics.debt.Set(float64(debt))
-	slices.SortFunc(jobs, func(a, b job) int { return cmp.Compare(a.start, b.start) })
+	sortRoundRobin(jobs, n.jobsOf)
 	return jobs
 }
 
 // take marks a job as begun, unless it must go on waiting.
-func (n *Node) take(j job) bool {
+func (n *Node) take(j *job) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if j.Kind == plan.Erase {
+	tenant := j.dataset.Tenant
+	// Memory and processors are given in order of arrival, so a tenant with many jobs must queue here instead.
+	if n.jobsOf[tenant] >= workers/2 {
+		return false
+	}
+	j.slow = j.searches && n.slow.has(tenant)
+	if j.slow && !n.slow.take(tenant) {
+		return false
+	}
+	if j.Kind == plan.Erase && !j.slow {
 		if n.erasing == min(maxErasing, (cap(n.cores)+1)/2) {
 			return false
 		}
 		n.erasing++
 	}
+	if j.Kind == plan.Search && !j.slow {
+		most := cap(n.cores)
+		if j.helped {
+			most = max(most, maxHelped)
+		}
+		if n.searching >= most {
+			return false
+		}
+		n.searching++
+	}
+	n.jobsOf[tenant]++
 	s := j.shard
 	n.waiting[s] = slices.DeleteFunc(n.waiting[s], func(other job) bool { return other.Inputs[0] == j.Inputs[0] })
 	if len(n.waiting[s]) == 0 {
@@ -229,18 +290,31 @@ func (n *Node) take(j job) bool {
 }
 
 func (n *Node) finish(j job, err error) {
-	if j.Kind == plan.Erase {
-		n.mu.Lock()
-		n.erasing--
-		n.mu.Unlock()
+	if errors.Is(err, errCostly) {
+		err = nil // it is planned again, for the slow queue
 	}
+	n.mu.Lock()
+	switch {
+	case j.slow:
+		n.slow.taken = false
+	case j.Kind == plan.Erase:
+		n.erasing--
+	case j.Kind == plan.Search:
+		n.searching--
+	}
+	n.jobsOf[j.dataset.Tenant]--
+	if n.jobsOf[j.dataset.Tenant] == 0 {
+		delete(n.jobsOf, j.dataset.Tenant)
+	}
+	n.noteOutcome(j, err)
+	n.mu.Unlock()
 	free := func() {
 		n.mu.Lock()
 		for _, b := range j.Inputs {
 			delete(n.busy, blockKey{j.shard, b.ID})
 		}
 		n.mu.Unlock()
-		n.crew.LookAgain(j.shard, 0)
+		n.worker.LookAgain(j.shard, 0)
 	}
 	if err == nil {
 		free()

@@ -7,10 +7,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 const (
@@ -32,12 +34,12 @@ type Admin struct {
 func NewAdmin(view *View, replicas int) *Admin { return &Admin{view: view, replicas: replicas} }
 
 // PutTenant creates a tenant if need be, and changes its limits.
-func (a *Admin) PutTenant(ctx context.Context, name string, limits LimitsChange) (Tenant, error) {
+func (a *Admin) PutTenant(ctx context.Context, name string, limits quota.Change) (Tenant, error) {
 	if err := checkTenantName(name); err != nil {
 		return Tenant{}, err
 	}
-	if l := limits.applyTo(Limits{}); min(l.EventsPerSecond, l.ConcurrentQueries, l.QueryMemoryBytes) < 0 {
-		return Tenant{}, fault.New(fault.BadRequest, "a limit must be positive, or 0 for none")
+	if err := limits.Validate(); err != nil {
+		return Tenant{}, err
 	}
 	if err := a.submit(ctx, record{Op: opPutTenant, Tenant: name, Limits: limits}); err != nil {
 		return Tenant{}, err
@@ -47,7 +49,7 @@ func (a *Admin) PutTenant(ctx context.Context, name string, limits LimitsChange)
 	}
 	tenant, ok := a.view.Tenant(name)
 	if !ok {
-		return Tenant{}, fault.New(fault.Unavailable, "tenant %q was dropped meanwhile", name)
+		return Tenant{}, apierr.New(apierr.Unavailable, "tenant %q was dropped meanwhile", name)
 	}
 	return tenant, nil
 }
@@ -61,17 +63,25 @@ func (a *Admin) DropTenant(ctx context.Context, name string) error {
 }
 
 // CreateToken returns a new token and its id. Only the token's hash is kept.
-func (a *Admin) CreateToken(ctx context.Context, tenant string, scopes []Scope) (id, token string, err error) {
+func (a *Admin) CreateToken(ctx context.Context, tenant string, spec TokenSpec) (id, token string, err error) {
+	const maxNameBytes, maxLifetime = 128, 100 * 365 * 24 * time.Hour
+	if len(spec.Name) > maxNameBytes || strings.ContainsFunc(spec.Name, unicode.IsControl) {
+		return "", "", apierr.New(apierr.BadRequest, "a token's name may have %d bytes, and no control characters", maxNameBytes)
+	}
+	if spec.Lifetime < 0 || spec.Lifetime > maxLifetime {
+		return "", "", apierr.New(apierr.BadRequest, "expires_in must be above zero, and at most 100 years")
+	}
+	scopes := spec.Scopes
 	if err := checkTenantName(tenant); err != nil {
 		return "", "", err
 	}
 	unknown := func(s Scope) bool { return s != ScopeIngest && s != ScopeQuery && s != ScopeManage }
 	if len(scopes) == 0 || slices.ContainsFunc(scopes, unknown) {
-		return "", "", fault.New(fault.BadRequest, `scopes must list some of "ingest", "query" and "manage"`)
+		return "", "", apierr.New(apierr.BadRequest, `scopes must list some of "ingest", "query" and "manage"`)
 	}
 	id, token = strings.ToLower(rand.Text()[:16]), "slt_"+rand.Text()
 	scopes = slices.Compact(slices.Sorted(slices.Values(scopes)))
-	err = a.submit(ctx, record{Op: opAddToken, Tenant: tenant, TokenID: id, TokenHash: hashToken(token), Scopes: scopes})
+	err = a.submit(ctx, record{Op: opAddToken, Tenant: tenant, TokenID: id, TokenHash: hashToken(token), Scopes: scopes, TokenName: spec.Name, TokenLifetime: spec.Lifetime})
 	if err != nil {
 		return "", "", err
 	}
@@ -89,19 +99,19 @@ func (a *Admin) RevokeToken(ctx context.Context, tenant, id string) error {
 // AddMember admits a node, or ends its draining.
 func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
 	if err := m.Validate(); err != nil {
-		return fault.New(fault.BadRequest, "%w", err)
+		return apierr.New(apierr.BadRequest, "%w", err)
 	}
 	return a.setMember(ctx, m.Name, func(old Member, others []Member) (Member, error) {
 		isFounder := slices.ContainsFunc(a.view.founders, func(f cluster.Member) bool { return f.Name == m.Name })
 		switch {
 		case old.Status == Removed:
-			return old, fault.New(fault.Conflict, "%s was removed: a new node needs a new name", m.Name)
+			return old, apierr.New(apierr.Conflict, "%s was removed: a new node needs a new name", m.Name)
 		case old.Name != "" && (old.Role != m.Role || old.Host != m.Host):
-			return old, fault.New(fault.Conflict, "%s cannot change its role or host", m.Name)
+			return old, apierr.New(apierr.Conflict, "%s cannot change its role or host", m.Name)
 		case slices.ContainsFunc(others, func(o Member) bool { return o.Status != Removed && o.Shadows(m) }):
-			return old, fault.New(fault.Conflict, "%s is the address of a node on another host: remove that one first, or give its host", m.RPC)
+			return old, apierr.New(apierr.Conflict, "%s is the address of a node on another host: remove that one first, or give its host", m.RPC)
 		case isFounder && old.Member != m:
-			return old, fault.New(fault.Conflict, "%s is a founder: its addresses are those in the cluster file", m.Name)
+			return old, apierr.New(apierr.Conflict, "%s is a founder: its addresses are those in the cluster file", m.Name)
 		}
 		return Member{Member: m, Status: Active}, nil
 	})
@@ -111,7 +121,7 @@ func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
 func (a *Admin) Retire(ctx context.Context, name string, status Status) error {
 	return a.setMember(ctx, name, func(old Member, others []Member) (Member, error) {
 		if old.Name == "" || old.Status == Removed && status != Removed {
-			return old, fault.New(fault.NotFound, "there is no node %q", name)
+			return old, apierr.New(apierr.NotFound, "there is no node %q", name)
 		}
 		hosts := map[string]bool{}
 		for _, m := range others {
@@ -124,7 +134,7 @@ func (a *Admin) Retire(ctx context.Context, name string, status Status) error {
 			needed = a.replicas
 		}
 		if len(hosts) < needed {
-			return old, fault.New(fault.Conflict, "%s nodes must stay on %d hosts: add one first", old.Role, needed)
+			return old, apierr.New(apierr.Conflict, "%s nodes must stay on %d hosts: add one first", old.Role, needed)
 		}
 		old.Status = status
 		return old, nil
@@ -153,34 +163,35 @@ func (a *Admin) setMember(ctx context.Context, name string, decide func(old Memb
 func (a *Admin) submit(ctx context.Context, r record) error {
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
 	defer cancel()
-	after, err := a.view.log.Committed(ctx, order.Control)
+	after, err := a.view.log.Committed(ctx, logtypes.Control)
 	if err != nil {
-		return fault.New(fault.Unavailable, "cannot reach the control log: %v", err)
+		return apierr.New(apierr.Unavailable, "cannot reach the control log: %v", err)
 	}
 	r.Version, r.Request, r.After = formatVersion, rand.Text(), after
-	appended, err := a.view.log.Append(ctx, order.Control, encode(r))
+	r.Audit = noteOf(r)
+	appended, err := a.view.log.Append(ctx, logtypes.Control, encode(r))
 	if err != nil {
-		return fault.New(fault.Unavailable, "cannot write the control log: %v", err)
+		return apierr.New(apierr.Unavailable, "cannot write the control log: %v", err)
 	}
 	a.trim(ctx, appended.Position)
 	var v verdict
 	if err := decodeStrictly(appended.Verdict, &v); err != nil {
-		return fault.New(fault.Internal, "control verdict: %w", err)
+		return apierr.New(apierr.Internal, "control verdict: %w", err)
 	}
 	if v.Code != "" {
-		return fault.New(v.Code, "%s", v.Message)
+		return apierr.New(v.Code, "%s", v.Message)
 	}
 	return nil
 }
 
 // trim is the job of whoever makes the log grow. It needs no pins, since a view
 // that meets the gap just asks for the replicas' state again.
-func (a *Admin) trim(ctx context.Context, end order.Position) {
+func (a *Admin) trim(ctx context.Context, end logtypes.Position) {
 	last := a.trimmed.Load()
 	if uint64(end) < last+2*keptRecords || !a.trimmed.CompareAndSwap(last, uint64(end-keptRecords)) {
 		return
 	}
-	if err := a.view.log.Trim(ctx, order.Control, end-keptRecords); err != nil {
+	if err := a.view.log.Trim(ctx, logtypes.Control, end-keptRecords); err != nil {
 		a.view.logger.Warn("the control log stays long for now", "error", err)
 	}
 }

@@ -9,12 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 func logNode(name string) cluster.Member {
@@ -24,7 +25,7 @@ func logNode(name string) cluster.Member {
 var founders = []cluster.Member{logNode("a"), logNode("b"), logNode("c")}
 
 func newLog() *logtest.Log {
-	return logtest.New(func(order.Shard) log.Machine { return NewMachine() })
+	return logtest.New(func(logtypes.Shard) log.Machine { return NewMachine() })
 }
 
 func runView(t *testing.T, l log.Log, onMembers func([]Member)) *View {
@@ -37,9 +38,9 @@ func runView(t *testing.T, l log.Log, onMembers func([]Member)) *View {
 
 func ignore([]Member) {}
 
-func wantCode(t *testing.T, err error, code fault.Code) {
+func wantCode(t *testing.T, err error, code apierr.Code) {
 	t.Helper()
-	if code == "" && err != nil || code != "" && !fault.Is(err, code) {
+	if code == "" && err != nil || code != "" && !apierr.Is(err, code) {
 		t.Fatalf("got %v, want %q", err, code)
 	}
 }
@@ -47,21 +48,21 @@ func wantCode(t *testing.T, err error, code fault.Code) {
 func TestTokenLife(t *testing.T) {
 	ctx, l := t.Context(), newLog()
 	admin, other := NewAdmin(runView(t, l, ignore), 3), runView(t, l, ignore)
-	_, _, err := admin.CreateToken(ctx, "acme", []Scope{ScopeQuery})
-	wantCode(t, err, fault.NotFound)
-	tenant, err := admin.PutTenant(ctx, "acme", LimitsChange{EventsPerSecond: new(int64(7))})
+	_, _, err := admin.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+	wantCode(t, err, apierr.NotFound)
+	tenant, err := admin.PutTenant(ctx, "acme", quota.Change{quota.EventsPerSecond: 7})
 	wantCode(t, err, "")
-	id, token, err := admin.CreateToken(ctx, "acme", []Scope{ScopeQuery})
+	id, token, err := admin.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
 	wantCode(t, err, "")
 
 	grant, err := other.Authenticate(ctx, token)
-	if err != nil || grant.Tenant != tenant || tenant.Limits.EventsPerSecond != 7 {
+	if err != nil || grant.Tenant != tenant || tenant.Limits.Get(quota.EventsPerSecond) != 7 {
 		t.Fatalf("a new token gave %+v, %v on another node", grant, err)
 	}
-	if again, _ := admin.PutTenant(ctx, "acme", LimitsChange{}); again != tenant {
+	if again, _ := admin.PutTenant(ctx, "acme", quota.Change{}); again != tenant {
 		t.Fatalf("a repeat changed %+v to %+v", tenant, again)
 	}
-	packed, _, _ := l.Inspect(ctx, order.Control, nil)
+	packed, _, _ := l.Inspect(ctx, logtypes.Control, nil)
 	if snapshot, _ := unpack(packed); !bytes.Contains(snapshot, []byte(id)) || bytes.Contains(snapshot, []byte(token[4:])) {
 		t.Fatal("the token is stored in the clear")
 	}
@@ -70,34 +71,34 @@ func TestTokenLife(t *testing.T) {
 	_, err = other.Authenticate(ctx, token)
 	wantCode(t, err, "")
 	_, err = other.Authenticate(ctx, "unseen")
-	wantCode(t, err, fault.Unavailable)
+	wantCode(t, err, apierr.Unavailable)
 	l.SetHook(nil)
 
 	wantCode(t, admin.RevokeToken(ctx, "acme", id), "")
 	wantCode(t, other.Sync(ctx), "")
 	_, err = other.Authenticate(ctx, token)
-	wantCode(t, err, fault.Unauthorized)
+	wantCode(t, err, apierr.Unauthorized)
 }
 
 func TestLateRepeatsChangeNothing(t *testing.T) {
 	ctx, l := t.Context(), newLog()
 	view := runView(t, l, ignore)
 	admin := NewAdmin(view, 3)
-	tenant, _ := admin.PutTenant(ctx, "acme", LimitsChange{})
-	_, token, _ := admin.CreateToken(ctx, "acme", []Scope{ScopeQuery})
+	tenant, _ := admin.PutTenant(ctx, "acme", quota.Change{})
+	_, token, _ := admin.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
 	wantCode(t, admin.DropTenant(ctx, "acme"), "")
-	namesake, _ := admin.PutTenant(ctx, "acme", LimitsChange{})
-	history, err := l.Read(ctx, order.Control, 0, 1<<20)
+	namesake, _ := admin.PutTenant(ctx, "acme", quota.Change{})
+	history, err := l.Read(ctx, logtypes.Control, 0, 1<<20)
 	wantCode(t, err, "")
 
 	repeatAll := func() {
 		t.Helper()
 		for _, e := range history.Entries {
-			_, err := l.Append(ctx, order.Control, e.Record)
+			_, err := l.Append(ctx, logtypes.Control, e.Record)
 			wantCode(t, err, "")
 			wantCode(t, view.Sync(ctx), "")
 			_, err = view.Authenticate(ctx, token)
-			wantCode(t, err, fault.Unauthorized)
+			wantCode(t, err, apierr.Unauthorized)
 			if now, _ := view.Tenant("acme"); now != namesake {
 				t.Fatalf("a repeat of %s made the tenant %+v", e.Record, now)
 			}
@@ -105,12 +106,12 @@ func TestLateRepeatsChangeNothing(t *testing.T) {
 	}
 	repeatAll()
 	for i := range 3 * keptRecords {
-		_, err := admin.PutTenant(ctx, fmt.Sprint("t", i%10), LimitsChange{})
+		_, err := admin.PutTenant(ctx, fmt.Sprint("t", i%10), quota.Change{})
 		wantCode(t, err, "")
 	}
 	repeatAll()
 
-	if n := l.Len(order.Control); n > 2*keptRecords+2*len(history.Entries) {
+	if n := l.Len(logtypes.Control); n > 2*keptRecords+2*len(history.Entries) {
 		t.Errorf("the log keeps %d records", n)
 	}
 	late := runView(t, l, ignore)
@@ -134,19 +135,19 @@ func TestMembers(t *testing.T) {
 			t.Fatal("not told")
 		}
 	}
-	wantCode(t, admin.Retire(ctx, "a", Draining), fault.Conflict)
-	wantCode(t, admin.Retire(ctx, "z", Draining), fault.NotFound)
+	wantCode(t, admin.Retire(ctx, "a", Draining), apierr.Conflict)
+	wantCode(t, admin.Retire(ctx, "z", Draining), apierr.NotFound)
 	wantCode(t, admin.AddMember(ctx, logNode("d")), "")
 	wantTold(Active)
 	wantCode(t, admin.Retire(ctx, "a", Draining), "")
 	wantTold(Draining)
-	wantCode(t, admin.Retire(ctx, "b", Removed), fault.Conflict)
+	wantCode(t, admin.Retire(ctx, "b", Removed), apierr.Conflict)
 	wantCode(t, admin.Retire(ctx, "a", Removed), "")
 	wantTold(Removed)
 	wantCode(t, admin.Retire(ctx, "a", Removed), "")
-	wantCode(t, admin.AddMember(ctx, logNode("a")), fault.Conflict)
+	wantCode(t, admin.AddMember(ctx, logNode("a")), apierr.Conflict)
 	// Two operators each saw a spare node; the second decided on an old list.
-	wantCode(t, admin.submit(ctx, record{Op: opSetMember, Member: Member{logNode("b"), Removed}}), fault.Unavailable)
+	wantCode(t, admin.submit(ctx, record{Op: opSetMember, Member: Member{logNode("b"), Removed}}), apierr.Unavailable)
 }
 
 func FuzzMachine(f *testing.F) {
@@ -170,7 +171,7 @@ func TestAnAddressIsOnOneHost(t *testing.T) {
 	ctx, admin := t.Context(), NewAdmin(runView(t, newLog(), ignore), 3)
 	heir := logNode("d")
 	heir.RPC = founders[0].RPC
-	wantCode(t, admin.AddMember(ctx, heir), fault.Conflict)
+	wantCode(t, admin.AddMember(ctx, heir), apierr.Conflict)
 	wantCode(t, admin.AddMember(ctx, logNode("e")), "")
 	wantCode(t, admin.Retire(ctx, "a", Removed), "")
 	wantCode(t, admin.AddMember(ctx, heir), "")
@@ -182,7 +183,7 @@ func TestMovesPlannedOnOldOverridesAreVoid(t *testing.T) {
 	wantCode(t, admin.SetLoads(ctx, place.Loads{1: 10, 2: 20}), "")
 	wantCode(t, admin.SetLoads(ctx, place.Loads{1: 0, 3: 30}), "")
 	wantCode(t, admin.MoveShards(ctx, 0, Moves{cluster.Query: {1: {First: "a"}, 2: {First: "a", Next: "b"}}}), "")
-	wantCode(t, admin.MoveShards(ctx, 0, Moves{cluster.Query: {3: {First: "c"}}}), fault.Conflict)
+	wantCode(t, admin.MoveShards(ctx, 0, Moves{cluster.Query: {3: {First: "c"}}}), apierr.Conflict)
 	wantCode(t, admin.view.Sync(ctx), "")
 	before := admin.view.Placement()
 	wantCode(t, admin.MoveShards(ctx, before.Version, Moves{cluster.Query: {1: {}}}), "")

@@ -11,8 +11,8 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -29,11 +29,13 @@ type Machine struct {
 	// tokenCounts is by tenant. Every node applies every record, so adding a
 	// token must not look at all the others.
 	tokenCounts map[string]int
+	// tenantNames indexes Tenants by id.
+	tenantNames map[shard.TenantID]string
 }
 
 // NewMachine returns the state before the first record.
 func NewMachine() *Machine {
-	return &Machine{tokenCounts: map[string]int{}, state: state{
+	return &Machine{tokenCounts: map[string]int{}, tenantNames: map[shard.TenantID]string{}, state: state{
 		Version: formatVersion,
 		Members: map[string]Member{},
 		Tenants: map[string]Tenant{},
@@ -48,9 +50,19 @@ func (m *Machine) Check(data []byte) error {
 	return err
 }
 
+// Purpose implements log.Triager. With full disks an operator can still drop a tenant, end a token or add a node.
+func (m *Machine) Purpose(data []byte) logtypes.Purpose {
+	r, _ := decodeRecord(data) // it has passed Check
+	switch r.Op {
+	case opDropTenant, opRevokeToken, opSetMember:
+		return logtypes.Removes
+	}
+	return logtypes.Adds
+}
+
 // Apply implements log.Machine. A request takes effect at most once, however
 // late a copy of it comes: a stray "put tenant" must not undo a later drop.
-func (m *Machine) Apply(pos order.Position, at order.Time, data []byte) ([]byte, error) {
+func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, data []byte) ([]byte, error) {
 	r, err := decodeRecord(data)
 	if err != nil {
 		return nil, err
@@ -59,9 +71,12 @@ func (m *Machine) Apply(pos order.Position, at order.Time, data []byte) ([]byte,
 		return encode(m.Recent[i].Verdict), nil
 	}
 	if r.After < m.Forgotten {
-		return encode(refuse(fault.Unavailable, "the request took so long that its outcome is unknown: send it again")), nil
+		return encode(refuse(apierr.Unavailable, "the request took so long that its outcome is unknown: send it again")), nil
 	}
 	v := m.change(pos, at, r)
+	if v.Code == "" {
+		m.audit(pos, at, r)
+	}
 	m.packed = nil
 	m.Recent = append(m.Recent, request{ID: r.Request, Position: pos, Verdict: v})
 	if len(m.Recent) > rememberedRequests {
@@ -70,7 +85,7 @@ func (m *Machine) Apply(pos order.Position, at order.Time, data []byte) ([]byte,
 	return encode(v), nil
 }
 
-func (m *Machine) change(pos order.Position, at order.Time, r record) verdict {
+func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verdict {
 	switch r.Op {
 	case opSetLoads:
 		m.Loads = overlay(m.Loads, r.Loads)
@@ -82,39 +97,47 @@ func (m *Machine) change(pos order.Position, at order.Time, r record) verdict {
 		return m.move(pos, r)
 	case opSetMember:
 		if r.MembersSeen != m.MembersVersion {
-			return refuse(fault.Unavailable, "the members changed meanwhile: send the request again")
+			return refuse(apierr.Unavailable, "the members changed meanwhile: send the request again")
 		}
 		m.Members[r.Member.Name], m.MembersVersion = r.Member, pos
 		return verdict{}
 	}
 	tenant, exists := m.Tenants[r.Tenant]
 	if !exists && r.Op != opPutTenant {
-		return refuse(fault.NotFound, "there is no tenant %q", r.Tenant)
+		return refuse(apierr.NotFound, "there is no tenant %q", r.Tenant)
 	}
 	switch r.Op {
 	case opPutTenant:
 		if !exists {
+			// After an accepted loss, the ids that the lost records gave out may still own data.
+			m.LastTenant = max(m.LastTenant, shard.TenantID(logtypes.StartOfHistory(pos.History())))
 			m.LastTenant++
 			tenant = Tenant{ID: m.LastTenant, Name: r.Tenant}
 		}
-		tenant.Limits = r.Limits.applyTo(tenant.Limits)
+		tenant.Limits = r.Limits.ApplyTo(tenant.Limits)
 		m.Tenants[r.Tenant] = tenant
+		m.tenantNames[tenant.ID] = r.Tenant
 	case opDropTenant:
 		delete(m.Tenants, r.Tenant)
 		delete(m.tokenCounts, r.Tenant)
+		delete(m.tenantNames, tenant.ID)
 		m.Dropped[tenant.ID] = true
 		maps.DeleteFunc(m.Tokens, func(_ string, t Token) bool { return t.Tenant == r.Tenant })
 	case opAddToken:
 		if m.tokenCounts[r.Tenant] >= maxTokensPerTenant {
-			return refuse(fault.Conflict, "tenant %q has %d tokens: revoke some", r.Tenant, maxTokensPerTenant)
+			return refuse(apierr.Conflict, "tenant %q has %d tokens: revoke some", r.Tenant, maxTokensPerTenant)
 		}
-		m.Tokens[r.TokenHash] = Token{ID: r.TokenID, Tenant: r.Tenant, Scopes: r.Scopes, Created: at}
+		token := Token{ID: r.TokenID, Tenant: r.Tenant, Scopes: r.Scopes, Created: at, Name: r.TokenName}
+		if r.TokenLifetime > 0 {
+			token.Expires = at.Add(r.TokenLifetime)
+		}
+		m.Tokens[r.TokenHash] = token
 		m.tokenCounts[r.Tenant]++
 	case opRevokeToken:
 		before := len(m.Tokens)
 		maps.DeleteFunc(m.Tokens, func(_ string, t Token) bool { return t.Tenant == r.Tenant && t.ID == r.TokenID })
 		if len(m.Tokens) == before {
-			return refuse(fault.NotFound, "tenant %q has no such token", r.Tenant)
+			return refuse(apierr.NotFound, "tenant %q has no such token", r.Tenant)
 		}
 		m.tokenCounts[r.Tenant] -= before - len(m.Tokens)
 	}
@@ -165,7 +188,10 @@ func (m *Machine) Restore(snapshot []byte) error {
 	if s.Version != formatVersion || s.Members == nil || s.Tenants == nil || s.Dropped == nil || s.Tokens == nil {
 		return fmt.Errorf("control snapshot of version %d is not one that this build wrote", s.Version)
 	}
-	*m = Machine{state: s, tokenCounts: map[string]int{}}
+	*m = Machine{state: s, tokenCounts: map[string]int{}, tenantNames: map[shard.TenantID]string{}}
+	for name, t := range s.Tenants {
+		m.tenantNames[t.ID] = name
+	}
 	for _, t := range s.Tokens {
 		m.tokenCounts[t.Tenant]++
 	}

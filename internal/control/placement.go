@@ -5,9 +5,9 @@ import (
 	"maps"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/place"
 )
 
@@ -19,8 +19,8 @@ const BusyLasts = 3 * time.Minute
 
 // Busy is how much of its processors a host has lately used.
 type Busy struct {
-	Percent uint8      `json:"percent"`
-	At      order.Time `json:"at"`
+	Percent uint8         `json:"percent"`
+	At      logtypes.Time `json:"at"`
 }
 
 // Busy returns the hosts' readings, all of which lie within BusyLasts of the latest.
@@ -35,7 +35,7 @@ func (v *View) Busy() map[string]Busy {
 type Placement struct {
 	Loads place.Loads
 	// Version is that of the overrides.
-	Version order.Position
+	Version logtypes.Position
 
 	members   []Member
 	overrides Moves
@@ -80,7 +80,7 @@ func (a *Admin) SetBusy(ctx context.Context, host string, percent uint8) error {
 }
 
 // MoveShards changes overrides, unless any has changed since the version seen.
-func (a *Admin) MoveShards(ctx context.Context, seen order.Position, moves Moves) error {
+func (a *Admin) MoveShards(ctx context.Context, seen logtypes.Position, moves Moves) error {
 	return a.submit(ctx, record{Op: opMoveShards, Moves: moves, MovesSeen: seen})
 }
 
@@ -92,9 +92,9 @@ func (m *Machine) setBusy(host string, b Busy) {
 	m.Busy[host] = b
 }
 
-func (m *Machine) move(pos order.Position, r record) verdict {
+func (m *Machine) move(pos logtypes.Position, r record) verdict {
 	if r.MovesSeen != m.MovesVersion {
-		return refuse(fault.Conflict, "other shards were moved meanwhile")
+		return refuse(apierr.Conflict, "other shards were moved meanwhile")
 	}
 	overrides := Moves{}
 	maps.Copy(overrides, m.Overrides)
@@ -106,11 +106,11 @@ func (m *Machine) move(pos order.Position, r record) verdict {
 }
 
 // overlay returns a changed copy of a map, without zero values.
-func overlay[M ~map[order.Shard]V, V comparable](old, changes M) M {
+func overlay[M ~map[logtypes.Shard]V, V comparable](old, changes M) M {
 	var zero V
 	changed := make(M, len(old))
 	maps.Copy(changed, old)
 	maps.Copy(changed, changes)
-	maps.DeleteFunc(changed, func(_ order.Shard, v V) bool { return v == zero })
+	maps.DeleteFunc(changed, func(_ logtypes.Shard, v V) bool { return v == zero })
 	return changed
 }

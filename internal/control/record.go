@@ -5,10 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 // formatVersion covers records and snapshots. See docs/formats/control.md.
@@ -32,33 +34,38 @@ type record struct {
 	// Request is random, and the same in every copy of this record.
 	Request string `json:"request"`
 	// After is a position that was committed before the first copy was sent.
-	After order.Position `json:"after"`
-	Op    op             `json:"op"`
+	After logtypes.Position `json:"after"`
+	Op    op                `json:"op"`
 
-	Tenant    string       `json:"tenant,omitempty"`
-	Limits    LimitsChange `json:"limits,omitzero"`
-	TokenID   string       `json:"token_id,omitempty"`
-	TokenHash string       `json:"token_hash,omitempty"`
-	Scopes    []Scope      `json:"scopes,omitempty"`
-	Member    Member       `json:"member,omitzero"`
+	Tenant        string        `json:"tenant,omitempty"`
+	Limits        quota.Change  `json:"limits,omitzero"`
+	TokenID       string        `json:"token_id,omitempty"`
+	TokenHash     string        `json:"token_hash,omitempty"`
+	TokenName     string        `json:"token_name,omitempty"`
+	TokenLifetime time.Duration `json:"token_lifetime,omitempty"`
+	Scopes        []Scope       `json:"scopes,omitempty"`
+	Member        Member        `json:"member,omitzero"`
 	// MembersSeen is the members' version that the sender's checks were made against.
-	MembersSeen order.Position `json:"members_seen,omitempty"`
+	MembersSeen logtypes.Position `json:"members_seen,omitempty"`
 
 	Loads   place.Loads `json:"loads,omitempty"`
 	Host    string      `json:"host,omitempty"`
 	Percent uint8       `json:"percent,omitempty"`
 	Moves   Moves       `json:"moves,omitempty"`
 	// MovesSeen is the version of the overrides that Moves were planned on.
-	MovesSeen order.Position `json:"moves_seen,omitempty"`
+	MovesSeen logtypes.Position `json:"moves_seen,omitempty"`
+
+	// Audit is absent from the records of builds that kept no audit log, which so keep their effect.
+	Audit auditNote `json:"audit,omitzero"`
 }
 
 // verdict is a refusal, or empty.
 type verdict struct {
-	Code    fault.Code `json:"code,omitempty"`
-	Message string     `json:"message,omitempty"`
+	Code    apierr.Code `json:"code,omitempty"`
+	Message string      `json:"message,omitempty"`
 }
 
-func refuse(code fault.Code, format string, args ...any) verdict {
+func refuse(code apierr.Code, format string, args ...any) verdict {
 	return verdict{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 

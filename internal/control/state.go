@@ -7,11 +7,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"regexp"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -20,34 +22,7 @@ import (
 type Tenant struct {
 	ID     shard.TenantID `json:"id"`
 	Name   string         `json:"name"`
-	Limits Limits         `json:"limits"`
-}
-
-// Limits bound what a tenant may take of each node. Zero means no limit of the
-// tenant's own: the node's budgets still hold.
-type Limits struct {
-	EventsPerSecond   int64 `json:"events_per_second,omitempty"`
-	ConcurrentQueries int64 `json:"concurrent_queries,omitempty"`
-	QueryMemoryBytes  int64 `json:"query_memory_bytes,omitempty"`
-}
-
-// LimitsChange sets some limits and leaves the others.
-type LimitsChange struct {
-	EventsPerSecond   *int64 `json:"events_per_second,omitempty"`
-	ConcurrentQueries *int64 `json:"concurrent_queries,omitempty"`
-	QueryMemoryBytes  *int64 `json:"query_memory_bytes,omitempty"`
-}
-
-func (c LimitsChange) applyTo(l Limits) Limits {
-	set := func(limit, to *int64) {
-		if to != nil {
-			*limit = *to
-		}
-	}
-	set(&l.EventsPerSecond, c.EventsPerSecond)
-	set(&l.ConcurrentQueries, c.ConcurrentQueries)
-	set(&l.QueryMemoryBytes, c.QueryMemoryBytes)
-	return l
+	Limits quota.Limits   `json:"limits"`
 }
 
 // Scope is a kind of call that a token may make.
@@ -62,10 +37,22 @@ const (
 
 // Token describes a token without giving it away.
 type Token struct {
-	ID      string     `json:"id"`
-	Tenant  string     `json:"tenant"`
-	Scopes  []Scope    `json:"scopes"`
-	Created order.Time `json:"created"`
+	ID      string        `json:"id"`
+	Tenant  string        `json:"tenant"`
+	Scopes  []Scope       `json:"scopes"`
+	Created logtypes.Time `json:"created"`
+	// Name says what the token is for.
+	Name string `json:"name,omitempty"`
+	// Expires, if set, is when nodes stop taking it, each by its own clock.
+	Expires logtypes.Time `json:"expires,omitempty"`
+}
+
+// TokenSpec is what an admin chooses about a token.
+type TokenSpec struct {
+	Scopes []Scope
+	Name   string
+	// Lifetime is zero for a token that lasts until it is revoked.
+	Lifetime time.Duration
 }
 
 // hashToken needs no salt or stretching, since tokens are 128 random bits.
@@ -97,7 +84,7 @@ type state struct {
 	// Members holds the changes to the founding list, by name.
 	Members map[string]Member `json:"members"`
 	// MembersVersion is the position of the last such change.
-	MembersVersion order.Position    `json:"members_version"`
+	MembersVersion logtypes.Position `json:"members_version"`
 	Tenants        map[string]Tenant `json:"tenants"`
 	LastTenant     shard.TenantID    `json:"last_tenant"`
 	// Dropped holds the tenants whose data is to be erased.
@@ -110,24 +97,27 @@ type state struct {
 	// Busy is by host.
 	Busy map[string]Busy `json:"busy,omitempty"`
 	// MovesVersion is the position of the last change to Overrides.
-	MovesVersion order.Position `json:"moves_version,omitempty"`
+	MovesVersion logtypes.Position `json:"moves_version,omitempty"`
 	// Recent holds the latest requests, oldest first, so that a repeat gets the
 	// first verdict. Forgotten is the position of the last one to leave it.
-	Recent    []request      `json:"recent"`
-	Forgotten order.Position `json:"forgotten"`
+	Recent    []request         `json:"recent"`
+	Forgotten logtypes.Position `json:"forgotten"`
+	// Audit holds the admin's latest changes, oldest first. AuditDropped counts those that have left it.
+	Audit        []AuditEntry `json:"audit,omitempty"`
+	AuditDropped int64        `json:"audit_dropped,omitempty"`
 }
 
 type request struct {
-	ID       string         `json:"id"`
-	Position order.Position `json:"position"`
-	Verdict  verdict        `json:"verdict"`
+	ID       string            `json:"id"`
+	Position logtypes.Position `json:"position"`
+	Verdict  verdict           `json:"verdict"`
 }
 
 var tenantName = regexp.MustCompile(`^[a-z_][a-z0-9_]{0,62}$`)
 
 func checkTenantName(name string) error {
 	if !tenantName.MatchString(name) {
-		return fault.New(fault.BadRequest, "a tenant's name must match %s", tenantName)
+		return apierr.New(apierr.BadRequest, "a tenant's name must match %s", tenantName)
 	}
 	return nil
 }

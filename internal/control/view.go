@@ -12,11 +12,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -31,11 +32,12 @@ type View struct {
 	log      log.Log
 	founders []cluster.Member
 	logger   *slog.Logger
+	peers    func(context.Context) []Copy // nil unless it may borrow
 
 	mu       sync.RWMutex
 	machine  *Machine
 	loaded   bool
-	position order.Position
+	position logtypes.Position
 	// advanced is closed and replaced whenever position moves.
 	advanced chan struct{}
 }
@@ -59,7 +61,7 @@ type Watchers struct {
 
 // Run follows the control log until ctx ends.
 func (v *View) Run(ctx context.Context, watchers Watchers) {
-	var toldMembers, toldMoves order.Position
+	var toldMembers, toldMoves logtypes.Position
 	var toldDrops int
 	tell := func() {
 		v.mu.RLock()
@@ -88,9 +90,11 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 	}
 	const minPause = 20 * time.Millisecond
 	for pause := minPause; ctx.Err() == nil; pause = min(2*pause, maxLoadPause) {
-		err := v.load(ctx)
+		err := v.load(ctx, pause == minPause)
 		if err == nil {
 			err = v.follow(ctx, tell)
+		} else if v.mayBorrow() && v.borrow(ctx) == nil {
+			tell()
 		}
 		if _, trimmed := errors.AsType[*log.GapError](err); trimmed {
 			pause = minPause
@@ -101,13 +105,22 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 	}
 }
 
-func (v *View) load(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
-	defer cancel()
-	snapshot, pos, err := v.log.Inspect(ctx, order.Control, nil)
-	if err == nil {
-		snapshot, err = unpack(snapshot)
+func (v *View) load(ctx context.Context, firstTry bool) error {
+	timeout := loadTimeout
+	if v.mayBorrow() && firstTry {
+		timeout = borrowAfter
 	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	state, pos, err := v.log.Inspect(ctx, logtypes.Control, nil)
+	if err != nil {
+		return err
+	}
+	return v.install(Copy{pos, state})
+}
+
+func (v *View) install(c Copy) error {
+	snapshot, err := unpack(c.State)
 	if err != nil {
 		return err
 	}
@@ -117,20 +130,20 @@ func (v *View) load(ctx context.Context) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if pos >= v.position { // a last page of the old subscription may have got further
+	if c.Position >= v.position { // a last page of the old subscription may have got further
 		v.machine, v.loaded = m, true
-		v.advance(pos)
+		v.advance(c.Position)
 	}
 	return nil
 }
 
-func (v *View) advance(pos order.Position) {
+func (v *View) advance(pos logtypes.Position) {
 	v.position = pos
 	close(v.advanced)
 	v.advanced = make(chan struct{})
 }
 
-func (v *View) progress() (pos order.Position, loaded bool, advanced <-chan struct{}) {
+func (v *View) progress() (pos logtypes.Position, loaded bool, advanced <-chan struct{}) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return v.position, v.loaded, v.advanced
@@ -141,7 +154,7 @@ func (v *View) follow(ctx context.Context, tell func()) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	pos, _, advanced := v.progress()
-	stop := v.log.Follow(order.Control, pos, func(page log.Page, err error) {
+	stop := v.log.Follow(logtypes.Control, pos, func(page log.Page, err error) {
 		if err == nil {
 			err = v.apply(page)
 		}
@@ -180,6 +193,12 @@ func (v *View) apply(page log.Page) error {
 	return nil
 }
 
+// Position is how far the view has read the control log. All of that was committed.
+func (v *View) Position() logtypes.Position {
+	pos, _, _ := v.progress()
+	return pos
+}
+
 // Ready returns nil once the view has been loaded. It stays ready while the log is down.
 func (v *View) Ready() error {
 	if _, loaded, _ := v.progress(); !loaded {
@@ -192,7 +211,7 @@ func (v *View) Ready() error {
 func (v *View) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
-	committed, err := v.log.Committed(ctx, order.Control)
+	committed, err := v.log.Committed(ctx, logtypes.Control)
 	for err == nil {
 		pos, loaded, advanced := v.progress()
 		if loaded && pos >= committed {
@@ -204,37 +223,41 @@ func (v *View) Sync(ctx context.Context) error {
 		case <-advanced:
 		}
 	}
-	return fault.New(fault.Unavailable, "cannot read the control log: %v", err)
+	return apierr.New(apierr.Unavailable, "cannot read the control log: %v", err)
 }
 
 // Grant is what a token allows. Scopes is read-only.
 type Grant struct {
-	Tenant Tenant
-	Scopes []Scope
+	Tenant  Tenant
+	Scopes  []Scope
+	TokenID string
 }
 
 // Authenticate finds a token's grant. A token that the view lacks may have been
 // made a moment ago, so it is called wrong only after a quorum has confirmed
-// that the view is current; without one the error is fault.Unavailable.
+// that the view is current; without one the error is apierr.Unavailable.
 func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 	hash := hashToken(token)
 	if g, ok := v.grant(hash); ok {
 		return g, nil
 	}
 	if err := v.Sync(ctx); err != nil {
-		return Grant{}, fault.New(fault.Unavailable, "this node cannot verify the token now: try again")
+		return Grant{}, apierr.New(apierr.Unavailable, "this node cannot verify the token now: try again")
 	}
 	if g, ok := v.grant(hash); ok {
 		return g, nil
 	}
-	return Grant{}, fault.New(fault.Unauthorized, "the token is unknown or was revoked")
+	return Grant{}, apierr.New(apierr.Unauthorized, "the token is unknown, has expired or was revoked")
 }
 
 func (v *View) grant(hash string) (Grant, bool) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	t, ok := v.machine.Tokens[hash]
-	return Grant{Tenant: v.machine.Tenants[t.Tenant], Scopes: t.Scopes}, ok
+	if t.Expires != 0 && time.Now().After(t.Expires.Std()) {
+		return Grant{}, false
+	}
+	return Grant{Tenant: v.machine.Tenants[t.Tenant], Scopes: t.Scopes, TokenID: t.ID}, ok
 }
 
 // Tenant finds a tenant by name.
@@ -243,6 +266,23 @@ func (v *View) Tenant(name string) (Tenant, bool) {
 	defer v.mu.RUnlock()
 	t, ok := v.machine.Tenants[name]
 	return t, ok
+}
+
+// Limits returns a tenant's limits, or the defaults if the view does not know the tenant.
+func (v *View) Limits(id shard.TenantID) quota.Limits {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.machine.Tenants[v.machine.tenantNames[id]].Limits
+}
+
+// TenantIDs returns the ids that were ever given out, or nil if they are still as many as the caller knows.
+func (v *View) TenantIDs(known int) []shard.TenantID {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if len(v.machine.tenantNames)+len(v.machine.Dropped) == known {
+		return nil
+	}
+	return slices.AppendSeq(slices.Collect(maps.Keys(v.machine.tenantNames)), maps.Keys(v.machine.Dropped))
 }
 
 // Tenants lists the tenants by name.
@@ -276,7 +316,7 @@ func (v *View) Members() []Member {
 	return members
 }
 
-func (v *View) members() ([]Member, order.Position) {
+func (v *View) members() ([]Member, logtypes.Position) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	changed := maps.Clone(v.machine.Members)

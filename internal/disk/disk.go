@@ -16,8 +16,22 @@ type Dir interface {
 	// List returns the file names, sorted.
 	List() ([]string, error)
 	Sync() error
-	// Free returns the bytes that can still be written.
-	Free() (int64, error)
+	Space() (Space, error)
+}
+
+// Space describes the disk that a folder is on, which others may share.
+type Space struct {
+	// Free is the bytes that can still be written, out of Capacity.
+	Free, Capacity int64
+}
+
+// NearlyFull reports whether it is time to warn: less than a fifth is free, beside the most that
+// storage nodes keep in reserve. Compaction writes its outputs before its inputs are collected,
+// which on a small disk can take more than a fifth at once. So there the margin is up to a half.
+func (s Space) NearlyFull() bool {
+	reserve := min(s.Capacity/8, 256<<20)
+	forCompaction := min(s.Capacity/2, 512<<20)
+	return s.Free < reserve+max(s.Capacity/5, forCompaction)
 }
 
 // File is an open file. Writes are durable only after Sync. A failed Sync may
@@ -25,6 +39,9 @@ type Dir interface {
 type File interface {
 	ReadAt(p []byte, offset int64) (int, error)
 	WriteAt(p []byte, offset int64) (int, error)
+	// WriteUncached is WriteAt for bytes that will not be read soon, and so need not take
+	// memory. The file must have its first name still, and no reader meanwhile.
+	WriteUncached(p []byte, offset int64) error
 	// Reserve makes the file at least size bytes long, reading as zeros, so
 	// that writes below size cannot fail for lack of room.
 	Reserve(size int64) error
@@ -33,6 +50,8 @@ type File interface {
 	Sync() error
 	// Uncache hints that a synced range will not be read soon.
 	Uncache(offset, length int64)
+	// ExpectRanges hints that this handle reads just the ranges that it needs, so that reading ahead is wasted.
+	ExpectRanges()
 	Close() error
 }
 

@@ -81,3 +81,22 @@ func TestCrashKeepsWhatWasSyncedAndTearsTheRest(t *testing.T) {
 		t.Errorf("saw only %v", seen)
 	}
 }
+
+func TestUncachedWritesOfAnyAlignment(t *testing.T) {
+	d, err := OpenDir(t.TempDir())
+	must(t, err)
+	f, err := d.Create("x")
+	must(t, err)
+	defer f.Close()
+	want := make([]byte, 3<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(want)
+	offset := 0
+	for _, n := range []int{100, 0, 3996, 8192, 5, 20_000, 2<<20 + 7} {
+		must(t, f.WriteUncached(want[offset:offset+n], int64(offset)))
+		offset += n
+	}
+	must(t, f.Sync())
+	if !bytes.Equal(content(t, d, "x"), want[:offset]) {
+		t.Fatal("the file has other bytes")
+	}
+}

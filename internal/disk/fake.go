@@ -248,11 +248,11 @@ func (d *Fake) Sync() error {
 	})
 }
 
-// Free implements Dir.
-func (d *Fake) Free() (int64, error) {
+// Space implements Dir.
+func (d *Fake) Space() (Space, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return max(0, d.capacity-d.used()), nil
+	return Space{Free: max(0, d.capacity-d.used()), Capacity: d.capacity}, nil
 }
 
 type fakeFile struct {
@@ -285,7 +285,8 @@ func (f *fakeFile) grow(size int64) error {
 
 func (f *fakeFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(OpRead, func() error {
-		if n = copy(p, f.data[min(offset, int64(len(f.data))):]); n < len(p) {
+		n = copy(p, f.data[min(offset, int64(len(f.data))):])
+		if n < len(p) {
 			return io.EOF
 		}
 		return nil
@@ -337,7 +338,14 @@ func (f *fakeFile) Sync() error {
 	})
 }
 
+func (f *fakeFile) WriteUncached(p []byte, offset int64) error {
+	_, err := f.WriteAt(p, offset)
+	return err
+}
+
 func (*fakeFile) Uncache(_, _ int64) {}
+
+func (*fakeFile) ExpectRanges() {}
 
 func (f *fakeFile) Close() error {
 	f.dir.mu.Lock()

@@ -3,9 +3,11 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -78,14 +80,27 @@ func (d *osDir) Remove(name string) error {
 }
 
 func (d *osDir) List() ([]string, error) {
-	entries, err := os.ReadDir(d.root)
+	f, err := os.Open(d.root)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	// A folder may have millions of files, so this holds only a few entries at a time.
 	var names []string
-	for _, e := range entries {
-		if !e.IsDir() {
-			names = append(names, e.Name())
+	for err == nil {
+		var entries []fs.DirEntry
+		entries, err = f.ReadDir(4096)
+		for _, e := range entries {
+			if !e.IsDir() {
+				names = append(names, e.Name())
+			}
 		}
 	}
-	return names, err
+	if err != io.EOF {
+		return nil, err
+	}
+	slices.Sort(names)
+	return names, nil
 }
 
 func (d *osDir) Sync() error {
@@ -103,12 +118,12 @@ func syncDir(path string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-func (d *osDir) Free() (int64, error) {
+func (d *osDir) Space() (Space, error) {
 	var st syscall.Statfs_t
 	if err := syscall.Statfs(d.root, &st); err != nil {
-		return 0, err
+		return Space{}, err
 	}
-	return int64(st.Bavail) * int64(st.Bsize), nil
+	return Space{Free: int64(st.Bavail) * int64(st.Bsize), Capacity: int64(st.Blocks) * int64(st.Bsize)}, nil
 }
 
 type osFile struct{ *os.File }

@@ -18,9 +18,14 @@ func allocate(f *os.File, size int64) error {
 
 // Uncache keeps a last, partial page, which the next append would have to read back.
 func (f osFile) Uncache(offset, length int64) {
-	if length -= (offset + length) % int64(os.Getpagesize()); length > 0 {
+	length -= (offset + length) % int64(os.Getpagesize())
+	if length > 0 {
 		_ = onDescriptor(f.File, "fadvise", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
 	}
+}
+
+func (f osFile) ExpectRanges() {
+	_ = onDescriptor(f.File, "fadvise", func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) })
 }
 
 // isLastHandle reports whether f is the only way left to its file. The kernel grants

@@ -14,3 +14,10 @@ func allocate(*os.File, int64) error { return errors.ErrUnsupported }
 func isLastHandle(*os.File) bool { return false }
 
 func (osFile) Uncache(_, _ int64) {}
+
+func (osFile) ExpectRanges() {}
+
+func (f osFile) WriteUncached(p []byte, offset int64) error {
+	_, err := f.WriteAt(p, offset)
+	return err
+}

@@ -70,7 +70,8 @@ func (r *removals) queue(f *os.File) bool {
 	if len(r.freeing) == maxLingering {
 		return false
 	}
-	if r.freeing = append(r.freeing, f); len(r.freeing) == 1 {
+	r.freeing = append(r.freeing, f)
+	if len(r.freeing) == 1 {
 		go r.free(f)
 	}
 	return true
@@ -81,7 +82,8 @@ func (r *removals) free(f *os.File) {
 		shrink(f)
 		f.Close()
 		r.mu.Lock()
-		if r.freeing, f = r.freeing[1:], nil; len(r.freeing) > 0 {
+		r.freeing, f = r.freeing[1:], nil
+		if len(r.freeing) > 0 {
 			f = r.freeing[0]
 		}
 		r.mu.Unlock()
@@ -95,7 +97,8 @@ func shrink(f *os.File) {
 		return
 	}
 	for size := info.Size(); size > 0; time.Sleep(freePause) {
-		if size = max(0, size-freeStepBytes); f.Truncate(size) != nil {
+		size = max(0, size-freeStepBytes)
+		if f.Truncate(size) != nil {
 			return
 		}
 	}

@@ -8,10 +8,12 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/topk"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // testNode has dictionaries that outlast a query, and some blocks.
@@ -47,8 +49,8 @@ func (n *testNode) scan(t *testing.T, rng *rand.Rand, plan, reordered *sql.Plan)
 			_ = scratch.Merge(workers[i])
 			workers[i] = shared.NewPartial(nil)
 		}
-		f, _ := scratch.Freeze()
-		_ = workers[i].MergeFrozen(f)
+		f, _ := scratch.Encode()
+		_ = workers[i].MergeEncoded(f)
 	}
 	_ = workers[0].Merge(workers[1])
 	return workers[0]
@@ -65,9 +67,9 @@ func (o outcomes) note(p *Partial) {
 
 // gather answers on the first node, with the last ones behind a relay at times.
 func gather(t *testing.T, rng *rand.Rand, nodes []*testNode, plan, reordered *sql.Plan, seen outcomes) (*Result, error) {
-	ask := Ask{Abridged: true, Share: 1 / float64(pick(rng, 1, len(nodes), len(nodes)))}
+	ask := Ask{Pruned: true, Share: 1 / float64(pick(rng, 1, len(nodes), len(nodes)))}
 	for try := 1; ; try++ {
-		if ask.Abridged {
+		if ask.Pruned {
 			ask.Numbering = nodes[0].share(plan).Numbering()
 		}
 		if rng.IntN(10) == 0 {
@@ -83,13 +85,14 @@ func gather(t *testing.T, rng *rand.Rand, nodes []*testNode, plan, reordered *sq
 				all.Wait()
 			}
 			data, err := from.Append(nil, sent)
-			if err = errors.Join(err, to.MergeBytes(data)); err != nil {
+			err = errors.Join(err, to.MergeBytes(data))
+			if err != nil {
 				t.Fatal(err)
 			}
 			seen.note(from)
-			for _, l := range from.Lessons() {
+			for _, l := range from.IDLookups() {
 				if d := nodes[0].dictionaries[l.Field]; d != nil && rng.IntN(4) > 0 {
-					l.numbers = l.numbers[rng.IntN(2)*len(l.numbers)/2:]
+					l.Numbers = l.Numbers[rng.IntN(2)*len(l.Numbers)/2:]
 					_ = l.Learn(d.Answer) // It fails if the dictionary has been replaced.
 				}
 			}
@@ -106,19 +109,20 @@ func gather(t *testing.T, rng *rand.Rand, nodes []*testNode, plan, reordered *sq
 			}
 		}
 		result, err := partials[0].Finish(t.Context(), Shape{Asked: ask})
-		doubt, doubtful := errors.AsType[*Doubt](err)
-		if !doubtful {
+		doubt, unproven := errors.AsType[*UnprovenError](err)
+		if !unproven {
 			seen.note(partials[0])
-			seen[fmt.Sprint("try ", try, " abridged ", ask.Abridged)]++
+			seen[fmt.Sprint("try ", try, " pruned ", ask.Pruned)]++
 			return result, err
 		}
-		if ask = doubt.Next; try == 3 {
+		ask = doubt.Next
+		if try == 3 {
 			t.Fatal("still in doubt")
 		}
 	}
 }
 
-// skewedRows has keys from steep to flat, and values that leaders may lose by.
+// skewedRows has keys from steep to flat, and values that candidates may lose by.
 func skewedRows(rng *rand.Rand, n int) []block.Row {
 	users := rand.NewZipf(rng, pick(rng, 1.05, 1.05, 1.5), pick(rng, 1.0, 1, 30, 3000), 2999)
 	rows, names := make([]block.Row, n), rng.Perm(3000)
@@ -167,7 +171,7 @@ func heavyQuery(rng *rand.Rand) (text, reordered string) {
 	return text, text
 }
 
-func TestAbridgedRepliesGiveTheReferenceAnswerOrADoubt(t *testing.T) {
+func TestPrunedRepliesGiveTheReferenceAnswerOrAreUnproven(t *testing.T) {
 	seen := outcomes{}
 	for seed := range *datasets {
 		rng := rand.New(rand.NewPCG(seed, 21))
@@ -194,14 +198,14 @@ func TestAbridgedRepliesGiveTheReferenceAnswerOrADoubt(t *testing.T) {
 		}
 	}
 	t.Log(seen)
-	for _, way := range append([]string{"try 1 abridged true", "try 2 abridged true", "try 2 abridged false"}, ShortcutNames...) {
+	for _, way := range append([]string{"try 1 pruned true", "try 2 pruned true", "try 2 pruned false"}, ShortcutNames...) {
 		if seen[way] == 0 {
 			t.Errorf("never: %s", way)
 		}
 	}
 }
 
-func TestPagesLoseRowsAndKeepTheirCeilingsTrue(t *testing.T) {
+func TestPagesLoseRowsAndKeepTheirBoundsTrue(t *testing.T) {
 	paged := 0
 	for seed := range *datasets {
 		rng := rand.New(rand.NewPCG(seed, 22))
@@ -214,18 +218,18 @@ func TestPagesLoseRowsAndKeepTheirCeilingsTrue(t *testing.T) {
 			shared := node.share(planOf(t, fmt.Sprintf(text, "")))
 			all, gone, total := shared.NewPartial(nil), shared.NewPartial(nil), shared.NewPartial(nil)
 			_ = all.Scan(t.Context(), b, sql.AllTime)
-			f, _ := all.Freeze()
+			f, _ := all.Encode()
 			hidden, _ := Hide(t.Context(), b, conditionOf(t, where))
 			if hidden == nil {
 				continue
 			}
 			_ = gone.Scan(t.Context(), showing(b, hidden), sql.AllTime)
-			rest, ok := shared.Without(f, gone, nil, sql.AllTime)
+			rest, ok := shared.Subtract(f, gone, nil, sql.AllTime)
 			if !ok {
 				t.Fatalf("%s cannot lose %s", text, where)
 			}
-			paged += oneIf(rest.tracked != nil && rest.tracked.frozen.book != nil)
-			_ = total.MergeFrozen(rest)
+			paged += vector.OneIf(rest.pageIndex != nil)
+			_ = total.MergeEncoded(rest)
 			got, err := total.Finish(t.Context(), Shape{})
 			if err != nil {
 				t.Fatal(err)
@@ -239,7 +243,7 @@ func TestPagesLoseRowsAndKeepTheirCeilingsTrue(t *testing.T) {
 	}
 }
 
-// unevenRows is one node's few rows. Its leaders and its percentiles are somewhat its own,
+// unevenRows is one node's few rows. Its candidates and its percentiles are somewhat its own,
 // and it has a little of many keys, so that what it leaves out often decides the answer.
 func unevenRows(rng *rand.Rand, keys int) (rows []block.Row) {
 	shift, tail := rng.IntN(1<<rng.IntN(8)), 1+rng.IntN(30)
@@ -278,8 +282,8 @@ func TestWhatNodesLeaveOutCannotChangeACloseAnswer(t *testing.T) {
 			nodes[i] = &testNode{dictionaries: map[string]*Dictionary{}, limit: 1 << 30, blocks: []Block{blockOf(t, rows...)}}
 			if rng.IntN(2) == 0 { // The keys are then in several pages.
 				d := NewDictionary(1 << 30)
-				for _, key := range rng.Perm(4 * pageWidth) {
-					d.refer([][]byte{value.AppendBinary(nil, value.Int(int64(key)))}, []uint32{0})
+				for _, key := range rng.Perm(4 * topk.PageWidth) {
+					d.Refer([][]byte{value.AppendBinary(nil, value.Int(int64(key)))}, []uint32{0})
 				}
 				nodes[i].dictionaries["who"] = d
 			}
@@ -300,9 +304,9 @@ func TestWhatNodesLeaveOutCannotChangeACloseAnswer(t *testing.T) {
 func TestAGroupThatNoNodeSentCanStillWin(t *testing.T) {
 	plan := planOf(t, "SELECT who, sum(n) FROM e GROUP BY 1 ORDER BY 2 DESC LIMIT 1")
 	keyOf := func(who int) []byte { return value.AppendBinary(nil, value.Int(int64(who))) }
-	const hidden = 3 * pageWidth
+	const hidden = 3 * topk.PageWidth
 	for _, c := range []struct{ here, senders int }{{0, 6}, {60, 3}} {
-		ask := Ask{Abridged: true}
+		ask := Ask{Pruned: true}
 		for node := range c.senders + 1 {
 			ask.Whole = append(ask.Whole, keyOf(node))
 		}
@@ -310,7 +314,7 @@ func TestAGroupThatNoNodeSentCanStillWin(t *testing.T) {
 		for node := range c.senders + 1 {
 			d := NewDictionary(1 << 30)
 			for who := range hidden + 1 {
-				d.refer([][]byte{keyOf(who)}, []uint32{0})
+				d.Refer([][]byte{keyOf(who)}, []uint32{0})
 			}
 			rows := []block.Row{{Fields: map[string]any{"who": node, "n": 100}}, {Fields: map[string]any{"who": hidden, "n": 20}}}
 			if node == 0 {
@@ -325,8 +329,9 @@ func TestAGroupThatNoNodeSentCanStillWin(t *testing.T) {
 			shared := Share(plan, func(string) *Dictionary { return d }).Hurried()
 			scanned, p := shared.NewPartial(nil), shared.NewPartial(nil)
 			_ = scanned.Scan(t.Context(), blockOf(t, rows...), sql.AllTime)
-			f, _ := scanned.Freeze()
-			if _ = p.MergeFrozen(f); node == 0 {
+			f, _ := scanned.Encode()
+			_ = p.MergeEncoded(f)
+			if node == 0 {
 				total = p
 				continue
 			}
@@ -334,7 +339,7 @@ func TestAGroupThatNoNodeSentCanStillWin(t *testing.T) {
 			_ = total.MergeBytes(data)
 		}
 		result, err := total.Finish(t.Context(), Shape{Asked: ask})
-		if _, doubtful := errors.AsType[*Doubt](err); !doubtful {
+		if _, unproven := errors.AsType[*UnprovenError](err); !unproven {
 			t.Errorf("%+v: got %v and %v, though a group with 120 was left out", c, result, err)
 		}
 	}

@@ -11,9 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 var largeBlocks = flag.Int("large-blocks", 4, "how many blocks of a million rows the benchmarks scan")
@@ -40,6 +41,12 @@ var benchQueries = []struct{ name, text string }{
 	{"sparse", "SELECT region, sum(retries) FROM e WHERE retries > 1 GROUP BY region"},
 	{"case", "SELECT service, sum(CASE WHEN status >= 500 THEN 1 ELSE 0 END) FROM e WHERE endpoint LIKE '%1%' GROUP BY 1"},
 	{"arithmetic", "SELECT avg(duration_ms / 1000), sum(bytes / duration_ms) FROM e"},
+	{"stddev", "SELECT service, stddev(duration_ms) FROM e GROUP BY service"},
+	{"corr", "SELECT service, corr(duration_ms, bytes) FROM e GROUP BY service"},
+	{"last", "SELECT service, last(duration_ms, time) FROM e GROUP BY service"},
+	{"list", "SELECT service, string_agg(DISTINCT region, ',') FROM e GROUP BY service"},
+	{"zone", "SELECT date_trunc('day', time, 'Europe/Berlin'), count(*) FROM e GROUP BY 1"},
+	{"search", "SELECT count(*) FROM e WHERE search('warn')"},
 	{"latest", "SELECT * FROM e ORDER BY time DESC LIMIT 100"},
 	{"slowest", "SELECT * FROM e ORDER BY duration_ms DESC LIMIT 100"},
 }
@@ -82,7 +89,7 @@ func narrowBlocks(b *testing.B, blocks, rows int, sorted bool) []Block {
 			}
 			millis := int64(n*rows+int(row)) * 10 / 55
 			if !sorted {
-				millis += rng.Int64N(500) - int64(oneIf(rng.IntN(50) == 0))*rng.Int64N(600_000)
+				millis += rng.Int64N(500) - int64(vector.OneIf(rng.IntN(50) == 0))*rng.Int64N(600_000)
 			}
 			builder.EndRow(epoch + millis*value.Second/1000)
 		}
@@ -97,7 +104,7 @@ func narrowBlocks(b *testing.B, blocks, rows int, sorted bool) []Block {
 }
 
 // benchmark runs each query to its answer in five ways: straight through, as four workers
-// would, as two nodes would, while filling a cache with each block's frozen partial, and from that cache.
+// would, as two nodes would, while filling a cache with each block's encoded partial, and from that cache.
 func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 	blocks := sync.OnceValue(func() []Block { return makeBlocks(b) })
 	ctx := context.Background()
@@ -109,19 +116,19 @@ func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 			}
 			return dictionaries[field]
 		})
-		var cache []Frozen
+		var cache []Encoded
 		fill := func(total *Partial) {
 			scratch := plan.NewPartial(nil)
 			cache = cache[:0]
 			for _, block := range blocks() {
 				scratch.Reset()
 				_ = scratch.Scan(ctx, block, sql.AllTime)
-				f, err := scratch.Freeze()
+				f, err := scratch.Encode()
 				if err != nil {
 					b.Fatal(err)
 				}
 				cache = append(cache, f)
-				_ = total.MergeFrozen(f)
+				_ = total.MergeEncoded(f)
 			}
 		}
 		measure(b, q.name+"/scan", plan, blocks, nil, func(total *Partial) {
@@ -154,13 +161,13 @@ func benchmark(b *testing.B, makeBlocks func(*testing.B) []Block) {
 				fill(plan.NewPartial(nil))
 			}
 			for _, f := range cache {
-				_ = total.MergeFrozen(f)
+				_ = total.MergeEncoded(f)
 			}
 		})
 	}
 }
 
-func measure(b *testing.B, name string, plan *Shared, blocks func() []Block, cache *[]Frozen, accumulate func(*Partial)) {
+func measure(b *testing.B, name string, plan *Shared, blocks func() []Block, cache *[]Encoded, accumulate func(*Partial)) {
 	b.Run(name, func(b *testing.B) {
 		once := func() {
 			total := plan.NewPartial(nil)
@@ -178,7 +185,7 @@ func measure(b *testing.B, name string, plan *Shared, blocks func() []Block, cac
 		b.ReportMetric(perBlock/1000, "µs/block")
 		b.ReportMetric(perBlock/float64(blocks()[0].Header.Rows), "ns/row")
 		if cache != nil {
-			b.ReportMetric(float64((*cache)[0].Size()), "B/frozen")
+			b.ReportMetric(float64((*cache)[0].Size()), "B/encoded")
 		}
 	})
 }
@@ -203,19 +210,19 @@ func BenchmarkNodes(b *testing.B) {
 	blocks := sync.OnceValue(func() []Block { return narrowBlocks(b, 4**largeBlocks, 250_000, true) })
 	for _, q := range benchQueries {
 		b.Run(q.name, func(b *testing.B) {
-			plans, caches := make([]*Shared, nodes), make([][]Frozen, nodes)
+			plans, caches := make([]*Shared, nodes), make([][]Encoded, nodes)
 			for n := range plans {
 				plans[n] = Share(planOf(b, q.text), func(string) *Dictionary { return NewDictionary(1 << 30) })
 			}
 			for i, block := range blocks() {
 				p := plans[i%nodes].NewPartial(nil)
 				_ = p.Scan(b.Context(), block, sql.AllTime)
-				f, _ := p.Freeze()
+				f, _ := p.Encode()
 				caches[i%nodes] = append(caches[i%nodes], f)
 			}
 			var sent int
 			var wait time.Duration
-			ask := Ask{Abridged: true, Numbering: plans[0].Numbering()}
+			ask := Ask{Pruned: true, Numbering: plans[0].Numbering()}
 			once := func() {
 				start := time.Now()
 				total := mergeCached(plans[0], caches[0])
@@ -226,8 +233,8 @@ func BenchmarkNodes(b *testing.B) {
 					p := mergeCached(plans[n], caches[n])
 					data, _ := p.Append(nil, ask)
 					slowest = max(slowest, time.Since(start))
-					for _, l := range p.Lessons() {
-						_ = l.Learn(plans[0].used[slices.Index(plans[0].slots, slices.Index(plans[0].plan.Fields, l.Field))].Answer)
+					for _, l := range p.IDLookups() {
+						_ = l.Learn(plans[0].dictionaries.For(&sql.Expr{Op: sql.OpSlot, Slot: slices.Index(plans[0].plan.Fields, l.Field)}).Answer)
 					}
 					p.Release()
 					sent += len(data)
@@ -258,10 +265,10 @@ func BenchmarkNodes(b *testing.B) {
 	}
 }
 
-func mergeCached(plan *Shared, cache []Frozen) *Partial {
+func mergeCached(plan *Shared, cache []Encoded) *Partial {
 	workers := [2]*Partial{plan.NewPartial(nil), plan.NewPartial(nil)}
 	for i, f := range cache {
-		_ = workers[i%2].MergeFrozen(f)
+		_ = workers[i%2].MergeEncoded(f)
 	}
 	_ = workers[0].Merge(workers[1])
 	workers[1].Release()
@@ -276,9 +283,9 @@ func BenchmarkDictionary(b *testing.B) {
 	}
 	var d *Dictionary
 	referAll := func() {
-		var refs [batchKeys]uint32
-		for batch := range slices.Chunk(keys, batchKeys) {
-			d.refer(batch, refs[:])
+		var refs [vector.BatchKeys]uint32
+		for batch := range slices.Chunk(keys, vector.BatchKeys) {
+			d.Refer(batch, refs[:])
 		}
 	}
 	b.Run("add", func(b *testing.B) {

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 var datasets = flag.Uint64("datasets", 8, "how many generated datasets to compare with the reference")
@@ -37,7 +39,8 @@ func cutIntoBlocks(t *testing.T, rng *rand.Rand, events []block.Row, most int) [
 		}
 		b := blockOf(t, rows...)
 		var err error
-		if b.Hidden, err = Hide(t.Context(), b, conditionOf(t, "decoy")); err != nil {
+		b.Hidden, err = Hide(t.Context(), b, conditionOf(t, "decoy"))
+		if err != nil {
 			t.Fatal(err)
 		}
 		blocks = append(blocks, b)
@@ -47,7 +50,7 @@ func cutIntoBlocks(t *testing.T, rng *rand.Rand, events []block.Row, most int) [
 
 func conditionOf(t *testing.T, text string) *sql.Condition {
 	t.Helper()
-	c, err := sql.ParseCondition(text)
+	c, err := sql.CurrentDialect.ParseCondition(text, nil)
 	if err != nil {
 		t.Fatalf("%s: %v", text, err)
 	}
@@ -82,11 +85,11 @@ func run(t *testing.T, rng *rand.Rand, plan *sql.Plan, blocks []Block, shape Sha
 		scratch := scratches[into]
 		scratch.Reset()
 		_ = scratch.Scan(t.Context(), b, within)
-		frozen, err := scratch.Freeze()
+		encoded, err := scratch.Encode()
 		if err != nil {
 			return nil, err
 		}
-		_ = into.MergeFrozen(frozen)
+		_ = into.MergeEncoded(encoded)
 	}
 	if rng.IntN(2) == 0 {
 		_ = total.Merge(node)
@@ -108,7 +111,7 @@ func TestAgreesWithReferenceHoweverEventsAreCut(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 7))
-			events := randomRows(rng, []int{30, 300, 1000, 3 * chunkRows}[seed%4])
+			events := randomRows(rng, []int{30, 300, 1000, 3 * vector.ChunkRows}[seed%4])
 			cuts := [][]Block{cutIntoBlocks(t, rng, events, 2*len(events)), cutIntoBlocks(t, rng, events, len(events)/4), cutIntoBlocks(t, rng, events, 1+len(events)/40)}
 			dictionaries := map[string]*Dictionary{}
 			for range 40 + 20_000/len(events) {
@@ -141,6 +144,8 @@ func compareAnswers(t *testing.T, text string, ref *reference, got *Result, want
 		t.Fatalf("%s\n%d rows, want %d", text, len(got.Rows), len(want))
 	}
 	// Rows that are left out of the answer need not be looked at closely enough to warn.
+	// The reference has its own avg, which does not say when it has rounded.
+	got.Warnings = slices.DeleteFunc(got.Warnings, func(w string) bool { return strings.HasPrefix(w, "an avg past 2^53") })
 	all, plan := ref.plan.Explain(ref.warnings), ref.plan
 	complete := plan.Limit == sql.NoLimit && plan.Offset == 0 && plan.Having == nil
 	if complete && !slices.Equal(got.Warnings, all) || slices.ContainsFunc(got.Warnings, func(w string) bool { return !slices.Contains(all, w) }) {
@@ -151,7 +156,7 @@ func compareAnswers(t *testing.T, text string, ref *reference, got *Result, want
 func TestHideAgreesWithEval(t *testing.T) {
 	for seed := range *datasets {
 		rng := rand.New(rand.NewPCG(seed, 8))
-		rows := randomRows(rng, []int{5, 200, 2*chunkRows + 1}[seed%3])
+		rows := randomRows(rng, []int{5, 200, 2*vector.ChunkRows + 1}[seed%3])
 		b := blockOf(t, rows...)
 		for range 60 {
 			texts := []string{queryMaker{rng}.condition(2), queryMaker{rng}.condition(0)}
@@ -191,7 +196,7 @@ func TestLargeStatesAgreeWithReference(t *testing.T) {
 	}
 	dictionaries := map[string]*Dictionary{}
 	manyMemos := "SELECT count(*)"
-	for i := range 1 + maxMemoWords/100_000 {
+	for i := range 1 + vector.MaxMemoWords/100_000 {
 		manyMemos += fmt.Sprintf(", max(wide %% %d)", i+2)
 	}
 	for _, text := range []string{
@@ -230,14 +235,14 @@ func TestQueriesRaceToFillAndCloseADictionary(t *testing.T) {
 		ref := reference{plan: planOf(t, pick(rng, "SELECT count(DISTINCT who) FROM e", "SELECT who, count(*) FROM e GROUP BY 1"))}
 		dictionary := NewDictionary(10_000 * int64(1+round%20))
 		shared := Share(ref.plan, func(string) *Dictionary { return dictionary })
-		frozen := make([]Frozen, len(blocks))
+		encoded := make([]Encoded, len(blocks))
 		var wg sync.WaitGroup
 		for i := range 2 * len(blocks) {
 			wg.Go(func() {
 				p := shared.NewPartial(nil)
 				_ = p.Scan(t.Context(), blocks[i/2], sql.AllTime)
 				if i%2 == 0 {
-					frozen[i/2], _ = p.Freeze()
+					encoded[i/2], _ = p.Encode()
 				}
 			})
 		}
@@ -246,8 +251,8 @@ func TestQueriesRaceToFillAndCloseADictionary(t *testing.T) {
 		}
 		wg.Wait()
 		total := shared.NewPartial(nil)
-		for _, f := range frozen {
-			_ = total.MergeFrozen(f)
+		for _, f := range encoded {
+			_ = total.MergeEncoded(f)
 		}
 		got, err := total.Finish(t.Context(), Shape{})
 		if err != nil {
@@ -256,7 +261,7 @@ func TestQueriesRaceToFillAndCloseADictionary(t *testing.T) {
 		compareAnswers(t, fmt.Sprint("round ", round), &ref, got, ref.answer(events, nil))
 
 		other := Share(ref.plan, func(string) *Dictionary { return NewDictionary(1 << 20) })
-		if other.NewPartial(nil).MergeFrozen(frozen[0]) == nil {
+		if other.NewPartial(nil).MergeEncoded(encoded[0]) == nil {
 			t.Fatal("numbers from one dictionary were taken for another's")
 		}
 	}

@@ -8,9 +8,13 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/engine/agg"
+	"github.com/lanternwatch/shardlog/internal/engine/dict"
+	"github.com/lanternwatch/shardlog/internal/engine/topk"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // timeOrder says whether time is the first thing that events are sorted by.
@@ -55,9 +59,9 @@ type events struct {
 
 	kept  []event
 	bytes int
-	// bar is the last of needed events, once there have been that many.
-	bar    event
-	hasBar bool
+	// threshold is the last of needed events, once there have been that many.
+	threshold    event
+	hasThreshold bool
 	// tidy is how many were kept when they were last trimmed.
 	tidy int
 	// unfilled is, during a scan, where the events that lack their data may start.
@@ -68,7 +72,7 @@ type events struct {
 
 func newEvents(p *Partial) *events {
 	plan := p.plan
-	e := &events{partial: p, plan: plan, needed: rowsNeeded(plan), byTime: newestFirst,
+	e := &events{partial: p, plan: plan, needed: topk.RowsNeeded(plan), byTime: newestFirst,
 		keys: make([]value.Value, len(plan.Keys)), order: make([]value.Value, len(plan.OrderBy))}
 	for _, key := range plan.OrderBy {
 		e.orderKeys = append(e.orderKeys, key.Expr.Slots...)
@@ -86,13 +90,13 @@ func newEvents(p *Partial) *events {
 	return e
 }
 
-func (e *events) size() int { return e.bytes }
+func (e *events) Size() int { return e.bytes }
 
 func (e *events) empty() bool { return len(e.kept) == 0 }
 
 func (e *events) reset() {
 	clear(e.kept)
-	e.kept, e.bytes, e.bar, e.hasBar, e.tidy = e.kept[:0], 0, event{}, false, 0
+	e.kept, e.bytes, e.threshold, e.hasThreshold, e.tidy = e.kept[:0], 0, event{}, false, 0
 }
 
 func (e *events) wanted() sql.Range {
@@ -100,10 +104,10 @@ func (e *events) wanted() sql.Range {
 	switch {
 	case e.needed == 0:
 		return sql.NoTime
-	case e.hasBar && e.byTime == newestFirst:
-		r.Min = e.bar.time
-	case e.hasBar && e.byTime == oldestFirst:
-		r.Max = e.bar.time
+	case e.hasThreshold && e.byTime == newestFirst:
+		r.Min = e.threshold.time
+	case e.hasThreshold && e.byTime == oldestFirst:
+		r.Max = e.threshold.time
 	}
 	return r
 }
@@ -116,23 +120,32 @@ func (e *events) compareHeads(a, b event) int {
 // offer keeps an event, whose order is to be worked out from e.keys, unless
 // enough better ones are known.
 func (e *events) offer(next event, w *sql.Warnings) {
+	built := 0
 	for i, key := range e.plan.OrderBy {
-		e.order[i] = key.Expr.Eval(e.keys, w)
+		e.order[i] = e.partial.eval(key.Expr, e.keys, w)
+		if bytes := len(e.order[i].Str()); bytes > vector.ShortStringBytes {
+			built += bytes
+			_ = e.partial.env.NoteBuilt(bytes, built) // The environment keeps the error.
+		}
 	}
-	if next.order = e.order; e.needed == 0 || e.hasBar && e.compareHeads(next, e.bar) > 0 {
+	next.order = e.order
+	if e.partial.env.Err != nil || e.needed == 0 || e.hasThreshold && e.compareHeads(next, e.threshold) > 0 {
 		return
 	}
 	next.order, next.data = slices.Clone(next.order), bytes.Clone(next.data)
 	for i, v := range next.order {
-		next.order[i] = own(v)
+		next.order[i] = agg.Detach(v)
 	}
 	e.kept = append(e.kept, next)
 	e.bytes += next.size()
+	if next.size() > vector.ShortStringBytes {
+		_ = e.partial.env.NoteBuilt(next.size(), 0) // The environment keeps the error.
+	}
 }
 
 // crowded reports whether enough events have come since the last trim to pay for another.
 func (e *events) crowded() bool {
-	return len(e.kept) >= 2*max(e.needed, e.tidy)+16 || !e.hasBar && e.tidy < e.needed && len(e.kept) >= e.needed
+	return len(e.kept) >= 2*max(e.needed, e.tidy)+16 || !e.hasThreshold && e.tidy < e.needed && len(e.kept) >= e.needed
 }
 
 // trim drops events that cannot be among the needed. Where their data must
@@ -148,31 +161,32 @@ func (e *events) trim(filled bool) {
 		e.kept = slices.CompactFunc(e.kept, func(a, b event) bool { return a.time == b.time && bytes.Equal(a.data, b.data) })
 	}
 	if len(e.kept) >= e.needed && e.needed > 0 && (filled || !e.plan.Distinct) {
-		e.bar, e.hasBar = e.kept[e.needed-1], true
+		e.threshold, e.hasThreshold = e.kept[e.needed-1], true
 		end := e.needed
-		for !filled && end < len(e.kept) && e.compareHeads(e.kept[end], e.bar) == 0 {
+		for !filled && end < len(e.kept) && e.compareHeads(e.kept[end], e.threshold) == 0 {
 			end++
 		}
 		e.kept = slices.Delete(e.kept, end, len(e.kept))
 	}
-	e.tidy, e.unfilled, e.bytes = len(e.kept), len(e.kept)*oneIf(filled), 0
+	e.tidy, e.unfilled, e.bytes = len(e.kept), len(e.kept)*vector.OneIf(filled), 0
 	for i := range e.kept {
 		e.bytes += e.kept[i].size()
 	}
 }
 
-func (e *events) scan(s *scanner, filter predicate) {
-	if s.span = s.span.Intersect(e.wanted()); s.span.Empty() {
+func (e *events) scan(s *vector.Scanner, filter vector.Predicate) {
+	s.Span = s.Span.Intersect(e.wanted())
+	if s.Span.Empty() {
 		return
 	}
 	e.unfilled = len(e.kept)
-	s.each(filter, e.byTime != oldestFirst, func(rows selection) bool {
+	s.EachChunk(filter, e.byTime != oldestFirst, func(rows vector.Selection) bool {
 		more := e.offerRows(s, rows)
 		// Too many ties, or repeats, that only their data can sort out.
-		if e.tidy > e.needed+chunkRows && e.fill(s) {
+		if e.tidy > e.needed+vector.ChunkRows && e.fill(s) {
 			e.trim(true)
 		}
-		return e.partial.charge(0) && more
+		return e.partial.env.Charge(0) && more
 	})
 	// Sorting is not worth it for a few more events than a large LIMIT needs.
 	spare := e.needed / 8
@@ -186,12 +200,12 @@ func (e *events) scan(s *scanner, filter predicate) {
 }
 
 // offerRows reports whether any later chunk could have an event to keep.
-func (e *events) offerRows(s *scanner, rows selection) bool {
-	time := s.column(timeColumn)
+func (e *events) offerRows(s *vector.Scanner, rows vector.Selection) bool {
+	time := s.Column(vector.TimeColumn)
 	for _, key := range e.orderKeys {
-		s.load(e.plan.Keys[key].Slots)
+		s.Load(e.plan.Keys[key].Slots)
 	}
-	if s.err != nil {
+	if s.Err != nil {
 		return false
 	}
 	rows = e.dropHopeless(s, rows)
@@ -201,7 +215,7 @@ func (e *events) offerRows(s *scanner, rows selection) bool {
 		if e.byTime != oldestFirst {
 			r = rows[len(rows)-1-i]
 		}
-		row := s.base + int(r)
+		row := s.Base + int(r)
 		t := time.Int(row)
 		if !wanted.Contains(t) {
 			if s.Header.Sorted {
@@ -210,9 +224,13 @@ func (e *events) offerRows(s *scanner, rows selection) bool {
 			continue
 		}
 		for _, key := range e.orderKeys {
-			e.keys[key] = s.eval(e.plan.Keys[key], r)
+			e.keys[key] = s.Eval(e.plan.Keys[key], r)
 		}
-		if e.offer(event{time: t, row: row}, &s.warnings); e.crowded() {
+		e.offer(event{time: t, row: row}, &s.Warnings)
+		if s.Err != nil || e.partial.env.Err != nil {
+			return false
+		}
+		if e.crowded() {
 			e.trim(false)
 			wanted = e.wanted()
 		}
@@ -221,26 +239,26 @@ func (e *events) offerRows(s *scanner, rows selection) bool {
 }
 
 // dropHopeless is a shortcut for the slowest requests and the like: when events
-// sort first by a field, it drops the rows whose number is worse than the bar's.
-func (e *events) dropHopeless(s *scanner, rows selection) selection {
-	if !e.hasBar || e.byTime != notByTime || len(e.orderKeys) != 1 || len(e.plan.OrderBy) != 1 {
+// sort first by a field, it drops the rows whose number is worse than the threshold's.
+func (e *events) dropHopeless(s *vector.Scanner, rows vector.Selection) vector.Selection {
+	if !e.hasThreshold || e.byTime != notByTime || len(e.orderKeys) != 1 || len(e.plan.OrderBy) != 1 {
 		return rows
 	}
 	first, key := e.plan.OrderBy[0], e.plan.Keys[e.orderKeys[0]]
-	if first.Expr.Op != sql.OpSlot || key.Op != sql.OpSlot || !e.bar.order[0].IsNumber() {
+	if first.Expr.Op != sql.OpSlot || key.Op != sql.OpSlot || !e.threshold.order[0].IsNumber() {
 		return rows
 	}
-	lower, upper := bound{value: e.bar.order[0]}, bound{}
+	lower, upper := vector.Bound{Value: e.threshold.order[0]}, vector.Bound{}
 	if first.Desc {
 		lower, upper = upper, lower
 	}
-	for _, c := range s.fields[key.Slot].parts() {
+	for _, c := range s.Fields[key.Slot].Parts() {
 		switch {
-		case typeOfColumn[c.Kind] != value.TypeNumber:
+		case vector.TypeOfColumn[c.Kind] != value.TypeNumber:
 		case c.Floats != nil:
-			rows = s.without(rows, s.keepFloats(s.locate(c, rows), lower.float(1), upper.float(-1), false))
+			rows = s.Without(rows, s.KeepFloats(s.Locate(c, rows), lower.Float(1), upper.Float(-1), false))
 		default:
-			rows = s.without(rows, s.keepCodes(s.locate(c, rows), codesBetween(c, lower, upper)))
+			rows = s.Without(rows, s.KeepCodes(s.Locate(c, rows), vector.CodesBetween(c, lower, upper)))
 		}
 	}
 	return rows
@@ -248,7 +266,7 @@ func (e *events) dropHopeless(s *scanner, rows selection) selection {
 
 // fill reads the data of the events that lack it, a column at a
 // time, and reports whether it could.
-func (e *events) fill(s *scanner) bool {
+func (e *events) fill(s *vector.Scanner) bool {
 	var empty []*event
 	for i := e.unfilled; i < len(e.kept); i++ {
 		if !e.kept[i].filled {
@@ -256,44 +274,45 @@ func (e *events) fill(s *scanner) bool {
 		}
 	}
 	e.unfilled = len(e.kept)
-	if len(empty) == 0 || e.partial.err != nil {
-		return e.partial.err == nil
+	if len(empty) == 0 || e.partial.env.Err != nil {
+		return e.partial.env.Err == nil
 	}
 	// each appends to every event's data, keeping within the budget.
 	each := func(appendTo func(data []byte, row int) []byte) {
 		for i, ev := range empty {
 			before := cap(ev.data)
 			if ev.data == nil {
-				ev.data = make([]byte, 0, 16*len(e.keys)+256*oneIf(e.plan.Star))
+				ev.data = make([]byte, 0, 16*len(e.keys)+256*vector.OneIf(e.plan.Star))
 			}
 			ev.data = appendTo(ev.data, ev.row)
 			e.bytes += cap(ev.data) - before
 			if i%64 == 0 {
-				if e.partial.fail(s.ctx.Err()); !e.partial.charge(0) {
-					s.err = e.partial.err
+				e.partial.env.Fail(s.Ctx.Err())
+				if !e.partial.env.Charge(0) {
+					s.Err = e.partial.env.Err
 					return
 				}
 			}
 		}
 	}
-	base := s.base
+	base := s.Base
 	for _, key := range e.plan.Keys {
-		if s.load(key.Slots) {
+		if s.Load(key.Slots) {
 			each(func(data []byte, row int) []byte {
-				s.base = row
-				return s.appendValue(data, key, 0)
+				s.Base = row
+				return s.AppendValue(data, key, 0)
 			})
 		}
 	}
-	s.base = base
-	for i := timeColumn + 1; e.plan.Star && i < s.Header.NumColumns(); i++ {
-		c, name := s.column(i), s.Header.Info(i).Name
+	s.Base = base
+	for i := vector.TimeColumn + 1; e.plan.Star && i < s.Header.NumColumns(); i++ {
+		c, name := s.Column(i), s.Header.Info(i).Name
 		if c == nil {
 			break
 		}
 		each(func(data []byte, row int) []byte {
 			if at, ok := c.Index(row); ok {
-				return s.appendValueAt(value.AppendBinary(data, value.String(name)), c, at)
+				return s.AppendValueAt(value.AppendBinary(data, value.String(name)), c, at)
 			}
 			return data
 		})
@@ -301,10 +320,10 @@ func (e *events) fill(s *scanner) bool {
 	for _, ev := range empty {
 		ev.filled = true
 	}
-	return s.err == nil
+	return s.Err == nil
 }
 
-func (e *events) append(dst []byte, _ encoding) []byte {
+func (e *events) append(dst []byte, _ agg.Encoding) []byte {
 	if len(e.kept) > e.needed {
 		e.trim(true)
 	}
@@ -318,16 +337,19 @@ func (e *events) append(dst []byte, _ encoding) []byte {
 // decode sets e.keys from an event's data, and calls field for each field of *.
 func (e *events) decode(data []byte, field func(name string, v value.Value)) (ok bool) {
 	for i := range e.keys {
-		if e.keys[i], data, ok = readValue(data); !ok {
+		e.keys[i], data, ok = dict.ReadValue(data)
+		if !ok {
 			return false
 		}
 	}
 	for len(data) > 0 && field != nil {
 		var name, v value.Value
-		if name, data, ok = readValue(data); !ok || name.Kind() != value.KindString {
+		name, data, ok = dict.ReadValue(data)
+		if !ok || name.Kind() != value.KindString {
 			return false
 		}
-		if v, data, ok = readValue(data); !ok {
+		v, data, ok = dict.ReadValue(data)
+		if !ok {
 			return false
 		}
 		field(name.Str(), v)
@@ -335,9 +357,9 @@ func (e *events) decode(data []byte, field func(name string, v value.Value)) (ok
 	return true
 }
 
-func (e *events) merge(in *input) {
+func (e *events) merge(in *agg.Input) {
 	var check func(string, value.Value)
-	if !in.trusted {
+	if !in.Trusted {
 		check = func(string, value.Value) {}
 	}
 	for i := range in.Count(9) {
@@ -345,11 +367,12 @@ func (e *events) merge(in *input) {
 		if !e.wanted().Contains(next.time) {
 			continue
 		}
-		if !e.decode(next.data, check) || i%64 == 63 && !e.partial.charge(0) {
+		if !e.decode(next.data, check) || i%64 == 63 && !e.partial.env.Charge(0) {
 			in.Fail()
 			return
 		}
-		if e.offer(next, &e.partial.warnings); e.crowded() {
+		e.offer(next, &e.partial.warnings)
+		if e.crowded() {
 			e.trim(true)
 		}
 	}
@@ -374,8 +397,11 @@ func (e *events) finish(ctx context.Context, out *output) error {
 			if c.Expr == nil {
 				row = append(row, star...)
 			} else {
-				row = append(row, c.Expr.Eval(e.keys, &out.warnings))
+				row = append(row, e.partial.evalOutput(c.Expr, e.keys, &out.warnings))
 			}
+		}
+		for _, sorted := range e.plan.SortedFields {
+			out.warnings |= sql.ArrayWarning(e.keys[sorted.Slot])
 		}
 		out.add(row)
 	}

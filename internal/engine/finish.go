@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/engine/agg"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // Result is an answer's columns, rows and warnings.
@@ -17,6 +17,8 @@ type Result struct {
 	Columns  []ResultColumn
 	Rows     [][]value.Value
 	Warnings []string
+	// Raised is the set that Warnings explains.
+	Raised sql.Warnings
 }
 
 // ResultColumn describes a column. Its Type is TypeAny if the values are of
@@ -42,17 +44,24 @@ type Shape struct {
 // Finish returns the plan's result over all that the partial holds. Rows that
 // ORDER BY leaves tied are ordered by their keys if they are groups, and newest
 // first if they are events. The result shares the partial's memory and stays
-// charged to it, so Release is the only call that may follow. The error may be a *Doubt.
+// charged to it, so Release is the only call that may follow. The error may be an *UnprovenError.
 func (p *Partial) Finish(ctx context.Context, shape Shape) (*Result, error) {
 	if p.plan.Dataset == "" {
 		b, err := loneEvent()
-		if p.fail(err); err == nil {
-			p.fail(p.Scan(ctx, Block{Header: b.Header, Columns: b}, p.plan.Range))
+		p.env.Fail(err)
+		if err == nil {
+			p.env.Fail(p.Scan(ctx, Block{Header: b.Header, Columns: b}, p.plan.Range))
 		}
 	}
-	if p.err != nil {
-		return nil, p.err
+	if p.env.Err != nil {
+		return nil, p.env.Err
 	}
+	return p.finishWith(ctx, shape, func(out *output) error { return p.state.finish(ctx, out) })
+}
+
+// finishWith makes a result of the rows that write gives to the output.
+func (p *Partial) finishWith(ctx context.Context, shape Shape, write func(*output) error) (*Result, error) {
+	defer p.Under(ctx)()
 	out := &output{partial: p, shape: shape, warnings: p.warnings, offset: p.plan.Offset}
 	out.Rows = [][]value.Value{}
 	if !p.plan.Star {
@@ -60,17 +69,17 @@ func (p *Partial) Finish(ctx context.Context, shape Shape) (*Result, error) {
 			out.addColumn(c.Name, c.Expr.Type, c.Expr.Field())
 		}
 	}
-	err := p.state.finish(ctx, out)
-	if _, doubtful := errors.AsType[*Doubt](err); doubtful {
+	err := write(out)
+	if _, unproven := errors.AsType[*UnprovenError](err); unproven {
 		return nil, err
 	}
-	p.fail(err)
-	p.fail(tooLarge(out.warnings))
-	if !p.charge(out.bytes) {
-		return nil, p.err
+	p.env.Fail(err)
+	p.env.Fail(tooLarge(out.warnings))
+	if !p.env.Charge(out.bytes) {
+		return nil, p.env.Err
 	}
 	out.settleTypes()
-	out.Warnings = p.plan.Explain(out.warnings)
+	out.Warnings, out.Raised = p.plan.Explain(out.warnings), out.warnings
 	return &out.Result, nil
 }
 
@@ -104,8 +113,8 @@ func (o *output) addColumn(name string, t value.Type, field string) {
 // check says whether to go on at the given step of a loop, which is using
 // scratch bytes. Aggregates can be slow to work out, so it looks often.
 func (o *output) check(ctx context.Context, step uint32, scratch int) error {
-	if step%64 != 0 || !o.partial.charge(o.bytes+scratch) {
-		return o.partial.err
+	if step%64 != 0 || !o.partial.env.Charge(max(o.bytes, o.partial.env.Output)+scratch) {
+		return o.partial.env.Err
 	}
 	return ctx.Err()
 }
@@ -143,7 +152,7 @@ func (o *output) add(row []value.Value) {
 		return
 	}
 	if most := o.shape.MaxRows; most > 0 && len(o.Rows) == most {
-		o.partial.fail(fault.New(fault.QueryTooLarge, "the result has more than %d rows; add a LIMIT or narrow the query", most))
+		o.partial.env.Fail(tooManyRows(most))
 		return
 	}
 	for _, v := range row {
@@ -153,6 +162,14 @@ func (o *output) add(row []value.Value) {
 }
 
 func (o *output) repeats(row []value.Value) bool {
+	// Many columns can share one long string, so the key can be far larger than what the row holds.
+	size := 0
+	for _, v := range row {
+		size += v.Size()
+	}
+	if size > agg.ChargeUnit && !o.partial.env.Charge(o.bytes+2*size) {
+		return true
+	}
 	o.key = o.key[:0]
 	for _, v := range row {
 		o.key = value.AppendKey(o.key, v)

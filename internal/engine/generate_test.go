@@ -7,9 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // epoch is 2027-01-04T09:00:00Z.
@@ -87,7 +88,7 @@ func (q queryMaker) number() string {
 }
 
 func (q queryMaker) text() string {
-	return pick(q.Rand, "'a'", "'b'", "''", "'200'", "'u7'", "'0000000000000001'", "'note 0'", "'note 1'", "'zz'")
+	return pick(q.Rand, "'a'", "'b'", "''", "'200'", "'200'::text", "'503'", "'2.5'", "'T'", "'u7'", "'0000000000000001'", "'note 0'", "'note 1'", "'zz'")
 }
 
 func (q queryMaker) instant() string {
@@ -97,7 +98,7 @@ func (q queryMaker) instant() string {
 func (q queryMaker) scalar() string {
 	switch q.IntN(14) {
 	case 0:
-		return q.field() + pick(q.Rand, " + ", " * ", " / ", " - ", " % ") + pick(q.Rand, q.field(), "7", "0.25", "1000")
+		return q.field() + pick(q.Rand, " + ", " * ", " / ", " - ", " % ") + pick(q.Rand, q.field(), "7", "0.25", "1000", "'3'", "'x'")
 	case 1:
 		return fmt.Sprintf("coalesce(%s, %s)", q.field(), q.field())
 	case 2:
@@ -121,8 +122,9 @@ func (q queryMaker) condition(depth int) string {
 	case n < 3:
 		return pick(q.Rand, "small", "tiny", "wide", "huge", "ms", "raw", "mixed", "mostly", q.field()) + op + q.number()
 	case n < 5:
-		return pick(q.Rand, "name", "who", "hex", "note", "mixed") +
-			pick(q.Rand, " = "+q.text(), op+q.text(), " IN ("+q.text()+", "+q.text()+")", " LIKE '%1%'")
+		return pick(q.Rand, "name", "who", "hex", "note", "mixed", "mixed", "small", "mostly", "flag", "coalesce(raw, name)") +
+			pick(q.Rand, " = "+q.text(), op+q.text(), " IN ("+q.text()+", "+q.text()+")", " LIKE '%1%'",
+				" NOT IN ("+q.text()+", 404)", " IS DISTINCT FROM "+q.text())
 	case n < 6:
 		return q.field() + pick(q.Rand, " IS NULL", " IS NOT NULL")
 	case n < 7:
@@ -156,7 +158,7 @@ func (q queryMaker) aggregate() string {
 func (q queryMaker) query() string {
 	var columns, ordinals []string
 	grouped, head, tail := q.IntN(4) > 0, "SELECT ", ""
-	for i := range q.IntN(3) + oneIf(!grouped) {
+	for i := range q.IntN(3) + vector.OneIf(!grouped) {
 		columns = append(columns, pick(q.Rand, q.scalar(), q.scalar(), q.scalar(), q.bucket()))
 		ordinals = append(ordinals, fmt.Sprint(i+1))
 	}

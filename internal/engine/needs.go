@@ -1,51 +1,67 @@
 package engine
 
 import (
+	"context"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // What a scan will need of a block is told here from its header, so that a caller
 // can fetch that much, or nothing.
 
-// Needle is a string to look for in a column.
-type Needle struct {
-	Column int
-	Text   string
-}
-
 // Needles lists strings without any one of which a block has no row for the plan.
-func Needles(plan *sql.Plan, h *block.Header) []Needle { return appendNeedles(nil, plan.Filter, h) }
+func Needles(plan *sql.Plan, h *block.Header) []Needle {
+	return appendNeedles(nil, plan.Filter, h)
+}
 
 // SoleNeedle returns a string such that the block's rows that have it are exactly
 // those that match the condition, as they are for the usual delete of one user.
 func SoleNeedle(c *sql.Condition, h *block.Header) (Needle, bool) {
-	if c.Filter == nil || c.Filter.Op != sql.OpEq || !c.Range.Covers(h.MinTime, h.MaxTime) {
+	filter := inBlock(c.Filter, h)
+	if filter == nil || filter.Op != sql.OpEq || !c.Range.Covers(h.MinTime, h.MaxTime) {
 		return Needle{}, false
 	}
-	if needles := appendNeedles(nil, c.Filter, h); len(needles) == 1 {
-		first, _ := h.Find(c.Filter.Args[0].Name)
+	if needles := appendNeedles(nil, filter, h); len(needles) == 1 {
+		first, _ := h.Find(filter.Args[0].Name)
 		return needles[0], first == needles[0].Column // The field holds nothing but strings.
 	}
 	return Needle{}, false
 }
 
 func appendNeedles(dst []Needle, e *sql.Expr, h *block.Header) []Needle {
+	e = inBlock(e, h)
 	switch {
 	case e == nil:
+	case e.Op == sql.OpCall:
+		term, isSearch := e.SearchTerm()
+		if isSearch {
+			dst = append(dst, Needle{Column: AnyColumn, Text: string(term)})
+		}
 	case e.Op == sql.OpAnd:
 		for _, arg := range e.Args {
 			dst = appendNeedles(dst, arg, h)
 		}
 	case e.Op == sql.OpEq && e.Args[0].Op == sql.OpSlot && e.Args[1].Op == sql.OpConst && e.Args[1].Value.Kind() == value.KindString:
 		if first, end := h.Find(e.Args[0].Name); first < end && h.Info(end-1).Kind == block.String {
-			dst = append(dst, Needle{end - 1, e.Args[1].Value.Str()})
+			dst = append(dst, Needle{Column: end - 1, Text: e.Args[1].Value.Str()})
 		}
 	}
 	return dst
+}
+
+// RulesOut reports whether a block's header, and the strings that it is known to lack,
+// show that scanning it would add no row and raise no warning.
+func RulesOut(ctx context.Context, plan *sql.Plan, b Block) bool {
+	if plan.Filter == nil {
+		return false
+	}
+	s := vector.NewScanner(ctx, b, plan.Fields, plan.Range)
+	defer s.Release()
+	return vector.CompileFilter(plan.Filter).Bind(s).Keeps == vector.NoRows && s.Err == nil
 }
 
 // AppendColumns appends the columns that scanning a block for plan may read, so
@@ -58,12 +74,10 @@ func AppendColumns(dst []int, plan *sql.Plan, b Block, within sql.Range) []int {
 			needsTime = needsTime || !bucketsOnly(plan, slot, sql.Range{Min: h.MinTime, Max: h.MaxTime})
 			continue
 		}
-		for i, end := h.Find(name); i < end; i++ {
-			dst = append(dst, i)
-		}
+		dst = vector.AppendFieldColumns(dst, h, name)
 	}
 	if needsTime {
-		dst = append(dst, timeColumn)
+		dst = append(dst, vector.TimeColumn)
 	}
 	return dst
 }
@@ -77,8 +91,21 @@ func bucketsOnly(plan *sql.Plan, slot int, span sql.Range) bool {
 			return false
 		}
 		grid, ok := key.Grid()
-		return !ok || bucketsIn(grid, span) > 1
+		return !ok || vector.BucketsIn(grid, span) > 1
 	}
 	return !reads(plan.Filter) && !slices.ContainsFunc(plan.Keys, varies) &&
 		!slices.ContainsFunc(plan.Aggs, func(a *sql.Agg) bool { return reads(a.Arg) || reads(a.Filter) })
+}
+
+// inBlock returns a condition that does the same as e over one block, and is a
+// plain comparison if e is an OpByType of a field that has one type there.
+func inBlock(e *sql.Expr, h *block.Header) *sql.Expr {
+	if e == nil || e.Op != sql.OpByType || e.Args[0].Op != sql.OpSlot {
+		return e
+	}
+	first, end := h.Find(e.Args[0].Name)
+	if t, ok := vector.SoleType(h, first, end); ok {
+		return e.For(t)
+	}
+	return e
 }

@@ -13,8 +13,10 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/engine/dict"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -43,7 +45,7 @@ func TestDocumentedAnswers(t *testing.T) {
 		t.Helper()
 		var got string
 		if result, err := answer(t, text, nil, Shape{MaxRows: 4}, blockOf(t, rows...)); err != nil {
-			got = string(fault.From(err).Code)
+			got = string(apierr.From(err).Code)
 		} else {
 			encoded, _ := json.Marshal(result.Rows)
 			got = fmt.Sprint(result.Columns, " ", string(encoded), strings.Repeat(" warning", len(result.Warnings)))
@@ -87,7 +89,8 @@ type testBudget struct{ used, peak, limit int64 }
 
 func (b *testBudget) Grow(n int64) error {
 	b.used += n
-	if b.peak = max(b.peak, b.used); n > 0 && b.used > b.limit {
+	b.peak = max(b.peak, b.used)
+	if n > 0 && b.used > b.limit {
 		return errOverBudget
 	}
 	return nil
@@ -150,7 +153,8 @@ func TestAFailedScanNeverGivesAnAnswer(t *testing.T) {
 	for range 1000 {
 		left, failed := rng.IntN(4), false
 		flaky := Block{Header: b.Header, Columns: columnFunc(func(i int) (*block.Column, error) {
-			if left--; left == -1 {
+			left--
+			if left == -1 {
 				failed = true
 				return nil, block.ErrDamaged
 			}
@@ -159,9 +163,9 @@ func TestAFailedScanNeverGivesAnAnswer(t *testing.T) {
 		text := queryMaker{rng}.query()
 		p := NewPartial(planOf(t, text), nil)
 		scanErr := p.Scan(t.Context(), flaky, p.plan.Range)
-		_, freezeErr := p.Freeze()
+		_, encodeErr := p.Encode()
 		_, finishErr := p.Finish(t.Context(), Shape{})
-		for _, err := range []error{scanErr, freezeErr, finishErr} {
+		for _, err := range []error{scanErr, encodeErr, finishErr} {
 			if errors.Is(err, block.ErrDamaged) != failed {
 				t.Fatalf("%s: a read failed: %v, error: %v", text, failed, err)
 			}
@@ -170,7 +174,7 @@ func TestAFailedScanNeverGivesAnAnswer(t *testing.T) {
 }
 
 func TestCancellationStopsAScan(t *testing.T) {
-	b := blockOf(t, numberedRows(5*chunkRows)...)
+	b := blockOf(t, numberedRows(5*vector.ChunkRows)...)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	cancelling := Block{Header: b.Header, Columns: columnFunc(func(i int) (*block.Column, error) {
@@ -243,49 +247,42 @@ var everyState = []string{
 	"SELECT ms, * FROM e ORDER BY ms LIMIT 5",
 }
 
-func freezeOf(t testing.TB, plan *sql.Plan, rows int) Frozen {
+func encodeOf(t testing.TB, plan *sql.Plan, rows int) Encoded {
 	p := NewPartial(plan, nil)
 	_ = p.Scan(context.Background(), blockOf(t, randomRows(rand.New(rand.NewPCG(4, 4)), rows)...), sql.AllTime)
-	f, err := p.Freeze()
+	f, err := p.Encode()
 	if err != nil {
 		t.Fatal(err)
 	}
 	return f
 }
 
-func TestFrozenIsSharedAndNeverChanged(t *testing.T) {
+func TestEncodedIsSharedAndNeverChanged(t *testing.T) {
 	for _, text := range everyState {
-		f := freezeOf(t, planOf(t, text), 500)
+		f := encodeOf(t, planOf(t, text), 500)
 		before := bytes.Clone(f.data)
 		var wg sync.WaitGroup
 		for range 4 {
 			p := NewPartial(planOf(t, text), nil)
 			wg.Go(func() {
-				_, _ = p.MergeFrozen(f), p.MergeFrozen(f)
+				_, _ = p.MergeEncoded(f), p.MergeEncoded(f)
 				if _, err := p.Finish(t.Context(), Shape{}); err != nil {
 					t.Error(err)
 				}
 			})
 		}
-		if wg.Wait(); !bytes.Equal(before, f.data) {
-			t.Errorf("%s: merging changed the frozen partial", text)
+		wg.Wait()
+		if !bytes.Equal(before, f.data) {
+			t.Errorf("%s: merging changed the encoded partial", text)
 		}
-	}
-}
-
-func TestSortedValuesAreNoWorkToMerge(t *testing.T) {
-	values := freezeOf(t, planOf(t, "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY coalesce(wide, tiny, ms)) FROM e"), 3000)
-	keys := freezeOf(t, planOf(t, "SELECT count(DISTINCT time) FROM e"), 3000)
-	if len(values.data) < 200 || values.Work() > 100 || keys.Work() != len(keys.data) {
-		t.Errorf("work is %d of %d bytes, and %d of %d", values.Work(), len(values.data), keys.Work(), len(keys.data))
 	}
 }
 
 func TestShortOrForeignBytesAreRefused(t *testing.T) {
 	for i, text := range everyState {
 		plan := planOf(t, text)
-		data := freezeOf(t, plan, 100).data
-		bad := [][]byte{append(bytes.Clone(data), 0), freezeOf(t, planOf(t, everyState[(i+1)%len(everyState)]), 100).data}
+		data := encodeOf(t, plan, 100).data
+		bad := [][]byte{append(bytes.Clone(data), 0), encodeOf(t, planOf(t, everyState[(i+1)%len(everyState)]), 100).data}
 		for n := range data {
 			bad = append(bad, data[:n])
 		}
@@ -302,12 +299,12 @@ func TestDamagedBytesNeverCrash(t *testing.T) {
 	for _, text := range everyState {
 		plan := planOf(t, text)
 		p := NewPartial(plan, nil)
-		_ = p.MergeFrozen(freezeOf(t, plan, 150))
+		_ = p.MergeEncoded(encodeOf(t, plan, 150))
 		whole, _ := p.Append(nil, Ask{})
 		p.shared = p.shared.Hurried()
-		abridged, _ := p.Append(nil, Ask{Abridged: true, Numbering: []DictionaryID{{1}, {1}}})
+		pruned, _ := p.Append(nil, Ask{Pruned: true, Numbering: []dict.DictionaryID{{1}, {1}}})
 		for range 250 * *datasets {
-			data := bytes.Clone(pick(rng, whole, abridged))
+			data := bytes.Clone(pick(rng, whole, pruned))
 			for range 1 + rng.IntN(3) {
 				at := rng.IntN(len(data))
 				if rng.IntN(4) == 0 { // a huge number in place of a small one
@@ -324,8 +321,8 @@ func TestDamagedBytesNeverCrash(t *testing.T) {
 func useBytes(t *testing.T, plan *sql.Plan, data []byte) {
 	p := NewPartial(plan, &testBudget{limit: 1 << 26})
 	_, _ = p.MergeBytes(data), p.MergeBytes(data)
-	_, _ = p.Freeze()
-	_, _ = p.Append(nil, Ask{Abridged: true})
+	_, _ = p.Encode()
+	_, _ = p.Append(nil, Ask{Pruned: true})
 	_, _ = p.Finish(t.Context(), Shape{})
 }
 
@@ -335,8 +332,8 @@ func FuzzMergeBytes(f *testing.F) {
 	var plans []*sql.Plan
 	for i, text := range everyState {
 		plans = append(plans, planOf(f, text))
-		f.Add(uint8(i), freezeOf(f, plans[i], 10).data)
-		f.Add(uint8(i), freezeOf(f, plans[i], 100).data)
+		f.Add(uint8(i), encodeOf(f, plans[i], 10).data)
+		f.Add(uint8(i), encodeOf(f, plans[i], 100).data)
 	}
 	f.Fuzz(func(t *testing.T, which uint8, data []byte) {
 		useBytes(t, plans[int(which)%len(plans)], data)

@@ -8,12 +8,12 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sketch"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/zeebo/xxh3"
 )
 
 // reference answers a plan in the plainest way: a row at a time, with lists,
@@ -51,7 +51,8 @@ func valueOf(v any) value.Value {
 func slotsOf(fields []string, event block.Row) []value.Value {
 	slots := make([]value.Value, len(fields))
 	for i, name := range fields {
-		if slots[i] = valueOf(event.Fields[name]); name == sql.TimeField {
+		slots[i] = valueOf(event.Fields[name])
+		if name == sql.TimeField {
 			slots[i] = value.Time(event.Time)
 		}
 	}
@@ -137,7 +138,8 @@ func (r *reference) aggregate(agg *sql.Agg, values []value.Value) value.Value {
 	anyType := agg.Func == sql.AggMin || agg.Func == sql.AggMax ||
 		agg.Func == sql.AggPercentileDisc && !slices.ContainsFunc(values, value.Value.IsNumber)
 	if before := len(values); !anyType {
-		if values = slices.DeleteFunc(values, func(v value.Value) bool { return !v.IsNumber() }); len(values) < before {
+		values = slices.DeleteFunc(values, func(v value.Value) bool { return !v.IsNumber() })
+		if len(values) < before {
 			r.warnings |= agg.Warn
 		}
 	}
@@ -202,7 +204,7 @@ func (r *reference) compare(a, b *referenceRow) int {
 		switch c := value.Order(x, y); {
 		case c == 0:
 		case x.IsNull() || y.IsNull():
-			return 1 - 2*oneIf(x.IsNull() == key.NullsFirst)
+			return 1 - 2*vector.OneIf(x.IsNull() == key.NullsFirst)
 		case key.Desc:
 			return -c
 		default:

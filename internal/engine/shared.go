@@ -1,63 +1,66 @@
 package engine
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/engine/dict"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // Shared is a plan together with the dictionaries that it runs with. It is
 // immutable. Partials of one Shared merge faster than others.
 type Shared struct {
-	plan *sql.Plan
-	// For each of slots there is a dictionary in used, its serial, and in earlier
-	// either itself or a forerunner whose numbers some Frozen may still have.
-	slots         []int
-	used, earlier []*Dictionary
-	serials       []uint64
-	// key covers the plan and the dictionaries' lineages, and fingerprint their serials too.
-	key, fingerprint sql.Fingerprint
-	hurry            bool
+	plan         *sql.Plan
+	dictionaries dict.BySlot
+	// fingerprint covers the plan and the dictionaries.
+	fingerprint sql.Fingerprint
+	hurry       bool
 }
 
 // Share gives a plan a dictionary for each field that is its only key or is
 // counted by count(DISTINCT). dictionaryOf may return nil.
 func Share(plan *sql.Plan, dictionaryOf func(field string) *Dictionary) *Shared {
-	s := &Shared{plan: plan, key: plan.Fingerprint}
+	s := &Shared{plan: plan, fingerprint: plan.Fingerprint}
 	var exprs []*sql.Expr
 	if plan.Grouped && len(plan.Keys) == 1 {
 		exprs = append(exprs, plan.Keys[0])
 	}
-	for _, agg := range plan.Aggs {
-		if agg.Func == sql.AggCountDistinct {
-			exprs = append(exprs, agg.Arg)
+	for _, call := range plan.Aggs {
+		if call.Func == sql.AggCountDistinct {
+			exprs = append(exprs, call.Arg)
 		}
 	}
 	for _, e := range exprs {
-		if e.Op != sql.OpSlot || e.IsTime() || slices.Contains(s.slots, e.Slot) {
+		if e.Op != sql.OpSlot || e.IsTime() || s.dictionaries.For(e) != nil {
 			continue
 		}
 		if d := dictionaryOf(e.Name); d != nil {
-			s.slots, s.used = append(s.slots, e.Slot), append(s.used, d)
-			s.key = digest(s.key, uint64(e.Slot), d.lineage.serial)
+			s.dictionaries.Add(e.Slot, d)
+			s.fingerprint = digest(s.fingerprint, uint64(e.Slot), d.Serial)
 		}
 	}
-	s.seal()
 	return s
 }
 
-// seal works out what follows from used.
-func (s *Shared) seal() {
-	s.earlier, s.serials, s.fingerprint = nil, nil, s.key
-	for i, d := range s.used {
-		s.earlier, s.serials = append(s.earlier, cmp.Or(d.previous.Load(), d)), append(s.serials, d.serial)
-		if d.serial != d.lineage.serial {
-			s.fingerprint = digest(s.fingerprint, ^uint64(i), d.serial)
-		}
-	}
+// For returns s's dictionaries with another plan, which must have the same Fingerprint.
+func (s *Shared) For(plan *sql.Plan) *Shared {
+	other := *s
+	other.plan = plan
+	return &other
+}
+
+// Convert returns a result in s's dictionaries. scratch is an empty partial of the Shared
+// that made it, and is left empty.
+func (s *Shared) Convert(f Encoded, scratch *Partial) (Encoded, error) {
+	converted := s.NewPartial(scratch.env.Budget)
+	defer converted.Release()
+	defer scratch.Reset()
+	// Errors are passed on from one call to the next.
+	_ = scratch.MergeEncoded(f)
+	_ = converted.Merge(scratch)
+	return converted.Encode()
 }
 
 func digest(f sql.Fingerprint, a, b uint64) sql.Fingerprint {
@@ -73,19 +76,34 @@ func (s *Shared) Hurried() *Shared {
 	return &hurried
 }
 
-// Fingerprint stands in for the plan's in the key of a cached Frozen. It differs if a
-// dictionary has been replaced other than by Renew, since the numbers then mean nothing.
-func (s *Shared) Fingerprint() sql.Fingerprint { return s.key }
+// Fingerprint is equal for two only if each can merge what the other has encoded.
+func (s *Shared) Fingerprint() sql.Fingerprint { return s.fingerprint }
 
 // Made reports whether p uses the same dictionaries as s.
 func (s *Shared) Made(p *Partial) bool { return s.fingerprint == p.shared.fingerprint }
 
-func (s *Shared) dictionaryFor(exprs []*sql.Expr) *Dictionary {
-	if len(exprs) != 1 || exprs[0].Op != sql.OpSlot {
+// Numbering returns what to put in an Ask for a partial of s to merge the replies.
+func (s *Shared) Numbering() (ids []dict.DictionaryID) {
+	for i, call := range s.plan.Aggs {
+		if d := s.countedBy(call); d != nil {
+			ids = append(ids, make([]dict.DictionaryID, i-len(ids))...)
+			ids = append(ids, d.ID)
+		}
+	}
+	return ids
+}
+
+// WantsNumbering reports whether replies to the plan gain from an Ask's Numbering.
+func WantsNumbering(plan *sql.Plan) bool {
+	return slices.ContainsFunc(plan.Aggs, func(call *sql.Agg) bool {
+		return call.Func == sql.AggCountDistinct && call.Arg.Op == sql.OpSlot && !call.Arg.IsTime()
+	})
+}
+
+// countedBy returns the dictionary of a count(DISTINCT), or nil.
+func (s *Shared) countedBy(call *sql.Agg) *Dictionary {
+	if call.Func != sql.AggCountDistinct {
 		return nil
 	}
-	if i := slices.Index(s.slots, exprs[0].Slot); i >= 0 {
-		return s.used[i]
-	}
-	return nil
+	return s.dictionaries.For(call.Arg)
 }

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // pieces decodes only what some rows of a block need.
@@ -23,7 +24,8 @@ func (p pieces) Column(i int) (*block.Column, error) {
 	needed := p.Pieces(i, p.rows)
 	for n, piece := range needed {
 		var err error
-		if decoded[n], err = p.DecodePiece(piece, p.Data()[piece.Offset:][:piece.Length]); err != nil {
+		decoded[n], err = p.DecodePiece(piece, p.Data()[piece.Offset:][:piece.Length])
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -74,7 +76,7 @@ func TestSomeRowsOfALargeBlockAgreeWithReference(t *testing.T) {
 			continue
 		}
 		rows := opened.Between(within.Min, within.Max)
-		later += oneIf(rows.From > 0)
+		later += vector.OneIf(rows.From > 0)
 		p := Share(ref.plan, func(string) *Dictionary { return NewDictionary(1 << 30) }).NewPartial(nil)
 		_ = p.Scan(t.Context(), Block{Header: opened.Header, Columns: pieces{opened, rows}, Rows: rows, Hidden: hidden}, within.Intersect(ref.plan.Range))
 		got, err := p.Finish(t.Context(), shape)

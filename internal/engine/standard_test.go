@@ -4,15 +4,15 @@ import (
 	"flag"
 	"fmt"
 	"math"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
-
 	"github.com/lanternwatch/shardlog/bench/workload"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
+
 	parser "github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -75,7 +75,8 @@ func (l *standardLoad) plans(b *testing.B) map[string][]*sql.Plan {
 			b.Fatal(err)
 		}
 		plan, _ := statement.Bind(now.UnixNano())
-		if plans["all"] = append(plans["all"], plan); *byKind {
+		plans["all"] = append(plans["all"], plan)
+		if *byKind {
 			plans[q.Kind] = append(plans[q.Kind], plan)
 		}
 	}
@@ -118,8 +119,8 @@ func BenchmarkStandard(b *testing.B) {
 }
 
 func (l *standardLoad) measure(b *testing.B, kind string, plans []*sql.Plan, blocks []Block) {
-	cache := make([]Frozen, len(plans)*len(blocks))
-	way := func(name string, do func(s *Shared, cache []Frozen)) {
+	cache := make([]Encoded, len(plans)*len(blocks))
+	way := func(name string, do func(s *Shared, cache []Encoded)) {
 		all := func() {
 			for i, plan := range plans {
 				do(l.share(plan), cache[i*len(blocks):][:len(blocks)])
@@ -135,67 +136,42 @@ func (l *standardLoad) measure(b *testing.B, kind string, plans []*sql.Plan, blo
 			b.ReportMetric(each/float64(blocks[0].Header.Rows), "ns/row")
 		})
 	}
-	way("scan", func(s *Shared, _ []Frozen) {
+	way("scan", func(s *Shared, _ []Encoded) {
 		p := s.NewPartial(nil)
 		for _, block := range blocks {
 			_ = p.Scan(b.Context(), block, s.plan.Range)
 		}
 		p.Release()
 	})
-	way("fill", func(s *Shared, cache []Frozen) {
+	way("fill", func(s *Shared, cache []Encoded) {
 		for i, block := range blocks {
 			p := l.share(s.plan).NewPartial(nil)
 			_ = p.Scan(b.Context(), block, sql.AllTime)
-			cache[i], _ = p.Freeze()
+			cache[i], _ = p.Encode()
 			p.Release()
 		}
 	})
-	way("bundle", func(s *Shared, cache []Frozen) {
+	way("bundle", func(s *Shared, cache []Encoded) {
 		p := s.NewPartial(nil)
 		for _, f := range cache {
-			_ = p.MergeFrozen(f)
+			_ = p.MergeEncoded(f)
 		}
-		if _, err := p.Freeze(); err != nil {
+		if _, err := p.Encode(); err != nil {
 			b.Fatal(err)
 		}
 		p.Release()
 	})
 }
 
-// BenchmarkRenewal carries the results of a tenant's repeating queries, over
-// blocks of 100,000 rows, into a new dictionary of users.
-func BenchmarkRenewal(b *testing.B) {
-	l := &standardLoad{Tenant: workload.Tenants(1, 1e6)[2], dictionaries: map[string]*Dictionary{}}
-	blocks := l.blocks(b, 4, 100, 1000)
-	var kept []Frozen
-	for _, plan := range l.plans(b)["all"] {
-		for _, block := range blocks {
-			p := l.share(plan).NewPartial(nil)
-			_ = p.Scan(b.Context(), block, sql.AllTime)
-			f, _ := p.Freeze()
-			kept = append(kept, f)
-		}
-	}
-	for b.Loop() {
-		next := l.dictionaries[workload.User.Name].Renew()
-		l.dictionaries[workload.User.Name] = next
-		if err := next.Carry(b.Context(), func(field string) *Dictionary { return l.dictionaries[field] }, func() {}); err != nil {
-			b.Fatal(err)
-		}
-	}
-	runtime.KeepAlive(kept)
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(blocks)*blocks[0].Header.Rows), "ns/row")
-}
-
-// BenchmarkWithout takes one user's rows out of the repeating queries' results over a
+// BenchmarkSubtract takes one user's rows out of the repeating queries' results over a
 // million rows. It reports for what share of the results that lose rows it cannot tell.
-func BenchmarkWithout(b *testing.B) {
+func BenchmarkSubtract(b *testing.B) {
 	l := &standardLoad{Tenant: workload.Tenants(1, 1e6)[2], dictionaries: map[string]*Dictionary{}}
 	whole, rng := l.blocks(b, 1, 200, 5000)[0], l.Rand("erasures")
 	var deletes []*sql.Condition
 	var hidden []RowSet
 	for range 20 {
-		by, _ := sql.ParseCondition(workload.Erasure(rng).SQL())
+		by, _ := sql.CurrentDialect.ParseCondition(workload.Erasure(rng).SQL(), nil)
 		rows, _ := Hide(b.Context(), whole, by)
 		deletes, hidden = append(deletes, by), append(hidden, rows)
 	}
@@ -211,10 +187,10 @@ func BenchmarkWithout(b *testing.B) {
 				_ = p.Scan(b.Context(), some, sql.AllTime)
 				return p
 			}
-			f, _ := scan(nil).Freeze()
+			f, _ := scan(nil).Encode()
 			for i, rows := range hidden {
 				if gone := scan(rows); rows != nil && !gone.Empty() {
-					cuts = append(cuts, func() bool { _, ok := s.Without(f, gone, deletes[i:i+1], sql.AllTime); return ok })
+					cuts = append(cuts, func() bool { _, ok := s.Subtract(f, gone, deletes[i:i+1], sql.AllTime); return ok })
 				}
 			}
 		}
@@ -222,7 +198,7 @@ func BenchmarkWithout(b *testing.B) {
 			untold := 0
 			for b.Loop() {
 				for _, cut := range cuts {
-					untold += oneIf(!cut())
+					untold += vector.OneIf(!cut())
 				}
 			}
 			b.ReportMetric(float64(b.Elapsed())/1000/float64(b.N*len(cuts)), "µs/result")

@@ -1,21 +1,15 @@
 package engine
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/engine/dict"
+	"github.com/lanternwatch/shardlog/internal/engine/topk"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
-
-// rowsNeeded returns how many of the first rows OFFSET and LIMIT can reach.
-func rowsNeeded(plan *sql.Plan) int {
-	const all = math.MaxInt / 4
-	if plan.Limit == sql.NoLimit {
-		return all
-	}
-	return int(min(min(plan.Offset, all)+min(plan.Limit, all), all))
-}
 
 // compareRows orders two rows by their values for keys, and then by any further
 // values, ascending.
@@ -63,9 +57,9 @@ func (r *groupRow) moveTo(group uint32) {
 func (r *groupRow) keys() []value.Value {
 	keys := r.values[:len(r.values)-len(r.hasAggregate)]
 	if !r.hasKeys && len(keys) > 0 {
-		b := r.groups.table.key(r.group)
+		b := r.groups.table.Key(r.group)
 		for i := range keys {
-			keys[i], b, _ = readValue(b) // It was checked on its way in.
+			keys[i], b, _ = dict.ReadValue(b) // It was checked on its way in.
 		}
 		r.hasKeys = true
 	}
@@ -78,14 +72,16 @@ func (r *groupRow) eval(e *sql.Expr, w *sql.Warnings) value.Value {
 		case i < 0:
 			r.keys()
 		case !r.hasAggregate[i] && r.err == nil:
-			r.values[slot], r.err = r.groups.aggregates[i].result(r.group, w)
+			r.values[slot], r.err = r.groups.aggregates[i].Result(r.group, w)
 			r.hasAggregate[i] = true
 		}
 	}
 	if e.Op == sql.OpSlot {
 		return r.values[e.Slot]
 	}
-	return e.Eval(r.values, w)
+	v := r.groups.partial.evalOutput(e, r.values, w)
+	r.err = cmp.Or(r.err, r.groups.env.Err)
+	return v
 }
 
 // rankedGroup is a group with its values for ORDER BY and then its keys, which
@@ -96,19 +92,19 @@ type rankedGroup struct {
 }
 
 // topGroups keeps the groups that sort first. It gathers twice as many as are
-// needed and then drops the later half, whose best is a bar for all to come.
+// needed and then drops the later half, whose best is a threshold for all to come.
 type topGroups struct {
-	orderBy []sql.SortKey
-	needed  int
-	width   int
-	kept    []rankedGroup
-	bar     []value.Value
-	next    []value.Value
-	spare   []value.Value // room for the values of groups to come
+	orderBy   []sql.SortKey
+	needed    int
+	width     int
+	kept      []rankedGroup
+	threshold []value.Value
+	next      []value.Value
+	spare     []value.Value // room for the values of groups to come
 }
 
 func newTopGroups(plan *sql.Plan) *topGroups {
-	t := &topGroups{orderBy: plan.OrderBy, needed: rowsNeeded(plan), width: len(plan.OrderBy) + len(plan.Keys)}
+	t := &topGroups{orderBy: plan.OrderBy, needed: topk.RowsNeeded(plan), width: len(plan.OrderBy) + len(plan.Keys)}
 	if plan.Distinct {
 		t.needed = math.MaxInt / 4 // Any number of the first may turn out to be repeats.
 	}
@@ -118,9 +114,9 @@ func newTopGroups(plan *sql.Plan) *topGroups {
 func (t *topGroups) size() int { return len(t.kept) * (t.width + 1) * value.Null.Size() }
 
 // hopeless is a shortcut for a top N by an aggregate: it reports whether that
-// alone puts a group behind the bar.
+// alone puts a group behind the threshold.
 func (t *topGroups) hopeless(g *groups, group uint32, w *sql.Warnings) bool {
-	if t.bar == nil || len(t.orderBy) == 0 {
+	if t.threshold == nil || len(t.orderBy) == 0 {
 		return false
 	}
 	first := t.orderBy[0].Expr
@@ -128,8 +124,8 @@ func (t *topGroups) hopeless(g *groups, group uint32, w *sql.Warnings) bool {
 	if first.Op != sql.OpSlot || i < 0 {
 		return false
 	}
-	v, err := g.aggregates[i].result(group, w)
-	c, comparable := value.Compare(v, t.bar[0])
+	v, err := g.aggregates[i].Result(group, w)
+	c, comparable := value.Compare(v, t.threshold[0])
 	return err == nil && comparable && c != 0 && c < 0 == t.orderBy[0].Desc
 }
 
@@ -138,11 +134,11 @@ func (t *topGroups) offer(row *groupRow, w *sql.Warnings) {
 	for _, key := range t.orderBy {
 		t.next = append(t.next, row.eval(key.Expr, w))
 	}
-	if t.bar != nil && compareRows(t.orderBy, t.next, t.bar) > 0 {
+	if t.threshold != nil && compareRows(t.orderBy, t.next, t.threshold) > 0 {
 		return
 	}
 	t.next = append(t.next, row.keys()...)
-	if t.bar != nil && compareRows(t.orderBy, t.next, t.bar) > 0 {
+	if t.threshold != nil && compareRows(t.orderBy, t.next, t.threshold) > 0 {
 		return
 	}
 	if len(t.spare) < t.width {
@@ -158,7 +154,7 @@ func (t *topGroups) offer(row *groupRow, w *sql.Warnings) {
 func (t *topGroups) sorted() []rankedGroup {
 	slices.SortFunc(t.kept, func(a, b rankedGroup) int { return compareRows(t.orderBy, a.order, b.order) })
 	if len(t.kept) > t.needed {
-		t.bar, t.kept = t.kept[t.needed].order, t.kept[:t.needed]
+		t.threshold, t.kept = t.kept[t.needed].order, t.kept[:t.needed]
 	}
 	return t.kept
 }

@@ -79,7 +79,8 @@ func (w *arrowWalk) batch(batch *ipc.Array, columns int) {
 
 // Decompress implements ipc.Budget.
 func (w *arrowWalk) Decompress(bytes int) error {
-	if w.decompressed += bytes; w.decompressed > MaxBodyBytes {
+	w.decompressed += bytes
+	if w.decompressed > MaxBodyBytes {
 		w.stop = ErrTooLarge
 		return w.stop
 	}
@@ -88,7 +89,8 @@ func (w *arrowWalk) Decompress(bytes int) error {
 
 // Hold implements ipc.Budget.
 func (w *arrowWalk) Hold(bytes int) error {
-	if w.held += bytes; w.held > w.reserved {
+	w.held += bytes
+	if w.held > w.reserved {
 		w.reserveMore()
 	}
 	return w.stop
@@ -98,7 +100,8 @@ func (w *arrowWalk) Hold(bytes int) error {
 // with the copies that encoding makes of it.
 func (w *arrowWalk) holdText(bytes int) bool {
 	const copies = 4
-	if w.texts += bytes; w.texts > MaxBodyBytes {
+	w.texts += bytes
+	if w.texts > MaxBodyBytes {
 		bytes *= copies
 	}
 	return w.Hold(bytes) == nil
@@ -108,13 +111,17 @@ func (w *arrowWalk) reserveMore() {
 	more := w.held - w.reserved + reserveStep
 	if w.held > maxUnfoldedBytes {
 		w.stop = ErrTooLarge
-	} else if w.reserved += more; w.reserve != nil && w.stop == nil {
-		w.stop = w.reserve(more)
+	} else {
+		w.reserved += more
+		if w.reserve != nil && w.stop == nil {
+			w.stop = w.reserve(more)
+		}
 	}
 }
 
 func (w *arrowWalk) visit(n int) bool {
-	if w.visits += n; w.visits > maxVisits {
+	w.visits += n
+	if w.visits > maxVisits {
 		w.stop = ErrTooLarge
 	}
 	return w.stop == nil
@@ -182,16 +189,27 @@ func (w *arrowWalk) member(a *ipc.Array, i int, id keyID, depth int) bool {
 		return false
 	}
 	k.seen = w.row + 1
-	switch a, i = a.Resolve(i); {
+	a, i = a.Resolve(i)
+	switch {
 	case a == nil:
 		return true
-	case k.isTime:
+	case k.timeSource == fromTime:
 		return w.timeMember(a, i)
 	case a.Type == ipc.Struct || a.Type == ipc.Map:
 		return w.members(a, i, id, depth+1)
 	}
 	f := w.fieldFor(id)
-	return f != nil && w.Hold(valueBytes) == nil && w.add(f, a, i, depth)
+	if f == nil || w.Hold(valueBytes) != nil || !w.add(f, a, i, depth) {
+		return false
+	}
+	if k.timeSource != fromArrival {
+		least := int64(year2000)
+		if a.Type == ipc.Text || a.Type == ipc.Timestamp || a.Type == ipc.Date {
+			least = 0
+		}
+		w.offerTime(k.timeSource, least, func() bool { return w.timeMember(a, i) })
+	}
+	return w.stop == nil
 }
 
 func (w *arrowWalk) add(f *block.Field, a *ipc.Array, i, depth int) bool {
@@ -276,7 +294,8 @@ func (w *arrowWalk) timeMember(a *ipc.Array, i int) bool {
 
 // appendJSON appends to w.text a value that lies inside depth levels.
 func (w *arrowWalk) appendJSON(a *ipc.Array, i, depth int) bool {
-	if a, i = a.Resolve(i); a == nil {
+	a, i = a.Resolve(i)
+	if a == nil {
 		w.text = append(w.text, "null"...)
 		return w.Hold(valueBytes) == nil
 	}
@@ -375,7 +394,8 @@ func (w *arrowWalk) appendQuoted(text []byte) bool {
 // appendDecimal leaves out trailing zeros, so that a whole number stays exact.
 func appendDecimal(dst []byte, a *ipc.Array, i int) []byte {
 	n, scale, start := a.Unscaled(i), a.Scale, len(dst)
-	if dst = n.Append(dst, 10); n.Sign() == 0 {
+	dst = n.Append(dst, 10)
+	if n.Sign() == 0 {
 		return dst
 	}
 	for ; scale > 0 && dst[len(dst)-1] == '0'; scale-- {

@@ -175,7 +175,8 @@ var errNoRoom = errors.New("no room")
 
 func parseWithin(data []byte, room int) error {
 	return Parse(new(block.Builder), Body{Format: Arrow, Data: data, Reserve: func(n int) error {
-		if room -= n; room < 0 {
+		room -= n
+		if room < 0 {
 			return errNoRoom
 		}
 		return nil

@@ -90,6 +90,7 @@ func (p *parser) add(body Body) (err error) {
 		return ErrTooLarge
 	}
 	p.arrival, p.time, p.firstRow = body.Arrival, body.Arrival, p.row
+	p.timeSource = fromArrival
 	switch body.Format {
 	case NDJSON:
 		err = p.parseLines(body.Data)
@@ -100,6 +101,7 @@ func (p *parser) add(body Body) (err error) {
 	default:
 		err = fmt.Errorf("unknown event format %d", body.Format)
 	}
+	p.flushAll()
 	if err == nil && p.row == p.firstRow {
 		return &Error{1, "the batch has no events"}
 	}

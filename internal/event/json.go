@@ -3,7 +3,9 @@ package event
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/intern"
 	"github.com/lanternwatch/shardlog/internal/block"
 )
 
@@ -13,44 +15,48 @@ type jsonState struct {
 	data []byte
 	// lines is set if a newline ends the event instead of being white space.
 	lines bool
-	// spellings holds the literals that are longer than their words.
+	// spellings holds the literals that are longer than two words.
 	spellings []byte
 	// text holds the last string that had escapes.
 	text []byte
+	// stagedKeys have the first of the stages, which are kept for reuse.
+	stagedKeys []keyID
+	stages     []*stage
 }
 
-// guess is the last two keys that came in some place. Producers repeat a few
+// guess is the last few keys that came in some place. Producers repeat a few
 // layouts, so it is nearly always right, and then a key costs one comparison.
-type guess [2]keyID
+type guess [4]keyID
 
 // literal is how a key was spelled, from its opening quote through the colon.
 type literal struct {
-	// words are its first 16 bytes, under masks.
-	words, masks [2]uint64
-	at, length   uint32
+	// head is its first bytes, and headBits has a bit for each of those.
+	head       [maxStagedKeyBytes]byte
+	headBits   uint32
+	at, length uint32
+	// masks cover as much of the head's first two words.
+	masks [2]uint64
 }
 
-// noLiteral matches nothing.
-var noLiteral = literal{words: [2]uint64{1}}
+// noLiteral matches nothing in startsWith. By its length, neither does it in the hot loop.
+var noLiteral = literal{head: [maxStagedKeyBytes]byte{1}, headBits: 1}
 
 // maxSpelling leaves out keys padded with escapes or spaces, which bounds spellings.
 const maxSpelling = 2 * block.MaxNameBytes
 
 func (p *parser) newLiteral(spelling []byte) literal {
-	var head [16]byte
-	n, at := copy(head[:], spelling), len(p.spellings)
-	if len(spelling) > n {
+	l := literal{at: uint32(len(p.spellings)), length: uint32(len(spelling))}
+	n := copy(l.head[:], spelling)
+	l.headBits = 1<<n - 1
+	l.masks = [2]uint64{1<<(8*min(n, 8)) - 1, 1<<(8*min(max(n-8, 0), 8)) - 1}
+	if n > 16 {
 		p.spellings = append(p.spellings, spelling...)
 	}
-	return literal{
-		words: [2]uint64{binary.LittleEndian.Uint64(head[:]), binary.LittleEndian.Uint64(head[8:])},
-		masks: [2]uint64{1<<(8*min(n, 8)) - 1, 1<<(8*max(n-8, 0)) - 1},
-		at:    uint32(at), length: uint32(len(spelling)),
-	}
+	return l
 }
 
 func (l *literal) startsWith(a, b uint64) bool {
-	return (a&l.masks[0]^l.words[0])|(b&l.masks[1]^l.words[1]) == 0
+	return (a&l.masks[0]^binary.LittleEndian.Uint64(l.head[:]))|(b&l.masks[1]^binary.LittleEndian.Uint64(l.head[8:])) == 0
 }
 
 // at returns zero past the end, which is valid nowhere in JSON.
@@ -82,10 +88,12 @@ var byteOrderMark = []byte("\xef\xbb\xbf")
 func (p *parser) parseLines(data []byte) error {
 	p.data, p.lines = bytes.TrimPrefix(data, byteOrderMark), true
 	for i, line := 0, 1; i < len(p.data); i, line = i+1, line+1 {
-		if i = p.skipSpace(i); i == len(p.data) || p.data[i] == '\n' {
+		i = p.skipSpace(i)
+		if i == len(p.data) || p.data[i] == '\n' {
 			continue
 		}
-		if i = p.event(i); i >= 0 && i < len(p.data) && p.data[i] != '\n' {
+		i = p.event(i)
+		if i >= 0 && i < len(p.data) && p.data[i] != '\n' {
 			i = p.expected("the end of the line", i)
 		}
 		if i < 0 {
@@ -128,7 +136,8 @@ func (p *parser) event(i int) int {
 	if p.at(i) != '{' {
 		return p.expected("an object", i)
 	}
-	if i = p.object(i, 0, 1); i < 0 || !p.endEvent() {
+	i = p.object(i, 0, 1)
+	if i < 0 || !p.endEvent() {
 		return -1
 	}
 	return p.skipSpace(i)
@@ -138,32 +147,41 @@ func (p *parser) object(i int, parent keyID, depth int) int {
 	if depth > MaxDepth {
 		return p.tooDeep()
 	}
-	if i = p.skipSpace(i + 1); p.at(i) == '}' {
-		return i + 1
-	}
 	for last := parent; ; {
-		var id keyID
-		if id, i = p.key(i, parent, last); i < 0 {
+		if !p.aliased {
+			last, i = p.usualMembers(parent, last, i, depth)
+			if i < 0 {
+				return i
+			}
+		}
+		if last == parent { // i is still at the opening brace
+			i = p.skipSpace(i + 1)
+			if p.at(i) == '}' {
+				return i + 1
+			}
+		} else {
+			i = p.skipSpace(i)
+			switch p.at(i) {
+			case ',':
+				i = p.skipSpace(i + 1)
+			case '}':
+				return i + 1
+			default:
+				return p.expected("',' or '}'", i)
+			}
+		}
+		last, i = p.key(i, parent, last)
+		if i < 0 {
 			return i
 		}
-		k := &p.keys[id]
+		k := &p.keys[last]
 		if k.seen == p.row+1 {
-			return p.givenTwice(id)
+			return p.givenTwice(last)
 		}
 		k.seen = p.row + 1
-		if i = p.value(p.skipSpace(i), id, k, depth); i < 0 {
+		i = p.value(p.skipSpace(i), last, k, depth)
+		if i < 0 {
 			return i
-		}
-		if last = id; !p.aliased {
-			last, i = p.usualMembers(id, i)
-		}
-		switch i = p.skipSpace(i); p.at(i) {
-		case ',':
-			i = p.skipSpace(i + 1)
-		case '}':
-			return i + 1
-		default:
-			return p.expected("',' or '}'", i)
 		}
 	}
 }
@@ -201,8 +219,8 @@ func (p *parser) unguessedKey(from int, parent, last keyID) (keyID, int) {
 	if k := &p.keys[id]; k.length == 0 && i-from <= maxSpelling {
 		k.literal = p.newLiteral(p.data[from:i])
 	}
-	if g := p.guessAfter(parent, last); g[0] != id {
-		*g = guess{id, g[0]}
+	if g := p.guessAfter(parent, last); !slices.Contains(g[:], id) {
+		*g = guess{id, g[0], g[1], g[2]}
 	}
 	return id, i
 }
@@ -216,7 +234,8 @@ func (p *parser) keyText(i int) ([]byte, int) {
 	if i < 0 {
 		return nil, i
 	}
-	if i = p.skipSpace(i); p.at(i) != ':' {
+	i = p.skipSpace(i)
+	if p.at(i) != ':' {
 		return nil, p.expected("':'", i)
 	}
 	return text, i + 1
@@ -227,32 +246,51 @@ func (p *parser) value(i int, id keyID, k *key, depth int) int {
 	switch {
 	case c == 'n':
 		return p.word(i, "null")
-	case k.isTime:
+	case k.timeSource == fromTime:
 		return p.timeValue(i)
 	case c == '{':
 		return p.object(i, id, depth+1)
 	}
+	p.flush(k)
 	f := k.field
 	if f != nil && !p.aliased {
 		p.values++
-	} else if f = p.fieldFor(id); f == nil {
-		return -1
+	} else {
+		f = p.fieldFor(id)
+		if f == nil {
+			return -1
+		}
 	}
 	switch c {
 	case '"':
 		text, end := p.string(i)
 		f.AddText(p.row, text)
+		if len(text) <= intern.MaxShort {
+			p.expect(id, shortTexts)
+		} else {
+			p.expect(id, anyTexts)
+		}
+		if end >= 0 && k.timeSource != fromArrival {
+			p.offerTime(k.timeSource, 0, func() bool { return p.setTimeText(text) })
+		}
 		return end
 	case 't':
 		f.AddBool(p.row, true)
+		p.expect(id, booleans)
 		return p.word(i, "true")
 	case 'f':
 		f.AddBool(p.row, false)
+		p.expect(id, booleans)
 		return p.word(i, "false")
 	case '[':
 		return p.array(i, f, depth)
 	}
-	return p.number(i, f)
+	end := p.number(i, f)
+	p.expect(id, decimals)
+	if end >= 0 && k.timeSource != fromArrival {
+		p.offerTime(k.timeSource, year2000, func() bool { return p.setTimeNumber(p.data[i:end]) })
+	}
+	return end
 }
 
 func (p *parser) word(i int, word string) int {
@@ -294,19 +332,23 @@ func (p *parser) skipMembers(i, depth int, closer byte) int {
 	if depth > MaxDepth {
 		return p.tooDeep()
 	}
-	if i = p.skipSpace(i + 1); p.at(i) == closer {
+	i = p.skipSpace(i + 1)
+	if p.at(i) == closer {
 		return i + 1
 	}
 	for {
 		if closer == '}' {
-			if _, i = p.keyText(i); i < 0 {
+			_, i = p.keyText(i)
+			if i < 0 {
 				return i
 			}
 		}
-		if i = p.skipValue(p.skipSpace(i), depth); i < 0 {
+		i = p.skipValue(p.skipSpace(i), depth)
+		if i < 0 {
 			return i
 		}
-		switch i = p.skipSpace(i); p.at(i) {
+		i = p.skipSpace(i)
+		switch p.at(i) {
 		case ',':
 			i = p.skipSpace(i + 1)
 		case closer:
@@ -323,11 +365,13 @@ func (p *parser) timeValue(i int) int {
 	switch c := p.at(i); {
 	case c == '"':
 		var text []byte
-		if text, end = p.string(i); end >= 0 {
+		text, end = p.string(i)
+		if end >= 0 {
 			ok = p.setTimeText(text)
 		}
 	case c == '-' || isDigit(c):
-		if end = p.skipNumber(i); end >= 0 {
+		end = p.skipNumber(i)
+		if end >= 0 {
 			ok = p.setTimeNumber(p.data[i:end])
 		}
 	case c == '{' && p.at(p.skipSpace(i+1)) == '}':

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,11 @@ func parseRows(t testing.TB, format Format, body []byte) ([]block.Row, error) {
 	if err := Parse(&b, Body{Format: format, Data: body, Arrival: arrival}); err != nil {
 		return nil, err
 	}
+	return rowsOf(t, &b), nil
+}
+
+func rowsOf(t testing.TB, b *block.Builder) []block.Row {
+	t.Helper()
 	data, err := b.Encode(block.Fast)
 	if err != nil {
 		t.Fatal(err)
@@ -41,7 +47,7 @@ func parseRows(t testing.TB, format Format, body []byte) ([]block.Row, error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return rows, nil
+	return rows
 }
 
 func wantBad(t *testing.T, format Format, body string, line int, reason string) {
@@ -195,7 +201,8 @@ func referenceRows(body []byte) (rows []block.Row, badLine int, err error) {
 		return nil, 0, errUnsure
 	}
 	for i, line := range bytes.Split(body, []byte("\n")) {
-		if line = bytes.Trim(line, " \t\r"); len(line) == 0 {
+		line = bytes.Trim(line, " \t\r")
+		if len(line) == 0 {
 			continue
 		}
 		if !json.Valid(line) || !utf8.Valid(line) || line[0] != '{' {
@@ -228,7 +235,8 @@ func (r *reference) object(prefix string, depth int) error {
 			return err
 		}
 	}
-	if _, _ = r.dec.Token(); depth > 32 {
+	_, _ = r.dec.Token()
+	if depth > 32 {
 		return errRefused
 	}
 	return nil
@@ -263,8 +271,11 @@ func (r *reference) value(name string, depth int) error {
 			v = n
 		} else if f, err := number.Float64(); err != nil {
 			return errRefused
-		} else if v = f; f == math.Trunc(f) && f >= -(1<<63) && f < 1<<63 {
-			v = int64(f)
+		} else {
+			v = f
+			if f == math.Trunc(f) && f >= -(1<<63) && f < 1<<63 {
+				v = int64(f)
+			}
 		}
 	}
 	if r.row.Fields[name] != nil {
@@ -305,7 +316,15 @@ func (r *reference) time(v any) error {
 	return nil
 }
 
+// compareWithReference tries both forms of the hot loop. No test of this package runs in parallel.
 func compareWithReference(t *testing.T, body []byte) (accepted bool) {
+	portably = true
+	compareOnce(t, body)
+	portably = false
+	return compareOnce(t, body)
+}
+
+func compareOnce(t *testing.T, body []byte) (accepted bool) {
 	got, err := parseRows(t, NDJSON, body)
 	_, _ = parseRows(t, JSON, body)
 	want, line, wantErr := referenceRows(body)
@@ -411,5 +430,93 @@ func TestUsualMembersAgreeWithReference(t *testing.T) {
 	}
 	if accepted < bodies/2 || accepted > bodies*9/10 {
 		t.Fatalf("%d of %d bodies were accepted, which tests only one side", accepted, bodies)
+	}
+}
+
+// TestUsualTimesAndObjectsAgreeWithReference keeps times within a few minutes, at both ends of
+// their range too, and puts nested objects first and last, so that the hot loop takes them.
+func TestUsualTimesAndObjectsAgreeWithReference(t *testing.T) {
+	const bodies, alphabet = 5000, "\"{},:.069Zz+ \n"
+	minutes := []string{"2027-01-04T08:11", "2027-01-04T08:12", "1970-01-01T00:00", "2261-12-31T23:59"}
+	r, accepted := rand.New(rand.NewPCG(4, 4)), 0
+	for range bodies {
+		var body []byte
+		first := r.IntN(len(minutes))
+		for range 8 {
+			minute := minutes[first^r.IntN(8)/7]
+			fraction := fmt.Sprintf(".%012d", r.Int64N(1e12))[:[]int{0, 2, 4, 7, 8, 9, 10, 11}[r.IntN(8)]]
+			zone := []string{"Z", "Z", "Z", "z", "+00:00"}[r.IntN(5)]
+			if first < 2 && r.IntN(5) == 0 {
+				zone = "-07:30"
+			}
+			members := []string{
+				fmt.Sprintf(`"time":"%s:%02d%s%s"`, minute, r.IntN(60), fraction, zone),
+				fmt.Sprintf(`"a":{"b":%d,"c":{"time":"x"}}`, r.IntN(9)),
+				[]string{`"d":{}`, `"d":1`, `"d":{"e":true}`, `"d":null`, `"d.e":false`}[r.IntN(5)],
+			}
+			if r.IntN(200) == 0 {
+				members = append(members, []string{members[0], members[1], `"a.b":1`}[r.IntN(3)])
+			}
+			shift := r.IntN(8) / 6
+			body = fmt.Appendf(body, "{%s}\n", strings.Join(slices.Concat(members[shift:], members[:shift]), ","))
+		}
+		for range r.IntN(2) {
+			body[r.IntN(len(body))] = alphabet[r.IntN(len(alphabet))]
+		}
+		if compareWithReference(t, body) {
+			accepted++
+		}
+	}
+	if accepted < bodies/3 || accepted > bodies*9/10 {
+		t.Fatalf("%d of %d bodies were accepted, which tests only one side", accepted, bodies)
+	}
+}
+
+// TestStagedValuesKeepTheirRows gives each key long runs of one kind of value, so that stages fill,
+// and breaks them with other kinds, with a second key for the same field, and with the ends of bodies.
+func TestStagedValuesKeepTheirRows(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 5))
+	values := []func() string{
+		func() string { return fmt.Sprintf(`"s%d"`, r.IntN(20)) },
+		func() string { return fmt.Sprintf(`"%x"`, r.Uint64()>>8) },
+		func() string { return fmt.Sprintf(`"%s"`, strings.Repeat("é a"[2*min(r.IntN(30), 1):], r.IntN(40))) },
+		func() string { return fmt.Sprint(r.IntN(2e8)>>r.IntN(28) - r.IntN(20)/19) },
+		func() string { return fmt.Sprintf("%.*f", r.IntN(9), r.ExpFloat64()*100) },
+		func() string { return fmt.Sprint(r.IntN(2) == 0) },
+		func() string { return "null" },
+		func() string { return "[1,2]" },
+	}
+	for range 100 {
+		var bodies [3][]byte
+		kinds, space := r.Perm(len(values)), " "[:r.IntN(2)]
+		aliasFrom := r.IntN(1000)
+		for row := range 500 {
+			body := &bodies[row/170]
+			*body = fmt.Appendf(*body, `{"time":%d`, 1_800_000_000+row)
+			for key := range kinds {
+				if r.IntN(100) == 0 {
+					kinds[key] = r.IntN(len(values))
+				}
+				if r.IntN(4) > 0 {
+					*body = fmt.Appendf(*body, `,%s"key%s":%s%s`, space, strings.Repeat("x", 4*key+key/7), space, values[kinds[key]]())
+				}
+			}
+			if row >= aliasFrom && r.IntN(2) == 0 {
+				*body = fmt.Appendf(*body, `,"a.b":%d}`+"\n", row)
+			} else {
+				*body = fmt.Appendf(*body, `,"a":{"b":%d}}`+"\n", row)
+			}
+		}
+		whole := slices.Concat(bodies[:]...)
+		if !compareWithReference(t, whole) {
+			t.Fatalf("refused: %s", whole)
+		}
+		var together, apart block.Builder
+		p := NewParser(&apart)
+		err := errors.Join(Parse(&together, Body{Data: whole}), p.Add(Body{Data: bodies[0]}), p.Add(Body{Data: bodies[1]}), p.Add(Body{Data: bodies[2]}))
+		p.Close()
+		if err != nil || !reflect.DeepEqual(rowsOf(t, &apart), rowsOf(t, &together)) {
+			t.Fatalf("three bodies differ from one (%v): %s", err, whole)
+		}
 	}
 }

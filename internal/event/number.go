@@ -61,13 +61,15 @@ func (p *parser) skipNumber(start int) int {
 		return p.expected("a value", i)
 	}
 	if p.at(i) == '.' {
-		if i++; !isDigit(p.at(i)) {
+		i++
+		if !isDigit(p.at(i)) {
 			return p.expected("a digit", i)
 		}
 		_, i = digitRun(p.data, i, 0)
 	}
 	if p.at(i)|0x20 == 'e' {
-		if i++; p.at(i) == '+' || p.at(i) == '-' {
+		i++
+		if p.at(i) == '+' || p.at(i) == '-' {
 			i++
 		}
 		if !isDigit(p.at(i)) {

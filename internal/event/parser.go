@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/lanternwatch/shardlog/internal/base/intern"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/intern"
 )
 
 // maxKeys also counts the keys of objects and of nulls, which make no field.
@@ -18,13 +18,17 @@ type keyID uint32
 // nothing passes from one tenant's request to another's.
 type key struct {
 	literal
-	// field is nil until the key has had a value.
-	field *block.Field
-	// seen is one more than the last row that gave this key.
-	seen   uint32
-	isTime bool
 	// next is what has followed it, and first what has come first inside it.
 	next, first guess
+	// seen is one more than the last row that gave this key.
+	seen       uint32
+	timeSource timeSource
+	// stage holds so many values of a kind that are not in field yet. It is set unless kind is noStage.
+	kind   stageKind
+	staged uint8
+	stage  *stage
+	// field is nil until the key has had a value.
+	field *block.Field
 }
 
 // parser holds the rules that all formats share. Its methods that can fail set
@@ -48,6 +52,8 @@ type parser struct {
 	row    uint32
 	values int
 	time   int64
+	// timeSource says where time came from.
+	timeSource timeSource
 
 	jsonState
 	clock   clock
@@ -59,7 +65,7 @@ func (p *parser) start(b *block.Builder) {
 	p.row, p.values, p.spellings = 0, 0, p.spellings[:0]
 	p.ids.Reset()
 	p.names.Reset()
-	p.keys = p.keys[:0]
+	p.keys, p.stagedKeys = p.keys[:0], p.stagedKeys[:0]
 	p.ids.Intern(nil)
 	p.addKey(nil)
 }
@@ -82,7 +88,7 @@ func (p *parser) name(id keyID) []byte { return p.names.At(uint32(id)) }
 
 func (p *parser) addKey(name []byte) {
 	p.names.Add(name)
-	p.keys = append(p.keys, key{literal: noLiteral, isTime: string(name) == block.TimeField})
+	p.keys = append(p.keys, key{literal: noLiteral, timeSource: timeSourceOf(name)})
 }
 
 // child finds or adds a key, which may move p.keys. It returns 0 on failure.
@@ -140,7 +146,11 @@ func (p *parser) fieldFor(id keyID) *block.Field {
 			p.tooManyNames()
 			return nil
 		}
-		k.field, p.aliased = f, p.aliased || p.builder.Fields() == known
+		k.field = f
+		if p.builder.Fields() == known && !p.aliased {
+			p.aliased = true
+			p.flushAll()
+		}
 	}
 	if p.aliased && k.field.Has(p.row) {
 		p.givenTwice(id)
@@ -156,6 +166,7 @@ func (p *parser) endEvent() bool {
 	}
 	p.builder.EndRow(p.time)
 	p.row, p.values, p.time = p.row+1, 0, p.arrival
+	p.timeSource = fromArrival
 	return true
 }
 

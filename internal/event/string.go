@@ -52,7 +52,8 @@ func (p *parser) unusualString(from, i int) (text []byte, end int) {
 			return p.text, i + 1
 		case c == '\\':
 			p.text = append(p.text, p.data[from:i]...)
-			if i = p.escape(i); i < 0 {
+			i = p.escape(i)
+			if i < 0 {
 				return nil, i
 			}
 			from = i
@@ -84,7 +85,8 @@ func (p *parser) escape(i int) int {
 	}
 	if utf16.IsSurrogate(r) {
 		i += 6
-		if r = utf16.DecodeRune(r, p.codeUnit(i)); r == utf8.RuneError {
+		r = utf16.DecodeRune(r, p.codeUnit(i))
+		if r == utf8.RuneError {
 			return p.fail("invalid UTF-8: half of a surrogate pair")
 		}
 	}

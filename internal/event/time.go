@@ -18,7 +18,7 @@ func (p *parser) setTime(n, unit int64) bool {
 		return p.timeOutOfRange()
 	}
 	p.values++
-	p.time = n * unit
+	p.time, p.timeSource = n*unit, fromTime
 	return true
 }
 
@@ -62,7 +62,8 @@ func (p *parser) setTimeNumber(literal []byte) bool {
 	}
 	var n int64
 	for i := range max(places, 0) {
-		if n *= 10; i < len(d.digits) {
+		n *= 10
+		if i < len(d.digits) {
 			n += int64(d.digits[i] - '0')
 		}
 	}
@@ -79,7 +80,7 @@ func (p *parser) setTimeText(text []byte) bool {
 		return p.timeOutOfRange()
 	}
 	p.values++
-	p.time = seconds*1e9 + nanos
+	p.time, p.timeSource = seconds*1e9+nanos, fromTime
 	return true
 }
 
@@ -88,7 +89,17 @@ type clock struct {
 	date     [10]byte
 	midnight int64
 	known    bool
+	// minute is how the last valid time began, and minuteStart what that comes to in UTC.
+	// minuteInRange is set if every time in that minute is allowed.
+	minute        [minuteBytes]byte
+	minuteStart   int64
+	minuteInRange bool
 }
+
+const minuteBytes = len("2006-01-02T15:04")
+
+// nanosPerUnit is the worth of a fraction's last digit, by the number of its digits.
+var nanosPerUnit = [...]int64{1e9, 1e8, 1e7, 1e6, 1e5, 1e4, 1e3, 1e2, 10, 1}
 
 // twoDigits returns a number above any limit if they are not digits.
 func twoDigits(s []byte) int64 {
@@ -109,7 +120,7 @@ func (c *clock) parse(s []byte) (seconds, nanos int64, ok bool) {
 		if s[4] != '-' || s[7] != '-' || year > 9999 || month < 1 || month > 12 || int64(t.Day()) != day {
 			return 0, 0, false
 		}
-		*c = clock{date, t.Unix(), true}
+		c.date, c.midnight, c.known = date, t.Unix(), true
 	}
 	hour, minute, second := twoDigits(s[11:]), twoDigits(s[14:]), twoDigits(s[17:])
 	i := 19
@@ -123,10 +134,15 @@ func (c *clock) parse(s []byte) (seconds, nanos int64, ok bool) {
 		if places == 0 {
 			return 0, 0, false
 		}
-		nanos *= [...]int64{1e9, 1e8, 1e7, 1e6, 1e5, 1e4, 1e3, 1e2, 10, 1}[places]
+		nanos *= nanosPerUnit[places]
 	}
 	offset, ok := zoneOffset(s[i:])
-	return c.midnight + hour*3600 + minute*60 + second - offset, nanos, ok && hour < 24 && minute < 60 && second <= 60
+	if !ok || hour >= 24 || minute >= 60 || second > 60 {
+		return 0, 0, false
+	}
+	start := c.midnight + hour*3600 + minute*60
+	c.minute, c.minuteStart, c.minuteInRange = [minuteBytes]byte(s), start, start >= 0 && start+60 <= endOfTime
+	return start + second - offset, nanos, true
 }
 
 func zoneOffset(s []byte) (seconds int64, ok bool) {
@@ -137,7 +153,8 @@ func zoneOffset(s []byte) (seconds int64, ok bool) {
 		return 0, false
 	}
 	hours, minutes := twoDigits(s[1:]), twoDigits(s[4:])
-	if seconds = hours*3600 + minutes*60; s[0] == '-' {
+	seconds = hours*3600 + minutes*60
+	if s[0] == '-' {
 		seconds = -seconds
 	}
 	return seconds, hours < 24 && minutes < 60

@@ -3,8 +3,8 @@ package exact
 import (
 	"unsafe"
 
-	"github.com/lanternwatch/shardlog/internal/grow"
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 const (
@@ -58,7 +58,8 @@ func (b *Bags) Reset() {
 	spare := 1 << 22
 	for i := range b.first {
 		p := &b.first[i]
-		if spare -= cap(p.narrow) + 2*cap(p.broad); spare < 0 {
+		spare -= cap(p.narrow) + 2*cap(p.broad)
+		if spare < 0 {
 			p.narrow, p.broad = nil, nil
 		}
 		clear(p.runs)

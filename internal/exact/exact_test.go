@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // randomFloat draws from one of several families that strain different paths.
@@ -58,7 +58,8 @@ func TestSumsAgreeWithArbitraryPrecision(t *testing.T) {
 		}
 		for g := range uint32(4) {
 			r := wire.NewReader(parts.Append(nil, g))
-			if merged.Merge(0, r); r.Done() != nil {
+			merged.Merge(0, r)
+			if r.Done() != nil {
 				t.Fatalf("seed %d: %v", seed, r.Err())
 			}
 		}
@@ -86,7 +87,8 @@ func TestSumRoundsOnce(t *testing.T) {
 		t.Helper()
 		var s Sums
 		s.Grow(1)
-		if s.AddFloats(nil, addends); s.Float(0) != want {
+		s.AddFloats(nil, addends)
+		if s.Float(0) != want {
 			t.Errorf("sum of %v is %v, want %v", addends, s.Float(0), want)
 		}
 	}
@@ -115,7 +117,8 @@ func TestBagsAgreeWithSorting(t *testing.T) {
 			scale, shift := scales[rng.IntN(len(scales))], []int{50, 0, 30, 32, 56, 61}[rng.IntN(6)*int(min(seed, 1))]
 			keys := make([]int64, size-rng.IntN(min(size+1, 1000)))
 			for i := range keys {
-				if keys[i] = int64(rng.Uint64()) >> shift; scale == Floats {
+				keys[i] = int64(rng.Uint64()) >> shift
+				if scale == Floats {
 					keys[i] = FloatKey(randomFloat(rng, shift%families+rng.IntN(2)))
 				}
 				if scale != Floats && rng.IntN(20) == 0 {
@@ -138,7 +141,8 @@ func TestBagsAgreeWithSorting(t *testing.T) {
 		var copied Bags
 		copied.Grow(1)
 		r := wire.NewReader(merged.Append(nil, 0))
-		if copied.Merge(0, r, false); r.Done() != nil {
+		copied.Merge(0, r, false)
+		if r.Done() != nil {
 			t.Fatalf("seed %d: %v", seed, r.Err())
 		}
 		checkRanks(t, rng, &copied, all)
@@ -212,7 +216,8 @@ func TestMeanOfEqualValuesIsThatValue(t *testing.T) {
 		var s Sums
 		s.Grow(1)
 		for range 100 {
-			if s.AddFloat(0, x); s.Mean(0) != x {
+			s.AddFloat(0, x)
+			if s.Mean(0) != x {
 				t.Fatalf("the mean of %d times %v is %v", s.Count(0), x, s.Mean(0))
 			}
 		}

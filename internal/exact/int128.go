@@ -4,7 +4,7 @@ import (
 	"math/big"
 	"math/bits"
 
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // int128 is in two's complement.

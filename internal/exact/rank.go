@@ -96,6 +96,12 @@ func (b *Bags) At(g uint32, rank uint64) Number { return b.near(g, rank, 0) }
 func (b *Bags) near(g uint32, rank, slack uint64) Number {
 	piles := b.piles(make([]*pile, 0, 4), g)
 	live := allCandidates(piles)
+	if slack == 0 {
+		rank = trimRuns(live, rank)
+		if c := &live[0]; len(live) == 1 && c.run != nil {
+			return piles[0].scale.number(c.key(b.unpacked(), c.lo))
+		}
+	}
 	limits := make([][2]keyLimit, len(piles))
 	random := rand.NewPCG(rank, 0)
 	for round := 1; ; round++ {
@@ -125,13 +131,35 @@ func (b *Bags) near(g uint32, rank, slack uint64) Number {
 				kept = append(kept, c)
 			}
 		}
-		if live = kept; len(live) == 0 {
+		live = kept
+		if len(live) == 0 {
 			return pivot // Only counts forged to wrap around can lead here.
 		}
 		if rank >= below {
 			rank -= upTo
 		}
 	}
+}
+
+// trimRuns drops the ends of runs that cannot hold a rank, and returns the rank among what is left. A
+// value's rank among all is at least its rank in its run, and at most that plus all values outside the run.
+// So of a large run with a few late values beside it, hardly more than those few is left.
+func trimRuns(live []candidates, rank uint64) uint64 {
+	var total uint64
+	for i := range live {
+		total += uint64(live[i].len())
+	}
+	for i := range live {
+		c := &live[i]
+		if c.run == nil || rank >= total {
+			continue
+		}
+		length := uint64(c.len())
+		first, end := rank-min(rank, total-length), min(length, rank+1)
+		c.lo, c.hi = c.lo+int(first), c.lo+int(end)
+		rank, total = rank-first, total-length+end-first
+	}
+	return rank
 }
 
 func allCandidates(piles []*pile) []candidates {

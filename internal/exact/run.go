@@ -5,8 +5,8 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/lanternwatch/shardlog/internal/grow"
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 const (
@@ -139,7 +139,8 @@ func (r *run) ranksOf(u *unpacked, limits [2]keyLimit) (ranks [2]uint64) {
 		if limit.none || limit.key < r.base {
 			continue
 		}
-		if ranks[i] = r.values; distance >= r.span {
+		ranks[i] = r.values
+		if distance >= r.span {
 			continue
 		}
 		if len(distances) == 0 || distance > distances[len(distances)-1] {
@@ -186,7 +187,8 @@ func (r *run) each(u *unpacked, visit func(distances, counts []uint64)) {
 		for rank = r.frame(i + 1).rank; rank > r.to; rank -= counts[n] {
 			n--
 		}
-		if visit(distances[:n], counts[:n]); n < len(counts) {
+		visit(distances[:n], counts[:n])
+		if n < len(counts) {
 			return
 		}
 	}
@@ -219,7 +221,8 @@ func (r *run) wellFormed(u *unpacked) bool {
 			}
 			next.distance, next.rank = d+1, next.rank+counts[j]
 		}
-		if next.place += frameHeadBytes + (n*(gapBits+countBits)+7)/8; next.rank > maxRunValues {
+		next.place += frameHeadBytes + (n*(gapBits+countBits)+7)/8
+		if next.rank > maxRunValues {
 			return false
 		}
 	}
@@ -239,7 +242,8 @@ func (r *run) append(dst []byte) []byte {
 func readRun(r *wire.Reader) run {
 	u := run{frames: int(r.Uvarint32()), values: r.Uvarint(), base: r.Varint(), span: r.Uvarint()}
 	dataBytes := r.Count(1)
-	if u.to = u.values; u.frames == 0 {
+	u.to = u.values
+	if u.frames == 0 {
 		r.Fail()
 		return u
 	}
@@ -332,7 +336,8 @@ func addSorted[K sortKey](w *runWriter, u *unpacked, distances, counts []K) {
 		if counts != nil {
 			count = uint64(counts[i])
 		}
-		if n += int(step); n == frameKeys {
+		n += int(step)
+		if n == frameKeys {
 			w.add(u.distances[:], u.counts[:])
 			n = 0
 		}

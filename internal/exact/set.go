@@ -3,17 +3,20 @@ package exact
 import (
 	"math/bits"
 	"slices"
+	"sync"
 	"unsafe"
 
-	"github.com/lanternwatch/shardlog/internal/grow"
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 const (
-	// maxPieces is how many encoded sets a group refers to before it unpacks them.
-	maxPieces = 32
-	// tinyPiece is the most ids that take less room loose than as a piece.
-	tinyPiece = 16
+	// maxEncoded is how many encoded sets a group refers to before it unpacks them.
+	maxEncoded = 32
+	// Up to fewEncoded are not unpacked while one of them has nearly all of the ids.
+	fewEncoded = 6
+	// tinyEncoded is the most ids that take less room loose than as an encoded set.
+	tinyEncoded = 16
 	// maxTrickle is the most ids for one group that are added one at a time.
 	maxTrickle = 1 << 11
 )
@@ -21,19 +24,19 @@ const (
 // set is the union of its three parts, which may overlap. It starts as lists,
 // and moves to a bitmap once they take as much room as that would.
 type set struct {
-	bitmap     []uint64
-	loose      []uint32
-	pieces     []piece
-	pieceBytes int
+	bitmap       []uint64
+	loose        []uint32
+	encoded      []encodedSet
+	encodedBytes int
 }
 
-func (t *set) size() int { return 8*len(t.bitmap) + 4*len(t.loose) + t.pieceBytes }
+func (t *set) size() int { return 8*len(t.bitmap) + 4*len(t.loose) + t.encodedBytes }
 
 // listed counts the ids outside the bitmap, repeats included.
 func (t *set) listed() int {
 	n := len(t.loose)
-	for i := range t.pieces {
-		n += t.pieces[i].count
+	for i := range t.encoded {
+		n += t.encoded[i].count
 	}
 	return n
 }
@@ -46,8 +49,8 @@ type Sets struct {
 	words int
 	bytes int // beyond sets itself
 
-	seen  []uint64 // scratch, left all zero
-	union []uint64 // scratch
+	union  []uint64 // scratch
+	others []uint32 // scratch
 }
 
 // Grow adds empty sets until there are n.
@@ -62,11 +65,12 @@ func (s *Sets) Reset() {
 	spare := 1 << 22
 	for i := range s.sets {
 		t := &s.sets[i]
-		if spare -= 2*cap(t.bitmap) + cap(t.loose); spare < 0 {
+		spare -= 2*cap(t.bitmap) + cap(t.loose)
+		if spare < 0 {
 			*t = set{}
 		}
-		clear(t.pieces)
-		*t = set{bitmap: t.bitmap[:0], loose: t.loose[:0], pieces: t.pieces[:0]}
+		clear(t.encoded)
+		*t = set{bitmap: t.bitmap[:0], loose: t.loose[:0], encoded: t.encoded[:0]}
 	}
 	s.sets, s.words, s.bytes = s.sets[:0], 0, 0
 }
@@ -113,7 +117,8 @@ func (s *Sets) add(groups []uint32, g uint32, ids []uint32) {
 	}
 	for i, loose := 0, 0; ; {
 		i, loose = addWhileRoom(s.sets, groups, g, ids, i)
-		if s.bytes += 4 * loose; i == len(ids) {
+		s.bytes += 4 * loose
+		if i == len(ids) {
 			return
 		}
 		if groups != nil {
@@ -165,11 +170,11 @@ func addWhileRoom(sets []set, groups []uint32, g uint32, ids []uint32, i int) (n
 
 // makeRoom makes sure that t can take any id so far.
 func (s *Sets) makeRoom(t *set) {
-	before := t.size()
-	if len(t.loose) >= 256 && !s.worthBitmap(t) {
+	before, few := t.size(), t.largeEncoded() != nil
+	if !few && len(t.loose) >= 256 && !s.worthBitmap(t) {
 		s.dropRepeats(t)
 	}
-	if s.worthBitmap(t) {
+	if !few && s.worthBitmap(t) {
 		s.fold(t)
 	} else {
 		t.loose = grow.By(t.loose, max(len(t.loose), 8))
@@ -183,32 +188,37 @@ func (s *Sets) worthBitmap(t *set) bool { return t.size() >= 8*s.words }
 func (s *Sets) fold(t *set) {
 	t.bitmap = append(t.bitmap, make([]uint64, s.words-len(t.bitmap))...)
 	t.setBits(t.bitmap)
-	clear(t.pieces)
-	t.loose, t.pieces, t.pieceBytes = t.loose[:0], t.pieces[:0], 0
+	clear(t.encoded)
+	t.loose, t.encoded, t.encodedBytes = t.loose[:0], t.encoded[:0], 0
 }
 
-// setBits sets the bits of t's loose ids and pieces.
+// setBits sets the bits of t's loose ids and encoded sets.
 func (t *set) setBits(bitmap []uint64) {
 	for _, id := range t.loose {
 		bitmap[id/64] |= 1 << (id % 64)
 	}
-	for i := range t.pieces {
-		t.pieces[i].setBits(bitmap)
+	for i := range t.encoded {
+		t.encoded[i].setBits(bitmap)
 	}
 }
 
 // dropRepeats leaves what t has outside its bitmap loose, each id once.
 func (s *Sets) dropRepeats(t *set) {
-	for i := range t.pieces {
-		t.loose = t.pieces[i].appendIDs(t.loose)
+	for i := range t.encoded {
+		t.loose = t.encoded[i].appendIDs(t.loose)
 	}
-	clear(t.pieces)
-	t.pieces, t.pieceBytes = t.pieces[:0], 0
-	if len(s.seen) < s.words {
-		s.seen = make([]uint64, s.words+s.words/4)
+	clear(t.encoded)
+	t.encoded, t.encodedBytes = t.encoded[:0], 0
+	seen := emptyBitmaps.Get().(*[]uint64)
+	if len(*seen) < s.words {
+		*seen = make([]uint64, s.words+s.words/4)
 	}
-	t.loose = unique(t.loose, s.seen)
+	t.loose = unique(t.loose, *seen)
+	emptyBitmaps.Put(seen)
 }
+
+// emptyBitmaps are all zero. A few ids out of millions would otherwise cost the clearing of one.
+var emptyBitmaps = sync.Pool{New: func() any { return new([]uint64) }}
 
 // contents returns group g as either distinct ids or a bitmap, good until the next call.
 func (s *Sets) contents(g uint32) (ids []uint32, bitmap []uint64) {
@@ -237,18 +247,21 @@ func (t *set) appendUnion(empty []uint64, words int) []uint64 {
 	return bitmap
 }
 
-// onlyPiece returns the piece that is all of group g, if there is one.
-func (s *Sets) onlyPiece(g uint32) *piece {
-	if t := &s.sets[g]; len(t.pieces) == 1 && len(t.loose)+len(t.bitmap) == 0 {
-		return &t.pieces[0]
+// onlyEncoded returns the encoded set that is all of group g, if there is one.
+func (s *Sets) onlyEncoded(g uint32) *encodedSet {
+	if t := &s.sets[g]; len(t.encoded) == 1 && len(t.loose)+len(t.bitmap) == 0 {
+		return &t.encoded[0]
 	}
 	return nil
 }
 
 // Count is how many ids group g holds.
 func (s *Sets) Count(g uint32) int {
-	if p := s.onlyPiece(g); p != nil {
+	if p := s.onlyEncoded(g); p != nil {
 		return p.count
+	}
+	if large := s.sets[g].largeEncoded(); large != nil {
+		return s.countAround(&s.sets[g], large)
 	}
 	var ids []uint32
 	var bitmap []uint64
@@ -267,7 +280,7 @@ func (s *Sets) Count(g uint32) int {
 
 // AppendIDs appends the ids of group g, each once.
 func (s *Sets) AppendIDs(dst []uint32, g uint32) []uint32 {
-	if p := s.onlyPiece(g); p != nil {
+	if p := s.onlyEncoded(g); p != nil {
 		return p.appendIDs(dst)
 	}
 	ids, bitmap := s.contents(g)
@@ -280,9 +293,9 @@ type Lister struct{ union []uint64 }
 // AppendIDs appends the ids of group g, some perhaps more than once.
 func (l *Lister) AppendIDs(dst []uint32, s *Sets, g uint32) []uint32 {
 	t := &s.sets[g]
-	if len(t.bitmap) == 0 && (t.listed() < s.words/2 || s.onlyPiece(g) != nil) {
-		for i := range t.pieces {
-			dst = t.pieces[i].appendIDs(dst)
+	if len(t.bitmap) == 0 && (t.listed() < s.words/2 || s.onlyEncoded(g) != nil) {
+		for i := range t.encoded {
+			dst = t.encoded[i].appendIDs(dst)
 		}
 		return append(dst, t.loose...)
 	}
@@ -302,7 +315,7 @@ func appendWords(dst []uint32, bitmap []uint64) []uint32 {
 
 // Append encodes group g.
 func (s *Sets) Append(dst []byte, g uint32) []byte {
-	if p := s.onlyPiece(g); p != nil {
+	if p := s.onlyEncoded(g); p != nil {
 		return p.append(dst)
 	}
 	ids, bitmap := s.contents(g)
@@ -314,18 +327,18 @@ func (s *Sets) Append(dst []byte, g uint32) []byte {
 
 // Merge adds a set that Append wrote to group g, and goes on referring to the
 // bytes. They must be this process's own: MergeChecked is for any others.
-func (s *Sets) Merge(g uint32, r *wire.Reader) { s.merge(g, readPiece(r)) }
+func (s *Sets) Merge(g uint32, r *wire.Reader) { s.merge(g, readEncodedSet(r)) }
 
 // MergeChecked is Merge that fails unless the set's ids are below limit.
 func (s *Sets) MergeChecked(g uint32, r *wire.Reader, limit int) {
-	if p := readPiece(r); p.count == 0 || p.within(limit) {
+	if p := readEncodedSet(r); p.count == 0 || p.within(limit) {
 		s.merge(g, p)
 	} else {
 		r.Fail()
 	}
 }
 
-func (s *Sets) merge(g uint32, p piece) {
+func (s *Sets) merge(g uint32, p encodedSet) {
 	t := &s.sets[g]
 	if p.count == 0 {
 		return
@@ -335,16 +348,16 @@ func (s *Sets) merge(g uint32, p piece) {
 	switch {
 	case p.words <= len(t.bitmap):
 		p.setBits(t.bitmap)
-	case p.count <= tinyPiece:
-		var ids [tinyPiece]uint32
+	case p.count <= tinyEncoded:
+		var ids [tinyEncoded]uint32
 		s.AddTo(g, p.appendIDs(ids[:0]))
 		return
 	default:
-		t.pieces = append(t.pieces, p)
-		t.pieceBytes += int(unsafe.Sizeof(p)) + len(p.bitmap) + len(p.list)
-		if len(t.pieces) > 1 && s.worthBitmap(t) {
+		t.encoded = append(t.encoded, p)
+		t.encodedBytes += int(unsafe.Sizeof(p)) + len(p.bitmap) + len(p.list)
+		if len(t.encoded) > 1 && s.worthBitmap(t) && (len(t.encoded) > fewEncoded || t.largeEncoded() == nil) {
 			s.fold(t)
-		} else if len(t.pieces) >= maxPieces && t.pieceBytes > 4*len(t.loose) {
+		} else if len(t.encoded) >= maxEncoded && t.encodedBytes > 4*len(t.loose) {
 			s.dropRepeats(t)
 		}
 	}

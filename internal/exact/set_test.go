@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 func TestSetsAgreeWithMaps(t *testing.T) {
@@ -78,7 +78,7 @@ func TestPackedSetsLoseIDsAndAreChecked(t *testing.T) {
 		}
 		want := slices.Compact(slices.Sorted(slices.Values(ids)))
 		data := packer.Append(nil, ids)
-		if readPiece(wire.NewReader(data)).gaps {
+		if readEncodedSet(wire.NewReader(data)).gaps {
 			gapped++
 		}
 		var s Sets
@@ -105,5 +105,36 @@ func TestPackedSetsLoseIDsAndAreChecked(t *testing.T) {
 	}
 	if gapped == 0 {
 		t.Error("no set had gaps")
+	}
+}
+
+func TestALargeSetIsCountedWithAFewMoreIDs(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 6))
+		var total, part Sets
+		total.Grow(1)
+		want := map[uint32]bool{}
+		draw := func(n int) []uint32 {
+			ids := make([]uint32, n)
+			for i := range ids {
+				ids[i] = rng.Uint32N(1<<(14+seed%10)) >> rng.IntN(6)
+				want[ids[i]] = true
+			}
+			return ids
+		}
+		total.AddTo(0, draw(rng.IntN(30)))
+		for _, n := range []int{rng.IntN(60), 8000, rng.IntN(60)} {
+			part.Reset()
+			part.Grow(1)
+			part.AddTo(0, draw(n))
+			total.Merge(0, wire.NewReader(part.Append(nil, 0)))
+		}
+		total.AddTo(0, draw(rng.IntN(30)))
+		if total.sets[0].largeEncoded() == nil {
+			t.Fatalf("seed %d: the large set was unpacked", seed)
+		}
+		if got := total.Count(0); got != len(want) {
+			t.Fatalf("seed %d: counted %d of %d ids", seed, got, len(want))
+		}
 	}
 }

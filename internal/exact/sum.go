@@ -11,8 +11,8 @@ import (
 	"math/bits"
 	"unsafe"
 
-	"github.com/lanternwatch/shardlog/internal/grow"
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // fractionBits is the precision of sum.fraction. It holds every float64 of at
@@ -394,7 +394,8 @@ func (s *Sums) MergeAll(groups []uint32, r *wire.Reader) {
 			a.count += batch[i].count
 			a.whole.add(batch[i].whole)
 		}
-		if groups = groups[n:]; n < len(batch) && len(groups) > 0 {
+		groups = groups[n:]
+		if n < len(batch) && len(groups) > 0 {
 			s.Merge(groups[0], r)
 			groups = groups[1:]
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lanternwatch/shardlog/internal/grow"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
 )
 
 // maxDense bounds how many keys a union counts in place.
@@ -163,7 +163,8 @@ func (u *union[K]) countRun(r *run, offset uint64) {
 // sorted returns what count found, as addSorted takes it.
 func (u *union[K]) sorted(span uint64) (distances, counts []K) {
 	tail, tailCounts := u.tail, u.tailCounts
-	if u.spare = resize(u.spare, len(tail)+len(tailCounts)); len(tailCounts) > 0 {
+	u.spare = resize(u.spare, len(tail)+len(tailCounts))
+	if len(tailCounts) > 0 {
 		tail, tailCounts = sortCounted(&u.starts, tail, tailCounts, u.spare, span)
 	} else {
 		tail, tailCounts = radixSort(&u.starts, tail, u.spare, span), nil

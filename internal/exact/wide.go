@@ -5,7 +5,7 @@ import (
 	"math"
 	"math/big"
 
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 const (
@@ -54,7 +54,8 @@ func (w *wide) add(sign int64, mantissa uint64, shift uint) {
 }
 
 func (w *wide) added() {
-	if w.uncarried++; w.uncarried == carryEvery {
+	w.uncarried++
+	if w.uncarried == carryEvery {
 		w.carry()
 	}
 }

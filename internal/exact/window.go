@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // Window is the numbers from one to another, both included. Either may be infinite.
@@ -33,7 +33,8 @@ func (w Window) Intersect(other Window) Window {
 // Append encodes w.
 func (w Window) Append(dst []byte) []byte {
 	for _, n := range [...]Number{w.lo, w.hi} {
-		if dst = wire.AppendBool(dst, n.IsFloat); n.IsFloat {
+		dst = wire.AppendBool(dst, n.IsFloat)
+		if n.IsFloat {
 			dst = wire.AppendUint64(dst, math.Float64bits(n.Float))
 		} else {
 			dst = wire.AppendVarint(dst, n.Int)
@@ -45,10 +46,14 @@ func (w Window) Append(dst []byte) []byte {
 // ReadWindow reads what Append wrote.
 func ReadWindow(r *wire.Reader) (w Window) {
 	for _, n := range [...]*Number{&w.lo, &w.hi} {
-		if n.IsFloat = r.Bool(); !n.IsFloat {
+		n.IsFloat = r.Bool()
+		if !n.IsFloat {
 			n.Int = r.Varint()
-		} else if n.Float = math.Float64frombits(r.Uint64()); math.IsNaN(n.Float) {
-			r.Fail()
+		} else {
+			n.Float = math.Float64frombits(r.Uint64())
+			if math.IsNaN(n.Float) {
+				r.Fail()
+			}
 		}
 	}
 	return w

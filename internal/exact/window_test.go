@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // randomBag has runs and loose keys, in one scale or several, from dense to as wide as can be.
@@ -41,7 +41,8 @@ func decodeBag(t *testing.T, data []byte) *Bags {
 	t.Helper()
 	b, r := new(Bags), wire.NewReader(data)
 	b.Grow(1)
-	if b.Merge(0, r, false); r.Done() != nil {
+	b.Merge(0, r, false)
+	if r.Done() != nil {
 		t.Fatal(r.Done())
 	}
 	return b

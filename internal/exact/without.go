@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // The functions here take numbers out of encoded states, which must be this
@@ -42,7 +42,8 @@ func (s *Sums) AppendWithout(dst []byte, r *wire.Reader, g uint32) (_ []byte, su
 		for i, d := range other.digits {
 			w.digits[i] -= d
 		}
-		if w.carry(); *w == (wide{}) {
+		w.carry()
+		if *w == (wide{}) {
 			b.wide = 0
 		}
 	}
@@ -53,11 +54,11 @@ func (s *Sums) AppendWithout(dst []byte, r *wire.Reader, g uint32) (_ []byte, su
 }
 
 // SkipSet passes over a set.
-func SkipSet(r *wire.Reader) { readPiece(r) }
+func SkipSet(r *wire.Reader) { readEncodedSet(r) }
 
 // AppendSetWithout appends a set less some ids, which must ascend.
 func AppendSetWithout(dst []byte, r *wire.Reader, ids []uint32) []byte {
-	p := readPiece(r)
+	p := readEncodedSet(r)
 	if p.count == 0 {
 		return append(dst, 0)
 	}
@@ -88,10 +89,11 @@ func AppendSetWithout(dst []byte, r *wire.Reader, ids []uint32) []byte {
 }
 
 // dropGaps gives p a list without some ids, which ascend.
-func (p *piece) dropGaps(ids []uint32) {
+func (p *encodedSet) dropGaps(ids []uint32) {
 	kept, id, gap := make([]byte, 0, len(p.list)), uint32(8*len(p.bitmap)), 0
 	for _, step := range p.list {
-		if id, gap = id+uint32(step), gap+int(step); step == longGap {
+		id, gap = id+uint32(step), gap+int(step)
+		if step == longGap {
 			continue
 		}
 		for len(ids) > 0 && ids[0] < id {
@@ -150,7 +152,8 @@ func (b *Bags) AppendWithout(dst []byte, r *wire.Reader, g uint32) (_ []byte, ok
 	dst = append(dst, 0)
 	for i := range runs {
 		before := len(dst)
-		if dst = runs[i].appendRest(dst, b.unpacked()); len(dst) > before {
+		dst = runs[i].appendRest(dst, b.unpacked())
+		if len(dst) > before {
 			dst[piles]++
 		}
 	}
@@ -195,7 +198,8 @@ func (t *thinnedRun) appendRest(dst []byte, u *unpacked) []byte {
 		distances, counts := t.unpack(u, f)
 		n := 0
 		for j, d := range distances {
-			if distances[n], counts[n] = d, counts[j]; len(keys) > 0 && keys[0] == t.base+int64(d) {
+			distances[n], counts[n] = d, counts[j]
+			if len(keys) > 0 && keys[0] == t.base+int64(d) {
 				counts[n] -= t.taken[keys[0]]
 				keys = keys[1:]
 			}

@@ -4,10 +4,11 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -22,21 +23,27 @@ const (
 	// it begins at calmAge, so that a compactor which was down can catch up unnoticed.
 	overloadedAge = 12 * time.Second
 	calmAge       = 2 * time.Minute
+	// A compactor lets a busy stream's blocks gather for 30 s more, on purpose, which adds
+	// gatheringAge to their mean. A shard with under busyRows waiting has no such stream.
+	gatheringAge = 15 * time.Second
+	busyRows     = 16_000
 	// With each halvingAge more, a processor works half as much of its time, down to leastShare.
 	halvingAge = 8 * time.Second
 	leastShare = 1.0 / 8
 	// mostAge keeps one shard whose blocks can't be compacted from outweighing the others.
 	mostAge = calmAge + 5*halvingAge
-	// ageSamples is about how many shards' ages are averaged.
-	ageSamples = 4
+	// ageSamples is about how many samples are averaged, each of up to sampledTenants.
+	ageSamples, sampledTenants = 4, 3
 	// aliveFor is several times the gap between the renewals of a compactor's pin in a busy shard.
 	aliveFor = 90 * time.Second
 )
 
 // backlog estimates how far compaction is behind, from the shards that the node writes to.
 type backlog struct {
-	// written is the shard of the latest block, until it has been asked.
-	written    atomic.Pointer[order.Shard]
+	mu sync.Mutex
+	// written has the shard of each tenant's latest block, since the last sample.
+	written map[shard.TenantID]logtypes.Shard
+
 	compactors atomic.Pointer[[]string]
 	age        time.Duration
 }
@@ -44,22 +51,48 @@ type backlog struct {
 // SetCompactors names all the compactors. Until then the node does not wait for any.
 func (n *Node) SetCompactors(names []string) { n.backlog.compactors.Store(&names) }
 
-// sample asks one shard. Holding back would not help a compactor that is dead, so then there is no backlog.
+func (b *backlog) noteWritten(tenant shard.TenantID, to logtypes.Shard) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.written == nil {
+		b.written = map[shard.TenantID]logtypes.Shard{}
+	}
+	b.written[tenant] = to
+}
+
+// sample asks about a few tenants, and goes by the middle one. So a tenant whose own
+// blocks can't be compacted does not slow the writes of the others.
 func (b *backlog) sample(ctx context.Context, log shard.Inspector) {
-	var q shard.AskBacklog
-	s, compactors := b.written.Swap(nil), b.compactors.Load()
-	if s == nil || compactors == nil {
+	b.mu.Lock()
+	written := b.written
+	b.written = nil
+	b.mu.Unlock()
+	compactors := b.compactors.Load()
+	if len(written) == 0 || compactors == nil {
 		b.age = max(b.age-halvingAge, 0)
 		return
 	}
-	if _, err := shard.Ask(ctx, log, *s, &q); err != nil {
-		return
-	}
 	alive := func(r shard.ReaderAge) bool { return r.Silent < aliveFor && slices.Contains(*compactors, r.Name) }
-	if !slices.ContainsFunc(q.Readers, alive) {
-		q.FreshAge = 0
+	var ages []time.Duration
+	for tenant, s := range written { // in no order
+		q := shard.AskBacklog{Tenant: tenant}
+		_, err := shard.Ask(ctx, log, s, &q)
+		if err != nil {
+			return
+		}
+		if !slices.ContainsFunc(q.Readers, alive) {
+			q.FreshAge = 0 // holding back would not help a compactor that is dead
+		}
+		if q.FreshRows >= busyRows {
+			q.FreshAge = max(q.FreshAge-gatheringAge, 0)
+		}
+		ages = append(ages, min(q.FreshAge, mostAge))
+		if len(ages) == sampledTenants {
+			break
+		}
 	}
-	b.age += (min(q.FreshAge, mostAge) - b.age) / ageSamples
+	slices.Sort(ages)
+	b.age += (ages[(len(ages)-1)/2] - b.age) / ageSamples
 }
 
 // share is the part of its time that a processor may work.

@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
 
 const (
@@ -23,17 +25,17 @@ const (
 	usualRatio = 12
 )
 
-var errBodyTooLarge = fault.New(fault.TooLarge, "a body may be %d MiB once decompressed", event.MaxBodyBytes>>20)
+var errBodyTooLarge = apierr.New(apierr.TooLarge, "a body may be %d MiB once decompressed", event.MaxBodyBytes>>20)
 
-// buffer is pooled bytes that count against a holding.
+// buffer is pooled bytes that count against a reservation.
 type buffer struct {
-	held *holding
+	held *memory.Reservation
 	data []byte
 }
 
 // grow makes room for n bytes in all, and keeps the contents.
 func (b *buffer) grow(n int) error {
-	if err := b.held.grow(roundBytes(n)); err != nil {
+	if err := b.held.Grow(roundBytes(n)); err != nil {
 		return err
 	}
 	data := append(getBytes(n), b.data...)
@@ -44,7 +46,7 @@ func (b *buffer) grow(n int) error {
 
 func (b *buffer) free() {
 	if b.data != nil {
-		b.held.adjust(-cap(b.data))
+		b.held.Adjust(-cap(b.data))
 		putBytes(b.data)
 		b.data = nil
 	}
@@ -65,7 +67,8 @@ func (b *buffer) fill(r io.Reader, first, expected, limit int) error {
 			}
 		}
 		n, err := r.Read(b.data[len(b.data):cap(b.data)])
-		switch b.data = b.data[:len(b.data)+n]; {
+		b.data = b.data[:len(b.data)+n]
+		switch {
 		case len(b.data) > limit:
 			return errBodyTooLarge
 		case err == io.EOF:
@@ -77,7 +80,7 @@ func (b *buffer) fill(r io.Reader, first, expected, limit int) error {
 }
 
 func isFault(err error) bool {
-	_, ok := errors.AsType[*fault.Error](err)
+	_, ok := errors.AsType[*apierr.Error](err)
 	return ok
 }
 
@@ -93,14 +96,14 @@ func receive(body *buffer, r Request) error {
 	if r.Length > 0 {
 		expected = int(r.Length)
 	}
-	body.held.startUpload(r.Interrupt, time.Now())
+	body.held.StartUpload(r.Interrupt, time.Now())
 	err := body.fill(r.Body, firstReadBytes, expected, limit)
-	switch interrupted := body.held.endUpload(); {
+	switch interrupted := body.held.EndUpload(); {
 	case interrupted:
-		return fault.New(fault.OverLimit, "the body came too slowly: send it again, or in smaller batches")
+		return apierr.New(apierr.OverLimit, "the body came too slowly: send it again, or in smaller batches")
 	case err != nil && !isFault(err):
 		// Not a 400: the sender should try again, and may not be at fault.
-		return fault.New(fault.Unavailable, "the body did not arrive whole: %w", err)
+		return apierr.New(apierr.Unavailable, "the body did not arrive whole: %w", err)
 	}
 	return err
 }
@@ -128,10 +131,10 @@ func decompress(text *buffer, sent []byte, encoding Encoding) ([]byte, error) {
 	case Zstd:
 		err = unzstd(text, sent)
 	default:
-		return nil, fault.New(fault.UnsupportedMediaType, "unknown encoding")
+		return nil, apierr.New(apierr.UnsupportedMediaType, "unknown encoding")
 	}
 	if err != nil && !isFault(err) {
-		return nil, fault.New(fault.BadRequest, "the body cannot be decompressed: %w", err)
+		return nil, apierr.New(apierr.BadRequest, "the body cannot be decompressed: %w", err)
 	}
 	return text.data, err
 }
@@ -151,7 +154,7 @@ func gunzip(body *buffer, packed []byte) error {
 // zstdReader decodes straight into the body, which so is its only window. Its
 // options are constants that the library accepts, so that returns no error.
 var zstdReader = sync.OnceValue(func() *zstd.Decoder {
-	r, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true),
+	r, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(runtime.NumCPU()), zstd.WithDecodeAllCapLimit(true),
 		zstd.WithDecoderMaxWindow(1<<31))
 	return r
 })

@@ -4,44 +4,76 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"runtime/debug"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
+
+const (
+	// maxWorkBytes is more than building a full shared block takes.
+	maxWorkBytes = 6 * fullBytes
+	// leastUnfoldBytes is what any node lets an Arrow stream unfold into: enough for the largest body of 64-bit values.
+	leastUnfoldBytes = 272 << 20
+)
+
+// workspace is the memory for building one block.
+type workspace struct {
+	*memory.Reservation
+	// unfoldLeft is how much more Arrow streams may unfold into.
+	unfoldLeft int
+}
+
+func newWorkspace(budget *memory.Budget, request *memory.Reservation) *workspace {
+	return &workspace{request.ForWork(), max(budget.Total(), leastUnfoldBytes)}
+}
+
+// unfold is Grow for a body whose size says nothing about its needs.
+func (w *workspace) unfold(bytes int) error {
+	w.unfoldLeft -= bytes
+	if w.unfoldLeft < 0 {
+		return event.ErrTooLarge
+	}
+	return w.Grow(bytes)
+}
 
 // errMisjudged breaks up a group whose bodies are much larger than they seemed.
 var errMisjudged = errors.New("too much for a shared block")
 
 // build parses one dataset's batches into a block, which counts against the first
 // one's memory. Any batch's fault is the whole block's.
-func (n *Node) build(ctx context.Context, batches []*batch) (*dataset.Block, error) {
+func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, error) {
 	first := batches[0]
 	if first.own != nil {
 		return first.own, nil
 	}
-	done, err := n.turns.take(ctx, first.tenant.ID, first.patience)
+	done, err := n.processors.Acquire(ctx, first.tenant.ID, first.queueTimeout)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
 	if !slices.ContainsFunc(batches, func(b *batch) bool { return !b.abandoned() }) {
-		return nil, errNoTurn
+		return nil, fairqueue.ErrBusy
 	}
-	work := n.memory.openWork(first.held)
-	defer work.close()
+	work := newWorkspace(n.memory, first.held)
+	defer work.Release()
 
 	events := builders.Get().(*block.Builder)
 	defer putBuilder(events)
 	if err := n.parseAll(events, batches, work); err != nil {
+		return nil, err
+	}
+	limits := n.cfg.Limits(first.tenant.ID)
+	if err := limits.Check(quota.ValueBytes, int64(events.LongestText(int(limits.Get(quota.ValueBytes))))); err != nil {
 		return nil, err
 	}
 	if len(batches) == 1 {
@@ -50,33 +82,35 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*dataset.Block, err
 	// Correct what was reserved to the truth.
 	const encoderBytesPerRow = 16
 	size := events.Size()
-	work.adjust(size + size/4 + encoderBytesPerRow*events.Rows() - work.bytes)
+	work.Adjust(size + size/4 + encoderBytesPerRow*events.Rows() - work.Bytes())
 	out, err := encode(events, batches)
 	if errors.Is(err, block.ErrTooLarge) {
-		return nil, fault.New(fault.TooLarge, "%w", err)
+		return nil, apierr.New(apierr.TooLarge, "%w", err)
 	} else if err != nil {
 		n.logger.Error("cannot encode a block", "dataset", first.dataset, "error", err)
-		return nil, fault.New(fault.Internal, "%w", err)
+		return nil, apierr.New(apierr.Internal, "%w", err)
 	}
-	if first.held.adjust(len(out.Bytes)); len(batches) == 1 {
+	first.held.Adjust(len(out.Bytes))
+	if len(batches) == 1 {
 		first.own = out
 	}
 	return out, nil
 }
 
-func (n *Node) parseAll(events *block.Builder, batches []*batch, work *holding) error {
+func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace) error {
 	parser := event.NewParser(events)
 	defer parser.Close()
 	for i, b := range batches {
-		if i > 0 && work.bytes > maxWorkBytes {
+		if i > 0 && work.Bytes() > maxWorkBytes {
 			return errMisjudged
 		}
 		before := events.Rows()
 		if err := n.parse(parser, events, b, work); err != nil {
 			return err
 		}
-		if b.rows = events.Rows() - before; !b.charged {
-			if err := n.rates.take(b.tenant, b.rows, time.Now()); err != nil {
+		b.rows = events.Rows() - before
+		if !b.charged {
+			if err := n.chargeRates(b); err != nil {
 				return err
 			}
 			b.charged = true
@@ -85,8 +119,8 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *holding) 
 	return nil
 }
 
-func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work *holding) error {
-	text := buffer{held: work}
+func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work *workspace) error {
+	text := buffer{held: work.Reservation}
 	defer text.free()
 	data, err := decompress(&text, b.sent.data, b.encoding)
 	if err != nil {
@@ -97,21 +131,17 @@ func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work 
 	}
 	if b.format != event.Arrow {
 		size, rows := measure(data)
-		if err := work.grow(size); err != nil {
+		if err := work.Grow(size); err != nil {
 			return err
-		}
-		if size > n.memory.limit/2 {
-			// The runtime's limit is soft: it would let this come on top of the last one's garbage.
-			debug.FreeOSMemory()
 		}
 		events.Grow(rows)
 	}
 	b.Content = xxh3.Hash(data)
 	err = parser.Add(event.Body{Format: b.format, Data: data, Arrival: b.arrival, Reserve: work.unfold})
 	if bad, ok := errors.AsType[*event.Error](err); ok {
-		return fault.New(fault.BadEvent, "%w", bad)
+		return apierr.New(apierr.BadEvent, "%w", bad)
 	} else if errors.Is(err, event.ErrTooLarge) {
-		return fault.New(fault.TooLarge, "%w", err)
+		return apierr.New(apierr.TooLarge, "%w", err)
 	}
 	return err
 }
@@ -128,24 +158,32 @@ func measure(text []byte) (size, rows int) {
 	return max(2*len(text), bytesPerRow*rows+bytesPerValue*bytes.Count(text, []byte(":"))), rows
 }
 
-func encode(events *block.Builder, batches []*batch) (*dataset.Block, error) {
+func encode(events *block.Builder, batches []*batch) (*writer.Block, error) {
 	data, err := events.Encode(block.Fast)
 	if err != nil {
 		return nil, err
 	}
-	// Describing the block from its own bytes keeps the record true to it.
-	h, err := block.ReadHeader(data)
+	out, err := Describe(data)
 	if err != nil {
 		return nil, err
 	}
-	out := &dataset.Block{Bytes: data, Fields: fieldsOf(h), Upload: shard.Upload{
-		Rows: uint32(h.Rows), HeaderBytes: uint32(h.Info(block.TimeColumn).Offset),
-		MinTime: order.Time(h.MinTime), MaxTime: order.Time(h.MaxTime),
-	}}
 	for _, b := range batches {
 		out.Batches = append(out.Batches, b.Batch)
 	}
 	return out, nil
+}
+
+// Describe returns what a block's record says of it, apart from its batches.
+// Taking that from the block's own bytes keeps the record true to it.
+func Describe(data []byte) (*writer.Block, error) {
+	h, err := block.ReadHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	return &writer.Block{Bytes: data, Fields: fieldsOf(h), Upload: shard.Upload{
+		Rows: uint32(h.Rows), HeaderBytes: uint32(h.Info(block.TimeColumn).Offset),
+		MinTime: logtypes.Time(h.MinTime), MaxTime: logtypes.Time(h.MaxTime),
+	}}, nil
 }
 
 var fieldTypes = [...]shard.Types{

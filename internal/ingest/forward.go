@@ -7,13 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // A partition's small batches reach all ingest nodes, too thinly spread to share
@@ -24,6 +25,9 @@ const (
 	methodForward = "ingest.forward.1"
 	// maxForwardBytes is about where sending a body again costs what its own block would.
 	maxForwardBytes = 128 << 10
+	// A gatherer that takes slowForward over slowForwardsToEject batches in a row, beyond their lingering, is passed over.
+	slowForward         = 300 * time.Millisecond
+	slowForwardsToEject = 3
 	// codeDeclined means that the gatherer saved nothing, and never will.
 	codeDeclined = rpc.CodeUser
 )
@@ -32,6 +36,9 @@ const (
 func (n *Node) SetMembers(members []place.Node) {
 	members = slices.DeleteFunc(slices.Clone(members), func(m place.Node) bool { return m.Addr == "" })
 	n.gatherers.Store(cmp.Or(n.gatherers.Load(), new(place.Table)).WithNodes(members))
+	peers := slices.DeleteFunc(slices.Clone(members), func(m place.Node) bool { return m.Name == n.cfg.Name || n.cfg.Peers == nil })
+	n.peers.Store(&peers)
+	n.slowGatherers.SetPeers(len(members))
 }
 
 // SetOverrides names the shards that were moved between ingest nodes. It must
@@ -43,15 +50,15 @@ func (n *Node) SetOverrides(o place.Overrides) {
 // gatherer returns the address of the node that should save b, if that is another.
 // A batch without a key stays, since its sender could not make up for a second
 // node's failure by sending it again.
-func (n *Node) gatherer(to order.Shard, b *batch) (addr string, ok bool) {
-	if n.cfg.Peers == nil || n.cfg.JoinWait < 0 || b.forwarded || !b.Keyed || b.own != nil || len(b.sent.data) > maxForwardBytes {
+func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
+	if n.cfg.Peers == nil || n.cfg.Linger < 0 || b.forwarded || !b.Keyed || b.own != nil || len(b.sent.data) > maxForwardBytes {
 		return "", false
 	}
 	for _, m := range n.gatherers.Load().Rank(to) {
 		if m.Name == n.cfg.Name {
 			break
 		}
-		if !n.cfg.Peers.Suspect(m.Addr) {
+		if !n.cfg.Peers.Suspect(m.Addr) && !n.slowGatherers.Avoid(m.Addr) {
 			return m.Addr, true
 		}
 	}
@@ -62,10 +69,12 @@ func (n *Node) gatherer(to order.Shard, b *batch) (addr string, ok bool) {
 // So every refusal is this node's own.
 func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, error) {
 	b.forwarded = true
+	end := n.slowGatherers.Watch(addr, n.cfg.Linger+slowForward, n.metrics.ejections.Inc)
 	reply, err := n.cfg.Peers.Call(ctx, addr, methodForward, b.appendHead(nil), b.sent.data)
+	end(err == nil)
 	if err == nil {
 		r := wire.NewReader(reply)
-		receipt := Receipt{Events: int(r.Uvarint()), Shard: order.Shard(r.Uvarint32()), Position: order.Position(r.Uvarint()), Duplicate: r.Bool()}
+		receipt := Receipt{Events: int(r.Uvarint()), Shard: logtypes.Shard(r.Uvarint32()), Position: logtypes.Position(r.Uvarint()), Duplicate: r.Bool()}
 		n.metrics.forwarded.Inc()
 		return receipt, r.Done()
 	}
@@ -82,22 +91,23 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 			return receipt, nil
 		}
 	}
-	return Receipt{}, fault.New(fault.Unavailable, "the batch may or may not be saved, so send it again under its key: %v", err)
+	return Receipt{}, apierr.New(apierr.Unavailable, "the batch may or may not be saved, so send it again under its key: %v", err)
 }
 
 func (b *batch) appendHead(dst []byte) []byte {
 	dst = wire.AppendString(wire.AppendUvarint(dst, b.tenant.ID), b.dataset.Name)
-	dst = append(wire.AppendVarint(dst, b.tenant.EventsPerSecond), b.Key[:]...)
+	dst = append(wire.AppendVarint(dst, int64(0)), b.Key[:]...) // the zero is reserved
 	dst = wire.AppendVarint(wire.AppendVarint(dst, b.KeyTime), b.arrival)
 	return append(dst, byte(b.format), byte(b.encoding))
 }
 
 func readHead(r *wire.Reader) *batch {
-	b := &batch{forwarded: true, guest: true}
+	b := &batch{forwarded: true, fromPeer: true}
 	b.dataset = shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()}
-	b.tenant = Tenant{ID: b.dataset.Tenant, EventsPerSecond: r.Varint()}
+	b.tenant = Tenant{ID: b.dataset.Tenant}
+	r.Varint() // reserved
 	copy(b.Key[:], r.Raw(len(b.Key)))
-	b.Keyed, b.KeyTime, b.arrival = true, order.Time(r.Varint()), r.Varint()
+	b.Keyed, b.KeyTime, b.arrival = true, logtypes.Time(r.Varint()), r.Varint()
 	b.format, b.encoding = event.Format(r.Byte()), Encoding(r.Byte())
 	return b
 }
@@ -111,8 +121,8 @@ func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error)
 	}
 	receipt, err := n.gather(ctx, b, sent)
 	if err != nil {
-		switch f := fault.From(err); f.Code {
-		case fault.OverLimit, fault.BadEvent, fault.BadRequest, fault.TooLarge, fault.KeyReused, fault.KeyExpired:
+		switch f := apierr.From(err); f.Code {
+		case apierr.OverLimit, apierr.BadEvent, apierr.BadRequest, apierr.TooLarge, apierr.KeyReused, apierr.KeyExpired, apierr.QuotaExceeded:
 			return rpc.Reply{}, rpc.Errorf(codeDeclined, "%v", f)
 		}
 		return rpc.Reply{}, err
@@ -123,14 +133,14 @@ func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error)
 
 // gather declines at once when it has a queue, so that a flood spreads over all nodes.
 func (n *Node) gather(ctx context.Context, b *batch, sent []byte) (Receipt, error) {
-	if n.turns.backlogged(b.tenant.ID) {
-		return Receipt{}, errNoTurn
+	if n.processors.Backlogged(b.tenant.ID) {
+		return Receipt{}, fairqueue.ErrBusy
 	}
-	if err := n.rates.take(b.tenant, 0, time.Now()); err != nil {
+	if err := n.checkRates(b.tenant); err != nil {
 		return Receipt{}, err
 	}
-	b.held = n.memory.open(b.tenant.ID)
-	defer b.held.close()
+	b.held = n.memory.Reserve(b.tenant.ID)
+	defer b.held.Release()
 	b.sent = buffer{held: b.held}
 	defer b.sent.free()
 	if err := b.sent.grow(len(sent)); err != nil {

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
-	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -57,12 +57,12 @@ func TestForwardedBatchesGetTheSameAnswers(t *testing.T) {
 		again != (Receipt{2, first.Shard, first.Position, true}) {
 		t.Fatalf("saved at %v, with receipts %v and %v", spots["k"], first, again)
 	}
-	wantCode(t, other, acme, one("k"), fault.KeyReused)
-	wantCode(t, other, acme, request("bad", "{"), fault.BadEvent)
-	wantCode(t, other, acme, one(uuidAt(time.Now().Add(-48*time.Hour))), fault.KeyExpired)
+	wantCode(t, other, acme, one("k"), apierr.KeyReused)
+	wantCode(t, other, acme, request("bad", "{"), apierr.BadEvent)
+	wantCode(t, other, acme, one(uuidAt(time.Now().Add(-48*time.Hour))), apierr.KeyExpired)
 	_, err = other.Ingest(t.Context(), acme, one("last"))
 	c.must(err)
-	if lastCame(gatherer).Before(lastCame(other)) {
+	if lastArrival(gatherer).Before(lastArrival(other)) {
 		t.Fatal("the last batch was not forwarded")
 	}
 }
@@ -83,10 +83,10 @@ func TestLostGathererCountsNothingTwice(t *testing.T) {
 			}
 			return nil
 		})
-		if _, err := other.Ingest(t.Context(), acme, one(key)); key == "plain" && !fault.Is(err, fault.Unavailable) || key != "plain" && err != nil {
+		if _, err := other.Ingest(t.Context(), acme, one(key)); key == "plain" && !apierr.Is(err, apierr.Unavailable) || key != "plain" && err != nil {
 			t.Errorf("key %s: got %v", key, err)
 		}
-		for close(wake); gatherer.memory.inUse() != 0; {
+		for close(wake); gatherer.memory.InUse() != 0; {
 			time.Sleep(time.Millisecond)
 		}
 		for i := range 3 {
@@ -99,12 +99,12 @@ func TestLostGathererCountsNothingTwice(t *testing.T) {
 	}
 }
 
-func lastCame(n *Node) (last time.Time) {
-	n.joiner.mu.Lock()
-	defer n.joiner.mu.Unlock()
-	for _, s := range n.joiner.streams {
-		for _, l := range s.lanes {
-			last = l.lastCame
+func lastArrival(n *Node) (last time.Time) {
+	n.batcher.mu.Lock()
+	defer n.batcher.mu.Unlock()
+	for _, s := range n.batcher.streams {
+		for _, l := range s.partitions {
+			last = l.lastArrival
 		}
 	}
 	return last
@@ -122,13 +122,13 @@ func TestFirstTryIsNeverCalledADuplicate(t *testing.T) {
 			cut()
 			<-retrying
 		case op == blobtest.Put && n == 2:
-			for close(retrying); gatherer.memory.inUse() != 0; {
+			for close(retrying); gatherer.memory.InUse() != 0; {
 				time.Sleep(time.Millisecond)
 			}
 		}
 		return nil
 	})
-	if receipt, err := other.Ingest(t.Context(), acme, one(key)); receipt.Duplicate || !fault.Is(err, fault.Unavailable) {
+	if receipt, err := other.Ingest(t.Context(), acme, one(key)); receipt.Duplicate || !apierr.Is(err, apierr.Unavailable) {
 		t.Fatalf("the first try got %+v, %v", receipt, err)
 	}
 	if receipt, err := other.Ingest(t.Context(), acme, one(key)); err != nil || !receipt.Duplicate {

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
@@ -20,13 +22,13 @@ const (
 	// slowestSave is the bytes a second that a large block is allowed on top of
 	// Config.SaveTimeout.
 	slowestSave = 2 << 20
-	// beat is how often the blocks that are in no hurry leave. It follows the wall
+	// flushInterval is how often the blocks that lingered are sent. It follows the wall
 	// clock, so that all nodes' blocks share the wake-ups and fsyncs of blob and log
 	// nodes, which cost far more than their bytes.
-	beat = 50 * time.Millisecond
+	flushInterval = 50 * time.Millisecond
 )
 
-var errBlobsBusy = fault.New(fault.OverLimit, "the blob service is overloaded: send the batch again shortly")
+var errBlobsBusy = apierr.New(apierr.OverLimit, "the blob service is overloaded: send the batch again shortly")
 
 // batch is a request that has arrived whole. It stays as it was sent until its
 // block is built, since that is both its smallest form and the one from which
@@ -38,32 +40,32 @@ type batch struct {
 	format   event.Format
 	encoding Encoding
 	arrival  int64
-	held     *holding
+	held     *memory.Reservation
 	sent     buffer
-	// patience is how long it may wait in each queue.
-	patience time.Duration
-	// came is when it was whole, and left is closed when its sender hangs up.
-	came time.Time
-	left <-chan struct{}
+	// queueTimeout is how long it may wait in each queue.
+	queueTimeout time.Duration
+	// received is when it was whole, and hungUp is closed when its sender hangs up.
+	received time.Time
+	hungUp   <-chan struct{}
 	// textBytes estimates the decompressed body.
 	textBytes int
 	// forwarded is set once it has been passed between nodes, which happens only once.
-	// guest is set at the node that it was passed to.
-	forwarded, guest bool
+	// fromPeer is set at the node that it was passed to.
+	forwarded, fromPeer bool
 
 	// rows and Content are known once it has been parsed, and charged is set once
 	// the rows have counted against the tenant's rate.
 	rows    int
 	charged bool
 	// own is a block of this batch alone. It replaces sent.
-	own *dataset.Block
+	own *writer.Block
 }
 
 // abandoned does not believe a sender that left at once: it may only have closed its half of the connection.
 func (b *batch) abandoned() bool {
 	select {
-	case <-b.left:
-		return time.Since(b.came) > overloadedWait
+	case <-b.hungUp:
+		return time.Since(b.received) > overloadedWait
 	default:
 		return false
 	}
@@ -74,7 +76,7 @@ func (n *Node) Ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	start := time.Now()
 	receipt, err := n.ingest(ctx, t, r)
 	if isShed(err) {
-		err = fault.From(err).After(n.overload.shed(t.ID, time.Now()))
+		err = apierr.From(err).After(n.overload.shed(t.ID, time.Now()))
 	}
 	err = classify(err)
 	n.metrics.answered(receipt, err, time.Since(start))
@@ -86,15 +88,18 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := n.rates.take(t, 0, time.Now()); err != nil {
+	if err := n.checkRates(t); err != nil {
 		return Receipt{}, err
 	}
 	if !n.overload.enter(t.ID) {
 		return Receipt{}, errTooMany
 	}
 	defer n.overload.leave(t.ID)
-	held := n.memory.open(t.ID)
-	defer held.close()
+	held := n.memory.Reserve(t.ID)
+	defer held.Release()
+	if r.Converted {
+		held.ExemptFromCeiling()
+	}
 	b := &batch{
 		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, arrival: n.cfg.Now().UnixNano(),
 		held: held, sent: buffer{held: held},
@@ -106,7 +111,8 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		return Receipt{}, err
 	}
 	b.textBytes = estimateText(b.sent.data, b.encoding)
-	if b.Keyed = r.Key != ""; b.Keyed {
+	b.Keyed = r.Key != ""
+	if b.Keyed {
 		b.Key, b.KeyTime = shard.KeyOf(r.Key), keyTime(r.Key)
 	} else {
 		rand.Read(b.Key[:])
@@ -116,17 +122,47 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 
 // admit saves a batch that has just arrived whole.
 func (n *Node) admit(ctx context.Context, b *batch) (Receipt, error) {
-	b.patience, b.came, b.left = n.overload.patience(b.tenant.ID), time.Now(), ctx.Done()
+	b.queueTimeout, b.received, b.hungUp = n.overload.queueTimeout(b.tenant.ID), time.Now(), ctx.Done()
 	receipt, err := n.save(ctx, b)
+	if b.Keyed && apierr.Is(err, apierr.QuotaExceeded) {
+		return n.answerIfRepeat(ctx, b, err)
+	}
 	if err == nil && b.abandoned() {
 		n.overload.shed(b.tenant.ID, time.Now()) // the work was for nothing
 	}
 	return receipt, err
 }
 
-// save goes again only after a verdict that nothing was saved.
+// answerIfRepeat returns the refusal, unless the batch was saved when the quotas
+// still allowed it. Its sender would otherwise take saved events for lost.
+func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	first, known, err := n.datasets.Receipt(ctx, b.dataset, b.Key)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if !known {
+		return Receipt{}, refusal
+	}
+	if b.rows == 0 { // it was refused before it was parsed
+		_, err = n.build(ctx, []*batch{b})
+		if b.rows == 0 {
+			return Receipt{}, err
+		}
+	}
+	conflict := shard.Conflict{Clash: shard.Duplicate, Shard: first.Shard, Position: first.Position}
+	if first.Content != b.Content {
+		conflict.Clash = shard.Reused
+	}
+	return answerConflict(conflict, b)
+}
+
+// save routes a batch to its shard and saves it there. It retries only when it is
+// certain that nothing was saved, so a batch without a key is never saved twice.
 func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
-	// Routing lists a new dataset, which a bad batch must not do.
+	// Routing adds a new dataset to the tenant's directory, which a malformed batch must
+	// not do, so it is parsed first. A large batch gets a block of its own in any case.
 	if b.textBytes >= fullBytes || !n.datasets.Knows(b.dataset) {
 		if _, err := n.build(ctx, []*batch{b}); err != nil {
 			return Receipt{}, err
@@ -144,7 +180,7 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 		}
 		// Going alone the second time, a batch cannot be held up by others' repeats
 		// and mistakes again and again.
-		g, place := n.joiner.join(to, b, try > 0 || b.own != nil)
+		g, place := n.batcher.join(to, b, try > 0 || b.own != nil)
 		if g.err != nil {
 			return Receipt{}, g.err
 		}
@@ -157,7 +193,7 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 			}
 		}
 	}
-	return Receipt{}, fault.New(fault.Unavailable, "the dataset's partitions keep changing: send the batch again")
+	return Receipt{}, apierr.New(apierr.Unavailable, "the dataset's partitions keep changing: send the batch again")
 }
 
 func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
@@ -165,37 +201,46 @@ func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
 	case shard.Duplicate:
 		return Receipt{Events: b.rows, Shard: c.Shard, Position: c.Position, Duplicate: true}, nil
 	case shard.Reused:
-		return Receipt{}, fault.New(fault.KeyReused, "this key was used for a batch with other content")
+		return Receipt{}, apierr.New(apierr.KeyReused, "this key was used for a batch with other content")
 	}
-	return Receipt{}, fault.New(fault.KeyExpired, "this key's time is outside the key window, so a repeat could not be told from a new batch")
+	return Receipt{}, apierr.New(apierr.KeyExpired, "this key's time is outside the key window, so a repeat could not be told from a new batch")
 }
 
 // saveGroup runs on behalf of several senders, so none of them can cancel it.
-func (n *Node) saveGroup(to order.Shard, g *group) (dataset.Saved, error) {
+func (n *Node) saveGroup(to logtypes.Shard, g *group) (writer.Saved, error) {
 	id := g.batches[0].dataset
 	b, err := n.build(context.Background(), g.batches)
-	if err != nil && len(g.batches) > 1 && err != errNoTurn {
-		return dataset.Saved{}, nil // each goes again alone, and learns whose fault it was
+	if err != nil && len(g.batches) > 1 && err != fairqueue.ErrBusy {
+		return writer.Saved{}, nil // each goes again alone, and learns whose fault it was
 	} else if err != nil {
-		return dataset.Saved{}, err
+		return writer.Saved{}, err
 	}
 	timeout := n.cfg.SaveTimeout + time.Duration(len(b.Bytes)/slowestSave)*time.Second
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	if g.patient {
-		ctx = blob.LeaveBy(ctx, time.Now().Truncate(beat).Add(beat))
-	} else if g.convoy != nil {
-		ctx = blob.LeaveBy(ctx, g.convoy.leaveBy(time.Now()))
+	if g.lingers {
+		ctx = blob.LeaveBy(ctx, time.Now().Truncate(flushInterval).Add(flushInterval))
+	} else if g.commit != nil {
+		ctx = blob.LeaveBy(ctx, g.commit.leaveBy(time.Now()))
 	}
 	saved, err := n.datasets.Save(ctx, id, to, *b)
+	if apierr.Is(err, apierr.QuotaExceeded) {
+		if len(g.batches) > 1 {
+			err = nil // each goes again alone, since some may fit
+		}
+		return saved, err
+	}
 	if errors.Is(err, blob.ErrBusy) { // so no record of it was sent
 		return saved, errBlobsBusy
 	} else if err != nil {
 		n.metrics.warnings.Do(func() { n.logger.Warn("cannot save a block", "dataset", id, "shard", to, "error", err) })
-		return saved, fault.New(fault.Unavailable, "the batch may or may not be saved, so send it again under its key: %w", err)
+		if errors.Is(err, blob.ErrFull) {
+			return saved, apierr.New(apierr.Unavailable, "the cluster's disks are full: send the batch again later under its key, or drop data or shorten retention to make room")
+		}
+		return saved, apierr.New(apierr.Unavailable, "the batch may or may not be saved, so send it again under its key: %w", err)
 	}
 	if saved.Position != 0 {
-		n.backlog.written.Store(&to)
+		n.backlog.noteWritten(id.Tenant, to)
 		n.metrics.blocks.Inc()
 		n.metrics.blockBytes.Add(float64(len(b.Bytes)))
 	}

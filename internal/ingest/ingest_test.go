@@ -17,17 +17,18 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/bubble"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const testShards = 4
@@ -42,7 +43,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	machine := func(s order.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: testShards}, s) }
+	machine := func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: testShards}, s) }
 	return &cluster{t, logtest.New(machine), blobtest.NewStore()}
 }
 
@@ -50,10 +51,8 @@ func (c *cluster) node(cfg Config) *Node {
 	cfg.Log, cfg.Blobs, cfg.Shards = c.log, c.blobs, testShards
 	n := New(cfg, slog.New(slog.DiscardHandler), nil)
 	c.Cleanup(func() {
-		n.turns.mu.Lock() // a processor comes back from its rest on a timer
-		defer n.turns.mu.Unlock()
-		if used := n.memory.inUse(); used != 0 || len(n.turns.tenants) != 0 || n.turns.free != n.cfg.Processors {
-			c.Errorf("an idle node holds %d bytes, and has %d processors free", used, n.turns.free)
+		if used := n.memory.InUse(); used != 0 || !n.processors.Idle() {
+			c.Errorf("an idle node holds %d bytes, or a processor", used)
 		}
 	})
 	return n
@@ -64,14 +63,14 @@ func (c *cluster) slowBlobs(d time.Duration) {
 }
 
 type spot struct {
-	shard    order.Shard
-	position order.Position
+	shard    logtypes.Shard
+	position logtypes.Position
 }
 
 // saved reads the logs, and returns where each value of "id" was saved.
 func (c *cluster) saved() (spots map[any][]spot, blocks int) {
 	spots = map[any][]spot{}
-	for s := range order.Shard(testShards) {
+	for s := range logtypes.Shard(testShards) {
 		page, err := c.log.Read(context.Background(), s, 0, 1<<30)
 		c.must(err)
 		for _, e := range page.Entries {
@@ -90,7 +89,7 @@ func (c *cluster) saved() (spots map[any][]spot, blocks int) {
 	return spots, blocks
 }
 
-func (c *cluster) rows(s order.Shard, u shard.Upload) []block.Row {
+func (c *cluster) rows(s logtypes.Shard, u shard.Upload) []block.Row {
 	data, err := c.blobs.Get(context.Background(), u.Blob.Name(s), 0, blob.ToEnd)
 	c.must(err)
 	b, err := block.Open(data)
@@ -118,9 +117,9 @@ func request(key, body string) Request {
 
 func one(id string) Request { return request(id, fmt.Sprintf(`{"id":%q}`, id)) }
 
-func wantCode(t *testing.T, n *Node, tenant Tenant, r Request, code fault.Code) {
+func wantCode(t *testing.T, n *Node, tenant Tenant, r Request, code apierr.Code) {
 	t.Helper()
-	if _, err := n.Ingest(t.Context(), tenant, r); !fault.Is(err, code) {
+	if _, err := n.Ingest(t.Context(), tenant, r); !apierr.Is(err, code) {
 		t.Errorf("got %v, want %s", err, code)
 	}
 }
@@ -164,10 +163,10 @@ func TestKeys(t *testing.T) {
 			}
 		}
 	}
-	wantCode(t, other, acme, request("k", `{"id":"b"}`), fault.KeyReused)
-	wantCode(t, n, acme, one(uuidAt(time.Now().Add(-2*time.Hour))), fault.KeyExpired)
-	wantCode(t, n, acme, one(uuidAt(time.Now().Add(6*time.Minute))), fault.KeyExpired)
-	wantCode(t, n, acme, one("ffffffff-ffff-7fff-8fff-ffffffffffff"), fault.KeyExpired)
+	wantCode(t, other, acme, request("k", `{"id":"b"}`), apierr.KeyReused)
+	wantCode(t, n, acme, one(uuidAt(time.Now().Add(-2*time.Hour))), apierr.KeyExpired)
+	wantCode(t, n, acme, one(uuidAt(time.Now().Add(6*time.Minute))), apierr.KeyExpired)
+	wantCode(t, n, acme, one("ffffffff-ffff-7fff-8fff-ffffffffffff"), apierr.KeyExpired)
 	for _, r := range []Request{one(uuidAt(time.Now())), request("", `{"id":"c"}`), request("", `{"id":"c"}`)} {
 		if receipt, err := n.Ingest(t.Context(), acme, r); err != nil || receipt.Duplicate {
 			t.Errorf("got %+v, %v", receipt, err)
@@ -184,25 +183,25 @@ func TestKeys(t *testing.T) {
 func TestRefusalsChangeNothing(t *testing.T) {
 	c := newCluster(t)
 	n := c.node(Config{})
-	wantCode(t, n, acme, Request{Dataset: "Logs"}, fault.BadRequest)
-	wantCode(t, n, acme, one(strings.Repeat("k", 129)), fault.BadRequest)
-	wantCode(t, n, acme, request("", "{}\n{"), fault.BadEvent)
-	wantCode(t, n, acme, request("", ""), fault.BadEvent)
-	wantCode(t, n, acme, Request{Dataset: "logs", Length: event.MaxBodyBytes + 1}, fault.TooLarge)
+	wantCode(t, n, acme, Request{Dataset: "Logs"}, apierr.BadRequest)
+	wantCode(t, n, acme, one(strings.Repeat("k", 129)), apierr.BadRequest)
+	wantCode(t, n, acme, request("", "{}\n{"), apierr.BadEvent)
+	wantCode(t, n, acme, request("", ""), apierr.BadEvent)
+	wantCode(t, n, acme, Request{Dataset: "logs", Length: event.MaxBodyBytes + 1}, apierr.TooLarge)
 	cut := io.MultiReader(strings.NewReader("{}\n"), iotest.ErrReader(io.ErrUnexpectedEOF))
-	wantCode(t, n, acme, Request{Dataset: "logs", Body: cut}, fault.Unavailable)
+	wantCode(t, n, acme, Request{Dataset: "logs", Body: cut}, apierr.Unavailable)
 	blank := bytes.Repeat([]byte(" "), 16<<20)
 	for _, encoding := range []Encoding{Gzip, Zstd} {
 		good := compressed(encoding, []byte("{}\n{}\n"))
-		wantCode(t, n, acme, encoded("", encoding, []byte("{}\n{}\n{}\n{}\n")), fault.BadRequest)
-		wantCode(t, n, acme, encoded("", encoding, good[:len(good)-1]), fault.BadRequest)
-		wantCode(t, n, acme, encoded("", encoding, bytes.Repeat(compressed(encoding, blank), 200)), fault.TooLarge)
+		wantCode(t, n, acme, encoded("", encoding, []byte("{}\n{}\n{}\n{}\n")), apierr.BadRequest)
+		wantCode(t, n, acme, encoded("", encoding, good[:len(good)-1]), apierr.BadRequest)
+		wantCode(t, n, acme, encoded("", encoding, bytes.Repeat(compressed(encoding, blank), 200)), apierr.TooLarge)
 	}
-	_, err := n.Delete(t.Context(), acme, "logs", "id =", "")
-	if !fault.Is(err, fault.BadQuery) {
+	_, err := n.Delete(t.Context(), acme, Deletion{Dataset: "logs", Where: "id =", Key: ""})
+	if !apierr.Is(err, apierr.BadQuery) {
 		t.Errorf("got %v", err)
 	}
-	for s := range order.Shard(testShards) {
+	for s := range logtypes.Shard(testShards) {
 		if c.log.Len(s) != 0 || len(c.blobs.Names()) != 0 {
 			t.Fatal("a refusal wrote something")
 		}
@@ -221,17 +220,18 @@ func TestLargestBodyOnSmallNode(t *testing.T) {
 			t.Errorf("encoding %d: %v", encoding, err)
 		}
 		over := Request{Dataset: "logs", Encoding: encoding, Body: io.MultiReader(bytes.NewReader(sent), bytes.NewReader(extra))}
-		wantCode(t, n, acme, over, fault.TooLarge)
+		wantCode(t, n, acme, over, apierr.TooLarge)
 	}
 }
 
 // TestExactlyOnceUnderFaults sends each key from two places at once, while calls
 // fail before and after their effect and the width keeps changing.
 func TestExactlyOnceUnderFaults(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		flaky := func() error {
-			if time.Sleep(rand.N(4 * time.Millisecond)); rand.IntN(25) == 0 {
+			time.Sleep(rand.N(4 * time.Millisecond))
+			if rand.IntN(25) == 0 {
 				return errors.New("injected")
 			}
 			return nil
@@ -252,7 +252,7 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 						defer mu.Unlock()
 						receipts[id] = append(receipts[id], r)
 						return
-					} else if !fault.Is(err, fault.Unavailable) {
+					} else if !apierr.Is(err, apierr.Unavailable) {
 						t.Error(err)
 					}
 				}
@@ -260,7 +260,7 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 		}
 		for _, width := range []shard.Width{4, 1, 8, 2} {
 			time.Sleep(500 * time.Millisecond)
-			_, _ = nodes[0].Configure(t.Context(), acme, "logs", dataset.Change{Partitions: &width})
+			_, _ = nodes[0].Configure(t.Context(), acme, "logs", writer.Change{Partitions: &width})
 		}
 		wg.Wait()
 		time.Sleep(time.Minute) // for any change of width that is still being finished
@@ -294,7 +294,7 @@ func TestUnknownOutcomeIsNotTriedAgain(t *testing.T) {
 		}
 		return nil
 	})
-	wantCode(t, n, acme, request("", `{"id":"a"}`), fault.Unavailable)
+	wantCode(t, n, acme, request("", `{"id":"a"}`), apierr.Unavailable)
 	if spots, _ := c.saved(); len(spots["a"]) != 1 {
 		t.Fatalf("saved at %v", spots["a"])
 	}
@@ -307,26 +307,26 @@ func TestDeleteCoversWholeBlocks(t *testing.T) {
 		_, err := n.Ingest(t.Context(), acme, request("", body))
 		c.must(err)
 	}
-	positions, err := n.Delete(t.Context(), acme, "logs", "time < '1970-01-01T00:01:40Z'", "d")
+	positions, err := n.Delete(t.Context(), acme, Deletion{Dataset: "logs", Where: "time < '1970-01-01T00:01:40Z'", Key: "d"})
 	c.must(err)
 	for s := range positions {
-		q := shard.AskStanding{Dataset: shard.DatasetID{Tenant: acme.ID, Name: "logs"}}
+		q := shard.AskMetadata{Dataset: shard.DatasetID{Tenant: acme.ID, Name: "logs"}}
 		if _, err := shard.Ask(t.Context(), c.log, s, &q); err != nil || q.Blocks != 1 {
 			t.Fatalf("%d blocks are left, %v", q.Blocks, err)
 		}
 	}
 	c.must(n.Drop(t.Context(), acme, "logs"))
-	if _, err := n.Delete(t.Context(), acme, "logs", "true", ""); len(positions) != 1 || !fault.Is(err, fault.NotFound) {
+	if _, err := n.Delete(t.Context(), acme, Deletion{Dataset: "logs", Where: "true", Key: ""}); len(positions) != 1 || !apierr.Is(err, apierr.NotFound) {
 		t.Fatalf("got %v, then %v", positions, err)
 	}
 }
 
 // TestSharedBlockOutlivesBadBatches has bad batches of every kind come among good
-// ones while the lane is busy, so that they are parsed together.
+// ones while the partition is busy, so that they are parsed together.
 func TestSharedBlockOutlivesBadBatches(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		n := c.node(Config{})
+		n := c.node(Config{Limits: func(shard.TenantID) quota.Limits { return quota.Limits{quota.FieldNames: 1 << 20} }})
 		_, err := n.Ingest(t.Context(), acme, one("first"))
 		c.must(err)
 		c.slowBlobs(100 * time.Millisecond)
@@ -338,13 +338,13 @@ func TestSharedBlockOutlivesBadBatches(t *testing.T) {
 				switch i % 100 {
 				case 10:
 					_, err := n.Ingest(t.Context(), acme, request(id, `{"id":"bad"}`+"\n{"))
-					if !fault.Is(err, fault.BadEvent) || !strings.HasPrefix(fault.From(err).Message, "line 2:") {
+					if !apierr.Is(err, apierr.BadEvent) || !strings.HasPrefix(apierr.From(err).Message, "line 2:") {
 						t.Errorf("got %v", err)
 					}
 				case 30:
-					wantCode(t, n, acme, request(id, "\n"), fault.BadEvent)
+					wantCode(t, n, acme, request(id, "\n"), apierr.BadEvent)
 				case 50:
-					wantCode(t, n, acme, encoded(id, Zstd, []byte("not zstd")), fault.BadRequest)
+					wantCode(t, n, acme, encoded(id, Zstd, []byte("not zstd")), apierr.BadRequest)
 				default:
 					// Two of the wide ones have more fields than a batch may.
 					var body strings.Builder

@@ -10,8 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/bubble"
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -23,7 +25,7 @@ const saveTakes = 5 * time.Millisecond
 // the longest wait. Senders with a period are on a timer; those without wait for
 // each receipt.
 func traffic(t *testing.T, cfg Config, nodeCount, senders int, period time.Duration) (batches, blocks int, longest time.Duration) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.slowBlobs(saveTakes)
 		var nodes []*Node
@@ -52,7 +54,7 @@ func traffic(t *testing.T, cfg Config, nodeCount, senders int, period time.Durat
 		blocks = len(c.blobs.Names())
 	})
 	t.Logf("%d senders, period %v, %d nodes, join wait %v: %d batches, %d blocks, longest wait %v",
-		senders, period, nodeCount, cfg.JoinWait, batches, blocks, longest)
+		senders, period, nodeCount, cfg.Linger, batches, blocks, longest)
 	return batches, blocks, longest
 }
 
@@ -73,7 +75,7 @@ func TestLoneSenderNeverWaits(t *testing.T) {
 
 func TestSendersThatAwaitReceiptsKeepTheirRate(t *testing.T) {
 	for _, nodes := range []int{1, 2} {
-		unjoined, _, _ := traffic(t, Config{JoinWait: -1}, nodes, 2, 0)
+		unjoined, _, _ := traffic(t, Config{Linger: -1}, nodes, 2, 0)
 		if joined, _, _ := traffic(t, Config{}, nodes, 2, 0); joined < unjoined*9/10 {
 			t.Fail()
 		}
@@ -82,7 +84,7 @@ func TestSendersThatAwaitReceiptsKeepTheirRate(t *testing.T) {
 
 func TestSendersThatAwaitReceiptsTravelTogether(t *testing.T) {
 	const senders = 8
-	unjoined, _, _ := traffic(t, Config{JoinWait: -1}, 1, senders, 0)
+	unjoined, _, _ := traffic(t, Config{Linger: -1}, 1, senders, 0)
 	if batches, blocks, _ := traffic(t, Config{}, 1, senders, 0); batches < unjoined*8/10 || blocks > batches/(senders-1) {
 		t.Fail()
 	}
@@ -93,7 +95,7 @@ func TestSendersThatAwaitReceiptsTravelTogether(t *testing.T) {
 }
 
 func TestFloodLeavesMemoryForOtherTenants(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		c.slowBlobs(time.Second)
 		n := c.node(Config{MemoryBytes: 16 << 20})
@@ -104,13 +106,13 @@ func TestFloodLeavesMemoryForOtherTenants(t *testing.T) {
 			wg.Go(func() {
 				if _, err := n.Ingest(t.Context(), acme, request("", body)); err == nil {
 					saved.Add(1)
-				} else if fault.Is(err, fault.OverLimit) {
+				} else if apierr.Is(err, apierr.OverLimit) {
 					refused.Add(1)
 				}
 			})
 		}
 		synctest.Wait()
-		if used := n.memory.inUse(); used > 8<<20 {
+		if used := n.memory.InUse(); used > 8<<20 {
 			t.Errorf("%d bytes in use", used)
 		}
 		_, err := n.Ingest(t.Context(), Tenant{ID: 2}, request("", strings.ReplaceAll(body, "x", "y")))
@@ -123,7 +125,7 @@ func TestFloodLeavesMemoryForOtherTenants(t *testing.T) {
 }
 
 func TestSlowSendersGiveMemoryBack(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		n := c.node(Config{MemoryBytes: 16 << 20})
 		var wg sync.WaitGroup
@@ -131,7 +133,7 @@ func TestSlowSendersGiveMemoryBack(t *testing.T) {
 			r, w := io.Pipe()
 			body := io.MultiReader(strings.NewReader(strings.Repeat(" ", sent)), r)
 			wg.Go(func() {
-				wantCode(t, n, acme, Request{Dataset: "logs", Body: body, Length: 60 << 20, Interrupt: func() { w.Close() }}, fault.OverLimit)
+				wantCode(t, n, acme, Request{Dataset: "logs", Body: body, Length: 60 << 20, Interrupt: func() { w.Close() }}, apierr.OverLimit)
 			})
 			synctest.Wait()
 		}
@@ -144,8 +146,8 @@ func TestSlowSendersGiveMemoryBack(t *testing.T) {
 			stall(50 << 10)
 		}
 		big := strings.Repeat("{}\n", 200_000)
-		wantCode(t, n, acme, request("", big), fault.OverLimit)
-		time.Sleep(slowUpload + time.Second)
+		wantCode(t, n, acme, request("", big), apierr.OverLimit)
+		time.Sleep(memory.SlowUpload + time.Second)
 		_, _ = n.Ingest(t.Context(), acme, request("", big))
 		wg.Wait()
 		_, err = n.Ingest(t.Context(), acme, request("", big))
@@ -154,14 +156,16 @@ func TestSlowSendersGiveMemoryBack(t *testing.T) {
 }
 
 func TestRateLimit(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n, limited := newCluster(t).node(Config{}), Tenant{ID: 1, EventsPerSecond: 100}
+	simtime.Test(t, func(t *testing.T) {
+		limits := func(shard.TenantID) quota.Limits { return quota.Limits{quota.EventsPerSecond: 100} }
+		n, limited := newCluster(t).node(Config{Limits: limits}), Tenant{ID: 1}
 		accepted := 0
 		for end := time.Now().Add(time.Minute); time.Now().Before(end); {
 			r, err := n.Ingest(t.Context(), limited, request("", strings.Repeat("{}\n", 250)))
-			if accepted += r.Events; err != nil {
-				f := fault.From(err)
-				if f.Code != fault.OverLimit || f.RetryAfter <= 0 {
+			accepted += r.Events
+			if err != nil {
+				f := apierr.From(err)
+				if f.Code != apierr.OverLimit || f.RetryAfter <= 0 {
 					t.Fatal(err)
 				}
 				time.Sleep(f.RetryAfter)
@@ -171,43 +175,4 @@ func TestRateLimit(t *testing.T) {
 			t.Fatalf("accepted %d events in a minute", accepted)
 		}
 	})
-}
-
-func TestTurnsGoToTheLeastServed(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		turns := newTurns(2)
-		const work = 10 * time.Millisecond
-		var wg sync.WaitGroup
-		var refused atomic.Int64
-		run := func(tenant shard.TenantID) {
-			done, err := turns.take(t.Context(), tenant, maxWait)
-			if err != nil {
-				refused.Add(1)
-				return
-			}
-			time.Sleep(work)
-			done()
-		}
-		for range 2000 {
-			wg.Go(func() { run(1) })
-		}
-		for range 20 {
-			time.Sleep(95 * time.Millisecond)
-			start := time.Now()
-			if run(2); time.Since(start) > 2*work {
-				t.Errorf("waited %v behind another tenant's burst", time.Since(start))
-			}
-		}
-		if wg.Wait(); refused.Load() < 900 || turns.free != 2 || len(turns.tenants) != 0 {
-			t.Fatalf("%d refused, %d free", refused.Load(), turns.free)
-		}
-	})
-}
-
-func TestHugeRequestLeavesRoomForSmallOnes(t *testing.T) {
-	m := newMemory(1000, 0)
-	huge, second, small := m.open(1), m.open(2), m.open(3)
-	if huge.grow(5000) != nil || second.grow(5000) == nil || small.grow(200) != nil || second.grow(200) == nil {
-		t.Fatalf("holdings are %d, %d and %d", huge.bytes, second.bytes, small.bytes)
-	}
 }

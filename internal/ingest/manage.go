@@ -8,11 +8,11 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
@@ -23,18 +23,18 @@ const (
 
 // identify checks what every call names.
 func identify(t Tenant, name, key string) (shard.DatasetID, error) {
-	if err := dataset.CheckName(name); err != nil {
+	if err := writer.CheckName(name); err != nil {
 		return shard.DatasetID{}, err
 	}
 	if len(key) > maxKeyBytes {
-		return shard.DatasetID{}, fault.New(fault.BadRequest, "an idempotency key may have %d bytes", maxKeyBytes)
+		return shard.DatasetID{}, apierr.New(apierr.BadRequest, "an idempotency key may have %d bytes", maxKeyBytes)
 	}
 	return shard.DatasetID{Tenant: t.ID, Name: name}, nil
 }
 
 // keyTime is the time in a UUIDv7, or zero for any other key. Only the form with
 // dashes counts, since one random hex key in 64 would pass for the bare form.
-func keyTime(key string) order.Time {
+func keyTime(key string) logtypes.Time {
 	const dashedChars = 36
 	if len(key) != dashedChars {
 		return 0
@@ -44,7 +44,7 @@ func keyTime(key string) order.Time {
 		return 0
 	}
 	ms := min(binary.BigEndian.Uint64(id[:])>>16, math.MaxInt64/uint64(time.Millisecond))
-	return max(order.Time(ms*uint64(time.Millisecond)), 1)
+	return max(logtypes.Time(ms*uint64(time.Millisecond)), 1)
 }
 
 // classify calls any failure that is not the sender's an unknown outcome.
@@ -52,42 +52,60 @@ func classify(err error) error {
 	if err == nil {
 		return nil
 	}
-	if f := fault.From(err); f.Code != fault.Timeout {
+	if f := apierr.From(err); f.Code != apierr.Timeout {
 		return f
 	}
-	return fault.New(fault.Unavailable, "%w", err)
+	return apierr.New(apierr.Unavailable, "%w", err)
 }
 
-// Delete removes the events that match where, and returns the delete's position
-// in each shard. The key may be empty.
-func (n *Node) Delete(ctx context.Context, t Tenant, name, where, key string) (map[order.Shard]order.Position, error) {
-	id, err := identify(t, name, key)
+// Deletion asks to remove the events that match a condition.
+type Deletion struct {
+	Dataset string
+	Where   string
+	// Key is the idempotency key, or empty.
+	Key string
+	// Force accepts a condition that names fields or types which the dataset has not had.
+	Force bool
+}
+
+// Delete returns the delete's position in each shard.
+func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.Shard]logtypes.Position, error) {
+	id, err := identify(t, d.Dataset, d.Key)
 	if err != nil {
 		return nil, err
 	}
-	condition, err := sql.ParseCondition(where)
-	if err != nil {
-		return nil, fault.New(fault.BadQuery, "%w", err)
-	}
-	d := dataset.Deletion{Where: where, Key: key, KeyTime: keyTime(key)}
-	if r, ok := condition.Covered(); ok {
-		// No event is anywhere near MaxInt64, so leaving that out loses nothing.
-		d.Covers = shard.Interval{From: order.Time(r.Min), To: order.Time(min(r.Max, math.MaxInt64-1) + 1)}
-	}
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
-	positions, err := n.datasets.Delete(ctx, id, d)
+	positions, err := n.datasets.Delete(ctx, id, writer.Deletion{
+		Where: d.Where, Key: d.Key, KeyTime: keyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
+		Charge: func() (func(), error) {
+			return func() { n.Refund(t, quota.DeletesPerSecond, 1) }, n.Take(t, quota.DeletesPerSecond, 1)
+		},
+	})
 	return positions, classify(err)
 }
 
-// Configure creates a dataset if need be, and returns once the change is in force.
-func (n *Node) Configure(ctx context.Context, t Tenant, name string, change dataset.Change) (shard.Standing, error) {
-	id, err := identify(t, name, "")
+// CheckDelete refuses what Delete would refuse under a new key, and changes nothing.
+func (n *Node) CheckDelete(ctx context.Context, t Tenant, d Deletion) (shard.Meaning, error) {
+	id, err := identify(t, d.Dataset, "")
 	if err != nil {
-		return shard.Standing{}, err
+		return shard.Meaning{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
+	checked, err := n.datasets.Check(ctx, id, writer.Deletion{Where: d.Where, Force: d.Force, Limits: n.cfg.Limits(t.ID)})
+	return checked.Meaning, classify(err)
+}
+
+// Configure creates a dataset if need be, and returns once the change is in force.
+func (n *Node) Configure(ctx context.Context, t Tenant, name string, change writer.Change) (shard.Metadata, error) {
+	id, err := identify(t, name, "")
+	if err != nil {
+		return shard.Metadata{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
+	defer cancel()
+	change.Caller = t.TokenID
 	standing, err := n.datasets.Configure(ctx, id, change)
 	return standing, classify(err)
 }
@@ -100,5 +118,5 @@ func (n *Node) Drop(ctx context.Context, t Tenant, name string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
-	return classify(n.datasets.Drop(ctx, id))
+	return classify(n.datasets.Drop(ctx, id, t.TokenID))
 }

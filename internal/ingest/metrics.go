@@ -7,26 +7,27 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
 
 type metrics struct {
-	batches                                          *prometheus.CounterVec
-	events, bodyBytes, blocks, blockBytes, forwarded prometheus.Counter
-	seconds                                          prometheus.Histogram
-	share                                            prometheus.Gauge
+	batches                                                     *prometheus.CounterVec
+	events, bodyBytes, blocks, blockBytes, forwarded, ejections prometheus.Counter
+	seconds                                                     prometheus.Histogram
+	share                                                       prometheus.Gauge
 	// warnings keeps an outage from flooding the node's log.
 	warnings rate.Sometimes
 }
 
-func newMetrics(reg prometheus.Registerer, m *memory) *metrics {
+func newMetrics(reg prometheus.Registerer, m *memory.Budget) *metrics {
 	with := promauto.With(reg)
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: "shardlog_ingest_" + name, Help: help})
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlog_ingest_memory_bytes", Help: "Memory held by batches in progress."},
-		func() float64 { return float64(m.inUse()) })
-	return &metrics{
+		func() float64 { return float64(m.InUse()) })
+	all := &metrics{
 		batches: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_ingest_batches_total", Help: "Batches answered: saved, duplicate, or an error code.",
 		}, []string{"outcome"}),
@@ -35,6 +36,7 @@ func newMetrics(reg prometheus.Registerer, m *memory) *metrics {
 		blocks:     counter("blocks_total", "Blocks saved."),
 		blockBytes: counter("block_bytes_total", "Bytes of the blocks saved."),
 		forwarded:  counter("forwarded_batches_total", "Batches that another node saved for this one."),
+		ejections:  counter("ejections_total", "Times that this node stopped passing batches to another, which was slow."),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlog_ingest_seconds", Help: "Time from the start of a batch to its receipt.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
@@ -44,11 +46,17 @@ func newMetrics(reg prometheus.Registerer, m *memory) *metrics {
 		}),
 		warnings: rate.Sometimes{Interval: 5 * time.Second},
 	}
+	all.batches.WithLabelValues("saved")
+	all.batches.WithLabelValues("duplicate")
+	for _, code := range apierr.Codes {
+		all.batches.WithLabelValues(string(code))
+	}
+	return all
 }
 
 func (m *metrics) answered(r Receipt, err error, took time.Duration) {
 	if err != nil {
-		m.batches.WithLabelValues(string(fault.From(err).Code)).Inc()
+		m.batches.WithLabelValues(string(apierr.From(err).Code)).Inc()
 		return
 	}
 	m.seconds.Observe(took.Seconds())

@@ -10,20 +10,30 @@ import (
 	"io"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/rpc/outlier"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
+
+// maxPlanners bounds the conditions of deletes that are planned at once, each in up to 20 MB.
+const maxPlanners = 2
 
 // Config describes an ingest node.
 type Config struct {
@@ -38,6 +48,8 @@ type Config struct {
 	Blobs blob.Store
 	// Shards is the cluster's number of shards.
 	Shards int
+	// Limits returns a tenant's limits. Without it, all have the defaults.
+	Limits func(shard.TenantID) quota.Limits
 	// KeyWindow is an hour by default.
 	KeyWindow time.Duration
 
@@ -45,17 +57,24 @@ type Config struct {
 	// half; the rest is the garbage collector's room. A batch that needs more than
 	// that is served only while the node is nearly idle.
 	MemoryBytes int64
+	// MaxBatchBytes, if set, is the most memory that even such a batch may take.
+	MaxBatchBytes int64
+	// Ceiling, if set, is shared with the requests that are being converted into batches.
+	Ceiling *memory.Ceiling
 	// Processors is how many batches are parsed at once, GOMAXPROCS by default.
 	Processors int
 	// MaxBatches is about how many may be in progress, 5,000 by default. Keep it well
 	// below the server's connections, or none is left on which to refuse the rest.
 	MaxBatches int
-	// JoinWait is the longest that a batch waits for others to share its block,
+	// Linger is the longest that a batch waits for others to share its block,
 	// 150 ms by default. If it is negative, each batch is a block.
-	JoinWait time.Duration
+	Linger time.Duration
 	// SaveTimeout is how long the blob service and the log may take over a small
 	// block before its senders are told to try again, 15 s by default.
 	SaveTimeout time.Duration
+
+	// Search says when a delete waits for its rows to be found.
+	Search writer.SearchPolicy
 
 	// Now is the wall clock behind times of arrival, time.Now by default.
 	Now func() time.Time
@@ -64,8 +83,8 @@ type Config struct {
 // Tenant is who a call is for.
 type Tenant struct {
 	ID shard.TenantID
-	// EventsPerSecond limits what this node accepts. Zero is no limit.
-	EventsPerSecond int64
+	// TokenID says who calls, for the audit log. Only deletes, drops and changes of settings need it.
+	TokenID string
 }
 
 // Encoding is how a body is compressed.
@@ -92,29 +111,34 @@ type Request struct {
 	// must not block. It is how the node takes memory back from a slow sender,
 	// and is never called once the node has finished with Body.
 	Interrupt func()
+	// Converted is set if Body is in memory that counts against Config.Ceiling.
+	Converted bool
 }
 
 // Receipt says where a batch was saved.
 type Receipt struct {
-	Events    int            `json:"events"`
-	Shard     order.Shard    `json:"shard"`
-	Position  order.Position `json:"position"`
-	Duplicate bool           `json:"duplicate"`
+	Events    int               `json:"events"`
+	Shard     logtypes.Shard    `json:"shard"`
+	Position  logtypes.Position `json:"position"`
+	Duplicate bool              `json:"duplicate"`
 }
 
 // Node is safe for concurrent use.
 type Node struct {
-	cfg       Config
-	logger    *slog.Logger
-	datasets  *dataset.Client
-	memory    *memory
-	turns     *turns
-	rates     rates
-	overload  *overload
-	backlog   backlog
-	joiner    *joiner
-	metrics   *metrics
-	gatherers atomic.Pointer[place.Table]
+	cfg           Config
+	logger        *slog.Logger
+	datasets      *writer.Client
+	memory        *memory.Budget
+	processors    *fairqueue.Queue
+	rates         *quota.Rates
+	overload      *overload
+	backlog       backlog
+	batcher       *batcher
+	metrics       *metrics
+	gatherers     atomic.Pointer[place.Table]
+	slowGatherers *outlier.Detector
+	// peers are the other ingest nodes.
+	peers atomic.Pointer[[]place.Node]
 }
 
 // New returns a node that serves at once. A nil Registerer is allowed.
@@ -123,34 +147,65 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 1<<30)
 	cfg.Processors = cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0))
 	cfg.MaxBatches = cmp.Or(cfg.MaxBatches, 5000)
-	cfg.JoinWait = cmp.Or(cfg.JoinWait, 150*time.Millisecond)
+	cfg.Linger = cmp.Or(cfg.Linger, 150*time.Millisecond)
 	cfg.SaveTimeout = cmp.Or(cfg.SaveTimeout, 15*time.Second)
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	if cfg.Limits == nil {
+		cfg.Limits = func(shard.TenantID) quota.Limits { return quota.Limits{} }
+	}
+	rates := quota.NewRates(func(t quota.Tenant) quota.Limits { return cfg.Limits(shard.TenantID(t)) })
+	planners := fairqueue.New(min(max(cfg.Processors/4, 1), maxPlanners))
 	n := &Node{
 		cfg: cfg, logger: logger,
-		datasets: dataset.New(dataset.Config{
+		rates: rates, slowGatherers: outlier.New(slowForwardsToEject),
+		datasets: writer.New(writer.Config{
 			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)},
-			KeyWindow: cfg.KeyWindow, Now: cfg.Now,
+			KeyWindow: cfg.KeyWindow, Search: cfg.Search, Now: cfg.Now, Limits: cfg.Limits, Rates: rates,
+			AcquirePlanner: func(ctx context.Context, t shard.TenantID) (func(), error) {
+				done, err := planners.Acquire(ctx, t, maxWait)
+				if err != nil {
+					return nil, apierr.New(apierr.OverLimit, "too many of the tenant's deletes are waiting to be checked: send this one again shortly")
+				}
+				return done, nil
+			},
 		}),
-		memory:   newMemory(int(cfg.MemoryBytes/2), cfg.Processors),
-		overload: newOverload(cfg.Processors, cfg.MaxBatches),
-		turns:    newTurns(cfg.Processors),
+		memory:     newBudget(cfg),
+		overload:   newOverload(cfg.Processors, cfg.MaxBatches),
+		processors: fairqueue.New(cfg.Processors),
 	}
-	n.joiner = newJoiner(cfg.JoinWait, n.saveGroup)
+	n.batcher = newBatcher(cfg.Linger, n.saveGroup)
 	n.metrics = newMetrics(reg, n.memory)
 	n.SetMembers(cfg.Members)
 	if cfg.Server != nil {
 		cfg.Server.HandleBorrowing(methodForward, n.handleForward)
+		cfg.Server.Handle(methodReportUse, n.handleReportUse)
 	}
 	return n
 }
 
-// Run forgets idle tenants and datasets, cuts off stalled senders and keeps pace
+func newBudget(cfg Config) *memory.Budget {
+	total := int(cfg.MemoryBytes / 2)
+	return memory.NewBudget(memory.Limits{
+		Total: total, ForWork: min(cfg.Processors*maxWorkBytes, total/4), UsualWork: maxWorkBytes,
+		// A body alone may take only half, since its buffer is copied as it grows.
+		Request: int(cfg.MaxBatchBytes / 2), RequestWithWork: int(cfg.MaxBatchBytes), Ceiling: cfg.Ceiling,
+	})
+}
+
+// Run forgets idle tenants and datasets, cuts off stalled senders and keeps lingerProbe
 // with compaction, until ctx ends. Calls in progress are left to finish.
 func (n *Node) Run(ctx context.Context) error {
 	const period = time.Second
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { n.reportUse(ctx) })
+	background.Go(func() {
+		for beat.Sleep(ctx, period) {
+			n.datasets.RenewSurveys(ctx)
+		}
+	})
 	tick := time.NewTicker(period)
 	defer tick.Stop()
 	for {
@@ -158,14 +213,13 @@ func (n *Node) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case now := <-tick.C:
-			n.memory.sweep(now)
-			n.rates.sweep(now)
-			n.joiner.sweep(now)
+			n.memory.InterruptStalled(now)
+			n.batcher.sweep(now)
 			limited, cancel := context.WithTimeout(ctx, period)
 			n.backlog.sample(limited, n.cfg.Log)
 			cancel()
 			share := n.backlog.share(n.overload.sweep(now))
-			n.turns.setShare(share)
+			n.processors.SetDutyCycle(share)
 			n.metrics.share.Set(share)
 		}
 	}

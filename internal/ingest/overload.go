@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -24,11 +26,11 @@ const (
 	maxRetryAfter       = 20 * time.Second
 )
 
-var errTooMany = fault.New(fault.OverLimit, "the node has too many of this tenant's batches in progress: send this one again shortly")
+var errTooMany = apierr.New(apierr.OverLimit, "the node has too many of this tenant's batches in progress: send this one again shortly")
 
 // isShed reports whether a batch was refused for the node's load.
 func isShed(err error) bool {
-	return err == errTooMany || err == errNoMemory || err == errNoTurn || err == errLaneBusy || err == errBlobsBusy
+	return err == errTooMany || err == memory.ErrExhausted || err == fairqueue.ErrBusy || err == errPartitionBusy || err == errBlobsBusy
 }
 
 // overload keeps track of the tenants that send more than the node can take from them.
@@ -72,7 +74,8 @@ func (o *overload) leave(tenant shard.TenantID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.batches--
-	if o.batchesOf[tenant]--; o.batchesOf[tenant] == 0 {
+	o.batchesOf[tenant]--
+	if o.batchesOf[tenant] == 0 {
 		delete(o.batchesOf, tenant)
 	}
 }
@@ -96,8 +99,8 @@ func (o *overload) shed(tenant shard.TenantID, now time.Time) (retryAfter time.D
 	return retryAfter
 }
 
-// patience is how long a tenant's batch may wait in one queue.
-func (o *overload) patience(tenant shard.TenantID) time.Duration {
+// queueTimeout is how long a tenant's batch may wait in one queue.
+func (o *overload) queueTimeout(tenant shard.TenantID) time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.tenants[tenant] != nil {

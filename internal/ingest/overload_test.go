@@ -11,22 +11,23 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/bubble"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 func TestWaitingBodiesLeaveRoomToParse(t *testing.T) {
-	m := newMemory(256<<20, 2)
-	var admitted []*holding
+	m := newBudget(Config{MemoryBytes: 512 << 20, Processors: 2})
+	var admitted []*memory.Reservation
 	for i := range 10_000 {
-		if h := m.open(shard.TenantID(i % 500)); h.grow(128<<10) == nil {
+		if h := m.Reserve(shard.TenantID(i % 500)); h.Grow(128<<10) == nil {
 			admitted = append(admitted, h)
 		}
 	}
 	for _, h := range admitted[:2] {
-		if err := m.openWork(h).grow(4 * fullBytes); err != nil {
+		if err := h.ForWork().Grow(4 * fullBytes); err != nil {
 			t.Fatalf("with %d bodies waiting: %v", len(admitted), err)
 		}
 	}
@@ -42,19 +43,20 @@ func TestTooManyBatchesLeaveRoomForAModestTenant(t *testing.T) {
 		t.Fatalf("%d batches are in progress, or a newcomer was refused", o.batches)
 	}
 	o.leave(tenants)
-	if o.leave(0); !o.enter(1) {
+	o.leave(0)
+	if !o.enter(1) {
 		t.Error("a place that came free was not given out")
 	}
 }
 
-// In a queue that is longer than its senders' patience, every batch is saved just too late.
+// In a queue that is longer than its senders' queueTimeout, every batch is saved just too late.
 func TestImpatientSendersStillGetReceipts(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		const takes, timeout, span = 200 * time.Millisecond, time.Second, 30 * time.Second
 		const capacity = int64(maxSaves * span / takes)
 		c := newCluster(t)
 		c.slowBlobs(takes)
-		n := c.node(Config{JoinWait: -1})
+		n := c.node(Config{Linger: -1})
 		var inTime atomic.Int64
 		var wg sync.WaitGroup
 		for range 3 * capacity {
@@ -71,24 +73,24 @@ func TestImpatientSendersStillGetReceipts(t *testing.T) {
 		if _, saved := c.saved(); inTime.Load() < capacity*9/10 || int64(saved) > inTime.Load()*11/10 {
 			t.Errorf("of a possible %d, %d were saved and %d acknowledged in time", capacity, saved, inTime.Load())
 		}
-		if n.overload.sweep(time.Now().Add(calmAfter+1)) || n.overload.patience(acme.ID) != maxWait {
+		if n.overload.sweep(time.Now().Add(calmAfter+1)) || n.overload.queueTimeout(acme.ID) != maxWait {
 			t.Error("the node has not calmed down")
 		}
 	})
 }
 
 func TestRefusedBatchesComeBackSpreadOut(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		n := newCluster(t).node(Config{MemoryBytes: 1 << 20, Processors: 1})
-		hog := n.memory.open(9)
-		defer hog.close()
-		hog.adjust(n.memory.limit * 3 / 4)
+		hog := n.memory.Reserve(9)
+		defer hog.Release()
+		hog.Adjust(n.memory.Total() * 3 / 4)
 		retryAfter := func(tenant Tenant) time.Duration {
 			_, err := n.Ingest(t.Context(), tenant, request("", "{}"))
-			if !fault.Is(err, fault.OverLimit) {
+			if !apierr.Is(err, apierr.OverLimit) {
 				t.Fatal(err)
 			}
-			return fault.From(err).RetryAfter
+			return apierr.From(err).RetryAfter
 		}
 		bySecond := map[time.Duration]int{}
 		for range 10 * returnsPerProcessor {
@@ -121,7 +123,7 @@ func TestProcessorsRestOnlyForACompactorThatIsBehind(t *testing.T) {
 		"far behind":    {true, false, 6 * time.Minute, true},
 		"has been dead": {false, true, 6 * time.Minute, false},
 	} {
-		bubble.Test(t, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
 			cluster := newCluster(t)
 			n := cluster.node(Config{Processors: 1})
 			n.SetCompactors([]string{"compactor"})
@@ -145,7 +147,7 @@ func TestProcessorsRestOnlyForACompactorThatIsBehind(t *testing.T) {
 			const work = time.Millisecond
 			start := time.Now()
 			for range 10 {
-				done, err := n.turns.take(t.Context(), acme.ID, maxWait)
+				done, err := n.processors.Acquire(t.Context(), acme.ID, maxWait)
 				cluster.must(err)
 				time.Sleep(work)
 				done()
@@ -153,7 +155,7 @@ func TestProcessorsRestOnlyForACompactorThatIsBehind(t *testing.T) {
 			if took := time.Since(start); c.rests && took < 50*work || !c.rests && took != 10*work {
 				t.Errorf("%s: ten turns took %v", name, took)
 			}
-			time.Sleep(maxRest)
+			time.Sleep(time.Second)
 		})
 	}
 }
@@ -174,10 +176,10 @@ func TestTinyEventsTakeNoMoreThanTheyAreCharged(t *testing.T) {
 
 func TestArrowUnfoldsNoFurtherThanTheBudget(t *testing.T) {
 	for _, limit := range []int{1 << 20, 400 << 20} {
-		m := newMemory(limit, 1)
-		work := m.openWork(m.open(1))
+		m := newBudget(Config{MemoryBytes: 2 * int64(limit), Processors: 1})
+		work := newWorkspace(m, m.Reserve(1))
 		if work.unfold(max(limit, leastUnfoldBytes)) != nil || !errors.Is(work.unfold(1), event.ErrTooLarge) {
-			t.Errorf("%d bytes were unfolded with a limit of %d", work.bytes, limit)
+			t.Errorf("%d bytes were unfolded with a limit of %d", work.Bytes(), limit)
 		}
 	}
 }

@@ -1,55 +1,144 @@
 package ingest
 
 import (
-	"maps"
+	"context"
+	"errors"
+	"math"
 	"sync"
+	"syscall"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
-// rateBurst is how far ahead of its limit a tenant may be and still be served.
-const rateBurst = time.Second
+// Ingest nodes tell each other what they have granted, which makes a tenant's
+// rates hold for the whole cluster: see quota.Rates.
 
-// rates enforces events per second. A batch is paid for afterwards, so one that
-// is larger than the limit is not refused for ever.
-type rates struct {
-	mu       sync.Mutex
-	accounts map[shard.TenantID]account
+const (
+	methodReportUse = "ingest.use.1"
+	// Reports go every reportEvery, or more slowly in a fleet, at reportGap for each peer.
+	reportEvery = 100 * time.Millisecond
+	reportGap   = 4 * time.Millisecond
+	// reportTimeout is how long a peer may take before it counts as cut off.
+	reportTimeout = 2 * time.Second
+)
+
+// Take charges one of a tenant's rates, or returns a apierr.OverLimit.
+func (n *Node) Take(t Tenant, limit quota.Limit, amount int) error {
+	return n.rates.Take(quota.Tenant(t.ID), limit, int64(amount), time.Now())
 }
 
-type account struct {
-	// paidAt is when the events accepted so far will have been earned, at limit.
-	paidAt time.Time
-	limit  int64
+// Refund undoes Take, for a request that was a repeat or changed nothing.
+func (n *Node) Refund(t Tenant, limit quota.Limit, amount int) {
+	n.rates.Refund(quota.Tenant(t.ID), limit, int64(amount), time.Now())
 }
 
-// take charges for events, unless the tenant is already too far ahead.
-func (r *rates) take(t Tenant, events int, now time.Time) error {
-	if t.EventsPerSecond <= 0 {
-		return nil
+// checkRates refuses a batch before its body is read, if the tenant has nothing left.
+func (n *Node) checkRates(t Tenant) error {
+	err := n.Take(t, quota.EventsPerSecond, 0)
+	if err != nil {
+		return err
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	var ahead time.Duration
-	// A new limit starts afresh, so that raising one takes effect at once.
-	if a := r.accounts[t.ID]; a.limit == t.EventsPerSecond {
-		ahead = max(a.paidAt.Sub(now), 0)
-	}
-	if ahead > rateBurst {
-		return fault.New(fault.OverLimit, "the tenant is over its limit of %d events a second", t.EventsPerSecond).After(ahead - rateBurst)
-	}
-	if r.accounts == nil {
-		r.accounts = map[shard.TenantID]account{}
-	}
-	cost := time.Duration(events) * time.Second / time.Duration(t.EventsPerSecond)
-	r.accounts[t.ID] = account{now.Add(ahead + cost), t.EventsPerSecond}
-	return nil
+	return n.Take(t, quota.BatchesPerSecond, 0)
 }
 
-func (r *rates) sweep(now time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.accounts, func(_ shard.TenantID, a account) bool { return a.paidAt.Before(now) })
+// chargeRates is for a batch that has been parsed.
+func (n *Node) chargeRates(b *batch) error {
+	err := n.Take(b.tenant, quota.BatchesPerSecond, 1)
+	if err != nil {
+		return err
+	}
+	err = n.Take(b.tenant, quota.EventsPerSecond, b.rows)
+	if err != nil {
+		n.Refund(b.tenant, quota.BatchesPerSecond, 1)
+	}
+	return err
+}
+
+// silence records which peers did not take the latest report.
+type silence struct {
+	mu    sync.Mutex
+	peers map[string]bool
+}
+
+func (s *silence) set(peer string, silent bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.peers == nil {
+		s.peers = map[string]bool{}
+	}
+	s.peers[peer] = silent
+}
+
+// among returns the silent ones of the peers.
+func (s *silence) among(peers []place.Node) map[string]bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	silent := map[string]bool{}
+	for _, p := range peers {
+		if s.peers[p.Name] {
+			silent[p.Name] = true
+		}
+	}
+	return silent
+}
+
+// reportUse runs until ctx ends. A report that is lost is not sent again, since
+// its peer then counts as silent and keeps its share.
+func (n *Node) reportUse(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var silence silence
+	for {
+		peers := *n.peers.Load()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(max(reportEvery, reportGap*time.Duration(len(peers)))):
+		}
+		silent := silence.among(peers)
+		n.rates.SetPeers(len(peers), silent)
+		report := n.rates.Drain(time.Now())
+		message := encodeUse(n.cfg.Name, report)
+		for _, peer := range peers {
+			if len(report) == 0 && !silent[peer.Name] {
+				continue
+			}
+			calls.Go(func() {
+				limited, cancel := context.WithTimeout(ctx, reportTimeout)
+				defer cancel()
+				_, err := n.cfg.Peers.Call(limited, peer.Addr, methodReportUse, message)
+				// A port that refuses connections has no process behind it to serve anyone.
+				silence.set(peer.Name, err != nil && !errors.Is(err, syscall.ECONNREFUSED))
+			})
+		}
+	}
+}
+
+func encodeUse(from string, report []quota.Use) []byte {
+	message := wire.AppendUvarint(wire.AppendString(nil, from), len(report))
+	for _, use := range report {
+		message = append(wire.AppendUvarint(message, use.Tenant), byte(use.Limit))
+		message = wire.AppendUvarint(message, math.Float64bits(use.Amount))
+	}
+	return message
+}
+
+func (n *Node) handleReportUse(_ context.Context, message []byte) ([]byte, error) {
+	r := wire.NewReader(message)
+	from := r.Text()
+	var report []quota.Use
+	for range r.Count(3) {
+		use := quota.Use{Tenant: quota.Tenant(r.Uvarint()), Limit: quota.Limit(r.Byte()), Amount: math.Float64frombits(r.Uvarint())}
+		if use.Limit.Valid() { // a later build may have more limits
+			report = append(report, use)
+		}
+	}
+	err := r.Done()
+	if err == nil {
+		n.rates.Hear(from, report, time.Now())
+	}
+	return nil, err
 }

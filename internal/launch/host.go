@@ -2,13 +2,19 @@ package launch
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"path/filepath"
+	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/node"
+	"github.com/lanternwatch/shardlog/internal/proxy"
 )
 
 // HostConfig names one host's share of a cluster.
@@ -19,15 +25,35 @@ type HostConfig struct {
 	NodeArgs    []string
 	// InsecureNetwork is as if the cluster file said so.
 	InsecureNetwork bool
+	// Listen, if set, is an address that takes any call and passes it to a live node.
+	Listen string
+	// Joiners, if any, are put in the cluster file, started, and made members.
+	Joiners []cluster.Node
 }
 
 // Init formats the folders of a host's founding nodes. It is for a new cluster
 // only: a disk that replaces a lost one must stay empty, so that its node
 // knows that it has forgotten things.
-func Init(clusterPath, host string) error {
+func Init(ctx context.Context, clusterPath, host string) error {
 	file, nodes, err := nodesOn(clusterPath, host)
 	if err != nil {
 		return err
+	}
+	if file.Restores != nil {
+		return fmt.Errorf("%s was planned for a restore: run 'shardlog restore --from … --cluster %[1]s --host %s' in place of init", clusterPath, host)
+	}
+	err = checkNotFounded(ctx, clusterPath, file, nodes)
+	if err != nil {
+		return err
+	}
+	// One folder with data shows that the cluster is not new, whichever others have been lost.
+	for _, n := range nodes {
+		if !n.Role.Stores() || n.Joins {
+			continue
+		}
+		if _, err := node.EmptyDir(n); err != nil {
+			return fmt.Errorf("%w, nor was any other: if this host has lost a disk, start it with that folder empty", err)
+		}
 	}
 	for _, n := range nodes {
 		if err := node.Format(file, n); err != nil {
@@ -37,9 +63,37 @@ func Init(clusterPath, host string) error {
 	return nil
 }
 
+// checkNotFounded fails if a log node that answers has records. With three replicas or more, a log
+// begins only once all log nodes but one have started, and that one can start on an empty folder.
+func checkNotFounded(ctx context.Context, clusterPath string, file *cluster.File, own []cluster.Node) error {
+	foundsLogs := slices.ContainsFunc(own, func(n cluster.Node) bool { return n.Role == cluster.Log && !n.Joins })
+	if !foundsLogs || file.Replicas == 1 {
+		return nil
+	}
+	var trust *tls.Config
+	dir := file.CertsDir(clusterPath)
+	if dir != "" {
+		trust, _ = certs.Trust(dir) // a new host may have no certificates yet, and then nobody answers
+	}
+	logNodes := slices.DeleteFunc(activeMembers(file.Nodes), func(m cluster.Member) bool { return m.Role != cluster.Log })
+	for _, survey := range api.NewNodes(trust).Survey(ctx, logNodes, file.AdminToken) {
+		if slices.ContainsFunc(survey.Replicas, func(r recovery.Replica) bool { return r.Last.Position > 0 }) {
+			return fmt.Errorf("%s already has records, so this is no new cluster, and nothing was formatted: "+
+				"start this host on empty folders, and run 'shardlog recover' if logs then wait", survey.Node)
+		}
+	}
+	return nil
+}
+
 // Host runs one host's nodes until ctx ends.
 func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 	path, err := filepath.Abs(cfg.ClusterPath)
+	if err != nil {
+		return err
+	}
+	if len(cfg.Joiners) > 0 {
+		err = listJoiners(path, cfg)
+	}
 	if err != nil {
 		return err
 	}
@@ -52,13 +106,21 @@ func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 		cfg.NodeArgs = append(cfg.NodeArgs, "--insecure-network")
 	}
 	// Each node checks these too, but would say so only in its own log.
+	var identity *certs.Identity
 	if dir := file.CertsDir(path); dir != "" {
-		_, err = certs.Load(dir, nodes[0].Machine())
+		identity, err = certs.Load(dir, nodes[0].Machine())
 	} else {
 		err = file.MayRun(nodes...)
 	}
 	if err != nil {
 		return err
+	}
+	if cfg.Listen != "" {
+		stop, err := serveFront(ctx, cfg.Listen, file, nodes, identity, log)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	logDir := filepath.Join(filepath.Dir(nodes[0].Dir), LogsName)
 	sup, err := supervise(nodes, path, logDir, cfg.NodeArgs, cfg.Restart, log)
@@ -67,8 +129,58 @@ func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 	}
 	defer sup.stop()
 	log.Info("started this host's nodes", "nodes", len(nodes), "logs", logDir)
+	if len(cfg.Joiners) > 0 {
+		j := joiner{path: path, file: file, own: nodes, nodes: api.NewNodes(identity.Peer()), log: log}
+		err = j.run(ctx)
+	}
+	if err != nil {
+		return err
+	}
 	<-ctx.Done()
 	return nil
+}
+
+func listJoiners(path string, cfg HostConfig) error {
+	file, err := cluster.Load(path)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(file.Founders(), func(m cluster.Member) bool { return m.Host == cfg.Host }) {
+		return fmt.Errorf("%s is one of the founding hosts, and need not join: leave out --join", cfg.Host)
+	}
+	_, err = cluster.ListIn(path, cfg.Joiners)
+	return err
+}
+
+// serveFront passes calls on to the file's ingest and query nodes, on any host. Its /metrics are those of own.
+func serveFront(ctx context.Context, addr string, file *cluster.File, own []cluster.Node, identity *certs.Identity, log *slog.Logger) (stop func(), err error) {
+	err = file.MayListen(addr)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w: choose another address with --listen", err)
+	}
+	listener = api.NewListener(listener, identity.HTTP())
+	front := proxy.New(activeMembers(file.Nodes), activeMembers(own), identity.Peer(), log)
+	ctx, cancel := context.WithCancel(ctx)
+	go front.Watch(ctx)
+	server := api.NewHTTPServer(front, 0, log)
+	go server.Serve(listener) // it ends with stop
+	return func() {
+		server.Close()
+		cancel()
+	}, nil
+}
+
+func activeMembers(nodes []cluster.Node) (members []cluster.Member) {
+	for _, n := range nodes {
+		if !n.Retired {
+			members = append(members, n.Member)
+		}
+	}
+	return members
 }
 
 func nodesOn(clusterPath, host string) (*cluster.File, []cluster.Node, error) {

@@ -52,6 +52,26 @@ func (c portClaims) assign(f *cluster.File) error {
 	for i := range f.Nodes {
 		wanted = append(wanted, f.Nodes[i].Addresses()...)
 	}
+	return c.fill(wanted)
+}
+
+// ClaimAddresses returns free loopback addresses, which no cluster on this machine takes until release is called.
+func ClaimAddresses(count int) (addrs []string, release func(), err error) {
+	addrs = make([]string, count)
+	wanted := make([]*string, count)
+	for i := range addrs {
+		wanted[i] = &addrs[i]
+	}
+	claims := portClaims{}
+	err = claims.fill(wanted)
+	if err != nil {
+		claims.release()
+		return nil, nil, err
+	}
+	return addrs, claims.release, nil
+}
+
+func (c portClaims) fill(wanted []*string) error {
 	for _, first := range blockOrder(outgoingPorts()) {
 		if c.claim(first) != nil {
 			continue

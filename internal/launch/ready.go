@@ -2,6 +2,7 @@ package launch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -9,7 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
@@ -34,13 +35,22 @@ func (s *supervisor) awaitServing(ctx context.Context, nodes *api.Nodes) error {
 		var still []*process
 		var firstReason error
 		for i, err := range nodes.ProbeAll(ctx, members) {
-			if err == nil {
+			// A cluster with full disks must come up, or nobody could drop data from it.
+			degraded := errors.Is(err, api.ErrDegraded)
+			if degraded {
+				s.log.Warn("a node has started, but cannot do all of its job", "node", waiting[i].node.Name, "because", err)
+			}
+			if err == nil || degraded {
 				progress = time.Now()
-			} else if still = append(still, waiting[i]); firstReason == nil {
-				firstReason = err
+			} else {
+				still = append(still, waiting[i])
+				if firstReason == nil {
+					firstReason = err
+				}
 			}
 		}
-		if waiting = still; len(waiting) == 0 {
+		waiting = still
+		if len(waiting) == 0 {
 			return nil
 		}
 		if time.Since(progress) < stragglerWait {

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 

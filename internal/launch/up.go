@@ -5,7 +5,6 @@ package launch
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,11 +12,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/api"
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/node"
@@ -61,6 +62,8 @@ type UpConfig struct {
 	// Shape counts only the first time, apart from its Tuning, and that TLS can be turned on.
 	Shape   cluster.Shape
 	Restart bool
+	// MuteAlerts, if set, changes whether the cluster's alerts are muted.
+	MuteAlerts *bool
 	// NodeArgs are added to every node's command.
 	NodeArgs []string
 	// Serving runs beside the cluster once it serves, until its ctx ends.
@@ -99,14 +102,25 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	if cfg.MuteAlerts != nil {
+		file.MuteAlerts = *cfg.MuteAlerts
+		if err := file.Save(filepath.Join(dir, TopologyName)); err != nil {
+			return err
+		}
+	}
+	if file.MuteAlerts {
+		log.Warn("alerts are muted, so nobody is notified: --no-mute-alerts ends that")
+	}
 	certsDir := file.CertsDir(filepath.Join(dir, TopologyName))
 	var identity *certs.Identity
 	if certsDir != "" {
-		if identity, err = certify(certsDir, file, cfg.Listen); err != nil {
+		identity, err = certify(certsDir, file, cfg.Listen)
+		if err != nil {
 			return err
 		}
-		listener = tls.NewListener(listener, identity.HTTP())
 	}
+	listener = api.NewListener(listener, identity.HTTP())
+	cfg.NodeArgs = append(cfg.NodeArgs, notifyArgs(listener.Addr())...)
 	sup, err := supervise(file.Nodes, filepath.Join(dir, TopologyName), filepath.Join(dir, LogsName), cfg.NodeArgs, cfg.Restart, log)
 	if err != nil {
 		return err
@@ -115,7 +129,7 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	front := proxy.New(file.Founders(), identity.Peer(), log)
+	front := proxy.New(file.Founders(), file.Founders(), identity.Peer(), log)
 	go front.Watch(ctx)
 	server := api.NewHTTPServer(front, 0, log)
 	go server.Serve(listener) // it ends with the Close below
@@ -140,6 +154,16 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 			}
 		}
 	}
+}
+
+// notifyArgs keeps alerts from calling the front. Only this machine's users reach a front
+// on loopback, so their alerts may call this machine.
+func notifyArgs(front net.Addr) []string {
+	args := []string{"--front=" + front.String()}
+	if front.(*net.TCPAddr).IP.IsLoopback() {
+		args = append(args, "--notify-allow="+strings.Join(notify.Loopback, ","))
+	}
+	return args
 }
 
 // certify makes one certificate for the nodes and the front, under every name that callers may use.
@@ -235,6 +259,9 @@ func openTopology(ctx context.Context, dir string, shape cluster.Shape, claims p
 // founding that was cut short is known never to have served, and is done over.
 func found(dir string, shape cluster.Shape, claims portClaims) (*cluster.File, error) {
 	path := filepath.Join(dir, TopologyName)
+	if _, err := os.Stat(filepath.Join(dir, unfinishedName)); err == nil {
+		return nil, fmt.Errorf("a restore into %s did not finish: empty it, and restore again", dir)
+	}
 	draft := path + ".draft"
 	if abandoned, err := cluster.Load(draft); err == nil {
 		for _, n := range abandoned.Nodes {

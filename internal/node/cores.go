@@ -2,7 +2,6 @@ package node
 
 import (
 	"runtime"
-	"syscall"
 )
 
 // coresForWork returns how many cores there are for long computations, and lets
@@ -20,16 +19,4 @@ func coresForQueries() int {
 	cores := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(cores + max(cores/2, 1))
 	return cores
-}
-
-// backgroundNice gives a thread a third of the usual share of a contested core. With
-// much less, a busy machine would pile up small blocks, and get busier.
-const backgroundNice = 5
-
-// yieldThread lets all others on the machine go before the calling thread. Only Linux
-// keeps a priority for each thread. It fails only if the thread is nicer already.
-func yieldThread() {
-	if runtime.GOOS == "linux" {
-		_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, backgroundNice)
-	}
 }

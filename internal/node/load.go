@@ -36,7 +36,8 @@ func (m *loadMeter) Load() float64 {
 	if allowed := allowedCPUs.FindSubmatch(status); allowed != nil {
 		idle, total = ticksOf(string(stat), string(allowed[1]))
 	}
-	if m.load = 0; m.total > 0 && total > m.total && idle >= m.idle {
+	m.load = 0
+	if m.total > 0 && total > m.total && idle >= m.idle {
 		m.load = 1 - float64(idle-m.idle)/float64(total-m.total)
 	}
 	m.read, m.idle, m.total = time.Now(), idle, total
@@ -53,7 +54,8 @@ func ticksOf(stat, list string) (idle, total uint64) {
 		}
 		for i := 1; i <= lastField; i++ {
 			ticks, _ := strconv.ParseUint(fields[i], 10, 64)
-			if total += ticks; i == idleField || i == waitField {
+			total += ticks
+			if i == idleField || i == waitField {
 				idle += ticks
 			}
 		}

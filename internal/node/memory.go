@@ -9,9 +9,24 @@ import (
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 const minBudgetBytes = 64 << 20
+
+// smallBudgetBytes is the least that a process is given by default.
+const smallBudgetBytes = 256 << 20
+
+// restingBytes is about what a process takes before it does any work: the binary's pages, stacks and pools.
+const restingBytes = 40 << 20
+
+// idleHeapBytes is what the Go runtime and every package's tables take of the heap.
+const idleHeapBytes = 16 << 20
+
+// bytesPerProcessor is the least budget for each processor that a process uses. Each has
+// partly filled spans of its own, and each makes garbage while the collector runs.
+const bytesPerProcessor = 32 << 20
 
 // assumedMachineBytes stands in where the machine does not say.
 const assumedMachineBytes = 8 << 30
@@ -36,10 +51,11 @@ func machineMemory() int64 {
 }
 
 // limitMemory has the collector keep to the budget, less what the runtime does
-// not count: the binary and the SQL parser's C heap. The runtime's own
-// environment variables win, for experiments.
+// not count: the binary and the SQL parser's C heap. A small budget also means
+// few processors. The runtime's own environment variables win, for experiments.
 func limitMemory(role cluster.Role, budget int64) {
-	margin := budget / 10
+	// A tenth of a small budget is far less than the binary's pages.
+	margin := max(budget/10, min(budget/5, restingBytes))
 	if role == cluster.Ingest {
 		// The limit is soft, and one body's buffer can pass it by 64 MiB at a stroke.
 		margin = max(margin, min(budget/5, 128<<20))
@@ -47,12 +63,19 @@ func limitMemory(role cluster.Role, budget int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(budget - margin)
 	}
+	most := int(budget / bytesPerProcessor)
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > most {
+		runtime.GOMAXPROCS(most)
+	}
 }
 
 // spareCollections is for roles that pass much data through little live memory,
 // and so would collect garbage, and empty their pools, many times a second. The
 // ballast is never touched, so it takes no real memory.
 func (n *node) spareCollections() {
+	if n.memory < smallBudgetBytes {
+		return // It would count against the runtime's limit, which is then what sets the pace.
+	}
 	ballast := make([]byte, min(n.memory/16, 128<<20))
 	n.closers = append(n.closers, func() { runtime.KeepAlive(ballast) })
 }
@@ -61,7 +84,45 @@ func (n *node) spareCollections() {
 // cost the collector little, while letting the heap double would have the kernel
 // fault in and clear as many pages again.
 func (n *node) collectOften() {
-	if n.spareCollections(); os.Getenv("GOGC") == "" {
+	n.spareCollections()
+	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(60)
+	}
+}
+
+// largestBatchBytes is the most that one batch may take of an ingest node that is otherwise idle.
+func (n *node) largestBatchBytes() int64 {
+	if n.memory < smallBudgetBytes {
+		const garbageBytes = 8 << 20
+		return max(n.memory-restingBytes-idleHeapBytes-garbageBytes, n.memory/3)
+	}
+	return n.memory - max(n.memory/8, restingBytes+idleHeapBytes)
+}
+
+// limitsWithinBudget returns a function that gives a tenant's limits. Every process that follows a shard
+// holds its field names and its deletes, and its log's replicas hold its keys. So small budgets
+// lower those defaults. This node's budget stands for the others'.
+func (n *node) limitsWithinBudget() func(shard.TenantID) quota.Limits {
+	const bytesPerKey = 100
+	logNodes := 0
+	for _, other := range n.file.Nodes {
+		if other.Role == cluster.Log && !other.Retired {
+			logNodes++
+		}
+	}
+	// One tenant's keys may take half of the log nodes' memory.
+	keysBytes := n.memory / 2 * int64(logNodes) / int64(n.file.Replicas)
+	most := map[quota.Limit]int64{quota.RememberedKeys: keysBytes / bytesPerKey}
+	if n.memory < smallBudgetBytes {
+		most[quota.FieldBytes], most[quota.PendingDeleteBytes] = n.memory/16, n.memory/16
+	}
+	return func(tenant shard.TenantID) quota.Limits {
+		limits := n.view.Limits(tenant)
+		for l, amount := range most {
+			if limits[l] == 0 {
+				limits[l] = min(limits.Get(l), amount)
+			}
+		}
+		return limits
 	}
 }

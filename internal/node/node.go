@@ -6,12 +6,13 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,13 +21,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/flight"
 	"github.com/lanternwatch/shardlog/internal/log"
-	_ "github.com/lanternwatch/shardlog/internal/slack" // saves CPU in every role
 )
 
 // shutdownGrace is how long calls under way get to finish when a node is stopped.
@@ -41,37 +44,73 @@ type Config struct {
 	MemoryBytes int64
 	// InsecureNetwork is as if the cluster file said so.
 	InsecureNetwork bool
+	// NotifyAllow lists where alert rules may send their changes, as notify.NewPolicy takes it.
+	NotifyAllow []string
+	// Fronts are the cluster's own addresses that the cluster file does not list.
+	Fronts []string
 	// ClockOffset moves the wall clock that the role sees, to test skew.
 	ClockOffset time.Duration
 }
 
 // node is a process while it is put together.
 type node struct {
-	file    *cluster.File
-	self    cluster.Node
-	dir     disk.Dir
-	tls     *certs.Identity // nil without TLS
-	memory  int64
-	now     func() time.Time
-	logger  *slog.Logger
-	metrics *prometheus.Registry
-	log     log.Log
-	view    *control.View
+	file     *cluster.File
+	filePath string
+	self     cluster.Node
+	dir      disk.Dir
+	tls      *certs.Identity // nil without TLS
+	memory   int64
+	now      func() time.Time
+	logger   *slog.Logger
+	metrics  *prometheus.Registry
+	log      log.Log
+	view     *control.View
+	// stop ends the node's run, as a signal does.
+	stop context.CancelCauseFunc
+	// notifyPolicy says where alerts may go.
+	notifyPolicy *notify.Policy
+	otherBuilds  otherBuilds
 
 	// What the role's parts add.
-	api      api.Config
-	tasks    []func(context.Context) error
-	checks   []func() error
+	api   api.Config
+	tasks []func(context.Context) error
+	// checks fail while the node is starting or catching up.
+	checks []func() error
+	// problems report what keeps a running node from doing all of its job.
+	problems []func() error
 	watchers control.Watchers
 	closers  []func()
 }
 
 // Run runs a node until ctx ends or a part of it fails.
 func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
-	n, err := load(cfg, logger.With("node", cfg.Name))
+	logger = logger.With("node", cfg.Name)
+	takePlace(cfg.Role)
+	limitMalloc()
+	threads := runtime.GOMAXPROCS(0) // which each run changes
+	for {
+		run, stop := context.WithCancelCause(ctx)
+		err := runOnce(run, stop, cfg, logger)
+		stop(nil)
+		cause := context.Cause(run)
+		if err != nil || ctx.Err() != nil || !errors.Is(cause, errHistoryChanged) {
+			return err
+		}
+		logger.Warn("starting afresh", "cause", cause)
+		runtime.GOMAXPROCS(threads)
+	}
+}
+
+// errHistoryChanged has a node built again from nothing. Any of its caches may
+// hold what was derived from records that the log no longer has.
+var errHistoryChanged = errors.New("an operator has accepted the loss of its latest records")
+
+func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logger *slog.Logger) error {
+	n, err := load(cfg, logger)
 	if err != nil {
 		return err
 	}
+	n.stop = stop
 	defer func() {
 		for i := len(n.closers) - 1; i >= 0; i-- {
 			n.closers[i]()
@@ -88,10 +127,13 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 		return err
 	}
 	defer listener.Close()
-	if n.tls != nil {
-		listener = tls.NewListener(listener, n.tls.HTTP())
-	}
+	listener = api.NewListener(listener, n.tls.HTTP())
+	n.recordFlight()
 	n.connectLog()
+	n.notifyPolicy, err = notify.NewPolicy(slices.Concat(n.file.NotifyAllow, cfg.NotifyAllow), n.ownAddresses(cfg.Fronts))
+	if err != nil {
+		return err
+	}
 	if err := roles[n.self.Role](n); err != nil {
 		return err
 	}
@@ -109,10 +151,10 @@ func load(cfg Config, logger *slog.Logger) (*node, error) {
 		return nil, err
 	}
 	if self.Role != cfg.Role {
-		return nil, fmt.Errorf("%s is a %s node, not a %s node", self.Name, self.Role, cfg.Role)
+		return nil, fmt.Errorf("%s has the role %s, and not %s", self.Name, self.Role, cfg.Role)
 	}
 	n := &node{
-		file: file, self: self, logger: logger, metrics: prometheus.NewRegistry(),
+		file: file, filePath: cfg.ClusterPath, self: self, logger: logger, metrics: prometheus.NewRegistry(),
 		memory: cmp.Or(cfg.MemoryBytes, file.MemoryShare(self, machineMemory())),
 		now:    func() time.Time { return time.Now().Add(cfg.ClockOffset) },
 	}
@@ -124,6 +166,11 @@ func load(cfg Config, logger *slog.Logger) (*node, error) {
 	promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "shardlog_memory_budget_bytes", Help: "The memory that this process keeps to.",
 	}).Set(float64(n.memory))
+	build := version.Current()
+	promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "shardlog_build_info", Help: "Always 1. The labels say which build this process runs.",
+		ConstLabels: prometheus.Labels{"version": build.Version, "revision": build.Revision, "goversion": build.GoVersion},
+	}).Set(1)
 	return n, nil
 }
 
@@ -134,7 +181,8 @@ func (n *node) secure(cfg Config) (err error) {
 	if dir == "" {
 		return n.file.MayRun(n.self)
 	}
-	if n.tls, err = certs.Load(dir, n.self.Machine()); err != nil {
+	n.tls, err = certs.Load(dir, n.self.Machine())
+	if err != nil {
 		return err
 	}
 	promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
@@ -143,9 +191,19 @@ func (n *node) secure(cfg Config) (err error) {
 	return nil
 }
 
+func (n *node) recordFlight() {
+	recorder := flight.New(n.logger)
+	n.tasks = append(n.tasks, recorder.Run)
+	n.api.Flight = recorder.Samples
+	promauto.With(n.metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "shardlog_stalls_total", Help: "Times that this process did not run for half a second or more.",
+	}, func() float64 { return float64(recorder.Stalls()) })
+}
+
 // openDir also locks the folder, since two processes on one would ruin it.
 func (n *node) openDir() (err error) {
-	if n.dir, err = disk.OpenDir(n.self.Dir); err != nil {
+	n.dir, err = disk.OpenDir(n.self.Dir)
+	if err != nil {
 		return err
 	}
 	lock, err := os.Open(n.self.Dir)
@@ -159,8 +217,12 @@ func (n *node) openDir() (err error) {
 	return nil
 }
 
-func (n *node) ready() error {
-	for _, check := range n.checks {
+func (n *node) ready() error { return firstError(n.checks) }
+
+func (n *node) problem() error { return firstError(n.problems) }
+
+func firstError(checks []func() error) error {
+	for _, check := range checks {
 		if err := check(); err != nil {
 			return err
 		}
@@ -171,7 +233,14 @@ func (n *node) ready() error {
 // serve stops the HTTP port before the role, so that calls under way can finish.
 func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	n.api.Cluster, n.api.Role, n.api.View, n.api.Ready = n.file, n.self.Role, n.view, n.ready
+	n.api.Log = n.log
+	n.api.Problem, n.api.ClusterPath = n.problem, n.filePath
+	n.reportOtherBuilds()
+	n.api.MemoryBytes = n.memory
 	n.api.Nodes = api.NewNodes(n.tls.Peer())
+	if !n.self.Role.Stores() {
+		n.view.BorrowFrom(func(ctx context.Context) []control.Copy { return n.api.Nodes.ControlCopies(ctx, n.file) })
+	}
 	server := api.NewHTTPServer(api.NewHandler(n.api, n.logger, n.metrics), n.memory, n.logger)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/internal/balance"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/retention"
 )
@@ -22,12 +22,12 @@ func (n *node) watchOverrides(role cluster.Role, set func(place.Overrides)) {
 }
 
 // queryHosts returns a function that tells on which host a shard's queries run.
-func (n *node) queryHosts() func(order.Shard) string {
+func (n *node) queryHosts() func(logtypes.Shard) string {
 	var table atomic.Pointer[place.Table]
 	table.Store(place.NewTable(queryMembers.founders(n.file)))
 	queryMembers.watch(n, func(nodes []place.Node) { table.Store(table.Load().WithNodes(nodes)) })
 	n.watchOverrides(cluster.Query, func(o place.Overrides) { table.Store(table.Load().WithOverrides(o)) })
-	return func(s order.Shard) string {
+	return func(s logtypes.Shard) string {
 		if ranked := table.Load().Rank(s); len(ranked) > 0 {
 			return ranked[0].Host
 		}

@@ -7,15 +7,23 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
-	"github.com/lanternwatch/shardlog/internal/api/otlp"
+	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/api/pgwire"
+	"github.com/lanternwatch/shardlog/internal/base/elastic"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/compactor"
+	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/export"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+	"github.com/lanternwatch/shardlog/internal/pressure"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
 	"github.com/lanternwatch/shardlog/internal/retention"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 var roles = map[cluster.Role]func(*node) error{
@@ -55,16 +63,23 @@ func (n *node) beIngest() error {
 		return err
 	}
 	n.spareCollections()
+	batchBytes := n.largestBatchBytes()
 	cfg := ingest.Config{
 		Name: n.self.Name, Members: ingestMembers.founders(n.file),
-		Log: n.log, Blobs: blobs, Shards: n.file.Shards, KeyWindow: time.Duration(n.file.KeyWindow),
-		MemoryBytes: n.memory, MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.now,
+		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),
+		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: memory.NewCeiling(batchBytes),
+		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.now,
+	}
+	if n.file.Hurry {
+		cfg.Search = writer.HurriedSearch
 	}
 	if n.self.RPC != "" {
-		if cfg.Server, cfg.Peers, err = n.servePeers(); err != nil {
+		cfg.Server, cfg.Peers, err = n.servePeers()
+		if err != nil {
 			return err
 		}
 	}
+	n.tasks = append(n.tasks, elastic.Run)
 	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
 	ingestMembers.watch(n, role.SetMembers)
@@ -72,7 +87,16 @@ func (n *node) beIngest() error {
 	role.SetCompactors(compactorNames.founders(n.file))
 	compactorNames.watch(n, role.SetCompactors)
 	n.checks = append(n.checks, n.view.Ready) // without it no token can be checked
-	n.api.Writes, n.api.OTLP = role, otlp.NewReceiver(role, n.memory/4)
+	queryNodes := rpc.NewPool(n.rpc())
+	n.closers = append(n.closers, queryNodes.Close)
+	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
+	queryMembers.watch(n, dryRuns.SetMembers)
+	n.api.DryRuns = dryRuns
+	n.api.Alerts = n.alertStore(queryNodes)
+	n.api.Alerts.Charge = func(t control.Tenant) error {
+		return role.Take(ingest.Tenant{ID: t.ID}, quota.DefinitionChangesPerMinute, 1)
+	}
+	n.api.Writes, n.api.Intake = role, intake.New(role, n.memory/4, cfg.Ceiling, n.metrics)
 	return nil
 }
 
@@ -90,11 +114,14 @@ func (n *node) beQuery() error {
 		n.logger.Warn("going on without a disk cache", "error", err)
 	}
 	n.collectOften()
+	gauge := new(pressure.Gauge)
+	n.tasks = append(n.tasks, gauge.Run)
 	takeShortTurns()
 	role, err := query.New(query.Config{
-		Name: n.self.Name, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
+		Name: n.self.Name, Host: n.self.Host, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers,
-		Processors: coresForQueries(), MemoryBytes: n.memory, CacheDir: cacheDir, Load: new(loadMeter).Load, Hurry: n.file.Hurry, Now: n.now,
+		Processors: coresForQueries(), MemoryBytes: n.memory - restingBytes/2, Dir: n.dir, CacheDir: cacheDir,
+		Load: new(loadMeter).Load, CoreWait: gauge.CoreWait, HeapExcess: gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.now,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err
@@ -105,10 +132,14 @@ func (n *node) beQuery() error {
 	n.watchOverrides(cluster.Query, role.SetOverrides)
 	n.reportBusy()
 	n.api.Reads = role
+	n.api.Exports = &export.Exporter{
+		Log: n.log, Blobs: blobs, Layout: n.layout(), Queries: role, MemoryBytes: n.memory, Hurry: n.file.Hurry, Logger: n.logger,
+	}
+	n.evaluateAlerts(role, server, peers)
 	return n.servePostgres(role)
 }
 
-func (n *node) servePostgres(reads pgwire.Reads) error {
+func (n *node) servePostgres(reads *query.Node) error {
 	if n.self.Postgres == "" {
 		return nil
 	}
@@ -117,11 +148,15 @@ func (n *node) servePostgres(reads pgwire.Reads) error {
 		return err
 	}
 	server := pgwire.New(pgwire.Config{
-		TLS:   n.tls.Public(),
-		Reads: reads, Authorize: api.AuthorizeReader(n.view)}, n.logger, n.metrics)
+		TLS:       n.tls.Public(),
+		HeldBytes: int(n.memory / 16),
+		Reads:     reads, Plan: reads.Plan, Authorize: api.AuthorizeReader(n.view)}, n.logger, n.metrics)
 	n.tasks = append(n.tasks, func(ctx context.Context) error { return server.Serve(ctx, listener) })
 	return nil
 }
+
+// searchHelpTimeout is how long a compactor waits for a query node's part of a search.
+const searchHelpTimeout, hurriedSearchHelpTimeout = 5 * time.Second, 250 * time.Millisecond
 
 func (n *node) beCompactor() error {
 	blobs, err := n.connectBlobs()
@@ -129,13 +164,23 @@ func (n *node) beCompactor() error {
 		return err
 	}
 	n.spareCollections()
+	peers, timeout := rpc.NewPool(n.rpc()), searchHelpTimeout
+	n.closers = append(n.closers, peers.Close)
+	if n.file.Hurry {
+		timeout = hurriedSearchHelpTimeout
+	}
+	helpers := remotesearch.NewClient(peers, blobs, timeout)
+	helpers.SetMembers(queryMembers.founders(n.file))
+	queryMembers.watch(n, helpers.SetMembers)
 	role := compactor.New(compactor.Config{
+		Helpers:    helpers,
 		Processors: coresForWork(), Yield: yieldThread,
 		Name: n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
 		MemoryBytes: n.memory / 2, // the other half is for shard state, and for garbage
 		Hurry:       n.file.Hurry, Now: n.now,
 	}, n.logger, n.metrics)
 	n.add(role)
+	n.problems = append(n.problems, role.Problem)
 	compactorMembers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Compactor, role.SetOverrides)
 	return nil
@@ -148,9 +193,10 @@ func (n *node) beRetention() error {
 	}
 	role := retention.New(retention.Config{
 		Name: n.self.Name, Members: retentionMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
-		Dropped: n.view.Dropped, PartitionRate: n.file.PartitionRate, Hurry: n.file.Hurry, Now: n.now,
+		MemoryBytes: n.memory, Dropped: n.view.Dropped, PartitionRate: n.file.PartitionRate, Hurry: n.file.Hurry, Now: n.now,
 	}, n.logger, n.metrics)
 	n.add(role)
+	n.problems = append(n.problems, role.Problem)
 	retentionMembers.watch(n, role.SetMembers)
 	n.watchers.Drops = append(n.watchers.Drops, role.TenantsChanged)
 	n.balance(role)

@@ -8,19 +8,23 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/elastic"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
+	"github.com/lanternwatch/shardlog/internal/blob/blobhealth"
 	"github.com/lanternwatch/shardlog/internal/blob/blobs3"
 	"github.com/lanternwatch/shardlog/internal/blob/blobserver"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/highwater"
 	"github.com/lanternwatch/shardlog/internal/log/logclient"
 	"github.com/lanternwatch/shardlog/internal/log/logserver"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // followRest is how far behind a log a node may stay while nothing there waits for it.
@@ -32,12 +36,9 @@ func Format(file *cluster.File, n cluster.Node) error {
 	if !n.Role.Stores() || n.Joins {
 		return nil
 	}
-	dir, err := disk.OpenDir(n.Dir)
+	dir, err := EmptyDir(n)
 	if err != nil {
 		return err
-	}
-	if names, err := dir.List(); err != nil || len(names) > 0 {
-		return cmp.Or(err, fmt.Errorf("%s is not empty, so it was not formatted", n.Dir))
 	}
 	if n.Role == cluster.Log {
 		return logserver.Format(dir, logCluster(file), n.Name)
@@ -45,8 +46,21 @@ func Format(file *cluster.File, n cluster.Node) error {
 	return blobserver.Format(dir, file.ID, n.Name)
 }
 
+// EmptyDir opens a node's folder, which must be empty or missing.
+func EmptyDir(n cluster.Node) (disk.Dir, error) {
+	dir, err := disk.OpenDir(n.Dir)
+	if err != nil {
+		return nil, err
+	}
+	names, err := dir.List()
+	if err == nil && len(names) > 0 {
+		err = fmt.Errorf("%s is not empty, so it was not formatted", n.Dir)
+	}
+	return dir, err
+}
+
 func (n *node) rpc() rpc.Config {
-	return rpc.Config{Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer()}
+	return rpc.Config{Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer(), OtherVersion: n.otherBuilds.note}
 }
 
 func (n *node) listenRPC() (net.Listener, error) {
@@ -70,8 +84,19 @@ func (n *node) connectLog() {
 	// The founders may all be gone by now, so look for the control log on later nodes too.
 	client.SetMembers(logMembers.listed(n.file))
 	logMembers.watch(n, client.SetMembers)
-	n.log = client
-	n.view = control.NewView(client, n.file.Founders(), n.logger)
+	var logs log.Log = client
+	// A storage node acknowledges nothing to users, and its folder holds only its own data.
+	// A command such as backup has no folder.
+	if n.dir != nil && !n.self.Role.Stores() {
+		guarded := highwater.Open(client, n.dir, cfg.Cluster, n.logger)
+		n.tasks = append(n.tasks, guarded.Run)
+		logs, n.api.Witness = guarded, guarded
+	}
+	n.api.Reconcile = writer.New(writer.Config{Log: logs, Layout: n.layout()}).Reconcile
+	n.log = log.WatchHistory(logs, n.file.Shards, func(shard logtypes.Shard) {
+		n.stop(fmt.Errorf("log %d: %w", shard, errHistoryChanged))
+	})
+	n.view = control.NewView(logs, n.file.Founders(), n.logger)
 }
 
 // besideEveryBlobNode reports whether each blob node shares its host with a node of the role.
@@ -87,7 +112,29 @@ func (n *node) besideEveryBlobNode(role cluster.Role) bool {
 // delays, and so reading everything twice.
 const backgroundHedgeAfter = 500 * time.Millisecond
 
+// externalProbeEvery is how often a store that has no nodes of ours is checked.
+const externalProbeEvery, hurriedExternalProbeEvery = 15 * time.Second, 2 * time.Second
+
+// connectBlobs makes the store's health a part of the node's.
 func (n *node) connectBlobs() (blob.Store, error) {
+	store, err := n.openBlobs()
+	if err != nil {
+		return nil, err
+	}
+	cfg := blobhealth.Config{Writes: n.self.Role != cluster.Query}
+	if n.file.BlobStore != "" {
+		cfg.ProbeEvery = externalProbeEvery
+		if n.file.Hurry {
+			cfg.ProbeEvery = hurriedExternalProbeEvery
+		}
+	}
+	monitor := blobhealth.New(store, cfg)
+	n.add(monitor)
+	n.problems = append(n.problems, monitor.Problem)
+	return monitor, nil
+}
+
+func (n *node) openBlobs() (blob.Store, error) {
 	if n.file.BlobStore != "" {
 		store, err := url.Parse(n.file.BlobStore)
 		if err != nil {
@@ -115,6 +162,7 @@ func (n *node) connectBlobs() (blob.Store, error) {
 
 func (n *node) beLog() error {
 	logserver.UseFewThreads()
+	n.tasks = append(n.tasks, elastic.Run)
 	takeShortTurns()
 	listener, err := n.listenRPC()
 	if err != nil {
@@ -122,9 +170,9 @@ func (n *node) beLog() error {
 	}
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
-		Roll: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry,
-		Machine: func(id order.Shard) log.Machine {
-			if id == order.Control {
+		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry,
+		Machine: func(id logtypes.Shard) log.Machine {
+			if id == logtypes.Control {
 				return control.NewMachine()
 			}
 			return shard.NewMachine(n.layout(), id)
@@ -134,14 +182,17 @@ func (n *node) beLog() error {
 		return err
 	}
 	n.add(server)
+	n.problems = append(n.problems, server.Problem)
+	n.watchDisk()
 	logMembers.watch(n, server.SetMembers)
 	// The node moves no replica for a while unless it has the list, so it needs to hear even that nothing has changed.
 	n.watchers.Loaded = append(n.watchers.Loaded, func(members []control.Member) { server.SetMembers(logMembers.pick(members)) })
-	n.api.Vouch, n.api.Detail = server.Vouch, func() any { return server.Status() }
+	n.api.LogNode, n.api.Detail = server, func() any { return server.Status() }
 	return nil
 }
 
 func (n *node) beBlob() error {
+	n.tasks = append(n.tasks, elastic.Run)
 	takeShortTurns()
 	listener, err := n.listenRPC()
 	if err != nil {
@@ -149,6 +200,7 @@ func (n *node) beBlob() error {
 	}
 	calls := n.rpc()
 	calls.HeldBytes = n.memory / 3
+	rpc.KeepBuffers(int(min(n.memory/8, 128<<20)))
 	server, err := blobserver.New(blobserver.Config{
 		Name: n.self.Name, Dir: n.dir, Listener: listener, RPC: calls,
 		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,
@@ -157,7 +209,17 @@ func (n *node) beBlob() error {
 	if err != nil {
 		return err
 	}
-	n.add(server)
+	n.tasks = append(n.tasks, server.Run)
+	n.checks = append(n.checks, func() error {
+		// On a full disk it can't fetch what it lacks. That makes it degraded, not still
+		// starting, or the cluster could not come up for the drop that would make room.
+		if server.Problem() != nil {
+			return nil
+		}
+		return server.Ready()
+	})
+	n.problems = append(n.problems, server.Problem)
+	n.watchDisk()
 	blobMembers.watch(n, server.SetMembers)
 	n.api.Detail = func() any { return server.Status() }
 	return nil

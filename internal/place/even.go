@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 type Load uint32
 
 // Loads leave out the shards that make next to none.
-type Loads map[order.Shard]Load
+type Loads map[logtypes.Shard]Load
 
 // Strain is what is known of how busy the nodes are.
 type Strain struct {
@@ -48,7 +48,7 @@ type bin struct {
 	load float64
 	// level is what is evened out. It rises by cost for each unit of load.
 	level, cost float64
-	movable     []order.Shard
+	movable     []logtypes.Shard
 }
 
 func (b *bin) add(load float64) { b.load, b.level = b.load+load, b.level+load*b.cost }
@@ -93,7 +93,7 @@ func (t *Table) Even(s Strain) Overrides {
 }
 
 // pass moves the shard that leaves the busier of the two least busy.
-func (b *bin) pass(to *bin, loads Loads) (s order.Shard, ok bool) {
+func (b *bin) pass(to *bin, loads Loads) (s logtypes.Shard, ok bool) {
 	best, lowest := -1, (1-leastGain)*b.level
 	for i, s := range b.movable {
 		load := float64(loads[s])
@@ -153,7 +153,7 @@ func calibrate(bins []*bin, busy map[string]float64) []*bin {
 
 // Arrived returns what a shard's override should be once any move of it is over:
 // the zero Override, if hashing gives the same or its node has left.
-func (t *Table) Arrived(s order.Shard) Override {
+func (t *Table) Arrived(s logtypes.Shard) Override {
 	o := t.overrides[s]
 	if t.Next(s) != nil {
 		o.First = o.Next

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 func hosts(role string, n int) []Node {
@@ -28,7 +28,7 @@ func zipf() Loads {
 			width *= 2
 		}
 		for range width {
-			loads[order.Shard(free[len(loads)])] = Load(load / width)
+			loads[logtypes.Shard(free[len(loads)])] = Load(load / width)
 		}
 	}
 	return loads
@@ -69,7 +69,8 @@ func settle(t *testing.T, table *Table, loads Loads) *Table {
 func shareMoved(a, b *Table, loads Loads) float64 {
 	var moved, total float64
 	for s, load := range loads {
-		if total += float64(load); a.Rank(s)[0].Host != b.Rank(s)[0].Host {
+		total += float64(load)
+		if a.Rank(s)[0].Host != b.Rank(s)[0].Host {
 			moved += float64(load)
 		}
 	}
@@ -173,7 +174,8 @@ func TestSlowHostsGetLessAndSilentOnesNothing(t *testing.T) {
 			t.Fatal("the hosts are still uneven")
 		}
 		for s, m := range moves {
-			if overrides[s] = (Override{First: cmp.Or(m.Next, m.First)}); m.First == "host-1" || m.Next == "host-1" {
+			overrides[s] = (Override{First: cmp.Or(m.Next, m.First)})
+			if m.First == "host-1" || m.Next == "host-1" {
 				t.Fatal("a shard moved to or from the silent host")
 			}
 		}

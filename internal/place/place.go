@@ -16,7 +16,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // Depth is how many nodes are ranked for each shard.
@@ -44,7 +44,7 @@ type Override struct {
 }
 
 // Overrides are read-only once they are shared.
-type Overrides map[order.Shard]Override
+type Overrides map[logtypes.Shard]Override
 
 // Table ranks a fixed set of nodes for each shard. It is safe for concurrent
 // use. Ranks are worked out on first use, so that a change of members costs an
@@ -61,12 +61,12 @@ type hashed struct {
 	seated map[Seat]*Node
 
 	mu    sync.RWMutex
-	ranks map[order.Shard][]*Node
+	ranks map[logtypes.Shard][]*Node
 }
 
 // NewTable copies nodes. Their order does not matter.
 func NewTable(nodes []Node) *Table {
-	h := &hashed{nodes: slices.Clone(nodes), seated: make(map[Seat]*Node, len(nodes)), ranks: map[order.Shard][]*Node{}}
+	h := &hashed{nodes: slices.Clone(nodes), seated: make(map[Seat]*Node, len(nodes)), ranks: map[logtypes.Shard][]*Node{}}
 	// Shorter names go first, so that adding query-10 does not unseat query-2.
 	slices.SortFunc(h.nodes, func(a, b Node) int {
 		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), strings.Compare(a.Name, b.Name))
@@ -86,6 +86,9 @@ func (t *Table) WithNodes(nodes []Node) *Table { return NewTable(nodes).WithOver
 
 // WithOverrides returns a table for the same nodes. Seats that none has are ignored.
 func (t *Table) WithOverrides(o Overrides) *Table { return &Table{t.hashed, o} }
+
+// Nodes returns all nodes, in an order that depends only on their names. The caller must not change them.
+func (t *Table) Nodes() []Node { return t.nodes }
 
 // Overrides returns those that the table was given.
 func (t *Table) Overrides() Overrides { return t.overrides }
@@ -107,7 +110,7 @@ func (t *Table) SameSeats(other *Table) bool {
 // Rank returns up to Depth nodes for a shard, best first. The second is the
 // shard's Next, or else on another host than the first, if there is one. The
 // result is read-only.
-func (t *Table) Rank(shard order.Shard) []*Node {
+func (t *Table) Rank(shard logtypes.Shard) []*Node {
 	ranked := t.byHash(shard)
 	o, ok := t.overrides[shard]
 	if !ok || len(ranked) == 0 {
@@ -127,14 +130,14 @@ func (t *Table) Rank(shard order.Shard) []*Node {
 }
 
 // Next returns the node that is about to take a shard over, or nil.
-func (t *Table) Next(shard order.Shard) *Node {
+func (t *Table) Next(shard logtypes.Shard) *Node {
 	if next := t.overrides[shard].Next; next != "" {
 		return t.seated[next]
 	}
 	return nil
 }
 
-func (t *hashed) byHash(shard order.Shard) []*Node {
+func (t *hashed) byHash(shard logtypes.Shard) []*Node {
 	t.mu.RLock()
 	ranked, ok := t.ranks[shard]
 	t.mu.RUnlock()
@@ -147,7 +150,7 @@ func (t *hashed) byHash(shard order.Shard) []*Node {
 	return ranked
 }
 
-func (t *hashed) rank(shard order.Shard) []*Node {
+func (t *hashed) rank(shard logtypes.Shard) []*Node {
 	key := mix(uint64(shard) + 1)
 	ranked := t.top(key)
 	if len(ranked) < 2 || ranked[1].Host != ranked[0].Host {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 func fleet(n int) []Node {
@@ -21,7 +21,7 @@ func TestLosingATenthMovesOnlyItsShards(t *testing.T) {
 	nodes := fleet(100)
 	before, after := NewTable(nodes), NewTable(nodes[:90])
 	load, moved := map[string]int{}, 0
-	for s := range order.Shard(shards) {
+	for s := range logtypes.Shard(shards) {
 		was, is := *before.Rank(s)[0], *after.Rank(s)[0]
 		load[was.Name]++
 		if was != is {
@@ -47,7 +47,7 @@ func TestRanksAreDistinctAndSpreadOverHosts(t *testing.T) {
 		table := NewTable(nodes)
 		slices.Reverse(nodes)
 		reversed := NewTable(nodes)
-		for s := range order.Shard(200) {
+		for s := range logtypes.Shard(200) {
 			ranked, seen := table.Rank(s), map[string]bool{}
 			for i, n := range ranked {
 				seen[n.Name] = true
@@ -67,7 +67,7 @@ func TestRanksAreDistinctAndSpreadOverHosts(t *testing.T) {
 
 func BenchmarkRankAmong1500(b *testing.B) {
 	table := NewTable(fleet(1500))
-	for s := order.Shard(0); b.Loop(); s++ {
+	for s := logtypes.Shard(0); b.Loop(); s++ {
 		table.rank(s)
 	}
 }
@@ -75,7 +75,7 @@ func BenchmarkRankAmong1500(b *testing.B) {
 func TestRanksAreThoseOfPickingTheBestInTurn(t *testing.T) {
 	for _, size := range []int{1, 3, 4, 5, 40} {
 		table := NewTable(fleet(size))
-		for s := range order.Shard(500) {
+		for s := range logtypes.Shard(500) {
 			var want []*Node
 			for len(want) < min(Depth, size) {
 				want = append(want, table.best(mix(uint64(s)+1), func(n *Node) bool {

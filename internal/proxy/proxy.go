@@ -15,12 +15,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternwatch/shardlog/internal/api"
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/fault"
 )
 
 const (
@@ -38,11 +39,13 @@ type Proxy struct {
 	transport *http.Transport
 	reverse   *httputil.ReverseProxy
 	held      *semaphore.Weighted
+	tokens    tokens
+	metrics   http.Handler
 }
 
 // New returns a proxy to the ingest and query nodes among members. It calls
-// them over TLS if config is set.
-func New(members []cluster.Member, config *tls.Config, log *slog.Logger) *Proxy {
+// them over TLS if config is set. Its /metrics are those of the scraped nodes.
+func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger) *Proxy {
 	nodes := api.NewNodes(config)
 	p := &Proxy{
 		pools: map[cluster.Role]*pool{cluster.Ingest: {}, cluster.Query: {}},
@@ -63,19 +66,48 @@ func New(members []cluster.Member, config *tls.Config, log *slog.Logger) *Proxy 
 			pool.backends = append(pool.backends, newBackend(m, nodes))
 		}
 	}
+	scraper := &http.Client{Transport: p.transport}
+	p.metrics = promhttp.HandlerFor(&clusterMetrics{members: scraped, client: scraper, scheme: nodes.Scheme()}, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
 	p.reverse = &httputil.ReverseProxy{
-		Rewrite:    func(r *httputil.ProxyRequest) { r.Out.URL.Scheme = nodes.Scheme() },
-		Transport:  roundTripper(p.roundTrip),
-		BufferPool: &buffers{},
-		ErrorLog:   slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
-			api.WriteError(w, err)
-		},
+		Rewrite:      func(r *httputil.ProxyRequest) { r.Out.URL.Scheme = nodes.Scheme() },
+		Transport:    roundTripper(p.roundTrip),
+		BufferPool:   &buffers{},
+		ErrorLog:     slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		ErrorHandler: api.WriteErrorFor,
 	}
 	return p
 }
 
-func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) { p.reverse.ServeHTTP(w, r) }
+// ServeHTTP answers /metrics and /readyz for the whole cluster, and passes all else on.
+func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if p.tokens.wereAccepted(r) {
+		api.Authenticated(r)
+	}
+	if r.Method == http.MethodGet && r.URL.Path == "/metrics" {
+		p.metrics.ServeHTTP(w, r)
+		return
+	}
+	if r.URL.Path == "/readyz" {
+		// A query node answers for reads below. Writes must be possible too.
+		err := p.checkWrites(r.Context())
+		if err != nil {
+			api.WriteError(w, apierr.New(apierr.Unavailable, "no ingest node is ready: %v", err))
+			return
+		}
+	}
+	p.reverse.ServeHTTP(w, r)
+}
+
+// checkWrites asks the healthiest ingest node whether it is ready.
+func (p *Proxy) checkWrites(ctx context.Context) error {
+	b := p.pools[cluster.Ingest].pick(nil)
+	if b == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, abandonAfter)
+	defer cancel()
+	return b.nodes.Probe(ctx, b.member)
+}
 
 // Watch finds dead, paused and recovered nodes until ctx ends.
 func (p *Proxy) Watch(ctx context.Context) {
@@ -105,7 +137,8 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if repeatable && body != nil {
 		var err error
-		if held, err = api.ReadSmall(body); err != nil {
+		held, err = api.ReadSmall(body)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -127,14 +160,29 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 			try.Body = io.NopCloser(body) // a failed dial must not close it
 		}
 		var reply *http.Response
-		if reply, err = b.send(p.transport, try); err == nil {
+		reply, err = b.send(p.transport, try)
+		if err == nil && len(reply.Trailer) > 0 {
+			err = readToTrailer(reply)
+		}
+		if err == nil {
+			p.tokens.learn(r, reply)
 			return reply, nil
 		}
 		if r.Context().Err() != nil || !repeatable && !neverConnected(err) {
 			break
 		}
 	}
-	return nil, fault.New(fault.Unavailable, "no %s node answered: %v", role, err)
+	return nil, apierr.New(apierr.Unavailable, "no %s node answered: %v", role, err)
+}
+
+// readToTrailer takes in the whole of a gRPC reply, which is small, and has its status last. Once a reply is
+// being passed on, the request's body is cut off. If the node has refused the call before reading all of
+// that, the connection to it would then close ahead of the status, and clients do not retry such a failure.
+func readToTrailer(reply *http.Response) error {
+	defer reply.Body.Close()
+	message, err := api.ReadSmall(reply.Body)
+	reply.Body = io.NopCloser(bytes.NewReader(message))
+	return err
 }
 
 func holdingCost(r *http.Request) int64 {

@@ -31,7 +31,7 @@ func front(t testing.TB, watch bool, addrs ...string) string {
 	for _, addr := range addrs {
 		members = append(members, cluster.Member{Role: cluster.Ingest, HTTP: addr}, cluster.Member{Role: cluster.Query, HTTP: addr})
 	}
-	p := New(members, nil, quiet)
+	p := New(members, members, nil, quiet)
 	if watch {
 		go p.Watch(t.Context())
 	}

@@ -3,9 +3,11 @@ package query
 import (
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // TenantID is a tenant's number, which is never reused.
@@ -14,16 +16,8 @@ type TenantID = shard.TenantID
 // Tenant is who asks.
 type Tenant struct {
 	ID     TenantID
-	Limits Limits
-}
-
-// Limits bound one tenant's queries. Zero means the node's default.
-type Limits struct {
-	// ConcurrentQueries is how many may run at once on each node that is asked.
-	// A few more wait briefly, and the rest are refused as over the limit.
-	ConcurrentQueries int
-	// QueryMemoryBytes is what one query may hold on each node.
-	QueryMemoryBytes int64
+	Name   string
+	Limits quota.Limits
 }
 
 // Request is one query.
@@ -36,6 +30,22 @@ type Request struct {
 	Timeout time.Duration
 	// NoResultCache neither uses nor keeps partial results. Columns are still cached.
 	NoResultCache bool
+	UnknownFields UnknownFields
+	// ForAlert marks a rule's evaluation, which a starved node refuses last.
+	ForAlert bool
+	// Now is the value of now(). Zero means the node's clock.
+	Now time.Time
+	// UntilNow leaves out events that are later than now(), to show what a rule would have seen.
+	UntilNow bool
+	// Session is set on the PostgreSQL port.
+	Session relational.Session
+
+	// checked is set for a dry run, whose names an ingest node has resolved and checked.
+	checked *DryRun
+	// within is set for one of a composite statement's scans.
+	within *composite
+	// onePass says that the result is as large as what it is made from, so that passes would not make it fit.
+	onePass bool
 }
 
 // Bounds on a query's time and on its result.
@@ -49,16 +59,31 @@ const (
 type Answer struct {
 	Columns   []Column
 	Rows      [][]value.Value
-	Positions map[order.Shard]order.Position
-	Expired   map[order.Shard]Expiry
-	Now       time.Time
-	Partial   bool
+	Positions map[logtypes.Shard]logtypes.Position
+	Expired   map[logtypes.Shard]Expiry
+	// Datasets takes the place of Expired if the statement read several.
+	Datasets map[string]*DatasetReading
+	Now      time.Time
+	Partial  bool
 	// MissingShards is sorted.
-	MissingShards []order.Shard
+	MissingShards []logtypes.Shard
 	Warnings      []string
 	Stats         Stats
+	// Composite says more of each column, if package relational made them.
+	Composite []relational.Column
+	// Resolved maps each name that was qualified by the dataset's to its field.
+	Resolved map[string]string
 
-	release func()
+	release    func()
+	liveBlocks int64
+	// unknown lists the fields that the query named, and that no shard knows.
+	unknown []string
+}
+
+// DatasetReading is one dataset's part in an answer.
+type DatasetReading struct {
+	Shards  []logtypes.Shard // sorted
+	Expired map[logtypes.Shard]Expiry
 }
 
 // Release says that the answer has been sent or given up. Until then a large one
@@ -78,8 +103,8 @@ type Column struct {
 
 // Expiry is a shard's latest retention delete.
 type Expiry struct {
-	Position order.Position `json:"position"`
-	Before   time.Time      `json:"before"`
+	Position logtypes.Position `json:"position"`
+	Before   time.Time         `json:"before"`
 }
 
 // Stats say what an answer cost.
@@ -91,15 +116,22 @@ type Stats struct {
 	ElapsedMS    float64 `json:"elapsed_ms"`
 }
 
+func (s *Stats) add(other Stats) {
+	s.RowsScanned += other.RowsScanned
+	s.BlocksScanned += other.BlocksScanned
+	s.BlocksCached += other.BlocksCached
+}
+
 // Description is a dataset's settings and contents.
 type Description struct {
 	Name       string
 	Partitions int
 	Autoscale  bool
 	// Retention is zero if events are kept forever.
-	Retention time.Duration
+	Retention   time.Duration
+	EraseWithin time.Duration
 	// Shards is sorted, and is what an answer's positions list.
-	Shards []order.Shard
+	Shards []logtypes.Shard
 	// Fields is time, if there are events, and then the others by name.
 	Fields []Field
 	// Blocks, Bytes and Rows are of live blocks, hidden rows included.

@@ -25,3 +25,27 @@ func BenchmarkSlidingWindow(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkWrapped compares a repeating aggregation with the same inside a WITH or under a window.
+func BenchmarkWrapped(b *testing.B) {
+	const bare = "SELECT k, count(*) AS n, sum(v) AS total FROM d WHERE v >= 0 GROUP BY k"
+	c := newCluster(b, 2, 8)
+	c.must(c.resize(4))
+	for range 40 {
+		c.send(events(5000, 0))
+	}
+	for _, q := range []struct{ name, text string }{
+		{"bare", bare},
+		{"with", "WITH a AS (" + bare + ") SELECT * FROM a"},
+		{"window", "SELECT k, n - lag(n) OVER (ORDER BY k), total FROM (" + bare + ") a"},
+		{"two scans", "SELECT k, n, total FROM (" + bare + ") a WHERE n > (SELECT count(*) / 100 FROM d)"},
+	} {
+		b.Run(q.name, func(b *testing.B) {
+			for b.Loop() {
+				a, err := c.try(Request{SQL: q.text})
+				c.must(err)
+				a.Release()
+			}
+		})
+	}
+}

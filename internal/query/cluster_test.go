@@ -15,15 +15,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.uber.org/goleak"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -38,18 +38,20 @@ type cluster struct {
 	id     shard.DatasetID
 	log    *logtest.Log
 	blobs  *blobtest.Store
-	writer *dataset.Client
+	writer *writer.Client
 	reader *replay.Reader
 	nodes  []*Node
 	// unplug stops a node's server, as if its process had died.
 	unplug []func()
+	// scanOnly has expect bypass views.
+	scanOnly bool
 }
 
 func newCluster(t testing.TB, nodes, shards int, tweaks ...func(*Config)) *cluster {
 	c := &cluster{TB: t, layout: shard.Layout{Shards: uint32(shards)}, blobs: blobtest.NewStore()}
 	c.id = shard.DatasetID{Tenant: tenant.ID, Name: "d"}
-	c.log = logtest.New(func(s order.Shard) log.Machine { return shard.NewMachine(c.layout, s) })
-	c.writer = dataset.New(dataset.Config{Log: c.log, Blobs: c.blobs, Layout: c.layout, KeyWindow: time.Hour, Now: time.Now})
+	c.log = logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(c.layout, s) })
+	c.writer = writer.New(writer.Config{Log: c.log, Blobs: c.blobs, Layout: c.layout, KeyWindow: time.Hour, Now: time.Now})
 	c.reader = replay.New(replay.Config{Log: c.log, Blobs: c.blobs, Layout: c.layout, Name: "test"})
 	t.Cleanup(c.reader.Close)
 
@@ -73,13 +75,49 @@ func newCluster(t testing.TB, nodes, shards int, tweaks ...func(*Config)) *clust
 		n, err := New(cfg, logger, prometheus.NewRegistry())
 		c.must(err)
 		var running sync.WaitGroup
-		serving, unplug := context.WithCancel(t.Context())
-		running.Go(func() { _ = cfg.Server.Serve(serving, listeners[i]) })
+		serving, stop := context.WithCancel(t.Context())
+		plug := &pluggedListener{Listener: listeners[i]}
+		unplug := func() {
+			stop()
+			plug.pull()
+		}
+		running.Go(func() { _ = cfg.Server.Serve(serving, plug) })
 		running.Go(func() { _ = n.Run(t.Context()) })
 		t.Cleanup(func() { cfg.Peers.Close(); running.Wait() })
 		c.nodes, c.unplug = append(c.nodes, n), append(c.unplug, unplug)
 	}
 	return c
+}
+
+// pluggedListener can cut its connections at once. A server that is told to stop may answer a few more calls.
+type pluggedListener struct {
+	net.Listener
+	mu     sync.Mutex
+	conns  []net.Conn
+	pulled bool
+}
+
+func (l *pluggedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pulled {
+		_ = conn.Close()
+	}
+	l.conns = append(l.conns, conn)
+	return conn, nil
+}
+
+func (l *pluggedListener) pull() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pulled = true
+	for _, conn := range l.conns {
+		_ = conn.Close()
+	}
 }
 
 func (c *cluster) must(err error) {
@@ -90,7 +128,7 @@ func (c *cluster) must(err error) {
 }
 
 func (c *cluster) resize(width shard.Width) error {
-	standing, err := c.writer.Configure(c.Context(), c.id, dataset.Change{Partitions: &width})
+	standing, err := c.writer.Configure(c.Context(), c.id, writer.Change{Partitions: &width})
 	if err != nil {
 		return err
 	}
@@ -113,6 +151,10 @@ func encode(list []event) ([]byte, shard.Upload, error) {
 	for i, e := range list {
 		rows[i] = block.Row{Time: e.time, Fields: map[string]any{"k": e.k, "v": e.v}}
 	}
+	return encodeRows(rows)
+}
+
+func encodeRows(rows []block.Row) ([]byte, shard.Upload, error) {
 	data, err := block.Build(rows, block.Fast)
 	if err != nil {
 		return nil, shard.Upload{}, err
@@ -123,25 +165,26 @@ func encode(list []event) ([]byte, shard.Upload, error) {
 	}
 	headerBytes, err := block.HeaderBytes(data)
 	return data, shard.Upload{
-		Rows: uint32(len(list)), Bytes: uint32(len(data)), HeaderBytes: uint32(headerBytes),
-		MinTime: order.Time(header.MinTime), MaxTime: order.Time(header.MaxTime),
+		Rows: uint32(len(rows)), Bytes: uint32(len(data)), HeaderBytes: uint32(headerBytes),
+		MinTime: logtypes.Time(header.MinTime), MaxTime: logtypes.Time(header.MaxTime),
 	}, err
 }
 
 type receipt struct {
-	shard    order.Shard
-	position order.Position
+	shard    logtypes.Shard
+	position logtypes.Position
 }
 
 func (c *cluster) trySend(list []event) (receipt, error) {
 	data, upload, err := encode(list)
 	for key := shard.KeyOf(fmt.Sprint(rand.Uint64())); err == nil; {
-		var to order.Shard
-		var saved dataset.Saved
-		if to, err = c.writer.Route(c.Context(), c.id, key); err != nil {
+		var to logtypes.Shard
+		var saved writer.Saved
+		to, err = c.writer.Route(c.Context(), c.id, key)
+		if err != nil {
 			break
 		}
-		saved, err = c.writer.Save(c.Context(), c.id, to, dataset.Block{
+		saved, err = c.writer.Save(c.Context(), c.id, to, writer.Block{
 			Bytes: data, Upload: upload, Batches: []shard.Batch{{Key: key}},
 			Fields: []shard.Field{{Name: "k", Types: shard.Number}, {Name: "v", Types: shard.Number}},
 		})
@@ -160,11 +203,11 @@ func (c *cluster) send(list []event) receipt {
 }
 
 // deleteKey deletes the events with that k.
-func (c *cluster) deleteKey(k int64) (map[order.Shard]order.Position, error) {
-	return c.writer.Delete(c.Context(), c.id, dataset.Deletion{Where: fmt.Sprint("k = ", k)})
+func (c *cluster) deleteKey(k int64) (map[logtypes.Shard]logtypes.Position, error) {
+	return c.writer.Delete(c.Context(), c.id, writer.Deletion{Where: fmt.Sprint("k = ", k), Force: true})
 }
 
-func (c *cluster) snapshot(s order.Shard) *replay.Snapshot {
+func (c *cluster) snapshot(s logtypes.Shard) *replay.Snapshot {
 	c.Helper()
 	snap, err := c.reader.Fresh(c.Context(), s, c.id)
 	c.must(err)
@@ -173,9 +216,11 @@ func (c *cluster) snapshot(s order.Shard) *replay.Snapshot {
 }
 
 // compact merges all of a shard's blocks, and returns the names of the old ones.
-func (c *cluster) compact(s order.Shard) (replaced []string, err error) { return c.compactInto(s, 1) }
+func (c *cluster) compact(s logtypes.Shard) (replaced []string, err error) {
+	return c.compactInto(s, 1)
+}
 
-func (c *cluster) compactInto(s order.Shard, blocks int) (replaced []string, err error) {
+func (c *cluster) compactInto(s logtypes.Shard, blocks int) (replaced []string, err error) {
 	ctx := context.WithoutCancel(c.Context())
 	snap, err := c.reader.Fresh(ctx, s, c.id)
 	if err != nil || len(snap.Blocks) == 0 {
@@ -195,7 +240,8 @@ func (c *cluster) compactInto(s order.Shard, blocks int) (replaced []string, err
 		data, upload, err := encode(part)
 		id, naming := c.writer.NewBlob(ctx, s, 0)
 		upload.Blob, upload.Level = id, 1
-		if err = errors.Join(err, naming, c.blobs.Put(ctx, upload.Blob.Name(s), data)); err != nil {
+		err = errors.Join(err, naming, c.blobs.Put(ctx, upload.Blob.Name(s), data))
+		if err != nil {
 			return nil, err
 		}
 		record.Outputs = append(record.Outputs, upload)
@@ -206,7 +252,7 @@ func (c *cluster) compactInto(s order.Shard, blocks int) (replaced []string, err
 	return replaced, nil
 }
 
-func (c *cluster) visible(ctx context.Context, d *shard.Dataset, s order.Shard, b *shard.Block) (list []event, err error) {
+func (c *cluster) visible(ctx context.Context, d *shard.Dataset, s logtypes.Shard, b *shard.Block) (list []event, err error) {
 	data, err := c.blobs.Get(ctx, b.Blob.Name(s), 0, int64(b.Bytes))
 	if err != nil {
 		return nil, err
@@ -233,7 +279,7 @@ func (c *cluster) try(req Request) (*Answer, error) {
 // expect checks the rows that the first node answers with.
 func (c *cluster) expect(text, rows string) *Answer {
 	c.Helper()
-	a, err := c.try(Request{SQL: text})
+	a, err := c.try(Request{SQL: text, NoResultCache: c.scanOnly})
 	c.must(err)
 	if got := fmt.Sprint(a.Rows); got != rows {
 		c.Errorf("%s gave %s, want %s", text, got, rows)
@@ -243,7 +289,12 @@ func (c *cluster) expect(text, rows string) *Answer {
 
 func (c *cluster) eventually(what string, holds func() bool) {
 	c.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
+	c.within(20*time.Second, what, holds)
+}
+
+func (c *cluster) within(limit time.Duration, what string, holds func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(limit); !holds(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			c.Fatal("never: ", what)
 		}

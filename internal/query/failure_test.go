@@ -10,20 +10,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
-	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 // spread gives each of four shards at least two blocks of ten events, and
 // returns the shards, home first, and their numbers of events.
-func (c *cluster) spread() (shards []order.Shard, rows map[order.Shard]int, total int) {
+func (c *cluster) spread() (shards []logtypes.Shard, rows map[logtypes.Shard]int, total int) {
 	c.must(c.resize(4))
-	shards, rows = c.layout.ReadSet(c.id, 4), map[order.Shard]int{}
-	for slices.ContainsFunc(shards, func(s order.Shard) bool { return rows[s] < 20 }) {
+	shards, rows = c.layout.ReadSet(c.id, 4), map[logtypes.Shard]int{}
+	for slices.ContainsFunc(shards, func(s logtypes.Shard) bool { return rows[s] < 20 }) {
 		rows[c.send(events(10, 0)).shard] += 10
 		total += 10
 	}
@@ -31,17 +32,17 @@ func (c *cluster) spread() (shards []order.Shard, rows map[order.Shard]int, tota
 }
 
 // expectMissing checks both ways of reporting that just that shard is unreadable.
-func (c *cluster) expectMissing(t *testing.T, lost order.Shard, rest int) {
+func (c *cluster) expectMissing(t *testing.T, lost logtypes.Shard, rest int) {
 	t.Helper()
 	const text = "SELECT count(v), max(v) FROM d"
 	_, err := c.try(Request{SQL: text, Timeout: 2 * time.Second})
-	if f := wantCode(t, err, fault.ShardsUnavailable); !slices.Equal(f.MissingShards, []order.Shard{lost}) {
+	if f := wantCode(t, err, apierr.ShardsUnavailable); !slices.Equal(f.MissingShards, []logtypes.Shard{lost}) {
 		t.Errorf("missing %v, want %d", f.MissingShards, lost)
 	}
 	a, err := c.try(Request{SQL: text, Timeout: 2 * time.Second, AllowPartial: true})
 	c.must(err)
 	if _, listed := a.Positions[lost]; listed || len(a.Positions) != 3 || !a.Partial ||
-		!slices.Equal(a.MissingShards, []order.Shard{lost}) || fmt.Sprint(a.Rows) != fmt.Sprintf("[[%d 9]]", rest) {
+		!slices.Equal(a.MissingShards, []logtypes.Shard{lost}) || fmt.Sprint(a.Rows) != fmt.Sprintf("[[%d 9]]", rest) {
 		t.Errorf("want %d events without shard %d: %+v", rest, lost, a)
 	}
 }
@@ -77,7 +78,7 @@ func TestAnUnreadableBlockFailsItsWholeShardAndNoOther(t *testing.T) {
 	}
 }
 
-func (c *cluster) silence(s order.Shard) {
+func (c *cluster) silence(s logtypes.Shard) {
 	c.log.SetHook(func(ctx context.Context, call logtest.Call) error {
 		if call.Shard == s {
 			<-ctx.Done()
@@ -94,12 +95,12 @@ func TestAShardWhoseLogIsSilentIsNamedThoughItsSnapshotIsAtHand(t *testing.T) {
 	c.silence(shards[1])
 	c.expectMissing(t, shards[1], total-rows[shards[1]])
 	_, err := c.try(Request{SQL: countAll, Timeout: 50 * time.Millisecond, AllowPartial: true})
-	wantCode(t, err, fault.Timeout)
+	wantCode(t, err, apierr.Timeout)
 
 	// Without the home shard, nobody knows which shards a partial answer would lack.
 	c.silence(shards[0])
 	_, err = c.try(Request{SQL: countAll, Timeout: 2 * time.Second, AllowPartial: true})
-	if f := wantCode(t, err, fault.ShardsUnavailable); !slices.Contains(f.MissingShards, shards[0]) {
+	if f := wantCode(t, err, apierr.ShardsUnavailable); !slices.Contains(f.MissingShards, shards[0]) {
 		t.Errorf("missing %v", f.MissingShards)
 	}
 }
@@ -107,7 +108,7 @@ func TestAShardWhoseLogIsSilentIsNamedThoughItsSnapshotIsAtHand(t *testing.T) {
 // cutLog is a log that one node cannot reach.
 type cutLog struct{ log.Log }
 
-func (cutLog) Committed(context.Context, order.Shard) (order.Position, error) {
+func (cutLog) Committed(context.Context, logtypes.Shard) (logtypes.Position, error) {
 	return 0, log.ErrUnavailable
 }
 
@@ -168,32 +169,33 @@ func TestAQueryEndsOnEveryNodeWhenItsClientLeaves(t *testing.T) {
 func TestAMonstrousQueryFailsAlone(t *testing.T) {
 	c := newCluster(t, 2, 1)
 	c.send(events(100_000, 0))
-	limited := Tenant{ID: tenant.ID, Limits: Limits{QueryMemoryBytes: 1 << 20}}
+	limited := Tenant{ID: tenant.ID, Limits: quota.Limits{quota.QueryMemoryBytes: 1 << 20}}
 	for _, n := range c.nodes { // One reads the shard itself, and the other does not.
 		_, err := n.Query(t.Context(), limited, Request{SQL: "SELECT v, count(*) FROM d GROUP BY v"})
-		wantCode(t, err, fault.QueryTooLarge)
+		wantCode(t, err, apierr.QueryTooLarge)
 		_, err = n.Query(t.Context(), limited, Request{SQL: "SELECT k, count(*) FROM d GROUP BY k"})
 		c.must(err)
 	}
 }
 
 func TestAPanicEndsOneQuery(t *testing.T) {
-	c := newCluster(t, 2, 1)
 	list := events(100_000, 0)
 	for i := range list {
 		list[i].v = int64(uint64(i) * 0x9e3779b97f4a7c15)
 	}
-	c.send(list)
 	const text = "SELECT count(*) FROM d WHERE v = 0"
 	for _, warm := range []string{"SELECT 1", "SELECT sum(k) FROM d"} { // In the header, then in a column.
+		// Each round has its own cluster, or the first round's view could read the column before the second.
+		c := newCluster(t, 2, 1)
+		c.send(list)
 		_, err := c.try(Request{SQL: warm})
 		c.must(err)
 		c.blobs.SetHook(func(context.Context, blobtest.Op, string) error { panic("a bug") })
 		for _, n := range c.nodes {
 			_, err := n.Query(t.Context(), tenant, Request{SQL: text})
-			wantCode(t, err, fault.Internal)
+			wantCode(t, err, apierr.Internal)
 		}
 		c.blobs.SetHook(nil)
+		c.expect(text, "[[1]]")
 	}
-	c.expect(text, "[[1]]")
 }

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // witness is a node's log, which the node asks for what is committed whenever
@@ -20,11 +20,48 @@ type witness struct {
 	stuck atomic.Bool
 }
 
-func (w *witness) Committed(ctx context.Context, s order.Shard) (order.Position, error) {
-	if w.reads.Add(1); w.stuck.Load() {
+func (w *witness) Committed(ctx context.Context, s logtypes.Shard) (logtypes.Position, error) {
+	w.reads.Add(1)
+	if w.stuck.Load() {
 		<-ctx.Done()
 	}
 	return w.Log.Committed(ctx, s)
+}
+
+// wantOneOwner checks that the nodes agree on who is first for each of the first shards.
+func (c *cluster) wantOneOwner(shards logtypes.Shard) {
+	c.Helper()
+	for s := range shards {
+		owners := 0
+		for _, n := range c.nodes {
+			if n.peers.IsFirst(s) {
+				owners++
+			}
+		}
+		if owners != 1 {
+			c.Errorf("%d nodes take themselves for the owner of shard %d", owners, s)
+		}
+	}
+}
+
+// nodesPassedOver counts the hedges that have won, and the failovers.
+func (c *cluster) nodesPassedOver() (count int64) {
+	for _, n := range c.nodes {
+		counts := n.peers.Counts()
+		count += counts.HedgesWon + counts.Failovers
+	}
+	return count
+}
+
+// forgetWarmUps ends every node's warm-up, and any suspicion of its peers.
+func (c *cluster) forgetWarmUps(members []Member) {
+	c.Helper()
+	c.eventually("all standbys have been told", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *Node) bool { return len(n.telling.running) > 0 })
+	})
+	for _, n := range c.nodes {
+		n.peers.SetMembers(members)
+	}
 }
 
 // Package fanout's tests count the shards that move, on virtual time.
@@ -61,6 +98,35 @@ func TestATenthOfTheNodesComeAndGoUnderAQueryOver8192Partitions(t *testing.T) {
 			n.SetMembers(members)
 		}
 	})
+	c.wantOneOwner(512)
+
+	for i, added := range c.nodes[nodes:] {
+		owned := 0
+		for s := range logtypes.Shard(shards) {
+			if added.peers.IsFirst(s) {
+				owned++
+			}
+		}
+		if owned == 0 {
+			t.Errorf("%s owns no shard", members[nodes+i].Name)
+		}
+	}
+
+	// One query must now use every added node. Two things could rightly keep it from that. A new node
+	// that hears of an old one serving its shards leaves them there while it warms up, so warm-ups are
+	// ended first. And a hedge or a failover may pass over a slow node, and only then is the query repeated.
+	unused := func(w *witness) bool { return w.reads.Load() == 0 }
+	for range 10 {
+		c.forgetWarmUps(members)
+		for _, added := range logs[nodes:] {
+			added.reads.Store(0)
+		}
+		before := c.nodesPassedOver()
+		ask()
+		if !slices.ContainsFunc(logs[nodes:], unused) || c.nodesPassedOver() == before {
+			break
+		}
+	}
 	for i, added := range logs[nodes:] {
 		if added.reads.Load() == 0 {
 			t.Errorf("%s was given no shard", members[nodes+i].Name)

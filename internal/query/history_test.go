@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-type positions = map[order.Shard]order.Position
+type positions = map[logtypes.Shard]logtypes.Position
 
 // history is what clients sent and got back.
 type history struct {
@@ -62,13 +62,17 @@ func (h *history) exact(o observed) string {
 }
 
 func (h *history) ask(c *cluster, n *Node) error {
+	return h.askOver(c, n, observed{from: rand.Int64N(2) * rand.Int64N(500), to: 2000 - rand.Int64N(2)*rand.Int64N(1500)})
+}
+
+func (h *history) askOver(c *cluster, n *Node, o observed) error {
 	h.mu.Lock()
 	acknowledged, reported := maps.Clone(h.acknowledged), maps.Clone(h.reported)
 	h.mu.Unlock()
-	o := observed{from: rand.Int64N(2) * rand.Int64N(500), to: 2000 - rand.Int64N(2)*rand.Int64N(1500)}
 	text := fmt.Sprintf("SELECT count(*), coalesce(sum(v), 0) FROM d WHERE time >= %s AND time < %s", stamp(o.from), stamp(o.to))
 	var err error
-	if o.Answer, err = n.Query(c.Context(), tenant, Request{SQL: text}); fault.Is(err, fault.ShardsUnavailable) {
+	o.Answer, err = n.Query(c.Context(), tenant, Request{SQL: text})
+	if apierr.Is(err, apierr.ShardsUnavailable) {
 		return nil // Collection here is quicker than any retry.
 	} else if err != nil {
 		return err
@@ -92,8 +96,9 @@ func TestEveryAnswerIsExactFreshAndMonotonic(t *testing.T) {
 	c.must(c.resize(1))
 	h := &history{batches: map[receipt][]event{}, acknowledged: positions{}, reported: positions{}}
 	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
 	var actors sync.WaitGroup
+	defer actors.Wait()
+	defer stop()
 	repeat := func(pause time.Duration, act func() error) {
 		actors.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(pause) {
@@ -123,7 +128,7 @@ func TestEveryAnswerIsExactFreshAndMonotonic(t *testing.T) {
 		return err
 	})
 	repeat(5*time.Millisecond, func() error {
-		replaced, err := c.compact(order.Shard(rand.IntN(16)))
+		replaced, err := c.compact(logtypes.Shard(rand.IntN(16)))
 		if err != nil {
 			return err
 		}
@@ -131,13 +136,21 @@ func TestEveryAnswerIsExactFreshAndMonotonic(t *testing.T) {
 	})
 	for _, n := range c.nodes {
 		repeat(2*time.Millisecond, func() error { return h.ask(c, n) })
+		// A view needs a window of at least a second.
+		repeat(8*time.Millisecond, func() error { return h.askOver(c, n, observed{to: int64(time.Hour)}) })
 	}
 
 	answered := func(n int) func() bool {
 		return func() bool {
 			h.mu.Lock()
 			defer h.mu.Unlock()
-			return len(h.answers) >= n || ctx.Err() != nil
+			overRandomWindows := 0
+			for _, o := range h.answers {
+				if o.to != int64(time.Hour) {
+					overRandomWindows++
+				}
+			}
+			return overRandomWindows >= n || ctx.Err() != nil
 		}
 	}
 	for i, width := range []shard.Width{2, 8, 16} {

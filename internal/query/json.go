@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/lanternwatch/shardlog/internal/grow"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // MarshalJSON returns what AppendJSON appends.
@@ -22,17 +22,43 @@ func (a *Answer) AppendJSON(dst []byte) []byte {
 		return append(appendText(append(dst, `,"type":`...), c.Type), '}')
 	})
 	dst = appendRows(append(dst, `,"rows":`...), a.Rows)
-	dst = appendByShard(append(dst, `,"positions":`...), a.Positions, appendUint)
-	dst = appendByShard(append(dst, `,"expired":`...), a.Expired, func(dst []byte, e Expiry) []byte {
-		dst = appendUint(append(dst, `{"position":`...), e.Position)
-		return append(value.AppendJSON(append(dst, `,"before":`...), value.Time(e.Before.UnixNano())), '}')
-	})
+	dst = a.AppendCoverage(append(dst, ','))
 	dst = value.AppendJSON(append(dst, `,"now":`...), value.Time(a.Now.UnixNano()))
 	dst = strconv.AppendBool(append(dst, `,"partial":`...), a.Partial)
 	dst = appendList(append(dst, `,"missing_shards":`...), a.MissingShards, appendUint)
 	dst = appendList(append(dst, `,"warnings":`...), a.Warnings, appendText)
 	stats, _ := json.Marshal(a.Stats) // Finite numbers cannot fail.
 	return append(append(append(dst, `,"stats":`...), stats...), '}')
+}
+
+// AppendCoverage appends the members of the answer's JSON that say which events it covers.
+func (a *Answer) AppendCoverage(dst []byte) []byte {
+	dst = appendByShard(append(dst, `"positions":`...), a.Positions, appendUint)
+	if a.Datasets == nil {
+		return appendByShard(append(dst, `,"expired":`...), a.Expired, appendExpiry)
+	}
+	dst = a.appendByDataset(append(dst, `,"shards_by_dataset":`...), func(dst []byte, r *DatasetReading) []byte {
+		return appendList(dst, r.Shards, appendUint)
+	})
+	return a.appendByDataset(append(dst, `,"expired_by_dataset":`...), func(dst []byte, r *DatasetReading) []byte {
+		return appendByShard(dst, r.Expired, appendExpiry)
+	})
+}
+
+func appendExpiry(dst []byte, e Expiry) []byte {
+	dst = appendUint(append(dst, `{"position":`...), e.Position)
+	return append(value.AppendJSON(append(dst, `,"before":`...), value.Time(e.Before.UnixNano())), '}')
+}
+
+func (a *Answer) appendByDataset(dst []byte, one func([]byte, *DatasetReading) []byte) []byte {
+	dst = append(dst, '{')
+	for i, name := range slices.Sorted(maps.Keys(a.Datasets)) {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = one(append(appendText(dst, name), ':'), a.Datasets[name])
+	}
+	return append(dst, '}')
 }
 
 // appendRows copies a time that is the last one again, as a chart's buckets mostly
@@ -75,7 +101,7 @@ func appendList[T any](dst []byte, list []T, one func([]byte, T) []byte) []byte 
 	return append(dst, ']')
 }
 
-func appendByShard[T any](dst []byte, m map[order.Shard]T, one func([]byte, T) []byte) []byte {
+func appendByShard[T any](dst []byte, m map[logtypes.Shard]T, one func([]byte, T) []byte) []byte {
 	dst = append(dst, '{')
 	for i, s := range slices.Sorted(maps.Keys(m)) {
 		if i > 0 {

@@ -12,13 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // estate is a dataset with blocks large enough to have pages, and a plain copy of its events.
@@ -26,7 +27,7 @@ type estate struct {
 	*cluster
 	rng     *rand.Rand
 	users   *rand.Zipf
-	shards  []order.Shard
+	shards  []logtypes.Shard
 	began   int64
 	clock   int64
 	batches []*plainBatch
@@ -35,7 +36,7 @@ type estate struct {
 }
 
 type plainBatch struct {
-	shard  order.Shard
+	shard  logtypes.Shard
 	rows   []block.Row
 	block  *block.Block
 	hidden engine.RowSet
@@ -67,7 +68,7 @@ func uploadOf(b *block.Block) shard.Upload {
 	headerBytes, _ := block.HeaderBytes(b.Data())
 	return shard.Upload{
 		Rows: uint32(b.Rows), Bytes: uint32(b.Bytes), HeaderBytes: uint32(headerBytes),
-		MinTime: order.Time(b.MinTime), MaxTime: order.Time(b.MaxTime),
+		MinTime: logtypes.Time(b.MinTime), MaxTime: logtypes.Time(b.MaxTime),
 	}
 }
 
@@ -89,8 +90,9 @@ func (e *estate) arrive(n int) {
 	for key := shard.KeyOf(fmt.Sprint(e.rng.Uint64())); ; {
 		to, err := e.writer.Route(e.Context(), e.id, key)
 		e.must(err)
-		saved, err := e.writer.Save(e.Context(), e.id, to, dataset.Block{Bytes: data, Upload: uploadOf(b), Batches: []shard.Batch{{Key: key}}, Fields: fields})
-		if e.must(err); saved.Position != 0 {
+		saved, err := e.writer.Save(e.Context(), e.id, to, writer.Block{Bytes: data, Upload: uploadOf(b), Batches: []shard.Batch{{Key: key}}, Fields: fields})
+		e.must(err)
+		if saved.Position != 0 {
 			e.batches = append(e.batches, &plainBatch{shard: to, rows: rows, block: b})
 			return
 		}
@@ -126,7 +128,7 @@ func (e *estate) delete() {
 			return r.Fields[field] == text || ms > 999.5
 		}
 	}
-	_, err := e.writer.Delete(e.Context(), e.id, dataset.Deletion{Where: where})
+	_, err := e.writer.Delete(e.Context(), e.id, writer.Deletion{Where: where})
 	e.must(err)
 	e.deletes[where] = matches
 	for _, b := range e.batches {
@@ -136,12 +138,13 @@ func (e *estate) delete() {
 
 func quoted(t int64) string { return "'" + time.Unix(0, t).UTC().Format(time.RFC3339Nano) + "'" }
 
-func (e *estate) expire(s order.Shard) {
+func (e *estate) expire(s logtypes.Shard) {
 	retention := time.Since(time.Unix(0, e.began+e.rng.Int64N((e.clock-e.began)/4))).Truncate(time.Second)
-	_, err := e.writer.Configure(e.Context(), e.id, dataset.Change{Retention: &retention})
+	_, err := e.writer.Configure(e.Context(), e.id, writer.Change{Retention: &retention})
 	e.must(err)
 	result, err := e.writer.Append(e.Context(), s, &shard.Expire{Dataset: e.id})
-	if e.must(err); result.Outcome != shard.Applied {
+	e.must(err)
+	if result.Outcome != shard.Applied {
 		return
 	}
 	before := int64(e.snapshot(s).Expiry.Before)
@@ -153,7 +156,7 @@ func (e *estate) expire(s order.Shard) {
 }
 
 // rewrite merges some blocks, or erases from one, as the compactor does.
-func (e *estate) rewrite(s order.Shard, d *shard.Dataset, at order.Position, blocks []*shard.Block) error {
+func (e *estate) rewrite(s logtypes.Shard, d *shard.Dataset, at logtypes.Position, blocks []*shard.Block) error {
 	record := &shard.Compaction{Dataset: e.id, Stamp: at}
 	var inputs []block.MergeInput
 	for _, b := range blocks {
@@ -162,7 +165,8 @@ func (e *estate) rewrite(s order.Shard, d *shard.Dataset, at order.Position, blo
 			return err
 		}
 		plain := plainBatch{}
-		if plain.block, err = block.Open(data); err == nil && (len(d.DeletesFor(b)) > 0 || d.ExpiredIn(b)) {
+		plain.block, err = block.Open(data)
+		if err == nil && (len(d.DeletesFor(b)) > 0 || d.ExpiredIn(b)) {
 			plain.rows, err = plain.block.ReadRows()
 		}
 		if err != nil {
@@ -295,7 +299,7 @@ func (e *estate) round() {
 	e.must(<-rewritten)
 }
 
-// Pages, picked rows, mended results and abridged replies each have tests of their
+// Pages, picked rows, repaired panes and pruned replies each have tests of their
 // own. Here they meet, at the sizes that production has. SHARDLOG_LARGE_SEED starts a long run.
 func TestLargeBlocksGiveThePlainAnswerThroughDeletesAndRewrites(t *testing.T) {
 	seed, _ := strconv.ParseUint(os.Getenv("SHARDLOG_LARGE_SEED"), 10, 64)
@@ -304,7 +308,8 @@ func TestLargeBlocksGiveThePlainAnswerThroughDeletesAndRewrites(t *testing.T) {
 		nodes, width, batches, rounds = 2+int(seed%3), 4, 100, 40
 	}
 	c := newCluster(t, nodes, 16, func(cfg *Config) {
-		if cfg.Hurry = seed%2 == 1; seed%4 >= 2 {
+		cfg.Hurry = seed%2 == 1
+		if seed%4 >= 2 {
 			cfg.MemoryBytes = 96 << 20 // Columns and results are then evicted all the time.
 		}
 	})
@@ -328,11 +333,11 @@ func TestLargeBlocksGiveThePlainAnswerThroughDeletesAndRewrites(t *testing.T) {
 	for i := 0; i < rounds && !t.Failed(); i++ {
 		e.round()
 	}
-	var mended int64
+	var repaired int64
 	for _, n := range c.nodes {
-		mended += n.scanner.Counts().Mended
+		repaired += n.views.Count(views.PaneRepaired)
 	}
-	if t.Log("mended ", mended); mended == 0 {
+	if repaired == 0 {
 		t.Error("no result was carried through a delete")
 	}
 }

@@ -7,17 +7,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
+	"github.com/lanternwatch/shardlog/internal/query/views"
 )
 
 // metrics have no label for tenants or shards, of which there are thousands.
 type metrics struct {
-	queries, shortcuts, doubts        *prometheus.CounterVec
-	seconds                           prometheus.Histogram
-	rows, blocksScanned, blocksCached prometheus.Counter
-	busySeconds, panics               prometheus.Counter
+	chunks, passes                     *prometheus.CounterVec
+	queries, shortcuts, pruningRetries *prometheus.CounterVec
+	seconds                            prometheus.Histogram
+	rows, blocksScanned, blocksCached  prometheus.Counter
+	busySeconds, panics, restarts      prometheus.Counter
 }
 
 func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
@@ -31,7 +33,7 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	gauge := func(name, help string, read func() int64) {
 		f.NewGaugeFunc(prometheus.GaugeOpts(opts(name, help)), func() float64 { return float64(read()) })
 	}
-	stats := func() cache.Stats { return n.cache.Stats() }
+	stats := func() blockcache.Stats { return n.cache.Stats() }
 	gauge("memory_bytes", "Working memory of the queries under way.", n.memory.Used)
 	gauge("cache_memory_bytes", "Memory that the cache holds.", func() int64 { return stats().MemoryBytes })
 	gauge("cache_disk_bytes", "Disk that the cache holds.", func() int64 { return stats().DiskBytes })
@@ -39,41 +41,75 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	counter("cache_evictions_total", "Cache entries dropped for lack of room.", func() int64 { return stats().Evictions })
 	counter("fetches_total", "Reads from the blob service.", func() int64 { return stats().Fetches })
 	counter("fetched_bytes_total", "Bytes read from the blob service.", func() int64 { return stats().FetchedBytes })
-	gauge("repeating", "Queries that are remembered in case they repeat.", func() int64 { return n.ahead.Stats().Habits })
-	gauge("repeating_bytes", "Memory that they and their merged results hold.", func() int64 { return n.ahead.Stats().Bytes })
-	counter("rehearsals_total", "Times that a repeating query was prepared for.", func() int64 { return n.ahead.Stats().Rehearsals })
-	f.NewCounterFunc(opts("rehearsal_seconds_total", "Time for which that held this node's processors."), func() float64 { return n.ahead.Stats().Busy.Seconds() })
-	counter("mended_results_total", "Kept results that were carried through a delete or an erasure without a rescan.", func() int64 { return n.ahead.Stats().Mended })
-	counter("merged_results_total", "Kept results that were made by merging others.", func() int64 { return n.ahead.Stats().Merged })
-	counter("dictionary_renewals_total", "Dictionaries that were rid of unused values, with their results kept.", func() int64 {
-		done, _ := n.scanner.Renewals()
-		return done
-	})
-	counter("dictionary_losses_total", "Dictionaries that were dropped with their results, because that failed or took too long.", func() int64 {
-		_, failed := n.scanner.Renewals()
-		return failed
-	})
+	f.NewGaugeFunc(prometheus.GaugeOpts(opts("core_wait_ratio", "Time that the node's threads wait for a core, for each second that they run.")), n.cpu.CoreWait)
+	gauge("views", "Views that are being maintained.", n.views.Active)
+	gauge("view_bytes", "Memory that views hold.", n.views.Bytes)
+	gauge("standby_views", "Queries that another node serves, and that would get views here if it failed.", func() int64 { return int64(n.views.OnStandby()) })
+	f.NewCounterFunc(opts("view_seconds_total", "The part of busy_seconds_total that went on maintaining and auditing views."), func() float64 { return n.views.Busy().Seconds() })
+	f.NewCounterFunc(opts("view_saving_seconds_total", "The part of view_seconds_total that went on saving slices."), func() float64 { return n.views.Saving().Seconds() })
+	for event, name := range views.EventNames {
+		events := opts("view_events_total", "What has happened to views. An audit_mismatch is a bug.")
+		events.ConstLabels = prometheus.Labels{"event": name}
+		f.NewCounterFunc(events, func() float64 { return float64(n.views.Count(views.Event(event))) })
+	}
+	counter("dictionary_compactions_total", "Dictionaries that were replaced by empty ones, to be rid of unused values.", n.scanner.DictionaryCompactions)
 	gauge("dictionary_bytes", "Memory that dictionaries hold.", n.scanner.DictionaryBytes)
+	gauge("holds", "Statements for which this node holds snapshots.", func() int64 { return int64(n.leaf.Holds()) })
 	counter("memory_waits_total", "Times that a query had to queue for memory and start again.", n.memory.Waits)
 	counter("hedges_total", "Second tries begun while the first was under way.", func() int64 { return n.peers.Counts().Hedges })
 	counter("hedges_won_total", "Second tries that beat the first.", func() int64 { return n.peers.Counts().HedgesWon })
 	counter("failovers_total", "Tries that failed by their node's fault.", func() int64 { return n.peers.Counts().Failovers })
 	counter("rescans_total", "Scans begun again because a block could not be read.", n.leaf.Rescans)
 	counter("unreadable_shards_total", "Times that this node gave a shard up.", n.leaf.Unreadable)
-	return &metrics{
-		queries:   f.NewCounterVec(opts("requests_total", "Queries that clients sent to this node, by outcome."), []string{"outcome"}),
-		shortcuts: f.NewCounterVec(opts("shortcuts_total", "Replies and answers that were made without going through all of a large result, by how."), []string{"kind"}),
-		doubts:    f.NewCounterVec(opts("doubts_total", "Queries asked again because replies left out too much, by what was then asked for whole."), []string{"whole"}),
+	m := &metrics{
+		chunks:         f.NewCounterVec(opts("spread_chunks_total", "Parts of long scans that this node gave to others, by outcome."), []string{"outcome"}),
+		passes:         f.NewCounterVec(opts("passes_total", "Passes of queries that were split for lack of memory, by outcome."), []string{"outcome"}),
+		queries:        f.NewCounterVec(opts("requests_total", "Queries that clients sent to this node, by outcome."), []string{"outcome"}),
+		shortcuts:      f.NewCounterVec(opts("shortcuts_total", "Replies and answers that were made without going through all of a large result, by how."), []string{"kind"}),
+		pruningRetries: f.NewCounterVec(opts("pruning_retries_total", "Queries asked again because replies left out too much, by what was then asked for whole."), []string{"whole"}),
 		seconds: f.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlog_query_duration_seconds", Help: "Time from a query's arrival to its outcome.",
 			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2, 5, 10, 30},
 		}),
 		rows:          f.NewCounter(opts("rows_scanned_total", "Rows scanned for this node's answers.")),
 		blocksScanned: f.NewCounter(opts("blocks_scanned_total", "Blocks scanned for this node's answers.")),
-		blocksCached:  f.NewCounter(opts("blocks_cached_total", "Cached results of blocks in this node's answers.")),
+		blocksCached:  f.NewCounter(opts("blocks_cached_total", "Results from views in this node's answers.")),
 		busySeconds:   f.NewCounter(opts("busy_seconds_total", "Time for which queries held this node's processors.")),
+		restarts:      f.NewCounter(opts("restarts_total", "Statements begun again because two of their scans read a shard at different positions.")),
 		panics:        f.NewCounter(opts("panics_total", "Queries that met a bug.")),
 	}
+	m.startAtZero()
+	return m
+}
+
+// startAtZero makes every series exist before it first counts.
+func (m *metrics) startAtZero() {
+	for _, outcome := range []string{"ok", "too_large", "failed"} {
+		m.chunks.WithLabelValues(outcome)
+		m.passes.WithLabelValues(outcome)
+	}
+	for _, outcome := range []string{"ok", "partial", "cancelled"} {
+		m.queries.WithLabelValues(outcome)
+	}
+	for _, code := range apierr.Codes {
+		m.queries.WithLabelValues(string(code))
+	}
+	for _, kind := range engine.ShortcutNames {
+		m.shortcuts.WithLabelValues(kind)
+	}
+	m.pruningRetries.WithLabelValues("groups")
+	m.pruningRetries.WithLabelValues("all")
+}
+
+// partOutcome says how a chunk or a pass went.
+func partOutcome(err error) string {
+	switch {
+	case err == nil:
+		return "ok"
+	case isTooLarge(err):
+		return "too_large"
+	}
+	return "failed"
 }
 
 func (m *metrics) noteShortcuts(taken engine.Shortcuts) {
@@ -90,7 +126,7 @@ func (m *metrics) observe(client context.Context, a *Answer, err error, took tim
 	case err != nil && client.Err() == context.Canceled:
 		outcome = "cancelled"
 	case err != nil:
-		outcome = string(fault.From(err).Code)
+		outcome = string(apierr.From(err).Code)
 	case a.Partial:
 		outcome = "partial"
 	}

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 type countedStore struct {
@@ -32,9 +32,9 @@ func (c *cluster) saveKept(list []block.Row, fields ...shard.Field) {
 	to, err := c.writer.Route(c.Context(), c.id, shard.Key{})
 	c.must(err)
 	upload := shard.Upload{
-		Rows: uint32(len(list)), HeaderBytes: uint32(headerBytes), MinTime: order.Time(list[0].Time), MaxTime: order.Time(list[len(list)-1].Time),
+		Rows: uint32(len(list)), HeaderBytes: uint32(headerBytes), MinTime: logtypes.Time(list[0].Time), MaxTime: logtypes.Time(list[len(list)-1].Time),
 	}
-	_, err = c.writer.Save(c.Context(), c.id, to, dataset.Block{Bytes: data, Upload: upload, Batches: []shard.Batch{{}}, Fields: fields})
+	_, err = c.writer.Save(c.Context(), c.id, to, writer.Block{Bytes: data, Upload: upload, Batches: []shard.Batch{{}}, Fields: fields})
 	c.must(err)
 }
 
@@ -42,6 +42,7 @@ func TestEdgesAndDeletesReadOnlyPartsOfALargeBlock(t *testing.T) {
 	const rows = 200_000
 	store := new(countedStore)
 	c := newCluster(t, 1, 1, func(cfg *Config) { store.Store, cfg.Blobs = cfg.Blobs, store })
+	c.scanOnly = true
 	userOf := func(i int) string { return fmt.Sprint("user-", i/2*7919%30_011) }
 	valueOf := func(i int) int { return int(uint32(i) * 2654435761) }
 	list, deleted := make([]block.Row, rows), map[string]bool{}
@@ -63,14 +64,15 @@ func TestEdgesAndDeletesReadOnlyPartsOfALargeBlock(t *testing.T) {
 		return store.bytes.Load() - before
 	}
 	remove := func(who string) {
-		_, err := c.writer.Delete(t.Context(), c.id, dataset.Deletion{Where: "who = '" + who + "'"})
+		_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "who = '" + who + "'"})
 		c.must(err)
 		deleted[who] = true
 	}
 	if fetched := check(131_000, 140_000); fetched > 4*rows/3 {
 		t.Errorf("an edge fetched %d bytes, and all of v takes %d", fetched, 4*rows)
 	}
-	if remove("nobody"); check(131_001, 140_000) > 1000 {
+	remove("nobody")
+	if check(131_001, 140_000) > 1000 {
 		t.Error("a delete that the filter rules out fetched a column")
 	}
 	for _, row := range []int{131_071, 131_072, 0, rows - 1} {

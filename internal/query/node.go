@@ -2,16 +2,18 @@
 // plans the query, has each shard read by one node, and merges the replies.
 // Every node is also a leaf for the others.
 //
-//	fanout  one whole reply per shard, despite failures
-//	leaf    fresh snapshots of shards, and the messages between nodes
-//	ahead   the work of repeating queries, done before they are asked
-//	scan    snapshots to a partial result: deletes, read-ahead, cached results
-//	shelf   a repeating query's kept results, and which of them a snapshot can use
-//	cache   blocks and what is derived from them
-//	sched   processors and admission, fairly between tenants
-//	budget  the working memory of queries
+//	fanout        one whole reply per shard, despite failures
+//	spread        a long scan, shared out between nodes by block
+//	passes        a result that is too large for memory, a part at a time
+//	leaf          fresh snapshots of shards, and the messages between nodes
+//	views         the results of repeating queries, kept current along the log
+//	scan          snapshots to a partial result: deletes and read-ahead
+//	blockcache    blocks and what is derived from them
+//	admit/sched   processors and admission, fairly between tenants
+//	admit/budget  the working memory of queries
+//	admit/guard   a panic as one query's error
+//	activity      running and slow queries, and processor time, by tenant
 //	memo    a bounded map for what is cheap to lose
-//	guard   a panic as one query's error
 //
 // docs/queries.md is the operator's view.
 package query
@@ -28,40 +30,44 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/place"
-	"github.com/lanternwatch/shardlog/internal/query/ahead"
-	"github.com/lanternwatch/shardlog/internal/query/budget"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/activity"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
-	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/query/spread"
+	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
-	defaultMemoryBytes       = 2 << 30
-	defaultCacheDiskBytes    = 4 << 30
-	defaultConcurrentQueries = 64
+	defaultMemoryBytes    = 2 << 30
+	defaultCacheDiskBytes = 4 << 30
 
 	// Percentages of the memory budget. The rest is for catalogs, buffers, and
 	// the room that the garbage collector needs.
 	cacheShare      = 48 // of which queries may take back lentShare
-	keptShare       = 30 // the part of that for repeating queries' results
+	keptShare       = 30 // the part of that for views
 	lentShare       = 15
 	dictionaryShare = 9
 	borrowedShare   = 9 // what dictionaries may take from the cache besides
 	workingShare    = 35
 	statementShare  = 4
+	planShare       = 2 // of composite statements, which mostly take a third of what they count for
 	unsentShare     = 4 // for each tenant
 
 	// maxQueries bounds the queries that clients have under way on one node, and
@@ -72,13 +78,13 @@ const (
 	// maxMemoryWait is how long in all a query queues for memory on one node.
 	maxMemoryWait = 15 * time.Second
 
-	// Above standbyLoad a node does not stand by for others: waits are short only
-	// while bursts find idle processors. Above hedgingLoad it does not race slow
-	// nodes, since the second try would be cold and would slow all else.
-	standbyLoad = 0.65
+	// Above hedgingLoad a node does not hedge against slow nodes, since the second
+	// try would be cold and would slow all else.
 	hedgingLoad = 0.8
 
 	maxGuesses = 1 << 16
+
+	hurryRowsPerNode = 16 << 10
 )
 
 // Member is a query node: its Name, Host and advertised rpc Addr.
@@ -86,8 +92,8 @@ type Member = place.Node
 
 // Config describes a query node.
 type Config struct {
-	// Name is this node's, as in Members.
-	Name string
+	// Name and Host are this node's, as in Members.
+	Name, Host string
 	// Members are the query nodes to start from. See SetMembers.
 	Members []Member
 	// Shards is the cluster's number of shards.
@@ -106,13 +112,18 @@ type Config struct {
 	// CacheDir is a folder for the disk cache alone, which empties it at the
 	// start. Nil means no disk cache.
 	CacheDir disk.Dir
-	// CacheDiskBytes is 4 GiB by default.
+	// Dir, if set, keeps the tenants' processor time and their repeating queries across restarts.
+	Dir disk.Dir
+	// CacheDiskBytes is 4 GiB by default, and at most a sixteenth of the disk.
 	CacheDiskBytes int64
 	// Processors is how many goroutines scan at once, GOMAXPROCS by default.
 	Processors int
 	// Load tells how busy the node's processors are, from 0 to 1, counting other
 	// processes too. Work that can be spared is left out when it is high. Nil means 0.
 	Load func() float64
+	// CoreWait and HeapExcess are those of a pressure.Gauge. Nil means 0.
+	CoreWait   func() float64
+	HeapExcess func() int64
 
 	// Hurry shortens upkeep and lowers thresholds, so that small tests reach all paths.
 	Hurry bool
@@ -121,7 +132,7 @@ type Config struct {
 }
 
 // Node answers queries. It is safe for concurrent use, and every error from its
-// methods is a *fault.Error.
+// methods is a *apierr.Error.
 type Node struct {
 	name    string
 	layout  shard.Layout
@@ -132,28 +143,46 @@ type Node struct {
 
 	pool     *rpc.Pool
 	peers    *fanout.Peers
-	datasets *dataset.Client
+	datasets *writer.Client
 	shards   *replay.Reader
-	cache    *cache.Cache
+	cache    *blockcache.Cache
 	scanner  *scan.Scanner
-	ahead    *ahead.Runner
+	views    *views.Manager
 	leaf     *leaf.Leaf
+	// repeating is the queries that have views here, or on the node that this one stands by for.
+	repeating *repeating
 
-	gate   *sched.Gate
-	cpu    *sched.Scheduler
-	memory *budget.Pool
-	outbox *budget.Outbox
+	gate    *sched.Gate
+	cpu     *sched.Scheduler
+	memory  *budget.Pool
+	outbox  *budget.Outbox
+	members atomic.Pointer[[]Member]
+	// queries and tenantCPU are what tenants do here, and listings bounds the calls that ask for it.
+	queries   *activity.Queries
+	tenantCPU *activity.CPU
+	listings  *sched.Gate
 	// queryMemory is a query's limit unless its tenant has another.
 	queryMemory int64
-	// These are for messages to standbys, lessons, and scans passed to heirs.
+	// rowsPerNode is how much of a long scan it takes to call on another node.
+	rowsPerNode int64
+	// locator, which may be nil, tells which blocks have a copy on host, or on another node's.
+	locator blob.Locator
+	host    string
+	// These are for messages to standbys, id lookups, and scans passed to next owners.
 	telling, learning, shadowing detached
+	// releasing is for the messages that end holds.
+	releasing detached
+	openHolds openHolds
 
 	statements *memo.Map[statementKey, *sql.Statement]
+	plans      *memo.Map[statementKey, *relational.Kept]
 	// These are guesses, which save time and decide nothing.
-	spans      *memo.Map[shard.DatasetID, uint32]
-	waits      *memo.Map[queryKind, time.Duration]
-	reputes    *memo.Map[queryKind, sched.Repute]
-	unabridged *memo.Map[queryKind, time.Time]
+	spans       *memo.Map[shard.DatasetID, uint32]
+	waits       *memo.Map[queryKind, time.Duration]
+	costClasses *memo.Map[queryKind, sched.CostClass]
+	unpruned    *memo.Map[queryKind, time.Time]
+	// splitKinds has when each kind of query last ran out of memory.
+	splitKinds *memo.Map[queryKind, time.Time]
 }
 
 // New registers the node's handlers with cfg.Server. The caller must Run it.
@@ -167,69 +196,100 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	if cfg.Load == nil {
 		cfg.Load = func() float64 { return 0 }
 	}
+	if cfg.CoreWait == nil {
+		cfg.CoreWait = func() float64 { return 0 }
+	}
+	if cfg.HeapExcess == nil {
+		cfg.HeapExcess = func() int64 { return 0 }
+	}
 	memoryBytes := cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
 	n := &Node{
 		name: cfg.Name, layout: shard.Layout{Shards: uint32(cfg.Shards)}, now: cfg.Now, logger: logger, pool: cfg.Peers,
-		telling:    newDetached(maxTellings, tellTimeout),
-		learning:   newDetached(maxLessons, lessonTimeout),
-		shadowing:  newDetached(maxShadows, shadowTimeout),
-		gate:       sched.NewGate(maxQueries, maxQueueWait),
-		cpu:        sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
-		memory:     budget.NewPool(memoryBytes / 100 * workingShare),
-		outbox:     budget.NewOutbox(memoryBytes / 100 * unsentShare),
-		statements: memo.New[statementKey, *sql.Statement](int(memoryBytes / 100 * statementShare)),
-		spans:      memo.New[shard.DatasetID, uint32](maxGuesses),
-		waits:      memo.New[queryKind, time.Duration](maxGuesses),
-		reputes:    memo.New[queryKind, sched.Repute](maxGuesses),
-		unabridged: memo.New[queryKind, time.Time](maxGuesses),
+		telling:     newDetached(maxTellings, tellTimeout),
+		learning:    newDetached(maxLookups, lookupTimeout),
+		shadowing:   newDetached(maxShadows, shadowTimeout),
+		releasing:   newDetached(maxReleases, releaseTimeout),
+		gate:        sched.NewGate(maxQueries, maxQueueWait),
+		cpu:         sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
+		memory:      budget.NewPool(memoryBytes / 100 * workingShare),
+		outbox:      budget.NewOutbox(memoryBytes / 100 * unsentShare),
+		statements:  memo.New[statementKey, *sql.Statement](int(memoryBytes / 100 * statementShare)),
+		plans:       memo.New[statementKey, *relational.Kept](int(memoryBytes / 100 * planShare)),
+		spans:       memo.New[shard.DatasetID, uint32](maxGuesses),
+		waits:       memo.New[queryKind, time.Duration](maxGuesses),
+		costClasses: memo.New[queryKind, sched.CostClass](maxGuesses),
+		unpruned:    memo.New[queryKind, time.Time](maxGuesses),
+		splitKinds:  memo.New[queryKind, time.Time](maxGuesses),
+		rowsPerNode: spread.DefaultRowsPerNode,
 	}
+	n.host, n.repeating = cfg.Host, newRepeating(cfg.Dir, cfg.Hurry)
+	n.locator, _ = cfg.Blobs.(blob.Locator)
+	if cfg.Hurry {
+		n.rowsPerNode = hurryRowsPerNode
+	}
+	n.cpu.CoreWait = cfg.CoreWait
 	n.queryMemory = n.memory.Largest() * 2 / 3
 	n.peers = fanout.NewPeers(cfg.Name, n.ping)
-	n.peers.SetMembers(cfg.Members)
-	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad }
-	n.datasets = dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now})
-	n.cache = cache.New(cache.Config{
+	n.queries, n.listings = activity.NewQueries(cfg.Name), sched.NewGate(maxQueries, maxQueueWait)
+	var err error
+	n.tenantCPU, err = activity.LoadCPU(cfg.Dir)
+	if err != nil {
+		logger.Warn("the tenants' processor time starts from zero", "error", err)
+	}
+	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad || n.cpu.Contended() }
+	n.datasets = writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now})
+	n.cache = blockcache.New(blockcache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
 		Reclaimed: func() int64 {
-			return max(n.memory.Used()-memoryBytes/100*(workingShare-lentShare), 0) +
+			return cfg.HeapExcess() + max(n.memory.Used()-memoryBytes/100*(workingShare-lentShare), 0) +
 				max(n.scanner.DictionaryBytes()-memoryBytes/100*dictionaryShare, 0)
 		},
 	}, logger)
-	n.scanner = scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry, logger)
+	n.scanner = scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry)
 	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
-		Applied: func(s order.Shard, c *shard.Catalog, r shard.Record) {
+		Applied: func(s logtypes.Shard, c *shard.Catalog, r shard.Record) {
 			n.scanner.Applied(r)
-			n.scanner.NoteHeir(s, c, r)
+			n.views.Applied(s, c, r)
 		},
 	})
-	n.ahead = ahead.New(ahead.Config{
-		Scanner: n.scanner, Peek: n.peek, Owns: n.peers.Owns, Busy: func() bool { return cfg.Load() > standbyLoad },
-		CPU: n.cpu, Memory: n.memory, WorkBytes: n.queryMemory / 2, Cache: n.cache, KeepBytes: memoryBytes / 100 * keptShare,
+	n.views = views.New(views.Config{
+		Layout: n.layout, Shards: n.shards, Writer: n.datasets, Follow: func(shards []logtypes.Shard) { n.leaf.Follow(shards) }, Scanner: n.scanner,
+		NewlyHidden: n.newlyHidden, CPU: n.cpu, Used: n.chargeCPU, Memory: n.memory, StepBytes: n.queryMemory / 2,
+		KeepBytes: memoryBytes / 100 * keptShare, Lend: n.cache.Lend, Excess: cfg.HeapExcess, Contended: n.cpu.Contended,
+		Hurry: cfg.Hurry, Now: cfg.Now,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{
 		Layout: n.layout, Log: cfg.Log, Shards: n.shards, Cache: n.cache,
-		Scanner: n.ahead, Assigned: n.peers.Assigned, Hurry: cfg.Hurry,
+		Scanner: n.views, Assigned: n.peers.Assigned, Hurry: cfg.Hurry,
 	}, logger)
+	n.SetMembers(cfg.Members)
 	n.metrics = newMetrics(n, registry)
 	cfg.Server.Handle(methodRead, n.handleRead)
+	cfg.Server.Handle(methodHelp, n.handleHelp)
+	cfg.Server.Handle(methodHidden, n.handleHidden)
+	cfg.Server.Handle(remotesearch.Method, n.handleSearch)
 	cfg.Server.Handle(methodNumber, n.handleNumber)
 	cfg.Server.Handle(methodShadow, n.handleShadow)
+	cfg.Server.Handle(methodDryRun, n.handleDryRun)
+	cfg.Server.Handle(methodRelease, n.handleRelease)
+	cfg.Server.Handle(methodRenew, n.handleRenew)
+	cfg.Server.Handle(methodActivity, n.handleActivity)
 	cfg.Server.Handle(methodPing, n.handlePing)
 	return n, nil
 }
 
-func (n *Node) peek(id shard.DatasetID, s order.Shard) (v scan.View, followed bool) {
-	followed = n.shards.Peek(s, func(c *shard.Catalog) { v = scan.View{Shard: s, Position: c.Position, Dataset: c.Dataset(id)} })
-	return v, followed
-}
-
 // Run does the node's upkeep until ctx ends, and then releases what it holds.
 func (n *Node) Run(ctx context.Context) error {
-	var rehearsals sync.WaitGroup
-	rehearsals.Go(func() { n.ahead.Run(ctx) })
+	var keeping sync.WaitGroup
+	defer keeping.Wait()
+	keeping.Go(func() { n.keepActivity(ctx) })
+	keeping.Go(func() { n.keepRepeating(ctx) })
+	keeping.Go(func() { n.keepHolds(ctx) })
+	var maintaining sync.WaitGroup
+	maintaining.Go(func() { n.views.Run(ctx) })
 	n.leaf.Run(ctx)
-	rehearsals.Wait()
+	maintaining.Wait()
 	n.stopped.Store(true)
 	n.scanner.Close()
 	n.shards.Close()
@@ -248,7 +308,11 @@ func (n *Node) Ready() error {
 
 // SetMembers replaces the nodes that shards are assigned to. Leave out those
 // that are draining. A node that is left out still answers.
-func (n *Node) SetMembers(members []Member) { n.peers.SetMembers(members) }
+func (n *Node) SetMembers(members []Member) {
+	n.members.Store(&members)
+	n.peers.SetMembers(members)
+	n.views.SetNodes(len(members))
+}
 
 // SetOverrides names the shards that were moved between query nodes, or are being.
 func (n *Node) SetOverrides(o place.Overrides) { n.peers.SetOverrides(o) }

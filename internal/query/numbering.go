@@ -5,33 +5,33 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/guard"
+	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
-	"github.com/lanternwatch/shardlog/internal/query/sched"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
-// A query for distinct counts is led by the node of its dataset's home shard, so
+// A query for distinct counts is merged by the node of its dataset's home shard, so
 // that the others always send to the same node, and can do so in its numbers. They
 // learn those here, after they have replied.
 
 const (
-	// maxLessons bounds the lessons that are under way, and lessonTimeout how long
+	// maxLookups bounds the id lookups that are under way, and lookupTimeout how long
 	// each is. One that is dropped comes again with the next query.
-	maxLessons    = 16
-	lessonTimeout = 10 * time.Second
+	maxLookups    = 16
+	lookupTimeout = 10 * time.Second
 )
 
-// learn asks the request's leader for the numbers that its reply had to do without.
-func (n *Node) learn(req *leaf.Request, lessons []*engine.Lesson) {
-	addr := req.Leader
-	for _, lesson := range lessons {
-		head := wire.AppendString(wire.AppendString(wire.AppendUvarint(nil, req.Dataset.Tenant), req.Dataset.Name), lesson.Field)
+// learn asks the root of the request's merge for the numbers that its reply had to do without.
+func (n *Node) learn(req *leaf.Request, lookups []*engine.IDLookup) {
+	addr := req.RootAddr
+	for _, lookup := range lookups {
+		head := wire.AppendString(wire.AppendString(wire.AppendUvarint(nil, req.Dataset.Tenant), req.Dataset.Name), lookup.Field)
 		started := n.learning.start(func(ctx context.Context) {
 			_ = guard.Run(func() error {
-				return lesson.Learn(func(question []byte) ([]byte, error) { return n.pool.Call(ctx, addr, methodNumber, head, question) })
+				return lookup.Learn(func(question []byte) ([]byte, error) { return n.pool.Call(ctx, addr, methodNumber, head, question) })
 			})
 		})
 		if !started {

@@ -7,46 +7,63 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/query/budget"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
-	"github.com/lanternwatch/shardlog/internal/query/guard"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // A change to a message gets a new method name. Nodes of two versions then see
 // each other as down, and each serves the shards itself.
 const (
-	methodRead   = "query.read.7"
-	methodNumber = "query.number.1"
-	methodShadow = "query.shadow.1"
-	methodPing   = "query.ping.1"
+	methodRead    = "query.read.11"
+	methodNumber  = "query.number.1"
+	methodShadow  = "query.shadow.1"
+	methodRelease = "query.release.1"
+	methodRenew   = "query.renew.1"
+	methodPing    = "query.ping.1"
 )
 
 // finalCodes are the failures that end a query wherever they happen. They cross
 // the wire as rpc.CodeUser plus their index.
-var finalCodes = []fault.Code{fault.QueryTooLarge, fault.NumericOverflow, fault.OverLimit, fault.Internal}
+var finalCodes = []apierr.Code{apierr.QueryTooLarge, apierr.NumericOverflow, apierr.OverLimit, apierr.Internal}
+
+// codeOutOfMemory is kept apart from QueryTooLarge, since splitting the query may help.
+const codeOutOfMemory = rpc.CodeUser + 16
+
+// finalErrorOf returns the failure that another node has reported, or nil if err is nil or the node's own.
+func finalErrorOf(err error) error {
+	remote, ok := errors.AsType[*rpc.Error](err)
+	if !ok {
+		return nil
+	}
+	switch i := int(remote.Code) - int(rpc.CodeUser); {
+	case remote.Code == codeOutOfMemory:
+		return budget.ErrTooLarge
+	case remote.Code == rpc.CodeDeadline:
+		return errTimeout
+	case i >= 0 && i < len(finalCodes):
+		return apierr.New(finalCodes[i], "%s", remote.Message)
+	}
+	return nil
+}
 
 // call has another node do a request.
-func (e *errand) call(ctx context.Context, addr string, req *leaf.Request) (piece, error) {
+func (e *execution) call(ctx context.Context, addr string, req *leaf.Request) (nodeReply, error) {
 	body, err := e.node.pool.Call(ctx, addr, methodRead, req.Append(nil))
-	if remote, ok := errors.AsType[*rpc.Error](err); ok {
-		if i := int(remote.Code) - int(rpc.CodeUser); i >= 0 && i < len(finalCodes) {
-			return piece{}, fault.New(finalCodes[i], "%s", remote.Message)
-		}
-		if remote.Code == rpc.CodeDeadline {
-			return piece{}, errTimeout
-		}
+	if final := finalErrorOf(err); final != nil {
+		return nodeReply{}, final
 	}
-	var p piece
+	var p nodeReply
 	if err == nil {
 		p.Reply, p.encoded, err = leaf.DecodeReply(body, planFor(req, e.plan))
 	}
 	if err != nil {
-		return piece{}, fmt.Errorf("%w: %s: %v", fanout.ErrNodeFailed, addr, err)
+		return nodeReply{}, fmt.Errorf("%w: %s: %v", fanout.ErrNodeFailed, addr, err)
 	}
 	if p.Result != nil {
 		return p, e.memory.Grow(sizeOf(p.Result.Rows))
@@ -61,13 +78,21 @@ func planFor(req *leaf.Request, plan *sql.Plan) *sql.Plan {
 	return plan
 }
 
-func (n *Node) handleRead(ctx context.Context, body []byte) (reply []byte, err error) {
+func (n *Node) handleRead(ctx context.Context, body []byte) ([]byte, error) {
+	return n.handle(ctx, body, n.read)
+}
+
+// handle serves a call from another node, and gives its error the form that finalErrorOf reads.
+func (n *Node) handle(ctx context.Context, body []byte, serve func(context.Context, []byte) ([]byte, error)) (reply []byte, err error) {
 	err = guard.Run(func() error {
-		reply, err = n.read(ctx, body)
+		reply, err = serve(ctx, body)
 		return err
 	})
 	if err == nil || ctx.Err() != nil {
 		return reply, errors.Join(err, ctx.Err())
+	}
+	if isOutOfMemory(err) {
+		return nil, rpc.Errorf(codeOutOfMemory, "%v", err)
 	}
 	f := n.classify(err)
 	if i := slices.Index(finalCodes, f.Code); i >= 0 {
@@ -77,28 +102,31 @@ func (n *Node) handleRead(ctx context.Context, body []byte) (reply []byte, err e
 }
 
 func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx) // which returns the plan's memory
+	defer cancel()
 	req, err := leaf.DecodeRequest(body)
 	if err != nil {
 		return nil, err
 	}
-	if req.Op == leaf.Mention || req.Op == leaf.Expect {
-		return nil, n.standBy(req)
+	if req.Op == leaf.Mention {
+		return nil, n.standBy(ctx, req)
 	}
 	var plan *sql.Plan
 	if req.Op == leaf.Scan {
-		if plan, err = n.plan(req.Dataset.Tenant, req.SQL, req.Now, req.Params); err != nil {
+		plan, err = n.plan(ctx, req)
+		if err != nil {
 			return nil, err
 		}
 	}
 	var encoded []byte
-	err = n.attempt(ctx, *req, plan, func(e *errand) error {
+	err = n.attempt(ctx, *req, plan, func(e *execution) error {
 		encoded, err = e.replyTo(ctx, req)
 		return err
 	})
 	return encoded, err
 }
 
-func (e *errand) replyTo(ctx context.Context, req *leaf.Request) ([]byte, error) {
+func (e *execution) replyTo(ctx context.Context, req *leaf.Request) ([]byte, error) {
 	reply, err := e.serve(ctx, req)
 	if err != nil {
 		return nil, err
@@ -109,8 +137,8 @@ func (e *errand) replyTo(ctx context.Context, req *leaf.Request) ([]byte, error)
 	}
 	defer slot.Release()
 	if req.Finish && reply.IsWhole() {
-		// Given the partial result, the coordinator will have the same doubt.
-		if err := e.finish(slot.Polite(ctx), reply); err != nil && doubtOf(err) == nil {
+		// Given the partial result, the coordinator will find it unproven too.
+		if err := e.finish(slot.Polite(ctx), reply); err != nil && unprovenOf(err) == nil {
 			return nil, err
 		}
 	}
@@ -120,7 +148,7 @@ func (e *errand) replyTo(ctx context.Context, req *leaf.Request) ([]byte, error)
 	encoded, err := reply.Append(nil, e.plan, req.Ask)
 	if reply.Partial != nil {
 		e.node.metrics.noteShortcuts(reply.Partial.Shortcuts())
-		e.node.learn(req, reply.Partial.Lessons())
+		e.node.learn(req, reply.Partial.IDLookups())
 	}
 	if len(encoded) > rpc.MaxMessageBytes {
 		return nil, budget.ErrTooLarge

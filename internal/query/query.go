@@ -3,37 +3,54 @@ package query
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/budget"
-	"github.com/lanternwatch/shardlog/internal/query/guard"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
-	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/query/passes"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/relational"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
-// How long a shard may stay unreadable before it is named. The most outlasts a
-// log's election. Below the least, a hiccup would pass for an outage, so a query
-// with less time than that times out instead.
+// These bound how long a shard may stay unreadable before a query reports it as
+// missing. The maximum outlasts a log's election. Below the minimum, a brief stall
+// would look like an outage, so a query with less time than that times out instead.
 const (
-	minPatience = 500 * time.Millisecond
-	maxPatience = 4 * time.Second
+	minReadTimeout = 500 * time.Millisecond
+	maxReadTimeout = 4 * time.Second
 )
 
-// unabridgedFor is how long a kind of query asks for whole replies once it has needed them.
-const unabridgedFor = 5 * time.Minute
+// unprunedFor is how long a kind of query asks for all groups, and not just the
+// candidates for its top N, once pruned replies have failed to prove its answer.
+const unprunedFor = 5 * time.Minute
 
 // Query runs a query, and gives it up when ctx ends. The caller must Release the answer.
 func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {
 	start := time.Now()
-	err = n.admit(ctx, tenant, req.Timeout, func(ctx context.Context, patience time.Duration) error {
-		answer, err = n.query(ctx, tenant, req, patience)
+	listed, end := n.queries.Begin(ctx, tenant.ID, req.SQL)
+	defer func() { end(err) }()
+	err = n.admit(listed, tenant, req.Timeout, func(ctx context.Context, readTimeout time.Duration) error {
+		if !req.ForAlert && n.gate.IsCutOff(sched.Tenant(tenant.ID)) {
+			return sched.ErrBusy
+		}
+		if req.UntilNow {
+			req.SQL, err = n.boundByNow(ctx, tenant.ID, req.SQL)
+			if err != nil {
+				return err
+			}
+		}
+		answer, err = n.query(ctx, tenant, req, readTimeout)
 		return err
 	})
 	elapsed := time.Since(start)
@@ -48,16 +65,19 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 // admit runs a client's call within its tenant's limit and its time.
 func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, call func(context.Context, time.Duration) error) error {
 	if timeout < 0 {
-		return fault.New(fault.BadRequest, "the timeout is negative")
+		return apierr.New(apierr.BadRequest, "the timeout is negative")
 	}
 	timeout = min(cmp.Or(timeout, DefaultTimeout), MaxTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
 	defer cancel()
 	id := sched.Tenant(tenant.ID)
-	err := n.gate.Enter(ctx, id, cmp.Or(tenant.Limits.ConcurrentQueries, defaultConcurrentQueries))
+	err := n.gate.Enter(ctx, id, int(tenant.Limits.Get(quota.ConcurrentQueries)))
 	if err == nil {
 		defer n.gate.Leave(id)
-		err = guard.Run(func() error { return call(ctx, min(max(timeout*2/3, minPatience), maxPatience)) })
+		err = guard.Run(func() error { return call(ctx, min(max(timeout*2/3, minReadTimeout), maxReadTimeout)) })
+		if err != nil && timeout >= time.Second && errors.Is(ctx.Err(), context.DeadlineExceeded) && n.cpu.Contended() {
+			n.gate.Starved(id)
+		}
 	}
 	if err == nil {
 		return nil
@@ -65,46 +85,94 @@ func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, 
 	if f := n.classify(err); ctx.Err() == nil {
 		return f
 	}
-	return fault.From(context.Cause(ctx)) // Whatever else went wrong followed from this.
+	return apierr.From(context.Cause(ctx)) // Whatever else went wrong followed from this.
 }
 
-func (n *Node) query(ctx context.Context, tenant Tenant, req Request, patience time.Duration) (*Answer, error) {
-	now := n.now().UnixNano()
-	plan, err := n.plan(tenant.ID, req.SQL, now, req.Params)
+func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeout time.Duration) (*Answer, error) {
+	statement, err := n.parse(ctx, tenant.ID, req.SQL)
+	if err != nil {
+		return nil, err
+	}
+	if req.checked != nil {
+		return n.run(ctx, tenant, req, statement, req.checked.Resolved, readTimeout)
+	}
+	if relational.Needed(statement) {
+		return n.compose(ctx, tenant, req, statement, readTimeout)
+	}
+	resolved, warnings, err := n.resolveNames(ctx, tenant.ID, statement, readTimeout)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := n.run(ctx, tenant, req, statement, resolved, readTimeout)
+	if err != nil {
+		return nil, err
+	}
+	id := shard.DatasetID{Tenant: tenant.ID, Name: statement.Dataset()}
+	if err := n.refuseUnknown(ctx, id, answer.unknown, req.UnknownFields, readTimeout); err != nil {
+		answer.Release()
+		return nil, err
+	}
+	answer.Warnings, answer.Resolved = append(answer.Warnings, warnings...), resolved
+	return answer, nil
+}
+
+// run answers a statement whose names have been resolved.
+func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *sql.Statement, resolved map[string]string, readTimeout time.Duration) (*Answer, error) {
+	now := cmp.Or(req.Now, n.now()).UnixNano()
+	plan, err := n.bind(ctx, tenant.ID, statement.Resolve(resolved), now, req.Params)
 	if err != nil {
 		return nil, err
 	}
 	kind := kindOf(tenant.ID, plan, req.NoResultCache)
 	usual, _ := n.waits.Get(kind)
 	whole := leaf.Request{
-		Op: leaf.Scan, Dataset: kind.dataset, Patience: patience, Usual: usual,
-		SQL: req.SQL, Params: req.Params, Now: now,
-		MemoryBytes: cmp.Or(tenant.Limits.QueryMemoryBytes, n.queryMemory), NoResultCache: req.NoResultCache,
+		Op: leaf.Scan, Dataset: kind.dataset, ReadTimeout: readTimeout, Usual: usual,
+		SQL: req.SQL, Resolved: resolved, Params: req.Params, Now: now,
+		MemoryBytes: cmp.Or(tenant.Limits.Get(quota.QueryMemoryBytes), n.queryMemory), NoResultCache: req.NoResultCache,
 	}
-	failed, _ := n.unabridged.Get(kind)
-	whole.Ask = engine.Ask{Abridged: time.Since(failed) > unabridgedFor, Share: 1}
+	failed, _ := n.unpruned.Get(kind)
+	whole.Ask = engine.Ask{Pruned: time.Since(failed) > unprunedFor, Share: 1}
+	outOfMemory, _ := n.splitKinds.Get(kind)
+	splittable := !req.onePass && passes.Splittable(plan)
+	whole.ListOnly = time.Since(outOfMemory) < splitFor && splittable
 	// Each try stands alone, on snapshots of its own, so nothing is held between them.
 	for {
-		answer, err := n.try(ctx, whole, plan, kind, req.AllowPartial)
-		doubt := doubtOf(err)
-		if doubt == nil || !whole.Ask.Abridged {
+		answer, err := n.try(ctx, whole, plan, kind, req)
+		if isOutOfMemory(err) && !whole.ListOnly && splittable {
+			whole.ListOnly = true
+			n.splitKinds.Put(kind, time.Now(), 1)
+			continue
+		}
+		unproven := unprovenOf(err)
+		if unproven == nil || !whole.Ask.Pruned {
 			return answer, err
 		}
-		if whole.Ask = doubt.Next; whole.Ask.Abridged {
-			n.metrics.doubts.WithLabelValues("groups").Inc()
+		whole.Ask = unproven.Next
+		if whole.Ask.Pruned {
+			n.metrics.pruningRetries.WithLabelValues("groups").Inc()
 		} else {
-			n.metrics.doubts.WithLabelValues("all").Inc()
-			n.unabridged.Put(kind, time.Now(), 1)
+			n.metrics.pruningRetries.WithLabelValues("all").Inc()
+			n.unpruned.Put(kind, time.Now(), 1)
 		}
 	}
 }
 
-func (n *Node) try(ctx context.Context, whole leaf.Request, plan *sql.Plan, kind queryKind, allowPartial bool) (answer *Answer, err error) {
-	err = n.attempt(ctx, whole, plan, func(e *errand) error {
-		if answer, err = e.coordinate(ctx, kind, allowPartial); err != nil {
+func (n *Node) try(ctx context.Context, whole leaf.Request, plan *sql.Plan, kind queryKind, req Request) (answer *Answer, err error) {
+	if req.within != nil {
+		e := req.within.executionFor(whole, plan)
+		e.memory = e.memory.Part()
+		answer, err = e.coordinate(ctx, kind, req)
+		if err != nil {
+			e.memory.Close()
+		}
+		return answer, err
+	}
+	err = n.attempt(ctx, whole, plan, func(e *execution) error {
+		answer, err = e.coordinate(ctx, kind, req)
+		if err != nil {
 			return err
 		}
-		// The rows stay charged to the errand until the outbox has taken them over.
+		// The rows stay charged to the execution until the outbox has taken them over.
 		waiting, cancel := context.WithTimeout(ctx, maxMemoryWait)
 		defer cancel()
 		answer.release, err = n.outbox.Enter(waiting, budget.Tenant(whole.Dataset.Tenant), sizeOf(answer.Rows))
@@ -122,26 +190,47 @@ func sizeOf(rows [][]value.Value) (bytes int64) {
 	return bytes
 }
 
-func (e *errand) coordinate(ctx context.Context, kind queryKind, allowPartial bool) (*Answer, error) {
+func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request) (*Answer, error) {
 	if e.plan.Dataset == "" {
 		return e.answer(ctx, &leaf.Reply{})
 	}
 
+	var holders []*place.Node
+	if e.req.ListOnly && !e.req.Hold.IsSet() {
+		hold := e.node.openHold(e.plan.Dataset)
+		e.req.Hold = hold
+		defer func() { e.node.releaseHolds(e.req.Dataset.Tenant, hold, holders) }()
+	}
 	start := time.Now()
 	reply, err := e.readAll(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case len(reply.Failed) == 0:
+	}
+	if e.req.ListOnly {
+		holders = holdersOf(reply.Read)
+	}
+	switch {
+	case len(reply.Failed) == 0 && !e.req.ListOnly:
 		e.node.waits.Put(kind, nextUsual(e.req.Usual, time.Since(start)), 1)
-	case !allowPartial || len(reply.Read) == 0:
+	case len(reply.Failed) > 0 && (!req.AllowPartial || len(reply.Read) == 0):
 		return nil, missing(reply.Failed)
+	}
+	if req.within != nil {
+		if err := req.within.noteRead(e.plan.Dataset, reply); err != nil {
+			return nil, err
+		}
+	}
+	if e.req.ListOnly {
+		// A composite statement has been told which shards were read, so none may be dropped now.
+		if err := e.finishInPasses(ctx, reply, req.AllowPartial && req.within == nil); err != nil {
+			return nil, err
+		}
 	}
 	return e.answer(ctx, reply)
 }
 
 // answer finishes the query from the reply for all of its shards.
-func (e *errand) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error) {
+func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error) {
 	if reply.Result == nil {
 		slot := e.cpu.Slot()
 		if err := slot.Acquire(ctx); err != nil {
@@ -155,8 +244,8 @@ func (e *errand) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error)
 	result := reply.Result
 	a := &Answer{
 		Rows: result.Rows, Warnings: result.Warnings,
-		Positions: make(map[order.Shard]order.Position, len(reply.Read)), Expired: map[order.Shard]Expiry{},
-		Now:     time.Unix(0, e.plan.Now).UTC(),
+		Positions: make(map[logtypes.Shard]logtypes.Position, len(reply.Read)), Expired: map[logtypes.Shard]Expiry{},
+		Now: time.Unix(0, e.plan.Now).UTC(), liveBlocks: reply.Contents.Blocks,
 		Partial: len(reply.Failed) > 0, MissingShards: slices.Sorted(slices.Values(reply.Failed)),
 		Stats: Stats{RowsScanned: reply.Stats.RowsScanned, BlocksScanned: reply.Stats.BlocksScanned, BlocksCached: reply.Stats.BlocksCached},
 	}
@@ -169,14 +258,6 @@ func (e *errand) answer(ctx context.Context, reply *leaf.Reply) (*Answer, error)
 			a.Expired[r.Shard] = Expiry{r.Expiry.Position, r.Expiry.Before.Std()}
 		}
 	}
-	where := "the dataset"
-	if a.Partial {
-		where = "the shards that were read"
-	}
-	for i, known := range reply.Known {
-		if known == 0 {
-			a.Warnings = append(a.Warnings, fmt.Sprintf(`no event in %s has the field "%s", so it is NULL`, where, e.plan.Named[i]))
-		}
-	}
+	a.noteUnknown(e.plan, reply.Known)
 	return a, nil
 }

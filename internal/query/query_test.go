@@ -7,32 +7,35 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/dataset"
-	"github.com/lanternwatch/shardlog/internal/fault"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const countAll = "SELECT count(*) FROM d"
 
 func stamp(nanos int64) string { return "'" + time.Unix(0, nanos).UTC().Format(time.RFC3339Nano) + "'" }
 
-func wantCode(t *testing.T, err error, code fault.Code) *fault.Error {
+func wantCode(t *testing.T, err error, code apierr.Code) *apierr.Error {
 	t.Helper()
-	if !fault.Is(err, code) {
+	if !apierr.Is(err, code) {
 		t.Fatalf("got %v, want %s", err, code)
 	}
-	return fault.From(err)
+	return apierr.From(err)
 }
 
 func TestAnswersListEveryShardAndWarnOfUnknownFields(t *testing.T) {
 	c := newCluster(t, 3, 16)
 	_, err := c.try(Request{SQL: countAll})
-	wantCode(t, err, fault.NotFound)
+	wantCode(t, err, apierr.NotFound)
 	c.must(c.resize(8))
 	c.expect(countAll, "[[0]]")
 	r := c.send(events(100, 1000))
@@ -44,7 +47,8 @@ func TestAnswersListEveryShardAndWarnOfUnknownFields(t *testing.T) {
 	if len(a.Warnings) != 1 || !strings.Contains(a.Warnings[0], "nope") {
 		t.Errorf("warnings: %q", a.Warnings)
 	}
-	if a = c.expect("SELECT count(v) FROM d WHERE time < "+stamp(5), "[[0]]"); len(a.Positions) != 8 || len(a.Warnings) > 0 {
+	a = c.expect("SELECT count(v) FROM d WHERE time < "+stamp(5), "[[0]]")
+	if len(a.Positions) != 8 || len(a.Warnings) > 0 {
 		t.Errorf("with nothing in range: %+v", a)
 	}
 	for _, n := range c.nodes {
@@ -63,7 +67,7 @@ func TestAnswersListEveryShardAndWarnOfUnknownFields(t *testing.T) {
 	}
 	c.expect("SELECT 1 + 1", "[[2]]")
 	_, err = c.try(Request{SQL: "SELEC"})
-	wantCode(t, err, fault.BadQuery)
+	wantCode(t, err, apierr.BadQuery)
 
 	d, err := c.nodes[1].Describe(t.Context(), tenant, "d")
 	c.must(err)
@@ -104,7 +108,7 @@ func TestTenantsWithTheSameNamesShareNothing(t *testing.T) {
 	c.expect(countAll, "[[40000]]")
 	other := Tenant{ID: tenant.ID + 1}
 	_, err := c.nodes[0].Query(t.Context(), other, Request{SQL: countAll})
-	wantCode(t, err, fault.NotFound)
+	wantCode(t, err, apierr.NotFound)
 	c.id.Tenant = other.ID
 	c.send(events(50_000, 0))
 	if a, err := c.nodes[0].Query(t.Context(), other, Request{SQL: countAll}); err != nil || fmt.Sprint(a.Rows) != "[[50000]]" {
@@ -123,77 +127,85 @@ func TestAStaleIdeaOfTheWidthHidesNothingAndAddsNothing(t *testing.T) {
 	if a := c.expect(countAll, "[[41]]"); len(a.Positions) != 32 {
 		t.Errorf("%d positions", len(a.Positions))
 	}
-	_, err := c.writer.Delete(t.Context(), c.id, dataset.Deletion{Where: "true", Covers: shard.Always})
+	_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "true"})
 	c.must(err)
 	c.must(c.resize(2))
 	c.send(events(5, 0))
 	if a := c.expect(countAll, "[[5]]"); len(a.Positions) != 2 {
 		t.Errorf("%d positions", len(a.Positions))
 	}
-	c.must(c.writer.Drop(t.Context(), c.id))
+	c.must(c.writer.Drop(t.Context(), c.id, ""))
 	_, err = c.try(Request{SQL: countAll})
-	wantCode(t, err, fault.NotFound)
+	wantCode(t, err, apierr.NotFound)
 }
 
-func TestCachedResultsNeverOutliveWhatTheyDependOn(t *testing.T) {
-	now := int64(1e9)
-	c := newCluster(t, 1, 1, func(cfg *Config) { cfg.Now = func() time.Time { return time.Unix(0, now) } })
+func TestViewsNeverOutliveWhatTheyDependOn(t *testing.T) {
+	var now atomic.Int64
+	now.Store(1e9)
+	c := newCluster(t, 1, 1, func(cfg *Config) { cfg.Now = func() time.Time { return time.Unix(0, now.Load()) } })
 	s := c.send(events(100, 1000)).shard
 	_, err := c.compact(s)
 	c.must(err)
-	expect := func(text, rows string, cached int64) {
+	expect := func(text, rows string, served bool) {
 		t.Helper()
-		if a := c.expect(text, rows); a.Stats.BlocksCached != cached {
-			t.Errorf("%s: %+v", text, a.Stats)
+		c.expect(text, rows)
+		if served {
+			c.untilServed(text, rows, 0)
 		}
 	}
-	expect(countAll, "[[100]]", 0)
-	expect(countAll, "[[100]]", 1)
+	expect(countAll, "[[100]]", true)
 	if a, _ := c.try(Request{SQL: countAll, NoResultCache: true}); a.Stats.BlocksCached != 0 {
-		t.Error("the cache was not bypassed")
+		t.Error("the view was not bypassed")
 	}
-	// The range is not in the key, so a block that straddles it is scanned.
-	expect(countAll+" WHERE time >= "+stamp(1000), "[[100]]", 1)
-	expect(countAll+" WHERE time >= "+stamp(1001), "[[99]]", 0)
-	expect(countAll+" WHERE time >= "+stamp(1002), "[[98]]", 0)
-	expect(countAll, "[[100]]", 1)
+	// The range is not in the plan's fingerprint, so a pane that straddles it must not be used.
+	expect(countAll+" WHERE time >= "+stamp(1000), "[[100]]", false)
+	expect(countAll+" WHERE time >= "+stamp(1001), "[[99]]", false)
+	expect(countAll+" WHERE time >= "+stamp(1002), "[[98]]", false)
+	expect(countAll, "[[100]]", true)
 
 	const usesNow = "SELECT count(*) FILTER (WHERE time > now() - interval '1 second') FROM d"
-	expect(usesNow, "[[100]]", 0)
-	now += 1049
-	expect(usesNow, "[[50]]", 0)
+	expect(usesNow, "[[100]]", false)
+	now.Add(1049)
+	expect(usesNow, "[[50]]", false)
 
 	// A delete that misses the block keeps its result, also once it is forgotten.
 	at, err := c.deleteKey(77)
 	c.must(err)
-	expect(countAll, "[[100]]", 1)
+	expect(countAll, "[[100]]", true)
 	_, err = c.writer.Append(t.Context(), s, &shard.Restamp{Dataset: c.id, Stamp: at[s], Blocks: []shard.BlockID{c.snapshot(s).Blocks[0].ID}})
 	c.must(err)
-	expect(countAll, "[[100]]", 1)
+	expect(countAll, "[[100]]", true)
 
 	// One that hits it has its rows taken out of the result.
 	for k, want := range []string{"[[90]]", "[[80]]"} {
 		_, err = c.deleteKey(int64(k))
 		c.must(err)
-		expect(countAll, want, 1)
+		expect(countAll, want, true)
 	}
 	c.send(events(10, 1000)) // Above the deletes, so all ten count.
-	expect(countAll, "[[90]]", 1)
+	expect(countAll, "[[90]]", true)
 	_, err = c.compact(s)
 	c.must(err)
 	if len(c.snapshot(s).Deletes) > 0 {
 		t.Fatal("the deletes were not forgotten")
 	}
-	expect(countAll, "[[90]]", 0)
+	expect(countAll, "[[90]]", true)
 }
 
 func TestAWindowThatSlidesOverALargeBlockRescansOnlyItsEdges(t *testing.T) {
 	const rows, width = 400_003, 300_000
 	c := newCluster(t, 1, 1)
-	c.send(events(rows, 1000))
+	const gap = int64(time.Millisecond)
+	list := events(rows, 1000)
+	for i := range list {
+		list[i].time *= gap
+	}
+	_, err := c.compact(c.send(list).shard)
+	c.must(err)
 	hidden := int64(-1)
-	// The steps land before, on and after the first cut, which is at 66,667.
-	for step, from := range []int64{1, 7, 66_666, 66_667, 66_668, 66_669, 70_000, 100_002, 100_003} {
+	var firstPanes int64
+	// The steps land before, on and after the start of a pane.
+	for step, from := range []int64{1, 7, 65_999, 66_000, 66_001, 66_669, 70_000, 100_002, 100_003} {
 		if step == 5 {
 			hidden = 3
 			_, err := c.deleteKey(hidden)
@@ -205,11 +217,18 @@ func TestAWindowThatSlidesOverALargeBlockRescansOnlyItsEdges(t *testing.T) {
 				count, sum = count+1, sum+v
 			}
 		}
-		a := c.expect(fmt.Sprintf("SELECT count(*), sum(v) FROM d WHERE time >= %s AND time < %s", stamp(1000+from), stamp(1000+from+width)),
+		a := c.expect(fmt.Sprintf("SELECT count(*), sum(v) FROM d WHERE time >= %s AND time < %s", stamp((1000+from)*gap), stamp((1000+from+width)*gap)),
 			fmt.Sprintf("[[%d %d]]", count, sum))
-		if step != 0 && step != 5 && a.Stats.RowsScanned > rows/2 {
+		if step != 0 && a.Stats.RowsScanned > rows/8 {
 			t.Errorf("step %d: %+v", step, a.Stats)
 		}
+		if step == 1 { // A query gets its view when it comes for the second time.
+			firstPanes = c.nodes[0].views.Count(views.PaneBuilt)
+		}
+	}
+	// The window is built once, and again after the delete, and slides by a third of its width. One more build would exceed this bound.
+	if built := c.nodes[0].views.Count(views.PaneBuilt); built >= 3*firstPanes {
+		t.Errorf("%d panes were built, and the first window has %d", built, firstPanes)
 	}
 }
 
@@ -221,7 +240,7 @@ func TestExpiryHidesOnlyRowsBelowItsPosition(t *testing.T) {
 	c.must(err)
 	c.expect(countAll, "[[35]]")
 	retention := time.Hour
-	_, err = c.writer.Configure(t.Context(), c.id, dataset.Change{Retention: &retention})
+	_, err = c.writer.Configure(t.Context(), c.id, writer.Change{Retention: &retention})
 	c.must(err)
 	expired, err := c.writer.Append(t.Context(), s, &shard.Expire{Dataset: c.id})
 	c.must(err)
@@ -311,7 +330,7 @@ func TestTheJSONOfAnAnswer(t *testing.T) {
 	at := time.Date(2027, 1, 4, 9, 0, 41, 250e6, time.UTC)
 	a := &Answer{
 		Columns: []Column{{`a"b`, "mixed"}}, Rows: [][]value.Value{{value.Int(1)}, {value.Null}}, Now: at,
-		Positions: map[order.Shard]order.Position{17: 48300, 2: 0}, Expired: map[order.Shard]Expiry{17: {48100, at}},
+		Positions: map[logtypes.Shard]logtypes.Position{17: 48300, 2: 0}, Expired: map[logtypes.Shard]Expiry{17: {48100, at}},
 	}
 	const want = `{"columns": [{"name": "a\"b", "type": "mixed"}], "rows": [[1], [null]], "positions": {"2": 0, "17": 48300},
 		"expired": {"17": {"position": 48100, "before": "2027-01-04T09:00:41.25Z"}}, "now": "2027-01-04T09:00:41.25Z",
@@ -321,4 +340,27 @@ func TestTheJSONOfAnAnswer(t *testing.T) {
 	if json.Unmarshal(a.AppendJSON(nil), &got) != nil || json.Unmarshal([]byte(want), &wanted) != nil || !reflect.DeepEqual(got, wanted) {
 		t.Errorf("%s", a.AppendJSON(nil))
 	}
+}
+
+func TestAQueryWaitsForMemoryThatOthersHold(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.send(events(1000, 0))
+	n := c.nodes[0]
+	var hogs []*budget.Account
+	for n.memory.Used() <= n.memory.Largest()/3*4 {
+		hogs = append(hogs, n.memory.Open(99, 0))
+		_ = hogs[len(hogs)-1].Grow(n.memory.Largest())
+	}
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		if a, err := c.try(Request{SQL: "SELECT sum(k) FROM d"}); err != nil || fmt.Sprint(a.Rows) != "[[4500]]" {
+			t.Errorf("%+v, %v", a, err)
+		}
+	}()
+	c.eventually("it queues", func() bool { return n.memory.Waits() > 0 })
+	for _, hog := range hogs {
+		hog.Close()
+	}
+	<-answered
 }

@@ -4,36 +4,39 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 )
 
-// readAll does the errand on every shard of its dataset.
+// readAll does the execution on every shard of its dataset.
 //
 // Only the home shard can say which those are, and only a snapshot taken for
 // this very query is sure to list the shards of all acknowledged batches. Asking
 // it first would cost a round trip, so the last known span is read at once, home
 // included, and the home's reply then says whether that was right.
-func (e *errand) readAll(ctx context.Context) (*leaf.Reply, error) {
+func (e *execution) readAll(ctx context.Context) (*leaf.Reply, error) {
 	id, layout := e.req.Dataset, e.node.layout
 	span, guessed := e.node.spans.Get(id)
-	// In a large fleet most queries come to a node that has no guess, and most
-	// datasets have one shard. A wider one is not scanned home first, but all at once.
-	span, ifWhole := max(span, 1), !guessed
+	// With ifWhole, a node that is asked for all of the guessed shards scans them only if
+	// they prove to be the whole dataset. Otherwise it just reports the true span, and all
+	// shards are then read at once. That is used when there is no guess, and one shard is
+	// assumed, and for a query that may use views, since those cover the whole dataset.
+	span, ifWhole := max(span, 1), !guessed || mayUseViews(&e.req, e.plan)
 	for {
 		got, err := e.gather(ctx, ifWhole, layout.ReadSet(id, span))
 		if err != nil {
 			return nil, err
 		}
-		declined := ifWhole && slices.ContainsFunc(got.Replies, func(p piece) bool { return p.Home != nil && p.Home.Span != 1 })
+		declined := ifWhole && slices.ContainsFunc(got.Replies, func(p nodeReply) bool { return p.Home != nil && p.Home.Span != span })
 		ifWhole = false
 		for _, p := range got.Replies {
-			if p.Result != nil { // One node had every shard, by the home's word.
+			if p.Result != nil { // One node had every shard that the home shard lists, and finished the query.
 				return p.Reply, checkCover(p.Reply, layout.ReadSet(id, p.Home.Span))
 			}
 		}
 		asked := span
-		if span, err = e.trueSpan(got); err != nil {
+		span, err = e.trueSpan(got)
+		if err != nil {
 			return nil, err
 		}
 		if declined || span < asked {
@@ -51,8 +54,8 @@ func (e *errand) readAll(ctx context.Context) (*leaf.Reply, error) {
 	}
 }
 
-// trueSpan finds the home shard's word among the replies, and remembers it.
-func (e *errand) trueSpan(got pieces) (uint32, error) {
+// trueSpan finds the span that the home shard reported among the replies, and remembers it.
+func (e *execution) trueSpan(got nodeReplies) (uint32, error) {
 	var home *leaf.Home
 	for _, p := range got.Replies {
 		home = home.Later(p.Home)
@@ -65,7 +68,7 @@ func (e *errand) trueSpan(got pieces) (uint32, error) {
 	}
 	if !home.Exists {
 		e.node.spans.Put(e.req.Dataset, 1, 1)
-		return 0, fault.New(fault.NotFound, "there is no dataset named %q", e.req.Dataset.Name)
+		return 0, apierr.New(apierr.NotFound, "there is no dataset named %q", e.req.Dataset.Name)
 	}
 	e.node.spans.Put(e.req.Dataset, home.Span, 1)
 	return home.Span, nil

@@ -4,8 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/query/ahead"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -16,21 +17,32 @@ const (
 	tellTimeout = time.Second
 )
 
+func mayUseViews(req *leaf.Request, plan *sql.Plan) bool {
+	return req.Op == leaf.Scan && plan.Grouped && !req.NoResultCache
+}
+
+// anchorIn returns, for each shard of a dataset, the shard whose nodes keep its views.
+func (n *Node) anchorIn(id shard.DatasetID) func(logtypes.Shard) logtypes.Shard {
+	return func(s logtypes.Shard) logtypes.Shard { return n.views.Anchor(id, s) }
+}
+
 // tellStandbys passes a repeating query, which this node has just served, to the
 // nodes that would serve it otherwise.
 func (n *Node) tellStandbys(served *leaf.Request, plan *sql.Plan) {
-	if served.Op != leaf.Scan || served.NoResultCache {
+	if !mayUseViews(served, plan) || served.Hedge || len(served.Shards) == 0 {
 		return
 	}
-	tell, large := n.ahead.WantsStandby(served.Dataset, plan)
-	if !tell {
+	if n.peers.JustRestarted() {
+		return // A node that restarted with this one would take the mention for a sign that it should stay back.
+	}
+	anchor := n.anchorIn(served.Dataset)
+	if !n.views.ShouldMention(served.Dataset, served.Shards[0], plan, !n.peers.IsFirst(anchor(served.Shards[0]))) {
 		return
 	}
-	for _, try := range n.peers.Standbys(served.Shards) {
+	n.repeating.note(served, plan, time.Now())
+	for _, try := range n.peers.Standbys(served.Shards, anchor) {
 		req := *served
-		if req.Op, req.Shards = leaf.Mention, try.Shards; large {
-			req.Op = leaf.Expect
-		}
+		req.Op, req.Shards = leaf.Mention, try.Shards
 		if !n.telling.start(func(ctx context.Context) { _, _ = n.pool.Call(ctx, try.Node.Addr, methodRead, req.Append(nil)) }) {
 			return
 		}
@@ -38,12 +50,15 @@ func (n *Node) tellStandbys(served *leaf.Request, plan *sql.Plan) {
 }
 
 // standBy takes in what tellStandbys sent.
-func (n *Node) standBy(req *leaf.Request) error {
-	plan, err := n.plan(req.Dataset.Tenant, req.SQL, req.Now, req.Params)
-	if err == nil {
-		n.peers.NoteStandIn(req.Shards)
-		n.leaf.Follow(req.Shards)
-		n.ahead.Expect(ahead.Notice{Dataset: req.Dataset, Plan: plan, Shards: req.Shards, Large: req.Op == leaf.Expect})
+func (n *Node) standBy(ctx context.Context, req *leaf.Request) error {
+	plan, err := n.plan(ctx, req)
+	if err != nil || len(req.Shards) == 0 {
+		return err
 	}
-	return err
+	anchor := n.anchorIn(req.Dataset)(req.Shards[0])
+	n.peers.NoteStandIn(anchor)
+	n.repeating.note(req, plan, time.Now())
+	n.leaf.Follow(req.Shards)
+	n.views.Expect(req.Dataset, req.Shards, plan, n.peers.Owns(anchor))
+	return nil
 }

@@ -3,12 +3,14 @@ package query
 import (
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/query/ahead"
+	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
-func TestAStandbyPreparesForAllQueriesOnceAFewComeToIt(t *testing.T) {
+func TestAStandbyBuildsAllViewsOnceAQueryComesToIt(t *testing.T) {
 	const early, late = "SELECT count(*) FROM d", "SELECT sum(k) FROM d"
-	c := newCluster(t, 2, 1)
+	// A hedged request may have the standby fetch a block, and a busy machine makes any request look slow.
+	// So the nodes are told that they are busy, as their gauges would tell them, and then they do not hedge.
+	c := newCluster(t, 2, 1, func(cfg *Config) { cfg.Load = func() float64 { return 1 } })
 	_, err := c.compact(c.send(events(1000, 0)).shard)
 	c.must(err)
 	for range 2 {
@@ -20,24 +22,57 @@ func TestAStandbyPreparesForAllQueriesOnceAFewComeToIt(t *testing.T) {
 		first = 1
 	}
 	standby := c.nodes[1-first]
-	var told ahead.Stats
-	c.eventually("the standby has looked at both queries", func() bool {
-		told = standby.ahead.Stats()
-		return told.Habits == 2 && told.Rehearsals >= 2
+	c.eventually("the standby has heard of both queries", func() bool {
+		c.expect(early, "[[1000]]")
+		c.expect(late, "[[4500]]")
+		return standby.views.OnStandby() == 2
 	})
-	if n := standby.cache.Stats().Fetches; n > 0 {
-		t.Fatalf("it fetched %d times for small queries that another node serves", n)
+	if n := standby.cache.Stats().Fetches; n > 0 || standby.views.Active() > 0 {
+		t.Fatalf("it fetched %d times for queries that another node serves", n)
 	}
 
 	c.unplug[first]()
 	c.nodes[0] = standby
-	c.expect(early, "[[1000]]")
-	one := standby.ahead.Stats().Bytes - told.Bytes
-	c.eventually("the other query has its result too", func() bool {
-		c.expect(early, "[[1000]]")
-		return standby.ahead.Stats().Bytes >= told.Bytes+2*one
-	})
-	if a := c.expect(late, "[[4500]]"); one <= 0 || a.Stats.RowsScanned > 0 {
-		t.Errorf("a result takes %d bytes, and the other query scanned %d rows", one, a.Stats.RowsScanned)
+	c.untilServed(early, "[[1000]]", 0)
+	if a := c.expect(late, "[[4500]]"); a.Stats.RowsScanned > 0 {
+		t.Errorf("the other query scanned %d rows", a.Stats.RowsScanned)
 	}
+}
+
+func TestARestartedNodeBuildsAllViewsOnceAQueryComesToIt(t *testing.T) {
+	const early, late = "SELECT count(*) FROM d", "SELECT sum(k) FROM d"
+	dir, err := disk.OpenDir(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	saved := newRepeating(dir, true)
+	c := newCluster(t, 1, 1, func(cfg *Config) { cfg.Dir = dir })
+	c.send(events(1000, 0))
+	var file []repeatingQuery
+	c.eventually("both queries are in the file", func() bool {
+		c.expect(early, "[[1000]]")
+		c.expect(late, "[[4500]]")
+		file, _ = saved.load()
+		return len(file) == 2
+	})
+
+	// The same dataset with other rows: the file must decide no answer.
+	restarted := newCluster(t, 1, 1)
+	restarted.send(events(500, 0))
+	for _, q := range file {
+		restarted.must(restarted.nodes[0].recall(t.Context(), q))
+	}
+	restarted.expect(early, "[[500]]")
+	if n := restarted.nodes[0].views.Active(); n != 2 {
+		t.Errorf("one query brought back %d views", n)
+	}
+	restarted.untilServed(late, "[[2250]]", 0)
+
+	c.eventually("the text of queries that have stopped leaves the disk", func() bool {
+		file, err = saved.load()
+		data, _ := dir.Open(repeatingFile)
+		defer data.Close()
+		size, _ := data.Size()
+		return err == nil && len(file) == 0 && size == 9
+	})
 }

@@ -1,8 +1,10 @@
 package query
 
 import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 type statementKey struct {
@@ -13,26 +15,49 @@ type statementKey struct {
 // statementBytesPerChar is about what a parsed statement takes for its text.
 const statementBytesPerChar = 40
 
-// plan parses a text, unless its form keeps coming. One that is seen for the first
+// plan plans the query of a request from its coordinator.
+func (n *Node) plan(ctx context.Context, req *leaf.Request) (*sql.Plan, error) {
+	statement, err := n.parse(ctx, req.Dataset.Tenant, req.SQL)
+	if err != nil {
+		return nil, err
+	}
+	return n.bind(ctx, req.Dataset.Tenant, statement.Resolve(req.Resolved), req.Now, req.Params)
+}
+
+// parse parses a text, unless its form keeps coming. One that is seen for the first
 // time is only noted, so that one-off queries do not push out the alert rules,
 // which return once a minute.
-func (n *Node) plan(tenant TenantID, text string, now int64, params []value.Value) (*sql.Plan, error) {
+func (n *Node) parse(ctx context.Context, tenant TenantID, text string) (statement *sql.Statement, err error) {
+	err = n.metered(ctx, tenant, text, func(*sql.Meter) error {
+		statement, err = n.parseOrRecall(tenant, text)
+		return err
+	})
+	return statement, err
+}
+
+// boundByNow is sql.UntilNow, at the tenant's cost.
+func (n *Node) boundByNow(ctx context.Context, tenant TenantID, text string) (bounded string, err error) {
+	err = n.metered(ctx, tenant, text, func(*sql.Meter) error {
+		bounded, err = sql.UntilNow(text)
+		return err
+	})
+	return bounded, err
+}
+
+func (n *Node) parseOrRecall(tenant TenantID, text string) (*sql.Statement, error) {
 	form := sql.FormOf(text)
 	key := statementKey{tenant, form.Text}
 	parsed, seen := n.statements.Get(key)
 	if !seen {
 		n.statements.Put(key, nil, len(key.text)+64)
 	} else if parsed == nil {
-		if parsed = form.Parse(); parsed != nil {
+		parsed = form.Parse()
+		if parsed != nil {
 			n.statements.Put(key, parsed, len(key.text)*statementBytesPerChar)
 		}
 	}
 	if parsed != nil {
-		return form.Fill(parsed).Bind(now, params...)
+		return form.Fill(parsed), nil
 	}
-	statement, err := sql.Parse(text)
-	if err != nil {
-		return nil, err
-	}
-	return statement.Bind(now, params...)
+	return sql.Parse(text)
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -17,7 +17,7 @@ type StoredBlock struct {
 }
 
 // OpenBlock reads a block's header. Its columns are read under the same ctx.
-func OpenBlock(ctx context.Context, store blob.Store, s order.Shard, b *shard.Block) (StoredBlock, error) {
+func OpenBlock(ctx context.Context, store Getter, s logtypes.Shard, b *shard.Block) (StoredBlock, error) {
 	r := StoredBlock{get: func(offset, length int64) ([]byte, error) { return store.Get(ctx, b.Blob.Name(s), offset, length) }}
 	data, err := r.get(0, int64(b.HeaderBytes))
 	if err == nil {
@@ -45,4 +45,63 @@ func CheckHeader(h *block.Header, b *shard.Block) error {
 		return fmt.Errorf("%w: its header differs from its record", block.ErrDamaged)
 	}
 	return nil
+}
+
+// Find implements engine.Finder. It asks the column's filter first, if it has one.
+func (r StoredBlock) Find(needle engine.Needle) (rows []uint32, ok bool, err error) {
+	if probe, has := r.Probe(needle.Column, needle.Text); has {
+		data, err := r.get(probe.Offset, probe.Length)
+		if err != nil {
+			return nil, false, err
+		}
+		// A damaged filter tells nothing, and the column itself still can.
+		if absent, err := probe.Absent(data); absent && err == nil {
+			return nil, true, nil
+		}
+	}
+	info := r.Info(needle.Column)
+	data, err := r.get(info.Offset, info.Length)
+	if err == nil {
+		rows, err = r.Search(needle.Column, data, needle.Text)
+	}
+	return rows, err == nil, err
+}
+
+// DecodeOnce returns a block that decodes each column once, however many deletes name it. charge
+// is told of each column's text before it is decoded, and of the same again, negated, if none of it is kept.
+func DecodeOnce(header *block.Header, from engine.Columns, charge func(textBytes int64) error) engine.Block {
+	return engine.Block{Header: header, Columns: &decodedOnce{from: from, header: header, charge: charge, decoded: map[int]*block.Column{}}}
+}
+
+type decodedOnce struct {
+	from    engine.Columns
+	header  *block.Header
+	charge  func(textBytes int64) error
+	decoded map[int]*block.Column
+}
+
+func (o *decodedOnce) Column(i int) (*block.Column, error) {
+	if column := o.decoded[i]; column != nil {
+		return column, nil
+	}
+	if err := o.charge(int64(o.header.Info(i).TextBytes)); err != nil {
+		return nil, err
+	}
+	column, err := o.from.Column(i)
+	o.decoded[i] = column
+	return column, err
+}
+
+// Find implements engine.Finder, if the columns are still to be fetched.
+func (o *decodedOnce) Find(needle engine.Needle) ([]uint32, bool, error) {
+	finder, can := o.from.(engine.Finder)
+	if !can || o.decoded[needle.Column] != nil {
+		return nil, false, nil
+	}
+	textBytes := int64(o.header.Info(needle.Column).TextBytes)
+	if err := o.charge(textBytes); err != nil {
+		return nil, false, err
+	}
+	defer func() { _ = o.charge(-textBytes) }() // Giving back cannot fail.
+	return finder.Find(needle)
 }

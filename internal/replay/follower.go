@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -28,19 +27,21 @@ var errEnded = errors.New("no longer following the shard")
 // follower replays one shard.
 type follower struct {
 	reader *Reader
-	shard  order.Shard
+	shard  logtypes.Shard
 
-	mu      sync.Mutex
-	catalog *shard.Catalog // nil while starting
-	through order.Position // catalog reflects every record up to here
-	stop    func()         // ends the subscription
-	failure error          // why catalog is nil, if known
-	ended   bool
-	pulling bool
-	moved   chan struct{} // if anyone waits: closed when the above change
-	image   *Image        // if set, filled in at each mark
-	holds   []order.Position
-	pin     pinState
+	mu         sync.Mutex
+	catalog    *shard.Catalog    // nil while starting
+	generation uint64            // of catalog
+	through    logtypes.Position // catalog reflects every record up to here
+	trimmed    logtypes.Position // by the last gap that it met
+	stop       func()            // ends the subscription
+	failure    error             // why catalog is nil, if known
+	ended      bool
+	pulling    bool
+	moved      chan struct{} // if anyone waits: closed when the above change
+	image      *Image        // if set, filled in at each mark
+	holds      []*hold
+	pin        pinState
 }
 
 func (f *follower) wake() {
@@ -67,16 +68,8 @@ func (f *follower) capture(into *Image) {
 	f.image = into
 }
 
-func (f *follower) release(pos order.Position) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if i := slices.Index(f.holds, pos); i >= 0 {
-		f.holds = slices.Delete(f.holds, i, i+1)
-	}
-}
-
 // await calls then, under the lock, once the catalog has reached pos.
-func (f *follower) await(ctx context.Context, pos order.Position, then func(*follower)) error {
+func (f *follower) await(ctx context.Context, pos logtypes.Position, then func(*follower)) error {
 	for waited := false; ; waited = true {
 		f.mu.Lock()
 		switch {
@@ -168,14 +161,15 @@ func (f *follower) replay(page log.Page) error {
 		if err != nil {
 			return err
 		}
-		if count++; record != nil && f.reader.cfg.Applied != nil {
+		count++
+		if record != nil && f.reader.cfg.Applied != nil {
 			f.reader.cfg.Applied(f.shard, f.catalog, record)
 		}
 		switch r := record.(type) {
 		case *shard.Mark:
 			if f.image != nil {
 				f.image.At, f.image.Records = e.Position, f.catalog.Records
-				f.image.Bytes, f.image.Digest = f.catalog.Image()
+				f.image.Bytes, f.image.Digest = f.catalog.Encode()
 			}
 		case *shard.Evict:
 			if r.Reader == f.reader.cfg.Name && e.Position > f.pin.record {
@@ -191,7 +185,9 @@ func (f *follower) replay(page log.Page) error {
 // discard gives up the catalog, and starts again in the background.
 func (f *follower) discard(cause error) {
 	reason, delay := "gap", time.Duration(0)
-	if _, gap := errors.AsType[*log.GapError](cause); !gap {
+	if gap, ok := errors.AsType[*log.GapError](cause); ok {
+		f.trimmed = gap.Trimmed
+	} else {
 		reason, delay = "diverged", restartAfter
 		f.reader.cfg.Logger.Error("not serving a shard until it replays cleanly", "shard", f.shard, "error", cause)
 	}

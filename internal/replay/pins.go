@@ -2,13 +2,12 @@ package replay
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -20,10 +19,10 @@ const (
 
 // pinState is a follower's own view of its pin. The catalog's may be far behind.
 type pinState struct {
-	position order.Position
-	record   order.Position // where it was set; zero if there is no pin
+	position logtypes.Position
+	record   logtypes.Position // where it was set; zero if there is no pin
 	// caughtUp is where the log ended when the follower started.
-	caughtUp order.Position
+	caughtUp logtypes.Position
 }
 
 // pinDue reports whether the pin is missing, or is or may be in trimming's way.
@@ -76,10 +75,7 @@ func (r *Reader) movePins() {
 // that tells a reader which is busy from one which has stopped.
 func (f *follower) movePin(ctx context.Context) {
 	f.mu.Lock()
-	due, ended, pin, needed := f.pinDue(), f.ended, f.pin, f.through
-	if len(f.holds) > 0 {
-		needed = slices.Min(f.holds)
-	}
+	due, ended, pin, target := f.pinDue(), f.ended, f.pin, f.pinTarget()
 	f.mu.Unlock()
 	switch {
 	case !due:
@@ -89,12 +85,12 @@ func (f *follower) movePin(ctx context.Context) {
 		// If this fails, the pin is evicted once it is in the way.
 		_, _ = f.reader.cfg.Log.Append(ctx, f.shard, shard.Encode(&shard.Evict{Reader: f.reader.cfg.Name, Renewed: pin.record}))
 	default:
-		f.setPin(ctx, needed, false)
+		f.setPin(ctx, f.postpone(ctx, target), false)
 		f.reader.notePin(f)
 	}
 }
 
-func (f *follower) setPin(ctx context.Context, pos order.Position, starting bool) bool {
+func (f *follower) setPin(ctx context.Context, pos logtypes.Position, starting bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
 	defer cancel()
 	a, err := f.reader.cfg.Log.Append(ctx, f.shard, shard.Encode(&shard.Pin{Reader: f.reader.cfg.Name, Position: pos}))

@@ -11,13 +11,16 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -36,29 +39,31 @@ type Config struct {
 	Hurry bool
 	// Changed, if set, is called after records have changed a shard's catalog.
 	// It must not block.
-	Changed func(order.Shard)
+	Changed func(logtypes.Shard)
 	// Applied, if set, is shown each record that has changed a catalog. It sees none
 	// that a checkpoint stood in for, and must not block or call the Reader.
-	Applied func(order.Shard, *shard.Catalog, shard.Record)
+	Applied func(logtypes.Shard, *shard.Catalog, shard.Record)
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
 // Reader follows any number of shards. An idle one costs no goroutine.
 type Reader struct {
-	cfg      Config
-	ctx      context.Context
-	close    context.CancelFunc
-	work     sync.WaitGroup
-	starting chan struct{}
+	cfg        Config
+	ctx        context.Context
+	close      context.CancelFunc
+	work       sync.WaitGroup
+	starting   chan struct{}
+	catchingUp *semaphore.Weighted
 
-	replayed prometheus.Counter
-	restarts *prometheus.CounterVec
-	loads    *prometheus.CounterVec
-	lag      lag
+	replayed    prometheus.Counter
+	restarts    *prometheus.CounterVec
+	loads       *prometheus.CounterVec
+	lag         lag
+	generations atomic.Uint64
 
 	mu        sync.Mutex
-	followers map[order.Shard]*follower
+	followers map[logtypes.Shard]*follower
 	// pinsDue has the followers whose pins may need a record.
 	pinsDue map[*follower]struct{}
 }
@@ -70,14 +75,20 @@ func New(cfg Config) *Reader {
 	}
 	metrics := promauto.With(cfg.Metrics)
 	r := &Reader{
-		cfg: cfg, starting: make(chan struct{}, maxCalls),
-		followers: map[order.Shard]*follower{}, pinsDue: map[*follower]struct{}{},
+		cfg: cfg, starting: make(chan struct{}, maxCalls), catchingUp: semaphore.NewWeighted(maxCatchingUp),
+		followers: map[logtypes.Shard]*follower{}, pinsDue: map[*follower]struct{}{},
 		replayed: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_replayed_records_total", Help: "Log records replayed."}),
 		restarts: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_replay_restarts_total", Help: "Shards started again from a checkpoint."}, []string{"reason"}),
 		loads: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_checkpoint_loads_total", Help: "Tries to load a shard's starting state."}, []string{"outcome"}),
+	}
+	for _, reason := range []string{"gap", "diverged"} {
+		r.restarts.WithLabelValues(reason)
+	}
+	for _, outcome := range []string{"loaded", "unreadable", "from_log"} {
+		r.loads.WithLabelValues(outcome)
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlog_followed_shards", Help: "Shards that this node replays."},
 		func() float64 { return float64(len(r.Following())) })
@@ -110,9 +121,9 @@ func (r *Reader) spawn(work func()) {
 }
 
 // Follow starts following a shard, if the reader does not already.
-func (r *Reader) Follow(s order.Shard) { r.follower(s) }
+func (r *Reader) Follow(s logtypes.Shard) { r.follower(s) }
 
-func (r *Reader) follower(s order.Shard) *follower {
+func (r *Reader) follower(s logtypes.Shard) *follower {
 	r.mu.Lock()
 	f, known := r.followers[s]
 	if !known {
@@ -127,14 +138,27 @@ func (r *Reader) follower(s order.Shard) *follower {
 }
 
 // Following lists the shards being followed.
-func (r *Reader) Following() []order.Shard {
+func (r *Reader) Following() []logtypes.Shard {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Collect(maps.Keys(r.followers))
 }
 
+// InUse reports whether a snapshot of the shard is being read, apart from those that pin later blocks.
+func (r *Reader) InUse(s logtypes.Shard) bool {
+	r.mu.Lock()
+	f := r.followers[s]
+	r.mu.Unlock()
+	if f == nil {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.holds, func(h *hold) bool { return !h.pinsLater })
+}
+
 // Drop stops following a shard and gives up its pin.
-func (r *Reader) Drop(s order.Shard) {
+func (r *Reader) Drop(s logtypes.Shard) {
 	r.mu.Lock()
 	f := r.followers[s]
 	delete(r.followers, s)
@@ -148,19 +172,39 @@ func (r *Reader) Drop(s order.Shard) {
 // Snapshot is a dataset as it stood in one shard at one position.
 type Snapshot struct {
 	shard.Dataset
-	Position order.Position
+	Position logtypes.Position
 	// Time is the stamp of the last record.
-	Time order.Time
-	from *follower
+	Time logtypes.Time
+	// Generation changes whenever the shard is loaded. Between two snapshots of one
+	// generation, Config.Applied was shown every record exactly once.
+	Generation uint64
+	from       *follower
+	hold       *hold
+	// siblings has those of the tenant's datasets that AtLeast was asked for, if the shard has heard of them.
+	siblings map[string]shard.Dataset
+}
+
+// Sibling returns a snapshot, at the same position, of one of the siblings that
+// AtLeast was given. It must be called before Release, and is released by itself.
+func (s *Snapshot) Sibling(name string) *Snapshot {
+	sibling, known := *s, false
+	sibling.Dataset, known = s.siblings[name]
+	if !known {
+		sibling.Dataset = new(shard.Catalog).Dataset(shard.DatasetID{})
+	}
+	s.from.mu.Lock()
+	defer s.from.mu.Unlock()
+	s.from.holds = append(s.from.holds, s.hold) // once for each snapshot that shares it
+	return &sibling
 }
 
 // Release lets the snapshot's blocks be collected. Call it exactly once. Until
 // then they go only if the reader is evicted, and reading them is then an error.
-func (s *Snapshot) Release() { s.from.release(s.Position) }
+func (s *Snapshot) Release() { s.from.release(s.hold) }
 
 // Fresh returns a snapshot that covers every record committed before the call.
 // So it is never behind one that any node returned before the call, either.
-func (r *Reader) Fresh(ctx context.Context, s order.Shard, id shard.DatasetID) (*Snapshot, error) {
+func (r *Reader) Fresh(ctx context.Context, s logtypes.Shard, id shard.DatasetID) (*Snapshot, error) {
 	r.Follow(s)
 	committed, err := r.cfg.Log.Committed(ctx, s)
 	if err != nil {
@@ -169,21 +213,33 @@ func (r *Reader) Fresh(ctx context.Context, s order.Shard, id shard.DatasetID) (
 	return r.AtLeast(ctx, s, id, committed)
 }
 
-// AtLeast returns a snapshot at or above a committed position.
-func (r *Reader) AtLeast(ctx context.Context, s order.Shard, id shard.DatasetID, pos order.Position) (snap *Snapshot, err error) {
+// AtLeast returns a snapshot at or above a committed position. siblings name
+// datasets of the same tenant that Snapshot.Sibling should have.
+func (r *Reader) AtLeast(ctx context.Context, s logtypes.Shard, id shard.DatasetID, pos logtypes.Position, siblings ...string) (snap *Snapshot, err error) {
 	err = r.await(ctx, s, pos, func(f *follower) {
-		snap = &Snapshot{f.catalog.Dataset(id), f.through, f.catalog.Time, f}
-		f.holds = append(f.holds, f.through)
+		snap = &Snapshot{Dataset: f.catalog.Dataset(id), Position: f.through, Time: f.catalog.Time, Generation: f.generation, from: f}
+		snap.hold = &hold{position: f.through, taken: time.Now()}
+		snap.hold.add(id, &snap.Dataset)
+		for _, name := range siblings {
+			if sibling := (shard.DatasetID{Tenant: id.Tenant, Name: name}); f.catalog.Has(sibling) {
+				if snap.siblings == nil {
+					snap.siblings = map[string]shard.Dataset{}
+				}
+				snap.siblings[name] = f.catalog.Dataset(sibling)
+				snap.hold.add(sibling, new(snap.siblings[name]))
+			}
+		}
+		f.holds = append(f.holds, snap.hold)
 	})
 	return snap, err
 }
 
 // Await returns once the shard has been replayed up to a committed position.
-func (r *Reader) Await(ctx context.Context, s order.Shard, pos order.Position) error {
+func (r *Reader) Await(ctx context.Context, s logtypes.Shard, pos logtypes.Position) error {
 	return r.await(ctx, s, pos, func(*follower) {})
 }
 
-func (r *Reader) await(ctx context.Context, s order.Shard, pos order.Position, then func(*follower)) error {
+func (r *Reader) await(ctx context.Context, s logtypes.Shard, pos logtypes.Position, then func(*follower)) error {
 	for r.ctx.Err() == nil {
 		if err := r.follower(s).await(ctx, pos, then); !errors.Is(err, errEnded) {
 			return err
@@ -194,7 +250,7 @@ func (r *Reader) await(ctx context.Context, s order.Shard, pos order.Position, t
 
 // Peek shows look a followed shard's catalog as it is, with no I/O, and reports
 // whether there was one. look may keep the catalog's snapshots but not itself.
-func (r *Reader) Peek(s order.Shard, look func(*shard.Catalog)) bool {
+func (r *Reader) Peek(s logtypes.Shard, look func(*shard.Catalog)) bool {
 	r.mu.Lock()
 	f := r.followers[s]
 	r.mu.Unlock()
@@ -211,14 +267,14 @@ func (r *Reader) Peek(s order.Shard, look func(*shard.Catalog)) bool {
 
 // Image is a catalog as it stood at a mark, found equal to the log's own.
 type Image struct {
-	At      order.Position
+	At      logtypes.Position
 	Records uint64
 	Bytes   []byte
 	Digest  shard.Digest
 }
 
 // Mark appends a mark, and returns the image at it or at a later one.
-func (r *Reader) Mark(ctx context.Context, s order.Shard) (Image, error) {
+func (r *Reader) Mark(ctx context.Context, s logtypes.Shard) (Image, error) {
 	var image Image
 	f := r.follower(s)
 	f.capture(&image)

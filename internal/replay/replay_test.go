@@ -7,15 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
-	"github.com/lanternwatch/shardlog/internal/bubble"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 var (
@@ -25,17 +25,17 @@ var (
 
 type fixture struct {
 	*testing.T
-	*dataset.Client
+	*writer.Client
 	blobs  *blobtest.Store
 	writer *replay.Reader
 	saved  int
 }
 
 func run(t *testing.T, test func(*fixture)) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, blobs: blobtest.NewStore()}
-		logs := logtest.New(func(s order.Shard) log.Machine { return shard.NewMachine(layout, s) })
-		f.Client = dataset.New(dataset.Config{Log: logs, Blobs: f.blobs, Layout: layout, KeyWindow: time.Hour})
+		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+		f.Client = writer.New(writer.Config{Log: logs, Blobs: f.blobs, Layout: layout, KeyWindow: time.Hour})
 		f.writer = f.reader("writer", logs)
 		test(f)
 	})
@@ -60,9 +60,9 @@ func (f *fixture) append(r shard.Record) {
 }
 
 // round adds a block and a checkpoint, lets pins move, trims, and returns the floor.
-func (f *fixture) round() (floor order.Position, checkpoint string) {
+func (f *fixture) round() (floor logtypes.Position, checkpoint string) {
 	ctx := f.Context()
-	_, err := f.Save(ctx, id, 0, dataset.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: make([]shard.Batch, 1)})
+	_, err := f.Save(ctx, id, 0, writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: make([]shard.Batch, 1)})
 	f.must(err)
 	f.saved++
 	image, err := f.writer.Mark(ctx, 0)
@@ -83,7 +83,8 @@ func (f *fixture) fresh(r *replay.Reader) *replay.Snapshot {
 	ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
 	defer cancel()
 	snap, err := r.Fresh(ctx, 0, id)
-	if f.must(err); len(snap.Blocks) != f.saved {
+	f.must(err)
+	if len(snap.Blocks) != f.saved {
 		f.Fatalf("%d blocks, want %d", len(snap.Blocks), f.saved)
 	}
 	return snap
@@ -122,15 +123,61 @@ func TestSnapshotInUseHoldsTheFloor(t *testing.T) {
 	})
 }
 
+func TestSnapshotInLongUseHoldsOnlyItsOwnBlocks(t *testing.T) {
+	run(t, func(f *fixture) {
+		f.round()
+		reader := f.reader("reader", f.Client.Log)
+		snap := f.fresh(reader)
+		f.round()
+		later := f.fresh(reader)
+		later.Release()
+		own, other := later.Blocks[0].Blob, later.Blocks[1].Blob
+		f.append(&shard.Purge{Dataset: id})
+		// Retention deletes all garbage at or below the floor.
+		collected := func(rounds int) map[shard.BlobID]bool {
+			gone := map[shard.BlobID]bool{}
+			for range rounds {
+				floor, _ := f.round()
+				f.writer.Peek(0, func(c *shard.Catalog) {
+					for _, g := range c.Garbage {
+						gone[g.Blob] = gone[g.Blob] || g.Removed <= floor
+					}
+				})
+			}
+			return gone
+		}
+		if gone := collected(20); gone[own] || !gone[other] {
+			f.Errorf("with the snapshot in use, its block is collected: %v; and another: %v", gone[own], gone[other])
+		}
+		snap.Release()
+		if !collected(3)[own] {
+			f.Error("the block is kept after the snapshot's release")
+		}
+	})
+}
+
+func TestSnapshotThatPinsLaterBlocksHoldsTheFloor(t *testing.T) {
+	run(t, func(f *fixture) {
+		f.round()
+		snap := f.fresh(f.reader("reader", f.Client.Log))
+		snap.PinLaterBlocks()
+		for range 20 {
+			if floor, _ := f.round(); floor > snap.Position {
+				f.Fatalf("the floor %d passed a snapshot at %d", floor, snap.Position)
+			}
+		}
+	})
+}
+
 // deaf has subscriptions that never deliver, and reads that can be made to lie.
 type deaf struct {
 	log.Log
 	lie *atomic.Bool
 }
 
-func (deaf) Follow(order.Shard, order.Position, func(log.Page, error)) func() { return func() {} }
+func (deaf) Follow(logtypes.Shard, logtypes.Position, func(log.Page, error)) func() { return func() {} }
 
-func (d deaf) Read(ctx context.Context, s order.Shard, after order.Position, maxBytes int) (log.Page, error) {
+func (d deaf) Read(ctx context.Context, s logtypes.Shard, after logtypes.Position, maxBytes int) (log.Page, error) {
 	page, err := d.Log.Read(ctx, s, after, maxBytes)
 	if len(page.Entries) > 0 && d.lie.CompareAndSwap(true, false) {
 		page.Entries = page.Entries[1:]

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -26,16 +27,16 @@ func (f *follower) start(delay time.Duration) {
 			return
 		}
 		r.starting <- struct{}{}
-		catalog, err := f.load(r.ctx)
+		catalog, through, err := f.load(r.ctx)
 		<-r.starting
 
 		f.mu.Lock()
 		ended := f.ended
-		if f.failure = err; err == nil && !ended {
-			f.catalog, f.through = catalog, catalog.Position
+		f.failure = err
+		if err == nil && !ended {
+			f.catalog, f.through, f.generation = catalog, through, r.generations.Add(1)
 			f.wake()
 		}
-		after := f.through
 		f.mu.Unlock()
 		if err != nil && !ended {
 			continue
@@ -45,9 +46,16 @@ func (f *follower) start(delay time.Duration) {
 			return
 		}
 
+		f.catchUp(catalog)
+		f.mu.Lock()
+		after, current := f.through, f.catalog == catalog
+		f.mu.Unlock()
+		if !current {
+			return
+		}
 		stop := r.cfg.Log.Follow(f.shard, after, func(page log.Page, err error) { f.deliver(catalog, page, err) })
 		f.mu.Lock()
-		current := f.catalog == catalog
+		current = f.catalog == catalog
 		if current {
 			f.stop = stop
 		}
@@ -68,9 +76,12 @@ func (f *follower) askStart(ctx context.Context) (q shard.AskStart, err error) {
 	return q, err
 }
 
-// load returns the newest starting state that can be read.
-func (f *follower) load(ctx context.Context) (*shard.Catalog, error) {
+// load returns the newest starting state that can be read, and the position to follow the log from.
+func (f *follower) load(ctx context.Context) (*shard.Catalog, logtypes.Position, error) {
 	cfg := f.reader.cfg
+	f.mu.Lock()
+	trimmed := f.trimmed
+	f.mu.Unlock()
 	start, err := f.askStart(ctx)
 	// Pinning keeps collection from taking the checkpoint while it is read. It is
 	// only for progress, so a log that cannot take appends does not stop reads.
@@ -78,29 +89,37 @@ func (f *follower) load(ctx context.Context) (*shard.Catalog, error) {
 		start, err = f.askStart(ctx)
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	for _, checkpoint := range slices.Backward(start.Checkpoints[max(0, len(start.Checkpoints)-2):]) {
+		if checkpoint.At < trimmed { // an operator's recovery trims the log beyond its checkpoints
+			break
+		}
+		if checkpoint.Blob.IsUnstored() {
+			continue
+		}
 		catalog, err := f.loadCheckpoint(ctx, checkpoint)
 		if err == nil {
 			f.reader.loads.WithLabelValues("loaded").Inc()
-			return catalog, nil
+			return catalog, catalog.Position, nil
 		}
 		f.reader.loads.WithLabelValues("unreadable").Inc()
 		cfg.Logger.Warn("cannot read a checkpoint", "shard", f.shard, "position", checkpoint.At, "error", err)
 	}
-	if start.Floor == 0 {
-		return shard.NewCatalog(cfg.Layout, f.shard), nil
+	if start.Floor == 0 && trimmed == 0 {
+		return shard.NewCatalog(cfg.Layout, f.shard), 0, nil
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
 	defer cancel()
-	var q shard.AskImage
-	if _, err := shard.Ask(ctx, cfg.Log, f.shard, &q); err != nil {
-		return nil, err
+	var q shard.AskCatalog
+	through, err := shard.Ask(ctx, cfg.Log, f.shard, &q)
+	if err != nil {
+		return nil, 0, err
 	}
 	f.reader.loads.WithLabelValues("from_log").Inc()
-	return shard.LoadCatalog(cfg.Layout, f.shard, q.Image, q.Digest)
+	catalog, err := shard.LoadCatalog(cfg.Layout, f.shard, q.Encoded, q.Digest)
+	return catalog, through, err
 }
 
 func (f *follower) loadCheckpoint(ctx context.Context, checkpoint shard.Checkpoint) (*shard.Catalog, error) {

@@ -2,26 +2,29 @@ package retention
 
 import (
 	"math"
+	"slices"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/crew"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
 )
 
 const (
-	never = order.Time(math.MaxInt64)
+	never = logtypes.Time(math.MaxInt64)
 	// busyRecords is how many records since a checkpoint make a shard busy.
 	busyRecords = 64
 	// blocksPerRound stretches the rounds of a shard whose checkpoints are large.
 	blocksPerRound = 5000
 	maxStretch     = 30
+	// roundsPerErasure is the least number of rounds in a dataset's erase_within. A delete needs about seven.
+	roundsPerErasure = 60
 	// keySlack covers UUIDv7 keys from the future, which are kept for longer.
 	keySlack = 6 * time.Minute
 )
 
 // nextExpiry returns when a retention delete would next be of use.
-func (t timing) nextExpiry(d *shard.Dataset) order.Time {
+func (t timing) nextExpiry(d *shard.Dataset) logtypes.Time {
 	retention := d.Settings.Retention
 	if retention == 0 || len(d.Blocks) == 0 {
 		return never
@@ -29,7 +32,7 @@ func (t timing) nextExpiry(d *shard.Dataset) order.Time {
 	if d.Expiry.Position == 0 {
 		// At once, so that answers show retention to be in force, unless it reaches
 		// back before 1970: the shard would void that.
-		return max(d.Blocks[0].Added, order.Time(retention))
+		return max(d.Blocks[0].Added, logtypes.Time(retention))
 	}
 	oldest := never
 	for _, b := range d.Blocks {
@@ -61,25 +64,38 @@ func recordsSince(u *shard.Upkeep, nth int) uint64 {
 // that come and go. The limit is above what two rounds themselves leave behind,
 // or the shard would never come to rest.
 func needsCheckpoint(u *shard.Upkeep) bool {
-	return u.Covered() < u.Changed || recordsSince(u, 2) > uint64(16+3*len(u.Pins))
+	unstored := slices.ContainsFunc(u.Checkpoints[max(0, len(u.Checkpoints)-2):], func(c shard.Checkpoint) bool { return c.Blob.IsUnstored() })
+	return unstored || u.Covered() < u.Changed || recordsSince(u, 2) > uint64(16+3*len(u.Pins))
 }
 
 // nextRound returns when a shard next needs upkeep. One in which nothing has
-// changed for two checkpoints needs none.
-func (t timing) nextRound(v crew.View) order.Time {
+// changed for two checkpoints needs none. With the blob store full, even a quiet
+// shard hurries, since what it has removed is collected only after three rounds.
+func (t timing) nextRound(v worker.View, storeFull bool) logtypes.Time {
 	if needsCheckpoint(&v.Upkeep) || v.Floor < v.Covered() {
 		period, blocks := t.round, 0
-		if recordsSince(&v.Upkeep, 1) < busyRecords {
+		pressed := storeFull && v.Floor < v.Changed
+		if recordsSince(&v.Upkeep, 1) < busyRecords && !pressed {
 			period = t.quietRound
 		}
+		longest := time.Duration(math.MaxInt64)
 		for _, d := range v.Datasets {
 			blocks += len(d.Blocks)
+			longest = min(longest, d.Settings.ErasureBound()/roundsPerErasure)
+			if len(d.Retired) > 0 {
+				period = t.round // they count against their tenant's limit meanwhile
+			}
 		}
 		last := v.Released
 		if last == 0 && len(v.Pins) > 0 {
 			last = v.Pins[0].Time
 		}
-		return last.Add(period * time.Duration(min(1+blocks/blocksPerRound, maxStretch)))
+		return last.Add(min(longest, period*time.Duration(min(1+blocks/blocksPerRound, maxStretch))))
+	}
+	for _, d := range v.Datasets {
+		if d.Announcement != nil { // Its delete may never come, and a Release then drops it.
+			return max(d.Announcement.Time.Add(shard.AnnouncementLasts), v.Released).Add(t.round)
+		}
 	}
 	// Two last rounds let the log's replicas forget blob names, and then keys.
 	for _, wait := range []time.Duration{2 * t.grace, v.KeyWindow + keySlack} {

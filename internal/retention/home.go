@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/crew"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
 )
 
 const (
@@ -19,6 +19,10 @@ const (
 	// A load that leaps past surge times the limit is likely still rising, and
 	// is partly hidden by refusals. Growing far at once moves the keys only once.
 	surge, surgeHeadroom = 8, 16
+	// That guess is made only for a dataset of surgeShards or more. A narrower one has few keys to
+	// move, and its leap is mostly a backfill. Every shard that it was given would have to be read by
+	// every query until the last of its blocks expired, and each of those blocks would span a long time.
+	surgeShards = 16
 	// slack is how far below the limit load must stay for a dataset to shrink.
 	slack = 8
 )
@@ -26,12 +30,12 @@ const (
 // home is what a worker remembers of a dataset whose home shard it follows.
 type home struct {
 	version  uint64
-	seen     order.Time // when it first saw that version of the settings
-	narrowed order.Time
+	seen     logtypes.Time // when it first saw that version of the settings
+	narrowed logtypes.Time
 	scaler   scaler
 }
 
-func (n *Node) lookAtHome(ctx context.Context, v crew.View, d crew.Dataset, now order.Time, turn int, due func(order.Time) bool) {
+func (n *Node) lookAtHome(ctx context.Context, v worker.View, d worker.Dataset, now logtypes.Time, turn int, due func(logtypes.Time) bool) {
 	s, h := v.Shard, n.homes[d.ID]
 	if h == nil || h.version != d.Settings.Version {
 		h = &home{version: d.Settings.Version, seen: now, narrowed: now}
@@ -48,13 +52,13 @@ func (n *Node) lookAtHome(ctx context.Context, v crew.View, d crew.Dataset, now 
 	}
 	if d.Span > n.cfg.Layout.Span(d.Route.To) && due(h.narrowed.Add(n.timing.quietRound)) {
 		h.narrowed = now
-		n.start(ctx, chore{"narrow", s, d.ID}, func(ctx context.Context) error { return n.client.Narrow(ctx, d.ID, d.Standing) })
+		n.start(ctx, chore{"narrow", s, d.ID}, func(ctx context.Context) error { return n.client.Narrow(ctx, d.ID, d.Metadata) })
 	}
 	if !d.Settings.Autoscale || turn > 0 {
 		return
 	}
 	if d.Route.To > d.Settings.Requested {
-		n.crew.LookAgain(s, rateWindow) // silence is a load too
+		n.worker.LookAgain(s, rateWindow) // silence is a load too
 	}
 	limits := scaleLimits{n.cfg.Layout, n.cfg.PartitionRate, n.timing.shrink}
 	if width := h.scaler.observe(limits, &d.Dataset, v.Time, now); width != d.Route.To {
@@ -80,16 +84,16 @@ type scaleLimits struct {
 // one shard is a fair sample of them all.
 type scaler struct {
 	rows uint64
-	at   order.Time
+	at   logtypes.Time
 	// Since lowSince the load has been low, and at most peak.
-	lowSince order.Time
+	lowSince logtypes.Time
 	peak     float64
 	over     bool // whether the last window was above the limit
 }
 
 // observe takes a reading, which was true at replayed. Measuring from there and
 // not from now keeps a replay that is catching up from looking like a surge.
-func (s *scaler) observe(l scaleLimits, d *shard.Dataset, replayed, now order.Time) shard.Width {
+func (s *scaler) observe(l scaleLimits, d *shard.Dataset, replayed, now logtypes.Time) shard.Width {
 	width, elapsed := d.Route.To, time.Duration(now-s.at)
 	if s.at == 0 {
 		*s = scaler{rows: d.RowsIngested, at: replayed, lowSince: now}
@@ -107,7 +111,7 @@ func (s *scaler) observe(l scaleLimits, d *shard.Dataset, replayed, now order.Ti
 	case s.over && !wasOver:
 		// The rise came somewhere in this window. The next one shows its size.
 		s.lowSince = now
-	case rate > surge*l.rate:
+	case rate > surge*l.rate && span >= surgeShards:
 		return max(width, l.widthFor(rate*span*surgeHeadroom))
 	case rate > l.rate:
 		return max(width, l.widthFor(rate*span*headroom))

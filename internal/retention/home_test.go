@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -18,14 +18,15 @@ func TestScaler(t *testing.T) {
 		{"within the limit", 32, 1, 32, 900},
 		{"a little over", 32, 1, 64, 1100},
 		{"fifty times", 32, 1, 8192, 50 * 500},
+		{"a backfill of a new dataset", 1, 1, 16, 10_000},
 		{"quiet", 32, 1, 1, 10},
 		{"quiet, but set by hand", 32, 16, 16, 0},
 	} {
-		d := &shard.Dataset{Standing: shard.Standing{Settings: shard.Settings{Requested: c.requested}, Route: shard.Route{To: c.from}}}
+		d := &shard.Dataset{Metadata: shard.Metadata{Settings: shard.Settings{Requested: c.requested}, Route: shard.Route{To: c.from}}}
 		var s scaler
 		got := c.from
 		for second := 1; second < 90 && got == c.from; second++ {
-			now := order.Time(second) * order.Time(time.Second)
+			now := logtypes.Time(second) * logtypes.Time(time.Second)
 			d.RowsIngested += c.rate
 			got = s.observe(limits, d, now, now)
 		}
@@ -37,9 +38,9 @@ func TestScaler(t *testing.T) {
 
 func TestCatchingUpIsNoSurge(t *testing.T) {
 	limits := scaleLimits{shard.Layout{Shards: 64}, 1000, time.Minute}
-	d := &shard.Dataset{Standing: shard.Standing{Settings: shard.DefaultSettings, Route: shard.Route{To: 1}}}
+	d := &shard.Dataset{Metadata: shard.Metadata{Settings: shard.DefaultSettings, Route: shard.Route{To: 1}}}
 	var s scaler
-	hour := order.Time(time.Hour)
+	hour := logtypes.Time(time.Hour)
 	s.observe(limits, d, hour, 2*hour)
 	d.RowsIngested, s.over = 3600*500, true
 	if got := s.observe(limits, d, 2*hour, (2 * hour).Add(rateWindow)); got != 1 {

@@ -20,16 +20,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternwatch/shardlog/internal/balance"
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
-	"github.com/lanternwatch/shardlog/internal/crew"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
@@ -51,6 +52,8 @@ type timing struct {
 	// expireShare, if set, makes that at least this fraction of the retention.
 	expireShare time.Duration
 	orphans     time.Duration // between searches for orphans
+	audit       time.Duration // between audits of one shard's blocks
+	auditRest   time.Duration // before each page that an audit lists
 	shrink      time.Duration // how long load must stay low before a dataset shrinks
 }
 
@@ -58,21 +61,25 @@ var (
 	defaultTiming = timing{
 		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, grace: 5 * time.Minute,
 		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, shrink: 30 * time.Minute,
+		audit: 20 * time.Second, auditRest: 250 * time.Millisecond,
 	}
 	hurryTiming = timing{
 		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, grace: 8 * time.Second,
 		expire: time.Second, orphans: 3 * time.Second, shrink: 20 * time.Second,
+		audit: 3 * time.Second, auditRest: 20 * time.Millisecond,
 	}
 )
 
 // Config is what a retention worker needs.
 type Config struct {
 	Name    string
-	Members []crew.Member
+	Members []worker.Member
 	Log     log.Log
 	Blobs   blob.Store
 	Layout  shard.Layout
 	Hurry   bool
+	// MemoryBytes is the process's budget, 1 GiB by default.
+	MemoryBytes int64
 	// PartitionRate is the events a second at which a partition splits.
 	PartitionRate float64
 	// Dropped reports whether a tenant is known for certain to have been dropped.
@@ -85,11 +92,17 @@ type Config struct {
 type Node struct {
 	cfg     Config
 	timing  timing
-	crew    *crew.Crew
-	client  *dataset.Client
+	worker  *worker.Worker
+	client  *writer.Client
 	logger  *slog.Logger
 	running atomic.Bool
-	work    sync.WaitGroup
+	// storeFull is set if the blob store had no room for the last checkpoint.
+	storeFull atomic.Bool
+	work      sync.WaitGroup
+	// images bounds the memory of checkpoints in progress to imageBytes.
+	images     *semaphore.Weighted
+	imageBytes int64
+	missing    missingBlocks
 
 	checkpoints, collected, orphans, evictions, expiries prometheus.Counter
 	resizes                                              *prometheus.CounterVec
@@ -97,19 +110,19 @@ type Node struct {
 	// homes and resting belong to Run's goroutine.
 	homes map[shard.DatasetID]*home
 	// resting has chores whose pace the log does not record, and when each may run again.
-	resting map[chore]order.Time
+	resting map[chore]logtypes.Time
 
 	mu     sync.Mutex
 	chores map[chore]bool // in progress
 	// unstored has images that the blob store would not take. Trying those again
 	// spares every reader a mark each round, on a state that meanwhile only grows.
-	unstored map[order.Shard]replay.Image
+	unstored map[logtypes.Shard]replay.Image
 }
 
 // chore is work that is not started twice at once.
 type chore struct {
 	what    string
-	shard   order.Shard
+	shard   logtypes.Shard
 	dataset shard.DatasetID
 }
 
@@ -121,7 +134,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	}
 	n := &Node{
 		cfg: cfg, timing: defaultTiming, logger: logger,
-		client:      dataset.New(dataset.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now}),
+		client:      writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now}),
 		checkpoints: counter("shardlog_checkpoints_total", "Checkpoints committed."),
 		collected:   counter("shardlog_blobs_collected_total", "Blobs deleted, orphans included."),
 		orphans:     counter("shardlog_orphans_collected_total", "Blobs deleted that no record had committed."),
@@ -129,36 +142,49 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		expiries:    counter("shardlog_retention_deletes_total", "Retention deletes committed."),
 		resizes: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_autoscale_total", Help: "Changes of width that autoscaling asked for."}, []string{"direction"}),
-		homes: map[shard.DatasetID]*home{}, resting: map[chore]order.Time{},
-		chores: map[chore]bool{}, unstored: map[order.Shard]replay.Image{},
+		homes: map[shard.DatasetID]*home{}, resting: map[chore]logtypes.Time{},
+		chores: map[chore]bool{}, unstored: map[logtypes.Shard]replay.Image{},
 	}
+	n.resizes.WithLabelValues("grow")
+	n.resizes.WithLabelValues("shrink")
+	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardlog_missing_blocks", Help: "Live blocks that the last audits did not find in the blob store: at most 16 for each shard.",
+	}, func() float64 {
+		_, total := n.missing.snapshot()
+		return float64(total)
+	})
+	n.imageBytes = cmp.Or(cfg.MemoryBytes, 1<<30) / 4
+	n.images = semaphore.NewWeighted(n.imageBytes)
 	if cfg.Hurry {
 		n.timing = hurryTiming
 	}
-	n.crew = crew.New(replay.Config{
+	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
 	}, cfg.Members)
 	return n
 }
 
 // SetMembers names all the retention workers.
-func (n *Node) SetMembers(members []crew.Member) { n.crew.SetMembers(members) }
+func (n *Node) SetMembers(members []worker.Member) { n.worker.SetMembers(members) }
 
 // TenantsChanged has the worker look for the data of dropped tenants.
 func (n *Node) TenantsChanged() {
-	for _, s := range n.crew.Reader.Following() {
-		n.crew.LookAgain(s, n.timing.round)
+	for _, s := range n.worker.Reader.Following() {
+		n.worker.LookAgain(s, n.timing.round)
 	}
 }
 
 // Work reads the counters of the shards in which this worker's turn is first.
-func (n *Node) Work() map[order.Shard]balance.Work {
-	work := map[order.Shard]balance.Work{}
-	for _, s := range n.crew.Reader.Following() {
-		if v, ok := n.crew.View(s); ok && v.Changed != 0 && n.crew.Turn(s, v.Pins) == 0 {
+func (n *Node) Work() map[logtypes.Shard]balance.Work {
+	work := map[logtypes.Shard]balance.Work{}
+	for _, s := range n.worker.Reader.Following() {
+		if v, ok := n.worker.View(s); ok && v.Changed != 0 && n.worker.Turn(s, v.Pins) == 0 {
 			w := balance.Work{Records: v.Records, At: v.Time}
 			for _, d := range v.Datasets {
 				w.Events += d.RowsIngested
+				if span := n.cfg.Layout.Span(d.Route.To); span > 1 {
+					w.Wide = append(w.Wide, balance.Part{Events: d.RowsIngested, Offset: n.cfg.Layout.Offset(d.ID, s), Span: span})
+				}
 			}
 			work[s] = w
 		}
@@ -176,11 +202,12 @@ func (n *Node) Ready() error {
 
 // Run works until ctx ends.
 func (n *Node) Run(ctx context.Context) error {
-	defer n.crew.Reader.Close()
+	defer n.worker.Reader.Close()
 	defer n.work.Wait()
 	n.running.Store(true)
 	defer n.running.Store(false)
 	n.work.Go(func() { n.searchForOrphans(ctx) })
+	n.work.Go(func() { n.auditBlocks(ctx) })
 
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -190,8 +217,8 @@ func (n *Node) Run(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 			now := n.client.LogTime()
-			maps.DeleteFunc(n.resting, func(_ chore, until order.Time) bool { return until < now })
-			for _, view := range n.crew.Due() {
+			maps.DeleteFunc(n.resting, func(_ chore, until logtypes.Time) bool { return until < now })
+			for _, view := range n.worker.Due() {
 				n.look(ctx, view)
 			}
 		}
@@ -199,16 +226,16 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // look starts whatever is due in a shard, and asks to see it again for the rest.
-func (n *Node) look(ctx context.Context, v crew.View) {
-	now, turn := n.client.LogTime(), n.crew.Turn(v.Shard, v.Pins)
+func (n *Node) look(ctx context.Context, v worker.View) {
+	now, turn := n.client.LogTime(), n.worker.Turn(v.Shard, v.Pins)
 	// A stand-by leaves a live worker ahead of it time to do the chore.
-	due := func(at order.Time) bool {
+	due := func(at logtypes.Time) bool {
 		if at == never {
 			return false
 		}
 		wait := time.Duration(at-now) + time.Duration(turn)*2*n.timing.round
 		if wait > 0 {
-			n.crew.LookAgain(v.Shard, wait)
+			n.worker.LookAgain(v.Shard, wait)
 		}
 		return wait <= 0
 	}
@@ -229,7 +256,7 @@ func (n *Node) look(ctx context.Context, v crew.View) {
 			n.lookAtHome(ctx, v, d, now, turn, due)
 		}
 	}
-	if due(n.timing.nextRound(v)) {
+	if due(n.timing.nextRound(v, n.storeFull.Load())) {
 		n.start(ctx, chore{what: "upkeep", shard: v.Shard}, func(ctx context.Context) error { return n.round(ctx, v) })
 	}
 	if slices.ContainsFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }) && due(v.Released) {
@@ -243,8 +270,13 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 	if n.chores[c] {
 		return
 	}
-	if len(n.chores) >= maxChores {
-		n.crew.LookAgain(c.shard, 0)
+	// Thousands of shards can keep every place filled with routine, and a resize that is refused is not asked for again soon.
+	most := maxChores
+	if c.what == "resize" || c.what == "settle" {
+		most *= 2
+	}
+	if len(n.chores) >= most {
+		n.worker.LookAgain(c.shard, 0)
 		return
 	}
 	n.chores[c] = true
@@ -258,22 +290,22 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 		n.mu.Lock()
 		delete(n.chores, c)
 		n.mu.Unlock()
-		n.crew.LookAgain(c.shard, 0)
+		n.worker.LookAgain(c.shard, 0)
 	})
 }
 
 // append returns once the record has been replayed here, so that the next look
 // at the shard sees it.
-func (n *Node) append(ctx context.Context, s order.Shard, r shard.Record) (applied bool, err error) {
+func (n *Node) append(ctx context.Context, s logtypes.Shard, r shard.Record) (applied bool, err error) {
 	result, err := n.client.Append(ctx, s, r)
 	if err == nil {
-		err = n.crew.Reader.Await(ctx, s, result.Position)
+		err = n.worker.Reader.Await(ctx, s, result.Position)
 	}
 	return err == nil && result.Outcome == shard.Applied, err
 }
 
-func (n *Node) expire(ctx context.Context, s order.Shard, id shard.DatasetID) error {
-	applied, err := n.append(ctx, s, &shard.Expire{Dataset: id})
+func (n *Node) expire(ctx context.Context, s logtypes.Shard, id shard.DatasetID) error {
+	applied, err := n.append(ctx, s, &shard.Expire{Dataset: id, KeepFields: true})
 	if applied {
 		n.expiries.Inc()
 	}

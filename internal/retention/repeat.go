@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/crew"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
 )
 
 // After retention is lengthened, its limit lies below the last expiry's Before,
@@ -26,7 +26,7 @@ const (
 
 // nextRepeat returns when an event that came after the last expiry passes
 // retention, if that is sooner than the limit catches up with that expiry.
-func nextRepeat(d *shard.Dataset) order.Time {
+func nextRepeat(d *shard.Dataset) logtypes.Time {
 	retention, oldest := d.Settings.Retention, never
 	if retention == 0 || d.Expiry.Position == 0 {
 		return never
@@ -42,7 +42,7 @@ func nextRepeat(d *shard.Dataset) order.Time {
 	return oldest.Add(retention).Add(2 * clockSlack)
 }
 
-func (n *Node) lookForStragglers(ctx context.Context, s order.Shard, d crew.Dataset, now order.Time, due func(order.Time) bool) {
+func (n *Node) lookForStragglers(ctx context.Context, s logtypes.Shard, d worker.Dataset, now logtypes.Time, due func(logtypes.Time) bool) {
 	c := chore{"repeat an expiry", s, d.ID}
 	lengthened := now.Add(-d.Settings.Retention) <= d.Expiry.Before
 	if lengthened && due(max(nextRepeat(&d.Dataset), n.resting[c])) {
@@ -51,10 +51,10 @@ func (n *Node) lookForStragglers(ctx context.Context, s order.Shard, d crew.Data
 	}
 }
 
-func (n *Node) repeatExpiry(ctx context.Context, s order.Shard, id shard.DatasetID) error {
+func (n *Node) repeatExpiry(ctx context.Context, s logtypes.Shard, id shard.DatasetID) error {
 	for range repeatTries {
 		var d shard.Dataset
-		if !n.crew.Reader.Peek(s, func(c *shard.Catalog) { d = c.Dataset(id) }) {
+		if !n.worker.Reader.Peek(s, func(c *shard.Catalog) { d = c.Dataset(id) }) {
 			return nil
 		}
 		kept := shard.Interval{From: n.client.LogTime().Add(-d.Settings.Retention).Add(-clockSlack), To: d.Expiry.Before}
@@ -62,7 +62,7 @@ func (n *Node) repeatExpiry(ctx context.Context, s order.Shard, id shard.Dataset
 		if slices.ContainsFunc(suspects, func(b *shard.Block) bool { return kept.Has(b.MinTime) || kept.Has(b.MaxTime) }) {
 			return nil
 		}
-		record := shard.Reexpire{Dataset: id, Kept: kept}
+		record := shard.Reexpire{Dataset: id, Kept: kept, KeepFields: true}
 		for _, b := range suspects {
 			if holds, err := n.holdsAny(ctx, s, b, kept); holds || err != nil {
 				return err
@@ -81,7 +81,7 @@ func (n *Node) repeatExpiry(ctx context.Context, s order.Shard, id shard.Dataset
 }
 
 // holdsAny reads a block's times, and nothing else of it.
-func (n *Node) holdsAny(ctx context.Context, s order.Shard, b *shard.Block, within shard.Interval) (bool, error) {
+func (n *Node) holdsAny(ctx context.Context, s logtypes.Shard, b *shard.Block, within shard.Interval) (bool, error) {
 	stored, err := replay.OpenBlock(ctx, n.cfg.Blobs, s, b)
 	if err != nil {
 		return false, err
@@ -91,7 +91,7 @@ func (n *Node) holdsAny(ctx context.Context, s order.Shard, b *shard.Block, with
 		return false, err
 	}
 	for i := range times.Count {
-		if within.Has(order.Time(times.Int(i))) {
+		if within.Has(logtypes.Time(times.Int(i))) {
 			return true, nil
 		}
 	}

@@ -10,29 +10,29 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
-	"github.com/lanternwatch/shardlog/internal/crew"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
 )
 
 const (
 	deleteBatch = 4096
 	collectPart = 16 * deleteBatch
 	listPage    = 2000
-	// listRest bounds the load that the search for orphans puts on the blob service.
-	listRest = 20 * time.Millisecond
+	// The search for orphans rests for as long as its last page took, within these bounds. That
+	// limits its load on the blob service, and on a log node whose shard has a large catalog.
+	listRest, longestListRest = 20 * time.Millisecond, time.Second
 )
 
 // round takes a shard one step: checkpoint, evict, release, trim.
-func (n *Node) round(ctx context.Context, v crew.View) error {
-	// With the blob store full no checkpoint can be written, and collecting what
-	// the earlier ones cover is the way out. So carry on after a failure.
+func (n *Node) round(ctx context.Context, v worker.View) error {
+	// Even if no checkpoint can be written, what the earlier ones cover can be collected.
 	var failure error
 	if needsCheckpoint(&v.Upkeep) {
 		limited, cancel := context.WithTimeout(ctx, choreLimit/3)
-		failure = n.checkpoint(limited, v.Shard)
+		failure = n.withRoomFor(limited, v, n.checkpoint)
 		cancel()
 	}
 	// v is from before that checkpoint, so readers have had a round to move.
@@ -48,41 +48,70 @@ func (n *Node) round(ctx context.Context, v crew.View) error {
 		}
 	}
 	_, err := n.append(ctx, v.Shard, &shard.Release{Grace: n.timing.grace})
-	if now, ok := n.crew.View(v.Shard); ok && now.Floor > 0 && err == nil {
+	if now, ok := n.worker.View(v.Shard); ok && now.Floor > 0 && err == nil {
 		err = n.cfg.Log.Trim(ctx, v.Shard, now.Floor)
 	}
 	return errors.Join(failure, err)
 }
 
-func (n *Node) checkpoint(ctx context.Context, s order.Shard) error {
+// withRoomFor waits until there is memory for a shard's image. Hundreds of shards may be due at once.
+func (n *Node) withRoomFor(ctx context.Context, v worker.View, do func(context.Context, logtypes.Shard) error) error {
+	const bytesPerEntry, copies = 64, 4 // it grows as it is encoded, and is sent and read back
+	bytes := int64(len(v.Garbage)) * bytesPerEntry
+	for _, d := range v.Datasets {
+		bytes += int64(1+len(d.Blocks)) * bytesPerEntry
+		for _, f := range d.Fields {
+			bytes += int64(len(f.Name))
+		}
+		for _, p := range d.Deletes {
+			bytes += int64(p.Bytes())
+		}
+		for _, r := range d.Retired {
+			bytes += int64(r.Bytes())
+		}
+	}
+	weight := min(copies*bytes, n.imageBytes)
+	err := n.images.Acquire(ctx, weight)
+	if err != nil {
+		return fmt.Errorf("waiting for memory for a checkpoint: %w", err)
+	}
+	defer n.images.Release(weight)
+	return do(ctx, v.Shard)
+}
+
+func (n *Node) checkpoint(ctx context.Context, s logtypes.Shard) error {
 	n.mu.Lock()
 	image, kept := n.unstored[s]
 	delete(n.unstored, s)
 	n.mu.Unlock()
 	var err error
 	if !kept {
-		if image, err = n.crew.Reader.Mark(ctx, s); err != nil {
+		image, err = n.worker.Reader.Mark(ctx, s)
+		if err != nil {
 			return err
 		}
 	}
 	record := shard.Checkpoint{At: image.At, Digest: image.Digest, Records: image.Records}
-	if record.Blob, err = n.client.NewBlob(ctx, s, 0); err != nil {
+	record.Blob, err = n.client.NewBlob(ctx, s, 0)
+	if err != nil {
 		return err
 	}
-	name := record.Blob.Name(s)
-	if err := n.cfg.Blobs.Put(ctx, name, image.Bytes); err != nil {
+	err = n.store(ctx, record.Blob.Name(s), image.Bytes)
+	if errors.Is(err, blob.ErrFull) {
+		// Nothing can be collected until checkpoints cover it, so waiting for room would be for ever.
+		// A checkpoint only spares the log: a reader that finds none takes the state from there.
+		n.storeFull.Store(true)
+		record.Blob = record.Blob.Unstored()
+		_, err = n.append(ctx, s, &record)
+		return err
+	}
+	if err != nil {
 		n.mu.Lock()
 		n.unstored[s] = image
 		n.mu.Unlock()
-		return fmt.Errorf("storing a checkpoint: %w", err)
+		return err
 	}
-	stored, err := n.cfg.Blobs.Get(ctx, name, 0, blob.ToEnd)
-	if err != nil {
-		return fmt.Errorf("reading a checkpoint back: %w", err)
-	}
-	if !bytes.Equal(stored, image.Bytes) {
-		return fmt.Errorf("checkpoint %s reads back as other bytes", name)
-	}
+	n.storeFull.Store(false)
 	applied, err := n.append(ctx, s, &record)
 	if applied {
 		n.checkpoints.Inc()
@@ -90,10 +119,25 @@ func (n *Node) checkpoint(ctx context.Context, s order.Shard) error {
 	return err
 }
 
+// store puts a checkpoint, and reads it back.
+func (n *Node) store(ctx context.Context, name string, image []byte) error {
+	if err := n.cfg.Blobs.Put(ctx, name, image); err != nil {
+		return fmt.Errorf("storing a checkpoint: %w", err)
+	}
+	stored, err := n.cfg.Blobs.Get(ctx, name, 0, blob.ToEnd)
+	if err != nil {
+		return fmt.Errorf("reading a checkpoint back: %w", err)
+	}
+	if !bytes.Equal(stored, image) {
+		return fmt.Errorf("checkpoint %s reads back as other bytes", name)
+	}
+	return nil
+}
+
 // collect trims the log and deletes garbage, up to the floor. That only rises, so
 // an old reading of it is safe. A backlog is taken a part at a time, so that the
 // work is kept if the rest fails.
-func (n *Node) collect(ctx context.Context, v crew.View) error {
+func (n *Node) collect(ctx context.Context, v worker.View) error {
 	// The round that raised the floor may have died before it trimmed.
 	if err := n.cfg.Log.Trim(ctx, v.Shard, v.Floor); err != nil {
 		return err
@@ -115,7 +159,7 @@ func (n *Node) collect(ctx context.Context, v crew.View) error {
 	return err
 }
 
-func (n *Node) delete(ctx context.Context, s order.Shard, blobs []shard.BlobID) error {
+func (n *Node) delete(ctx context.Context, s logtypes.Shard, blobs []shard.BlobID) error {
 	for batch := range slices.Chunk(blobs, deleteBatch) {
 		names := make([]string, len(batch))
 		for i, b := range batch {
@@ -133,12 +177,15 @@ func (n *Node) delete(ctx context.Context, s order.Shard, blobs []shard.BlobID) 
 // disk brought back. It falls to the workers of shard 0.
 func (n *Node) searchForOrphans(ctx context.Context) {
 	for round := 1; beat.Sleep(ctx, n.timing.orphans); round++ {
-		if place, mine := n.crew.Place(0); !mine || round%(1+2*place) != 0 {
+		if place, mine := n.worker.Place(0); !mine || round%(1+2*place) != 0 {
 			continue
 		}
-		for after, more := "", true; more && beat.Sleep(ctx, listRest); {
+		for after, more, rest := "", true, listRest; more && beat.Sleep(ctx, rest); {
 			var err error
-			if after, more, err = n.searchPage(ctx, after); err != nil && ctx.Err() == nil {
+			began := time.Now()
+			after, more, err = n.searchPage(ctx, after)
+			rest = min(max(time.Since(began), listRest), longestListRest)
+			if err != nil && ctx.Err() == nil {
 				n.logger.Warn("the search for orphans missed some blobs", "error", err)
 			}
 		}
@@ -154,7 +201,7 @@ func (n *Node) searchPage(ctx context.Context, after string) (last string, more 
 		return "", false, err
 	}
 	old := shard.EraOf(n.client.LogTime().Add(-n.timing.grace - n.timing.round))
-	suspects := map[order.Shard][]shard.BlobID{}
+	suspects := map[logtypes.Shard][]shard.BlobID{}
 	for _, name := range page.Names {
 		if s, b, ok := shard.ParseBlobName(name); ok && b.Era < old && uint32(s) < n.cfg.Layout.Shards {
 			suspects[s] = append(suspects[s], b)
@@ -168,7 +215,7 @@ func (n *Node) searchPage(ctx context.Context, after string) (last string, more 
 	return page.Names[len(page.Names)-1], page.More, g.Wait()
 }
 
-func (n *Node) collectOrphans(ctx context.Context, s order.Shard, blobs []shard.BlobID) error {
+func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []shard.BlobID) error {
 	q := shard.AskOrphans{Blobs: blobs}
 	if _, err := shard.Ask(ctx, n.cfg.Log, s, &q); err != nil {
 		return err

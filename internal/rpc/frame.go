@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+
+	"github.com/lanternwatch/shardlog/internal/base/crc32c"
 )
 
 type kind uint16
@@ -39,8 +41,6 @@ const (
 	readBufferBytes = 32 << 10
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 func methodID(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) }
 
 func (h header) append(b []byte) []byte {
@@ -53,7 +53,7 @@ func (h header) append(b []byte) []byte {
 	b = le.AppendUint32(b, h.total)
 	b = le.AppendUint32(b, h.method)
 	b = le.AppendUint32(b, h.timeoutMS)
-	return le.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
+	return le.AppendUint32(b, crc32c.Checksum(b[start:]))
 }
 
 // describe sets the size and checksum of a frame whose body is parts.
@@ -61,7 +61,7 @@ func (h *header) describe(parts [][]byte) {
 	h.size, h.sum = 0, 0
 	for _, p := range parts {
 		h.size += uint32(len(p))
-		h.sum = crc32.Update(h.sum, castagnoli, p)
+		h.sum = crc32c.Update(h.sum, p)
 	}
 }
 
@@ -85,7 +85,7 @@ func (f frameReader) header(limit uint32) (header, error) {
 		return header{}, err
 	}
 	le := binary.LittleEndian
-	if le.Uint32(b[32:]) != crc32.Checksum(b[:32], castagnoli) {
+	if le.Uint32(b[32:]) != crc32c.Checksum(b[:32]) {
 		return header{}, fmt.Errorf("%w: header checksum", ErrBadFrame)
 	}
 	h := header{
@@ -105,7 +105,7 @@ func (f frameReader) body(h header, dst []byte) error {
 	if _, err := io.ReadFull(f.r, dst); err != nil {
 		return err
 	}
-	if crc32.Checksum(dst, castagnoli) != h.sum {
+	if crc32c.Checksum(dst) != h.sum {
 		return fmt.Errorf("%w: body checksum", ErrBadFrame)
 	}
 	return nil

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -10,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -23,12 +23,23 @@ import (
 // nonces, so it can't be replayed or reflected. The server proves nothing to a
 // caller that has not proved itself.
 const (
-	protocol          = "shardlog-rpc/1"
+	protocolFamily    = "shardlog-rpc/"
 	nonceBytes        = 16
 	maxHandshakeBytes = 512
 	// callService is the service name that selects multiplexed calls.
 	callService = ""
 )
+
+// protocol's version covers everything that nodes say to each other, and all that they store for
+// each other to read. Raise it whenever a node of the build before could misread a message, a record
+// or a block, or read a query or a delete otherwise: the two builds then make no connection at all.
+// It is a variable only so that test/upgrade can link a build that has another.
+var protocol = "shardlog-rpc/3"
+
+// Protocol is the same in any two builds that can run together.
+func Protocol() string { return protocol }
+
+var errOtherVersion = errors.New("run one build on every node")
 
 func (c Config) proof(side, service string, serverNonce, clientNonce []byte) []byte {
 	mac := hmac.New(sha256.New, []byte(c.Secret))
@@ -66,6 +77,9 @@ func Dial(ctx context.Context, cfg Config, addr, service string) (*Conn, error) 
 	if !stop() {
 		err = errors.New("no handshake in time")
 	}
+	if errors.Is(err, errOtherVersion) && cfg.OtherVersion != nil {
+		cfg.OtherVersion(addr)
+	}
 	if err != nil {
 		nc.Close()
 		return nil, unreachable(addr, err)
@@ -87,9 +101,9 @@ func (c *Conn) greet(cfg Config, service string) error {
 	if err != nil {
 		return err
 	}
-	theirs, ok := bytes.CutPrefix(challenge, []byte(protocol))
-	if !ok || len(theirs) != nonceBytes {
-		return fmt.Errorf("%w: the peer does not speak %s", ErrRefused, protocol)
+	theirs, err := readChallenge(challenge)
+	if err != nil {
+		return err
 	}
 	ours := newNonce()
 	if err := c.Send(ours, cfg.proof("client", service, theirs, ours), []byte(service)); err != nil {
@@ -105,6 +119,20 @@ func (c *Conn) greet(cfg Config, service string) error {
 		return fmt.Errorf("%w: the server is not of this cluster", ErrRefused)
 	}
 	return nil
+}
+
+// readChallenge returns the nonce of a server that speaks this build's protocol.
+func readChallenge(challenge []byte) (nonce []byte, err error) {
+	split := max(len(challenge)-nonceBytes, 0)
+	spoken := string(challenge[:split])
+	switch {
+	case spoken == protocol:
+		return challenge[split:], nil
+	case strings.HasPrefix(spoken, protocolFamily):
+		return nil, fmt.Errorf("%w: the peer's build speaks %q and this one %q: %w", ErrRefused, spoken, protocol, errOtherVersion)
+	default:
+		return nil, fmt.Errorf("%w: the peer does not speak %s", ErrRefused, protocol)
+	}
 }
 
 // admit is the server's half. It returns the service that the caller wants.

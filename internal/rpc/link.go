@@ -44,7 +44,8 @@ func (l *link) call(ctx context.Context, method string, req [][]byte) ([]byte, e
 	}
 	c := &call{done: make(chan struct{})}
 	var err error
-	if h.id, err = l.begin(c); err != nil {
+	h.id, err = l.begin(c)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	l.out.send(h, req, nil)

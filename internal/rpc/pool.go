@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 )
 
 const (
@@ -158,7 +158,8 @@ func (p *Pool) dial(addr string, pe *peer) {
 		c.Close()
 		err = unreachable(addr, ErrClosed)
 	}
-	if pe.down, pe.downAt = err, time.Now(); err == nil {
+	pe.down, pe.downAt = err, time.Now()
+	if err == nil {
 		pe.link = newLink(addr, c)
 		p.tasks.Go(pe.link.read)
 		p.tasks.Go(pe.link.out.run)

@@ -34,6 +34,8 @@ type Config struct {
 	TLS *tls.Config
 	// Dial defaults to plain TCP.
 	Dial DialFunc
+	// OtherVersion, if set, is told of each dialled peer that speaks another version of the protocol.
+	OtherVersion func(addr string)
 	// DeadAfter is how long a peer may take over a handshake, or stay silent
 	// to pings while calls wait on it. The default is 4s.
 	DeadAfter time.Duration

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/lanternwatch/shardlog/internal/base/login"
 )
 
 const (
@@ -126,15 +128,14 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	defer cancel()
 	defer l.Close()
 	context.AfterFunc(ctx, func() { l.Close() })
-	handshakes := make(chan struct{}, maxHandshakes)
+	handshakes := login.NewQueue(maxHandshakes)
 	for {
-		handshakes <- struct{}{}
 		nc, err := l.Accept()
 		if err == nil {
-			conns.Go(func() { s.serveConn(ctx, nc, handshakes) })
+			shookHands := handshakes.Add(nc)
+			conns.Go(func() { s.serveConn(ctx, nc, shookHands) })
 			continue
 		}
-		<-handshakes
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -147,7 +148,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	}
 }
 
-func (s *Server) serveConn(ctx context.Context, nc net.Conn, handshakes <-chan struct{}) {
+func (s *Server) serveConn(ctx context.Context, nc net.Conn, shookHands func()) {
 	limitUnsent(nc)
 	if s.cfg.TLS != nil {
 		nc = tls.Server(nc, s.cfg.TLS)
@@ -156,7 +157,7 @@ func (s *Server) serveConn(ctx context.Context, nc net.Conn, handshakes <-chan s
 	defer context.AfterFunc(ctx, func() { nc.Close() })()
 	c := newConn(nc)
 	service, err := c.admit(s.cfg, func(name string) bool { return s.service(name) != nil })
-	<-handshakes
+	shookHands()
 	if err == nil {
 		s.service(service)(ctx, c)
 	} else if errors.Is(err, ErrRefused) || errors.Is(err, ErrBadFrame) {

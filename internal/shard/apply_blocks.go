@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
-
-// maxPendingDeletes bounds the conditions that a query must apply to a block.
-const maxPendingDeletes = 1024
 
 // admit is the part of a Data verdict that comes before keys.
 func (r *Data) admit(c *Catalog, d *Dataset) Outcome {
@@ -39,7 +36,7 @@ func (r *Data) apply(c *Catalog) Verdict {
 }
 
 // addBlock may append in place, since no snapshot reaches past the old length.
-func (c *Catalog) addBlock(d *Dataset, u Upload, stamp order.Position) {
+func (c *Catalog) addBlock(d *Dataset, u Upload, stamp logtypes.Position) {
 	c.lastBlock++
 	d.Blocks = append(d.Blocks, &Block{Upload: u, ID: c.lastBlock, Stamp: stamp, Added: c.Time})
 }
@@ -53,18 +50,46 @@ func (c *Catalog) removeBlocks(d *Dataset, drop func(*Block) bool) (removed []*B
 		removed, c.Garbage = append(removed, b), append(c.Garbage, Garbage{b.Blob, c.Position})
 		return true
 	})
+	c.releaseDerived(d, removed)
 	return removed
 }
 
-func (c *Catalog) removeHidden(d *Dataset) {
-	if removed := c.removeBlocks(d, d.whollyHidden); len(removed) > 0 {
+// releaseDerived must follow every removal of blocks. What was worked out from them goes with them.
+func (c *Catalog) releaseDerived(d *Dataset, removed []*Block) {
+	c.releaseVectors(d, removed, BlobID{})
+	c.dropSlicesOf(d, removed)
+}
+
+// removeListed is removeBlocks for those of some ascending IDs that are live. It looks at
+// few of the other blocks, each of which would be a miss in the processor's cache.
+func (c *Catalog) removeListed(d *Dataset, ids []BlockID) {
+	kept, removed, rest := make([]*Block, 0, len(d.Blocks)), make([]*Block, 0, len(ids)), d.Blocks
+	for _, id := range ids {
+		at, live := 0, len(rest) > 0 && rest[0].ID == id // Inputs are mostly neighbours.
+		if !live {
+			at, live = slices.BinarySearchFunc(rest, id, compareBlock)
+		}
+		if live {
+			kept, removed = append(kept, rest[:at]...), append(removed, rest[at])
+			c.Garbage = append(c.Garbage, Garbage{rest[at].Blob, c.Position})
+			rest = rest[at+1:]
+		}
+	}
+	d.Blocks = append(kept, rest...)
+	c.releaseDerived(d, removed)
+}
+
+// removeHidden takes out the blocks that a record has left without a visible row. No
+// live block is wholly hidden between records, so hides need only look at what is new.
+func (c *Catalog) removeHidden(d *Dataset, hides func(*Block) bool) {
+	if removed := c.removeBlocks(d, hides); len(removed) > 0 {
 		d.hidden = slices.Clone(d.hidden)
 		for _, b := range removed {
 			d.hidden = append(d.hidden, hiddenBlock{b.ID, c.Position})
 		}
 		slices.SortFunc(d.hidden, func(a, b hiddenBlock) int { return cmp.Compare(a.id, b.id) })
 	}
-	d.tidy()
+	d.tidy(c.Position)
 }
 
 // A compaction can commit past deletes above its stamp, because they hide the
@@ -95,14 +120,15 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 	case d.forgotten > r.Stamp:
 		v.Outcome = DeleteForgotten
 	default:
-		c.removeBlocks(d, func(b *Block) bool { return b.ID >= r.Inputs[0] && contains(r.Inputs, b.ID) })
+		c.removeListed(d, r.Inputs)
 		for _, u := range r.Outputs {
 			c.addBlock(d, u, r.Stamp)
 		}
 		if slices.ContainsFunc(d.Blocks[len(d.Blocks)-len(r.Outputs):], d.whollyHidden) {
-			c.removeHidden(d)
+			firstOutput := d.Blocks[len(d.Blocks)-len(r.Outputs)].ID
+			c.removeHidden(d, func(b *Block) bool { return b.ID >= firstOutput && d.whollyHidden(b) })
 		}
-		d.tidy()
+		d.tidy(c.Position)
 		c.commit(r.Dataset, d)
 	}
 	return v
@@ -125,25 +151,8 @@ func (r *Restamp) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	d.Blocks = blocks
-	d.tidy()
+	d.tidy(c.Position)
 	return c.commit(r.Dataset, d)
-}
-
-func (r *Delete) apply(c *Catalog) Verdict {
-	d := c.lookup(r.Dataset)
-	switch first := r.Origin == 0; {
-	case first != c.isHome(r.Dataset):
-		return void(Stale)
-	case first && !d.Exists:
-		return void(NoDataset)
-	case first && len(d.Deletes) >= maxPendingDeletes && r.Covers != Always:
-		// Only the home shard may say no: the others must finish what it began.
-		return void(Busy)
-	}
-	d.Deletes = append(d.Deletes, Predicate{c.Position, c.Time, r.Where, r.Covers})
-	c.removeHidden(d)
-	c.commit(r.Dataset, d)
-	return Verdict{Span: d.Span}
 }
 
 func (r *Expire) apply(c *Catalog) Verdict {
@@ -155,7 +164,8 @@ func (r *Expire) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	d.Expiry = Expiry{c.Position, before}
-	c.removeHidden(d)
+	d.keepsFields = d.keepsFields || r.KeepFields
+	c.removeHidden(d, d.whollyExpired)
 	return c.commit(r.Dataset, d)
 }
 
@@ -168,7 +178,8 @@ func (r *Reexpire) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	d.Expiry.Position = c.Position
-	c.removeHidden(d)
+	d.keepsFields = d.keepsFields || r.KeepFields
+	c.removeHidden(d, d.whollyExpired)
 	return c.commit(r.Dataset, d)
 }
 
@@ -180,6 +191,9 @@ func (r *Purge) apply(c *Catalog) Verdict {
 	c.removeBlocks(d, func(*Block) bool { return true })
 	c.commit(r.Dataset, d)
 	delete(c.datasets, r.Dataset)
+	if len(d.Retired) > 0 || d.Announcement != nil || slices.ContainsFunc(d.Deletes, func(p Predicate) bool { return p.Meaning.Dialect != 0 }) {
+		c.noteTextDropped()
+	}
 	return Verdict{}
 }
 

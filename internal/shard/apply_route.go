@@ -83,6 +83,10 @@ func (r *Narrow) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	d.Span = r.Span
+	if len(r.Fields) > 0 {
+		d.keepsFields = true
+		d.addFields(r.Fields)
+	}
 	return c.commit(r.Dataset, d)
 }
 
@@ -94,6 +98,7 @@ func (r *Drop) apply(c *Catalog) Verdict {
 	// Versions, change numbers and keys stay, so that whatever is still in
 	// flight cannot be mistaken for part of a new dataset of the same name.
 	d.Exists, d.Span = false, 1
+	d.forgetFields()
 	return c.commit(r.Dataset, d)
 }
 

@@ -47,6 +47,8 @@ func (r *Evict) apply(c *Catalog) Verdict {
 
 func (r *Release) apply(c *Catalog) Verdict {
 	c.Floor, c.Released = c.Reachable(), c.Time
+	c.dropOldAnnouncements()
+	c.dropOldSlices()
 	c.OpenEra = max(c.OpenEra, EraOf(c.Time.Add(-r.Grace)))
 	for len(c.Checkpoints) > 0 && c.Checkpoints[0].At < c.Floor {
 		c.Garbage = append(c.Garbage, Garbage{c.Checkpoints[0].Blob, c.Floor})
@@ -60,7 +62,8 @@ func (r *Collected) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	c.Garbage = without(c.Garbage, func(g Garbage) bool { return g.Removed <= r.Through })
-	for _, d := range c.datasets {
+	for id, d := range c.datasets {
+		c.dropRetired(id, d, r.Through)
 		d.hidden = without(d.hidden, func(h hiddenBlock) bool { return h.at <= r.Through })
 	}
 	return Verdict{}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // ErrDiverged means that a reader's state differs from the log's. Discard the
@@ -17,35 +17,35 @@ var ErrDiverged = errors.New("replay diverged from the log")
 // Garbage is a blob that nothing at or above Removed refers to.
 type Garbage struct {
 	Blob    BlobID
-	Removed order.Position
+	Removed logtypes.Position
 }
 
 // Hold is a reader's pin.
 type Hold struct {
 	Pin
-	Renewed order.Position // the record that set it
-	Time    order.Time     // and that record's time
+	Renewed logtypes.Position // the record that set it
+	Time    logtypes.Time     // and that record's time
 }
 
 // Upkeep is the part of a catalog that trimming and collection work from. A
 // copy is a snapshot, as with [Dataset].
 type Upkeep struct {
 	// Position and Time are those of the last record.
-	Position order.Position
-	Time     order.Time
+	Position logtypes.Position
+	Time     logtypes.Time
 	// Changed is the last record that touched a dataset. Upkeep's own records
 	// leave it alone, so an idle shard comes to rest.
-	Changed   order.Position
-	ChangedAt order.Time
+	Changed   logtypes.Position
+	ChangedAt logtypes.Time
 	// Records counts all records, void ones too.
 	Records uint64
 	// Floor is how far the log may be trimmed and garbage deleted. It never
 	// passes a pin or the second newest checkpoint.
-	Floor order.Position
+	Floor logtypes.Position
 	// OpenEra is the lowest era whose blobs can still be added.
 	OpenEra Era
 	// Released is the time of the last Release, which also forgets old keys.
-	Released    order.Time
+	Released    logtypes.Time
 	KeyWindow   time.Duration
 	Checkpoints []Checkpoint // oldest first
 	Pins        []Hold       // by Reader
@@ -53,7 +53,7 @@ type Upkeep struct {
 }
 
 // Reachable is the floor that a Release would set now.
-func (u *Upkeep) Reachable() order.Position {
+func (u *Upkeep) Reachable() logtypes.Position {
 	floor := u.Covered()
 	for _, p := range u.Pins {
 		floor = min(floor, p.Position)
@@ -63,7 +63,7 @@ func (u *Upkeep) Reachable() order.Position {
 
 // Covered is the second newest checkpoint's position: a reader can do without
 // the records up to it, even if the newest turns out to be damaged.
-func (u *Upkeep) Covered() order.Position {
+func (u *Upkeep) Covered() logtypes.Position {
 	if len(u.Checkpoints) < 2 {
 		return 0
 	}
@@ -75,19 +75,26 @@ func (u *Upkeep) Covered() order.Position {
 type Catalog struct {
 	Upkeep
 	layout    Layout
-	shard     order.Shard
+	shard     logtypes.Shard
 	lastBlock BlockID
 	datasets  map[DatasetID]*Dataset
+	// textDropped is the last record that took a delete's text out of the state, and
+	// textBound the shortest erase_within that the shard had then.
+	textDropped logtypes.Position
+	textBound   time.Duration
 }
 
 // NewCatalog returns the state before a shard's first record.
-func NewCatalog(layout Layout, shard order.Shard) *Catalog {
+func NewCatalog(layout Layout, shard logtypes.Shard) *Catalog {
 	return &Catalog{layout: layout, shard: shard}
 }
 
 // Dataset returns a snapshot. A dataset that the shard has not heard of has no
 // blocks, and does not exist.
 func (c *Catalog) Dataset(id DatasetID) Dataset { return *c.lookup(id) }
+
+// Has reports whether the shard has heard of a dataset.
+func (c *Catalog) Has(id DatasetID) bool { return c.datasets[id] != nil }
 
 // Datasets lists, in order, the datasets that the shard has heard of.
 func (c *Catalog) Datasets() []DatasetID {
@@ -96,17 +103,34 @@ func (c *Catalog) Datasets() []DatasetID {
 
 // Orphans returns those of the given blobs that nothing refers to or ever can.
 func (c *Catalog) Orphans(blobs []BlobID) []BlobID {
+	if len(blobs) == 0 {
+		return nil
+	}
 	suspects := make(map[BlobID]bool, len(blobs))
 	for _, b := range blobs {
 		suspects[b] = b.Era < c.OpenEra
 	}
-	for _, d := range c.datasets {
-		for _, b := range d.Blocks {
-			delete(suspects, b.Blob)
+	// A log node serves nothing else meanwhile. The blobs are a page of a sorted listing, so
+	// nearly all that the catalog names is of other eras, which is quicker to see than to look up.
+	first, last := slices.MinFunc(blobs, compareBlobs).Era, slices.MaxFunc(blobs, compareBlobs).Era
+	acquit := func(b *BlobID) {
+		if first <= b.Era && b.Era <= last {
+			delete(suspects, *b)
 		}
 	}
-	for _, g := range c.Garbage {
-		delete(suspects, g.Blob)
+	for _, d := range c.datasets {
+		for _, b := range d.Blocks {
+			acquit(&b.Blob)
+			if b.Vector != nil {
+				acquit(&b.Vector.Blob)
+			}
+		}
+		for _, s := range d.Slices {
+			delete(suspects, s.Blob)
+		}
+	}
+	for i := range c.Garbage {
+		acquit(&c.Garbage[i].Blob)
 	}
 	for _, p := range c.Checkpoints {
 		delete(suspects, p.Blob)
@@ -116,7 +140,7 @@ func (c *Catalog) Orphans(blobs []BlobID) []BlobID {
 
 // Replay applies the next entry, and returns its record if that changed
 // anything. After an error the catalog must be discarded.
-func (c *Catalog) Replay(e order.Entry) (Record, error) {
+func (c *Catalog) Replay(e logtypes.Entry) (Record, error) {
 	if e.Position <= c.Position {
 		return nil, fmt.Errorf("%w: position %d after %d", ErrDiverged, e.Position, c.Position)
 	}
@@ -138,30 +162,30 @@ func (c *Catalog) Replay(e order.Entry) (Record, error) {
 	return record, nil
 }
 
-// Image encodes the catalog. Right after a Mark, that is a checkpoint.
-func (c *Catalog) Image() ([]byte, Digest) {
+// Encode returns the catalog in its stored form. Right after a Mark, that is a checkpoint.
+func (c *Catalog) Encode() ([]byte, Digest) {
 	const bytesPerBlock = 64 // a little more than most take
 	blocks := 0
 	for _, d := range c.datasets {
 		blocks += len(d.Blocks)
 	}
-	image := encode(make([]byte, 0, (blocks+len(c.Garbage))*bytesPerBlock), c.code)
-	return image, digestOf(image)
+	encoded := encode(make([]byte, 0, (blocks+len(c.Garbage))*bytesPerBlock), c.code)
+	return encoded, digestOf(encoded)
 }
 
-// LoadCatalog decodes an image, which must have the digest.
-func LoadCatalog(layout Layout, shard order.Shard, image []byte, digest Digest) (*Catalog, error) {
-	if digestOf(image) != digest {
-		return nil, errors.New("catalog image does not match its digest")
+// LoadCatalog decodes a catalog, which must have the digest.
+func LoadCatalog(layout Layout, shard logtypes.Shard, encoded []byte, digest Digest) (*Catalog, error) {
+	if digestOf(encoded) != digest {
+		return nil, errors.New("encoded catalog does not match its digest")
 	}
 	c := NewCatalog(layout, shard)
-	if err := decode(image, c.code); err != nil {
-		return nil, fmt.Errorf("catalog image: %w", err)
+	if err := decode(encoded, c.code); err != nil {
+		return nil, fmt.Errorf("encoded catalog: %w", err)
 	}
 	return c, nil
 }
 
-func (c *Catalog) advance(pos order.Position, at order.Time) {
+func (c *Catalog) advance(pos logtypes.Position, at logtypes.Time) {
 	c.Position, c.Time = pos, at
 	c.Records++
 }
@@ -179,6 +203,7 @@ func (c *Catalog) commit(id DatasetID, d *Dataset) Verdict {
 	if c.datasets == nil {
 		c.datasets = map[DatasetID]*Dataset{}
 	}
+	d.indexBlocks()
 	c.datasets[id] = d
 	c.Changed, c.ChangedAt = c.Position, c.Time
 	return Verdict{}

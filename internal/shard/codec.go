@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 const hashEvery = 4 << 10
@@ -19,11 +19,20 @@ type codec struct {
 	out      []byte
 	// hasher, if set, takes what is encoded whenever out has grown large.
 	hasher *xxh3.Hasher
+	// deferred, if set, takes the long lists in place of out: see Machine.Freeze.
+	deferred *[]deferredList
+	// unknownSection says that decoding failed at a section that this build lacks.
+	unknownSection bool
 }
 
 func decoder(b []byte) codec { return codec{decoding: true, in: *wire.NewReader(b)} }
 
-func (c *codec) done() error { return c.in.Done() }
+func (c *codec) done() error {
+	if c.unknownSection {
+		return ErrTooNew
+	}
+	return c.in.Done()
+}
 
 func encode(dst []byte, code func(*codec)) []byte {
 	c := codec{out: dst}
@@ -97,7 +106,7 @@ func (c *codec) bytes(p *[]byte) {
 
 func (c *codec) text(p *string) {
 	if c.decoding {
-		*p = c.in.Text()
+		*p = sharedText(c.in.Text())
 	} else {
 		c.out = wire.AppendString(c.out, *p)
 	}
@@ -114,7 +123,8 @@ func (c *codec) count(n int) int {
 
 func list[T any](c *codec, p *[]T, each func(*codec, *T)) {
 	if n := c.count(len(*p)); c.decoding {
-		if *p = nil; n > 0 {
+		*p = nil
+		if n > 0 {
 			*p = make([]T, n)
 		}
 	}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
+	"strings"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // MaxFields is how many field names a shard lists for one dataset.
@@ -19,9 +21,9 @@ type BlockID uint64
 type Upload struct {
 	Blob             BlobID
 	Rows, Bytes      uint32
-	HeaderBytes      uint32     // how much of the blob's start is needed to open it
-	MinTime, MaxTime order.Time // both inclusive
-	Level            uint8      // 0 from ingest; the compactor chooses the rest
+	HeaderBytes      uint32        // how much of the blob's start is needed to open it
+	MinTime, MaxTime logtypes.Time // both inclusive
+	Level            uint8         // 0 from ingest; the compactor chooses the rest
 }
 
 // Block is a live block. It never changes.
@@ -29,34 +31,28 @@ type Block struct {
 	Upload
 	ID BlockID
 	// Stamp is the position up to which no delete or expiry hides any row here.
-	Stamp order.Position
-	Added order.Time
+	Stamp logtypes.Position
+	Added logtypes.Time
+	// Vector is nil until the block has been searched for a delete's rows.
+	Vector *Vector
 }
 
 // Interval is the times from From up to but not including To.
-type Interval struct{ From, To order.Time }
+type Interval struct{ From, To logtypes.Time }
 
 // Always covers every event.
 var Always = Interval{math.MinInt64, math.MaxInt64}
 
 // Has reports whether t is in the interval.
-func (i Interval) Has(t order.Time) bool { return i.From <= t && t < i.To }
+func (i Interval) Has(t logtypes.Time) bool { return i.From <= t && t < i.To }
 
 func (i Interval) covers(u *Upload) bool { return i.From <= u.MinTime && u.MaxTime < i.To }
-
-// Predicate is a delete that some live block has not had applied yet.
-type Predicate struct {
-	Position order.Position
-	Time     order.Time
-	Where    string   // an SQL condition
-	Covers   Interval // every event in here matches Where; may be empty
-}
 
 // Expiry is the latest retention delete. Before never falls, so it hides all
 // that the earlier ones did. Position is zero if there has been none.
 type Expiry struct {
-	Position order.Position
-	Before   order.Time
+	Position logtypes.Position
+	Before   logtypes.Time
 }
 
 // Types is a set of the types that a field has held.
@@ -67,7 +63,20 @@ const (
 	Boolean Types = 1 << iota
 	Number
 	String
+	// Unlisted is never stored. It says that a shard has more than MaxFields, so
+	// its events may have the field, with any type, although it lists none.
+	Unlisted
 )
+
+// Names returns the API's words for the types, in the API's order.
+func (t Types) Names() (names []string) {
+	for i, name := range []string{"boolean", "number", "string"} {
+		if t&(1<<i) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
 
 // Field is a name that events have used.
 type Field struct {
@@ -81,7 +90,12 @@ type Settings struct {
 	Retention time.Duration // zero keeps events for ever
 	Autoscale bool
 	Requested Width // what the user last asked for; autoscaling stays at or above it
+	// EraseWithin is how long deleted events may stay on the disks. Zero stands for the default.
+	EraseWithin time.Duration
 }
+
+// ErasureBound is EraseWithin, with the default filled in.
+func (s Settings) ErasureBound() time.Duration { return cmp.Or(s.EraseWithin, DefaultEraseWithin) }
 
 // DefaultSettings are those of a dataset that its first batch created.
 var DefaultSettings = Settings{Autoscale: true, Requested: 1}
@@ -96,8 +110,8 @@ type Route struct {
 // Changing reports whether keys may still be on their way to new shards.
 func (r Route) Changing() bool { return r.From != r.To }
 
-// Standing is the small part of a dataset's state, which writers ask for.
-type Standing struct {
+// Metadata is the small part of a dataset's state, which writers ask for.
+type Metadata struct {
 	Settings Settings
 	Route    Route
 
@@ -113,45 +127,55 @@ type Standing struct {
 }
 
 // Unsettled reports whether a change of settings or width is unfinished.
-func (s Standing) Unsettled() bool { return s.Settled != s.Settings.Version }
+func (s Metadata) Unsettled() bool { return s.Settled != s.Settings.Version }
 
 // Dataset is one shard's part of a dataset. A copy is a snapshot: the elements
 // of its slices never change, and must not be changed.
 type Dataset struct {
-	Standing
+	Metadata
 	Blocks  []*Block    // by ID
 	Deletes []Predicate // by Position
-	Expiry  Expiry
+	Retired []Retired   // by Position
+	Slices  []*Slice    // in the order that they were saved
+	// Hastened is the position up to which deletes are to be erased without waiting.
+	Hastened logtypes.Position
+	// Announcement is a delete that is expected soon, or nil. It hides nothing.
+	Announcement *Predicate
+	Expiry       Expiry
 
-	Fields []Field // by Name; starts afresh when the last block goes
+	// Fields, by Name, are those that any batch here has had, also if its events are
+	// gone. The home shard also has those of the shards that left the read set.
+	Fields []Field
 	// FieldsTruncated is set if there are more than MaxFields.
 	FieldsTruncated bool
 	// RowsIngested only grows, so two readings give a rate.
 	RowsIngested uint64
 
-	fieldsSince order.Position // the record that started Fields; zero if empty
-	opened      []order.Shard  // givers whose keys have arrived in this Route.Change
-	forgotten   order.Position // the latest delete dropped from Deletes
+	// keepsFields is set by every record of this build that can remove the last block.
+	// Earlier builds forgot Fields with that block, and their records replay as they did.
+	keepsFields bool
+	fieldsSince logtypes.Position // the record that started Fields; zero if empty
+	opened      []logtypes.Shard  // givers whose keys have arrived in this Route.Change
+	forgotten   logtypes.Position // the latest delete dropped from Deletes
 	// hidden lists blocks that left because all their rows were deleted, so
 	// that a compaction which read them can still commit.
 	hidden []hiddenBlock // by ID
+	// zones index Blocks by time. Whoever changes Blocks in a copy may only leave some out.
+	zones []zone
 }
 
 type hiddenBlock struct {
 	id BlockID
-	at order.Position
+	at logtypes.Position
 }
 
 func newDataset() *Dataset {
-	return &Dataset{Standing: Standing{Settings: DefaultSettings, Route: Route{From: 1, To: 1}, Span: 1}}
+	return &Dataset{Metadata: Metadata{Settings: DefaultSettings, Route: Route{From: 1, To: 1}, Span: 1}}
 }
 
 // DeletesFor returns the deletes that must be applied to b's rows.
 func (d *Dataset) DeletesFor(b *Block) []Predicate {
-	i := len(d.Deletes)
-	for i > 0 && d.Deletes[i-1].Position > b.Stamp {
-		i--
-	}
+	i := sort.Search(len(d.Deletes), func(i int) bool { return d.Deletes[i].Position > b.Stamp })
 	return d.Deletes[i:]
 }
 
@@ -173,6 +197,14 @@ func (d *Dataset) Stragglers(within Interval) (blocks []*Block) {
 	return blocks
 }
 
+// Rows counts the rows of the live blocks, hidden ones too.
+func (d *Dataset) Rows() (rows uint64) {
+	for _, b := range d.Blocks {
+		rows += uint64(b.Rows)
+	}
+	return rows
+}
+
 // Block returns a live block, or nil.
 func (d *Dataset) Block(id BlockID) *Block {
 	if i, ok := d.find(id); ok {
@@ -181,13 +213,22 @@ func (d *Dataset) Block(id BlockID) *Block {
 	return nil
 }
 
-// FieldTypes returns the types that events in this shard may have given a field.
+// FieldTypes returns the types that events in this shard are known to have given a field.
 func (d *Dataset) FieldTypes(name string) Types {
 	if i, ok := slices.BinarySearchFunc(d.Fields, name, compareField); ok {
 		return d.Fields[i].Types
 	}
 	if d.FieldsTruncated {
-		return Boolean | Number | String
+		return Unlisted
+	}
+	return 0
+}
+
+// MemberTypes returns the types of one of the fields whose names begin with name and a dot, or none.
+func (d *Dataset) MemberTypes(name string) Types {
+	i, _ := slices.BinarySearchFunc(d.Fields, name+".", compareField)
+	if i < len(d.Fields) && strings.HasPrefix(d.Fields[i].Name, name+".") {
+		return d.Fields[i].Types
 	}
 	return 0
 }
@@ -195,8 +236,10 @@ func (d *Dataset) FieldTypes(name string) Types {
 func compareField(f Field, name string) int { return cmp.Compare(f.Name, name) }
 
 func (d *Dataset) find(id BlockID) (int, bool) {
-	return slices.BinarySearchFunc(d.Blocks, id, func(b *Block, id BlockID) int { return cmp.Compare(b.ID, id) })
+	return slices.BinarySearchFunc(d.Blocks, id, compareBlock)
 }
+
+func compareBlock(b *Block, id BlockID) int { return cmp.Compare(b.ID, id) }
 
 func (d *Dataset) wasHidden(id BlockID) bool {
 	_, ok := slices.BinarySearchFunc(d.hidden, id, func(h hiddenBlock, id BlockID) int { return cmp.Compare(h.id, id) })
@@ -205,11 +248,13 @@ func (d *Dataset) wasHidden(id BlockID) bool {
 
 // whollyHidden reports whether b's time range proves that no row is visible.
 func (d *Dataset) whollyHidden(b *Block) bool {
-	if d.ExpiredIn(b) && b.MaxTime < d.Expiry.Before {
+	if d.whollyExpired(b) {
 		return true
 	}
 	return slices.ContainsFunc(d.DeletesFor(b), func(p Predicate) bool { return p.Covers.covers(&b.Upload) })
 }
+
+func (d *Dataset) whollyExpired(b *Block) bool { return d.ExpiredIn(b) && b.MaxTime < d.Expiry.Before }
 
 // addFields merges a sorted list into Fields.
 func (d *Dataset) addFields(fields []Field) {
@@ -237,19 +282,17 @@ func (d *Dataset) addFields(fields []Field) {
 	d.Fields = merged
 }
 
-// tidy drops what the live blocks no longer need.
-func (d *Dataset) tidy() {
+// tidy drops what the live blocks no longer need, for the record at a position.
+func (d *Dataset) tidy(at logtypes.Position) {
 	if len(d.Blocks) == 0 {
-		d.Blocks, d.Fields, d.FieldsTruncated, d.fieldsSince = nil, nil, false, 0
+		d.Blocks = nil
+		if !d.keepsFields {
+			d.forgetFields()
+		}
 	}
-	if len(d.Deletes) == 0 {
-		return
-	}
-	oldest := order.Position(math.MaxUint64)
-	for _, b := range d.Blocks {
-		oldest = min(oldest, b.Stamp)
-	}
-	for len(d.Deletes) > 0 && d.Deletes[0].Position <= oldest {
-		d.forgotten, d.Deletes = d.Deletes[0].Position, d.Deletes[1:]
-	}
+	d.retireDeletes(at)
+}
+
+func (d *Dataset) forgetFields() {
+	d.Fields, d.FieldsTruncated, d.fieldsSince = nil, false, 0
 }

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
-// formatVersion leads every record and image: see docs/formats/shard.md.
+// formatVersion leads every record and encoded state: see docs/formats/shard.md.
 const formatVersion = 1
 
 // ErrTooNew means that a later build wrote this. Skipping it could give a wrong
@@ -40,16 +41,43 @@ const (
 	kindRelease
 	kindCollected
 	kindReexpire
+	kindHasten
+	kindPutRule
+	kindEvaluation
+	kindDelivered
+	kindPutDashboard
+	kindPurgeTenant
+	kindAnnounce
+	kindSearched
+	kindEraseLabels
+	kindSuspend
+	kindReconcile
+	kindResume
+	kindPostpone
+	kindSaveSlice
 )
 
 const (
-	kindAskStanding kind = iota + 128
+	kindAskMetadata kind = iota + 128
 	kindAskHandover
 	kindAskListed
 	kindAskStart
-	kindAskImage
+	kindAskCatalog
 	kindAskOrphans
 	kindAskBacklog
+	kindAskFields
+	kindAskDelete
+	kindAskUnerased
+	kindAskDeleteLoad
+	kindAskRules
+	kindAskRule
+	kindAskDashboards
+	kindAskSearch
+	kindAskSnapshot
+	kindAskAudit
+	kindAskDeleteTimes
+	kindAskRoutes
+	kindAskStrayReceipts
 )
 
 func (*Data) kind() kind        { return kindData }
@@ -72,13 +100,16 @@ func (*Pin) kind() kind         { return kindPin }
 func (*Evict) kind() kind       { return kindEvict }
 func (*Release) kind() kind     { return kindRelease }
 func (*Collected) kind() kind   { return kindCollected }
-func (*AskStanding) kind() kind { return kindAskStanding }
+func (*AskMetadata) kind() kind { return kindAskMetadata }
 func (*AskHandover) kind() kind { return kindAskHandover }
 func (*AskListed) kind() kind   { return kindAskListed }
 func (*AskStart) kind() kind    { return kindAskStart }
-func (*AskImage) kind() kind    { return kindAskImage }
+func (*AskCatalog) kind() kind  { return kindAskCatalog }
 func (*AskBacklog) kind() kind  { return kindAskBacklog }
 func (*AskOrphans) kind() kind  { return kindAskOrphans }
+func (*AskFields) kind() kind   { return kindAskFields }
+func (*AskDelete) kind() kind   { return kindAskDelete }
+func (*AskUnerased) kind() kind { return kindAskUnerased }
 
 type message interface{ kind() kind }
 
@@ -91,11 +122,18 @@ func blank[T any, P interface {
 
 var blanks = func() (byKind [256]func() message) {
 	for _, f := range []func() message{
+		blank[AskHoldings], blank[AskReceipt], blank[AskLacking], blank[Postpone],
 		blank[Data], blank[Compaction], blank[Restamp], blank[Delete], blank[Expire], blank[Configure],
 		blank[Adopt], blank[Open], blank[Settle], blank[Narrow], blank[Drop], blank[Enlist], blank[Purge],
 		blank[Mark], blank[Checkpoint], blank[Pin], blank[Evict], blank[Release], blank[Collected], blank[Reexpire],
-		blank[AskStanding], blank[AskHandover], blank[AskListed], blank[AskStart], blank[AskImage], blank[AskOrphans],
-		blank[AskBacklog],
+		blank[AskMetadata], blank[AskHandover], blank[AskListed], blank[AskStart], blank[AskCatalog], blank[AskOrphans],
+		blank[AskBacklog], blank[AskFields], blank[AskDelete], blank[AskUnerased],
+		blank[Hasten], blank[AskDeleteLoad],
+		blank[PutRule], blank[Evaluation], blank[Delivered], blank[PutDashboard], blank[PurgeTenant],
+		blank[AskRules], blank[AskRule], blank[AskDashboards], blank[AskSnapshot],
+		blank[Announce], blank[Searched], blank[SaveSlice], blank[AskSearch],
+		blank[EraseLabels], blank[AskAudit], blank[AskDeleteTimes],
+		blank[Suspend], blank[Reconcile], blank[Resume], blank[AskRoutes], blank[AskStrayReceipts],
 	} {
 		byKind[f().kind()] = f
 	}
@@ -183,27 +221,45 @@ func (r *Delete) code(c *codec) {
 	signed(c, &r.KeyTime)
 	signed(c, &r.KeyWindow)
 	number(c, &r.Origin)
+	c.sections(flagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller))
+}
+
+func (m *Meaning) section() section { return section{tagMeaning, m.Dialect != 0, m.code} }
+
+func (m *Meaning) code(c *codec) {
+	number(c, &m.Dialect)
+	table(c, &m.Resolved, strings.Compare, func(c *codec, written, field *string) {
+		c.text(written)
+		c.text(field)
+	})
 }
 
 func (r *Configure) code(c *codec) {
 	r.Dataset.code(c)
 	r.Settings.code(c)
 	r.Width.code(c)
+	c.sections(append(r.Settings.sections(), callerSection(&r.Caller))...)
 }
 
 func (r *Adopt) code(c *codec) {
+	r.codeFixed(c)
+	c.sections(r.Settings.sections()...)
+}
+
+func (r *Adopt) codeFixed(c *codec) {
 	r.Dataset.code(c)
 	r.Settings.code(c)
 	r.Route.code(c)
 }
 
 func (r *Open) code(c *codec) {
-	r.Adopt.code(c)
+	r.codeFixed(c)
 	number(c, &r.Giver)
 	list(c, &r.Receipts, codeReceipt)
 	signed(c, &r.Horizon)
 	c.flag(&r.Last)
 	c.require(r.Route.Changing())
+	c.sections(r.Settings.sections()...)
 }
 
 func (r *Settle) code(c *codec) {
@@ -215,6 +271,7 @@ func (r *Narrow) code(c *codec) {
 	r.Dataset.code(c)
 	number(c, &r.Change)
 	number(c, &r.Span)
+	c.sections(section{tagFields, len(r.Fields) > 0, func(c *codec) { codeFields(c, &r.Fields) }})
 }
 
 func (r *Drop) code(c *codec) {
@@ -222,7 +279,11 @@ func (r *Drop) code(c *codec) {
 	number(c, &r.Version)
 }
 
-func (r *Expire) code(c *codec)    { r.Dataset.code(c) }
+func (r *Expire) code(c *codec) {
+	r.Dataset.code(c)
+	c.sections(flagSection(tagKeepFields, &r.KeepFields))
+}
+
 func (r *Enlist) code(c *codec)    { r.Dataset.code(c) }
 func (r *Purge) code(c *codec)     { r.Dataset.code(c) }
 func (*Mark) code(*codec)          {}
@@ -232,6 +293,7 @@ func (r *Reexpire) code(c *codec) {
 	r.Dataset.code(c)
 	r.Kept.code(c)
 	codeAscending(c, &r.Clear)
+	c.sections(flagSection(tagKeepFields, &r.KeepFields))
 }
 
 func (r *Checkpoint) code(c *codec) { codeCheckpoint(c, r) }
@@ -272,6 +334,14 @@ func (s *Settings) code(c *codec) {
 	c.flag(&s.Autoscale)
 	s.Requested.code(c)
 	c.require(s.Retention >= 0)
+}
+
+// sections has the settings that came later. They end whatever holds the others.
+func (s *Settings) sections() []section {
+	return []section{{tagEraseWithin, s.EraseWithin != 0, func(c *codec) {
+		signed(c, &s.EraseWithin)
+		c.require(s.EraseWithin > 0)
+	}}}
 }
 
 func (r *Route) code(c *codec) {
@@ -322,11 +392,12 @@ func codeFields(c *codec, fields *[]Field) {
 }
 
 // codeAscending codes a strictly rising list by its steps.
-func codeAscending[T BlockID | order.Shard](c *codec, p *[]T) {
+func codeAscending[T BlockID | logtypes.Shard | logtypes.Position](c *codec, p *[]T) {
 	var previous T
 	list(c, p, func(c *codec, v *T) {
 		step := *v - previous
-		if number(c, &step); c.decoding {
+		number(c, &step)
+		if c.decoding {
 			*v = previous + step
 		}
 		previous = *v

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // handoverPage bounds the receipts looked at for one answer, and so both the
 // time that a log replica spends on it and the size of an Open record.
 const handoverPage = 32768
 
-// Question is one of the types in this file. Writers ask the log's replicas
+// Question is one of the types whose names begin with Ask. Writers ask the log's replicas
 // instead of replaying a shard. The answer is filled into the question.
 type Question interface {
 	kind() kind
@@ -21,14 +21,26 @@ type Question interface {
 	reply(*codec)
 }
 
-// AskStanding asks how a dataset stands in one shard.
-type AskStanding struct {
+// AskMetadata asks for the metadata that one shard has of a dataset.
+type AskMetadata struct {
 	Dataset DatasetID
 	Key     Key
 
-	Standing Standing
+	Metadata Metadata
 	Blocks   uint32
 	Accepts  bool // whether the shard takes batches with that Key
+}
+
+// AskFields asks which fields a shard knows: all of them, or those among Names.
+type AskFields struct {
+	Dataset DatasetID
+	All     bool
+	Names   []string // ascending
+
+	// Exists and Span are as in Metadata.
+	Exists bool
+	Span   uint32
+	Fields []Field // by Name
 }
 
 // AskHandover asks a fenced shard for a page of the receipts that are leaving it.
@@ -40,7 +52,7 @@ type AskHandover struct {
 	// Fenced is false if the shard is at another change. The rest is then empty.
 	Fenced   bool
 	Receipts []Receipt
-	Horizon  order.Time
+	Horizon  logtypes.Time
 	// Next is the Cursor of the following page, or zero after the last.
 	Next uint64
 }
@@ -54,17 +66,17 @@ type AskListed struct {
 
 // AskStart asks where a reader can start.
 type AskStart struct {
-	Floor       order.Position
+	Floor       logtypes.Position
 	Checkpoints []Checkpoint // oldest first
 	// Untouched is set if no record has concerned a dataset yet.
 	Untouched bool
 }
 
-// AskImage asks for the log's own catalog: a reader's last resort when no
+// AskCatalog asks for the log's own catalog: a reader's last resort when no
 // checkpoint can be read.
-type AskImage struct {
-	Image  []byte
-	Digest Digest
+type AskCatalog struct {
+	Encoded []byte
+	Digest  Digest
 }
 
 // AskOrphans asks which blobs can be deleted: see [Catalog.Orphans].
@@ -77,9 +89,13 @@ type AskOrphans struct {
 
 // AskBacklog asks how far compaction is behind.
 type AskBacklog struct {
-	// FreshAge is the mean time for which the rows of blocks from ingest have been in the shard.
+	Tenant TenantID
+
+	// FreshAge is the mean time for which the rows of the tenant's blocks from ingest have been in the shard.
 	FreshAge time.Duration
-	Readers  []ReaderAge
+	// FreshRows counts those rows.
+	FreshRows uint64
+	Readers   []ReaderAge
 }
 
 // ReaderAge is how long ago a reader renewed its pin.
@@ -90,11 +106,11 @@ type ReaderAge struct {
 
 // Inspector is the log's side of a question.
 type Inspector interface {
-	Inspect(ctx context.Context, shard order.Shard, question []byte) ([]byte, order.Position, error)
+	Inspect(ctx context.Context, shard logtypes.Shard, question []byte) ([]byte, logtypes.Position, error)
 }
 
 // Ask fills in q's answer, and returns the position at which it was true.
-func Ask(ctx context.Context, log Inspector, shard order.Shard, q Question) (order.Position, error) {
+func Ask(ctx context.Context, log Inspector, shard logtypes.Shard, q Question) (logtypes.Position, error) {
 	reply, pos, err := log.Inspect(ctx, shard, encode([]byte{formatVersion, byte(q.kind())}, q.ask))
 	if err == nil {
 		err = decode(reply, q.reply)
@@ -114,25 +130,55 @@ func (m *Machine) Inspect(question []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if m.reconciliation.Unreconciled && !isPartOfARound(q) {
+		return nil, ErrUnreconciled
+	}
 	q.answer(m)
 	return encode(nil, q.reply), nil
 }
 
-func (q *AskStanding) ask(c *codec) {
+func (q *AskMetadata) ask(c *codec) {
 	q.Dataset.code(c)
 	c.raw(q.Key[:])
 }
 
-func (q *AskStanding) answer(m *Machine) {
+func (q *AskMetadata) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
-	q.Standing, q.Blocks = d.Standing, uint32(len(d.Blocks))
+	q.Metadata, q.Blocks = d.Metadata, uint32(len(d.Blocks))
 	q.Accepts = m.catalog.accepts(q.Dataset, d, q.Key)
 }
 
-func (q *AskStanding) reply(c *codec) {
-	q.Standing.code(c)
+func (q *AskMetadata) reply(c *codec) {
+	q.Metadata.code(c)
 	number(c, &q.Blocks)
 	c.flag(&q.Accepts)
+	c.sections(q.Metadata.Settings.sections()...)
+}
+
+func (q *AskFields) ask(c *codec) {
+	q.Dataset.code(c)
+	c.flag(&q.All)
+	list(c, &q.Names, (*codec).text)
+}
+
+func (q *AskFields) answer(m *Machine) {
+	d := m.catalog.lookup(q.Dataset)
+	q.Exists, q.Span = d.Exists, d.Span
+	if q.All {
+		q.Fields = d.Fields
+		return
+	}
+	for _, name := range q.Names {
+		if types := d.FieldTypes(name); types != 0 {
+			q.Fields = append(q.Fields, Field{name, types})
+		}
+	}
+}
+
+func (q *AskFields) reply(c *codec) {
+	c.flag(&q.Exists)
+	number(c, &q.Span)
+	codeFields(c, &q.Fields)
 }
 
 func (q *AskHandover) ask(c *codec) {
@@ -144,21 +190,28 @@ func (q *AskHandover) ask(c *codec) {
 func (q *AskHandover) answer(m *Machine) {
 	c := m.catalog
 	route, mem := c.lookup(q.Dataset).Route, m.memories[q.Dataset]
-	if q.Fenced = route.Change == q.Change && route.Changing(); !q.Fenced || mem == nil {
+	q.Fenced = route.Change == q.Change && route.Changing()
+	if !q.Fenced || mem == nil {
 		return
 	}
-	table := &mem.batches
-	n := max(q.Cursor, table.first)
-	for stop := min(n+handoverPage, table.end()); n < stop; n++ {
-		r := table.receipts[n-table.first]
-		if table.current(n) && c.layout.Owner(q.Dataset, r.Key, route.From) == c.shard &&
-			c.layout.Owner(q.Dataset, r.Key, route.To) != c.shard {
-			q.Receipts = append(q.Receipts, r)
+	q.Horizon = mem.horizon
+	q.Receipts, q.Next = mem.batches.page(q.Cursor, func(r Receipt) bool {
+		return c.layout.Owner(q.Dataset, r.Key, route.From) == c.shard && c.layout.Owner(q.Dataset, r.Key, route.To) != c.shard
+	})
+}
+
+// page returns the wanted receipts among a bounded number from the cursor on, and the next cursor, or zero after the last.
+func (t *keyTable) page(cursor uint64, wanted func(Receipt) bool) (receipts []Receipt, next uint64) {
+	n := max(cursor, t.first)
+	for stop := min(n+handoverPage, t.end()); n < stop; n++ {
+		if r := t.receipts[n-t.first]; t.current(n) && wanted(r) {
+			receipts = append(receipts, r)
 		}
 	}
-	if q.Horizon = mem.horizon; n < table.end() {
-		q.Next = n
+	if n < t.end() {
+		next = n
 	}
+	return receipts, next
 }
 
 func (q *AskHandover) reply(c *codec) {
@@ -192,11 +245,11 @@ func (q *AskStart) reply(c *codec) {
 	c.flag(&q.Untouched)
 }
 
-func (*AskImage) ask(*codec)          {}
-func (q *AskImage) answer(m *Machine) { q.Image, q.Digest = m.catalog.Image() }
+func (*AskCatalog) ask(*codec)          {}
+func (q *AskCatalog) answer(m *Machine) { q.Encoded, q.Digest = m.catalog.Encode() }
 
-func (q *AskImage) reply(c *codec) {
-	c.bytes(&q.Image)
+func (q *AskCatalog) reply(c *codec) {
+	c.bytes(&q.Encoded)
 	c.raw(q.Digest[:])
 }
 
@@ -211,12 +264,15 @@ func (q *AskOrphans) reply(c *codec) {
 	number(c, &q.OpenEra)
 }
 
-func (*AskBacklog) ask(*codec) {}
+func (q *AskBacklog) ask(c *codec) { number(c, &q.Tenant) }
 
 func (q *AskBacklog) answer(m *Machine) {
 	c := m.catalog
 	var rows, waited float64
-	for _, d := range c.datasets {
+	for id, d := range c.datasets {
+		if id.Tenant != q.Tenant {
+			continue
+		}
 		for _, b := range d.Blocks {
 			if b.Level == 0 {
 				rows, waited = rows+float64(b.Rows), waited+float64(b.Rows)*float64(c.Time-b.Added)
@@ -224,6 +280,7 @@ func (q *AskBacklog) answer(m *Machine) {
 		}
 	}
 	q.FreshAge = time.Duration(waited / max(rows, 1))
+	q.FreshRows = uint64(rows)
 	for _, pin := range c.Pins {
 		q.Readers = append(q.Readers, ReaderAge{pin.Reader, time.Duration(c.Time - pin.Time)})
 	}
@@ -231,6 +288,7 @@ func (q *AskBacklog) answer(m *Machine) {
 
 func (q *AskBacklog) reply(c *codec) {
 	signed(c, &q.FreshAge)
+	number(c, &q.FreshRows)
 	list(c, &q.Readers, func(c *codec, r *ReaderAge) {
 		c.text(&r.Name)
 		signed(c, &r.Silent)

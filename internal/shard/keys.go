@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 const (
@@ -80,7 +80,7 @@ func (t *keyTable) current(n uint64) bool { return t.index[t.receipts[n-t.first]
 
 // forget drops receipts kept from before horizon, and returns the highest
 // Content among them.
-func (t *keyTable) forget(horizon order.Time) (highest uint64) {
+func (t *keyTable) forget(horizon logtypes.Time) (highest uint64) {
 	for ; len(t.receipts) > 0 && t.receipts[0].Kept < horizon; t.first++ {
 		if t.current(t.first) {
 			delete(t.index, t.receipts[0].Key)
@@ -101,18 +101,21 @@ type memory struct {
 	// UUIDv7 key's Kept is never below its own time, so one that is at or above
 	// horizon and not found is new.
 	batches keyTable
-	horizon order.Time
+	horizon logtypes.Time
 
 	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it
 	// holds origins, in both Key and Content.
 	deletes       keyTable
-	deleteHorizon order.Time
+	deleteHorizon logtypes.Time
 	deleteWindow  time.Duration
+	// meanings has, by key, those of the home shard's deletes, so that a repeat which
+	// finishes a delete gives the other shards the meaning that the first try had.
+	meanings map[Key]Meaning
 	// lostOrigin is the highest origin forgotten.
-	lostOrigin order.Position
+	lostOrigin logtypes.Position
 }
 
-func (m *memory) forget(now order.Time, window time.Duration, home bool) {
+func (m *memory) forget(now logtypes.Time, window time.Duration, home bool) {
 	// A shard that has only been handed keys does not know the window yet.
 	if window > 0 {
 		m.horizon = max(m.horizon, now.Add(-window))
@@ -127,14 +130,14 @@ func (m *memory) forget(now order.Time, window time.Duration, home bool) {
 		return
 	}
 	// Twice as long, so that a repeat which the home shard knows is known here.
-	m.lostOrigin = max(m.lostOrigin, order.Position(m.deletes.forget(now.Add(-2*m.deleteWindow))))
+	m.lostOrigin = max(m.lostOrigin, logtypes.Position(m.deletes.forget(now.Add(-2*m.deleteWindow))))
 }
 
-func outOfWindow(keyTime, horizon, now order.Time) bool {
+func outOfWindow(keyTime, horizon, now logtypes.Time) bool {
 	return keyTime != 0 && (keyTime < horizon || keyTime > now.Add(maxKeyLead))
 }
 
-func (m *memory) conflicts(batches []Batch, now order.Time) (out []Conflict) {
+func (m *memory) conflicts(batches []Batch, now logtypes.Time) (out []Conflict) {
 	for i, b := range batches {
 		if !b.Keyed {
 			continue
@@ -151,7 +154,7 @@ func (m *memory) conflicts(batches []Batch, now order.Time) (out []Conflict) {
 	return out
 }
 
-func (m *memory) takeOver(r *Open, now order.Time) {
+func (m *memory) takeOver(r *Open, now logtypes.Time) {
 	m.horizon = max(m.horizon, r.Horizon)
 	for _, receipt := range r.Receipts {
 		// The window restarts, since this shard's clock may be ahead of the giver's.
@@ -170,17 +173,27 @@ func (r *Delete) identity() (key Key, content uint64) {
 }
 
 // judgeDelete returns the verdict on a delete that is not news.
-func (m *memory) judgeDelete(r *Delete, now order.Time) (v Verdict, decided bool) {
-	key, content := r.identity()
-	switch first, known := m.deletes.find(key); {
-	case known && first.Content == content:
-		return Verdict{First: first.Position, Span: uint32(first.Shard)}, true
+func (m *memory) judgeDelete(r *Delete, now logtypes.Time) (v Verdict, decided bool) {
+	v, known := m.recallDelete(r.identity())
+	switch {
 	case known:
-		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Reused}}}, true
+		return v, true
 	case r.Origin == 0 && outOfWindow(r.KeyTime, max(m.deleteHorizon, now.Add(-r.KeyWindow)), now):
 		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Expired}}}, true
 	case r.Origin != 0 && r.Origin <= m.lostOrigin:
 		return void(Stale), true
 	}
 	return Verdict{}, false
+}
+
+// recallDelete returns the verdict on a delete whose key is remembered.
+func (m *memory) recallDelete(key Key, content uint64) (v Verdict, known bool) {
+	first, known := m.deletes.find(key)
+	switch {
+	case !known:
+		return Verdict{}, false
+	case first.Content != content:
+		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Reused}}}, true
+	}
+	return Verdict{First: first.Position, Span: uint32(first.Shard), Meaning: m.meanings[key]}, true
 }

@@ -5,13 +5,13 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // maxMarks is how many recent marks can still become checkpoints.
 const maxMarks = 8
 
-// Machine is a shard's state on the log's replicas.
+// Machine is a shard's state on the log's replicas. Its invariants are in invariants.go.
 type Machine struct {
 	catalog  *Catalog
 	memories map[DatasetID]*memory
@@ -19,15 +19,21 @@ type Machine struct {
 	// era, void ones too: a writer that was told no has gone again elsewhere.
 	uploads map[BlobID]firstVerdict
 	marks   []Checkpoint // without blobs
+	// tenants has the rules and dashboards of those whose directory this is.
+	tenants map[TenantID]*tenantState
+	// audits has the trails of the datasets whose home this is.
+	audits map[DatasetID]*auditTrail
+
+	reconciliation Reconciliation
 }
 
 type firstVerdict struct {
-	position order.Position
+	position logtypes.Position
 	verdict  []byte
 }
 
 // NewMachine returns the state before a shard's first record.
-func NewMachine(layout Layout, shard order.Shard) *Machine {
+func NewMachine(layout Layout, shard logtypes.Shard) *Machine {
 	return &Machine{catalog: NewCatalog(layout, shard)}
 }
 
@@ -38,7 +44,7 @@ func (m *Machine) Check(record []byte) error {
 }
 
 // Apply judges the next record, and returns an encoded [Verdict].
-func (m *Machine) Apply(pos order.Position, at order.Time, encoded []byte) ([]byte, error) {
+func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, encoded []byte) ([]byte, error) {
 	record, err := Decode(encoded)
 	if err != nil {
 		return nil, err
@@ -72,6 +78,10 @@ func uploadOf(record Record) (name BlobID, ok bool) {
 		return r.Block.Blob, true
 	case *Checkpoint:
 		return r.Blob, true
+	case *SaveSlice:
+		return r.Slice.Blob, true
+	case *Searched:
+		return r.Blob, r.Blob != BlobID{}
 	case *Compaction:
 		for _, u := range r.Outputs {
 			if !ok || u.Blob.Era < name.Era {
@@ -83,18 +93,28 @@ func uploadOf(record Record) (name BlobID, ok bool) {
 }
 
 func (m *Machine) judge(record Record) Verdict {
+	if m.AwaitsReconciliation() && changesWhatARoundReads(record) {
+		return void(Suspended)
+	}
 	c := m.catalog
 	switch r := record.(type) {
 	case *Data:
 		return m.data(r)
 	case *Delete:
 		return m.delete(r)
+	case *Configure:
+		return m.configure(r)
 	case *Open:
 		if r.awaited(c.lookup(r.Dataset)) {
 			m.memory(r.Dataset).takeOver(r, c.Time)
 		}
+	case *SaveSlice:
+		if m.wasLost(r.Slice.Position) {
+			return void(Stale)
+		}
 	case *Purge:
 		delete(m.memories, r.Dataset)
+		delete(m.audits, r.Dataset)
 	case *Mark:
 		v := r.apply(c)
 		v.Keys = keyDigest(m.memories)
@@ -107,6 +127,14 @@ func (m *Machine) judge(record Record) Verdict {
 		}
 		if m.marks[i].Digest != r.Digest {
 			return void(WrongDigest)
+		}
+	case tenantRecord:
+		if outcome := r.judge(m); outcome != Applied {
+			return void(outcome)
+		}
+	case roundRecord:
+		if outcome := r.judgeRound(m); outcome != Applied {
+			return void(outcome)
 		}
 	case *Release:
 		defer m.sweep()
@@ -132,24 +160,6 @@ func (m *Machine) data(r *Data) Verdict {
 	return r.apply(c)
 }
 
-func (m *Machine) delete(r *Delete) Verdict {
-	c := m.catalog
-	if r.Origin == 0 && c.datasets[r.Dataset] == nil {
-		return void(NoDataset)
-	}
-	mem := m.memory(r.Dataset)
-	mem.deleteWindow = max(r.KeyWindow, minDeleteWindow)
-	if v, decided := mem.judgeDelete(r, c.Time); decided {
-		return v
-	}
-	v := r.apply(c)
-	if v.Outcome == Applied {
-		key, content := r.identity()
-		mem.deletes.add(Receipt{key, content, order.Shard(v.Span), c.Position, max(c.Time, r.KeyTime)})
-	}
-	return v
-}
-
 func (m *Machine) memory(id DatasetID) *memory {
 	if m.memories[id] == nil {
 		if m.memories == nil {
@@ -169,6 +179,7 @@ func (m *Machine) sweep() {
 	}
 	for id, mem := range m.memories {
 		mem.forget(c.Time, c.KeyWindow, c.isHome(id))
+		mem.forgetMeanings()
 	}
 }
 

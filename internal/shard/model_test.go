@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // An actor is steps that happen in order. Between any two, every other actor
@@ -29,7 +29,8 @@ func explore(model func() (*world, []actor)) (runs int, err error) {
 			actors[i] = actors[i][1:]
 			w.check()
 		}
-		if runs++; w.failure != nil {
+		runs++
+		if w.failure != nil {
 			return runs, fmt.Errorf("schedule %v: %w", schedule, w.failure)
 		}
 	}
@@ -106,7 +107,7 @@ func TestModelOfCompactionAndDeletes(t *testing.T) {
 				w.append(w.home, restamp)
 			}},
 			{func() { w.delete("c", Interval{}) }, func() { w.ingest(row{start.Add(-2 * time.Hour), "c"}) }},
-			{func() { w.append(w.home, &Expire{w.id}) }},
+			{func() { w.append(w.home, &Expire{Dataset: w.id}) }},
 		}
 	}, "stamp at commit", "restamp at commit")
 }
@@ -121,7 +122,8 @@ func TestModelOfCollection(t *testing.T) {
 			collect = func() {
 				for b := range w.blobs {
 					c := *w.readers[w.home]
-					if c.OpenEra = b.Era + 1; len(c.Orphans([]BlobID{b})) > 0 {
+					c.OpenEra = b.Era + 1
+					if len(c.Orphans([]BlobID{b})) > 0 {
 						delete(w.blobs, b)
 					}
 				}
@@ -147,8 +149,8 @@ func TestModelOfKeyHandover(t *testing.T) {
 		w.append(giver, growth)
 		w.append(w.home, &Settle{w.id, 1})
 
-		var saved order.Position
-		try := func(s order.Shard) func() {
+		var saved logtypes.Position
+		try := func(s logtypes.Shard) func() {
 			return func() {
 				switch v := w.append(s, w.data(Batch{Key: keyIn(1), Keyed: true}, row{start, "k"})); {
 				case v.Outcome == Applied && saved != 0:
@@ -178,7 +180,7 @@ func TestModelOfKeyHandover(t *testing.T) {
 			{func() {
 				route := w.dataset(w.home).Route
 				if len(w.dataset(giver).Blocks) == 0 && (!route.Changing() || mistake == "empty before the fence") {
-					narrow = &Narrow{w.id, route.Change, 1}
+					narrow = &Narrow{Dataset: w.id, Change: route.Change, Span: 1}
 				}
 			}, func() {
 				if narrow != nil {

@@ -22,7 +22,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // TenantID is given out by the control log and never reused.
@@ -63,20 +63,25 @@ func (w Width) Valid() bool { return w >= 1 && w <= MaxWidth && w&(w-1) == 0 }
 type Layout struct{ Shards uint32 }
 
 // Home is the shard of partition 0, which also holds the dataset's settings.
-func (l Layout) Home(d DatasetID) order.Shard {
-	return order.Shard(xxh3.HashStringSeed(d.Name, uint64(d.Tenant)) % uint64(l.Shards))
+func (l Layout) Home(d DatasetID) logtypes.Shard {
+	return logtypes.Shard(xxh3.HashStringSeed(d.Name, uint64(d.Tenant)) % uint64(l.Shards))
 }
 
 // Directory is the shard that lists a tenant's datasets.
-func (l Layout) Directory(t TenantID) order.Shard { return l.Home(DatasetID{Tenant: t}) }
+func (l Layout) Directory(t TenantID) logtypes.Shard { return l.Home(DatasetID{Tenant: t}) }
 
 // Partition is the shard of partition p.
-func (l Layout) Partition(d DatasetID, p uint32) order.Shard {
-	return order.Shard((uint32(l.Home(d)) + p) % l.Shards)
+func (l Layout) Partition(d DatasetID, p uint32) logtypes.Shard {
+	return logtypes.Shard((uint32(l.Home(d)) + p) % l.Shards)
+}
+
+// Offset is how many shards after a dataset's home a shard comes.
+func (l Layout) Offset(d DatasetID, s logtypes.Shard) uint32 {
+	return (uint32(s) + l.Shards - uint32(l.Home(d))) % l.Shards
 }
 
 // Owner is the shard in which all tries under a key meet, at a width.
-func (l Layout) Owner(d DatasetID, key Key, w Width) order.Shard {
+func (l Layout) Owner(d DatasetID, key Key, w Width) logtypes.Shard {
 	return l.Partition(d, binary.LittleEndian.Uint32(key[:])&uint32(w-1))
 }
 
@@ -84,10 +89,10 @@ func (l Layout) Owner(d DatasetID, key Key, w Width) order.Shard {
 func (l Layout) Span(w Width) uint32 { return min(uint32(w), l.Shards) }
 
 // ReadSet lists the span shards that start at the dataset's home.
-func (l Layout) ReadSet(d DatasetID, span uint32) []order.Shard {
-	home, shards := uint32(l.Home(d)), make([]order.Shard, span)
+func (l Layout) ReadSet(d DatasetID, span uint32) []logtypes.Shard {
+	home, shards := uint32(l.Home(d)), make([]logtypes.Shard, span)
 	for i := range shards {
-		shards[i] = order.Shard((home + uint32(i)) % l.Shards)
+		shards[i] = logtypes.Shard((home + uint32(i)) % l.Shards)
 	}
 	return shards
 }
@@ -98,7 +103,7 @@ func (l Layout) ReadSet(d DatasetID, span uint32) []order.Shard {
 type Era uint32
 
 // EraOf returns the era that t falls in.
-func EraOf(t order.Time) Era { return Era(max(0, t) / order.Time(time.Second)) }
+func EraOf(t logtypes.Time) Era { return Era(max(0, t) / logtypes.Time(time.Second)) }
 
 // BlobID names a block or a checkpoint within a shard.
 type BlobID struct {
@@ -106,16 +111,26 @@ type BlobID struct {
 	Unique [12]byte // random
 }
 
+// Unstored returns a name that no blob has, for a checkpoint that there was no room to store.
+// It keeps some of b's random bytes, since a shard takes each name only once.
+func (b BlobID) Unstored() BlobID {
+	copy(b.Unique[:], "unstored")
+	return b
+}
+
+// IsUnstored reports whether the name is one that Unstored gives.
+func (b BlobID) IsUnstored() bool { return b == b.Unstored() }
+
 // BlobPrefix starts the name of every blob that a shard can own.
 const BlobPrefix = "s/"
 
 // Name is the blob's name in the store.
-func (b BlobID) Name(s order.Shard) string {
+func (b BlobID) Name(s logtypes.Shard) string {
 	return fmt.Sprintf("%s%05x/%08x/%x", BlobPrefix, uint32(s), uint32(b.Era), b.Unique[:])
 }
 
 // ParseBlobName undoes [BlobID.Name].
-func ParseBlobName(name string) (s order.Shard, b BlobID, ok bool) {
+func ParseBlobName(name string) (s logtypes.Shard, b BlobID, ok bool) {
 	parts := strings.Split(name, "/")
 	if len(parts) != 4 {
 		return 0, BlobID{}, false
@@ -124,7 +139,7 @@ func ParseBlobName(name string) (s order.Shard, b BlobID, ok bool) {
 	number, _ := strconv.ParseUint(parts[1], 16, 32)
 	era, _ := strconv.ParseUint(parts[2], 16, 32)
 	unique, _ := hex.DecodeString(parts[3])
-	s, b.Era = order.Shard(number), Era(era)
+	s, b.Era = logtypes.Shard(number), Era(era)
 	copy(b.Unique[:], unique)
 	return s, b, b.Name(s) == name
 }

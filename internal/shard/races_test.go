@@ -8,17 +8,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // scripted checks the world, and that it survives a snapshot, once the test ends.
 func scripted(t *testing.T, w *world) (*world, func(Verdict, Outcome) Verdict) {
 	t.Cleanup(func() {
-		if w.check(); w.failure != nil {
+		w.check()
+		if w.failure != nil {
 			t.Error(w.failure)
 		}
 		for s, m := range w.logs {
-			again := NewMachine(w.layout, order.Shard(s))
+			again := NewMachine(w.layout, logtypes.Shard(s))
 			if err := again.Restore(m.Snapshot(nil)); err != nil || !bytes.Equal(again.Snapshot(nil), m.Snapshot(nil)) {
 				t.Errorf("shard %d does not survive a snapshot: %v", s, err)
 			}
@@ -50,7 +51,7 @@ func TestTwoHundredInputsThirtyDeleted(t *testing.T) {
 				}
 			}},
 			w.compactor(all, ""),
-			{func() { w.append(w.home, &Expire{w.id}) }},
+			{func() { w.append(w.home, &Expire{Dataset: w.id}) }},
 			{w.collect},
 		}
 	})
@@ -137,7 +138,7 @@ func TestPausedDeleteKeepsItsShardsAndPositions(t *testing.T) {
 func TestHiddenInputIsNotACompactedOne(t *testing.T) {
 	w, expect := scripted(t, threeBlocks())
 	slow, slower := w.compaction(all), w.compaction(all)
-	expect(w.append(w.home, &Expire{w.id}), Applied)
+	expect(w.append(w.home, &Expire{Dataset: w.id}), Applied)
 	if v := expect(w.append(w.home, slow), Applied); !v.Raced {
 		t.Error("the race went unreported")
 	}
@@ -154,19 +155,21 @@ func TestCompactionBelowAForgottenDeleteIsVoid(t *testing.T) {
 
 func TestPausedWorkerCannotApplyOldRetention(t *testing.T) {
 	w, expect := scripted(t, threeBlocks())
-	expect(w.append(w.home, &Expire{w.id}), Applied)
+	expect(w.append(w.home, &Expire{Dataset: w.id}), Applied)
 	w.configure(1, 48*time.Hour)
 	w.ingest(row{start.Add(-3 * time.Hour), "wanted now"})
 	w.now = start.Add(time.Hour)
-	expect(w.append(w.home, &Expire{w.id}), Stale)
+	expect(w.append(w.home, &Expire{Dataset: w.id}), Stale)
 }
 
 func TestRepeatedExpiryTakesNothingThatIsKept(t *testing.T) {
 	w, expect := scripted(t, threeBlocks())
-	repeat := func(kept Interval, clear ...BlockID) Verdict { return w.append(w.home, &Reexpire{w.id, kept, clear}) }
+	repeat := func(kept Interval, clear ...BlockID) Verdict {
+		return w.append(w.home, &Reexpire{w.id, kept, clear, true})
+	}
 	newest := func() BlockID { d := w.dataset(w.home); return d.Blocks[len(d.Blocks)-1].ID }
 	expect(repeat(Always), Stale) // there is nothing to repeat
-	expect(w.append(w.home, &Expire{w.id}), Applied)
+	expect(w.append(w.home, &Expire{Dataset: w.id}), Applied)
 	first := w.dataset(w.home).Expiry
 	w.configure(1, 48*time.Hour)
 	kept := Interval{start.Add(-48 * time.Hour), first.Before}
@@ -219,7 +222,7 @@ func TestReplicaWithOtherKeysIsNoticed(t *testing.T) {
 
 func TestDelayedSettingsCannotUndoLaterOnes(t *testing.T) {
 	w, expect := scripted(t, newWorld(1))
-	short := &Configure{w.id, Settings{Version: 1, Retention: time.Second, Requested: 1}, 1}
+	short := &Configure{w.id, Settings{Version: 1, Retention: time.Second, Requested: 1}, 1, ""}
 	expect(w.append(w.home, short), Applied)
 	w.configure(1, time.Hour)
 	expect(w.append(w.home, short), Stale)
@@ -228,9 +231,10 @@ func TestDelayedSettingsCannotUndoLaterOnes(t *testing.T) {
 func TestFloorStaysBehindPinsAndTheSecondCheckpoint(t *testing.T) {
 	w, expect := scripted(t, threeBlocks())
 	c := w.readers[w.home]
-	floor := func(want order.Position) {
+	floor := func(want logtypes.Position) {
 		t.Helper()
-		if w.append(w.home, &Release{}); c.Floor != want {
+		w.append(w.home, &Release{})
+		if c.Floor != want {
 			t.Fatalf("floor %d, want %d", c.Floor, want)
 		}
 	}
@@ -253,7 +257,8 @@ func TestFloorStaysBehindPinsAndTheSecondCheckpoint(t *testing.T) {
 func TestReaderThatDiffersStopsAtAMark(t *testing.T) {
 	w := threeBlocks()
 	w.readers[w.home].datasets[w.id].Blocks[0].Rows++
-	if w.append(w.home, &Mark{}); w.failure == nil {
+	w.append(w.home, &Mark{})
+	if w.failure == nil {
 		t.Error("the digests agreed")
 	}
 }
@@ -264,7 +269,7 @@ func TestSnapshotsDoNotChange(t *testing.T) {
 	d := w.dataset(w.home)
 	before := encode(nil, d.code)
 	w.append(w.home, w.restamp())
-	w.append(w.home, &Expire{w.id})
+	w.append(w.home, &Expire{Dataset: w.id})
 	w.append(w.home, w.compaction(all))
 	w.ingest(row{start, "d"})
 	w.collect()
@@ -275,8 +280,8 @@ func TestSnapshotsDoNotChange(t *testing.T) {
 
 func TestFieldsStartAfreshWithTheLastBlock(t *testing.T) {
 	w, expect := scripted(t, newWorld(1))
-	send := func(since order.Position, fields ...Field) Verdict {
-		r := w.data(Batch{}, row{start + order.Time(w.last), "a"})
+	send := func(since logtypes.Position, fields ...Field) Verdict {
+		r := w.data(Batch{}, row{start + logtypes.Time(w.last), "a"})
 		r.Fields, r.FieldsSince = fields, since
 		return w.append(w.home, r)
 	}
@@ -304,9 +309,10 @@ func FuzzRecords(f *testing.F) {
 	a := Adopt{w.id, DefaultSettings, Route{1, 1, 2}}
 	seeds := []Record{
 		w.data(Batch{Keyed: true}, row{start, "a"}), w.compaction(all), w.restamp(), &Delete{Dataset: w.id, Covers: Always},
-		&Expire{w.id}, &Configure{w.id, Settings{2, 1, true, 2}, 2}, &a, &Open{Adopt: a, Receipts: []Receipt{{}}, Last: true},
-		&Settle{w.id, 1}, &Narrow{w.id, 1, 1}, &Drop{w.id, 1}, &Enlist{w.id}, &Purge{w.id}, &Mark{},
-		&Reexpire{w.id, Always, []BlockID{1}}, &Checkpoint{At: 5}, &Pin{"r", 1}, &Evict{"r", 9}, &Release{}, &Collected{},
+		&Expire{Dataset: w.id}, &Configure{w.id, Settings{2, 1, true, 2, time.Hour}, 2, "caller"}, &a, &Open{Adopt: a, Receipts: []Receipt{{}}, Last: true},
+		&Settle{w.id, 1}, &Narrow{w.id, 1, 1, []Field{{"a", Number}}}, &Drop{w.id, 1}, &Enlist{w.id}, &Purge{w.id}, &Mark{},
+		&Reexpire{w.id, Always, []BlockID{1}, true}, &Checkpoint{At: 5}, &Pin{"r", 1}, &Evict{"r", 9}, &Release{}, &Collected{},
+		&Postpone{w.id, 1, []BlobID{{}}},
 	}
 	for i, r := range seeds {
 		f.Add(Encode(r), Encode(seeds[(i+1)%len(seeds)]))
@@ -324,7 +330,8 @@ func FuzzRecords(f *testing.F) {
 			t.Fatal(err)
 		}
 		w.logs[0] = restored
-		if w.append(w.home, &Mark{}); w.failure != nil {
+		w.append(w.home, &Mark{})
+		if w.failure != nil {
 			t.Fatal(w.failure)
 		}
 	})
@@ -333,9 +340,9 @@ func FuzzRecords(f *testing.F) {
 // BenchmarkReplay is a reader's cost for each record: 200 blocks, then their compaction.
 func BenchmarkReplay(b *testing.B) {
 	w := newWorld(1)
-	var entries []order.Entry
+	var entries []logtypes.Entry
 	m := NewMachine(w.layout, 0)
-	for pos := order.Position(1); len(entries) < 200_000; pos++ {
+	for pos := logtypes.Position(1); len(entries) < 200_000; pos++ {
 		var r Record = w.data(Batch{Key: KeyOf(fmt.Sprint(pos)), Keyed: true}, row{start, "a"})
 		if d := m.catalog.Dataset(w.id); pos%201 == 0 {
 			c := &Compaction{Dataset: w.id, Stamp: pos - 1, Outputs: []Upload{w.upload(row{start, "a"})}}
@@ -344,7 +351,7 @@ func BenchmarkReplay(b *testing.B) {
 			}
 			r = c
 		}
-		e := order.Entry{Position: pos, Time: start, Record: Encode(r)}
+		e := logtypes.Entry{Position: pos, Time: start, Record: Encode(r)}
 		e.Verdict, _ = m.Apply(pos, start, e.Record)
 		entries = append(entries, e)
 	}

@@ -3,7 +3,7 @@ package shard
 import (
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // Record is one of the pointer types in this file. Each is safe to order any
@@ -22,7 +22,7 @@ type Batch struct {
 	// Keyed is set if Key is to be remembered.
 	Keyed bool
 	// KeyTime is the age that a UUIDv7 key tells (at least 1), or zero.
-	KeyTime order.Time
+	KeyTime logtypes.Time
 	// Content is a hash of the decompressed body.
 	Content uint64
 }
@@ -40,7 +40,7 @@ type Data struct {
 	// FieldsSince from an earlier verdict, those which applied records with
 	// that same FieldsSince have listed may be left out. With zero, none may.
 	Fields      []Field
-	FieldsSince order.Position
+	FieldsSince logtypes.Position
 }
 
 // Compaction swaps blocks for others that hold the same visible rows.
@@ -50,7 +50,7 @@ type Compaction struct {
 	Dataset DatasetID
 	// Stamp is the position at which the inputs were live, and up to which
 	// deletes were applied to the outputs.
-	Stamp   order.Position
+	Stamp   logtypes.Position
 	Inputs  []BlockID // ascending
 	Outputs []Upload
 }
@@ -59,7 +59,7 @@ type Compaction struct {
 // lets a delete be forgotten without rewriting what it did not touch.
 type Restamp struct {
 	Dataset DatasetID
-	Stamp   order.Position
+	Stamp   logtypes.Position
 	Blocks  []BlockID // ascending
 }
 
@@ -73,16 +73,25 @@ type Delete struct {
 	Where     string
 	Covers    Interval
 	Key       Key
-	KeyTime   order.Time
+	KeyTime   logtypes.Time
 	KeyWindow time.Duration
-	Origin    order.Position
+	Origin    logtypes.Position
+	Meaning   Meaning
+	// ForgetFields is for a dataset that is being dropped.
+	ForgetFields bool
+	// Caller, if set, is for the home shard's audit trail.
+	Caller string
 }
 
 // Expire applies retention. It carries neither a time nor a period: both come
 // from the log, so a worker with a wrong clock or old settings does no harm.
 //
 // Outcomes: Applied, Stale.
-type Expire struct{ Dataset DatasetID }
+type Expire struct {
+	Dataset DatasetID
+	// KeepFields keeps fields known after their last block. Only earlier builds left it out.
+	KeepFields bool
+}
 
 // Reexpire repeats the last expiry, for events that have come since, while a
 // lengthened retention has yet to catch up with it. It counts only if it takes no
@@ -94,6 +103,8 @@ type Reexpire struct {
 	// Clear lists blocks that were read, and have no event within Kept.
 	Kept  Interval
 	Clear []BlockID // ascending
+	// KeepFields is as in Expire.
+	KeepFields bool
 }
 
 // Configure changes settings and width in the home shard, creating the dataset
@@ -104,6 +115,8 @@ type Configure struct {
 	Dataset  DatasetID
 	Settings Settings
 	Width    Width
+	// Caller, if set, is for the audit trail.
+	Caller string
 }
 
 // Adopt copies the home shard's settings and route to another shard. It is
@@ -123,10 +136,10 @@ type Adopt struct {
 // Outcomes: Applied, Stale.
 type Open struct {
 	Adopt
-	Giver    order.Shard
+	Giver    logtypes.Shard
 	Receipts []Receipt
 	// Horizon is how far back the giver had forgotten.
-	Horizon order.Time
+	Horizon logtypes.Time
 	Last    bool
 }
 
@@ -143,6 +156,8 @@ type Narrow struct {
 	Dataset DatasetID
 	Change  uint64
 	Span    uint32
+	// Fields, sorted by name, are those of the shards that leave. They stay known.
+	Fields []Field
 }
 
 // Drop makes a dataset not exist. It must have one partition, settled at
@@ -166,7 +181,7 @@ type Mark struct{}
 //
 // Outcomes: Applied, Stale, WrongDigest, EraClosed.
 type Checkpoint struct {
-	At     order.Position
+	At     logtypes.Position
 	Blob   BlobID
 	Digest Digest
 	// Records is the catalog's count at the mark. It only paces checkpoints.
@@ -179,13 +194,13 @@ type Checkpoint struct {
 // Outcomes: Applied, Busy.
 type Pin struct {
 	Reader   string
-	Position order.Position
+	Position logtypes.Position
 }
 
 // Evict removes a reader's pin, unless it was renewed after Renewed.
 type Evict struct {
 	Reader  string
-	Renewed order.Position
+	Renewed logtypes.Position
 }
 
 // Release raises the floor as far as checkpoints and pins allow, and closes the
@@ -193,14 +208,14 @@ type Evict struct {
 type Release struct{ Grace time.Duration }
 
 // Collected says that garbage removed at or below Through has been deleted.
-type Collected struct{ Through order.Position }
+type Collected struct{ Through logtypes.Position }
 
 // Receipt is what a shard remembers of a keyed batch.
 type Receipt struct {
 	Key      Key
 	Content  uint64
-	Shard    order.Shard
-	Position order.Position
+	Shard    logtypes.Shard
+	Position logtypes.Position
 	// Kept is the time from which the key window runs.
-	Kept order.Time
+	Kept logtypes.Time
 }

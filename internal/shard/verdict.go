@@ -3,7 +3,7 @@ package shard
 import (
 	"fmt"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // Outcome says whether a record counted. All but Applied leave it void.
@@ -33,12 +33,16 @@ const (
 	DeleteForgotten
 	// WrongDigest: the checkpoint is not the state that the log had.
 	WrongDigest
+	// OverQuota: the record would keep more than the limit that it carries.
+	OverQuota
+	// Suspended: the shard waits to be reconciled after an accepted loss. Try again later.
+	Suspended
 	outcomes
 )
 
 var outcomeNames = [outcomes]string{
 	"applied", "stale", "busy", "no_dataset", "wrong_shard", "stale_fields", "key_conflict",
-	"era_closed", "input_gone", "delete_forgotten", "wrong_digest",
+	"era_closed", "input_gone", "delete_forgotten", "wrong_digest", "over_quota", "suspended",
 }
 
 func (o Outcome) String() string { return outcomeNames[o] }
@@ -64,8 +68,8 @@ const (
 type Conflict struct {
 	Batch    uint32 // index in Data.Batches
 	Clash    Clash
-	Shard    order.Shard
-	Position order.Position
+	Shard    logtypes.Shard
+	Position logtypes.Position
 }
 
 // Verdict is what the log's replicas made of a record.
@@ -73,18 +77,19 @@ type Verdict struct {
 	Outcome Outcome
 	// First is set if this record repeats an earlier one, to that one's
 	// position. The repeat changed nothing, and the rest is the first verdict.
-	First order.Position
+	First logtypes.Position
 
-	Conflicts   []Conflict     // with KeyConflict
-	FieldsSince order.Position // of Data
-	Span        uint32         // of a Delete in the home shard
-	Raced       bool           // of a Compaction: a delete hit its inputs meanwhile
-	Digest      Digest         // of a Mark
-	Keys        KeyDigest      // of a Mark, for the log's replicas to compare
+	Conflicts   []Conflict        // with KeyConflict
+	FieldsSince logtypes.Position // of Data
+	Span        uint32            // of a Delete in the home shard
+	Meaning     Meaning           // of a repeated Delete in the home shard: the first one's
+	Raced       bool              // of a Compaction: a delete hit its inputs meanwhile
+	Digest      Digest            // of a Mark
+	Keys        KeyDigest         // of a Mark, for the log's replicas to compare
 }
 
 // At returns where the record took effect, given where this copy was ordered.
-func (v *Verdict) At(ordered order.Position) order.Position {
+func (v *Verdict) At(ordered logtypes.Position) logtypes.Position {
 	if v.First != 0 {
 		return v.First
 	}
@@ -120,8 +125,12 @@ func (v *Verdict) code(c *codec) {
 	number(c, &v.Span)
 	c.flag(&v.Raced)
 	hasDigest := v.Digest != Digest{}
-	if c.flag(&hasDigest); hasDigest {
+	c.flag(&hasDigest)
+	if hasDigest {
 		c.raw(v.Digest[:])
 		number(c, &v.Keys)
+	}
+	if v.Meaning.Dialect != 0 || c.in.Len() > 0 { // spares nearly every verdict an allocation
+		c.sections(v.Meaning.section())
 	}
 }

@@ -6,17 +6,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 const (
-	start  = order.Time(1_800_000_000 * time.Second)
+	start  = logtypes.Time(1_800_000_000 * time.Second)
 	window = time.Hour
 )
 
 // row is an event. A delete's Where is the tag that it matches.
 type row struct {
-	time order.Time
+	time logtypes.Time
 	tag  string
 }
 
@@ -25,9 +25,9 @@ type row struct {
 type world struct {
 	layout  Layout
 	id      DatasetID
-	home    order.Shard
-	now     order.Time
-	last    order.Position
+	home    logtypes.Shard
+	now     logtypes.Time
+	last    logtypes.Position
 	logs    []*Machine
 	readers []*Catalog
 	blobs   map[BlobID][]row
@@ -39,7 +39,7 @@ type world struct {
 func newWorld(shards uint32) *world {
 	w := &world{layout: Layout{shards}, id: DatasetID{1, "d"}, now: start, blobs: map[BlobID][]row{}, truth: make([][]row, shards)}
 	w.home = w.layout.Home(w.id)
-	for s := range order.Shard(shards) {
+	for s := range logtypes.Shard(shards) {
 		w.logs, w.readers = append(w.logs, NewMachine(w.layout, s)), append(w.readers, NewCatalog(w.layout, s))
 	}
 	return w
@@ -51,18 +51,22 @@ func (w *world) failf(format string, args ...any) {
 	}
 }
 
-func (w *world) at(partition uint32) order.Shard { return w.layout.Partition(w.id, partition) }
-func (w *world) dataset(s order.Shard) Dataset   { return w.readers[s].Dataset(w.id) }
+func (w *world) at(partition uint32) logtypes.Shard { return w.layout.Partition(w.id, partition) }
+func (w *world) dataset(s logtypes.Shard) Dataset   { return w.readers[s].Dataset(w.id) }
 
-func (w *world) append(s order.Shard, r Record) Verdict {
+func (w *world) append(s logtypes.Shard, r Record) Verdict {
 	w.last++
-	entry := order.Entry{Position: w.last, Time: w.now, Record: Encode(r)}
+	entry := logtypes.Entry{Position: w.last, Time: w.now, Record: Encode(r)}
 	var err error
-	if entry.Verdict, err = w.logs[s].Apply(w.last, w.now, entry.Record); err == nil {
+	entry.Verdict, err = w.logs[s].Apply(w.last, w.now, entry.Record)
+	if err == nil {
 		_, err = w.readers[s].Replay(entry)
 	}
 	if err != nil {
 		w.failf("%T: %v", r, err)
+	}
+	if err := w.logs[s].CheckInvariants(); err != nil {
+		w.failf("after %T: %v", r, err)
 	}
 	v, _ := DecodeVerdict(entry.Verdict)
 	if v.changedState() {
@@ -71,7 +75,7 @@ func (w *world) append(s order.Shard, r Record) Verdict {
 	return v
 }
 
-func (w *world) tell(s order.Shard, record Record) {
+func (w *world) tell(s logtypes.Shard, record Record) {
 	switch r := record.(type) {
 	case *Data:
 		w.truth[s] = append(w.truth[s], w.blobs[r.Block.Blob]...)
@@ -121,7 +125,7 @@ func (w *world) adopt() Adopt {
 	return Adopt{w.id, d.Settings, d.Route}
 }
 
-func (w *world) handover(a Adopt, giver order.Shard) *Open {
+func (w *world) handover(a Adopt, giver logtypes.Shard) *Open {
 	q := AskHandover{Dataset: w.id, Change: a.Route.Change}
 	q.answer(w.logs[giver])
 	return &Open{Adopt: a, Giver: giver, Receipts: q.Receipts, Horizon: q.Horizon, Last: true}
@@ -211,14 +215,15 @@ func (w *world) check() {
 	readSet := w.layout.ReadSet(w.id, w.dataset(w.home).Span)
 	for s, want := range w.truth {
 		var got []row
-		if d := w.dataset(order.Shard(s)); slices.Contains(readSet, order.Shard(s)) {
+		if d := w.dataset(logtypes.Shard(s)); slices.Contains(readSet, logtypes.Shard(s)) {
 			for _, b := range d.Blocks {
 				got = append(got, w.visible(&d, b)...)
 			}
 		}
 		byTime := func(a, b row) int { return int(a.time - b.time) }
 		slices.SortFunc(got, byTime)
-		if slices.SortFunc(want, byTime); !slices.Equal(got, want) {
+		slices.SortFunc(want, byTime)
+		if !slices.Equal(got, want) {
 			w.failf("shard %d shows %v, want %v", s, got, want)
 		}
 	}

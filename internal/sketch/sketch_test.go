@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 func TestHistogramIsWithinOnePercent(t *testing.T) {
@@ -34,7 +34,8 @@ func TestHistogramIsWithinOnePercent(t *testing.T) {
 		h.AddAll(groups, values)
 		for part := range uint32(3) {
 			r := wire.NewReader(h.Append(nil, part))
-			if h.Merge(merged, r); r.Done() != nil {
+			h.Merge(merged, r)
+			if r.Done() != nil {
 				t.Fatal(r.Err())
 			}
 		}
@@ -67,7 +68,8 @@ func TestDistinctErrorAndMerging(t *testing.T) {
 			}
 			for i := range parts {
 				r := wire.NewReader(parts[i].Append(nil))
-				if merged.Merge(r); r.Done() != nil {
+				merged.Merge(r)
+				if r.Done() != nil {
 					t.Fatal(r.Err())
 				}
 			}

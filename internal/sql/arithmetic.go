@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // arithmetic computes a op b. It gives NULL for unsuitable types and for a
@@ -137,15 +137,19 @@ func temporalArithmetic(op Op, a, b value.Value) value.Value {
 	if b.IsNumber() {
 		return scaleInterval(op, a, b)
 	}
-	months := int64(b.Months())
+	if a.Type() == tTime && b.Type() == tTime {
+		return makeInterval(0, intArithmetic(op, a.Nanos(), b.Nanos()))
+	}
+	months, days := int64(b.Months()), b.Days()
 	if op == OpSub {
-		months = -months
+		months, days = -months, -days
 	}
 	if result == tInterval {
-		return makeInterval(int64(a.Months())+months, intArithmetic(op, a.Nanos(), b.Nanos()))
+		return withDays(makeInterval(int64(a.Months())+months, intArithmetic(op, a.Nanos(), b.Nanos())), a.Days()+days)
 	}
 	if months != 0 {
-		if a = addMonths(a, months); a.IsNull() {
+		a = addMonths(a, months)
+		if a.IsNull() {
 			return a
 		}
 	}
@@ -163,10 +167,18 @@ func makeInterval(months int64, nanos value.Value) value.Value {
 	return value.Interval(int32(months), nanos.Int())
 }
 
+// withDays is Value.WithDays for an interval that may be NULL.
+func withDays(span value.Value, days int64) value.Value {
+	if span.IsNull() {
+		return span
+	}
+	return span.WithDays(days)
+}
+
 // scaleInterval multiplies or divides span by a number.
 func scaleInterval(op Op, span, by value.Value) value.Value {
 	if op == OpMul && by.Kind() == value.KindInt && span.Months() == 0 {
-		return makeInterval(0, intArithmetic(OpMul, span.Nanos(), by.Int()))
+		return withDays(makeInterval(0, intArithmetic(OpMul, span.Nanos(), by.Int())), span.Days()*by.Int())
 	}
 	factor := decimal(by)
 	if op == OpDiv {
@@ -175,18 +187,32 @@ func scaleInterval(op Op, span, by value.Value) value.Value {
 		}
 		factor.Inv(factor)
 	}
-	months, nanos := big.NewRat(int64(span.Months()), 1), big.NewRat(span.Nanos(), 1)
-	return intervalOf(months.Mul(months, factor), nanos.Mul(nanos, factor))
+	return scaleBy(span, factor)
 }
 
-// intervalOf turns a fraction of a month into days, at 30 to the month.
+func scaleBy(span value.Value, factor *big.Rat) value.Value {
+	scaled := func(n int64) *big.Rat { return new(big.Rat).Mul(big.NewRat(n, 1), factor) }
+	months, days := scaled(int64(span.Months())), scaled(span.Days())
+	// The fractions of the months and of the days make a further day if they add up to one.
+	spill := new(big.Rat).Add(fractionOf(days), daysOf(fractionOf(months)))
+	wholeDays := new(big.Int).Add(truncRat(days), truncRat(spill))
+	return withDays(intervalOf(months, scaled(span.Nanos())), wholeDays.Int64())
+}
+
+// fractionOf returns what is left of r without its whole part.
+func fractionOf(r *big.Rat) *big.Rat { return new(big.Rat).Sub(r, new(big.Rat).SetInt(truncRat(r))) }
+
+// daysOf counts 30 days to the month.
+func daysOf(months *big.Rat) *big.Rat { return new(big.Rat).Mul(months, big.NewRat(30, 1)) }
+
+// intervalOf turns a fraction of a month into days.
 func intervalOf(months, nanos *big.Rat) value.Value {
-	whole := new(big.Int).Quo(months.Num(), months.Denom())
+	whole := truncRat(months)
 	if !whole.IsInt64() {
 		return value.Null
 	}
-	spill := new(big.Rat).Sub(months, new(big.Rat).SetInt(whole))
-	spill.Mul(spill, big.NewRat(30*value.Day, 1))
+	spill := daysOf(fractionOf(months))
+	spill.Mul(spill, big.NewRat(value.Day, 1))
 	return makeInterval(whole.Int64(), fromBig(roundRat(spill.Add(spill, nanos))))
 }
 
@@ -195,7 +221,7 @@ func addMonths(t value.Value, months int64) value.Value {
 	at := goTime(t)
 	year, month, day := at.Date()
 	month += time.Month(months)
-	day = min(day, time.Date(year, month+1, 0, 0, 0, 0, 0, time.UTC).Day())
+	day = min(day, daysInMonth(year, month))
 	return fromGoTime(time.Date(year, month, day, at.Hour(), at.Minute(), at.Second(), at.Nanosecond(), time.UTC))
 }
 

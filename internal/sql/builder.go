@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // Limits on what a statement may expand to. BETWEEN, CASE x and aliases repeat
@@ -25,7 +25,30 @@ type builder struct {
 	key   []byte // scratch
 	spent int    // bytes held by nodes, constants and patterns
 
+	meter *Meter // may be nil
+
+	now value.Value // NULL where now() is not allowed
+	// nowSlot, if set, stands for now() in place of a constant.
+	nowSlot *Expr
+	folds   Folded
+	// typedByValue is set once a constant has got its type from its value, as CASE WHEN now() > x THEN 1 ELSE 'a' END does.
+	typedByValue bool
+
+	paths   map[*Expr]fieldPath // where the JSON that is read from fields lies
+	items   map[*Expr]*Expr     // what each array_agg collects
+	objects map[string]bool     // the fields that are read as JSON
+
 	patternSteps *int // in all constant patterns
+
+	// original selects DialectOriginal. Whatever changes the result of an
+	// expression that it accepted must leave the old behaviour under this flag.
+	original bool
+	inDelete bool // a delete's condition is being built
+	uses     []FieldUse
+	seenUses map[FieldUse]bool
+
+	quotients    map[*Expr]bool // those by an integer literal, which do not truncate
+	textWarnings []string       // about how the statement is written
 }
 
 func (b *builder) fail(format string, args ...any) { panic(errorf(format, args...)) }
@@ -36,23 +59,30 @@ func catch(err *error) {
 	case nil:
 	case *Error:
 		*err = failure
+	case stopped:
+		*err = failure.err
 	default:
 		panic(failure)
 	}
 }
 
 func (b *builder) spend(bytes int) {
-	if b.spent += bytes; b.spent > maxSpent {
+	b.work(bytes)
+	b.reserve(bytes)
+	b.spent += bytes
+	if b.spent > maxSpent {
 		b.fail("the query's expressions are too large")
 	}
 }
 
 // intern returns the one node that is like e.
 func (b *builder) intern(e Expr) *Expr {
-	key := append(b.key[:0], byte(e.Op), byte(e.Type))
+	key := append(b.key[:0], byte(e.Op), byte(e.Type), byte(e.Declared.Kind), byte(e.Declared.Scale),
+		byte(e.Declared.ElementType), byte(e.Declared.ElementKind))
 	key = value.AppendBinary(key, e.Value)
 	key = value.AppendBinary(key, value.String(e.Name))
 	key = value.AppendBinary(key, value.Bool(e.clamped))
+	key = value.AppendBinary(key, value.Bool(e.quoted))
 	for _, arg := range e.Args {
 		key = binary.AppendUvarint(key, uint64(arg.id))
 	}
@@ -123,9 +153,10 @@ func (b *builder) operator(e Expr) *Expr {
 	for _, arg := range e.Args {
 		constant, aggregated = constant && arg.isConst(), aggregated || arg.aggregated
 	}
+	e.Declared = b.inferDeclared(&e)
 	strict := e.Op >= OpNot && (e.fn == nil || !e.fn.acceptsNull)
 	if strict && slices.ContainsFunc(e.Args, (*Expr).isNull) {
-		return b.null(e.Type)
+		return b.folded(&e, value.Null)
 	}
 	comparing := e.Op == OpIn || e.Op >= OpEq && e.Op <= OpGe
 	e.Args = slices.Clone(e.Args)
@@ -133,8 +164,9 @@ func (b *builder) operator(e Expr) *Expr {
 		if !comparing || i > 0 && e.Args[0].clamped {
 			b.usable(arg)
 		}
+		e.Args[i] = b.typed(arg)
 		if !constant && !aggregated {
-			e.Args[i] = b.overEvents(arg)
+			e.Args[i] = b.overEvents(e.Args[i])
 		}
 	}
 	if e.Op == OpIn {
@@ -145,19 +177,42 @@ func (b *builder) operator(e Expr) *Expr {
 		var w Warnings
 		trial := e
 		trial.aggregated, trial.Warn = true, 1
-		if v := trial.Eval(nil, &w); w&TooLarge != 0 {
+		v := b.meter.Eval(&trial, nil, &w)
+		b.work(0)
+		if w&TooLarge != 0 {
 			b.fail("a constant string is too large for what is done to it")
-		} else if w == 0 && v.IsNull() {
-			return b.null(e.Type)
-		} else if w == 0 {
-			return b.constant(v)
+		}
+		if w&roundedDecimal != 0 {
+			b.warnOfText(roundedDecimalWarning)
+		}
+		if w&^roundedDecimal == 0 {
+			return b.folded(&e, v)
 		}
 	}
 	return b.intern(e)
 }
 
+// folded makes the constant v that e has come to.
+func (b *builder) folded(e *Expr, v value.Value) *Expr {
+	made := b.null(e.Type)
+	if !v.IsNull() {
+		b.typedByValue = b.typedByValue || e.Type == tAny
+		made = b.constant(v)
+	}
+	if e.Declared.Kind == Undeclared {
+		return made
+	}
+	return b.declare(made, e.Declared)
+}
+
 // coerce checks that e can be of type want, and reads a quoted literal as one.
 func (b *builder) coerce(e *Expr, want value.Type, context string) *Expr {
+	if want == tTime {
+		e = b.asTime(e)
+	}
+	if want != tAny {
+		b.expectTypes(e, TypesOf(want))
+	}
 	switch {
 	case want == tAny || e.Type == want || e.Type == tAny:
 		return e
@@ -169,10 +224,17 @@ func (b *builder) coerce(e *Expr, want value.Type, context string) *Expr {
 }
 
 func (b *builder) parseLiteral(text string, want value.Type) *Expr {
-	v := casts[want].eval(value.String(text), value.Null, value.Null)
+	if want == tTime {
+		text = b.isoTime(text)
+	}
+	v := b.definition("to_"+want.String(), casts[want]).eval(value.String(text), value.Null, value.Null)
 	if v.IsNull() {
 		if t, ok := parseTime(text); ok && want == tTime {
 			return b.clampedTime(t.After(latest))
+		}
+		local, zoneName, namesZone := cutZone(text)
+		if namesZone && want == tTime {
+			return b.inZone(b.constant(value.String(zoneName)), b.asWallClock(b.constant(value.String(local)), Timestamp))
 		}
 		b.fail("%s is not a valid %s", abbreviate(literal(value.String(text))), want)
 	}
@@ -181,7 +243,8 @@ func (b *builder) parseLiteral(text string, want value.Type) *Expr {
 
 // only returns e with values of any other type than want counted as NULL.
 func (b *builder) only(e *Expr, want value.Type, context string) *Expr {
-	switch e = b.coerce(e, want, context); {
+	e = b.coerce(e, want, context)
+	switch {
 	case e.Type == want:
 		return e
 	case want == tBool:
@@ -192,6 +255,7 @@ func (b *builder) only(e *Expr, want value.Type, context string) *Expr {
 }
 
 func (b *builder) call(name string, f *function, args ...*Expr) *Expr {
+	f = b.definition(name, f)
 	missing := len(f.params) - len(args)
 	if missing < 0 || missing > len(f.optional) {
 		b.fail("%s can't take %d arguments", name, len(args))
@@ -205,7 +269,7 @@ func (b *builder) call(name string, f *function, args ...*Expr) *Expr {
 		}
 	}
 	result := f.result
-	if result == tAny {
+	if result == tAny && !f.resultVaries {
 		result = commonType(all)
 	}
 	return b.operator(Expr{Op: OpCall, Name: name, Type: result, Args: all, fn: f})
@@ -231,7 +295,8 @@ func (b *builder) logic(op Op, args ...*Expr) *Expr {
 	neutral, decisive := value.Bool(op == OpAnd), value.Bool(op == OpOr)
 	var kept []*Expr
 	for _, arg := range args {
-		if arg = b.only(arg, tBool, symbols[op]); !arg.isConst() || arg.Value != neutral {
+		arg = b.only(arg, tBool, symbols[op])
+		if !arg.isConst() || arg.Value != neutral {
 			kept = append(kept, arg)
 		}
 	}
@@ -264,11 +329,21 @@ func (b *builder) isNull(e *Expr) *Expr {
 // comparable reads a quoted literal as the other side's type, and refuses two
 // sides that could never compare.
 func (b *builder) comparable(left, right *Expr) (*Expr, *Expr) {
+	left, right = b.literalLike(left, right), b.literalLike(right, left)
+	b.expectComparable(left, right)
+	b.expectComparable(right, left)
+	if left.Type == tTime || right.Type == tTime {
+		left, right = b.asTime(left), b.asTime(right)
+	}
+	isPlain := func(e *Expr) bool { return !b.original && (e.Type == tNumber || e.Type == tBool) }
 	switch {
 	case left.Type == right.Type || left.Type == tAny || right.Type == tAny:
-	case right.isText():
+	case isPlain(left) && right.quoted, isPlain(right) && left.quoted:
+		// One that does not read as that type stays a string, so that the comparison is NULL and warns.
+		left, right = b.beside(left, right.Type), b.beside(right, left.Type)
+	case right.isText() && !isPlain(left):
 		right = b.parseLiteral(right.Value.Str(), left.Type)
-	case left.isText():
+	case left.isText() && !isPlain(right):
 		left = b.parseLiteral(left.Value.Str(), right.Type)
 	default:
 		b.fail("can't compare %s, of type %s, with %s, of type %s",
@@ -284,25 +359,66 @@ var (
 )
 
 func (b *builder) compare(op Op, left, right *Expr) *Expr {
+	order := b.structuredOrder(left, right)
+	if order != nil {
+		left, right = order, b.constant(value.Int(0))
+	}
 	left, right = b.comparable(left, right)
 	if left.isConst() && !right.isConst() || left.clamped {
 		op, left, right = mirrored[op], right, left
 	}
-	return b.operator(Expr{Op: op, Type: tBool, Args: []*Expr{left, right}})
+	if op == OpEq || op == OpNe {
+		b.warnOfQuotients(left)
+		b.warnOfQuotients(right)
+	}
+	left, right = b.beforeComparing(left, right), b.beforeComparing(right, left)
+	left = b.besideArrayLiteral(op, left, right)
+	return b.comparison(Expr{Op: op, Type: tBool, Args: []*Expr{left, right}})
 }
+
+// notDistinct makes IS NOT DISTINCT FROM.
+func (b *builder) notDistinct(left, right *Expr) *Expr {
+	both := b.structuredAlike([]*Expr{left, right})
+	if order := b.structuredOrder(both[0], both[1]); order != nil {
+		bothNull := b.logic(OpAnd, b.isNull(both[0]), b.isNull(both[1]))
+		return b.coalesce(b.compare(OpEq, order, b.constant(value.Int(0))), bothNull)
+	}
+	left, right = b.comparable(both[0], both[1])
+	if left.quoted {
+		left, right = right, left
+	}
+	left = b.besideArrayLiteral(OpEq, left, right)
+	return b.comparison(Expr{Op: OpCall, Name: "not_distinct", Type: tBool, Args: []*Expr{left, right}, fn: notDistinct})
+}
+
+// notDistinct is never NULL. Values of different types are distinct, with a warning.
+var notDistinct = &function{params: takes(tAny, tAny), result: tBool, acceptsNull: true,
+	evalChecked: func(a, b, _ value.Value) (value.Value, problem) {
+		if a.IsNull() || b.IsNull() {
+			return value.Bool(a.IsNull() && b.IsNull()), noProblem
+		}
+		order, ok := value.Compare(a, b)
+		if !ok {
+			return value.Bool(false), unsuitableValue
+		}
+		return value.Bool(order == 0), noProblem
+	}}
 
 func (b *builder) in(e *Expr, list []*Expr) *Expr {
 	args := []*Expr{e}
 	var alternatives []*Expr
 	for _, item := range list {
-		if left, right := b.comparable(e, item); left == e && right.isConst() && len(list) > 1 {
+		left, right := b.comparable(e, item)
+		needsOwnTest := mayMissDecimal(e) || e.isStructured() || item.isStructured() || !b.inDelete && spellsArray(item)
+		if left == e && right.isConst() && len(list) > 1 && !needsOwnTest {
 			args = append(args, right)
 		} else {
 			alternatives = append(alternatives, b.compare(OpEq, left, right))
 		}
 	}
 	if len(args) > 1 {
-		alternatives = append(alternatives, b.operator(Expr{Op: OpIn, Type: tBool, Args: args}))
+		b.warnOfQuotients(e)
+		alternatives = append(alternatives, b.comparison(Expr{Op: OpIn, Type: tBool, Args: args}))
 	}
 	return b.logic(OpOr, alternatives...)
 }
@@ -310,9 +426,12 @@ func (b *builder) in(e *Expr, list []*Expr) *Expr {
 // arithmetic makes left op right.
 func (b *builder) arithmetic(op Op, left, right *Expr) *Expr {
 	left, right = b.operand(op, left, right), b.operand(op, right, left)
-	// Fields hold no times, so in arithmetic they can only be numbers.
+	left, right = b.timeOperand(op, left, right), b.timeOperand(op, right, left)
+	// A field that is not taken for a time can only be a number. A quoted literal
+	// that is left counts as one too, so that the result is NULL and warns.
 	typeOf := func(e *Expr) value.Type {
-		if e.Type == tAny && !e.temporal && !e.isNull() {
+		if e.Type == tAny && !e.temporal && !e.isNull() || e.quoted {
+			b.expectTypes(e, TypesOf(tNumber))
 			return tNumber
 		}
 		return e.Type
@@ -321,10 +440,14 @@ func (b *builder) arithmetic(op Op, left, right *Expr) *Expr {
 	if l, r := typeOf(left), typeOf(right); l == tNumber && r == tNumber {
 		result = tNumber
 	} else if l != tAny && r != tAny {
-		if result = temporalResult(op, l, r); result == tAny {
+		result = temporalResult(op, l, r)
+		if result == tAny {
 			b.fail("there is no operator %s %s %s for %s and %s; a cast may help",
 				l, symbols[op], r, abbreviate(left.String()), abbreviate(right.String()))
 		}
+	}
+	if left == b.nowSlot && right.isConst() && temporalArithmetic(op, b.now, right.Value).IsNull() {
+		left = b.constantNow() // Only a constant can stand for a time that is out of range.
 	}
 	e := b.operator(Expr{Op: op, Type: result, Args: []*Expr{left, right}})
 	if result == tTime && !e.isConst() && left.isConst() && right.isConst() && left.Type == tTime {
@@ -336,30 +459,52 @@ func (b *builder) arithmetic(op Op, left, right *Expr) *Expr {
 
 // operand reads a quoted literal as the type that makes sense beside other.
 func (b *builder) operand(op Op, e, other *Expr) *Expr {
-	if !e.isText() {
+	if !e.isText() || !e.quoted && !b.original {
 		return e
 	}
-	want := tNumber
-	if (op == OpAdd || op == OpSub) && (other.Type == tTime || other.Type == tInterval) {
-		want = tInterval
-		if _, isTime := parseTime(e.Value.Str()); isTime {
-			want = tTime
-		}
+	text, additive := e.Value.Str(), op == OpAdd || op == OpSub
+	_, isTime := parseTime(text)
+	besideTemporal := other.Type == tTime || other.Type == tInterval
+	// A string may hold a time, as in started_at + '1 hour'.
+	besideString := !b.original && (other.Type == tAny || other.Type == tString) && parseNumber(text).IsNull()
+	switch {
+	case additive && isTime && (besideTemporal || besideString && (op == OpSub || other.quoted)):
+		return b.parseLiteral(text, tTime)
+	case additive && (besideTemporal || besideString && !parseInterval(text).IsNull()):
+		return b.parseLiteral(text, tInterval)
+	case b.original:
+		return b.parseLiteral(text, tNumber)
 	}
-	return b.parseLiteral(e.Value.Str(), want)
+	return b.beside(e, tNumber)
 }
 
-// alike reads the quoted literals among alternative results as times or
-// intervals if another of them is one. Other types may be mixed freely.
+// timeOperand takes e for a time if only a time makes sense beside other.
+func (b *builder) timeOperand(op Op, e, other *Expr) *Expr {
+	additive := op == OpAdd || op == OpSub
+	if !e.temporal && (additive && other.Type == tInterval || op == OpSub && other.Type == tTime) {
+		return b.asTime(e)
+	}
+	return e
+}
+
+// alike reads the strings among alternative results as times, and the quoted
+// literals as intervals, if another of them is one. Other types may be mixed freely.
 func (b *builder) alike(results []*Expr) []*Expr {
+	results = b.besideArrayLiterals(b.structuredAlike(results))
 	i := slices.IndexFunc(results, func(e *Expr) bool { return e.Type == tTime || e.Type == tInterval })
 	if i < 0 {
 		return results
 	}
+	want, model := results[i].Type, results[i]
 	results = slices.Clone(results)
 	for j, e := range results {
-		if e.isText() {
-			results[j] = b.parseLiteral(e.Value.Str(), results[i].Type)
+		e = b.literalLike(e, model)
+		results[j] = e
+		if want == tTime {
+			results[j] = b.asTime(e)
+		}
+		if results[j].isText() {
+			results[j] = b.parseLiteral(e.Value.Str(), want)
 		}
 	}
 	return results

@@ -7,19 +7,47 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // synonyms are other names for functions.
 var synonyms = map[string]string{
 	"ceiling": "ceil", "pow": "power", "char_length": "length", "character_length": "length", "trim": "btrim",
-	"substring": "substr", "position": "strpos", "date_part": "extract", "pg_typeof": "typeof", "every": "bool_and",
+	"position": "strpos", "every": "bool_and", "stddev": "stddev_samp", "variance": "var_samp", "any_value": "min",
+	"first": "min_by", "arg_min": "min_by", "last": "max_by", "arg_max": "max_by",
 	"transaction_timestamp": "now", "statement_timestamp": "now",
 }
 
 // plainFunction returns a function that needs nothing done while planning, or nil.
 func plainFunction(name string) *function {
 	return cmp.Or(mathFunctions[name], stringFunctions[name], timeFunctions[name])
+}
+
+var volatileFunctions = []string{"random", "random_normal", "gen_random_uuid", "clock_timestamp", "timeofday"}
+
+// plannedFunction is a function that is made of others, or that needs its constants while planning.
+type plannedFunction struct {
+	fewest, most int          // arguments
+	params       []value.Type // as far as they are known
+	build        func(t *translator, args []*Expr) *Expr
+}
+
+var plannedFunctions = map[string]plannedFunction{}
+
+// maxArguments is PostgreSQL's limit.
+const maxArguments = 100
+
+func define(name string, fewest, most int, params []value.Type, build func(*translator, []*Expr) *Expr) {
+	plannedFunctions[name] = plannedFunction{fewest, most, params, build}
+}
+
+// joinAll joins one or more expressions in a balanced tree, so that a long list is not copied once for each item.
+func joinAll(exprs []*Expr, join func(left, right *Expr) *Expr) *Expr {
+	if len(exprs) == 1 {
+		return exprs[0]
+	}
+	half := len(exprs) / 2
+	return join(joinAll(exprs[:half], join), joinAll(exprs[half:], join))
 }
 
 func (t *translator) funcCall(n *pg.FuncCall) *Expr {
@@ -31,14 +59,20 @@ func (t *translator) funcCall(n *pg.FuncCall) *Expr {
 	case n.FuncVariadic:
 		t.fail("VARIADIC is not supported")
 	}
-	if _, ok := aggregates[name]; ok {
+	if IsAggregate(name) || n.AggWithinGroup && IsHypotheticalRank(name) {
 		return t.aggregate(name, n)
+	}
+	if slices.Contains(volatileFunctions, name) {
+		t.fail("%s() is not supported: the same events must always give the same answer", name)
 	}
 	var e *Expr
 	if name == "make_interval" {
 		e = t.makeInterval(n.Args)
-	} else if e = t.scalar(name, t.exprs(n.Args)); e == nil {
-		t.fail("there is no function %s that takes %d arguments", name, len(n.Args))
+	} else {
+		e = t.scalar(name, t.exprs(n.Args))
+		if e == nil {
+			t.fail("there is no function %s that takes %d arguments", name, len(n.Args))
+		}
 	}
 	if n.AggStar || n.AggDistinct || n.AggFilter != nil || n.AggOrder != nil {
 		t.fail("%s is not an aggregate, so it takes no *, DISTINCT, ORDER BY or FILTER", name)
@@ -48,15 +82,21 @@ func (t *translator) funcCall(n *pg.FuncCall) *Expr {
 
 // scalar calls a function that is not an aggregate, or returns nil if there is none.
 func (t *translator) scalar(name string, args []*Expr) *Expr {
-	switch n := len(args); {
+	switch n, planned := len(args), plannedFunctions[name]; {
+	case planned.build != nil && n >= planned.fewest && n <= planned.most:
+		return planned.build(t, args)
 	case name == "now" && n == 0:
 		return t.currentTime()
 	case name == "extract" && n == 2:
 		return t.extract(args[0], args[1])
+	case name == "date_part" && n == 2:
+		return t.declareAs(t.extract(args[0], args[1]), Float)
+	case name == "pg_typeof" && n == 1:
+		return t.scalar("typeof", []*Expr{t.withCaveat(args[0], otherTypeNames)})
 	case name == "date_trunc" && n == 2:
 		return t.dateTrunc(args[0], args[1])
 	case name == "date_trunc" && n == 3:
-		return t.dateTrunc(args[0], t.inZone(args[2], args[1]))
+		return t.dateTruncInZone(args[0], args[1], args[2])
 	case name == "date_bin" && (n == 2 || n == 3):
 		return t.dateBin(name, args, 0)
 	case name == "time_bucket" && (n == 2 || n == 3):
@@ -69,17 +109,23 @@ func (t *translator) scalar(name string, args []*Expr) *Expr {
 		return t.inZone(args[0], args[1])
 	case name == "floor" && n == 1:
 		return t.floor(args[0])
+	case name == "ceil" && n == 1:
+		return t.call(name, mathFunctions[name], t.beforeTruncating(args[0]))
+	case name == "trunc" && n == 1:
+		return t.declare(t.call(name, mathFunctions[name], t.beforeTruncating(args[0])), numericOrFloat(0)(args))
+	case name == "round" && n == 1:
+		return t.roundToWhole(args[0])
 	case name == "log" && n == 1:
 		return t.scalar("log10", args)
 	case name == "mod" && n == 2:
-		return t.arithmetic(OpMod, args[0], args[1])
-	case name == "width_bucket" && n == 4:
-		return t.widthBucket(args[0], args[1], args[2], args[3])
-	case name == "substr" && n == 2 && args[1].Type == tString:
+		return t.typedArithmetic(OpMod, args[0], args[1])
+	case (name == "substring" || name == "substr" && t.original) && n == 2 && args[1].Type == tString:
 		return t.firstMatch(args[0], args[1])
+	case name == "substring":
+		return t.scalar("substr", args)
 	case name == "regexp_like" && (n == 2 || n == 3):
 		return t.matches(args[0], args[1], t.regexpFlags(args, 2, "i"))
-	case name == "regexp_replace" && (n == 3 || n == 4):
+	case name == "regexp_replace" && n >= 3 && n <= 6:
 		return t.regexpReplace(args)
 	case name == "concat" && n > 0:
 		return t.concatAll(t.constant(value.String("")), args)
@@ -99,7 +145,7 @@ func (t *translator) scalar(name string, args []*Expr) *Expr {
 func (b *builder) concatAll(prefix *Expr, items []*Expr) *Expr {
 	var all *Expr
 	for _, item := range items {
-		item = b.coalesce(b.call("concat", concatenate, prefix, item), b.constant(value.String("")))
+		item = b.coalesce(b.call("concat", concatenate, prefix, b.asOutput(item)), b.constant(value.String("")))
 		if all != nil {
 			item = b.call("concat", concatenate, all, item)
 		}
@@ -110,14 +156,16 @@ func (b *builder) concatAll(prefix *Expr, items []*Expr) *Expr {
 
 // widthBucket numbers n equal buckets from low to high, with 0 below and n+1 above.
 func (b *builder) widthBucket(x, low, high, n *Expr) *Expr {
-	if order, ok := value.Compare(low.Value, high.Value); !ok || order == 0 || n.Value.Kind() != value.KindInt || n.Value.Int() < 1 {
-		b.fail("width_bucket needs two different constant bounds and a constant count above zero")
+	order, _ := value.Compare(low.Value, high.Value)
+	if low.isConst() && high.isConst() && order == 0 || n.isConst() && (n.Value.Kind() != value.KindInt || n.Value.Int() < 1) {
+		b.fail("width_bucket needs two different bounds and a whole count above zero")
 	}
-	one := b.constant(value.Int(1))
-	scaled := b.arithmetic(OpDiv, b.arithmetic(OpMul, b.arithmetic(OpSub, x, low), n), b.arithmetic(OpSub, high, low))
-	inside := b.floor(scaled)
-	return b.choose([]*Expr{b.compare(OpLt, inside, b.constant(value.Int(0))), b.compare(OpGe, inside, n)},
-		[]*Expr{b.constant(value.Int(0)), b.arithmetic(OpAdd, n, one), b.arithmetic(OpAdd, inside, one)})
+	zero, one := b.constant(value.Int(0)), b.constant(value.Int(1))
+	offset, width := b.typedArithmetic(OpSub, x, low), b.typedArithmetic(OpSub, high, low)
+	inside := b.floor(b.typedArithmetic(OpDiv, b.typedArithmetic(OpMul, offset, n), width))
+	number := b.choose([]*Expr{b.compare(OpLt, inside, zero), b.compare(OpGe, inside, n)},
+		[]*Expr{zero, b.arithmetic(OpAdd, n, one), b.arithmetic(OpAdd, inside, one)})
+	return b.declareAs(number, Integer)
 }
 
 func (t *translator) makeInterval(args []*pg.Node) *Expr {
@@ -156,6 +204,9 @@ func (b *builder) extreme(isGreatest bool, args []*Expr) *Expr {
 	}
 	want := tAny
 	for _, arg := range args {
+		if arg.isStructured() {
+			b.fail("%s of JSON or of arrays is not supported", name)
+		}
 		if arg.Type != tAny && (want == tAny || !arg.isText()) {
 			want = arg.Type
 		}

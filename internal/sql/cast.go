@@ -5,33 +5,27 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // casts convert to each type. What does not convert is NULL with a warning.
 var casts = [...]*function{
-	tBool: converting(tBool, func(v value.Value) value.Value {
+	tBool: converting(tBool, nil, func(v value.Value) value.Value {
 		if v.IsNumber() {
 			return value.Bool(v != value.Int(0))
 		}
 		return fromText(v, tBool, parseBool)
 	}),
-	tNumber: converting(tNumber, toNumber),
-	tString: converting(tString, func(v value.Value) value.Value { return value.String(v.String()) }),
-	tTime: converting(tTime, func(v value.Value) value.Value {
-		return fromText(v, tTime, func(s string) value.Value {
-			if t, ok := parseTime(s); ok {
-				return fromGoTime(t)
-			}
-			return value.Null
-		})
-	}),
-	tInterval: converting(tInterval, func(v value.Value) value.Value { return fromText(v, tInterval, parseInterval) }),
+	tNumber:   converting(tNumber, nil, toNumber),
+	tString:   writing(tAny, textOf),
+	tTime:     converting(tTime, nil, func(v value.Value) value.Value { return fromText(v, tTime, parseInstant) }),
+	tInterval: converting(tInterval, nil, func(v value.Value) value.Value { return fromText(v, tInterval, parseInterval) }),
 }
 
 var (
-	toInteger = converting(tNumber, func(v value.Value) value.Value {
-		if v = toNumber(v); v.Kind() == value.KindFloat {
+	toInteger = converting(tNumber, alwaysInteger, func(v value.Value) value.Value {
+		v = toNumber(v)
+		if v.Kind() == value.KindFloat {
 			v = value.Float(math.RoundToEven(v.Float()))
 		}
 		if v.Kind() != value.KindInt {
@@ -39,17 +33,37 @@ var (
 		}
 		return v
 	})
-	toDouble = throughFloat(func(f float64) float64 { return f })
-	toReal   = throughFloat(func(f float64) float64 { return float64(float32(f)) })
+	toDouble = throughFloat(Float, func(f float64) float64 { return f })
+	toReal   = throughFloat(Real, func(f float64) float64 { return float64(float32(f)) })
 )
 
-func converting(to value.Type, convert func(value.Value) value.Value) *function {
-	return &function{params: takes(tAny), result: to, eval: func(v, _, _ value.Value) value.Value { return convert(v) }}
+var jsonToNumber = &function{params: takes(tAny), result: tNumber, eval: casts[tNumber].eval, check: checkReadDigits}
+
+// numericLiteral reads a number that is of type numeric.
+func (b *builder) numericLiteral(text string) *Expr {
+	number := b.parseLiteral(text, tNumber)
+	if losesDigits(text, number.Value) {
+		b.warnOfText(roundedDecimalWarning)
+	}
+	return b.declare(number, numeric(scaleOfLiteral(text)))
 }
 
-func throughFloat(round func(float64) float64) *function {
-	return converting(tNumber, func(v value.Value) value.Value {
-		if v = toNumber(v); v.IsNull() {
+func converting(to value.Type, declares declaration, convert func(value.Value) value.Value) *function {
+	return &function{params: takes(tAny), result: to, declares: declares, eval: func(v, _, _ value.Value) value.Value { return convert(v) }}
+}
+
+func parseInstant(s string) value.Value {
+	t, ok := parseTime(s)
+	if !ok {
+		return value.Null
+	}
+	return fromGoTime(t)
+}
+
+func throughFloat(kind DeclaredKind, round func(float64) float64) *function {
+	return converting(tNumber, always(Declared{Kind: kind}), func(v value.Value) value.Value {
+		v = toNumber(v)
+		if v.IsNull() {
 			return v
 		}
 		return value.Float(round(v.Float()))
@@ -80,13 +94,16 @@ func toNumber(v value.Value) value.Value {
 var castTypes = map[string]value.Type{
 	"bool": tBool, "text": tString, "varchar": tString, "bpchar": tString, "name": tString, "string": tString,
 	"int2": tNumber, "int4": tNumber, "int8": tNumber, "float4": tNumber, "float8": tNumber, "double": tNumber, "numeric": tNumber,
-	"timestamp": tTime, "timestamptz": tTime, "date": tTime, "interval": tInterval,
+	"timestamp": tTime, "timestamptz": tTime, "date": tTime, "interval": tInterval, "time": tInterval, "json": tString, "jsonb": tString, "uuid": tString,
 }
 
 func (t *translator) cast(n *pg.TypeCast) *Expr {
 	name := t.builtinName(n.TypeName.Names)
 	to, ok := castTypes[name]
-	if !ok || len(n.TypeName.ArrayBounds) > 0 || n.TypeName.Setof {
+	if name == "inet" || name == "cidr" {
+		t.fail("a cast to %s is supported only in a comparison of networks, such as ip::inet <<= '10.0.0.0/8'", name)
+	}
+	if !ok || len(n.TypeName.ArrayBounds) > 1 || n.TypeName.Setof {
 		t.fail("casting to %s is not supported here", name)
 	}
 	var modifiers []int64
@@ -96,39 +113,90 @@ func (t *translator) cast(n *pg.TypeCast) *Expr {
 		}
 		modifiers = append(modifiers, int64(m.GetAConst().GetIval().Ival))
 	}
-	e := t.expr(n.Arg)
-	if to == tInterval && modifiers != nil {
-		return t.intervalIn(e, modifiers)
+	convert := func(e *Expr) *Expr {
+		if name == "interval" && modifiers != nil && modifiers[0] != allIntervalFields {
+			return t.intervalIn(e, modifiers)
+		}
+		return t.modified(t.castTo(t.typed(e), name, to), name, modifiers)
 	}
-	if e.isText() && to != tString {
-		e = t.parseLiteral(e.Value.Str(), to)
+	if len(n.TypeName.ArrayBounds) > 0 {
+		return t.castToArray(n.Arg, convert)
+	}
+	return convert(t.expr(n.Arg))
+}
+
+// castTo casts e to the type that PostgreSQL has this name for.
+func (b *builder) castTo(e *Expr, name string, to value.Type) *Expr {
+	if e.isJSON() && to == tNumber {
+		e = b.declare(b.call("to_number", jsonToNumber, e), numeric(ScaleUnknown))
+	}
+	switch {
+	case name == "json":
+		return b.castToJSON(e, JSON)
+	case name == "jsonb":
+		return b.castToJSON(e, JSONB)
+	case name == "uuid":
+		uuid := b.call("to_uuid", toUUID, e)
+		if e.isConst() && !uuid.isConst() {
+			b.fail("%s is not a valid uuid", abbreviate(e.String()))
+		}
+		return uuid
+	case name == "time":
+		clock := b.asTimeOfDay(e)
+		if e.isConst() && !clock.isConst() {
+			b.fail("%s is not a valid time of day", abbreviate(e.String()))
+		}
+		return clock
+	case !e.isText() || to == tString:
+	case name == "numeric":
+		e = b.numericLiteral(e.Value.Str())
+	case b.original || name != "date" && name != "timestamp":
+		e = b.parseLiteral(e.Value.Str(), to)
 	}
 	if to != tString && e.Type != tAny && e.Type != tString && e.Type != to && (e.temporal || to == tTime || to == tInterval) {
-		t.fail("can't cast type %s to %s; to_timestamp and extract(epoch FROM ...) convert to and from seconds", e.Type, to)
+		b.fail("can't cast type %s to %s; to_timestamp and extract(epoch FROM ...) convert to and from seconds", e.Type, to)
 	}
-	return t.modified(t.converted(e, name, to), name, modifiers)
+	return b.converted(e, name, to)
+}
+
+// castFunctions are the types whose names can be called as functions, as in int4(x).
+var castFunctions = []string{"bool", "text", "int2", "int4", "int8", "float4", "float8", "timestamptz"}
+
+func init() {
+	for _, name := range castFunctions {
+		define(name, 1, 1, nil, func(t *translator, args []*Expr) *Expr {
+			return t.castTo(t.typed(args[0]), name, castTypes[name])
+		})
+	}
 }
 
 func (b *builder) converted(e *Expr, name string, to value.Type) *Expr {
-	switch name {
-	case "int2", "int4", "int8":
-		if e.isConst() && e.Type == tNumber {
-			// PostgreSQL rounds a literal's half away from zero, but a float's to even.
-			e = b.call("round", mathFunctions["round"], e)
+	switch {
+	case name == "int2" || name == "int4" || name == "int8":
+		// toInteger takes a half to the even neighbour, as PostgreSQL does for floats.
+		kind := e.declared().Kind
+		if b.original && e.isConst() && e.Type == tNumber || kind == Numeric || kind == NumericOrFloat {
+			e = b.roundToWhole(e)
 		}
 		return b.call("to_integer", toInteger, e)
-	case "float8", "double":
+	case name == "float8" || name == "double":
 		return b.call("to_double", toDouble, e)
-	case "float4":
+	case name == "float4":
 		return b.call("to_real", toReal, e)
-	}
-	if e.Type != to {
+	case name == "numeric" && !b.original:
+		return b.asNumeric(e)
+	case name == "date":
+		return b.asWallClock(e, Date)
+	case name == "timestamp":
+		return b.asWallClock(e, Timestamp)
+	case name == "bpchar":
+		return b.withCaveat(b.asText(e), paddedCharacters)
+	case to == tString:
+		return b.asText(e)
+	case e.Type != to:
 		e = b.call("to_"+to.String(), casts[to], e)
 	}
-	if name == "date" && !e.clamped {
-		return b.bucket(e, value.Day, 0)
-	}
-	return e
+	return b.declareAs(e, Undeclared)
 }
 
 // modified applies what follows a type's name in brackets.
@@ -136,6 +204,8 @@ func (b *builder) modified(e *Expr, name string, modifiers []int64) *Expr {
 	switch {
 	case modifiers == nil:
 		return e
+	case e.Type == tTime && len(modifiers) == 1, e.Type == tInterval && (name == "time") == (len(modifiers) == 1):
+		return b.withPrecision(e, modifiers[len(modifiers)-1])
 	case name == "numeric" && len(modifiers) <= 2:
 		return b.call("round", mathFunctions["round"], e, b.constant(value.Int(append(modifiers, 0)[1])))
 	case (name == "varchar" || name == "bpchar") && len(modifiers) == 1 && modifiers[0] > 0:
@@ -144,6 +214,9 @@ func (b *builder) modified(e *Expr, name string, modifiers []int64) *Expr {
 	b.fail("this precision for the type %s is not supported", name)
 	return nil
 }
+
+// allIntervalFields is the parser's code in interval(3).
+const allIntervalFields = 0x7FFF
 
 // intervalFields are the parser's codes for the unit in INTERVAL '5' MINUTE.
 var intervalFields = map[int64]string{1 << 1: "month", 1 << 2: "year", 1 << 3: "day", 1 << 10: "hour", 1 << 11: "minute", 1 << 12: "second"}

@@ -1,13 +1,18 @@
 package sql
 
-import "github.com/lanternwatch/shardlog/internal/value"
+import (
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/pressure"
+)
 
 // Eval computes e over row, and adds any warnings to w. It reads only the
 // elements of row that Slots lists. Over events it never gives a Big.
 //
 // Evaluation can't fail, which lets a delete mean the same wherever and
-// whenever it is applied.
-func (e *Expr) Eval(row []value.Value, w *Warnings) value.Value {
+// whenever it is applied. Nor can it be cancelled: for a tenant's values use Meter.Eval.
+func (e *Expr) Eval(row []value.Value, w *Warnings) value.Value { return e.eval(row, w, nil) }
+
+func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	switch e.Op {
 	case OpConst:
 		return e.Value
@@ -17,7 +22,7 @@ func (e *Expr) Eval(row []value.Value, w *Warnings) value.Value {
 		decisive := e.Op == OpOr
 		result := value.Bool(!decisive)
 		for _, arg := range e.Args {
-			if v := arg.Eval(row, w); v.IsNull() {
+			if v := arg.eval(row, w, m); v.IsNull() {
 				result = v
 			} else if v.Bool() == decisive {
 				return v
@@ -27,49 +32,75 @@ func (e *Expr) Eval(row []value.Value, w *Warnings) value.Value {
 	case OpCase:
 		args := e.Args
 		for ; len(args) > 1; args = args[2:] {
-			if args[0].Eval(row, w).Bool() {
-				return args[1].Eval(row, w)
+			if args[0].eval(row, w, m).Bool() {
+				return args[1].eval(row, w, m)
 			}
 		}
-		return args[0].Eval(row, w)
+		return args[0].eval(row, w, m)
 	case OpCoalesce:
 		for _, arg := range e.Args {
-			if v := arg.Eval(row, w); !v.IsNull() {
+			if v := arg.eval(row, w, m); !v.IsNull() {
 				return v
 			}
 		}
 		return value.Null
 	case OpIsNull:
-		return value.Bool(e.Args[0].Eval(row, w).IsNull())
+		return value.Bool(e.Args[0].eval(row, w, m).IsNull())
 	case OpIn:
-		return e.in(e.Args[0].Eval(row, w), w)
+		return e.in(m.read(e.Args[0].eval(row, w, m), w), w)
+	case OpByType:
+		return e.compareByType(e.Args[0].eval(row, w, m), w)
 	case OpAdd, OpSub, OpMul, OpDiv:
 		// The commonest work per row, so it goes round the general dispatch.
-		a, b := e.Args[0].Eval(row, w), e.Args[1].Eval(row, w)
+		a, b := e.Args[0].eval(row, w, m), e.Args[1].eval(row, w, m)
 		if ka, kb := a.Kind(), b.Kind(); ka == value.KindInt && kb == value.KindInt {
 			if v := intArithmetic(e.Op, a.Int(), b.Int()); !v.IsNull() {
 				return v
 			}
 		} else if (ka == value.KindFloat || ka == value.KindInt) && (kb == value.KindFloat || kb == value.KindInt) {
 			if v := value.Float(floatArithmetic(e.Op, a.Float(), b.Float())); !v.IsNull() {
+				*w |= roundedDecimal.when(v.Kind() == value.KindInt && (isLongInteger(a) || isLongInteger(b)))
 				return v
 			}
 		}
-		return e.apply(a, b, value.Null, w)
+		return e.apply(a, b, value.Null, w, m)
 	}
 	var args [3]value.Value
-	for i, arg := range e.Args {
-		args[i] = arg.Eval(row, w)
+	if !e.evalArgs(args[:], row, w, m) {
+		return value.Null
 	}
-	return e.apply(args[0], args[1], args[2], w)
+	return e.apply(args[0], args[1], args[2], w, m)
+}
+
+// evalArgs evaluates e's arguments into args, and charges for reading them. If the
+// meter does not allow that, it raises TooLarge and reports false.
+func (e *Expr) evalArgs(args, row []value.Value, w *Warnings, m *Meter) bool {
+	held, bytes, allowed := m.holding(), 0, true
+	for i := 0; i < len(e.Args) && allowed; i++ {
+		args[i] = e.Args[i].eval(row, w, m)
+		if length := len(args[i].Str()); length > 0 {
+			bytes += length
+			allowed = m.hold(e.Args[i], length)
+		}
+	}
+	m.release(held)
+	if allowed && m.Spend(nodeWork+byteWork*bytes) {
+		return true
+	}
+	*w |= TooLarge
+	return false
 }
 
 // apply computes an operator from OpNot on, given its arguments' values. Pass
 // NULL for those that it does not have.
-func (e *Expr) apply(a, b, c value.Value, w *Warnings) value.Value {
+func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 	switch {
 	case e.Op == OpCall:
-		return e.call(a, b, c, w)
+		v := e.call(a, b, c, w, m)
+		if len(v.Str()) >= longResultBytes {
+			pressure.MakeRoom(int64(len(v.Str())))
+		}
+		return m.read(v, w)
 	case a.IsNull():
 		return a
 	case e.Op == OpNot:
@@ -78,12 +109,17 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings) value.Value {
 		return b
 	case e.Op <= OpGe:
 		if order, ok := value.Compare(a, b); ok {
-			return value.Bool(e.Op.holds(order))
+			holds := e.Op.holds(order)
+			if e.Op > OpNe && a.Kind() == value.KindString && timesCompareOtherwise(e.Op, a.Str(), b.Str(), holds) {
+				*w |= timesAsStrings
+			}
+			return value.Bool(holds)
 		}
 	case e.Op >= OpDiv && b == value.Int(0) && (a.IsNumber() || a.Kind() == value.KindInterval):
 		return value.Null // by definition, so without a warning
 	default:
 		if v := e.fit(arithmetic(e.Op, a, b)); !v.IsNull() {
+			*w |= roundedDecimal.when(e.Op == OpDiv && roundedToWhole(a, b, v))
 			return v
 		}
 	}

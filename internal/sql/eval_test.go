@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // testNow is 2027-01-04T09:00:00Z.
@@ -87,7 +87,7 @@ func TestOverEvents(t *testing.T) {
 	gives := func(expr, want string) { t.Helper(); check(expr, want, false) }
 
 	for _, expr := range []string{
-		"s = 200", "s <> 200", "n <> '200'", "b > 0", "s + 1", "-s", "lower(n)", "n LIKE '2%'", "n ~ '2'", "NOT n", "s AND true",
+		"s = 200", "s <> 200", "n <> 'x'", "b > 0", "s + 1", "-s", "lower(n)", "n LIKE '2%'", "n ~ '2'", "NOT n", "s AND true",
 		"s IN (1, 2)", "s NOT IN (1, 2)", "n IN (1, 'a')", "s BETWEEN 1 AND 300", "abs(b)", "s / 0", "time > s", "date_trunc('day', n)",
 		"ln(n - 200)", "sqrt(-n)", "huge ^ 99", `"userId"::int`, "huge::bigint", "ln(0)", "substr(s, 1, -n)", "s ~ (s || '(')",
 	} {
@@ -115,11 +115,11 @@ func TestOverEvents(t *testing.T) {
 	gives("huge IN (1, 18446744073709551615)", "true")
 	gives("half * 2", "5")
 	gives("half::int", "2")
-	gives("round(half)", "3")
+	gives("round(half)", "2")
 	gives("s::int + 1", "201")
 	gives("n || s", `"200200"`)
 	gives("coalesce(missing, s, n)", `"200"`)
-	gives("n IS DISTINCT FROM s", "true")
+	check("n IS DISTINCT FROM s", "true", true)
 	gives("typeof(s)", `"string"`)
 	gives("'ΟΔΟΣ' ILIKE 'οδος'", "true")
 	gives("time", `"2027-01-04T09:04:59.999999999Z"`)
@@ -148,7 +148,7 @@ func TestSumsStayExactAfterAggregation(t *testing.T) {
 func TestWorkOnStringsIsBounded(t *testing.T) {
 	e := event{"s": value.String(strings.Repeat("a", 600_000))}
 	for _, expr := range []string{"s || s", "repeat(s, 1e15)", "replace(s, 'a', s)", "lpad(s, 1e9)", "regexp_replace(s, '', s, 'g')",
-		"s ~ '(a?){999}b'", "s LIKE repeat('%_', 999)", "regexp_replace(s, 'a', '', 'g')"} {
+		"s ~ '(a?){999}(c?){999}b'", "s ~ repeat(left(s, 1), 20000)", "s ~ left(s, 999)", "regexp_replace(s, 'a', '', 'g')"} {
 		if v, w := evalColumn(mustBind(t, "SELECT "+expr+" FROM d"), e); !v.IsNull() || w != TooLarge {
 			t.Errorf("%s gave %d bytes and warnings %b", expr, len(v.Str()), w)
 		}

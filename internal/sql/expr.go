@@ -3,7 +3,7 @@ package sql
 import (
 	"strings"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // Op is what an Expr does. The common operators have an Op of their own so that
@@ -22,6 +22,10 @@ const (
 	OpCoalesce // the first of Args that is not NULL
 	OpIsNull   // never NULL
 	OpIn       // Args[0] IN Args[1:], all of which are constants
+	// OpByType compares Args[0], whose type depends on the event, with the constants
+	// Args[1:], some of which are quoted literals that take that type. For gives the
+	// plain comparison that it comes to for each type. Name is the operator.
+	OpByType
 
 	OpNot // of TypeBool
 
@@ -52,6 +56,8 @@ type Expr struct {
 	// Type is the type of every value but NULL that the expression can give, or
 	// TypeAny if that depends on the event.
 	Type value.Type
+	// Declared refines Type with what PostgreSQL would know of it.
+	Declared Declared
 
 	Value value.Value // OpConst
 	Slot  int         // OpSlot
@@ -62,19 +68,27 @@ type Expr struct {
 	// Warn is raised when this node turns an unsuitable value into NULL.
 	Warn Warnings
 
-	fn     *function // OpCall
-	set    *valueSet // OpIn
-	agg    *Agg      // opAggregate
-	source site      // OpSlot in the result part: the key or aggregate that fills it
+	fn       *function // OpCall
+	set      *valueSet // OpIn
+	readings *readings // OpByType
+	agg      *Agg      // opAggregate
+	source   site      // OpSlot in the result part: the key or aggregate that fills it
 	// aggregated says that an aggregate lies below. Only such nodes compute with
 	// integers past int64; those over events round them to float64.
 	aggregated bool
+	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.
+	integerCast bool
 
 	// The rest matter only while planning.
+
+	// redeclares, if set, differs from this node only in Declared.
+	redeclares *Expr
+
 	id       int  // unique within a builder
 	depth    int  // of the tree
 	weight   int  // cost of the tree, counting shared nodes each time
 	temporal bool // may give a time or an interval
+	quoted   bool // a string constant that is a quoted literal, and so may yet take another type
 	clamped  bool // a constant time beyond int64, held at its limit: good only for comparing
 }
 
@@ -88,7 +102,7 @@ func (e *Expr) Field() string {
 	case *Expr:
 		return source.Field()
 	case *Agg:
-		if source.Func == AggMin || source.Func == AggMax || source.Func == AggPercentileDisc {
+		if source.Func == AggMin || source.Func == AggMax || source.Func == AggPercentileDisc || source.Func == AggMode {
 			return source.Arg.Field()
 		}
 	}
@@ -102,7 +116,7 @@ func (e *Expr) isConst() bool { return e.Op == OpConst }
 
 func (e *Expr) isNull() bool { return e.Op == OpConst && e.Value.IsNull() }
 
-// isText reports whether e is a quoted literal, which may stand for any type.
+// isText reports whether e is a constant string, be it a quoted literal or not.
 func (e *Expr) isText() bool { return e.Op == OpConst && e.Value.Kind() == value.KindString }
 
 func (e *Expr) isCall(name string) bool { return e.Op == OpCall && e.Name == name }
@@ -127,6 +141,9 @@ func (g Grid) Floor(t int64) int64 {
 func (e *Expr) Grid() (Grid, bool) {
 	if e.Op == OpCall && e.fn.grid != nil && e.Args[0].IsTime() {
 		return e.fn.grid(e), true
+	}
+	if e.Op == OpCall && e.fn.grid != nil && e.Args[0].isLocalEventTime() {
+		return localGrid(e.fn.grid(e), e.Args[0].fn.zone), true
 	}
 	var all Grid
 	for _, arg := range e.Args {
@@ -162,7 +179,7 @@ func (e *Expr) String() string {
 	return out.String()
 }
 
-var symbols = [...]string{OpAnd: "AND", OpOr: "OR", OpEq: "=", OpNe: "<>", OpLt: "<", OpLe: "<=", OpGt: ">", OpGe: ">=",
+var symbols = [...]string{OpAnd: "AND", OpOr: "OR", OpIn: "IN", OpEq: "=", OpNe: "<>", OpLt: "<", OpLe: "<=", OpGt: ">", OpGe: ">=",
 	OpAdd: "+", OpSub: "-", OpMul: "*", OpDiv: "/", OpMod: "%"}
 
 var prefixes = [...]string{OpCase: "case", OpCoalesce: "coalesce", OpIsNull: "isnull", OpNot: "NOT "}
@@ -180,10 +197,16 @@ func (e *Expr) write(out *strings.Builder) {
 	}
 	switch e.Op {
 	case OpConst:
+		if e.isAmbiguous() {
+			out.WriteString("untyped ")
+		}
 		out.WriteString(literal(e.Value))
 	case OpSlot:
+		derived, isDerived := DerivedOf(e.Name)
 		if e.source != nil {
 			out.WriteString(e.source.String())
+		} else if isDerived {
+			out.WriteString(derived.String())
 		} else {
 			out.WriteString(`"` + strings.ReplaceAll(e.Name, `"`, `""`) + `"`)
 		}
@@ -193,6 +216,11 @@ func (e *Expr) write(out *strings.Builder) {
 		out.WriteByte('(')
 		e.Args[0].write(out)
 		list(" IN (", e.Args[1:], ", ")
+		out.WriteByte(')')
+	case OpByType:
+		out.WriteByte('(')
+		e.Args[0].write(out)
+		list(" "+e.Name+" (", e.Args[1:], ", ")
 		out.WriteByte(')')
 	case OpCall:
 		list(e.Name+"(", e.Args, ", ")

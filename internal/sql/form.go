@@ -47,7 +47,8 @@ func FormOf(text string) Form {
 		at += 1 + len(inside)
 		done = at
 	}
-	if f.Text = text; out != nil {
+	f.Text = text
+	if out != nil {
 		f.Text = string(append(out, text[done:]...))
 	}
 	return f

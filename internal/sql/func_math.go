@@ -5,17 +5,17 @@ import (
 	"math/big"
 	"strconv"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 var mathFunctions = map[string]*function{
-	"abs": {params: takes(tNumber), result: tNumber, eval: func(a, _, _ value.Value) value.Value {
+	"abs": {params: takes(tNumber), result: tNumber, declares: likeArgument, eval: func(a, _, _ value.Value) value.Value {
 		if a.Float() < 0 {
 			return arithmetic(OpSub, value.Int(0), a)
 		}
 		return a
 	}},
-	"sign": {params: takes(tNumber), result: tNumber, eval: func(a, _, _ value.Value) value.Value {
+	"sign": {params: takes(tNumber), result: tNumber, declares: numericOrFloat(0), eval: func(a, _, _ value.Value) value.Value {
 		order, _ := value.Compare(a, value.Int(0))
 		return value.Int(int64(order))
 	}},
@@ -23,51 +23,69 @@ var mathFunctions = map[string]*function{
 	"ceil":  toWhole(math.Ceil),
 	"round": toPlaces(math.Round, roundRat),
 	"trunc": toPlaces(math.Trunc, truncRat),
-	"power": {params: takes(tNumber, tNumber), result: tNumber, eval: power},
-	"div": {params: takes(tNumber, tNumber), result: tNumber, onNull: justNull, eval: func(a, b, _ value.Value) value.Value {
+	"power": {params: takes(tNumber, tNumber), result: tNumber, declares: numericOrFloat(ScaleUnknown), eval: power},
+	"div": {params: takes(tNumber, tNumber), result: tNumber, declares: always(numeric(0)), onNull: justNull, eval: func(a, b, _ value.Value) value.Value {
 		if b == value.Int(0) {
 			return value.Null
 		}
 		quotient := decimal(a)
 		return fromBig(truncRat(quotient.Quo(quotient, decimal(b))))
 	}},
-	"log": {params: takes(tNumber, tNumber), result: tNumber, eval: func(base, x, _ value.Value) value.Value {
+	"log": {params: takes(tNumber, tNumber), result: tNumber, declares: always(numeric(ScaleUnknown)), eval: func(base, x, _ value.Value) value.Value {
 		if base.Float() <= 0 {
 			return value.Null
 		}
 		return value.Float(logarithm(base.Float(), x.Float()))
 	}},
-	"atan2": {params: takes(tNumber, tNumber), result: tNumber, eval: func(y, x, _ value.Value) value.Value {
+	"atan2": {params: takes(tNumber, tNumber), result: tNumber, declares: alwaysFloat, eval: func(y, x, _ value.Value) value.Value {
 		return value.Float(math.Atan2(y.Float(), x.Float()))
 	}},
-	"pi":      {result: tNumber, eval: func(_, _, _ value.Value) value.Value { return value.Float(math.Pi) }},
-	"log10":   overFloats(func(x float64) float64 { return logarithm(10, x) }),
-	"log2":    overFloats(math.Log2),
-	"ln":      overFloats(naturalLog),
-	"exp":     overFloats(math.Exp),
-	"sqrt":    overFloats(math.Sqrt),
-	"cbrt":    overFloats(math.Cbrt),
-	"sin":     overFloats(math.Sin),
-	"cos":     overFloats(math.Cos),
-	"tan":     overFloats(math.Tan),
-	"asin":    overFloats(math.Asin),
-	"acos":    overFloats(math.Acos),
-	"atan":    overFloats(math.Atan),
-	"degrees": overFloats(func(x float64) float64 { return x / (math.Pi / 180) }),
-	"radians": overFloats(func(x float64) float64 { return x * (math.Pi / 180) }),
-	"bitand":  overInts(func(a, b int64) int64 { return a & b }),
-	"bitor":   overInts(func(a, b int64) int64 { return a | b }),
-	"bitxor":  overInts(func(a, b int64) int64 { return a ^ b }),
+	"pi":          {result: tNumber, declares: alwaysFloat, eval: func(_, _, _ value.Value) value.Value { return value.Float(math.Pi) }},
+	"log10":       overReals(func(x float64) float64 { return logarithm(10, x) }),
+	"log2":        overFloats(math.Log2),
+	"ln":          overReals(naturalLog),
+	"exp":         overReals(math.Exp),
+	"sqrt":        overReals(math.Sqrt),
+	"cbrt":        overFloats(math.Cbrt),
+	"sin":         overFloats(math.Sin),
+	"cos":         overFloats(math.Cos),
+	"tan":         overFloats(math.Tan),
+	"asin":        overFloats(math.Asin),
+	"acos":        overFloats(math.Acos),
+	"atan":        overFloats(math.Atan),
+	"degrees":     overFloats(func(x float64) float64 { return x / (math.Pi / 180) }),
+	"radians":     overFloats(func(x float64) float64 { return x * (math.Pi / 180) }),
+	"sinh":        overFloats(math.Sinh),
+	"cosh":        overFloats(math.Cosh),
+	"tanh":        overFloats(math.Tanh),
+	"asinh":       overFloats(math.Asinh),
+	"acosh":       overFloats(math.Acosh),
+	"atanh":       overFloats(math.Atanh),
+	"lcm":         {params: takes(tNumber, tNumber), result: tNumber, declares: alwaysInteger, eval: leastCommonMultiple},
+	"cot":         overFloats(func(x float64) float64 { return 1 / math.Tan(x) }),
+	"gcd":         overInts(func(a, b int64) int64 { return max(gcd(a, b), -gcd(a, b)) }),
+	"shift_left":  shifting(func(n, by int64) value.Value { return intArithmetic(OpMul, n, 1<<by) }),
+	"shift_right": shifting(func(n, by int64) value.Value { return value.Int(n >> by) }),
+	"bitand":      overInts(func(a, b int64) int64 { return a & b }),
+	"bitor":       overInts(func(a, b int64) int64 { return a | b }),
+	"bitxor":      overInts(func(a, b int64) int64 { return a ^ b }),
+}
+
+// overReals is overFloats for a function that PostgreSQL also has for numeric.
+func overReals(f func(float64) float64) *function {
+	made := overFloats(f)
+	made.declares = numericOrFloat(ScaleUnknown)
+	return made
 }
 
 func overFloats(f func(float64) float64) *function {
-	return &function{params: takes(tNumber), result: tNumber, eval: func(a, _, _ value.Value) value.Value {
+	return &function{params: takes(tNumber), result: tNumber, declares: alwaysFloat, eval: func(a, _, _ value.Value) value.Value {
 		return value.Float(f(a.Float()))
 	}}
 }
 
 func overInts(f func(a, b int64) int64) *function {
-	return &function{params: takes(tNumber, tNumber), result: tNumber, eval: func(a, b, _ value.Value) value.Value {
+	return &function{params: takes(tNumber, tNumber), result: tNumber, declares: alwaysInteger, eval: func(a, b, _ value.Value) value.Value {
 		if a.Kind() != value.KindInt || b.Kind() != value.KindInt {
 			return value.Null
 		}
@@ -75,8 +93,22 @@ func overInts(f func(a, b int64) int64) *function {
 	}}
 }
 
+// shifting gives NULL where PostgreSQL's result would depend on the integer's width.
+func shifting(shift func(n, by int64) value.Value) *function {
+	return &function{params: takes(tNumber, tNumber), result: tNumber, declares: alwaysInteger, eval: func(n, by, _ value.Value) value.Value {
+		if n.Kind() != value.KindInt || !isWholeWithin(by, 0, 31) {
+			return value.Null
+		}
+		result := shift(n.Int(), by.Int())
+		if isWholeWithin(n, math.MinInt32, math.MaxInt32) && !isWholeWithin(result, math.MinInt32, math.MaxInt32) {
+			return value.Null
+		}
+		return result
+	}}
+}
+
 func toWhole(f func(float64) float64) *function {
-	return &function{params: takes(tNumber), result: tNumber, eval: func(a, _, _ value.Value) value.Value {
+	return &function{params: takes(tNumber), result: tNumber, declares: numericOrFloat(0), eval: func(a, _, _ value.Value) value.Value {
 		if a.Kind() != value.KindFloat {
 			return a
 		}
@@ -118,7 +150,14 @@ func toPlaces(whole func(float64) float64, exact func(*big.Rat) *big.Int) *funct
 		}
 		return fromRat(r)
 	}
-	return &function{params: takes(tNumber, tNumber), optional: []value.Value{value.Int(0)}, result: tNumber, eval: eval}
+	declares := func(args []*Expr) Declared {
+		places := args[1].Value
+		if places.Kind() != value.KindInt {
+			return numeric(ScaleUnknown)
+		}
+		return numeric(int(max(0, min(places.Int(), maxScale+1))))
+	}
+	return &function{params: takes(tNumber, tNumber), optional: []value.Value{value.Int(0)}, result: tNumber, declares: declares, eval: eval}
 }
 
 // decimal returns a number as it is written: 0.1 is one tenth.
@@ -136,6 +175,17 @@ func truncRat(r *big.Rat) *big.Int { return new(big.Int).Quo(r.Num(), r.Denom())
 func roundRat(r *big.Rat) *big.Int {
 	half := big.NewRat(int64(r.Sign()), 2)
 	return truncRat(half.Add(half, r))
+}
+
+func leastCommonMultiple(a, b, _ value.Value) value.Value {
+	if a.Kind() != value.KindInt || b.Kind() != value.KindInt {
+		return value.Null
+	}
+	if a.Int() == 0 {
+		return a
+	}
+	multiple := arithmetic(OpMul, value.Int(a.Int()/gcd(a.Int(), b.Int())), b)
+	return fromBig(new(big.Int).Abs(multiple.Big()))
 }
 
 func power(base, exponent, _ value.Value) value.Value {

@@ -9,7 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // maxBuiltBytes bounds a string that a function builds, unless its input was longer still.
@@ -60,7 +60,7 @@ var stringFunctions = map[string]*function{
 	"ends_with": {params: twoStrings, result: tBool, eval: func(s, suffix, _ value.Value) value.Value {
 		return value.Bool(strings.HasSuffix(s.Str(), suffix.Str()))
 	}},
-	"strpos": {params: twoStrings, result: tNumber, eval: func(s, part, _ value.Value) value.Value {
+	"strpos": {params: twoStrings, result: tNumber, declares: alwaysInteger, eval: func(s, part, _ value.Value) value.Value {
 		before, _, found := strings.Cut(s.Str(), part.Str())
 		if !found {
 			return value.Int(0)
@@ -98,15 +98,19 @@ var stringFunctions = map[string]*function{
 }
 
 // concatenate is ||, which writes out values of every type as casting to text does.
-var concatenate = &function{params: takes(tAny, tAny), result: tString, onNull: tooLarge,
-	eval: func(a, b, _ value.Value) value.Value {
+var concatenate = concatenating(textOf)
+
+func concatenating(text func(value.Value) string) *function {
+	eval := func(a, b, _ value.Value) value.Value {
 		// A little may be added to even the longest of an event's strings.
-		left, right := a.String(), b.String()
+		left, right := text(a), text(b)
 		if !fits(len(left)+len(right), "") && min(len(left), len(right)) > 1024 {
 			return value.Null
 		}
 		return value.String(left + right)
-	}}
+	}
+	return &function{params: takes(tAny, tAny), result: tString, onNull: tooLarge, eval: eval}
+}
 
 func overStrings(f func(string) string) *function {
 	return &function{params: oneString, result: tString, eval: func(s, _, _ value.Value) value.Value {
@@ -115,7 +119,7 @@ func overStrings(f func(string) string) *function {
 }
 
 func measuring(f func(string) int) *function {
-	return &function{params: oneString, result: tNumber, eval: func(s, _, _ value.Value) value.Value {
+	return &function{params: oneString, result: tNumber, declares: alwaysInteger, eval: func(s, _, _ value.Value) value.Value {
 		return value.Int(int64(f(s.Str())))
 	}}
 }
@@ -209,7 +213,8 @@ func splitPart(a, b, c value.Value) value.Value {
 		n += strings.Count(s, separator) + 2
 	}
 	for part := range strings.SplitSeq(s, separator) {
-		if n--; n == 0 {
+		n--
+		if n == 0 {
 			return value.String(part)
 		}
 	}
@@ -232,8 +237,16 @@ func translate(s, b, c value.Value) value.Value {
 		return value.Null
 	}
 	from, to := []rune(b.Str()), []rune(c.Str())
+	index := func(r rune) int { return slices.Index(from, r) }
+	if len(from)*len(s.Str()) > 1<<16 && len(from) > 16 { // a search for each character would take too long
+		places := make(map[rune]int, len(from))
+		for i, r := range slices.Backward(from) {
+			places[r] = i + 1
+		}
+		index = func(r rune) int { return places[r] - 1 }
+	}
 	return value.String(strings.Map(func(r rune) rune {
-		switch i := slices.Index(from, r); {
+		switch i := index(r); {
 		case i < 0:
 			return r
 		case i < len(to):
@@ -247,7 +260,8 @@ func initcap(s string) string {
 	inWord := false
 	return strings.Map(func(r rune) rune {
 		first := !inWord
-		if inWord = unicode.IsLetter(r) || unicode.IsDigit(r); first {
+		inWord = unicode.IsLetter(r) || unicode.IsDigit(r)
+		if first {
 			return unicode.ToUpper(r)
 		}
 		return unicode.ToLower(r)

@@ -3,12 +3,9 @@ package sql
 import (
 	"math"
 	"math/big"
-	"slices"
-	"strings"
 	"time"
-	"unicode"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // maxBucketWidth keeps Grid.Floor from overflowing.
@@ -18,7 +15,7 @@ func fixedGrid(width int64) func(*Expr) Grid { return func(*Expr) Grid { return 
 
 // bucket is date_bin(time, width, origin) with constant arguments, the origin
 // reduced to a Grid's. Every way of asking for fixed buckets comes down to it.
-var bucket = &function{params: takes(tTime, tInterval, tTime), result: tTime, rising: true,
+var bucket = &function{params: takes(tTime, tInterval, tTime), result: tTime, declares: timestampLikeArgument, rising: true,
 	grid: func(e *Expr) Grid { return Grid{e.Args[1].Value.Nanos(), e.Args[2].Value.Nanos()} },
 	eval: func(t, width, origin value.Value) value.Value {
 		start := Grid{width.Nanos(), origin.Nanos()}.Floor(t.Nanos())
@@ -30,7 +27,7 @@ var bucket = &function{params: takes(tTime, tInterval, tTime), result: tTime, ri
 
 // bucketNumber is floor(extract(epoch FROM time) / width). Computed in floats,
 // that would put the last hundred nanoseconds of a bucket into the next one.
-var bucketNumber = &function{params: takes(tTime, tInterval), result: tNumber, rising: true,
+var bucketNumber = &function{params: takes(tTime, tInterval), result: tNumber, declares: always(numeric(0)), rising: true,
 	grid: func(e *Expr) Grid { return Grid{Width: e.Args[1].Value.Nanos()} },
 	eval: func(t, width, _ value.Value) value.Value {
 		n := t.Nanos() / width.Nanos()
@@ -41,7 +38,7 @@ var bucketNumber = &function{params: takes(tTime, tInterval), result: tNumber, r
 	}}
 
 // truncMonths rounds a time down to a multiple of some months.
-var truncMonths = &function{params: takes(tTime, tNumber), result: tTime, rising: true, grid: fixedGrid(value.Day),
+var truncMonths = &function{params: takes(tTime, tNumber), result: tTime, declares: timestampLikeArgument, rising: true, grid: fixedGrid(value.Day),
 	eval: func(t, months, _ value.Value) value.Value {
 		year, month, _ := goTime(t).Date()
 		n := year*12 + int(month) - 1
@@ -76,46 +73,59 @@ func secondsIn(unit int64) *function {
 	}}
 }
 
+// inUTC is each part of a time's offset.
+func inUTC(time.Time) int { return 0 }
+
 // timeParts are what extract takes from a time, by the unit's name.
 var timeParts = map[string]*function{
 	"epoch": {params: takes(tTime), result: tNumber, rising: true,
 		eval: func(t, _, _ value.Value) value.Value { return inSeconds(0, t.Nanos()) }},
-	"microsecond": secondsIn(1e3),
-	"millisecond": secondsIn(1e6),
-	"second":      secondsIn(value.Second),
-	"minute":      partOf(value.Minute, time.Time.Minute),
-	"hour":        partOf(value.Hour, time.Time.Hour),
-	"day":         partOf(value.Day, time.Time.Day),
-	"doy":         partOf(value.Day, time.Time.YearDay),
-	"dow":         partOf(value.Day, func(t time.Time) int { return int(t.Weekday()) }),
-	"isodow":      partOf(value.Day, func(t time.Time) int { return (int(t.Weekday())+6)%7 + 1 }),
-	"week":        partOf(value.Day, func(t time.Time) int { _, week := t.ISOWeek(); return week }),
-	"isoyear":     partOf(value.Day, func(t time.Time) int { year, _ := t.ISOWeek(); return year }),
-	"month":       partOf(value.Day, func(t time.Time) int { return int(t.Month()) }),
-	"quarter":     partOf(value.Day, func(t time.Time) int { return (int(t.Month()) + 2) / 3 }),
-	"year":        partOf(value.Day, time.Time.Year),
-	"decade":      partOf(value.Day, func(t time.Time) int { return t.Year() / 10 }),
+	"microsecond":     secondsIn(1e3),
+	"millisecond":     secondsIn(1e6),
+	"second":          secondsIn(value.Second),
+	"minute":          partOf(value.Minute, time.Time.Minute),
+	"hour":            partOf(value.Hour, time.Time.Hour),
+	"day":             partOf(value.Day, time.Time.Day),
+	"doy":             partOf(value.Day, time.Time.YearDay),
+	"dow":             partOf(value.Day, func(t time.Time) int { return int(t.Weekday()) }),
+	"isodow":          partOf(value.Day, func(t time.Time) int { return (int(t.Weekday())+6)%7 + 1 }),
+	"week":            partOf(value.Day, func(t time.Time) int { _, week := t.ISOWeek(); return week }),
+	"isoyear":         partOf(value.Day, func(t time.Time) int { year, _ := t.ISOWeek(); return year }),
+	"month":           partOf(value.Day, func(t time.Time) int { return int(t.Month()) }),
+	"quarter":         partOf(value.Day, func(t time.Time) int { return (int(t.Month()) + 2) / 3 }),
+	"year":            partOf(value.Day, time.Time.Year),
+	"century":         partOf(value.Day, func(t time.Time) int { return (t.Year() + 99) / 100 }),
+	"millennium":      partOf(value.Day, func(t time.Time) int { return (t.Year() + 999) / 1000 }),
+	"timezone":        partOf(value.Day, inUTC),
+	"timezone_hour":   partOf(value.Day, inUTC),
+	"timezone_minute": partOf(value.Day, inUTC),
+	"decade":          partOf(value.Day, func(t time.Time) int { return t.Year() / 10 }),
 }
 
-func partOfInterval(part func(months, nanos int64) value.Value) *function {
+func partOfInterval(part func(span value.Value) value.Value) *function {
 	return &function{params: takes(tInterval), result: tNumber,
-		eval: func(v, _, _ value.Value) value.Value { return part(int64(v.Months()), v.Nanos()) }}
+		eval: func(v, _, _ value.Value) value.Value { return part(v) }}
 }
 
 // intervalParts are what extract takes from an interval.
 var intervalParts = map[string]*function{
-	"epoch": partOfInterval(func(months, nanos int64) value.Value {
+	"epoch": partOfInterval(func(v value.Value) value.Value {
 		const day = 86400 // PostgreSQL's year has 365.25 of them, and its month 30
-		return inSeconds(months/12*(365.25*day)+months%12*30*day, nanos)
+		months := int64(v.Months())
+		return inSeconds(months/12*(365.25*day)+months%12*30*day, v.Nanos())
 	}),
-	"millisecond": partOfInterval(func(_, nanos int64) value.Value { return value.Float(float64(nanos%value.Minute) / 1e6) }),
-	"second":      partOfInterval(func(_, nanos int64) value.Value { return value.Float(float64(nanos%value.Minute) / 1e9) }),
-	"minute":      partOfInterval(func(_, nanos int64) value.Value { return value.Int(nanos / value.Minute % 60) }),
-	"hour":        partOfInterval(func(_, nanos int64) value.Value { return value.Int(nanos / value.Hour % 24) }),
-	"day":         partOfInterval(func(_, nanos int64) value.Value { return value.Int(nanos / value.Day) }),
-	"month":       partOfInterval(func(months, _ int64) value.Value { return value.Int(months % 12) }),
-	"year":        partOfInterval(func(months, _ int64) value.Value { return value.Int(months / 12) }),
+	"microsecond": partOfInterval(func(v value.Value) value.Value { return value.Float(float64(v.Clock()%value.Minute) / 1e3) }),
+	"millisecond": partOfInterval(func(v value.Value) value.Value { return value.Float(float64(v.Clock()%value.Minute) / 1e6) }),
+	"second":      partOfInterval(func(v value.Value) value.Value { return value.Float(float64(v.Clock()%value.Minute) / 1e9) }),
+	"minute":      partOfInterval(func(v value.Value) value.Value { return value.Int(v.Clock() / value.Minute % 60) }),
+	"hour":        partOfInterval(func(v value.Value) value.Value { return value.Int(v.Clock() / value.Hour) }),
+	"day":         partOfInterval(func(v value.Value) value.Value { return value.Int(v.Days()) }),
+	"month":       partOfInterval(func(v value.Value) value.Value { return value.Int(int64(v.Months() % 12)) }),
+	"year":        partOfInterval(func(v value.Value) value.Value { return value.Int(int64(v.Months() / 12)) }),
 }
+
+// scalesOfParts are the digits that extract gives after the point, where there are any.
+var scalesOfParts = map[string]int{"epoch": 6, "second": 6, "millisecond": 3}
 
 // unitArgument returns the unit that a constant such as 'minutes' names.
 func (b *builder) unitArgument(function string, e *Expr) string {
@@ -134,12 +144,21 @@ func (b *builder) extract(part, from *Expr) *Expr {
 	if parts[name] == nil {
 		b.fail("extract does not support the unit %s here", abbreviate(part.String()))
 	}
-	return b.call(prefix+name, parts[name], from)
+	scale := scalesOfParts[name]
+	if from.Declared.Kind == Date {
+		scale = 0
+	}
+	return b.declare(b.call(prefix+name, parts[name], from), numeric(scale))
 }
 
 func (b *builder) dateTrunc(to, t *Expr) *Expr {
+	if !to.isConst() && t.Type != tInterval {
+		return b.call("date_trunc_any", truncAnyUnit, t, to)
+	}
 	name := b.unitArgument("date_trunc", to)
 	switch u := units[name]; {
+	case t.Type == tInterval && u != unit{} && name != "week":
+		return b.call("trunc_interval", truncInterval, t, b.constant(value.Interval(int32(u.months), u.nanos)))
 	case u.months != 0:
 		return b.call("trunc_months", truncMonths, t, b.constant(value.Int(u.months)))
 	case name == "week":
@@ -159,13 +178,17 @@ const (
 
 // dateBin takes (width, time) and perhaps an origin.
 func (b *builder) dateBin(name string, args []*Expr, defaultOrigin int64) *Expr {
+	if name == "time_bucket" && len(args) == 3 && args[2].isText() && zoneOf(args[2].Value) != nil {
+		local := b.inZone(args[2], b.declareAs(b.only(args[1], tTime, name), Undeclared))
+		return b.inZone(args[2], b.dateBin(name, []*Expr{args[0], local}, defaultOrigin))
+	}
 	width, origin := b.coerce(args[0], tInterval, name), b.constant(value.Time(defaultOrigin))
 	if len(args) > 2 {
 		origin = b.usable(b.coerce(args[2], tTime, name))
 	}
 	switch {
 	case !width.isConst() || !origin.isConst():
-		b.fail("%s needs a constant width and origin", name)
+		return b.call("date_bin_any", binAnyWidth, args[1], width, origin)
 	case width.isNull() || origin.isNull():
 		return b.null(tTime)
 	case width.Value.Months() != 0:
@@ -191,56 +214,11 @@ func (b *builder) floor(x *Expr) *Expr {
 		nanos := decimal(seconds)
 		width := fromRat(nanos.Mul(nanos, big.NewRat(value.Second, 1)))
 		if nanos.IsInt() && width.Kind() == value.KindInt && width.Int() > 0 && width.Int() <= maxBucketWidth {
-			return b.call("epoch_bucket", bucketNumber, epoch.Args[0], b.constant(value.Interval(0, width.Int())))
+			number := b.call("epoch_bucket", bucketNumber, epoch.Args[0], b.constant(value.Interval(0, width.Int())))
+			return b.declare(number, numericOrFloat(0)([]*Expr{x}))
 		}
 	}
-	return b.call("floor", mathFunctions["floor"], x)
-}
-
-// inZone is AT TIME ZONE, which can only be UTC.
-func (b *builder) inZone(zone, t *Expr) *Expr {
-	if !zone.isText() || !isUTC(zone.Value.Str()) {
-		b.fail("the time zone %s is not supported: all times are in UTC", abbreviate(zone.String()))
-	}
-	return b.only(t, tTime, "AT TIME ZONE")
-}
-
-// timeCodes pairs to_char's codes with Go's layouts. A code comes before any that it starts with.
-var timeCodes = [][2]string{{"YYYY", "2006"}, {"YY", "06"}, {"MM", "01"}, {"Mon", "Jan"}, {"DDD", "002"}, {"DD", "02"}, {"Dy", "Mon"},
-	{"HH24", "15"}, {"HH12", "03"}, {"HH", "03"}, {"MI", "04"}, {"SS", "05"}, {"MS", ".000"}, {"US", ".000000"}, {"AM", "PM"}, {"PM", "PM"}}
-
-// toChar formats a time. It refuses letters that it has no code for, which
-// PostgreSQL might give a meaning.
-func (b *builder) toChar(t, format *Expr) *Expr {
-	if !format.isText() || len(format.Value.Str()) > maxLiteralBytes {
-		b.fail("to_char needs a short constant format")
-	}
-	type piece struct{ text, layout string }
-	var pieces []piece
-	for rest := format.Value.Str(); rest != ""; {
-		i := slices.IndexFunc(timeCodes, func(code [2]string) bool { return strings.HasPrefix(rest, code[0]) })
-		var next piece
-		switch {
-		case i >= 0 && !strings.HasPrefix(rest, "SSSS"):
-			next.layout, rest = timeCodes[i][1], rest[len(timeCodes[i][0]):]
-		case rest[0] == '"':
-			next.text, rest, _ = strings.Cut(rest[1:], `"`)
-		case rest[0] < unicode.MaxASCII && unicode.IsLetter(rune(rest[0])):
-			b.fail("to_char does not support the code at %q; put plain text in double quotes", abbreviate(rest))
-		default:
-			next.text, rest = rest[:1], rest[1:]
-		}
-		pieces = append(pieces, next)
-	}
-	eval := func(t, _, _ value.Value) value.Value {
-		var out strings.Builder
-		for _, p := range pieces {
-			out.WriteString(p.text)
-			out.WriteString(strings.TrimPrefix(goTime(t).Format(p.layout), "."))
-		}
-		return value.String(out.String())
-	}
-	return b.call("to_char", &function{params: takes(tTime, tString), result: tString, eval: eval}, t, format)
+	return b.call("floor", mathFunctions["floor"], b.beforeTruncating(x))
 }
 
 // clampedTime stands for a time too early or too late for int64. It compares

@@ -1,6 +1,9 @@
 package sql
 
-import "github.com/lanternwatch/shardlog/internal/value"
+import (
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql/zone"
+)
 
 // Short names for the tables of functions.
 const (
@@ -19,7 +22,19 @@ func takes(types ...value.Type) []value.Type { return types }
 type function struct {
 	params []value.Type // TypeAny accepts every type
 	result value.Type   // TypeAny: that of the arguments
-	eval   evalFunc
+	// resultVaries says that a result of TypeAny may be of any type instead.
+	resultVaries bool
+	// passesOn, if set, is the expression whose value the function unpacks.
+	passesOn *Expr
+	eval     evalFunc
+	// evalChecked is in place of eval where the result does not tell what went wrong.
+	evalChecked func(a, b, c value.Value) (value.Value, problem)
+	// check, if set, returns the general warnings that a result calls for.
+	check resultCheck
+	// declares, if set, gives the result's declared type.
+	declares declaration
+	// caveat is set for a function that only warns.
+	caveat *caveat
 	// optional are values for the last params, where a call leaves them out.
 	optional []value.Value
 	// acceptsNull has eval called even if an argument is NULL.
@@ -27,13 +42,26 @@ type function struct {
 	onNull      nullMeaning
 	// patternSteps, if set, is what each byte of the first argument may cost.
 	patternSteps *int
+	// patternWork is what each byte costs this function alone, and matchLong, if set,
+	// is eval for a string so long that the meter must be asked along the way.
+	patternWork int
+	matchLong   func(s string, m *Meter) bool
+	// patternCost is what each byte costs a delete, if the function applies a regular expression.
+	patternCost int
+	// compilesEachRow says that its pattern is not a constant.
+	compilesEachRow bool
 	// grid, if set, gives the buckets in which a call on the event's time is constant.
 	grid func(call *Expr) Grid
+	// zone is set if the function converts times to or from a constant zone.
+	zone *zone.Zone
 	// rising says that the result never falls as the first argument, a time, rises.
 	rising bool
 }
 
 type evalFunc = func(a, b, c value.Value) value.Value
+
+// resultCheck is given a function's first two arguments and its result, which is not NULL.
+type resultCheck = func(a, b, result value.Value) Warnings
 
 // nullMeaning is what a function means when it returns NULL.
 type nullMeaning uint8
@@ -44,7 +72,16 @@ const (
 	tooLarge // raises TooLarge
 )
 
-func (e *Expr) call(a, b, c value.Value, w *Warnings) value.Value {
+// problem is what evalChecked found wrong.
+type problem uint8
+
+const (
+	noProblem       problem = iota
+	unsuitableValue         // raises the expression's warning
+	pastLimit               // raises TooLarge
+)
+
+func (e *Expr) call(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 	f := e.fn
 	if !f.acceptsNull {
 		types := [3]value.Type{a.Type(), b.Type(), c.Type()}
@@ -64,9 +101,46 @@ func (e *Expr) call(a, b, c value.Value, w *Warnings) value.Value {
 		*w |= TooLarge
 		return value.Null
 	}
-	v := e.fit(f.eval(a, b, c))
+	if work := f.patternWork * len(a.Str()); m != nil && (work > 0 || f.compilesEachRow) {
+		if f.matchLong != nil && work*regexpStepCost > longMatchWork {
+			return m.read(value.Bool(f.matchLong(a.Str(), m)), w)
+		}
+		if f.compilesEachRow {
+			work = compileSteps + len(a.Str())*len(b.Str())
+		}
+		unbreakable := f.patternWork*len(a.Str()) > maxUnbrokenPatternWork && !m.unbounded
+		if unbreakable || !m.Spend(work*regexpStepCost) {
+			*w |= TooLarge
+			return value.Null
+		}
+	}
+	if bytes := len(a.Str()) + len(b.Str()); bytes >= longArgumentBytes && m != nil && f.takesApart() {
+		done, ok := m.awaitScratch(bytes)
+		if !ok {
+			*w |= TooLarge
+			return value.Null
+		}
+		defer done()
+	}
+	if f.evalChecked != nil {
+		v, found := f.evalChecked(a, b, c)
+		*w |= [...]Warnings{noProblem: 0, unsuitableValue: e.Warn, pastLimit: TooLarge}[found]
+		return f.checked(a, b, e.fit(v), w)
+	}
+	v := f.checked(a, b, e.fit(f.eval(a, b, c)), w)
 	if v.IsNull() {
 		*w |= [...]Warnings{outOfRange: e.Warn, justNull: 0, tooLarge: TooLarge}[f.onNull]
 	}
 	return v
+}
+
+// takesApart is true of the functions over JSON, arrays and a pattern's matches, which hold several times their arguments.
+func (f *function) takesApart() bool { return f.evalChecked != nil || f.patternSteps != nil }
+
+// checked returns the result, and raises the warnings that it calls for.
+func (f *function) checked(a, b, result value.Value, w *Warnings) value.Value {
+	if f.check != nil && !result.IsNull() {
+		*w |= f.check(a, b, result)
+	}
+	return result
 }

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 var awkwardValues = []value.Value{
@@ -41,7 +41,8 @@ func checkPlan(t *testing.T, text string) {
 	for range 20 {
 		row := make([]value.Value, len(plan.Fields))
 		for i, name := range plan.Fields {
-			if row[i] = awkwardValues[random.IntN(len(awkwardValues))]; name == TimeField {
+			row[i] = awkwardValues[random.IntN(len(awkwardValues))]
+			if name == TimeField {
 				row[i] = value.Time([]int64{0, eventTimes.Max, random.Int64N(eventTimes.Max)}[random.IntN(3)])
 			}
 		}
@@ -95,7 +96,7 @@ func FuzzText(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		checkPlan(t, text)
-		_, _ = ParseCondition(strings.TrimPrefix(text, "SELECT "))
+		_, _ = CurrentDialect.ParseCondition(strings.TrimPrefix(text, "SELECT "), nil)
 	})
 }
 

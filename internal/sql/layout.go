@@ -1,8 +1,10 @@
 package sql
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"math/bits"
 	"slices"
 )
 
@@ -12,6 +14,9 @@ type layout struct {
 	fields []string
 	sites  []site
 	placed map[*Expr]bool
+	// reused has the warning bit of each node that was met again. Two nodes that differ
+	// only in their declared types have one String but two bits, so Strings can't tell.
+	reused []byte
 }
 
 func (l *layout) warning(s site) Warnings {
@@ -21,18 +26,36 @@ func (l *layout) warning(s site) Warnings {
 	return 1 << (len(l.sites) - 1)
 }
 
+// slotOf gives a field one slot, even if casts have made several nodes for it.
+func (l *layout) slotOf(field string) int {
+	slot := slices.Index(l.fields, field)
+	if slot < 0 {
+		slot, l.fields = len(l.fields), append(l.fields, field)
+	}
+	return slot
+}
+
 // place fills in Slot, Slots and Warn throughout e, which may be nil.
 func (l *layout) place(e *Expr) {
-	if e == nil || e.isConst() || l.placed[e] {
+	if e == nil || e.isConst() {
+		return
+	}
+	if l.placed[e] {
+		if e.Op != OpSlot {
+			l.reused = append(l.reused, byte(len(l.sites)), byte(bits.Len64(uint64(e.Warn))))
+		}
 		return
 	}
 	if l.placed == nil {
 		l.placed = map[*Expr]bool{}
 	}
 	l.placed[e] = true
+	if e.isCall(SearchEvent) {
+		panic(errSearchAboveScan)
+	}
 	if e.Op == OpSlot {
 		if e.source == nil {
-			e.Slot, l.fields = len(l.fields), append(l.fields, e.Name)
+			e.Slot = l.slotOf(e.Name)
 		}
 		e.Slots = []int{e.Slot}
 		return
@@ -43,7 +66,7 @@ func (l *layout) place(e *Expr) {
 	}
 	slices.Sort(e.Slots)
 	e.Slots = slices.Clone(slices.Compact(e.Slots))
-	if e.Op == OpIn || e.Op > OpNot {
+	if e.Op == OpIn || e.Op == OpByType || e.Op > OpNot {
 		e.Warn = l.warning(e)
 	}
 }
@@ -57,6 +80,9 @@ func (p *planner) finish() *Plan {
 	}
 	for i := range out.Columns {
 		if out.Columns[i].Expr != nil {
+			if out.Distinct {
+				out.Columns[i].Expr = p.beforeGrouping(out.Columns[i].Expr)
+			}
 			results = append(results, &out.Columns[i].Expr)
 		}
 	}
@@ -69,15 +95,31 @@ func (p *planner) finish() *Plan {
 	for i, key := range out.Keys {
 		weight += key.weight
 		if !key.isConst() {
-			over[key] = &Expr{Op: OpSlot, Type: key.Type, Slot: i, source: key}
+			over[key] = &Expr{Op: OpSlot, Type: key.Type, Declared: key.Declared, Slot: i, source: key}
 		}
 	}
+	if out.Grouped {
+		p.noMembersOfKeys(out.Keys, over)
+	}
 	for _, e := range results {
-		if weight += (*e).weight; weight > 3*maxWeight {
+		weight += (*e).weight
+		if weight > 3*maxWeight {
 			p.fail("the query's expressions are too large")
 		}
 		*e = p.overRows(*e, &out, over)
 	}
+
+	if out.Grouped {
+		for i, key := range out.Keys {
+			p.warnOfQuotients(key)
+			out.Keys[i] = p.beforeGrouping(key)
+		}
+	}
+	if slices.ContainsFunc(out.Columns, func(c Column) bool { return c.Expr != nil && c.Expr.Declared.HasReals() }) {
+		p.warnOfText(RealWarning)
+	}
+	out.SortedFields = sortedFields(&out)
+	out.textWarnings, out.Bytes = p.textWarnings, p.spent
 
 	var l layout
 	l.place(out.Filter)
@@ -89,10 +131,11 @@ func (p *planner) finish() *Plan {
 		l.place(agg.Filter)
 		agg.Warn = l.warning(agg)
 	}
+	reusedInScan := l.reused
 	for _, e := range results {
 		l.place(*e)
 	}
-	out.Fields, out.sites, out.Fingerprint = l.fields, l.sites, fingerprint(&out)
+	out.Fields, out.sites, out.Fingerprint = l.fields, l.sites, fingerprint(&out, reusedInScan)
 	return &out
 }
 
@@ -106,11 +149,15 @@ func (b *builder) overRows(e *Expr, plan *Plan, over map[*Expr]*Expr) *Expr {
 		return known
 	}
 	made := *e
-	switch e.Op {
-	case OpSlot:
-		b.fail("the field %q must appear in GROUP BY or be used in an aggregate", e.Name)
-	case opAggregate:
-		made = Expr{Op: OpSlot, Type: e.Type, Slot: len(plan.Keys) + len(plan.Aggs), source: e.agg}
+	switch {
+	case e.redeclares != nil:
+		made = *b.overRows(e.redeclares, plan, over)
+		made.Declared = e.Declared
+	case e.Op == OpSlot:
+		derived, _ := DerivedOf(e.Name)
+		b.fail("the field %q must appear in GROUP BY or be used in an aggregate", cmp.Or(derived.Argument, e.Name))
+	case e.Op == opAggregate:
+		made = Expr{Op: OpSlot, Type: e.Type, Declared: e.Declared, Slot: len(plan.Keys) + len(plan.Aggs), source: e.agg}
 		plan.Aggs = append(plan.Aggs, e.agg)
 	default:
 		made.Args = make([]*Expr, len(e.Args))
@@ -122,8 +169,8 @@ func (b *builder) overRows(e *Expr, plan *Plan, over map[*Expr]*Expr) *Expr {
 	return &made
 }
 
-func fingerprint(p *Plan) Fingerprint {
-	text := fmt.Appendf(make([]byte, 0, 512), "grouped %t star %t\n", p.Grouped, p.Star)
+func fingerprint(p *Plan, reused []byte) Fingerprint {
+	text := fmt.Appendf(make([]byte, 0, 512), "grouped %t star %t reused %x\n", p.Grouped, p.Star, reused)
 	if p.Filter != nil {
 		text = fmt.Appendln(text, "where", p.Filter)
 	}

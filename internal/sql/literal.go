@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // maxLiteralBytes bounds the work of reading a number, a time or an interval.
@@ -129,7 +129,10 @@ var (
 
 // parseInterval reads '1 day 2 hours', '1h30m', '02:30:00', '5 minutes ago' or
 // 'PT5M', or gives NULL. A last number without a unit is seconds.
-func parseInterval(s string) value.Value {
+// PostgreSQL rounds a fraction of a year to whole months.
+func parseInterval(s string) value.Value { return readInterval(s, true) }
+
+func readInterval(s string, roundYears bool) value.Value {
 	if len(s) > maxLiteralBytes {
 		return value.Null
 	}
@@ -138,7 +141,7 @@ func parseInterval(s string) value.Value {
 		s = strings.ReplaceAll(iso[1], "m", "mon") + iso[2]
 	}
 	s, ago := strings.CutSuffix(strings.TrimLeft(s, "@ "), " ago")
-	months, nanos := new(big.Rat), new(big.Rat)
+	months, days, nanos := new(big.Rat), new(big.Int), new(big.Rat)
 	add := func(negative bool, number string, u unit) {
 		// The zeros keep a leading 0 from meaning octal and a leading point valid.
 		whole, fraction, _ := strings.Cut(number, ".")
@@ -146,7 +149,13 @@ func parseInterval(s string) value.Value {
 		if negative != ago {
 			n.Neg(n)
 		}
-		months.Add(months, new(big.Rat).Mul(n, big.NewRat(u.months, 1)))
+		termMonths := new(big.Rat).Mul(n, big.NewRat(u.months, 1))
+		if roundYears && u.months >= 12 {
+			termMonths.SetInt(roundRat(termMonths))
+		}
+		months.Add(months, termMonths)
+		days.Add(days, truncRat(daysOf(fractionOf(termMonths))))
+		days.Add(days, truncRat(new(big.Rat).Mul(n, big.NewRat(u.nanos/value.Day, 1))))
 		nanos.Add(nanos, n.Mul(n, big.NewRat(u.nanos, 1)))
 	}
 	for {
@@ -169,7 +178,7 @@ func parseInterval(s string) value.Value {
 			return value.Null
 		}
 		if s == "" {
-			return intervalOf(months, nanos)
+			return withDays(intervalOf(months, nanos), days.Int64())
 		}
 	}
 }

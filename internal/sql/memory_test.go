@@ -33,7 +33,8 @@ func TestLongTextsAtOnceTakeTheMemoryOfOne(t *testing.T) {
 		case <-done:
 		}
 		grown := int64(peak) - int64(before.HeapAlloc)
-		if t.Logf("the heap grew by %d MiB", grown>>20); grown > limit {
+		t.Logf("the heap grew by %d MiB", grown>>20)
+		if grown > limit {
 			t.Fail()
 		}
 		return

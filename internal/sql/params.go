@@ -4,7 +4,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // FieldTypes gives the one type that a field has, or TypeAny if it has none or several.
@@ -16,6 +16,12 @@ type Param struct {
 	// Field is set if Type is TypeAny because this field, which the parameter
 	// stands beside, has no one type.
 	Field string
+	// Quoted is set if Type is only what the fields that the parameter is compared
+	// with have held so far. It tells a client how to send the value, which must
+	// then be bound as a string, so that it takes the type of each event's field.
+	Quoted bool
+	// Array is set if the parameter is an array, whose elements the rest describes.
+	Array bool
 }
 
 // InferParams types each parameter by its surroundings, for protocols that send
@@ -42,8 +48,9 @@ type inference struct {
 // argumentTypes is for the functions that have no signature in a table.
 var argumentTypes = map[string][]value.Type{
 	"date_bin": {tInterval, tTime, tTime}, "time_bucket": {tInterval, tTime, tTime}, "date_trunc": {tString, tTime, tString},
-	"extract": {tString, tTime}, "to_char": {tTime, tString}, "floor": {tNumber}, "log": {tNumber, tNumber}, "mod": {tNumber, tNumber},
-	"width_bucket": {tNumber, tNumber, tNumber, tNumber}, "sum": {tNumber}, "avg": {tNumber},
+	"extract": {tString, tTime}, "date_part": {tString, tTime}, "substring": {tString, tNumber, tNumber},
+	"to_char": {tTime, tString}, "floor": {tNumber}, "log": {tNumber, tNumber}, "mod": {tNumber, tNumber},
+	"timezone": {tString, tTime}, "sum": {tNumber}, "avg": {tNumber},
 	"percentile_disc": {tNumber}, "percentile_cont": {tNumber}, "approx_percentile": {tNumber, tNumber},
 }
 
@@ -70,7 +77,7 @@ func (in *inference) visit(m protoreflect.Message) {
 	switch n := m.Interface().(type) {
 	case *pg.TypeCast:
 		if names := n.TypeName.GetNames(); len(names) > 0 {
-			in.want(n.Arg, Param{Type: castTypes[names[len(names)-1].GetString_().GetSval()]})
+			in.want(n.Arg, Param{Type: castTypes[names[len(names)-1].GetString_().GetSval()], Array: n.TypeName.ArrayBounds != nil})
 		}
 	case *pg.A_Expr:
 		in.infix(n)
@@ -89,7 +96,7 @@ func (in *inference) visit(m protoreflect.Message) {
 		for _, arm := range n.Args {
 			tests, results = append(tests, arm.GetCaseWhen().GetExpr()), append(results, arm.GetCaseWhen().GetResult())
 		}
-		in.alike(tests)
+		in.compared(tests)
 		in.alike(results)
 	case *pg.FuncCall:
 		name := n.Funcname[len(n.Funcname)-1].GetString_().GetSval()
@@ -97,7 +104,9 @@ func (in *inference) visit(m protoreflect.Message) {
 			name = other
 		}
 		types, ok := argumentTypes[name]
-		if f := plainFunction(name); !ok && f != nil {
+		if planned := plannedFunctions[name]; planned.params != nil {
+			types = planned.params
+		} else if f := plainFunction(name); !ok && f != nil {
 			types = f.params
 		}
 		for i := range min(len(types), len(n.Args)) {
@@ -107,6 +116,12 @@ func (in *inference) visit(m protoreflect.Message) {
 }
 
 func (in *inference) infix(n *pg.A_Expr) {
+	if quantified := n.Kind == pg.A_Expr_Kind_AEXPR_OP_ANY || n.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL; quantified && in.open(n.Rexpr) != nil {
+		element := in.typeAmong([]*pg.Node{n.Lexpr, n.Rexpr})
+		element.Array = true
+		in.want(n.Rexpr, element)
+		return
+	}
 	operands := append([]*pg.Node{n.Lexpr, n.Rexpr}, n.Rexpr.GetList().GetItems()...)
 	operands = append(operands, n.Rexpr.GetAArrayExpr().GetElements()...)
 	var want value.Type
@@ -122,10 +137,11 @@ func (in *inference) infix(n *pg.A_Expr) {
 		}
 	case "*", "/", "%", "^", "&", "|", "#":
 		want = tNumber
+	case "->", "->>", "#>", "#>>", "?", "?|", "?&", "@>", "<@", "&&":
 	case "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*", "||", "^@":
 		want = tString
 	default:
-		in.alike(operands)
+		in.compared(operands)
 	}
 	for _, operand := range operands {
 		in.want(operand, Param{Type: want})
@@ -134,6 +150,13 @@ func (in *inference) infix(n *pg.A_Expr) {
 
 func (in *inference) alike(nodes []*pg.Node) {
 	p := in.typeAmong(nodes)
+	p.Quoted = false
+	in.wantAll(nodes, p)
+}
+
+func (in *inference) compared(nodes []*pg.Node) { in.wantAll(nodes, in.typeAmong(nodes)) }
+
+func (in *inference) wantAll(nodes []*pg.Node, p Param) {
 	for _, node := range nodes {
 		in.want(node, p)
 	}
@@ -171,6 +194,7 @@ func (in *inference) typeAmong(nodes []*pg.Node) (p Param) {
 				return t
 			})}
 			if found.Type != tAny {
+				found.Quoted = e.Type == tAny
 				return found
 			}
 		}
@@ -185,9 +209,17 @@ func (in *inference) translate(node *pg.Node) (e *Expr, err error) {
 	t.statement, t.now, t.params = in.statement, value.Time(0), t.params[:0]
 	t.spend(len(in.params))
 	for _, p := range in.params {
-		t.params = append(t.params, Sample(p.Type))
+		t.params = append(t.params, p.Sample())
 	}
 	return t.expr(node), nil
+}
+
+// Sample is the function Sample for the parameter's type.
+func (p Param) Sample() value.Value {
+	if p.Array {
+		return value.String("{}")
+	}
+	return Sample(p.Type)
 }
 
 // Sample returns a value of the type that nearly every use of a parameter
@@ -201,8 +233,11 @@ func Sample(t value.Type) value.Value {
 
 // TypeOver narrows e's Type, given those of the fields.
 func (e *Expr) TypeOver(fields FieldTypes) value.Type {
-	if e.Type != tAny {
+	if e.Type != tAny || e.Op == OpCall && e.fn.resultVaries && e.fn.passesOn == nil {
 		return e.Type
+	}
+	if e.Op == OpCall && e.fn.passesOn != nil {
+		return e.fn.passesOn.TypeOver(fields)
 	}
 	switch source := e.source.(type) {
 	case *Expr:
@@ -233,6 +268,9 @@ func (e *Expr) TypeOver(fields FieldTypes) value.Type {
 // IsCount reports whether a column is a count, and so fits int64.
 func (e *Expr) IsCount() bool {
 	a, ok := e.source.(*Agg)
+	if e.Op == opAggregate {
+		a, ok = e.agg, true
+	}
 	return ok && (a.Func <= AggCountDistinct || a.Func == AggApproxCountDistinct)
 }
 

@@ -2,46 +2,75 @@ package sql
 
 import (
 	"errors"
+	"fmt"
 	"regexp"
 	"regexp/syntax"
 	"strings"
 	"unicode"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql/automaton"
 )
 
 // Limits on one pattern. Matching takes time in proportion to its steps times
 // the length of the text.
 const (
-	maxPatternBytes = 16 << 10
-	maxPatternSteps = 20_000
-	bytesPerStep    = 128 // what a step is taken to cost in memory
+	maxPatternBytes    = 16 << 10
+	maxPatternSteps    = 20_000
+	compileWorkPerStep = 1000
+	bytesPerStep       = 128 // what a step is taken to cost in memory
 )
 
 // maxPatternWork bounds a text's length times the steps of all of a query's
-// patterns, since a match can't be cancelled. It comes to a few seconds at worst.
+// patterns. It comes to a few seconds at worst.
 const maxPatternWork = 1 << 28
+
+const (
+	// maxUnbrokenPatternWork is that bound for one match in a query that can't stop halfway.
+	maxUnbrokenPatternWork = 1 << 26
+	// longMatchWork is the meter's work from which a match that can stop halfway is made to.
+	longMatchWork = 1 << 25
+	// compileSteps is what compiling a pattern is taken to cost.
+	compileSteps = 1 << 12
+)
 
 var errPatternTooLarge = errors.New("it is too large")
 
-// patternCompiler turns a pattern into the function that applies it, and says
-// how many steps that has. The function's second argument is the pattern.
-type patternCompiler func(pattern string) (eval evalFunc, steps int, err error)
+// compiledPattern is a pattern that is ready to apply.
+type compiledPattern struct {
+	eval evalFunc                      // whose second argument is the pattern
+	long func(s string, m *Meter) bool // as function.matchLong
+	// steps measures its size, and work what each byte of text may take, in steps of Go's regexp.
+	steps, work int
+	// cost is the work in the units of a delete's cost, or 0 if a delete may always use it.
+	cost int
+}
+
+type patternCompiler func(pattern string) (compiledPattern, error)
+
+// byRegexp describes a pattern of so many steps that Go's regexp applies.
+func byRegexp(steps int, eval evalFunc) compiledPattern {
+	return compiledPattern{eval: eval, steps: steps, work: steps, cost: steps * regexpStepCost}
+}
 
 // withPattern calls a function whose second argument is a pattern. A constant
 // one is compiled once; any other for each row.
 func (b *builder) withPattern(name string, f function, compile patternCompiler, args ...*Expr) *Expr {
 	if pattern := args[1]; pattern.isText() {
-		eval, steps, err := compile(pattern.Value.Str())
+		compiled, err := compile(pattern.Value.Str())
 		if err != nil {
-			b.fail("bad pattern %s: %s", abbreviate(pattern.String()), abbreviate(err.Error()))
+			b.failPattern(pattern, err)
 		}
-		b.spend(steps * bytesPerStep)
+		b.spend(compiled.steps * bytesPerStep)
 		if b.patternSteps == nil {
 			b.patternSteps = new(int)
 		}
-		*b.patternSteps += steps
-		if f.eval = eval; steps > 0 {
+		*b.patternSteps += compiled.work
+		f.eval, f.patternCost = compiled.eval, compiled.cost
+		f.patternWork, f.matchLong = compiled.work, compiled.long
+		b.work(compiled.steps * compileWorkPerStep)
+		// A constant is matched while planning, before any cost has been checked.
+		if compiled.work > 0 && (!b.inExactDelete() || args[0].isConst()) {
 			f.patternSteps = b.patternSteps
 		}
 		return b.call(name, &f, args...)
@@ -50,21 +79,58 @@ func (b *builder) withPattern(name string, f function, compile patternCompiler, 
 		// A NULL from these could not be told from a bad pattern.
 		b.fail("%s needs a constant pattern", name)
 	}
-	f.eval = func(s, pattern, c value.Value) value.Value {
-		eval, steps, err := compile(pattern.Str())
-		if err != nil || steps*len(s.Str()) > maxPatternWork {
-			return value.Null
+	f.compilesEachRow = true
+	mostWork := maxUnbrokenPatternWork
+	if b.inDelete {
+		mostWork = maxPatternWork
+	}
+	f.evalChecked = func(s, pattern, c value.Value) (value.Value, problem) {
+		compiled, err := compile(pattern.Str())
+		switch {
+		case errors.Is(err, errPatternTooLarge) || err == nil && compiled.work*len(s.Str()) > mostWork:
+			return value.Null, pastLimit
+		case err != nil:
+			return value.Null, unsuitableValue
 		}
-		return eval(s, pattern, c)
+		return compiled.eval(s, pattern, c), noProblem
 	}
 	return b.call(name, &f, args...)
 }
 
-func compileRegexp(pattern string) (*regexp.Regexp, int, error) {
-	if len(pattern) > maxPatternBytes {
+// postgresAnchors are PostgreSQL's own ways to write the ends of a word or of a string.
+var postgresAnchors = regexp.MustCompile(`\\[mMyYZ]|\[:[<>]:\]`)
+
+func (b *builder) failPattern(pattern *Expr, err error) {
+	advice := ""
+	if postgresAnchors.MatchString(err.Error()) {
+		advice = `; patterns have RE2's syntax, where \b is the edge of a word and \z the end of the string`
+	}
+	b.fail("bad pattern %s: %s%s", abbreviate(pattern.String()), abbreviate(err.Error()), advice)
+}
+
+// regexpPrefix returns what goes before a pattern to give it the flags, and the
+// dialect's meaning of a dot.
+func (b *builder) regexpPrefix(flags string) string {
+	prefix := "(?s)"
+	if b.original {
+		prefix = ""
+	}
+	if strings.Contains(flags, "i") {
+		prefix += "(?i)"
+	}
+	if strings.Contains(flags, "n") {
+		prefix += "(?m-s)"
+	}
+	return prefix
+}
+
+// parseRegexp also returns the pattern's steps.
+func parseRegexp(prefix, pattern string) (*syntax.Regexp, int, error) {
+	// The flag for the dot does not count, so that the limit is the same in every dialect.
+	if len(strings.TrimPrefix(prefix, "(?s)"))+len(pattern) > maxPatternBytes {
 		return nil, 0, errPatternTooLarge
 	}
-	tree, err := syntax.Parse(pattern, syntax.Perl)
+	tree, err := syntax.Parse(prefix+pattern, syntax.Perl)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -72,7 +138,15 @@ func compileRegexp(pattern string) (*regexp.Regexp, int, error) {
 	if steps > maxPatternSteps {
 		return nil, 0, errPatternTooLarge
 	}
-	re, err := regexp.Compile(pattern)
+	return tree, steps, nil
+}
+
+func compileRegexp(prefix, pattern string) (*regexp.Regexp, int, error) {
+	_, steps, err := parseRegexp(prefix, pattern)
+	if err != nil {
+		return nil, 0, err
+	}
+	re, err := regexp.Compile(prefix + pattern)
 	return re, steps, err
 }
 
@@ -91,19 +165,45 @@ func countSteps(re *syntax.Regexp) int {
 	return min(steps, maxPatternSteps+1)
 }
 
+// fewSteps is the size up to which a query leaves a pattern to Go's regexp, which
+// is quicker to compile and skips ahead to a literal prefix.
+const fewSteps = 64
+
 // matches is ~, or with the flags "i", ~*.
 func (b *builder) matches(s, pattern *Expr, flags string) *Expr {
-	return b.withPattern("regexp_"+flags+"like", function{params: twoStrings, result: tBool}, func(pattern string) (evalFunc, int, error) {
-		re, steps, err := compileRegexp(withFlags(pattern, flags))
-		return func(s, _, _ value.Value) value.Value { return value.Bool(re.MatchString(s.Str())) }, steps, err
+	prefix, mayUseNFA, exact := b.regexpPrefix(flags), !b.original && pattern.isText(), b.inExactDelete()
+	return b.withPattern("regexp_"+flags+"like", function{params: twoStrings, result: tBool}, func(pattern string) (compiledPattern, error) {
+		tree, steps, err := parseRegexp(prefix, pattern)
+		if err != nil {
+			return compiledPattern{}, err
+		}
+		re, err := regexp.Compile(prefix + pattern)
+		if err != nil {
+			return compiledPattern{}, err
+		}
+		var nfa *automaton.NFA
+		if mayUseNFA && (exact || steps > fewSteps) {
+			nfa = automaton.Compile(tree)
+		}
+		if nfa == nil || nfa.Cost() > steps*regexpStepCost {
+			compiled := byRegexp(steps, matchedBy(re.MatchString))
+			compiled.long = func(s string, m *Meter) bool { return re.MatchReader(m.runes(s, compiled.cost)) }
+			return compiled, nil
+		}
+		match := nfa.Match
+		if start, _ := re.LiteralPrefix(); start != "" {
+			match = func(s string) bool { return strings.Contains(s, start) && nfa.Match(s) }
+		}
+		long := func(s string, m *Meter) bool {
+			return nfa.MatchWhile(s, func(bytes int) bool { return m.Spend(bytes * nfa.Cost()) })
+		}
+		return compiledPattern{eval: matchedBy(match), long: long, steps: steps, work: nfa.Cost()/regexpStepCost + 1, cost: nfa.Cost()}, nil
 	}, s, pattern)
 }
 
-func withFlags(pattern, flags string) string {
-	if strings.Contains(flags, "i") {
-		return "(?i)" + pattern
-	}
-	return pattern
+// matchedBy makes the function that applies a test to its first argument.
+func matchedBy(match func(string) bool) evalFunc {
+	return func(s, _, _ value.Value) value.Value { return value.Bool(match(s.Str())) }
 }
 
 // regexpFlags returns those of the allowed flags that the optional argument at index i holds.
@@ -111,11 +211,23 @@ func (b *builder) regexpFlags(args []*Expr, i int, allowed string) (flags string
 	if i >= len(args) {
 		return ""
 	}
-	if !args[i].isText() || strings.Trim(args[i].Value.Str(), allowed) != "" {
-		b.fail("the flags of this function must be a constant made of the letters %q", allowed)
+	given := args[i].Value.Str()
+	if !args[i].isText() || strings.Trim(given, allowed+"csnm") != "" {
+		b.fail("the flags of this function must be a constant made of the letters %q", allowed+"csnm")
+	}
+	// n, or m, has ^ and $ match at each line, and keeps . from matching a newline.
+	if strings.LastIndexAny(given, "nm") > strings.LastIndexByte(given, 's') {
+		if !args[1].isText() || strings.Contains(args[1].Value.Str(), "[^") {
+			b.fail("the flags n and m need a constant pattern without [^, which here would still match a newline")
+		}
+		flags = "n"
+	}
+	// c and s ask for the defaults. Of c and i, the last counts.
+	if strings.LastIndexByte(given, 'c') > strings.LastIndexByte(given, 'i') {
+		given = strings.ReplaceAll(given, "i", "")
 	}
 	for _, flag := range allowed {
-		if strings.ContainsRune(args[i].Value.Str(), flag) {
+		if strings.ContainsRune(given, flag) {
 			flags += string(flag)
 		}
 	}
@@ -124,40 +236,53 @@ func (b *builder) regexpFlags(args []*Expr, i int, allowed string) (flags string
 
 // firstMatch is substring(s FROM pattern): the first group, or without one the whole match.
 func (b *builder) firstMatch(s, pattern *Expr) *Expr {
-	return b.withPattern("substring", function{params: twoStrings, result: tString, onNull: justNull}, func(pattern string) (evalFunc, int, error) {
-		re, steps, err := compileRegexp(pattern)
-		return func(s, _, _ value.Value) value.Value {
-			at, group := re.FindStringSubmatchIndex(s.Str()), 2*min(re.NumSubexp(), 1)
-			if at == nil || at[group] < 0 {
-				return value.Null
-			}
-			return value.String(s.Str()[at[group]:at[group+1]])
-		}, steps, err
+	f := function{params: twoStrings, result: tString, onNull: justNull}
+	return b.withMatcher("substring", f, "", func(m *matcher, s string, _ value.Value) value.Value {
+		at, group := m.FindStringSubmatchIndex(s), 2*min(m.NumSubexp(), 1)
+		if at == nil || at[group] < 0 {
+			return value.Null
+		}
+		return value.String(s[at[group]:at[group+1]])
 	}, s, pattern)
 }
 
-func (b *builder) regexpReplace(args []*Expr) *Expr {
-	flags := b.regexpFlags(args, 3, "gi")
-	all := strings.Contains(flags, "g")
+// regexpReplaceFrom is regexp_replace(s, pattern, replacement, start, nth, flags). An nth of 0 stands for all.
+func (b *builder) regexpReplaceFrom(args []*Expr) *Expr {
+	flags := b.regexpFlags(args, 5, "gi")
+	nth := b.optionalCount(args, 4, 1)
+	before, rest := b.splitAtStart(args, 3)
 	f := function{params: takes(tString, tString, tString), result: tString, onNull: tooLarge}
-	return b.withPattern("regexp_"+flags+"replace", f, func(pattern string) (evalFunc, int, error) {
-		re, steps, err := compileRegexp(withFlags(pattern, flags))
-		return func(s, _, with value.Value) value.Value { return replaceMatches(re, steps, s.Str(), with.Str(), all) }, steps, err
+	replaced := b.withMatcher(fmt.Sprint("regexp_", flags, "replace_", nth), f, flags, func(m *matcher, s string, with value.Value) value.Value {
+		return replaceMatches(m, s, with.Str(), nth)
+	}, rest, args[1], args[2])
+	return b.concatenation(before, replaced)
+}
+
+func (b *builder) regexpReplace(args []*Expr) *Expr {
+	if len(args) > 4 || len(args) == 4 && args[3].Type == tNumber && !args[3].isNull() {
+		return b.regexpReplaceFrom(args)
+	}
+	flags := b.regexpFlags(args, 3, "gi")
+	nth := 1
+	if strings.Contains(flags, "g") {
+		nth = 0
+	}
+	f := function{params: takes(tString, tString, tString), result: tString, onNull: tooLarge}
+	return b.withMatcher("regexp_"+flags+"replace", f, flags, func(m *matcher, s string, with value.Value) value.Value {
+		return replaceMatches(m, s, with.Str(), nth)
 	}, args[:3]...)
 }
 
 // maxReplacements bounds the matches that regexp_replace holds at once, times their groups.
 const maxReplacements = 1 << 18
 
-// replaceMatches replaces the first match or all. In with, \1 to \9 are groups and \& is the match.
-func replaceMatches(re *regexp.Regexp, steps int, s, with string, all bool) value.Value {
-	most := 1
-	if all {
-		// Finding each match may read all the rest of s.
-		most += min(maxReplacements/(re.NumSubexp()+1), maxPatternWork/(steps*len(s)+1))
+// replaceMatches replaces the nth match, or if that is 0, all. In with, \1 to \9 are groups and \& is the match.
+func replaceMatches(m *matcher, s, with string, nth int) value.Value {
+	found, ok := m.find(s, nth != 1)
+	if nth > 1 {
+		found = found[min(nth-1, len(found)):min(nth, len(found))]
 	}
-	found := re.FindAllStringSubmatchIndex(s, most)
-	if all && len(found) == most || len(found)*len(with) > 16*maxBuiltBytes {
+	if !ok || len(found)*len(with) > 16*maxBuiltBytes {
 		return value.Null
 	}
 	var out []byte
@@ -193,18 +318,21 @@ func (b *builder) like(s, pattern *Expr, escape string, fold bool) *Expr {
 		name = "ilike"
 	}
 	f := function{params: takes(tString, tString, tString), result: tBool}
-	return b.withPattern(name, f, func(pattern string) (evalFunc, int, error) {
+	original := b.original
+	return b.withPattern(name, f, func(pattern string) (compiledPattern, error) {
 		match, err := compileLike(pattern, escape, fold)
-		steps := 0 // without _, it is a search for substrings
-		if strings.Contains(pattern, "_") {
-			steps = len(pattern)
+		compiled := compiledPattern{eval: matchedBy(match)}
+		if fold {
+			compiled.eval = matchedBy(func(s string) bool { return match(strings.Map(foldCase, s)) })
 		}
-		return func(s, _, _ value.Value) value.Value {
-			if fold {
-				return value.Bool(match(strings.Map(foldCase, s.Str())))
-			}
-			return value.Bool(match(s.Str()))
-		}, steps, err
+		// Without _, it is a search for substrings.
+		if strings.Contains(pattern, "_") {
+			compiled.steps, compiled.work = len(pattern), len(pattern)/(64*regexpStepCost)*2+1
+		}
+		if original {
+			compiled.work = compiled.steps
+		}
+		return compiled, err
 	}, s, pattern, b.constant(value.String(escape)))
 }
 
@@ -218,9 +346,10 @@ func compileLike(pattern, escape string, fold bool) (func(string) bool, error) {
 		return nil, errPatternTooLarge
 	}
 	var (
-		parts            []string // the text between one % and the next
-		part, expression strings.Builder
-		escaped, hasAny  bool
+		parts           []string // the text between one % and the next
+		part            strings.Builder
+		characters      []rune
+		escaped, hasAny bool
 	)
 	for _, r := range pattern {
 		switch {
@@ -229,24 +358,24 @@ func compileLike(pattern, escape string, fold bool) (func(string) bool, error) {
 		case !escaped && r == '%':
 			parts = append(parts, part.String())
 			part.Reset()
-			expression.WriteString(".*")
+			characters = append(characters, automaton.AnyRun)
 		case !escaped && r == '_':
 			hasAny = true
-			expression.WriteByte('.')
+			characters = append(characters, automaton.AnyCharacter)
 		default:
-			if escaped = false; fold {
+			escaped = false
+			if fold {
 				r = foldCase(r)
 			}
 			part.WriteRune(r)
-			expression.WriteString(regexp.QuoteMeta(string(r)))
+			characters = append(characters, r)
 		}
 	}
 	if escaped {
 		return nil, errors.New("it ends with the escape character")
 	}
 	if hasAny {
-		re, err := regexp.Compile(`(?s)^` + expression.String() + `$`)
-		return re.MatchString, err
+		return automaton.NewWildcard(characters).Match, nil
 	}
 	parts = append(parts, part.String())
 	return func(s string) bool { return matchParts(s, parts) }, nil

@@ -30,11 +30,15 @@ type Plan struct {
 	Range  Range
 	Filter *Expr
 	// Fields are the fields that the scan part reads. TimeField is among them
-	// only if it is needed for more than Range.
+	// only if it is needed for more than Range. Some may be Derived.
 	Fields []string
 	// Named are all the fields that the text names, TimeField aside, even those
-	// that were simplified away. Warn about any that the dataset lacks.
+	// that were simplified away. Warn about any that the dataset lacks. A
+	// DerivedHasMembers among them stands for a field or else any of its members.
 	Named []string
+	// GroupedAliases are the last of Named, which has them only so that the answer can warn if the dataset has such
+	// a field. GROUP BY has taken each for a column of the select list, where PostgreSQL prefers a field.
+	GroupedAliases []string
 
 	// If Grouped, the scan gives one row for each distinct value of Keys, and
 	// exactly one row if there are no Keys. Otherwise it gives a row for each
@@ -55,13 +59,23 @@ type Plan struct {
 	Offset   int64
 	Limit    int64 // or NoLimit
 
+	// SortedFields are slots of the result part whose values should be passed to ArrayWarning, for each row of the answer.
+	SortedFields []*Expr
+
 	// Fingerprint is equal for two plans only if their scans compute the same
 	// from the same events. It leaves out Dataset and Range, so that a sliding
 	// window shares cached results. For a plan that is not Grouped it covers the
 	// result part too, since the scan may keep only the top rows.
 	Fingerprint Fingerprint
 
-	sites []site // what each bit of Warnings stands for
+	// Bytes is about the memory that the plan's expressions, constants and patterns take.
+	Bytes int
+
+	// Pass is set if this is only a part of a query's plan. See For.
+	Pass *Pass
+
+	sites        []site   // what each bit of Warnings stands for
+	textWarnings []string // about how the statement is written, whatever the events
 }
 
 // Fingerprint identifies a scan. It is a cryptographic hash.
@@ -100,10 +114,17 @@ const (
 	AggPercentileCont
 	AggApproxPercentile
 	AggApproxCountDistinct
+	AggMode
+
+	// The rest give packed values (pack.go), from which the result part works out other aggregates.
+
+	AggMoments     // of numbers: PackMoments
+	AggPairMoments // of packed pairs: PackMoments
+	AggCollect     // of packed entries: PackCollection
 )
 
 var aggNames = [...]string{"count", "count", "count_distinct", "sum", "avg", "min", "max",
-	"percentile_disc", "percentile_cont", "approx_percentile", "approx_count_distinct"}
+	"percentile_disc", "percentile_cont", "approx_percentile", "approx_count_distinct", "mode", "moments", "pair_moments", "collect"}
 
 func (f AggFunc) String() string { return aggNames[f] }
 
@@ -162,24 +183,8 @@ func (r Range) Overlaps(first, last int64) bool { return max(r.Min, first) <= mi
 // Intersect returns the times that are in both r and s.
 func (r Range) Intersect(s Range) Range { return Range{max(r.Min, s.Min), min(r.Max, s.Max)} }
 
-// Condition is a delete's WHERE. It matches an event whose time is in Range
-// and for which Filter is nil or true. It is immutable.
-type Condition struct {
-	Range  Range
-	Filter *Expr
-	Fields []string // what Filter's slots hold
-}
-
-// Covered returns the times at which every event matches, if there are any.
-func (c *Condition) Covered() (Range, bool) {
-	if c.Filter != nil || c.Range.Empty() {
-		return NoTime, false
-	}
-	return c.Range, true
-}
-
 // Error says why SQL is bad or unsupported, in words for whoever wrote it.
-// Every error from this package is an *Error.
+// Every error from this package but ErrUnknownDialect is an *Error.
 type Error struct{ Message string }
 
 func (e *Error) Error() string { return e.Message }

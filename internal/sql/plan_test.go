@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 func TestTimeRangeIsSplitOut(t *testing.T) {
@@ -63,6 +63,8 @@ func TestFingerprint(t *testing.T) {
 		{"SELECT a FROM d"}, {"SELECT DISTINCT a FROM d"}, {"SELECT a FROM d LIMIT 1"}, {"SELECT a FROM d ORDER BY a LIMIT 1"},
 		{"SELECT a FROM d ORDER BY a DESC NULLS LAST LIMIT 1"}, {"SELECT a, * FROM d"}, {"SELECT *, a FROM d"},
 		{"SELECT a ~ 'x' FROM d"}, {"SELECT a ~* 'x' FROM d"}, {"SELECT a LIKE 'x' FROM d"}, {"SELECT a LIKE 'x' ESCAPE '#' FROM d"},
+		// These compute the same, but number their warnings differently.
+		{"SELECT count(*) FROM d WHERE a * 2 > b AND a * 2 < c"}, {"SELECT count(*) FROM d WHERE a * 2 > b AND a * 2.0 < c"},
 		{"SELECT a IN ('x', 'y', 'z') FROM d"}, {"SELECT a IN ('x'', ''y', 'z') FROM d"},
 	}
 	seen := map[Fingerprint]string{}
@@ -173,7 +175,7 @@ func TestRefusals(t *testing.T) {
 		"SELECT a x, b x FROM d ORDER BY x":              "ambiguous",
 		"SELECT 1 FROM d WHERE sum(a) > 1":               "WHERE",
 		"SELECT sum(max(a)) FROM d":                      "another aggregate",
-		"SELECT sum(DISTINCT a) FROM d":                  "DISTINCT",
+		"SELECT stddev(DISTINCT a) FROM d":               "DISTINCT",
 		"SELECT sum(time) FROM d":                        "type number",
 		"SELECT sum(*) FROM d":                           "one argument",
 		"SELECT approx_percentile(a, 99) FROM d":         "fraction",
@@ -187,7 +189,7 @@ func TestRefusals(t *testing.T) {
 		"SELECT a FROM d WHERE time > 5":                 "compare",
 		"SELECT a FROM d WHERE time > '2027-02-30'":      "valid time",
 		"SELECT time - 5 FROM d":                         "no operator",
-		"SELECT time AT TIME ZONE 'CET' FROM d":          "UTC",
+		"SELECT time AT TIME ZONE 'Europe/Bonn' FROM d":  "time zone",
 		"SELECT date_bin('0s', time, 'epoch') FROM d":    "width",
 		"SELECT date_bin('1 mon', time, 'epoch') FROM d": "months",
 		"SELECT date_trunc('fortnight', time) FROM d":    "unit",
@@ -195,9 +197,9 @@ func TestRefusals(t *testing.T) {
 		`SELECT a ~ '(a)\1' FROM d`:                      "pattern",
 		`SELECT a LIKE 'a\' FROM d`:                      "escape",
 		`SELECT a COLLATE "de_DE" FROM d`:                "collation",
-		"SELECT a ->> 'b' FROM d":                        "dotted",
-		"SELECT to_char(time, 'Month') FROM d":           "code",
-		"SELECT a::json FROM d":                          "json",
+		"SELECT a @? 'b' FROM d":                         "@?",
+		"SELECT to_char(time, 'RM') FROM d":              "code",
+		"SELECT a::xml FROM d":                           "xml",
 
 		"SELECT a ~ '" + strings.Repeat("a{1000}", 100) + "' FROM d": "too large",
 		"SELECT repeat(repeat('a', 9999), 9999)":                     "too large",
@@ -228,14 +230,15 @@ func TestLongListsAreAccepted(t *testing.T) {
 }
 
 func TestCondition(t *testing.T) {
-	c, err := ParseCondition("time < '2027-01-04T09:00:00Z' -- old")
+	c, err := CurrentDialect.ParseCondition("time < '2027-01-04T09:00:00Z' -- old", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	if r, ok := c.Covered(); !ok || r != (Range{math.MinInt64, testNow - 1}) {
 		t.Errorf("covers %v, %v", r, ok)
 	}
-	if c, err = ParseCondition("user_id = 'u7' AND time < '2027-01-04'"); err != nil {
+	c, err = CurrentDialect.ParseCondition("user_id = 'u7' AND time < '2027-01-04'", nil)
+	if err != nil {
 		t.Fatal(err)
 	}
 	if _, ok := c.Covered(); ok || !slices.Equal(c.Fields, []string{"user_id"}) {
@@ -243,7 +246,7 @@ func TestCondition(t *testing.T) {
 	}
 	for _, text := range []string{"", "time < now()", "time < current_date", "true OR time < now()", "time < 'now'", "count(*) > 1", "a = $1", "1",
 		"a LIMIT 1", "a LIMIT ALL", "a OFFSET 1", "a ORDER BY a", "a GROUP BY a", "a HAVING b", "a; SELECT 1", "a UNION SELECT", "a\x00 AND b", "a) OR (b"} {
-		if _, err := ParseCondition(text); err == nil {
+		if _, err := CurrentDialect.ParseCondition(text, nil); err == nil {
 			t.Errorf("%q was accepted", text)
 		}
 	}

@@ -15,6 +15,8 @@ const maxColumns = 1664
 type planner struct {
 	translator
 	out Plan
+	// aliasKeys are the keys that GROUP BY has found by the name of a column.
+	aliasKeys []Column
 }
 
 func (p *planner) plan() *Plan {
@@ -42,9 +44,11 @@ func (p *planner) plan() *Plan {
 	case !out.Grouped:
 		p.keepRows()
 	}
-	slices.Sort(p.named)
-	out.Named = slices.DeleteFunc(slices.Compact(p.named), func(name string) bool { return name == TimeField })
-	return p.finish()
+	out.Named = p.namedFields()
+	doubtful := p.doubtfulAliases()
+	plan := p.finish()
+	plan.Named, plan.GroupedAliases = append(p.namedWithObjects(plan), doubtful...), doubtful
+	return plan
 }
 
 func (p *planner) selectList(targets []*pg.Node) {
@@ -58,7 +62,7 @@ func (p *planner) selectList(targets []*pg.Node) {
 			p.out.Columns = append(p.out.Columns, Column{Name: "*"})
 			continue
 		}
-		e := p.usable(p.expr(target.Val))
+		e := p.usable(p.typed(p.expr(target.Val)))
 		name := cmp.Or(p.statement.identifier(target.Name), p.columnName(target.Val), "?column?")
 		p.out.Columns = append(p.out.Columns, Column{name, e})
 	}
@@ -85,6 +89,10 @@ func (p *planner) columnName(node *pg.Node) string {
 		return p.columnName(n.CollateClause.Arg)
 	case *pg.Node_CaseExpr:
 		return cmp.Or(p.columnName(n.CaseExpr.Defresult), "case")
+	case *pg.Node_AArrayExpr:
+		return "array"
+	case *pg.Node_AIndirection:
+		return p.columnName(n.AIndirection.Arg)
 	case *pg.Node_CoalesceExpr:
 		return "coalesce"
 	case *pg.Node_SqlvalueFunction:
@@ -159,8 +167,10 @@ func (p *planner) groupBy(items []*pg.Node) {
 		switch {
 		case node.GetAConst() != nil:
 			key = p.byOrdinal("GROUP BY", node.GetAConst())
-		case key == nil || name == TimeField || reads(key, name):
+		case key == nil || name == TimeField || key.aggregated || reads(key, name):
 			key = p.expr(node)
+		default:
+			p.aliasKeys = append(p.aliasKeys, Column{name, key})
 		}
 		if key.aggregated {
 			p.fail("aggregates are not allowed in GROUP BY")
@@ -169,8 +179,31 @@ func (p *planner) groupBy(items []*pg.Node) {
 	}
 }
 
+// doubtfulAliases returns the aliases in GROUP BY that PostgreSQL could take for fields. It would refuse
+// the statement for that unless the aliased column can be computed from the other keys.
+func (p *planner) doubtfulAliases() (names []string) {
+	for _, alias := range p.aliasKeys {
+		var needsOwnKey func(e *Expr) bool
+		needsOwnKey = func(e *Expr) bool {
+			p.work(len(p.out.Keys))
+			isOtherKey := e != alias.Expr && slices.Contains(p.out.Keys, e)
+			return !isOtherKey && (e.Op == OpSlot || slices.ContainsFunc(e.Args, needsOwnKey))
+		}
+		if !needsOwnKey(alias.Expr) && !slices.Contains(names, alias.Name) {
+			names = append(names, alias.Name)
+		}
+	}
+	return names
+}
+
+// AliasWarning is for one of a plan's GroupedAliases that is also a field.
+func AliasWarning(name string) string {
+	return "GROUP BY took " + QuoteName(name) + " for the column of the select list, where PostgreSQL takes the field of that name: give the column another name"
+}
+
 func (p *planner) addKey(key *Expr) {
-	if key = p.overEvents(p.usable(key)); !slices.Contains(p.out.Keys, key) {
+	key = p.overEvents(p.usable(p.typed(key)))
+	if !slices.Contains(p.out.Keys, key) {
 		p.out.Keys = append(p.out.Keys, key)
 	}
 }
@@ -220,8 +253,7 @@ func (p *planner) orderBy(items []*pg.Node) {
 		if p.out.Distinct && !slices.ContainsFunc(p.out.Columns, selected) {
 			p.fail("with SELECT DISTINCT, ORDER BY may use only what is in the select list")
 		}
-		key := SortKey{Expr: e, Desc: p.descending(by)}
-		key.NullsFirst = by.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST || key.Desc && by.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST
+		key := SortKey{Expr: p.sortable(e), Desc: p.descending(by), NullsFirst: p.nullsFirst(by)}
 		if !e.isConst() {
 			p.out.OrderBy = append(p.out.OrderBy, key)
 		}
@@ -238,7 +270,8 @@ func (p *planner) rowCount(clause string, node *pg.Node, absent int64) int64 {
 	if e.isNull() {
 		return absent
 	}
-	if e = p.converted(e, "int8", tNumber); !e.isConst() || e.Value.Int() < 0 {
+	e = p.converted(e, "int8", tNumber)
+	if !e.isConst() || e.Value.Int() < 0 {
 		p.fail("%s needs a constant from 0 to 2^63 - 1", clause)
 	}
 	return e.Value.Int()

@@ -1,11 +1,11 @@
 package sql
 
 import (
-	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 const maxParams = 65535
@@ -18,24 +18,47 @@ type Statement struct {
 	isCondition            bool
 	params                 int
 	longNames              map[string]string // by the stand-in that was parsed
+	dottedNames            [][]string        // the parts of each name that has several
+	resolved               map[string]string // the field that a qualified name stands for
 	// blanks are the literals that stand for times, if a Form was parsed.
 	blanks map[string]int
 	times  []string
+	meter  *Meter // set by Metered
+
+	notPlain   error // why Bind can't plan it
+	explain    Explain
+	froms      int      // how many times the text has FROM or TABLE
+	tableNames []string // unless dataset is the only one
 }
 
-// Parse parses one SELECT. Its expressions are checked by Bind.
+// Parse parses one SELECT, or an EXPLAIN of one. Its expressions are checked by Bind.
 func Parse(text string) (*Statement, error) {
-	s, err := parse(text)
+	s, err := parseAny(text)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.readFrom(); err != nil {
-		return nil, err
+	if s.notPlain == nil {
+		s.notPlain = s.readFrom()
+	}
+	if s.notPlain != nil || s.froms > len(s.tree.FromClause) {
+		walk(s.tree.ProtoReflect(), s.noteTableName)
+	}
+	if len(s.tableNames) > maxTableNames {
+		return nil, errorf("a statement may name at most %d datasets and WITH queries", maxTableNames)
 	}
 	return s, nil
 }
 
+// parse parses a SELECT whose clauses Bind knows.
 func parse(text string) (*Statement, error) {
+	s, err := parseAny(text)
+	if err != nil {
+		return nil, err
+	}
+	return s, s.notPlain
+}
+
+func parseAny(text string) (*Statement, error) {
 	defer takeTurn(text)()
 	s := &Statement{}
 	text, err := s.prepare(text)
@@ -49,11 +72,23 @@ func parse(text string) (*Statement, error) {
 	if len(parsed.Stmts) != 1 {
 		return nil, errorf("expected one statement, but there are %d", len(parsed.Stmts))
 	}
-	s.tree = parsed.Stmts[0].Stmt.GetSelectStmt()
+	statement := parsed.Stmts[0].Stmt
+	if explain := statement.GetExplainStmt(); explain != nil {
+		statement, err = s.readExplain(explain)
+		if err != nil {
+			return nil, err
+		}
+	}
+	s.tree = statement.GetSelectStmt()
+	if s.tree != nil && strings.Contains(text, ".") {
+		walk(s.tree.ProtoReflect(), s.noteDottedName)
+	}
 	var unsupported string
 	switch tree := s.tree; {
 	case tree == nil:
 		return nil, errorf("only SELECT is supported")
+	case s.explain != NoExplain:
+		unsupported = "EXPLAIN is"
 	case tree.Op != pg.SetOperation_SETOP_NONE:
 		unsupported = "UNION, INTERSECT and EXCEPT are"
 	case tree.WithClause != nil:
@@ -73,7 +108,8 @@ func parse(text string) (*Statement, error) {
 	default:
 		return s, nil
 	}
-	return nil, errorf("%s not supported", unsupported)
+	s.notPlain = errorf("%s not supported here", unsupported)
+	return s, nil
 }
 
 func (s *Statement) readFrom() error {
@@ -104,30 +140,11 @@ func (s *Statement) Params() int { return s.params }
 // epoch, and with values for $1, $2 and so on. A string acts as a quoted
 // literal would, so it can stand for a time.
 func (s *Statement) Bind(now int64, params ...value.Value) (plan *Plan, err error) {
+	if s.notPlain != nil {
+		return nil, s.notPlain
+	}
 	defer catch(&err)
-	p := planner{translator: translator{statement: s, now: value.Time(now), params: params}}
+	p := planner{translator: translator{statement: s, builder: builder{now: value.Time(now)}, params: params}}
+	p.meter = s.meter
 	return p.plan(), nil
-}
-
-// ParseCondition parses the condition of a delete.
-//
-// Conditions are kept as text in shard logs. Once one has been accepted, every
-// later version must accept it and match the same events.
-func ParseCondition(text string) (condition *Condition, err error) {
-	s, err := parse("SELECT WHERE\n" + text)
-	if err != nil {
-		return nil, err
-	}
-	tree := s.tree
-	if tree.GroupClause != nil || tree.HavingClause != nil || tree.SortClause != nil || tree.LimitCount != nil || tree.LimitOffset != nil {
-		return nil, errorf("a delete takes a condition and nothing after it")
-	}
-	s.isCondition = true
-
-	defer catch(&err)
-	t := translator{statement: s}
-	times, filter := t.where(tree.WhereClause)
-	var scan layout
-	scan.place(filter)
-	return &Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.fields)}, nil
 }

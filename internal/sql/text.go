@@ -7,6 +7,8 @@ import (
 	"unicode/utf8"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/pressure"
 )
 
 // MaxTextBytes is the longest statement or condition.
@@ -41,7 +43,12 @@ func takeTurn(text string) (end func()) {
 		turns = hugeTurns
 	}
 	turns <- struct{}{}
-	return func() { <-turns }
+	// About half of what reading takes is the parser's own, which Go's collector does not see.
+	release := pressure.Outside(int64(min(mostTokens(text), maxTokens)*parseBytesPerToken+len(text)*parseBytesPerChar) / 2)
+	return func() {
+		release()
+		<-turns
+	}
 }
 
 // scan returns text's tokens, if that is safe.
@@ -125,6 +132,9 @@ func (s *Statement) prepare(text string) (string, error) {
 	for i, token := range scanned.Tokens {
 		word := text[token.Start:max(token.Start, min(token.End, int32(len(text))))]
 		switch {
+		case (token.Token == pg.Token_FROM || token.Token == pg.Token_TABLE) && !isFieldKeyword(scanned.Tokens, i):
+			s.froms++
+			continue
 		case token.Token == pg.Token_PARAM:
 			var n int
 			if _, err := fmt.Sscanf(word, "$%d", &n); err != nil || n < 1 || n > maxParams {
@@ -156,7 +166,8 @@ const maxRescanCost = 4096 * 4096 / 2
 func rescanCost(text string) int {
 	cost, run := 0, 0
 	for i := range len(text) {
-		if run++; strings.IndexByte("~!@#^&|`?+-*/%<>=", text[i]) < 0 {
+		run++
+		if strings.IndexByte("~!@#^&|`?+-*/%<>=", text[i]) < 0 {
 			run = 0
 		}
 		cost += run
@@ -177,7 +188,8 @@ func checkSize(tokens []*pg.ScanToken) error {
 				continue
 			}
 		case pg.Token_ASCII_40:
-			if brackets++; brackets > maxBrackets {
+			brackets++
+			if brackets > maxBrackets {
 				return errorf("the SQL is nested too deeply: at most %d levels of brackets", maxBrackets)
 			}
 		case pg.Token_ASCII_41:

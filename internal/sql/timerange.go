@@ -5,7 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // eventTimes are the times that an event can have: the years 1970 to 2261.
@@ -27,7 +27,7 @@ func (b *builder) withoutNot(e *Expr, negate bool) *Expr {
 		}
 		return b.logic(OpOr, args...)
 	case negate && e.Op >= OpEq && e.Op <= OpGe:
-		return b.compare(negated[e.Op], e.Args[0], e.Args[1])
+		return b.operator(Expr{Op: negated[e.Op], Type: tBool, Args: e.Args})
 	}
 	return b.notIf(negate, e)
 }
@@ -89,7 +89,9 @@ func timesOfComparison(op Op, f *Expr, limit value.Value) (Range, bool) {
 			return NoTime, true
 		}
 		reaches, passes = limit.Nanos(), limit.Nanos()+1
-	case direction == 0 || at(f, eventTimes.Min).IsNull() || at(f, eventTimes.Max).IsNull():
+	case direction == 0:
+		return timesOfLocalComparison(op, f, limit), false
+	case at(f, eventTimes.Min).IsNull() || at(f, eventTimes.Max).IsNull():
 		return AllTime, false
 	default:
 		if direction < 0 {
@@ -167,7 +169,8 @@ func (t *translator) where(node *pg.Node) (Range, *Expr) {
 	var rest []*Expr
 	for _, term := range conjuncts(nil, t.withoutNot(condition, false)) {
 		r, exact := timesOf(term)
-		if times = times.Intersect(r); !exact {
+		times = times.Intersect(r)
+		if !exact {
 			rest = append(rest, term)
 		}
 	}

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -9,7 +10,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // translator turns PostgreSQL's parse tree into expressions. Whatever it does
@@ -17,8 +18,9 @@ import (
 type translator struct {
 	builder
 	statement *Statement
-	now       value.Value // NULL where now() is not allowed
 	params    []value.Value
+	// slotOf is set for a RowCompiler.
+	slotOf func(*pg.Node) *Expr
 
 	// noAggregates names the clause being translated if it may hold no aggregate.
 	noAggregates string
@@ -39,7 +41,8 @@ func (t *translator) exprs(nodes []*pg.Node) []*Expr {
 }
 
 func (t *translator) expr(node *pg.Node) *Expr {
-	if t.nesting++; t.nesting > maxDepth {
+	t.nesting++
+	if t.nesting > maxDepth {
 		t.fail("an expression is nested too deeply")
 	}
 	defer func() { t.nesting-- }()
@@ -48,9 +51,12 @@ func (t *translator) expr(node *pg.Node) *Expr {
 		return t.literal(n.AConst)
 	case *pg.Node_ParamRef:
 		if i := int(n.ParamRef.Number); i >= 1 && i <= len(t.params) {
-			return t.constant(t.params[i-1])
+			t.folds.Params = t.folds.Params || IsTime(t.params[i-1])
+			return t.param(t.params[i-1])
 		}
 		t.fail("there is no value for the parameter $%d", n.ParamRef.Number)
+	case *pg.Node_Var, *pg.Node_SubPlan:
+		return t.slotOf(node)
 	case *pg.Node_ColumnRef:
 		return t.reference(t.fieldName(n.ColumnRef))
 	case *pg.Node_AExpr:
@@ -71,15 +77,19 @@ func (t *translator) expr(node *pg.Node) *Expr {
 	case *pg.Node_CaseExpr:
 		return t.caseExpr(n.CaseExpr)
 	case *pg.Node_CoalesceExpr:
-		return t.coalesce(t.exprs(n.CoalesceExpr.Args)...)
+		return t.coalesce(t.branches(n.CoalesceExpr.Args)...)
 	case *pg.Node_MinMaxExpr:
 		return t.extreme(n.MinMaxExpr.Op == pg.MinMaxOp_IS_GREATEST, t.exprs(n.MinMaxExpr.Args))
 	case *pg.Node_TypeCast:
 		return t.cast(n.TypeCast)
+	case *pg.Node_AArrayExpr:
+		return t.arrayOf(t.branches(n.AArrayExpr.Elements))
+	case *pg.Node_AIndirection:
+		return t.indirection(n.AIndirection)
 	case *pg.Node_FuncCall:
 		return t.funcCall(n.FuncCall)
 	case *pg.Node_SqlvalueFunction:
-		return t.keywordValue(n.SqlvalueFunction.Op)
+		return t.keywordValue(n.SqlvalueFunction)
 	case *pg.Node_CollateClause:
 		if name := t.builtinName(n.CollateClause.Collname); name != "C" && name != "POSIX" && name != "default" {
 			t.fail("the collation %q is not supported: strings are ordered by their bytes", name)
@@ -95,10 +105,6 @@ func describe(node *pg.Node) string {
 	switch node.GetNode().(type) {
 	case *pg.Node_SubLink:
 		return "subqueries are"
-	case *pg.Node_AArrayExpr:
-		return "arrays, except in ANY and ALL, are"
-	case *pg.Node_AIndirection:
-		return "subscripts are"
 	case *pg.Node_RowExpr:
 		return "row values are"
 	case *pg.Node_GroupingSet, *pg.Node_GroupingFunc:
@@ -119,9 +125,10 @@ func (t *translator) literal(n *pg.A_Const) *Expr {
 		return t.constant(value.Bool(v.Boolval.Boolval))
 	case *pg.A_Const_Sval:
 		if i, ok := t.statement.blanks[v.Sval.Sval]; ok {
-			return t.constant(value.String(t.statement.times[i]))
+			return t.quoted(t.statement.times[i])
 		}
-		return t.constant(value.String(v.Sval.Sval))
+		t.folds.Times = t.folds.Times || n.Location == timeLiteralMark
+		return t.quoted(v.Sval.Sval)
 	case *pg.A_Const_Fval:
 		text := strings.ReplaceAll(v.Fval.Fval, "_", "")
 		if strings.ContainsAny(text, "xXoObB") && len(text) < maxLiteralBytes {
@@ -129,10 +136,21 @@ func (t *translator) literal(n *pg.A_Const) *Expr {
 				text = n.String()
 			}
 		}
+		if strings.ContainsAny(text, ".eE") {
+			return t.numericLiteral(text)
+		}
 		return t.parseLiteral(text, tNumber)
 	}
 	t.fail("bit strings are not supported")
 	return nil
+}
+
+// param makes a parameter's constant. A string is untyped, like a quoted literal.
+func (t *translator) param(v value.Value) *Expr {
+	if v.Kind() == value.KindString {
+		return t.quoted(v.Str())
+	}
+	return t.constant(v)
 }
 
 // builtinName returns the name of a function, an operator or a type.
@@ -165,7 +183,11 @@ func (t *translator) fieldName(n *pg.ColumnRef) string {
 	} else if len(parts) > 2 && s.schema != "" && first == s.schema && parts[1].GetString_().GetSval() == s.dataset {
 		parts = parts[2:]
 	}
-	return t.dotted(parts)
+	name := t.dotted(parts)
+	if len(parts) == 1 || len(parts) < len(n.Fields) {
+		return name // A name in quotes has no qualifier, and no name has two.
+	}
+	return cmp.Or(s.resolved[name], name)
 }
 
 func (t *translator) reference(name string) *Expr {
@@ -179,26 +201,40 @@ func (t *translator) reference(name string) *Expr {
 	return t.field(name)
 }
 
-func (t *translator) currentTime() *Expr {
-	if t.now.IsNull() {
-		t.fail("now() is not allowed in a delete; write the time out")
+func (b *builder) currentTime() *Expr {
+	if b.nowSlot != nil {
+		return b.nowSlot
 	}
-	return t.constant(t.now)
+	return b.constantNow()
 }
 
-func (t *translator) keywordValue(op pg.SQLValueFunctionOp) *Expr {
+func (b *builder) constantNow() *Expr {
+	b.refuseInDelete("now()")
+	b.folds.Now = true
+	return b.constant(b.now)
+}
+
+func (t *translator) keywordValue(n *pg.SQLValueFunction) *Expr {
+	op := n.Op
 	switch op {
-	case pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP, pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP:
+	case pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP_N, pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N, pg.SQLValueFunctionOp_SVFOP_LOCALTIME_N:
+		// The parser numbers each of these just after the form that has no precision.
+		return t.withPrecision(t.keywordValue(&pg.SQLValueFunction{Op: op - 1}), int64(n.Typmod))
+	case pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP:
 		return t.currentTime()
+	case pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP:
+		return t.asWallClock(t.currentTime(), Timestamp)
+	case pg.SQLValueFunctionOp_SVFOP_LOCALTIME:
+		return t.castTo(t.currentTime(), "time", tInterval)
 	case pg.SQLValueFunctionOp_SVFOP_CURRENT_DATE:
-		return t.bucket(t.currentTime(), value.Day, 0)
+		return t.asWallClock(t.currentTime(), Date)
 	}
 	t.fail("%s is not supported", keywordName(op))
 	return nil
 }
 
 func keywordName(op pg.SQLValueFunctionOp) string {
-	return strings.ToLower(strings.TrimPrefix(op.String(), "SVFOP_"))
+	return strings.ToLower(strings.TrimSuffix(strings.TrimPrefix(op.String(), "SVFOP_"), "_N"))
 }
 
 func (t *translator) booleanTest(n *pg.BooleanTest) *Expr {
@@ -218,18 +254,16 @@ func (t *translator) caseExpr(n *pg.CaseExpr) *Expr {
 	if n.Arg != nil {
 		subject = t.expr(n.Arg)
 	}
-	var conditions, results []*Expr
+	var conditions []*Expr
+	var results []*pg.Node
 	for _, arm := range n.Args {
 		condition := t.expr(arm.GetCaseWhen().Expr)
 		if subject != nil {
 			condition = t.compare(OpEq, subject, condition)
 		}
-		conditions, results = append(conditions, condition), append(results, t.expr(arm.GetCaseWhen().Result))
+		conditions, results = append(conditions, condition), append(results, arm.GetCaseWhen().Result)
 	}
-	if n.Defresult == nil {
-		return t.choose(conditions, append(results, t.null(tAny)))
-	}
-	return t.choose(conditions, append(results, t.expr(n.Defresult)))
+	return t.choose(conditions, t.branches(append(results, n.Defresult)))
 }
 
 func (t *translator) infix(n *pg.A_Expr) *Expr {
@@ -237,9 +271,15 @@ func (t *translator) infix(n *pg.A_Expr) *Expr {
 	if n.Lexpr == nil {
 		return t.prefix(symbol, t.expr(n.Rexpr))
 	}
+	if comparison := t.networkComparison(symbol, n); comparison != nil {
+		return comparison
+	}
 	left := t.expr(n.Lexpr)
 	switch n.Kind {
 	case pg.A_Expr_Kind_AEXPR_OP:
+		if symbol == "/" {
+			return t.divide(n, left, t.expr(n.Rexpr))
+		}
 		return t.binary(symbol, left, t.expr(n.Rexpr))
 	case pg.A_Expr_Kind_AEXPR_LIKE, pg.A_Expr_Kind_AEXPR_ILIKE:
 		escaped := n.Rexpr.GetFuncCall()
@@ -254,10 +294,16 @@ func (t *translator) infix(n *pg.A_Expr) *Expr {
 	case pg.A_Expr_Kind_AEXPR_IN:
 		return t.notIf(symbol == "<>", t.in(left, t.exprs(n.Rexpr.GetList().GetItems())))
 	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
-		return t.quantified(symbol, left, t.array(n.Rexpr), n.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL)
+		all := n.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL
+		list, isWrittenOut := t.array(n.Rexpr)
+		if isWrittenOut {
+			return t.quantified(symbol, left, list, all)
+		}
+		return t.quantifiedOver(symbol, left, t.expr(n.Rexpr), all)
+	case pg.A_Expr_Kind_AEXPR_SIMILAR:
+		return t.notIf(symbol[0] == '!', t.similarTo(left, t.exprs(n.Rexpr.GetFuncCall().GetArgs())))
 	case pg.A_Expr_Kind_AEXPR_DISTINCT, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT:
-		left, right := t.comparable(left, t.expr(n.Rexpr))
-		return t.notIf(n.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT, t.call("not_distinct", notDistinct, left, right))
+		return t.notIf(n.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT, t.notDistinct(left, t.expr(n.Rexpr)))
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
 		left, right := t.comparable(left, t.expr(n.Rexpr))
 		return t.choose([]*Expr{t.compare(OpEq, left, right)}, []*Expr{t.null(tAny), left})
@@ -269,24 +315,22 @@ func (t *translator) infix(n *pg.A_Expr) *Expr {
 		}
 		return t.notIf(strings.HasPrefix(symbol, "NOT"), between)
 	}
-	t.fail("SIMILAR TO is not supported; use LIKE or ~")
+	t.fail("the operator %s is not supported", symbol)
 	return nil
 }
-
-var notDistinct = &function{params: takes(tAny, tAny), result: tBool, acceptsNull: true,
-	eval: func(a, b, _ value.Value) value.Value {
-		order, ok := value.Compare(a, b)
-		return value.Bool(ok && order == 0 || a.IsNull() && b.IsNull())
-	}}
 
 func (b *builder) prefix(symbol string, e *Expr) *Expr {
 	switch symbol {
 	case "-":
-		return b.arithmetic(OpMul, e, b.constant(value.Int(-1)))
+		return b.withSign(e, -1)
 	case "+":
-		return b.arithmetic(OpMul, e, b.constant(value.Int(1)))
+		return b.withSign(e, 1)
 	case "@":
 		return b.call("abs", mathFunctions["abs"], e)
+	case "~":
+		return b.call("bitxor", mathFunctions["bitxor"], e, b.constant(value.Int(-1)))
+	case "||/":
+		return b.call("cbrt", mathFunctions["cbrt"], e)
 	case "|/":
 		return b.call("sqrt", mathFunctions["sqrt"], e)
 	}
@@ -294,12 +338,25 @@ func (b *builder) prefix(symbol string, e *Expr) *Expr {
 	return nil
 }
 
+func (b *builder) withSign(e *Expr, sign int64) *Expr {
+	product := b.arithmetic(OpMul, e, b.constant(value.Int(sign)))
+	if e.Declared.Kind == Real || e.Declared.Kind == Numeric {
+		return b.declare(product, e.Declared)
+	}
+	return product
+}
+
 // operatorFunctions are the operators that are another way to call a function.
-var operatorFunctions = map[string]string{"^": "power", "&": "bitand", "|": "bitor", "#": "bitxor", "^@": "starts_with"}
+var operatorFunctions = map[string]string{"^": "power", "&": "bitand", "|": "bitor", "#": "bitxor", "^@": "starts_with",
+	"<<": "shift_left", ">>": "shift_right"}
 
 func (b *builder) binary(symbol string, left, right *Expr) *Expr {
+	structured := b.structuredOperator(symbol, left, right)
+	if structured != nil {
+		return structured
+	}
 	if op := Op(max(0, slices.Index(symbols[:], symbol))); op >= OpAdd {
-		return b.arithmetic(op, left, right)
+		return b.typedArithmetic(op, left, right)
 	} else if op >= OpEq {
 		return b.compare(op, left, right)
 	}
@@ -315,9 +372,7 @@ func (b *builder) binary(symbol string, left, right *Expr) *Expr {
 	case name != "":
 		return b.call(name, plainFunction(name), left, right)
 	case symbol == "||":
-		return b.call("concat", concatenate, left, right)
-	case symbol == "->" || symbol == "->>":
-		b.fail("the operator %s is not supported: nested objects have dotted names, such as http.status", symbol)
+		return b.concatenation(left, right)
 	}
 	b.fail("the operator %s is not supported", symbol)
 	return nil
@@ -338,22 +393,22 @@ func (b *builder) quantified(symbol string, left *Expr, list []*Expr, all bool) 
 	return b.logic(OpOr, tests...)
 }
 
-// array returns the elements of ARRAY[...], which may be cast as a whole.
-func (t *translator) array(node *pg.Node) []*Expr {
+// array returns the elements of ARRAY[...], which may be cast as a whole, if node is that.
+func (t *translator) array(node *pg.Node) (list []*Expr, ok bool) {
 	cast := node.GetTypeCast()
 	if cast != nil {
 		node = cast.Arg
 	}
 	if node.GetAArrayExpr() == nil || cast != nil && len(cast.TypeName.ArrayBounds) != 1 {
-		t.fail("ANY and ALL need a list written as ARRAY[a, b]")
+		return nil, false
 	}
 	elements := node.GetAArrayExpr().Elements
 	if cast == nil {
-		return t.exprs(elements)
+		return t.exprs(elements), true
 	}
-	list := make([]*Expr, len(elements))
+	list = make([]*Expr, len(elements))
 	for i, element := range elements {
 		list[i] = t.cast(&pg.TypeCast{Arg: element, TypeName: &pg.TypeName{Names: cast.TypeName.Names, Typmods: cast.TypeName.Typmods}})
 	}
-	return list
+	return list, true
 }

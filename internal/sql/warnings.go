@@ -1,6 +1,9 @@
 package sql
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Warnings is the set of places in a plan where a value was of the wrong type,
 // or out of range, and counted as NULL. Sets are merged with |. A set raised by
@@ -12,17 +15,64 @@ type Warnings uint64
 // answer: fail the query as too large.
 const TooLarge Warnings = 1 << 63
 
+// timesAsStrings is raised when two RFC 3339 strings were compared as strings, and
+// the times that they hold would have given the opposite result.
+const timesAsStrings Warnings = 1 << 62
+
+// roundedMean is raised when an avg is too large for a float64 to hold all its whole digits.
+const roundedMean Warnings = 1 << 61
+
+// roundedDecimal is raised when a numeric has lost digits that could show.
+const roundedDecimal Warnings = 1 << 60
+
+// arrayAsString is raised when an event's array was written out or sorted as a string.
+const arrayAsString Warnings = 1 << 59
+
 // maxSites is the number of bits left for places. Any further places share the last.
-const maxSites = 63
+const maxSites = 59
+
+// generalWarnings are those that belong to no place.
+var generalWarnings = []struct {
+	bit      Warnings
+	sentence string
+}{
+	{timesAsStrings, "strings that hold times were compared as strings, which put some in another order: cast one side with ::timestamptz"},
+	{roundedMean, "an avg past 2^53 was rounded to float64, where PostgreSQL keeps every digit for an integer column: " +
+		"cast its argument to float8, or use div(sum(x), count(x))"},
+	{roundedDecimal, roundedDecimalWarning},
+	{arrayAsString, "in a sort, a min or max, or a conversion to text, " + arrayAsStringAdvice},
+}
+
+const roundedDecimalWarning = "a number was rounded to the 15 to 17 digits of a float64, where PostgreSQL's numeric keeps more: " +
+	"round it to fewer places, cast it to float8, or use div(x, y) for whole quotients"
+
+// when returns w if the condition holds, and otherwise no warnings.
+func (w Warnings) when(condition bool) Warnings {
+	if condition {
+		return w
+	}
+	return 0
+}
 
 // site is an expression or an aggregate that can raise a warning.
 type site interface{ String() string }
 
-// Explain returns a sentence for each warning in w.
+// Explain returns a sentence for each warning in w, after those about how the
+// statement is written.
 func (p *Plan) Explain(w Warnings) []string {
-	var sentences []string
+	sentences := slices.Clone(p.textWarnings)
+	for _, general := range generalWarnings {
+		if w&general.bit != 0 && !slices.Contains(sentences, general.sentence) {
+			sentences = append(sentences, general.sentence)
+		}
+	}
 	for i, s := range p.sites {
 		if w&(1<<i) == 0 {
+			continue
+		}
+		sentence := caveatAt(s)
+		if sentence != "" && i < maxSites-1 {
+			sentences = append(sentences, sentence)
 			continue
 		}
 		where := abbreviate(s.String())
@@ -43,4 +93,11 @@ func abbreviate(s string) string {
 		}
 	}
 	return s
+}
+
+// warnOfText adds a warning that holds whatever the events are.
+func (b *builder) warnOfText(sentence string) {
+	if !slices.Contains(b.textWarnings, sentence) {
+		b.textWarnings = append(b.textWarnings, sentence)
+	}
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,46 +25,61 @@ const (
 	kills = "--faults=kill --hold=1s --duration=15s"
 	cuts  = "--faults=cut-minority,cut-majority --hold=5s --duration=30s"
 	calm  = "--faults=kill-sequencer --hold=1s --rest=8s --duration=25s --watch-rate=4000"
+	// restarts leaves time for views to be saved, and then has them built again.
+	restarts = "--faults=kill-all,rolling-restart --hold=1s --rest=12s --duration=100s --watch-rate=10000"
 )
 
 var plantedBugs = []plantedBug{
 	{history.Durable, "a compaction also removes blocks that came while it ran", "shard/apply_blocks.go",
-		"b.ID >= r.Inputs[0] && contains(r.Inputs, b.ID)", "b.ID >= r.Inputs[0]", kills},
+		"c.removeListed(d, r.Inputs)", "c.removeBlocks(d, func(b *Block) bool { return b.ID >= r.Inputs[0] })", kills},
 	{history.Once, "keys stay behind when a dataset is repartitioned", "shard/keys.go",
 		"m.batches.add(receipt)", "_ = receipt", kills},
 	{history.Once, "a key that tells its age is taken for new once it is forgotten", "shard/keys.go",
 		"case outOfWindow(b.KeyTime, m.horizon, now):", "case false:", "--faults=kill-sequencer --hold=1s --duration=30s --key-window=12s"},
-	{history.Whole, "a scan skips a block's first millisecond", "query/shelf/cover.go",
-		"c.window).Intersect(Times(b))", "c.window).Intersect(sql.Range{Min: int64(b.MinTime) + 1, Max: int64(b.MaxTime)})", kills},
-	{history.Exact, "a kept result is used for a block that the window only crosses", "query/shelf/piece.go",
-		"!WindowIn(d, b, window).Covers(m.Within.Min", "!WindowIn(d, b, window).Overlaps(m.Within.Min", kills},
-	{history.Exact, "a repeating query's kept results outlive a delete", "query/shelf/piece.go", "case last > m.Through:", "case false:", calm},
+	{history.Whole, "a scan skips a block's first millisecond", "query/scan/scan.go",
+		"return window.Intersect(Times(b))", "return window.Intersect(sql.Range{Min: int64(b.MinTime) + 1, Max: int64(b.MaxTime)})", kills},
+	{history.Exact, "a pane is used though the window only crosses it", "query/views/pane.go",
+		"p.span.Empty() || covers(window, p.span)", "p.span.Empty() || overlap(window, p.span)", calm},
+	{history.Exact, "a view is read past a delete that it has not taken in", "query/views/read.go",
+		"return nil // The panes have rows that this delete hides.", "continue", calm},
+	{history.Exact, "a repair leaves the deleted rows in", "query/views/repair.go", "if r.removed == nil {", "if true {", calm},
+	{history.Exact, "outliers are lost when their block is compacted", "query/views/advance.go",
+		"settling = append(settling, uint32(row))", "_ = settling", calm},
+	{history.Exact, "panes reach below what has expired", "query/views/epoch.go", "expiry.Position != 0 {", "false {", calm},
+	{history.Exact, "a slice's blocks are scanned as well", "query/views/slice.go", "rest.Min = t.times.Max + 1", "rest.Min = t.times.Max - 1e9", restarts},
+	{history.Exact, "a slice is taken to have the blocks that came after it", "query/views/slice.go",
+		"overlap(t.times, rest) && t.slice.Lists(b.block.ID)", "overlap(t.times, rest)", restarts},
+	{history.Exact, "a slice keeps the rows that were deleted after it", "query/views/restore.go", "if len(since) == 0 {", "if len(since) >= 0 {", restarts},
 	{history.Exact, "a scan that is kept waiting leaves out a shard's rows", "query/leaf/leaf.go",
-		"result, err := v.cfg.Scanner.Scan(ctx, job, views)",
-		"began := time.Now()\nresult, err := v.cfg.Scanner.Scan(ctx, job, views)\n" +
-			"if time.Since(began) > 100*time.Millisecond && len(views) > 1 {\nresult, err = v.cfg.Scanner.Scan(ctx, job, views[1:])\n}",
+		"result, err := v.cfg.Scanner.Scan(ctx, job, snapshots)",
+		"began := time.Now()\nresult, err := v.cfg.Scanner.Scan(ctx, job, snapshots)\n" +
+			"if time.Since(began) > 100*time.Millisecond && len(snapshots) > 1 {\nresult, err = v.cfg.Scanner.Scan(ctx, job, snapshots[1:])\n}",
 		"--faults=overload --hold=3s --duration=20s --watch-rate=4000"},
+	{history.OnePosition, "each of a statement's scans takes a snapshot of its own", "query/composite.go",
+		"moved = moved || seen && earlier != r.Position", "_, _ = earlier, seen\nc.hold = leaf.NewHold(c.hold.Datasets...)", kills},
 	{history.Covers, "a query does not ask the log how far it has got", "query/leaf/snapshots.go",
 		"v.cfg.Log.Committed(ctx, a.shard)", "0, error(nil)", cuts},
 	{history.Forward, "a query node that is cut off answers from what it has", "query/leaf/snapshots.go",
-		"if committed, a.err = v.cfg.Log.Committed(ctx, a.shard); a.err == nil {",
+		"committed, a.err = v.cfg.Log.Committed(ctx, a.shard)\n\t\tif a.err == nil {",
 		"brief, cancel := context.WithTimeout(ctx, retryPause)\ndefer cancel()\nif committed, _ = v.cfg.Log.Committed(brief, a.shard); true {", cuts},
 	{history.Deleted, "a compaction's outputs escape the deletes that raced it", "shard/apply_blocks.go",
 		"c.addBlock(d, u, r.Stamp)", "c.addBlock(d, u, c.Position)", "--faults=delay-and-loss --hold=3s --duration=40s"},
-	{history.Names, "a shrunken dataset stops reading shards that still hold blocks", "dataset/settings.go",
+	{history.Names, "a shrunken dataset stops reading shards that still hold blocks", "writer/settings.go",
 		"inUse[i] = q.Blocks > 0", "inUse[i] = false", kills},
 	{history.Keys, "a repeat is told that it was first", "ingest/ingest.go", "Duplicate: true}", "Duplicate: false}", kills},
+	{history.Exact, "a deletion vector is taken to cover later deletes", "replay/hide.go",
+		"case ticket > h.Block.SearchedThrough():", "case h.Block.Vector == nil:", "--faults=kill-sequencer --hold=1s --rest=8s --duration=40s --rate=12000"},
 	{history.Deletes, "a repeated delete is applied again", "shard/keys.go",
-		"return Verdict{First: first.Position, Span: uint32(first.Shard)}, true", "return Verdict{}, false", kills},
+		"return Verdict{First: first.Position, Span: uint32(first.Shard), Meaning: m.meanings[key]}, true", "return Verdict{}, false", kills},
 	{history.Refusals, "a batch is refused after it was saved", "ingest/ingest.go",
-		"if g.saved.Position != 0 {", "if g.saved.Position%32 == 1 {\nreturn Receipt{}, fault.New(fault.OverLimit, \"busy\")\n} else if g.saved.Position != 0 {", kills},
+		"if g.saved.Position != 0 {", "if g.saved.Position%32 == 1 {\nreturn Receipt{}, apierr.New(apierr.OverLimit, \"busy\")\n} else if g.saved.Position != 0 {", kills},
 	{history.Retention, "a change of settings forgets the expiry", "shard/apply_route.go",
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings, d.Expiry = true, r.Settings, Expiry{}", kills},
 	{history.Retention, "records are stamped by the sequencer's own clock", "log/core/sequencer.go",
-		"order.Time { return p.clock }", "order.Time { return n.self.clock }", "--faults=clock-skew --hold=4s --duration=30s"},
+		"logtypes.Time { return p.clock }", "logtypes.Time { return n.self.clock }", "--faults=clock-skew --hold=4s --duration=30s"},
 	{history.Retention, "retention deletes stop after the first", "retention/due.go",
 		"if before > never.Add(-retention) {", "if true {", kills},
-	{history.InForce, "a change of partitions alone is taken for no change", "dataset/settings.go",
+	{history.InForce, "a change of partitions alone is taken for no change", "writer/settings.go",
 		"r.Settings == s.Settings && r.Width == s.Route.To", "r.Settings.Retention == s.Settings.Retention", kills},
 	{history.Tenants, "a query reads another tenant's dataset of the same name", "query/query.go",
 		"kind := kindOf(tenant.ID, plan, req.NoResultCache)",
@@ -77,27 +93,68 @@ var plantedBugs = []plantedBug{
 	{history.Erased, "a dropped tenant's datasets are kept", "retention/node.go", "&& n.cfg.Dropped(d.ID.Tenant) {", "&& false {", kills},
 	{history.Erased, "a block with deleted rows is rewritten only with others", "compactor/plan/plan.go",
 		"Erase: 2 * time.Second,", "Erase: time.Hour,", kills},
+	{history.Erased, "the last checkpoints keep a delete's text", "shard/erasure.go",
+		"return r.At <= collected })", "return false })", kills},
 	{history.Errors, "a refusal does not say when to try again", "api/reply.go", `"Retry-After"`, `"X-Retry"`, cuts},
 	{history.Fresh, "a query node holds its first queries back for ten seconds", "query/query.go",
 		"func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {",
 		"var warm = time.Now().Add(10 * time.Second)\n" +
-			"func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {\ntime.Sleep(time.Until(warm))",
+			"func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *Answer, err error) {\nif tenant.Name != \"\" {\ntime.Sleep(time.Until(warm))\n}",
 		"--faults=pause --hold=1s --duration=15s"},
-	{history.Recovers, "a replica that lost its disk never counts again", "log/core/standing.go",
-		"if r.standing != behind || r.hollow ||", "if r.standing != behind || r.hollow || r.damaged ||", "--faults=empty-disk --hold=1s --duration=0s"},
+	{history.Recovers, "a replica that lost its disk never counts again", "log/core/restart.go",
+		"if r.recoveryState != catchingUp || r.uninitialized ||", "if r.recoveryState != catchingUp || r.uninitialized || r.damaged ||", "--faults=empty-disk --hold=1s --duration=0s"},
 	{history.Recovers, "a log node that drains keeps its replicas", "node/members.go",
 		"log.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: m.Status == control.Draining",
 		"log.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: false", "--faults=replace-log,kill --hold=1s --duration=0s"},
 	{history.Recovers, "the scrub ends after its first pass", "blob/blobserver/scrub.go",
 		"!beat.Sleep(ctx, s.pace.ScrubEvery)", "!beat.Sleep(ctx, time.Hour)", "--faults=flipped-bits --hold=1s --duration=0s"},
-	{history.NoGuess, "a log carries on from one stale replica", "log/core/standing.go",
+	{history.Alerts, "a rule whose query fails is taken to have no rows", "alert/runner.go",
+		"result, err := e.query(r.ctx, tenant, s, now, timeout)",
+		"result, err := e.query(r.ctx, tenant, s, now, time.Second)\nif err != nil {\nresult, err = new(query.Answer), nil\n}", cuts},
+	{history.Alerts, "a change is at times recorded twice", "shard/apply_rules.go",
+		"alerts, changes, ok := r.ApplyTo(rule.Alerts)",
+		"alerts, changes, ok := r.ApplyTo(rule.Alerts)\nif c.Position%8 == 0 {\nchanges = append(changes, changes...)\n}", kills},
+	{history.Delivered, "a change that a webhook refused counts as taken", "alert/notify/client.go",
+		"if reply.StatusCode/100 != 2 {", "if reply.StatusCode/100 == 4 {", kills},
+	{history.Timely, "a sender is slow to start", "alert/sender.go",
+		"	repeatAt := time.Now()\n", "	repeatAt := time.Now()\ntime.Sleep(8 * time.Second)\n", kills},
+	{history.Once, "a shipper's resend gets another key", "api/intake/intake.go",
+		"h.Write(body)", "h.Write(body)\nif len(body) > 0 && body[0] == '{' && body[2] == 'c' {\nfmt.Fprintf(h, \"%p\", r)\n}", kills + " --also=bulk"},
+	{history.Deleted, "an export ignores deletes", "export/blocks.go",
+		"b.hidden, b.filtered = in.Hidden, e.where != nil", "b.filtered = e.where != nil", kills + " --also=exports"},
+	{history.Durable, "a dry run counts nothing", "query/dryrun.go",
+		"Matches{answer.Rows[0][0].Int(), answer.Positions}", "Matches{0, answer.Positions}", kills + " --also=dry-runs"},
+	{history.Known, "a change of partitions forgets a shard's fields", "shard/apply_route.go",
+		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings = true, r.Settings\nd.forgetFields()", kills + " --also=known-fields"},
+	{history.Refusals, "a delete may name an unknown field", "writer/check.go",
+		"return known.Unknown(unknown, forceAdvice)", "return nil", kills + " --also=known-fields"},
+	{history.Exact, "passes leave gaps between their ranges of hashes", "query/passes/cover.go",
+		"r.next = a.hashes.To", "r.next = min(sql.AllHashes.To, a.hashes.To+a.hashes.Width()/2)", "--faults=kill --hold=1s --duration=40s --rate=4000 --also=passes"},
+	{history.Restorable, "a restore reads only a dataset's home shard", "shard/restore.go",
+		"metadata.Exists, metadata.Span, metadata.Settings.Version", "metadata.Exists, 1, metadata.Settings.Version", kills + " --also=backups"},
+	{history.NoGuess, "a log carries on from one stale replica", "log/core/restart.go",
 		"undamaged >= v.majority()", "undamaged > 0", kills + " --doom=log-majority-lost"},
 	{history.NoGuess, "a missing block is taken to be empty", "query/scan/run.go",
 		"if err == nil || !isUnreadable(err) {\n\t\treturn err\n\t}", "if err == nil || !isUnreadable(err) {\nreturn err\n} else if true {\nreturn nil\n}", kills + " --doom=blobs-lost"},
 }
 
+// spreadEarly is no bug. It has a scan shared out among nodes from a thousand rows on, where no run reaches the usual 16 million.
+var spreadEarly = plantedBug{name: "short scans are spread", file: "query/spread/spread.go", correct: "DefaultRowsPerNode = 8 << 20", wrong: "DefaultRowsPerNode = 512"}
+
+func TestPromisesWhenShortScansAreSpread(t *testing.T) {
+	if os.Getenv("SHARDLOG_CHECK_BUGS") == "" {
+		t.Skip("builds shardlog again, and injects every kind of fault; set SHARDLOG_CHECK_BUGS=1")
+	}
+	out, err := check(t, spreadEarly.build(t), "--seed="+cmp.Or(os.Getenv("SHARDLOG_CHECK_SEED"), "1"), "--also=all",
+		"--require=query_spread_chunks_total:ok,query_spread_chunks_total:failed")
+	t.Log(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestPlantedBugsStillApply(t *testing.T) {
-	for _, bug := range plantedBugs {
+	for _, bug := range append(plantedBugs, spreadEarly) {
 		t.Run(bug.name, func(t *testing.T) { bug.overlay(t) })
 	}
 }

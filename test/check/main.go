@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/test/check/drive"
 	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/hostile"
 	"github.com/lanternwatch/shardlog/test/check/judge"
 	"github.com/lanternwatch/shardlog/test/check/nemesis"
 )
@@ -28,7 +30,10 @@ func main() {
 		Drive driveCommand `cmd:"" help:"Load a cluster that is already running, and keep the record. Faults come from elsewhere."`
 		Judge judgeCommand `cmd:"" help:"Judge a record."`
 	}
-	ctx := kong.Parse(&cli, kong.Vars{"faults": strings.Join(nemesis.Kinds(), ", "), "dooms": strings.Join(nemesis.Dooms, ", ")})
+	ctx := kong.Parse(&cli, kong.Vars{
+		"faults": strings.Join(nemesis.Kinds(), ", "), "attacks": strings.Join(hostile.Names(), ", "),
+		"dooms": strings.Join(nemesis.Dooms, ", "), "also": strings.Join(history.FurtherClients, ", "),
+	})
 	ctx.FatalIfErrorf(ctx.Run())
 }
 
@@ -38,6 +43,23 @@ type loadFlags struct {
 	Rate      int           `default:"4000" help:"Events a second."`
 	WatchRate int           `default:"400" help:"Further events a second, for the datasets that repeating queries watch."`
 	Ease      int           `default:"1" help:"Make requests this many times less often, for many nodes on few processors."`
+	Also      []string      `help:"Further clients, or 'all': ${also}. Backups need a cluster that is started here, without TLS."`
+
+	elsewhere bool
+}
+
+// chooseClients checks the names in Also, and writes 'all' out.
+func (f *loadFlags) chooseClients(canBackUp bool) error {
+	possible := slices.DeleteFunc(slices.Clone(history.FurtherClients), func(name string) bool { return name == history.Backups && !canBackUp })
+	if slices.Contains(f.Also, "all") {
+		f.Also = possible
+	}
+	for _, name := range f.Also {
+		if !slices.Contains(possible, name) {
+			return fmt.Errorf("--also takes %v here, and not %q", possible, name)
+		}
+	}
+	return nil
 }
 
 // connect waits for a cluster, and creates the run's datasets in it.
@@ -47,7 +69,7 @@ func (f loadFlags) connect(t *nemesis.Topology, record *history.Recorder) (*driv
 	}
 	return drive.New(drive.Config{
 		Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Nodes: nodesOf(t), Authority: t.Authority, Trust: t.Trust,
-		Rate: f.Rate, WatchRate: f.WatchRate, Ease: max(1, f.Ease), Length: f.Duration,
+		Rate: f.Rate, WatchRate: f.WatchRate, Ease: max(1, f.Ease), Length: f.Duration, Also: f.Also, Elsewhere: f.elsewhere,
 	}, record)
 }
 
@@ -87,10 +109,14 @@ func (c *driveCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	record, err := history.Create(c.Record, c.Seed, time.Duration(t.KeyWindow))
+	if err := c.chooseClients(false); err != nil {
+		return err
+	}
+	record, err := history.Create(c.Record, c.Seed, time.Duration(t.KeyWindow), c.Also)
 	if err != nil {
 		return err
 	}
+	c.elsewhere = true
 	d, err := c.connect(t, record)
 	if err != nil {
 		return err
@@ -127,7 +153,8 @@ func (c *judgeCommand) Run() error {
 		ops = append(ops, faults...)
 	}
 	verdict := judge.Judge(ops)
-	if verdict.Print(os.Stdout); len(verdict.Violations) > 0 {
+	verdict.Print(os.Stdout)
+	if len(verdict.Violations) > 0 {
 		return errViolated
 	}
 	return nil

@@ -34,10 +34,31 @@ func check(t *testing.T, binary string, flags ...string) (string, error) {
 func TestPromises(t *testing.T) {
 	out, err := check(t, harness.Binary(t), "--seed=1", "--duration=0s", "--hold=1500ms", "--rate=1000", "--shards=6", "--nodes=3,3,2,2,1,1",
 		"--faults=kill-all,pause-sequencer,cut-sequencer,cut-one-way,empty-disk,full-disk", "--doom=log-majority-lost")
-	if t.Log(out); err != nil {
+	t.Log(out)
+	if err != nil {
 		t.Fatal(err)
 	}
 	if strings.Contains(out, "SKIPPED") {
 		t.Run("full-disk", func(t *testing.T) { t.Skip("it needs root") })
+	}
+}
+
+// TestPromisesOnS3 leaves out the faults that need blob nodes.
+func TestPromisesOnS3(t *testing.T) {
+	s3 := harness.StartS3(t)
+	out, err := check(t, harness.Binary(t), "--seed=1", "--duration=0s", "--hold=1s", "--rate=1000", "--shards=6", "--nodes=3,0,2,2,1,1",
+		"--faults=kill-all,pause-sequencer", "--blob-store", s3.URL("check"), "--blob-files", s3.Folder)
+	t.Log(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRecoveryByAnOperator(t *testing.T) {
+	out, err := check(t, harness.Binary(t), "--seed=1", "--duration=0s", "--hold=1s", "--rate=1000", "--shards=6", "--nodes=3,3,1,1,1,1",
+		"--faults=power-cut-and-vouch", "--doom=log-majority-silent-or-lost")
+	t.Log(out)
+	if err != nil {
+		t.Fatal(err)
 	}
 }

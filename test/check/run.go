@@ -3,23 +3,30 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/lanternwatch/shardlog/test/check/drive"
 	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/hostile"
+	"github.com/lanternwatch/shardlog/test/check/judge"
 	"github.com/lanternwatch/shardlog/test/check/nemesis"
 )
 
 type runCommand struct {
 	loadFlags
 	Faults    []string      `help:"Kinds of fault; all by default: ${faults}."`
+	Attacks   []string      `help:"Before the faults, have a hostile tenant make these attacks, or 'all': ${attacks}."`
+	AttackFor time.Duration `default:"20s" help:"How long each attack lasts."`
 	Hold      time.Duration `default:"4s" help:"About how long a fault lasts. A long pause lasts nine times that."`
 	Rest      time.Duration `help:"How long to leave the cluster alone before each fault, so that its caches fill."`
 	Doom      string        `help:"End with a fault beyond the failure model: ${dooms}."`
@@ -30,6 +37,8 @@ type runCommand struct {
 	Memory    string        `default:"1GiB" help:"The budget of each process. A small one keeps the caches turning over."`
 	Hurry     bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
 	TLS       bool          `help:"Have every port speak TLS."`
+	BlobStore string        `help:"An s3:// URL to use in place of blob nodes. Give --nodes none of those, and --faults only kinds that need none."`
+	BlobFiles string        `help:"With --blob-store: the folder in which the S3 server keeps objects, to be searched for what must be erased."`
 	Require   []string      `help:"Counters that must not stay at zero, as the report names them, such as query_shortcuts_total:pages. They show that a path was taken."`
 	Binary    string        `help:"The shardlog to check. By default it is built from this tree."`
 	Dir       string        `help:"Where to keep the record and the nodes' logs. By default a temporary folder, which stays only if the run fails."`
@@ -58,8 +67,15 @@ func (c *runCommand) Run() (err error) {
 	if len(c.Nodes) != len(nemesis.Roles) {
 		return fmt.Errorf("--nodes needs a number for each of %v", nemesis.Roles)
 	}
+	if err := c.chooseClients(!c.TLS); err != nil {
+		return err
+	}
+	if (c.BlobStore == "") != (c.BlobFiles == "") {
+		return errors.New("--blob-store and --blob-files go together")
+	}
 	if c.Dir == "" {
-		if c.Dir, err = os.MkdirTemp("", "shardlog-check-"); err != nil {
+		c.Dir, err = os.MkdirTemp("", "shardlog-check-")
+		if err != nil {
 			return err
 		}
 		defer func() {
@@ -68,7 +84,8 @@ func (c *runCommand) Run() (err error) {
 			}
 		}()
 	}
-	if c.Dir, err = filepath.Abs(c.Dir); err != nil {
+	c.Dir, err = filepath.Abs(c.Dir)
+	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
@@ -82,7 +99,7 @@ func (c *runCommand) Run() (err error) {
 	}
 	path := filepath.Join(c.Dir, "history.jsonl")
 	fmt.Printf("seed %d, recording in %s\n", c.Seed, path)
-	record, err := history.Create(path, c.Seed, c.KeyWindow)
+	record, err := history.Create(path, c.Seed, c.KeyWindow, c.Also)
 	if err != nil {
 		return err
 	}
@@ -95,6 +112,7 @@ func (c *runCommand) Run() (err error) {
 func (c *runCommand) exercise(record *history.Recorder) error {
 	cluster, err := nemesis.Start(nemesis.Config{
 		Binary: c.Binary, Dir: c.Dir, Nodes: [len(nemesis.Roles)]int(c.Nodes), Shards: c.Shards, Replicas: c.Replicas,
+		BlobStore: c.BlobStore, BlobFiles: c.BlobFiles,
 		KeyWindow: c.KeyWindow, Memory: c.Memory, Hurry: c.Hurry, TLS: c.TLS, PartitionRate: float64(c.Rate / 20), Mounts: os.Getenv(isolated) != "",
 	})
 	if err != nil {
@@ -107,22 +125,35 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 	}
 	stop := d.Start(true)
 	d.CheckHealthy()
+	if len(c.Attacks) > 0 {
+		err := hostile.Run(targetOf(cluster), c.Attacks, c.AttackFor, record, os.Stdout)
+		if err != nil {
+			record.Lapse(history.Isolated, "%v", err)
+		}
+	}
+	// A backup calls the storage nodes as the first of them does, so partitions cut it off too.
+	operator := &backups{binary: c.Binary, clusterFile: cluster.Nodes[0].Dir + ".json", dir: filepath.Join(c.Dir, "backups"), record: record}
+	stopBackups := func() {}
+	if slices.Contains(c.Also, history.Backups) {
+		stopBackups = operator.start(c.Hold * time.Duration(2*max(1, c.Ease)))
+	}
 	err = cluster.Run(nemesis.Schedule{
 		Seed: c.Seed, Kinds: c.Faults, Length: c.Duration, Hold: c.Hold, Rest: c.Rest, Patience: drive.Patience,
 		Clients: clients{d}, Record: record, Progress: os.Stdout,
+		Enough: func() bool { return d.HasEnough(judge.LeastPerDataset) },
 	})
+	stopBackups()
 	if err != nil {
 		stop(0)
 	} else {
 		finish(d, stop, record)
 		began := time.Now()
 		var hidden sync.WaitGroup
-		if c.Hurry {
-			hidden.Go(func() { d.CheckHiddenErased(cluster.Search) })
-		}
+		hidden.Go(func() { d.CheckHiddenErased(c.Hurry, cluster.Search) })
 		d.CheckErased(drive.ErasureBounds(c.Hurry), cluster.Search)
 		hidden.Wait()
 		fmt.Println("waited", time.Since(began).Round(time.Second), "for erasure")
+		operator.audit(d)
 	}
 	counters := cluster.Counters()
 	record.Add(&history.Op{Kind: history.Tally, Sent: record.Now(), Counters: counters})
@@ -130,6 +161,9 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		if counters[series] == 0 {
 			record.Lapse(history.Valid, "shardlog_%s stayed at zero", series)
 		}
+	}
+	if n := counters["query_view_events_total:audit_mismatch"]; n > 0 {
+		record.Lapse(history.Errors, "a node's audit found a view to differ from a plain scan %v times", n)
 	}
 	if err == nil && c.Doom != "" {
 		err = c.doom(cluster, d, record)
@@ -141,6 +175,23 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		return nil
 	}
 	return err
+}
+
+func targetOf(c *nemesis.Cluster) hostile.Target {
+	t := hostile.Target{AdminToken: c.AdminToken, Trust: c.Trust, Shards: c.Shards, PeakMemory: c.PeakMemory, Search: c.Search}
+	for _, m := range c.Nodes {
+		switch m.Role {
+		case "ingest":
+			t.Ingest = append(t.Ingest, c.URL(m))
+		case "query":
+			t.Query, t.Postgres = append(t.Query, c.URL(m)), append(t.Postgres, m.Postgres)
+		}
+		// One node of each role gets all the connections, so that they are enough to fill its ports.
+		if strings.HasSuffix(m.Name, "-1") && m.RPC != "" {
+			t.Ports = append(t.Ports, cmp.Or(m.RPCListen, m.RPC))
+		}
+	}
+	return t
 }
 
 // clients joins the faults to the driver.

@@ -25,12 +25,20 @@ import (
 // TestAPI shares one healthy cluster, with a tenant for each part.
 func TestAPI(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--ingest", "2", "--hurry")
+	checkAPI(t, harness.Start(t, "--ingest", "2", "--hurry"))
+}
+
+func TestAPIOnARealS3Server(t *testing.T) {
+	checkAPI(t, harness.Start(t, "--ingest", "2", "--hurry", "--blob-store", harness.StartS3(t).URL("api")))
+}
+
+func checkAPI(t *testing.T, c *harness.Cluster) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"tokens": testTokens, "isolation": testIsolation, "roles": testRoles, "formats": testFormats,
 		"values": testValues, "bad_events": testBadEvents, "keys": testKeys, "settings": testSettings,
 		"answers": testAnswers, "deletes": testDeletes, "retention": testRetention, "lengthened": testLengthenedRetention, "drops": testDrops,
-		"limits": testLimits, "commands": testCommands,
+		"bulk": testElasticsearchBulk, "loki": testLokiPush,
+		"limits": testLimits, "insight": testInsight, "shared_rate": testSharedRate, "commands": testCommands,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -75,7 +83,8 @@ func testTokens(t *testing.T, c *harness.Cluster, me caller) {
 func awaitStatus(t *testing.T, status int, try func() reply) (r reply) {
 	t.Helper()
 	harness.Eventually(t, fmt.Sprint("a call gets ", status), func() error {
-		if r = try(); r.status != status {
+		r = try()
+		if r.status != status {
 			return fmt.Errorf("%s: got %d %s", r.what, r.status, r.body)
 		}
 		return nil
@@ -254,10 +263,10 @@ func testSettings(t *testing.T, _ *harness.Cluster, me caller) {
 	}
 	put := func(body string) reply { return me.call("PUT", "/v1/datasets/d", body) }
 	me.send("d", `{"a": 1}`+"\n"+`{"a": "x"}`).ok()
-	want(me.call("GET", "/v1/datasets/d", ""), `{"partitions":1,"retention":"forever","autoscale":true}`)
-	want(put(`{"partitions": 8}`), `{"partitions":8,"retention":"forever","autoscale":true}`)
-	want(put(`{"retention": "336h", "autoscale": false}`), `{"partitions":8,"retention":"336h","autoscale":false}`)
-	want(put(`{}`), `{"partitions":8,"retention":"336h","autoscale":false}`)
+	want(me.call("GET", "/v1/datasets/d", ""), `{"partitions":1,"retention":"forever","autoscale":true,"erase_within":"168h"}`)
+	want(put(`{"partitions": 8}`), `{"partitions":8,"retention":"forever","autoscale":true,"erase_within":"168h"}`)
+	want(put(`{"retention": "336h", "autoscale": false}`), `{"partitions":8,"retention":"336h","autoscale":false,"erase_within":"168h"}`)
+	want(put(`{}`), `{"partitions":8,"retention":"336h","autoscale":false,"erase_within":"168h"}`)
 	for _, bad := range []string{`{"partitions": 3}`, `{"partitions": 0}`, `{"partitions": -1}`, `{"partitions": 16384}`, `{"partitions": 4294967297}`,
 		`{"retention": "soon"}`, `{"retention": "-1h"}`, `{"retention": "0s"}`, `{"partition": 4}`, `{"autoscale": "no"}`, `[]`, `{}{}`} {
 		put(bad).refused(400, "bad_request")
@@ -269,7 +278,7 @@ func testSettings(t *testing.T, _ *harness.Cluster, me caller) {
 	if read := slices.Sorted(maps.Keys(me.query("SELECT count(*) FROM d").answer().Positions)); !slices.Equal(read, d.Shards) {
 		t.Errorf("a query read shards %v, and the dataset lists %v", read, d.Shards)
 	}
-	want(put(`{"partitions": 2, "retention": "forever"}`), `{"partitions":2,"retention":"forever","autoscale":false}`)
+	want(put(`{"partitions": 2, "retention": "forever"}`), `{"partitions":2,"retention":"forever","autoscale":false,"erase_within":"168h"}`)
 	me.wantRows("SELECT count(*) FROM d", "[[2]]")
 }
 
@@ -302,7 +311,7 @@ func testAnswers(t *testing.T, c *harness.Cluster, me caller) {
 	if a := r.answer(); a.Partial || a.Columns[0].Name != "m" || a.Columns[1].Type != "time" || !strings.Contains(fmt.Sprint(a.Warnings), "nosuch") {
 		t.Errorf("got %s", r.body)
 	}
-	for _, bad := range []string{"", "SELEC 1", "DROP TABLE d", "SELECT n, count(*) FROM d", "SELECT * FROM d a JOIN d b ON true"} {
+	for _, bad := range []string{"", "SELEC 1", "DROP TABLE d", "SELECT n, count(*) FROM d", "WITH RECURSIVE r AS (SELECT 1 UNION SELECT * FROM r) SELECT * FROM r"} {
 		me.query(bad).refused(400, "bad_query")
 	}
 	me.call("POST", "/v1/query", `{"sql": "SELECT n FROM d", "timeout": "soon"}`).refused(400, "bad_request")
@@ -364,7 +373,8 @@ func testLengthenedRetention(t *testing.T, _ *harness.Cluster, me caller) {
 		harness.Eventually(t, "a retention delete", func() error {
 			r := me.query(totalsSQL)
 			expired := r.answer().Expired[saved.Shard]
-			if before = expired.Before; expired.Position < saved.Position {
+			before = expired.Before
+			if expired.Position < saved.Position {
 				return fmt.Errorf("got %s", r.body)
 			}
 			if r.rows() != want {

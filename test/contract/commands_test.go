@@ -61,6 +61,9 @@ func testCommands(t *testing.T, c *harness.Cluster, me caller) {
 	if out, _ := me.shardlog(0, "", "status", "--cluster", c.Dir); strings.Count(out, " ready") != len(c.Nodes)+1 {
 		t.Errorf("got\n%s", out)
 	}
+	if _, said := me.shardlog(1, "", "queries", "--cancel", "nosuch", "--cluster", c.Dir); !strings.Contains(said, "not_found") || strings.Contains(said, "this node's role") {
+		t.Errorf("the cancel did not reach a query node: %s", said)
+	}
 	token, _ := me.shardlog(0, "", "tenant", "create", "by_hand", "--cluster", c.Dir)
 	me.as(strings.TrimSpace(token)).send("d", "{}").ok()
 }

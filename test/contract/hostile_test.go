@@ -96,11 +96,12 @@ func testBombs(t *testing.T, _ *harness.Cluster, me caller) {
 
 // testAllAtOnce has one tenant's attacks overlap. They compete for its share of
 // memory, so each may also be told to come back later.
-func testAllAtOnce(_ *testing.T, _ *harness.Cluster, me caller) {
+func testAllAtOnce(_ *testing.T, c *harness.Cluster, me caller) {
 	mebibyte := strings.Repeat(`{"n":1}`+strings.Repeat(" ", 1016)+"\n", 1024)
 	gzipBomb, zstdBomb := strings.Repeat(gzipped(mebibyte), 4096), strings.Repeat(zstded(mebibyte), 4096)
 	wide, deep := fieldNames(0, 1_000_000), `{"a":`+strings.Repeat("[", 5_000_000)
 	condition := strings.Repeat("(n+", 100_000) + "1" + strings.Repeat(")", 100_000) + " > 0"
+	me.allowLongConditions(c, "all_at_once")
 	var attackers sync.WaitGroup
 	for _, a := range []struct {
 		status int
@@ -178,7 +179,8 @@ func dribble(t *testing.T, url, start string, wantStatus int) {
 	}
 }
 
-func testDeepSQL(t *testing.T, _ *harness.Cluster, me caller) {
+func testDeepSQL(t *testing.T, c *harness.Cluster, me caller) {
+	me.allowLongConditions(c, "deep_sql")
 	for _, depth := range []int{5_000, 100_000} {
 		for _, condition := range []string{
 			strings.Repeat("(n+", depth) + "1" + strings.Repeat(")", depth) + " > 0",
@@ -217,8 +219,19 @@ func testFieldNames(t *testing.T, _ *harness.Cluster, me caller) {
 			saved += 1000
 			me.wantRows(fmt.Sprintf("SELECT count(*), sum(f%d) FROM wide", first+999), fmt.Sprintf("[[%d,1]]", saved))
 		} else {
-			r.refused(400, "bad_event")
+			r.refused(422, "quota_exceeded")
 		}
 	}
 	me.wantRows("SELECT count(*) FROM wide", fmt.Sprintf("[[%d]]", saved))
+}
+
+// allowLongConditions lifts the quota that would keep an attack from reaching the parser.
+func (c caller) allowLongConditions(cluster *harness.Cluster, tenant string) {
+	c.setLimits(cluster, tenant, `{"delete_condition_bytes": 2000000}`)
+	harness.Eventually(c.t, "the limit is raised", func() error {
+		if r := c.remove(strings.Repeat(" ", 1<<20) + "?"); r.status != 400 {
+			return r.err()
+		}
+		return nil
+	})
 }

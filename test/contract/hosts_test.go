@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -245,4 +246,56 @@ func (f *fleet) expectRefusal(node, reason string) {
 			f.t.Errorf("a batch got %+v", receipt)
 		}
 	})
+}
+
+// Each host has its own copy of the cluster file here, as real hosts do.
+func TestHostJoinsWithOneCommandAndTakesAnyCall(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs all of 127.0.0.0/8")
+	}
+	t.Parallel()
+	f := foundFleet(t)
+	f.send()
+
+	copied := filepath.Join(t.TempDir(), "cluster.json")
+	f.must(f.file.Save(copied))
+	front := f.host(4) + ":7400"
+	join := func() (stop func()) {
+		return harness.Background(t, filepath.Join(f.dir, "logs", "joiner.log"), "host", "--cluster", copied, "--host", f.host(4),
+			"--dir", f.dir, "--listen", front, "--join", "log,blob,ingest,query,compactor")
+	}
+	awaitMembers := func(want int) {
+		harness.Eventually(t, "every node is a member and ready", func() error {
+			status, err := f.admin.Status(t.Context())
+			ready := slices.DeleteFunc(status.Nodes, func(n client.NodeStatus) bool { return !n.Ready })
+			if len(ready) != want {
+				return fmt.Errorf("%d are, not %d: %v", len(ready), want, err)
+			}
+			return nil
+		})
+	}
+	stop := join()
+	awaitMembers(len(f.file.Nodes) + 5)
+	listed, err := cluster.Load(f.path())
+	f.must(err)
+	_, err = listed.Node("log-" + f.host(4))
+	f.must(err)
+
+	stop()
+	join()
+	awaitMembers(len(f.file.Nodes) + 5)
+	token, err := f.admin.CreateToken(t.Context(), "acme", client.ScopeIngest, client.ScopeQuery)
+	f.must(err)
+	f.user, err = client.New(client.Config{URLs: []string{"http://" + front}, Token: token.Token})
+	f.must(err)
+	f.send()
+	f.checkTotals()
+
+	f.run(0, "node", "remove", "compactor-"+f.host(4))
+	own, err := cluster.Load(copied)
+	f.must(err)
+	removed, err := own.Node("compactor-" + f.host(4))
+	if err != nil || !removed.Retired {
+		t.Errorf("the new host's file has %+v, %v", removed, err)
+	}
 }

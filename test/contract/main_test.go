@@ -59,7 +59,8 @@ func (c caller) call(method, path, body string, headers ...string) reply {
 		return r
 	}
 	defer resp.Body.Close()
-	if r.body, err = io.ReadAll(resp.Body); err == nil {
+	r.body, err = io.ReadAll(resp.Body)
+	if err == nil {
 		r.status, r.header = resp.StatusCode, resp.Header
 	}
 	return r

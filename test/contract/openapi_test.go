@@ -2,6 +2,8 @@ package contract
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -48,7 +50,7 @@ func loadSpec(t *testing.T) *spec {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &spec{doc, map[string]bool{}, map[string]string{"dataset": "d", "tenant": "acme", "node": "query-2"}}
+	s := &spec{doc, map[string]bool{}, map[string]string{"dataset": "d", "tenant": "acme", "rule": "r", "name": "board", "node": "query-2"}}
 	for path, item := range doc.Paths.Map() {
 		for method, op := range item.Operations() {
 			s.untried[method+" "+path] = true
@@ -77,7 +79,7 @@ func (s *spec) try(c caller, operation, body string) reply {
 		Request: req, PathParams: s.params, Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
 		Route: &routers.Route{Spec: s.doc, Path: template, PathItem: item, Method: method, Operation: item.GetOperation(method)},
 	}
-	if r.status == http.StatusOK {
+	if r.status == http.StatusOK || r.status == http.StatusNoContent {
 		delete(s.untried, operation)
 		if err := openapi3filter.ValidateRequest(c.t.Context(), sent); err != nil {
 			c.t.Errorf("%s: %v", r.what, err)
@@ -113,30 +115,69 @@ func TestOpenAPIIsTrue(t *testing.T) {
 		s.try(me.as(""), operation, "")
 	}
 
-	s.try(me, "PUT /v1/datasets/{dataset}", `{"partitions": 2, "retention": "336h", "autoscale": false}`).ok()
+	s.try(me, "PUT /v1/datasets/{dataset}", `{"partitions": 2, "retention": "336h", "autoscale": false, "erase_within": "1h", "create": true}`).ok()
 	s.try(me, "POST /v1/datasets/{dataset}/events", `[{"n": 1, "s": "a"}, {"n": "two"}]`).ok()
 	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "n = 3"}`).ok()
-	s.try(me, "POST /v1/query", `{"sql": "SELECT time, n, s, nosuch FROM d", "allow_partial": true, "timeout": "1m", "result_cache": false}`).ok()
+	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "m = 3", "force": true, "dry_run": true, "timeout": "1m"}`).ok()
+	s.try(me, "GET /v1/datasets/{dataset}/deletes", "").ok()
+	s.try(me, "POST /v1/query", `{"sql": "SELECT time, n, s, nosuch FROM d", "allow_partial": true, "timeout": "1m", "result_cache": false, "unknown_fields": "null"}`).ok()
 	s.try(me, "POST /v1/query", `{"sql": "SELEC"}`).refused(http.StatusBadRequest, "bad_query")
 	s.try(me, "POST /v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"severityText": "INFO"}]}]}]}`).ok()
 	s.try(me, "POST /v1/traces", `{"resourceSpans": [{"scopeSpans": [{"spans": [{"name": "a"}]}]}]}`).ok()
-	for _, operation := range []string{"GET /v1/datasets", "GET /v1/datasets/{dataset}", "DELETE /v1/datasets/{dataset}"} {
+	s.try(me, "POST /loki/api/v1/push", `{"streams": [{"stream": {"job": "a"}, "values": [["1800000000000000000", "line"]]}]}`)
+	for _, operation := range []string{"POST /_bulk", "PUT /_bulk", "POST /{dataset}/_bulk", "PUT /{dataset}/_bulk", "POST /{dataset}/_doc/_bulk"} {
+		s.try(me, operation, `{"delete": {"_index": "d", "_id": "1"}}`).ok()
+	}
+	s.try(me, "POST /v1/export", `{"dataset": "d", "where": "n = 1"}`).ok()
+	s.try(me, "PUT /v1/alerts/{rule}", `{"sql": "SELECT s, count(*) FROM d GROUP BY 1", "labels": {"a": "b"}, "annotations": {"c": "d"}, "notify": [{"type": "webhook", "url": "http://127.0.0.1:1"}]}`).ok()
+	s.try(me, "PUT /v1/dashboards/{name}", `{"panels": []}`).ok()
+	for _, operation := range []string{
+		"GET /v1/alerts/{rule}", "GET /v1/alerts", "GET /v1/alerts/{rule}/history", "DELETE /v1/alerts/{rule}",
+		"GET /v1/dashboards", "GET /v1/dashboards/{name}", "DELETE /v1/dashboards/{name}",
+	} {
 		s.try(me, operation, "").ok()
 	}
+	for _, operation := range []string{"GET /v1/queries", "GET /v1/datasets", "GET /v1/datasets/{dataset}", "DELETE /v1/datasets/{dataset}"} {
+		s.try(me, operation, "").ok()
+	}
+
+	me.send("slow", numbered(0, 1000)).ok()
+	// On a busy machine, so short a query may give up on reading its shard before it times out.
+	harness.Eventually(t, "the slow query reads its shard", func() error {
+		r := me.call("POST", "/v1/query", `{"timeout": "1100ms", "sql": "`+endlessOver("slow")+`"}`)
+		if r.status == http.StatusServiceUnavailable {
+			if strings.Contains(string(r.body), "the node has stopped answering") {
+				return errors.New("the proxy gave up on the node")
+			}
+			return errors.New(r.refused(http.StatusServiceUnavailable, "shards_unavailable").Message)
+		}
+		r.refused(http.StatusGatewayTimeout, "timeout")
+		return nil
+	})
+	s.params["id"] = decode[struct{ Queries []struct{ ID string } }](s.try(me, "GET /v1/queries", "")).Queries[0].ID
+	s.try(me, "DELETE /v1/queries/{id}", "").ok()
+	tenant := s.params["tenant"]
+	s.params["tenant"] = "acme"
+	s.try(admin, "GET /v1/tenants/{tenant}/queries", "").ok()
+	s.try(admin, "DELETE /v1/tenants/{tenant}/queries/{id}", "").ok()
+	s.params["tenant"] = tenant
 
 	s.try(admin, "PUT /v1/tenants/{tenant}", `{"events_per_second": 1000, "concurrent_queries": 4, "query_memory_bytes": 100000000}`).ok()
 	s.params["id"] = decode[struct{ ID string }](s.try(admin, "POST /v1/tenants/{tenant}/tokens", `{"scopes": ["query"]}`)).ID
 	s.params["node"] = "compactor-2"
 	s.try(admin, "PUT /v1/cluster/nodes/{node}", `{"role": "compactor", "host": "h", "http": "127.0.0.1:1"}`).ok()
 	for _, operation := range []string{
-		"GET /v1/tenants", "GET /v1/tenants/{tenant}/tokens", "DELETE /v1/tenants/{tenant}/tokens/{id}", "DELETE /v1/tenants/{tenant}",
+		"GET /v1/audit", "GET /v1/tenants", "GET /v1/tenants/{tenant}/usage", "GET /v1/tenants/{tenant}/tokens", "DELETE /v1/tenants/{tenant}/tokens/{id}", "DELETE /v1/tenants/{tenant}",
 		"POST /v1/cluster/nodes/{node}/drain", "GET /v1/cluster", "DELETE /v1/cluster/nodes/{node}", "GET /v1/node",
 	} {
 		s.try(admin, operation, "").ok()
 	}
-	s.params["node"] = "log-1"
-	s.try(admin, "POST /v1/cluster/nodes/{node}/vouch", "").ok()
-	s.try(admin.at(c.Node("log-1")), "POST /v1/node/vouch", "").ok()
+	s.try(admin, "PUT /v1/node/listed", `{"nodes": []}`).ok()
+	s.try(admin, "POST /v1/cluster/recovery", `{"vouch": true}`).ok()
+	s.try(admin, "GET /v1/node/control", "").ok()
+	s.try(admin, "POST /v1/node/histories", "{}").ok()
+	survey := decode[struct{ Incarnation uint64 }](s.try(admin.at(c.Node("log-1")), "GET /v1/node/recovery", ""))
+	s.try(admin.at(c.Node("log-1")), "POST /v1/node/recovery", fmt.Sprintf(`{"incarnation": %d}`, survey.Incarnation)).ok()
 	if len(s.untried) > 0 {
 		t.Errorf("never tried: %v", s.untried)
 	}

@@ -122,10 +122,13 @@ func TestLostLogsAreRefusedOrNamed(t *testing.T) {
 		}
 		if r := me.call("POST", "/v1/query", `{"sql": "SELECT count(*) FROM d", "allow_partial": true}`); r.status != 200 {
 			r.refused(503, "shards_unavailable") // this node had the shard that lists the others
-		} else if checkPartial(t, r, receipts); partials == 0 {
-			partials++
-			if _, said := me.shardlog(3, "", "sql", "--allow-partial", totalsSQL); !strings.Contains(said, "PARTIAL") {
-				t.Errorf("the command said %q", said)
+		} else {
+			checkPartial(t, r, receipts)
+			if partials == 0 {
+				partials++
+				if _, said := me.shardlog(3, "", "sql", "--allow-partial", totalsSQL); !strings.Contains(said, "PARTIAL") {
+					t.Errorf("the command said %q", said)
+				}
 			}
 		}
 		n.Start()
@@ -161,13 +164,24 @@ func TestDemo(t *testing.T) {
 	var found []string
 	harness.Eventually(t, "the demo prints a query", func() error {
 		out, _ := os.ReadFile(c.LogPath("up"))
-		if found = advice.FindStringSubmatch(string(out)); found == nil {
+		found = advice.FindStringSubmatch(string(out))
+		if found == nil {
 			return fmt.Errorf("it printed %q", out)
 		}
 		return nil
 	})
 	if out, _ := (caller{t, found[1], found[2]}).shardlog(0, "", "sql", found[3]); !strings.Contains(out, "catalog") {
 		t.Errorf("got\n%s", out)
+	}
+	if out, _ := (caller{t, found[1], found[2]}).shardlog(0, "", "alert", "list"); !strings.Contains(out, "errors") {
+		t.Errorf("got\n%s", out)
+	}
+}
+
+func TestVersion(t *testing.T) {
+	t.Parallel()
+	if out, _ := (caller{t: t}).shardlog(0, "", "version"); !strings.HasPrefix(out, "shardlog ") {
+		t.Errorf("got %s", out)
 	}
 }
 
@@ -194,7 +208,9 @@ func TestAnEmptyMajorityWaitsForAnOperator(t *testing.T) {
 	if out, _ := me.shardlog(1, "", "status", "--cluster", c.Dir); !strings.Contains(out, "NOT READY") {
 		t.Errorf("status said\n%s", out)
 	}
-	me.shardlog(0, "", "node", "vouch", "log-1", "--cluster", c.Dir)
+	me.shardlog(1, "", "recover", "--vouch", "--cluster", c.Dir)
+	me.call("POST", "/v1/query", `{"sql": "SELECT count(*) FROM d", "allow_partial": true}`).refused(503, "shards_unavailable")
+	me.shardlog(0, "", "recover", "--accept-loss", "--cluster", c.Dir)
 	awaitStatus(t, 200, func() reply { return me.query(totalsSQL) })
 	me.wantRows(totalsSQL, totals(10))
 }

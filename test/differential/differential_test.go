@@ -39,7 +39,7 @@ func TestAnswers(t *testing.T) {
 			for i := range queriesPerSeed {
 				if i == queriesPerSeed/2 {
 					where := r.expand("{B} AND {B}", 1)
-					condition, err := sql.ParseCondition(withoutNow(where.ours))
+					condition, err := sql.CurrentDialect.ParseCondition(withoutNow(where.ours), nil)
 					must(t, err)
 					deletes = append(deletes, condition)
 					_, err = db.Exec("DELETE FROM d WHERE " + where.duck)
@@ -126,9 +126,9 @@ func (r random) answer(t *testing.T, text string, blocks []*block.Block, deletes
 		}
 		alone := engine.NewPartial(plan, nil)
 		check(alone.Scan(t.Context(), scanned, plan.Range))
-		cached, err := alone.Freeze()
+		cached, err := alone.Encode()
 		check(err)
-		check(shard.MergeFrozen(cached))
+		check(shard.MergeEncoded(cached))
 	}
 	for _, shard := range shards[1:] {
 		data, err := shard.Append(nil, engine.Ask{})

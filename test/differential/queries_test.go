@@ -19,7 +19,7 @@ var forms = map[byte]struct{ leaves, branches []string }{
 	'N': {
 		[]string{"small", "small", `http.status => "http.status"`, "bytes", "ms", "ms", "ratio", "(mixed + 0) => mixed_number", "(nosuch + 0) => NULL::DOUBLE"},
 		[]string{"({N} + {N})", "({N} - {n})", "({N} * {n})", "({N} / {N}) => ({N} / nullif({N}, 0))", "({N} % 7)", "(- {N})", "abs({N})",
-			"floor({N})", "ceil({N})", "round({N})", "length({S})", "strpos({S}, {s})", "coalesce({N}, {n})", "nullif({N}, {n})", "greatest({N}, {N})",
+			"floor({N})", "ceil({N})", "round(({N})::float8) => round_even(({N})::double, 0)", "length({S})", "strpos({S}, {s})", "coalesce({N}, {n})", "nullif({N}, {n})", "greatest({N}, {N})",
 			"CASE WHEN {B} THEN {N} ELSE {n} END", "CASE WHEN {B} THEN {N} WHEN {B} THEN {N} END", "CASE small WHEN 1 THEN {N} WHEN 2 THEN {n} END",
 			"({B})::int::bigint", "ms::bigint", "sqrt(abs({N}))", "extract(minute FROM {T})", "extract(dow FROM {T})", "(floor(extract(epoch FROM {T}) / 300) % 50)"},
 	},
@@ -48,7 +48,9 @@ var forms = map[byte]struct{ leaves, branches []string }{
 	'o': {leaves: []string{"=", "<>", "<", "<=", ">", ">="}},
 	'B': {
 		[]string{"flag", "({N} {o} {n})", "({N} {o} {n})", "({n} {o} {N})", "({S} {o} {s})", "({T} {o} {t})", "({H} {o} {h})", "({C} {o} {c})",
-			"(mixed {o} {n}) => (mixed_number {o} {n})", "(mixed {o} {s}) => (mixed_string {o} {s})", "(mixed = true) => mixed_bool",
+			"(mixed {o} {n}) => (mixed_number {o} {n})", "(mixed {o} {s}::text) => (mixed_string {o} {s})", "(mixed = true) => mixed_bool",
+			"(mixed = '200') => coalesce(mixed_string = '200', mixed_number = 200)", "(mixed < '200') => coalesce(mixed_string < '200', mixed_number < 200)",
+			"(mixed NOT IN ('200', '3')) => coalesce(mixed_string NOT IN ('200', '3'), mixed_number NOT IN (200, 3))",
 			"(mixed IS NULL) => (mixed_bool IS NULL AND mixed_number IS NULL AND mixed_string IS NULL)",
 			"(mixed NOT IN (200, 3)) => (mixed_number NOT IN (200, 3))", "({N} IS NULL)", "({S} IS NOT NULL)",
 			"({N} IN ({n}, {n}, {n}))", "({N} NOT IN ({n}, {n}))", "({N} NOT IN ({n}, NULL))", "({S} IN ({s}, {s}))", "({H} IN ({h}, {h}))",

@@ -29,7 +29,8 @@ var (
 // Main runs a package's tests, and removes what was built for them.
 func Main(m *testing.M) {
 	var err error
-	if binDir, err = os.MkdirTemp("", "shardlog-bin-"); err != nil {
+	binDir, err = os.MkdirTemp("", "shardlog-bin-")
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
@@ -39,9 +40,12 @@ func Main(m *testing.M) {
 }
 
 // Binary builds shardlog, once per process, and returns its path. SHARDLOG_BINARY
-// names one to use instead.
+// names one to use instead. Under -short it skips the test.
 func Binary(t testing.TB) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("-short leaves out the tests on real processes")
+	}
 	if path := os.Getenv("SHARDLOG_BINARY"); path != "" {
 		return path
 	}

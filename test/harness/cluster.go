@@ -37,7 +37,13 @@ type Cluster struct {
 // and restart nodes, pass --no-restart.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, Dir: t.TempDir()}
+	return StartIn(t, t.TempDir(), flags...)
+}
+
+// StartIn is Start in a given folder, which may hold a stopped cluster.
+func StartIn(t testing.TB, dir string, flags ...string) *Cluster {
+	t.Helper()
+	c := &Cluster{t: t, Dir: dir}
 	c.command = append([]string{Binary(t), "up", "--dir", c.Dir, "--listen", "127.0.0.1:0"}, flags...)
 	t.Cleanup(func() {
 		c.Kill()
@@ -52,7 +58,8 @@ func (c *Cluster) Up() {
 	c.t.Helper()
 	os.Remove(c.manifestPath())
 	var err error
-	if c.up, err = startProcess(c.command, c.LogPath("up")); err != nil {
+	c.up, err = startProcess(c.command, c.LogPath("up"))
+	if err != nil {
 		c.t.Fatal(err)
 	}
 	Eventually(c.t, "the cluster serves", func() error {
@@ -87,7 +94,8 @@ func (c *Cluster) LogPath(name string) string { return filepath.Join(c.Dir, "log
 // Stop ends the cluster with SIGTERM, and fails the test unless `up` exits cleanly.
 func (c *Cluster) Stop() {
 	c.t.Helper()
-	if c.end(syscall.SIGTERM); !c.up.cmd.ProcessState.Success() {
+	c.end(syscall.SIGTERM)
+	if !c.up.cmd.ProcessState.Success() {
 		c.t.Errorf("up ended with %v", c.up.cmd.ProcessState)
 	}
 }
@@ -246,7 +254,13 @@ func (p *process) ended() bool {
 // ends, with its output in logPath.
 func Background(t testing.TB, logPath string, args ...string) (stop func()) {
 	t.Helper()
-	p, err := startProcess(append([]string{Binary(t)}, args...), logPath)
+	return BackgroundProgram(t, logPath, append([]string{Binary(t)}, args...)...)
+}
+
+// BackgroundProgram is Background for any program.
+func BackgroundProgram(t testing.TB, logPath string, command ...string) (stop func()) {
+	t.Helper()
+	p, err := startProcess(command, logPath)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,18 +21,48 @@ var layers = [][]string{
 	{"launch"},
 	{"node", "proxy"},
 	{"api"},
+	{"alert", "export", "backup"},
 	{"ingest", "query", "compactor", "retention", "web"},
-	{"crew", "balance"},
-	{"control", "replay", "dataset"},
+	{"worker", "balance"},
+	{"control", "replay", "writer"},
 	{"log", "blob"},
+	{"relational"},
 	{"shard", "engine", "event"},
-	{"sql", "block", "exact", "sketch"},
-	{"rpc", "certs", "disk", "cluster", "place", "fault"},
-	{"order", "wire", "value", "intern", "beat", "slack", "grow", "bubble"},
+	{"sql", "block", "exact", "sketch", "quota"},
+	{"flight", "pressure", "rpc", "certs", "disk", "cluster", "place"},
+	{"base"},
+}
+
+// innerLayers orders the packages within a folder in the same way. The folder's own
+// package is above them all.
+var innerLayers = map[string][][]string{
+	"query": {
+		{"fanout", "leaf", "passes", "spread"},
+		{"views"},
+		{"scan"},
+		{"blockcache"},
+		{"admit/sched", "admit/budget", "activity", "memo"},
+		{"admit/guard"},
+	},
+	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
+	"base": {
+		{"apierr", "elastic"},
+		{"beat", "crc32c", "duration", "grow", "intern", "login", "logtypes", "simtime", "value", "version", "wire", "words"},
+	},
+}
+
+// innerLayerOf returns -1 for a folder's own package, and false for one that is not listed.
+func innerLayerOf(pkg string) (layer int, listed bool) {
+	folder, inner, nested := strings.Cut(pkg, "/")
+	if !nested {
+		return -1, true
+	}
+	layer = slices.IndexFunc(innerLayers[folder], func(l []string) bool { return slices.Contains(l, inner) })
+	return layer, layer >= 0
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "sql", "engine", "block", "event", "exact", "sketch", "value", "log/core", "compactor/plan", "query/shelf"}
+var pure = []string{"shard", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "exact", "sketch", "base/value", "log/core", "compactor/plan"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")
@@ -45,6 +75,9 @@ func objection(dir, imported string) string {
 	to, toInternal := strings.CutPrefix(imported, module+"internal/")
 	fromFolder, fromLayer := layerOf(from)
 	toFolder, toLayer := layerOf(to)
+	fromInner, fromListed := innerLayerOf(from)
+	toInner, _ := innerLayerOf(to)
+	layered := innerLayers[fromFolder] != nil
 	switch {
 	case dir == "client" && strings.HasPrefix(imported, module):
 		return "the public client stands alone"
@@ -56,8 +89,14 @@ func objection(dir, imported string) string {
 		return "it must do no I/O"
 	case fromFolder == "log" && toInternal && (toFolder == "shard" || toFolder == "block"):
 		return "the log is handed its state machine, and knows nothing of blocks"
+	case toInternal && strings.HasPrefix(to, "engine/") && fromFolder != "engine":
+		return "the engine is used through its own package"
 	case toInternal && toFolder != fromFolder && toLayer <= fromLayer:
 		return "imports point down"
+	case layered && !fromListed:
+		return "give it a layer within its folder"
+	case layered && toInternal && toFolder == fromFolder && toInner <= fromInner:
+		return "imports point down within a folder too"
 	}
 	return ""
 }
@@ -89,12 +128,16 @@ func TestImportsPointDown(t *testing.T) {
 
 func TestTheRulesObject(t *testing.T) {
 	for dir, imported := range map[string]string{
-		"internal/query/scan": module + "internal/ingest",
-		"internal/blob":       module + "internal/replay",
-		"internal/log/core":   module + "internal/shard",
-		"internal/shard":      "os",
-		"internal/novel":      "fmt",
-		"client":              module + "internal/order",
+		"internal/query/scan":       module + "internal/ingest",
+		"internal/query/blockcache": module + "internal/query/scan",
+		"internal/engine/vector":    module + "internal/engine/agg",
+		"internal/query/views":      module + "internal/engine/dict",
+		"internal/query/novel":      "fmt",
+		"internal/blob":             module + "internal/replay",
+		"internal/log/core":         module + "internal/shard",
+		"internal/shard":            "os",
+		"internal/novel":            "fmt",
+		"client":                    module + "internal/base/logtypes",
 	} {
 		if objection(dir, imported) == "" {
 			t.Errorf("%s may import %s", dir, imported)

@@ -18,8 +18,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/test/logcluster"
 )
 
@@ -78,10 +78,10 @@ func (r *run) recordUnderFaults(rounds int) {
 			client := r.cluster.Client()
 			defer client.Close()
 			for n := 0; !r.over.Load() && !r.t.Failed(); n++ {
-				r.call(client, id, input{order.Shard(id % shards), verb(rand.IntN(3)), fmt.Sprint(id, "-", n)})
+				r.call(client, id, input{logtypes.Shard(id % shards), verb(rand.IntN(3)), fmt.Sprint(id, "-", n)})
 				time.Sleep(rand.N(10 * time.Millisecond))
 			}
-			r.call(client, id, input{shard: order.Shard(id % shards), verb: inspect})
+			r.call(client, id, input{shard: logtypes.Shard(id % shards), verb: inspect})
 		})
 	}
 	for range rounds {
@@ -102,7 +102,8 @@ func (r *run) call(client log.Log, id int, in input) {
 	switch in.verb {
 	case swap:
 		var a log.Appended
-		if a, err = client.Append(r.ctx, in.shard, []byte(in.value)); err == nil {
+		a, err = client.Append(r.ctx, in.shard, []byte(in.value))
+		if err == nil {
 			err = json.Unmarshal(a.Verdict, &out)
 		}
 	case inspect:

@@ -6,8 +6,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // register is a machine that holds one value. A record swaps in a new one,
@@ -20,14 +20,14 @@ type register struct {
 // outcome is the value that a call found, and where in the log.
 type outcome struct {
 	Value    string
-	Position order.Position
+	Position logtypes.Position
 }
 
-func newRegister(order.Shard) log.Machine { return &register{Verdicts: map[string]outcome{}} }
+func newRegister(logtypes.Shard) log.Machine { return &register{Verdicts: map[string]outcome{}} }
 
 func (r *register) Check([]byte) error { return nil }
 
-func (r *register) Apply(pos order.Position, _ order.Time, record []byte) ([]byte, error) {
+func (r *register) Apply(pos logtypes.Position, _ logtypes.Time, record []byte) ([]byte, error) {
 	value := string(record)
 	if _, repeat := r.Verdicts[value]; !repeat {
 		r.Verdicts[value], r.Value = outcome{r.Value, pos}, value
@@ -53,7 +53,7 @@ const (
 )
 
 type input struct {
-	shard order.Shard
+	shard logtypes.Shard
 	verb  verb
 	value string
 }

@@ -9,8 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/launch"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logclient"
 	"github.com/lanternwatch/shardlog/internal/log/logserver"
@@ -35,8 +34,9 @@ type Options struct {
 
 // Cluster is some log nodes. It is not safe for concurrent use.
 type Cluster struct {
-	Nodes []*Node
-	spec  log.Cluster
+	Nodes        []*Node
+	spec         log.Cluster
+	releasePorts func()
 }
 
 // Node is one log node, running or not.
@@ -53,7 +53,12 @@ var credentials = rpc.Config{Cluster: "logcluster", Secret: "only for tests on l
 // Start formats the nodes' folders and starts them.
 func Start(o Options) (*Cluster, error) {
 	c := &Cluster{spec: log.Cluster{Shards: o.Shards, Replicas: o.Replicas}}
-	for i, addr := range freeAddrs(o.Nodes) {
+	addrs, release, err := launch.ClaimAddresses(o.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	c.releasePorts = release
+	for i, addr := range addrs {
 		name := fmt.Sprintf("log-%d", i+1)
 		c.spec.Founders = append(c.spec.Founders, log.Member{Name: name, Host: name, Addr: addr})
 	}
@@ -73,18 +78,6 @@ func Start(o Options) (*Cluster, error) {
 		c.Nodes = append(c.Nodes, n)
 	}
 	return c, nil
-}
-
-// freeAddrs picks ports below the ephemeral range, so that no outgoing
-// connection takes one while its node is down.
-func freeAddrs(count int) (addrs []string) {
-	for len(addrs) < count {
-		if l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 10_000+rand.IntN(10_000))); err == nil {
-			defer l.Close()
-			addrs = append(addrs, l.Addr().String())
-		}
-	}
-	return addrs
 }
 
 // Client returns a new client, which the caller must close.
@@ -115,6 +108,7 @@ func (c *Cluster) Close() {
 	for _, n := range c.Nodes {
 		n.Kill()
 	}
+	c.releasePorts()
 }
 
 // Start runs the node on whatever its folder holds.
@@ -126,7 +120,8 @@ func (n *Node) Start() error {
 	spec, _ := json.Marshal(n.assignment)
 	cmd := exec.Command(self)
 	cmd.Env, cmd.Stderr = append(os.Environ(), assignmentVariable+"="+string(spec)), n.stderr
-	if n.ask, err = cmd.StdinPipe(); err != nil {
+	n.ask, err = cmd.StdinPipe()
+	if err != nil {
 		return err
 	}
 	stdout, err := cmd.StdoutPipe()
@@ -160,7 +155,8 @@ func (n *Node) Resume() error { return n.process.Process.Signal(syscall.SIGCONT)
 
 // Report asks a running node about itself.
 func (n *Node) Report() (r Report, err error) {
-	if _, err = io.WriteString(n.ask, "\n"); err == nil {
+	_, err = io.WriteString(n.ask, "\n")
+	if err == nil {
 		err = n.answers.Decode(&r)
 	}
 	if err != nil {

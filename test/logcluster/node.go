@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/logserver"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 const assignmentVariable = "SHARDLOG_LOGCLUSTER_NODE"
@@ -38,7 +38,7 @@ type Report struct {
 }
 
 // RunIfNode never returns if this process was started as a node.
-func RunIfNode(machine func(order.Shard) log.Machine) {
+func RunIfNode(machine func(logtypes.Shard) log.Machine) {
 	spec := os.Getenv(assignmentVariable)
 	if spec == "" {
 		return
@@ -50,7 +50,7 @@ func RunIfNode(machine func(order.Shard) log.Machine) {
 	os.Exit(0)
 }
 
-func runNode(spec string, machine func(order.Shard) log.Machine) error {
+func runNode(spec string, machine func(logtypes.Shard) log.Machine) error {
 	var a assignment
 	if err := json.Unmarshal([]byte(spec), &a); err != nil {
 		return err

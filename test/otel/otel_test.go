@@ -1,4 +1,4 @@
-// Package otel sends to a real cluster with OpenTelemetry's own SDK and exporters.
+// Package otel sends to a real cluster with OpenTelemetry's own SDK and exporters, and with Elastic's client.
 // It is a module of its own, so that they are no dependency of the product.
 package otel
 

@@ -45,7 +45,7 @@ func (f fixture) portals(t *testing.T) {
 		&pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{MaxRows: 2}, &pgproto3.Execute{MaxRows: 2})
 	exchange("34000", &pgproto3.Execute{}, bind, &pgproto3.Execute{})
 	exchange("08P01", &pgproto3.Bind{PreparedStatement: "s"})
-	exchange("22023", &pgproto3.Bind{PreparedStatement: "s", Parameters: [][]byte{[]byte("NaN")}})
+	exchange("ParseComplete 22023", &pgproto3.Parse{Query: "SELECT $1::numeric"}, &pgproto3.Bind{Parameters: [][]byte{[]byte("NaN")}})
 	exchange("22023", &pgproto3.Bind{PreparedStatement: "s", Parameters: [][]byte{{1, 2, 3}}, ParameterFormatCodes: []int16{1}})
 	exchange("08P01", &pgproto3.Bind{PreparedStatement: "s", Parameters: bind.Parameters, ResultFormatCodes: []int16{0, 0}}, &pgproto3.Execute{})
 	exchange("NoData EmptyQueryResponse", &pgproto3.Parse{Query: "-- ping"}, &pgproto3.Bind{}, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Execute{})

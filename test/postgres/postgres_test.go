@@ -67,7 +67,8 @@ func (f fixture) connect(t *testing.T, options string) *conn {
 	}
 	c := &conn{t: t}
 	cfg.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { c.notices = append(c.notices, n.Severity+" "+n.Message) }
-	if c.Conn, err = pgx.ConnectConfig(t.Context(), cfg); err != nil {
+	c.Conn, err = pgx.ConnectConfig(t.Context(), cfg)
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { c.Close(context.Background()) })
@@ -130,8 +131,15 @@ func TestPostgres(t *testing.T) {
 	t.Run("values", f.values)
 	t.Run("parameters", f.parameters)
 	t.Run("changing fields", f.changingFields)
+	t.Run("unknown fields", f.unknownFields)
 	t.Run("session", f.session)
+	t.Run("settings", f.settings)
 	t.Run("portals", f.portals)
+	t.Run("arrays", f.arrays)
+	t.Run("cursors", f.cursors)
+	t.Run("psql's commands", f.psqlCommands)
+	t.Run("python", f.python)
+	t.Run("jdbc", f.jdbc)
 	t.Run("psql", f.psql)
 	t.Run("grafana", f.grafana)
 	t.Run("logins", f.logins)
@@ -140,17 +148,13 @@ func TestPostgres(t *testing.T) {
 
 func (f fixture) values(t *testing.T) {
 	for _, mode := range []string{"cache_statement", "describe_exec", "exec", "simple_protocol"} {
-		c := f.connect(t, "?default_query_exec_mode="+mode)
-		c.want("3 18446744073709551617 -12345.678 0.1 2026-01-01T00:00:10.123456Z false 1 day 01:00:00",
+		c := f.connect(t, "?shardlog.unknown_fields=null&default_query_exec_mode="+mode)
+		c.want("3 18446744073709551617 -12345.678 0.1 2026-01-01T00:00:10.123456Z false 25:00:00",
 			"SELECT count(*), sum(big), min(ms), max(ms), min(time), bool_and(ok), interval '25 hours' FROM requests")
 		c.want("0.1 200 |0.0000001 200 <nil>|-12345.678 <nil> <nil>", `SELECT ms, code, "userId" FROM requests ORDER BY time`)
-		number := "$1"
-		if mode == "simple_protocol" { // in which pgx writes numbers into the text as strings
-			number += "::numeric"
-		}
-		c.want("2026-01-01T00:06:00Z 3 <nil> -12345.678 <nil> 200 200 <nil>", "SELECT * FROM requests WHERE big < "+number, 4)
+		c.want("2026-01-01T00:06:00Z 3 <nil> -12345.678 <nil> 200 200 <nil>", "SELECT * FROM requests WHERE big < $1", 4)
 		c.want("", "SELECT status FROM requests WHERE false")
-		c.want("1", "SELECT count(*) FROM requests WHERE service = $2 AND status >= "+number+";", 500, "cart")
+		c.want("1", "SELECT count(*) FROM requests WHERE service = $2 AND status >= $1;", 500, "cart")
 		c.want("42601", "SELECT FROM FROM")
 		c.want("42601", "DELETE FROM requests")
 		c.want("42P01", "SELECT x FROM nothing")
@@ -162,7 +166,7 @@ func (f fixture) values(t *testing.T) {
 }
 
 func (f fixture) parameters(t *testing.T) {
-	c := f.connect(t, "")
+	c := f.connect(t, "?shardlog.unknown_fields=null")
 	at := time.Date(2026, 1, 1, 0, 5, 0, 0, time.UTC)
 	const count = "SELECT count(*) FROM requests WHERE "
 	c.want("1", count+"service = $1", "200")
@@ -180,7 +184,17 @@ func (f fixture) parameters(t *testing.T) {
 	c.want("0", count+"absent = $1", 7)
 	c.want("1", count+"time > $1 - interval '1 hour'", at.Add(time.Hour))
 	c.want("cart 503", "SELECT service, max(status) AS worst FROM requests GROUP BY 1 HAVING worst > $1", 500)
-	c.want("42P18", count+"code = $1", 200)
+	c.want("2", count+"code = $1", 200)
+	c.want("2", count+"code = $1", "200")
+	c.want("2", count+"code = '200'")
+	c.want("1", count+"status IN ('503')")
+	c.want("1", count+"status >= '500'")
+	for declared, want := range map[uint32]string{0: "2", pgtype.UnknownOID: "2", pgtype.TextOID: "1", pgtype.Int4OID: "1"} {
+		got := c.PgConn().ExecParams(t.Context(), count+"code = $1", [][]byte{[]byte("200")}, []uint32{declared}, nil, nil).Read()
+		if got.Err != nil || string(got.Rows[0][0]) != want {
+			t.Errorf("a parameter of type %d counted %s, %v", declared, got.Rows, got.Err)
+		}
+	}
 	c.want("1", count+"code = $1::int", 200)
 	c.want("1", count+"code = $1::text", "200")
 	c.want("2026-01-01T00:00:00Z 503", "SELECT date_bin($1, time, $2), percentile_disc($3) WITHIN GROUP (ORDER BY status) FROM requests GROUP BY 1 HAVING count(*) > $4 LIMIT $5",
@@ -190,11 +204,13 @@ func (f fixture) parameters(t *testing.T) {
 
 // A prepared statement must never answer under columns that no longer hold.
 func (f fixture) changingFields(t *testing.T) {
-	c := f.connect(t, "")
+	c := f.connect(t, "?shardlog.unknown_fields=null")
 	f.send(t, "changing", `{"time":1,"x":1}`)
 	const all, later = "SELECT x FROM changing ORDER BY time", "SELECT count(*) FROM changing WHERE y = $1"
 	c.want("1", all)
 	c.want("0", later, 5)
+	const numbers = "SELECT count(*) FROM changing WHERE x = $1"
+	c.want("1", numbers, 1)
 	r := f.send(t, "changing", `{"time":2,"x":"two","y":5}`)
 	c.want("0A000", all)
 	c.want("1|two", all)
@@ -202,6 +218,9 @@ func (f fixture) changingFields(t *testing.T) {
 	if p := c.provenance(); p.Positions[r.Shard] < r.Position {
 		t.Errorf("got %v after %+v", p, r)
 	}
+	// The client was told to send a number, but its parameter is still untyped.
+	f.send(t, "changing", `{"time":3,"x":"1"}`)
+	c.want("2", numbers, 1)
 }
 
 func (f fixture) session(t *testing.T) {
@@ -215,7 +234,8 @@ func (f fixture) session(t *testing.T) {
 	c.want("25P02", "SELECT 1")
 	c.want("", "ROLLBACK")
 	c.want("", "SET client_min_messages TO warning")
-	if c.want("3", "SELECT count(*) FROM requests"); c.notices != nil {
+	c.want("3", "SELECT count(*) FROM requests")
+	if c.notices != nil {
 		t.Errorf("got the notices %q", c.notices)
 	}
 	c.want(`x as "table" from information_schema.tables`, `SELECT 'x as "table" from information_schema.tables'`)
@@ -230,7 +250,7 @@ func (f fixture) psql(t *testing.T) {
 		t.Skip("psql is not installed")
 	}
 	cmd := exec.Command("psql", "-XAtq", "-v", "ON_ERROR_STOP=1", f.url("acme", f.token))
-	cmd.Stdin = strings.NewReader("SELECT sum(big), min(time) FROM requests \\; SELECT ';';\n\\dt\nSELECT version();\n")
+	cmd.Stdin = strings.NewReader("SET shardlog.report_positions = on;\nSELECT sum(big), min(time) FROM requests \\; SELECT ';';\n\\dt\nSELECT version();\n")
 	var notices strings.Builder
 	cmd.Stderr = &notices
 	out, err := cmd.Output()
@@ -303,4 +323,20 @@ func (f fixture) outage(t *testing.T) {
 	}
 	c.want("", "SET statement_timeout = '50ms'")
 	c.want("57014", count)
+}
+
+// Grafana shows no warnings, so on this port a mistyped name must not count zero.
+func (f fixture) unknownFields(t *testing.T) {
+	c := f.connect(t, "")
+	const typo = "SELECT count(*) FROM requests WHERE statuss >= 500"
+	c.want("42703", typo)
+	c.want("1", "SELECT count(*) FROM requests WHERE requests.status = 503")
+	c.want("503", "SELECT requests.status FROM requests WHERE requests.status > $1", 200)
+	c.want("error", "SHOW shardlog.unknown_fields")
+	c.want("", "SET shardlog.unknown_fields = 'null'")
+	c.want("0", typo)
+	c.want("42703", "SELECT count(userId) FROM requests")
+	c.want("", "RESET shardlog.unknown_fields")
+	c.want("42703", typo)
+	f.connect(t, "?options=-c%20shardlog.unknown_fields%3Dnull").want("0", typo)
 }

@@ -12,19 +12,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/compactor"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/crew"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logclient"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
@@ -91,7 +91,7 @@ func newGate[R shard.Record](g *guest) *gate[R] {
 	return &gate[R]{Log: g.log, test: g.Context(), held: make(chan R, 1), opened: make(chan struct{}), verdicts: make(chan shard.Verdict, 1)}
 }
 
-func (g *gate[R]) Append(ctx context.Context, s order.Shard, record []byte) (log.Appended, error) {
+func (g *gate[R]) Append(ctx context.Context, s logtypes.Shard, record []byte) (log.Appended, error) {
 	decoded, _ := shard.Decode(record)
 	r, gated := decoded.(R)
 	switch {
@@ -126,7 +126,7 @@ func (g *gate[R]) open() shard.Verdict {
 func (g *guest) compactor(name string) (*gate[*shard.Compaction], *shard.Compaction) {
 	gate := newGate[*shard.Compaction](g)
 	n := compactor.New(compactor.Config{
-		Name: name, Members: []crew.Member{{Name: name}}, Log: gate, Blobs: g.blobs, Layout: g.layout, Hurry: true,
+		Name: name, Members: []worker.Member{{Name: name}}, Log: gate, Blobs: g.blobs, Layout: g.layout, Hurry: true,
 	}, quiet, nil)
 	g.background(func(ctx context.Context) { _ = n.Run(ctx) })
 	select {
@@ -140,12 +140,13 @@ func (g *guest) compactor(name string) (*gate[*shard.Compaction], *shard.Compact
 
 // ingester returns a function that saves one event in a record of its own.
 func (g *guest) ingester(through log.Log) func(time.Time) {
-	n := ingest.New(ingest.Config{Log: through, Blobs: g.blobs, Shards: int(g.layout.Shards), JoinWait: -1, SaveTimeout: harness.Patience}, quiet, nil)
+	n := ingest.New(ingest.Config{Log: through, Blobs: g.blobs, Shards: int(g.layout.Shards), Linger: -1, SaveTimeout: harness.Patience}, quiet, nil)
 	g.background(func(ctx context.Context) { _ = n.Run(ctx) })
 	return func(at time.Time) {
 		b, body := newBatch(1, func() time.Time { return at })
 		r, err := n.Ingest(g.Context(), ingest.Tenant{ID: g.tenant}, ingest.Request{Dataset: name, Format: event.NDJSON, Body: bytes.NewReader(body)})
-		if b.receipt = (client.Receipt{Shard: int(r.Shard), Position: uint64(r.Position)}); g.ok(err) {
+		b.receipt = (client.Receipt{Shard: int(r.Shard), Position: uint64(r.Position)})
+		if g.ok(err) {
 			g.saved(b)
 		}
 	}

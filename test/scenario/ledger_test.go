@@ -122,7 +122,8 @@ func (l *ledger) send(events int, at func() time.Time) (again func()) {
 	b, body := newBatch(events, at)
 	request := client.Batch{Body: body, Key: client.NewKey()}
 	var err error
-	if b.receipt, err = l.client.Send(l.Context(), name, request); l.ok(err) {
+	b.receipt, err = l.client.Send(l.Context(), name, request)
+	if l.ok(err) {
 		l.saved(b)
 	}
 	return func() {

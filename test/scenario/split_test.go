@@ -25,7 +25,7 @@ func split(t *testing.T, autoscale bool) {
 	shards := sized(128, 8192)
 	// The first load is a third of what makes a partition split.
 	l := start(t, client.Settings{Partitions: 32, Autoscale: &autoscale}, fmt.Sprint("--shards=", shards), "--query=3", "--ingest=2", "--partition-rate=60")
-	var events, repeats, longest atomic.Int64
+	var events, repeats, longest, slowestAnswer atomic.Int64
 	var mu sync.Mutex
 	var earlier []func()
 	write := func() {
@@ -41,22 +41,31 @@ func split(t *testing.T, autoscale bool) {
 	d.every(64, time.Second, write)
 	d.every(4, 50*time.Millisecond, func() {
 		again := func() {}
-		if mu.Lock(); len(earlier) > 0 {
+		mu.Lock()
+		if len(earlier) > 0 {
 			again = earlier[rand.IntN(len(earlier))]
 			repeats.Add(1)
 		}
 		mu.Unlock()
 		again()
 	})
-	d.every(2, 300*time.Millisecond, func() { l.ask(l.client) })
+	d.every(2, 300*time.Millisecond, func() {
+		began := time.Now()
+		l.ask(l.client)
+		mu.Lock()
+		defer mu.Unlock()
+		slowestAnswer.Store(max(slowestAnswer.Load(), int64(time.Since(began))))
+	})
 	d.every(1, 200*time.Millisecond, func() { pause(l.Role("query")[rand.IntN(3)], rand.N(time.Second)) })
 	phase := func(what string, change func()) {
 		began := time.Now()
 		longest.Store(0)
+		slowestAnswer.Store(0)
 		change()
 		took := time.Since(began)
 		time.Sleep(sized(3*time.Second, 10*time.Second))
-		t.Logf("%s: done after %v; the slowest batch waited %v", what, took.Round(time.Millisecond), time.Duration(longest.Load()).Round(time.Millisecond))
+		t.Logf("%s: done after %v; the slowest batch waited %v, and the slowest answer %v", what, took.Round(time.Millisecond),
+			time.Duration(longest.Load()).Round(time.Millisecond), time.Duration(slowestAnswer.Load()).Round(time.Millisecond))
 	}
 	awaitWidth := func(least, most int) {
 		harness.Eventually(t, "the width", func() error {
@@ -80,7 +89,8 @@ func split(t *testing.T, autoscale bool) {
 	})
 	phase("shrinking", func() {
 		surge.stop()
-		if events.Store(1); autoscale {
+		events.Store(1)
+		if autoscale {
 			awaitWidth(32, 32)
 		} else {
 			l.configure(client.Settings{Partitions: 32})

@@ -14,10 +14,10 @@ import (
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/blob"
-	"github.com/lanternwatch/shardlog/internal/crew"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/retention"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
@@ -29,7 +29,7 @@ type refusing struct {
 
 func (s *refusing) Put(ctx context.Context, name string, data []byte) error {
 	if s.refuse.Load() {
-		return blob.ErrFull
+		return errors.New("the store is away") // A full one would not keep the log from being trimmed.
 	}
 	return s.Store.Put(ctx, name, data)
 }
@@ -51,7 +51,7 @@ func newTakeover(t *testing.T) *takeover {
 		k.records /= 4
 	}
 	worker := retention.New(retention.Config{
-		Name: "worker", Members: []crew.Member{{Name: "worker"}}, Log: g.log, Blobs: k.store, Layout: g.layout, Hurry: true,
+		Name: "worker", Members: []worker.Member{{Name: "worker"}}, Log: g.log, Blobs: k.store, Layout: g.layout, Hurry: true,
 	}, quiet, k.worker)
 	g.background(func(ctx context.Context) { _ = worker.Run(ctx) })
 	g.send(100, time.Now)
@@ -138,7 +138,8 @@ func TestTakeoverAgainstTrimming(t *testing.T) {
 	d.stop()
 	replayed, _ := k.node.Metric("shardlog_replayed_records_total")
 	gaps, _ := k.node.Metric("shardlog_replay_restarts_total")
-	if t.Logf("replayed %.0f records with %.0f restarts", replayed, gaps); replayed < float64(k.records) && gaps == 0 {
+	t.Logf("replayed %.0f records with %.0f restarts", replayed, gaps)
+	if replayed < float64(k.records) && gaps == 0 {
 		t.Error("the node was spared the replay")
 	}
 	k.check()

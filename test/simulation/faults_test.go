@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // longPause outlasts every timer under Hurry.
@@ -74,7 +74,7 @@ type faultyLog struct {
 	net *network
 }
 
-func (l faultyLog) Append(ctx context.Context, s order.Shard, record []byte) (log.Appended, error) {
+func (l faultyLog) Append(ctx context.Context, s logtypes.Shard, record []byte) (log.Appended, error) {
 	resent, forever := false, context.WithoutCancel(ctx)
 	if !l.net.healed.Load() {
 		switch l.net.below(30) {
@@ -93,7 +93,8 @@ func (l faultyLog) Append(ctx context.Context, s order.Shard, record []byte) (lo
 		return log.Appended{}, log.ErrUnavailable
 	}
 	a, err := l.Log.Append(forever, s, record)
-	if a.Resent = resent; err == nil && !l.net.cross(ctx) {
+	a.Resent = resent
+	if err == nil && !l.net.cross(ctx) {
 		return log.Appended{}, log.ErrUnavailable
 	}
 	return a, err

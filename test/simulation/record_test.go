@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/ingest"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query"
 )
 
@@ -26,7 +26,7 @@ type batch struct {
 
 type deletion struct {
 	matches   func(sent) bool
-	positions map[order.Shard]order.Position
+	positions map[logtypes.Shard]logtypes.Position
 }
 
 // answer has each event's count, by id.
@@ -45,10 +45,10 @@ type record struct {
 	deletions []deletion
 	answers   []answer
 	// seen has the highest position of each shard in any reply so far.
-	seen map[order.Shard]order.Position
+	seen map[logtypes.Shard]logtypes.Position
 }
 
-func (r *record) note(positions map[order.Shard]order.Position, add func()) {
+func (r *record) note(positions map[logtypes.Shard]logtypes.Position, add func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for s, pos := range positions {
@@ -58,7 +58,7 @@ func (r *record) note(positions map[order.Shard]order.Position, add func()) {
 }
 
 // before returns what a query sent now must cover.
-func (r *record) before() (map[order.Shard]order.Position, []batch) {
+func (r *record) before() (map[logtypes.Shard]logtypes.Position, []batch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return maps.Clone(r.seen), r.batches

@@ -18,21 +18,21 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
-	"github.com/lanternwatch/shardlog/internal/bubble"
 	"github.com/lanternwatch/shardlog/internal/compactor"
-	"github.com/lanternwatch/shardlog/internal/crew"
-	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/retention"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 var seeds = flag.Uint64("seeds", 12, "how many seeds to simulate")
@@ -48,7 +48,7 @@ var (
 	layout = shard.Layout{Shards: shards}
 	link   = rpc.Config{Cluster: "simulation", Secret: "a secret that is long enough"}
 	quiet  = slog.New(slog.DiscardHandler)
-	writer = ingest.Tenant{ID: 1}
+	tenant = ingest.Tenant{ID: 1}
 	reader = query.Tenant{ID: 1}
 )
 
@@ -92,7 +92,7 @@ func TestRolesUnderFaults(t *testing.T) {
 		for seed := range *seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				bubble.Test(t, func(t *testing.T) { simulate(t, seed, all) })
+				simtime.Test(t, func(t *testing.T) { simulate(t, seed, all) })
 			})
 		}
 	})
@@ -101,7 +101,8 @@ func TestRolesUnderFaults(t *testing.T) {
 		"compaction_restamped_blocks_total", "readers_evicted_total", "orphans_collected_total",
 		"checkpoint_loads_total loaded", "retention_deletes_total", "answers",
 	} {
-		if t.Logf("%s: %.0f", race, all.counts[race]); all.counts[race] == 0 {
+		t.Logf("%s: %.0f", race, all.counts[race])
+		if all.counts[race] == 0 {
 			t.Errorf("%s never happened", race)
 		}
 	}
@@ -109,8 +110,8 @@ func TestRolesUnderFaults(t *testing.T) {
 
 func simulate(t *testing.T, seed uint64, all *totals) {
 	w := &world{t: t, net: &network{dice: newDice(seed, 0)}, blobs: blobtest.NewStore(), totals: all}
-	w.record.seen = map[order.Shard]order.Position{}
-	w.logs = logtest.New(func(s order.Shard) log.Machine { return shard.NewMachine(layout, s) })
+	w.record.seen = map[logtypes.Shard]logtypes.Position{}
+	w.logs = logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
 	w.log = faultyLog{w.logs, w.net}
 	w.logs.SetHook(func(ctx context.Context, call logtest.Call) error {
 		if call.Method == "Append" || w.net.cross(ctx) {
@@ -139,7 +140,8 @@ func simulate(t *testing.T, seed uint64, all *totals) {
 	w.net.late.Wait()
 	time.Sleep(2 * longPause)
 	answered := len(w.record.answers)
-	if w.read(newDice(seed, 1)); len(w.record.answers) == answered {
+	w.read(newDice(seed, 1))
+	if len(w.record.answers) == answered {
 		t.Error("no answer once healed")
 	}
 	for _, a := range w.record.answers {
@@ -156,7 +158,7 @@ func simulate(t *testing.T, seed uint64, all *totals) {
 func (w *world) startNodes(ctx context.Context, seed uint64, nodes *sync.WaitGroup) {
 	peers := rpc.NewPool(link) // unused: each query node believes that it is alone
 	context.AfterFunc(ctx, func() { peers.Close() })
-	workers := func(role string) []crew.Member { return []crew.Member{{Name: role + "0"}, {Name: role + "1"}} }
+	workers := func(role string) []worker.Member { return []worker.Member{{Name: role + "0"}, {Name: role + "1"}} }
 	for i := range 2 {
 		// The second node of each role has a clock that is hours off.
 		now := func() time.Time { return time.Now().Add(time.Duration(i*(int(seed%3)-1)) * 5 * time.Hour) }
@@ -220,10 +222,11 @@ func (w *world) persist(d *dice, send func(context.Context, *ingest.Node) error)
 	for began := time.Now(); time.Since(began) < time.Hour; time.Sleep(100 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(w.t.Context(), 5*time.Second)
 		err := send(ctx, w.ingest[d.below(2)])
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return
 		}
-		if code := fault.From(err).Code; code != fault.Unavailable && code != fault.Timeout && code != fault.OverLimit {
+		if code := apierr.From(err).Code; code != apierr.Unavailable && code != apierr.Timeout && code != apierr.OverLimit {
 			w.t.Error(err)
 			return
 		}
@@ -247,18 +250,20 @@ func (w *world) write(d *dice) {
 		key = fmt.Sprint("key", b.events[0].id)
 	}
 	send := func(ctx context.Context, n *ingest.Node) (err error) {
-		b.receipt, err = n.Ingest(ctx, writer, ingest.Request{Dataset: name, Key: key, Format: event.NDJSON, Body: strings.NewReader(body.String())})
-		if b.unknown = err != nil && key == ""; b.unknown {
+		b.receipt, err = n.Ingest(ctx, tenant, ingest.Request{Dataset: name, Key: key, Format: event.NDJSON, Body: strings.NewReader(body.String())})
+		b.unknown = err != nil && key == ""
+		if b.unknown {
 			return nil
 		}
 		return err
 	}
 	w.persist(d, send)
-	w.record.note(map[order.Shard]order.Position{b.receipt.Shard: b.receipt.Position}, func() { w.record.batches = append(w.record.batches, b) })
+	w.record.note(map[logtypes.Shard]logtypes.Position{b.receipt.Shard: b.receipt.Position}, func() { w.record.batches = append(w.record.batches, b) })
 	if first := b.receipt; key != "" && d.below(5) == 0 {
 		time.Sleep(d.upTo(5 * time.Second))
 		first.Duplicate = true
-		if w.persist(d, send); b.receipt != first {
+		w.persist(d, send)
+		if b.receipt != first {
 			w.t.Errorf("a repeat got %+v, want %+v", b.receipt, first)
 		}
 	}
@@ -276,7 +281,7 @@ func (w *world) delete(d *dice) {
 	}
 	key := fmt.Sprint("delete", w.nextID.Add(1))
 	w.persist(d, func(ctx context.Context, n *ingest.Node) (err error) {
-		del.positions, err = n.Delete(ctx, writer, name, where, key)
+		del.positions, err = n.Delete(ctx, tenant, ingest.Deletion{Dataset: name, Where: where, Key: key})
 		return err
 	})
 	w.record.note(del.positions, func() { w.record.deletions = append(w.record.deletions, del) })
@@ -288,7 +293,7 @@ func (w *world) configure(d *dice) {
 	width, keep := shard.Width(1)<<d.below(5), []time.Duration{shortRetention, 30 * time.Second, 0}[d.below(3)]
 	ctx, cancel := context.WithTimeout(w.t.Context(), d.upTo(2*time.Second))
 	defer cancel()
-	_, _ = w.ingest[d.below(2)].Configure(ctx, writer, name, dataset.Change{Partitions: &width, Retention: &keep})
+	_, _ = w.ingest[d.below(2)].Configure(ctx, tenant, name, writer.Change{Partitions: &width, Retention: &keep})
 }
 
 func (w *world) read(d *dice) {
@@ -297,7 +302,7 @@ func (w *world) read(d *dice) {
 		SQL: "SELECT id, count(*) FROM events GROUP BY id", AllowPartial: d.below(2) == 0, Timeout: 5 * time.Second,
 	})
 	if err != nil {
-		if fault.Is(err, fault.NotFound) && slices.ContainsFunc(acknowledged, func(b batch) bool { return !b.unknown }) {
+		if apierr.Is(err, apierr.NotFound) && slices.ContainsFunc(acknowledged, func(b batch) bool { return !b.unknown }) {
 			w.t.Error(err)
 		}
 		return
@@ -318,14 +323,14 @@ func (w *world) read(d *dice) {
 func (w *world) checkEverythingDrains() {
 	width, keep := shard.Width(1), time.Second
 	w.persist(newDice(0, 0), func(ctx context.Context, n *ingest.Node) error {
-		_, err := n.Configure(ctx, writer, name, dataset.Change{Partitions: &width, Retention: &keep})
+		_, err := n.Configure(ctx, tenant, name, writer.Change{Partitions: &width, Retention: &keep})
 		return err
 	})
 	time.Sleep(2 * time.Minute)
 	if left := w.blobs.Names(); len(left) > 2*shards {
-		w.t.Errorf("%d blobs are left, more than two checkpoints a shard", len(left))
+		w.t.Errorf("%d blobs are left, more than two checkpoints a shard: %q", len(left), left)
 	}
-	for s := range order.Shard(shards) {
+	for s := range logtypes.Shard(shards) {
 		if n := w.logs.Len(s); n > 40 {
 			w.t.Errorf("shard %d keeps %d records", s, n)
 		}

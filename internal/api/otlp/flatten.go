@@ -13,8 +13,9 @@ import (
 	traces "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 const (
@@ -37,7 +38,7 @@ var (
 
 // flattener writes each record as a line of JSON. What it writes depends on the request alone.
 type flattener struct {
-	held *holding
+	held *intake.Reservation
 	out  []byte
 	work int
 	err  error // ends the request
@@ -52,7 +53,9 @@ type flattener struct {
 	reason   string // why it is rejected
 }
 
-func newFlattener(held *holding) *flattener { return &flattener{held: held, names: map[string]bool{}} }
+func newFlattener(held *intake.Reservation) *flattener {
+	return &flattener{held: held, names: map[string]bool{}}
+}
 
 func (f *flattener) addAll(request proto.Message) error {
 	logData, _ := request.(*logs.LogsData)
@@ -166,7 +169,8 @@ func (f *flattener) finish(own []*common.KeyValue, scope *common.Instrumentation
 	f.attributes("attributes.", "", own)
 	f.attributes("scope.attributes.", "", scope.GetAttributes())
 	f.attributes("resource.", "", resource)
-	if f.raw("}\n"); f.reason != "" {
+	f.raw("}\n")
+	if f.reason != "" {
 		f.out = f.out[:f.start]
 		f.rejected++
 		f.firstReason = cmp.Or(f.firstReason, "a record was rejected because "+f.reason)

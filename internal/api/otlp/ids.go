@@ -20,7 +20,8 @@ func readHexIDs(request proto.Message) (err error) {
 				continue
 			}
 			var bad error
-			if *id, bad = hex.DecodeString(base64.StdEncoding.EncodeToString(*id)); bad != nil {
+			*id, bad = hex.DecodeString(base64.StdEncoding.EncodeToString(*id))
+			if bad != nil {
 				err = errors.New("a trace or span id is not hex")
 			}
 		}

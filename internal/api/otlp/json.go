@@ -6,8 +6,8 @@ import (
 
 	common "go.opentelemetry.io/proto/otlp/common/v1"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // room reports whether n bytes should be written, and makes space for them.
@@ -18,7 +18,7 @@ func (f *flattener) room(n int) bool {
 	if f.err != nil || f.reason != "" {
 		return false
 	}
-	f.out, f.err = f.held.extend(f.out, n)
+	f.out, f.err = f.held.Extend(f.out, n)
 	return f.err == nil
 }
 
@@ -34,7 +34,8 @@ func (f *flattener) write(v value.Value) {
 	most := scalarBytes
 	if v.Kind() == value.KindString && f.room(0) {
 		for _, c := range []byte(v.Str()) {
-			if most++; c < ' ' || c == '"' || c == '\\' {
+			most++
+			if c < ' ' || c == '"' || c == '\\' {
 				most += escapeBytes - 1
 			}
 		}

@@ -18,9 +18,10 @@ import (
 	resource "go.opentelemetry.io/proto/otlp/resource/v1"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/fault"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 )
 
@@ -47,14 +48,14 @@ func (s *sink) post(signal int, contentType, encoding string, body []byte) *http
 	w, r := httptest.NewRecorder(), httptest.NewRequest("POST", "/", bytes.NewReader(body))
 	r.Header.Set("Content-Type", contentType)
 	r.Header.Set("Content-Encoding", encoding)
-	receiver := NewReceiver(s, 1<<20)
-	if outcome, err := receiver.Export(Signals[signal], r, ingest.Tenant{ID: 1}); err != nil {
+	receiver := intake.New(s, 1<<20, nil, nil)
+	if outcome, err := Export(receiver, Signals[signal], r, ingest.Tenant{ID: 1}); err != nil {
 		WriteError(w, r, err)
 	} else {
 		outcome.ServeHTTP(w, r)
 	}
-	if receiver.memory.used != 0 {
-		s.t.Errorf("%d bytes are still held", receiver.memory.used)
+	if receiver.Reserved() != 0 {
+		s.t.Errorf("%d bytes are still held", receiver.Reserved())
 	}
 	return w
 }
@@ -120,8 +121,8 @@ func TestAKeyGoesByTheDecompressedBytes(t *testing.T) {
 
 func TestPassingFailuresAreRetried(t *testing.T) {
 	for err, want := range map[error]int{
-		errors.New("anything"): 503, fault.New(fault.Internal, ""): 503, fault.New(fault.Timeout, ""): 503, fault.New(fault.RequestTimeout, ""): 503,
-		fault.New(fault.OverLimit, ""): 429, fault.New(fault.BadEvent, ""): 400, fault.New(fault.KeyReused, ""): 200,
+		errors.New("anything"): 503, apierr.New(apierr.Internal, ""): 503, apierr.New(apierr.Timeout, ""): 503, apierr.New(apierr.RequestTimeout, ""): 503,
+		apierr.New(apierr.OverLimit, ""): 429, apierr.New(apierr.BadEvent, ""): 400, apierr.New(apierr.KeyReused, ""): 200,
 	} {
 		w := (&sink{t: t, err: err}).post(0, asJSON, "", []byte(someLogs))
 		if w.Code != want || (w.Header().Get("Retry-After") != "") != (want > 400) {
@@ -183,25 +184,6 @@ func TestHostileRequests(t *testing.T) {
 		encodeLogs([]*common.KeyValue{attribute("k", strings.Repeat("x", 1<<20))}, make([]*logs.LogRecord, 100_000)...))
 }
 
-func TestOneTenantCannotTakeAllMemory(t *testing.T) {
-	m := newMemory(1000)
-	for i := 0; m.open(1).grow(100) == nil; i++ {
-		if i == 10 {
-			t.Fatal("there is no limit")
-		}
-	}
-	if err := m.open(2).grow(100); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestOneRequestCannotTakeAllMemory(t *testing.T) {
-	held := newMemory(128 << 20).open(1)
-	if err := held.grow(leastRequestBytes); err != nil || !fault.Is(held.grow(1), fault.TooLarge) {
-		t.Errorf("%d bytes are held: %v", held.bytes, err)
-	}
-}
-
 // Whatever is accepted must be a batch that ingest accepts too.
 func FuzzExport(f *testing.F) {
 	f.Add(false, true, []byte(someLogs))
@@ -221,27 +203,14 @@ func BenchmarkConvert(b *testing.B) {
 		}
 	}
 	body := encodeLogs([]*common.KeyValue{attribute("service.name", "cart"), attribute("host.name", "web-17")}, records...)
+	in, r := intake.New(nil, 1<<30, nil, nil), httptest.NewRequest("POST", "/", nil)
 	for b.Loop() {
-		held, request := newMemory(1<<30).open(1), new(logs.LogsData)
-		keyOf(Signals[0], protobufForm, "", body)
+		held, request := in.Reserve(ingest.Tenant{ID: 1}), new(logs.LogsData)
+		intake.Key(intake.OTLP, "", r, body)
 		if err := errors.Join(decode(body, protobufForm, request, held), newFlattener(held).addAll(request)); err != nil {
 			b.Fatal(err)
 		}
+		held.Release()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(records)), "ns/record")
-}
-
-func TestOneTenantCannotTakeAllProcessors(t *testing.T) {
-	turns, nothing := newTurns(1), func() error { return nil }
-	gone, cancel := context.WithCancel(t.Context())
-	cancel()
-	err := turns.run(t.Context(), 1, func() error {
-		if turns.run(gone, 1, nothing) == nil {
-			t.Error("a second conversion ran beside the first")
-		}
-		return turns.run(t.Context(), 2, nothing)
-	})
-	if err != nil || len(turns.tenants) != 0 {
-		t.Error(err, turns.tenants)
-	}
 }

@@ -7,11 +7,11 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 )
 
 // gRPC's codes.
@@ -24,38 +24,30 @@ const (
 	unauthenticated   = 16
 )
 
-type status struct{ http, grpc int }
-
-// statusOf leaves the rest to 503. Clients retry that, whereas a 500 or 408 would lose the batch.
-var statusOf = map[fault.Code]status{
-	fault.BadRequest:           {http.StatusBadRequest, invalidArgument},
-	fault.BadEvent:             {http.StatusBadRequest, invalidArgument},
-	fault.Unauthorized:         {http.StatusUnauthorized, unauthenticated},
-	fault.Forbidden:            {http.StatusForbidden, permissionDenied},
-	fault.TooLarge:             {http.StatusRequestEntityTooLarge, resourceExhausted},
-	fault.UnsupportedMediaType: {http.StatusUnsupportedMediaType, unimplemented},
-	fault.OverLimit:            {http.StatusTooManyRequests, unavailable},
+var grpcCodes = map[int]int{
+	http.StatusBadRequest:            invalidArgument,
+	http.StatusUnauthorized:          unauthenticated,
+	http.StatusForbidden:             permissionDenied,
+	http.StatusRequestEntityTooLarge: resourceExhausted,
+	http.StatusUnsupportedMediaType:  unimplemented,
+	http.StatusUnprocessableEntity:   resourceExhausted,
+	http.StatusTooManyRequests:       unavailable,
+	http.StatusServiceUnavailable:    unavailable,
 }
 
 // WriteError answers a request with err, in the request's own form.
 func WriteError(w http.ResponseWriter, r *http.Request, err error) {
-	f, form := fault.From(err), formOf(r)
-	s, ok := statusOf[f.Code]
-	if !ok {
-		s = status{http.StatusServiceUnavailable, unavailable}
-	}
-	message := strings.ToValidUTF8(f.Error(), "?")
-	if s.grpc == unavailable {
-		w.Header().Set("Retry-After", strconv.Itoa(int(max(1, (f.RetryAfter+time.Second-1)/time.Second))))
-	}
+	f, form := apierr.From(err), formOf(r)
+	status := intake.PrepareFailure(w.Header(), f)
+	code, message := grpcCodes[status], strings.ToValidUTF8(f.Error(), "?")
 	switch form {
 	case grpcForm:
-		writeGRPC(w, nil, s.grpc, message)
+		writeGRPC(w, nil, code, message)
 	case protobufForm:
-		writeReply(w, form, s.http, appendNumberAndText(nil, s.grpc, message))
+		writeReply(w, form, status, appendNumberAndText(nil, code, message))
 	default:
-		body, _ := json.Marshal(map[string]any{"code": s.grpc, "message": message})
-		writeReply(w, form, s.http, body)
+		body, _ := json.Marshal(map[string]any{"code": code, "message": message})
+		writeReply(w, form, status, body)
 	}
 }
 
@@ -98,7 +90,7 @@ func writeReply(w http.ResponseWriter, f form, httpStatus int, body []byte) {
 func writeGRPC(w http.ResponseWriter, frame []byte, code int, message string) {
 	h := w.Header()
 	h.Set("Content-Type", "application/grpc")
-	h.Set("Grpc-Accept-Encoding", "gzip,zstd")
+	h.Set("Grpc-Accept-Encoding", "gzip,zstd,snappy")
 	h.Set("Trailer", "Grpc-Status, Grpc-Message")
 	w.WriteHeader(http.StatusOK)
 	_, _ = w.Write(frame)                     // the client has left

@@ -1,23 +1,18 @@
 package otlp
 
 import (
-	"bytes"
 	"encoding/binary"
-	"errors"
-	"io"
 	"net/http"
 	"strings"
-	"unicode/utf8"
 
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/fault"
 )
 
 const (
@@ -27,16 +22,12 @@ const (
 	bytesPerMessage = 160
 	// maxNesting is in messages, of which a level of an attribute takes up to three.
 	maxNesting = 8 + 3*event.MaxDepth
-
-	readBytes       = 16 << 10
-	gzipStateBytes  = 64 << 10
-	zstdWindowBytes = 8 << 20
 )
 
 var (
-	errTooLarge = fault.New(fault.TooLarge, "a request may be %d MiB, decompressed and as events, and have %d messages: send smaller batches",
+	errTooLarge = apierr.New(apierr.TooLarge, "a request may be %d MiB, decompressed and as events, and have %d messages: send smaller batches",
 		event.MaxBodyBytes>>20, maxMessages)
-	errMalformed = fault.New(fault.BadRequest, "the body is not an OTLP request, or is nested too deeply")
+	errMalformed = apierr.New(apierr.BadRequest, "the body is not an OTLP request, or is nested too deeply")
 )
 
 // form is how a request is spelt, and so how its reply must be.
@@ -63,16 +54,13 @@ func formOf(r *http.Request) form {
 }
 
 // receive returns the request's message, and how it is compressed.
-func receive(r *http.Request, f form, held *holding) ([]byte, string, error) {
+func receive(r *http.Request, f form, held *intake.Reservation) ([]byte, string, error) {
 	if f == unknownForm {
-		return nil, "", fault.New(fault.UnsupportedMediaType, "Content-Type must be application/x-protobuf or application/json")
+		return nil, "", apierr.New(apierr.UnsupportedMediaType, "Content-Type must be application/x-protobuf or application/json")
 	}
-	if r.ContentLength > event.MaxBodyBytes {
-		return nil, "", errTooLarge
-	}
-	sent, err := readAll(r.Body, held)
+	sent, err := held.Read(r)
 	if err != nil {
-		return nil, "", err // one that is no fault says to try again
+		return nil, "", err
 	}
 	encoding := r.Header.Get("Content-Encoding")
 	if f == grpcForm {
@@ -80,7 +68,8 @@ func receive(r *http.Request, f form, held *holding) ([]byte, string, error) {
 		if len(sent) < 5 || sent[0] > 1 || int(binary.BigEndian.Uint32(sent[1:])) != len(sent)-5 {
 			return nil, "", errMalformed
 		}
-		if encoding = ""; sent[0] == 1 {
+		encoding = ""
+		if sent[0] == 1 {
 			encoding = r.Header.Get("Grpc-Encoding")
 		}
 		sent = sent[5:]
@@ -88,103 +77,37 @@ func receive(r *http.Request, f form, held *holding) ([]byte, string, error) {
 	return sent, encoding, nil
 }
 
-func unpack(sent []byte, encoding string, held *holding) ([]byte, error) {
-	body, err := decompress(sent, strings.ToLower(encoding), held)
-	if _, ok := errors.AsType[*fault.Error](err); err != nil && !ok {
-		return nil, fault.New(fault.BadRequest, "the body cannot be decompressed: %w", err)
-	}
-	return body, err
-}
-
-func decompress(sent []byte, encoding string, held *holding) ([]byte, error) {
-	switch encoding {
-	case "", "identity":
-		return sent, nil
-	case "gzip":
-		if err := held.grow(gzipStateBytes); err != nil {
-			return nil, err
-		}
-		r, err := gzip.NewReader(bytes.NewReader(sent))
-		if err != nil {
-			return nil, err
-		}
-		return readAll(r, held)
-	case "zstd":
-		if err := held.grow(zstdWindowBytes); err != nil {
-			return nil, err
-		}
-		r, err := zstd.NewReader(bytes.NewReader(sent), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindowBytes))
-		if err != nil {
-			return nil, err
-		}
-		defer r.Close()
-		return readAll(r, held)
-	}
-	return nil, fault.New(fault.UnsupportedMediaType, "the compression may be gzip or zstd")
-}
-
-func readAll(r io.Reader, held *holding) (data []byte, err error) {
-	for err == nil {
-		if len(data) == cap(data) {
-			if data, err = held.extend(data, readBytes); err != nil {
-				break
-			}
-		}
-		var n int
-		n, err = r.Read(data[len(data):cap(data)])
-		if data = data[:len(data)+n]; len(data) > event.MaxBodyBytes {
-			return nil, errTooLarge
-		}
-	}
-	if err != io.EOF {
-		return nil, err
-	}
-	return data, nil
-}
-
 // decode may change body. It mends invalid UTF-8, which shippers copy from log
 // files: the decoders would refuse the whole request, and it would not be sent again.
-func decode(body []byte, f form, into proto.Message, held *holding) (err error) {
+func decode(body []byte, f form, into proto.Message, held *intake.Reservation) (err error) {
 	var messages int
 	if f == jsonForm {
-		mend(body)
-		messages = countObjects(body)
-	} else if messages, err = survey(body, into.ProtoReflect().Descriptor(), maxNesting); err != nil {
-		return err
+		intake.MendUTF8(body)
+		messages = intake.CountOutsideStrings(body, '{')
+	} else {
+		messages, err = survey(body, into.ProtoReflect().Descriptor(), maxNesting)
+		if err != nil {
+			return err
+		}
 	}
 	if messages > maxMessages {
 		return errTooLarge
 	}
-	if err := held.grow(len(body) + messages*bytesPerMessage); err != nil {
+	if err := held.Grow(len(body) + messages*bytesPerMessage); err != nil {
 		return err
 	}
 	if f != jsonForm {
 		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, into)
 	} else if len(body) > 0 {
-		if err = (protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxNesting}).Unmarshal(body, into); err == nil {
+		err = (protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxNesting}).Unmarshal(body, into)
+		if err == nil {
 			err = readHexIDs(into)
 		}
 	}
 	if err != nil {
-		return fault.New(fault.BadRequest, "the body is not an OTLP request: %.200s", err.Error())
+		return apierr.New(apierr.BadRequest, "the body is not an OTLP request: %.200s", err.Error())
 	}
 	return nil
-}
-
-// countObjects does not count the braces in strings, since log bodies are often JSON themselves.
-func countObjects(text []byte) (n int) {
-	quoted := false
-	for i := 0; i < len(text); i++ {
-		switch c := text[i]; {
-		case c == '\\':
-			i++
-		case c == '"':
-			quoted = !quoted
-		case !quoted && c == '{':
-			n++
-		}
-	}
-	return n
 }
 
 // survey counts the messages in an encoded one, and mends its strings.
@@ -204,7 +127,8 @@ func survey(data []byte, message protoreflect.MessageDescriptor, depth int) (cou
 			content, _ := protowire.ConsumeBytes(data[tag:])
 			switch field.Kind() {
 			case protoreflect.StringKind:
-				if mend(content); field.IsList() {
+				intake.MendUTF8(content)
+				if field.IsList() {
 					count++
 				}
 			case protoreflect.MessageKind:
@@ -218,18 +142,4 @@ func survey(data []byte, message protoreflect.MessageDescriptor, depth int) (cou
 		data = data[n:]
 	}
 	return count + 1, nil
-}
-
-// mend puts a question mark for each byte that is not UTF-8, and so keeps lengths.
-func mend(text []byte) {
-	if utf8.Valid(text) {
-		return
-	}
-	for len(text) > 0 {
-		r, n := utf8.DecodeRune(text)
-		if r == utf8.RuneError && n == 1 {
-			text[0] = '?'
-		}
-		text = text[n:]
-	}
 }

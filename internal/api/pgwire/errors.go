@@ -7,8 +7,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/lanternwatch/shardlog/internal/fault"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // state is an SQLSTATE.
@@ -20,16 +22,17 @@ const (
 	protocolViolation  state = "08P01"
 	notSupported       state = "0A000"
 	badValue           state = "22023"
+	noTransaction      state = "25P01"
 	failedTransaction  state = "25P02"
 	noSuchStatement    state = "26000"
 	badLogin           state = "28000"
 	badPassword        state = "28P01"
 	noSuchPortal       state = "34000"
 	syntaxError        state = "42601"
+	undefinedColumn    state = "42703"
 	noSuchSetting      state = "42704"
 	duplicatePortal    state = "42P03"
 	duplicateStatement state = "42P05"
-	untypedParameter   state = "42P18"
 	tooManyConnections state = "53300"
 	limitExceeded      state = "54000"
 	canceled           state = "57014"
@@ -37,10 +40,10 @@ const (
 )
 
 // stateOf leaves the rest to tryAgain.
-var stateOf = map[fault.Code]state{
-	fault.BadQuery: syntaxError, fault.BadRequest: badValue, fault.Unauthorized: badPassword, fault.Forbidden: "42501",
-	fault.NotFound: "42P01", fault.QueryTooLarge: limitExceeded, fault.NumericOverflow: "22003", fault.OverLimit: "53000",
-	fault.Timeout: canceled, fault.Internal: "XX000",
+var stateOf = map[apierr.Code]state{
+	apierr.BadQuery: syntaxError, apierr.BadRequest: badValue, apierr.Unauthorized: badPassword, apierr.Forbidden: "42501",
+	apierr.NotFound: "42P01", apierr.QueryTooLarge: limitExceeded, apierr.NumericOverflow: "22003", apierr.OverLimit: "53000",
+	apierr.Timeout: canceled, apierr.Cancelled: canceled, apierr.QuotaExceeded: "53400", apierr.Internal: "XX000",
 }
 
 // stateError is an error in the protocol's terms.
@@ -65,11 +68,14 @@ func classify(err error) *stateError {
 	if e, ok := errors.AsType[*stateError](err); ok {
 		return e
 	}
-	f := fault.From(err)
-	if _, ok := errors.AsType[*sql.Error](err); ok {
-		f = fault.New(fault.BadQuery, "%w", err)
+	f := apierr.From(err)
+	if _, ok := errors.AsType[*sql.Error](err); ok && f.Code != apierr.BadQuery {
+		f = apierr.New(apierr.BadQuery, "%w", err)
 	}
-	if f.Code == fault.ShardsUnavailable {
+	if errors.Is(err, writer.ErrUnknownField) || errors.Is(err, relational.ErrNoColumn) {
+		return errorf(undefinedColumn, "%v", f)
+	}
+	if f.Code == apierr.ShardsUnavailable {
 		return errorf(tryAgain, "%s: the shards %v cannot be read: try again", f.Code, f.MissingShards)
 	}
 	if s, ok := stateOf[f.Code]; ok {

@@ -2,11 +2,12 @@ package pgwire
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // entryBytes is about what an empty statement or portal holds.
@@ -15,20 +16,20 @@ const entryBytes = 512
 // statement keeps its text and not its tree, which is 40 times the size.
 type statement struct {
 	text string
-	// params has a 0 where neither the client nor the text has given a type yet.
+	// around is the DECLARE or COPY that text is the query of, or nil. copy is set for a COPY.
+	around *sql.Utility
+	copy   *copyFormat
+	// params has a 0 where neither the client nor the text has given a type.
 	params []oid
+	// declared says which of those types the client gave.
+	declared []bool
+	// quoted marks the parameters that act as quoted literals, whatever type they are sent in.
+	quoted []bool
+	// inferred is set once the parameters that the client left open have been given types.
+	inferred bool
 	// columns are fixed once the client has been told, since it may not ask again.
 	columns []column
 	bytes   int
-}
-
-func (st *statement) untyped() (n int) {
-	for _, t := range st.params {
-		if t == 0 {
-			n++
-		}
-	}
-	return n
 }
 
 // portal is a statement with its parameters, and then with the rows not yet sent.
@@ -36,41 +37,45 @@ type portal struct {
 	statement *statement
 	params    []value.Value
 	formats   formats
-	// untyped counts the parameters that were taken as strings for want of a field to go by.
-	untyped int
-	ran     bool
+	// text is run in place of the statement's, if its parameters need casts.
+	text string
+	ran  bool
 	result
-	bytes int
+	cursor *cursor // or nil
+	bytes  int
 	// rowsHeld is set once bytes includes the rows.
 	rowsHeld bool
 }
 
-func (s *session) parse(m *pgproto3.Parse) error {
+func (s *session) parse(ctx context.Context, m *pgproto3.Parse) error {
 	if m.Name != "" && s.statements[m.Name] != nil {
 		return errorf(duplicateStatement, "prepared statement %.63q already exists", m.Name)
 	}
 	s.dropStatement(m.Name)
-	texts, err := sql.Split(m.Query)
+	texts, err := s.splitSQL(ctx, m.Query)
 	if err != nil {
 		return err
 	} else if len(texts) > 1 {
 		return errorf(syntaxError, "cannot insert multiple commands into a prepared statement")
 	}
-	st := &statement{text: append(texts, "")[0]}
+	st, err := s.newStatement(ctx, append(texts, "")[0])
+	if err != nil {
+		return err
+	}
 	count := len(m.ParameterOIDs)
-	parsed, _, err := s.recognize(st.text)
+	parsed, _, err := s.recognize(ctx, st.text)
 	if err != nil {
 		return err
 	} else if parsed != nil {
 		count = max(count, parsed.Params())
 	}
-	st.params = make([]oid, count)
+	st.params, st.declared, st.quoted = make([]oid, count), make([]bool, count), make([]bool, count)
 	for i, t := range m.ParameterOIDs {
 		if t != unknownType {
-			st.params[i] = t
+			st.params[i], st.declared[i] = t, t != 0
 		}
 	}
-	st.bytes = entryBytes + len(m.Name) + len(m.Query) + 4*count
+	st.bytes = entryBytes + len(m.Name) + len(m.Query) + 6*count
 	if err := s.hold(st.bytes); err != nil {
 		return err
 	}
@@ -102,21 +107,26 @@ func (s *session) bind(ctx context.Context, m *pgproto3.Bind) error {
 		return errorf(duplicatePortal, "portal %.63q already exists", m.DestinationPortal)
 	case len(m.Parameters) != len(st.params) || !formats(m.ParameterFormatCodes).fit(len(st.params)):
 		return errorf(protocolViolation, "the statement takes %d parameters, each in text or binary", len(st.params))
-	case st.untyped() > 0:
+	case !st.inferred && slices.Contains(st.params, 0):
 		if _, err := s.infer(ctx, st); err != nil {
 			return err
 		}
 	}
 	s.dropPortal(m.DestinationPortal)
-	p := &portal{statement: st, formats: m.ResultFormatCodes, untyped: st.untyped()}
+	p := &portal{statement: st, formats: m.ResultFormatCodes}
 	p.bytes = st.bytes + len(m.DestinationPortal) + 2*len(p.formats) // it may outlive its statement
 	for i, data := range m.Parameters {
-		v, err := s.decode(st.params[i], formats(m.ParameterFormatCodes).of(i), data)
+		v, err := s.decodeParam(st, i, formats(m.ParameterFormatCodes).of(i), data)
 		if err != nil {
 			return errorf(badValue, "parameter $%d: %v", i+1, err)
 		}
 		p.params, p.bytes = append(p.params, v), p.bytes+v.Size()
 	}
+	p.text, err = st.withCasts(p.params)
+	if err != nil {
+		return err
+	}
+	p.bytes += len(p.text)
 	if err := s.hold(p.bytes); err != nil {
 		return err
 	}
@@ -142,12 +152,20 @@ func (s *session) describe(ctx context.Context, m *pgproto3.Describe) error {
 		}
 		s.wire.Send(&pgproto3.ParameterDescription{ParameterOIDs: st.params})
 		s.sent(4 * len(st.params))
-		s.sendColumns(st.columns, nil)
+		if st.around != nil {
+			s.sendColumns(nil, nil)
+		} else {
+			s.sendColumns(st.columns, nil)
+		}
 		return nil
 	}
 	p, err := s.portal(m.Name)
 	if err != nil {
 		return err
+	}
+	if p.statement.around != nil {
+		s.sendColumns(nil, nil)
+		return nil
 	}
 	// The rows tell their types best, and reading changes nothing.
 	if c := s.command(p.statement.text); c == nil || c.columns != nil {
@@ -192,7 +210,8 @@ func (s *session) execute(ctx context.Context, m *pgproto3.Execute) error {
 		s.wire.Send(&pgproto3.EmptyQueryResponse{})
 		return nil
 	}
-	if err = s.run(ctx, p); err == nil && m.MaxRows > 0 && int(m.MaxRows) < len(p.rows) {
+	err = s.run(ctx, p)
+	if err == nil && m.MaxRows > 0 && int(m.MaxRows) < len(p.rows) {
 		err = s.holdRows(p)
 	}
 	if err == nil {

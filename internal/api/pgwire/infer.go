@@ -2,11 +2,17 @@ package pgwire
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/relational"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // schema is a dataset's fields, which are fetched only if a statement's types depend on them.
@@ -23,7 +29,8 @@ func (c *schema) load() {
 	}
 	c.types = map[string][]string{}
 	var d *query.Description
-	if d, c.err = c.fetch(); c.err == nil {
+	d, c.err = c.fetch()
+	if c.err == nil {
 		c.fields = d.Fields
 	}
 	for _, f := range c.fields {
@@ -34,6 +41,21 @@ func (c *schema) load() {
 func (c *schema) typeOf(field string) value.Type {
 	c.load()
 	return typeOfField(c.types[field])
+}
+
+// resolve decides on qualified names as the query node will.
+func (c *schema) resolve(parsed *sql.Statement) *sql.Statement {
+	qualified := parsed.QualifiedNames()
+	if len(qualified) == 0 {
+		return parsed
+	}
+	c.load()
+	known := writer.Fields{}
+	for name := range c.types {
+		known[name] = shard.String // any type will do
+	}
+	resolved, _ := known.Resolve(qualified)
+	return parsed.Resolve(resolved)
 }
 
 func typeOfField(types []string) value.Type {
@@ -49,35 +71,117 @@ type outline struct {
 	command *command
 	schema  *schema
 	samples []value.Value
+	// columns is set for a composite statement, which the query node has outlined.
+	columns []column
 }
 
 // infer gives types to the parameters that the client left open. One beside a field
-// that no event has yet stays open, and is looked at again for each run.
+// that has no type yet, or several, stays open and acts as a quoted literal.
 func (s *session) infer(ctx context.Context, st *statement) (o outline, err error) {
-	if o.parsed, o.command, err = s.recognize(st.text); o.parsed == nil {
+	o.parsed, o.command, err = s.recognize(ctx, st.text)
+	if o.parsed == nil {
+		return o, err
+	}
+	if relational.Needed(o.parsed) {
+		o.columns, err = s.outlineComposite(ctx, st)
 		return o, err
 	}
 	o.schema = &schema{fetch: func() (*query.Description, error) {
 		return s.server.cfg.Reads.Describe(ctx, s.tenant, o.parsed.Dataset())
 	}}
+	o.parsed = o.schema.resolve(o.parsed)
 	for i, p := range o.parsed.InferParams(o.schema.typeOf) {
 		switch {
 		case o.schema.err != nil:
 			return o, o.schema.err
-		case st.params[i] != 0:
-		case p.Field == "":
-			st.params[i] = oidOf(p.Type, false)
-		case len(o.schema.types[p.Field]) > 1:
-			// Taking 200 for '200', or the reverse, would quietly match other events.
-			return o, errorf(untypedParameter, "could not determine data type of parameter $%d, since the field %q has several: write $%[1]d::numeric or $%[1]d::text",
-				i+1, p.Field)
+		case st.params[i] == 0 && !st.inferred && p.Field == "":
+			st.params[i], st.quoted[i] = oidOfParam(p), p.Quoted
 		}
 		if t := kinds[st.params[i]]; t != value.TypeAny && (t != value.TypeString || p.Type == value.TypeAny) {
 			p.Type = t
 		}
-		o.samples = append(o.samples, sql.Sample(p.Type))
+		p.Array = p.Array || elementTypes[st.params[i]] != 0
+		o.samples = append(o.samples, p.Sample())
 	}
+	st.inferred = true
 	return o, nil
+}
+
+// outlineComposite is infer for a statement that only the query node can plan. It returns the columns.
+func (s *session) outlineComposite(ctx context.Context, st *statement) ([]column, error) {
+	given := make([]sql.Param, len(st.params))
+	for i, t := range st.params {
+		if element, isArray := elementTypes[t]; isArray {
+			given[i] = sql.Param{Type: kinds[element], Array: true}
+		} else if kinds[t] != value.TypeString { // Drivers send times and intervals as text too.
+			given[i].Type = kinds[t]
+		}
+	}
+	outline, err := s.server.cfg.Reads.Outline(ctx, s.tenant, s.request(st.text, nil), given)
+	if err != nil {
+		return nil, err
+	}
+	for i, p := range outline.Params {
+		switch {
+		case st.params[i] != 0 || st.inferred || p.Field != "":
+		case p.Array && slices.Contains(outline.OIDParams, i+1): // A driver that asks about other arrays with this one knows only this.
+			st.params[i] = pgtype.OIDArrayOID
+		default:
+			st.params[i], st.quoted[i] = oidOfParam(p), p.Quoted
+		}
+	}
+	st.inferred = true
+	return compositeColumns(outline.Columns), nil
+}
+
+func compositeColumns(described []relational.Column) []column {
+	columns := make([]column, len(described))
+	for i, c := range described {
+		columns[i] = newColumn(c.Name, c.Type, c.Count, c.Declared)
+		if c.OIDs {
+			columns[i].oid = pgtype.OIDArrayOID
+		}
+	}
+	return columns
+}
+
+func oidOfParam(p sql.Param) oid {
+	if p.Array {
+		return arrayOf(oidOf(p.Type, false))
+	}
+	return oidOf(p.Type, false)
+}
+
+// decodeParam reads the value of a statement's parameter i.
+func (s *session) decodeParam(st *statement, i int, format int16, data []byte) (value.Value, error) {
+	if elementTypes[st.params[i]] != 0 && data != nil {
+		return s.decodeArray(st.params[i], format, data, st.quoted[i])
+	}
+	if !st.quoted[i] {
+		return s.decode(st.params[i], format, data)
+	}
+	if format == pgtype.TextFormatCode {
+		return s.decode(0, format, data)
+	}
+	v, err := s.decode(st.params[i], format, data)
+	if err != nil || v.IsNull() {
+		return v, err
+	}
+	return value.String(v.String()), nil
+}
+
+// withCasts returns the statement's text with a cast on each parameter that the
+// client declared to be text, and whose value could otherwise be taken for a number
+// or a boolean. It returns "" if there is none.
+func (st *statement) withCasts(params []value.Value) (string, error) {
+	needsCast := make([]bool, len(params))
+	for i, v := range params {
+		needsCast[i] = st.declared[i] && v.Kind() == value.KindString && sql.ReadsAsOtherType(v.Str())
+	}
+	if !slices.Contains(needsCast, true) {
+		return "", nil
+	}
+	return sql.CastParamsToText(st.text, func(n int) bool { return n >= 1 && n <= len(params) && needsCast[n-1] })
 }
 
 // foresee returns the columns that a statement would have now, without running it.
@@ -87,22 +191,24 @@ func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) 
 		return nil, err
 	} else if o.command != nil {
 		return o.command.columns, nil
+	} else if o.columns != nil {
+		return o.columns, nil
 	}
-	plan, err := o.parsed.Bind(time.Now().UnixNano(), o.samples...)
+	plan, err := s.bindSQL(ctx, o.parsed, time.Now().UnixNano(), o.samples)
 	if err != nil {
 		return nil, err
 	}
 	var columns []column
 	for _, c := range plan.Columns {
 		if c.Expr != nil {
-			columns = append(columns, column{c.Name, oidOf(c.Expr.TypeOver(o.schema.typeOf), c.Expr.IsCount())})
+			columns = append(columns, newColumn(c.Name, c.Expr.TypeOver(o.schema.typeOf), c.Expr.IsCount(), c.Expr.Declared))
 			continue
 		}
 		o.schema.load()
-		columns = append(columns, column{sql.TimeField, oidOf(value.TypeTime, false)})
+		columns = append(columns, column{name: sql.TimeField, oid: oidOf(value.TypeTime, false)})
 		for _, f := range o.schema.fields {
 			if f.Name != sql.TimeField {
-				columns = append(columns, column{f.Name, oidOf(typeOfField(f.Types), false)})
+				columns = append(columns, column{name: f.Name, oid: oidOf(typeOfField(f.Types), false)})
 			}
 		}
 	}

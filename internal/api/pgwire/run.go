@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -9,15 +10,17 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 type column struct {
 	name string
 	oid  oid
+	// declared tells how to read an array's elements.
+	declared sql.Declared
 }
 
 type result struct {
@@ -35,17 +38,11 @@ func (r *result) release() {
 }
 
 // recognize returns a query for the engine, or else a command for the session.
-// The catalog is tried last, so that no string in a real query can be taken for it.
-func (s *session) recognize(text string) (*sql.Statement, *command, error) {
+func (s *session) recognize(ctx context.Context, text string) (*sql.Statement, *command, error) {
 	if c := s.command(text); c != nil {
 		return nil, c, nil
 	}
-	parsed, err := sql.Parse(text)
-	if err != nil {
-		if c := s.catalog(text); c != nil {
-			return nil, c, nil
-		}
-	}
+	parsed, err := s.parseSQL(ctx, text)
 	return parsed, nil, err
 }
 
@@ -54,22 +51,26 @@ func (s *session) run(ctx context.Context, p *portal) error {
 	if p.ran {
 		return nil
 	}
-	parsed, c, err := s.recognize(p.statement.text)
+	parsed, c, err := s.recognize(ctx, p.statement.text)
 	switch {
 	case err != nil:
 		return err
-	case s.transaction == aborted && (c == nil || !c.endsTransaction):
+	case s.transaction == aborted && (c == nil || !c.endsFailure):
 		return errorf(failedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	case c != nil:
-		p.result = result{columns: c.columns, tag: c.tag}
 		p.rows, err = c.run(ctx)
+		p.columns, p.tag = c.columns, c.tag
 	default:
 		p.result, err = s.query(ctx, parsed, p)
+		if around := p.statement.around; err == nil && around != nil && around.Kind == sql.Declare {
+			err = s.declare(p)
+		}
 	}
 	if err == nil && !p.formats.fit(len(p.columns)) {
 		err = errorf(protocolViolation, "the result has %d columns, each in text or binary", len(p.columns))
 	}
-	if p.ran = err == nil; p.ran {
+	p.ran = err == nil
+	if p.ran {
 		s.server.statements.WithLabelValues(string(success)).Inc()
 	} else {
 		p.release()
@@ -78,8 +79,15 @@ func (s *session) run(ctx context.Context, p *portal) error {
 	return err
 }
 
+// request returns a query with the session's settings.
+func (s *session) request(text string, params []value.Value) query.Request {
+	req := query.Request{SQL: text, Params: params, Timeout: s.timeout(), Session: s}
+	req.UnknownFields, _ = query.ParseUnknownFields(s.setting("shardlog.unknown_fields")) // SET has checked it
+	return req
+}
+
 func (s *session) query(ctx context.Context, parsed *sql.Statement, p *portal) (r result, err error) {
-	answer, err := s.server.cfg.Reads.Query(ctx, s.tenant, query.Request{SQL: p.statement.text, Params: p.params, Timeout: s.timeout()})
+	answer, err := s.server.cfg.Reads.Query(ctx, s.tenant, s.request(cmp.Or(p.text, p.statement.text), p.params))
 	if err != nil {
 		return result{}, err
 	}
@@ -88,30 +96,25 @@ func (s *session) query(ctx context.Context, parsed *sql.Statement, p *portal) (
 			answer.Release()
 		}
 	}()
-	if p.untyped > 0 { // the answer may have seen the field's first events
-		if _, err := s.infer(ctx, p.statement); err != nil {
-			return result{}, err
-		} else if p.statement.untyped() != p.untyped {
-			return result{}, errorf(tryAgain, "a field appeared while the query ran, which changed a parameter's type: try again")
-		}
-	}
 	r = result{columns: p.statement.columns, rows: answer.Rows, answer: answer}
-	if r.columns == nil {
-		plan, err := parsed.Bind(answer.Now.UnixNano(), p.params...)
+	if r.columns == nil && relational.Needed(parsed) {
+		r.columns = compositeColumns(answer.Composite)
+	} else if r.columns == nil {
+		plan, err := s.bindSQL(ctx, parsed.Resolve(answer.Resolved), answer.Now.UnixNano(), p.params)
 		if err != nil {
 			return result{}, err
 		}
 		for i, c := range answer.Columns {
-			t := typeNames[c.Type]
-			if !plan.Star && plan.Columns[i].Expr.Type == value.TypeInterval {
+			t, e := typeNames[c.Type], expressionOf(plan, i, len(answer.Columns))
+			if e.Type == value.TypeInterval {
 				t = value.TypeInterval
 			}
-			r.columns = append(r.columns, column{c.Name, oidOf(t, !plan.Star && plan.Columns[i].Expr.IsCount())})
+			r.columns = append(r.columns, newColumn(c.Name, t, e.IsCount(), e.Declared))
 		}
 	} else if !conforms(answer, r.columns) {
 		return result{}, errResultChanged
 	}
-	if parsed.Dataset() != "" {
+	if len(answer.Positions) > 0 && s.setting("shardlog.report_positions") == "on" {
 		s.notify(noticeLevel, success, provenance(answer))
 	}
 	for _, w := range answer.Warnings {
@@ -120,13 +123,36 @@ func (s *session) query(ctx context.Context, parsed *sql.Statement, p *portal) (
 	return r, nil
 }
 
+// expressionOf returns what computes a result's column, or for one that * stands for, an expression of no type.
+func expressionOf(plan *sql.Plan, column, columns int) *sql.Expr {
+	stars := 0
+	for _, c := range plan.Columns {
+		if c.Expr == nil {
+			stars++
+		}
+	}
+	for _, c := range plan.Columns {
+		width := 1
+		if c.Expr == nil {
+			width = (columns - len(plan.Columns) + stars) / stars
+		}
+		column -= width
+		if column < 0 && c.Expr != nil {
+			return c.Expr
+		} else if column < 0 {
+			break
+		}
+	}
+	return &sql.Expr{}
+}
+
 // conforms reports whether an answer can be sent under the columns that a client was promised.
 func conforms(answer *query.Answer, columns []column) bool {
 	if !slices.EqualFunc(answer.Columns, columns, func(a query.Column, c column) bool { return a.Name == c.name }) {
 		return false
 	}
 	for i, c := range columns {
-		want := kinds[c.oid]
+		want := cmp.Or(kinds[c.oid], value.TypeString) // An array is a string until it is sent.
 		if want != value.TypeString && slices.ContainsFunc(answer.Rows, func(row []value.Value) bool {
 			return !row[i].IsNull() && row[i].Type() != want
 		}) {
@@ -138,13 +164,11 @@ func conforms(answer *query.Answer, columns []column) bool {
 
 // provenance is the part of an HTTP answer that says what it covers.
 func provenance(a *query.Answer) string {
-	text, _ := json.Marshal(struct { // of types that always encode
-		Positions map[order.Shard]order.Position `json:"positions"`
-		Expired   map[order.Shard]query.Expiry   `json:"expired,omitempty"`
-		Now       time.Time                      `json:"now"`
-		Stats     query.Stats                    `json:"stats"`
-	}{a.Positions, a.Expired, a.Now, a.Stats})
-	return string(text)
+	rest, _ := json.Marshal(struct { // of types that always encode
+		Now   time.Time   `json:"now"`
+		Stats query.Stats `json:"stats"`
+	}{a.Now, a.Stats})
+	return "{" + string(a.AppendCoverage(nil)) + "," + string(rest[1:])
 }
 
 func (s *session) notify(level string, code state, message string) {
@@ -173,6 +197,9 @@ func (s *session) sendColumns(columns []column, f formats) {
 
 // sendRows sends up to limit rows, or all if that is zero.
 func (s *session) sendRows(ctx context.Context, p *portal, limit int) error {
+	if p.statement.copy != nil {
+		return s.sendCopy(ctx, p)
+	}
 	n := len(p.rows)
 	if limit > 0 {
 		n = min(n, limit)
@@ -182,30 +209,35 @@ func (s *session) sendRows(ctx context.Context, p *portal, limit int) error {
 	for _, row := range p.rows[:n] {
 		scratch = scratch[:0]
 		for i, v := range row {
-			if message.Values[i] = nil; v.IsNull() {
+			message.Values[i] = nil
+			if v.IsNull() {
 				continue
 			}
 			start := len(scratch)
 			var err error
-			if scratch, err = s.encode(scratch, p.columns[i].oid, p.formats.of(i), v); err != nil {
+			scratch, err = s.encode(scratch, p.columns[i], p.formats.of(i), v)
+			if err != nil {
 				return err
 			}
 			message.Values[i] = scratch[start:]
 		}
 		s.wire.Send(&message)
-		if s.sent(len(scratch) + 4*len(row) + 7); s.writeErr != nil {
+		s.sent(len(scratch) + 4*len(row) + 7)
+		if s.writeErr != nil {
 			return s.writeErr
 		} else if err := ctx.Err(); err != nil {
 			return err
 		}
 	}
-	if p.rows = p.rows[n:]; len(p.rows) > 0 {
+	p.rows = p.rows[n:]
+	if len(p.rows) > 0 {
 		s.wire.Send(&pgproto3.PortalSuspended{})
 		return nil
 	}
 	p.release()
 	tag := p.tag
-	if p.rows = nil; tag == "" {
+	p.rows = nil
+	if tag == "" {
 		tag = "SELECT " + strconv.Itoa(n)
 	}
 	s.wire.Send(&pgproto3.CommandComplete{CommandTag: []byte(tag)})

@@ -3,7 +3,7 @@
 package pgwire
 
 import (
-	"container/list"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
@@ -19,7 +19,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lanternwatch/shardlog/internal/base/login"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/relational"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 const (
@@ -45,15 +48,20 @@ const (
 type Reads interface {
 	Query(context.Context, query.Tenant, query.Request) (*query.Answer, error)
 	Describe(ctx context.Context, tenant query.Tenant, dataset string) (*query.Description, error)
+	Outline(context.Context, query.Tenant, query.Request, []sql.Param) (*relational.Outline, error)
 	Datasets(context.Context, query.Tenant) ([]string, error)
 }
 
 // Config is what a Server answers from.
 type Config struct {
 	Reads Reads
-	// Authorize returns a fault unless the token may query as the user. It is
+	// Authorize returns an error unless the token may query as the user. It is
 	// called for every statement.
 	Authorize func(ctx context.Context, user, token string) (query.Tenant, error)
+	// Plan, if set, runs the parsing or planning of a text under the tenant's share of the node.
+	Plan func(ctx context.Context, tenant query.Tenant, text string, work func(*sql.Meter) error) error
+	// HeldBytes, if set, lowers the bound on a tenant's prepared statements and half-read results.
+	HeldBytes int
 	// TLS, if set, is required of every client before its password is asked for.
 	TLS *tls.Config
 }
@@ -66,17 +74,17 @@ type Server struct {
 	statements *prometheus.CounterVec
 
 	mu       sync.Mutex
-	logins   list.List // of net.Conn, oldest first
 	lastID   uint32
 	sessions map[uint32]*session
 	tenants  map[query.TenantID]usage
 }
 
-type usage struct{ sessions, bytes int }
+type usage struct{ sessions, bytes, received int }
 
 // New returns a server that does nothing until Serve.
 func New(cfg Config, log *slog.Logger, metrics prometheus.Registerer) *Server {
-	return &Server{
+	cfg.HeldBytes = min(cmp.Or(cfg.HeldBytes, maxHeldBytes), maxHeldBytes)
+	s := &Server{
 		cfg: cfg, log: log, sessions: map[uint32]*session{}, tenants: map[query.TenantID]usage{},
 		open: promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
 			Name: "shardlog_postgres_sessions", Help: "PostgreSQL clients that are logged in.",
@@ -85,10 +93,17 @@ func New(cfg Config, log *slog.Logger, metrics prometheus.Registerer) *Server {
 			Name: "shardlog_postgres_statements_total", Help: "PostgreSQL statements answered, by SQLSTATE.",
 		}, []string{"code"}),
 	}
+	s.statements.WithLabelValues(string(success))
+	s.statements.WithLabelValues(string(tryAgain))
+	for _, code := range stateOf {
+		s.statements.WithLabelValues(string(code))
+	}
+	return s
 }
 
 // Serve answers clients until ctx ends, and then closes the listener and every session.
 func (srv *Server) Serve(ctx context.Context, listener net.Listener) error {
+	logins := login.NewQueue(maxLogins)
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -101,24 +116,8 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener) error {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		loggedIn := srv.beginLogin(conn)
+		loggedIn := logins.Add(conn)
 		sessions.Go(func() { srv.serve(ctx, conn, loggedIn) })
-	}
-}
-
-// beginLogin makes room by dropping the oldest login, so that strangers who
-// connect and say nothing can't keep anyone out.
-func (srv *Server) beginLogin(conn net.Conn) (end func()) {
-	srv.mu.Lock()
-	defer srv.mu.Unlock()
-	if srv.logins.Len() == maxLogins {
-		srv.logins.Remove(srv.logins.Front()).(net.Conn).Close()
-	}
-	entry := srv.logins.PushBack(conn)
-	return func() {
-		srv.mu.Lock()
-		defer srv.mu.Unlock()
-		srv.logins.Remove(entry)
 	}
 }
 
@@ -135,7 +134,8 @@ func (srv *Server) serve(ctx context.Context, conn net.Conn, loggedIn func()) {
 	s := newSession(srv, conn)
 	defer srv.leave(s)
 	err := s.login(ctx)
-	if loggedIn(); err == nil {
+	loggedIn()
+	if err == nil {
 		go s.watchToken(ctx, hangUp)
 		err = s.converse(ctx)
 	}
@@ -177,7 +177,8 @@ func (srv *Server) leave(s *session) {
 	delete(srv.sessions, s.id)
 	u := srv.tenants[s.tenant.ID]
 	u.sessions--
-	if srv.tenants[s.tenant.ID] = u; u.sessions == 0 {
+	srv.tenants[s.tenant.ID] = u
+	if u.sessions == 0 {
 		delete(srv.tenants, s.tenant.ID)
 	}
 	srv.open.Dec()
@@ -188,8 +189,9 @@ func (s *session) hold(bytes int) error {
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
 	u := s.server.tenants[s.tenant.ID]
-	if u.bytes += bytes; u.bytes > maxHeldBytes {
-		return errorf(limitExceeded, "the tenant's prepared statements and open portals would pass %d MiB: close some", maxHeldBytes>>20)
+	u.bytes += bytes
+	if u.bytes > s.server.cfg.HeldBytes {
+		return errorf(limitExceeded, "the tenant's prepared statements and open portals would pass %d MiB: close some", s.server.cfg.HeldBytes>>20)
 	}
 	s.server.tenants[s.tenant.ID] = u
 	s.heldBytes += bytes

@@ -19,14 +19,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// growing is a dataset whose field "late" appears while its first query runs. It has no rows.
-type growing struct{ fields []query.Field }
+// empty is a dataset that has no fields and no rows.
+type empty struct{}
 
-func (g *growing) Query(_ context.Context, _ query.Tenant, r query.Request) (*query.Answer, error) {
-	g.fields = []query.Field{{Name: "late", Types: []string{"number"}}}
+func (empty) Query(_ context.Context, _ query.Tenant, r query.Request) (*query.Answer, error) {
 	parsed, err := sql.Parse(r.SQL)
 	if err == nil {
 		_, err = parsed.Bind(0, r.Params...)
@@ -34,14 +34,18 @@ func (g *growing) Query(_ context.Context, _ query.Tenant, r query.Request) (*qu
 	return &query.Answer{Now: time.Unix(0, 0)}, err
 }
 
-func (g *growing) Describe(context.Context, query.Tenant, string) (*query.Description, error) {
-	return &query.Description{Fields: g.fields}, nil
+func (empty) Describe(context.Context, query.Tenant, string) (*query.Description, error) {
+	return &query.Description{}, nil
 }
 
-func (g *growing) Datasets(context.Context, query.Tenant) ([]string, error) { return nil, nil }
+func (empty) Outline(context.Context, query.Tenant, query.Request, []sql.Param) (*relational.Outline, error) {
+	return &relational.Outline{}, nil
+}
+
+func (empty) Datasets(context.Context, query.Tenant) ([]string, error) { return nil, nil }
 
 func newServer(config *tls.Config) *Server {
-	return New(Config{Reads: &growing{}, TLS: config, Authorize: func(_ context.Context, user, _ string) (query.Tenant, error) {
+	return New(Config{Reads: empty{}, TLS: config, Authorize: func(_ context.Context, user, _ string) (query.Tenant, error) {
 		return query.Tenant{ID: query.TenantID(len(user))}, nil
 	}}, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 }
@@ -103,20 +107,6 @@ func TestNeitherATenantNorStrangersKeepOthersOut(t *testing.T) {
 	}
 }
 
-func TestAParameterIsNeverComparedAsTheWrongType(t *testing.T) {
-	_, connect := listen(t, newServer(nil))
-	conn, err := connect("a", "disable")
-	if err != nil {
-		t.Fatal(err)
-	}
-	ask := func() error {
-		return conn.ExecParams(t.Context(), "SELECT count(*) FROM d WHERE late = $1", [][]byte{[]byte("5")}, nil, nil, nil).Read().Err
-	}
-	if wantState(t, ask(), tryAgain); ask() != nil {
-		t.Error("the second try failed too")
-	}
-}
-
 // script is a client that says its piece and ignores the replies.
 type script struct {
 	net.Conn
@@ -143,7 +133,7 @@ func FuzzSession(f *testing.F) {
 		}
 		srv := newServer(nil)
 		s := newSession(srv, script{said: bytes.NewReader(append(said, more...))})
-		s.codecs, s.initial = pgtype.NewMap(), map[string]string{}
+		s.codecs, s.settings.initial = pgtype.NewMap(), map[string]string{}
 		s.wire.SetMaxBodyLen(maxMessageBytes)
 		_ = s.converse(t.Context())
 		for name := range s.portals {

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,7 +15,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/lanternwatch/shardlog/internal/query"
-	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // Transactions are only a status, for drivers that expect one.
@@ -33,14 +33,14 @@ type session struct {
 	interrupt   atomic.Pointer[context.CancelCauseFunc]
 
 	conn     net.Conn
+	reader   *messageReader
 	wire     *pgproto3.Backend
 	unsent   int   // about how many bytes
 	writeErr error // ends the session
 	codecs   *pgtype.Map
 
 	tenant      query.Tenant
-	settings    map[string]string
-	initial     map[string]string
+	settings    sessionSettings
 	transaction byte
 	statements  map[string]*statement
 	portals     map[string]*portal
@@ -50,7 +50,7 @@ type session struct {
 func newSession(srv *Server, conn net.Conn) *session {
 	s := &session{
 		server: srv, transaction: idle,
-		settings: map[string]string{}, statements: map[string]*statement{}, portals: map[string]*portal{},
+		settings: sessionSettings{current: map[string]string{}}, statements: map[string]*statement{}, portals: map[string]*portal{},
 	}
 	s.use(conn)
 	return s
@@ -58,7 +58,8 @@ func newSession(srv *Server, conn net.Conn) *session {
 
 // use drops whatever was read ahead, so that no plain text can pass for encrypted.
 func (s *session) use(conn net.Conn) {
-	s.conn, s.wire = conn, pgproto3.NewBackend(conn, conn)
+	s.reader = &messageReader{from: bufio.NewReader(conn)}
+	s.conn, s.wire = conn, pgproto3.NewBackend(s.reader, conn)
 	s.wire.SetMaxBodyLen(maxLoginBytes)
 }
 
@@ -127,7 +128,8 @@ func (s *session) login(ctx context.Context) error {
 		return errorf(protocolViolation, "expected a password")
 	}
 	s.user, s.token = hello.Parameters["user"], password.Password
-	if s.tenant, err = s.server.cfg.Authorize(ctx, s.user, s.token); err != nil {
+	s.tenant, err = s.server.cfg.Authorize(ctx, s.user, s.token)
+	if err != nil {
 		return classify(err)
 	}
 	if err := s.server.admit(s); err != nil {
@@ -160,8 +162,16 @@ func (s *session) watchToken(ctx context.Context, hangUp func()) {
 // converse returns a *stateError if the client should be told why it ended.
 func (s *session) converse(ctx context.Context) error {
 	skipping := false // after an error, the extended protocol waits for Sync
+	handled := func() {}
+	defer func() { handled() }()
 	for s.writeErr == nil {
+		handled()
 		_ = s.conn.SetReadDeadline(time.Now().Add(idleTimeout))
+		var err error
+		handled, err = s.awaitMessage(ctx)
+		if err != nil {
+			return errorf(protocolViolation, "%v", err)
+		}
 		message, err := s.wire.Receive()
 		if err != nil {
 			return errorf(protocolViolation, "%v", err)
@@ -185,7 +195,8 @@ func (s *session) converse(ctx context.Context) error {
 					return e
 				}
 				s.wire.Send(e.response("ERROR"))
-				if skipping = true; s.transaction == inTransaction {
+				skipping = true
+				if s.transaction == inTransaction {
 					s.transaction = aborted
 				}
 				_ = s.flush()
@@ -213,7 +224,7 @@ func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) 
 	case *pgproto3.Query:
 		err = s.script(ctx, m.String)
 	case *pgproto3.Parse:
-		err = s.parse(m)
+		err = s.parse(ctx, m)
 	case *pgproto3.Bind:
 		err = s.bind(ctx, m)
 	case *pgproto3.Describe:
@@ -223,7 +234,7 @@ func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) 
 	case *pgproto3.Close:
 		s.close(m)
 	default:
-		err = errorf(notSupported, "COPY and function calls are not supported")
+		err = errorf(notSupported, "COPY FROM and function calls are not supported")
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errCanceled) {
 		return errCanceled
@@ -233,7 +244,7 @@ func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) 
 
 // script is the simple protocol.
 func (s *session) script(ctx context.Context, text string) error {
-	statements, err := sql.Split(text)
+	statements, err := s.splitSQL(ctx, text)
 	if err != nil {
 		return err
 	}
@@ -241,11 +252,15 @@ func (s *session) script(ctx context.Context, text string) error {
 		s.wire.Send(&pgproto3.EmptyQueryResponse{})
 	}
 	for _, text := range statements {
-		p := &portal{statement: &statement{text: text}}
+		st, err := s.newStatement(ctx, text)
+		if err != nil {
+			return err
+		}
+		p := &portal{statement: st}
 		if err := s.run(ctx, p); err != nil {
 			return err
 		}
-		if p.columns != nil {
+		if p.columns != nil && st.copy == nil {
 			s.sendColumns(p.columns, nil)
 		}
 		if err := s.sendRows(ctx, p, 0); err != nil {
@@ -258,9 +273,7 @@ func (s *session) script(ctx context.Context, text string) error {
 
 func (s *session) ready() error {
 	if s.transaction == idle {
-		for name := range s.portals {
-			s.dropPortal(name)
-		}
+		s.dropPortals(func(p *portal) bool { return p.cursor == nil || !p.cursor.hold })
 	}
 	s.wire.Send(&pgproto3.ReadyForQuery{TxStatus: s.transaction})
 	return s.flush()
@@ -268,13 +281,15 @@ func (s *session) ready() error {
 
 // sent keeps the replies that wait for a Sync from piling up.
 func (s *session) sent(bytes int) {
-	if s.unsent += bytes; s.unsent >= flushBytes {
+	s.unsent += bytes
+	if s.unsent >= flushBytes {
 		_ = s.flush() // kept in writeErr
 	}
 }
 
 func (s *session) flush() error {
-	if s.unsent = 0; s.writeErr == nil {
+	s.unsent = 0
+	if s.writeErr == nil {
 		_ = s.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 		s.writeErr = s.wire.Flush()
 	}

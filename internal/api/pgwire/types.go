@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,14 +13,18 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/google/uuid"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // oid names one of PostgreSQL's types.
 type oid = uint32
+
+// jsonbVersion begins a jsonb in binary.
+const jsonbVersion = 1
 
 const unknownType = pgtype.UnknownOID
 
@@ -37,7 +43,8 @@ var kinds = map[oid]value.Type{
 	pgtype.Float4OID: value.TypeNumber, pgtype.Float8OID: value.TypeNumber, pgtype.NumericOID: value.TypeNumber,
 	pgtype.TextOID: value.TypeString, pgtype.VarcharOID: value.TypeString, pgtype.BPCharOID: value.TypeString, pgtype.NameOID: value.TypeString,
 	pgtype.TimestamptzOID: value.TypeTime, pgtype.TimestampOID: value.TypeTime, pgtype.DateOID: value.TypeTime,
-	pgtype.IntervalOID: value.TypeInterval,
+	pgtype.IntervalOID: value.TypeInterval, pgtype.TimeOID: value.TypeInterval, pgtype.OIDOID: value.TypeNumber,
+	pgtype.JSONOID: value.TypeString, pgtype.JSONBOID: value.TypeString, pgtype.UUIDOID: value.TypeString,
 }
 
 // oidOf makes numbers numeric, the one type that holds every integer, float and sum exactly.
@@ -49,6 +56,23 @@ func oidOf(t value.Type, isCount bool) oid {
 		value.TypeAny: pgtype.TextOID, value.TypeString: pgtype.TextOID, value.TypeBool: pgtype.BoolOID,
 		value.TypeNumber: pgtype.NumericOID, value.TypeTime: pgtype.TimestamptzOID, value.TypeInterval: pgtype.IntervalOID,
 	}[t]
+}
+
+// declaredOIDs are for the types that only a cast or a function gives.
+var declaredOIDs = map[sql.DeclaredKind]oid{
+	sql.Date: pgtype.DateOID, sql.Timestamp: pgtype.TimestampOID, sql.TimeOfDay: pgtype.TimeOID, sql.JSON: pgtype.JSONOID, sql.JSONB: pgtype.JSONBOID,
+}
+
+func newColumn(name string, t value.Type, isCount bool, declared sql.Declared) column {
+	if declared.Kind == sql.Array {
+		return column{name, arrayOf(newColumn("", declared.ElementType, false, declared.Element()).oid), declared}
+	}
+	return column{name: name, oid: cmp.Or(declaredOIDs[declared.Kind], oidOf(t, isCount))}
+}
+
+// timeLayouts are for text.
+var timeLayouts = map[oid]string{
+	pgtype.TimestamptzOID: "2006-01-02 15:04:05.999999-07", pgtype.TimestampOID: "2006-01-02 15:04:05.999999", pgtype.DateOID: time.DateOnly, pgtype.TimeOID: "15:04:05.999999",
 }
 
 // formats has no code for all text, one for all values, or one for each.
@@ -66,24 +90,32 @@ func (f formats) of(i int) int16 {
 }
 
 // encode appends a value that is not NULL, and that suits the type.
-func (s *session) encode(dst []byte, t oid, format int16, v value.Value) ([]byte, error) {
-	inText := format == pgtype.TextFormatCode
+func (s *session) encode(dst []byte, c column, format int16, v value.Value) ([]byte, error) {
+	t, inText := c.oid, format == pgtype.TextFormatCode
 	switch {
+	case c.declared.Kind == sql.Array:
+		return s.encodeArray(dst, c, format, v.Str())
+	case t == pgtype.JSONBOID && !inText:
+		return append(append(dst, jsonbVersion), v.Str()...), nil
 	case t == pgtype.NumericOID && inText && v.Kind() == value.KindFloat:
 		return strconv.AppendFloat(dst, v.Float(), 'f', -1, 64), nil
-	case t == pgtype.TimestamptzOID && inText:
-		return microseconds(v).AppendFormat(dst, "2006-01-02 15:04:05.999999-07"), nil
+	case v.Type() >= value.TypeTime && inText && timeLayouts[t] != "":
+		return microseconds(v).AppendFormat(dst, timeLayouts[t]), nil
+	case t == pgtype.TimeOID:
+		return binary.BigEndian.AppendUint64(dst, uint64(v.Nanos()/1000)), nil
 	case t == pgtype.BoolOID:
 		return s.codecs.Encode(t, format, v.Bool(), dst)
 	case t == pgtype.IntervalOID:
 		return s.codecs.Encode(t, format, pgtype.Interval{
-			Months: v.Months(), Days: int32(v.Nanos() / value.Day), Microseconds: v.Nanos() % value.Day / 1000, Valid: true,
+			Months: v.Months(), Days: int32(v.Days()), Microseconds: v.Clock() / 1000, Valid: true,
 		}, dst)
-	case inText || t == pgtype.TextOID:
+	case inText || t == pgtype.TextOID || t == pgtype.JSONOID:
 		return value.AppendText(dst, v), nil
+	case t == pgtype.OIDOID:
+		return binary.BigEndian.AppendUint32(dst, uint32(v.Int())), nil
 	case t == pgtype.Int8OID:
 		return binary.BigEndian.AppendUint64(dst, uint64(v.Int())), nil
-	case t == pgtype.TimestamptzOID:
+	case v.Kind() == value.KindTime:
 		return s.codecs.Encode(t, format, microseconds(v), dst)
 	case v.Kind() != value.KindFloat:
 		return s.codecs.Encode(t, format, pgtype.Numeric{Int: v.Big(), Valid: true}, dst)
@@ -105,7 +137,12 @@ func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) 
 	switch {
 	case data == nil:
 		return value.Null, nil
-	case !ok && t != 0 && (t != pgtype.UUIDOID || format != pgtype.TextFormatCode):
+	case t == pgtype.UUIDOID && format != pgtype.TextFormatCode:
+		id, err := uuid.FromBytes(data)
+		return value.String(id.String()), err
+	case t == pgtype.JSONBOID && format != pgtype.TextFormatCode:
+		return s.decode(t, pgtype.TextFormatCode, bytes.TrimPrefix(data, []byte{jsonbVersion}))
+	case !ok && t != 0:
 		return value.Null, fmt.Errorf("the type with the OID %d is not supported", t)
 	case format == pgtype.TextFormatCode || kind == value.TypeString || t == 0:
 		if !utf8.Valid(data) {
@@ -128,6 +165,8 @@ func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) 
 		text = strconv.FormatFloat(v, 'e', -1, 64)
 	case time.Time:
 		text = v.UTC().Format(time.RFC3339Nano)
+	case pgtype.Time:
+		text = fmt.Sprintf("%d microseconds", v.Microseconds)
 	case pgtype.Interval:
 		text = fmt.Sprintf("%d months %d days %d microseconds", v.Months, v.Days, v.Microseconds)
 	case pgtype.Numeric:
@@ -135,7 +174,8 @@ func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) 
 			return value.Null, errors.New("it is out of range")
 		}
 		written, err := v.MarshalJSON()
-		if text = string(written); err != nil {
+		text = string(written)
+		if err != nil {
 			return value.Null, err
 		}
 	default:

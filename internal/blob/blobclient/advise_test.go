@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
-	"github.com/lanternwatch/shardlog/internal/bubble"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 func TestAdviceKeepsOneCopyNearbyAndSpreadsTheRest(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		var members []blob.Member
 		for i := range 20 {
 			members = append(members, blob.Member{Name: fmt.Sprint("blob-", i), Host: fmt.Sprint("host-", i), Addr: fmt.Sprint(i)})
@@ -45,7 +45,7 @@ func TestAdvicePutsACopyWhereItWillBeRead(t *testing.T) {
 		for i := range hosts {
 			members = append(members, blob.Member{Name: fmt.Sprint("blob-", i), Host: fmt.Sprint("host-", i), Addr: fmt.Sprint(i)})
 		}
-		readOn := func(s order.Shard) string { return fmt.Sprint("host-", s) }
+		readOn := func(s logtypes.Shard) string { return fmt.Sprint("host-", s) }
 		c, err := New(Config{Members: members, Replicas: 3, Host: "host-7", WriteNearby: true, ReadOn: readOn}, slog.New(slog.DiscardHandler), nil)
 		if err != nil {
 			t.Fatal(err)
@@ -55,7 +55,7 @@ func TestAdvicePutsACopyWhereItWillBeRead(t *testing.T) {
 		keeps := func(host string, ending uint16) bool {
 			return slices.ContainsFunc(v.Homes(placement.Group(ending)), func(n placement.Node) bool { return v.Members[n].Host == host })
 		}
-		for s := range order.Shard(hosts) {
+		for s := range logtypes.Shard(hosts) {
 			ending := c.Advise(s)
 			if !keeps(readOn(s), ending) {
 				t.Errorf("of %d hosts, %s gets no copy of what it reads", hosts, readOn(s))
@@ -64,7 +64,7 @@ func TestAdvicePutsACopyWhereItWillBeRead(t *testing.T) {
 				nearby++
 			}
 		}
-		if nearby < leastNearby || !keeps("host-7", c.Advise(order.Shard(hosts))) {
+		if nearby < leastNearby || !keeps("host-7", c.Advise(logtypes.Shard(hosts))) {
 			t.Errorf("the writer keeps a copy for %d of %d readers, or none if the reader has no blob node", nearby, hosts)
 		}
 	}

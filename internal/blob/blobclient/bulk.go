@@ -47,7 +47,7 @@ func (c *Client) gather(ctx context.Context, v *view, method string, requests ma
 			record(a.node, a.reply, a.err)
 		}
 		if lastCall == nil && settled() {
-			lastCall = time.After(patience)
+			lastCall = time.After(stragglerWait)
 		}
 		if lastCall != nil && !slices.ContainsFunc(waiting, alive) {
 			return
@@ -71,8 +71,8 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 
 	var pages []protocol.ListReply
 	var errs []error
-	doubtful := len(v.nodes)
-	complete := func() bool { return doubtful < v.Majority() }
+	inconclusive := len(v.nodes)
+	complete := func() bool { return inconclusive < v.Majority() }
 	ctx, cancel := context.WithTimeout(parent, protocol.SearchTimeout)
 	defer cancel()
 	began := time.Now()
@@ -85,8 +85,9 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 			errs = append(errs, err)
 			return
 		}
-		if pages = append(pages, page); v.believes(page.Standing) && time.Since(began) < protocol.SearchTimeout {
-			doubtful--
+		pages = append(pages, page)
+		if v.trustsAbsence(page.SyncState) && time.Since(began) < protocol.SearchTimeout {
+			inconclusive--
 		}
 	}, func() bool { return len(v.nodes)-len(pages) < v.Majority() })
 	if err := parent.Err(); err != nil {
@@ -169,7 +170,8 @@ func (c *Client) deleteBatch(parent context.Context, names []string) error {
 	ctx, cancel := context.WithTimeout(parent, deleteTimeout)
 	defer cancel()
 	c.gather(ctx, v, protocol.MethodDelete, requests, func(n placement.Node, _ []byte, err error) {
-		if told[n] = err == nil; err != nil {
+		told[n] = err == nil
+		if err != nil {
 			errs = append(errs, err)
 		}
 	}, enough)

@@ -16,11 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/rpc/outlier"
 )
 
 // Config describes the service to a client.
@@ -41,23 +42,26 @@ type Config struct {
 	// network, but fills disks unevenly unless every host has such a writer.
 	WriteNearby bool
 	// ReadOn, if set, tells the host that will read a shard's objects, which then keeps a copy too.
-	ReadOn func(order.Shard) (host string)
+	ReadOn func(logtypes.Shard) (host string)
 }
 
 // Client is safe for concurrent use, and one is enough for a process. It does
 // not retry what the whole service could not do.
 type Client struct {
-	cfg    Config
-	pool   *rpc.Pool
-	logger *slog.Logger
-	view   atomic.Pointer[view]
-	viewMu sync.Mutex
-	outbox outbox
-	seed   maphash.Seed
+	cfg     Config
+	pool    *rpc.Pool
+	logger  *slog.Logger
+	view    atomic.Pointer[view]
+	viewMu  sync.Mutex
+	batcher batcher
+	seed    maphash.Seed
 
 	hedgeAfter hedgeDelay
 
-	hedges, abandoned prometheus.Counter
+	// slowReaders has the nodes that lost to a hedge, and slowWriters those that are slow to store copies.
+	slowReaders, slowWriters *outlier.Detector
+
+	hedges, abandoned, ejections prometheus.Counter
 }
 
 var _ blob.Store = (*Client)(nil)
@@ -72,8 +76,6 @@ type view struct {
 
 type node struct {
 	addr string
-	// slowUntil is set when another node answered a read that this one was sitting on.
-	slowUntil atomic.Int64 // Unix nanoseconds
 	// lateBytes is the data of finished puts that this node has yet to answer.
 	lateBytes atomic.Int64
 }
@@ -91,15 +93,19 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Cl
 	}
 	c := &Client{
 		pool: rpc.NewPool(cfg.RPC), logger: logger, cfg: cfg, seed: maphash.MakeSeed(),
-		hedges:    counter("hedged_reads_total", "Reads sent to another node because the first was slow."),
-		abandoned: counter("abandoned_copies_total", "Copies left to repair because their node was too far behind."),
+		hedges:      counter("hedged_reads_total", "Reads sent to another node because the first was slow."),
+		abandoned:   counter("abandoned_copies_total", "Copies left to repair because their node was too far behind."),
+		ejections:   counter("ejections_total", "Times that new objects were steered away from a node that was slow to store them."),
+		slowReaders: outlier.New(1), slowWriters: outlier.New(slowPutsToEject),
 	}
-	c.outbox.client, c.hedgeAfter.least = c, cfg.HedgeAfter
+	c.batcher.client, c.hedgeAfter.least = c, cfg.HedgeAfter
 	c.view.Store(c.newView(placement.New(cfg.Members, cfg.Replicas), nil))
 	return c, nil
 }
 
 func (c *Client) newView(m *placement.Map, old []*node) *view {
+	c.slowReaders.SetPeers(len(m.Members))
+	c.slowWriters.SetPeers(len(m.Members))
 	known := map[string]*node{}
 	for _, n := range old {
 		known[n.addr] = n
@@ -131,13 +137,15 @@ func (c *Client) call(ctx context.Context, addr, method string, req ...[]byte) (
 	return reply, protocol.FromWire(err)
 }
 
-// believes reports whether a node's lack of an object is evidence. If its member
+// trustsAbsence reports whether a node's lack of an object is evidence. If its member
 // list is not ours, there may be nodes that we never asked.
-func (v *view) believes(s protocol.Standing) bool { return s.Sure && s.Members == v.Fingerprint }
+func (v *view) trustsAbsence(s protocol.SyncState) bool {
+	return s.InSync && s.Members == v.Fingerprint
+}
 
-// patience is how long to wait for the last few nodes once the others have
+// stragglerWait is how long to wait for the last few nodes once the others have
 // settled the answer.
-const patience = 200 * time.Millisecond
+const stragglerWait = 200 * time.Millisecond
 
 // unavailable keeps the nodes' errors as text only: what one node said must not
 // pass for what the service says.

@@ -16,8 +16,9 @@ const (
 	// A read goes to a second node after the client's hedgeDelay, plus the time that its
 	// bytes would take at hedgeBytesPerSecond.
 	hedgeBytesPerSecond = 50 << 20
-	// slowFor is how long a node that lost to a hedge is asked last.
-	slowFor = time.Second
+	// localHedgeAfter is the least wait for a node on the reader's own host. If that is slow, the host is
+	// most likely short of processors, and a read over the network would take more of them.
+	localHedgeAfter = 300 * time.Millisecond
 	// readTimeout ends a read from nodes whose processes live but whose disks hang.
 	readTimeout = 2 * time.Minute
 )
@@ -45,7 +46,7 @@ func (c *Client) Get(ctx context.Context, name string, offset, length int64) ([]
 	return reply.Span.Trim(offset, offset+length), nil
 }
 
-// search is one hunt for a range of one object.
+// search is one lookup of a range of one object.
 type search struct {
 	client  *Client
 	view    *view
@@ -53,13 +54,14 @@ type search struct {
 	answers chan answer
 	began   time.Time
 
-	homes    []*node // in the order in which they are asked
-	asked    map[string]bool
-	waiting  map[string]bool
-	referred []string
-	// doubtful counts the answers that don't rule out a copy on that node.
-	doubtful, damaged int
-	errs              []error
+	homes      []*node // in the order in which they are asked
+	localFirst bool    // whether the first of them is on this host
+	asked      map[string]bool
+	waiting    map[string]bool
+	referred   []string
+	// inconclusive counts the answers that don't rule out a copy on that node.
+	inconclusive, damaged int
+	errs                  []error
 }
 
 type answer struct {
@@ -77,6 +79,9 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 	}
 	s.orderHomes()
 	hedge, hedged := c.hedgeAfter.get()+time.Duration(max(request.Length, 0))*time.Second/hedgeBytesPerSecond, false
+	if s.localFirst {
+		hedge = max(hedge, localHedgeAfter)
+	}
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
 	for s.askNext(ctx); len(s.waiting) > 0; {
@@ -95,6 +100,7 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 			if s.record(a) {
 				if a.addr == s.homes[0].addr {
 					c.hedgeAfter.firstAnswered(hedged)
+					c.slowReaders.Quick(a.addr)
 				}
 				return a.reply, a.err
 			}
@@ -114,19 +120,20 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 func (s *search) orderHomes() {
 	group := placement.GroupOf(s.request.Name)
 	homes := s.view.Homes(group)
-	var shunned []*node
+	var suspects []*node
 	for i := range homes {
 		home := homes[(i+s.view.FirstAsked(group))%len(homes)]
 		n := s.view.nodes[home]
-		if n.slowUntil.Load() > s.began.UnixNano() || s.client.pool.Suspect(n.addr) {
-			shunned = append(shunned, n)
+		if s.client.slowReaders.Avoid(n.addr) || s.client.pool.Suspect(n.addr) {
+			suspects = append(suspects, n)
 		} else if s.view.Members[home].Host == s.client.cfg.Host {
 			s.homes = slices.Insert(s.homes, 0, n)
+			s.localFirst = true
 		} else {
 			s.homes = append(s.homes, n)
 		}
 	}
-	s.homes = append(s.homes, shunned...)
+	s.homes = append(s.homes, suspects...)
 }
 
 // askNext asks one more home or, when those are used up, everyone else. It
@@ -158,7 +165,8 @@ func (s *search) ask(ctx context.Context, addr string) {
 	go func() {
 		a := answer{addr: addr}
 		var b []byte
-		if b, a.err = s.client.call(ctx, addr, protocol.MethodGet, s.request.Encode()); a.err == nil {
+		b, a.err = s.client.call(ctx, addr, protocol.MethodGet, s.request.Encode())
+		if a.err == nil {
 			a.reply, a.err = protocol.DecodeGetReply(b, s.request)
 		}
 		select {
@@ -178,7 +186,7 @@ func (s *search) record(a answer) bool {
 		s.damaged++
 		fallthrough
 	case a.err != nil:
-		s.doubtful++
+		s.inconclusive++
 		s.errs = append(s.errs, a.err)
 	case a.reply.Outcome != protocol.Absent:
 		for _, n := range s.homes {
@@ -186,14 +194,14 @@ func (s *search) record(a answer) bool {
 				break
 			}
 			if s.waiting[n.addr] {
-				n.slowUntil.Store(time.Now().Add(slowFor).UnixNano())
+				s.client.slowReaders.Slow(n.addr)
 			}
 		}
 		return true
 	default:
 		s.referred = slices.Concat(s.referred, a.reply.Holders)
-		if !s.view.believes(a.reply.Standing) {
-			s.doubtful++
+		if !s.view.trustsAbsence(a.reply.SyncState) {
+			s.inconclusive++
 			s.errs = append(s.errs, fmt.Errorf("%s lacks it, but is catching up", a.addr))
 		}
 	}
@@ -204,14 +212,14 @@ func (s *search) record(a answer) bool {
 // majority of its copies somewhere, and too few nodes are left to hide them.
 func (s *search) absent() bool {
 	return len(s.asked) >= len(s.view.nodes) && s.damaged == 0 &&
-		s.doubtful+len(s.waiting) < s.view.Majority() && time.Since(s.began) < protocol.SearchTimeout
+		s.inconclusive+len(s.waiting) < s.view.Majority() && time.Since(s.began) < protocol.SearchTimeout
 }
 
 func (s *search) failure() error {
 	switch {
 	case s.absent():
 		return fmt.Errorf("%w: %s", blob.ErrNotFound, s.request.Name)
-	case s.damaged > 0 && s.damaged == s.doubtful && len(s.waiting) == 0:
+	case s.damaged > 0 && s.damaged == s.inconclusive && len(s.waiting) == 0:
 		return fmt.Errorf("%w: every copy of %s", blob.ErrDamaged, s.request.Name)
 	}
 	return unavailable("get "+s.request.Name, s.errs)

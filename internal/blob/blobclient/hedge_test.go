@@ -11,7 +11,8 @@ func TestFewReadsAreHedgedWhenAllAreSlow(t *testing.T) {
 	hedgedOf := func(reads int, mean time.Duration) (n int) {
 		for range reads {
 			hedged := time.Duration(random.ExpFloat64()*float64(mean)) > h.get()
-			if h.firstAnswered(hedged); hedged {
+			h.firstAnswered(hedged)
+			if hedged {
 				n++
 			}
 		}
@@ -20,7 +21,8 @@ func TestFewReadsAreHedgedWhenAllAreSlow(t *testing.T) {
 	if n := hedgedOf(10000, 30*time.Millisecond); n > 300 {
 		t.Errorf("%d of 10,000 slow reads were hedged", n)
 	}
-	if hedgedOf(2000, time.Millisecond); h.get() != h.least {
+	hedgedOf(2000, time.Millisecond)
+	if h.get() != h.least {
 		t.Errorf("after fast reads the delay is still %v", h.get())
 	}
 }

@@ -34,8 +34,8 @@ func (c *Client) Put(ctx context.Context, name string, data []byte) error {
 	p.answers = make(chan *attempt, 2*p.view.Replicas)
 	leaveBy := blob.Leaves(ctx)
 	if leaveBy.IsZero() {
-		c.outbox.puts.Add(1)
-		defer c.outbox.puts.Add(-1)
+		c.batcher.puts.Add(1)
+		defer c.batcher.puts.Add(-1)
 	}
 	p.send(leaveBy, p.targets()...)
 	for p.waiting > 0 && !p.durable() {
@@ -77,7 +77,7 @@ type put struct {
 type attempt struct {
 	put      *put
 	node     placement.Node
-	parcel   *parcel
+	batch    *batch
 	err      error
 	recorded bool
 	// claimed is set by whichever comes first: the node's answer, or Put
@@ -101,16 +101,18 @@ func (p *put) send(leaveBy time.Time, nodes ...placement.Node) {
 	before := len(p.attempts)
 	for _, n := range nodes {
 		p.attempts = append(p.attempts, &attempt{put: p, node: n})
-		if p.waiting++; p.isHome(n) {
+		p.waiting++
+		if p.isHome(n) {
 			p.waitingHomes++
 		}
 	}
-	p.client.outbox.add(p.attempts[before:], leaveBy)
+	p.client.batcher.add(p.attempts[before:], leaveBy)
 }
 
 // answer is called once for each attempt, from any goroutine.
 func (a *attempt) answer(err error) {
-	if a.err = err; a.claimed.Swap(true) {
+	a.err = err
+	if a.claimed.Swap(true) {
 		a.put.view.nodes[a.node].lateBytes.Add(-a.put.cost)
 	}
 	a.put.answers <- a
@@ -119,12 +121,14 @@ func (a *attempt) answer(err error) {
 func (p *put) record(a *attempt) {
 	a.recorded = true
 	home := p.isHome(a.node)
-	if p.waiting--; home {
+	p.waiting--
+	if home {
 		p.waitingHomes--
 	}
 	switch {
 	case a.err == nil:
-		if p.stored++; home {
+		p.stored++
+		if home {
 			p.storedAtHome++
 		}
 		return
@@ -177,9 +181,9 @@ func (p *put) leave(wanted bool) {
 		}
 		late := p.view.nodes[a.node].lateBytes.Add(p.cost)
 		if !wanted {
-			a.parcel.release()
+			a.batch.release()
 		} else if late > max(p.client.cfg.LateBytes, p.cost) {
-			a.parcel.release()
+			a.batch.release()
 			p.client.abandoned.Inc()
 		}
 	}

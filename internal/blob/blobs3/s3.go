@@ -94,11 +94,28 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 	options.SetMatchETagExcept("*")
 	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(body), int64(len(body)),
 		base64.StdEncoding.EncodeToString(digest[:]), "", options)
-	if minio.ToErrorResponse(err).StatusCode != http.StatusPreconditionFailed {
-		return classify(ctx, name, err)
+	switch status := minio.ToErrorResponse(err).StatusCode; {
+	case status == http.StatusPreconditionFailed:
+		compared := s.compare(ctx, name, data)
+		if errors.Is(compared, blob.ErrNotFound) {
+			return fmt.Errorf("%w: %s", blob.ErrConflict, name)
+		}
+		return compared
+	case err != nil && status == 0:
+		// A server may refuse a name that is taken before it has read the body, and hang
+		// up. Its reply is then lost, on every try, so only the object can tell.
+		compared := s.compare(ctx, name, data)
+		if compared == nil || errors.Is(compared, blob.ErrConflict) {
+			return compared
+		}
 	}
-	old, err := s.Get(ctx, name, 0, blob.ToEnd)
-	if errors.Is(err, blob.ErrNotFound) || err == nil && !bytes.Equal(old, data) {
+	return classify(ctx, name, err)
+}
+
+// compare returns nil if the object holds data, and blob.ErrConflict if it holds anything else.
+func (s *Store) compare(ctx context.Context, name string, data []byte) error {
+	stored, err := s.Get(ctx, name, 0, blob.ToEnd)
+	if err == nil && !bytes.Equal(stored, data) {
 		return fmt.Errorf("%w: %s", blob.ErrConflict, name)
 	}
 	return err
@@ -190,7 +207,8 @@ func (s *Store) List(ctx context.Context, prefix, after string, limit int) (blob
 		if blob.CheckName(name) != nil { // a console's folder marker, say
 			continue
 		}
-		if page.More = len(page.Names) == limit; page.More {
+		page.More = len(page.Names) == limit
+		if page.More {
 			break
 		}
 		page.Names = append(page.Names, name)

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
 	"net/http/httptest"
 	"os"
+	"sync/atomic"
 	"testing"
 
 	"github.com/johannesboyne/gofakes3"
@@ -69,6 +71,38 @@ func TestDamageIsNeverServed(t *testing.T) {
 			if _, err := s.Get(t.Context(), name, r[0], r[1]); !errors.Is(err, blob.ErrDamaged) {
 				t.Errorf("%s, range %v: %v", name, r, err)
 			}
+		}
+	}
+}
+
+func TestAServerThatHangsUpOnAPut(t *testing.T) {
+	backend := s3mem.New()
+	if err := backend.CreateBucket("events"); err != nil {
+		t.Fatal(err)
+	}
+	var hangUp atomic.Bool
+	fake := gofakes3.New(backend).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && hangUp.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		fake.ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	s, err := open("s3://events?region=test&endpoint="+server.URL, credentials.NewStaticV4("id", "secret", ""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := s.Put(t.Context(), "taken", []byte("first")); err != nil {
+		t.Fatal(err)
+	}
+	hangUp.Store(true)
+	for _, put := range []struct {
+		name, data string
+		want       error
+	}{{"taken", "first", nil}, {"taken", "second", blob.ErrConflict}, {"free", "first", blob.ErrUnavailable}} {
+		if err := s.Put(t.Context(), put.name, []byte(put.data)); !errors.Is(err, put.want) {
+			t.Errorf("%q under %s: got %v, want %v", put.data, put.name, err, put.want)
 		}
 	}
 }

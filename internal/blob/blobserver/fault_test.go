@@ -241,7 +241,7 @@ func TestReadyIsNotWonOnTheFoundingList(t *testing.T) {
 		c.pause(peer)
 	}
 	wiped.SetMembers(founders[:3])
-	if s := wiped.Status(); s.Objects < len(all) && (s.Why == "" || s.Sure) {
+	if s := wiped.Status(); s.Objects < len(all) && (s.Why == "" || s.InSync) {
 		t.Errorf("with %d objects to hold: %+v", len(all), s)
 	}
 	for _, peer := range c.nodes[1:3] {

@@ -30,7 +30,7 @@ type fetcher struct {
 }
 
 func newFetcher(bytesPerSecond int) fetcher {
-	return fetcher{newByteRate(bytesPerSecond), newGate(fetchMemoryBytes), new(singleflight.Group)}
+	return fetcher{newByteRate(bytesPerSecond, 100*time.Millisecond), newGate(fetchMemoryBytes), new(singleflight.Group)}
 }
 
 // obtainAll fetches whichever of the copies this node lacks. It stops at the
@@ -40,7 +40,8 @@ func (s *Server) obtainAll(ctx context.Context, from string, entries []protocol.
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(fetchWorkers)
 	for i, e := range entries {
-		if verdicts[i] = s.judge(e); verdicts[i] == protocol.Lacking && !e.Damaged {
+		verdicts[i] = s.judge(e)
+		if verdicts[i] == protocol.Lacking && !e.Damaged {
 			workers.Go(func() (err error) {
 				verdicts[i], err = s.obtain(ctx, from, e)
 				return err
@@ -69,7 +70,8 @@ func (s *Server) obtain(ctx context.Context, from string, e protocol.Entry) (ver
 	for ran := false; !ran; {
 		s.fetcher.byName.Do(e.Name, func() (any, error) {
 			ran = true
-			if verdict = s.judge(e); verdict == protocol.Lacking {
+			verdict = s.judge(e)
+			if verdict == protocol.Lacking {
 				verdict, err = s.fetch(ctx, from, e)
 			}
 			return nil, nil

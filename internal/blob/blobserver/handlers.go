@@ -57,14 +57,16 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 	defer leave()
 	objects := make([]volume.Object, len(puts))
 	for i, p := range puts {
-		if objects[i] = (volume.Object{Name: p.Name, Span: p.Object, Spare: s.isSpare(p.Name)}); !p.Object.Intact(p.Name) {
+		objects[i] = (volume.Object{Name: p.Name, Span: p.Object, Spare: s.isSpare(p.Name)})
+		if !p.Object.Intact(p.Name) {
 			objects[i].Err = fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
 		}
 	}
 	s.volume.PutAll(objects)
 	results := make(protocol.Results, len(puts))
 	for i, o := range objects {
-		if results[i] = o.Err; o.Err != nil {
+		results[i] = o.Err
+		if o.Err != nil {
 			s.metrics.refusedCopies.Inc()
 		} else {
 			s.metrics.storedCopies.Inc()
@@ -86,11 +88,12 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	}
 	leave := func() {}
 	if m.Length > protocol.MaxUnsizedBytes {
-		if leave, err = s.largeReads.enter(ctx, m.Length); err != nil {
+		leave, err = s.largeReads.enter(ctx, m.Length)
+		if err != nil {
 			return rpc.Reply{}, err
 		}
 	}
-	before := s.peers.standing()
+	before := s.peers.syncState()
 	r, err := s.volume.Read(m.Name, m.Offset, m.Length)
 	if errors.Is(err, volume.ErrDiskFailed) {
 		// Disks fail together, as when the power goes. The reader must try again, not give the object up.
@@ -100,10 +103,10 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 		leave()
 	}
 	if errors.Is(err, blob.ErrNotFound) {
-		roster := s.peers.roster.Load()
-		absent := protocol.GetReply{Outcome: protocol.Absent, Standing: s.standingSince(before)}
-		for _, n := range roster.holders[placement.GroupOf(m.Name)] {
-			absent.Holders = append(absent.Holders, roster.Members[n].Addr)
+		assignment := s.peers.assignment.Load()
+		absent := protocol.GetReply{Outcome: protocol.Absent, SyncState: s.syncStateSince(before)}
+		for _, n := range assignment.holders[placement.GroupOf(m.Name)] {
+			absent.Holders = append(absent.Holders, assignment.Members[n].Addr)
 		}
 		return rpc.Reply{Parts: absent.Encode()}, nil
 	}
@@ -114,11 +117,11 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	return rpc.Reply{Parts: found.Encode(), Sent: func() { r.Release(); leave() }}, nil
 }
 
-// standingSince is sure only if the node was so before and after it looked: a
+// syncStateSince is in sync only if the node was so before and after it looked: a
 // refill may end, or a hand-off begin, in between.
-func (s *Server) standingSince(before protocol.Standing) protocol.Standing {
-	after := s.peers.standing()
-	after.Sure = after.Sure && before.Sure
+func (s *Server) syncStateSince(before protocol.SyncState) protocol.SyncState {
+	after := s.peers.syncState()
+	after.InSync = after.InSync && before.InSync
 	return after
 }
 
@@ -127,9 +130,9 @@ func (s *Server) handleList(_ context.Context, req []byte) (rpc.Reply, error) {
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	before := s.peers.standing()
+	before := s.peers.syncState()
 	entries := s.volume.List(m.Prefix, m.After, m.Limit+1)
-	reply := protocol.ListReply{Standing: s.standingSince(before), More: len(entries) > m.Limit}
+	reply := protocol.ListReply{SyncState: s.syncStateSince(before), More: len(entries) > m.Limit}
 	for _, e := range entries[:min(len(entries), m.Limit)] {
 		reply.Names = append(reply.Names, e.Name)
 	}
@@ -181,17 +184,17 @@ func (s *Server) handleOffer(ctx context.Context, req []byte) (rpc.Reply, error)
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	sure := s.peers.standing().Sure
+	inSync := s.peers.syncState().InSync
 	verdicts, _ := s.obtainAll(ctx, m.From, m.Entries) // a failure shows as Lacking
 	reply := make([]byte, len(verdicts))
 	// The caller may drop its copy on our word, so give it under the lock that
-	// orders our own drops with changes to the roster.
-	s.peers.withRoster(func(r *roster) {
+	// orders our own drops with changes to the assignment.
+	s.peers.withAssignment(func(r *assignment) {
 		for i, e := range m.Entries {
 			switch own, ok := s.volume.Stat(e.Name); {
 			case verdicts[i] == protocol.Held && ok && own.Sum == e.Sum && !own.Damaged && r.mine.Has(placement.GroupOf(e.Name)):
 				verdicts[i] = protocol.Kept
-			case verdicts[i] == protocol.Lacking && e.Damaged && !ok && sure:
+			case verdicts[i] == protocol.Lacking && e.Damaged && !ok && inSync:
 				verdicts[i] = protocol.Unknown
 			}
 			reply[i] = byte(verdicts[i])

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
@@ -24,7 +24,7 @@ const (
 // also asks about damaged copies, which comparisons leave out.
 func (s *Server) handOff(ctx context.Context) {
 	for beat.Sleep(ctx, s.pace.CompareEvery) {
-		r := s.peers.roster.Load()
+		r := s.peers.assignment.Load()
 		away, tallies := s.peers.away(r), s.volume.Tallies()
 		var groups placement.Set
 		for g := range placement.Group(placement.Groups) {
@@ -33,7 +33,7 @@ func (s *Server) handOff(ctx context.Context) {
 				groups.Add(g)
 			}
 		}
-		for after := ""; !groups.Empty() && ctx.Err() == nil && s.peers.roster.Load() == r; {
+		for after := ""; !groups.Empty() && ctx.Err() == nil && s.peers.assignment.Load() == r; {
 			entries := s.selectEntries(&groups, after, "", protocol.MaxNames)
 			if len(entries) == 0 {
 				break
@@ -53,8 +53,8 @@ func (s *Server) handOff(ctx context.Context) {
 //
 // A stray is dropped only on the word of nodes that mean to keep it, and only
 // if this node has not meant to keep it at any time since it began to ask. So
-// nodes with different rosters cannot each drop a copy on the other's word.
-func (s *Server) place(ctx context.Context, r *roster, entries []protocol.Entry) {
+// nodes with different assignments cannot each drop a copy on the other's word.
+func (s *Server) place(ctx context.Context, r *assignment, entries []protocol.Entry) {
 	votes := s.poll(ctx, r, entries)
 	var moved, outvoted []volume.Entry
 	for _, e := range entries {
@@ -72,7 +72,7 @@ func (s *Server) place(ctx context.Context, r *roster, entries []protocol.Entry)
 	if len(outvoted) > 0 {
 		s.volume.Drop(outvoted)
 	}
-	s.peers.withRoster(func(current *roster) {
+	s.peers.withAssignment(func(current *assignment) {
 		if current == r && len(moved) > 0 {
 			s.peers.lastMoveAt.Store(new(time.Now()))
 			s.volume.Drop(moved)
@@ -85,7 +85,7 @@ func (s *Server) place(ctx context.Context, r *roster, entries []protocol.Entry)
 type votes struct{ kept, conflicting, unknown int }
 
 // poll offers each copy to the other holders of its group, all at once.
-func (s *Server) poll(ctx context.Context, r *roster, entries []protocol.Entry) map[string]votes {
+func (s *Server) poll(ctx context.Context, r *assignment, entries []protocol.Entry) map[string]votes {
 	byHolder := map[placement.Node][]protocol.Entry{}
 	for _, e := range entries {
 		for _, n := range r.holders[placement.GroupOf(e.Name)] {
@@ -122,7 +122,7 @@ func (s *Server) poll(ctx context.Context, r *roster, entries []protocol.Entry) 
 
 // offer returns a peer's verdicts, which are Lacking where it gave none. It
 // deletes here the objects that the peer knows to be deleted.
-func (s *Server) offer(ctx context.Context, r *roster, to placement.Node, entries []protocol.Entry) []protocol.Verdict {
+func (s *Server) offer(ctx context.Context, r *assignment, to placement.Node, entries []protocol.Entry) []protocol.Verdict {
 	verdicts := make([]protocol.Verdict, len(entries))
 	for from, end := 0, 0; from < len(entries); from = end {
 		for size := 0; end < len(entries) && end-from < offerEntries && size < offerBytes; end++ {
@@ -135,7 +135,8 @@ func (s *Server) offer(ctx context.Context, r *roster, to placement.Node, entrie
 		}
 		var deleted []string
 		for i, b := range reply {
-			if verdicts[from+i] = protocol.Verdict(b); verdicts[from+i] == protocol.Deleted {
+			verdicts[from+i] = protocol.Verdict(b)
+			if verdicts[from+i] == protocol.Deleted {
 				deleted = append(deleted, entries[from+i].Name)
 			}
 		}

@@ -2,6 +2,7 @@ package blobserver
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -33,8 +34,9 @@ func (g gate) enter(ctx context.Context, size int64) (leave func(), err error) {
 // byteRate paces background work.
 type byteRate struct{ limiter *rate.Limiter }
 
-func newByteRate(perSecond int) byteRate {
-	return byteRate{rate.NewLimiter(rate.Limit(perSecond), max(perSecond/10, 1))}
+// newByteRate lets work that has fallen behind catch up by as much as burst is worth.
+func newByteRate(perSecond int, burst time.Duration) byteRate {
+	return byteRate{rate.NewLimiter(rate.Limit(perSecond), max(int(float64(perSecond)*burst.Seconds()), 1))}
 }
 
 func (r byteRate) wait(ctx context.Context, size uint32) error {

@@ -20,14 +20,14 @@ const (
 	// readyGrace is how long a starting node waits for a peer that is down.
 	readyGrace = 2 * time.Second
 	// movingFor is how long after handing copies off a node says that it is not
-	// sure. It outlasts a client's search, which could otherwise ask the new
+	// in sync. It outlasts a client's search, which could otherwise ask the new
 	// holders too early and the old ones too late.
 	movingFor = 2 * protocol.SearchTimeout
 )
 
-// roster is this node's opinion of who should hold each group: the homes, with
+// assignment is this node's opinion of who should hold each group: the homes, with
 // stand-ins for peers that it has not reached for a long time. It is immutable.
-type roster struct {
+type assignment struct {
 	*placement.Map
 	self    placement.Node
 	member  bool // whether self is valid
@@ -36,8 +36,8 @@ type roster struct {
 	shared  []placement.Set // by node: the groups that both it and this node hold
 }
 
-func newRoster(m *placement.Map, self string, lost func(placement.Node) bool) *roster {
-	r := &roster{Map: m, shared: make([]placement.Set, len(m.Members))}
+func newAssignment(m *placement.Map, self string, lost func(placement.Node) bool) *assignment {
+	r := &assignment{Map: m, shared: make([]placement.Set, len(m.Members))}
 	r.self, r.member = m.Find(self)
 	for g := range placement.Group(placement.Groups) {
 		r.holders[g] = m.Choose(g, lost)
@@ -66,22 +66,22 @@ type peer struct {
 	gaps map[placement.Group]int
 }
 
-// peers keeps the roster and the state of each peer. It does no I/O.
+// peers keeps the assignment and the state of each peer. It does no I/O.
 type peers struct {
 	self   string
 	pace   Pace
 	logger *slog.Logger
 
-	roster     atomic.Pointer[roster]
+	assignment atomic.Pointer[assignment]
 	blank      atomic.Bool // see protocol.CompareReply
 	caughtUp   atomic.Bool // with every member
 	lastMoveAt atomic.Pointer[time.Time]
 
-	// rosterMu is held to replace the roster, and to act on it staying the same.
-	rosterMu sync.RWMutex
-	told     bool // whether setMembers has been called; guarded by rosterMu
+	// assignmentMu is held to replace the assignment, and to act on it staying the same.
+	assignmentMu sync.RWMutex
+	told         bool // whether setMembers has been called; guarded by assignmentMu
 
-	mu       sync.Mutex // taken after rosterMu
+	mu       sync.Mutex // taken after assignmentMu
 	byName   map[string]*peer
 	wasReady bool
 }
@@ -94,9 +94,9 @@ func newPeers(self string, m *placement.Map, blank bool, pace Pace, logger *slog
 }
 
 func (p *peers) setMembers(members []blob.Member) {
-	p.rosterMu.Lock()
-	defer p.rosterMu.Unlock()
-	old := p.roster.Load()
+	p.assignmentMu.Lock()
+	defer p.assignmentMu.Unlock()
+	old := p.assignment.Load()
 	if m := old.With(members); m != old.Map {
 		if !p.told {
 			p.startOver(old, m)
@@ -108,10 +108,10 @@ func (p *peers) setMembers(members []blob.Member) {
 
 // startOver is for the first list that a node is given. It may have been in force
 // long before the node started, and then what the node compared under the founding
-// list left out copies that it had acknowledged. It runs under rosterMu.
-func (p *peers) startOver(old *roster, m *placement.Map) {
+// list left out copies that it had acknowledged. It runs under assignmentMu.
+func (p *peers) startOver(old *assignment, m *placement.Map) {
 	gained := false
-	for g := range newRoster(m, p.self, func(placement.Node) bool { return false }).mine.All() {
+	for g := range newAssignment(m, p.self, func(placement.Node) bool { return false }).mine.All() {
 		gained = gained || !old.mine.Has(g)
 	}
 	p.mu.Lock()
@@ -125,7 +125,7 @@ func (p *peers) startOver(old *roster, m *placement.Map) {
 	}
 }
 
-// rebuild runs under rosterMu.
+// rebuild runs under assignmentMu.
 func (p *peers) rebuild(m *placement.Map) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -142,31 +142,31 @@ func (p *peers) rebuild(m *placement.Map) {
 		pe.dueAt, pe.gaps = time.Time{}, nil
 		p.byName[member.Name], lost[i] = pe, pe.lost
 	}
-	p.roster.Store(newRoster(m, p.self, func(n placement.Node) bool { return lost[n] }))
+	p.assignment.Store(newAssignment(m, p.self, func(n placement.Node) bool { return lost[n] }))
 	p.review()
 }
 
 // review runs under mu.
 func (p *peers) review() {
-	all := p.roster.Load().member
+	all := p.assignment.Load().member
 	for _, pe := range p.byName {
 		all = all && pe.caughtUp
 	}
 	p.caughtUp.Store(all)
 }
 
-// withRoster runs f while the roster cannot change.
-func (p *peers) withRoster(f func(*roster)) {
-	p.rosterMu.RLock()
-	defer p.rosterMu.RUnlock()
-	f(p.roster.Load())
+// withAssignment runs f while the assignment cannot change.
+func (p *peers) withAssignment(f func(*assignment)) {
+	p.assignmentMu.RLock()
+	defer p.assignmentMu.RUnlock()
+	f(p.assignment.Load())
 }
 
-func (p *peers) standing() protocol.Standing {
+func (p *peers) syncState() protocol.SyncState {
 	movedAt := p.lastMoveAt.Load()
-	return protocol.Standing{
-		Sure:    p.caughtUp.Load() && !p.blank.Load() && (movedAt == nil || time.Since(*movedAt) > movingFor),
-		Members: p.roster.Load().Fingerprint,
+	return protocol.SyncState{
+		InSync:  p.caughtUp.Load() && !p.blank.Load() && (movedAt == nil || time.Since(*movedAt) > movingFor),
+		Members: p.assignment.Load().Fingerprint,
 	}
 }
 
@@ -180,20 +180,20 @@ func (p *peers) refilled() bool {
 
 // visit is one comparison with one peer.
 type visit struct {
-	roster *roster
-	node   placement.Node
-	peer   *peer // guarded by peers.mu
-	first  bool
+	assignment *assignment
+	node       placement.Node
+	peer       *peer // guarded by peers.mu
+	first      bool
 }
 
-func (v visit) member() blob.Member { return v.roster.Members[v.node] }
+func (v visit) member() blob.Member { return v.assignment.Members[v.node] }
 
 // due returns the visits to begin now. After its first, a peer is visited only
 // if we share a group, are waiting for it, or have copies of its groups.
 func (p *peers) due(now time.Time, hurry bool, hasCopies func(placement.Group) bool) (visits []visit) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r := p.roster.Load()
+	r := p.assignment.Load()
 	if !r.member {
 		return nil
 	}
@@ -221,7 +221,7 @@ func (p *peers) due(now time.Time, hurry bool, hasCopies func(placement.Group) b
 	return visits
 }
 
-func (r *roster) holdersOf(include func(placement.Group) bool) []bool {
+func (r *assignment) holdersOf(include func(placement.Group) bool) []bool {
 	holds := make([]bool, len(r.Members))
 	for g := range placement.Group(placement.Groups) {
 		if include(g) {
@@ -270,14 +270,14 @@ func (p *peers) finish(v visit, now time.Time, err error) {
 	}
 	if changed {
 		p.logger.Info("moving copies for a peer that left or came back", "peer", v.member().Name, "left", lost)
-		p.rosterMu.Lock()
-		defer p.rosterMu.Unlock()
-		p.rebuild(p.roster.Load().Map)
+		p.assignmentMu.Lock()
+		defer p.assignmentMu.Unlock()
+		p.rebuild(p.assignment.Load().Map)
 	}
 }
 
 // away returns, by node of r, whether the last visit could not reach it.
-func (p *peers) away(r *roster) []bool {
+func (p *peers) away(r *assignment) []bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	away := make([]bool, len(r.Members))
@@ -308,14 +308,15 @@ func (p *peers) ready() error {
 	if p.wasReady {
 		return nil
 	}
-	r := p.roster.Load()
+	r := p.assignment.Load()
 	if !r.member {
 		return fmt.Errorf("%s is not among the blob nodes yet", p.self)
 	}
 	unmet := make([]bool, len(r.Members))
 	for i, member := range r.Members {
 		pe := p.byName[member.Name]
-		if unmet[i] = pe != nil && !pe.caughtUp; !unmet[i] {
+		unmet[i] = pe != nil && !pe.caughtUp
+		if !unmet[i] {
 			continue
 		}
 		if pe.awaySince.IsZero() || time.Since(pe.awaySince) < readyGrace {

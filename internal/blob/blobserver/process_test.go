@@ -87,7 +87,8 @@ func TestKillRealProcesses(t *testing.T) {
 			running[i].Process.Kill()
 		}
 		for _, i := range nodes {
-			if running[i].Wait(); running[i].ProcessState.Exited() {
+			running[i].Wait()
+			if running[i].ProcessState.Exited() {
 				t.Errorf("node %d ended by itself: %v", i, running[i].ProcessState)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
@@ -55,14 +55,15 @@ func (s *Server) repair(ctx context.Context, checked <-chan struct{}) {
 // reconcile fetches what the peer has and we lack, and offers it the reverse.
 // It fails only if we may still lack something; the rest is the peer's concern.
 func (s *Server) reconcile(ctx context.Context, v visit) error {
-	groups := v.roster.shared[v.node]
+	groups := v.assignment.shared[v.node]
 	if v.first { // it may hold strays of groups that we don't share
-		groups = v.roster.mine
+		groups = v.assignment.mine
 	}
 	var gaps map[placement.Group]int
 	for look := range looks {
 		var err error
-		if gaps, err = s.compare(ctx, v, &groups); err != nil {
+		gaps, err = s.compare(ctx, v, &groups)
+		if err != nil {
 			return err
 		}
 		groups = placement.Set{}
@@ -102,7 +103,7 @@ func (s *Server) compare(ctx context.Context, v visit, groups *placement.Set) (m
 	gaps := map[placement.Group]int{}
 	for _, theirs := range reply.Groups {
 		ours := tallies[theirs.Group]
-		if ours.Digest != theirs.Digest && (theirs.Copies > 0 || v.roster.shared[v.node].Has(theirs.Group)) {
+		if ours.Digest != theirs.Digest && (theirs.Copies > 0 || v.assignment.shared[v.node].Has(theirs.Group)) {
 			excess := int(ours.Copies-ours.Damaged) - theirs.Copies
 			gaps[theirs.Group] = max(excess, -excess, 1)
 		}
@@ -143,7 +144,8 @@ func (e *exchange) run(ctx context.Context) error {
 		}
 		e.take(ctx, page.Entries)
 		e.give(ctx, page.Entries, after, through)
-		if after = through; !page.More || ctx.Err() != nil {
+		after = through
+		if !page.More || ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -166,7 +168,8 @@ func (e *exchange) take(ctx context.Context, theirs []protocol.Entry) {
 func (e *exchange) give(ctx context.Context, theirs []protocol.Entry, after, through string) {
 	for more := true; more && ctx.Err() == nil; {
 		ours := e.selectEntries(&e.groups, after, through, protocol.MaxNames)
-		if more = len(ours) == protocol.MaxNames; more {
+		more = len(ours) == protocol.MaxNames
+		if more {
 			after = ours[len(ours)-1].Name
 		}
 		var missing, disputed []protocol.Entry
@@ -175,12 +178,12 @@ func (e *exchange) give(ctx context.Context, theirs []protocol.Entry, after, thr
 			switch {
 			case ok && theirs[i].Sum != own.Sum:
 				disputed = append(disputed, own)
-			case (!ok || theirs[i].Damaged) && e.roster.shared[e.node].Has(placement.GroupOf(own.Name)):
+			case (!ok || theirs[i].Damaged) && e.assignment.shared[e.node].Has(placement.GroupOf(own.Name)):
 				missing = append(missing, own)
 			}
 		}
-		e.tally(missing, e.offer(ctx, e.roster, e.node, missing))
-		e.place(ctx, e.roster, disputed)
+		e.tally(missing, e.offer(ctx, e.assignment, e.node, missing))
+		e.place(ctx, e.assignment, disputed)
 	}
 }
 

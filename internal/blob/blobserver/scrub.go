@@ -5,21 +5,84 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/volume"
+	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
 // startupCheck is how long a starting node reads its copies at full speed before
 // it compares them with its peers'. A small volume is checked whole in that time.
 const startupCheck = 2 * time.Second
 
+// longestPass is how long a pass may take, however much the node holds. It leaves some
+// slack within two weeks for the time that the reads themselves take.
+const longestPass = 12 * 24 * time.Hour
+
+// cursorFile has the name of the last copy scrubbed, so that a node which restarts more often
+// than a pass takes still gets through. If it is lost or damaged, a pass begins elsewhere.
+const cursorFile, saveCursorEvery = "SCRUB", 10 * time.Minute
+
+// scrubRate paces a pass, at least by so many bytes a second. A small copy costs as much as one of leastCostBytes.
+func scrubRate(least int, held volume.Stats) byteRate {
+	cost := held.Bytes + int64(held.Copies)*leastCostBytes
+	// The burst covers the time that reading a large copy takes, which would otherwise be lost to the pass.
+	return newByteRate(max(least, int(cost/int64(longestPass/time.Second))), time.Second)
+}
+
+func loadCursor(dir disk.Dir) string {
+	f, err := dir.Open(cursorFile)
+	if err != nil {
+		return ""
+	}
+	defer f.Close()
+	name := make([]byte, blob.MaxNameBytes)
+	n, _ := f.ReadAt(name, 0)
+	return string(name[:n])
+}
+
+func saveCursor(dir disk.Dir, name string) {
+	f, err := dir.Create(cursorFile)
+	if err == nil {
+		_, _ = f.WriteAt([]byte(name), 0)
+		f.Close()
+	}
+}
+
+// nextToScrub returns the copies that follow a name, or none at the end of a pass. A pass
+// goes through the placement groups one by one, which is the index's own order.
+func nextToScrub(v *volume.Volume, after string) []volume.Entry {
+	const pageCopies = 256
+	first := placement.Group(0)
+	if after != "" {
+		first = placement.GroupOf(after)
+	}
+	for g := first; g < placement.Groups; g, after = g+1, "" {
+		var group placement.Set
+		group.Add(g)
+		if page := v.Select(&group, after, "", pageCopies); len(page) > 0 {
+			return page
+		}
+	}
+	return nil
+}
+
 // scrub reads every copy over and over, so that damage is found while the other
 // copies are still good. It closes checked when the startup check is over.
 func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 	endCheck := sync.OnceFunc(func() { close(checked) })
 	defer endCheck()
-	limit, checkUntil := newByteRate(s.pace.ScrubBytesPerSecond), time.Now().Add(startupCheck)
-	for after := ""; ; {
-		page := s.volume.List("", after, 256)
+	currentLimit := func() byteRate { return scrubRate(s.pace.ScrubBytesPerSecond, s.volume.Stats()) }
+	limit, checkUntil, savedAt := currentLimit(), time.Now().Add(startupCheck), time.Now()
+	after := loadCursor(s.cfg.Dir)
+	saved := after
+	for {
+		if time.Since(savedAt) > saveCursorEvery || after == "" && saved != "" {
+			saveCursor(s.cfg.Dir, after)
+			limit, saved, savedAt = currentLimit(), after, time.Now()
+		}
+		page := nextToScrub(s.volume, after)
 		for _, e := range page {
 			if time.Now().After(checkUntil) {
 				endCheck()
@@ -35,7 +98,8 @@ func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 		if len(page) == 0 {
 			endCheck()
 			s.metrics.scrubPasses.Inc()
-			if after, checkUntil = "", (time.Time{}); !beat.Sleep(ctx, s.pace.ScrubEvery) {
+			after, checkUntil = "", (time.Time{})
+			if !beat.Sleep(ctx, s.pace.ScrubEvery) {
 				return
 			}
 		}

@@ -9,6 +9,7 @@ package blobserver
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"runtime/debug"
@@ -18,7 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
@@ -58,7 +59,7 @@ type Pace struct {
 	ScrubEvery time.Duration
 	// RepairBytesPerSecond bounds what this node fetches from its peers.
 	RepairBytesPerSecond int
-	// ScrubBytesPerSecond bounds what the scrub reads.
+	// ScrubBytesPerSecond is what the scrub reads, unless a pass would then take over two weeks.
 	ScrubBytesPerSecond int
 }
 
@@ -112,7 +113,8 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 		return nil, err
 	}
 	s := &Server{cfg: cfg, pace: cfg.pace(), logger: logger}
-	if s.volume, err = volume.Open(volume.Config{Dir: cfg.Dir, EraseAfter: s.pace.EraseAfter}, logger); err != nil {
+	s.volume, err = volume.Open(volume.Config{Dir: cfg.Dir, EraseAfter: s.pace.EraseAfter}, logger)
+	if err != nil {
 		return nil, err
 	}
 	s.peers = newPeers(cfg.Name, placement.New(cfg.Members, cfg.Replicas), !formatted, s.pace, logger)
@@ -149,6 +151,15 @@ func (s *Server) Run(ctx context.Context) error {
 // each other what they lacked. Only then is it safe to take down the next node.
 // Puts and gets are served before that.
 func (s *Server) Ready() error { return s.peers.ready() }
+
+// Problem returns why this node cannot take new copies, or nil. It still serves those that it has.
+func (s *Server) Problem() error {
+	err := s.volume.CheckRoom()
+	if err != nil {
+		return fmt.Errorf("takes no new copies (add a blob node, drop data or shorten retention): %w", err)
+	}
+	return nil
+}
 
 // SetMembers replaces the list of blob nodes. Copies move off a node that is
 // draining, and those of a node that is left out are rebuilt.

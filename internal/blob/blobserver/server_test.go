@@ -48,7 +48,8 @@ func TestForgetfulNodeIsNotBelieved(t *testing.T) {
 			all := c.fill("a", 1)
 			down.stop()
 			forgetful.stop()
-			if forgetful.dir = old; wipe {
+			forgetful.dir = old
+			if wipe {
 				forgetful.dir = emptyDisk()
 			}
 			c.start(forgetful)
@@ -354,7 +355,7 @@ func TestStrayIsDroppedOnlyWhenThatIsSafe(t *testing.T) {
 	if err := n.volume.Put("a", checksum.Seal("a", []byte("x"))); err != nil {
 		t.Fatal(err)
 	}
-	stays := func(r *roster) bool {
+	stays := func(r *assignment) bool {
 		n.place(t.Context(), r, []protocol.Entry{{Name: "a", Size: 1, Sum: checksum.Seal("a", []byte("x")).Sum()}})
 		_, ok := n.volume.Stat("a")
 		return ok
@@ -362,7 +363,7 @@ func TestStrayIsDroppedOnlyWhenThatIsSafe(t *testing.T) {
 
 	believe(c.nodes[:3], 0)
 	believe(c.nodes[3:], 3)
-	old := n.peers.roster.Load()
+	old := n.peers.assignment.Load()
 	if !stays(old) {
 		t.Fatal("dropped on the word of nodes that mean to drop it too")
 	}
@@ -371,10 +372,10 @@ func TestStrayIsDroppedOnlyWhenThatIsSafe(t *testing.T) {
 	if !stays(old) {
 		t.Fatal("dropped though this node meant to keep it after it began to ask")
 	}
-	if stays(n.peers.roster.Load()) {
+	if stays(n.peers.assignment.Load()) {
 		t.Fatal("kept though all agree")
 	}
-	if n.Status().Sure {
-		t.Error("sure of what it lacks right after moving a copy")
+	if n.Status().InSync {
+		t.Error("certain of what it lacks right after moving a copy")
 	}
 }

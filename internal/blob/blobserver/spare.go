@@ -13,14 +13,15 @@ const (
 )
 
 func (s *Server) isAskedFirst(name string) bool {
-	r, g := s.peers.roster.Load(), placement.GroupOf(name)
+	r, g := s.peers.assignment.Load(), placement.GroupOf(name)
 	return r.member && r.Homes(g)[r.FirstAsked(g)] == r.self
 }
 
 // noteRead may lose an update to a race, which a share can bear.
 func (s *Server) noteRead(name string) {
 	share := s.outOfTurn.Load()
-	if share -= share / recentReads; !s.isAskedFirst(name) {
+	share -= share / recentReads
+	if !s.isAskedFirst(name) {
 		share += wholeShare / recentReads
 	}
 	s.outOfTurn.Store(share)

@@ -25,8 +25,8 @@ type Status struct {
 	Misplaced int `json:"misplaced"`
 	// Drained is set once a draining node holds nothing, and can be removed.
 	Drained bool `json:"drained"`
-	// Sure is set if this node's lack of an object counts as evidence.
-	Sure     bool `json:"sure"`
+	// InSync is set if this node's lack of an object counts as evidence.
+	InSync   bool `json:"in_sync"`
 	DiskFull bool `json:"disk_full"`
 	// Why says what keeps the node from being ready.
 	Why string `json:"why,omitempty"`
@@ -36,11 +36,11 @@ type Status struct {
 
 // Status reports the node's state.
 func (s *Server) Status() Status {
-	r, stats, tallies := s.peers.roster.Load(), s.volume.Stats(), s.volume.Tallies()
+	r, stats, tallies := s.peers.assignment.Load(), s.volume.Stats(), s.volume.Tallies()
 	status := Status{
 		Objects: stats.Copies, Bytes: stats.Bytes, DeadBytes: stats.DeadBytes, Damaged: stats.Damaged,
 		Drained:  r.member && r.Members[r.self].Draining && r.mine.Empty() && stats.Copies == 0,
-		Sure:     s.peers.standing().Sure,
+		InSync:   s.peers.syncState().InSync,
 		DiskFull: stats.Full,
 	}
 	if err := s.Ready(); err != nil {
@@ -116,7 +116,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "damaged_copies", "Copies on this node that await repair.", int64(status.Damaged))
 	emit(gauge, "misplaced_copies", "Copies on this node that are to move elsewhere.", int64(status.Misplaced))
 	emit(gauge, "unreachable_peers", "Peers that did not answer when last called.", int64(len(status.Unreachable)))
-	emit(gauge, "sure", "1 if this node's lack of an object counts as evidence.", flag[status.Sure])
+	emit(gauge, "in_sync", "1 if this node's lack of an object counts as evidence.", flag[status.InSync])
 	emit(gauge, "disk_full", "1 if the last write was refused for lack of room.", flag[status.DiskFull])
 	emit(counter, "fsyncs_total", "Fsyncs of files.", stats.Syncs)
 	emit(counter, "disk_errors_total", "Failed disk operations.", stats.DiskErrors)

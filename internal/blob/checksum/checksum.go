@@ -6,9 +6,10 @@ package checksum
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/crc32c"
 )
 
 const (
@@ -18,10 +19,8 @@ const (
 	EntryBytes = 4
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // CRC is the CRC-32C of b, continued from seed.
-func CRC(seed uint32, b []byte) uint32 { return crc32.Update(seed, castagnoli, b) }
+func CRC(seed uint32, b []byte) uint32 { return crc32c.Update(seed, b) }
 
 // TableBytes returns the size of the table for size bytes of data.
 func TableBytes(size int64) int64 { return (size + ChunkBytes - 1) / ChunkBytes * EntryBytes }

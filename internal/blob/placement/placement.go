@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"math/bits"
 	"slices"
 	"strconv"
 
@@ -50,9 +51,11 @@ func (s *Set) Empty() bool { return *s == Set{} }
 // All yields the groups in order.
 func (s *Set) All() iter.Seq[Group] {
 	return func(yield func(Group) bool) {
-		for g := range Group(Groups) {
-			if s.Has(g) && !yield(g) {
-				return
+		for i, set := range s {
+			for ; set != 0; set &= set - 1 {
+				if !yield(Group(8*i + bits.TrailingZeros8(set))) {
+					return
+				}
 			}
 		}
 	}

@@ -56,7 +56,8 @@ func TestStandInsKeepHostsApart(t *testing.T) {
 	m := New(fleet(9, 3), 3)
 	for g := range Group(Groups) {
 		chosen := m.Choose(g, func(n Node) bool { return n < 2 })
-		if checkHosts(t, m, chosen); slices.Min(chosen) < 2 {
+		checkHosts(t, m, chosen)
+		if slices.Min(chosen) < 2 {
 			t.Fatalf("chose %v", chosen)
 		}
 	}
@@ -68,7 +69,8 @@ func TestDrainingNodeIsUsedOnlyWhenNeeded(t *testing.T) {
 		members[0].Draining = true
 		m := New(members, 3)
 		for g := range Group(Groups) {
-			if checkHosts(t, m, m.Homes(g)); slices.Contains(m.Homes(g), 0) != want {
+			checkHosts(t, m, m.Homes(g))
+			if slices.Contains(m.Homes(g), 0) != want {
 				t.Fatalf("%d nodes: homes %v", nodes, m.Homes(g))
 			}
 		}

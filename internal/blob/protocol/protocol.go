@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/rpc"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // The methods that clients call. Nodes call MethodGet too.
@@ -102,7 +102,8 @@ type Results []error
 // Encode returns the message's bytes.
 func (m Results) Encode() (b []byte) {
 	for _, err := range m {
-		if b = wire.AppendBool(b, err != nil); err != nil {
+		b = wire.AppendBool(b, err != nil)
+		if err != nil {
 			b = wire.AppendString(wire.AppendUvarint(b, rpc.CodeOf(ToWire(err))), err.Error())
 		}
 	}
@@ -143,20 +144,20 @@ func DecodeGet(b []byte) (Get, error) {
 	return m, r.Done()
 }
 
-// Standing is how far a node's lack of an object can be believed.
-type Standing struct {
-	// Sure is set if the node has what it acknowledged, even if its disk was
+// SyncState is how far a node's lack of an object can be believed.
+type SyncState struct {
+	// InSync is set if the node has what it acknowledged, even if its disk was
 	// lost or old, and is not in the middle of moving copies away.
-	Sure bool
+	InSync bool
 	// Members is the fingerprint of the node's member list.
 	Members uint64
 }
 
-func (s Standing) append(b []byte) []byte {
-	return wire.AppendUint64(wire.AppendBool(b, s.Sure), s.Members)
+func (s SyncState) append(b []byte) []byte {
+	return wire.AppendUint64(wire.AppendBool(b, s.InSync), s.Members)
 }
 
-func readStanding(r *wire.Reader) Standing { return Standing{Sure: r.Bool(), Members: r.Uint64()} }
+func readSyncState(r *wire.Reader) SyncState { return SyncState{InSync: r.Bool(), Members: r.Uint64()} }
 
 // Outcome says which fields of a GetReply are set.
 type Outcome byte
@@ -165,7 +166,7 @@ type Outcome byte
 const (
 	Found    Outcome = iota + 1 // Size and Span
 	SizeOnly                    // Size
-	Absent                      // Standing and Holders
+	Absent                      // SyncState and Holders
 )
 
 // GetReply answers a Get.
@@ -173,8 +174,8 @@ type GetReply struct {
 	Outcome Outcome
 	Size    int64
 	// Span is the range, widened to whole chunks.
-	Span     checksum.Span
-	Standing Standing
+	Span      checksum.Span
+	SyncState SyncState
 	// Holders are the addresses at which this node would look, for the sake of a
 	// client whose member list is old.
 	Holders []string
@@ -184,7 +185,7 @@ type GetReply struct {
 func (m GetReply) Encode() [][]byte {
 	b := append(make([]byte, 0, 32+len(m.Span.Table)), byte(m.Outcome))
 	if m.Outcome == Absent {
-		return [][]byte{Names(m.Holders).append(m.Standing.append(b))}
+		return [][]byte{Names(m.Holders).append(m.SyncState.append(b))}
 	}
 	b = wire.AppendVarint(wire.AppendVarint(b, m.Size), m.Span.Start)
 	return [][]byte{wire.AppendBytes(b, m.Span.Table), m.Span.Data}
@@ -197,7 +198,7 @@ func DecodeGetReply(b []byte, asked Get) (GetReply, error) {
 	m := GetReply{Outcome: Outcome(r.Byte())}
 	switch m.Outcome {
 	case Absent:
-		m.Standing, m.Holders = readStanding(r), readNames(r)
+		m.SyncState, m.Holders = readSyncState(r), readNames(r)
 	case Found, SizeOnly:
 		m.Size, m.Span = r.Varint(), checksum.Span{Start: r.Varint(), Table: r.Bytes(), Data: r.Rest()}
 	default:
@@ -237,20 +238,20 @@ func DecodeList(b []byte) (List, error) {
 
 // ListReply answers a List.
 type ListReply struct {
-	Standing Standing
-	Names    Names
-	More     bool
+	SyncState SyncState
+	Names     Names
+	More      bool
 }
 
 // Encode returns the message's bytes.
 func (m ListReply) Encode() []byte {
-	return wire.AppendBool(m.Names.append(m.Standing.append(nil)), m.More)
+	return wire.AppendBool(m.Names.append(m.SyncState.append(nil)), m.More)
 }
 
 // DecodeListReply is the inverse of Encode.
 func DecodeListReply(b []byte) (ListReply, error) {
 	r := wire.NewReader(b)
-	m := ListReply{Standing: readStanding(r), Names: readNames(r), More: r.Bool()}
+	m := ListReply{SyncState: readSyncState(r), Names: readNames(r), More: r.Bool()}
 	if m.More && len(m.Names) == 0 {
 		r.Fail()
 	}

@@ -1,10 +1,10 @@
 package protocol
 
 import (
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // The methods that nodes call on each other.

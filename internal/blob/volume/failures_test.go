@@ -14,7 +14,8 @@ func TestFailedLargePutGivesItsRoomBack(t *testing.T) {
 	f := open(t, newDisk(1))
 	var last disk.Op
 	f.dir.SetHook(func(op disk.Op, _ string) error {
-		if last = op; op == disk.OpWrite {
+		last = op
+		if op == disk.OpWrite {
 			return disk.ErrFull
 		}
 		return nil
@@ -68,7 +69,8 @@ func TestEachOperationFails(t *testing.T) {
 		f, count := open(t, newDisk(uint64(n))), 0
 		f.dir.SetHook(func(op disk.Op, _ string) error {
 			if op != disk.OpRead {
-				if count++; count == n+1 {
+				count++
+				if count == n+1 {
 					return broken
 				}
 			}

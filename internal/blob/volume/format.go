@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"strconv"
 
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // fileID is random rather than counted, so that a folder that was rolled back

@@ -1,190 +1,59 @@
 package volume
 
 import (
-	"encoding/binary"
-	"slices"
-	"sort"
+	"bytes"
+	"container/heap"
 
-	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 )
 
-const (
-	locationBytes = 23
-	leafBytes     = 2048
-	// branchLeaves bounds what a leaf's split has to move.
-	branchLeaves = 64
-)
-
-// index is an ordered map from names to locations. Entries are packed into
-// byte slices, so one costs 24 bytes beside its name, and the garbage collector
-// has no pointers to follow.
+// index maps names to locations, with a tree for each placement group. Repair asks for the
+// copies of a few groups, and so never has to pass over the others'. A listing by name merges all.
 type index struct {
-	branches []branch // in order, none empty
+	groups [placement.Groups]tree
 }
 
-// find returns the branch that has the name, or would. There must be one.
-func (x *index) find(name string) int {
-	return sort.Search(len(x.branches)-1, func(i int) bool { return string(x.branches[i+1].leaves[0].name(0)) > name })
-}
-
-func (x *index) get(name string) (location, bool) {
-	if len(x.branches) == 0 {
-		return location{}, false
-	}
-	return x.branches[x.find(name)].get(name)
-}
+func (x *index) get(name string) (location, bool) { return x.groups[placement.GroupOf(name)].get(name) }
 
 func (x *index) set(name string, loc location) (old location, had bool) {
-	if len(x.branches) == 0 {
-		x.branches = []branch{{}}
-	}
-	i := x.find(name)
-	old, had = x.branches[i].set(name, loc)
-	if leaves := x.branches[i].leaves; len(leaves) > branchLeaves {
-		half := len(leaves) / 2
-		x.branches = slices.Replace(x.branches, i, i+1, branch{slices.Clone(leaves[:half])}, branch{slices.Clone(leaves[half:])})
-	}
-	return old, had
+	return x.groups[placement.GroupOf(name)].set(name, loc)
 }
 
 func (x *index) remove(name string) (old location, had bool) {
-	if len(x.branches) == 0 {
-		return location{}, false
-	}
-	i := x.find(name)
-	if old, had = x.branches[i].remove(name); len(x.branches[i].leaves) == 0 {
-		x.branches = slices.Delete(x.branches, i, i+1)
-	}
-	return old, had
+	return x.groups[placement.GroupOf(name)].remove(name)
 }
 
-// ascend visits the names from one on, in order. Each is valid only in visit.
-func (x *index) ascend(from string, visit func(name []byte, loc location) bool) {
-	if len(x.branches) == 0 {
-		return
-	}
-	for i := x.find(from); i < len(x.branches) && x.branches[i].ascend(from, visit); i++ {
-	}
-}
+// visitor returns whether it wants more. The name is valid only during the call.
+type visitor func(name []byte, at location) bool
 
-// branch is a run of leaves.
-type branch struct {
-	leaves []leaf // in order, none empty
-}
-
-// leaf is a sorted run of entries: name length, name, location.
-type leaf []byte
-
-func (l leaf) name(at int) []byte { return l[at+1 : at+1+int(l[at])] }
-func (l leaf) next(at int) int    { return at + 1 + int(l[at]) + locationBytes }
-
-func (l leaf) location(at int) location {
-	b, le := l[at+1+int(l[at]):][:locationBytes], binary.LittleEndian
-	return location{
-		file: fileID(le.Uint64(b)), offset: le.Uint32(b[8:]), size: le.Uint32(b[12:]),
-		sum: checksum.Sum(le.Uint32(b[16:])), group: placement.Group(le.Uint16(b[20:])),
-		large: b[22]&1 != 0, damaged: b[22]&2 != 0,
-	}
-}
-
-func (l leaf) setLocation(at int, loc location) {
-	b, le := l[at+1+int(l[at]):][:locationBytes], binary.LittleEndian
-	le.PutUint64(b, uint64(loc.file))
-	le.PutUint32(b[8:], loc.offset)
-	le.PutUint32(b[12:], loc.size)
-	le.PutUint32(b[16:], uint32(loc.sum))
-	le.PutUint16(b[20:], uint16(loc.group))
-	b[22] = 0
-	if loc.large {
-		b[22] |= 1
-	}
-	if loc.damaged {
-		b[22] |= 2
-	}
-}
-
-// find returns where the name is, or where it would go.
-func (x *branch) find(name string) (i, at int, found bool) {
-	if len(x.leaves) == 0 {
-		return 0, 0, false
-	}
-	i = sort.Search(len(x.leaves)-1, func(i int) bool { return string(x.leaves[i+1].name(0)) > name })
-	l := x.leaves[i]
-	for at < len(l) && string(l.name(at)) < name {
-		at = l.next(at)
-	}
-	return i, at, at < len(l) && string(l.name(at)) == name
-}
-
-func (x *branch) get(name string) (location, bool) {
-	i, at, found := x.find(name)
-	if !found {
-		return location{}, false
-	}
-	return x.leaves[i].location(at), true
-}
-
-func (x *branch) set(name string, loc location) (old location, had bool) {
-	i, at, found := x.find(name)
-	if found {
-		old = x.leaves[i].location(at)
-		x.leaves[i].setLocation(at, loc)
-		return old, true
-	}
-	if len(x.leaves) == 0 {
-		x.leaves = []leaf{nil}
-	}
-	l, size := x.leaves[i], 1+len(name)+locationBytes
-	if len(l)+size > cap(l) {
-		l = append(make(leaf, 0, len(l)+size+leafBytes/8), l...)
-	}
-	l = l[:len(l)+size]
-	copy(l[at+size:], l[at:])
-	l[at] = byte(len(name))
-	copy(l[at+1:], name)
-	l.setLocation(at, loc)
-	x.leaves[i] = l
-	if len(l) > leafBytes {
-		middle := 0
-		for middle < len(l)/2 {
-			middle = l.next(middle)
-		}
-		x.leaves = slices.Replace(x.leaves, i, i+1, slices.Clone(l[:middle]), slices.Clone(l[middle:]))
-	}
-	return location{}, false
-}
-
-func (x *branch) remove(name string) (old location, had bool) {
-	i, at, found := x.find(name)
-	if !found {
-		return location{}, false
-	}
-	l := x.leaves[i]
-	old = l.location(at)
-	l = append(l[:at], l[l.next(at):]...)
-	switch {
-	case len(l) == 0:
-		x.leaves = slices.Delete(x.leaves, i, i+1)
-	case i > 0 && len(x.leaves[i-1])+len(l) <= leafBytes/2:
-		x.leaves = slices.Replace(x.leaves, i-1, i+1, slices.Concat(x.leaves[i-1], l))
-	case len(l) < cap(l)/2:
-		x.leaves[i] = slices.Clone(l)
-	default:
-		x.leaves[i] = l
-	}
-	return old, true
-}
-
-// ascend reports whether visit wants more.
-func (x *branch) ascend(from string, visit func(name []byte, loc location) bool) bool {
-	i, at, _ := x.find(from)
-	for ; i < len(x.leaves); i, at = i+1, 0 {
-		for l := x.leaves[i]; at < len(l); at = l.next(at) {
-			if !visit(l.name(at), l.location(at)) {
-				return false
-			}
+// ascend visits the groups' names from one on, in order.
+func (x *index) ascend(groups *placement.Set, from string, visit visitor) {
+	var cursors cursorHeap
+	for g := range groups.All() {
+		if c, ok := x.groups[g].seek(from); ok {
+			cursors = append(cursors, &c)
 		}
 	}
-	return true
+	heap.Init(&cursors)
+	for len(cursors) > 0 && visit(cursors[0].name(), cursors[0].rest.location(0)) {
+		if cursors[0].advance() {
+			heap.Fix(&cursors, 0)
+		} else {
+			heap.Pop(&cursors)
+		}
+	}
+}
+
+// cursorHeap has the cursor with the least name first.
+type cursorHeap []*cursor
+
+func (h cursorHeap) Len() int           { return len(h) }
+func (h cursorHeap) Less(i, j int) bool { return bytes.Compare(h[i].name(), h[j].name()) < 0 }
+func (h cursorHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *cursorHeap) Push(c any)        { *h = append(*h, c.(*cursor)) }
+
+func (h *cursorHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
 }

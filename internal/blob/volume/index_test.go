@@ -2,17 +2,20 @@ package volume
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
 )
 
-func TestIndexAgainstMap(t *testing.T) {
+func TestTreeAgainstMap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(4, 0))
-	var x index
+	var x tree
 	model := map[string]location{}
 	for step := range 60_000 {
 		n := rng.IntN(3000)
@@ -32,7 +35,9 @@ func TestIndexAgainstMap(t *testing.T) {
 		}
 		if step%1000 == 0 {
 			var got []string
-			x.ascend(name, func(name []byte, _ location) bool { got = append(got, string(name)); return true })
+			for c, ok := x.seek(name); ok; ok = c.advance() {
+				got = append(got, string(c.name()))
+			}
 			if want := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(s string) bool { return s < name }); !slices.Equal(got, want) {
 				t.Fatalf("step %d: %d names from %s, want %d", step, len(got), name, len(want))
 			}
@@ -71,4 +76,56 @@ func TestIndexMemoryAndLongWalk(t *testing.T) {
 	if got := len(f.List("s/", "", 2*count)); got != count {
 		t.Errorf("listed %d", got)
 	}
+}
+
+func fill(f *Volume, count int) (names []string) {
+	for range count {
+		name := fmt.Sprintf("s/%05x/%08x/%024x", rand.IntN(16384), rand.Uint32(), rand.Uint64())
+		f.bind(name, location{group: placement.GroupOf(name)})
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+func TestSelectPagesThroughSomeGroupsInOrder(t *testing.T) {
+	f := open(t, newDisk(1))
+	var groups placement.Set
+	for g := placement.Group(0); g < placement.Groups; g += 7 {
+		groups.Add(g)
+	}
+	want := slices.DeleteFunc(fill(f.Volume, 20_000), func(name string) bool { return !groups.Has(placement.GroupOf(name)) })
+	want = want[:len(want)-10]
+	var got []string
+	for after, more := "", true; more; {
+		page := f.Select(&groups, after, want[len(want)-1], 100)
+		for _, e := range page {
+			got, after = append(got, e.Name), e.Name
+		}
+		more = len(page) > 0
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("selected %d names, want %d", len(got), len(want))
+	}
+}
+
+// BenchmarkLargeIndex asks four million copies for what repair and a search for orphans do.
+func BenchmarkLargeIndex(b *testing.B) {
+	v, err := Open(Config{Dir: newDisk(1)}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		b.Fatal(err)
+	}
+	fill(v, 4_000_000)
+	var groups placement.Set
+	groups.Add(7)
+	b.Run("one-group", func(b *testing.B) {
+		for b.Loop() {
+			v.Select(&groups, "", "", 1000)
+		}
+	})
+	b.Run("one-shard", func(b *testing.B) {
+		for b.Loop() {
+			v.List("s/01000/", "", 1000)
+		}
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,10 +24,16 @@ func (v *Volume) load() error {
 	if err != nil {
 		return err
 	}
-	present := make(map[string]bool, len(names))
+	segments, unread := map[fileID]bool{}, map[fileID]struct{}{}
 	for _, name := range names {
-		present[name] = true
+		switch id, suffix, ok := parseFileName(name); {
+		case ok && suffix == segmentSuffix:
+			segments[id] = true
+		case ok && suffix == largeSuffix:
+			unread[id] = struct{}{}
+		}
 	}
+	v.loadManifest(unread)
 	var workers errgroup.Group
 	workers.SetLimit(loadWorkers)
 	for _, name := range names {
@@ -35,11 +43,12 @@ func (v *Volume) load() error {
 		case !ok:
 		case suffix == segmentSuffix:
 			workers.Go(func() error { return v.tolerate(name, v.loadSegment(id)) })
-		case suffix == largeSuffix:
-			workers.Go(func() error { return v.tolerate(name, v.loadLarge(id)) })
-		case suffix == partialSuffix, sidecar && !present[id.name(segmentSuffix)]:
+		case suffix == partialSuffix, sidecar && !segments[id]:
 			workers.Go(func() error { return dir.Remove(name) })
 		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(unread)) {
+		workers.Go(func() error { return v.tolerate(id.name(largeSuffix), v.loadLarge(id)) })
 	}
 	if err := workers.Wait(); err != nil {
 		return err
@@ -77,11 +86,12 @@ func (v *Volume) loadLarge(id fileID) error {
 	defer v.mu.Unlock()
 	if !ok {
 		v.counters.damageFound.Add(1)
-		v.doomed = append(v.doomed, id)
+		v.toRemove = append(v.toRemove, id)
 		return nil
 	}
 	rec.at.large = true
 	v.adopt(rec)
+	v.unlisted = append(v.unlisted, rec)
 	return nil
 }
 
@@ -92,7 +102,8 @@ func (v *Volume) loadSegment(id fileID) error {
 	}
 	defer f.Close()
 	seg := &segment{id: id}
-	if seg.size, err = f.Size(); err != nil {
+	seg.size, err = f.Size()
+	if err != nil {
 		return err
 	}
 	table, tableErr := v.readSidecar(id.name(tableSuffix))
@@ -110,12 +121,12 @@ func (v *Volume) loadSegment(id fileID) error {
 		if err := v.sync(f); err != nil {
 			return fmt.Errorf("%w: %w", errUnreadable, err)
 		}
-		records, seg.murky = scan(content, id), true
+		records, seg.unaccounted = scan(content, id), true
 	}
 	dead, unerased := parseMarks(marks, id)
 	seg.unerased, seg.marked, seg.markBytes = unerased, len(unerased), int64(len(marks)/markBytes*markBytes)
 	seg.marksUnsynced = len(unerased) > 0
-	if seg.murky || len(unerased) > 0 {
+	if seg.unaccounted || len(unerased) > 0 {
 		seg.noteDeath(v.cfg.Now())
 	}
 	v.mu.Lock()
@@ -136,7 +147,7 @@ func (v *Volume) adopt(rec record) {
 		// No call is being served yet, so I/O under the lock holds up only Open.
 		if r, err := v.readAt(rec.name, other, 0, int64(other.size)); err == nil {
 			r.Release()
-			v.bury(rec.name, rec.at)
+			v.markDead(rec.name, rec.at)
 			return
 		}
 	}

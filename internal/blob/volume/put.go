@@ -29,22 +29,23 @@ func (v *Volume) Put(name string, object checksum.Span) error { return v.put(v.y
 
 // Restore is Put for an object that is not new, and so is likely to stay.
 func (v *Volume) Restore(name string, object checksum.Span) error {
-	return v.put(v.elder, name, object)
+	return v.put(v.old, name, object)
 }
 
-func (v *Volume) put(l *lane, name string, object checksum.Span) error {
+func (v *Volume) put(a *appender, name string, object checksum.Span) error {
 	one := []Object{{Name: name, Span: object}}
-	v.putAll(l, one)
+	v.putAll(a, one)
 	return one[0].Err
 }
 
 // putAll lets only one put of a name be under way at a time. It waits for a name
 // only while it has claimed none, so two calls cannot wait for each other.
-func (v *Volume) putAll(l *lane, objects []Object) {
+func (v *Volume) putAll(a *appender, objects []Object) {
 	var left []*Object
 	for i := range objects {
 		if o := &objects[i]; o.Err == nil {
-			if o.Err = blob.CheckPut(o.Name, o.Data); o.Err == nil {
+			o.Err = blob.CheckPut(o.Name, o.Data)
+			if o.Err == nil {
 				left = append(left, o)
 			}
 		}
@@ -62,20 +63,21 @@ func (v *Volume) putAll(l *lane, objects []Object) {
 			}
 		}
 		v.mu.Unlock()
-		v.store(l, claimed)
+		v.store(a, claimed)
 		v.mu.Lock()
 		for _, o := range claimed {
 			delete(v.writing, o.Name)
 		}
 		v.mu.Unlock()
 		close(done)
-		if left = taken; other != nil {
+		left = taken
+		if other != nil {
 			<-other
 		}
 	}
 }
 
-func (v *Volume) store(l *lane, objects []*Object) {
+func (v *Volume) store(a *appender, objects []*Object) {
 	var small []*Object
 	var writes []*write
 	for _, o := range objects {
@@ -90,7 +92,7 @@ func (v *Volume) store(l *lane, objects []*Object) {
 		}
 	}
 	if len(writes) > 0 {
-		err := v.classify(l.submit(writes))
+		err := v.classify(a.submit(writes))
 		for _, o := range small {
 			o.Err = err
 		}
@@ -100,7 +102,8 @@ func (v *Volume) store(l *lane, objects []*Object) {
 // classify notes how a write ended, and gives its error the store's meaning.
 func (v *Volume) classify(err error) error {
 	full := errors.Is(err, disk.ErrFull)
-	if v.full.Store(full); full {
+	v.full.Store(full)
+	if full {
 		return fmt.Errorf("%w: %w", blob.ErrFull, err)
 	}
 	if err != nil {
@@ -131,20 +134,4 @@ func (v *Volume) holds(w *write) (bool, error) {
 		return false, blob.ErrConflict
 	}
 	return true, nil
-}
-
-// checkRoom keeps some space back from new objects, since reclaiming space
-// takes space.
-func (v *Volume) checkRoom(size int64) error {
-	free, err := v.cfg.Dir.Free()
-	if err != nil {
-		return err
-	}
-	v.mu.RLock()
-	reserve := min(2*v.cfg.SegmentBytes, (free+v.stats.Bytes)/8)
-	v.mu.RUnlock()
-	if free-size < reserve {
-		return fmt.Errorf("%w: %d bytes free, of which %d are kept for upkeep", disk.ErrFull, free, reserve)
-	}
-	return nil
 }

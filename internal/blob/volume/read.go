@@ -42,7 +42,7 @@ func (v *Volume) Read(name string, offset, length int64) (Reading, error) {
 			return Reading{}, err
 		}
 		if open != nil {
-			// The lane may close this under us, so its failures prove nothing.
+			// The appender may close this under us, so its failures prove nothing.
 			if r, err := readRange(open, name, at, offset, end); err == nil {
 				return r, nil
 			}
@@ -77,6 +77,9 @@ func (v *Volume) readAt(name string, at location, offset, end int64) (Reading, e
 		return Reading{}, err
 	}
 	defer f.Close()
+	if end-offset < int64(at.size) {
+		f.ExpectRanges() // What follows a column is other columns, which would push useful pages out of the cache.
+	}
 	return readRange(f, name, at, offset, end)
 }
 
@@ -87,14 +90,16 @@ func readRange(f disk.File, name string, at location, offset, end int64) (Readin
 	var err error
 	if to-from == r.Size {
 		r.buffer = rpc.NewBuffer(int(recordBytes(name, at.size)))
-		if _, err = f.ReadAt(r.buffer.Bytes, int64(at.offset)); err == nil {
+		_, err = f.ReadAt(r.buffer.Bytes, int64(at.offset))
+		if err == nil {
 			r.Span, intact = parseRecord(r.buffer.Bytes, name, at)
 		}
 	} else {
 		table, split := int64(extentOf(name, at).offset), checksum.TableBytes(to-from)
 		r.buffer = rpc.NewBuffer(int(split + to - from))
 		r.Span = checksum.Span{Start: from, Table: r.buffer.Bytes[:split], Data: r.buffer.Bytes[split:]}
-		if _, err = f.ReadAt(r.Table, table+checksum.TableBytes(from)); err == nil {
+		_, err = f.ReadAt(r.Table, table+checksum.TableBytes(from))
+		if err == nil {
 			_, err = f.ReadAt(r.Data, table+checksum.TableBytes(r.Size)+from)
 		}
 		intact = err == nil && r.Intact(name)

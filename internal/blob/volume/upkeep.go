@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
 // maxRewrites bounds the segments that one Upkeep rewrites, and so its memory.
@@ -28,12 +30,12 @@ const (
 func (s *segment) treatment(now time.Time, eraseAfter time.Duration, pressed bool) treatment {
 	overdue := !s.firstDeath.IsZero() && now.Sub(s.firstDeath) >= eraseAfter
 	settled := now.Sub(s.lastDeath) >= max(eraseAfter/10, 2*time.Second)
-	closed := s.lane == nil
+	closed := s.appender == nil
 	switch {
 	case closed && s.liveBytes*32 <= s.size,
 		s.liveBytes*2 < s.size && (overdue || settled),
 		s.liveBytes*8 < s.size*7 && pressed,
-		s.murky && overdue:
+		s.unaccounted && overdue:
 		return rewrite
 	case overdue:
 		return erase
@@ -46,7 +48,7 @@ func (s *segment) treatment(now time.Time, eraseAfter time.Duration, pressed boo
 func (v *Volume) Upkeep(ctx context.Context) error {
 	v.upkeepMu.Lock()
 	defer v.upkeepMu.Unlock()
-	now, pressed := v.cfg.Now(), v.full.Load()
+	now, pressed := v.cfg.Now(), v.CheckRoom() != nil || v.full.Load()
 	due := map[treatment][]*segment{}
 	v.mu.Lock()
 	v.deleted.age(now)
@@ -66,6 +68,10 @@ func (v *Volume) Upkeep(ctx context.Context) error {
 		if ctx.Err() == nil {
 			err = errors.Join(err, v.erase(seg, now))
 		}
+	}
+	manifestErr := v.updateManifest()
+	if !errors.Is(manifestErr, disk.ErrFull) {
+		err = errors.Join(err, manifestErr)
 	}
 	if err != nil && ctx.Err() == nil {
 		v.counters.diskErrors.Add(1)
@@ -88,15 +94,22 @@ func (v *Volume) rewrite(ctx context.Context, segments []*segment) (stuck []*seg
 	}
 	if len(survivors) > 0 {
 		// The index, unlike the segment's own table, cannot have rotted.
-		v.walk("", func(name []byte, at location) bool {
-			if records, ok := survivors[at.file]; ok {
-				survivors[at.file] = append(records, record{string(name), at})
-			}
-			return true
-		})
+		for g := range placement.Group(placement.Groups) {
+			v.walkGroup(g, func(name []byte, at location) {
+				if records, ok := survivors[at.file]; ok {
+					survivors[at.file] = append(records, record{string(name), at})
+				}
+			})
+		}
 	}
 	for i, seg := range segments {
-		err := v.move(ctx, survivors[seg.id])
+		err := v.checkRoomToMove(seg)
+		if err != nil { // it may be taken by segments that were removed, until the folder is synced
+			err = cmp.Or(v.syncMarks(), v.checkRoomToMove(seg))
+		}
+		if err == nil {
+			err = v.move(ctx, survivors[seg.id])
+		}
 		if err == nil && v.isEmpty(seg) {
 			err = v.removeSegment(seg)
 		} else if err == nil && v.hasUnerased(seg) {
@@ -121,7 +134,7 @@ func (v *Volume) isEmpty(seg *segment) bool {
 	return seg.liveBytes == 0
 }
 
-// move copies records to the elder lane.
+// move copies records to the old appender.
 func (v *Volume) move(ctx context.Context, records []record) error {
 	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.at.offset, b.at.offset) })
 	for len(records) > 0 {
@@ -159,9 +172,9 @@ func (v *Volume) moveBatch(records []record) error {
 	if len(b.writes) == 0 {
 		return nil
 	}
-	v.elder.mu.Lock()
-	defer v.elder.mu.Unlock()
-	if err := v.elder.commit(&b); err != nil {
+	v.old.mu.Lock()
+	defer v.old.mu.Unlock()
+	if err := v.old.commit(&b); err != nil {
 		return err
 	}
 	v.counters.movedBytes.Add(b.bytes)
@@ -247,7 +260,7 @@ func (v *Volume) noteErased(seg *segment, count int, now time.Time) error {
 	seg.unerased, seg.marked = slices.Clone(seg.unerased[count:]), total-count
 	if len(seg.unerased) > 0 {
 		seg.firstDeath = now
-	} else if !seg.murky {
+	} else if !seg.unaccounted {
 		seg.firstDeath = time.Time{}
 	}
 	return nil
@@ -259,14 +272,14 @@ func (v *Volume) recordDeaths() (err error) {
 	v.filesMu.Lock()
 	defer v.filesMu.Unlock()
 	v.mu.Lock()
-	doomed, unmarked := v.doomed, slices.Collect(maps.Keys(v.unmarked))
-	v.doomed = nil
+	toRemove, unmarked := v.toRemove, slices.Collect(maps.Keys(v.unmarked))
+	v.toRemove = nil
 	v.mu.Unlock()
-	for _, id := range doomed {
+	for _, id := range toRemove {
 		if failed := v.remove(id.name(largeSuffix)); failed != nil {
 			err = failed
 			v.mu.Lock()
-			v.doomed = append(v.doomed, id)
+			v.toRemove = append(v.toRemove, id)
 			v.mu.Unlock()
 		}
 	}
@@ -279,7 +292,8 @@ func (v *Volume) recordDeaths() (err error) {
 			continue
 		}
 		v.mu.Lock()
-		if seg.marked += len(marks); seg.marked == len(seg.unerased) {
+		seg.marked += len(marks)
+		if seg.marked == len(seg.unerased) {
 			delete(v.unmarked, seg)
 		}
 		v.mu.Unlock()

@@ -27,10 +27,12 @@ var ErrDeleted = fmt.Errorf("%w: it was deleted", blob.ErrConflict)
 // Config describes a volume. Only Dir is required.
 type Config struct {
 	Dir disk.Dir
-	// SegmentBytes is the size at which a segment is closed. The default is 32 MiB.
+	// SegmentBytes is the size at which a segment is closed, unless the disk is small. The default is 32 MiB.
 	SegmentBytes int64
 	// LargeBytes is the size from which an object gets a file. The default is 1 MiB.
 	LargeBytes int
+	// ManifestFrom is how many large objects make it worth keeping a manifest. The default is 1,000.
+	ManifestFrom int
 	// EraseAfter is how long deleted bytes may stay in a segment. The default is 5m.
 	EraseAfter time.Duration
 	// Now decides only when upkeep is due.
@@ -64,17 +66,20 @@ type Stats struct {
 }
 
 // Volume is safe for concurrent use. Locks are taken in the order upkeepMu,
-// lane.mu, filesMu, mu, and mu is never held across I/O.
+// appender.mu, filesMu, mu, and mu is never held across I/O.
 type Volume struct {
 	cfg          Config
 	logger       *slog.Logger
-	young, elder *lane
+	young, old   *appender
 	slices       chan struct{} // a semaphore of maxSlices
 	sliceGrowth  atomic.Int64  // bytes above the least
-	full         atomic.Bool
+	full         atomic.Bool   // the last write was refused for lack of room
+	refusing     atomic.Bool   // so was the last check of it
+	segmentBytes atomic.Int64  // Config.SegmentBytes, or less on a small disk
 	counters     struct{ syncs, diskErrors, damageFound, movedBytes, erasedBytes atomic.Int64 }
 
 	upkeepMu sync.Mutex
+	manifest manifest
 	filesMu  sync.Mutex // orders writes to mark files with removals
 	dirDirty bool       // guarded by filesMu
 
@@ -84,15 +89,19 @@ type Volume struct {
 	stats    Stats
 	segments map[fileID]*segment
 	unmarked map[*segment]struct{} // have deaths that are not in their mark file
-	doomed   []fileID              // large objects' files to remove
-	writing  map[string]chan struct{}
-	deleted  tombstones
+	toRemove []fileID              // large objects' files to remove
+	// unlisted has the large objects that the manifest is yet to be told of.
+	unlisted    []record
+	largeCopies int
+	writing     map[string]chan struct{}
+	deleted     tombstones
 }
 
 // Open reads the folder, and makes all that it finds durable before vouching for it.
 func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
 	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, 32<<20)
 	cfg.LargeBytes = cmp.Or(cfg.LargeBytes, 1<<20)
+	cfg.ManifestFrom = cmp.Or(cfg.ManifestFrom, 1000)
 	cfg.EraseAfter = cmp.Or(cfg.EraseAfter, 5*time.Minute)
 	if cfg.Now == nil {
 		cfg.Now = time.Now
@@ -102,7 +111,8 @@ func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
 		segments: map[fileID]*segment{}, unmarked: map[*segment]struct{}{}, writing: map[string]chan struct{}{},
 		slices: make(chan struct{}, maxSlices),
 	}
-	v.young, v.elder = &lane{volume: v}, &lane{volume: v}
+	v.segmentBytes.Store(cfg.SegmentBytes)
+	v.young, v.old = &appender{volume: v}, &appender{volume: v}
 	if err := v.load(); err != nil {
 		return nil, fmt.Errorf("open blob volume: %w", err)
 	}
@@ -112,7 +122,7 @@ func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
 // Close spares the next Open some work. No other call may be under way.
 func (v *Volume) Close() error {
 	v.young.seal(nil)
-	v.elder.seal(nil)
+	v.old.seal(nil)
 	return v.syncMarks()
 }
 
@@ -182,7 +192,7 @@ func (v *Volume) Stats() Stats {
 func (v *Volume) List(prefix, after string, limit int) []Entry {
 	var entries []Entry
 	want := []byte(prefix)
-	v.walk(max(prefix, after+"\x00"), func(name []byte, at location) bool {
+	v.walk(&everyGroup, max(prefix, after+"\x00"), func(name []byte, at location) bool {
 		if !bytes.HasPrefix(name, want) {
 			return false
 		}
@@ -196,33 +206,43 @@ func (v *Volume) List(prefix, after string, limit int) []Entry {
 // unless through is empty, not above through.
 func (v *Volume) Select(groups *placement.Set, after, through string, limit int) []Entry {
 	var entries []Entry
-	v.walk(after+"\x00", func(name []byte, at location) bool {
+	v.walk(groups, after+"\x00", func(name []byte, at location) bool {
 		if through != "" && string(name) > through {
 			return false
 		}
-		if groups.Has(at.group) {
-			entries = append(entries, at.entry(string(name)))
-		}
+		entries = append(entries, at.entry(string(name)))
 		return len(entries) < limit
 	})
 	return entries
 }
 
-// walk visits copies in order from a name on, letting writers in now and then.
+var everyGroup = placement.Set(bytes.Repeat([]byte{0xff}, len(placement.Set{})))
+
+// walk visits the groups' copies in order from a name on, letting writers in now and then.
 // Visit runs under the lock.
-func (v *Volume) walk(from string, visit func(name []byte, at location) bool) {
-	const stride = 4096
+func (v *Volume) walk(groups *placement.Set, from string, visit visitor) {
+	const stride = 4 * placement.Groups // well above what it takes to find its place again
 	for more := true; more; {
 		more = false
 		seen := 0
 		v.mu.RLock()
-		v.index.ascend(from, func(name []byte, at location) bool {
-			if seen++; seen > stride {
+		v.index.ascend(groups, from, func(name []byte, at location) bool {
+			seen++
+			if seen > stride {
 				from, more = string(name), true
 				return false
 			}
 			return visit(name, at)
 		})
 		v.mu.RUnlock()
+	}
+}
+
+// walkGroup visits all of one group's copies, under the lock.
+func (v *Volume) walkGroup(g placement.Group, visit func(name []byte, at location)) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for c, ok := v.index.groups[g].seek(""); ok; ok = c.advance() {
+		visit(c.name(), c.rest.location(0))
 	}
 }

@@ -132,10 +132,10 @@ func TestCrashAtEveryStep(t *testing.T) {
 	locked := func(change func()) { mu.Lock(); change(); mu.Unlock() }
 	rng := rand.New(rand.NewPCG(2, 0))
 	for round := range 12 {
-		var doomed []string
+		var toRemove []string
 		for _, name := range slices.Sorted(maps.Keys(kept)) {
 			if rng.IntN(4) < round%4 {
-				doomed = append(doomed, name)
+				toRemove = append(toRemove, name)
 			}
 		}
 		var work sync.WaitGroup
@@ -148,9 +148,11 @@ func TestCrashAtEveryStep(t *testing.T) {
 				locked(func() { kept[name] = true })
 			})
 		}
-		locked(func() { maps.DeleteFunc(kept, func(name string, _ bool) bool { return slices.Contains(doomed, name) }) })
-		f.Delete(doomed)
-		locked(func() { deleted = slices.Concat(deleted, doomed) })
+		locked(func() {
+			maps.DeleteFunc(kept, func(name string, _ bool) bool { return slices.Contains(toRemove, name) })
+		})
+		f.Delete(toRemove)
+		locked(func() { deleted = slices.Concat(deleted, toRemove) })
 		f.upkeepAfter(testEraseAfter / 2)
 		locked(func() { synced = deleted })
 		work.Wait()
@@ -241,7 +243,8 @@ func TestAnyFlippedBitCostsAtMostOneCopy(t *testing.T) {
 					}
 				}
 			}
-			if noticed += bad; bad > 1 || g.Stats().Damaged > 0 {
+			noticed += bad
+			if bad > 1 || g.Stats().Damaged > 0 {
 				t.Fatalf("%s at %d: %d copies lost, %+v", file, at, bad, g.Stats())
 			}
 			open(t, dir.Crash()).mustHave(names...)
@@ -271,12 +274,12 @@ func TestDeletedBytesLeaveTheDisk(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		f := open(t, newDisk(1))
 		names := slices.Concat(f.fill(40, 3000), f.fill(2, testLargeBytes))
-		doomed := slices.Concat(names[:1], names[12:21], names[39:41]) // a little of one segment, most of another
-		f.Delete(doomed)
-		if !f.onDisk(doomed[0]) {
+		toRemove := slices.Concat(names[:1], names[12:21], names[39:41]) // a little of one segment, most of another
+		f.Delete(toRemove)
+		if !f.onDisk(toRemove[0]) {
 			t.Fatal("the search of the disk finds nothing")
 		}
-		if err := f.put(doomed[0]); !errors.Is(err, ErrDeleted) {
+		if err := f.put(toRemove[0]); !errors.Is(err, ErrDeleted) {
 			t.Errorf("late copy: %v", err)
 		}
 		if restart {
@@ -285,7 +288,7 @@ func TestDeletedBytesLeaveTheDisk(t *testing.T) {
 		f.upkeepAfter(testEraseAfter)
 		f = open(t, f.dir.Crash())
 		for _, name := range names {
-			if want := !slices.Contains(doomed, name); f.onDisk(name) != want || (f.read(name) == nil) != want {
+			if want := !slices.Contains(toRemove, name); f.onDisk(name) != want || (f.read(name) == nil) != want {
 				t.Errorf("%s: on disk %v, want %v", name, f.onDisk(name), want)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 const (
 	// batchBytes is the size at which a batch takes no more writes.
 	batchBytes = 1 << 20
-	// syncSpacing is the least time between the fsyncs of a busy lane, unless a
+	// syncSpacing is the least time between the fsyncs of a busy appender, unless a
 	// batch fills. An fsync costs far more CPU than the put that it is for.
 	syncSpacing = 4 * time.Millisecond
 	// Large objects are synced in slices, maxSlices at a time. Slices grow slowly from
@@ -55,8 +55,8 @@ func (b *batch) add(w *write) {
 	b.bytes += recordBytes(w.name, uint32(len(w.object.Data)))
 }
 
-// lane appends to one segment after another.
-type lane struct {
+// appender appends to one segment after another.
+type appender struct {
 	volume *Volume
 
 	formingMu sync.Mutex
@@ -70,57 +70,59 @@ type lane struct {
 
 // submit joins the batch that is forming. Its first caller commits it for all,
 // once the batch before is done.
-func (l *lane) submit(writes []*write) error {
-	l.formingMu.Lock()
-	b, first := l.forming, l.forming == nil
+func (a *appender) submit(writes []*write) error {
+	a.formingMu.Lock()
+	b, first := a.forming, a.forming == nil
 	if first {
 		b = &batch{filled: make(chan struct{}), done: make(chan struct{})}
-		l.forming = b
+		a.forming = b
 	}
 	for _, w := range writes {
 		b.add(w)
 	}
-	if b.callers++; b.bytes >= batchBytes {
-		l.forming = nil
+	b.callers++
+	if b.bytes >= batchBytes {
+		a.forming = nil
 		close(b.filled)
 	}
-	l.formingMu.Unlock()
+	a.formingMu.Unlock()
 	if !first {
 		<-b.done
 		return b.err
 	}
 
 	defer close(b.done)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if wait := time.Until(l.nextSync); wait > 0 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if wait := time.Until(a.nextSync); wait > 0 {
 		select {
 		case <-b.filled:
 		case <-time.After(wait):
 		}
 	}
-	l.formingMu.Lock()
-	if l.forming == b {
-		l.forming = nil
+	a.formingMu.Lock()
+	if a.forming == b {
+		a.forming = nil
 	}
-	l.formingMu.Unlock()
+	a.formingMu.Unlock()
 	if b.callers > 1 { // a lone caller would gain nothing by waiting
-		l.nextSync = time.Now().Add(syncSpacing)
+		a.nextSync = time.Now().Add(syncSpacing)
 	}
-	if b.err = l.volume.checkRoom(b.bytes); b.err == nil {
-		b.err = l.commit(b)
+	b.err = a.volume.checkRoom(b.bytes)
+	if b.err == nil {
+		b.err = a.commit(b)
 	}
 	return b.err
 }
 
-// commit makes a batch durable, and then visible. The caller holds l.mu.
-func (l *lane) commit(b *batch) error {
-	if l.segment == nil {
-		if err := l.startSegment(); err != nil {
+// commit makes a batch durable, and then visible. The caller holds a.mu.
+func (a *appender) commit(b *batch) error {
+	if a.segment == nil {
+		if err := a.startSegment(); err != nil {
 			return err
 		}
 	}
-	v, seg := l.volume, l.segment
+	v, seg := a.volume, a.segment
 	buffer := rpc.NewBuffer(int(b.bytes))
 	defer buffer.Release()
 	records, places := buffer.Bytes[:0], make([]location, len(b.writes))
@@ -133,7 +135,7 @@ func (l *lane) commit(b *batch) error {
 		err = v.sync(seg.file)
 	}
 	if err != nil {
-		l.abandon()
+		a.abandon()
 		return err
 	}
 	if !slices.ContainsFunc(b.writes, func(w *write) bool { return !w.spare }) {
@@ -143,27 +145,27 @@ func (l *lane) commit(b *batch) error {
 	seg.size += b.bytes
 	for i, w := range b.writes {
 		v.install(w, places[i])
-		l.contents = appendDescription(l.contents, w.name, places[i])
+		a.contents = appendDescription(a.contents, w.name, places[i])
 	}
 	v.mu.Unlock()
-	if seg.size >= v.cfg.SegmentBytes {
-		l.closeSegment()
+	if seg.size >= v.segmentBytes.Load() {
+		a.closeSegment()
 	}
 	return nil
 }
 
-func (l *lane) startSegment() error {
-	v, id := l.volume, newFileID()
+func (a *appender) startSegment() error {
+	v, id := a.volume, newFileID()
 	f, err := v.cfg.Dir.Create(id.name(segmentSuffix))
 	if err != nil {
 		return err
 	}
-	l.segment = &segment{id: id, lane: l, file: f}
+	a.segment = &segment{id: id, appender: a, file: f}
 	v.mu.Lock()
-	v.segments[id] = l.segment
+	v.segments[id] = a.segment
 	v.mu.Unlock()
 	if err := v.cfg.Dir.Sync(); err != nil {
-		l.abandon()
+		a.abandon()
 		return err
 	}
 	return nil
@@ -172,53 +174,53 @@ func (l *lane) startSegment() error {
 // abandon gives up a segment after a failed write or fsync, which a later fsync
 // of the same file would not make good. It cuts off the doubtful bytes, or else
 // a restart might find them in the page cache and take them for durable.
-func (l *lane) abandon() {
-	v, seg := l.volume, l.segment
+func (a *appender) abandon() {
+	v, seg := a.volume, a.segment
 	if seg.file.Truncate(seg.size) != nil {
 		v.mu.Lock()
-		seg.murky = true
+		seg.unaccounted = true
 		seg.noteDeath(v.cfg.Now())
 		v.mu.Unlock()
 	}
-	l.closeSegment()
+	a.closeSegment()
 }
 
-// seal closes the lane's segment, if it is only or if only is nil.
-func (l *lane) seal(only *segment) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.segment != nil && (only == nil || only == l.segment) {
-		l.closeSegment()
+// seal closes the appender's segment, if it is only or if only is nil.
+func (a *appender) seal(only *segment) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.segment != nil && (only == nil || only == a.segment) {
+		a.closeSegment()
 	}
 }
 
 func (v *Volume) sealIfOpen(id fileID) {
-	var l *lane
+	var a *appender
 	v.mu.RLock()
 	seg := v.segments[id]
 	if seg != nil {
-		l = seg.lane
+		a = seg.appender
 	}
 	v.mu.RUnlock()
-	if l != nil {
-		l.seal(seg)
+	if a != nil {
+		a.seal(seg)
 	}
 }
 
 // closeSegment neither syncs the table of contents nor minds if it can't be
 // written: without it, Open reads the segment instead.
-func (l *lane) closeSegment() {
-	v, seg := l.volume, l.segment
+func (a *appender) closeSegment() {
+	v, seg := a.volume, a.segment
 	if f, err := v.cfg.Dir.Create(seg.id.name(tableSuffix)); err == nil {
-		f.WriteAt(sealTable(seg.id, l.contents), 0)
+		f.WriteAt(sealTable(seg.id, a.contents), 0)
 		f.Close()
 	}
 	f := seg.file
 	v.mu.Lock()
-	seg.lane, seg.file = nil, nil
+	seg.appender, seg.file = nil, nil
 	v.mu.Unlock()
 	f.Close()
-	l.segment, l.contents = nil, nil
+	a.segment, a.contents = nil, nil
 }
 
 // writeLarge gives the file its name only once it is durable, so that Open can
@@ -239,11 +241,10 @@ func (v *Volume) writeLarge(w *write) error {
 	for rest, offset := w.object.Data, len(front); len(rest) > 0 && err == nil; {
 		n := min(len(rest), leastSliceBytes+int(v.sliceGrowth.Load()))
 		err = v.writeSlice(f, rest[:n], offset)
-		if rest, offset = rest[n:], offset+n; w.spare {
-			f.Uncache(0, int64(offset))
-		}
+		rest, offset = rest[n:], offset+n
 	}
-	if err = errors.Join(err, f.Close()); err == nil {
+	err = errors.Join(err, f.Close())
+	if err == nil {
 		err = dir.Rename(partial, at.fileName())
 	}
 	if err == nil {
@@ -257,6 +258,7 @@ func (v *Volume) writeLarge(w *write) error {
 	}
 	v.mu.Lock()
 	v.install(w, at)
+	v.unlisted = append(v.unlisted, record{w.name, at})
 	v.mu.Unlock()
 	return nil
 }
@@ -264,13 +266,15 @@ func (v *Volume) writeLarge(w *write) error {
 // writeSlice lets large objects reach the disk one slice at a time. A disk serves
 // in order, so each small fsync on it would otherwise wait for all of them whole.
 func (v *Volume) writeSlice(f disk.File, slice []byte, offset int) error {
-	if _, err := f.WriteAt(slice, int64(offset)); err != nil {
-		return err
-	}
 	v.slices <- struct{}{}
 	defer func() { <-v.slices }()
 	began := time.Now()
-	err := v.sync(f)
+	// Large objects are merged blocks, of which queries read a few columns if any.
+	// Finding pages to cache them whole would be the largest cost of storing them.
+	err := f.WriteUncached(slice, int64(offset))
+	if err == nil {
+		err = v.sync(f)
+	}
 	if time.Since(began) > slowSlice {
 		v.sliceGrowth.Store(0)
 	} else {

@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // Lane says how a block's times lay among those that arrived with them. Lanes
@@ -34,8 +34,12 @@ type Level uint8
 
 func levelOf(lane Lane, tier int) Level { return Level(lane)<<4 | Level(min(tier, maxTier)) }
 
-func (l Level) lane() Lane { return Lane(l >> 4) }
-func (l Level) tier() int  { return int(l & maxTier) }
+// levelFull marks a block that has as much text or as many fields as one may, and so is not merged again.
+const levelFull Level = 1 << 7
+
+func (l Level) isFull() bool { return l&levelFull != 0 }
+func (l Level) lane() Lane   { return Lane(l &^ levelFull >> 4) }
+func (l Level) tier() int    { return int(l & maxTier) }
 
 // Cuts returns the times that part the lanes of fresh rows, whose times are
 // given in order. It goes by where the rows are dense and not by the clock, so
@@ -60,9 +64,15 @@ func Cuts(times []int64) []int64 {
 
 // LevelOf returns the level of an output that starts at minTime. cuts is nil
 // unless the job is Fresh.
-func (j *Job) LevelOf(cuts []int64, minTime order.Time) Level {
-	if j.Kind != Fresh {
-		return j.level
+func (j *Job) LevelOf(cuts []int64, minTime logtypes.Time) Level {
+	level := j.level
+	if j.Kind == Fresh && cuts == nil {
+		level = levelOf(Main, 1)
+	} else if j.Kind == Fresh {
+		level = levelOf(Lane(sort.Search(len(cuts), func(i int) bool { return cuts[i] > int64(minTime) })), 1)
 	}
-	return levelOf(Lane(sort.Search(len(cuts), func(i int) bool { return cuts[i] > int64(minTime) })), 1)
+	if j.full {
+		level |= levelFull
+	}
+	return level
 }

@@ -1,40 +1,38 @@
 // Package plan decides which blocks to compact, and when. It does no I/O.
 //
-// Fresh blocks are merged after a few seconds, with late rows set apart. From
-// there blocks of one lane, tier and time bucket are merged once there are
+// Fresh blocks are merged after a few seconds, with late rows set apart. A busy stream's
+// gather for longer, so that their first merge is also their last. Otherwise
+// blocks of one lane, tier and time bucket are merged once there are
 // enough of them. A block that is big enough is kept until a delete hits it.
 package plan
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
 	// MaxRows is the most rows that are merged into one block.
 	MaxRows = 1 << 20
 	// KeepRows is the size from which a block is not merged again.
-	KeepRows = MaxRows / 4
+	KeepRows = MaxRows / 16
+	// A busy stream's fresh blocks stop gathering once they have gatherRows, or number gatherBlocks.
+	gatherRows   = MaxRows / 4
+	gatherBlocks = 512
 
 	maxInputs     = 2048
 	maxInputBytes = 96 << 20
 	keepBytes     = maxInputBytes / 4
 	mainFanIn     = 24
 	strayFanIn    = 8 // stray rows are few, so more rewrites cost little
-	// urgentDeletes is how many pending deletes start erasure early.
-	urgentDeletes = 64
-	maxErasures   = 64
-	// Erasure waits once more for each rowsPerEraseWait, up to a day by default.
-	rowsPerEraseWait = 100_000_000
-	maxEraseWaits    = 144
-	day              = 24 * time.Hour
+	day           = 24 * time.Hour
 )
 
 // buckets are the widths of time within which each tier is merged.
@@ -44,30 +42,40 @@ var buckets = [...]time.Duration{time.Hour, day, 32 * day, math.MaxInt64}
 type Policy struct {
 	// Fresh is how long fresh blocks gather.
 	Fresh time.Duration
+	// Gather is how long they may gather instead, if they would then make a block that is kept.
+	Gather time.Duration
 	// Quiet is how long a first-tier group waits for more blocks before it is
 	// merged as it is. Each later tier waits Slower times as long.
 	Quiet  time.Duration
 	Slower time.Duration
 	// Erase and EraseExpired are how long rows hidden by a delete, and by
-	// retention, may stay in a block that nothing else rewrites.
+	// retention, may stay in a block that nothing else rewrites. A dataset's
+	// erase_within shortens them.
 	Erase, EraseExpired time.Duration
+	// Search says when blocks get deletion vectors.
+	Search writer.SearchPolicy
 	// JobBytes, if set, bounds the Memory of one job's inputs.
 	JobBytes int64
+	// EraseFirst keeps the blocks that are due for erasure out of merges. It is for a
+	// dataset whose jobs fail, where one bad block would keep a whole merge's from being erased.
+	EraseFirst bool
 }
 
 // Default suits production, and Hurry suits tests.
 var (
-	Default = Policy{Fresh: 10 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 10 * time.Minute, EraseExpired: time.Hour}
-	Hurry   = Policy{Fresh: 2 * time.Second, Quiet: 4 * time.Second, Slower: 2, Erase: 2 * time.Second, EraseExpired: 5 * time.Second}
+	Default = Policy{Fresh: 10 * time.Second, Gather: 40 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 90 * day, EraseExpired: time.Hour, Search: writer.DefaultSearch}
+	Hurry   = Policy{Fresh: 2 * time.Second, Gather: 3 * time.Second, Quiet: 4 * time.Second, Slower: 2, Erase: 2 * time.Second, EraseExpired: 5 * time.Second, Search: writer.HurriedSearch}
 )
 
 // Kind is what a job is for, the most pressing first.
-type Kind uint8
+type Kind int8
 
 // The kinds of job.
 const (
+	// Search saves the rows that deletes match, which a delete or a query may be waiting for.
+	Search Kind = iota - 1
 	// Fresh merges blocks from ingest, and parts their rows into lanes.
-	Fresh Kind = iota
+	Fresh
 	// Merge merges blocks of one lane.
 	Merge
 	// Erase rewrites each input that has hidden rows, and restamps the others.
@@ -78,8 +86,9 @@ const (
 type Job struct {
 	Kind   Kind
 	Inputs []*shard.Block
-	Due    order.Time
+	Due    logtypes.Time
 	level  Level
+	full   bool // whether the outputs get levelFull
 }
 
 // Alone returns the job of rewriting one block without its hidden rows.
@@ -87,17 +96,17 @@ func Alone(b *shard.Block) Job {
 	if b.Level == 0 {
 		return Job{Kind: Fresh, Inputs: []*shard.Block{b}}
 	}
-	return Job{Kind: Merge, Inputs: []*shard.Block{b}, level: Level(b.Level)}
+	return Job{Kind: Merge, Inputs: []*shard.Block{b}, level: Level(b.Level), full: Level(b.Level).isFull()}
 }
 
 // Jobs returns jobs with no input in common, some of them not due yet. It leaves
 // out the blocks that are busy.
-func (p Policy) Jobs(d *shard.Dataset, now order.Time, busy func(shard.BlockID) bool) []Job {
+func (p Policy) Jobs(d *shard.Dataset, now logtypes.Time, busy func(shard.BlockID) bool) []Job {
 	var fresh []*shard.Block
-	var jobs []Job
-	erase, later := Job{Kind: Erase, Due: math.MaxInt64}, Job{Kind: Erase, Due: math.MaxInt64}
+	var overdue []dueBlock
+	later := Job{Kind: Erase, Due: math.MaxInt64}
 	groups := map[group][]*shard.Block{}
-	p.Erase = p.eraseWait(d)
+	erasure, searches := p.erasureOf(d), p.searchesOf(d)
 	for _, b := range d.Blocks {
 		if busy(b.ID) {
 			continue
@@ -106,68 +115,32 @@ func (p Policy) Jobs(d *shard.Dataset, now order.Time, busy func(shard.BlockID) 
 			fresh = append(fresh, b)
 			continue
 		}
-		due := p.eraseBy(d, b, now)
-		if due <= now {
-			if len(erase.Inputs) < maxErasures {
-				erase.Inputs, erase.Due = append(erase.Inputs, b), min(erase.Due, due)
+		if due := erasure.due(b, now); due <= now {
+			overdue = append(overdue, dueBlock{b, due})
+			if p.EraseFirst {
+				continue
 			}
-			continue
+		} else {
+			later.Due = min(later.Due, due)
+			if searches.take(b, now) {
+				continue
+			}
 		}
-		later.Due = min(later.Due, due)
-		if b.Rows < KeepRows && b.Bytes < keepBytes {
+		if b.Rows < KeepRows && b.Bytes < keepBytes && !Level(b.Level).isFull() {
 			g := p.groupOf(b, now)
 			groups[g] = append(groups[g], b)
 		}
 	}
-	jobs = p.appendFresh(jobs, fresh)
+	var merges []Job
 	for g, blocks := range groups {
-		jobs = p.appendMerges(jobs, g, blocks)
+		merges = p.appendMerges(merges, g, blocks)
 	}
-	for _, j := range []Job{erase, later} {
-		if j.Due != math.MaxInt64 {
-			jobs = append(jobs, j)
-		}
+	jobs := append(p.appendFresh(searches.appendTo(nil), fresh), withErasure(merges, overdue, now)...)
+	if later.Due != math.MaxInt64 {
+		jobs = append(jobs, later)
 	}
 	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Due, b.Due)) })
 	return jobs
-}
-
-// eraseWait grows with the dataset, because a delete has every block read again
-// and deletes that wait together share that pass.
-func (p Policy) eraseWait(d *shard.Dataset) time.Duration {
-	if len(d.Deletes) == 0 {
-		return p.Erase
-	}
-	var rows uint64
-	for _, b := range d.Blocks {
-		rows += uint64(b.Rows)
-	}
-	return p.Erase * time.Duration(min(1+rows/rowsPerEraseWait, maxEraseWaits))
-}
-
-// eraseBy returns when b must be checked for hidden rows, or the end of time.
-func (p Policy) eraseBy(d *shard.Dataset, b *shard.Block, now order.Time) order.Time {
-	due := order.Time(math.MaxInt64)
-	if deletes := d.DeletesFor(b); len(deletes) > 0 {
-		due = deletes[0].Time.Add(p.Erase - p.headStart(b))
-		// Where their number starts the pass, blocks set out at different numbers.
-		if urgent := urgentDeletes - int(b.Blob.Unique[2])%(urgentDeletes/4); len(deletes) >= urgent {
-			due = min(due, deletes[urgent-1].Time)
-		}
-	}
-	if d.ExpiredIn(b) {
-		// If retention has been lengthened, the rows went when a shorter one said so.
-		retention := min(d.Settings.Retention, time.Duration(now-d.Expiry.Before))
-		due = min(due, max(b.Added, b.MinTime.Add(retention)).Add(p.EraseExpired))
-	}
-	return due
-}
-
-// headStart spreads a pass over the last quarter of the wait, so that it is a trickle of
-// rewrites and not a storm. Blocks go in steps, each of which shares one record.
-func (p Policy) headStart(b *shard.Block) time.Duration {
-	lot := time.Duration(binary.LittleEndian.Uint16(b.Blob.Unique[:]))
-	return (p.Erase / 4 >> 16 * lot).Truncate(p.Fresh / 2)
 }
 
 func (p Policy) appendFresh(jobs []Job, fresh []*shard.Block) []Job {
@@ -181,10 +154,34 @@ func (p Policy) appendFresh(jobs []Job, fresh []*shard.Block) []Job {
 			job.Due = min(job.Due, fresh[n-1].Added)
 		case n == 1:
 			job.Due = fresh[0].Added.Add(3 * p.Fresh)
+		default:
+			job.Due = max(job.Due, p.gatheredAt(job.Inputs, spread))
 		}
 		jobs, fresh = append(jobs, job), fresh[n:]
 	}
 	return jobs
+}
+
+// gatheredAt returns when a busy stream's fresh blocks have gathered enough. It returns
+// zero for a stream that is too slow to make a block that is kept within Gather.
+// Such a stream's blocks are merged early, since they will be merged again anyway.
+func (p Policy) gatheredAt(fresh []*shard.Block, spread time.Duration) logtypes.Time {
+	began := fresh[0].Added
+	var rows, earlyRows uint64
+	for i, b := range fresh {
+		rows += uint64(b.Rows)
+		if b.Added <= began.Add(p.Fresh/2) {
+			earlyRows = rows
+		}
+		if rows >= gatherRows || i+1 >= gatherBlocks {
+			return b.Added
+		}
+	}
+	expectedRows := float64(earlyRows) * float64(p.Gather) / float64(p.Fresh/2)
+	if expectedRows < KeepRows {
+		return 0
+	}
+	return began.Add(p.Gather + spread)
 }
 
 // Memory is about what a block takes while it is merged: itself, its decoded text
@@ -224,7 +221,7 @@ func (p Policy) quiet(tier int) time.Duration {
 	return wait
 }
 
-func (p Policy) groupOf(b *shard.Block, now order.Time) group {
+func (p Policy) groupOf(b *shard.Block, now logtypes.Time) group {
 	g := group{lane: Level(b.Level).lane(), tier: Level(b.Level).tier()}
 	// A block that found no company moves up to the wider buckets by age.
 	for g.tier < len(buckets)-1 && now > b.Added.Add(10*p.quiet(g.tier)) {

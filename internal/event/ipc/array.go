@@ -111,7 +111,8 @@ func (a *Array) Items(i int) (from, to int) {
 	if a.width == 0 {
 		return i * a.fixed, (i + 1) * a.fixed
 	}
-	if from, to = int(a.Int(i)), int(a.Int(i+1)); to < from {
+	from, to = int(a.Int(i)), int(a.Int(i+1))
+	if to < from {
 		panic(outOfRange)
 	}
 	return from, to

@@ -99,7 +99,8 @@ func (r *Reader) message() (message table, body []byte, err error) {
 		r.data = r.data[4:]
 	}
 	n := int(le.Uint32(r.data))
-	if r.data = r.data[4:]; n == 0 {
+	r.data = r.data[4:]
+	if n == 0 {
 		if len(r.data) > 0 {
 			return table{}, nil, errors.New("there are bytes after the end of the stream")
 		}

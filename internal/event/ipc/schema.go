@@ -64,14 +64,16 @@ func (r *Reader) readChildren(t table, slot, depth int) ([]*Column, error) {
 	offsets, at := t.vector(slot, 4)
 	for i := 0; i < len(offsets); i += 4 {
 		// Tables may be shared, so a few bytes can describe a huge tree.
-		if r.columns++; r.columns > maxColumns || depth > maxDepth {
+		r.columns++
+		if r.columns > maxColumns || depth > maxDepth {
 			return nil, errors.New("the schema has too many columns, or nests too deep")
 		}
 		field := t.follow(at + i)
 		c := &Column{ID: r.columns - 1}
 		c.Name, _ = field.vector(0, 1)
 		var err error
-		if c.Children, err = r.readChildren(field, 5, depth+1); err != nil {
+		c.Children, err = r.readChildren(field, 5, depth+1)
+		if err != nil {
 			return nil, err
 		}
 		if !c.setType(field.int(2, 1, 0), field.table(3)) {

@@ -3,8 +3,8 @@ package core
 import (
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // Each sequencer moves its own log toward where placement wants it, one step
@@ -23,6 +23,7 @@ func (n *Node) tickSweep() {
 			continue
 		}
 		r.tidy()
+		r.reviewPledges()
 		if r.seq != nil {
 			r.seq.dropWaiters(func(q request) bool { return q.session.client == nil })
 			r.seq.rebalance()
@@ -31,22 +32,24 @@ func (n *Node) tickSweep() {
 			r.ack(true)
 		}
 	}
-	if w.tick++; w.tick == ticks {
+	w.tick++
+	if w.tick == ticks {
 		w.tick, w.number = 0, w.number+1
 	}
 }
 
 func (n *Node) wanted(p *peer) bool {
-	return p.listed && !p.draining && (p.alive || n.now-p.changedAt <= n.cfg.Tuning.ReplaceAfter)
+	return p.listed && !p.draining && p.health&holdsGivenUp == 0 && (p.alive || n.now-p.changedAt <= n.cfg.Tuning.ReplaceAfter)
 }
 
 // fit reports whether p has been up for long enough, and is well enough, to be given work.
+// A slow node is fit, or a replica that belongs on it could never move.
 func (n *Node) fit(p *peer) bool {
-	return p.alive && p.health == 0 && (p == n.self || n.now-p.changedAt >= n.cfg.Tuning.SteadyAfter)
+	return p.alive && p.health&^slow == 0 && (p == n.self || n.now-p.changedAt >= n.cfg.Tuning.SteadyAfter)
 }
 
 // target returns where the shard's replicas belong now.
-func (n *Node) target(shard order.Shard) voters {
+func (n *Node) target(shard logtypes.Shard) voters {
 	n.candidates = n.candidates[:0]
 	consider := func(p *peer) {
 		if n.wanted(p) {
@@ -66,17 +69,22 @@ func (n *Node) target(shard order.Shard) voters {
 
 func (s *sequencer) rebalance() {
 	n := s.node
-	if !s.sealed() || s.latest.pos != s.members.pos || s.heir != nil {
+	if !s.sealed() || s.latest.pos != s.members.pos || s.transferee != nil {
 		return
 	}
-	if n.self.health != 0 && s.handOver(func(*peer) bool { return true }) {
+	if n.self.health != 0 && s.transferLeadership((*peer).keepsUp) {
+		return
+	}
+	if n.self.health&^slow != 0 && s.transferLeadership(func(*peer) bool { return true }) {
 		return
 	}
 	if n.now >= n.membersAt && s.moveReplicas() || n.now-s.since < n.cfg.Tuning.SteadyAfter {
 		return
 	}
 	own := placement.Score(s.shard, n.self.id)
-	s.handOver(func(p *peer) bool { return n.wanted(p) && (!n.wanted(n.self) || placement.Score(s.shard, p.id) > own) })
+	s.transferLeadership(func(p *peer) bool {
+		return n.wanted(p) && (!n.wanted(n.self) || p.keepsUp() && placement.Score(s.shard, p.id) > own)
+	})
 }
 
 // moveReplicas reports whether a change of voters is under way.
@@ -105,7 +113,8 @@ func (s *sequencer) setLearner(f *follower) {
 	if s.learner != nil {
 		s.node.learners--
 	}
-	if s.learner = f; f != nil {
+	s.learner = f
+	if f != nil {
 		s.node.learners++
 	}
 }
@@ -116,7 +125,7 @@ const closeEnough = 256
 
 func (s *sequencer) promoteLearner() {
 	f := s.learner
-	if s.heir == nil && f.counts() && f.match >= s.seal && f.match+closeEnough >= s.commit.pos {
+	if s.transferee == nil && f.counts() && f.match >= s.seal && f.match+closeEnough >= s.commit.pos {
 		s.setLearner(nil)
 		s.propose(entry{kind: entryMembers, data: append(slices.Clone(s.latest.voters), f.peer).append(nil)})
 	}
@@ -132,21 +141,25 @@ func (s *sequencer) removeVoter(target voters) bool {
 		}
 	}
 	if victim == n.self { // a sequencer never removes itself
-		return s.handOver(target.has)
+		return s.transferLeadership(target.has)
 	}
 	rest := slices.DeleteFunc(slices.Clone(s.latest.voters), func(p *peer) bool { return p == victim })
 	if up := rest.count(working); up < rest.majority() || up < len(rest) && working(victim) {
 		return false
 	}
-	// Enough must know of the changes so far to stop the former voters from
-	// reviving the log, after a minority has forgotten and spareWitnesses are silent.
-	// One that lacks the seal could be outranked by a dead epoch's log that lacks the change.
+	// Once the log has left its former voters, all of them may lose or roll back their disks, and
+	// then take the log to be theirs still. They ask the other nodes first, and go on if all but
+	// spareWitnesses say that it has not moved (see restart.go). So the changes so far must be known
+	// to more nodes than that, even after a minority of the present voters has forgotten them.
+	//
+	// A follower counts as knowing only if it also has the seal. Otherwise a log from an abandoned
+	// epoch, without the change, could end in a later entry than its own and be preferred.
 	through := max(s.members.pos, s.seal)
 	knowing := rest.count(func(p *peer) bool { return p == n.self || working(p) && s.follower(p).match >= through })
 	if knowing < min(len(rest), rest.majority()+spareWitnesses) {
 		return false
 	}
-	// The victim must not get the entry: it could then have the latest log and no right to bid.
+	// The victim must not get the entry: it could then have the latest log and no right to campaign.
 	s.dropFollower(s.follower(victim))
 	s.propose(entry{kind: entryMembers, data: rest.append(nil)})
 	return true
@@ -156,36 +169,36 @@ func (s *sequencer) onMembersCommitted(before voters) {
 	s.node.counters.MemberChanges++
 	for _, p := range before {
 		if !s.members.voters.has(p) && p != s.node.self {
-			s.greet(p)
+			s.announceTo(p)
 		}
 	}
 	s.rebalance()
 }
 
-// handOver picks the favourite among the acceptable voters, if there is one,
-// and stops taking records until it has them all.
-func (s *sequencer) handOver(acceptable func(*peer) bool) bool {
+// transferLeadership picks the favourite among the acceptable voters, and reports whether there
+// is one. The log takes no records until that one has them all, and has been told to campaign.
+func (s *sequencer) transferLeadership(acceptable func(*peer) bool) bool {
 	for _, f := range s.followers {
 		able := f != s.learner && s.node.fit(f.peer) && f.sound() && f.match+closeEnough >= s.commit.pos
 		if able && acceptable(f.peer) &&
-			(s.heir == nil || placement.Score(s.shard, f.peer.id) > placement.Score(s.shard, s.heir.peer.id)) {
-			s.heir = f
+			(s.transferee == nil || placement.Score(s.shard, f.peer.id) > placement.Score(s.shard, s.transferee.peer.id)) {
+			s.transferee = f
 		}
 	}
-	if s.heir == nil {
+	if s.transferee == nil {
 		return false
 	}
-	s.heirSince = s.node.now
+	s.transferSince = s.node.now
 	s.markDirty()
 	s.wake(retryAfter)
 	return true
 }
 
-func (s *sequencer) completeHandover() {
-	if s.heir == nil || s.commit.pos < s.end() || s.heir.match < s.end() {
+func (s *sequencer) completeTransfer() {
+	if s.transferee == nil || s.commit.pos < s.end() || s.transferee.match < s.end() {
 		return
 	}
-	s.sendEntries(s.heir, nil)
-	s.send(s.heir.peer, message{kind: msgTakeOver})
+	s.sendEntries(s.transferee, nil)
+	s.send(s.transferee.peer, message{kind: msgTimeoutNow})
 	s.resign()
 }

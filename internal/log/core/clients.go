@@ -3,31 +3,31 @@ package core
 import (
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // clients is the requests that wait on a sequencer.
 type clients struct {
-	proposals []proposal // in order of position
-	questions []question // in order of round
-	waiters   []request  // for entries above their position
+	proposals    []proposal    // in order of position
+	readRequests []readRequest // in order of round
+	waiters      []request     // for entries above their position
 	// asked is the last round of confirmation that has been sent.
 	asked uint64
 	// told is the commit point that the waiters have been checked against.
-	told order.Position
+	told logtypes.Position
 }
 
 type proposal struct {
 	request
-	pos order.Position
+	pos logtypes.Position
 }
 
-// A question may be answered once a majority has confirmed the epoch in a
-// round that began after the question arrived. No clock is involved, so a
-// sequencer that wakes from a pause cannot answer from the past.
-type question struct {
+// A readRequest waits for a read index, as in Raft. It is answered once a majority has
+// confirmed the epoch in a round that began after the request arrived. No clock is
+// involved, so a sequencer that wakes from a pause cannot answer from the past.
+type readRequest struct {
 	request
 	round uint64
 	at    Ticks
@@ -46,7 +46,7 @@ func (s *sequencer) serve(q *request) {
 		}
 	default:
 		q.Payload = append([]byte(nil), q.Payload...)
-		s.questions = append(s.questions, question{*q, s.asked + 1, s.node.now})
+		s.readRequests = append(s.readRequests, readRequest{*q, s.asked + 1, s.node.now})
 		s.markDirty()
 		s.wake(retryAfter)
 	}
@@ -58,22 +58,30 @@ func (s *sequencer) serveAppend(q *request) {
 		n.decline(q, protocol.StatusRefused, "the record is too large")
 	} else if err := s.needMachine().Check(q.Payload); err != nil {
 		n.decline(q, protocol.StatusRefused, err.Error())
-	} else if s.outOfSpace() {
+	} else if s.refusesForSpace(q.Payload) {
 		n.decline(q, protocol.StatusBusy, "the log's disks are full")
 	} else {
 		s.proposeFor(q, entry{kind: entryRecord, data: q.Payload})
 	}
 }
 
-func (s *sequencer) outOfSpace() bool {
-	roomy := func(p *peer) bool { return p.health&lowOnSpace == 0 }
+func (s *sequencer) refusesForSpace(record []byte) bool {
+	if !s.outOfSpaceFor(logtypes.Adds) {
+		return false
+	}
+	triager, ok := s.needMachine().(log.Triager)
+	return !ok || s.outOfSpaceFor(triager.Purpose(record))
+}
+
+func (s *sequencer) outOfSpaceFor(purpose logtypes.Purpose) bool {
+	roomy := func(p *peer) bool { return p.health&spaceLimits[purpose].stoppedBy == 0 }
 	return !roomy(s.node.self) || s.latest.voters.count(roomy) < s.latest.voters.majority()
 }
 
 func (s *sequencer) proposeFor(q *request, e entry) {
 	n := s.node
 	switch {
-	case s.heir != nil:
+	case s.transferee != nil:
 		n.decline(q, protocol.StatusBusy, "the log is changing hands")
 	case n.self.health&stalled != 0 || n.wal.Backlog() > maxBacklogBytes:
 		n.decline(q, protocol.StatusBusy, "the log's disk is full or not keeping up")
@@ -107,8 +115,8 @@ func dropFront[T any](queue []T, n int) []T {
 }
 
 func (s *sequencer) serveClients() {
-	if len(s.questions) > 0 {
-		if s.questions[len(s.questions)-1].round > s.asked {
+	if len(s.readRequests) > 0 {
+		if s.readRequests[len(s.readRequests)-1].round > s.asked {
 			s.asked++
 			s.askToConfirm()
 		}
@@ -145,10 +153,10 @@ func (s *sequencer) answerConfirmed() {
 		return s.follower(p).confirmed
 	})
 	done := 0
-	for ; done < len(s.questions) && s.questions[done].round <= confirmed; done++ {
-		s.answer(&s.questions[done].request)
+	for ; done < len(s.readRequests) && s.readRequests[done].round <= confirmed; done++ {
+		s.answer(&s.readRequests[done].request)
 	}
-	s.questions = dropFront(s.questions, done)
+	s.readRequests = dropFront(s.readRequests, done)
 }
 
 func (s *sequencer) answer(q *request) {
@@ -160,14 +168,7 @@ func (s *sequencer) answer(q *request) {
 	case protocol.OpRead:
 		s.read(q)
 	case protocol.OpInspect:
-		var err error
-		if n.isSlow(q.session) {
-			n.decline(q, protocol.StatusBusy, "the client is not taking its replies")
-		} else if ok.Payload, err = s.needMachine().Inspect(q.Payload); err != nil {
-			n.decline(q, protocol.StatusRefused, err.Error())
-		} else {
-			n.reply(q, ok)
-		}
+		s.inspect(q)
 	case protocol.OpTrim:
 		if through := min(q.Position, s.commit.pos); through > s.trimmed {
 			s.proposeFor(q, trimEntry(through))
@@ -177,16 +178,33 @@ func (s *sequencer) answer(q *request) {
 	}
 }
 
-// retryQuestions reports whether any are left.
-func (s *sequencer) retryQuestions() bool {
-	for len(s.questions) > 0 && s.node.now-s.questions[0].at > questionTimeout {
-		s.node.decline(&s.questions[0].request, protocol.StatusBusy, "no majority of the log's replicas is in good standing")
-		s.questions = dropFront(s.questions, 1)
+func (s *sequencer) inspect(q *request) {
+	n := s.node
+	if n.isSlow(q.session) {
+		n.decline(q, protocol.StatusBusy, "the client is not taking its replies")
+		return
 	}
-	if len(s.questions) > 0 {
+	answer, err := s.needMachine().Inspect(q.Payload)
+	switch {
+	case err == nil:
+		n.reply(q, protocol.Reply{Status: protocol.StatusOK, Position: s.commit.pos, Payload: answer})
+	case s.awaitsReconciliation():
+		n.decline(q, protocol.StatusBusy, err.Error())
+	default:
+		n.decline(q, protocol.StatusRefused, err.Error())
+	}
+}
+
+// retryReadIndex gives up on the requests that have waited too long, asks again for the rest, and reports whether any are left.
+func (s *sequencer) retryReadIndex() bool {
+	for len(s.readRequests) > 0 && s.node.now-s.readRequests[0].at > readIndexTimeout {
+		s.node.decline(&s.readRequests[0].request, protocol.StatusBusy, "no majority of the log's replicas has recovered")
+		s.readRequests = dropFront(s.readRequests, 1)
+	}
+	if len(s.readRequests) > 0 {
 		s.askToConfirm()
 	}
-	return len(s.questions) > 0
+	return len(s.readRequests) > 0
 }
 
 func (s *sequencer) dropWaiters(matches func(request) bool) {
@@ -204,8 +222,8 @@ func (s *sequencer) dismissClients() {
 	for i := range s.proposals {
 		n.reply(&s.proposals[i].request, protocol.Reply{Status: protocol.StatusUnknown})
 	}
-	for i := range s.questions {
-		n.redirect(&s.questions[i].request, s.replica)
+	for i := range s.readRequests {
+		n.redirect(&s.readRequests[i].request, s.replica)
 	}
 	for i := range s.waiters {
 		n.redirect(&s.waiters[i], s.replica)

@@ -8,11 +8,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // TickInterval is how often to call Node.Tick.
@@ -33,14 +33,13 @@ const (
 	// retryAfter is the first wait for an answer. It doubles up to maxRetryAfter.
 	retryAfter    = second / 5
 	maxRetryAfter = 2 * second
-	// staggerBy separates the bids of a log's replicas, favourite first.
+	// staggerBy separates the campaigns of a log's replicas, favourite first.
 	staggerBy = second / 5
-	// questionTimeout ends a client's wait for a quorum, so that it looks elsewhere.
-	questionTimeout = 3 * second
-	handoverTimeout = second / 2
+	// readIndexTimeout ends a client's wait for a quorum, so that it looks elsewhere.
+	readIndexTimeout = 3 * second
+	transferTimeout  = second / 2
 	// holdFor is how long trimmed entries are kept for a follower that makes no progress.
-	holdFor  = 30 * second
-	vouchFor = 30 * second
+	holdFor = 30 * second
 )
 
 const (
@@ -52,16 +51,16 @@ const (
 	maxLogUncommittedBytes  = 16 << 20
 	maxNodeUncommittedBytes = 128 << 20
 	// maxSessionRequests bounds the unanswered requests of one client.
-	maxSessionRequests = 1 << 18
-	maxPageBytes       = 4 << 20
-	maxPassShareBytes  = 4 << 20
-	maxLearners        = 256
+	maxSessionRequests   = 1 << 18
+	maxPageBytes         = 4 << 20
+	maxRewriteShareBytes = 4 << 20
+	maxLearners          = 256
 )
 
 // Tuning holds the sizes and periods that tests shrink. None affects safety.
 type Tuning struct {
 	SegmentBytes int64
-	// ChunkBytes is the size of the runs in which entries leave memory and travel.
+	// ChunkBytes is the size of the runs in which entries leave memory and travel. A larger state is encoded in the background.
 	ChunkBytes int
 	// CacheBytes is the memory for committed entries, over all logs.
 	CacheBytes int
@@ -73,6 +72,8 @@ type Tuning struct {
 	BusySlackBytes, QuietSlackBytes int64
 	// QuietAfter is the period over which few writes make a node quiet.
 	QuietAfter Ticks
+	// EraseWithin shortens the time that a log.Eraser allows.
+	EraseWithin Ticks
 	// SweepEvery is how often each replica's placement is looked at.
 	SweepEvery Ticks
 	// AuditEvery is the number of sweeps between a follower's checks on its sequencer.
@@ -81,6 +82,10 @@ type Tuning struct {
 	SteadyAfter Ticks
 	// ReplaceAfter is how long a node may be silent before its replicas move.
 	ReplaceAfter Ticks
+	// GoneAfter is how long a node may be suspected before its peers exchange pledges.
+	GoneAfter Ticks
+	// SlowFor is how long a node orders no logs after it was last much slower than its peers.
+	SlowFor Ticks
 }
 
 // DefaultTuning returns production settings, or hurried ones.
@@ -88,10 +93,12 @@ func DefaultTuning(hurry bool) Tuning {
 	t := Tuning{
 		SegmentBytes: 32 << 20, ChunkBytes: 256 << 10, CacheBytes: 64 << 20, WindowBytes: 4 << 20,
 		HeadroomBytes: 8 << 20, BusySlackBytes: 128 << 20, QuietSlackBytes: 1 << 20, QuietAfter: 20 * second,
-		SweepEvery: 2 * second, AuditEvery: 30, SteadyAfter: 5 * second, ReplaceAfter: 120 * second,
+		EraseWithin: 3600 * second, SweepEvery: 2 * second, AuditEvery: 30, SteadyAfter: 5 * second, ReplaceAfter: 120 * second,
+		GoneAfter: 8 * second, SlowFor: 30 * second,
 	}
 	if hurry {
 		t.BusySlackBytes, t.QuietSlackBytes, t.QuietAfter = 2<<20, 64<<10, 2*second
+		t.EraseWithin, t.SlowFor = 3*second, 5*second
 		t.SweepEvery, t.AuditEvery, t.SteadyAfter, t.ReplaceAfter = second, 5, 2*second, 5*second
 	}
 	return t
@@ -109,17 +116,19 @@ type Destination struct {
 type Config struct {
 	Name    string
 	Cluster log.Cluster
-	// Roll is every node that may hold a log now, founder or not. It stands in
+	// MemberList is every node that may hold a log now, founder or not. It stands in
 	// until SetMembers, and must come from outside Dir, which may be an old copy.
 	// Nil means the founders.
-	Roll    []log.Member
-	Tuning  Tuning
-	Dir     disk.Dir
-	Machine func(order.Shard) log.Machine
+	MemberList []log.Member
+	Tuning     Tuning
+	Dir        disk.Dir
+	Machine    func(logtypes.Shard) log.Machine
 	// Send passes a frame to a peer, or loses it. It must not block, and owns the frame.
 	Send func(to Destination, frame []byte)
+	// Background runs work without holding up the node, and then runs what that returns as an input to the node.
+	Background func(work func() (finish func()))
 	// Clock is the wall clock. It is used for stamps and may be wrong.
-	Clock  func() order.Time
+	Clock  func() logtypes.Time
 	Rand   *rand.Rand
 	Logger *slog.Logger
 }

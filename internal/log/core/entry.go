@@ -3,22 +3,24 @@ package core
 import (
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
-// An epoch is the reign of at most one sequencer of a log.
+// An epoch is Raft's term. At most one replica is the sequencer in each.
 type epoch uint64
 
-// A mark names an entry. Two logs that hold the same mark agree up to it, and
-// the log with the later last mark holds all that the other has seen committed.
-type mark struct {
+// An entryID is an entry's epoch and position. Two logs that hold the same one agree up to
+// it, and the log whose last entry is later holds all that the other has seen committed.
+type entryID struct {
 	epoch epoch
-	pos   order.Position
+	pos   logtypes.Position
 }
 
-func (m mark) before(o mark) bool { return m.epoch < o.epoch || m.epoch == o.epoch && m.pos < o.pos }
+func (m entryID) before(o entryID) bool {
+	return m.epoch < o.epoch || m.epoch == o.epoch && m.pos < o.pos
+}
 
 type entryKind uint8
 
@@ -38,7 +40,7 @@ const entryOverheadBytes = 80
 
 type entry struct {
 	epoch   epoch
-	time    order.Time
+	time    logtypes.Time
 	kind    entryKind
 	data    []byte
 	verdict []byte // set when the entry is applied
@@ -60,7 +62,7 @@ func appendEntries(dst []byte, entries []entry) []byte {
 func readEntries(dst []entry, r *wire.Reader) []entry {
 	for range r.Count(12) {
 		e := entry{
-			kind: entryKind(r.Byte()), epoch: epoch(r.Uvarint()), time: order.Time(r.Uint64()),
+			kind: entryKind(r.Byte()), epoch: epoch(r.Uvarint()), time: logtypes.Time(r.Uint64()),
 			data: r.Bytes(), verdict: r.Bytes(),
 		}
 		if e.kind < entryRecord || e.kind > entryTrim ||
@@ -75,7 +77,8 @@ func readEntries(dst []entry, r *wire.Reader) []entry {
 // prefix returns the first entries, about maxBytes of them, and at least one.
 func prefix(entries []entry, maxBytes int) []entry {
 	for i := range entries {
-		if maxBytes -= entries[i].bytes(); maxBytes <= 0 {
+		maxBytes -= entries[i].bytes()
+		if maxBytes <= 0 {
 			return entries[:i+1]
 		}
 	}
@@ -132,7 +135,7 @@ func (n *Node) parseVoters(b []byte) (v voters) {
 
 // membership is the voters as of a position. With no voters it is unknown.
 type membership struct {
-	pos    order.Position
+	pos    logtypes.Position
 	voters voters
 }
 
@@ -145,7 +148,7 @@ func (m membership) append(dst []byte) []byte {
 }
 
 func (n *Node) readMembership(r *wire.Reader) membership {
-	pos, count := order.Position(r.Uvarint()), r.Count(8)
+	pos, count := logtypes.Position(r.Uvarint()), r.Count(8)
 	if count > maxVoters {
 		r.Fail()
 	}

@@ -2,16 +2,25 @@
 // that it holds. It starts no goroutine and reads no clock or socket: a driver
 // feeds it frames, ticks and finished writes, and calls Write and Flush. The
 // server and the simulator are the two drivers. docs/log.md explains the protocol.
+//
+// The protocol is multi-group Raft, with pre-vote, read index, leadership transfer,
+// learners and single-server changes of voters. Its leader is called the sequencer, a
+// term an epoch, an index a position, and the leader's first no-op entry the seal.
+//
+// It departs from Raft in not trusting disks. Raft assumes that a replica never forgets
+// what it has fsynced. Here a replica may start on an empty disk or an old copy, so it
+// first recovers what it may have promised from its peers, much as in Viewstamped
+// Replication: see restart.go. invariants.go states what always holds.
 package core
 
 import (
 	"fmt"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // Node is one log node. It is not safe for concurrent use.
@@ -33,19 +42,28 @@ type Node struct {
 	proposing     []*sequencer // with entries for Write
 	proposedBytes int
 	unsynced      []unsyncedTail
-	soleBids      []soleBid
+	soleCampaigns []soleCampaign
 	rounds        uint64
 	heardOf       int // the slots that lacksLogs has passed
 	learners      int
 
 	talking []*Session // with replies to send
 	slow    []*Session // with reads that wait for the client to catch up
+	// deferredReads wait for a turn at the disk. Each session's limit on requests bounds them.
+	deferredReads []request
 
-	space        space
-	sweep        sweep
-	vouchedUntil Ticks
+	space    space
+	sweep    sweep
+	slowness slowness
+	// vouched is an operator's word that the disk which this run opened is not an old copy.
+	vouched bool
+	// answering is the nodes that answered when it was given. The operator's word is that the rest were stopped.
+	answering voters
+	pledges   uint64 // given or taken over by this run
+	givenUp   int    // replicas
 	// cachedBytes and uncommittedBytes add up the entries in memory.
 	cachedBytes, uncommittedBytes int
+	chunkReads                    map[wal.Ref]*chunkRead
 	lastChunk                     loadedChunk
 	counters                      Counters
 
@@ -54,7 +72,7 @@ type Node struct {
 	requests   []protocol.Request
 	entries    []entry
 	candidates []placement.Node
-	roll       voters
+	memberList voters
 	buf        []byte
 }
 
@@ -62,29 +80,29 @@ type Node struct {
 type unsyncedTail struct {
 	ticket  wal.Ticket
 	seq     *sequencer
-	through order.Position
+	through logtypes.Position
 }
 
 func newNode(cfg Config) (*Node, error) {
 	if err := checkCluster(cfg.Cluster); err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, replicas: make([]*replica, cfg.Cluster.Shards+1), space: newSpace()}
+	n := &Node{cfg: cfg, replicas: make([]*replica, cfg.Cluster.Shards+1), space: newSpace(), chunkReads: map[wal.Ref]*chunkRead{}}
 	n.self = &peer{id: placement.IDOf(cfg.Name), alive: true}
 	n.peersByID = map[placement.NodeID]*peer{n.self.id: n.self}
 	n.SetMembers(cfg.Cluster.Founders)
 	// The founders may be long out of date, so give the real list time to arrive.
 	n.membersAt = cfg.Tuning.ReplaceAfter
-	if cfg.Roll != nil {
-		n.enrol(cfg.Roll)
+	if cfg.MemberList != nil {
+		n.setMemberList(cfg.MemberList)
 	}
 	return n, nil
 }
 
-// enrol notes who may hold logs, without making members of them.
-func (n *Node) enrol(roll []log.Member) {
+// setMemberList notes which nodes may hold logs. Unlike SetMembers, it places no replicas on them.
+func (n *Node) setMemberList(memberList []log.Member) {
 	var named voters
-	for _, m := range roll {
+	for _, m := range memberList {
 		p := n.peer(placement.IDOf(m.Name))
 		p.name, p.addr, named = m.Name, m.Addr, append(named, p)
 	}
@@ -106,8 +124,9 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.self.incarnation = incarnation(max(cfg.Clock(), 1)) + n.incarnationSalt()
-	replay := &replayer{node: n, broken: make([]bool, len(n.replicas)), chunks: map[wal.Ref]struct{}{}}
-	if n.wal, err = wal.Open(cfg.walOptions(), replay); err != nil {
+	replay := &replayer{node: n, broken: make([]bool, len(n.replicas)), chunks: map[wal.Ref]struct{}{}, stateParts: map[int][]byte{}}
+	n.wal, err = wal.Open(cfg.walOptions(), replay)
+	if err != nil {
 		return nil, err
 	}
 	if replay.sawDamage {
@@ -123,7 +142,11 @@ func Open(cfg Config) (*Node, error) {
 }
 
 // Format creates a founder's logs. It needs only Name, Cluster, Tuning and Dir.
-func Format(cfg Config) error {
+func Format(cfg Config) error { return FormatWith(cfg, nil) }
+
+// FormatWith is Format for logs that start from a given state, as after a restore. Every
+// founder must be given the same.
+func FormatWith(cfg Config, initial func(logtypes.Shard) log.Initial) error {
 	n, err := newNode(cfg)
 	if err != nil {
 		return err
@@ -131,14 +154,22 @@ func Format(cfg Config) error {
 	if !n.self.listed {
 		return fmt.Errorf("%s is not a founder, and needs no formatting", cfg.Name)
 	}
-	if n.wal, err = wal.Create(cfg.walOptions()); err != nil {
+	n.wal, err = wal.Create(cfg.walOptions())
+	if err != nil {
 		return err
 	}
 	defer n.Close()
 	for slot := range n.replicas {
 		if voters := n.target(shardAt(slot)); voters.has(n.self) {
 			r := n.replicaAt(slot)
-			r.hollow, r.damaged, r.members = false, false, membership{voters: voters}
+			r.uninitialized, r.damaged, r.members = false, false, membership{voters: voters}
+			if initial != nil {
+				start := initial(r.shard)
+				r.reset(state{
+					commit: entryID{pos: start.Position}, commitTime: start.Time, trimmed: start.Position,
+					members: r.members, machine: start.Machine,
+				}, nil, start.Position, nil)
+			}
 			r.checkpoint()
 		}
 	}
@@ -152,18 +183,18 @@ func Format(cfg Config) error {
 func (n *Node) Close() error { return n.wal.Close() }
 
 // slotOf numbers the logs from zero. The control log wraps round to come first.
-func (n *Node) slotOf(shard order.Shard) (slot int, exists bool) {
+func (n *Node) slotOf(shard logtypes.Shard) (slot int, exists bool) {
 	slot = int(shard + 1)
 	return slot, slot < len(n.replicas)
 }
 
-func shardAt(slot int) order.Shard { return order.Shard(slot) - 1 }
+func shardAt(slot int) logtypes.Shard { return logtypes.Shard(slot) - 1 }
 
 // replicaAt returns the slot's replica. A log that is not on this disk is
-// hollow and never empty, since the disk may have been wiped.
+// uninitialized and never empty, since the disk may have been wiped.
 func (n *Node) replicaAt(slot int) *replica {
 	if n.replicas[slot] == nil {
-		n.replicas[slot] = &replica{node: n, slot: slot, shard: shardAt(slot), hollow: true, damaged: true}
+		n.replicas[slot] = &replica{node: n, slot: slot, shard: shardAt(slot), uninitialized: true, damaged: true}
 	}
 	return n.replicas[slot]
 }
@@ -179,7 +210,7 @@ func (n *Node) each(visit func(*replica)) {
 // SetMembers replaces the list of nodes that replicas are placed on. The list
 // must be no older than this process.
 func (n *Node) SetMembers(members []log.Member) {
-	n.enrol(members)
+	n.setMemberList(members)
 	for _, p := range n.peers {
 		p.listed = false
 	}
@@ -198,6 +229,7 @@ func (n *Node) Tick() {
 	n.tickTimers()
 	n.tickSweep()
 	n.tickSpace()
+	n.dropUnclaimedChunks()
 }
 
 func (n *Node) tickTimers() {
@@ -221,7 +253,7 @@ func (n *Node) Unwritten() int {
 	if n.space.writing {
 		return bytes
 	}
-	if n.space.pass != nil || n.wal.HasWork() {
+	if n.space.rewrite != nil || n.wal.HasWork() {
 		bytes += 1 + n.wal.Backlog()
 	}
 	return bytes
@@ -243,7 +275,7 @@ func (n *Node) Offer() {
 // batch, the driver must write that without holding up the node, and then call Synced.
 func (n *Node) Write() *wal.Batch {
 	n.Offer()
-	n.reclaim()
+	n.advanceRewrite()
 	batch := n.wal.Take()
 	if batch != nil {
 		n.space.writing, n.space.writingSince = true, n.now
@@ -261,6 +293,7 @@ func (n *Node) Flush() {
 		}
 	}
 	n.dirty = n.dirty[:0]
+	n.resumeDeferredReads()
 	n.flushSessions()
 	n.checkHealth()
 	n.flushPeers()
@@ -289,5 +322,5 @@ func (n *Node) Synced() {
 	rest := copy(n.unsynced, n.unsynced[done:])
 	clear(n.unsynced[rest:])
 	n.unsynced = n.unsynced[:rest]
-	n.settleSoleBids()
+	n.settleSoleCampaigns()
 }

@@ -2,26 +2,43 @@ package core
 
 import (
 	"slices"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // An incarnation names one run of a node's process. A later run has a higher
 // one, or takes a higher one as soon as any peer tells it of its predecessor.
 type incarnation uint64
 
-// health is what a node says of its own disk.
+// health is what a node says of itself.
 type health uint8
 
 const (
 	lowOnSpace health = 1 << iota
 	// stalled asks peers to send no more entries for now.
 	stalled
+	// holdsGivenUp means that the node keeps replicas that were given up. An operator
+	// has to empty its folder, so its other replicas move away if they can.
+	holdsGivenUp
+	// noRoomToRemove and noRoomToReclaim follow lowOnSpace as the headroom is used up.
+	noRoomToRemove
+	noRoomToReclaim
+	// slow means that the node should order no logs, though it still holds them: see slow.go.
+	slow
 )
+
+// spaceLimits says, for each purpose, which state of a disk stops its records, and
+// at what fraction of the headroom. Those that free space go on for longest, and a
+// tenant's deletes can't use up the room that trimming needs.
+var spaceLimits = [...]struct {
+	stoppedBy health
+	divisor   int64
+}{logtypes.Adds: {lowOnSpace, 1}, logtypes.Removes: {noRoomToRemove, 2}, logtypes.Reclaims: {noRoomToReclaim, 8}}
 
 // peer is what this node knows of one node, itself included. Liveness and flow
 // control are kept here and not per log, which is why an idle log costs nothing.
@@ -29,21 +46,27 @@ type peer struct {
 	id               placement.NodeID
 	name, addr, host string
 	listed, draining bool
-	// mayHoldLogs goes by the roll at first, and then by the list of members.
+	// mayHoldLogs goes by Config.MemberList at first, and then by SetMembers.
 	mayHoldLogs bool
-	// roll is those that may hold logs as far as it knows, which may be newer than what this node knows.
-	roll voters
+	// memberList is the nodes that may hold logs as far as the peer knows. It may be newer than this node's.
+	memberList voters
 
 	incarnation incarnation
-	clock       order.Time // a time that its clock has reached
+	clock       logtypes.Time // a time that its clock has reached
 	health      health
+	delay       time.Duration // see Node.ReportDelay
+	// inbound is how long its last frame took to come, and outbound how long one of ours took, by the
+	// receiver's clock less the sender's. The clocks' difference cancels in the sum, which is the round trip.
+	inbound, outbound time.Duration
 
 	// Each side counts the bytes that it sends and echoes the other's count.
 	// A moving echo shows that the link works both ways, and how much is in flight.
 	sent, acked, received, echoed uint64
 	alive                         bool
 	changedAt, ackedAt, sentAt    Ticks
-	frameWanted                   bool
+	// refuses means that nothing has listened on its port since it was last alive.
+	refuses     bool
+	frameWanted bool
 
 	out []byte
 	// held waits for a batch to be durable. At most two batches are not.
@@ -72,10 +95,17 @@ func (n *Node) Introduce(h protocol.Hint) {
 	}
 }
 
-// Unreachable says that the peer refuses connections, which spares the wait for its silence.
-func (n *Node) Unreachable(id placement.NodeID) {
-	if p := n.peer(id); p != n.self {
-		n.setAlive(p, false)
+// Unreachable says that the peer can't be connected to, which spares the wait for
+// its silence. If its host refused the connection, its process has probably ended.
+func (n *Node) Unreachable(id placement.NodeID, refused bool) {
+	p := n.peer(id)
+	if p == n.self {
+		return
+	}
+	n.setAlive(p, false)
+	if refused && !p.refuses {
+		p.refuses = true
+		n.each((*replica).reviewPledges)
 	}
 }
 
@@ -83,7 +113,7 @@ func (n *Node) setAlive(p *peer, alive bool) {
 	if p.alive == alive {
 		return
 	}
-	p.alive, p.changedAt, p.frameWanted = alive, n.now, alive
+	p.alive, p.changedAt, p.frameWanted, p.refuses = alive, n.now, alive, false
 	n.cfg.Logger.Info("log peer changed", "peer", p.name, "reachable", alive)
 	n.each(func(r *replica) { r.onPeerChanged(p) })
 }
@@ -128,8 +158,10 @@ func (n *Node) tellEveryone() {
 
 type frameHeader struct {
 	sent, echo uint64
-	clock      order.Time
+	clock      logtypes.Time
 	health     health
+	delay      time.Duration
+	inbound    time.Duration // of the receiver, at the sender
 	// known has knownBytes for each node: its id, the last incarnation heard of, and whether it may hold logs.
 	known []byte
 }
@@ -143,6 +175,7 @@ func (p *peer) appendKnown(dst []byte) []byte {
 func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 	dst = wire.AppendUvarint(wire.AppendUvarint(dst, to.sent), to.received)
 	dst = append(wire.AppendUint64(dst, uint64(n.cfg.Clock())), byte(n.self.health))
+	dst = wire.AppendVarint(wire.AppendVarint(dst, n.self.delay/time.Millisecond), to.inbound/time.Millisecond)
 	dst = wire.AppendUvarint(dst, 1+len(n.peers))
 	dst = n.self.appendKnown(dst)
 	for _, p := range n.peers {
@@ -155,7 +188,9 @@ func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 // The node does not keep the frame.
 func (n *Node) Receive(from placement.NodeID, frame []byte) error {
 	r := wire.NewReader(frame)
-	h := frameHeader{sent: r.Uvarint(), echo: r.Uvarint(), clock: order.Time(r.Uint64()), health: health(r.Byte())}
+	h := frameHeader{sent: r.Uvarint(), echo: r.Uvarint(), clock: logtypes.Time(r.Uint64()), health: health(r.Byte())}
+	h.delay = time.Duration(r.Varint()) * time.Millisecond
+	h.inbound = time.Duration(r.Varint()) * time.Millisecond
 	h.known = r.Raw(knownBytes * r.Count(knownBytes))
 	n.messages = n.messages[:0]
 	for r.Len() > 0 {
@@ -180,12 +215,12 @@ func (n *Node) Receive(from placement.NodeID, frame []byte) error {
 // acceptHeader reports whether the frame passed between the current runs of both nodes.
 func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 	var sender, receiver incarnation
-	n.roll = n.roll[:0]
+	n.memberList = n.memberList[:0]
 	for r := wire.NewReader(h.known); r.Len() > 0; {
 		about, inc := n.peer(placement.NodeID(r.Uint64())), incarnation(r.Uint64())
 		n.learnIncarnation(about, inc)
 		if r.Byte() != 0 {
-			n.roll = append(n.roll, about)
+			n.memberList = append(n.memberList, about)
 		}
 		switch about {
 		case p:
@@ -198,11 +233,12 @@ func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 		return false
 	}
 	if h.sent > p.received {
-		p.received, p.clock, p.health = h.sent, h.clock, h.health
+		p.received, p.clock, p.health, p.delay = h.sent, h.clock, h.health, h.delay
+		p.inbound, p.outbound = time.Duration(n.cfg.Clock()-h.clock), h.inbound
 		p.frameWanted = p.frameWanted || !p.alive && p.sentAt < n.now ||
 			p.received-p.echoed > uint64(n.cfg.Tuning.WindowBytes/4)
-		if !slices.Equal(p.roll, n.roll) {
-			p.roll = slices.Clone(n.roll)
+		if !slices.Equal(p.memberList, n.memberList) {
+			p.memberList = slices.Clone(n.memberList)
 			n.each((*replica).restartRound)
 		}
 	}
@@ -247,9 +283,16 @@ func (n *Node) flushPeers() {
 	for _, p := range n.peers {
 		for len(p.waiting) > 0 && n.hasRoom(p) {
 			r := p.waiting[0]
-			more := r.seq != nil && r.seq.feedPeer(p)
-			if more && r.seq.follower(p).holdsImage() {
-				continue // finish it first, so that one image at a time is in memory
+			fed := fedAll
+			if r.seq != nil {
+				fed = r.seq.feedPeer(p)
+			}
+			if fed == feedWaits {
+				break // it keeps its turn, so that only one log at a time is read for this peer
+			}
+			more := fed == fedSome
+			if more && r.seq.follower(p).holdsSnapshot() {
+				continue // finish it first, so that one snapshot at a time is in memory
 			}
 			p.waiting, p.isWaiting[r.slot] = p.waiting[1:], false
 			if more {

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // recordKind is the first byte of a record in the write-ahead log. The layouts
@@ -25,6 +25,8 @@ const (
 	recordEvicted
 	// recordChunk is a chunk that means nothing until a checkpoint names it.
 	recordChunk
+	// recordStatePart is a part of a large state, which the replica's next checkpoint names.
+	recordStatePart
 )
 
 func (r *replica) write(kind recordKind, encode func([]byte) []byte) wal.Ref {
@@ -36,7 +38,7 @@ func (r *replica) write(kind recordKind, encode func([]byte) []byte) wal.Ref {
 }
 
 func (r *replica) writeVote() {
-	if r.hollow { // it may have no checkpoint to build on
+	if r.uninitialized { // it may have no checkpoint to build on
 		r.checkpoint()
 		return
 	}
@@ -46,28 +48,37 @@ func (r *replica) writeVote() {
 	})
 }
 
-func (r *replica) writeEntries(after, commit order.Position, entries []entry) {
+func (r *replica) writeEntries(after, commit logtypes.Position, entries []entry) {
 	r.write(recordEntries, func(dst []byte) []byte {
 		return appendEntries(wire.AppendUvarint(wire.AppendUvarint(dst, after), commit), entries)
 	})
 }
 
-func (r *replica) writeChunk(kind recordKind, after order.Position, entries []entry) chunk {
+func (r *replica) writeChunk(kind recordKind, after logtypes.Position, entries []entry) chunk {
 	ref := r.write(kind, func(dst []byte) []byte {
 		return appendEntries(wire.AppendUvarint(wire.AppendUvarint(dst, after), r.commit.pos), entries)
 	})
-	return chunk{after, after + order.Position(len(entries)), ref}
+	return chunk{after, after + logtypes.Position(len(entries)), ref}
 }
 
-func readChunkHead(in *wire.Reader) (after, commit order.Position) {
-	return order.Position(in.Uvarint()), order.Position(in.Uvarint())
+func readChunkHead(in *wire.Reader) (after, commit logtypes.Position) {
+	return logtypes.Position(in.Uvarint()), logtypes.Position(in.Uvarint())
 }
+
+// These are a checkpoint's flags, beside flagUninitialized and flagDamaged.
+const (
+	storedGivenUp flags = 1
+	// storedInParts means that the checkpoint ends with the hash of a state that came before it in parts.
+	storedInParts flags = 2
+)
 
 // checkpoint writes the whole replica.
-func (r *replica) checkpoint() {
+func (r *replica) checkpoint() { r.writeCheckpoint(0, r.state.append) }
+
+func (r *replica) writeCheckpoint(form flags, appendState func([]byte) []byte) {
 	var tailBytes int
 	ref := r.write(recordCheckpoint, func(dst []byte) []byte {
-		dst = append(dst, byte(flagIf(r.hollow, flagHollow)|flagIf(r.damaged, flagDamaged)))
+		dst = append(dst, byte(form|flagIf(r.uninitialized, flagUninitialized)|flagIf(r.damaged, flagDamaged)|flagIf(r.givenUp, storedGivenUp)))
 		dst = wire.AppendUvarint(wire.AppendUvarint(dst, r.epoch), r.vote)
 		dst = wire.AppendUvarint(dst, len(r.chunks))
 		for _, c := range r.chunks {
@@ -77,30 +88,35 @@ func (r *replica) checkpoint() {
 		start := len(dst)
 		dst = appendEntries(wire.AppendUvarint(dst, r.base), r.tail)
 		tailBytes = len(dst) - start
-		return r.state.append(dst)
+		return appendState(dst)
 	})
 	r.stateBytes = ref.Bytes - tailBytes
 }
 
-func (r *replica) loadCheckpoint(ref wal.Ref, in *wire.Reader) error {
+// loadCheckpoint takes the state from stateInParts, if that is set.
+func (r *replica) loadCheckpoint(ref wal.Ref, in *wire.Reader, stateInParts []byte) error {
 	f := flags(in.Byte())
-	r.hollow, r.damaged = f&flagHollow != 0, f&flagDamaged != 0
+	r.uninitialized, r.damaged = f&flagUninitialized != 0, f&flagDamaged != 0
+	r.setGivenUp(f&storedGivenUp != 0)
 	r.epoch, r.vote = epoch(in.Uvarint()), placement.NodeID(in.Uvarint())
 	chunks := make([]chunk, in.Count(5))
 	for i := range chunks {
 		chunks[i] = chunk{
-			order.Position(in.Uvarint()), order.Position(in.Uvarint()),
+			logtypes.Position(in.Uvarint()), logtypes.Position(in.Uvarint()),
 			wal.Ref{Segment: wal.Segment(in.Uvarint()), Offset: in.Varint(), Bytes: int(in.Uvarint32())},
 		}
 	}
 	start := in.Len()
-	base, tail := order.Position(in.Uvarint()), readEntries(nil, in)
-	r.stateBytes = ref.Bytes - (start - in.Len())
+	base, tail := logtypes.Position(in.Uvarint()), readEntries(nil, in)
+	r.stateBytes = ref.Bytes - (start - in.Len()) + len(stateInParts)
+	if stateInParts != nil && in.Err() == nil {
+		in = wire.NewReader(stateInParts)
+	}
 	st, err := r.readState(in)
 	if err != nil {
 		return err
 	}
-	if st.commit.pos < base || st.commit.pos > base+order.Position(len(tail)) {
+	if st.commit.pos < base || st.commit.pos > base+logtypes.Position(len(tail)) {
 		return wire.ErrMalformed
 	}
 	r.reset(st, chunks, base, tail)
@@ -108,11 +124,11 @@ func (r *replica) loadCheckpoint(ref wal.Ref, in *wire.Reader) error {
 }
 
 // reset replaces the replica's state and entries. It copies the tail.
-func (r *replica) reset(st state, chunks []chunk, base order.Position, tail []entry) {
+func (r *replica) reset(st state, chunks []chunk, base logtypes.Position, tail []entry) {
 	r.account(-r.cachedBytes, -r.uncommittedBytes)
-	r.state, r.latest, r.halted = st, st.members, nil
-	r.opinion, r.outvoted = 0, false
-	r.history = history{chunks: chunks, base: base}
+	r.state, r.latest, r.halted, r.frozen = st, st.members, nil, nil
+	r.agreement, r.outvoted = 0, false
+	r.entryLog = entryLog{chunks: chunks, base: base}
 	for _, e := range tail {
 		if r.end() >= r.commit.pos {
 			r.push(e)
@@ -133,6 +149,8 @@ type replayer struct {
 	sawDamage bool
 	// chunks holds those that were read intact.
 	chunks map[wal.Ref]struct{}
+	// stateParts has, by slot, those that no checkpoint has taken yet.
+	stateParts map[int][]byte
 }
 
 // checkChunks finds the chunks that checkpoints name and the disk lacks. The
@@ -146,10 +164,10 @@ func (p *replayer) checkChunks(r *replica) {
 	}
 }
 
-func (p *replayer) Lost(shard order.Shard) {
+func (p *replayer) Lost(shard logtypes.Shard) {
 	p.sawDamage = true
-	if slot, ok := p.node.slotOf(shard); ok && p.node.replicas[slot] != nil {
-		p.broken[slot], p.node.replicas[slot].damaged = true, true
+	if slot, ok := p.node.slotOf(shard); ok {
+		p.markBroken(slot)
 	}
 }
 
@@ -158,7 +176,7 @@ func (p *replayer) LostAny() {
 	p.node.each(func(r *replica) { p.Lost(r.shard) })
 }
 
-func (p *replayer) Record(shard order.Shard, ref wal.Ref, body []byte) error {
+func (p *replayer) Record(shard logtypes.Shard, ref wal.Ref, body []byte) error {
 	n := p.node
 	slot, ok := n.slotOf(shard)
 	if !ok {
@@ -170,24 +188,50 @@ func (p *replayer) Record(shard order.Shard, ref wal.Ref, body []byte) error {
 		p.chunks[ref] = struct{}{}
 	}
 	if kind == recordCheckpoint {
-		p.broken[slot] = false
-		return n.replicaAt(slot).loadCheckpoint(ref, in)
+		return p.checkpoint(slot, ref, body[1:])
+	}
+	if kind == recordStatePart {
+		p.addPart(slot, in)
+		return nil
 	}
 	// Until its checkpoint is reached, a replica's records are leftovers.
-	if r := n.replicas[slot]; r != nil && !p.broken[slot] && !r.hollow {
+	if r := n.replicas[slot]; r != nil && !p.broken[slot] && !r.uninitialized {
 		return r.replay(kind, ref, in)
 	}
 	return nil
 }
 
+func (p *replayer) checkpoint(slot int, ref wal.Ref, body []byte) error {
+	const hashBytes = 8
+	var state []byte
+	if len(body) > hashBytes && flags(body[0])&storedInParts != 0 {
+		var whole bool
+		state, whole = p.takeParts(slot, wire.NewReader(body[len(body)-hashBytes:]).Uint64())
+		if !whole {
+			// Either damage has been reported, or a later rewrite has begun to remove
+			// these files, and its own checkpoint is still to come.
+			p.markBroken(slot)
+			return nil
+		}
+	}
+	p.broken[slot] = false
+	return p.node.replicaAt(slot).loadCheckpoint(ref, wire.NewReader(body), state)
+}
+
+func (p *replayer) markBroken(slot int) {
+	if r := p.node.replicas[slot]; r != nil {
+		p.broken[slot], r.damaged = true, true
+	}
+}
+
 func (r *replica) replay(kind recordKind, ref wal.Ref, in *wire.Reader) error {
-	var commit order.Position
+	var commit logtypes.Position
 	var evicted chunk
 	switch kind {
 	case recordVote:
-		r.epoch, r.vote, commit = epoch(in.Uvarint()), placement.NodeID(in.Uvarint()), order.Position(in.Uvarint())
+		r.epoch, r.vote, commit = epoch(in.Uvarint()), placement.NodeID(in.Uvarint()), logtypes.Position(in.Uvarint())
 	case recordEntries:
-		var after order.Position
+		var after logtypes.Position
 		after, commit = readChunkHead(in)
 		r.node.entries = readEntries(r.node.entries[:0], in)
 		if in.Done() != nil || after > r.end() {
@@ -196,7 +240,7 @@ func (r *replica) replay(kind recordKind, ref wal.Ref, in *wire.Reader) error {
 		r.merge(after, r.node.entries)
 	case recordEvicted:
 		evicted.after, commit = readChunkHead(in)
-		evicted.through, evicted.ref = evicted.after+order.Position(in.Uvarint()), ref
+		evicted.through, evicted.ref = evicted.after+logtypes.Position(in.Uvarint()), ref
 	case recordChunk:
 	default:
 		return fmt.Errorf("record of unknown kind %d: was the disk written by a newer build?", kind)

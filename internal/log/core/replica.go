@@ -1,85 +1,132 @@
 package core
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // state is what applying a log through its commit point has produced.
 type state struct {
-	commit     mark
-	commitTime order.Time
-	trimmed    order.Position
+	commit     entryID
+	commitTime logtypes.Time
+	trimmed    logtypes.Position
 	members    membership
 	machine    log.Machine // nil until it is first needed
 	verdicts   verdictHash
+	// origin is the end of the copy that this generation began with. It is nil in the first.
+	origin *entryID
 }
 
+// The optional parts of an encoded state.
+const (
+	stateHasMachine byte = 1 << iota
+	stateHasOrigin
+)
+
 func (s *state) append(dst []byte) []byte {
+	dst = s.appendHead(dst)
+	if s.machine != nil {
+		dst = s.machine.Snapshot(dst)
+	}
+	return dst
+}
+
+// appendHead appends all that comes before the machine's snapshot.
+func (s *state) appendHead(dst []byte) []byte {
 	dst = wire.AppendUvarint(wire.AppendUvarint(dst, s.commit.epoch), s.commit.pos)
 	dst = wire.AppendUvarint(wire.AppendVarint(dst, s.commitTime), s.trimmed)
-	dst = wire.AppendBool(s.members.append(dst), s.machine != nil)
+	var parts byte
 	if s.machine != nil {
-		dst = s.machine.Snapshot(wire.AppendUint64(dst, uint64(s.verdicts)))
+		parts |= stateHasMachine
+	}
+	if s.origin != nil {
+		parts |= stateHasOrigin
+	}
+	dst = append(s.members.append(dst), parts)
+	if s.origin != nil {
+		dst = wire.AppendUvarint(wire.AppendUvarint(dst, s.origin.epoch), s.origin.pos)
+	}
+	if s.machine != nil {
+		dst = wire.AppendUint64(dst, uint64(s.verdicts))
 	}
 	return dst
 }
 
 func (r *replica) readState(in *wire.Reader) (state, error) {
 	s := state{
-		commit:     mark{epoch(in.Uvarint()), order.Position(in.Uvarint())},
-		commitTime: order.Time(in.Varint()), trimmed: order.Position(in.Uvarint()),
+		commit:     entryID{epoch(in.Uvarint()), logtypes.Position(in.Uvarint())},
+		commitTime: logtypes.Time(in.Varint()), trimmed: logtypes.Position(in.Uvarint()),
 		members: r.node.readMembership(in),
 	}
-	if !in.Bool() {
+	parts := in.Byte()
+	if parts&^(stateHasMachine|stateHasOrigin) != 0 {
+		return s, errors.New("a replica's state has an unknown part: was it written by a newer build?")
+	}
+	if parts&stateHasOrigin != 0 {
+		s.origin = &entryID{epoch(in.Uvarint()), logtypes.Position(in.Uvarint())}
+	}
+	if parts&stateHasMachine == 0 {
 		return s, in.Done()
 	}
 	s.verdicts, s.machine = verdictHash(in.Uint64()), r.node.cfg.Machine(r.shard)
 	return s, s.machine.Restore(in.Rest())
 }
 
-// replica is this node's copy of one log.
+// replica is this node's copy of one log. Its invariants are in invariants.go.
 type replica struct {
 	node  *Node
 	slot  int
-	shard order.Shard
+	shard logtypes.Shard
 
 	// These survive a restart.
 	state
-	history
+	entryLog
 	epoch epoch
 	vote  placement.NodeID
-	// hollow means no state and no entries: never received, wiped, or retired.
+	// uninitialized means no state and no entries: never received, wiped, or retired.
 	// Its members are then only the newest committed ones that it has heard of.
-	hollow bool
+	uninitialized bool
 	// damaged means that the replica knows that it may have lost data, so its
-	// log is no evidence of what is committed. A hollow replica is damaged.
+	// log is no evidence of what is committed. An uninitialized replica is damaged.
 	damaged bool
+	// givenUp means that it may hold records that a later generation lacks. It keeps them, and does nothing else.
+	givenUp bool
 
 	latest     membership // as of the last entry, and the one that counts
 	ticket     wal.Ticket // of its last record
 	stateBytes int        // of its last checkpoint, apart from the tail
-	halted     error      // from Apply, about the entry after the commit point
+	// frozen is the state that a rewrite is writing in parts, if any.
+	frozen *frozenState
+	// erased is how far the files are known to have lost what the machine called obsolete.
+	erased logtypes.Position
+	// firstObsolete, if it is above erased, is the first such position that the machine has given since.
+	firstObsolete logtypes.Position
+	halted        error // from Apply, about the entry after the commit point
 
-	standing standing
-	bar      mark   // see standing
-	round    *round // of probes, if one is running
+	recoveryState recoveryState
+	catchUpTarget entryID // see recoveryState
+	round         *round  // of probes, if one is running
+	pledge        *pledge // that it is bound by, if any
+	held          *heldPledge
+	// pledgedLast is where an earlier run's log ended, if a pledge has told this one.
+	pledgedLast entryID
 
-	// A replica is the sequencer, or bids to be, or follows a leader, or none of these.
-	seq      *sequencer
-	ballot   *ballot
-	leader   *peer
-	matched  order.Position // through which its entries are known to be the leader's
-	attempt  uint64         // the leader's latest
-	incoming *incomingImage
-	opinion  flags // of the leader's verdicts
+	// A replica is the sequencer, or campaigns to be, or follows one (its leader), or none of these.
+	seq       *sequencer
+	election  *election
+	leader    *peer
+	matched   logtypes.Position // through which its entries are known to be the leader's
+	attempt   uint64            // the leader's latest: see follower.attempt
+	incoming  *incomingSnapshot
+	agreement flags // flagAgrees or flagDiffers, about the leader's verdicts
 	// outvoted means that a majority has other verdicts, so it must not lead.
 	outvoted bool
 
@@ -96,17 +143,18 @@ func (r *replica) needMachine() log.Machine {
 }
 
 // applyThrough moves the commit point, calling applied, if set, after each entry.
-func (r *replica) applyThrough(pos order.Position, applied func(*entry)) {
+func (r *replica) applyThrough(pos logtypes.Position, applied func(*entry)) {
 	for r.commit.pos < pos && r.halted == nil {
 		at := r.commit.pos + 1
 		e := r.at(at)
 		before := e.bytes()
-		if r.halted = r.apply(at, e); r.halted != nil {
+		r.halted = r.apply(at, e)
+		if r.halted != nil {
 			r.node.cfg.Logger.Error("this build cannot apply a record, so its replica stops there",
 				"shard", r.shard, "position", at, "error", r.halted)
 			return
 		}
-		r.commit, r.commitTime = mark{e.epoch, at}, e.time
+		r.commit, r.commitTime = entryID{e.epoch, at}, e.time
 		r.account(e.bytes(), -before)
 		if applied != nil {
 			applied(e)
@@ -114,7 +162,7 @@ func (r *replica) applyThrough(pos order.Position, applied func(*entry)) {
 	}
 }
 
-func (r *replica) apply(pos order.Position, e *entry) error {
+func (r *replica) apply(pos logtypes.Position, e *entry) error {
 	switch e.kind {
 	case entryRecord:
 		verdict, err := r.needMachine().Apply(pos, e.time, e.data)
@@ -125,7 +173,7 @@ func (r *replica) apply(pos order.Position, e *entry) error {
 	case entryMembers:
 		r.members = membership{pos, r.node.parseVoters(e.data)}
 	case entryTrim:
-		r.trimmed = max(r.trimmed, min(pos, order.Position(wire.NewReader(e.data).Uvarint())))
+		r.trimmed = max(r.trimmed, min(pos, logtypes.Position(wire.NewReader(e.data).Uvarint())))
 	}
 	return nil
 }
@@ -138,10 +186,10 @@ func (r *replica) raiseEpoch(e epoch) {
 	if r.seq != nil {
 		r.seq.resign()
 	}
-	r.epoch, r.vote, r.ballot, r.leader = e, 0, nil, nil
-	r.matched, r.attempt, r.incoming, r.opinion = 0, 0, nil, 0
+	r.epoch, r.vote, r.election, r.leader = e, 0, nil, nil
+	r.matched, r.attempt, r.incoming, r.agreement = 0, 0, nil, 0
 	r.writeVote()
-	r.snooze(r.backoff() + r.bidDelay())
+	r.snooze(r.backoff() + r.campaignDelay())
 }
 
 func (r *replica) hasLeader() bool { return r.seq != nil || r.leader != nil && r.leader.alive }
@@ -150,7 +198,7 @@ func (r *replica) hasLeader() bool { return r.seq != nil || r.leader != nil && r
 func (r *replica) forgetLeader(p *peer) {
 	if r.leader == p {
 		r.leader, r.incoming, r.tries = nil, nil, 0
-		r.snooze(r.bidDelay())
+		r.snooze(r.campaignDelay())
 	}
 }
 
@@ -188,35 +236,36 @@ func (r *replica) onTimer() {
 		return
 	}
 	led := r.hasLeader()
-	if r.hollow && (led || !r.members.voters.has(r.node.self)) || led && r.standing != unproven {
+	if r.givenUp || r.uninitialized && (led || !r.members.voters.has(r.node.self)) || led && r.recoveryState != recovering {
 		r.round, r.tries = nil, 0
 		return
 	}
 	r.snooze(r.backoff())
 	r.tries++
-	// A long search for a sequencer may rest on a stale bar or stale members.
-	if r.standing == unproven || r.tries > 2 {
+	// A long search for a sequencer may rest on a stale catch-up target or stale members.
+	if r.recoveryState == recovering || r.tries > 2 {
 		r.probe()
 	}
-	if !led && r.mayBid() {
-		r.poll()
+	if !led && r.mayCampaign() {
+		r.startPreVote()
 	}
 }
 
 // onPeerChanged is called when p has become reachable or silent.
 func (r *replica) onPeerChanged(p *peer) {
+	r.reviewPledges()
 	switch {
 	case r.seq != nil:
 		if r.seq.follower(p) != nil {
 			r.tries = 0
 			r.wake(0)
 		}
-	case r.standing == unproven:
+	case r.recoveryState == recovering:
 		r.tries = 0
 		r.wake(0)
 	case r.leader == p || !r.hasLeader() && r.latest.voters.has(p):
 		r.tries = 0
-		r.snooze(r.bidDelay())
+		r.snooze(r.campaignDelay())
 	}
 }
 
@@ -226,8 +275,9 @@ func (r *replica) onRestart(p *peer) {
 	if p == r.node.self {
 		return
 	}
-	if r.ballot != nil {
-		r.ballot.strike(p)
+	r.renewPledgeRequest(p)
+	if r.election != nil {
+		r.election.strike(p)
 	}
 	if r.seq != nil {
 		r.seq.onRestart(p)

@@ -1,53 +1,55 @@
 package core
 
 import (
+	"errors"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/wire"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
-// sequencer is what a replica keeps while it orders its log, for one epoch.
+// sequencer is what a replica keeps while it orders its log, for one epoch: Raft's leader state.
+// Its invariants are in invariants.go.
 type sequencer struct {
 	*replica
-	seal            order.Position // its first entry
-	written, synced order.Position // of its own copy
+	seal            logtypes.Position // its first entry
+	written, synced logtypes.Position // of its own copy
 	since           Ticks
 	followers       []*follower // the other voters, and the learner
 	learner         *follower   // being brought up to date to become a voter
-	heir            *follower   // being handed the log
-	heirSince       Ticks
+	transferee      *follower   // to which leadership is being transferred
+	transferSince   Ticks
 
 	clients
 }
 
-// follower is the sequencer's view of another replica.
+// follower is the sequencer's view of another replica, like Progress in etcd's Raft.
 type follower struct {
 	peer *peer
 	// sent runs ahead of match, without waiting for acknowledgements.
-	sent, match, commit order.Position
+	sent, match, commit logtypes.Position
 	// attempt rises at each rewind, so that the refusals of what was already
 	// in flight do not cause another.
 	attempt   uint64
 	flags     flags  // from its last acknowledgement
 	confirmed uint64 // the last round
 	// Its verdicts are the sequencer's through agreedAt, and if differsAt is set, not through that.
-	agreedAt, differsAt order.Position
-	image               *outgoingImage
-	// imageAt is the position of the last image, above which it will need entries.
-	imageAt    order.Position
+	agreedAt, differsAt logtypes.Position
+	snapshot            *outgoingSnapshot
+	// snapshotAt is the position of the last snapshot, above which it will need entries.
+	snapshotAt logtypes.Position
 	progressAt Ticks
 }
 
-func (f *follower) counts() bool { return f.flags&(flagGood|flagDiffers) == flagGood }
+func (f *follower) counts() bool { return f.flags&(flagRecovered|flagDiffers) == flagRecovered }
 
 // sound is true of one that counts, and has every untrimmed entry.
-func (f *follower) sound() bool { return f.counts() && f.flags&flagHoley == 0 }
+func (f *follower) sound() bool { return f.counts() && f.flags&flagHasGaps == 0 }
 
 func (r *replica) lead() {
 	n := r.node
 	s := &sequencer{replica: r, written: r.end(), since: n.now}
-	r.seq, r.ballot, r.round, r.leader, r.tries = s, nil, nil, nil, 0
+	r.seq, r.election, r.round, r.leader, r.tries = s, nil, nil, nil, 0
 	for _, p := range r.latest.voters {
 		if p != n.self {
 			s.addFollower(p)
@@ -69,8 +71,8 @@ func (s *sequencer) dropFollower(f *follower) {
 	if f == s.learner {
 		s.setLearner(nil)
 	}
-	if f == s.heir {
-		s.heir = nil
+	if f == s.transferee {
+		s.transferee = nil
 	}
 }
 
@@ -92,21 +94,21 @@ func (s *sequencer) resign() {
 	for _, f := range s.followers {
 		s.send(f.peer, message{kind: msgNotSequencer})
 	}
-	s.snooze(s.backoff() + s.bidDelay())
+	s.snooze(s.backoff() + s.campaignDelay())
 }
 
 // sealed reports whether the commit point is known to cover all earlier epochs.
 func (s *sequencer) sealed() bool { return s.commit.pos >= s.seal }
 
 // propose orders an entry. It is written and sent at the next Node.Write.
-func (s *sequencer) propose(e entry) order.Position {
+func (s *sequencer) propose(e entry) logtypes.Position {
 	n := s.node
 	previous := s.commitTime
 	if len(s.tail) > 0 {
 		previous = s.tail[len(s.tail)-1].time
 	}
 	n.self.clock = n.cfg.Clock()
-	e.epoch, e.time = s.epoch, max(previous, agreed(s.latest.voters, func(p *peer) order.Time { return p.clock }))
+	e.epoch, e.time = s.epoch, max(previous, agreed(s.latest.voters, func(p *peer) logtypes.Time { return p.clock }))
 	if s.written == s.end() {
 		n.proposing = append(n.proposing, s)
 	}
@@ -116,7 +118,7 @@ func (s *sequencer) propose(e entry) order.Position {
 	return s.end()
 }
 
-func trimEntry(through order.Position) entry {
+func trimEntry(through logtypes.Position) entry {
 	return entry{kind: entryTrim, data: wire.AppendUvarint(nil, through)}
 }
 
@@ -137,36 +139,61 @@ func (s *sequencer) flush() {
 			continue
 		}
 		// Bulk goes through the peer's queue, where logs take turns.
-		if f.image != nil || !s.node.hasRoom(f.peer) || s.feed(f) {
+		if f.snapshot != nil || f.sent < s.base || !s.node.hasRoom(f.peer) || s.feed(f) != fedAll {
 			s.node.await(f.peer, s.replica)
 		}
 	}
 	s.tidy()
-	s.completeHandover()
+	s.completeTransfer()
 }
 
-func (s *sequencer) owes(f *follower) bool { return f.image != nil || f.sent < s.written }
+func (s *sequencer) owes(f *follower) bool { return f.snapshot != nil || f.sent < s.written }
 
-func (s *sequencer) feedPeer(p *peer) (more bool) {
-	f := s.follower(p)
-	return f != nil && s.owes(f) && s.feed(f)
-}
+// feeding is how far sending to a follower has come.
+type feeding uint8
 
-// feed sends the follower one message, and reports whether more should follow.
-func (s *sequencer) feed(f *follower) (more bool) {
-	if f.image == nil && f.sent < s.floor() && !s.startImage(f) {
-		return false
+const (
+	// fedAll means that there is nothing more to send, or that only the timer can try again.
+	fedAll feeding = iota
+	fedSome
+	// feedWaits means that the next message is being read or encoded in the background.
+	feedWaits
+)
+
+func (s *sequencer) feedingAfterSend(f *follower) feeding {
+	if s.owes(f) {
+		return fedSome
 	}
-	if f.image != nil {
-		return s.feedImage(f)
+	return fedAll
+}
+
+func (s *sequencer) feedPeer(p *peer) feeding {
+	f := s.follower(p)
+	if f == nil || !s.owes(f) {
+		return fedAll
+	}
+	return s.feed(f)
+}
+
+// feed sends the follower one message.
+func (s *sequencer) feed(f *follower) feeding {
+	if f.snapshot == nil && f.sent < s.floor() && !s.startSnapshot(f) {
+		return fedAll
+	}
+	if f.snapshot != nil {
+		return s.feedSnapshot(f)
 	}
 	entries, err := s.entriesAbove(f.sent)
-	if err != nil {
-		return false // the timer tries again
+	if errors.Is(err, errReading) {
+		s.readAhead(f.sent, s.node.cfg.Tuning.WindowBytes)
+		return feedWaits
 	}
-	entries = entries[:min(order.Position(len(entries)), s.written-f.sent)]
+	if err != nil {
+		return fedAll
+	}
+	entries = entries[:min(logtypes.Position(len(entries)), s.written-f.sent)]
 	s.sendEntries(f, prefix(entries, s.node.cfg.Tuning.ChunkBytes))
-	return s.owes(f)
+	return s.feedingAfterSend(f)
 }
 
 // sendEntries with none is how the sequencer announces itself and its commit
@@ -175,12 +202,12 @@ func (s *sequencer) sendEntries(f *follower, entries []entry) {
 	n := s.node
 	n.buf = appendEntries(n.buf[:0], entries)
 	s.send(f.peer, message{kind: msgAppend, serial: f.attempt, pos: f.sent, commit: s.commit.pos, verdicts: s.verdicts, body: n.buf})
-	f.sent += order.Position(len(entries))
+	f.sent += logtypes.Position(len(entries))
 }
 
-func (s *sequencer) rewind(f *follower, to order.Position) {
+func (s *sequencer) rewind(f *follower, to logtypes.Position) {
 	s.node.rounds++
-	f.attempt, f.sent, f.image, f.differsAt = s.node.rounds, to, nil, 0
+	f.attempt, f.sent, f.snapshot, f.differsAt = s.node.rounds, to, nil, 0
 	s.markDirty()
 	s.wake(retryAfter)
 }
@@ -188,7 +215,7 @@ func (s *sequencer) rewind(f *follower, to order.Position) {
 func (s *sequencer) receive(from *peer, m *message) {
 	switch f := s.follower(from); {
 	case f == nil:
-		s.greet(from)
+		s.announceTo(from)
 	case m.kind == msgConfirmed:
 		f.confirmed = max(f.confirmed, m.serial)
 		s.markDirty()
@@ -200,7 +227,7 @@ func (s *sequencer) receive(from *peer, m *message) {
 func (s *sequencer) onAck(f *follower, m *message) {
 	if m.serial != f.attempt {
 		if m.serial == 0 { // it has lost track of this sequencer
-			s.greet(f.peer)
+			s.announceTo(f.peer)
 		}
 		return
 	}
@@ -208,40 +235,41 @@ func (s *sequencer) onAck(f *follower, m *message) {
 		f.progressAt, s.tries = s.node.now, 0
 	}
 	f.match, f.commit, f.flags = max(f.match, m.pos), max(f.commit, m.commit), m.flags
-	if f.image == nil { // an image goes over entries that a holey follower matches
+	if f.snapshot == nil { // a snapshot goes over entries that a follower with gaps matches
 		f.sent = max(f.sent, f.match)
-		f.noteOpinion(m)
+		f.noteAgreement(m)
 	}
 	if !f.counts() { // this may be an old acknowledgement, so keep asking
 		s.wake(maxRetryAfter)
 	}
 	switch {
-	case f.image != nil:
-	case m.has(flagHollow):
+	case f.snapshot != nil:
+	case m.has(flagUninitialized):
 		f.match, f.commit = 0, 0
-		s.startImage(f)
+		s.startSnapshot(f)
 	case !m.has(flagYes):
 		s.rewind(f, f.match)
-	case m.has(flagHoley) && s.sealed():
-		s.startImage(f)
+	case m.has(flagHasGaps) && s.sealed():
+		s.startSnapshot(f)
 	}
-	if s.settleDisagreements(); s.seq != s {
+	s.settleDisagreements()
+	if s.seq != s {
 		return
 	}
 	s.advanceCommit()
 	if s.seq == s && f == s.learner {
 		s.promoteLearner()
 	}
-	if f == s.heir {
+	if f == s.transferee {
 		s.markDirty()
 	}
 }
 
-// advanceCommit commits what a majority in good standing has made durable. An
-// earlier epoch's entry could still be replaced, however many copies it has,
-// so those are committed only along with the seal.
+// advanceCommit commits what a majority of recovered voters has made durable. An entry of
+// an earlier epoch is never committed by counting its copies, since a later sequencer
+// could still replace it (figure 8 of the Raft paper). It commits along with the seal.
 func (s *sequencer) advanceCommit() {
-	pos := agreed(s.latest.voters, func(p *peer) order.Position {
+	pos := agreed(s.latest.voters, func(p *peer) logtypes.Position {
 		if p == s.node.self {
 			return s.synced
 		}
@@ -265,10 +293,10 @@ func (s *sequencer) advanceCommit() {
 	}
 }
 
-// greet answers a replica that does not know who the sequencer is.
-func (s *sequencer) greet(p *peer) {
+// announceTo answers a replica that does not know who the sequencer is.
+func (s *sequencer) announceTo(p *peer) {
 	if f := s.follower(p); f != nil {
-		if f.image == nil {
+		if f.snapshot == nil {
 			s.sendEntries(f, nil)
 		}
 	} else if s.sealed() && s.latest.pos == s.members.pos {
@@ -288,15 +316,15 @@ func (s *sequencer) onRestart(p *peer) {
 
 func (s *sequencer) onTimer() {
 	n := s.node
-	// A holey sequencer could not bring a follower up to date, and may need one to commit.
-	if !s.latest.voters.majorityAlive() || s.holey() {
+	// A sequencer with gaps could not bring a follower up to date, and may need one to commit.
+	if !s.latest.voters.majorityAlive() || s.hasGaps() {
 		s.resign()
 		return
 	}
-	if s.heir != nil && n.now-s.heirSince > handoverTimeout {
-		s.heir, s.since = nil, n.now
+	if s.transferee != nil && n.now-s.transferSince > transferTimeout {
+		s.transferee, s.since = nil, n.now
 	}
-	waiting := s.retryQuestions() || s.heir != nil
+	waiting := s.retryReadIndex() || s.transferee != nil
 	if waiting {
 		s.tries = 0
 	}
@@ -306,7 +334,7 @@ func (s *sequencer) onTimer() {
 			continue
 		}
 		waiting = true
-		if f.image == nil && n.hasRoom(f.peer) {
+		if f.snapshot == nil && n.hasRoom(f.peer) {
 			s.sendEntries(f, nil)
 		}
 	}
@@ -320,12 +348,12 @@ func (s *sequencer) onTimer() {
 }
 
 // neededAbove returns the position above which some follower that is making
-// progress still needs entries. Keeping those past a trim spares it an image.
-func (s *sequencer) neededAbove() order.Position {
+// progress still needs entries. Keeping those past a trim spares it a snapshot.
+func (s *sequencer) neededAbove() logtypes.Position {
 	pos := s.commit.pos
 	for _, f := range s.followers {
 		if f.peer.alive && s.node.now-f.progressAt < holdFor {
-			pos = min(pos, max(f.match, f.imageAt))
+			pos = min(pos, max(f.match, f.snapshotAt))
 		}
 	}
 	return pos

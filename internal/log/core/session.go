@@ -1,11 +1,12 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // Client is the way back to one client.
@@ -24,6 +25,8 @@ type Session struct {
 	open int
 	// reads wait here while the client is slow to take earlier pages.
 	reads []request
+	// unfinishedBytes adds up the pages that are partly built, and wait for the disk.
+	unfinishedBytes int
 }
 
 // NewSession returns a session to pass to one node's Serve.
@@ -36,6 +39,13 @@ func (n *Node) Disconnect(s *Session) { s.client, s.reads = nil, nil }
 type request struct {
 	protocol.Request
 	session *Session
+	// unfinished is a read's page so far, if it has had to wait for a chunk.
+	unfinished *unfinishedPage
+}
+
+type unfinishedPage struct {
+	entries []byte
+	through logtypes.Position
 }
 
 func (n *Node) reply(q *request, p protocol.Reply) {
@@ -62,11 +72,11 @@ func (n *Node) redirect(q *request, r *replica) {
 	case r == nil:
 	case r.leader != nil && r.leader.alive:
 		hint = protocol.Hint{ID: r.leader.id, Addr: r.leader.addr}.Append(nil)
-	case r.hollow && len(r.members.voters) > 0 && !r.members.voters.has(n.self):
+	case r.uninitialized && len(r.members.voters) > 0 && !r.members.voters.has(n.self):
 		p := r.members.voters[n.cfg.Rand.IntN(len(r.members.voters))]
 		hint = protocol.Hint{ID: p.id, Addr: p.addr}.Append(nil)
 	}
-	n.reply(q, protocol.Reply{Status: protocol.StatusElsewhere, Payload: hint})
+	n.reply(q, protocol.Reply{Status: protocol.StatusElsewhere, Slow: !n.self.keepsUp(), Payload: hint})
 }
 
 // Serve handles a frame from a client. A malformed frame changes nothing.
@@ -78,7 +88,7 @@ func (n *Node) Serve(s *Session, frame []byte) (err error) {
 		return err
 	}
 	for _, q := range n.requests {
-		n.serve(&request{q, s})
+		n.serve(&request{Request: q, session: s})
 	}
 	return nil
 }
@@ -95,7 +105,8 @@ func (n *Node) serve(q *request) {
 		}
 		return
 	}
-	switch q.session.open++; {
+	q.session.open++
+	switch {
 	case q.Op == protocol.OpPing:
 		n.reply(q, protocol.Reply{Status: protocol.StatusOK})
 	case !exists:
@@ -113,11 +124,16 @@ func (n *Node) isSlow(s *Session) bool {
 	return s.client != nil && len(s.out)+s.client.Backlog() >= n.cfg.Tuning.WindowBytes
 }
 
+// hasRoomForPage reports whether another page may be begun for the client.
+func (n *Node) hasRoomForPage(s *Session) bool {
+	return !n.isSlow(s) && s.unfinishedBytes < n.cfg.Tuning.WindowBytes
+}
+
 // read answers with a page, now or when the client has room for one.
 func (r *replica) read(q *request) {
 	switch n, s := r.node, q.session; {
 	case s.client == nil:
-	case len(s.reads) == 0 && !n.isSlow(s):
+	case q.unfinished != nil || len(s.reads) == 0 && n.hasRoomForPage(s):
 		r.sendPage(q)
 	default:
 		if len(s.reads) == 0 {
@@ -129,7 +145,12 @@ func (r *replica) read(q *request) {
 
 func (r *replica) sendPage(q *request) {
 	n := r.node
-	if r.hollow {
+	page, through := n.buf[:0], q.Position
+	if u := q.unfinished; u != nil {
+		page, through, q.unfinished = u.entries, u.through, nil
+		q.session.unfinishedBytes -= len(page)
+	}
+	if r.uninitialized {
 		n.redirect(q, r)
 		return
 	}
@@ -137,9 +158,17 @@ func (r *replica) sendPage(q *request) {
 		n.reply(q, protocol.Reply{Status: protocol.StatusGap, Position: r.trimmed})
 		return
 	}
-	page, through := n.buf[:0], q.Position
-	for budget := max(1, int(min(q.MaxBytes, maxPageBytes))); budget > 0 && through < r.commit.pos; {
+	for budget := max(1, int(min(q.MaxBytes, maxPageBytes))) - len(page); budget > 0 && through < r.commit.pos; {
 		entries, err := r.entriesAbove(through)
+		if errors.Is(err, errReading) {
+			if through > q.Position {
+				q.unfinished = &unfinishedPage{slices.Clone(page), through}
+				q.session.unfinishedBytes += len(page)
+			}
+			r.awaitChunk(q, through)
+			r.readAhead(through, budget)
+			return
+		}
 		if err != nil {
 			n.decline(q, protocol.StatusBusy, err.Error())
 			return
@@ -148,7 +177,7 @@ func (r *replica) sendPage(q *request) {
 			through++
 			if e := &entries[i]; e.kind == entryRecord {
 				before := len(page)
-				page = protocol.AppendEntry(page, order.Entry{Position: through, Time: e.time, Record: e.data, Verdict: e.verdict})
+				page = protocol.AppendEntry(page, logtypes.Entry{Position: through, Time: e.time, Record: e.data, Verdict: e.verdict})
 				budget -= len(page) - before
 			}
 		}
@@ -159,7 +188,7 @@ func (r *replica) sendPage(q *request) {
 
 func (n *Node) flushSessions() {
 	n.slow = slices.DeleteFunc(n.slow, func(s *Session) bool {
-		for len(s.reads) > 0 && !n.isSlow(s) {
+		for len(s.reads) > 0 && n.hasRoomForPage(s) {
 			q := &s.reads[0]
 			s.reads = s.reads[1:]
 			slot, _ := n.slotOf(q.Shard)

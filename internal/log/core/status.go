@@ -6,16 +6,16 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // Counters count from the start of the process. Appended and Trimmed are
 // counted by the sequencer alone, so they add up over the nodes.
 type Counters struct {
-	Appended, Confirmed, Trimmed, Syncs                uint64
-	Elections, MemberChanges, Images, Reclaims, Damage uint64
-	Disagreements                                      uint64
+	Appended, Confirmed, Trimmed, Syncs                   uint64
+	Elections, MemberChanges, Snapshots, Rewrites, Damage uint64
+	Disagreements                                         uint64
 }
 
 // Status is a node's view of itself, for operators.
@@ -31,10 +31,20 @@ type Status struct {
 	Leaderless int `json:"leaderless"`
 	// Moving counts those that are part way through a change of voters.
 	Moving int `json:"moving"`
+	// ShortOfReplicas counts those that have fewer voters than they should, after an accepted loss.
+	ShortOfReplicas int `json:"short_of_replicas"`
+	// HeldPledges counts those whose third voter is gone, and whose second can still restart by itself.
+	HeldPledges int `json:"held_pledges"`
+	// GivenUp counts those that may hold records which an operator has given up.
+	GivenUp int `json:"given_up"`
+	// Unreconciled counts the logs that this node orders, and that refuse batches until 'shardlog recover' has finished.
+	Unreconciled int `json:"unreconciled"`
 	// Retained counts untrimmed positions, over all replicas here.
 	Retained  uint64 `json:"retained_records"`
 	DiskBytes int64  `json:"disk_bytes"`
 	DiskFull  bool   `json:"disk_full"`
+	// Slow means that the node is much slower than its peers, or lately was, and has them order its logs.
+	Slow bool `json:"slow"`
 	// Rewriting means that the files are being, or are about to be, written afresh.
 	Rewriting bool `json:"rewriting"`
 	// Unreachable names the members that have gone silent.
@@ -45,15 +55,30 @@ type Status struct {
 // Status looks at every replica.
 func (n *Node) Status() Status {
 	s := Status{DiskBytes: n.wal.Bytes(), DiskFull: n.self.health&lowOnSpace != 0, Counters: n.counters}
-	s.Rewriting = n.space.pass != nil || n.space.rewriteWanted
+	s.Slow = !n.self.keepsUp()
+	s.Rewriting = n.space.rewrite != nil || n.space.rewriteWanted
 	n.each(func(r *replica) {
-		if r.hollow && r.leader == nil && !r.members.voters.has(n.self) {
+		if r.givenUp {
+			s.GivenUp++
+			s.Why = fmt.Sprintf("%d logs here may hold records that were given up, such as %s through position %d: they are kept, and unused. "+
+				"To use this node again, stop it, move its folder aside, and start it on an empty one", n.givenUp, logName(r.shard), r.end())
+			return
+		}
+		// A late message can give a retired replica a sequencer. That does not make a drained node hold it.
+		learning := r.leader != nil && !n.self.draining
+		if r.uninitialized && !learning && !r.members.voters.has(n.self) {
 			return
 		}
 		s.Replicas++
 		s.Retained += uint64(r.commit.pos - r.trimmed)
+		if r.held != nil && r.held.given {
+			s.HeldPledges++
+		}
 		if r.seq != nil {
 			s.Sequencers++
+		}
+		if r.seq != nil && r.awaitsReconciliation() {
+			s.Unreconciled++
 		}
 		if !r.hasLeader() {
 			s.Leaderless++
@@ -61,9 +86,13 @@ func (n *Node) Status() Status {
 		if r.moving() {
 			s.Moving++
 		}
-		if r.standing != good || r.halted != nil || r.holey() || r.disagrees() {
-			if s.Waiting++; s.Why == "" {
-				s.Why = fmt.Sprintf("log %d %s", r.shard, r.whyWaiting())
+		if len(r.members.voters) < n.cfg.Cluster.Replicas {
+			s.ShortOfReplicas++
+		}
+		if r.recoveryState != recovered || r.halted != nil || r.hasGaps() || r.disagrees() || r.heldUpByPledge() {
+			s.Waiting++
+			if s.Why == "" {
+				s.Why = logName(r.shard) + " " + r.whyWaiting()
 			}
 		}
 	})
@@ -76,6 +105,20 @@ func (n *Node) Status() Status {
 		}
 	}
 	return s
+}
+
+func logName(shard logtypes.Shard) string {
+	if shard == logtypes.Control {
+		return "the control log"
+	}
+	return fmt.Sprint("log ", shard)
+}
+
+// recoverAdvice never says what to accept: only the command sees all the disks.
+const recoverAdvice = "'shardlog recover' says what could be lost by going on without"
+
+func (r *replica) heldUpByPledge() bool {
+	return r.pledge != nil && !r.pledge.holder.alive && r.pledge.absent.alive
 }
 
 func (r *replica) moving() bool {
@@ -100,10 +143,17 @@ func (r *replica) whyWaiting() string {
 	if r.disagrees() {
 		return "has other verdicts than its peers, and waits for a majority of replicas that agree"
 	}
-	if r.holey() && !r.hasLeader() {
-		return fmt.Sprintf("has lost the entries through %d, and no peer offers them: vouch for this disk to give them up", r.floor())
+	if r.heldUpByPledge() {
+		return fmt.Sprintf("has pledged not to go on without %s, which may be only cut off: bring that back; %s it", r.pledge.holder.describe(), recoverAdvice)
 	}
-	if r.standing != unproven || r.hollow && r.hasLeader() {
+	if r.pledge != nil && !r.hasLeader() && r.lacksPledged() {
+		return fmt.Sprintf("is catching up, and may need records that only %s has: if this lasts, bring that back; %s it", r.pledge.absent.describe(), recoverAdvice)
+	}
+	if r.hasGaps() && !r.hasLeader() {
+		return fmt.Sprintf("has lost the entries through %d, and no peer offers them: "+
+			"bring back its other replicas; %s them", r.floor(), recoverAdvice)
+	}
+	if r.recoveryState != recovering || r.uninitialized && r.hasLeader() {
 		return "is catching up"
 	}
 	if r.round != nil && r.mayHaveMoved() {
@@ -115,7 +165,7 @@ func (r *replica) whyWaiting() string {
 		}
 		if len(names) > spareWitnesses {
 			return fmt.Sprintf("cannot tell whether it has moved to other nodes until it hears from all but one of %s: "+
-				"bring them back, retire them, or vouch for this disk", strings.Join(names, ", "))
+				"bring them back; %s them", strings.Join(names, ", "), recoverAdvice)
 		}
 	}
 	var silent, lost []string
@@ -129,10 +179,13 @@ func (r *replica) whyWaiting() string {
 	switch {
 	case len(lost) > 0 && len(lost) > len(r.latest.voters)-r.latest.voters.majority():
 		return fmt.Sprintf("has lost its data on %s, so acknowledged records may be gone: "+
-			"restore those disks, or vouch for a surviving one", strings.Join(lost, ", "))
+			"restore those disks; %s them", strings.Join(lost, ", "), recoverAdvice)
+	case len(lost) > 0 && len(silent) > 0:
+		return fmt.Sprintf("has lost its data on %s, so %s may have the only copy of acknowledged records: "+
+			"bring that back; %s it", strings.Join(lost, ", "), strings.Join(silent, ", "), recoverAdvice)
 	case len(silent) > 0:
 		return fmt.Sprintf("cannot tell whether this disk is an old copy until it hears from %s: "+
-			"bring that back, or vouch for this disk", strings.Join(silent, ", "))
+			"bring that back; %s it", strings.Join(silent, ", "), recoverAdvice)
 	}
 	return "is asking its peers whether this disk is current"
 }
@@ -140,28 +193,30 @@ func (r *replica) whyWaiting() string {
 // LogStatus is a node's view of one log.
 type LogStatus struct {
 	Epoch                    uint64
-	Committed, Last, Trimmed order.Position
+	Committed, Last, Trimmed logtypes.Position
 	Sequencer                bool
-	// Sound means in good standing, with every untrimmed entry, and durably so.
+	// Sound means recovered, with every untrimmed entry, and durably so.
 	Sound bool
-	// Hollow means that the node holds nothing of the log.
-	Hollow bool
+	// Uninitialized means that the node holds nothing of the log.
+	Uninitialized bool
+	// GivenUp means that it only keeps the records of an earlier generation.
+	GivenUp bool
 	// Voters are as of the last entry, and Settled says that they are committed.
 	Voters  []placement.NodeID
 	Settled bool
 }
 
 // LogStatus describes this node's replica of a shard.
-func (n *Node) LogStatus(shard order.Shard) LogStatus {
+func (n *Node) LogStatus(shard logtypes.Shard) LogStatus {
 	slot, ok := n.slotOf(shard)
 	if !ok || n.replicas[slot] == nil {
-		return LogStatus{Hollow: true}
+		return LogStatus{Uninitialized: true}
 	}
 	r := n.replicas[slot]
 	s := LogStatus{
 		Epoch: uint64(r.epoch), Committed: r.commit.pos, Last: r.end(), Trimmed: r.trimmed, Sequencer: r.seq != nil,
-		Sound: r.standing == good && !r.holey() && r.ticket <= n.wal.Synced(), Hollow: r.hollow,
-		Settled: r.latest.pos == r.members.pos,
+		Sound: r.recoveryState == recovered && !r.hasGaps() && r.ticket <= n.wal.Synced(), Uninitialized: r.uninitialized,
+		Settled: r.latest.pos == r.members.pos, GivenUp: r.givenUp,
 	}
 	for _, p := range r.latest.voters {
 		s.Voters = append(s.Voters, p.id)

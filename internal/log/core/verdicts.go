@@ -1,6 +1,6 @@
 package core
 
-import "github.com/lanternwatch/shardlog/internal/order"
+import "github.com/lanternwatch/shardlog/internal/base/logtypes"
 
 // Every replica applies every record, so each can check the sequencer's verdicts.
 // They differ only through a bug or bad memory, but a replica that has lost one
@@ -9,28 +9,28 @@ import "github.com/lanternwatch/shardlog/internal/order"
 //
 // One replica can't tell which of the two is right, but a majority can. A follower
 // that differs stops counting, so a sequencer that is alone commits nothing more,
-// and resigns. Whoever differs from a majority gets an image in place of its state.
+// and resigns. Whoever differs from a majority gets a snapshot in place of its state.
 
 // A verdictHash covers the verdicts of all records through some position.
 type verdictHash uint64
 
-// compareVerdicts forms a follower's opinion, if it stands just where the sequencer did.
+// compareVerdicts checks a follower's verdicts against the sequencer's, if both have applied the same entries.
 func (r *replica) compareVerdicts(m *message) {
 	switch {
 	case m.commit != r.commit.pos:
-		r.opinion &^= flagAgrees
+		r.agreement &^= flagAgrees
 	case m.verdicts == r.verdicts:
-		r.opinion, r.outvoted = flagAgrees, false
-	case r.opinion != flagDiffers:
-		r.opinion = flagDiffers
+		r.agreement, r.outvoted = flagAgrees, false
+	case r.agreement != flagDiffers:
+		r.agreement = flagDiffers
 		r.node.counters.Disagreements++
 		r.node.cfg.Logger.Error("this replica's verdicts differ from the sequencer's", "shard", r.shard, "position", m.commit)
 	}
 }
 
-func (r *replica) disagrees() bool { return r.outvoted || r.opinion == flagDiffers }
+func (r *replica) disagrees() bool { return r.outvoted || r.agreement == flagDiffers }
 
-func (f *follower) noteOpinion(m *message) {
+func (f *follower) noteAgreement(m *message) {
 	if m.has(flagAgrees) {
 		f.agreedAt = max(f.agreedAt, m.commit)
 	}
@@ -49,7 +49,7 @@ func (s *sequencer) settleDisagreements() {
 		switch {
 		case f.differsAt == 0:
 		case f.differsAt <= s.upheldThrough():
-			s.startImage(f)
+			s.startSnapshot(f)
 		case f != s.learner:
 			dissenters++
 		}
@@ -62,8 +62,8 @@ func (s *sequencer) settleDisagreements() {
 }
 
 // upheldThrough is the position through which a majority has the sequencer's verdicts.
-func (s *sequencer) upheldThrough() order.Position {
-	return agreed(s.latest.voters, func(p *peer) order.Position {
+func (s *sequencer) upheldThrough() logtypes.Position {
+	return agreed(s.latest.voters, func(p *peer) logtypes.Position {
 		if p == s.node.self {
 			return s.commit.pos
 		}

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 const (
@@ -81,10 +81,11 @@ func (c *Client) listen(n *node, restBeats int) {
 		quiet = w.quiet.Add(1)
 	case n.follows > 0:
 		rests := pingAfterRests
-		if slices.ContainsFunc(c.subscribed[order.Control], func(k *call) bool { return k.at == n }) {
+		if slices.ContainsFunc(c.subscribed[logtypes.Control], func(k *call) bool { return k.at == n }) {
 			rests = controlPingAfterRests
 		}
-		if w.idle++; w.idle >= max(rests*restBeats, pingAfterBeats) {
+		w.idle++
+		if w.idle >= max(rests*restBeats, pingAfterBeats) {
 			w.quiet.Add(pingAfterBeats)
 			n.enqueue(&protocol.Request{Op: protocol.OpPing})
 		}

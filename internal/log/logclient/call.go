@@ -2,14 +2,15 @@ package logclient
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -36,7 +37,7 @@ type call struct {
 	why       string // the last try failed
 	reply     protocol.Reply
 	// wanted is the highest position that other calls have shown a subscription's log to have.
-	wanted order.Position
+	wanted logtypes.Position
 }
 
 func (k *call) err() error {
@@ -129,8 +130,12 @@ func (c *Client) guess(k *call) *node {
 		return nil
 	}
 	likely := len(placement.Choose(k.Shard, c.candidates, max(1, c.cfg.Cluster.Replicas)))
+	if k.guesses == 0 && time.Now().Before(c.nodes[c.candidates[0].ID].slowUntil) {
+		k.guesses++
+	}
 	i := k.guesses % (likely + 1)
-	if k.guesses++; i == likely {
+	k.guesses++
+	if i == likely {
 		i = rand.IntN(len(c.candidates))
 	}
 	return c.nodes[c.candidates[i].ID]
@@ -144,7 +149,7 @@ func (c *Client) retry(k *call, why string) {
 		c.dispatch(k)
 		return
 	}
-	if k.Op == protocol.OpFollow && c.cfg.Rest > 0 && k.Shard != order.Control && k.tries > promptFollowTries {
+	if k.Op == protocol.OpFollow && c.cfg.Rest > 0 && k.Shard != logtypes.Control && k.tries > promptFollowTries {
 		// Each client has many, and their retries would add to whatever ails the log.
 		if !k.abandoned {
 			c.resting[k] = struct{}{}
@@ -162,9 +167,9 @@ func (c *Client) retryAfter(k *call) time.Duration {
 	}
 	// Every client makes these two calls, however idle it is.
 	switch crowd := time.Duration(c.cfg.Crowd); {
-	case k.Shard == order.Control && k.Op == protocol.OpFollow:
+	case k.Shard == logtypes.Control && k.Op == protocol.OpFollow:
 		longest = max(longest, crowd*controlFollowEvery)
-	case k.Shard == order.Control && k.Op == protocol.OpInspect && crowd*controlInspectEvery > longest:
+	case k.Shard == logtypes.Control && k.Op == protocol.OpInspect && crowd*controlInspectEvery > longest:
 		return crowd * controlInspectEvery
 	}
 	return min(time.Millisecond<<min(k.tries-2, 16), longest)
@@ -181,6 +186,9 @@ func (c *Client) onReply(n *node, p *protocol.Reply) {
 		c.retry(k, string(p.Payload))
 	case protocol.StatusElsewhere, protocol.StatusUnknown:
 		k.resent = k.resent || p.Status == protocol.StatusUnknown
+		if p.Slow {
+			c.avoid(n)
+		}
 		c.redirect(k, n, p.Payload)
 	default:
 		if c.sequencers[k.Shard] != n && p.Status != protocol.StatusRefused {
@@ -195,6 +203,17 @@ func (c *Client) onReply(n *node, p *protocol.Reply) {
 		c.reached(k.Shard, p.Position)
 		close(k.done)
 	}
+}
+
+const avoidSlowNodeFor = 20 * time.Second
+
+// avoid forgets every log that a slow node ordered. Otherwise each log's next call would wait for that node to redirect it.
+func (c *Client) avoid(n *node) {
+	now := time.Now()
+	if now.After(n.slowUntil) {
+		maps.DeleteFunc(c.sequencers, func(_ logtypes.Shard, sequencer *node) bool { return sequencer == n })
+	}
+	n.slowUntil = now.Add(avoidSlowNodeFor)
 }
 
 func (c *Client) redirect(k *call, from *node, payload []byte) {

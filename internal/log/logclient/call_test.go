@@ -1,22 +1,49 @@
 package logclient
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 func TestACrowdAsksForTheControlLogNoMoreOftenThanAFew(t *testing.T) {
 	for _, crowd := range []int{100, 1500} {
 		c := &Client{cfg: Config{Crowd: crowd}}
-		control := &call{Request: protocol.Request{Op: protocol.OpInspect, Shard: order.Control}, tries: 20}
+		control := &call{Request: protocol.Request{Op: protocol.OpInspect, Shard: logtypes.Control}, tries: 20}
 		if perSecond := float64(crowd) / c.retryAfter(control).Seconds(); perSecond > 201 {
 			t.Errorf("%d clients make %.0f tries a second", crowd, perSecond)
 		}
 		if wait := c.retryAfter(&call{Request: protocol.Request{Op: protocol.OpAppend}, tries: 20}); wait > 100*time.Millisecond {
 			t.Errorf("among %d clients an append waits %v for its next try", crowd, wait)
+		}
+	}
+}
+
+func TestOneRedirectFromASlowNodeTurnsAllItsLogsElsewhere(t *testing.T) {
+	const shards = 30
+	members := []log.Member{{Name: "a", Host: "a"}, {Name: "b", Host: "b"}, {Name: "c", Host: "c"}}
+	c := New(Config{Cluster: log.Cluster{Shards: shards, Replicas: 3, Founders: members}}, slog.New(slog.DiscardHandler), nil)
+	defer c.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for shard := range logtypes.Shard(shards) {
+		c.sequencers[shard] = c.guess(&call{Request: protocol.Request{Shard: shard}})
+	}
+
+	slow := c.sequencers[0]
+	slow.take(&call{Request: protocol.Request{ID: 1, Op: protocol.OpCommitted}, abandoned: true})
+	replies, err := protocol.ParseReplies(nil, (&protocol.Reply{ID: 1, Status: protocol.StatusElsewhere, Slow: true}).Append(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.onReply(slow, &replies[0])
+	for shard := range logtypes.Shard(shards) {
+		if c.sequencers[shard] == slow || c.guess(&call{Request: protocol.Request{Shard: shard}}) == slow {
+			t.Errorf("log %d would still be asked of the slow node first", shard)
 		}
 	}
 }

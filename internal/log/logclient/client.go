@@ -13,10 +13,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -47,8 +47,8 @@ type Client struct {
 
 	mu         sync.Mutex // guards the rest, and every node and call
 	nodes      map[placement.NodeID]*node
-	sequencers map[order.Shard]*node // as last seen
-	subscribed map[order.Shard][]*call
+	sequencers map[logtypes.Shard]*node // as last seen
+	subscribed map[logtypes.Shard][]*call
 	resting    map[*call]struct{} // subscriptions that are at no node
 	lastID     uint64
 	candidates []placement.Node // scratch
@@ -60,8 +60,8 @@ var _ log.Log = (*Client)(nil)
 func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) *Client {
 	c := &Client{
 		cfg: cfg, logger: logger, pages: newPageQueue(),
-		nodes: map[placement.NodeID]*node{}, sequencers: map[order.Shard]*node{},
-		subscribed: map[order.Shard][]*call{}, resting: map[*call]struct{}{},
+		nodes: map[placement.NodeID]*node{}, sequencers: map[logtypes.Shard]*node{},
+		subscribed: map[logtypes.Shard][]*call{}, resting: map[*call]struct{}{},
 		retries: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_log_client_retries_total", Help: "Calls to the log that had to be sent again.",
 		}),
@@ -115,13 +115,20 @@ func (c *Client) do(ctx context.Context, q protocol.Request) (*call, error) {
 	}
 	cause := ctx.Err()
 	if why := c.abandon(k); why != "" {
-		return nil, fmt.Errorf("%w: shard %d: %s: %w", log.ErrUnavailable, q.Shard, why, cause)
+		return nil, fmt.Errorf("%w: %s: %s: %w", log.ErrUnavailable, nameOf(q.Shard), why, cause)
 	}
-	return nil, fmt.Errorf("%w: shard %d: %w", log.ErrUnavailable, q.Shard, cause)
+	return nil, fmt.Errorf("%w: %s: %w", log.ErrUnavailable, nameOf(q.Shard), cause)
+}
+
+func nameOf(shard logtypes.Shard) string {
+	if shard == logtypes.Control {
+		return "the control log"
+	}
+	return fmt.Sprintf("shard %d", shard)
 }
 
 // Append implements log.Log.
-func (c *Client) Append(ctx context.Context, shard order.Shard, record []byte) (log.Appended, error) {
+func (c *Client) Append(ctx context.Context, shard logtypes.Shard, record []byte) (log.Appended, error) {
 	k, err := c.doWithPayload(ctx, protocol.OpAppend, shard, record)
 	if err != nil {
 		return log.Appended{}, err
@@ -129,7 +136,7 @@ func (c *Client) Append(ctx context.Context, shard order.Shard, record []byte) (
 	return log.Appended{Position: k.reply.Position, Time: k.reply.Time, Verdict: k.reply.Payload, Resent: k.resent}, nil
 }
 
-func (c *Client) doWithPayload(ctx context.Context, op protocol.Op, shard order.Shard, payload []byte) (*call, error) {
+func (c *Client) doWithPayload(ctx context.Context, op protocol.Op, shard logtypes.Shard, payload []byte) (*call, error) {
 	if len(payload) > log.MaxRecordBytes {
 		return nil, fmt.Errorf("%w: %d bytes is past the limit of %d", log.ErrRefused, len(payload), log.MaxRecordBytes)
 	}
@@ -137,7 +144,7 @@ func (c *Client) doWithPayload(ctx context.Context, op protocol.Op, shard order.
 }
 
 // Committed implements log.Log.
-func (c *Client) Committed(ctx context.Context, shard order.Shard) (order.Position, error) {
+func (c *Client) Committed(ctx context.Context, shard logtypes.Shard) (logtypes.Position, error) {
 	k, err := c.do(ctx, protocol.Request{Op: protocol.OpCommitted, Shard: shard})
 	if err != nil {
 		return 0, err
@@ -146,7 +153,7 @@ func (c *Client) Committed(ctx context.Context, shard order.Shard) (order.Positi
 }
 
 // Inspect implements log.Log.
-func (c *Client) Inspect(ctx context.Context, shard order.Shard, question []byte) ([]byte, order.Position, error) {
+func (c *Client) Inspect(ctx context.Context, shard logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
 	k, err := c.doWithPayload(ctx, protocol.OpInspect, shard, question)
 	if err != nil {
 		return nil, 0, err
@@ -155,7 +162,7 @@ func (c *Client) Inspect(ctx context.Context, shard order.Shard, question []byte
 }
 
 // Read implements log.Log. A page that is not full reaches at least as far as Committed would.
-func (c *Client) Read(ctx context.Context, shard order.Shard, after order.Position, maxBytes int) (log.Page, error) {
+func (c *Client) Read(ctx context.Context, shard logtypes.Shard, after logtypes.Position, maxBytes int) (log.Page, error) {
 	limit := uint32(min(max(maxBytes, 1), log.MaxRecordBytes))
 	k, err := c.do(ctx, protocol.Request{Op: protocol.OpRead, Shard: shard, Position: after, MaxBytes: limit})
 	if err != nil {
@@ -165,7 +172,7 @@ func (c *Client) Read(ctx context.Context, shard order.Shard, after order.Positi
 }
 
 // Trim implements log.Log.
-func (c *Client) Trim(ctx context.Context, shard order.Shard, through order.Position) error {
+func (c *Client) Trim(ctx context.Context, shard logtypes.Shard, through logtypes.Position) error {
 	_, err := c.do(ctx, protocol.Request{Op: protocol.OpTrim, Shard: shard, Position: through})
 	return err
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 // Follow implements log.Log. A subscription is one call that is sent again
 // after each page, so it needs no goroutine and never has two pages in flight.
 // A delivery that has begun may finish after stop returns.
-func (c *Client) Follow(shard order.Shard, after order.Position, deliver func(log.Page, error)) (stop func()) {
+func (c *Client) Follow(shard logtypes.Shard, after logtypes.Position, deliver func(log.Page, error)) (stop func()) {
 	k := &call{
 		Request: protocol.Request{Op: protocol.OpFollow, Shard: shard, Position: after, MaxBytes: followPageBytes},
 		deliver: deliver,
@@ -40,7 +40,7 @@ func (c *Client) unsubscribe(k *call) {
 }
 
 // rouse ends the rest of a shard's subscriptions.
-func (c *Client) rouse(shard order.Shard) {
+func (c *Client) rouse(shard logtypes.Shard) {
 	for _, k := range c.subscribed[shard] {
 		if _, resting := c.resting[k]; resting {
 			delete(c.resting, k)
@@ -51,9 +51,10 @@ func (c *Client) rouse(shard order.Shard) {
 
 // reached keeps a shard's subscriptions from resting below a position that a
 // caller now knows of, and may be about to wait for.
-func (c *Client) reached(shard order.Shard, pos order.Position) {
+func (c *Client) reached(shard logtypes.Shard, pos logtypes.Position) {
 	for _, k := range c.subscribed[shard] {
-		if k.wanted = max(k.wanted, pos); k.Position < pos {
+		k.wanted = max(k.wanted, pos)
+		if k.Position < pos {
 			c.rouse(shard)
 		}
 	}
@@ -80,7 +81,8 @@ func (c *Client) deliverPages() {
 		if abandoned {
 			continue
 		}
-		if k.deliver(page, err); err == nil {
+		k.deliver(page, err)
+		if err == nil {
 			c.resume(k, full)
 		} else {
 			c.abandon(k)

@@ -25,6 +25,8 @@ type node struct {
 	running    bool // has a goroutine
 	// down keeps calls away until the node has answered a ping.
 	down bool
+	// slowUntil is how long other nodes are asked first, since this one has said that it is slow.
+	slowUntil time.Time
 	// unanswered means that something was sent since the node last spoke. It
 	// exposes a paused node even if every caller gives up before the beats run out.
 	unanswered bool
@@ -56,7 +58,8 @@ func (n *node) take(k *call) {
 
 func (n *node) release(k *call) {
 	delete(n.pending, k.ID)
-	if k.at = nil; k.Op == protocol.OpFollow {
+	k.at = nil
+	if k.Op == protocol.OpFollow {
 		n.follows--
 	}
 }
@@ -152,7 +155,8 @@ func (c *Client) send(ctx context.Context, n *node, conn *rpc.Conn) error {
 	for spare := []byte(nil); ; {
 		c.mu.Lock()
 		frames := n.frames
-		if n.frames = nil; spare != nil {
+		n.frames = nil
+		if spare != nil {
 			n.spare, spare = spare, nil
 		}
 		c.mu.Unlock()
@@ -180,7 +184,8 @@ func (c *Client) receive(n *node, conn *rpc.Conn, w *watch) error {
 		if err != nil {
 			return err
 		}
-		if replies, err = protocol.ParseReplies(replies[:0], frame); err != nil {
+		replies, err = protocol.ParseReplies(replies[:0], frame)
+		if err != nil {
 			return err
 		}
 		c.mu.Lock()
@@ -189,7 +194,8 @@ func (c *Client) receive(n *node, conn *rpc.Conn, w *watch) error {
 			c.onReply(n, &replies[i])
 		}
 		c.mu.Unlock()
-		if clear(replies); cap(frame) <= frameBytes {
+		clear(replies)
+		if cap(frame) <= frameBytes {
 			buf = frame
 		}
 		w.quiet.Store(notListening)

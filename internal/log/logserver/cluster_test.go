@@ -16,12 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.uber.org/goleak"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logclient"
 	"github.com/lanternwatch/shardlog/internal/log/logserver"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -39,7 +39,7 @@ type cluster struct {
 	client *logclient.Client
 
 	mu    sync.Mutex
-	acked map[order.Shard][]order.Entry
+	acked map[logtypes.Shard][]logtypes.Entry
 }
 
 type node struct {
@@ -64,7 +64,7 @@ func newCluster(t *testing.T, nodes, replicas, shards int, prepare ...func(*clus
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	t.Cleanup(cancel)
-	c := &cluster{t: t, ctx: ctx, spec: log.Cluster{Shards: shards, Replicas: replicas}, acked: map[order.Shard][]order.Entry{}}
+	c := &cluster{t: t, ctx: ctx, spec: log.Cluster{Shards: shards, Replicas: replicas}, acked: map[logtypes.Shard][]logtypes.Entry{}}
 	for range nodes {
 		c.spec.Founders = append(c.spec.Founders, c.addNode().Member)
 	}
@@ -148,10 +148,10 @@ func (c *cluster) awaitReady(nodes ...*node) {
 	}
 }
 
-func (c *cluster) shards() []order.Shard {
-	shards := []order.Shard{order.Control}
+func (c *cluster) shards() []logtypes.Shard {
+	shards := []logtypes.Shard{logtypes.Control}
 	for s := range c.spec.Shards {
-		shards = append(shards, order.Shard(s))
+		shards = append(shards, logtypes.Shard(s))
 	}
 	return shards
 }
@@ -170,7 +170,7 @@ func (c *cluster) write(count, bytes int) {
 				}
 				c.mu.Lock()
 				defer c.mu.Unlock()
-				c.acked[shard] = append(c.acked[shard], order.Entry{Position: a.Position, Time: a.Time, Record: record, Verdict: a.Verdict})
+				c.acked[shard] = append(c.acked[shard], logtypes.Entry{Position: a.Position, Time: a.Time, Record: record, Verdict: a.Verdict})
 			})
 		}
 	}
@@ -183,8 +183,8 @@ func (c *cluster) verify() {
 	for _, shard := range c.shards() {
 		committed, err := c.client.Committed(c.ctx, shard)
 		c.must(err)
-		found := map[order.Position]order.Entry{}
-		var trimmed order.Position
+		found := map[logtypes.Position]logtypes.Entry{}
+		var trimmed logtypes.Position
 		for after := trimmed; after < committed; {
 			page, err := c.client.Read(c.ctx, shard, after, 100<<10)
 			if gap, ok := errors.AsType[*log.GapError](err); ok {

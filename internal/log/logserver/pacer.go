@@ -36,13 +36,15 @@ type pacer struct {
 
 func (p *pacer) next(now time.Time, unwritten int) action {
 	if unwritten > p.left {
-		if p.arrivals++; p.arrivals == 1 {
+		p.arrivals++
+		if p.arrivals == 1 {
 			p.firstAt = now
 		}
 	}
 	switch {
 	case unwritten >= worthWritingBytes || unwritten > 0 && !now.Before(p.due()):
-		if p.lingers = max(p.lingers-1, 0); p.arrivals > 1 {
+		p.lingers = max(p.lingers-1, 0)
+		if p.arrivals > 1 {
 			p.lingers = lingersFor
 		}
 		p.wroteAt, p.arrivals, p.left = now, 0, 0

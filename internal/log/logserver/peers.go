@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"syscall"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// peerService carries frames one way, after a protocol.Hint that names the sender.
-	peerService = "log.peer.3"
+	peerService = "log.peer.4"
 	redialAfter = 100 * time.Millisecond
 	// silentRedialAfter spares a healed link from waiting out TCP's backoff.
 	silentRedialAfter = 3 * time.Second
@@ -80,7 +81,7 @@ func (s *Server) runLink(ctx context.Context, l *link) {
 			refused = true
 			s.logger.Error("a log peer is not of this cluster", "addr", addr, "error", err)
 		}
-		s.with(func(n *core.Node) { n.Unreachable(l.id) })
+		s.with(func(n *core.Node) { n.Unreachable(l.id, errors.Is(err, syscall.ECONNREFUSED)) })
 		beat.Sleep(ctx, redialAfter)
 		_, _ = l.out.pass(nil)
 		l.out.wait(ctx)
@@ -106,7 +107,8 @@ func (s *Server) feedLink(ctx context.Context, l *link, conn *rpc.Conn) {
 		return err
 	}
 	for err := conn.Send(self.Append(nil)); err == nil; {
-		if _, err = l.out.pass(send); !l.out.wait(ctx) {
+		_, err = l.out.pass(send)
+		if !l.out.wait(ctx) {
 			return
 		}
 	}
@@ -139,7 +141,8 @@ func (s *Server) serveFrames(in *receiver, handle func(*core.Node, []byte) error
 			return
 		}
 		var err error
-		if s.with(func(n *core.Node) { err = handle(n, frame) }); err != nil {
+		s.with(func(n *core.Node) { err = handle(n, frame) })
+		if err != nil {
 			s.logger.Warn("closing a connection that sent a bad frame", "from", in.conn.RemoteAddr(), "error", err)
 			return
 		}

@@ -18,14 +18,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
-	"github.com/lanternwatch/shardlog/internal/order"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -42,17 +43,17 @@ type Config struct {
 	// Name is this node's name among the members.
 	Name    string
 	Cluster log.Cluster
-	// Roll is every node that may hold a log now, founder or not. It stands in
+	// MemberList is every node that may hold a log now, founder or not. It stands in
 	// until SetMembers. Nil means the founders.
-	Roll []log.Member
+	MemberList []log.Member
 	// RPC holds the cluster's credentials and the way to dial.
 	RPC rpc.Config
 	// Listener accepts peers and clients. Run closes it.
 	Listener net.Listener
 	// Dir holds the write-ahead log and nothing else.
 	Dir disk.Dir
-	// Machine returns the empty state of a log, order.Control included.
-	Machine func(order.Shard) log.Machine
+	// Machine returns the empty state of a log, logtypes.Control included.
+	Machine func(logtypes.Shard) log.Machine
 	// Clock is the wall clock that stamps records. Nil means time.Now.
 	Clock func() time.Time
 	// Hurry replaces dead replicas and reclaims space within seconds.
@@ -65,7 +66,12 @@ type Status = core.Status
 // Format creates a founder's logs in an empty folder, once in the life of a
 // cluster. Nodes that join later start on an empty folder without it.
 func Format(dir disk.Dir, cluster log.Cluster, name string) error {
-	return core.Format(core.Config{Name: name, Cluster: cluster, Dir: dir, Tuning: core.DefaultTuning(false)})
+	return FormatWith(dir, cluster, name, nil)
+}
+
+// FormatWith is Format for logs that start from a given state.
+func FormatWith(dir disk.Dir, cluster log.Cluster, name string, initial func(logtypes.Shard) log.Initial) error {
+	return core.FormatWith(core.Config{Name: name, Cluster: cluster, Dir: dir, Tuning: core.DefaultTuning(false)}, initial)
 }
 
 // UseFewThreads is for a process that is only a log node. The node works under one
@@ -84,6 +90,8 @@ type Server struct {
 	batches chan *wal.Batch // the node has at most one out
 	fsyncs  prometheus.Histogram
 
+	readiness readiness
+
 	queued        atomic.Int32 // goroutines waiting for mu
 	mu            sync.Mutex
 	node          *core.Node
@@ -91,6 +99,9 @@ type Server struct {
 	pacer         pacer
 	writeTimer    *time.Timer
 	writeTimerSet bool
+	delays        delayMeter
+	writeBegan    time.Time // zero while no batch is out
+	background    sync.WaitGroup
 	// running is Run's context, and is nil before it starts.
 	running context.Context
 	links   map[placement.NodeID]*link
@@ -106,9 +117,9 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.with(func(*core.Node) { s.writeTimerSet = false }) })
 	var err error
 	s.node, err = core.Open(core.Config{
-		Name: cfg.Name, Cluster: cfg.Cluster, Roll: cfg.Roll, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
-		Machine: cfg.Machine, Send: s.sendToPeer, Logger: logger,
-		Clock: func() order.Time { return order.TimeOf(cfg.Clock()) },
+		Name: cfg.Name, Cluster: cfg.Cluster, MemberList: cfg.MemberList, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
+		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger,
+		Clock: func() logtypes.Time { return logtypes.TimeOf(cfg.Clock()) },
 		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	if err != nil {
@@ -125,20 +136,23 @@ func (s *Server) with(input func(*core.Node)) {
 	defer s.mu.Unlock()
 	s.queued.Add(-1)
 	input(s.node)
-	if s.inputs++; s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
+	s.inputs++
+	if s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
 		return
 	}
 	s.inputs = 0
 	switch s.pacer.next(time.Now(), s.node.Unwritten()) {
 	case write:
 		if batch := s.node.Write(); batch != nil {
+			s.writeBegan = time.Now()
 			s.batches <- batch
 		}
 	case offer:
 		s.node.Offer()
 	}
 	s.node.Flush()
-	if s.pacer.left = s.node.Unwritten(); s.pacer.left > 0 && !s.writeTimerSet {
+	s.pacer.left = s.node.Unwritten()
+	if s.pacer.left > 0 && !s.writeTimerSet {
 		s.writeTimerSet = true
 		s.writeTimer.Reset(time.Until(s.pacer.due()))
 	}
@@ -153,14 +167,37 @@ func (s *Server) Run(ctx context.Context) error {
 	server.HandleConn(protocol.Service, s.serveClient)
 	group.Go(func() error { return server.Serve(ctx, s.cfg.Listener) })
 	group.Go(func() error { return s.writeBatches(ctx) })
-	group.Go(func() error { return every(ctx, core.TickInterval, func() { s.with((*core.Node).Tick) }) })
+	group.Go(func() error { return every(ctx, core.TickInterval, func() { s.with(s.tick) }) })
 	group.Go(func() error { return every(ctx, freeSpaceEvery, s.measureFreeSpace) })
 	group.Go(func() error { return every(ctx, 10*time.Second, s.explainWaiting) })
+	group.Go(func() error { return every(ctx, readinessEvery, func() { _ = s.Ready() }) })
 	group.Go(func() error { return s.scrub(ctx) })
 	err := group.Wait()
 	s.with(func(*core.Node) { s.running = nil })
 	s.linksWG.Wait()
+	s.background.Wait()
 	return errors.Join(err, s.node.Close())
+}
+
+func (s *Server) tick(n *core.Node) {
+	n.Tick()
+	if delay, due := s.delays.noteTick(time.Now(), s.writeBegan); due {
+		n.ReportDelay(delay)
+	}
+}
+
+func (s *Server) synced(n *core.Node) {
+	s.delays.noteWrite(time.Since(s.writeBegan))
+	s.writeBegan = time.Time{}
+	n.Synced()
+}
+
+// inBackground is called under the lock. The node bounds how much it has under way.
+func (s *Server) inBackground(work func() (finish func())) {
+	s.background.Go(func() {
+		finish := work()
+		s.with(func(*core.Node) { finish() })
+	})
 }
 
 func every(ctx context.Context, period time.Duration, do func()) error {
@@ -199,13 +236,13 @@ func (s *Server) writeBatches(ctx context.Context) error {
 			return err
 		}
 		s.fsyncs.Observe(time.Since(start).Seconds())
-		s.with((*core.Node).Synced)
+		s.with(s.synced)
 	}
 }
 
 func (s *Server) measureFreeSpace() {
-	if free, err := s.cfg.Dir.Free(); err == nil {
-		s.with(func(n *core.Node) { n.SetFreeSpace(free) })
+	if space, err := s.cfg.Dir.Space(); err == nil {
+		s.with(func(n *core.Node) { n.SetFreeSpace(space.Free) })
 	}
 }
 
@@ -238,13 +275,13 @@ func (s *Server) scrub(ctx context.Context) error {
 	return nil
 }
 
-// Ready returns nil once every replica here counts and knows its sequencer.
-func (s *Server) Ready() error {
+// Problem returns why this node refuses new records, or nil.
+func (s *Server) Problem() error {
 	switch status := s.Status(); {
-	case status.Why != "":
-		return errors.New(status.Why)
-	case status.Leaderless > 0:
-		return fmt.Errorf("%d logs have no sequencer", status.Leaderless)
+	case status.DiskFull:
+		return errors.New("its disk is full, so it takes only the records that free space: make room, drop data or shorten retention")
+	case status.Unreconciled > 0:
+		return fmt.Errorf("%d shards wait to be reconciled after an accepted loss: run 'shardlog recover'", status.Unreconciled)
 	}
 	return nil
 }
@@ -261,10 +298,14 @@ func (s *Server) Status() (status Status) {
 	return status
 }
 
-// Vouch is an operator's word that this node's disk is as good as any that is
-// left, so its logs may resume with the replicas that can be reached.
-// Acknowledged records are lost if the word is wrong.
-func (s *Server) Vouch(context.Context) error {
-	s.with((*core.Node).Vouch)
-	return nil
+// Survey describes every replica, for a recovery plan.
+func (s *Server) Survey() (survey recovery.Survey) {
+	s.with(func(n *core.Node) { survey = n.Survey() })
+	return survey
+}
+
+// Recover carries out a recovery plan's orders.
+func (s *Server) Recover(orders recovery.Orders) (err error) {
+	s.with(func(n *core.Node) { err = n.Recover(orders) })
+	return err
 }

@@ -1,23 +1,26 @@
 package logserver_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logclient"
 	"github.com/lanternwatch/shardlog/internal/log/logserver"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -76,7 +79,7 @@ func TestARestingSubscriptionCatchesUpWithWhatItsClientLearns(t *testing.T) {
 		pages.Add(1)
 		through.Store(uint64(page.Through))
 	})()
-	reaches := func(pos order.Position) {
+	reaches := func(pos logtypes.Position) {
 		c.await("the subscription", func() error { return expect(through.Load() >= uint64(pos), "at %d of %d", through.Load(), pos) })
 	}
 	for _, size := range []int{1, 100 << 10} { // the larger fill several pages
@@ -135,7 +138,7 @@ func (m mutable) Read(p []byte) (int, error) {
 
 func TestFollowRidesOutFailures(t *testing.T) {
 	c := newCluster(t, 3, 3, 200)
-	reached := map[order.Shard]order.Position{}
+	reached := map[logtypes.Shard]logtypes.Position{}
 	for _, shard := range c.shards() {
 		var chain logtest.Chain
 		defer c.client.Follow(shard, 0, func(page log.Page, err error) {
@@ -145,7 +148,8 @@ func TestFollowRidesOutFailures(t *testing.T) {
 				t.Errorf("shard %d at %d: got a page after %d, %v", shard, reached[shard], page.After, err)
 			}
 			for _, e := range page.Entries {
-				if chain = chain.Then(e.Position, e.Time, e.Record); chain != logtest.ParseChain(e.Verdict) {
+				chain = chain.Then(e.Position, e.Time, e.Record)
+				if chain != logtest.ParseChain(e.Verdict) {
 					t.Errorf("shard %d: wrong verdict at %d", shard, e.Position)
 				}
 			}
@@ -239,7 +243,7 @@ func TestDamageIsFoundWhileRunning(t *testing.T) {
 	flipBits(n.dir)
 	c.await("the scrubber", func() error {
 		counters := n.server.Status().Counters
-		return expect(counters.Damage > 0 && counters.Reclaims > 0, "%+v", counters)
+		return expect(counters.Damage > 0 && counters.Rewrites > 0, "%+v", counters)
 	})
 	c.verify()
 }
@@ -264,12 +268,37 @@ func TestLostMajorityWaitsForAnOperator(t *testing.T) {
 			c.refuses()
 			c.await("an explanation", func() error {
 				why := c.nodes[1].server.Status().Why
-				return expect(strings.Contains(why, "vouch"), "it says %q", why)
+				return expect(strings.Contains(why, "shardlog recover"), "it says %q", why)
 			})
-			c.must(c.nodes[0].server.Vouch(c.ctx))
-			c.verify()
+			c.recover(false)
+			c.refuses()
+			c.recover(true)
+			// The entries are trimmed, so the state has to show that it covers every record.
+			for shard, acked := range c.acked {
+				last := slices.MaxFunc(acked, func(a, b logtypes.Entry) int { return cmp.Compare(a.Position, b.Position) })
+				state, _, err := c.client.Inspect(c.ctx, shard, nil)
+				c.must(err)
+				if logtest.ParseChain(state) != logtest.ParseChain(last.Verdict) {
+					t.Errorf("shard %d has lost records", shard)
+				}
+			}
 			c.write(1, 10)
+			c.verify()
 		})
+	}
+}
+
+// recover plays an operator who vouches for every disk.
+func (c *cluster) recover(acceptLoss bool) {
+	var surveys []recovery.Survey
+	for _, n := range c.nodes {
+		surveys = append(surveys, n.server.Survey())
+	}
+	orders := recovery.NewPlan(surveys, c.spec.Shards, c.spec.Replicas, recovery.Seen{}, time.Now()).Orders(true, acceptLoss)
+	for _, n := range c.nodes {
+		if o, ok := orders[n.Name]; ok {
+			c.must(n.server.Recover(o))
+		}
 	}
 }
 

@@ -5,9 +5,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // Chain is a machine whose state is a hash of every record, position and stamp
@@ -16,10 +16,10 @@ import (
 type Chain uint64
 
 // NewChain returns the machine of an empty log.
-func NewChain(order.Shard) log.Machine { return new(Chain) }
+func NewChain(logtypes.Shard) log.Machine { return new(Chain) }
 
 // Then returns the state after one more record.
-func (c Chain) Then(pos order.Position, at order.Time, record []byte) Chain {
+func (c Chain) Then(pos logtypes.Position, at logtypes.Time, record []byte) Chain {
 	return Chain(xxh3.HashSeed(record, uint64(c)^uint64(pos)<<40^uint64(at)))
 }
 
@@ -35,7 +35,7 @@ func (c *Chain) Check(record []byte) error {
 }
 
 // Apply implements log.Machine.
-func (c *Chain) Apply(pos order.Position, at order.Time, record []byte) ([]byte, error) {
+func (c *Chain) Apply(pos logtypes.Position, at logtypes.Time, record []byte) ([]byte, error) {
 	*c = c.Then(pos, at, record)
 	return c.Snapshot(nil), nil
 }

@@ -10,14 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // Call describes a call to the hook. Record is set for an append.
 type Call struct {
 	Method string
-	Shard  order.Shard
+	Shard  logtypes.Shard
 	Record []byte
 	// Done is false before the call takes effect, and true after.
 	Done bool
@@ -26,28 +26,38 @@ type Call struct {
 // Log runs each shard's machine in the caller's goroutine. Shards share no
 // lock, so that a test can have thousands.
 type Log struct {
-	newMachine func(order.Shard) log.Machine
-	shards     sync.Map // order.Shard to *shardLog
+	newMachine func(logtypes.Shard) log.Machine
+	shards     sync.Map // logtypes.Shard to *shardLog
 	hook       atomic.Pointer[hook]
+	now        atomic.Pointer[func() time.Time]
 }
+
+// checkedRecords is how long a log may be for its machine's invariants to be checked after each
+// record. A check reads the whole state, so it would make long tests quadratic.
+const checkedRecords = 256
 
 type hook = func(context.Context, Call) error
 
 type shardLog struct {
 	mu            sync.Mutex
 	machine       log.Machine
-	entries       []order.Entry
-	last, trimmed order.Position
-	clock         order.Time
+	entries       []logtypes.Entry
+	last, trimmed logtypes.Position
+	clock         logtypes.Time
 	changed       chan struct{} // closed and replaced by each append
 }
 
 var _ log.Log = (*Log)(nil)
 
 // New returns empty logs that stamp records with time.Now.
-func New(newMachine func(order.Shard) log.Machine) *Log {
-	return &Log{newMachine: newMachine}
+func New(newMachine func(logtypes.Shard) log.Machine) *Log {
+	l := &Log{newMachine: newMachine}
+	l.SetClock(time.Now)
+	return l
 }
+
+// SetClock has records stamped by another clock.
+func (l *Log) SetClock(now func() time.Time) { l.now.Store(&now) }
 
 // SetHook has hook called before and after each call, with no lock held. It
 // may block, and an error from it fails the call: after the effect, that is a
@@ -55,7 +65,7 @@ func New(newMachine func(order.Shard) log.Machine) *Log {
 func (l *Log) SetHook(hook func(context.Context, Call) error) { l.hook.Store(&hook) }
 
 // lock returns a shard's log, which the caller must unlock.
-func (l *Log) lock(id order.Shard) *shardLog {
+func (l *Log) lock(id logtypes.Shard) *shardLog {
 	found, ok := l.shards.Load(id)
 	if !ok {
 		found, _ = l.shards.LoadOrStore(id, &shardLog{machine: l.newMachine(id), changed: make(chan struct{})})
@@ -89,19 +99,24 @@ func (l *Log) do(ctx context.Context, call Call, effect func(*shardLog) error) e
 }
 
 // Append implements log.Log.
-func (l *Log) Append(ctx context.Context, shard order.Shard, record []byte) (out log.Appended, err error) {
+func (l *Log) Append(ctx context.Context, shard logtypes.Shard, record []byte) (out log.Appended, err error) {
 	err = l.do(ctx, Call{Method: "Append", Shard: shard, Record: record}, func(s *shardLog) error {
 		if err := s.machine.Check(record); err != nil {
 			return fmt.Errorf("%w: %w", log.ErrRefused, err)
 		}
 		// The real log's own entries leave gaps, so leave some here too.
-		s.last += 1 + order.Position(len(record)%2)
-		s.clock = max(s.clock, order.TimeOf(time.Now()))
+		s.last += 1 + logtypes.Position(len(record)%2)
+		s.clock = max(s.clock, logtypes.TimeOf((*l.now.Load())()))
 		verdict, err := s.machine.Apply(s.last, s.clock, record)
 		if err != nil {
 			return err
 		}
-		s.entries = append(s.entries, order.Entry{Position: s.last, Time: s.clock, Record: slices.Clone(record), Verdict: verdict})
+		if checked, ok := s.machine.(interface{ CheckInvariants() error }); ok && len(s.entries) < checkedRecords {
+			if err := checked.CheckInvariants(); err != nil {
+				panic(fmt.Sprintf("shard %d at %d: %v", shard, s.last, err))
+			}
+		}
+		s.entries = append(s.entries, logtypes.Entry{Position: s.last, Time: s.clock, Record: slices.Clone(record), Verdict: verdict})
 		close(s.changed)
 		s.changed = make(chan struct{})
 		out = log.Appended{Position: s.last, Time: s.clock, Verdict: verdict}
@@ -114,7 +129,7 @@ func (l *Log) Append(ctx context.Context, shard order.Shard, record []byte) (out
 }
 
 // Committed implements log.Log.
-func (l *Log) Committed(ctx context.Context, shard order.Shard) (pos order.Position, err error) {
+func (l *Log) Committed(ctx context.Context, shard logtypes.Shard) (pos logtypes.Position, err error) {
 	err = l.do(ctx, Call{Method: "Committed", Shard: shard}, func(s *shardLog) error {
 		pos = s.last
 		return nil
@@ -123,7 +138,7 @@ func (l *Log) Committed(ctx context.Context, shard order.Shard) (pos order.Posit
 }
 
 // Inspect implements log.Log.
-func (l *Log) Inspect(ctx context.Context, shard order.Shard, question []byte) (answer []byte, pos order.Position, err error) {
+func (l *Log) Inspect(ctx context.Context, shard logtypes.Shard, question []byte) (answer []byte, pos logtypes.Position, err error) {
 	err = l.do(ctx, Call{Method: "Inspect", Shard: shard}, func(s *shardLog) (err error) {
 		pos = s.last
 		answer, err = s.machine.Inspect(question)
@@ -133,14 +148,15 @@ func (l *Log) Inspect(ctx context.Context, shard order.Shard, question []byte) (
 }
 
 // Read implements log.Log.
-func (l *Log) Read(ctx context.Context, shard order.Shard, after order.Position, maxBytes int) (page log.Page, err error) {
+func (l *Log) Read(ctx context.Context, shard logtypes.Shard, after logtypes.Position, maxBytes int) (page log.Page, err error) {
 	err = l.do(ctx, Call{Method: "Read", Shard: shard}, func(s *shardLog) error {
 		if after < s.trimmed {
 			return &log.GapError{Shard: shard, Trimmed: s.trimmed}
 		}
 		page = log.Page{After: after, Through: max(after, s.last), Entries: s.above(after)}
 		for i, e := range page.Entries {
-			if maxBytes -= len(e.Record); maxBytes <= 0 {
+			maxBytes -= len(e.Record)
+			if maxBytes <= 0 {
 				page.Through, page.Entries = e.Position, page.Entries[:i+1]
 				break
 			}
@@ -150,12 +166,12 @@ func (l *Log) Read(ctx context.Context, shard order.Shard, after order.Position,
 	return page, err
 }
 
-func (s *shardLog) above(pos order.Position) []order.Entry {
+func (s *shardLog) above(pos logtypes.Position) []logtypes.Entry {
 	return s.entries[sort.Search(len(s.entries), func(i int) bool { return s.entries[i].Position > pos }):]
 }
 
 // Follow implements log.Log.
-func (l *Log) Follow(shard order.Shard, after order.Position, deliver func(log.Page, error)) (stop func()) {
+func (l *Log) Follow(shard logtypes.Shard, after logtypes.Position, deliver func(log.Page, error)) (stop func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
 		for l.awaitAbove(ctx, shard, after) {
@@ -165,7 +181,11 @@ func (l *Log) Follow(shard order.Shard, after order.Position, deliver func(log.P
 				return
 			}
 			if err != nil {
-				time.Sleep(10 * time.Millisecond)
+				select {
+				case <-time.After(10 * time.Millisecond):
+				case <-ctx.Done():
+					return
+				}
 				continue
 			}
 			deliver(page, nil)
@@ -175,7 +195,7 @@ func (l *Log) Follow(shard order.Shard, after order.Position, deliver func(log.P
 	return stop
 }
 
-func (l *Log) awaitAbove(ctx context.Context, shard order.Shard, after order.Position) bool {
+func (l *Log) awaitAbove(ctx context.Context, shard logtypes.Shard, after logtypes.Position) bool {
 	s := l.lock(shard)
 	last, changed := s.last, s.changed
 	s.mu.Unlock()
@@ -189,7 +209,7 @@ func (l *Log) awaitAbove(ctx context.Context, shard order.Shard, after order.Pos
 }
 
 // Trim implements log.Log.
-func (l *Log) Trim(ctx context.Context, shard order.Shard, through order.Position) error {
+func (l *Log) Trim(ctx context.Context, shard logtypes.Shard, through logtypes.Position) error {
 	return l.do(ctx, Call{Method: "Trim", Shard: shard}, func(s *shardLog) error {
 		s.trimmed = max(s.trimmed, min(through, s.last))
 		s.entries = slices.Clone(s.above(s.trimmed))
@@ -198,8 +218,27 @@ func (l *Log) Trim(ctx context.Context, shard order.Shard, through order.Positio
 }
 
 // Len returns the number of untrimmed records in a shard.
-func (l *Log) Len(shard order.Shard) int {
+func (l *Log) Len(shard logtypes.Shard) int {
 	s := l.lock(shard)
 	defer s.mu.Unlock()
 	return len(s.entries)
+}
+
+// Lose has a shard go on in its next history from the records through kept, as after
+// an accepted loss. The shard must not have been trimmed.
+func (l *Log) Lose(shard logtypes.Shard, kept logtypes.Position) error {
+	s := l.lock(shard)
+	defer s.mu.Unlock()
+	s.machine = l.newMachine(shard)
+	for _, e := range s.entries[:len(s.entries)-len(s.above(kept))] {
+		if _, err := s.machine.Apply(e.Position, e.Time, e.Record); err != nil {
+			return err
+		}
+	}
+	s.last = logtypes.StartOfHistory(s.last.History() + 1)
+	s.trimmed, s.entries = s.last, nil
+	if machine, ok := s.machine.(log.Reconciler); ok {
+		machine.NoteLoss(kept, s.last)
+	}
+	return nil
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // NodeID is the short form of a log node's name. It is never zero.
@@ -26,7 +26,7 @@ type Node struct {
 
 // Score is how much a shard prefers a node. Its sequencer belongs on the
 // replica with the highest score.
-func Score(shard order.Shard, id NodeID) uint64 {
+func Score(shard logtypes.Shard, id NodeID) uint64 {
 	x := uint64(id) + uint64(shard)*0x9e3779b97f4a7c15 // SplitMix64
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
@@ -35,7 +35,7 @@ func Score(shard order.Shard, id NodeID) uint64 {
 
 // Choose returns up to n of the nodes, favourite first, sharing a host only
 // when every host is in use. It reorders nodes, and the result aliases it.
-func Choose(shard order.Shard, nodes []Node, n int) []Node {
+func Choose(shard logtypes.Shard, nodes []Node, n int) []Node {
 	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Compare(Score(shard, b.ID), Score(shard, a.ID)) })
 	chosen := 0
 	for perHost := 1; chosen < min(n, len(nodes)); perHost++ {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 func nodesOn(hosts string) (nodes []Node) {
@@ -20,7 +20,7 @@ func TestReplicasShareAHostOnlyWhenTheyMust(t *testing.T) {
 		hosts                 string
 		replicas, mostPerHost int
 	}{{"aaaabc", 3, 1}, {"aaabbb", 3, 2}, {"aaabbbccc", 5, 2}, {"aaa", 3, 3}} {
-		for shard := range order.Shard(200) {
+		for shard := range logtypes.Shard(200) {
 			chosen := Choose(shard, nodesOn(c.hosts), c.replicas)
 			crowded := func(n Node) bool { return countOnHost(chosen, n.Host) > c.mostPerHost }
 			if len(chosen) != c.replicas || slices.ContainsFunc(chosen, crowded) {
@@ -33,7 +33,7 @@ func TestReplicasShareAHostOnlyWhenTheyMust(t *testing.T) {
 func TestSequencersAreEvenAndANewNodeTakesOnlyItsShare(t *testing.T) {
 	const shards = 16384
 	sequencers, all := map[NodeID]int{}, nodesOn("abcdef")
-	for shard := range order.Shard(shards) {
+	for shard := range logtypes.Shard(shards) {
 		before, after := Choose(shard, nodesOn("abcde"), 3), Choose(shard, nodesOn("abcdef"), 3)
 		sequencers[before[0].ID]++
 		for _, n := range after {

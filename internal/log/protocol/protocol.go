@@ -3,9 +3,9 @@
 package protocol
 
 import (
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // Service names this protocol, and its version, in the handshake.
@@ -33,8 +33,8 @@ const (
 type Request struct {
 	ID       uint64
 	Op       Op
-	Shard    order.Shard
-	Position order.Position
+	Shard    logtypes.Shard
+	Position logtypes.Position
 	MaxBytes uint32
 	Payload  []byte
 }
@@ -53,8 +53,8 @@ func ParseRequests(dst []Request, frame []byte) ([]Request, error) {
 	r := wire.NewReader(frame)
 	for r.Len() > 0 {
 		q := Request{
-			ID: r.Uvarint(), Op: Op(r.Byte()), Shard: order.Shard(r.Uvarint32()),
-			Position: order.Position(r.Uvarint()), MaxBytes: r.Uvarint32(), Payload: r.Bytes(),
+			ID: r.Uvarint(), Op: Op(r.Byte()), Shard: logtypes.Shard(r.Uvarint32()),
+			Position: logtypes.Position(r.Uvarint()), MaxBytes: r.Uvarint32(), Payload: r.Bytes(),
 		}
 		if q.Op < OpAppend || q.Op > OpPing {
 			r.Fail()
@@ -84,10 +84,12 @@ const (
 
 // Reply answers the request with the same ID.
 type Reply struct {
-	ID       uint64
-	Status   Status
-	Position order.Position
-	Time     order.Time
+	ID     uint64
+	Status Status
+	// Slow goes with StatusElsewhere. The node is giving all its logs away, so ask the others first.
+	Slow     bool
+	Position logtypes.Position
+	Time     logtypes.Time
 	// Payload is a verdict, an answer, a page's entries, or what Status says.
 	Payload []byte
 }
@@ -95,6 +97,9 @@ type Reply struct {
 // Append encodes the reply.
 func (p *Reply) Append(dst []byte) []byte {
 	dst = append(wire.AppendUvarint(dst, p.ID), byte(p.Status))
+	if p.Status == StatusElsewhere {
+		dst = wire.AppendBool(dst, p.Slow)
+	}
 	dst = wire.AppendUvarint(dst, p.Position)
 	dst = wire.AppendVarint(dst, p.Time)
 	return wire.AppendBytes(dst, p.Payload)
@@ -104,10 +109,11 @@ func (p *Reply) Append(dst []byte) []byte {
 func ParseReplies(dst []Reply, frame []byte) ([]Reply, error) {
 	r := wire.NewReader(frame)
 	for r.Len() > 0 {
-		p := Reply{
-			ID: r.Uvarint(), Status: Status(r.Byte()), Position: order.Position(r.Uvarint()),
-			Time: order.Time(r.Varint()), Payload: r.Bytes(),
+		p := Reply{ID: r.Uvarint(), Status: Status(r.Byte())}
+		if p.Status == StatusElsewhere {
+			p.Slow = r.Bool()
 		}
+		p.Position, p.Time, p.Payload = logtypes.Position(r.Uvarint()), logtypes.Time(r.Varint()), r.Bytes()
 		if p.Status < StatusOK || p.Status > StatusRefused {
 			r.Fail()
 		}
@@ -117,19 +123,19 @@ func ParseReplies(dst []Reply, frame []byte) ([]Reply, error) {
 }
 
 // AppendEntry adds an entry to a page's payload.
-func AppendEntry(dst []byte, e order.Entry) []byte {
+func AppendEntry(dst []byte, e logtypes.Entry) []byte {
 	dst = wire.AppendUvarint(dst, e.Position)
 	dst = wire.AppendUint64(dst, uint64(e.Time))
 	return wire.AppendBytes(wire.AppendBytes(dst, e.Record), e.Verdict)
 }
 
 // ParseEntries decodes a page's payload. The entries alias it.
-func ParseEntries(payload []byte) ([]order.Entry, error) {
-	var entries []order.Entry
+func ParseEntries(payload []byte) ([]logtypes.Entry, error) {
+	var entries []logtypes.Entry
 	r := wire.NewReader(payload)
 	for r.Len() > 0 {
-		entries = append(entries, order.Entry{
-			Position: order.Position(r.Uvarint()), Time: order.Time(r.Uint64()), Record: r.Bytes(), Verdict: r.Bytes(),
+		entries = append(entries, logtypes.Entry{
+			Position: logtypes.Position(r.Uvarint()), Time: logtypes.Time(r.Uint64()), Record: r.Bytes(), Verdict: r.Bytes(),
 		})
 	}
 	return entries, r.Err()

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/test/plant"
@@ -20,33 +21,60 @@ var plantedBugs = []plantedBug{
 	{"sequencer counts its own copy before fsync", "core/sequencer.go", "return s.synced", "return s.written"},
 	{"no fsync at all", "wal/batch.go", "err := w.file.Sync(); err != nil", "err := error(nil); err != nil"},
 	{"vote after a rollback", "core/election.go",
-		"return r.standing != unproven && !last.before(r.last())", "return !last.before(r.last())"},
-	{"vote below the bar", "core/election.go", " && (r.standing == good || !last.before(r.bar))", ""},
-	{"trust a majority that includes the restarted replica", "core/standing.go",
+		"return r.recoveryState != recovering && !last.before(r.last())", "return !last.before(r.last())"},
+	{"vote below the catch-up target", "core/election.go", " && (r.recoveryState == recovered || !last.before(r.catchUpTarget))", ""},
+	{"trust a majority that includes the restarted replica", "core/restart.go",
 		"heard == len(v) && undamaged", "heard > 0 && undamaged"},
-	{"catch up only to the commit point", "core/standing.go", "last := r.last()", "last := r.commit"},
+	{"catch up only to the commit point", "core/restart.go", "last := r.last()", "last := r.commit"},
 	{"count a superseded incarnation", "core/peer.go",
 		"n.learnIncarnation(about, inc)", "if about == p || about == n.self { n.learnIncarnation(about, inc) }"},
 	{"keep a restarted follower's acknowledgements", "core/sequencer.go",
 		"*f = follower{peer: p, ", "*f = follower{peer: p, match: f.match, flags: f.flags, "},
-	{"serve with a majority wiped", "core/standing.go", "undamaged >= v.majority()", "undamaged > 0"},
-	{"stay with the members that an old disk remembers", "core/standing.go",
+	{"serve with a majority wiped", "core/restart.go", "undamaged >= v.majority()", "undamaged > 0"},
+	{"stay with the members that an old disk remembers", "core/restart.go",
 		"if rep.members.newerThan(members) {", "if len(members.voters) == 0 {"},
-	{"ask nobody whether the log has moved", "core/standing.go", " > spareWitnesses {", " > 99 {"},
-	{"ask only the founders whether it has", "core/node.go", "if cfg.Roll != nil {", "if false {"},
-	{"ask only those in a roll that may be old", "core/standing.go", "(p.alive || r.round.names(p))", "(p.alive || p.mayHoldLogs)"},
+	{"ask nobody whether the log has moved", "core/restart.go", " <= spareWitnesses", " <= 99"},
+	{"ask only the founders whether it has", "core/node.go", "if cfg.MemberList != nil {", "if false {"},
+	{"ask only those in a member list that may be old", "core/restart.go", "(p.alive || r.round.names(p))", "(p.alive || p.mayHoldLogs)"},
 	{"remove a voter while few know of the move", "core/balance.go", "rest.majority()+spareWitnesses", "0"},
 	{"confirm before committing in the new epoch", "core/clients.go", "if !s.sealed() {", "if false {"},
-	{"confirm in a round that began before the question", "core/clients.go", "question{*q, s.asked + 1,", "question{*q, max(1, s.asked),"},
+	{"confirm in a round that began before the question", "core/clients.go", "readRequest{*q, s.asked + 1,", "readRequest{*q, max(1, s.asked),"},
 	{"commit an earlier epoch's entry by counting copies", "core/sequencer.go", " || pos < s.seal {", " {"},
-	{"stamp by the sequencer's own clock", "core/sequencer.go", "order.Time { return p.clock }", "order.Time { return n.self.clock }"},
-	{"count a follower that has other verdicts", "core/sequencer.go", "f.flags&(flagGood|flagDiffers) == flagGood", "f.flags&flagGood != 0"},
+	{"stamp by the sequencer's own clock", "core/sequencer.go", "logtypes.Time { return p.clock }", "logtypes.Time { return n.self.clock }"},
+	{"count a follower that has other verdicts", "core/sequencer.go", "f.flags&(flagRecovered|flagDiffers) == flagRecovered", "f.flags&flagRecovered != 0"},
 	{"rebuild a follower on the sequencer's word alone", "core/verdicts.go", "case f.differsAt <= s.upheldThrough():", "case true:"},
-	{"drop old segments before all is copied", "core/reclaim.go", "if c := &r.chunks[i]; c.ref.Segment < keepFrom {", "if c := &r.chunks[i]; false {"},
+	{"let go of entries that a frozen state lacks", "core/entrylog.go", "if r.frozen != nil {", "if false {"},
+	{"keep a frozen state that a snapshot has replaced", "core/record.go", "r.halted, r.frozen = st, st.members, nil, nil", "r.halted = st, st.members, nil"},
+	{"drop old segments before all is copied", "core/rewrite.go", "if c := &r.chunks[i]; c.ref.Segment < keepFrom {", "if c := &r.chunks[i]; false {"},
+}
+
+// plantedRecoveryBugs are in the rules for pledges and for recovery by an operator, which have scripts of their own.
+var plantedRecoveryBugs = []plantedBug{
+	{"resume on one vouched disk", "core/restart.go", "case trusted >= v.majority():", "case trusted > 0:"},
+	{"believe a disk that was formatted again", "core/message.go", "r.checkFormattedAgain(m.epoch)", ""},
+	{"vouch for a disk that has never had an entry", "core/restart.go", " && rep.last.epoch > 0", ""},
+	{"take orders meant for an earlier run", "core/operator.go", "orders.Incarnation != uint64(n.self.incarnation)", "false"},
+	{"drop a replica with records that were given up", "core/operator.go", "if included {", "if included || true {"},
+	{"forget at a restart that a replica was given up", "core/record.go", "f&storedGivenUp != 0", "false"},
+	{"break a pledge", "core/message.go", " || r.breaksPledge(from, m)", ""},
+	{"count the absent voter after a pledge", "core/pledge.go", "return from == r.pledge.absent", "return false"},
+	{"forget a pledge at a restart", "core/restart.go", "h != nil && r.recoveryState != recovered {", "h != nil && false {"},
+	{"ignore what came before a pledge", "core/pledge.go", "epoch: h.epoch, last: h.last}", "epoch: h.epoch}"},
+	{"end a pledge on news that its holder has restarted", "core/replica.go",
+		"r.restartRound()", "r.restartRound()\nif r.pledge != nil && r.pledge.holder == p {\nr.endPledge()\n}"},
+	{"release a pledge and keep it", "core/pledge.go", "r.held = nil\n\t\tr.send(", "r.send("},
+	{"keep a pledge that its giver has asked to end", "core/pledge.go", "r.held != nil && r.held.giver == from", "false"},
+	{"hold a pledge from a run that has ended", "core/replica.go", "r.renewPledgeRequest(p)", ""},
+	{"acknowledge to the absent sequencer after a restart", "core/pledge.go", "r.leader != nil && r.leader != holder", "false"},
+}
+
+// plantedSoleVoterBugs need a log with one replica, and a moment that few seeds reach.
+var plantedSoleVoterBugs = []plantedBug{
+	{"lead alone before the vote is durable", "core/election.go", "r.node.soleCampaigns = append(r.node.soleCampaigns, soleCampaign{r, r.election, r.ticket})", "r.lead()"},
 }
 
 func TestPlantedBugsStillApply(t *testing.T) {
-	for _, bug := range plantedBugs {
+	for _, bug := range slices.Concat(plantedBugs, plantedRecoveryBugs, plantedSoleVoterBugs) {
 		t.Run(bug.name, func(t *testing.T) { bug.overlay(t) })
 	}
 }
@@ -59,11 +87,16 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if os.Getenv("SHARDLOG_SIM_BUGS") == "" {
 		t.Skip("builds the simulator once for each bug; set SHARDLOG_SIM_BUGS=1")
 	}
+	expectCaught(t, plantedBugs, "^(TestSeeds|TestOldVoters.*|TestAVoterStays.*|.*Verdicts.*)$")
+	expectCaught(t, plantedRecoveryBugs, "^(TestSeeds|TestVouchingForA.*|TestDisksThat.*|TestOrders.*|TestReplicasThatReturn.*|TestAPledge.*|TestARestartedNode.*)$")
+	expectCaught(t, plantedSoleVoterBugs, "^TestASoleVoter")
+}
+
+func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
 	finding := regexp.MustCompile(`(SHARDLOG_SIM_SEED=\d+ fails|seed \d+: at) .*`)
-	for _, bug := range plantedBugs {
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
-			cmd := exec.Command("go", "test", "-overlay", bug.overlay(t), "-vet=off", "-count=1", "-timeout=0", "-failfast",
-				"-run=^(TestSeeds|TestOldVoters.*|TestAVoterStays.*|.*Verdicts.*)$", ".")
+			cmd := exec.Command("go", "test", "-overlay", bug.overlay(t), "-vet=off", "-count=1", "-timeout=0", "-failfast", "-run="+tests, ".")
 			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000")
 			output, _ := cmd.CombinedOutput()
 			if found := finding.Find(output); found != nil {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // client is a connection to one process. It checks every reply.
@@ -24,7 +24,7 @@ type call struct {
 	protocol.Request
 	oracle *oracle
 	// floor is the highest position that any call had returned when this one began.
-	floor order.Position
+	floor logtypes.Position
 	then  func(*protocol.Reply)
 }
 
@@ -62,7 +62,8 @@ func (k *call) check(p *protocol.Reply) {
 	switch p.Status {
 	case protocol.StatusOK:
 	case protocol.StatusGap:
-		if o.w.reached.gaps++; p.Position <= k.Position || p.Position > o.trimAsked {
+		o.w.reached.gaps++
+		if p.Position <= k.Position || p.Position > o.trimAsked {
 			o.failf("reading above %d met a gap through %d, with %d trimmed", k.Position, p.Position, o.trimAsked)
 		}
 		return
@@ -75,7 +76,7 @@ func (k *call) check(p *protocol.Reply) {
 	switch k.Op {
 	case protocol.OpAppend:
 		o.w.reached.appends++
-		if !o.has(order.Entry{Position: p.Position, Time: p.Time, Record: k.Payload, Verdict: p.Payload}) || p.Position <= k.floor {
+		if !o.has(logtypes.Entry{Position: p.Position, Time: p.Time, Record: k.Payload, Verdict: p.Payload}) || p.Position <= k.floor {
 			o.failf("acknowledged a record at %d that is not there, or is below %d", p.Position, k.floor)
 		}
 	case protocol.OpInspect:
@@ -135,7 +136,7 @@ func (w *world) drawRequest(o *oracle) protocol.Request {
 		return q
 	}
 	q.Op = pick(w, protocol.OpCommitted, protocol.OpCommitted, protocol.OpInspect, protocol.OpRead, protocol.OpFollow, protocol.OpTrim)
-	q.Position = o.returned - order.Position(w.rng.Uint64N(min(uint64(o.returned), pick[uint64](w, 2, 30, 1000))+1))
+	q.Position = o.returned - logtypes.Position(w.rng.Uint64N(min(uint64(o.returned), pick[uint64](w, 2, 30, 1000))+1))
 	q.MaxBytes = pick[uint32](w, 1, 1<<10)
 	if q.Op == protocol.OpTrim && w.chance(0.7) {
 		q.Op = protocol.OpCommitted
@@ -148,7 +149,7 @@ func (w *world) drawRequest(o *oracle) protocol.Request {
 // finalCheck returns a function that appends a record and then reads the whole
 // log, a step at each call, and says what is left to do.
 func (o *oracle) finalCheck() func() string {
-	var appended, read order.Position
+	var appended, read logtypes.Position
 	retryAt := time.Duration(0)
 	return func() string {
 		w := o.w

@@ -84,7 +84,8 @@ func (w *world) stop(h *host, powerCut bool) {
 		w.tell("%s is killed, power cut %v", h.name, powerCut)
 		if steps := w.rng.IntN(5); p.writing != nil {
 			h.dir.SetHook(func(disk.Op, string) error {
-				if steps--; steps < 0 {
+				steps--
+				if steps < 0 {
 					return errCrashed
 				}
 				return nil
@@ -105,7 +106,7 @@ func (w *world) stop(h *host, powerCut bool) {
 func (w *world) refuseConnections(h *host) {
 	for _, other := range w.hosts {
 		if p := other.process; p != nil && other != h && w.chance(0.7) {
-			w.input(p, w.upTo(5*ms), func() { p.Unreachable(h.id) })
+			w.input(p, w.upTo(5*ms), func() { p.Unreachable(h.id, true) })
 		}
 	}
 }
@@ -205,7 +206,7 @@ func (w *world) onElected(o *oracle, h *host) {
 }
 
 func (w *world) diskDelay(h *host) time.Duration {
-	return max(0, h.slowUntil-w.now) + w.upTo(w.weather.diskLatency)
+	return h.diskLag + max(0, h.slowUntil-w.now) + w.upTo(w.weather.diskLatency)
 }
 
 func (w *world) slowDisk() {
@@ -238,7 +239,7 @@ func (w *world) mayLose(h *host, wiping bool) bool {
 		}
 		w.overwhelmed = true
 	}
-	h.faulty = true
+	h.faulty, h.old = true, h.old || !wiping
 	w.reached.lostDisks++
 	return true
 }

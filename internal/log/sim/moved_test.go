@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // These scripts need two disks lost at once, which the random faults never
@@ -78,7 +78,7 @@ func (s script) moveBehindC(members string) *disk.Fake {
 	s.list(members)
 	s.askAll(s.logs, 30*time.Second)
 	for _, o := range s.logs {
-		if !s.a.process.LogStatus(o.shard).Hollow {
+		if !s.a.process.LogStatus(o.shard).Uninitialized {
 			o.failf("A has not left")
 		}
 	}
@@ -112,12 +112,12 @@ func TestOldVotersDoNotReviveAMovedLog(t *testing.T) {
 				s.finish()
 			})
 		})
-		for _, goingBy := range []string{"list", "roll"} {
+		for _, goingBy := range []string{"list", "memberList"} {
 			t.Run(members+" shut in with the "+goingBy, func(t *testing.T) {
 				runScript(t, func(s script) {
 					backup := s.moveBehindC(members)
 					s.split(func(h *host) bool { return h.index < 3 })
-					s.listWithheld = goingBy == "roll"
+					s.listWithheld = goingBy == "memberList"
 					s.forgetMove(backup)
 					s.askAll(s.logs, time.Minute)
 					s.finish()
@@ -174,7 +174,8 @@ func (s script) loseAllThatMayBeLost() {
 			lost[o]++
 		}
 		s.restart(h, false)
-		if h.dir = pick(s.world, h.backups...).Clone(); s.chance(0.3) {
+		h.dir = pick(s.world, h.backups...).Clone()
+		if s.chance(0.3) {
 			h.dir = s.emptyDisk()
 		}
 	}
@@ -212,7 +213,8 @@ func TestLogsResumeAfterAPowerCutAndAWipe(t *testing.T) {
 	}
 	expect := func(s script, o *oracle, resumed bool, within time.Duration) {
 		before := o.returned
-		if s.askAll(s.logs, within); o.returned > before != resumed {
+		s.askAll(s.logs, within)
+		if o.returned > before != resumed {
 			o.failf("went from %d to %d in %v", before, o.returned, within)
 		}
 	}
@@ -229,7 +231,7 @@ func TestLogsResumeAfterAPowerCutAndAWipe(t *testing.T) {
 			s.list("ABCd")
 			powerCut(s, s.hosts[3])
 			expect(s, s.oracle(0), true, 4*time.Second)
-			expect(s, s.oracle(order.Control), true, 2*time.Second)
+			expect(s, s.oracle(logtypes.Control), true, 2*time.Second)
 		})
 	})
 	t.Run("two are gone and then removed", func(t *testing.T) {
@@ -246,27 +248,27 @@ func TestLogsResumeAfterAPowerCutAndAWipe(t *testing.T) {
 			s.list("ABCde")
 			powerCut(s, s.hosts[3], s.hosts[4])
 			expect(s, s.oracle(0), false, 10*time.Second)
-			expect(s, s.oracle(order.Control), false, 3*time.Minute)
+			expect(s, s.oracle(logtypes.Control), false, 3*time.Minute)
 			if why := s.b.process.Status().Why; !strings.Contains(why, "all but one of D, E") {
 				s.failf("B says: %s", why)
 			}
 			// The operator retires D, and the nodes read that as they start.
-			s.roll, s.listWithheld = slices.Concat(s.roll[:3], s.roll[4:5]), true
+			s.memberList, s.listWithheld = slices.Concat(s.memberList[:3], s.memberList[4:5]), true
 			for _, h := range s.hosts[:3] {
 				s.stop(h, false)
 				s.start(h)
 			}
 			expect(s, s.oracle(0), true, 4*time.Second)
-			expect(s, s.oracle(order.Control), true, 2*time.Second)
+			expect(s, s.oracle(logtypes.Control), true, 2*time.Second)
 		})
 	})
 }
 
 // A running node does not read the file again, so it may never have heard of those that hold the log now.
-func TestOldVotersWithAnOldRollDoNotReviveAMovedLog(t *testing.T) {
+func TestOldVotersWithAnOldMemberListDoNotReviveAMovedLog(t *testing.T) {
 	for seed := range uint64(20) {
 		playScript(t, seed, 3, 7, func(s script) {
-			whole := s.roll
+			whole := s.memberList
 			s.askAll(s.logs, 2*time.Second)
 			s.runFor(time.Second)
 			backup := s.b.dir.Clone()
@@ -276,14 +278,14 @@ func TestOldVotersWithAnOldRollDoNotReviveAMovedLog(t *testing.T) {
 
 			// B starts from its backup, and reads a file that ends with D.
 			s.stop(s.b, false)
-			s.b.dir, s.b.listWithheld, s.roll = backup, true, whole[:4]
+			s.b.dir, s.b.listWithheld, s.memberList = backup, true, whole[:4]
 			s.split(func(h *host) bool { return h.index < 2 })
 			s.start(s.b)
-			s.roll = whole
+			s.memberList = whole
 			s.list("abcdEFG")
 			s.askAll(s.logs, 40*time.Second)
 			for _, o := range s.logs {
-				if !s.c.process.LogStatus(o.shard).Hollow || !s.hosts[3].process.LogStatus(o.shard).Hollow {
+				if !s.c.process.LogStatus(o.shard).Uninitialized || !s.hosts[3].process.LogStatus(o.shard).Uninitialized {
 					o.failf("C and D have not left")
 				}
 			}

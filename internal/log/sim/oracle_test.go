@@ -7,35 +7,37 @@ import (
 	"sort"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // oracle is the one true history of a log: the first replica to apply a
 // position decides it, and all others must agree for ever.
 type oracle struct {
 	w       *world
-	shard   order.Shard
-	records []order.Entry
+	shard   logtypes.Shard
+	records []logtypes.Entry
 	// committed is the highest on any replica, returned the highest that a client has seen.
-	committed, returned order.Position
-	trimAsked           order.Position
+	committed, returned logtypes.Position
+	trimAsked           logtypes.Position
 
 	sequencer  *host // the latest
 	epoch      uint64
 	sequencers map[uint64]*host
 	// hunted is cut off once it commits above electedAt.
 	hunted    *host
-	electedAt order.Position
+	electedAt logtypes.Position
 	// voters is the newest committed ones, and all that have been proposed since.
 	voters []placement.NodeID
 	// spoiling is the host whose machine goes wrong at its next record.
 	spoiling *host
+	// former is the history before an operator accepted a loss.
+	former *oracle
 }
 
-func newOracle(w *world, shard order.Shard) *oracle {
+func newOracle(w *world, shard logtypes.Shard) *oracle {
 	return &oracle{w: w, shard: shard, sequencers: map[uint64]*host{}}
 }
 
@@ -44,22 +46,22 @@ func (o *oracle) failf(format string, args ...any) {
 }
 
 // countThrough returns the number of records at or below pos.
-func (o *oracle) countThrough(pos order.Position) int {
+func (o *oracle) countThrough(pos logtypes.Position) int {
 	return sort.Search(len(o.records), func(i int) bool { return o.records[i].Position > pos })
 }
 
-func (o *oracle) chainAt(pos order.Position) logtest.Chain {
+func (o *oracle) chainAt(pos logtypes.Position) logtest.Chain {
 	if i := o.countThrough(pos); i > 0 {
 		return logtest.ParseChain(o.records[i-1].Verdict)
 	}
 	return 0
 }
 
-func sameEntry(a, b order.Entry) bool {
+func sameEntry(a, b logtypes.Entry) bool {
 	return a.Position == b.Position && a.Time == b.Time && bytes.Equal(a.Record, b.Record) && bytes.Equal(a.Verdict, b.Verdict)
 }
 
-func (o *oracle) has(e order.Entry) bool {
+func (o *oracle) has(e logtypes.Entry) bool {
 	i := o.countThrough(e.Position)
 	return i > 0 && sameEntry(o.records[i-1], e)
 }
@@ -71,10 +73,22 @@ type machine struct {
 	host   *host
 	// spoiled is state that has gone wrong. It shows in every verdict.
 	spoiled bool
+	// obsolete rises now and then, in a world that erases.
+	obsolete logtypes.Position
 }
+
+func (m *machine) Obsolete() (logtypes.Position, time.Duration) { return m.obsolete, 0 }
 
 func (m *machine) Snapshot(dst []byte) []byte {
 	return m.Chain.Snapshot(wire.AppendBool(dst, m.spoiled))
+}
+
+// SnapshotBytes has a state count as large now and then, by the sizes of chunks that worlds draw.
+func (m *machine) SnapshotBytes() int { return int(m.Chain % 1000) }
+
+func (m *machine) Freeze() func([]byte) []byte {
+	frozen := *m
+	return frozen.Snapshot
 }
 
 func (m *machine) Restore(snapshot []byte) error {
@@ -82,13 +96,16 @@ func (m *machine) Restore(snapshot []byte) error {
 	return m.Chain.Restore(snapshot[1:])
 }
 
-func (m *machine) Apply(pos order.Position, at order.Time, record []byte) ([]byte, error) {
+func (m *machine) Apply(pos logtypes.Position, at logtypes.Time, record []byte) ([]byte, error) {
 	o := m.oracle
 	if m.Chain != o.chainAt(pos-1) {
 		o.failf("%s has lost or changed a committed record below %d", m.host.name, pos)
 	}
 	verdict, err := m.Chain.Apply(pos, at, record)
-	e := order.Entry{Position: pos, Time: at, Record: record, Verdict: verdict}
+	if o.w.erases && m.Chain%32 == 0 {
+		m.obsolete = pos
+	}
+	e := logtypes.Entry{Position: pos, Time: at, Record: record, Verdict: verdict}
 	switch {
 	case pos <= o.committed:
 		if !o.has(e) {
@@ -111,6 +128,9 @@ func (m *machine) Apply(pos order.Position, at order.Time, record []byte) ([]byt
 
 // observe looks at a node after each of its steps.
 func (w *world) observe(p *process) {
+	if err := p.CheckInvariants(); err != nil {
+		w.failf("%s: %v", p.host.name, err)
+	}
 	for _, o := range w.logs {
 		s := p.LogStatus(o.shard)
 		if s.Committed >= o.committed && s.Settled && s.Sequencer && s.Epoch >= o.epoch {
@@ -129,7 +149,8 @@ func (w *world) observe(p *process) {
 			} else if other != p.host {
 				o.failf("%s and %s both order epoch %d", other.name, p.host.name, s.Epoch)
 			}
-			if o.sequencers[s.Epoch] = p.host; s.Epoch > o.epoch {
+			o.sequencers[s.Epoch] = p.host
+			if s.Epoch > o.epoch {
 				o.epoch, o.sequencer = s.Epoch, p.host
 			}
 		}
@@ -147,11 +168,11 @@ func (w *world) noteRepairs() {
 		p := h.process
 		lacking := func(o *oracle) bool {
 			s := p.LogStatus(o.shard)
-			return o.sequencer == nil || !s.Sound && (!s.Hollow || slices.Contains(o.voters, h.id))
+			return o.sequencer == nil || !s.Sound && (!s.Uninitialized || slices.Contains(o.voters, h.id))
 		}
 		if h.faulty && p != nil && !p.Status().Rewriting && !slices.ContainsFunc(w.logs, lacking) && p.scrub() {
 			w.tell("%s is repaired", h.name)
-			h.faulty = false
+			h.faulty, h.old = false, false
 		}
 	}
 }
@@ -187,6 +208,9 @@ func (w *world) converge() {
 
 func (w *world) describe() {
 	for _, h := range w.hosts {
+		if h.process == nil {
+			continue
+		}
 		w.tell("%s (%d): %+v", h.name, h.id, h.process.Status())
 		for _, o := range w.logs {
 			w.tell("  log %d: %+v", o.shard, h.process.LogStatus(o.shard))
@@ -207,7 +231,7 @@ func (o *oracle) flaw() string {
 		s := h.process.LogStatus(o.shard)
 		rank := slices.IndexFunc(target, func(n placement.Node) bool { return n.ID == h.id })
 		current := s.Sound && s.Committed == o.committed && s.Last == s.Committed && len(s.Voters) == len(target)
-		if rank < 0 && !s.Hollow || rank >= 0 && !current || s.Sequencer != (rank == 0) {
+		if rank < 0 && !s.Uninitialized || rank >= 0 && !current || s.Sequencer != (rank == 0) {
 			return fmt.Sprintf("log %d is at %d, and %s, ranked %d, has %+v", o.shard, o.committed, h.name, rank, s)
 		}
 	}
@@ -217,8 +241,8 @@ func (o *oracle) flaw() string {
 // coverage counts what the runs have reached, so that a simulator that has
 // stopped exercising something cannot pass unnoticed.
 type coverage struct {
-	appends, reads, gaps, lostDisks, fullDisks         uint64
-	elections, memberChanges, images, reclaims, damage uint64
+	appends, reads, gaps, lostDisks, fullDisks            uint64
+	elections, memberChanges, snapshots, rewrites, damage uint64
 }
 
 // count takes in a process's counters, once it has done all that it will.
@@ -227,11 +251,11 @@ func (w *world) count(p *process) {
 	if n.Disagreements > 0 && !w.spoiled {
 		w.failf("%s saw a disagreement where there was none", p.host.name)
 	}
-	w.reached.merge(coverage{elections: n.Elections, memberChanges: n.MemberChanges, images: n.Images, reclaims: n.Reclaims, damage: n.Damage})
+	w.reached.merge(coverage{elections: n.Elections, memberChanges: n.MemberChanges, snapshots: n.Snapshots, rewrites: n.Rewrites, damage: n.Damage})
 }
 
 func (c *coverage) fields() []*uint64 {
-	return []*uint64{&c.appends, &c.reads, &c.gaps, &c.lostDisks, &c.fullDisks, &c.elections, &c.memberChanges, &c.images, &c.reclaims, &c.damage}
+	return []*uint64{&c.appends, &c.reads, &c.gaps, &c.lostDisks, &c.fullDisks, &c.elections, &c.memberChanges, &c.snapshots, &c.rewrites, &c.damage}
 }
 
 func (c *coverage) merge(o coverage) {

@@ -23,9 +23,14 @@ func envNumber(t *testing.T, name string, otherwise uint64) uint64 {
 	return n
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t) }
+
+// Erasure rewrites the files out of turn and splits chunks, and must lose nothing by that.
+func TestSeedsWithErasure(t *testing.T) { runSeeds(t, func(w *world) { w.erases = true }) }
+
+func runSeeds(t *testing.T, variations ...func(*world)) {
 	if seed := envNumber(t, "SHARDLOG_SIM_SEED", 0); seed != 0 {
-		if _, err := simulate(seed, os.Stdout); err != nil {
+		if _, err := simulate(seed, os.Stdout, variations...); err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -42,7 +47,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := started.Add(1) - 1; i < count && failures.Load() < maxFailures; i = started.Add(1) - 1 {
-				w, err := simulate(first+i, nil)
+				w, err := simulate(first+i, nil, variations...)
 				if err != nil {
 					failures.Add(1)
 					t.Errorf("SHARDLOG_SIM_SEED=%d fails %v", first+i, err)

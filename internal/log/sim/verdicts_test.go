@@ -55,7 +55,8 @@ func TestAReplicaWithOtherVerdictsIsRebuilt(t *testing.T) {
 	withOddReplica(t, func(s script, o *oracle, odd, _ *host) {
 		s.spoil(o, odd)
 		before := o.returned
-		if s.askAll(s.logs, 3*time.Second); o.returned == before || o.spoiling != nil {
+		s.askAll(s.logs, 3*time.Second)
+		if o.returned == before || o.spoiling != nil {
 			o.failf("has stopped, or was never spoiled")
 		}
 		for _, h := range s.hosts {
@@ -72,7 +73,8 @@ func TestALogWaitsForAMajorityOfEqualVerdicts(t *testing.T) {
 		s.spoil(o, odd)
 		s.runFor(time.Second)
 		before := o.committed
-		if s.askAll([]*oracle{o}, 3*time.Second); o.committed != before {
+		s.askAll([]*oracle{o}, 3*time.Second)
+		if o.committed != before {
 			o.failf("went on from %d to %d", before, o.committed)
 		}
 		s.mendNetwork()

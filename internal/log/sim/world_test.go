@@ -12,17 +12,17 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 const (
 	ms        = time.Millisecond
-	startTime = order.Time(1_800_000_000 * time.Second)
+	startTime = logtypes.Time(1_800_000_000 * time.Second)
 )
 
 type event struct {
@@ -54,9 +54,11 @@ type world struct {
 	cluster log.Cluster
 	tuning  core.Tuning
 	members []log.Member
-	// roll names every host, as the cluster file would.
-	roll []log.Member
-	// listWithheld leaves nodes with the roll, as when they cannot read the control log.
+	// memberList names every host, as the cluster file would.
+	memberList []log.Member
+	// erases has the machines ask for their past to be erased.
+	erases bool
+	// listWithheld leaves nodes with memberList alone, as when they cannot read the control log.
 	listWithheld bool
 	hosts        []*host
 	logs         []*oracle
@@ -85,11 +87,18 @@ type host struct {
 	// listWithheld is the world's, for this host alone.
 	listWithheld bool
 	// faulty means that its disk has lost something that is not repaired yet.
-	faulty      bool
+	faulty bool
+	// old means that the loss may not show on the disk, so an operator could not truthfully vouch for it.
+	old         bool
 	pausedUntil time.Duration
 	slowUntil   time.Duration // its disk
+	diskLag     time.Duration // added to each read and write
+	networkLag  time.Duration // added to each frame that it sends
 	cut         []bool        // by destination
 	lastArrival []time.Duration
+	lastFrame   []byte // that it sent, to anyone
+	// tap, if set, sees each frame that it sends, even over a link that is cut.
+	tap func(to *host, frame []byte)
 }
 
 type process struct {
@@ -140,11 +149,14 @@ func (w *world) runFor(d time.Duration) {
 	w.now = end
 }
 
-// simulate runs one seed, and returns what went wrong, if anything did.
-func simulate(seed uint64, story io.Writer) (*world, error) {
+// simulate runs one seed, and returns what went wrong, if anything did. Each variation may add to the faults.
+func simulate(seed uint64, story io.Writer, variations ...func(*world)) (*world, error) {
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0x5eed)), story: story}
 	return w, w.catch(func() {
 		w.build()
+		for _, vary := range variations {
+			vary(w)
+		}
 		w.callNow()
 		w.runFor(w.upTo(time.Second))
 		w.faultNow()
@@ -183,6 +195,7 @@ func (w *world) build() {
 	w.tuning.SweepEvery = pick[core.Ticks](w, 2, 20)
 	w.tuning.SteadyAfter = pick[core.Ticks](w, 2, 40)
 	w.tuning.ReplaceAfter = pick[core.Ticks](w, 10, 100)
+	w.tuning.GoneAfter = w.tuning.ReplaceAfter / 10
 	w.drawWeather()
 
 	w.populate(founders, founders+spares)
@@ -202,13 +215,13 @@ func (w *world) populate(founders, count int) {
 			index: i, name: name, id: placement.IDOf(name), dir: w.emptyDisk(),
 			cut: make([]bool, count), lastArrival: make([]time.Duration, count),
 		})
-		w.roll = append(w.roll, log.Member{Name: name, Addr: name, Host: name})
+		w.memberList = append(w.memberList, log.Member{Name: name, Addr: name, Host: name})
 	}
-	w.members = w.roll[:founders:founders]
+	w.members = w.memberList[:founders:founders]
 	w.cluster.Founders = w.members
-	w.logs = []*oracle{newOracle(w, order.Control)}
+	w.logs = []*oracle{newOracle(w, logtypes.Control)}
 	for shard := range w.cluster.Shards {
-		w.logs = append(w.logs, newOracle(w, order.Shard(shard)))
+		w.logs = append(w.logs, newOracle(w, logtypes.Shard(shard)))
 	}
 }
 
@@ -228,14 +241,15 @@ func (w *world) config(h *host) core.Config {
 		logger = slog.New(slog.NewTextHandler(w.story, nil)).With("node", h.name)
 	}
 	return core.Config{
-		Name: h.name, Cluster: w.cluster, Roll: w.roll, Tuning: w.tuning, Dir: h.dir, Rand: w.rng, Logger: logger,
-		Machine: func(shard order.Shard) log.Machine { return &machine{oracle: w.oracle(shard), host: h} },
-		Clock:   func() order.Time { return startTime.Add(w.now + h.skew) },
-		Send:    func(to core.Destination, frame []byte) { w.send(h, to, frame) },
+		Name: h.name, Cluster: w.cluster, MemberList: w.memberList, Tuning: w.tuning, Dir: h.dir, Rand: w.rng, Logger: logger,
+		Machine:    func(shard logtypes.Shard) log.Machine { return &machine{oracle: w.oracle(shard), host: h} },
+		Clock:      func() logtypes.Time { return startTime.Add(w.now + h.skew) },
+		Background: func(work func() func()) { w.inBackground(h, work) },
+		Send:       func(to core.Destination, frame []byte) { w.send(h, to, frame) },
 	}
 }
 
-func (w *world) oracle(shard order.Shard) *oracle { return w.logs[shard+1] } // Control wraps to zero
+func (w *world) oracle(shard logtypes.Shard) *oracle { return w.logs[shard+1] } // Control wraps to zero
 
 func (w *world) start(h *host) {
 	if h.process != nil {
@@ -252,8 +266,8 @@ func (w *world) start(h *host) {
 	w.tellMembers(p)
 	var tick func()
 	tick = func() {
-		free, _ := h.dir.Free()
-		p.SetFreeSpace(free)
+		space, _ := h.dir.Space()
+		p.SetFreeSpace(space.Free)
 		p.Tick()
 		if h.faulty && w.chance(0.05) {
 			p.scrub()
@@ -283,6 +297,12 @@ func (w *world) input(p *process, delay time.Duration, do func()) {
 	})
 }
 
+// inBackground does the work after a while, and tells the node after another.
+func (w *world) inBackground(h *host, work func() (finish func())) {
+	p := h.process
+	w.input(p, w.diskDelay(h), func() { w.input(p, w.upTo(ms), work()) })
+}
+
 // scrub reports whether the node's files are intact.
 func (p *process) scrub() bool {
 	for _, extent := range p.Extents() {
@@ -303,7 +323,8 @@ func (w *world) flush(p *process) {
 	} else if p.Unwritten() > 0 && w.chance(0.5) {
 		p.Offer()
 	}
-	if p.Flush(); p.Unwritten() > 0 {
+	p.Flush()
+	if p.Unwritten() > 0 {
 		w.input(p, w.upTo(ms), func() {})
 	}
 }
@@ -323,17 +344,20 @@ func (w *world) write(p *process, delay time.Duration) {
 }
 
 func (w *world) send(from *host, dest core.Destination, frame []byte) {
-	w.digest = xxh3.HashSeed(frame, w.digest)
+	w.digest, from.lastFrame = xxh3.HashSeed(frame, w.digest), frame
 	if dest.Addr == "" {
 		return
 	}
 	to := w.hosts[dest.Addr[0]-'A']
+	if from.tap != nil {
+		from.tap(to, frame)
+	}
 	if from.cut[to.index] || w.chance(w.weather.loss) {
 		return
 	}
 	sender := from.process.Self()
 	for copies := 1; copies == 1 || copies == 2 && w.chance(w.weather.duplication); copies++ {
-		arrival := w.now + w.upTo(w.weather.latency)
+		arrival := w.now + from.networkLag + w.upTo(w.weather.latency)
 		if w.chance(w.weather.straggling) {
 			arrival += w.upTo(pick(w, 50*ms, 3*time.Second))
 		} else {

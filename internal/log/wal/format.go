@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // The layout is drawn in docs/formats/log.md.
@@ -94,7 +94,7 @@ func findBatchHeader(file []byte, segment Segment, offset int64) (batchHeader, b
 
 // putRecordHeader gives the header a checksum of its own, so that damage to a
 // body can be pinned on one shard.
-func putRecordHeader(record []byte, shard order.Shard) {
+func putRecordHeader(record []byte, shard logtypes.Shard) {
 	body := record[recordHeaderBytes:]
 	le.PutUint32(record, uint32(len(body)))
 	le.PutUint32(record[4:], uint32(shard))
@@ -103,7 +103,7 @@ func putRecordHeader(record []byte, shard order.Shard) {
 }
 
 type record struct {
-	shard  order.Shard
+	shard  logtypes.Shard
 	body   []byte
 	intact bool
 }
@@ -118,5 +118,5 @@ func parseRecord(b []byte) (record, bool) {
 		return record{}, false
 	}
 	body := b[recordHeaderBytes:end]
-	return record{order.Shard(le.Uint32(b[4:])), body, le.Uint32(b[8:]) == checksum(body)}, true
+	return record{logtypes.Shard(le.Uint32(b[4:])), body, le.Uint32(b[8:]) == checksum(body)}, true
 }

@@ -4,16 +4,16 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // Replayer is told what a disk holds, in the order in which it was written.
 type Replayer interface {
 	// Record must not keep body.
-	Record(shard order.Shard, ref Ref, body []byte) error
+	Record(shard logtypes.Shard, ref Ref, body []byte) error
 	// Lost says that a durable record of the shard is unreadable.
-	Lost(shard order.Shard)
+	Lost(shard logtypes.Shard)
 	// LostAny says that durable records are unreadable, and not whose they were.
 	LostAny()
 }

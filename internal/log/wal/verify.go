@@ -42,7 +42,8 @@ func Verify(dir disk.Dir, e Extent) error {
 		}
 		h, ok := batchHeaderAt(file, e.Segment, offset)
 		start := offset + batchHeaderBytes
-		if offset = start + h.bodyBytes; !ok || offset > e.Bytes {
+		offset = start + h.bodyBytes
+		if !ok || offset > e.Bytes {
 			break
 		}
 		_, intact = p.split(file[start:offset])

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // maxKeptBufferBytes stops one huge batch from pinning its buffer for good.
@@ -55,7 +55,7 @@ func (l *Log) openBatch(at place, ticket Ticket) {
 }
 
 // Append adds the record that encode appends to its argument.
-func (l *Log) Append(shard order.Shard, encode func([]byte) []byte) Ref {
+func (l *Log) Append(shard logtypes.Shard, encode func([]byte) []byte) Ref {
 	b := l.open
 	start := len(b.buf)
 	b.buf = encode(append(b.buf, make([]byte, recordHeaderBytes)...))
@@ -147,10 +147,10 @@ func (l *Log) Done() {
 	l.synced, l.writing = l.writing.ticket, nil
 }
 
-// Read returns a record's body, which the caller owns. Errors other than
-// ErrDamaged say nothing about the record, and may pass.
-func (l *Log) Read(ref Ref) ([]byte, error) {
-	raw, err := l.readRaw(ref)
+// ReadRecord returns the body of a record that is no longer buffered. It may be called from any
+// goroutine. Errors other than ErrDamaged say nothing about the record, and may be temporary.
+func ReadRecord(dir disk.Dir, ref Ref) ([]byte, error) {
+	raw, err := readAt(dir, ref)
 	if err != nil && !isLoss(err) {
 		return nil, err
 	}
@@ -164,16 +164,22 @@ func isLoss(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
 }
 
-func (l *Log) readRaw(ref Ref) ([]byte, error) {
+// IsBuffered reports whether a record is in a batch that is not known to be written yet.
+func (l *Log) IsBuffered(ref Ref) bool { return l.buffered(ref) != nil }
+
+// ReadBuffered returns a copy of the body of such a record.
+func (l *Log) ReadBuffered(ref Ref) []byte { return slices.Clone(l.buffered(ref)[recordHeaderBytes:]) }
+
+func (l *Log) buffered(ref Ref) []byte {
 	for _, b := range []*Batch{l.open, l.writing} {
 		if b == nil || b.segment != ref.Segment {
 			continue
 		}
 		if start := ref.Offset - b.offset; start >= 0 && start+int64(ref.Bytes) <= int64(len(b.buf)) {
-			return slices.Clone(b.buf[start:][:ref.Bytes]), nil
+			return b.buf[start:][:ref.Bytes]
 		}
 	}
-	return readAt(l.dir, ref)
+	return nil
 }
 
 func readAt(dir disk.Dir, ref Ref) ([]byte, error) {

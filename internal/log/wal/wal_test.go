@@ -7,20 +7,20 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/internal/order"
 )
 
 // found is what a replay saw.
 type found struct {
 	records []string
-	lost    []order.Shard
+	lost    []logtypes.Shard
 	lostAny bool
 }
 
-func (f *found) Lost(shard order.Shard) { f.lost = append(f.lost, shard) }
-func (f *found) LostAny()               { f.lostAny = true }
-func (f *found) Record(_ order.Shard, _ Ref, body []byte) error {
+func (f *found) Lost(shard logtypes.Shard) { f.lost = append(f.lost, shard) }
+func (f *found) LostAny()                  { f.lostAny = true }
+func (f *found) Record(_ logtypes.Shard, _ Ref, body []byte) error {
 	f.records = append(f.records, string(body))
 	return nil
 }
@@ -47,7 +47,7 @@ func open(t *testing.T, dir disk.Dir) (*Log, *found) {
 // add appends the records to shards 0, 1 and so on.
 func add(l *Log, records ...string) (refs []Ref) {
 	for i, record := range records {
-		refs = append(refs, l.Append(order.Shard(i), func(dst []byte) []byte { return append(dst, record...) }))
+		refs = append(refs, l.Append(logtypes.Shard(i), func(dst []byte) []byte { return append(dst, record...) }))
 	}
 	return refs
 }
@@ -95,12 +95,12 @@ func TestDamageToABodyCostsOnlyItsShard(t *testing.T) {
 	dir, l, records, refs := filled(t)
 	last := refs[len(refs)-1]
 	dir.FlipBit(last.Segment.fileName(), 8*(last.Offset+recordHeaderBytes))
-	if _, err := l.Read(last); !errors.Is(err, ErrDamaged) {
+	if _, err := read(l, last); !errors.Is(err, ErrDamaged) {
 		t.Errorf("Read: %v", err)
 	}
 	for range 2 { // and it is not forgotten by starting again
 		l, f := open(t, dir)
-		if f.lostAny || !slices.Equal(f.lost, []order.Shard{1}) || !slices.Equal(f.records[:11], records[:11]) {
+		if f.lostAny || !slices.Equal(f.lost, []logtypes.Shard{1}) || !slices.Equal(f.records[:11], records[:11]) {
 			t.Errorf("found %+v", f)
 		}
 		add(l, "more")
@@ -131,7 +131,8 @@ func TestTornBatchIsNotDamage(t *testing.T) {
 			l, f := open(t, dir)
 			batch := []string{fmt.Sprintf("%01000d", seed), "end"}
 			kept := len(f.records) > len(want)
-			if outcomes[kept]++; kept {
+			outcomes[kept]++
+			if kept {
 				want = append(want, batch...)
 			}
 			if f.sawDamage() || !slices.Equal(f.records, want) {
@@ -166,7 +167,7 @@ func TestReadAndDrop(t *testing.T) {
 	ref := add(l, "kept")[0]
 	l.DropBefore(keepFrom)
 	check := func(when string) {
-		if body, err := l.Read(ref); err != nil || string(body) != "kept" {
+		if body, err := read(l, ref); err != nil || string(body) != "kept" {
 			t.Errorf("%s: read %q, %v", when, body, err)
 		}
 	}
@@ -177,7 +178,7 @@ func TestReadAndDrop(t *testing.T) {
 	l.Done()
 	commit(t, l)
 	check("durable")
-	if _, err := l.Read(refs[0]); !errors.Is(err, ErrDamaged) {
+	if _, err := read(l, refs[0]); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a dropped record: %v", err)
 	}
 	if _, f := open(t, dir.Crash()); f.sawDamage() || !slices.Equal(f.records, []string{"kept"}) {
@@ -190,4 +191,11 @@ func TestAnotherOwnersFolderIsRefused(t *testing.T) {
 	if _, err := Open(Options{Dir: dir, Owner: 1}, &found{}); !errors.Is(err, ErrForeign) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func read(l *Log, ref Ref) ([]byte, error) {
+	if l.IsBuffered(ref) {
+		return l.ReadBuffered(ref), nil
+	}
+	return ReadRecord(l.dir, ref)
 }

@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/bubble"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 )
 
 // pair is two nodes, and a shard that the first asks the second for.
 type pair struct {
 	*Peers
-	shard order.Shard
+	shard logtypes.Shard
 }
 
 func newPair(t *testing.T) pair {
@@ -29,14 +29,14 @@ func newPair(t *testing.T) pair {
 func (p pair) ask(t *testing.T, usual, first, second time.Duration) time.Duration {
 	began := time.Now()
 	_, err := Gather(t.Context(), p.Peers, Query[bool]{
-		Patience: patience, Usual: usual,
-		Ask: func(ctx context.Context, try Try) (bool, []order.Shard, error) {
+		ReadTimeout: readTimeout, Usual: usual,
+		Ask: func(ctx context.Context, try Try) (bool, []logtypes.Shard, error) {
 			if try.Node.Name == "q1" {
 				return true, nil, sleep(ctx, first)
 			}
 			return true, nil, sleep(ctx, second)
 		},
-	}, []order.Shard{p.shard})
+	}, []logtypes.Shard{p.shard})
 	if err != nil {
 		t.Error(err)
 	}
@@ -45,7 +45,7 @@ func (p pair) ask(t *testing.T, usual, first, second time.Duration) time.Duratio
 
 // Both nodes are slow at random, pings too, so the second try often wins by luck.
 func TestNodesThatAreMerelyBusyAreHardlyRaced(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		const queries = 5000
 		p, rng := newPair(t), rand.New(rand.NewPCG(1, 0))
 		p.ping = func(ctx context.Context, _ string) error { return sleep(ctx, 200*time.Millisecond) }
@@ -61,7 +61,7 @@ func TestNodesThatAreMerelyBusyAreHardlyRaced(t *testing.T) {
 }
 
 func TestEarlyRacesLeaveEnoughForANodeThatIsReallySlow(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		p := newPair(t)
 		for range 50 {
 			p.ask(t, work, 100*time.Millisecond, time.Second)
@@ -73,7 +73,7 @@ func TestEarlyRacesLeaveEnoughForANodeThatIsReallySlow(t *testing.T) {
 }
 
 func TestNeitherACostlyQueryNorABusyNodeRacesEarly(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		p := newPair(t)
 		p.ping = func(ctx context.Context, _ string) error { return sleep(ctx, 200*time.Millisecond) }
 		p.ask(t, 40*time.Millisecond, 240*time.Millisecond, work)
@@ -87,7 +87,7 @@ func TestNeitherACostlyQueryNorABusyNodeRacesEarly(t *testing.T) {
 }
 
 func TestOneHiccupDoesNotMoveANodesWork(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		p := newPair(t)
 		var queries sync.WaitGroup
 		for range 5 {

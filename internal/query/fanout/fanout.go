@@ -2,7 +2,7 @@
 // nodes can give it.
 //
 // A node is asked once for all of its shards and merges them into one reply,
-// which cannot be taken apart again. So a second try always races for exactly
+// which cannot be taken apart again. So a second try is always for exactly
 // the shards of the first, and only one side's replies are kept. By induction,
 // each shard ends up in one reply or is reported missing, whatever the timing.
 package fanout
@@ -14,7 +14,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/place"
 )
 
@@ -23,7 +23,7 @@ const (
 	maxDirect = 48
 	// A try is slow once it has taken slowFactor times its usual wait, and at least
 	// minHedgeDelay, which is above ordinary jitter. The factor is generous because the
-	// second node's cache is cold, so only cheap queries are raced that soon.
+	// second node's cache is cold, so only cheap queries are hedged that soon.
 	slowFactor    = 8
 	minHedgeDelay = 60 * time.Millisecond
 	// crowd is how many tries it takes for the last few to count as stragglers.
@@ -34,14 +34,16 @@ const (
 type Try struct {
 	// Node may be this node.
 	Node   *place.Node
-	Shards []order.Shard
+	Shards []logtypes.Shard
 	// Relay asks the node to gather the shards from others.
 	Relay bool
-	// Lead is set with Relay if the shards are all that were asked for.
-	Lead bool
-	// Patience is how long the node should wait for the log or for a blob
+	// Hedge says that the node that was asked first may yet reply.
+	Hedge bool
+	// Root is set with Relay if the shards are all that were asked for.
+	Root bool
+	// ReadTimeout is how long the node should wait for the log or for a blob
 	// before it gives a shard up.
-	Patience time.Duration
+	ReadTimeout time.Duration
 }
 
 // ErrNodeFailed, wrapped in an error from Ask, means that another node may do
@@ -52,21 +54,25 @@ var ErrNodeFailed = errors.New("query node failed")
 type Query[R any] struct {
 	// Ask returns a reply that covers the try's shards except the failed ones.
 	// It is called concurrently, and must return soon after ctx ends.
-	Ask func(ctx context.Context, try Try) (reply R, failed []order.Shard, err error)
-	// Patience is how long all tries together wait for a shard that cannot be read.
-	Patience time.Duration
+	Ask func(ctx context.Context, try Try) (reply R, failed []logtypes.Shard, err error)
+	// ReadTimeout is how long all tries together wait for a shard that cannot be read.
+	ReadTimeout time.Duration
 	// Usual is how long such a query tends to take, or zero if that is unknown.
 	Usual time.Duration
 	// Direct forbids relays. A relay sets it, so that the tree has two levels.
 	Direct bool
-	// Lead has the first shard's node do the gathering, if that takes more than one.
-	Lead bool
+	// Root has the first shard's node do the gathering, if that takes more than one.
+	Root bool
+	// Anchor, if set, returns the shard whose nodes are to be asked for another.
+	Anchor func(logtypes.Shard) logtypes.Shard
+	// Holders are asked first for their shards, whoever those are assigned to. It needs Direct, and not Root.
+	Holders map[logtypes.Shard]*place.Node
 }
 
 // Result has each shard that was asked for in one of Replies, or in Missing.
 type Result[R any] struct {
 	Replies []R
-	Missing []order.Shard
+	Missing []logtypes.Shard
 }
 
 // Add takes in the result for other shards.
@@ -76,11 +82,11 @@ func (r *Result[R]) Add(other Result[R]) {
 }
 
 // Gather asks for the shards, which must be distinct.
-func Gather[R any](ctx context.Context, peers *Peers, q Query[R], shards []order.Shard) (Result[R], error) {
+func Gather[R any](ctx context.Context, peers *Peers, q Query[R], shards []logtypes.Shard) (Result[R], error) {
 	g := &gather[R]{Query: q, peers: peers, table: peers.table.Load()}
 	tries, _ := g.assign(shards, history{})
-	if len(tries) > 1 && q.Lead {
-		tries = []Try{{Node: tries[0].Node, Shards: shards, Relay: true, Lead: true, Patience: q.Patience}}
+	if len(tries) > 1 && q.Root {
+		tries = []Try{{Node: tries[0].Node, Shards: shards, Relay: true, Root: true, ReadTimeout: q.ReadTimeout}}
 	} else if len(tries) > maxDirect && !q.Direct {
 		tries = g.bundle(tries)
 	}
@@ -100,6 +106,10 @@ type history struct {
 	nodes []string
 	// unreadable is set once a node has answered that it cannot read them.
 	unreadable bool
+	// hedged is set while the first of the nodes may yet reply.
+	hedged bool
+	// hedgedAfter is how long that node had been trying by then.
+	hedgedAfter time.Duration
 }
 
 func (h history) with(n *place.Node) history {
@@ -108,12 +118,15 @@ func (h history) with(n *place.Node) history {
 }
 
 // assign groups shards by the best node that is left for each.
-func (g *gather[R]) assign(shards []order.Shard, past history) (tries []Try, hopeless []order.Shard) {
-	// The first try gets most of the patience, as it may span a log's election.
+func (g *gather[R]) assign(shards []logtypes.Shard, past history) (tries []Try, hopeless []logtypes.Shard) {
+	// The first try gets most of the timeout, as it may span a log's election.
 	// The second only has to show whether the fault was the first node's own.
-	patience := g.Patience * 5 / 8
+	readTimeout := g.ReadTimeout * 5 / 8
 	if past.unreadable {
-		patience = g.Patience * 3 / 8
+		readTimeout = g.ReadTimeout * 3 / 8
+	} else if past.hedgedAfter < 2*g.ReadTimeout {
+		// The first node may be about to give a shard up, and then waits for the hedge. Both must be done in time.
+		readTimeout = min(readTimeout, max(g.ReadTimeout-past.hedgedAfter, g.ReadTimeout*3/8))
 	}
 	index := map[string]int{}
 	for _, s := range shards {
@@ -125,7 +138,7 @@ func (g *gather[R]) assign(shards []order.Shard, past history) (tries []Try, hop
 		i, ok := index[node.Name]
 		if !ok {
 			i, index[node.Name] = len(tries), len(tries)
-			tries = append(tries, Try{Node: node, Patience: patience})
+			tries = append(tries, Try{Node: node, ReadTimeout: readTimeout, Hedge: past.hedged})
 		}
 		tries[i].Shards = append(tries[i].Shards, s)
 	}
@@ -133,8 +146,14 @@ func (g *gather[R]) assign(shards []order.Shard, past history) (tries []Try, hop
 }
 
 // choose never returns nil for an empty history.
-func (g *gather[R]) choose(s order.Shard, past history) *place.Node {
+func (g *gather[R]) choose(s logtypes.Shard, past history) *place.Node {
 	usable := func(n *place.Node) bool { return !slices.Contains(past.nodes, n.Name) && !g.peers.suspect(n) }
+	if holder := g.Holders[s]; holder != nil && usable(holder) {
+		return holder
+	}
+	if g.Anchor != nil {
+		s = g.Anchor(s)
+	}
 	ranked := g.table.Rank(s)
 	for i, n := range ranked {
 		if !usable(n) {
@@ -154,7 +173,7 @@ func (g *gather[R]) choose(s order.Shard, past history) *place.Node {
 // bundle turns n tries into about the square root of n, each to a relay.
 func (g *gather[R]) bundle(tries []Try) (relays []Try) {
 	for group := range slices.Chunk(tries, int(math.Ceil(math.Sqrt(float64(len(tries)))))) {
-		relay := Try{Node: group[0].Node, Relay: true, Patience: g.Patience}
+		relay := Try{Node: group[0].Node, Relay: true, ReadTimeout: g.ReadTimeout}
 		for _, t := range group {
 			relay.Shards = append(relay.Shards, t.Shards...)
 		}
@@ -164,7 +183,7 @@ func (g *gather[R]) bundle(tries []Try) (relays []Try) {
 }
 
 // elsewhere gathers shards from nodes that have not been tried for them.
-func (g *gather[R]) elsewhere(ctx context.Context, shards []order.Shard, past history) (Result[R], error) {
+func (g *gather[R]) elsewhere(ctx context.Context, shards []logtypes.Shard, past history) (Result[R], error) {
 	tries, hopeless := g.assign(shards, past)
 	result, err := g.all(ctx, tries, past)
 	result.Missing = append(result.Missing, hopeless...)

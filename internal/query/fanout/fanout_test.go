@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/bubble"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/place"
 )
 
@@ -29,8 +29,8 @@ const (
 )
 
 const (
-	work     = 5 * time.Millisecond
-	patience = 4 * time.Second
+	work        = 5 * time.Millisecond
+	readTimeout = 4 * time.Second
 )
 
 // fleet is nodes whose replies are the shards that they cover.
@@ -38,14 +38,14 @@ type fleet struct {
 	members []place.Node
 	peers   map[string]*Peers
 	moods   map[string]mood
-	lost    map[order.Shard]bool // unreadable everywhere
+	lost    map[logtypes.Shard]bool // unreadable everywhere
 	usual   time.Duration
 
 	asked, askedByRoot, pings atomic.Int64
 }
 
 func newFleet(t *testing.T, size int) *fleet {
-	f := &fleet{peers: map[string]*Peers{}, moods: map[string]mood{}, lost: map[order.Shard]bool{}}
+	f := &fleet{peers: map[string]*Peers{}, moods: map[string]mood{}, lost: map[logtypes.Shard]bool{}}
 	for i := range size {
 		name := fmt.Sprint("q", i)
 		f.members = append(f.members, place.Node{Name: name, Host: name, Addr: name})
@@ -79,11 +79,12 @@ func (f *fleet) ping(ctx context.Context, addr string) error {
 	return nil
 }
 
-func (f *fleet) gather(ctx context.Context, from string, direct bool, shards []order.Shard) (read, missing []order.Shard, err error) {
-	result, err := Gather(ctx, f.peers[from], Query[[]order.Shard]{
-		Patience: patience, Usual: f.usual, Direct: direct,
-		Ask: func(ctx context.Context, try Try) ([]order.Shard, []order.Shard, error) {
-			if f.asked.Add(1); !direct {
+func (f *fleet) gather(ctx context.Context, from string, direct bool, shards []logtypes.Shard) (read, missing []logtypes.Shard, err error) {
+	result, err := Gather(ctx, f.peers[from], Query[[]logtypes.Shard]{
+		ReadTimeout: readTimeout, Usual: f.usual, Direct: direct,
+		Ask: func(ctx context.Context, try Try) ([]logtypes.Shard, []logtypes.Shard, error) {
+			f.asked.Add(1)
+			if !direct {
 				f.askedByRoot.Add(1)
 			}
 			return f.serve(ctx, try)
@@ -92,7 +93,7 @@ func (f *fleet) gather(ctx context.Context, from string, direct bool, shards []o
 	return slices.Concat(result.Replies...), result.Missing, err
 }
 
-func (f *fleet) serve(ctx context.Context, try Try) (read, failed []order.Shard, err error) {
+func (f *fleet) serve(ctx context.Context, try Try) (read, failed []logtypes.Shard, err error) {
 	m, wait := f.moods[try.Node.Name], work
 	switch m {
 	case dead:
@@ -109,7 +110,7 @@ func (f *fleet) serve(ctx context.Context, try Try) (read, failed []order.Shard,
 	}
 	for _, s := range try.Shards {
 		if m == cutFromLog || f.lost[s] {
-			failed, wait = append(failed, s), try.Patience
+			failed, wait = append(failed, s), try.ReadTimeout
 		} else {
 			read = append(read, s)
 		}
@@ -118,11 +119,11 @@ func (f *fleet) serve(ctx context.Context, try Try) (read, failed []order.Shard,
 }
 
 // query asks q0 for n shards, and checks that each is accounted for once.
-func (f *fleet) query(t *testing.T, n int) (missing []order.Shard, took time.Duration) {
+func (f *fleet) query(t *testing.T, n int) (missing []logtypes.Shard, took time.Duration) {
 	t.Helper()
-	shards := make([]order.Shard, n)
+	shards := make([]logtypes.Shard, n)
 	for i := range shards {
-		shards[i] = order.Shard(i)
+		shards[i] = logtypes.Shard(i)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
@@ -139,7 +140,7 @@ func (f *fleet) query(t *testing.T, n int) (missing []order.Shard, took time.Dur
 
 func TestEachShardCountsOnceWhateverFails(t *testing.T) {
 	for seed := range uint64(150) {
-		bubble.Test(t, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			f := newFleet(t, []int{1, 2, 3, 10, 70}[seed%5])
 			f.usual = time.Duration(rng.IntN(2)) * work
@@ -151,7 +152,7 @@ func TestEachShardCountsOnceWhateverFails(t *testing.T) {
 				}
 			}
 			for range rng.IntN(3) {
-				f.lost[order.Shard(rng.IntN(256))] = true
+				f.lost[logtypes.Shard(rng.IntN(256))] = true
 			}
 			for range 3 {
 				missing, _ := f.query(t, 256)
@@ -167,7 +168,7 @@ func TestEachShardCountsOnceWhateverFails(t *testing.T) {
 // constants, so that raising one of those fails a test.
 func TestOneBadNodeCostsLittleTime(t *testing.T) {
 	for _, m := range []mood{dead, paused, sluggish, cutFromLog} {
-		bubble.Test(t, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
 			f := newFleet(t, 3)
 			f.usual, f.moods["q1"] = work, m
 			for i := range 100 {
@@ -184,7 +185,7 @@ func TestOneBadNodeCostsLittleTime(t *testing.T) {
 }
 
 func TestAClusterThatIsSlowAllOverHardlyHedges(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
 		f.usual, f.moods["q0"], f.moods["q1"] = work, sluggish, sluggish
 		for range 1000 {
@@ -197,7 +198,7 @@ func TestAClusterThatIsSlowAllOverHardlyHedges(t *testing.T) {
 }
 
 func TestAPausedNodeIsAvoidedUntilItAnswers(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
 		f.moods["q1"] = paused
 		if _, took := f.query(t, 64); took > 150*time.Millisecond+work {
@@ -211,36 +212,39 @@ func TestAPausedNodeIsAvoidedUntilItAnswers(t *testing.T) {
 		f.moods["q1"] = healthy
 		f.query(t, 64)
 		f.asked.Store(0)
-		if f.query(t, 64); f.asked.Load() != 2 {
+		f.query(t, 64)
+		if f.asked.Load() != 2 {
 			t.Errorf("%d nodes were asked after the recovery", f.asked.Load())
 		}
 	})
 }
 
 func TestAnUnreadableShardIsNamedWithinThePatience(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t, 5)
 		f.lost[7] = true
-		if missing, took := f.query(t, 64); !slices.Equal(missing, []order.Shard{7}) || took > patience {
+		if missing, took := f.query(t, 64); !slices.Equal(missing, []logtypes.Shard{7}) || took > readTimeout {
 			t.Errorf("missing %v after %v", missing, took)
 		}
 	})
 }
 
 func TestALongScanIsNotDoneTwice(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
 		f.moods["q0"], f.moods["q1"] = sluggish, sluggish
-		if f.query(t, 64); f.asked.Load() != 2 {
+		f.query(t, 64)
+		if f.asked.Load() != 2 {
 			t.Errorf("%d tries", f.asked.Load())
 		}
 	})
 }
 
 func TestAWideQueryGoesDownATreePastASlowNode(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t, 1500)
-		if f.query(t, 8192); f.askedByRoot.Load() > maxDirect || f.pings.Load() > 0 {
+		f.query(t, 8192)
+		if f.askedByRoot.Load() > maxDirect || f.pings.Load() > 0 {
 			t.Errorf("the root asked %d nodes, and %d were pinged", f.askedByRoot.Load(), f.pings.Load())
 		}
 		synctest.Wait()
@@ -252,17 +256,17 @@ func TestAWideQueryGoesDownATreePastASlowNode(t *testing.T) {
 }
 
 func TestAnUnreadableShardIsNamedThoughTheOnlyOtherNodeIsPaused(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
 		f.usual, f.moods["q1"] = work, paused
-		var own order.Shard
+		var own logtypes.Shard
 		for f.peers["q0"].table.Load().Rank(own)[0].Name != "q0" {
 			own++
 		}
 		f.lost[own] = true
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), readTimeout)
 		defer cancel()
-		if _, missing, err := f.gather(ctx, "q0", false, []order.Shard{own}); len(missing) != 1 {
+		if _, missing, err := f.gather(ctx, "q0", false, []logtypes.Shard{own}); len(missing) != 1 {
 			t.Errorf("missing %v: %v", missing, err)
 		}
 	})

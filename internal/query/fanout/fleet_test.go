@@ -8,8 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/bubble"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/place"
 )
 
@@ -19,12 +19,12 @@ const fleetSize, widest = 1500, 8192
 // delayed as told. It returns who read each shard, and who relayed.
 func (f *fleet) readers(t *testing.T, delay func(Try) time.Duration) (readers [widest]string, relays []string, took time.Duration) {
 	type reading struct {
-		shard order.Shard
+		shard logtypes.Shard
 		node  string
 	}
 	var mu sync.Mutex
-	var gather func(ctx context.Context, from string, direct bool, shards []order.Shard) ([]reading, []order.Shard, error)
-	ask := func(ctx context.Context, try Try) (read []reading, failed []order.Shard, err error) {
+	var gather func(ctx context.Context, from string, direct bool, shards []logtypes.Shard) ([]reading, []logtypes.Shard, error)
+	ask := func(ctx context.Context, try Try) (read []reading, failed []logtypes.Shard, err error) {
 		if f.moods[try.Node.Name] == dead {
 			return nil, nil, ErrNodeFailed
 		}
@@ -39,13 +39,13 @@ func (f *fleet) readers(t *testing.T, delay func(Try) time.Duration) (readers [w
 		mu.Unlock()
 		return gather(ctx, try.Node.Name, true, try.Shards)
 	}
-	gather = func(ctx context.Context, from string, direct bool, shards []order.Shard) ([]reading, []order.Shard, error) {
-		result, err := Gather(ctx, f.peers[from], Query[[]reading]{Ask: ask, Patience: patience, Usual: f.usual, Direct: direct}, shards)
+	gather = func(ctx context.Context, from string, direct bool, shards []logtypes.Shard) ([]reading, []logtypes.Shard, error) {
+		result, err := Gather(ctx, f.peers[from], Query[[]reading]{Ask: ask, ReadTimeout: readTimeout, Usual: f.usual, Direct: direct}, shards)
 		return slices.Concat(result.Replies...), result.Missing, err
 	}
-	shards := make([]order.Shard, widest)
+	shards := make([]logtypes.Shard, widest)
 	for i := range shards {
-		shards[i] = order.Shard(i)
+		shards[i] = logtypes.Shard(i)
 	}
 	began := time.Now()
 	read, missing, err := gather(t.Context(), "q0", false, shards)
@@ -63,7 +63,7 @@ func (f *fleet) readers(t *testing.T, delay func(Try) time.Duration) (readers [w
 func prompt(Try) time.Duration { return work }
 
 func TestATenthOf1500NodesTakeOrLeaveATenthOfTheShards(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t, fleetSize+fleetSize/10)
 		use := func(members []place.Node) {
 			table := place.NewTable(members)
@@ -81,7 +81,8 @@ func TestATenthOf1500NodesTakeOrLeaveATenthOfTheShards(t *testing.T) {
 					moved++
 				}
 			}
-			if last = now; moved < widest*7/100 || moved > widest*12/100 {
+			last = now
+			if moved < widest*7/100 || moved > widest*12/100 {
 				t.Errorf("%s moved %d of %d shards", what, moved, widest)
 			}
 			t.Logf("%s moved %d of %d shards", what, moved, widest)
@@ -97,7 +98,7 @@ func TestATenthOf1500NodesTakeOrLeaveATenthOfTheShards(t *testing.T) {
 
 // Time is virtual here, so the waits are exact.
 func TestNoQueryWaitsForASlowRelay(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
 		const slowness = 10 * time.Second
 		f := newFleet(t, fleetSize)
 		_, relays, usual := f.readers(t, prompt)

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/place"
 )
 
@@ -31,7 +31,7 @@ const (
 	// slow all over does not double its own load.
 	triesPerHedge = 100
 	maxAllowance  = 10 * triesPerHedge
-	// reserve is the part of the allowance that early races leave alone.
+	// reserve is the part of the allowance that early hedges leave alone.
 	reserve = maxAllowance / 2
 )
 
@@ -40,22 +40,24 @@ type pulse int
 
 const (
 	beating pulse = iota
-	// A quiet node may only be busy, so racing it comes out of the allowance.
+	// A quiet node may only be busy, so hedging against it comes out of the allowance.
 	quiet
-	// A silent one is raced whatever that costs, and gets no new tries.
+	// A silent one is hedged against whatever that costs, and gets no new tries.
 	silent
 )
 
 // Peers is what one node knows about the others. It has no heartbeat: a node is
 // pinged only while a query waits for it or would like to use it.
 type Peers struct {
-	// Busy, if set before the first query, stops the racing of slow nodes while it is true.
+	// Busy, if set before the first query, stops hedging against slow nodes while it is true.
 	Busy func() bool
 
 	self  place.Node
 	born  time.Time
 	ping  func(ctx context.Context, addr string) error
 	table atomic.Pointer[place.Table]
+	// restarted is set if this node had views before it started.
+	restarted atomic.Bool
 
 	hedges, hedgesWon, failovers atomic.Int64
 
@@ -100,12 +102,12 @@ func (p *Peers) SetMembers(members []place.Node) {
 func (p *Peers) SetOverrides(o place.Overrides) { p.table.Store(p.table.Load().WithOverrides(o)) }
 
 // Assigned reports whether this node is the first or second choice for a shard.
-func (p *Peers) Assigned(s order.Shard) bool {
+func (p *Peers) Assigned(s logtypes.Shard) bool {
 	ranked := p.table.Load().Rank(s)
 	return slices.ContainsFunc(ranked[:min(2, len(ranked))], func(n *place.Node) bool { return n.Name == p.self.Name })
 }
 
-// Counts are since the start: second tries that raced a first, those of them
+// Counts are since the start: hedges, those of them
 // that won, and tries that failed by their node's fault.
 type Counts struct{ Hedges, HedgesWon, Failovers int64 }
 
@@ -165,7 +167,8 @@ func (p *Peers) probe(n *place.Node, h *health, every time.Duration) {
 	if h.pinging || time.Since(h.pinged) < every {
 		return
 	}
-	if h.pinging, h.pinged, h.late = true, time.Now(), 0; h.down {
+	h.pinging, h.pinged, h.late = true, time.Now(), 0
+	if h.down {
 		p.missed[n.Addr] = h
 	}
 	go func() {
@@ -215,7 +218,7 @@ func (p *Peers) spend(early bool) bool {
 	return true
 }
 
-// hedgeWon takes in that a try, begun at that time, has lost its race.
+// hedgeWon takes in that a try, begun at that time, has lost to its hedge.
 func (p *Peers) hedgeWon(loser *place.Node, began time.Time, byFar bool) {
 	p.hedgesWon.Add(1)
 	if !byFar {
@@ -228,12 +231,13 @@ func (p *Peers) hedgeWon(loser *place.Node, began time.Time, byFar bool) {
 	if h.pulse() == quiet {
 		h.down = true // until the ping is answered
 	}
-	// One hiccup loses all the races under way. They count as one, since shunning
+	// One hiccup lets all the hedges under way win. They count as one, since shunning
 	// moves all of the node's work to cold caches.
 	if began.Before(h.lastOutrun) {
 		return
 	}
-	if h.outrun, h.lastOutrun = h.outrun+1, time.Now(); h.outrun >= maxOutrun {
+	h.outrun, h.lastOutrun = h.outrun+1, time.Now()
+	if h.outrun >= maxOutrun {
 		h.shunnedUntil = time.Now().Add(shunFor)
 	}
 }

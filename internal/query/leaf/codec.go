@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/value"
-	"github.com/lanternwatch/shardlog/internal/wire"
 )
 
 // Append encodes the request.
@@ -20,17 +21,24 @@ func (q *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUvarint(dst, q.Dataset.Tenant)
 	dst = wire.AppendString(dst, q.Dataset.Name)
 	dst = appendShards(dst, q.Shards)
-	dst = wire.AppendVarint(dst, q.Patience)
+	dst = wire.AppendVarint(dst, q.ReadTimeout)
 	dst = wire.AppendBool(dst, q.Relay)
 	dst = wire.AppendVarint(dst, q.Usual)
-	dst = wire.AppendBool(dst, q.Lead)
-	dst = wire.AppendString(dst, q.Leader)
+	dst = wire.AppendBool(dst, q.Hedge)
+	dst = wire.AppendBool(dst, q.Root)
+	dst = wire.AppendString(dst, q.RootAddr)
+	dst = appendHold(dst, &q.Hold)
 	dst = wire.AppendString(dst, q.SQL)
+	dst = wire.AppendUvarint(dst, len(q.Resolved))
+	for written, field := range q.Resolved {
+		dst = wire.AppendString(wire.AppendString(dst, written), field)
+	}
 	dst = wire.AppendVarint(dst, q.Now)
 	dst = wire.AppendVarint(dst, q.MemoryBytes)
 	dst = wire.AppendBool(dst, q.NoResultCache)
 	dst = wire.AppendBool(dst, q.Finish)
 	dst = wire.AppendBool(dst, q.IfWhole)
+	dst = wire.AppendBool(dst, q.ListOnly)
 	return appendValues(q.Ask.Append(dst), q.Params)
 }
 
@@ -41,21 +49,25 @@ func DecodeRequest(b []byte) (*Request, error) {
 		Op:            Op(r.Byte()),
 		Dataset:       shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()},
 		Shards:        readShards(r),
-		Patience:      time.Duration(r.Varint()),
+		ReadTimeout:   time.Duration(r.Varint()),
 		Relay:         r.Bool(),
 		Usual:         time.Duration(r.Varint()),
-		Lead:          r.Bool(),
-		Leader:        r.Text(),
+		Hedge:         r.Bool(),
+		Root:          r.Bool(),
+		RootAddr:      r.Text(),
+		Hold:          readHold(r),
 		SQL:           r.Text(),
+		Resolved:      readNames(r),
 		Now:           r.Varint(),
 		MemoryBytes:   r.Varint(),
 		NoResultCache: r.Bool(),
 		Finish:        r.Bool(),
 		IfWhole:       r.Bool(),
+		ListOnly:      r.Bool(),
 		Ask:           engine.ReadAsk(r),
 		Params:        readValues(r, 0),
 	}
-	if q.Op > Expect {
+	if q.Op > Mention {
 		r.Fail()
 	}
 	return q, r.Done()
@@ -70,15 +82,21 @@ func (p *Reply) Append(dst []byte, plan *sql.Plan, ask engine.Ask) ([]byte, erro
 		dst = wire.AppendUvarint(dst, s.Position)
 		dst = wire.AppendUvarint(dst, s.Expiry.Position)
 		dst = wire.AppendVarint(dst, s.Expiry.Before)
+		dst = wire.AppendBool(dst, s.Holder != nil)
+		if s.Holder != nil {
+			dst = wire.AppendString(wire.AppendString(dst, s.Holder.Name), s.Holder.Addr)
+		}
 	}
 	dst = appendShards(dst, p.Failed)
-	if dst = wire.AppendBool(dst, p.Home != nil); p.Home != nil {
+	dst = wire.AppendBool(dst, p.Home != nil)
+	if p.Home != nil {
 		dst = wire.AppendUvarint(dst, p.Home.Position)
 		dst = wire.AppendBool(dst, p.Home.Exists)
 		dst = wire.AppendUvarint(dst, p.Home.Span)
 		dst = wire.AppendUvarint(dst, p.Home.Width)
 		dst = wire.AppendBool(dst, p.Home.Autoscale)
 		dst = wire.AppendVarint(dst, p.Home.Retention)
+		dst = wire.AppendVarint(dst, p.Home.EraseWithin)
 	}
 	for _, n := range []int64{p.Contents.Blocks, p.Contents.Bytes, p.Contents.Rows,
 		p.Stats.RowsScanned, p.Stats.BlocksScanned, p.Stats.BlocksCached} {
@@ -92,10 +110,13 @@ func (p *Reply) Append(dst []byte, plan *sql.Plan, ask engine.Ask) ([]byte, erro
 	for _, known := range p.Known {
 		dst = append(dst, byte(known))
 	}
-	if dst = wire.AppendBool(dst, p.Result != nil); p.Result != nil {
+	dst = scan.AppendSnapshots(dst, p.Listed)
+	dst = wire.AppendBool(dst, p.Result != nil)
+	if p.Result != nil {
 		return appendResult(dst, p.Result), nil
 	}
-	if dst = wire.AppendBool(dst, p.Partial != nil); p.Partial != nil {
+	dst = wire.AppendBool(dst, p.Partial != nil)
+	if p.Partial != nil {
 		return p.Partial.Append(dst, ask)
 	}
 	return dst, nil
@@ -111,15 +132,19 @@ func DecodeReply(b []byte, plan *sql.Plan) (p *Reply, partial []byte, err error)
 	p = &Reply{Read: make([]Reading, r.Count(4))}
 	for i := range p.Read {
 		p.Read[i] = Reading{
-			Shard: order.Shard(r.Uvarint32()), Position: order.Position(r.Uvarint()),
-			Expiry: shard.Expiry{Position: order.Position(r.Uvarint()), Before: order.Time(r.Varint())},
+			Shard: logtypes.Shard(r.Uvarint32()), Position: logtypes.Position(r.Uvarint()),
+			Expiry: shard.Expiry{Position: logtypes.Position(r.Uvarint()), Before: logtypes.Time(r.Varint())},
+		}
+		if r.Bool() {
+			p.Read[i].Holder = &place.Node{Name: r.Text(), Addr: r.Text()}
 		}
 	}
 	p.Failed = readShards(r)
 	if r.Bool() {
 		p.Home = &Home{
-			Position: order.Position(r.Uvarint()), Exists: r.Bool(), Span: r.Uvarint32(),
+			Position: logtypes.Position(r.Uvarint()), Exists: r.Bool(), Span: r.Uvarint32(),
 			Width: shard.Width(r.Uvarint32()), Autoscale: r.Bool(), Retention: time.Duration(r.Varint()),
+			EraseWithin: time.Duration(r.Varint()),
 		}
 	}
 	p.Contents = Contents{Blocks: r.Varint(), Bytes: r.Varint(), Rows: r.Varint()}
@@ -130,6 +155,7 @@ func DecodeReply(b []byte, plan *sql.Plan) (p *Reply, partial []byte, err error)
 	for range r.Count(1) {
 		p.Known = append(p.Known, shard.Types(r.Byte()))
 	}
+	p.Listed = scan.ReadSnapshots(r)
 	if finished := r.Bool(); finished {
 		p.Result = readResult(r)
 	} else if r.Bool() {
@@ -208,7 +234,30 @@ func fingerprint(plan *sql.Plan) []byte {
 	return wire.AppendUint64(wire.AppendUint64(dst, uint64(plan.Range.Min)), uint64(plan.Range.Max))
 }
 
-func appendShards(dst []byte, shards []order.Shard) []byte {
+func appendHold(dst []byte, h *Hold) []byte {
+	dst = wire.AppendBool(dst, h.IsSet())
+	if !h.IsSet() {
+		return dst
+	}
+	dst = wire.AppendUvarint(append(dst, h.ID[:]...), len(h.Datasets))
+	for _, name := range h.Datasets {
+		dst = wire.AppendString(dst, name)
+	}
+	return dst
+}
+
+func readHold(r *wire.Reader) (h Hold) {
+	if !r.Bool() {
+		return h
+	}
+	copy(h.ID[:], r.Raw(len(h.ID)))
+	for range r.Count(1) {
+		h.Datasets = append(h.Datasets, r.Text())
+	}
+	return h
+}
+
+func appendShards(dst []byte, shards []logtypes.Shard) []byte {
 	dst = wire.AppendUvarint(dst, len(shards))
 	for _, s := range shards {
 		dst = wire.AppendUvarint(dst, s)
@@ -216,9 +265,20 @@ func appendShards(dst []byte, shards []order.Shard) []byte {
 	return dst
 }
 
-func readShards(r *wire.Reader) (shards []order.Shard) {
+func readShards(r *wire.Reader) (shards []logtypes.Shard) {
 	for range r.Count(1) {
-		shards = append(shards, order.Shard(r.Uvarint32()))
+		shards = append(shards, logtypes.Shard(r.Uvarint32()))
 	}
 	return shards
+}
+
+func readNames(r *wire.Reader) (names map[string]string) {
+	for range r.Count(2) {
+		if names == nil {
+			names = map[string]string{}
+		}
+		written := r.Text()
+		names[written] = r.Text()
+	}
+	return names
 }

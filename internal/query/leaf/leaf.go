@@ -13,13 +13,13 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/budget"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
-	"github.com/lanternwatch/shardlog/internal/query/sched"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -29,9 +29,10 @@ import (
 const maxRenewals = 3
 
 // Scanner turns snapshots into a partial result. How it avoids scanning events
-// twice is its own affair, so long as the result is that of exactly those views.
+// twice is its own affair, so long as the result is that of exactly those snapshots,
+// or of the later ones that it returns.
 type Scanner interface {
-	Scan(ctx context.Context, job *scan.Job, views []scan.View) (scan.Result, error)
+	Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) (scan.Result, error)
 }
 
 // Config is what a Leaf needs.
@@ -39,10 +40,10 @@ type Config struct {
 	Layout  shard.Layout
 	Log     log.Log
 	Shards  *replay.Reader
-	Cache   *cache.Cache
+	Cache   *blockcache.Cache
 	Scanner Scanner
 	// Assigned reports whether a shard is likely to be asked of this node again.
-	Assigned func(order.Shard) bool
+	Assigned func(logtypes.Shard) bool
 	Hurry    bool
 }
 
@@ -53,15 +54,16 @@ type Leaf struct {
 	complain rate.Sometimes
 
 	rescans, unreadable atomic.Int64
+	holds               holds
 
 	mu sync.Mutex
 	// asked has the shards being followed, and when each was last asked for.
-	asked map[order.Shard]time.Time
+	asked map[logtypes.Shard]time.Time
 }
 
 // New returns a leaf that follows no shard yet. The caller must Run it.
 func New(cfg Config, logger *slog.Logger) *Leaf {
-	return &Leaf{cfg: cfg, logger: logger, complain: rate.Sometimes{Interval: time.Second}, asked: map[order.Shard]time.Time{}}
+	return &Leaf{cfg: cfg, logger: logger, complain: rate.Sometimes{Interval: time.Second}, asked: map[logtypes.Shard]time.Time{}}
 }
 
 // Rescans counts the scans that were begun again because of an unreadable block.
@@ -70,11 +72,12 @@ func (l *Leaf) Rescans() int64 { return l.rescans.Load() }
 // Unreadable counts the shards that replies have listed as failed.
 func (l *Leaf) Unreadable() int64 { return l.unreadable.Load() }
 
-// Means are what a request is done with. Plan is needed only for a Scan.
-type Means struct {
-	Plan   *sql.Plan
-	CPU    *sched.Job
-	Memory *budget.Account
+// Resources are what a request is done with. Plan is needed only for a Scan.
+type Resources struct {
+	Plan     *sql.Plan
+	CPU      *sched.Job
+	Memory   *budget.Account
+	Spreader scan.Spreader
 }
 
 // visit is one call to Serve.
@@ -87,32 +90,38 @@ type visit struct {
 
 // Serve reads each of the request's shards from one snapshot, which covers all
 // that was committed before the call, or else lists the shard as failed.
-func (l *Leaf) Serve(ctx context.Context, req *Request, means Means) (*Reply, error) {
+func (l *Leaf) Serve(ctx context.Context, req *Request, resources Resources) (*Reply, error) {
 	v := &visit{Leaf: l, req: req}
 	defer func() {
 		for _, s := range v.held {
 			s.Release()
 		}
 	}()
-	views, err := v.snapshots(ctx, req.Shards)
+	snapshots, err := v.snapshots(ctx, req.Shards)
 	if home := v.reply.Home; req.IfWhole && home != nil && int(home.Span) != len(req.Shards) {
 		return &Reply{Home: home}, err
 	}
-	if err == nil && req.Op == Scan {
-		views, err = v.scan(ctx, views, means)
+	switch {
+	case err != nil || req.Op != Scan:
+	case req.ListOnly:
+		v.list(snapshots, resources.Plan)
+	default:
+		snapshots, err = v.scan(ctx, snapshots, resources)
 	}
 	if err != nil {
 		return nil, err
 	}
 	reply := v.reply
-	reply.Read = make([]Reading, len(views))
-	for i := range views {
-		reply.Read[i] = Reading{views[i].Shard, views[i].Position, views[i].Expiry}
+	reply.Read = make([]Reading, len(snapshots))
+	for i := range snapshots {
+		reply.Read[i] = Reading{Shard: snapshots[i].Shard, Position: snapshots[i].Position, Expiry: snapshots[i].Expiry}
 		if req.Op == Describe {
-			reply.Contents.addBlocks(views[i].Blocks)
+			reply.Contents.addBlocks(snapshots[i].Blocks)
+		} else {
+			reply.Contents.Blocks += int64(len(snapshots[i].Blocks))
 		}
-		if req.Op == Describe || req.Op == Scan && means.Plan.Star {
-			for _, f := range views[i].Fields {
+		if req.Op == Describe || req.Op == Scan && resources.Plan.Star {
+			for _, f := range snapshots[i].Fields {
 				reply.Contents.addField(f.Name, f.Types)
 			}
 		}
@@ -120,47 +129,69 @@ func (l *Leaf) Serve(ctx context.Context, req *Request, means Means) (*Reply, er
 	return &reply, nil
 }
 
-// scan fills in the partial result, and returns the views that it is of.
-func (v *visit) scan(ctx context.Context, views []scan.View, means Means) ([]scan.View, error) {
+// scan fills in the partial result, and returns the snapshots that it is of.
+func (v *visit) scan(ctx context.Context, snapshots []scan.Snapshot, resources Resources) ([]scan.Snapshot, error) {
 	job := &scan.Job{
-		Dataset: v.req.Dataset, Plan: means.Plan, CPU: means.CPU, Memory: means.Memory,
-		Patience: v.req.Patience, NoResultCache: v.req.NoResultCache,
+		Dataset: v.req.Dataset, Plan: resources.Plan, CPU: resources.CPU, Memory: resources.Memory,
+		ReadTimeout: v.req.ReadTimeout, NoResultCache: v.req.NoResultCache, Spreader: resources.Spreader,
+		Held: v.req.Hold.IsSet(), Hedge: v.req.Hedge,
 	}
 	// Each round ends the loop, fails a shard, or uses up a renewal.
 	for round := 0; ; round++ {
-		result, err := v.cfg.Scanner.Scan(ctx, job, views)
+		result, err := v.cfg.Scanner.Scan(ctx, job, snapshots)
 		if err != nil {
 			return nil, err
 		}
 		if len(result.Failures) == 0 {
 			v.reply.Partial, v.reply.Stats = result.Partial, result.Stats
-			for _, name := range means.Plan.Named {
-				v.reply.Known = append(v.reply.Known, fieldTypes(views, name))
+			if result.Snapshots != nil {
+				snapshots = result.Snapshots
 			}
-			return views, nil
+			v.noteKnown(snapshots, resources.Plan)
+			return snapshots, nil
 		}
 		v.rescans.Add(1)
 		renewed, err := v.renew(ctx, result.Failures, round < maxRenewals)
 		if err != nil {
 			return nil, err
 		}
-		views = slices.DeleteFunc(views, func(w scan.View) bool { return result.Failures[w.Shard].Err != nil })
-		views = append(views, renewed...)
+		snapshots = slices.DeleteFunc(snapshots, func(w scan.Snapshot) bool { return result.Failures[w.Shard].Err != nil })
+		snapshots = append(snapshots, renewed...)
 	}
 }
 
-func fieldTypes(views []scan.View, name string) (types shard.Types) {
-	for i := range views {
-		types |= views[i].FieldTypes(name)
+// list fills in the blocks that a scan would read.
+func (v *visit) list(snapshots []scan.Snapshot, plan *sql.Plan) {
+	for _, s := range snapshots {
+		s.Dataset = s.Excerpt(slices.Collect(s.BlocksBetween(plan.Range.Min, plan.Range.Max)))
+		v.reply.Listed = append(v.reply.Listed, s)
+	}
+	v.noteKnown(snapshots, plan)
+}
+
+func (v *visit) noteKnown(snapshots []scan.Snapshot, plan *sql.Plan) {
+	for _, name := range plan.Named {
+		v.reply.Known = append(v.reply.Known, fieldTypes(snapshots, name))
+	}
+}
+
+func fieldTypes(snapshots []scan.Snapshot, name string) (types shard.Types) {
+	object, isObject := sql.DerivedOf(name)
+	for i := range snapshots {
+		if isObject {
+			types |= snapshots[i].FieldTypes(object.Argument) | snapshots[i].MemberTypes(object.Argument)
+			continue
+		}
+		types |= snapshots[i].FieldTypes(name)
 	}
 	return types
 }
 
-// renew returns newer views of the shards whose missing block has since been
+// renew returns newer snapshots of the shards whose missing block has since been
 // replaced, and fails the others. A snapshot's blocks are collected only if this
 // node's pin was evicted, as after a long pause.
-func (v *visit) renew(ctx context.Context, failures map[order.Shard]scan.Failure, allowed bool) ([]scan.View, error) {
-	var collected []order.Shard
+func (v *visit) renew(ctx context.Context, failures map[logtypes.Shard]scan.Failure, allowed bool) ([]scan.Snapshot, error) {
+	var collected []logtypes.Shard
 	for s, f := range failures {
 		if allowed && errors.Is(f.Err, blob.ErrNotFound) {
 			collected = append(collected, s)
@@ -168,8 +199,8 @@ func (v *visit) renew(ctx context.Context, failures map[order.Shard]scan.Failure
 			v.fail(s, f.Err)
 		}
 	}
-	views, err := v.snapshots(ctx, collected)
-	return slices.DeleteFunc(views, func(w scan.View) bool {
+	snapshots, err := v.snapshots(ctx, collected)
+	return slices.DeleteFunc(snapshots, func(w scan.Snapshot) bool {
 		f := failures[w.Shard]
 		if w.Block(f.Block) == nil {
 			return false
@@ -179,7 +210,7 @@ func (v *visit) renew(ctx context.Context, failures map[order.Shard]scan.Failure
 	}), err
 }
 
-func (v *visit) fail(s order.Shard, why error) {
+func (v *visit) fail(s logtypes.Shard, why error) {
 	v.reply.Failed = append(v.reply.Failed, s)
 	v.unreadable.Add(1)
 	v.complain.Do(func() { v.logger.Warn("cannot read a shard", "shard", s, "dataset", v.req.Dataset, "error", why) })

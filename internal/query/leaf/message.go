@@ -3,11 +3,12 @@ package leaf
 import (
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/value"
 )
 
 // Op is what a request wants besides positions and the home shard's standing.
@@ -18,31 +19,34 @@ const (
 	Describe Op = iota
 	// Scan wants a query's partial result.
 	Scan
-	// Mention and Expect want no reply. They say that a Scan like this one may come,
-	// and Expect that it is large enough to prepare for even so.
+	// Mention wants no reply. It says that a Scan like this one may come.
 	Mention
-	Expect
 )
 
 // Request asks about some shards of one dataset.
 type Request struct {
 	Op      Op
 	Dataset shard.DatasetID
-	Shards  []order.Shard
-	// Patience is how long to wait for the log or a blob before failing a shard.
-	Patience time.Duration
+	Shards  []logtypes.Shard
+	// ReadTimeout is how long to wait for the log or a blob before failing a shard.
+	ReadTimeout time.Duration
 	// Relay asks the node to pass the request on, and Usual is for it to hedge by.
 	Relay bool
 	Usual time.Duration
-	// Lead asks a relay to gather as a coordinator would, and in its own numbers.
-	// Leader is its address, which goes on to the nodes that it asks.
-	Lead   bool
-	Leader string
+	// Hedge says that another node was asked first, and may yet reply.
+	Hedge bool
+	// Root asks a relay to be the root of the merge: to gather as a coordinator would, and in its own numbers.
+	// RootAddr is its address, which goes on to the nodes that it asks.
+	Root     bool
+	RootAddr string
+	Hold     Hold
 
-	// The rest is for Scan. Every node plans the query anew from the first three.
-	SQL    string
-	Params []value.Value
-	Now    int64
+	// The rest is for Scan. Every node plans the query anew from the first four.
+	SQL string
+	// Resolved is the coordinator's decision on names that the dataset's qualifies.
+	Resolved map[string]string
+	Params   []value.Value
+	Now      int64
 	// MemoryBytes is the query's limit on each node, or zero for the default.
 	MemoryBytes   int64
 	NoResultCache bool
@@ -52,6 +56,9 @@ type Request struct {
 	// IfWhole says to scan only if Shards prove to be all of the dataset's.
 	// Otherwise the reply is good for its Home alone.
 	IfWhole bool
+	// ListOnly wants the snapshots in place of their partial result. Their blobs are
+	// sure to be there for only as long as Hold lasts.
+	ListOnly bool
 	// Ask is how the partial result is to be encoded.
 	Ask engine.Ask
 }
@@ -60,18 +67,20 @@ type Request struct {
 // those in Failed.
 type Reply struct {
 	Read   []Reading
-	Failed []order.Shard
+	Failed []logtypes.Shard
 	// Home is set if the dataset's home shard was asked for and its log could be
 	// read, even if its blocks could not.
 	Home *Home
 
-	// Contents is for Describe, and its Fields also for a SELECT *.
+	// Contents is for Describe, its Blocks also for a Scan, and its Fields for a SELECT *.
 	Contents Contents
 
 	// Partial is nil if no block had anything to add.
 	Partial *engine.Partial
 	// Result takes the place of Partial in a reply that IsWhole.
 	Result *engine.Result
+	// Listed takes its place for ListOnly. It has an excerpt of each snapshot in Read.
+	Listed []scan.Snapshot
 	// Known has, for each of the plan's Named fields, the types that the shards know it by.
 	Known []shard.Types
 	Stats scan.Stats
@@ -85,19 +94,22 @@ func (r *Reply) IsWhole() bool {
 
 // Reading says where a shard was read.
 type Reading struct {
-	Shard    order.Shard
-	Position order.Position
+	Shard    logtypes.Shard
+	Position logtypes.Position
 	Expiry   shard.Expiry
+	// Holder is the node that read it, if the request had a Hold. Whoever asked that node fills it in.
+	Holder *place.Node
 }
 
 // Home is what the home shard says about the whole dataset.
 type Home struct {
-	Position  order.Position
-	Exists    bool
-	Span      uint32
-	Width     shard.Width
-	Autoscale bool
-	Retention time.Duration
+	Position    logtypes.Position
+	Exists      bool
+	Span        uint32
+	Width       shard.Width
+	Autoscale   bool
+	Retention   time.Duration
+	EraseWithin time.Duration
 }
 
 // Contents sums up live blocks.
@@ -124,6 +136,7 @@ func (h *Home) Later(other *Home) *Home {
 // Absorb takes in a reply for other shards, all but its results and its Failed.
 func (r *Reply) Absorb(other *Reply) {
 	r.Read = append(r.Read, other.Read...)
+	r.Listed = append(r.Listed, other.Listed...)
 	r.Home = r.Home.Later(other.Home)
 	r.Contents.Blocks += other.Contents.Blocks
 	r.Contents.Bytes += other.Contents.Bytes

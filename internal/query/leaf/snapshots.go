@@ -2,12 +2,13 @@ package leaf
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/order"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
-	"github.com/lanternwatch/shardlog/internal/query/sched"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -17,10 +18,10 @@ const retryPause = 50 * time.Millisecond
 
 // attempt is the wait for one shard's snapshot.
 type attempt struct {
-	shard order.Shard
+	shard logtypes.Shard
 	// replaying is set from when the log has answered until the wait ends.
 	replaying atomic.Bool
-	replayed  order.Position // as last seen by the watcher
+	replayed  logtypes.Position // as last seen by the watcher
 
 	snapshot *replay.Snapshot
 	err      error
@@ -29,11 +30,12 @@ type attempt struct {
 // snapshots takes a fresh snapshot of each shard, or fails it. All are asked for
 // at once, so that they share the log's quorum rounds.
 //
-// Patience runs from the last sign of progress. A node with thousands of shards
+// The timeout runs from the last sign of progress. A node with thousands of shards
 // to load, or a long log to replay, is slow but need not refuse. Nor need one that
-// was paused or short of processors: a late look counts for two at most, so the
-// attempts have had many turns before they are given up.
-func (v *visit) snapshots(ctx context.Context, shards []order.Shard) ([]scan.View, error) {
+// was paused or short of processors: a tick of the timer counts as two at most, however
+// late it is, so the attempts have had time to run. That allowance ends when the
+// query's own deadline is near, since naming the shard then tells more than a timeout would.
+func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard) ([]scan.Snapshot, error) {
 	v.Follow(shards)
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
@@ -45,30 +47,32 @@ func (v *visit) snapshots(ctx context.Context, shards []order.Shard) ([]scan.Vie
 			done <- struct{}{}
 		}()
 	}
-	step := max(v.req.Patience/32, time.Millisecond)
+	step := max(v.req.ReadTimeout/32, time.Millisecond)
 	watch := time.NewTimer(step)
 	defer watch.Stop()
+	progressed := time.Now()
 	for left, idle := len(shards), time.Duration(0); left > 0; {
 		select {
 		case <-done:
-			left, idle = left-1, 0
+			left, idle, progressed = left-1, 0, time.Now()
 		case due := <-watch.C:
-			if idle += step + min(sched.Lateness(due), step); v.advancing(attempts) {
-				idle = 0
-			} else if idle >= v.req.Patience {
+			idle += step + min(sched.Lateness(due), step)
+			if v.advancing(attempts) {
+				idle, progressed = 0, time.Now()
+			} else if idle >= v.req.ReadTimeout || time.Since(progressed) >= v.req.ReadTimeout && endsWithin(ctx, 2*v.req.ReadTimeout) {
 				giveUp()
 			}
 			watch.Reset(step)
 		}
 	}
 
-	views := make([]scan.View, 0, len(shards))
+	snapshots := make([]scan.Snapshot, 0, len(shards))
 	home := v.cfg.Layout.Home(v.req.Dataset)
 	for i := range attempts {
 		switch a := &attempts[i]; {
 		case a.err == nil:
 			v.held = append(v.held, a.snapshot)
-			views = append(views, scan.View{Shard: a.shard, Position: a.snapshot.Position, Dataset: a.snapshot.Dataset})
+			snapshots = append(snapshots, scan.SnapshotOf(a.shard, a.snapshot))
 			if a.shard == home {
 				v.reply.Home = homeOf(a.snapshot)
 			}
@@ -76,15 +80,26 @@ func (v *visit) snapshots(ctx context.Context, shards []order.Shard) ([]scan.Vie
 			v.fail(a.shard, a.err)
 		}
 	}
-	return views, context.Cause(ctx)
+	return snapshots, context.Cause(ctx)
+}
+
+func endsWithin(ctx context.Context, d time.Duration) bool {
+	deadline, limited := ctx.Deadline()
+	return limited && time.Until(deadline) < d
 }
 
 // take is where freshness comes from: the log is asked only after the request
 // has arrived, and the snapshot is at or above its answer.
 func (v *visit) take(ctx context.Context, a *attempt) {
-	var committed order.Position
+	// A held snapshot was taken after its statement began, and so is fresh for that.
+	a.snapshot = v.holds.get(v.req, a.shard)
+	if a.snapshot != nil {
+		return
+	}
+	var committed logtypes.Position
 	for {
-		if committed, a.err = v.cfg.Log.Committed(ctx, a.shard); a.err == nil {
+		committed, a.err = v.cfg.Log.Committed(ctx, a.shard)
+		if a.err == nil {
 			break
 		}
 		select {
@@ -94,11 +109,14 @@ func (v *visit) take(ctx context.Context, a *attempt) {
 		}
 	}
 	a.replaying.Store(true)
-	a.snapshot, a.err = v.cfg.Shards.AtLeast(ctx, a.shard, v.req.Dataset, committed)
+	a.snapshot, a.err = v.cfg.Shards.AtLeast(ctx, a.shard, v.req.Dataset, committed, v.req.Hold.Datasets...)
 	a.replaying.Store(false)
+	if a.err == nil && v.req.Hold.IsSet() && slices.Contains(v.req.Hold.Datasets, v.req.Dataset.Name) {
+		v.holds.put(v.req, a.shard, a.snapshot, time.Now().Add(v.HoldLease()))
+	}
 }
 
-// advancing reports whether any replay that is waited for has reached new ground.
+// advancing reports whether any replay that is waited for has reached a higher position.
 func (v *visit) advancing(attempts []attempt) (advanced bool) {
 	for i := range attempts {
 		if a := &attempts[i]; a.replaying.Load() {
@@ -114,6 +132,6 @@ func (v *visit) advancing(attempts []attempt) (advanced bool) {
 func homeOf(s *replay.Snapshot) *Home {
 	return &Home{
 		Position: s.Position, Exists: s.Exists, Span: s.Span,
-		Width: s.Route.To, Autoscale: s.Settings.Autoscale, Retention: s.Settings.Retention,
+		Width: s.Route.To, Autoscale: s.Settings.Autoscale, Retention: s.Settings.Retention, EraseWithin: s.Settings.ErasureBound(),
 	}
 }

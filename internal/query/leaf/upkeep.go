@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/beat"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -21,10 +21,14 @@ const (
 	idleAfter = 30 * time.Minute
 	// strayAfter takes its place for a shard that is served in another's stead.
 	strayAfter = time.Minute
+	// The blocks of a shard that is not followed were read to help another node. Nothing
+	// says when they are deleted, so they go after so many sweeps, or so many without use.
+	helpedSweeps     = 15
+	helpedIdleSweeps = 4
 )
 
 // Follow notes that the shards are wanted, and starts loading any that are new.
-func (l *Leaf) Follow(shards []order.Shard) {
+func (l *Leaf) Follow(shards []logtypes.Shard) {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -38,8 +42,10 @@ func (l *Leaf) Follow(shards []order.Shard) {
 
 // swept is what the last sweep saw of a group.
 type swept struct {
-	changed order.Position
+	changed logtypes.Position
 	used    time.Time
+	// unfollowed counts the sweeps at which its shard was not followed.
+	unfollowed int
 }
 
 // Run drops what is no longer needed, until ctx ends.
@@ -48,12 +54,13 @@ func (l *Leaf) Run(ctx context.Context) {
 	if l.cfg.Hurry {
 		period = hurrySweepEvery
 	}
-	var last map[*cache.Group]swept
+	var last map[*blockcache.Group]swept
 	for {
 		select {
 		case now := <-beat.After(period):
+			l.holds.expire(now)
 			l.unfollowIdle(now)
-			last = l.sweep(now, last)
+			last = l.sweep(now, period, last)
 		case <-ctx.Done():
 			return
 		}
@@ -62,6 +69,9 @@ func (l *Leaf) Run(ctx context.Context) {
 
 func (l *Leaf) unfollowIdle(now time.Time) {
 	for _, s := range l.cfg.Shards.Following() {
+		if l.cfg.Shards.InUse(s) {
+			continue // A long query would lose its blocks with the pin.
+		}
 		l.mu.Lock()
 		idle := now.Sub(l.asked[s])
 		drop := idle > idleAfter || idle > strayAfter && !l.cfg.Assigned(s)
@@ -75,8 +85,8 @@ func (l *Leaf) unfollowIdle(now time.Time) {
 	}
 }
 
-func (l *Leaf) sweep(now time.Time, last map[*cache.Group]swept) map[*cache.Group]swept {
-	next := make(map[*cache.Group]swept, len(last))
+func (l *Leaf) sweep(now time.Time, period time.Duration, last map[*blockcache.Group]swept) map[*blockcache.Group]swept {
+	next := make(map[*blockcache.Group]swept, len(last))
 	for _, g := range l.cfg.Cache.Groups() {
 		was, known := last[g]
 		is := was
@@ -86,13 +96,15 @@ func (l *Leaf) sweep(now time.Time, last map[*cache.Group]swept) map[*cache.Grou
 			is.used = now
 		}
 		var live shard.Dataset
-		var at order.Position
+		var at logtypes.Position
 		followed := l.cfg.Shards.Peek(g.Scope.Shard, func(c *shard.Catalog) {
 			// No block comes or goes between the last record and the snapshots'
 			// positions, which may lie a little beyond it.
 			live, at, is.changed = c.Dataset(g.Scope.Dataset), c.Position, c.Changed
 		})
 		switch {
+		case !followed && is.unfollowed < helpedSweeps && now.Sub(is.used) < helpedIdleSweeps*period:
+			is.unfollowed++
 		case !followed || now.Sub(is.used) > idleAfter:
 			g.Drop()
 		case used || is.changed != was.changed:

@@ -29,7 +29,8 @@ func (m *Map[K, V]) Get(key K) (V, bool) {
 	defer m.mu.Unlock()
 	e, ok := m.young[key]
 	if !ok {
-		if e, ok = m.old[key]; ok {
+		e, ok = m.old[key]
+		if ok {
 			m.put(key, e)
 		}
 	}

@@ -15,7 +15,8 @@ func TestWhatIsUsedStaysAndTheRestIsBounded(t *testing.T) {
 			t.Fatalf("%d entries", n)
 		}
 	}
-	if m.Put(-1, 0, 51); len(m.young) == 0 {
+	m.Put(-1, 0, 51)
+	if len(m.young) == 0 {
 		t.Error("an oversized entry pushed out the others")
 	}
 	if _, ok := m.Get(-1); ok {

@@ -3,35 +3,33 @@ package scan
 import (
 	"context"
 	"fmt"
-	"math/bits"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
-	"github.com/lanternwatch/shardlog/internal/query/shelf"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
+	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 const (
-	// conditionBytes bounds the text of the delete conditions that are kept parsed.
-	conditionBytes = 1 << 20
-	// With more deletes than these to apply to a block, it is cheaper to decode
-	// their column once, and to fetch it without asking its filter.
-	maxSearches = 4
-	maxProbes   = 8
+	// conditionBytes bounds the delete conditions that are kept parsed.
+	conditionBytes = 32 << 20
+	// With more deletes than these to search a block for, their column is fetched without asking its filter.
+	maxProbes = 8
 )
 
 type conditionKey struct {
-	tenant shard.TenantID
-	where  string
+	tenant  shard.TenantID
+	where   string
+	dialect uint8
 }
 
 // hiddenRows is the rows of a block that deletes up to a position hide. It is
 // immutable. Expiry has no part in it, as that only narrows the time range.
 type hiddenRows struct {
-	through order.Position
+	through logtypes.Position
 	count   uint32
 	// few lists the rows by the first delete that hid them, so a list for an
 	// earlier position is the start of this one. many is in its place once they
@@ -50,46 +48,85 @@ func (h *hiddenRows) set(b *shard.Block) engine.RowSet {
 	return h.many.With(int(b.Rows), h.few)
 }
 
-// member describes what is left of a gap's rows.
-func (h *hiddenRows) member(g shelf.Gap) shelf.Member {
-	return shelf.Member{ID: g.Block.ID, Within: g.Within, Whole: g.Whole(), Through: h.through, Rows: g.Block.Rows, Hidden: h.count}
+// hiddenTag has a zero digest, which no other tag has.
+func hiddenTag(through logtypes.Position) blockcache.Tag {
+	return blockcache.Tag{Serial: uint64(through)}
 }
 
-// hiddenTag has a zero digest, which no other tag has.
-func hiddenTag(through order.Position) cache.Tag { return cache.Tag{Serial: uint64(through)} }
-
-// knownHidden returns the cached rows for the longest run of deletes that has
-// them, and the deletes after that run.
-func knownHidden(entry *cache.Block, deletes []shard.Predicate) (*hiddenRows, []shard.Predicate) {
+// recallHidden gives a task the cached rows for the longest run of its deletes that has them, and
+// leaves the deletes after that run pending. A delete whose own rows are wanted is always left pending.
+func (r *run) recallHidden(t *task) {
+	deletes := t.Snapshot.DeletesFor(t.Block)
 	for i, d := range slices.Backward(deletes) {
-		if h, ok := entry.Derived(hiddenTag(d.Position)).(*hiddenRows); ok {
-			return h, deletes[i+1:]
+		if r.findsNewlyHidden && d.Position > t.Snapshot.Position {
+			continue
+		}
+		if h, ok := t.entry.Derived(hiddenTag(d.Position)).(*hiddenRows); ok {
+			t.hidden, t.pending = h, deletes[i+1:]
+			return
 		}
 	}
-	return noneHidden, deletes
+	t.hidden, t.pending = noneHidden, deletes
 }
 
-// applyPending brings t.hidden up to the view's position.
+// hider finds what the task's pending deletes hide.
+func (r *run) hider(t *task) *replay.Hider {
+	return &replay.Hider{Block: t.Block, Vector: t.vector, Criterion: func(d shard.Predicate) (*engine.Criterion, error) {
+		if slices.Contains(t.missed, d.Position) {
+			return nil, nil
+		}
+		return r.criterion(d)
+	}}
+}
+
+// wantsVector reports whether the block's deletion vector should be fetched.
+func (t *task) wantsVector() bool {
+	return (&replay.Hider{Block: t.Block, Vector: t.vector}).WantsVector(t.pending)
+}
+
+// fetchVector ignores a failure, since the block can be searched instead. It asks the
+// store directly, so that a missing vector does not pass for a store that is down.
+func (w *wave) fetchVector(ctx context.Context, t *task) {
+	if t.wantsVector() {
+		ctx, cancel := context.WithTimeout(ctx, w.store.ReadTimeout(int64(t.Block.Vector.Length))/4)
+		defer cancel()
+		t.vector, _ = replay.ReadVector(ctx, w.store.store, t.Snapshot.Shard, t.Block)
+	}
+}
+
+// unsearched yields the pending deletes that the block's columns must be searched for.
+func (t *task) unsearched(yield func(shard.Predicate) bool) {
+	h := replay.Hider{Block: t.Block, Vector: t.vector}
+	for i := range t.pending {
+		if _, saved := h.Saved(&t.pending[i]); !saved && !yield(t.pending[i]) {
+			return
+		}
+	}
+}
+
+// applyPending brings t.hidden up to the snapshot's position.
 func (w *worker) applyPending(ctx context.Context, t *task) error {
 	// Panels come in bunches, so another may have done it since prepare looked.
-	if t.hidden, t.pending = knownHidden(t.entry, t.view.DeletesFor(t.Block)); len(t.pending) == 0 {
+	w.recallHidden(t)
+	if len(t.pending) == 0 {
 		return nil
 	}
-	h, set := *t.hidden, t.hidden.set(t.Block)
+	h := *t.hidden
 	h.few = slices.Clip(h.few)
-	for _, d := range t.pending {
-		before := set
-		var err error
-		if set, err = w.hide(ctx, t, before, d); err != nil {
-			return err
+	set, err := w.hider(t).Hide(ctx, w.source.block(h.set(t.Block)), t.pending, func(d *shard.Predicate, added []uint32) {
+		h.through, h.count = d.Position, h.count+uint32(len(added))
+		if h.count <= maxFew(t.Block) {
+			h.few = append(h.few, added...)
 		}
-		switch count := uint32(set.Count()); {
-		case count > maxFew(t.Block):
-			h.count, h.few, h.many = count, nil, set
-		case count > h.count:
-			h.count, h.few = count, appendAdded(h.few, before, set)
+		if w.findsNewlyHidden && d.Position > t.Snapshot.Position {
+			t.newlyHidden = append(t.newlyHidden, added...)
 		}
-		h.through = d.Position
+	})
+	if err != nil {
+		return err
+	}
+	if h.count > maxFew(t.Block) {
+		h.few, h.many = nil, set
 	}
 	t.entry.Keep(hiddenTag(h.through), &h, 4*cap(h.few)+8*len(h.many))
 	if t.hidden.through != 0 {
@@ -99,28 +136,19 @@ func (w *worker) applyPending(ctx context.Context, t *task) error {
 	return nil
 }
 
-// hide returns the rows that are hidden, with those that a delete matches.
-func (w *worker) hide(ctx context.Context, t *task, hidden engine.RowSet, d shard.Predicate) (engine.RowSet, error) {
-	c, err := w.condition(d)
-	if err != nil || slices.Contains(t.missed, d.Position) {
-		return hidden, err
-	}
-	// A small block's columns are decoded for its queries anyway.
-	if needle, ok := engine.SoleNeedle(c, t.reader.Header()); ok && len(t.pending) <= maxSearches+len(t.missed) && !t.reader.Whole() {
-		rows, err := w.source.find(needle)
-		return hidden.With(int(t.Block.Rows), rows), err
-	}
-	return engine.Hide(ctx, w.source.block(hidden), c)
-}
-
 // probeDeletes lets the delete of a rare string pass over a block without fetching any column.
 func (w *wave) probeDeletes(ctx context.Context, t *task) error {
-	for _, d := range t.pending[:min(len(t.pending), maxProbes)] {
-		c, err := w.condition(d)
-		if err != nil {
+	probes := 0
+	for d := range t.unsearched {
+		probes++
+		if probes > maxProbes {
+			break
+		}
+		c, err := w.criterion(d)
+		if err != nil || c.Condition == nil {
 			continue
 		}
-		needle, ok := engine.SoleNeedle(c, t.reader.Header())
+		needle, ok := engine.SoleNeedle(c.Condition, t.reader.Header())
 		if !ok || t.reader.Has(needle.Column) {
 			continue
 		}
@@ -135,29 +163,35 @@ func (w *wave) probeDeletes(ctx context.Context, t *task) error {
 	return nil
 }
 
-// appendAdded appends the rows that after has and before lacks, in order.
-func appendAdded(rows []uint32, before, after engine.RowSet) []uint32 {
-	for i, word := range after {
-		if before != nil {
-			word &^= before[i]
-		}
-		for ; word != 0; word &= word - 1 {
-			rows = append(rows, uint32(64*i+bits.TrailingZeros64(word)))
-		}
-	}
-	return rows
+func (r *run) criterion(d shard.Predicate) (*engine.Criterion, error) {
+	return r.Criterion(r.Dataset.Tenant, d)
 }
 
-func (r *run) condition(d shard.Predicate) (*sql.Condition, error) {
-	key := conditionKey{r.Dataset.Tenant, d.Where}
-	if c, ok := r.conditions.Get(key); ok {
+// Criterion returns a tenant's delete, ready for a search.
+func (s *Scanner) Criterion(tenant shard.TenantID, d shard.Predicate) (*engine.Criterion, error) {
+	key := conditionKey{tenant, d.Where, d.Meaning.Dialect}
+	if len(d.Meaning.Resolved) > 0 {
+		key.where += fmt.Sprintf("\x00%q", d.Meaning.Resolved)
+	}
+	if c, ok := s.criteria.Get(key); ok {
 		return c, nil
 	}
-	c, err := sql.ParseCondition(d.Where)
+	c, err := replay.Criterion(d)
 	if err != nil {
-		// Not %w: this must not pass for a mistake in the query.
-		return nil, unreadable{fmt.Errorf("the delete at position %d cannot be applied: %v", d.Position, err)}
+		return nil, unreadable{err}
 	}
-	r.conditions.Put(key, c, len(d.Where)+32)
+	s.criteria.Put(key, c, len(d.Where)+c.Bytes())
 	return c, nil
+}
+
+// Condition returns a tenant's delete, parsed. One with a long list is parsed again each time.
+func (s *Scanner) Condition(tenant shard.TenantID, d shard.Predicate) (*sql.Condition, error) {
+	c, err := s.Criterion(tenant, d)
+	if err != nil {
+		return nil, err
+	}
+	if c.Condition != nil {
+		return c.Condition, nil
+	}
+	return replay.Condition(d)
 }

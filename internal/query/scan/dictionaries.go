@@ -1,16 +1,12 @@
 package scan
 
 import (
-	"context"
-	"errors"
-	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/guard"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -18,20 +14,16 @@ import (
 const (
 	// dictionaryOverhead is charged for each, which bounds how many there are.
 	dictionaryOverhead = 4 << 10
-	// Renewing a dictionary erases the values that no kept result has any more, and
-	// makes room in one that is full. Each is looked at every renewalPeriod. One
-	// whose renewal takes over renewalPatience is dropped, with its results. Hurrying
-	// does not shorten that, or a busy node would lose results, and so get busier.
-	renewalPeriod      = 30 * time.Minute
-	hurryRenewalPeriod = 3 * time.Second
-	renewalPatience    = 20 * time.Minute
-	// erasureWatch is how long after a delete it is renewed every time: until the
-	// last block with hidden rows has been rewritten, and its results have gone.
-	erasureWatch = 25 * time.Hour
+	// A value can't be taken out of a dictionary. So one is compacted: an empty one takes its
+	// place, and views move to that with just the values that they still have. It also makes
+	// room in one that is full. Each is looked at every compactionPeriod.
+	compactionPeriod      = 30 * time.Minute
+	hurryCompactionPeriod = 3 * time.Second
+	// erasureWatch is how long after a delete it is compacted every time. Until its views are
+	// repaired, a deleted value may get into the new one too.
+	erasureWatch = 65 * time.Minute
 	// maxLife takes care of retention, and of deletes that this node did not see.
 	maxLife = 6 * time.Hour
-	// abandoned is longer than any repeating query's period.
-	abandoned = 25 * time.Minute
 	// weighEvery is how often all dictionaries are added up.
 	weighEvery = 100 * time.Millisecond
 )
@@ -42,53 +34,43 @@ type dictionaryKey struct {
 }
 
 type dictionary struct {
-	*engine.Dictionary // the latest of its line
-	made, used         time.Time
+	*engine.Dictionary
+	made, used time.Time
 	// deleted is when the dataset last had a delete, as far as is known.
 	deleted time.Time
 	timer   *time.Timer
-	// tended is set from when a renewal falls due until it has succeeded.
-	tended bool
 }
 
 // dictionaries keeps a node's engine.Dictionary values within a budget. Losing
 // one costs time and nothing else.
 type dictionaries struct {
-	budget int64
-	period time.Duration
-	logger *slog.Logger
-	// renewing has a value while one is, which then takes up to twice its room.
-	renewing        chan struct{}
-	bytes           atomic.Int64
-	renewed, failed atomic.Int64
-	// open ends with close, which then waits for tending.
-	open    context.Context
-	stop    context.CancelFunc
-	tending sync.WaitGroup
+	budget             int64
+	period             time.Duration
+	bytes, compactions atomic.Int64
 
 	mu      sync.Mutex
 	all     map[dictionaryKey]*dictionary
 	weighed time.Time
 	full    bool
+	closed  bool
 }
 
-func newDictionaries(budget int64, hurry bool, logger *slog.Logger) *dictionaries {
-	ds := &dictionaries{budget: budget, period: renewalPeriod, logger: logger, renewing: make(chan struct{}, 1), all: map[dictionaryKey]*dictionary{}}
-	if ds.open, ds.stop = context.WithCancel(context.Background()); hurry {
-		ds.period = hurryRenewalPeriod
+func newDictionaries(budget int64, hurry bool) *dictionaries {
+	ds := &dictionaries{budget: budget, period: compactionPeriod, all: map[dictionaryKey]*dictionary{}}
+	if hurry {
+		ds.period = hurryCompactionPeriod
 	}
 	return ds
 }
 
-// close drops all dictionaries for good, and waits for their renewals to stop.
+// close drops all dictionaries for good.
 func (ds *dictionaries) close() {
 	ds.mu.Lock()
-	ds.stop()
+	defer ds.mu.Unlock()
+	ds.closed = true
 	for key := range ds.all {
 		ds.drop(key)
 	}
-	ds.mu.Unlock()
-	ds.tending.Wait()
 }
 
 // Share gives a plan the dataset's dictionaries.
@@ -121,7 +103,7 @@ func (ds *dictionaries) get(key dictionaryKey, now time.Time) *engine.Dictionary
 	}
 	d := ds.all[key]
 	if d == nil {
-		if ds.full || ds.open.Err() != nil || int64(len(ds.all)+1)*dictionaryOverhead > ds.budget {
+		if ds.full || ds.closed || int64(len(ds.all)+1)*dictionaryOverhead > ds.budget {
 			return nil
 		}
 		// Many are made together, and should not fall due together.
@@ -133,92 +115,21 @@ func (ds *dictionaries) get(key dictionaryKey, now time.Time) *engine.Dictionary
 	return d.Dictionary
 }
 
-// tend renews a dictionary if it is due, or drops it.
+// tend compacts a dictionary if that is due.
 func (ds *dictionaries) tend(key dictionaryKey, d *dictionary) {
-	if !ds.due(key, d, time.Now()) {
-		return
-	}
-	defer ds.tending.Done()
-	ctx, cancel := context.WithTimeout(ds.open, renewalPatience)
-	defer cancel()
-	// Whatever the renewal is doing then, it must not put off the erasure.
-	late := context.AfterFunc(ctx, func() { ds.abandon(key, d) })
-	select {
-	case ds.renewing <- struct{}{}:
-		defer func() { <-ds.renewing }()
-	case <-ctx.Done():
-		return
-	}
-	err := guard.Run(func() error { return ds.renew(ctx, key, d) })
-	if bug, ok := errors.AsType[*guard.Panic](err); ok {
-		ds.logger.Error("renewing a dictionary panicked", "error", bug, "stack", string(bug.Stack))
-	} else if ds.open.Err() != nil {
-		return
-	} else if err != nil {
-		ds.logger.Warn("a dictionary was dropped, and the results that used it will be made again", "tenant", key.dataset.Tenant, "error", err)
-	} else if late() {
-		ds.renewed.Add(1)
-		ds.mu.Lock()
-		defer ds.mu.Unlock()
-		d.tended = false
-	}
-}
-
-// due reports whether to renew a dictionary now, and if so adds to ds.tending.
-func (ds *dictionaries) due(key dictionaryKey, d *dictionary, now time.Time) bool {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
-	if ds.weigh(now); ds.all[key] != d {
-		return false
+	now := time.Now()
+	ds.weigh(now)
+	if ds.all[key] != d {
+		return
 	}
-	due := now.Sub(d.deleted) < erasureWatch || now.Sub(d.made) > maxLife || d.Closed() && !ds.full
-	if due && now.Sub(d.used) > abandoned {
-		ds.drop(key)
-		return false
+	if now.Sub(d.deleted) < erasureWatch || now.Sub(d.made) > maxLife || d.Closed() && !ds.full {
+		d.Close()
+		d.Dictionary, d.made = engine.NewDictionary(ds.budget/3), now
+		ds.compactions.Add(1)
 	}
 	d.timer.Reset(ds.period)
-	if !due || d.tended {
-		return false
-	}
-	d.tended = true
-	ds.tending.Add(1)
-	return true
-}
-
-func (ds *dictionaries) renew(ctx context.Context, key dictionaryKey, d *dictionary) error {
-	ds.mu.Lock()
-	if ds.all[key] != d {
-		ds.mu.Unlock()
-		return nil
-	}
-	next := d.Renew()
-	d.Dictionary, d.made = next, time.Now()
-	ds.mu.Unlock()
-	dictionaryOf := func(field string) *engine.Dictionary {
-		ds.mu.Lock()
-		defer ds.mu.Unlock()
-		if other := ds.all[dictionaryKey{key.dataset, field}]; other != nil {
-			return other.Dictionary
-		}
-		return nil
-	}
-	// It takes half of one processor at most.
-	rested := time.Now()
-	return next.Carry(ctx, dictionaryOf, func() {
-		if worked := time.Since(rested); worked > time.Millisecond {
-			time.Sleep(min(worked, ds.period/100))
-			rested = time.Now()
-		}
-	})
-}
-
-func (ds *dictionaries) abandon(key dictionaryKey, d *dictionary) {
-	ds.mu.Lock()
-	defer ds.mu.Unlock()
-	if ds.all[key] == d {
-		ds.drop(key)
-		ds.failed.Add(1)
-	}
 }
 
 // drop needs ds.mu.
@@ -230,13 +141,14 @@ func (ds *dictionaries) drop(key dictionaryKey) {
 	ds.bytes.Store(max(ds.bytes.Load()-d.Size()-dictionaryOverhead, 0))
 }
 
-// deleted has the dataset's dictionaries renewed from now on, or if all of it has gone, dropped.
+// deleted has the dataset's dictionaries compacted from now on, or if all of it has gone, dropped.
 func (ds *dictionaries) deleted(id shard.DatasetID, now time.Time, all bool) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	for key, d := range ds.all {
 		if key.dataset == id {
-			if d.deleted = now; all {
+			d.deleted = now
+			if all {
 				ds.drop(key)
 			}
 		}

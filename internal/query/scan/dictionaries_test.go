@@ -2,11 +2,10 @@ package scan
 
 import (
 	"fmt"
-	"log/slog"
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/bubble"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -28,8 +27,8 @@ func keepUsing(ds *dictionaries, key dictionaryKey, span time.Duration) (changes
 }
 
 func TestDictionariesAreKeptApartAndBounded(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		ds := newDictionaries(10*dictionaryOverhead, false, slog.Default())
+	simtime.Test(t, func(t *testing.T) {
+		ds := newDictionaries(10*dictionaryOverhead, false)
 		get := func(key dictionaryKey) *engine.Dictionary { return ds.get(key, time.Now()) }
 		first := get(keyOf(1, "user"))
 		if first == nil || first != get(keyOf(1, "user")) || first == get(keyOf(2, "user")) {
@@ -41,73 +40,33 @@ func TestDictionariesAreKeptApartAndBounded(t *testing.T) {
 			}
 		}
 		first.Close()
-		if keepUsing(ds, keyOf(1, "user"), renewalPeriod/2-time.Minute) > 0 {
+		if keepUsing(ds, keyOf(1, "user"), compactionPeriod/2-time.Minute) > 0 {
 			t.Fatal("a dictionary in use was replaced early")
 		}
-		if keepUsing(ds, keyOf(1, "user"), renewalPeriod); get(keyOf(1, "user")).Closed() || get(keyOf(1, "new")) == nil {
+		keepUsing(ds, keyOf(1, "user"), compactionPeriod)
+		if get(keyOf(1, "user")).Closed() || get(keyOf(1, "new")) == nil {
 			t.Fatal("a closed dictionary was kept, or idle ones made no room")
 		}
 	})
 }
 
-func TestDictionariesAreRenewedForAsLongAsADeleteIsBeingErased(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		s := New(nil, nil, 1, 1<<20, false, slog.Default())
+func TestDictionariesAreCompactedSoonAfterADeleteAndSeldomOtherwise(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := New(nil, nil, 1, 1<<20, false)
 		ds, mine := s.dictionaries, keyOf(1, "user")
 		ds.get(mine, time.Now())
 		s.Applied(&shard.Delete{Dataset: keyOf(2, "").dataset})
 		if n := keepUsing(ds, mine, maxLife+time.Hour); n != 1 {
-			t.Errorf("with no delete it was renewed %d times", n)
+			t.Errorf("with no delete it was compacted %d times", n)
 		}
 		s.Applied(&shard.Delete{Dataset: mine.dataset})
-		if n := keepUsing(ds, mine, 24*time.Hour); n != 48 || ds.failed.Load() > 0 {
-			t.Errorf("in the day after a delete it was renewed %d times, and %d failed", n, ds.failed.Load())
+		if n := keepUsing(ds, mine, 24*time.Hour); n < 2+3 || n > 3+4 {
+			t.Errorf("in the day after a delete it was compacted %d times", n)
 		}
 		last := ds.get(mine, time.Now())
-		if s.Applied(&shard.Purge{Dataset: mine.dataset}); !last.Closed() {
+		s.Applied(&shard.Purge{Dataset: mine.dataset})
+		if !last.Closed() {
 			t.Error("it outlived its dataset")
-		}
-	})
-}
-
-func TestADictionaryThatIsNotRenewedInTimeIsDropped(t *testing.T) {
-	for _, stuck := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			ds, key := newDictionaries(1<<20, false, slog.Default()), keyOf(1, "user")
-			d := ds.get(key, time.Now())
-			ds.deleted(key.dataset, time.Now(), false)
-			if stuck {
-				ds.renewing <- struct{}{}
-				keepUsing(ds, key, 51*time.Minute)
-			} else {
-				time.Sleep(61 * time.Minute) // Nobody asks for it.
-			}
-			ds.mu.Lock()
-			defer ds.mu.Unlock()
-			if stuck && !d.Closed() || !stuck && len(ds.all) > 0 {
-				t.Errorf("stuck is %v, and it was kept", stuck)
-			}
-		})
-	}
-}
-
-func TestAHurriedNodeThatIsBusyKeepsItsDictionaries(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		ds, key := newDictionaries(1<<20, true, slog.Default()), keyOf(1, "user")
-		ds.get(key, time.Now())
-		ds.deleted(key.dataset, time.Now(), false)
-		ds.renewing <- struct{}{}
-		time.Sleep(time.Minute)
-		<-ds.renewing
-		time.Sleep(hurryRenewalPeriod)
-		if done, lost := ds.renewed.Load(), ds.failed.Load(); done != 2 || lost > 0 {
-			t.Errorf("after a wait it was renewed %d times and lost %d times", done, lost)
-		}
-		ds.renewing <- struct{}{}
-		time.Sleep(time.Minute)
-		began := time.Now()
-		if ds.close(); time.Since(began) > 0 || ds.get(key, time.Now()) != nil {
-			t.Error("a renewal held up closing, or a dictionary was made after it")
 		}
 	})
 }

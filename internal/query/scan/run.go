@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,71 +10,46 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/words"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
-	"github.com/lanternwatch/shardlog/internal/query/guard"
-	"github.com/lanternwatch/shardlog/internal/query/shelf"
+	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 )
 
 const (
 	// rowsPerWorker is about a millisecond of scanning. Less is not worth
 	// another goroutine and another partial result to merge.
-	rowsPerWorker     = 1 << 18
-	largeResultFactor = 16
-	// Workers that share out results to merge must then merge their own, which may
-	// be as large. So a byte of them counts for less than a row.
-	mergeDiscount = 16
+	rowsPerWorker = 1 << 18
 	// maxFetchers bounds the blocks that one scan fetches at once.
 	maxFetchers = 32
 	// maxReadAhead bounds the bytes that one scan has fetched and not yet used.
 	maxReadAhead = 32 << 20
 )
 
-// purpose is what a run's scanning is for.
-type purpose uint8
-
-const (
-	// answering makes a sum, and pieces along the way.
-	answering purpose = iota
-	// stocking makes only pieces.
-	stocking
-	// bundling makes only a sum.
-	bundling
-	// warming does too, but only for the sake of bringing the rows to hand.
-	warming
-)
-
-// run is one job's part in a call to Scan or Rehearse.
+// run is one call to the scanner.
 type run struct {
 	*Scanner
 	*Job
-	purpose purpose
-	store   *patientStore
-	shared  *engine.Shared
-	group   *cache.Group // the last that prepare used
-
-	// step and slack are as in Rehearsal, and zero for a query.
-	step, slack int64
-	// company is the fields that the rest of the party reads.
-	company []string
-	// inPassing is set if nobody is expected to want the columns afterwards.
+	store  *retryingStore
+	shared *engine.Shared
+	group  *blockcache.Group // the last that prepare used
+	// inPassing is set if nobody is expected to want the columns for long.
 	inPassing bool
-	kept      bool // as in Result
 
-	room    atomic.Int64 // what is left of the job's
-	failing atomic.Bool  // whether failures has any
+	// visit, if set, is called for each task in place of scanning it. It reads the
+	// columns that columns lists.
+	visit   func(context.Context, *worker, *task) error
+	columns func(*task) []int
+	// findsNewlyHidden has each task's newlyHidden filled in.
+	findsNewlyHidden bool
+
+	failing atomic.Bool // whether failures has any
 
 	mu       sync.Mutex
 	sum      *engine.Partial
-	offered  map[*View][]*shelf.Piece
 	stats    Stats
-	failures map[order.Shard]Failure
-}
-
-// aside returns a run of the same job whose sum and failures are its own.
-func (r *run) aside(why purpose) *run {
-	return &run{Scanner: r.Scanner, Job: r.Job, purpose: why, store: r.store, shared: r.shared, company: r.company, inPassing: r.inPassing}
+	failures map[logtypes.Shard]Failure
 }
 
 func (r *run) release() {
@@ -89,20 +65,24 @@ type wave struct {
 	cold, ready chan *task
 	window      *semaphore.Weighted
 	windowBytes int64
+	// textWindow bounds the text that the workers decode at once.
+	textWindow      *semaphore.Weighted
+	textWindowBytes int64
 	// hire starts another worker, and vacancies is how many more would pay.
 	hire      func()
 	vacancies atomic.Int32
 }
 
-// do evaluates the tasks into r.sum, or onto the shelf.
+// do evaluates the tasks into r.sum, or visits them.
 func (r *run) do(ctx context.Context, tasks []task) error {
 	if len(tasks) == 0 {
 		return nil
 	}
-	defer r.shelve()
 	w := &wave{run: r, cold: make(chan *task, len(tasks)), ready: make(chan *task, len(tasks))}
 	w.windowBytes = min(maxReadAhead, r.Memory.Limit()/4+1)
 	w.window = semaphore.NewWeighted(w.windowBytes)
+	w.textWindowBytes = r.Memory.Limit()/2 + 1
+	w.textWindow = semaphore.NewWeighted(w.textWindowBytes)
 	work := 0
 	for i := range tasks {
 		t := &tasks[i]
@@ -111,11 +91,7 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 		} else {
 			w.cold <- t
 		}
-		if t.piece != nil {
-			work += t.piece.Result.Work() / mergeDiscount
-		} else {
-			work += int(t.rowsToRead())
-		}
+		work += int(t.rowsToRead())
 	}
 	close(w.cold)
 
@@ -138,11 +114,6 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 		}
 		all.Go(func() { fetchers.Wait(); close(w.ready) })
 	}
-	// Merging large results, as of exact distinct counts, costs about as much as
-	// scanning did, and is done by one worker. Then more of them gain little.
-	if r.Shelf != nil && !r.Shelf.Wants(0) {
-		work /= largeResultFactor
-	}
 	w.vacancies.Store(int32(min(r.workers, len(tasks), 1+work/rowsPerWorker) - 1))
 	w.hire = func() { all.Go(stopping(w.work)) }
 	stopping(w.work)()
@@ -150,14 +121,23 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 	return context.Cause(ctx)
 }
 
+// errRuledOut says that a block's summaries spare fetching its columns and applying its deletes.
+var errRuledOut = errors.New("the block has nothing for the plan")
+
 func (w *wave) fetchAll(ctx context.Context) error {
 	for t := range w.cold {
 		if w.failed(t) {
 			continue
 		}
-		if err := w.fetch(ctx, t); err == nil {
+		err := w.fetch(ctx, t)
+		if err == nil {
 			w.ready <- t
-		} else if err = w.drop(ctx, t, err); err != nil {
+			continue
+		}
+		if errors.Is(err, errRuledOut) {
+			err = nil
+		}
+		if err := w.drop(ctx, t, err); err != nil {
 			return err
 		}
 	}
@@ -176,16 +156,21 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 	if err := t.reader.Open(ctx, w.store); err != nil {
 		return unreadable{err}
 	}
-	if t.narrow(); t.reader.Whole() {
+	w.fetchVector(ctx, t)
+	t.narrow()
+	if t.reader.Whole() {
 		return nil
 	}
 	if err := w.probe(ctx, t); err != nil {
 		return unreadable{err}
 	}
+	if w.visit == nil && engine.RulesOut(ctx, w.Plan, engine.Block{Header: t.reader.Header(), Absent: t.absent}) {
+		return errRuledOut
+	}
 	if err := w.probeDeletes(ctx, t); err != nil {
 		return unreadable{err}
 	}
-	whole, some := w.deleteColumns(t), w.gapColumns(t)
+	whole, some := w.deleteColumns(t), w.partColumns(t)
 	some = slices.DeleteFunc(some, func(i int) bool { return slices.Contains(whole, i) })
 	if err := w.reserve(ctx, t, t.reader.FetchBytes(whole)+t.narrowed.FetchBytes(some)); err != nil {
 		return err
@@ -200,16 +185,13 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 	return nil
 }
 
-// probe lets a search for an id pass over a block without fetching any column.
+// probe lets a search for an id or a word pass over a block without fetching any column.
 func (w *wave) probe(ctx context.Context, t *task) error {
-	if t.losses != nil {
+	if w.visit != nil {
 		return nil
 	}
 	for _, needle := range engine.Needles(w.Plan, t.reader.Header()) {
-		if t.narrowed.Has(needle.Column) {
-			continue
-		}
-		lacks, err := t.reader.Lacks(ctx, w.store, needle.Column, needle.Text)
+		lacks, err := w.lacks(ctx, t, needle)
 		if lacks {
 			t.absent = []engine.Needle{needle}
 		}
@@ -218,6 +200,16 @@ func (w *wave) probe(ctx context.Context, t *task) error {
 		}
 	}
 	return nil
+}
+
+func (w *wave) lacks(ctx context.Context, t *task, needle engine.Needle) (bool, error) {
+	switch {
+	case needle.Column == engine.AnyColumn:
+		return t.reader.LacksTerm(ctx, w.store, words.Term(needle.Text))
+	case t.narrowed.Has(needle.Column):
+		return false, nil
+	}
+	return t.reader.Lacks(ctx, w.store, needle.Column, needle.Text)
 }
 
 func (w *wave) reserve(ctx context.Context, t *task, bytes int64) error {
@@ -236,7 +228,7 @@ func (w *wave) drop(ctx context.Context, t *task, err error) error {
 		w.window.Release(t.readAhead)
 		_ = w.Memory.Grow(-t.readAhead) // Shrinking cannot fail.
 	}
-	s, meta := t.view.Shard, t.Block
+	s, meta := t.Snapshot.Shard, t.Block
 	*t = task{}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -247,7 +239,7 @@ func (w *wave) drop(ctx context.Context, t *task, err error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.failures == nil {
-		w.failures = map[order.Shard]Failure{}
+		w.failures = map[logtypes.Shard]Failure{}
 	}
 	if w.failures[s].Err == nil {
 		w.failures[s] = Failure{meta.ID, fmt.Errorf("block %s: %w", meta.Blob.Name(s), err)}
@@ -263,5 +255,5 @@ func (r *run) failed(t *task) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.failures[t.view.Shard].Err != nil
+	return r.failures[t.Snapshot.Shard].Err != nil
 }

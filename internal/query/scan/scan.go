@@ -1,37 +1,73 @@
 // Package scan evaluates a plan over snapshots of shards. It picks the blocks,
 // applies deletes and expiry, reads ahead, and spreads the work over processors.
-//
-// For a repeating query it also leaves results on a shelf (keep.go), carries them
-// through deletes and compaction (mend.go), and makes them before they are asked
-// for (rehearse.go).
+// It keeps no results.
 package scan
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/budget"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
-	"github.com/lanternwatch/shardlog/internal/query/guard"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 	"github.com/lanternwatch/shardlog/internal/query/memo"
-	"github.com/lanternwatch/shardlog/internal/query/sched"
-	"github.com/lanternwatch/shardlog/internal/query/shelf"
+	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// View is one shard's part of a dataset, at a position.
-type View struct {
-	Shard    order.Shard
-	Position order.Position
+// Snapshot is one shard's part of a dataset, at a position.
+type Snapshot struct {
+	Shard    logtypes.Shard
+	Position logtypes.Position
+	// Generation is as in replay.Snapshot.
+	Generation uint64
 	shard.Dataset
+}
+
+// SnapshotOf returns what a scan needs of a replayed snapshot.
+func SnapshotOf(id logtypes.Shard, s *replay.Snapshot) Snapshot {
+	return Snapshot{Shard: id, Position: s.Position, Generation: s.Generation, Dataset: s.Dataset}
+}
+
+// Times returns a block's range of times.
+func Times(b *shard.Block) sql.Range { return sql.Range{Min: int64(b.MinTime), Max: int64(b.MaxTime)} }
+
+// Visible returns the times in a window that a block has, and that retention has left of it.
+func (s *Snapshot) Visible(b *shard.Block, window sql.Range) sql.Range {
+	if s.ExpiredIn(b) {
+		window.Min = max(window.Min, int64(s.Expiry.Before))
+	}
+	return window.Intersect(Times(b))
+}
+
+// Part is a block's rows in a range of times, less those that a snapshot's deletes hide.
+// The block need not be one of the snapshot's. Whoever picks the range applies retention.
+type Part struct {
+	Snapshot *Snapshot
+	Block    *shard.Block
+	Within   sql.Range
+}
+
+// Rows guesses how many rows the part has. A few stray events stretch a fresh block's
+// times, which then say nothing of that.
+func (p Part) Rows() int64 {
+	if p.Block.Level == 0 {
+		return int64(p.Block.Rows)
+	}
+	return p.evenRows()
+}
+
+// evenRows is how many rows the part has if they are spread evenly over the block's times.
+func (p Part) evenRows() int64 {
+	width := func(r sql.Range) float64 { return float64(r.Max) - float64(r.Min) + 1 }
+	return int64(float64(p.Block.Rows) * (width(p.Within.Intersect(Times(p.Block))) / width(Times(p.Block))))
 }
 
 // Job is one query's work on this node.
@@ -40,13 +76,22 @@ type Job struct {
 	Plan    *sql.Plan
 	CPU     *sched.Job
 	Memory  *budget.Account
-	// Patience is how long to wait for a blob.
-	Patience      time.Duration
+	// ReadTimeout is how long to wait for a blob.
+	ReadTimeout   time.Duration
 	NoResultCache bool
-	// Shelf has what earlier runs and rehearsals left for this query, and may grow
-	// by Room bytes. If it is nil, nothing is kept.
-	Shelf *shelf.Shelf
-	Room  int64
+	// NoDictionaries keeps the job's values out of the node's dictionaries. A node that
+	// does not follow a shard would not learn when to erase them.
+	NoDictionaries bool
+	// ReadOnce says that the job is the last to read its blocks, or goes through far more than the cache holds.
+	// Its columns are then not kept: they would be evicted before their next use, and meanwhile
+	// push out those of other queries and swell the heap.
+	ReadOnce bool
+	// Spreader, if set, may share the scan out between nodes.
+	Spreader Spreader
+	// Held says that the result must be of the very snapshots that were given, and not of later ones.
+	Held bool
+	// Hedge says that another node is working on the same.
+	Hedge bool
 }
 
 // Stats count what went into a result.
@@ -65,11 +110,11 @@ type Result struct {
 	// It is nil if no block had anything to add, and if there are Failures.
 	Partial *engine.Partial
 	Stats   Stats
-	// Kept is set if the scan put pieces on the shelf that a rehearsal should see to.
-	Kept bool
+	// Snapshots, unless nil, are what the result is of, in place of those that were given.
+	Snapshots []Snapshot
 	// Failures says why shards could not be read. Their other rows were mixed in
 	// with the rest, so nothing is kept: scan again without them.
-	Failures map[order.Shard]Failure
+	Failures map[logtypes.Shard]Failure
 }
 
 // Failure is the first block of a shard that could not be read.
@@ -80,51 +125,31 @@ type Failure struct {
 
 // Scanner is safe for concurrent use.
 type Scanner struct {
-	cache          *cache.Cache
-	blobs          cache.Getter
-	workers        int
-	hurry          bool
-	sliceRows      int64
-	mended, merged atomic.Int64
-	conditions     *memo.Map[conditionKey, *sql.Condition]
-	dictionaries   *dictionaries
-	heirs          *memo.Map[heirKey, shelf.Heir]
+	cache        *blockcache.Cache
+	blobs        blockcache.Getter
+	workers      int
+	hurry        bool
+	criteria     *memo.Map[conditionKey, *engine.Criterion]
+	dictionaries *dictionaries
 }
 
 // New returns a scanner, which the caller must Close. It gives one job at most
 // workers goroutines to compute on, and keeps dictionaries within dictionaryBytes.
-func New(c *cache.Cache, blobs cache.Getter, workers int, dictionaryBytes int64, hurry bool, logger *slog.Logger) *Scanner {
-	s := &Scanner{
-		hurry: hurry, sliceRows: sliceRows,
-		cache: c, blobs: blobs, workers: workers,
-		conditions: memo.New[conditionKey, *sql.Condition](conditionBytes), dictionaries: newDictionaries(dictionaryBytes, hurry, logger),
-		heirs: memo.New[heirKey, shelf.Heir](maxHeirs),
+func New(c *blockcache.Cache, blobs blockcache.Getter, workers int, dictionaryBytes int64, hurry bool) *Scanner {
+	return &Scanner{
+		cache: c, blobs: blobs, workers: workers, hurry: hurry,
+		criteria: memo.New[conditionKey, *engine.Criterion](conditionBytes), dictionaries: newDictionaries(dictionaryBytes, hurry),
 	}
-	if hurry {
-		s.sliceRows = hurrySliceRows
-	}
-	return s
 }
 
 // Close stops the work that the scanner does in the background. Scans still succeed.
 func (s *Scanner) Close() { s.dictionaries.close() }
 
-// Counts are of pieces, since the start.
-type Counts struct {
-	// Mended were carried through a delete or a rewrite, and Merged were made of others.
-	Mended, Merged int64
-}
-
-// Counts returns the scanner's figures.
-func (s *Scanner) Counts() Counts { return Counts{s.mended.Load(), s.merged.Load()} }
-
 // DictionaryBytes is about how much memory the dictionaries hold.
 func (s *Scanner) DictionaryBytes() int64 { return s.dictionaries.bytes.Load() }
 
-// Renewals counts the dictionaries that have been renewed, and those that were dropped for failing to be.
-func (s *Scanner) Renewals() (done, failed int64) {
-	return s.dictionaries.renewed.Load(), s.dictionaries.failed.Load()
-}
+// DictionaryCompactions counts the dictionaries that have been replaced by empty ones.
+func (s *Scanner) DictionaryCompactions() int64 { return s.dictionaries.compactions.Load() }
 
 // Applied has deleted values erased from the dictionaries, if a record that this
 // node has replayed calls for it.
@@ -137,28 +162,36 @@ func (s *Scanner) Applied(record shard.Record) {
 	}
 }
 
-// Scan evaluates the job's plan over exactly the visible rows of the views. An
-// error is the query's, not a shard's.
-func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, error) {
-	r := s.newRun(job, answering)
-	var tasks []task
-	for i := range views {
-		v := &views[i]
-		c := r.cover(v)
-		// Fresh pieces go stale all the time, and are not worth mending.
-		if stale := slices.DeleteFunc(c.Stale, func(p *shelf.Piece) bool { return p.Level == 0 }); len(stale) > 0 {
-			if _, err := r.mend(ctx, v, stale); err != nil {
-				return Result{}, err
+// ScanHere is Scan on this node alone.
+func (s *Scanner) ScanHere(ctx context.Context, job *Job, snapshots []Snapshot) (Result, error) {
+	var parts []Part
+	for i := range snapshots {
+		for b := range snapshots[i].BlocksBetween(job.Plan.Range.Min, job.Plan.Range.Max) {
+			if within := snapshots[i].Visible(b, job.Plan.Range); !within.Empty() {
+				parts = append(parts, Part{&snapshots[i], b, within})
 			}
-			c = r.cover(v)
 		}
-		tasks = appendTasks(tasks, v, c)
 	}
+	shared := engine.Share(job.Plan, func(string) *engine.Dictionary { return nil })
+	if !job.NoDictionaries {
+		shared = s.Share(job.Dataset, job.Plan)
+	}
+	return s.newRun(job, shared).scan(ctx, tasksOf(parts))
+}
+
+// ScanParts is Scan for the few parts that a view leaves. The result uses shared's dictionaries.
+func (s *Scanner) ScanParts(ctx context.Context, job *Job, shared *engine.Shared, parts []Part) (Result, error) {
+	r := s.newRun(job, shared)
+	r.inPassing = true
+	return r.scan(ctx, tasksOf(parts))
+}
+
+func (r *run) scan(ctx context.Context, tasks []task) (Result, error) {
 	// A query for the newest few events should not read all of history. So the
 	// likeliest blocks go first, in growing waves, until no other can matter.
 	wave := len(tasks)
-	if !job.Plan.Grouped && job.Plan.Limit != sql.NoLimit {
-		wave, r.sum = firstWave, r.shared.NewPartial(job.Memory)
+	if !r.Plan.Grouped && r.Plan.Limit != sql.NoLimit {
+		wave, r.sum = firstWave, r.shared.NewPartial(r.Memory)
 		if r.sum.NewestFirst() {
 			slices.SortFunc(tasks, func(a, b task) int { return cmp.Compare(b.Block.MaxTime, a.Block.MaxTime) })
 		} else {
@@ -170,7 +203,8 @@ func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, err
 		if err := r.do(ctx, tasks[:wave]); err != nil {
 			return Result{}, err
 		}
-		if tasks = tasks[wave:]; r.sum != nil {
+		tasks = tasks[wave:]
+		if r.sum != nil {
 			tasks = narrow(tasks, r.sum.Wanted())
 		}
 	}
@@ -178,17 +212,14 @@ func (s *Scanner) Scan(ctx context.Context, job *Job, views []View) (Result, err
 		r.release()
 		return Result{Failures: r.failures}, nil
 	}
-	return Result{Partial: r.sum, Stats: r.stats, Kept: r.kept}, nil
+	return Result{Partial: r.sum, Stats: r.stats}, nil
 }
 
 // firstWave is how many blocks a query with a LIMIT reads before it looks at what it has.
 const firstWave = 2
 
-func (s *Scanner) newRun(job *Job, why purpose) *run {
-	r := &run{Scanner: s, Job: job, purpose: why, store: &patientStore{store: s.blobs, patience: job.Patience}}
-	r.room.Store(job.Room)
-	r.shared = s.Share(job.Dataset, job.Plan)
-	return r
+func (s *Scanner) newRun(job *Job, shared *engine.Shared) *run {
+	return &run{Scanner: s, Job: job, shared: shared, store: &retryingStore{store: s.blobs, readTimeout: job.ReadTimeout}}
 }
 
 // narrow keeps the tasks that have times in the range.

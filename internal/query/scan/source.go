@@ -6,19 +6,20 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
-	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 )
 
 var errNotAtHand = errors.New("a column was fetched and is not at hand")
 
-// source is the engine's view of a block. If the engine wants what was not read
+// source is the engine's snapshot of a block. If the engine wants what was not read
 // ahead, or was evicted since, the worker gives up its processor while it waits.
 type source struct {
-	ctx    context.Context
-	slot   *sched.Slot
-	store  cache.Getter
-	reader *cache.Reader
+	ctx      context.Context
+	slot     *sched.Slot
+	store    blockcache.Getter
+	reader   *blockcache.Reader
+	decoding decoding
 }
 
 func (s *source) block(hidden engine.RowSet) engine.Block {
@@ -26,12 +27,16 @@ func (s *source) block(hidden engine.RowSet) engine.Block {
 }
 
 func (s *source) Column(i int) (*block.Column, error) {
+	if err := s.chargeColumn(i); err != nil {
+		return nil, err
+	}
 	c, err := s.reader.Column(s.ctx, i)
 	if c == nil && err == nil {
 		if err := s.fetch(i); err != nil {
 			return nil, err
 		}
-		if c, err = s.reader.Column(s.ctx, i); c == nil && err == nil {
+		c, err = s.reader.Column(s.ctx, i)
+		if c == nil && err == nil {
 			err = errNotAtHand
 		}
 	}
@@ -41,21 +46,28 @@ func (s *source) Column(i int) (*block.Column, error) {
 	return c, nil
 }
 
-// find returns the rows that have a string.
-func (s *source) find(needle engine.Needle) ([]uint32, error) {
+// Find implements engine.Finder.
+func (s *source) Find(needle engine.Needle) ([]uint32, bool, error) {
+	if s.reader.Whole() {
+		return nil, false, nil // A small block's columns are decoded for its queries anyway.
+	}
+	if err := s.chargeColumn(needle.Column); err != nil {
+		return nil, false, err
+	}
 	rows, ok, err := s.reader.Find(needle.Column, needle.Text)
 	if !ok {
 		if err := s.fetch(needle.Column); err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		if rows, ok, err = s.reader.Find(needle.Column, needle.Text); !ok {
+		rows, ok, err = s.reader.Find(needle.Column, needle.Text)
+		if !ok {
 			err = errNotAtHand
 		}
 	}
 	if err != nil {
-		return nil, unreadable{err}
+		return nil, false, unreadable{err}
 	}
-	return rows, nil
+	return rows, true, nil
 }
 
 func (s *source) fetch(i int) error {

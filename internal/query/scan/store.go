@@ -8,37 +8,37 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 )
 
 const (
-	// slowestByte stretches the patience for a large read: 4 MB a second.
+	// slowestByte stretches the timeout for a large read: 4 MB a second.
 	slowestByte = 250 * time.Nanosecond
 	retryPause  = 50 * time.Millisecond
 )
 
-// patientStore is one scan's way to the blob service. It rides out brief
+// retryingStore is one scan's way to the blob service. It rides out brief
 // failures, and makes sure that a lasting one is reported after one wait, not
 // after one for each block.
-type patientStore struct {
-	store    cache.Getter
-	patience time.Duration
+type retryingStore struct {
+	store       blockcache.Getter
+	readTimeout time.Duration
 
 	successes atomic.Int64
-	// down is set once a read has run out of patience with none succeeding meanwhile.
+	// down is set once a read has run out of timeout with none succeeding meanwhile.
 	down atomic.Bool
 }
 
-func (s *patientStore) Patience(length int64) time.Duration {
-	return s.patience + time.Duration(length)*slowestByte
+func (s *retryingStore) ReadTimeout(length int64) time.Duration {
+	return s.readTimeout + time.Duration(length)*slowestByte
 }
 
-func (s *patientStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+func (s *retryingStore) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if s.down.Load() {
 		return nil, blob.ErrUnavailable
 	}
 	before := s.successes.Load()
-	waiting, cancel := context.WithTimeout(ctx, s.Patience(length))
+	waiting, cancel := context.WithTimeout(ctx, s.ReadTimeout(length))
 	defer cancel()
 	for {
 		data, err := s.store.Get(waiting, name, offset, length)

@@ -3,94 +3,84 @@ package scan
 import (
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/order"
-	"github.com/lanternwatch/shardlog/internal/query/cache"
-	"github.com/lanternwatch/shardlog/internal/query/shelf"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
+	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// task is one piece to merge, or else some work on one block: scanning a gap, or
-// finding its losses.
+// task is the work on one part.
 type task struct {
-	view  *View
-	piece *shelf.Piece
-	shelf.Gap
-	losses []*loss
+	Part
+	index int // among the run's parts
 
 	// The rest is set by prepare.
-	entry *cache.Block
-	// reader is for the whole block, and narrowed, once that is open, for the gap.
-	reader, narrowed cache.Reader
+	entry *blockcache.Block
+	// reader is for the whole block, and narrowed, once that is open, for the part.
+	reader, narrowed blockcache.Reader
 	hidden           *hiddenRows
 	// pending are the deletes that hidden does not cover yet.
 	pending []shard.Predicate
-	// missed is those of them that are known to match no row.
-	missed []order.Position
+	// newlyHidden has the rows that are first hidden by a delete above the snapshot's position.
+	newlyHidden []uint32
+	// vector is the block's deletion vector, once it has been fetched.
+	vector replay.Matches
+	// missed is the pending deletes that are known to match no row.
+	missed []logtypes.Position
 	// absent has a string that the plan needs and the block lacks, if one is known.
 	absent []engine.Needle
 	// readAhead is what was reserved for fetching the block.
 	readAhead int64
 }
 
-// rowsToRead guesses how many rows scanning a task's gap goes through. A few
-// stray events stretch a fresh block's times, which then say nothing of that.
-func (t *task) rowsToRead() int64 {
-	if h := t.reader.Header(); t.Block.Level == 0 && (h == nil || !h.Sorted) {
-		return int64(t.Block.Rows)
-	}
-	return t.Rows()
-}
-
-// cover splits a view's rows in the plan's range between the shelf and scanning.
-func (r *run) cover(v *View) *shelf.Cover {
-	return shelf.NewCover(r.Shelf.Get(v.Shard), r.shared.Fingerprint(), &v.Dataset, r.Plan.Range)
-}
-
-// appendTasks lists what there is to do for a cover.
-func appendTasks(tasks []task, v *View, c *shelf.Cover) []task {
-	for _, p := range c.Pieces {
-		tasks = append(tasks, task{view: v, piece: p})
-	}
-	for gap := range c.Gaps() {
-		tasks = append(tasks, task{view: v, Gap: gap})
+func tasksOf(parts []Part) []task {
+	tasks := make([]task, len(parts))
+	for i, p := range parts {
+		tasks[i] = task{Part: p, index: i}
 	}
 	return tasks
+}
+
+// rowsToRead guesses how many rows scanning a task's part goes through.
+func (t *task) rowsToRead() int64 {
+	if h := t.reader.Header(); h != nil && h.Sorted {
+		return t.evenRows()
+	}
+	return t.Rows()
 }
 
 // prepare finds out what the cache has for a task, and reports whether that is
 // all that it is likely to need.
 func (r *run) prepare(t *task) (ready bool) {
-	if t.piece != nil {
-		return true
-	}
-	if scope := (cache.Scope{Dataset: r.Dataset, Shard: t.view.Shard}); r.group == nil || r.group.Scope != scope {
+	if scope := (blockcache.Scope{Dataset: r.Dataset, Shard: t.Snapshot.Shard}); r.group == nil || r.group.Scope != scope {
 		r.group = r.cache.Group(scope)
 	}
-	t.entry = r.group.Block(t.Block, t.view.Position)
-	t.hidden, t.pending = knownHidden(t.entry, t.view.DeletesFor(t.Block))
+	t.entry = r.group.Block(t.Block, t.Snapshot.Position)
+	r.recallHidden(t)
 	t.reader = t.entry.Reader()
-	if t.reader.Header() == nil {
+	if t.reader.Header() == nil || t.wantsVector() {
 		return false
 	}
-	if t.narrow(); t.reader.Whole() {
+	t.narrow()
+	if t.reader.Whole() {
 		return true
 	}
-	return hasAll(&t.reader, r.deleteColumns(t)) && hasAll(&t.narrowed, r.gapColumns(t))
+	return hasAll(&t.reader, r.deleteColumns(t)) && hasAll(&t.narrowed, r.partColumns(t))
 }
 
 func (t *task) narrow() { t.narrowed = t.reader.Within(t.Within.Min, t.Within.Max) }
 
-func hasAll(reader *cache.Reader, columns []int) bool {
+func hasAll(reader *blockcache.Reader, columns []int) bool {
 	return !slices.ContainsFunc(columns, func(i int) bool { return !reader.Has(i) })
 }
 
 // deleteColumns lists what the pending deletes read, which they read whole.
 func (r *run) deleteColumns(t *task) (columns []int) {
 	header := t.reader.Header()
-	for _, d := range t.pending {
-		c, err := r.condition(d)
+	for d := range t.unsearched {
+		c, err := r.criterion(d)
 		if err != nil || !c.Range.Overlaps(header.MinTime, header.MaxTime) || slices.Contains(t.missed, d.Position) {
 			continue
 		}
@@ -103,10 +93,13 @@ func (r *run) deleteColumns(t *task) (columns []int) {
 	return slices.Compact(columns)
 }
 
-// gapColumns lists what scanning the gap is likely to read. Anything else, such as
+// partColumns lists what scanning the part is likely to read. Anything else, such as
 // the fields of a *, is fetched when the engine asks for it.
-func (r *run) gapColumns(t *task) []int {
-	if t.losses != nil || t.absent != nil {
+func (r *run) partColumns(t *task) []int {
+	if r.columns != nil {
+		return r.columns(t)
+	}
+	if t.absent != nil {
 		return nil
 	}
 	return engine.AppendColumns(nil, r.Plan, engine.Block{Header: t.reader.Header()}, t.Within)
@@ -114,9 +107,7 @@ func (r *run) gapColumns(t *task) []int {
 
 func appendColumns(columns []int, header *block.Header, fields []string) []int {
 	for _, name := range fields {
-		for i, end := header.Find(name); i < end; i++ {
-			columns = append(columns, i)
-		}
+		columns = engine.AppendFieldColumns(columns, header, name)
 	}
 	return columns
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/sched"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 )
 
 // worker is one goroutine that computes. It gathers blocks of any shards into
@@ -14,7 +14,6 @@ type worker struct {
 	slot    *sched.Slot
 	source  source
 	partial *engine.Partial
-	scratch *engine.Partial // for a result that is kept apart
 	stats   Stats
 }
 
@@ -34,7 +33,8 @@ func (v *wave) work(ctx context.Context) error {
 			// are no loss, as a scan with a failure has no result.
 			w.partial.Reset()
 		}
-		if err = w.drop(ctx, t, err); err != nil {
+		err = w.drop(ctx, t, err)
+		if err != nil {
 			return err
 		}
 	}
@@ -61,22 +61,29 @@ func (w *worker) next() *task {
 }
 
 func (w *worker) evaluate(ctx context.Context, t *task) error {
-	if t.piece != nil {
-		w.stats.BlocksCached += int64(len(t.piece.Members))
-		return w.total().MergeFrozen(t.piece.Result)
+	defer w.endDecoding()
+	if err := w.beginDecoding(ctx, t); err != nil {
+		return err
 	}
 	w.source.reader = &t.reader
-	t.entry.NoteUse(w.inPassing || t.losses != nil)
+	t.entry.NoteUse(w.inPassing || w.ReadOnce)
+	if w.ReadOnce {
+		defer t.entry.Leave()
+	}
 	if len(t.pending) > 0 {
 		if err := w.applyPending(ctx, t); err != nil {
 			return err
 		}
 	}
-	if t.losses != nil {
-		return w.weighLosses(ctx, t)
-	}
 	w.source.reader = &t.narrowed
-	return w.scanGap(ctx, t)
+	if w.visit != nil {
+		return w.visit(ctx, w, t)
+	}
+	w.stats.BlocksScanned++
+	w.stats.RowsScanned += t.rowsToRead()
+	b := w.source.block(t.hidden.set(t.Block))
+	b.Absent, b.Notes = t.absent, t.entry
+	return w.total().Scan(ctx, b, t.Within)
 }
 
 func (w *worker) total() *engine.Partial {
@@ -89,13 +96,11 @@ func (w *worker) total() *engine.Partial {
 // handIn adds the worker's result to the run's. It merges outside the lock, so
 // workers that finish together merge in pairs, side by side.
 func (w *worker) handIn(ctx context.Context) error {
-	if w.scratch != nil {
-		w.scratch.Release()
-	}
 	for w.partial != nil {
 		w.mu.Lock()
 		other := w.sum
-		if w.sum = nil; other == nil {
+		w.sum = nil
+		if other == nil {
 			w.sum, w.partial = w.partial, nil
 			w.run.stats.Add(w.stats)
 		}
@@ -109,7 +114,10 @@ func (w *worker) handIn(ctx context.Context) error {
 		if other.Size() > w.partial.Size() {
 			w.partial, other = other, w.partial
 		}
-		if err := w.partial.Merge(other); err != nil {
+		end := w.partial.Under(w.slot.Polite(ctx))
+		err := w.partial.Merge(other)
+		end()
+		if err != nil {
 			return err
 		}
 		other.Release()

@@ -47,7 +47,7 @@ func anyTimeout(rng *rand.Rand) time.Duration {
 	return 4 * time.Second
 }
 
-// call makes one try, notes its outcome in op, and decodes a success into reply.
+// call makes one try, notes its outcome in op, and decodes a success into reply. A *[]byte gets it as it is.
 func (d *Driver) call(op *history.Op, r request, reply any) {
 	ctx, cancel := context.WithTimeout(d.retrying, r.timeout)
 	defer cancel()
@@ -69,7 +69,9 @@ func (d *Driver) call(op *history.Op, r request, reply any) {
 		if r.replied != nil {
 			r.replied(resp.Header)
 		}
-		if reply != nil && json.Unmarshal(text, reply) != nil {
+		if raw, ok := reply.(*[]byte); ok {
+			*raw = text
+		} else if reply != nil && json.Unmarshal(text, reply) != nil {
 			op.Status, op.Code, op.Message = http.StatusInternalServerError, "unreadable", string(text)
 		}
 		return
@@ -90,7 +92,8 @@ func (d *Driver) call(op *history.Op, r request, reply any) {
 func (d *Driver) exchange(ctx context.Context, r request) (resp *http.Response, text []byte, err error) {
 	body, raw := r.body.([]byte)
 	if !raw && r.body != nil {
-		if body, err = json.Marshal(r.body); err != nil {
+		body, err = json.Marshal(r.body)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -111,7 +114,8 @@ func (d *Driver) exchange(ctx context.Context, r request) (resp *http.Response, 
 	if r.grpc {
 		client = d.http2
 	}
-	if resp, err = client.Do(req); err != nil {
+	resp, err = client.Do(req)
+	if err != nil {
 		return nil, nil, err
 	}
 	defer resp.Body.Close()

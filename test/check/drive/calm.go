@@ -3,6 +3,7 @@ package drive
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/lanternwatch/shardlog/bench/oracle"
@@ -19,6 +20,9 @@ const (
 
 // CheckHealthy checks the promises that hold only while nothing is wrong.
 func (d *Driver) CheckHealthy() {
+	var alerts sync.WaitGroup
+	defer alerts.Wait()
+	alerts.Go(d.pager.checkTimely)
 	rng := d.rand(2)
 	for _, l := range d.lanes {
 		if !d.within(Patience, func() bool { return l.Standard != nil || d.try(rng, l, d.newBatch(rng, l)) }) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,9 @@ type Config struct {
 	WatchRate int           // and over those that are
 	Ease      int           // clients act this many times less often, with larger batches
 	Length    time.Duration // roughly how long the run is, which paces the deletes
+	Also      []string      // the further clients
+	// Elsewhere says that others started the cluster, so it may not be allowed to call this machine.
+	Elsewhere bool
 }
 
 // A Driver runs the clients of one run.
@@ -49,6 +53,7 @@ type Driver struct {
 	revoked     revocations
 	dropped     sync.Map // when each stay's drop was acknowledged, by its number as text
 	lanes       []*lane
+	pager       *pager
 	lastID      atomic.Int64
 
 	// retrying ends the tries of keyed requests, which outlast the clients that began them.
@@ -65,8 +70,12 @@ type lane struct {
 
 	mu    sync.Mutex
 	saved []history.Op // keyed batches and deletes that were acknowledged, to send again
+	// rareFields are those that acknowledged batches have brought.
+	rareFields []string
 	// The times at which the last successful write and complete read were sent.
 	wrote, read history.Time
+	// batches and answers count those that were saved, and the complete ones to plain reads.
+	batches, answers int
 }
 
 // New creates the run's tenants and datasets.
@@ -75,11 +84,15 @@ func New(cfg Config, record *history.Recorder) (*Driver, error) {
 	d.SetNodes(cfg.Nodes)
 	d.retrying, d.giveUp = context.WithCancel(context.Background())
 	rng := d.rand(0)
-	for i, set := range model.Datasets(cfg.Seed) {
+	for i, set := range model.Datasets(cfg.Seed, cfg.Also) {
 		l := &lane{Dataset: set, index: i}
 		d.lanes = append(d.lanes, l)
 		ok := d.within(Patience, func() bool {
-			if !d.admin(rng, "PUT", "/v1/tenants/"+l.Tenant, struct{}{}, nil) {
+			limits := map[string]int{}
+			if l.QueryMemory != 0 {
+				limits["query_memory_bytes"] = l.QueryMemory
+			}
+			if !d.admin(rng, "PUT", "/v1/tenants/"+l.Tenant, limits, nil) {
 				return false
 			}
 			_, l.token = d.newToken(rng, l.Tenant)
@@ -89,7 +102,9 @@ func New(cfg Config, record *history.Recorder) (*Driver, error) {
 			return nil, fmt.Errorf("could not create %v", l)
 		}
 	}
-	return d, nil
+	var err error
+	d.pager, err = d.newPager()
+	return d, err
 }
 
 // SetNodes changes which nodes are called from now on.
@@ -180,11 +195,16 @@ func (d *Driver) Start(withWriters bool) (stop func(limit time.Duration) (settle
 		if withWriters {
 			clients = append(clients, d.writers(l)...)
 		}
+		if l.Standard == nil {
+			clients = append(clients, sometimes(200*time.Millisecond, 16, d.readInScans))
+		}
+		clients = append(clients, d.furtherClients(l, withWriters)...)
 		for i, c := range clients {
 			rng := d.rand(uint64(d.lastID.Load())<<16 + uint64(l.index<<8+i+1))
 			d.pending.Go(func() { d.pace(ctx, rng, l, c) })
 		}
 	}
+	d.pager.start(ctx, withWriters)
 	return func(limit time.Duration) bool {
 		cancel()
 		late := time.AfterFunc(limit, d.giveUp)
@@ -236,6 +256,15 @@ func (d *Driver) AwaitService() error {
 		return fmt.Errorf("%v has not both taken a write and given a complete answer in %v", waiting, Patience)
 	}
 	return nil
+}
+
+// HasEnough reports whether every dataset has had that many saved batches, and that many answers.
+func (d *Driver) HasEnough(least int) bool {
+	return !slices.ContainsFunc(d.lanes, func(l *lane) bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return min(l.batches, l.answers) < least
+	})
 }
 
 func between(rng *rand.Rand, span time.Duration) time.Duration {

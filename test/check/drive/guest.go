@@ -55,7 +55,8 @@ func (g *guest) leave(rng *rand.Rand, p pass) {
 	op := history.Op{Kind: history.Visit, Stay: &history.Stay{Number: p.stay, Step: history.Drop}}
 	g.call(&op, g.asAdmin(rng, "DELETE", "/v1/tenants/"+g.name, nil), nil)
 	g.record.Add(&op)
-	if g.last = p; op.OK() {
+	g.last = p
+	if op.OK() {
 		g.revoked.add(p.id, p.token)
 		g.dropped.Store(strconv.Itoa(p.stay), op.Returned)
 	} else {
@@ -115,7 +116,8 @@ func (d *Driver) CheckErased(bounds Erasure, search func(*regexp.Regexp) map[str
 	rng, g := d.rand(5), d.newGuest()
 	var p pass
 	seen := d.within(Patience, func() (ok bool) {
-		if p, ok = g.arrive(rng); ok {
+		p, ok = g.arrive(rng)
+		if ok {
 			g.visit(rng, p)
 		}
 		return search(mark)[strconv.Itoa(p.stay)] != ""
@@ -148,15 +150,15 @@ func (d *Driver) CheckErased(bounds Erasure, search func(*regexp.Regexp) map[str
 	}
 }
 
-// CheckHiddenErased checks that deleted events leave the disks, though others of their batch stay.
-// It is for a cluster with --hurry, since otherwise a block waits ten minutes to be rewritten.
-func (d *Driver) CheckHiddenErased(search func(*regexp.Regexp) map[string]string) {
+// CheckHiddenErased checks that deleted events leave the disks, though others of their batch stay,
+// and that the delete's own text does. Without --hurry it holds the shortest erase_within to its word.
+func (d *Driver) CheckHiddenErased(hurry bool, search func(*regexp.Regexp) map[string]string) {
 	rng, g := d.rand(6), d.newGuest()
 	var p pass
-	post := func(call string, body any) bool {
+	send := func(method, call string, body any) bool {
 		var op history.Op
 		g.call(&op, request{
-			node: g.ingestNode(rng), method: "POST", path: "/v1/datasets/hidden/" + call, token: p.token, timeout: 2 * time.Second,
+			node: g.ingestNode(rng), method: method, path: "/v1/datasets/hidden" + call, token: p.token, timeout: 2 * time.Second,
 			header: map[string]string{"Content-Type": "application/json"}, body: body,
 		}, nil)
 		return op.OK()
@@ -164,16 +166,22 @@ func (d *Driver) CheckHiddenErased(search func(*regexp.Regexp) map[string]string
 	file := func() string { return search(mark)[strconv.Itoa(p.stay)] }
 	seen := d.within(Patience, func() (ok bool) {
 		p, ok = g.arrive(rng)
-		return ok && post("events", fmt.Appendf(nil, `[{"n":1},{"n":2,"mark":"MarkOf%dStay"},{"n":3}]`, p.stay)) && file() != ""
+		return ok && send("POST", "/events", fmt.Appendf(nil, `[{"n":1},{"n":2,"mark":"MarkOf%dStay"},{"n":3}]`, p.stay)) && file() != ""
 	})
-	// A fresh block is rewritten anyway, within 7.5 s. After that, only erasure will touch it.
-	time.Sleep(12 * time.Second)
-	if !seen || !d.within(Patience, func() bool { return post("deletes", map[string]string{"where": "n = 2"}) }) {
+	// A fresh block is rewritten anyway, within 7.5 s, or 30 s without --hurry. After that, only erasure will touch it.
+	fresh, bound := 12*time.Second, Patience
+	if !hurry {
+		fresh, bound = 45*time.Second, 10*time.Minute
+		seen = seen && d.within(Patience, func() bool { return send("PUT", "", map[string]string{"erase_within": "10m"}) })
+	}
+	time.Sleep(fresh)
+	where := fmt.Sprintf("n = 2 OR mark = 'MarkOf%dStay'", p.stay)
+	if !seen || !d.within(Patience, func() bool { return send("POST", "/deletes", map[string]string{"where": where}) }) {
 		d.record.Lapse(history.Valid, "an event can't be found on the disks and deleted, so its erasure can't be checked")
 		return
 	}
 	var left string
-	if !d.within(Patience, func() bool { time.Sleep(time.Second); left = file(); return left == "" }) {
-		d.record.Lapse(history.Erased, "after %v: %s still has a deleted event", Patience, left)
+	if !d.within(bound, func() bool { time.Sleep(time.Second); left = file(); return left == "" }) {
+		d.record.Lapse(history.Erased, "after %v: %s still has a deleted event, or the delete's text", bound, left)
 	}
 }

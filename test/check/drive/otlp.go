@@ -90,7 +90,8 @@ var statusOfGRPC = map[string]int{"0": 200, "7": 403, "14": 503, "16": 401}
 func grpcOutcome(resp *http.Response) (status int, code, message string) {
 	get := func(name string) string { return cmp.Or(resp.Trailer.Get(name), resp.Header.Get(name)) }
 	code = get("Grpc-Status")
-	if status = cmp.Or(statusOfGRPC[code], http.StatusInternalServerError); status == http.StatusOK {
+	status = cmp.Or(statusOfGRPC[code], http.StatusInternalServerError)
+	if status == http.StatusOK {
 		return status, "", ""
 	}
 	return status, "grpc " + code, get("Grpc-Message")

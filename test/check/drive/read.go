@@ -70,6 +70,12 @@ func (d *Driver) anyQuery(rng *rand.Rand, l *lane) *history.Query {
 func (d *Driver) ask(node Node, l *lane, q *history.Query, timeout time.Duration) bool {
 	op := history.Op{Kind: history.Read, Dataset: l.index, Query: q}
 	body := map[string]any{"sql": l.SQL(q), "allow_partial": q.AllowPartial, "timeout": (timeout * 3 / 4).String()}
+	if q.KnownField != "" {
+		body["unknown_fields"] = "error"
+	}
+	if l.QueryMemory != 0 {
+		body["result_cache"] = false // or a view would spare it the passes
+	}
 	d.call(&op, request{node: node, method: "POST", path: "/v1/query", token: l.token, body: body, timeout: timeout}, &op.Answer)
 	d.record.Add(&op)
 	if !op.OK() || op.Answer.Partial {
@@ -78,6 +84,9 @@ func (d *Driver) ask(node Node, l *lane, q *history.Query, timeout time.Duration
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.read = max(l.read, op.Sent)
+	if q.Scans == 0 && q.KnownField == "" {
+		l.answers++
+	}
 	return true
 }
 
@@ -91,18 +100,21 @@ func (d *Driver) describe(rng *rand.Rand, l *lane) {
 func (d *Driver) Audit() {
 	rng := d.rand(1)
 	for _, l := range d.lanes {
-		queries := []*history.Query{{Rule: model.Census, To: math.MaxInt32, Audit: true}}
-		if l.Standard != nil {
-			queries = nil
-			for rule := range l.Rules {
-				queries = append(queries, &history.Query{Rule: rule, Audit: true})
-			}
-		}
-		for _, q := range queries {
+		for _, q := range auditQueries(l) {
 			if !d.within(Patience, func() bool { return d.ask(d.queryNode(rng), l, q, 30*time.Second) }) {
 				d.record.Lapse(history.Recovers, "%v has no complete answer to %s", l, l.SQL(q))
 				return
 			}
 		}
 	}
+}
+
+func auditQueries(l *lane) (queries []*history.Query) {
+	if l.Standard == nil {
+		return []*history.Query{{Rule: model.Census, To: math.MaxInt32, Audit: true}}
+	}
+	for rule := range l.Rules {
+		queries = append(queries, &history.Query{Rule: rule, Audit: true})
+	}
+	return queries
 }

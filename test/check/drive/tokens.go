@@ -31,7 +31,8 @@ func (r *revocations) take(all bool) []revocation {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	from := r.checked
-	if r.checked = len(r.all); all {
+	r.checked = len(r.all)
+	if all {
 		from = 0
 	}
 	return slices.Clone(r.all[from:])

@@ -39,6 +39,9 @@ func (d *Driver) rate(l *lane) float64 {
 	if l.Watches != nil {
 		return float64(d.cfg.WatchRate) / 2
 	}
+	if l.QueryMemory != 0 {
+		return float64(d.cfg.Rate) / 4
+	}
 	// The others have the four largest of the standard tenants' shares.
 	return float64(d.cfg.Rate) * 0.48 / float64(l.Standard.Rank)
 }
@@ -132,18 +135,19 @@ func (d *Driver) anySaved(rng *rand.Rand, l *lane) (history.Op, bool) {
 	return l.saved[len(l.saved)-1-back], true
 }
 
-// persist sends a keyed request until it is acknowledged, which tells where it went.
-func (d *Driver) persist(rng *rand.Rand, l *lane, op history.Op) {
+// persist sends a keyed request until it is acknowledged, which tells where it went. It reports whether it was.
+func (d *Driver) persist(rng *rand.Rand, l *lane, op history.Op) bool {
 	op.Sent = d.record.Now()
 	for pause := 20 * time.Millisecond; !d.try(rng, l, op); pause = min(2*pause, time.Second) {
 		if d.retrying.Err() != nil {
-			return
+			return false
 		}
 		time.Sleep(between(rng, pause))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.saved = append(l.saved, op)
+	return true
 }
 
 // try sends a batch or a delete once.
@@ -151,6 +155,8 @@ func (d *Driver) try(rng *rand.Rand, l *lane, op history.Op) bool {
 	switch {
 	case op.Kind == history.Delete:
 		d.sendDelete(rng, l, &op)
+	case op.Protocol == history.Bulk:
+		d.sendBulk(rng, l, &op)
 	case op.Protocol != "":
 		d.sendOTLP(rng, l, &op)
 	default:
@@ -161,13 +167,20 @@ func (d *Driver) try(rng *rand.Rand, l *lane, op history.Op) bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.wrote = max(l.wrote, op.Sent)
+		l.batches++
 	}
 	return op.OK()
 }
 
+func deleteKey(id int) string { return fmt.Sprint("delete-", id) }
+
 func (d *Driver) sendDelete(rng *rand.Rand, l *lane, op *history.Op) {
-	r := d.toIngest(rng, l, "POST", "/deletes", map[string]string{"where": model.WhereSQL(op.Where)}, anyTimeout(rng))
-	r.header = map[string]string{"Idempotency-Key": fmt.Sprint("delete-", op.ID)}
+	// Fields are known once a batch is saved, and must stay so through expiry and resizing. Only a drop forgets them.
+	l.mu.Lock()
+	force := l.wrote == 0 || l.Drops
+	l.mu.Unlock()
+	r := d.toIngest(rng, l, "POST", "/deletes", map[string]any{"where": model.WhereSQL(op.Where), "force": force}, anyTimeout(rng))
+	r.header = map[string]string{"Idempotency-Key": deleteKey(op.ID)}
 	var reply struct {
 		Positions map[oracle.Shard]oracle.Position
 	}
@@ -183,8 +196,13 @@ func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {
 		body, _ = encoder.Encode(nil, &batch)
 		encoders.Put(encoder)
 		header["Content-Encoding"] = "zstd"
-	} else if body = model.NDJSON(model.Events(op.ID, op.Batch)); op.Expect == "bad_event" {
-		body = append(body, `{"time":"never"}`...)
+	} else {
+		body = model.NDJSON(model.Events(op.ID, op.Batch))
+		if op.Expect == "bad_event" {
+			body = append(body, `{"time":"never"}`...)
+		} else if op.Batch.RareField != "" {
+			body = fmt.Appendf(nil, `{%q:1,%s`, op.Batch.RareField, body[1:])
+		}
 	}
 	r := d.toIngest(rng, l, "POST", "/events", body, anyTimeout(rng))
 	r.header = header

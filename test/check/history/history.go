@@ -34,7 +34,7 @@ func (t Time) String() string { return t.Time().Format("15:04:05.000") }
 type Kind string
 
 const (
-	Begin     Kind = "begin" // the first line, with the seed in ID and the KeyWindow
+	Begin     Kind = "begin" // the first line, with the seed in ID, the KeyWindow and Also
 	Write     Kind = "write"
 	Delete    Kind = "delete"
 	Drop      Kind = "drop"
@@ -42,10 +42,12 @@ const (
 	Configure Kind = "configure"
 	Describe  Kind = "describe"
 	Admin     Kind = "admin"
-	Visit     Kind = "visit" // a call by or about a tenant that comes and goes
-	Fault     Kind = "fault" // from Sent until it was healed at Returned
-	Lapse     Kind = "lapse" // something that was waited for did not happen
-	Tally     Kind = "tally" // the cluster's own counters
+	Visit     Kind = "visit"  // a call by or about a tenant that comes and goes
+	Alert     Kind = "alert"  // anything about the tenant that has alert rules
+	Fault     Kind = "fault"  // from Sent until it was healed at Returned
+	Attack    Kind = "attack" // by a hostile tenant, named in Message, from Sent to Returned
+	Lapse     Kind = "lapse"  // something that was waited for did not happen
+	Tally     Kind = "tally"  // the cluster's own counters
 	End       Kind = "end"
 )
 
@@ -81,7 +83,9 @@ type Op struct {
 	Settings  *Settings                        `json:",omitzero"`
 	Fault     *FaultInfo                       `json:",omitzero"`
 	Stay      *Stay                            `json:",omitzero"`
+	Alerting  *Alerting                        `json:",omitzero"`
 	KeyWindow time.Duration                    `json:",omitzero"`
+	Also      []string                         `json:",omitzero"` // the further clients
 	Promise   Promise                          `json:",omitzero"`
 	Counters  map[string]float64               `json:",omitzero"`
 }
@@ -102,6 +106,8 @@ type Batch struct {
 	Key        string `json:",omitzero"`
 	// Aged says that the key is a UUIDv7, which may be sent again however late.
 	Aged bool `json:",omitzero"`
+	// RareField, if set, is one more field of the first event.
+	RareField string `json:",omitzero"`
 }
 
 // Where is the condition of a delete. The model gives Form and Value their meaning.
@@ -118,6 +124,8 @@ type Query struct {
 	AllowPartial bool          `json:",omitzero"`
 	Audit        bool          `json:",omitzero"`
 	Flood        bool          `json:",omitzero"` // it is one of too many
+	Scans        int           `json:",omitzero"` // how it is asked in several scans, as the model says
+	KnownField   string        `json:",omitzero"` // one that it names, and that must not be called unknown
 }
 
 // A Stay is one life of a tenant, from its creation to its drop. The next has the same name where that is safe.
@@ -162,13 +170,13 @@ type Recorder struct {
 }
 
 // Create starts a record.
-func Create(path string, seed int, keyWindow time.Duration) (*Recorder, error) {
+func Create(path string, seed int, keyWindow time.Duration, also []string) (*Recorder, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
 	r := &Recorder{began: time.Now(), file: file}
-	r.Add(&Op{Kind: Begin, ID: seed, KeyWindow: keyWindow, Sent: r.Now()})
+	r.Add(&Op{Kind: Begin, ID: seed, KeyWindow: keyWindow, Also: also, Sent: r.Now()})
 	return r, nil
 }
 

@@ -23,7 +23,17 @@ const (
 	Errors    Promise = "errors"
 	Fresh     Promise = "fresh"
 	Recovers  Promise = "recovers"
+	Isolated  Promise = "isolated"
 	NoGuess   Promise = "no-guess"
+	Alerts    Promise = "alerts"
+	Delivered Promise = "delivered"
+	Timely    Promise = "timely"
+	// Known is that a field, once saved, is never called unknown.
+	Known Promise = "known-fields"
+	// Restorable is all the promises on an answer, for a backup.
+	Restorable Promise = "backups"
+	// OnePosition is Exact for a statement that reads its shards more than once.
+	OnePosition Promise = "one-position"
 	// Valid is no promise of the cluster's: the run must have tested something.
 	Valid Promise = "valid-run"
 )

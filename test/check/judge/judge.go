@@ -4,6 +4,7 @@ package judge
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -32,11 +33,14 @@ type Verdict struct {
 	ops       []*history.Op
 	datasets  []*dataset
 	keyWindow time.Duration
+	also      []string // the further clients
 	// doom is when the failure model was first exceeded.
 	doom history.Time
 
 	mu                  sync.Mutex
 	compared, undecided atomic.Int64
+	// alertChanges and alertReports count those that were judged.
+	alertChanges, alertReports int
 }
 
 // A change is a batch, a delete or a drop, over all of its tries.
@@ -67,8 +71,8 @@ type dataset struct {
 
 // Judge checks a record, as history.Load returns it.
 func Judge(ops []*history.Op) *Verdict {
-	v := &Verdict{ops: slices.Clone(ops), doom: never, keyWindow: ops[0].KeyWindow}
-	for _, d := range model.Datasets(ops[0].ID) {
+	v := &Verdict{ops: slices.Clone(ops), doom: never, keyWindow: ops[0].KeyWindow, also: ops[0].Also}
+	for _, d := range model.Datasets(ops[0].ID, v.also) {
 		v.datasets = append(v.datasets, &dataset{Dataset: d})
 	}
 	slices.SortStableFunc(v.ops, func(a, b *history.Op) int { return cmp.Compare(a.Sent, b.Sent) })
@@ -78,6 +82,8 @@ func Judge(ops []*history.Op) *Verdict {
 	}
 	v.checkOrder()
 	v.checkStays()
+	v.checkAttacks()
+	v.checkAlerts()
 	for _, d := range v.datasets {
 		v.checkRepeats(d)
 		v.checkDeletePositions(d)
@@ -105,7 +111,8 @@ func (v *Verdict) index() {
 			c := changes[op.ID]
 			if c == nil {
 				c = &change{first: op}
-				if changes[op.ID] = c; op.Kind == history.Write {
+				changes[op.ID] = c
+				if op.Kind == history.Write {
 					d.batches = append(d.batches, c)
 				} else {
 					d.deletes = append(d.deletes, c)
@@ -133,6 +140,9 @@ func (v *Verdict) index() {
 
 // violate takes first the operation in which the violation showed.
 func (v *Verdict) violate(p history.Promise, text string, ops ...*history.Op) {
+	if len(ops) > 0 && ops[0].Protocol == history.Backups {
+		p, text = history.Restorable, string(p)+": "+text
+	}
 	if len(ops) > 0 && ops[0].Returned > v.doom && p != history.Errors {
 		p, text = history.NoGuess, string(p)+": "+text
 	}
@@ -152,6 +162,10 @@ func (x Violation) at() history.Time {
 func (v *Verdict) show(op *history.Op) string {
 	if op.Kind == history.Lapse {
 		return fmt.Sprint(op.Sent, " ", op.Message)
+	}
+	if op.Kind == history.Alert {
+		seen, _ := json.Marshal(op.Alerting)
+		return fmt.Sprintf("%v-%v %.600s %v", op.Sent, op.Returned, seen, op.Receipt)
 	}
 	var b strings.Builder
 	d := v.datasets[op.Dataset]

@@ -27,7 +27,7 @@ func (v *Verdict) checkReply(op *history.Op) {
 	case op.OK() && op.Expect == "key_reused":
 		v.violate(history.Keys, "a key was accepted with other content", op)
 	case op.OK() && op.Expect != "":
-		v.violate(history.Refusals, "a bad batch was accepted", op)
+		v.violate(history.Refusals, "a bad batch or delete was accepted", op)
 	case op.Answer != nil:
 		v.checkAnswerShape(d, op)
 	case op.Receipt != nil && op.Receipt.Events != op.Batch.Rows:
@@ -35,6 +35,9 @@ func (v *Verdict) checkReply(op *history.Op) {
 	case op.OK(), op.Code == op.Expect && op.Code != "":
 	case op.Stay != nil && (op.Status == 401 || op.Status == 404): // checkStays knows whether the tenant was there
 	case op.Code == "query_too_large" && op.Query != nil && op.Query.Flood:
+	case d.QueryMemory != 0 && op.Query != nil && op.Code == "query_too_large": // if the passes can't finish in time
+	case op.Status == 400 && op.Query != nil && op.Query.KnownField != "":
+		v.violate(history.Known, "a field that a saved batch has was refused", op)
 	case op.Status == 401 || op.Status == 403:
 		v.violate(history.Tokens, "a good token was refused", op)
 	case op.Status == 404 && d.Drops:

@@ -15,8 +15,9 @@ import (
 
 // A run must have done at least this much to pass.
 const (
-	leastShare      = 0.3 // of the requests of each kind must succeed at the first try
-	leastPerDataset = 20  // saved batches, and answers
+	leastShare = 0.3 // of the requests of each kind must succeed at the first try
+	// LeastPerDataset is the number of saved batches, and of answers.
+	LeastPerDataset = 20
 	shownPerPromise = 3
 )
 
@@ -40,7 +41,7 @@ func (e episode) bit() bool {
 }
 
 func served(op *history.Op) bool {
-	return op.SavedAnew() || op.Answer != nil && !op.Answer.Partial
+	return op.SavedAnew() || op.Answer != nil && !op.Answer.Partial && op.Protocol != history.Backups
 }
 
 // troubled leaves out the failures that clients bring on themselves.
@@ -98,6 +99,10 @@ func kindOf(op *history.Op) string {
 		return string(op.Stay.Step) + " in a tenant's stay"
 	case op.Query != nil && op.Query.Flood:
 		return "read in a flood"
+	case op.Query != nil && op.Query.Scans != 0:
+		return "read in several scans"
+	case op.Query != nil && op.Query.KnownField != "":
+		return "read by " + history.KnownFields
 	case op.Protocol != "":
 		return string(op.Kind) + " by " + op.Protocol
 	}
@@ -111,7 +116,8 @@ func (v *Verdict) counts() (tried, succeeded map[string]int) {
 		if op.Node == "" || op.Expect != "" || op.Returned > v.doom {
 			continue
 		}
-		if tried[kindOf(op)]++; op.OK() {
+		tried[kindOf(op)]++
+		if op.OK() {
 			succeeded[kindOf(op)]++
 		}
 	}
@@ -123,19 +129,33 @@ func (v *Verdict) checkValid() {
 	invalid := func(format string, args ...any) { v.violate(history.Valid, fmt.Sprintf(format, args...)) }
 	tried, succeeded := v.counts()
 	// Retries are left out: they would count a refusal again and again.
-	for _, kind := range []string{"write", "write by otlp", "write by grpc", "delete"} {
+	for _, kind := range []string{"write", "write by otlp", "write by grpc", "write by bulk", "delete"} {
 		tried[kind], succeeded[kind] = 0, 0
 	}
 	for _, d := range v.datasets {
 		for _, c := range slices.Concat(d.batches, d.deletes) {
 			if op := c.first; op.Expect == "" && op.Returned < v.doom {
-				if tried[kindOf(op)]++; op.OK() {
+				tried[kindOf(op)]++
+				if op.OK() {
 					succeeded[kindOf(op)]++
 				}
 			}
 		}
 	}
-	for _, kind := range []string{"write", "read", "delete", "configure", "write by otlp", "write by grpc", "read by postgres"} {
+	kinds := []string{"write", "read", "delete", "configure", "write by otlp", "write by grpc", "read by postgres", "read in several scans"}
+	for _, name := range v.also {
+		switch name {
+		case history.Bulk:
+			kinds = append(kinds, "write by "+name)
+		case history.Passes:
+			if v.counters()["query_passes_total"] == 0 {
+				invalid("no query took passes")
+			}
+		default:
+			kinds = append(kinds, "read by "+name)
+		}
+	}
+	for _, kind := range kinds {
 		if succeeded[kind] == 0 || float64(succeeded[kind]) < leastShare*float64(tried[kind]) {
 			invalid("only %d of %d requests to %s succeeded at the first try", succeeded[kind], tried[kind], kind)
 		}
@@ -145,8 +165,11 @@ func (v *Verdict) checkValid() {
 	}
 	for _, d := range v.datasets {
 		saved := slices.DeleteFunc(slices.Clone(d.batches), func(b *change) bool { return b.ack == nil })
-		if len(saved) < leastPerDataset || len(d.reads) < leastPerDataset {
-			invalid("%v had only %d batches saved and %d answers", d, len(saved), len(d.reads))
+		plain := slices.DeleteFunc(slices.Clone(d.reads), func(op *history.Op) bool {
+			return !slices.Contains([]string{"read", "read by postgres", "read in a flood"}, kindOf(op))
+		})
+		if len(saved) < LeastPerDataset || len(plain) < LeastPerDataset {
+			invalid("%v had only %d batches saved and %d answers", d, len(saved), len(plain))
 		}
 	}
 	if v.undecided.Load() > v.compared.Load()/10 {
@@ -155,7 +178,8 @@ func (v *Verdict) checkValid() {
 	bit, failed := map[string]bool{}, 0
 	for _, e := range v.episodes() {
 		bit[e.Fault.Kind] = bit[e.Fault.Kind] || e.bit()
-		if failed += e.failed; e.Fault.Fatal && e.failed == 0 {
+		failed += e.failed
+		if e.Fault.Fatal && e.failed == 0 {
 			invalid("nothing was refused after %s", e.Fault.Kind)
 		}
 	}
@@ -204,11 +228,14 @@ func (v *Verdict) Print(w io.Writer) {
 		}
 	}
 	fmt.Fprintf(w, "%d events saved; %d answers compared, %d partial, %d undecided\n", events, v.compared.Load(), partial, v.undecided.Load())
+	fmt.Fprintf(w, "%d changes and %d states of alert rules judged\n", v.alertChanges, v.alertReports)
 	fmt.Fprintf(w, "the cluster counted at least: %v\n\n", v.counters())
 	v.printFaults(w)
+	v.printAttacks(w)
 	shown := map[history.Promise]int{}
 	for _, x := range v.Violations {
-		if shown[x.Promise]++; shown[x.Promise] <= shownPerPromise {
+		shown[x.Promise]++
+		if shown[x.Promise] <= shownPerPromise {
 			fmt.Fprintf(w, "\nVIOLATED %s: %s\n", x.Promise, x.Text)
 			for _, op := range x.Ops {
 				fmt.Fprintf(w, "    %s\n", v.show(op))

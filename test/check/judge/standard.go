@@ -38,7 +38,8 @@ func (v *Verdict) checkStandard(d *dataset) {
 			v.undecided.Add(1)
 			return
 		}
-		if v.compared.Add(1); err != nil {
+		v.compared.Add(1)
+		if err != nil {
 			text, _, _ := strings.Cut(err.Error(), "; query")
 			v.violate(history.Exact, text, op)
 		}

@@ -53,8 +53,11 @@ func (v *Verdict) checkStayAnswer(s *stay, op *history.Op) {
 		sent := func(w *history.Op) bool { return w.ID == row[1] && !w.Refused() }
 		if row[0] != op.Stay.Number || !slices.ContainsFunc(s.writes, sent) {
 			v.violate(history.Tenants, fmt.Sprintf("batch %d of stay %d was never saved for this tenant", row[1], row[0]), op)
-		} else if counts[row[1]] = row[2]; row[2] != history.StayRows {
-			v.violate(history.Whole, fmt.Sprintf("batch %d has %d events", row[1], row[2]), op)
+		} else {
+			counts[row[1]] = row[2]
+			if row[2] != history.StayRows {
+				v.violate(history.Whole, fmt.Sprintf("batch %d has %d events", row[1], row[2]), op)
+			}
 		}
 	}
 	for _, w := range s.writes {

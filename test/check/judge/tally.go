@@ -89,6 +89,8 @@ func (v *Verdict) readCounts(op *history.Op, traces map[int]*trace) (map[int]cou
 	switch {
 	case q.Rule == model.Period:
 		asked = func(e model.Event) bool { return q.From <= e.Time && e.Time < q.To }
+	case q.Rule == model.OneEvent:
+		asked = func(e model.Event) bool { return int64(e.Batch) == q.From && int64(e.Mask) == q.To }
 	case q.Rule == model.Newest && len(rows) >= model.NewestRows:
 		// The answer speaks for all events that sort no later than its last.
 		row := rows[len(rows)-1]
@@ -108,6 +110,9 @@ func (v *Verdict) readCounts(op *history.Op, traces map[int]*trace) (map[int]cou
 
 func (v *Verdict) checkBatch(d *dataset, op *history.Op, t *trace, got count, asked model.Set) {
 	fail := func(p history.Promise, what string, events model.Set, more ...*history.Op) {
+		if op.Query.Scans != 0 && (p == history.Whole || p == history.Exact) {
+			p = history.OnePosition
+		}
 		text := fmt.Sprintf("batch %d: %s (events %#x; the answer has %d, with masks adding up to %#x)", t.first.ID, what, events, got.n, got.events)
 		v.violate(p, text, append([]*history.Op{op, t.witness()}, more...)...)
 	}

@@ -8,6 +8,7 @@ package model
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/bench/workload"
@@ -28,6 +29,11 @@ type Dataset struct {
 	Autoscales   bool
 	Expires      bool
 	Drops        bool
+	// Sibling, if set, is another tally dataset of the tenant, which is never dropped.
+	Sibling string
+
+	// QueryMemory, if set, is its tenant's limit in bytes.
+	QueryMemory int
 
 	// Standard is nil for a tally dataset.
 	Standard *workload.Tenant
@@ -39,12 +45,12 @@ type Dataset struct {
 func (d *Dataset) String() string { return d.Tenant + "/" + d.Name }
 
 // Datasets returns the datasets of a run. Tenants share dataset names on purpose.
-func Datasets(seed int) []*Dataset {
+func Datasets(seed int, also []string) []*Dataset {
 	a, b := fmt.Sprintf("a%d", seed), fmt.Sprintf("b%d", seed)
 	all := []*Dataset{
-		{Tenant: a, Name: "tally", Partitions: 8},
+		{Tenant: a, Name: "tally", Partitions: 8, Sibling: "brief"},
 		{Tenant: b, Name: "tally", Partitions: 1, Resizes: true},
-		{Tenant: a, Name: "brief", Partitions: 2, Resizes: true, Expires: true},
+		{Tenant: a, Name: "brief", Partitions: 2, Resizes: true, Expires: true, Sibling: "tally"},
 		{Tenant: b, Name: "brief", Partitions: 4, Drops: true},
 	}
 	tenants := workload.Tenants(uint64(seed), workload.GroupRate)
@@ -63,7 +69,19 @@ func Datasets(seed int) []*Dataset {
 		}
 		all = append(all, d)
 	}
+	if slices.Contains(also, history.Passes) {
+		t := tenants[6]
+		all = append(all, &Dataset{Tenant: t.Name, Name: workload.Dataset, Partitions: 4, Resizes: true, Standard: t, Rules: largeRules, QueryMemory: 1 << 20})
+	}
 	return all
+}
+
+// largeRules have small answers and large states, of each kind that passes can split.
+var largeRules = []workload.Query{
+	{By: workload.User, Top: 10, Aggregates: []workload.Aggregate{{Func: workload.Count}, {Func: workload.Sum, Field: workload.Duration}}},
+	{By: workload.User, Top: 10, Ascending: true, MinEvents: 3, Aggregates: []workload.Aggregate{{Func: workload.Max, Field: workload.Duration}}},
+	{By: workload.Region, Aggregates: []workload.Aggregate{{Func: workload.Distinct, Field: workload.User}}},
+	{By: workload.Level, Aggregates: []workload.Aggregate{{Func: workload.Percentile, Field: workload.Duration, P: 0.5}}},
 }
 
 // rules are few, so that each is asked often enough to be answered from caches.
@@ -103,6 +121,7 @@ const (
 	BySecond // events in the second from Value
 	Before
 	Everything // a dropped dataset
+	Misspelt   // every event, by way of a field that none has
 )
 
 // StandardCondition returns the condition of a standard dataset's delete.
@@ -131,6 +150,8 @@ func WhereSQL(w *history.Where) string {
 		return fmt.Sprintf("time < '%s'", stamp(w.Value))
 	case Everything:
 		return "true"
+	case Misspelt:
+		return "tga IS NULL"
 	}
 	return StandardCondition(w).SQL()
 }
@@ -141,14 +162,28 @@ func (d *Dataset) SQL(q *history.Query) string {
 		rule := d.StandardQuery(q)
 		return rule.SQL()
 	}
-	where := fmt.Sprintf("batch >= %d AND batch < %d", q.From, q.To)
-	switch q.Rule {
-	case Newest:
+	if q.Rule == Newest {
 		return fmt.Sprintf("SELECT batch, 1, mask FROM %s ORDER BY time DESC, batch, mask LIMIT %d", d.Name, NewestRows)
-	case Period:
-		where = fmt.Sprintf("time >= '%s' AND time < '%s'", stamp(q.From), stamp(q.To))
+	}
+	where := Condition(q)
+	if q.KnownField != "" {
+		where += fmt.Sprintf(" AND coalesce(%s, 1) = 1", q.KnownField)
+	}
+	if q.Scans != 0 {
+		return d.inSeveralScans(q, where)
 	}
 	return fmt.Sprintf("SELECT batch, count(*), sum(mask) FROM %s WHERE %s GROUP BY 1", d.Name, where)
+}
+
+// Condition writes the WHERE of a tally dataset's query.
+func Condition(q *history.Query) string {
+	switch q.Rule {
+	case Period:
+		return fmt.Sprintf("time >= '%s' AND time < '%s'", stamp(q.From), stamp(q.To))
+	case OneEvent:
+		return fmt.Sprintf("batch = %d AND mask = %d", q.From, q.To)
+	}
+	return fmt.Sprintf("batch >= %d AND batch < %d", q.From, q.To)
 }
 
 func stamp(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }

@@ -10,9 +10,10 @@ import (
 // The rules of a tally dataset. Each returns rows of a batch, a count of its
 // events, and the sum of their masks.
 const (
-	Census = iota // the batches whose ids are in [From, To)
-	Period        // the events whose times are in [From, To)
-	Newest        // the last NewestRows events, one to a row
+	Census   = iota // the batches whose ids are in [From, To)
+	Period          // the events whose times are in [From, To)
+	Newest          // the last NewestRows events, one to a row
+	OneEvent        // the event of the batch From that has the mask To
 )
 
 const (

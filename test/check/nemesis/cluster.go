@@ -37,6 +37,8 @@ type Config struct {
 	Memory           string
 	Hurry, TLS       bool
 	PartitionRate    float64
+	// BlobStore is an s3:// URL in place of blob nodes, and BlobFiles is where its server keeps objects.
+	BlobStore, BlobFiles string
 	// Mounts allows small file systems to be mounted. The caller should have a mount namespace of its own.
 	Mounts bool
 }
@@ -53,6 +55,8 @@ type Cluster struct {
 	proxies    []net.Listener
 	// counters holds what the processes that were killed had counted.
 	counters map[string]float64
+	// budget is each process's, in bytes, once it is known.
+	budget float64
 }
 
 type node struct {
@@ -73,6 +77,7 @@ func Start(cfg Config) (*Cluster, error) {
 	c := &Cluster{cfg: cfg, net: newNetwork(), counters: map[string]float64{}, Topology: Topology{
 		Version: 1, ID: rand.Text(), Secret: rand.Text() + rand.Text(), AdminToken: "sla_" + rand.Text(),
 		Shards: cfg.Shards, Replicas: cfg.Replicas, KeyWindow: Duration(cfg.KeyWindow), Hurry: cfg.Hurry, PartitionRate: cfg.PartitionRate,
+		BlobStore: cfg.BlobStore,
 	}}
 	// The nodes listen on a loopback address that nothing else uses, so no port can be taken while one is down.
 	c.host, c.port = fmt.Sprintf("127.%d.%d.%d", 2+mathrand.IntN(250), mathrand.IntN(250), 1+mathrand.IntN(250)), 10_000
@@ -105,7 +110,7 @@ func (c *Cluster) start(n *node) {
 		return
 	}
 	defer out.Close()
-	args := []string{c.cfg.Binary, n.Role, "--cluster", n.Dir + ".json", "--node", n.Name, "--memory=" + c.cfg.Memory, "--clock-offset=" + n.offset.String()}
+	args := []string{c.cfg.Binary, n.Role, "--cluster", n.Dir + ".json", "--node", n.Name, "--memory=" + c.cfg.Memory, "--clock-offset=" + n.offset.String(), "--notify-allow=127.0.0.1"}
 	if c.crowded() && !n.stores() {
 		args = append([]string{"env", "GOMAXPROCS=2", "nice", "-n", "10"}, args...)
 	}

@@ -39,7 +39,8 @@ func (n *node) fill() (free func() error, err error) {
 	resize := func(size string) error { return syscall.Mount("tmpfs", n.Dir, "tmpfs", syscall.MS_REMOUNT, size) }
 	// The node goes on writing meanwhile, and a size below its use is refused.
 	for spare := uint64(1); spare < 1<<16; spare *= 2 {
-		if err = resize(fmt.Sprint("nr_blocks=", stat.Blocks-stat.Bfree+spare)); err == nil {
+		err = resize(fmt.Sprint("nr_blocks=", stat.Blocks-stat.Bfree+spare))
+		if err == nil {
 			break
 		}
 	}
@@ -62,8 +63,15 @@ func (n *node) wipe() error {
 // Search returns what a pattern's first group matches on the members' disks, each with a file that has it.
 func (c *Cluster) Search(pattern *regexp.Regexp) map[string]string {
 	found := map[string]string{}
+	var dirs []string
+	if c.cfg.BlobFiles != "" {
+		dirs = append(dirs, c.cfg.BlobFiles)
+	}
 	for _, n := range c.nodes {
-		_ = filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		dirs = append(dirs, n.Dir)
+	}
+	for _, dir := range dirs {
+		_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
 			text, _ := os.ReadFile(path) // a folder, or a file that has been removed since
 			for _, match := range pattern.FindAllSubmatch(text, -1) {
 				found[string(match[1])] = path

@@ -24,6 +24,8 @@ type kind struct {
 	needsRoot bool
 	// moves marks changes of membership. The moving is soon over, so a second fault always comes, and at once.
 	moves bool
+	// named marks faults that are injected only if they are asked for by name, which keeps the schedules of earlier seeds.
+	named bool
 }
 
 var kinds = []kind{
@@ -54,6 +56,8 @@ var kinds = []kind{
 	{name: "full-disk", inject: (*strike).fullDisk, holds: 2, alone: true, needsRoot: true},
 	{name: "slow-disk", inject: func(s *strike) func() bool { return s.tamper("delay_enter=700ms") }, alone: true, needsRoot: true},
 	{name: "failing-disk", inject: func(s *strike) func() bool { return s.tamper("error=EIO:when=2+3") }, damages: true, needsRoot: true},
+	{name: "power-cut-and-vouch", inject: (*strike).powerCutWithoutALogNode, alone: true, named: true},
+	{name: "restart-beside-dead-log", inject: (*strike).restartBesideDeadLog, damages: true, named: true},
 }
 
 // A strike is one fault as it is injected.
@@ -98,9 +102,13 @@ func (s *strike) some() []*node {
 func (s *strike) oneOfEach() (picked []*node) {
 	for _, role := range Roles {
 		nodes := s.role(role)
+		if len(nodes) == 0 {
+			continue // S3 stands in for blob nodes
+		}
 		first := slices.IndexFunc(nodes, (*node).proxied)
 		nodes[0], nodes[first] = nodes[first], nodes[0]
-		if picked = append(picked, nodes[0]); !nodes[0].stores() {
+		picked = append(picked, nodes[0])
+		if !nodes[0].stores() {
 			picked = append(picked, nodes[1:max(1, len(nodes)/10)]...)
 		}
 	}
@@ -112,10 +120,13 @@ func (s *strike) majority() []*node {
 	var picked []*node
 	for _, role := range oneOf(s.rng, []string{"log"}, []string{"blob"}, []string{"log", "blob"}) {
 		nodes := s.role(role)
-		picked = append(picked, nodes[:len(nodes)/2+1]...)
+		picked = append(picked, atMost(len(nodes)/2+1, nodes)...)
 	}
 	return s.aim(picked...)
 }
+
+// atMost returns the first few of some nodes. There are no blob nodes where S3 stands in for them.
+func atMost(count int, nodes []*node) []*node { return nodes[:min(count, len(nodes))] }
 
 // sequencer picks the log node that leads the most logs.
 func (s *strike) sequencer() []*node {
@@ -133,7 +144,7 @@ func (s *strike) sequencer() []*node {
 
 // minority picks as many log and blob nodes as may lose their disks together, and a query node.
 func (s *strike) minority() []*node {
-	return s.aim(slices.Concat(s.role("log")[:s.Replicas/2], s.role("blob")[:s.Replicas/2], s.role("query")[:1])...)
+	return s.aim(slices.Concat(s.role("log")[:s.Replicas/2], atMost(s.Replicas/2, s.role("blob")), s.role("query")[:1])...)
 }
 
 func (s *strike) startAll(nodes []*node) {
@@ -209,7 +220,8 @@ func (s *strike) cutSequencer() func() bool {
 func (s *strike) bridge() func() bool {
 	side := map[int]int{}
 	for _, role := range Roles {
-		for i, n := range s.role(role)[1:] {
+		nodes := s.role(role)
+		for i, n := range nodes[min(1, len(nodes)):] {
 			side[n.number] = 1 - i%2*2
 		}
 	}
@@ -265,7 +277,7 @@ func (s *strike) oldDisk() func() bool {
 	}
 	s.startAll(nodes)
 	time.Sleep(s.hold)
-	others := slices.DeleteFunc(slices.Concat(s.role("log")[:1], s.role("blob")[:1]), func(n *node) bool { return slices.Contains(nodes, n) })
+	others := slices.DeleteFunc(slices.Concat(s.role("log")[:1], atMost(1, s.role("blob"))), func(n *node) bool { return slices.Contains(nodes, n) })
 	reconnect := s.cut(others, true)
 	time.Sleep(s.hold)
 	s.stop(syscall.SIGKILL, nodes...)
@@ -275,6 +287,28 @@ func (s *strike) oldDisk() func() bool {
 	s.startAll(nodes)
 	reconnect()
 	return func() bool { return true }
+}
+
+// restartBesideDeadLog kills a log node, and later restarts a second on its own disk, an old one or an empty one.
+// Clients must be served before the first returns. Behind a proxy a dead node refuses no connection, so its peers take 10 s to give it up.
+func (s *strike) restartBesideDeadLog() func() bool {
+	nodes := s.aim(s.role("log")[:2]...)
+	dead, restarted := nodes[0], nodes[1]
+	s.stop(syscall.SIGKILL, restarted)
+	s.err = restarted.save()
+	s.start(restarted)
+	s.err = errors.Join(s.err, s.AwaitRepair(stepPatience))
+	s.stop(syscall.SIGKILL, dead)
+	time.Sleep(15 * time.Second)
+	s.stop(oneOf(s.rng, syscall.SIGKILL, syscall.SIGTERM), restarted)
+	spoil := oneOf(s.rng, func() error { return nil }, restarted.rollBack, restarted.wipe)
+	s.err = errors.Join(s.err, spoil())
+	s.start(restarted)
+	s.err = errors.Join(s.err, s.clients.AwaitService())
+	return func() bool {
+		s.start(dead)
+		return true
+	}
 }
 
 // flipBits damages files under running nodes, and then restarts them, so that they also have to start from those files.
@@ -295,7 +329,8 @@ func (s *strike) fullDisk() func() bool {
 	for _, n := range s.nodes {
 		if n.mounted && (n.inRole == 0 || s.rng.IntN(2) == 0) {
 			free, err := n.fill()
-			if s.err = errors.Join(s.err, err); err == nil {
+			s.err = errors.Join(s.err, err)
+			if err == nil {
 				nodes, frees, n.mayExit = append(nodes, s.aim(n)...), append(frees, free), true
 			}
 		}
@@ -311,7 +346,7 @@ func (s *strike) fullDisk() func() bool {
 
 func (s *strike) tamper(how string) func() bool {
 	var stops []func() bool
-	for _, n := range slices.Concat(s.sequencer(), s.aim(s.role("blob")[0])) {
+	for _, n := range slices.Concat(s.sequencer(), s.aim(atMost(1, s.role("blob"))...)) {
 		stop, err := n.tamper(how)
 		if err != nil {
 			s.err = fmt.Errorf("start strace: %w", err)

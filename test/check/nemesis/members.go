@@ -47,7 +47,8 @@ func (s *strike) admin(method string, n *node, suffix string) (err error) {
 		if m := s.seenBy(ingest, n); method == "PUT" {
 			body, _ = json.Marshal(map[string]string{"role": m.Role, "host": m.Host, "http": m.HTTP, "rpc": m.RPC, "postgres": m.Postgres}) // strings never fail
 		}
-		if _, err = s.call(ingest.Member, method, "/v1/cluster/nodes/"+n.Name+suffix, body); err == nil {
+		_, err = s.call(ingest.Member, method, "/v1/cluster/nodes/"+n.Name+suffix, body)
+		if err == nil {
 			break
 		}
 	}
@@ -96,7 +97,8 @@ func (s *strike) retiring(n *node) step {
 // successor starts a new node on an empty folder, to take an old one's place.
 func (s *strike) successor(old *node) (*node, error) {
 	n, err := s.newNode(old.Role, old.inRole, true)
-	if err = errors.Join(err, s.writeFiles()); err != nil {
+	err = errors.Join(err, s.writeFiles())
+	if err != nil {
 		return nil, err
 	}
 	s.admit(s.aim(old, n)[1])
@@ -121,7 +123,8 @@ func (s *strike) replace(roles ...string) func() bool {
 	for _, role := range roles {
 		old := s.role(role)[0]
 		n, err := s.successor(old)
-		if s.err = errors.Join(s.err, err); err != nil {
+		s.err = errors.Join(s.err, err)
+		if err != nil {
 			break
 		}
 		s.begin(oneOf(s.rng, 1, 3, 3, 5),
@@ -135,7 +138,8 @@ func (s *strike) replaceDead(role string) func() bool {
 	old := s.role(role)[0]
 	s.err = s.retiring(old)()
 	n, err := s.successor(old)
-	if s.err = errors.Join(s.err, err); err == nil {
+	s.err = errors.Join(s.err, err)
+	if err == nil {
 		s.begin(s.rng.IntN(3), s.adding(n), s.removing(old))
 	}
 	return func() bool { return s.err == nil }

@@ -24,6 +24,8 @@ type Schedule struct {
 	Kinds []string // empty for all
 	// Length is the least time to go on for. Every kind is injected at least once, however long that takes.
 	Length time.Duration
+	// Enough reports whether the clients have done enough to be judged. Until they have, the faults go on past Length.
+	Enough func() bool
 	// Hold is about how long a fault lasts, and Rest how long the cluster is left alone before it.
 	Hold, Rest time.Duration
 	Patience   time.Duration
@@ -59,7 +61,7 @@ func (c *Cluster) choose(s Schedule) (chosen []kind, err error) {
 	_, noStrace := exec.LookPath("strace")
 	for _, k := range kinds {
 		switch {
-		case len(s.Kinds) > 0 && !slices.Contains(s.Kinds, k.name):
+		case (len(s.Kinds) > 0 || k.named) && !slices.Contains(s.Kinds, k.name):
 		case k.name == "full-disk" && !c.nodes[0].mounted:
 			fmt.Fprintf(s.Progress, "SKIPPED %s: it needs root, to mount\n", k.name)
 		case k.needsRoot && k.name != "full-disk" && (os.Geteuid() != 0 || noStrace != nil):
@@ -74,6 +76,10 @@ func (c *Cluster) choose(s Schedule) (chosen []kind, err error) {
 // ErrStuck means that the cluster did not recover, which is in the record.
 var ErrStuck = errors.New("the cluster did not recover")
 
+// maxExtraEpisodes bounds how long a run goes on for the sake of Schedule.Enough, after which the judge finds it invalid.
+// It is a count and not a time, since on any machine an episode ends only once every dataset has been served again.
+const maxExtraEpisodes = 20
+
 // Run injects faults in rounds, each of which has every kind once. Half of them get a second fault on top.
 func (c *Cluster) Run(s Schedule) error {
 	chosen, err := c.choose(s)
@@ -81,10 +87,14 @@ func (c *Cluster) Run(s Schedule) error {
 		return err
 	}
 	rng, end := rand.New(rand.NewPCG(uint64(s.Seed), 0)), time.Now().Add(s.Length)
+	extraEpisodes := 0
 	for round := 0; ; round++ {
 		for _, i := range rng.Perm(len(chosen)) {
 			if round > 0 && time.Now().After(end) {
-				return nil
+				if s.Enough() || extraEpisodes == maxExtraEpisodes {
+					return nil
+				}
+				extraEpisodes++
 			}
 			time.Sleep(s.Rest)
 			together := []kind{chosen[i]}
@@ -99,7 +109,7 @@ func (c *Cluster) Run(s Schedule) error {
 }
 
 // onTopOf returns the kinds that may be added to a first. With one of a log's three replicas dead for good,
-// a second that restarts is meant to wait for an operator (docs/log.md), so none is restarted then.
+// a second that restarts at once is meant to wait for an operator (docs/log.md), so none is restarted then.
 func onTopOf(first kind, chosen []kind) []kind {
 	return slices.DeleteFunc(slices.Clone(chosen), func(k kind) bool {
 		return k.alone || k.damages || first.name == "replace-dead-log" && strings.HasPrefix(k.name, "kill")
@@ -118,7 +128,8 @@ func (c *Cluster) episode(s Schedule, rng *rand.Rand, together []kind) (err erro
 		op.Message = strings.Join(st.targets, " ")
 		fmt.Fprintf(s.Progress, "%v %s %.120s\n", op.Sent, k.name, op.Message)
 		ops, heals = append(ops, op), append(heals, func() { op.Fault.Bit, err = heal(), errors.Join(err, st.err) })
-		if unfinished = append(unfinished, st.unfinished...); k.moves && len(together) > 1 {
+		unfinished = append(unfinished, st.unfinished...)
+		if k.moves && len(together) > 1 {
 			time.Sleep(time.Duration(rng.Int64N(int64(200 * time.Millisecond))))
 			continue
 		}
@@ -141,7 +152,7 @@ func (c *Cluster) episode(s Schedule, rng *rand.Rand, together []kind) (err erro
 }
 
 // Dooms lists the faults beyond the failure model.
-var Dooms = []string{"log-majority-lost", "logs-lost", "log-majority-damaged", "blobs-lost", "blobs-damaged"}
+var Dooms = []string{"log-majority-lost", "logs-lost", "log-majority-damaged", "log-majority-silent-or-lost", "blobs-lost", "blobs-damaged"}
 
 // Doom loses more than the cluster can survive. Every node is restarted, so that no cache hides the loss.
 // Write is called for some last acknowledged writes.
@@ -159,6 +170,10 @@ func (c *Cluster) Doom(name string, seed int, record *history.Recorder, write fu
 		c.stop(syscall.SIGKILL, victims[0])
 		victims = victims[1:]
 	}
+	var silent []*node
+	if strings.Contains(name, "silent") {
+		silent, victims = victims[:1], victims[1:]
+	}
 	write()
 	op := &history.Op{Kind: history.Fault, Sent: record.Now(), Fault: &history.FaultInfo{Kind: name, Bit: true, Fatal: true}}
 	c.stop(syscall.SIGKILL, c.nodes...)
@@ -169,7 +184,10 @@ func (c *Cluster) Doom(name string, seed int, record *history.Recorder, write fu
 			n.flipBits(s.rng, 1, 2000)
 		}
 	}
-	s.startAll(c.nodes)
+	s.startAll(slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return slices.Contains(silent, n) }))
+	if len(silent) > 0 {
+		s.err = errors.Join(s.err, s.vouchInVain())
+	}
 	op.Returned = record.Now()
 	record.Add(op)
 	return s.err

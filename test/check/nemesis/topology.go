@@ -29,6 +29,7 @@ type Topology struct {
 	KeyWindow     Duration `json:"key_window"`
 	Hurry         bool     `json:"hurry"`
 	PartitionRate float64  `json:"partition_rate,omitzero"`
+	BlobStore     string   `json:"blob_store,omitzero"`
 	TLSDir        string   `json:"tls_dir,omitzero"`
 	Nodes         []Member `json:"nodes"`
 
@@ -81,7 +82,8 @@ func (t *Topology) loadAuthority(dir string) error {
 	if t.TLSDir == "" {
 		return nil
 	}
-	if t.Authority = filepath.Join(t.TLSDir, "ca.crt"); !filepath.IsAbs(t.Authority) {
+	t.Authority = filepath.Join(t.TLSDir, "ca.crt")
+	if !filepath.IsAbs(t.Authority) {
 		t.Authority = filepath.Join(dir, t.Authority)
 	}
 	pem, err := os.ReadFile(t.Authority)
@@ -124,11 +126,11 @@ type status struct {
 	Ready  bool
 	Detail struct {
 		Sequencers, Waiting, Leaderless, Moving, Damaged int
-		Short                                            int `json:"short_of_copies"`
-		Sure                                             *bool
-		Drained                                          bool // of a blob node
-		Replicas                                         *int // of a log node
-		DiskFull                                         bool `json:"disk_full"`
+		Short                                            int   `json:"short_of_copies"`
+		InSync                                           *bool `json:"in_sync"`
+		Drained                                          bool  // of a blob node
+		Replicas                                         *int  // of a log node
+		DiskFull                                         bool  `json:"disk_full"`
 	}
 }
 
@@ -138,7 +140,7 @@ func (t *Topology) status(m Member) (s status, err error) {
 		err = json.Unmarshal(text, &s)
 	}
 	d := s.Detail
-	if err == nil && (!s.Ready || d.Waiting+d.Leaderless+d.Moving+d.Damaged+d.Short > 0 || d.DiskFull || d.Sure != nil && !*d.Sure) {
+	if err == nil && (!s.Ready || d.Waiting+d.Leaderless+d.Moving+d.Damaged+d.Short > 0 || d.DiskFull || d.InSync != nil && !*d.InSync) {
 		err = fmt.Errorf("%s says %s", m.Name, text)
 	}
 	return s, err
@@ -165,10 +167,11 @@ func (t *Topology) metrics(m Member) map[string]float64 {
 }
 
 var counted = []string{
-	"compactions_total", "compaction_delete_races_total", "checkpoints_total", "log_trimmed_records_total", "blobs_collected_total",
+	"compactions_total", "compaction_delete_races_total", "compaction_searched_blocks_total", "compaction_helped_blocks_total",
+	"checkpoints_total", "log_trimmed_records_total", "blobs_collected_total",
 	"readers_evicted_total", "log_elections_total", "log_damage_total", "blob_repaired_copies_total", "query_blocks_cached_total",
-	"query_rehearsals_total", "log_disagreements_total", "query_shortcuts_total", "query_doubts_total", "query_mended_results_total",
-	"query_merged_results_total", "shards_moved_total", "query_dictionary_renewals_total", "query_dictionary_losses_total",
+	"query_view_events_total", "log_disagreements_total", "query_shortcuts_total", "query_pruning_retries_total",
+	"shards_moved_total", "query_dictionary_compactions_total", "query_passes_total", "query_spread_chunks_total", "query_restarts_total",
 }
 
 // Count adds to sums how much background work the nodes, or those named, have done since they started.

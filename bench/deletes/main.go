@@ -1,0 +1,200 @@
+// Command deletes measures what deletes cost a dataset with a long history: the
+// wait of the delete, that of the next panel over all history, and processor time.
+// Every answer is checked.
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/signal"
+	"slices"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/lanternwatch/shardlog/bench/cluster"
+)
+
+type options struct {
+	Millions int           `default:"64" help:"Rows of history, in millions."`
+	Lone     int           `default:"5" help:"Deletes that come one at a time."`
+	Gap      time.Duration `default:"15s" help:"The time between those."`
+	Burst    int           `default:"250" help:"Deletes that then come one straight after another."`
+	Binary   string        `help:"The shardlog to start. By default it is built."`
+	Dir      string        `help:"Where to make the cluster's folder. By default the temporary folder."`
+	Cores    string        `placeholder:"0-9" help:"The cluster's cores."`
+	UpFlags  []string      `arg:"" optional:"" help:"After --, flags for shardlog up."`
+}
+
+type run struct {
+	options
+	client  *cluster.Client
+	meter   *cluster.Meter
+	token   string
+	history *history
+	rng     *rand.Rand
+}
+
+const rewrittenRows = "shardlog_compaction_rows_total"
+
+func main() {
+	var o options
+	command := kong.Parse(&o)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	command.FatalIfErrorf(start(ctx, o))
+}
+
+func start(ctx context.Context, o options) error {
+	dir, err := os.MkdirTemp(o.Dir, "shardlog-deletes-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	c, stop, err := cluster.Start(ctx, cluster.Options{Binary: o.Binary, Dir: dir, Cores: o.Cores, Flags: o.UpFlags})
+	if err != nil {
+		return err
+	}
+	defer stop()
+	r := &run{options: o, client: cluster.NewClient(c), rng: rand.New(rand.NewPCG(rand.Uint64(), 0))}
+	defer r.client.Close()
+	r.meter = cluster.NewMeter(r.client, rewrittenRows)
+	r.token, err = r.client.NewTenant(ctx, "deletes")
+	if err != nil {
+		return err
+	}
+	for _, phase := range []struct {
+		name string
+		do   func(context.Context) (string, error)
+	}{
+		{"fill", r.fill}, {"warm", r.warm}, {"idle", r.idle}, {"lone", r.lone}, {"restart", r.restart}, {"burst", r.burst}, {"restart", r.restart},
+	} {
+		before := r.meter.Read(ctx)
+		result, err := phase.do(ctx)
+		if err != nil {
+			return fmt.Errorf("%s: %w", phase.name, err)
+		}
+		fmt.Printf("%-8s%s; %s\n", phase.name, result, spent(before, r.meter.Read(ctx)))
+	}
+	return nil
+}
+
+func spent(before, after cluster.Usage) string {
+	total, parts := 0.0, ""
+	for _, role := range slices.Sorted(maps.Keys(after.Roles)) {
+		seconds := after.Roles[role].CPUSeconds - before.Roles[role].CPUSeconds
+		total, parts = total+seconds, parts+fmt.Sprintf(" %s %.1f", role, seconds)
+	}
+	return fmt.Sprintf("CPU %.1f s:%s; %.0fM rows rewritten", total, parts, (after.Sums[rewrittenRows]-before.Sums[rewrittenRows])/1e6)
+}
+
+// settle waits until compaction has written nothing for a while.
+func (r *run) settle(ctx context.Context, quiet time.Duration) error {
+	for last := -1.0; ; {
+		rows := r.meter.Read(ctx).Sums[rewrittenRows]
+		if rows == last {
+			return nil
+		}
+		last = rows
+		if !cluster.Sleep(ctx.Done(), time.Now().Add(quiet)) {
+			return ctx.Err()
+		}
+	}
+}
+
+// panel asks the one repeating query, and returns its wait in milliseconds.
+func (r *run) panel(ctx context.Context) (int64, error) {
+	var answer struct{ Rows [][3]any }
+	began := time.Now()
+	query := map[string]string{"sql": "SELECT service, count(*), sum(bytes) FROM d GROUP BY 1", "timeout": "10m"}
+	if err := r.client.JSON(ctx, http.MethodPost, "/v1/query", r.token, query, &answer); err != nil {
+		return 0, err
+	}
+	return time.Since(began).Milliseconds(), r.history.check(answer.Rows)
+}
+
+func (r *run) warm(ctx context.Context) (string, error) {
+	var waits []int64
+	for range 4 {
+		wait, err := r.panel(ctx)
+		if err != nil {
+			return "", err
+		}
+		waits = append(waits, wait)
+		time.Sleep(time.Second)
+	}
+	return fmt.Sprint("panel ms ", waits), nil
+}
+
+// idle is lone without its deletes, for the processor time to be compared with.
+func (r *run) idle(ctx context.Context) (string, error) {
+	time.Sleep(r.Gap)
+	wait, err := r.panel(ctx)
+	return fmt.Sprintf("one gap, panel ms %d", wait), err
+}
+
+// deleteUser picks as traffic does, so the user is often in every block. It passes over
+// the 200 busiest, who have half of the events between them.
+func (r *run) deleteUser(ctx context.Context) (int64, error) {
+	user := 0
+	for zipf := newUsers(r.rng); user < 200 || r.history.deleted[user]; {
+		user = int(zipf.Uint64())
+	}
+	began := time.Now()
+	err := r.client.JSON(ctx, http.MethodPost, "/v1/datasets/d/deletes", r.token, map[string]string{"where": fmt.Sprintf("user_id = 'user-%d'", user)}, nil)
+	r.history.deleted[user] = true
+	return time.Since(began).Milliseconds(), err
+}
+
+func (r *run) lone(ctx context.Context) (string, error) {
+	acks, panels := make([]int64, r.Lone), make([]int64, r.Lone)
+	for i := range r.Lone {
+		next := time.Now().Add(r.Gap)
+		var err error
+		acks[i], err = r.deleteUser(ctx)
+		if err != nil {
+			return "", err
+		}
+		panels[i], err = r.panel(ctx)
+		if err != nil {
+			return "", err
+		}
+		cluster.Sleep(ctx.Done(), next)
+	}
+	return fmt.Sprint("delete ms ", acks, ", next panel ms ", panels), nil
+}
+
+func (r *run) burst(ctx context.Context) (string, error) {
+	began := time.Now()
+	for range r.Burst {
+		if _, err := r.deleteUser(ctx); err != nil {
+			return "", err
+		}
+	}
+	took := time.Since(began).Milliseconds()
+	wait, err := r.panel(ctx)
+	if err == nil {
+		time.Sleep(r.Gap)
+		err = r.settle(ctx, r.Gap)
+	}
+	return fmt.Sprintf("all deletes ms %d, next panel ms %d", took, wait), err
+}
+
+func (r *run) restart(ctx context.Context) (string, error) {
+	for _, n := range r.client.Cluster.Find("query") {
+		process, err := r.client.Cluster.Process(n.Name)
+		if err == nil {
+			err = process.Kill()
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	time.Sleep(5 * time.Second) // up starts them again
+	wait, err := r.panel(ctx)
+	return fmt.Sprint("cold panel ms ", wait), err
+}

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// Rule is a query that the cluster keeps running. Each row of its answer is an alert.
+type Rule struct {
+	Name string `json:"name"`
+	SQL  string `json:"sql"`
+	// Every is "1m" by default, and For "0s".
+	Every string `json:"every,omitempty"`
+	For   string `json:"for,omitempty"`
+	// UnknownFields is "error" by default, or "null".
+	UnknownFields string            `json:"unknown_fields,omitempty" yaml:"unknown_fields"`
+	Labels        map[string]string `json:"labels,omitempty"`
+	Annotations   map[string]string `json:"annotations,omitempty"`
+	Notify        []Target          `json:"notify,omitempty"`
+	// EraseLabels has the labels of deleted events erased from the rule's history.
+	EraseLabels bool `json:"erase_labels,omitempty" yaml:"erase_labels"`
+}
+
+// Target has the type "webhook" or "alertmanager".
+type Target struct {
+	Type string `json:"type"`
+	URL  string `json:"url"`
+}
+
+// RuleStatus is a rule and how it stands.
+type RuleStatus struct {
+	Rule
+	// State is "ok", "pending", "firing" or "unknown". Error says why it is unknown.
+	State string `json:"state"`
+	Error string `json:"error"`
+	// EvaluatedAt is zero if no whole answer is known.
+	EvaluatedAt time.Time      `json:"evaluated_at"`
+	Positions   map[int]uint64 `json:"positions"`
+	Alerts      []Alert        `json:"alerts"`
+	Warnings    []string       `json:"warnings"`
+	Undelivered []Backlog      `json:"undelivered"`
+	// AlertsOmitted counts the alerts that a list of rules had no room for.
+	AlertsOmitted int `json:"alerts_omitted"`
+}
+
+// Alert has the state "pending" or "firing".
+type Alert struct {
+	Labels map[string]string      `json:"labels"`
+	Values map[string]json.Number `json:"values"`
+	State  string                 `json:"state"`
+	Since  time.Time              `json:"since"`
+}
+
+// Backlog is what a target has yet to take, and why the last try failed.
+type Backlog struct {
+	Target
+	Changes int    `json:"changes"`
+	Error   string `json:"error"`
+}
+
+// Change is what a webhook gets. State is "firing" or "resolved" for an alert, and
+// "unknown" or "known" for the rule.
+type Change struct {
+	ID          string                 `json:"id"`
+	Seq         uint64                 `json:"seq"`
+	Tenant      string                 `json:"tenant"`
+	Rule        string                 `json:"rule"`
+	State       string                 `json:"state"`
+	Labels      map[string]string      `json:"labels"`
+	Values      map[string]json.Number `json:"values"`
+	Annotations map[string]string      `json:"annotations,omitempty"`
+	Now         time.Time              `json:"now"`
+	Positions   map[int]uint64         `json:"positions,omitzero"`
+	Error       string                 `json:"error,omitempty"`
+	Reason      string                 `json:"reason,omitempty"`
+	// Erased is set in a history, once labels that came from deleted events have been replaced by "[erased]".
+	Erased bool `json:"erased,omitempty"`
+}
+
+func rulePath(name string) string      { return "/v1/alerts/" + url.PathEscape(name) }
+func dashboardPath(name string) string { return "/v1/dashboards/" + url.PathEscape(name) }
+
+// PutRule creates or replaces a rule, and returns it with its defaults filled in.
+func (c *Client) PutRule(ctx context.Context, rule Rule) (Rule, error) {
+	var saved Rule
+	err := c.callJSON(ctx, call{method: http.MethodPut, path: rulePath(rule.Name), extraTime: 30 * time.Second}, rule, &saved)
+	return saved, err
+}
+
+// Rule returns a rule's state.
+func (c *Client) Rule(ctx context.Context, name string) (RuleStatus, error) {
+	var status RuleStatus
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: rulePath(name)}, nil, &status)
+	return status, err
+}
+
+// Rules returns the states of all the tenant's rules, by name.
+func (c *Client) Rules(ctx context.Context) ([]RuleStatus, error) {
+	var reply struct{ Rules []RuleStatus }
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/alerts"}, nil, &reply)
+	return reply.Rules, err
+}
+
+// RuleHistory returns a rule's latest changes, oldest first.
+func (c *Client) RuleHistory(ctx context.Context, name string) ([]Change, error) {
+	var reply struct{ Changes []Change }
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: rulePath(name) + "/history"}, nil, &reply)
+	return reply.Changes, err
+}
+
+// DeleteRule deletes a rule, which resolves its alerts.
+func (c *Client) DeleteRule(ctx context.Context, name string) error {
+	return c.remove(ctx, rulePath(name))
+}
+
+// PutDashboard saves a JSON object under a name.
+func (c *Client) PutDashboard(ctx context.Context, name string, document json.RawMessage) error {
+	return c.callJSON(ctx, call{method: http.MethodPut, path: dashboardPath(name)}, document, nil)
+}
+
+// Dashboard returns a saved dashboard.
+func (c *Client) Dashboard(ctx context.Context, name string) (json.RawMessage, error) {
+	var document json.RawMessage
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: dashboardPath(name)}, nil, &document)
+	return document, err
+}
+
+// ListedDashboard describes a saved dashboard.
+type ListedDashboard struct {
+	Name    string    `json:"name"`
+	Bytes   int       `json:"bytes"`
+	Updated time.Time `json:"updated"`
+}
+
+// Dashboards lists the tenant's dashboards by name.
+func (c *Client) Dashboards(ctx context.Context) ([]ListedDashboard, error) {
+	var reply struct{ Dashboards []ListedDashboard }
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/dashboards"}, nil, &reply)
+	return reply.Dashboards, err
+}
+
+// DeleteDashboard deletes a dashboard.
+func (c *Client) DeleteDashboard(ctx context.Context, name string) error {
+	return c.remove(ctx, dashboardPath(name))
+}

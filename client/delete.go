@@ -1,0 +1,66 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+)
+
+// Deletion picks events to delete.
+type Deletion struct {
+	// Where is an SQL condition.
+	Where string
+	// Force accepts a field, or a type of a field, that the dataset has never had.
+	Force bool
+	// Key is a new one by default. Give one to finish a delete across calls.
+	Key string
+}
+
+// Delete is DeleteEvents without Force. An empty key means a new one.
+func (c *Client) Delete(ctx context.Context, dataset, where, key string) (map[int]uint64, error) {
+	return c.DeleteEvents(ctx, dataset, Deletion{Where: where, Key: key})
+}
+
+// DeleteEvents removes the events that match, and returns the delete's position in each shard.
+func (c *Client) DeleteEvents(ctx context.Context, dataset string, d Deletion) (map[int]uint64, error) {
+	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", header: http.Header{
+		"Idempotency-Key": {cmp.Or(d.Key, NewKey())},
+	}}
+	request := struct {
+		Where string `json:"where"`
+		Force bool   `json:"force,omitempty"`
+	}{d.Where, d.Force}
+	var reply struct{ Positions map[int]uint64 }
+	err := c.callJSON(ctx, k, request, &reply)
+	return reply.Positions, err
+}
+
+// Matches is how many events a delete would have removed at Positions.
+type Matches struct {
+	Matched   int64          `json:"matched"`
+	Positions map[int]uint64 `json:"positions"`
+}
+
+// CountMatches is a delete's dry run. It is refused as the delete would be, and
+// changes nothing. The timeout is 30 s by default.
+func (c *Client) CountMatches(ctx context.Context, dataset string, d Deletion, timeout time.Duration) (Matches, error) {
+	timeout = cmp.Or(timeout, 30*time.Second)
+	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", extraTime: timeout}
+	var m Matches
+	err := c.callJSON(ctx, k, map[string]any{"where": d.Where, "force": d.Force, "dry_run": true, "timeout": timeout.String()}, &m)
+	return m, err
+}
+
+// PendingDelete is a delete whose events are hidden, but may still be on the disks.
+type PendingDelete struct {
+	Where   string    `json:"where"`
+	Created time.Time `json:"created"`
+}
+
+// Unerased lists a dataset's deletes that await erasure, oldest first.
+func (c *Client) Unerased(ctx context.Context, dataset string) ([]PendingDelete, error) {
+	var reply struct{ Deletes []PendingDelete }
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: datasetPath(dataset) + "/deletes"}, nil, &reply)
+	return reply.Deletes, err
+}

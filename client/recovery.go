@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// What a log that does not serve needs in order to resume.
+const (
+	// NeedsTime is a log that is about to resume by itself.
+	NeedsTime = "time"
+	// NeedsVouching is a log that loses nothing, unless a disk was restored from an old copy.
+	NeedsVouching = "vouching"
+	// NeedsLoss is a log that may lose acknowledged writes.
+	NeedsLoss = "loss"
+	// NeedsDisk is a log of which no node that answers has a copy.
+	NeedsDisk = "disk"
+	// NeedsReconciling is a shard that refuses batches until the shards have been reconciled after an accepted loss.
+	NeedsReconciling = "reconciling"
+)
+
+// RecoveryPlan is what the cluster knows of its log nodes, and of the logs that do not serve.
+type RecoveryPlan struct {
+	Disks   []LogDisk     `json:"disks"`
+	Waiting []WaitingLogs `json:"waiting"`
+	// ShortOfReplicas counts the logs that serve with fewer replicas than they should have.
+	ShortOfReplicas int `json:"short_of_replicas"`
+	// Outdated means that the disks which answer are known to lack committed records, so vouching is no use.
+	Outdated bool `json:"outdated,omitempty"`
+	// Running names silent nodes that other log nodes still hear from. Nothing is carried out while there are any.
+	Running []string `json:"running,omitempty"`
+	// Loss identifies what the plan would give up, if anything.
+	Loss string `json:"loss,omitempty"`
+}
+
+// LogDisk is what a log node holds.
+type LogDisk struct {
+	Node string `json:"node"`
+	// Silence, if set, says why the node did not answer.
+	Silence string `json:"silence,omitempty"`
+	// Replicas counts its copies of logs by state: "current", "recovering", "damaged" or "given_up".
+	Replicas map[string]int `json:"replicas"`
+}
+
+// WaitingLogs is the logs that are in the same situation.
+type WaitingLogs struct {
+	Need string `json:"need"`
+	// Control says whether the control log is among them, and Shards lists the rest.
+	Control bool  `json:"control"`
+	Shards  []int `json:"shards"`
+	// Intact, Silent, Empty and Damaged divide the nodes that the logs are on.
+	Intact  []string `json:"intact,omitempty"`
+	Silent  []string `json:"silent,omitempty"`
+	Empty   []string `json:"empty,omitempty"`
+	Damaged []string `json:"damaged,omitempty"`
+	// Vouched, with NeedsVouching, means that a majority has been vouched for already, so the logs should be about to resume.
+	Vouched bool `json:"vouched,omitempty"`
+	// Source has the latest copy that is left, with NeedsLoss. What was written
+	// after CompleteUntil may be missing from it.
+	Source        string    `json:"source,omitempty"`
+	CompleteUntil time.Time `json:"complete_until,omitzero"`
+}
+
+// Recovery is what an operator allows. The zero value changes nothing.
+type Recovery struct {
+	// Vouch is the operator's word that no log node that answers was restored from an old copy,
+	// and that those that are silent are stopped.
+	Vouch bool `json:"vouch,omitempty"`
+	// AcceptLoss is the Loss of a plan. It is refused if the loss is another by now.
+	AcceptLoss string `json:"accept_loss,omitempty"`
+	// Reconcile finishes an accepted loss, once that is all that any log needs. It gives up nothing more.
+	Reconcile bool `json:"reconcile,omitempty"`
+}
+
+// Recover makes a plan for the logs that do not serve, carries out as much of it
+// as is allowed, and returns it.
+func (c *Client) Recover(ctx context.Context, allowed Recovery) (RecoveryPlan, error) {
+	var plan RecoveryPlan
+	err := c.callJSON(ctx, call{method: http.MethodPost, path: "/v1/cluster/recovery"}, allowed, &plan)
+	return plan, err
+}

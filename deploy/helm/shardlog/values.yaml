@@ -1,0 +1,18 @@
+# docs/operations.md has the steps. Each pod is one host of the cluster file.
+image: shardlog:latest
+hosts: 3
+
+# The Secret with cluster.json and, for TLS, ca.crt and each host's .crt and .key.
+secret: shardlog
+tls: true
+
+# True only for the first install, which formats the disks and starts nothing. A disk that
+# replaces a lost one must stay empty, so no pod ever formats one as it starts.
+found: false
+
+storage:
+  size: 100Gi
+  class: ""
+resources:
+  requests: {cpu: "4", memory: 16Gi}
+  limits: {memory: 16Gi}

@@ -1,0 +1,185 @@
+// Package alert keeps, evaluates and delivers alert rules. docs/alerts.md is the user's view.
+//
+// A rule, its alerts and its changes are state in its tenant's directory shard (see
+// shard.Rule). A [Store] reads and writes that state for the API. An [Evaluator] on each
+// query node runs the rules of some shards, appends what changed, and sends it on.
+//
+// Which node evaluates a shard decides only who works. The shard's verdict decides which
+// evaluation counts, so two evaluators of one rule record each change once.
+package alert
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/duration"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	minEvery    = time.Second
+	maxDuration = 366 * 24 * time.Hour
+	// minUnknownAfter is the least time without a whole answer after which a rule is unknown.
+	minUnknownAfter = 10 * time.Second
+
+	maxLabelBytes      = 4 << 10
+	maxAnnotationBytes = 16 << 10
+	maxTargets         = 16
+	maxURLBytes        = 4 << 10
+)
+
+// Definition is a rule as its owner writes it.
+type Definition struct {
+	// Name is optional in a request. It lets a reply be sent back as it is.
+	Name          string            `json:"name,omitempty"`
+	SQL           string            `json:"sql"`
+	Every         string            `json:"every"`
+	For           string            `json:"for"`
+	UnknownFields string            `json:"unknown_fields"`
+	Labels        map[string]string `json:"labels"`
+	Annotations   map[string]string `json:"annotations"`
+	Notify        []Target          `json:"notify"`
+	// EraseLabels lets a delete change the rule's history, which is otherwise as it was sent.
+	EraseLabels bool `json:"erase_labels,omitempty"`
+}
+
+// Target is where a rule's changes go.
+type Target struct {
+	Type string `json:"type"`
+	URL  string `json:"url"`
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
+
+func checkName(kind, name string) error {
+	if !namePattern.MatchString(name) {
+		return apierr.New(apierr.BadRequest, "a %s's name must match %s", kind, namePattern)
+	}
+	return nil
+}
+
+// normalized checks a definition and fills in its defaults, so that two ways to write
+// one rule encode alike.
+func (d Definition) normalized(name string) (Definition, error) {
+	refuse := func(format string, args ...any) (Definition, error) {
+		return Definition{}, apierr.New(apierr.BadRequest, format, args...)
+	}
+	every, everyErr := duration.Parse(cmp.Or(d.Every, "1m"))
+	hold, holdErr := duration.Parse(cmp.Or(d.For, "0s"))
+	d.UnknownFields = cmp.Or(d.UnknownFields, "error")
+	_, validMode := query.ParseUnknownFields(d.UnknownFields)
+	_, emptyLabel := d.Labels[""]
+	_, emptyAnnotation := d.Annotations[""]
+	switch {
+	case d.Name != "" && d.Name != name:
+		return refuse(`"name" differs from the name in the path`)
+	case d.SQL == "":
+		return refuse(`a rule needs "sql": each row of its answer is an alert`)
+	case everyErr != nil || every < minEvery || every > maxDuration:
+		return refuse(`"every" must be a duration from "1s" to "366d"`)
+	case holdErr != nil || hold < 0 || hold > maxDuration:
+		return refuse(`"for" must be a duration from "0s" to "366d"`)
+	case !validMode:
+		return refuse(`"unknown_fields" must be "error" or "null"`)
+	case emptyLabel || emptyAnnotation:
+		return refuse("a label or an annotation needs a name")
+	case len(encodeObject(d.Labels)) > maxLabelBytes:
+		return refuse(`"labels" may be %d bytes at most`, maxLabelBytes)
+	case len(encodeObject(d.Annotations)) > maxAnnotationBytes:
+		return refuse(`"annotations" may be %d bytes at most`, maxAnnotationBytes)
+	case len(d.Notify) > maxTargets:
+		return refuse("a rule may notify %d targets at most", maxTargets)
+	}
+	out := Definition{
+		SQL: d.SQL, Every: duration.Format(every), For: duration.Format(hold), UnknownFields: d.UnknownFields,
+		Labels: orEmpty(d.Labels), Annotations: orEmpty(d.Annotations), Notify: []Target{}, EraseLabels: d.EraseLabels,
+	}
+	for _, target := range d.Notify {
+		switch {
+		case target.Type != notify.Webhook && target.Type != notify.Alertmanager:
+			return refuse(`a target's "type" must be %q or %q`, notify.Webhook, notify.Alertmanager)
+		case len(target.URL) > maxURLBytes:
+			return refuse(`a target's "url" may be %d bytes at most`, maxURLBytes)
+		case !slices.Contains(out.Notify, target):
+			out.Notify = append(out.Notify, target)
+		}
+	}
+	return out, nil
+}
+
+// load returns the evaluations in an hour of a normalized definition, rounded up.
+func (d *Definition) load() uint64 {
+	every, _ := duration.Parse(d.Every)
+	return uint64((time.Hour + every - 1) / every)
+}
+
+func (d *Definition) addresses() []shard.Address {
+	var addresses []shard.Address
+	for _, target := range d.Notify {
+		addresses = append(addresses, shard.Address(target))
+	}
+	return addresses
+}
+
+func orEmpty[V any](m map[string]V) map[string]V {
+	if m == nil {
+		return map[string]V{}
+	}
+	return m
+}
+
+// encode is deterministic, since encoding/json sorts the keys of maps.
+func encode(v any) []byte {
+	var buf bytes.Buffer
+	encoder := json.NewEncoder(&buf)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(v); err != nil {
+		panic(err) // this package's types always encode
+	}
+	return bytes.TrimSuffix(buf.Bytes(), []byte("\n"))
+}
+
+func encodeObject[V any](m map[string]V) string { return string(encode(orEmpty(m))) }
+
+// schedule is what an evaluator needs of a stored definition.
+type schedule struct {
+	sql                         string
+	unknownFields               query.UnknownFields
+	every, hold                 time.Duration
+	eraseLabels                 bool
+	labels                      map[string]string
+	labelsJSON, annotationsJSON string
+
+	// tableNames is found when it is first needed: see datasets.
+	findDatasets sync.Once
+	tableNames   []string
+}
+
+func parseSchedule(stored string) (*schedule, error) {
+	var d Definition
+	if err := json.Unmarshal([]byte(stored), &d); err != nil {
+		return nil, err
+	}
+	every, everyErr := duration.Parse(d.Every)
+	hold, holdErr := duration.Parse(d.For)
+	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels}
+	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)
+	if len(d.Labels) > 0 {
+		s.labels, s.labelsJSON = d.Labels, encodeObject(d.Labels)
+	}
+	if len(d.Annotations) > 0 {
+		s.annotationsJSON = encodeObject(d.Annotations)
+	}
+	return s, cmp.Or(everyErr, holdErr)
+}
+
+// unknownAfter is how long the rule may go without a whole answer before it is unknown.
+func (s *schedule) unknownAfter() time.Duration { return max(2*s.every, minUnknownAfter) }

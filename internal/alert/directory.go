@@ -1,0 +1,329 @@
+package alert
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// A change of rules is announced, so polls only catch lost announcements, the work of
+	// another evaluator, and a log that has become unreadable. A node that stands by, or a
+	// shard without rules, can wait longer: a node that takes over polls at once.
+	pollEvery     = time.Second
+	pollIdleEvery = 10 * time.Second
+	pollTimeout   = 3 * time.Second
+	// decisionLasts is how long after a round of heartbeats began its outcome is acted on.
+	decisionLasts = 5 * time.Second
+	// A node that takes a shard over starts its rules this far apart, within maxStartSpread.
+	startGap       = 2 * time.Millisecond
+	maxStartSpread = 5 * time.Second
+)
+
+// directory is one directory shard, as a node that is ranked for it follows it. While a
+// node above it evaluates the rules, it only counts them.
+type directory struct {
+	evaluator *Evaluator
+	shard     logtypes.Shard
+	ctx       context.Context
+	stop      context.CancelFunc
+	wake      chan struct{}
+	// polling is held while the shard is read, so that readings are taken in in order.
+	polling chan struct{}
+
+	mu         sync.Mutex
+	count      uint64
+	unreadable bool
+	// standby is set while a node above is willing. willingAt is when one last said so.
+	standby   bool
+	willingAt time.Time
+	// decided is when the last round of heartbeats began.
+	decided time.Time
+	// unreadableToAll is set while every ranked node says that it cannot read the shard.
+	unreadableToAll bool
+	// evaluated is the last time at which this node evaluated the rules and could read the
+	// shard. covered is the same for the other nodes and for this node's earlier terms.
+	evaluated, covered time.Time
+	// coveredAt is the later of those by the log's clock, which outlasts a restart: see coverage.go.
+	coveredAt logtypes.Time
+	// term is nil unless this node evaluates the rules.
+	term *term
+}
+
+// term is an unbroken stretch in which a node evaluates a shard's rules.
+type term struct {
+	ctx context.Context
+	end context.CancelFunc
+	// through is the position up to which runners reflect the shard.
+	through logtypes.Position
+	tenants []shard.TenantID
+	runners map[shard.RuleID]*runner
+}
+
+func newDirectory(e *Evaluator, s logtypes.Shard) *directory {
+	d := &directory{evaluator: e, shard: s, wake: make(chan struct{}, 1), polling: make(chan struct{}, 1), coveredAt: e.coverageAtStart[s]}
+	d.ctx, d.stop = context.WithCancel(e.ctx)
+	return d
+}
+
+func (d *directory) run() {
+	defer func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.endTerm()
+	}()
+	for {
+		wait := pollEvery
+		err := d.poll(d.ctx)
+		if err == nil && !d.needsFrequentPolls() {
+			wait = pollIdleEvery
+		}
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-d.wake:
+		case <-time.After(wait):
+		}
+	}
+}
+
+func (d *directory) needsFrequentPolls() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.count > 0 && !d.standby
+}
+
+func (d *directory) hasRules() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.count > 0
+}
+
+func (d *directory) heartbeat() heartbeat {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.count == 0 {
+		signal(d.wake) // the caller has seen rules here
+	}
+	h := heartbeat{Willing: !d.standby && !d.unreadable, Unreadable: d.unreadable, CoveredAt: d.coveredAt}
+	if !d.evaluated.IsZero() {
+		h.EvaluatedAgo = new(time.Since(d.evaluated))
+	}
+	return h
+}
+
+// decide takes in a round of heartbeats, and starts or ends this node's term.
+func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
+	above, below, _ := d.evaluator.rankOf(d.shard)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.decided.IsZero() {
+		d.willingAt = began // give the nodes above the benefit of the doubt
+	}
+	d.decided, d.standby, d.unreadableToAll = began, false, d.unreadable
+	for i, node := range slices.Concat(above, below) {
+		reply := replies[node.Name]
+		if reply == nil {
+			reply = &peerReply{} // the members changed during the round
+		}
+		h := reply.shards[d.shard]
+		if h.EvaluatedAgo != nil {
+			d.covered = later(d.covered, began.Add(-*h.EvaluatedAgo))
+		}
+		d.coveredAt = max(d.coveredAt, h.CoveredAt)
+		d.unreadableToAll = d.unreadableToAll && h.Unreadable
+		slow := reply.shards == nil && !reply.dead
+		switch {
+		case i >= len(above):
+		case h.Willing:
+			d.standby, d.willingAt = true, time.Now()
+		case slow && time.Since(d.willingAt) < silentAfter:
+			d.standby = true
+		}
+	}
+	switch {
+	case d.standby:
+		d.endTerm()
+	case d.term == nil && d.ctx.Err() == nil:
+		d.term = &term{runners: map[shard.RuleID]*runner{}}
+		d.term.ctx, d.term.end = context.WithCancel(d.ctx)
+		go d.eraseLabels(d.term)
+		signal(d.wake)
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// endTerm needs d.mu.
+func (d *directory) endTerm() {
+	if d.term == nil {
+		return
+	}
+	d.term.end()
+	for _, r := range d.term.runners {
+		r.stop()
+	}
+	d.term, d.covered = nil, later(d.covered, d.evaluated)
+}
+
+// peerStatus is what a directory knows of the other evaluators.
+type peerStatus struct {
+	// current is false after this node was paused, until it has heard from the others
+	// again. Acting before that would be safe, but could call a rule unknown that another
+	// node has evaluated all along.
+	current         bool
+	covered         time.Time
+	unreadableToAll bool
+}
+
+func (d *directory) peerStatus() peerStatus {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return peerStatus{time.Since(d.decided) < decisionLasts, d.covered, d.unreadableToAll}
+}
+
+// poll brings the directory up to date with everything that was committed before the call.
+func (d *directory) poll(ctx context.Context) error {
+	select {
+	case d.polling <- struct{}{}:
+		defer func() { <-d.polling }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for more := true; more; {
+		var err error
+		more, err = d.pollPage(ctx)
+		if err != nil {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.unreadable = d.unreadable || ctx.Err() == nil
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
+	e := d.evaluator
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	d.mu.Lock()
+	term := d.term
+	q := shard.AskRules{CountOnly: term == nil}
+	if term != nil {
+		q.After = term.through
+	}
+	d.mu.Unlock()
+
+	began := time.Now()
+	position, err := shard.Ask(ctx, e.cfg.Log, d.shard, &q)
+	if err == nil && term != nil && q.Count > 0 {
+		err = e.clock.calibrate(ctx, d.shard)
+	}
+	if err != nil {
+		return false, err
+	}
+	for _, tenant := range q.Tenants {
+		if e.cfg.View.Dropped(tenant) {
+			_, _ = e.append(ctx, d.shard, &shard.PurgeTenant{Tenant: tenant}) // or else at the next poll
+		}
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.count == 0 && q.Count > 0 {
+		signal(e.decideNow)
+	}
+	d.count, d.unreadable = q.Count, false
+	if d.count == 0 {
+		d.endTerm()
+		d.standby, d.decided = false, time.Time{}
+	}
+	if term == nil || term != d.term {
+		return false, nil
+	}
+	if d.covered.IsZero() && d.evaluated.IsZero() && d.coveredAt != 0 {
+		d.covered = e.clock.monotonic(d.coveredAt) // No running node has evaluated these rules.
+	}
+	d.takeIn(&q, position)
+	if time.Since(d.decided) < decisionLasts {
+		d.evaluated, d.coveredAt = began, e.clock.now()
+	}
+	return q.More, nil
+}
+
+// takeIn starts, updates and stops runners. It needs d.mu.
+func (d *directory) takeIn(q *shard.AskRules, position logtypes.Position) {
+	term := d.term
+	if len(q.Remaining) > 0 || !slices.Equal(q.Tenants, term.tenants) {
+		term.tenants = q.Tenants
+		for id, r := range term.runners {
+			_, tenantRemains := slices.BinarySearch(q.Tenants, id.Tenant)
+			names, listed := q.Remaining[id.Tenant]
+			_, ruleRemains := slices.BinarySearch(names, id.Name)
+			if !tenantRemains || listed && !ruleRemains {
+				r.stop()
+				delete(term.runners, id)
+			}
+		}
+	}
+	unstarted := max(int(q.Count)-len(term.runners), 1)
+	spread := min(time.Duration(unstarted)*startGap, maxStartSpread)
+	for _, rule := range q.Rules {
+		r := term.runners[rule.ID]
+		if r == nil {
+			r = newRunner(term.ctx, d, rule.ID)
+			term.runners[rule.ID] = r
+			r.start(&rule, d.covered, rand.N(spread))
+		} else {
+			r.install(&rule)
+		}
+	}
+	term.through = position
+	if q.More {
+		term.through = q.Rules[len(q.Rules)-1].Touched
+	}
+}
+
+var errNotEvaluating = errors.New("this node does not evaluate the tenant's rules")
+
+// currentRunners returns a rule's runner, or those of all its tenant's rules if the name
+// is empty, as of a fresh reading of the shard.
+func (d *directory) currentRunners(ctx context.Context, wanted shard.RuleID) ([]*runner, error) {
+	d.mu.Lock()
+	term := d.term
+	d.mu.Unlock()
+	if term == nil {
+		signal(d.wake)
+		return nil, errNotEvaluating
+	}
+	if err := d.poll(ctx); err != nil {
+		return nil, err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if term != d.term {
+		return nil, errNotEvaluating
+	}
+	if r := term.runners[wanted]; r != nil {
+		return []*runner{r}, nil
+	}
+	var runners []*runner
+	for id, r := range term.runners {
+		if id.Tenant == wanted.Tenant && wanted.Name == "" {
+			runners = append(runners, r)
+		}
+	}
+	return runners, nil
+}

@@ -1,0 +1,340 @@
+package alert
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// A label is a copy of some event's value, so a rule may ask that deletes reach its history too. But which
+// events made a label is not recorded, and a delete's condition may be on another field. So the
+// question is turned round. Halfway through the dataset's erase_within, each label that was
+// observed before the delete is looked for in the events that remain, and erased if none has it.
+
+// erasedLabel stands for a label's value that was erased.
+const erasedLabel = "[erased]"
+
+// erasureTiming is when labels are erased.
+type erasureTiming struct {
+	// pollEvery is the time between two readings of a tenant's deletes.
+	pollEvery time.Duration
+	// spread is how long a delete may take from its home shard to all of its dataset's shards.
+	spread time.Duration
+	// wait, if set, takes the place of half of erase_within.
+	wait time.Duration
+}
+
+var (
+	defaultErasure = erasureTiming{pollEvery: 30 * time.Second, spread: time.Minute}
+	hurriedErasure = erasureTiming{pollEvery: 2 * time.Second, spread: 5 * time.Second, wait: 15 * time.Second}
+)
+
+// erasure is how far a rule's history has been cleared of deleted events. It is not stored: a
+// node that takes the rule over looks at the history again, and finds nothing more to erase.
+type erasure struct {
+	// deletes is the time of the latest delete that is being dealt with, or has been.
+	deletes logtypes.Time
+	// within is the shortest erase_within among those deletes' datasets, and giveUp the time
+	// from which labels are erased even if they cannot be looked for.
+	within time.Duration
+	giveUp logtypes.Time
+	// checked is the last change that has been examined since then.
+	checked    uint64
+	unfinished bool
+}
+
+// eraseLabels works until a term ends. Each tenant's work runs apart, since a search may be long.
+func (d *directory) eraseLabels(t *term) {
+	e := d.evaluator
+	var working sync.Map
+	for beat.Sleep(t.ctx, e.erasureTiming.pollEvery) {
+		for tenant, runners := range d.runnersWithHistory(t) {
+			_, busy := working.LoadOrStore(tenant, true)
+			if busy {
+				continue
+			}
+			go func() {
+				defer working.Delete(tenant)
+				err := d.eraseTenantLabels(t.ctx, tenant, runners)
+				if err != nil && t.ctx.Err() == nil {
+					e.logger.Warn("cannot erase deleted events from rules' histories yet", "tenant", tenant, "error", err)
+				}
+			}()
+		}
+	}
+}
+
+// runnersWithHistory returns, by tenant, the rules that ask for erasure and have ever recorded an answer.
+func (d *directory) runnersWithHistory(t *term) map[shard.TenantID][]*runner {
+	d.mu.Lock()
+	all := slices.Collect(maps.Values(t.runners))
+	d.mu.Unlock()
+	byTenant := map[shard.TenantID][]*runner{}
+	for _, r := range all {
+		if r.erasesLabels() && r.recorded().Now != 0 {
+			byTenant[r.id.Tenant] = append(byTenant[r.id.Tenant], r)
+		}
+	}
+	return byTenant
+}
+
+func (r *runner) erasesLabels() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.schedule != nil && r.schedule.eraseLabels
+}
+
+func (d *directory) eraseTenantLabels(ctx context.Context, id shard.TenantID, runners []*runner) error {
+	e := d.evaluator
+	tenant, known := runners[0].tenant(runners[0].recorded())
+	if !known {
+		return nil // it was dropped, and its rules are purged
+	}
+	deletes, err := e.deleteTimes(ctx, id)
+	if err != nil || len(deletes) == 0 {
+		return err
+	}
+	search := &labelSearch{evaluator: e, tenant: tenant}
+	var finished []*runner
+	within := shard.DefaultEraseWithin
+	var failure error
+	for _, r := range runners {
+		done, err := r.eraseHistory(ctx, deletes, search)
+		if err != nil {
+			failure = err
+		}
+		if done {
+			finished = append(finished, r)
+			within = min(within, r.erasure.within)
+		}
+	}
+	if len(finished) == 0 {
+		return failure
+	}
+	// The log's files also have the labels of alerts that were only pending, and of changes that have left the history.
+	_, err = e.append(ctx, d.shard, &shard.EraseLabels{Rule: shard.RuleID{Tenant: id}, Within: within})
+	if err != nil {
+		return err
+	}
+	for _, r := range finished {
+		r.erasure.unfinished = false
+	}
+	return failure
+}
+
+// deleteTimes returns those of a tenant's datasets that have had deletes, dropped ones too.
+func (e *Evaluator) deleteTimes(ctx context.Context, tenant shard.TenantID) ([]shard.AskDeleteTimes, error) {
+	ask := func(s logtypes.Shard, q shard.Question) error {
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		_, err := shard.Ask(ctx, e.cfg.Log, s, q)
+		return err
+	}
+	listed := shard.AskListed{Tenant: tenant}
+	err := ask(e.cfg.Layout.Directory(tenant), &listed)
+	if err != nil {
+		return nil, err
+	}
+	var deletes []shard.AskDeleteTimes
+	for _, name := range listed.Names {
+		q := shard.AskDeleteTimes{Dataset: shard.DatasetID{Tenant: tenant, Name: name}}
+		err := ask(e.cfg.Layout.Home(q.Dataset), &q)
+		if err != nil {
+			return nil, err
+		}
+		if len(q.Times) > 0 {
+			deletes = append(deletes, q)
+		}
+	}
+	return deletes, nil
+}
+
+// next returns the erasure that follows this one, if a delete in these datasets is due.
+// It takes in all the deletes that have had time to reach their shards.
+func (last erasure) next(deletes []shard.AskDeleteTimes, now logtypes.Time, timing erasureTiming) (next erasure, due bool) {
+	next = erasure{deletes: last.deletes, within: shard.DefaultEraseWithin, giveUp: now.Add(shard.DefaultEraseWithin), unfinished: true}
+	for _, d := range deletes {
+		first, _ := slices.BinarySearch(d.Times, last.deletes+1)
+		end, _ := slices.BinarySearch(d.Times, now.Add(-timing.spread))
+		if first >= end {
+			continue
+		}
+		earliest := d.Times[first]
+		if first == 0 && d.Truncated {
+			earliest = last.deletes
+		}
+		wait := d.EraseWithin / 2
+		if timing.wait != 0 {
+			wait = timing.wait
+		}
+		due = due || now >= earliest.Add(wait)
+		next.deletes = max(next.deletes, d.Times[end-1])
+		next.within = min(next.within, d.EraseWithin)
+		// A node that takes over long after a delete must have its time to search too.
+		next.giveUp = min(next.giveUp, max(earliest.Add(d.EraseWithin/2), now).Add(d.EraseWithin/5))
+	}
+	return next, due
+}
+
+// eraseHistory does what is due for a rule, and reports whether that finished its erasure.
+// Only one call for a tenant runs at a time, and r.erasure belongs to it.
+func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTimes, search *labelSearch) (finished bool, err error) {
+	e := r.directory.evaluator
+	r.mu.Lock()
+	rule, s, answered := r.rule, r.schedule, r.rule.Now
+	if r.latest != nil {
+		answered = r.latest.now
+	}
+	r.mu.Unlock()
+	if s == nil {
+		return false, nil
+	}
+	// The rule's own datasets matter, and also any other that an earlier definition may have read.
+	redefined := rule.Seq > rule.HistoryAfter && r.predatesDefinition(ctx, rule)
+	relevant := slices.DeleteFunc(slices.Clone(deletes), func(d shard.AskDeleteTimes) bool {
+		return !redefined && !slices.Contains(s.datasets(), d.Dataset.Name)
+	})
+	next, due := r.erasure.next(relevant, e.clock.now(), e.erasureTiming)
+	if due {
+		r.erasure = next
+	}
+	if !r.erasure.unfinished {
+		return false, nil
+	}
+
+	observedBy := r.erasure.deletes.Add(e.erasureTiming.spread)
+	if answered <= observedBy && rule.Error == "" {
+		r.evaluateNow() // its alerts may rest on deleted events, and its period may be long
+	}
+	taken := rule.TakenByAll()
+	if r.erasure.checked < taken {
+		err := r.eraseChanges(ctx, s, observedBy, taken, search)
+		if err != nil {
+			return false, err
+		}
+		r.erasure.checked = taken
+	}
+	return answered > observedBy && taken == rule.Seq, nil
+}
+
+func (r *runner) evaluateNow() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.stopped && !r.busy {
+		r.due.Reset(0)
+	}
+}
+
+// predatesDefinition reports whether a rule's history may have changes from an earlier definition.
+func (r *runner) predatesDefinition(ctx context.Context, rule *shard.Rule) bool {
+	if r.historySince == rule.Defined {
+		return false
+	}
+	q := shard.AskRule{ID: r.id, After: rule.HistoryAfter, Limit: 1}
+	err := r.read(ctx, &q)
+	if err != nil || len(q.Changes) > 0 && q.Changes[0].Recorded < rule.DefinedAt {
+		return true
+	}
+	r.historySince = rule.Defined
+	return false
+}
+
+// eraseChanges examines the changes up to a number, for labels that were observed by some time.
+func (r *runner) eraseChanges(ctx context.Context, s *schedule, observedBy logtypes.Time, through uint64, search *labelSearch) error {
+	e := r.directory.evaluator
+	// firedLater has the alerts whose labels an answer has shown since the deletes.
+	firedLater := map[string]bool{}
+	for after := uint64(0); after < through; {
+		q := shard.AskRule{ID: r.id, After: after, Limit: min(through-after, shard.HistoryLength)}
+		err := r.read(ctx, &q)
+		if err != nil || len(q.Changes) == 0 {
+			return err
+		}
+		suspects := map[uint64]map[string]string{}
+		for _, set := range q.Changes {
+			for i, change := range set.Changes {
+				after = set.First + uint64(i)
+				if change.State == shard.Firing && set.Now > observedBy {
+					firedLater[change.Labels] = true
+				}
+				ofAnAlert := change.State == shard.Firing || change.State == shard.Resolved
+				if ofAnAlert && !firedLater[change.Labels] && after > r.erasure.checked && after <= through {
+					suspects[after] = decodeLabels(change.Labels)
+				}
+			}
+		}
+		erased, err := r.withoutDeletedValues(ctx, s, suspects, search)
+		if err == nil && len(erased) > 0 {
+			_, err = e.append(ctx, r.directory.shard, &shard.EraseLabels{Rule: r.id, Changes: erased, Within: r.erasure.within})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decodeLabels(text string) (labels map[string]string) {
+	_ = json.Unmarshal([]byte(text), &labels) // an evaluator encoded them
+	return labels
+}
+
+// withoutDeletedValues returns those of the changes, given by number, that have a label which no event has.
+func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes map[uint64]map[string]string, search *labelSearch) ([]shard.ErasedChange, error) {
+	missing, names := map[string]bool{}, map[string]bool{}
+	for _, labels := range changes {
+		for name, text := range labels {
+			fromTheRule := s.labels[name] == text || strings.Contains(s.sql, "'"+text+"'")
+			if !fromTheRule && text != erasedLabel && text != "true" && text != "false" {
+				missing[text], names[name] = true, true
+			}
+		}
+	}
+	err := search.removeFound(ctx, s, names, missing)
+	if err != nil && (ctx.Err() != nil || r.directory.evaluator.clock.now() < r.erasure.giveUp) {
+		return nil, err
+	}
+	var erased []shard.ErasedChange
+	for _, seq := range slices.Sorted(maps.Keys(changes)) {
+		labels, changed := changes[seq], false
+		for name, text := range labels {
+			if missing[text] {
+				labels[name], changed = erasedLabel, true
+			}
+		}
+		if changed {
+			erased = append(erased, shard.ErasedChange{Seq: seq, Labels: encodeObject(labels)})
+		}
+	}
+	return erased, nil
+}
+
+// datasets returns names that include those of all the datasets which the rule reads.
+func (s *schedule) datasets() []string {
+	s.findDatasets.Do(func() {
+		statement, err := sql.Parse(s.sql)
+		if err == nil {
+			s.tableNames = statement.TableNames()
+		}
+	})
+	return s.tableNames
+}
+
+// mentions reports whether a field's name stands in the rule's query as a word.
+func (s *schedule) mentions(field string) bool {
+	if !strings.Contains(strings.ToLower(s.sql), strings.ToLower(field)) {
+		return false
+	}
+	found, _ := regexp.MatchString(`(?i)(^|\W)`+regexp.QuoteMeta(field)+`($|\W)`, s.sql)
+	return found
+}

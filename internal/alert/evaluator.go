@@ -1,0 +1,288 @@
+package alert
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	heartbeatEvery   = 500 * time.Millisecond
+	heartbeatTimeout = 1500 * time.Millisecond
+	// silentAfter is how long a node may leave heartbeats unanswered before its shards are taken over.
+	silentAfter = 3 * time.Second
+	// appendTimeout bounds one try at a record.
+	appendTimeout = 5 * time.Second
+)
+
+// Config is what an Evaluator needs.
+type Config struct {
+	// Name is this query node's.
+	Name   string
+	Log    log.Log
+	Layout shard.Layout
+	View   *control.View
+	Peers  *Peers
+	// Server gets the evaluator's handlers.
+	Server   *rpc.Server
+	Queries  Queries
+	Notifier *notify.Client
+	Now      func() time.Time
+	Hurry    bool
+	// Dir is the node's folder.
+	Dir disk.Dir
+}
+
+// Queries is the query node's ordinary entry point.
+type Queries interface {
+	Query(context.Context, query.Tenant, query.Request) (*query.Answer, error)
+	Describe(ctx context.Context, tenant query.Tenant, dataset string) (*query.Description, error)
+}
+
+// Evaluator runs the rules of the directory shards that fall to its node.
+type Evaluator struct {
+	cfg     Config
+	logger  *slog.Logger
+	metrics *metrics
+	clock   *clock
+	queue   *queue
+
+	erasureTiming   erasureTiming
+	coverageAtStart coverage
+
+	ctx  context.Context
+	stop context.CancelFunc
+	// decideNow asks for a round of heartbeats before its time.
+	decideNow chan struct{}
+
+	mu          sync.Mutex
+	directories map[logtypes.Shard]*directory
+	following   sync.WaitGroup
+}
+
+// NewEvaluator registers its handlers with cfg.Server. The caller must Run it.
+func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registerer) *Evaluator {
+	e := &Evaluator{
+		cfg: cfg, logger: logger, clock: &clock{local: cfg.Now, log: cfg.Log}, queue: newQueue(),
+		decideNow: make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
+	}
+	e.erasureTiming, e.coverageAtStart = defaultErasure, loadCoverage(cfg.Dir)
+	if cfg.Hurry {
+		e.erasureTiming = hurriedErasure
+	}
+	e.ctx, e.stop = context.WithCancel(context.Background())
+	e.metrics = newMetrics(e, registry)
+	handle(cfg.Server, methodTry, e.handleTry)
+	handle(cfg.Server, methodAnnounce, e.handleAnnounce)
+	handle(cfg.Server, methodHeartbeat, e.handleHeartbeat)
+	handle(cfg.Server, methodReport, e.handleReport)
+	return e
+}
+
+// Run works until ctx ends.
+func (e *Evaluator) Run(ctx context.Context) error {
+	defer e.following.Wait()
+	defer func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.stop()
+	}()
+	e.following.Go(func() { e.keepCoverage(ctx) })
+	ticker := time.NewTicker(heartbeatEvery)
+	defer ticker.Stop()
+	var table *place.Table
+	var tenants int
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		case <-e.decideNow:
+		}
+		if newTable := e.cfg.Peers.table.Load(); newTable != table {
+			table, tenants = newTable, 0
+			e.dropUnranked()
+		}
+		// Dropped tenants count too, since their rules are still to be purged.
+		if ids := e.cfg.View.TenantIDs(tenants); ids != nil && e.cfg.View.Ready() == nil {
+			tenants = len(ids)
+			for _, id := range ids {
+				e.follow(e.cfg.Layout.Directory(id))
+			}
+		}
+		e.decide(ctx)
+	}
+}
+
+func signal(ch chan struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}
+
+// rankOf returns the nodes that rank above and below this one for a shard.
+func (e *Evaluator) rankOf(s logtypes.Shard) (above, below []*place.Node, ranked bool) {
+	nodes := e.cfg.Peers.rank(s)
+	i := slices.IndexFunc(nodes, func(n *place.Node) bool { return n.Name == e.cfg.Name })
+	if i < 0 {
+		return nil, nil, false
+	}
+	return nodes[:i], nodes[i+1:], true
+}
+
+// follow returns a shard's directory, or nil if this node is not ranked for it.
+func (e *Evaluator) follow(s logtypes.Shard) *directory {
+	_, _, ranked := e.rankOf(s)
+	if !ranked || uint32(s) >= e.cfg.Layout.Shards || e.cfg.View.Ready() != nil {
+		return nil
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.directories[s] == nil && e.ctx.Err() == nil {
+		d := newDirectory(e, s)
+		e.directories[s] = d
+		e.following.Go(d.run)
+	}
+	return e.directories[s]
+}
+
+func (e *Evaluator) dropUnranked() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for s, d := range e.directories {
+		if _, _, ranked := e.rankOf(s); !ranked {
+			d.stop()
+			delete(e.directories, s)
+		}
+	}
+}
+
+func (e *Evaluator) followed() []*directory {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Collect(maps.Values(e.directories))
+}
+
+// heartbeat is what a node says of one shard.
+type heartbeat struct {
+	// Willing says that it evaluates the shard's rules, or will.
+	Willing bool
+	// Unreadable says that it cannot read the shard.
+	Unreadable bool
+	// EvaluatedAgo is how long ago it last evaluated them with the shard readable, if ever.
+	EvaluatedAgo *time.Duration
+	// CoveredAt is the last time at which it knows any node to have, also before it restarted.
+	CoveredAt logtypes.Time
+}
+
+// peerReply is the outcome of one round's heartbeat to one node.
+type peerReply struct {
+	shards map[logtypes.Shard]heartbeat
+	// dead says that the node refused the connection, which a paused or busy one does not.
+	dead bool
+}
+
+// decide sends one round of heartbeats, and settles which shards this node evaluates.
+// Shards without rules cost no messages.
+func (e *Evaluator) decide(ctx context.Context) {
+	began := time.Now()
+	directories := slices.DeleteFunc(e.followed(), func(d *directory) bool { return !d.hasRules() })
+	questions := map[place.Node][]logtypes.Shard{}
+	for _, d := range directories {
+		above, below, _ := e.rankOf(d.shard)
+		for _, node := range slices.Concat(above, below) {
+			questions[*node] = append(questions[*node], d.shard)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	replies := map[string]*peerReply{}
+	for node, shards := range questions {
+		reply := new(peerReply)
+		replies[node.Name] = reply
+		calls.Go(func() {
+			var err error
+			reply.shards, err = call[map[logtypes.Shard]heartbeat](ctx, e.cfg.Peers, &node, methodHeartbeat, shards)
+			reply.dead = err != nil && ctx.Err() == nil
+		})
+	}
+	calls.Wait()
+	if time.Since(began) > 2*heartbeatTimeout {
+		return // This node was paused, so the others' silence says nothing.
+	}
+	for _, d := range directories {
+		d.decide(began, replies)
+	}
+}
+
+func (e *Evaluator) handleHeartbeat(_ context.Context, shards []logtypes.Shard) (map[logtypes.Shard]heartbeat, error) {
+	reply := map[logtypes.Shard]heartbeat{}
+	for _, s := range shards {
+		if d := e.follow(s); d != nil {
+			reply[s] = d.heartbeat()
+		}
+	}
+	return reply, nil
+}
+
+func (e *Evaluator) handleAnnounce(_ context.Context, s logtypes.Shard) (struct{}, error) {
+	if d := e.follow(s); d != nil {
+		signal(d.wake)
+	}
+	return struct{}{}, nil
+}
+
+func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply, error) {
+	s, err := parseSchedule(request.Definition)
+	if err != nil {
+		return tryReply{}, err
+	}
+	answer, err := e.query(ctx, request.Tenant, s, e.clock.now(), query.DefaultTimeout)
+	answer.Release()
+	if err != nil {
+		return tryReply{apierr.From(err)}, ctx.Err()
+	}
+	return tryReply{}, nil
+}
+
+func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedule, now logtypes.Time, timeout time.Duration) (*query.Answer, error) {
+	answer, err := e.cfg.Queries.Query(ctx, queryTenant(tenant),
+		query.Request{SQL: s.sql, UnknownFields: s.unknownFields, Now: now.Std(), Timeout: timeout, ForAlert: true})
+	if err == nil && answer.Partial {
+		answer.Release()
+		return nil, errors.New("the answer is partial")
+	}
+	return answer, err
+}
+
+// append returns a record's outcome. After an error the outcome is unknown.
+func (e *Evaluator) append(ctx context.Context, s logtypes.Shard, record shard.Record) (shard.Outcome, error) {
+	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
+	defer cancel()
+	appended, err := e.cfg.Log.Append(ctx, s, shard.Encode(record))
+	if err != nil {
+		return 0, err
+	}
+	e.clock.observe(appended.Time)
+	verdict, err := shard.DecodeVerdict(appended.Verdict)
+	return verdict.Outcome, err
+}

@@ -1,0 +1,100 @@
+package notify
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// unknownAlert is the alert that fires while a rule is unknown.
+	unknownAlert = "ShardlogRuleUnknown"
+	// lease is how long an Alertmanager keeps an alert firing without hearing of it again.
+	// It is long, so that an outage of this cluster does not look like a recovery.
+	lease = 2 * time.Hour
+)
+
+// postableAlert is an item of the body of Alertmanager's POST /api/v2/alerts.
+type postableAlert struct {
+	Labels      map[string]string `json:"labels"`
+	Annotations map[string]string `json:"annotations"`
+	StartsAt    time.Time         `json:"startsAt,omitzero"`
+	EndsAt      time.Time         `json:"endsAt"`
+}
+
+func alertmanagerBody(messages []Message, now time.Time) ([]byte, error) {
+	alerts := make([]postableAlert, len(messages))
+	for i, m := range messages {
+		alerts[i] = m.postable(now)
+	}
+	return json.Marshal(alerts)
+}
+
+func (m Message) postable(now time.Time) postableAlert {
+	a := postableAlert{
+		Labels:      map[string]string{"alertname": m.rule.ID.Name, "tenant": m.rule.TenantName},
+		Annotations: map[string]string{},
+	}
+	switch m.change.State {
+	case shard.Unknown, shard.Known, shard.Withdrawn:
+		a.Labels["alertname"], a.Labels["rule"] = unknownAlert, m.rule.ID.Name
+	}
+	if m.set.Error != "" {
+		a.Annotations["error"] = m.set.Error
+	}
+	addAll(a.Labels, m.change.Labels)
+	addAll(a.Annotations, m.set.Annotations)
+	addAll(a.Annotations, m.change.Values)
+
+	// A time that is ahead of the Alertmanager's clock would leave a resolved alert firing.
+	changed := now
+	if m.set.Now != 0 && m.set.Now.Std().Before(now) {
+		changed = m.set.Now.Std()
+	}
+	if m.change.State == shard.Firing || m.change.State == shard.Unknown {
+		a.StartsAt, a.EndsAt = changed, now.Add(lease)
+	} else {
+		a.EndsAt = changed
+	}
+	return a
+}
+
+// addAll adds the members of a JSON object under names that Alertmanager takes. A name that
+// is taken gets the prefix "exported_", as in Prometheus, so that alerts which differ only
+// in that label stay apart.
+func addAll(to map[string]string, objectJSON string) {
+	var members map[string]any
+	decoder := json.NewDecoder(strings.NewReader(objectJSON))
+	decoder.UseNumber()
+	_ = decoder.Decode(&members) // it is an object, or empty
+	for _, original := range slices.Sorted(maps.Keys(members)) {
+		name := labelName(original)
+		for _, taken := to[name]; taken; _, taken = to[name] {
+			name = "exported_" + name
+		}
+		switch v := members[original].(type) {
+		case string:
+			to[name] = v
+		case json.Number:
+			to[name] = v.String()
+		}
+	}
+}
+
+// labelName makes a name match [a-zA-Z_][a-zA-Z0-9_]*.
+func labelName(name string) string {
+	name = strings.Map(func(r rune) rune {
+		if r >= 'a' && r <= 'z' || r >= 'A' && r <= 'Z' || r >= '0' && r <= '9' {
+			return r
+		}
+		return '_'
+	}, name)
+	if name == "" || name[0] <= '9' {
+		return "_" + name
+	}
+	return name
+}

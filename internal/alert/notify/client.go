@@ -1,0 +1,155 @@
+package notify
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Calls under way are bounded for each tenant and for each of its URLs, and not for the
+// node as a whole. So a receiver that hangs uses up only its own share.
+const (
+	maxCallsPerURL    = 256
+	maxCallsPerTenant = 2048
+	maxReplyBytes     = 16 << 10
+)
+
+// Client calls targets. It is safe for concurrent use.
+type Client struct {
+	// Muted has every change count as taken, and sends none.
+	Muted bool
+
+	http *http.Client
+
+	mu    sync.Mutex
+	slots map[slotKey]*slots
+}
+
+// slotKey names a tenant's URL, or with no URL the tenant.
+type slotKey struct {
+	tenant shard.TenantID
+	url    string
+}
+
+type slots struct {
+	taken chan struct{}
+	users int
+}
+
+// NewClient returns a client that connects only where the policy allows. It uses no proxy,
+// which would connect for it unchecked, and follows no redirect.
+func NewClient(policy *Policy) *Client {
+	return &Client{slots: map[slotKey]*slots{}, http: &http.Client{
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			DialContext:            policy.dial,
+			TLSHandshakeTimeout:    10 * time.Second,
+			DisableCompression:     true,
+			MaxIdleConns:           1024,
+			MaxIdleConnsPerHost:    64,
+			IdleConnTimeout:        30 * time.Second,
+			MaxResponseHeaderBytes: maxReplyBytes,
+		},
+	}}
+}
+
+// Close drops the connections that are kept for later calls.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Send makes one call with a batch from NextBatch or Active, and returns nil if the
+// address took it. Errors hold neither the URL, which may be a secret, nor the reply.
+func (c *Client) Send(ctx context.Context, to shard.Address, batch []Message, now time.Time) error {
+	if c.Muted {
+		return nil
+	}
+	target, err := url.Parse(to.URL)
+	if err != nil {
+		return errors.New("the URL is not valid")
+	}
+	var body []byte
+	switch {
+	case to.Type == Alertmanager:
+		target.Path, target.RawPath = strings.TrimSuffix(target.Path, "/")+"/api/v2/alerts", ""
+		body, err = alertmanagerBody(batch, now)
+	case batch[0].change.State == shard.Withdrawn:
+		return nil // Webhooks hear "known" only with an answer.
+	default:
+		body = batch[0].JSON()
+	}
+	if err != nil {
+		return err
+	}
+
+	tenant := batch[0].rule.ID.Tenant
+	releaseURL, err := c.acquire(ctx, slotKey{tenant, to.URL}, maxCallsPerURL)
+	if err != nil {
+		return err
+	}
+	defer releaseURL()
+	releaseTenant, err := c.acquire(ctx, slotKey{tenant: tenant}, maxCallsPerTenant)
+	if err != nil {
+		return err
+	}
+	defer releaseTenant()
+	return c.post(ctx, target, body)
+}
+
+func (c *Client) post(ctx context.Context, target *url.URL, body []byte) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), bytes.NewReader(body))
+	if err != nil {
+		return errors.New("the URL is not valid")
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("User-Agent", "Shardlog")
+	reply, err := c.http.Do(request)
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		return withURL.Err
+	}
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	// Reading a short body lets the connection be used again. One that may never end is not waited for.
+	if reply.ContentLength > 0 && reply.ContentLength <= maxReplyBytes {
+		_, _ = io.Copy(io.Discard, reply.Body)
+	}
+	if reply.StatusCode/100 != 2 {
+		return fmt.Errorf("the receiver answered %d", reply.StatusCode)
+	}
+	return nil
+}
+
+func (c *Client) acquire(ctx context.Context, key slotKey, limit int) (release func(), err error) {
+	c.mu.Lock()
+	s := c.slots[key]
+	if s == nil {
+		s = &slots{taken: make(chan struct{}, limit)}
+		c.slots[key] = s
+	}
+	s.users++
+	c.mu.Unlock()
+	leave := func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		s.users--
+		if s.users == 0 {
+			delete(c.slots, key)
+		}
+	}
+	select {
+	case s.taken <- struct{}{}:
+		return func() { <-s.taken; leave() }, nil
+	case <-ctx.Done():
+		leave()
+		return nil, errors.New("too many of the tenant's calls are waiting for their receivers")
+	}
+}

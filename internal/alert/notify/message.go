@@ -1,0 +1,127 @@
+// Package notify puts a rule's changes into the words of webhooks and of Alertmanager,
+// and sends them to the addresses that the operator allows.
+package notify
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// The types of target.
+const (
+	Webhook      = "webhook"
+	Alertmanager = "alertmanager"
+)
+
+// Message is one change. It is a pure function of the log, so every node sends the same.
+type Message struct {
+	Seq      uint64
+	Recorded logtypes.Time
+
+	rule   *shard.Rule
+	set    *shard.ChangeSet
+	change shard.Change
+}
+
+// Messages lists the changes in some of a rule's sets.
+func Messages(rule *shard.Rule, sets []shard.ChangeSet) []Message {
+	var messages []Message
+	for _, set := range sets {
+		for i, change := range set.Changes {
+			messages = append(messages, Message{set.First + uint64(i), set.Recorded, rule, &set, change})
+		}
+	}
+	return messages
+}
+
+// Active describes what fires now as if each alert had just fired, for an Alertmanager.
+func Active(rule *shard.Rule, alerts []shard.Alert, annotations string) []Message {
+	var messages []Message
+	for _, a := range alerts {
+		if a.Firing {
+			set := &shard.ChangeSet{Now: a.Since, Annotations: annotations}
+			messages = append(messages, Message{rule: rule, set: set, change: shard.Change{State: shard.Firing, Labels: a.Labels, Values: a.Values}})
+		}
+	}
+	if rule.Error != "" {
+		set := &shard.ChangeSet{Annotations: annotations, Error: rule.Error}
+		messages = append(messages, Message{rule: rule, set: set, change: shard.Change{State: shard.Unknown, Labels: rule.UnknownLabels}})
+	}
+	return messages
+}
+
+// id includes the record's time, since a cluster that is restored from a backup uses
+// numbers again for other changes.
+func (m Message) id() string {
+	hash := xxh3.HashString128(fmt.Sprint(m.rule.ID, m.Seq, m.Recorded)).Bytes()
+	return fmt.Sprintf("%x", hash[:])
+}
+
+// Erased reports whether the change has lost labels that came from deleted events.
+func (m Message) Erased() bool { return m.change.Erased() }
+
+// JSON is the body that a webhook gets.
+func (m Message) JSON() []byte {
+	body := struct {
+		ID          string                               `json:"id"`
+		Seq         uint64                               `json:"seq"`
+		Tenant      string                               `json:"tenant"`
+		Rule        string                               `json:"rule"`
+		State       string                               `json:"state"`
+		Labels      json.RawMessage                      `json:"labels"`
+		Values      json.RawMessage                      `json:"values"`
+		Annotations json.RawMessage                      `json:"annotations,omitempty"`
+		Now         time.Time                            `json:"now"`
+		Positions   map[logtypes.Shard]logtypes.Position `json:"positions,omitzero"`
+		Error       string                               `json:"error,omitempty"`
+		Reason      string                               `json:"reason,omitempty"`
+		Erased      bool                                 `json:"erased,omitempty"`
+	}{
+		ID: m.id(), Seq: m.Seq, Tenant: m.rule.TenantName, Rule: m.rule.ID.Name, State: m.change.State.String(),
+		Labels: object(m.change.Labels), Values: object(m.change.Values), Annotations: json.RawMessage(m.set.Annotations),
+		Now: m.set.Now.Std(), Error: m.set.Error,
+	}
+	if m.Erased() {
+		body.Values, body.Erased = object(""), true
+	}
+	switch {
+	case m.set.Deleted:
+		body.Reason = "deleted"
+	case m.set.Error == "":
+		body.Positions = PositionsByShard(m.set.Positions)
+	}
+	var buf bytes.Buffer
+	encoder := json.NewEncoder(&buf)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(body) // the raw parts were encoded by the evaluator
+	return bytes.TrimSpace(buf.Bytes())
+}
+
+func object(text string) json.RawMessage { return json.RawMessage(cmp.Or(text, "{}")) }
+
+// PositionsByShard returns positions as answers have them.
+func PositionsByShard(positions []shard.ShardPosition) map[logtypes.Shard]logtypes.Position {
+	byShard := make(map[logtypes.Shard]logtypes.Position, len(positions))
+	for _, p := range positions {
+		byShard[p.Shard] = p.Position
+	}
+	return byShard
+}
+
+// NextBatch returns the first messages of a list that go in one call. For a webhook that is
+// one. For an Alertmanager it is those of one record, which are all of different alerts.
+func NextBatch(targetType string, messages []Message) []Message {
+	n := 1
+	for targetType == Alertmanager && n < len(messages) && messages[n].set == messages[0].set {
+		n++
+	}
+	return messages[:n]
+}

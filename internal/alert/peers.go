@@ -1,0 +1,147 @@
+package alert
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+// Query nodes answer these. Requests and replies are JSON.
+const (
+	methodTry       = "alert.try.1"
+	methodAnnounce  = "alert.announce.1"
+	methodHeartbeat = "alert.heartbeat.1"
+	methodReport    = "alert.report.1"
+)
+
+const (
+	// hedgeAfter is how long one node has to run a new rule's query before the next tries too.
+	hedgeAfter      = 2 * time.Second
+	announceTimeout = time.Second
+	// maxAnnouncements bounds those under way. One that is dropped costs only time, since
+	// evaluators also poll.
+	maxAnnouncements = 1024
+)
+
+// Peers ranks the query nodes for each directory shard, and calls them. The first that
+// is able evaluates the shard's rules.
+type Peers struct {
+	pool       *rpc.Pool
+	table      atomic.Pointer[place.Table]
+	announcing chan struct{}
+}
+
+// NewPeers starts from a list of query nodes.
+func NewPeers(pool *rpc.Pool, members []place.Node) *Peers {
+	p := &Peers{pool: pool, announcing: make(chan struct{}, maxAnnouncements)}
+	p.SetMembers(members)
+	return p
+}
+
+// SetMembers replaces the list of query nodes.
+func (p *Peers) SetMembers(members []place.Node) { p.table.Store(place.NewTable(members)) }
+
+func (p *Peers) rank(s logtypes.Shard) []*place.Node { return p.table.Load().Rank(s) }
+
+func call[Reply any](ctx context.Context, p *Peers, node *place.Node, method string, request any) (reply Reply, err error) {
+	body, err := p.pool.Call(ctx, node.Addr, method, encode(request))
+	if err == nil {
+		err = json.Unmarshal(body, &reply)
+	}
+	return reply, err
+}
+
+func handle[Request, Reply any](server *rpc.Server, method string, serve func(context.Context, Request) (Reply, error)) {
+	server.Handle(method, func(ctx context.Context, body []byte) ([]byte, error) {
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil {
+			return nil, err
+		}
+		reply, err := serve(ctx, request)
+		return encode(reply), err
+	})
+}
+
+// firstReply calls a shard's nodes in order until one replies. It goes on to the next
+// when a call fails or has taken as long as stagger, and leaves slow calls running.
+func firstReply[Reply any](ctx context.Context, p *Peers, s logtypes.Shard, stagger time.Duration, method string, request any) (Reply, error) {
+	type result struct {
+		reply Reply
+		err   error
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	nodes := p.rank(s)
+	results := make(chan result, len(nodes))
+	last := result{err: errors.New("the cluster has no query node")}
+	for running := 0; len(nodes) > 0 || running > 0; {
+		var hedge <-chan time.Time
+		if len(nodes) > 0 {
+			node := nodes[0]
+			calls.Go(func() {
+				reply, err := call[Reply](ctx, p, node, method, request)
+				results <- result{reply, err}
+			})
+			nodes, hedge = nodes[1:], time.After(stagger)
+			running++
+		}
+		select {
+		case <-hedge:
+		case last = <-results:
+			running--
+			if last.err == nil {
+				return last.reply, nil
+			}
+		}
+	}
+	return last.reply, last.err
+}
+
+type tryRequest struct {
+	Tenant     control.Tenant
+	Definition string
+}
+
+// tryReply has the query's error, if it failed.
+type tryReply struct{ Refusal *apierr.Error }
+
+// try has a query node run a rule's query once, and returns the query's error.
+func (p *Peers) try(ctx context.Context, s logtypes.Shard, request tryRequest) error {
+	reply, err := firstReply[tryReply](ctx, p, s, hedgeAfter, methodTry, request)
+	switch {
+	case err != nil:
+		return apierr.New(apierr.Unavailable, "no query node could run the rule's query: %v", err)
+	case reply.Refusal != nil:
+		return reply.Refusal
+	}
+	return nil
+}
+
+// announce tells a shard's nodes that its rules have changed, without waiting for them.
+func (p *Peers) announce(ctx context.Context, s logtypes.Shard) {
+	for _, node := range p.rank(s) {
+		select {
+		case p.announcing <- struct{}{}:
+		default:
+			return
+		}
+		go func() {
+			defer func() { <-p.announcing }()
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), announceTimeout)
+			defer cancel()
+			_, _ = call[struct{}](ctx, p, node, methodAnnounce, s)
+		}()
+	}
+}

@@ -1,0 +1,459 @@
+package alert
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const (
+	maxQueryTime = 2 * time.Minute
+	// slowAfter is the time for an evaluation above which a rule moves to the slow queue.
+	slowAfter = time.Second
+	// An evaluation that fails for a passing reason is tried again before its next period.
+	minRetry = 250 * time.Millisecond
+	maxRetry = 8 * time.Second
+	// groupsPerPeriod is a compromise. One group costs 5% less, but delays the tenant's other queries for eight times as long.
+	groupsPerPeriod = 8
+	// maxErrorBytes bounds the reason that an unknown rule records.
+	maxErrorBytes = 1000
+)
+
+// errSuperseded means that the rule changed during an evaluation, which must be done again.
+var errSuperseded = errors.New("the rule changed while it was evaluated")
+
+// runner evaluates one rule. Between evaluations it costs two timers and no goroutine.
+//
+// It never takes d.mu while it holds its own.
+type runner struct {
+	ctx       context.Context
+	directory *directory
+	id        shard.RuleID
+
+	mu      sync.Mutex
+	stopped bool
+	// rule is the latest reading of the recorded state. It is replaced, never changed.
+	rule *shard.Rule
+	// schedule is nil if the rule is deleted, or this build cannot read its definition.
+	schedule *schedule
+	keys     *sql.GroupingKeys // found at the first answer that has rows
+	// due starts the next evaluation, and overdue records that the rule is unknown.
+	due, overdue *time.Timer
+	// busy is set while an evaluation is queued or running.
+	busy bool
+	slow bool
+	// failures counts the evaluations since the last whole answer, and problem is why the last failed.
+	failures int
+	problem  string
+	// answered is when the rule last had a whole answer, as far as this runner knows.
+	answered time.Time
+	// unwatched says that nobody is known to have evaluated the rule before this runner.
+	unwatched bool
+	// unrecorded is set while the rule is unknown and the log has not taken that.
+	unrecorded bool
+	// latest is the last whole answer under this schedule, if the recorded alerts agree with it.
+	latest  *wholeAnswer
+	senders map[shard.Address]*sender
+
+	// These belong to eraseHistory, and not to mu. historySince is a definition that no change in the history predates.
+	erasure      erasure
+	historySince logtypes.Position
+}
+
+// wholeAnswer is an evaluation that succeeded, whether or not it changed anything.
+type wholeAnswer struct {
+	now       logtypes.Time
+	positions []shard.ShardPosition
+	alerts    []shard.Alert
+	warnings  []string
+}
+
+func newRunner(ctx context.Context, d *directory, id shard.RuleID) *runner {
+	return &runner{ctx: ctx, directory: d, id: id}
+}
+
+// start evaluates the rule after a delay. covered is the last time at which another
+// evaluator is known to have had the rule, or zero.
+func (r *runner) start(rule *shard.Rule, covered time.Time, delay time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.due, r.overdue = time.AfterFunc(time.Hour, r.enqueue), time.AfterFunc(time.Hour, r.checkOverdue)
+	r.adopt(rule)
+	if r.schedule == nil {
+		return
+	}
+	recorded := r.directory.evaluator.clock.monotonic(max(rule.Now, rule.DefinedAt))
+	r.answered = later(recorded, covered)
+	if covered.IsZero() {
+		// Evaluations that change nothing leave no trace, so there is no telling whether there
+		// was a gap. The rule is not called unknown on a guess, but neither does "for" count it.
+		r.answered, r.unwatched = time.Now(), time.Since(recorded) > r.schedule.unknownAfter()
+	}
+	r.due.Reset(min(delay, r.schedule.every))
+	r.overdue.Reset(time.Until(r.answered.Add(r.schedule.unknownAfter())))
+}
+
+func (r *runner) stop() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stopped = true
+	r.due.Stop()
+	r.overdue.Stop()
+	r.setUnrecorded(false)
+	for _, s := range r.senders {
+		s.stop()
+	}
+}
+
+// install takes in a reading of the rule, unless it has a later one.
+func (r *runner) install(rule *shard.Rule) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.stopped && rule.Touched > r.rule.Touched {
+		r.adopt(rule)
+	}
+}
+
+// adopt needs r.mu.
+func (r *runner) adopt(rule *shard.Rule) {
+	old := r.rule
+	r.rule = rule
+	if old != nil && old.Now != rule.Now {
+		// Some evaluator has had a whole answer. If it is this one, run is about to say which.
+		r.latest, r.answered = nil, later(r.answered, r.directory.evaluator.clock.monotonic(rule.Now))
+		r.overdue.Reset(0)
+	}
+	if old == nil || old.Defined != rule.Defined {
+		r.redefine()
+	}
+	if rule.Error != "" || r.schedule == nil {
+		r.setUnrecorded(false)
+	}
+	r.updateSenders()
+}
+
+// redefine needs r.mu.
+func (r *runner) redefine() {
+	// A gap under the old definition is still to be recorded. Otherwise the time without an answer counts from now.
+	if r.schedule == nil || time.Since(r.answered) <= r.schedule.unknownAfter() {
+		r.answered = time.Now()
+	}
+	r.schedule, r.keys, r.latest, r.failures, r.problem, r.slow = nil, nil, nil, 0, "", false
+	if r.rule.Deleted() {
+		return
+	}
+	s, err := parseSchedule(r.rule.Definition)
+	if err != nil {
+		r.problem = "this node cannot read the rule's definition: " + err.Error()
+		return
+	}
+	r.schedule = s
+	r.due.Reset(0)
+	r.overdue.Reset(time.Until(r.answered.Add(s.unknownAfter())))
+}
+
+// setUnrecorded needs r.mu.
+func (r *runner) setUnrecorded(unrecorded bool) {
+	gauge := r.directory.evaluator.metrics.unrecorded
+	switch {
+	case unrecorded && !r.unrecorded:
+		gauge.Inc()
+	case !unrecorded && r.unrecorded:
+		gauge.Dec()
+	}
+	r.unrecorded = unrecorded
+}
+
+// tenant returns the rule's tenant, unless it was dropped or the view has yet to hear of it.
+func (r *runner) tenant(rule *shard.Rule) (control.Tenant, bool) {
+	tenant, ok := r.directory.evaluator.cfg.View.Tenant(rule.TenantName)
+	return tenant, ok && tenant.ID == r.id.Tenant
+}
+
+func (r *runner) enqueue() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped || r.busy || r.schedule == nil {
+		return
+	}
+	r.busy = true
+	tenant, _ := r.tenant(r.rule)
+	e, queued := r.directory.evaluator, time.Now()
+	e.queue.add(queueKey{r.id.Tenant, r.slow}, workersFor(tenant), func() {
+		e.metrics.queueWait.Observe(time.Since(queued).Seconds())
+		r.run()
+	})
+}
+
+// workersFor keeps a tenant's two queues within half of its concurrent queries.
+func workersFor(tenant control.Tenant) int {
+	return int(min(tenantWorkers, max(1, tenant.Limits.Get(quota.ConcurrentQueries)/4)))
+}
+
+// run does one evaluation, and schedules the next.
+func (r *runner) run() {
+	r.mu.Lock()
+	rule, s, stopped := r.rule, r.schedule, r.stopped
+	r.mu.Unlock()
+	began := time.Now()
+	var answer *wholeAnswer
+	err := errSuperseded
+	if s != nil && !stopped && r.directory.peerStatus().current {
+		answer, err = r.evaluate(rule, s)
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.busy = false
+	if r.stopped || r.schedule == nil {
+		return
+	}
+	e := r.directory.evaluator
+	switch {
+	case r.schedule != s:
+		r.due.Reset(0)
+	case errors.Is(err, errSuperseded) || err == nil && r.rule.Version != rule.Version && r.rule.Now != answer.now:
+		e.metrics.evaluations.WithLabelValues("superseded").Inc()
+		r.due.Reset(minRetry)
+	case err != nil:
+		e.metrics.evaluations.WithLabelValues("failed").Inc()
+		e.metrics.failures.WithLabelValues(string(apierr.From(err).Code)).Inc()
+		r.slow, r.problem = true, describe(err)
+		r.due.Reset(min(r.untilNext(), retryAfter(err, r.failures)))
+		r.failures++
+	default:
+		e.metrics.evaluations.WithLabelValues("whole").Inc()
+		r.slow, r.problem, r.failures = time.Since(began) > slowAfter, "", 0
+		r.latest, r.answered, r.unwatched = answer, time.Now(), false
+		r.setUnrecorded(false)
+		r.overdue.Reset(s.unknownAfter())
+		r.due.Reset(r.untilNext())
+	}
+}
+
+func describe(err error) string {
+	message := err.Error()
+	if f, ok := errors.AsType[*apierr.Error](err); ok {
+		message = f.Message
+	}
+	return fmt.Sprintf("%.*s", maxErrorBytes, message)
+}
+
+// retryAfter is long for errors that trying again at once would only repeat, at a cost.
+func retryAfter(err error, failures int) time.Duration {
+	switch apierr.From(err).Code {
+	case apierr.BadQuery, apierr.QueryTooLarge, apierr.NumericOverflow:
+		return max(maxRetry, minRetry<<min(failures, 16))
+	}
+	return min(minRetry<<min(failures, 16), maxRetry)
+}
+
+// untilNext returns the wait for the rule's next period, or for a pending alert to have
+// lasted long enough. It needs r.mu.
+func (r *runner) untilNext() time.Duration {
+	now, every := r.directory.evaluator.clock.now(), uint64(r.schedule.every)
+	wait := time.Duration(every - (uint64(now)-phaseOf(r.id, every))%every)
+	if r.problem != "" {
+		return wait
+	}
+	for _, a := range r.rule.Alerts {
+		if !a.Firing {
+			wait = min(wait, max(time.Duration(a.Since.Add(r.schedule.hold)-now), minRetry))
+		}
+	}
+	return wait
+}
+
+// phaseOf returns how far into each of its periods a rule is due. Each tenant has an offset of its own,
+// so that the cluster's rules do not all fall due at the top of the minute. But a tenant's rules
+// run in a few groups. Those of a group share their reads of the log's position, their messages
+// between nodes, and the wakeups of every thread on the way, which queries that come one by one cannot.
+func phaseOf(id shard.RuleID, every uint64) uint64 {
+	offset := xxh3.HashStringSeed("", uint64(id.Tenant)) % every
+	group := xxh3.HashString(id.Name) % groupsPerPeriod
+	return (offset + group*(every/groupsPerPeriod)) % every
+}
+
+// evaluate runs the query, and records what it changes in the rule's state.
+//
+// The state was read before the query is sent, and the record counts only if the state is
+// still the same. So each recorded answer was asked for after the one before it had
+// returned, and its positions cannot be lower.
+func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
+	e := r.directory.evaluator
+	tenant, ok := r.tenant(rule)
+	if !ok && e.cfg.View.Sync(r.ctx) == nil {
+		tenant, ok = r.tenant(rule) // A new tenant's first rules can come before this node has heard of it.
+	}
+	if !ok {
+		return nil, errors.New("this node does not know the rule's tenant")
+	}
+	now, timeout := e.clock.now(), min(s.unknownAfter(), maxQueryTime)
+	result, err := e.query(r.ctx, tenant, s, now, timeout)
+	if err != nil {
+		return nil, err
+	}
+	answer := &wholeAnswer{now: now, positions: sortedPositions(result.Positions), warnings: result.Warnings}
+	answer.alerts, err = Observe(r.columns(s, result), result.Rows, s.labels, int(tenant.Limits.Get(quota.AlertsPerRule)))
+	result.Release()
+	if err != nil {
+		return nil, r.becomeUnknown(rule, s, err)
+	}
+
+	peers := r.directory.peerStatus()
+	r.mu.Lock()
+	gap, restart := r.gap(s, peers), r.unwatched || rule.Error != ""
+	r.mu.Unlock()
+	switch {
+	case !peers.current:
+		return nil, errSuperseded
+	case gap != nil && rule.Error == "":
+		// The rule was unknown until this answer, though the log could not be told at the time.
+		return nil, cmp.Or(r.recordUnknown(rule, s, gap), errSuperseded)
+	}
+
+	record := r.newRecord(rule, s, now, timeout)
+	record.Positions, record.MaxBytes = answer.positions, uint64(tenant.Limits.Get(quota.AlertStateBytes))
+	record.Set, record.Gone = Transition(rule.Alerts, answer.alerts, now, s.hold, restart)
+	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" {
+		return answer, nil
+	}
+	switch outcome, err := r.record(record); {
+	case err != nil:
+		return nil, err
+	case outcome == shard.OverQuota:
+		return nil, r.becomeUnknown(rule, s, noRoom(rule, record.MaxBytes))
+	case outcome != shard.Applied:
+		return nil, errSuperseded
+	}
+	return answer, nil
+}
+
+func noRoom(rule *shard.Rule, limit uint64) error {
+	undelivered := rule.Seq - rule.TakenByAll()
+	if undelivered > shard.HistoryLength {
+		return fmt.Errorf("a target has yet to take %d changes, and the tenant's limit %s of %d has no room for more", undelivered, quota.AlertStateBytes, limit)
+	}
+	return fmt.Errorf("the tenant's rules and their changes are at its limit %s of %d", quota.AlertStateBytes, limit)
+}
+
+func (r *runner) columns(s *schedule, result *query.Answer) []Column {
+	if len(result.Rows) == 0 {
+		return nil
+	}
+	r.mu.Lock()
+	keys := r.keys
+	current := r.schedule == s
+	r.mu.Unlock()
+	if keys == nil || !current {
+		keys = sql.FindGroupingKeys(s.sql)
+		r.mu.Lock()
+		if r.schedule == s {
+			r.keys = keys
+		}
+		r.mu.Unlock()
+	}
+	columns := make([]Column, len(result.Columns))
+	for i, c := range result.Columns {
+		columns[i] = Column{c.Name, keys.Has(i, len(columns), c.Name)}
+	}
+	return columns
+}
+
+func (r *runner) newRecord(rule *shard.Rule, s *schedule, now logtypes.Time, queryTime time.Duration) *shard.Evaluation {
+	return &shard.Evaluation{
+		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
+		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true,
+	}
+}
+
+// record appends an evaluation, and then reads the rule again whatever the verdict was.
+func (r *runner) record(record *shard.Evaluation) (shard.Outcome, error) {
+	e := r.directory.evaluator
+	outcome, err := e.append(r.ctx, r.directory.shard, record)
+	if err == nil {
+		e.metrics.records.WithLabelValues(outcome.String()).Inc()
+		err = r.read(r.ctx, &shard.AskRule{ID: r.id})
+	}
+	if err != nil {
+		return 0, fmt.Errorf("the answer could not be recorded: %w", err)
+	}
+	return outcome, nil
+}
+
+// read asks the log about the rule, and takes in its state.
+func (r *runner) read(ctx context.Context, q *shard.AskRule) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	if _, err := shard.Ask(ctx, r.directory.evaluator.cfg.Log, r.directory.shard, q); err != nil {
+		return err
+	}
+	if q.Rule == nil {
+		signal(r.directory.wake)
+	} else {
+		r.install(q.Rule)
+	}
+	return nil
+}
+
+// gap says why the rule is unknown, if it has had no whole answer for too long. It needs r.mu.
+func (r *runner) gap(s *schedule, peers peerStatus) error {
+	if time.Since(later(r.answered, peers.covered)) <= s.unknownAfter() {
+		return nil
+	}
+	return fmt.Errorf("no whole answer for %v: %s", s.unknownAfter(), cmp.Or(r.problem, "no evaluation finished"))
+}
+
+// checkOverdue runs beside evaluations, since one of those may be what is stuck.
+func (r *runner) checkOverdue() {
+	peers := r.directory.peerStatus()
+	r.mu.Lock()
+	rule, s := r.rule, r.schedule
+	if r.stopped || s == nil || rule.Error != "" {
+		r.mu.Unlock()
+		return
+	}
+	gap := r.gap(s, peers)
+	r.mu.Unlock()
+
+	if gap != nil && peers.current {
+		_ = r.recordUnknown(rule, s, gap) // the metric shows a failure, and the timer tries again
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.stopped {
+		r.overdue.Reset(max(time.Second, time.Until(later(r.answered, peers.covered).Add(s.unknownAfter()))))
+	}
+}
+
+// becomeUnknown is for an answer that cannot be used. It returns the reason.
+func (r *runner) becomeUnknown(rule *shard.Rule, s *schedule, reason error) error {
+	if rule.Error == "" {
+		_ = r.recordUnknown(rule, s, reason) // the metric shows a failure, and the next evaluation tries again
+	}
+	return apierr.New(apierr.BadQuery, "%w", reason)
+}
+
+func (r *runner) recordUnknown(rule *shard.Rule, s *schedule, reason error) error {
+	r.mu.Lock()
+	r.latest = nil
+	r.setUnrecorded(!r.stopped && r.rule.Error == "")
+	r.mu.Unlock()
+	record := r.newRecord(rule, s, r.directory.evaluator.clock.now(), 0)
+	record.Error = describe(reason)
+	_, err := r.record(record)
+	return err
+}

@@ -1,0 +1,126 @@
+package alert
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// maxSoughtBytes is the longest label that is looked for. A longer one counts as not found.
+const maxSoughtBytes = 4 << 10
+
+// labelSearch looks for labels' values in a tenant's events. It remembers what it has learned,
+// since a tenant's rules tend to have the same labels.
+type labelSearch struct {
+	evaluator *Evaluator
+	tenant    control.Tenant
+	// found has the values that some event has, and absent those that a field has not.
+	found  map[string]bool
+	absent map[soughtValue]bool
+}
+
+// column is a field of a dataset.
+type column struct{ dataset, field string }
+
+type soughtValue struct {
+	column
+	text string
+}
+
+// removeFound takes out of missing the values that some event still has, in a field that a
+// rule's query mentions or that has the name of one of its labels.
+func (l *labelSearch) removeFound(ctx context.Context, s *schedule, labelNames, missing map[string]bool) error {
+	if l.found == nil {
+		l.found, l.absent = map[string]bool{}, map[soughtValue]bool{}
+	}
+	maps.DeleteFunc(missing, func(text string, _ bool) bool { return l.found[text] })
+	if len(missing) == 0 {
+		return nil
+	}
+	columns, err := l.columns(ctx, s, labelNames)
+	if err != nil {
+		return err
+	}
+	// Most values are still in use, and the last hour has them. Only the others take a search of all times.
+	for _, recent := range []bool{true, false} {
+		for _, c := range columns {
+			err := l.search(ctx, c, recent, missing)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// columns lists the fields that a rule's labels may have come from, those named like a label first.
+func (l *labelSearch) columns(ctx context.Context, s *schedule, labelNames map[string]bool) ([]column, error) {
+	var named, mentioned []column
+	for _, dataset := range s.datasets() {
+		description, err := l.evaluator.cfg.Queries.Describe(ctx, queryTenant(l.tenant), dataset)
+		if apierr.Is(err, apierr.NotFound) {
+			continue // it was dropped, or the name is that of a WITH query
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range description.Fields {
+			switch {
+			case f.Name == sql.TimeField:
+			case labelNames[f.Name]:
+				named = append(named, column{dataset, f.Name})
+			case s.mentions(f.Name):
+				mentioned = append(mentioned, column{dataset, f.Name})
+			}
+		}
+	}
+	return append(named, mentioned...), nil
+}
+
+func (l *labelSearch) search(ctx context.Context, c column, recent bool, missing map[string]bool) error {
+	// The values are parameters, so that the list of slow queries does not show them.
+	var params []value.Value
+	var placeholders []string
+	for _, text := range slices.Sorted(maps.Keys(missing)) {
+		if len(text) <= maxSoughtBytes && !l.absent[soughtValue{c, text}] {
+			params = append(params, value.String(text))
+			placeholders = append(placeholders, fmt.Sprint("$", len(params)))
+		}
+	}
+	if len(params) == 0 {
+		return nil
+	}
+	text := fmt.Sprintf("SELECT %[1]s::text FROM %[2]s WHERE %[1]s::text IN (%[3]s)", quoteName(c.field), quoteName(c.dataset), strings.Join(placeholders, ", "))
+	if recent {
+		text += " AND time > now() - interval '1 hour'"
+	}
+	answer, err := l.evaluator.cfg.Queries.Query(ctx, queryTenant(l.tenant), query.Request{
+		SQL: text + " GROUP BY 1", Params: params, NoResultCache: true, Now: l.evaluator.clock.now().Std(), Timeout: query.MaxTimeout,
+	})
+	if err != nil {
+		return err
+	}
+	defer answer.Release()
+	for _, row := range answer.Rows {
+		l.found[row[0].String()] = true
+		delete(missing, row[0].String())
+	}
+	if !recent {
+		for text := range missing {
+			l.absent[soughtValue{c, text}] = true
+		}
+	}
+	return nil
+}
+
+func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+func queryTenant(t control.Tenant) query.Tenant { return query.Tenant{ID: t.ID, Limits: t.Limits} }

@@ -1,0 +1,301 @@
+package alert
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// changesPerRead bounds the changes that a sender holds.
+	changesPerRead = 200
+	// noteEvery bounds how long deliveries go unrecorded, and so what another node repeats.
+	noteEvery = time.Second
+
+	minBackoff = time.Second
+	// maxBackoff is from the start of one try to the next. It keeps a change within 30 s of its receiver's return.
+	maxBackoff = 20 * time.Second
+	// giveUpAfter is how long after a change was recorded it is still tried again.
+	giveUpAfter = 24 * time.Hour
+	// A try's timeout grows, so that a hung receiver is soon tried again and a slow one still served.
+	minTryTimeout = 10 * time.Second
+	maxTryTimeout = 25 * time.Second
+	// repeatEvery is how often an Alertmanager is told again of what fires.
+	repeatEvery = 20 * time.Second
+)
+
+// sender delivers one rule's changes to one address, in order. It exists only while there
+// is something to send, and shares no queue with other senders.
+type sender struct {
+	runner  *runner
+	address shard.Address
+	ctx     context.Context
+	stop    context.CancelFunc
+	wake    chan struct{}
+
+	// taken is the last change that the address has taken, and noted the last that the log knows of.
+	taken, noted uint64
+	lastNoted    time.Time
+	// failedAt is when the last try failed, if it did. expired counts changes that were given up, until that is reported.
+	failedAt time.Time
+	expired  uint64
+	// slow is set once the address has outlasted minTryTimeout.
+	slow bool
+	// problem is why the last try failed. The runner's lock guards it.
+	problem string
+}
+
+// hasWork reports whether a target needs a sender.
+func hasWork(rule *shard.Rule, target shard.Target) bool {
+	return target.Delivered < rule.Owed(target) || needsRepeats(rule, target)
+}
+
+// needsRepeats is true while an Alertmanager would otherwise let one of the rule's alerts lapse.
+func needsRepeats(rule *shard.Rule, target shard.Target) bool {
+	if target.Type != notify.Alertmanager || target.Removed {
+		return false
+	}
+	for _, a := range rule.Alerts {
+		if a.Firing {
+			return true
+		}
+	}
+	return rule.Error != ""
+}
+
+// updateSenders starts, wakes and stops senders to match the rule. It needs r.mu.
+func (r *runner) updateSenders() {
+	for address, s := range r.senders {
+		if _, listed := findTarget(r.rule, address); listed {
+			signal(s.wake)
+		} else {
+			s.stop()
+			delete(r.senders, address)
+		}
+	}
+	for _, target := range r.rule.Targets {
+		if r.senders[target.Address] != nil || !hasWork(r.rule, target) {
+			continue
+		}
+		s := &sender{runner: r, address: target.Address, wake: make(chan struct{}, 1), taken: target.Delivered, noted: target.Delivered, lastNoted: time.Now()}
+		s.ctx, s.stop = context.WithCancel(r.ctx)
+		if r.senders == nil {
+			r.senders = map[shard.Address]*sender{}
+		}
+		r.senders[target.Address] = s
+		go s.run()
+	}
+}
+
+func findTarget(rule *shard.Rule, address shard.Address) (shard.Target, bool) {
+	if rule != nil {
+		for _, target := range rule.Targets {
+			if target.Address == address {
+				return target, true
+			}
+		}
+	}
+	return shard.Target{}, false
+}
+
+func (s *sender) run() {
+	defer s.stop()
+	repeatAt := time.Now()
+	for s.ctx.Err() == nil {
+		rule, sent, err := s.sendBacklog()
+		target, _ := findTarget(rule, s.address)
+		switch {
+		case sent:
+			continue
+		case err == nil && s.retire():
+			return
+		case err != nil && s.runner.directory.peerStatus().unreadableToAll:
+			// No node can record a change meanwhile, so the last reading still holds.
+			rule = s.runner.recorded()
+			target, _ = findTarget(rule, s.address)
+		}
+		wait := pollEvery
+		if rule != nil && needsRepeats(rule, target) && s.taken >= rule.Seq {
+			if !time.Now().Before(repeatAt) {
+				repeatAt = time.Now().Add(s.repeat(rule))
+			}
+			wait = time.Until(repeatAt)
+		}
+		select {
+		case <-s.ctx.Done():
+		case <-s.wake:
+		case <-time.After(wait):
+		}
+	}
+}
+
+func (r *runner) recorded() *shard.Rule {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.rule
+}
+
+// retire takes the sender off its runner if it has nothing more to do.
+func (s *sender) retire() bool {
+	r := s.runner
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if target, listed := findTarget(r.rule, s.address); listed && hasWork(r.rule, target) {
+		return false
+	}
+	if r.senders[s.address] == s {
+		delete(r.senders, s.address)
+	}
+	return true
+}
+
+// sendBacklog reads the rule, and sends some of the changes that the address is owed.
+func (s *sender) sendBacklog() (rule *shard.Rule, sent bool, err error) {
+	if err := s.note(); err != nil {
+		return nil, false, err
+	}
+	q := shard.AskRule{ID: s.runner.id, After: s.taken, Limit: changesPerRead}
+	if err := s.runner.read(s.ctx, &q); err != nil {
+		return nil, false, err
+	}
+	target, listed := findTarget(q.Rule, s.address)
+	if !listed {
+		return q.Rule, false, nil
+	}
+	// Another node may have sent some. A webhook is spared those. An Alertmanager gets them
+	// again, because this node's last call may have reached it after them and undone them.
+	s.noted = max(s.noted, target.Delivered)
+	if s.address.Type == notify.Webhook {
+		s.taken = max(s.taken, target.Delivered)
+	}
+	owed := q.Rule.Owed(target)
+	if len(q.Changes) > 0 && q.Changes[0].First > s.taken+1 {
+		dropped := min(q.Changes[0].First-1, owed)
+		s.lose(dropped-min(dropped, max(s.taken, target.Delivered)), "an earlier build gave them up to stay within alert_state_bytes")
+		s.taken = max(s.taken, dropped)
+	}
+	var messages []notify.Message
+	for _, m := range notify.Messages(q.Rule, q.Changes) {
+		// A change is erased only once every target has taken it. To repeat it would announce another alert.
+		if m.Seq > s.taken && m.Seq <= owed && !m.Erased() {
+			messages = append(messages, m)
+		}
+	}
+	if len(messages) == 0 && len(q.Changes) > 0 {
+		s.taken = max(s.taken, min(owed, q.Changes[len(q.Changes)-1].Last()))
+	}
+	for len(messages) > 0 && s.ctx.Err() == nil {
+		batch := notify.NextBatch(s.address.Type, messages)
+		if !s.deliver(batch) {
+			break
+		}
+		s.taken, messages = batch[len(batch)-1].Seq, messages[len(batch):]
+		if time.Since(s.lastNoted) > noteEvery {
+			_ = s.note() // the next call tries again
+		}
+		sent = true
+	}
+	s.lose(s.expired, "their receiver has not taken them for 24 hours")
+	s.expired = 0
+	return q.Rule, sent || s.taken > s.noted, nil
+}
+
+// note records how far the address has got.
+func (s *sender) note() error {
+	if s.taken <= s.noted {
+		return nil
+	}
+	d := s.runner.directory
+	_, err := d.evaluator.append(s.ctx, d.shard, &shard.Delivered{Rule: s.runner.id, Address: s.address, Seq: s.taken})
+	s.lastNoted = time.Now()
+	if err == nil {
+		s.noted = s.taken
+	}
+	return err
+}
+
+// deliver tries until the address takes a batch, or it is too old. It returns false if the
+// sender is to read the rule again first.
+func (s *sender) deliver(batch []notify.Message) bool {
+	e := s.runner.directory.evaluator
+	expired := func() bool { return e.clock.now() > batch[len(batch)-1].Recorded.Add(giveUpAfter) }
+	// A receiver that hangs would take longer to refuse its old changes than new ones take to come.
+	if expired() && time.Since(s.failedAt) < maxBackoff {
+		s.expired += uint64(len(batch))
+		return true
+	}
+	for backoff := minBackoff; s.ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
+		began, timeout := time.Now(), minTryTimeout
+		if s.slow {
+			timeout = maxTryTimeout
+		}
+		err := s.try(timeout, func(ctx context.Context) error {
+			return e.cfg.Notifier.Send(ctx, s.address, batch, e.clock.now().Std())
+		})
+		if err == nil {
+			s.failedAt = time.Time{}
+			return true
+		}
+		s.failedAt = time.Now()
+		if expired() && s.ctx.Err() == nil {
+			s.expired += uint64(len(batch))
+			return true
+		}
+		s.slow = s.slow || time.Since(began) >= timeout
+		_ = s.note() // the next failure tries again
+		beat.Sleep(s.ctx, time.Until(began.Add(backoff-rand.N(backoff/4))))
+		if target, _ := findTarget(s.runner.recorded(), s.address); target.Delivered > max(s.taken, s.noted) {
+			return false // another node has got through
+		}
+	}
+	return false
+}
+
+func (s *sender) try(timeout time.Duration, send func(context.Context) error) error {
+	r := s.runner
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	outcome, problem := "taken", ""
+	err := send(ctx)
+	if err != nil {
+		outcome, problem = "failed", describe(err)
+	}
+	r.directory.evaluator.metrics.deliveries.WithLabelValues(s.address.Type, outcome).Inc()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.problem = problem
+	return err
+}
+
+func (s *sender) lose(changes uint64, why string) {
+	if changes > 0 {
+		e, id := s.runner.directory.evaluator, s.runner.id
+		e.metrics.lost.Add(float64(changes))
+		e.logger.Warn("giving up on a rule's changes", "tenant", id.Tenant, "rule", id.Name, "changes", changes, "because", why)
+	}
+}
+
+// repeat tells an Alertmanager of everything that fires, and returns when to do so next.
+func (s *sender) repeat(rule *shard.Rule) time.Duration {
+	r := s.runner
+	e := r.directory.evaluator
+	r.mu.Lock()
+	alerts := withLatestValues(rule.Alerts, r.latest)
+	r.mu.Unlock()
+	schedule, err := parseSchedule(rule.Definition)
+	if err != nil {
+		return repeatEvery
+	}
+	messages := notify.Active(rule, alerts, schedule.annotationsJSON)
+	err = s.try(repeatEvery, func(ctx context.Context) error {
+		return e.cfg.Notifier.Send(ctx, s.address, messages, e.clock.now().Std())
+	})
+	if err != nil {
+		return 3 * minBackoff
+	}
+	return repeatEvery
+}

@@ -1,0 +1,282 @@
+package alert
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"time"
+	"unicode/utf8"
+
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	readTimeout  = 4 * time.Second
+	writeTimeout = 10 * time.Second
+)
+
+// Store reads and writes rules and dashboards for the API. Every error from its methods
+// is fit for the client.
+type Store struct {
+	Log    log.Log
+	Layout shard.Layout
+	Policy *notify.Policy
+	Peers  *Peers
+	// Charge counts a change against the tenant's rate, or refuses it. Only writes need it.
+	Charge func(control.Tenant) error
+}
+
+func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q shard.Question) (logtypes.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	position, err := shard.Ask(ctx, s.Log, s.Layout.Directory(tenant), q)
+	if err != nil {
+		return 0, apierr.New(apierr.Unavailable, "cannot read the tenant's rules and dashboards: %v", err)
+	}
+	return position, nil
+}
+
+// write appends the record that next makes from a fresh reading, until one counts or
+// next finds nothing to do.
+func (s *Store) write(ctx context.Context, tenant control.Tenant, next func(context.Context) (shard.Record, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	unknownOutcome := func(err error) error {
+		return apierr.New(apierr.Unavailable, "the change may not have been saved, so send it again: %v", err)
+	}
+	record, err := next(ctx)
+	if record == nil || err != nil {
+		return err
+	}
+	if err := s.Charge(tenant); err != nil {
+		return err
+	}
+	for record != nil {
+		appended, err := s.Log.Append(ctx, s.Layout.Directory(tenant.ID), shard.Encode(record))
+		if err != nil {
+			return unknownOutcome(err)
+		}
+		verdict, err := shard.DecodeVerdict(appended.Verdict)
+		if err != nil || verdict.Outcome == shard.Applied {
+			return err
+		}
+		// A refusal would promise that nothing changed, and an earlier copy may have counted.
+		record, err = next(ctx)
+		if err != nil {
+			return unknownOutcome(err)
+		}
+	}
+	return nil
+}
+
+// PutRule creates or replaces a rule, and returns it with its defaults filled in.
+func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string, d Definition) (Definition, error) {
+	if err := checkName("rule", name); err != nil {
+		return Definition{}, err
+	}
+	d, err := d.normalized(name)
+	if err != nil {
+		return Definition{}, err
+	}
+	for _, target := range d.Notify {
+		if err := s.Policy.Check(ctx, target.URL); err != nil {
+			return Definition{}, err
+		}
+	}
+	stored, directory := string(encode(d)), s.Layout.Directory(tenant.ID)
+	if err := tenant.Limits.Check(quota.AlertRuleBytes, int64(len(stored))); err != nil {
+		return Definition{}, err
+	}
+	if err := s.Peers.try(ctx, directory, tryRequest{tenant, stored}); err != nil {
+		return Definition{}, err
+	}
+	id := shard.RuleID{Tenant: tenant.ID, Name: name}
+	err = s.write(ctx, tenant, func(ctx context.Context) (shard.Record, error) {
+		q := shard.AskRule{ID: id}
+		seen, err := s.ask(ctx, tenant.ID, &q)
+		if err != nil || q.Rule != nil && q.Rule.Definition == stored {
+			return nil, err
+		}
+		record := &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
+		return record, checkUsage(tenant.Limits, &q, record)
+	})
+	s.Peers.announce(ctx, directory)
+	d.Name = name
+	return d, err
+}
+
+// checkUsage refuses a definition that would raise the tenant's usage past a limit.
+func checkUsage(limits quota.Limits, before *shard.AskRule, record *shard.PutRule) error {
+	if before.Rule == nil || before.Rule.Deleted() {
+		// A deleted rule stays until its changes are delivered, so the number of rules alone does not bound them.
+		err := limits.Check(quota.AlertStateBytes, int64(before.StateBytes)+int64(len(record.Definition)))
+		if err != nil {
+			return err
+		}
+	}
+	var oldLoad uint64
+	if before.Rule != nil && !before.Rule.Deleted() {
+		oldLoad = before.Rule.Load
+	} else if err := limits.Check(quota.AlertRules, int64(before.Usage.Rules+1)); err != nil {
+		return err
+	}
+	if record.Load <= oldLoad {
+		return nil
+	}
+	perHour := before.Usage.Load - oldLoad + record.Load
+	return limits.Check(quota.AlertEvaluationsPerMinute, int64(perHour+59)/60)
+}
+
+// DeleteRule deletes a rule. Its alerts resolve, and what is undelivered is still sent.
+func (s *Store) DeleteRule(ctx context.Context, tenant control.Tenant, name string) error {
+	if err := checkName("rule", name); err != nil {
+		return err
+	}
+	id, existed := shard.RuleID{Tenant: tenant.ID, Name: name}, false
+	err := s.write(ctx, tenant, func(ctx context.Context) (shard.Record, error) {
+		q := shard.AskRule{ID: id}
+		seen, err := s.ask(ctx, tenant.ID, &q)
+		if err != nil || q.Rule == nil || q.Rule.Deleted() {
+			return nil, err
+		}
+		existed = true
+		return &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen}, nil
+	})
+	if err == nil && !existed {
+		return noRule(name)
+	}
+	s.Peers.announce(ctx, s.Layout.Directory(tenant.ID))
+	return err
+}
+
+func noRule(name string) error { return apierr.New(apierr.NotFound, "there is no alert rule %q", name) }
+
+// readRule returns a rule that is not deleted.
+func (s *Store) readRule(ctx context.Context, q *shard.AskRule) error {
+	if err := checkName("rule", q.ID.Name); err != nil {
+		return err
+	}
+	if _, err := s.ask(ctx, q.ID.Tenant, q); err != nil {
+		return err
+	}
+	if q.Rule == nil || q.Rule.Deleted() {
+		return noRule(q.ID.Name)
+	}
+	return nil
+}
+
+// maxHistory bounds the changes in a reply. A rule keeps more than its history while
+// they are undelivered.
+const maxHistory = 1000
+
+// History returns a rule's latest changes, oldest first, each as webhooks get it.
+func (s *Store) History(ctx context.Context, tenant control.Tenant, name string) ([]json.RawMessage, error) {
+	id := shard.RuleID{Tenant: tenant.ID, Name: name}
+	first := shard.AskRule{ID: id}
+	if err := s.readRule(ctx, &first); err != nil {
+		return nil, err
+	}
+	history := []json.RawMessage{}
+	after := max(first.Rule.HistoryAfter, first.Rule.Seq-min(first.Rule.Seq, maxHistory))
+	for after < first.Rule.Seq {
+		q := shard.AskRule{ID: id, After: after, Limit: maxHistory}
+		if err := s.readRule(ctx, &q); err != nil {
+			return nil, err
+		}
+		if q.Rule.HistoryAfter != first.Rule.HistoryAfter || len(q.Changes) == 0 {
+			return nil, apierr.New(apierr.Unavailable, "the rule was deleted and made again while it was read: try again")
+		}
+		if q.Changes[0].First > after+1 {
+			history = history[:0] // what was read so far has been dropped since, and would leave a gap
+		}
+		for _, message := range notify.Messages(q.Rule, q.Changes) {
+			history = append(history, message.JSON())
+			after = message.Seq
+		}
+	}
+	return history, nil
+}
+
+// PutDashboard creates or replaces a dashboard, which is any JSON object.
+func (s *Store) PutDashboard(ctx context.Context, tenant control.Tenant, name string, document []byte) error {
+	document = bytes.TrimSpace(document)
+	if !json.Valid(document) || !utf8.Valid(document) || document[0] != '{' {
+		return apierr.New(apierr.BadRequest, "a dashboard must be one JSON object")
+	}
+	if err := tenant.Limits.Check(quota.DashboardBytes, int64(len(document))); err != nil {
+		return err
+	}
+	_, err := s.setDashboard(ctx, tenant, name, string(document))
+	return err
+}
+
+// DeleteDashboard deletes a dashboard.
+func (s *Store) DeleteDashboard(ctx context.Context, tenant control.Tenant, name string) error {
+	changed, err := s.setDashboard(ctx, tenant, name, "")
+	if err == nil && !changed {
+		return noDashboard(name)
+	}
+	return err
+}
+
+func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, document string) (changed bool, err error) {
+	if err := checkName("dashboard", name); err != nil {
+		return false, err
+	}
+	err = s.write(ctx, tenant, func(ctx context.Context) (shard.Record, error) {
+		q := shard.AskDashboards{Tenant: tenant.ID, Name: name}
+		seen, err := s.ask(ctx, tenant.ID, &q)
+		if err != nil || q.Document == document {
+			return nil, err
+		}
+		if q.Document == "" {
+			err = tenant.Limits.Check(quota.Dashboards, int64(q.Count+1))
+		}
+		changed = true
+		return &shard.PutDashboard{Tenant: tenant.ID, Name: name, Seen: seen, Document: document}, err
+	})
+	return changed, err
+}
+
+func noDashboard(name string) error {
+	return apierr.New(apierr.NotFound, "there is no dashboard %q", name)
+}
+
+// Dashboard returns a dashboard as it was put.
+func (s *Store) Dashboard(ctx context.Context, tenant control.Tenant, name string) (json.RawMessage, error) {
+	if err := checkName("dashboard", name); err != nil {
+		return nil, err
+	}
+	q := shard.AskDashboards{Tenant: tenant.ID, Name: name}
+	if _, err := s.ask(ctx, tenant.ID, &q); err != nil {
+		return nil, err
+	}
+	if q.Document == "" {
+		return nil, noDashboard(name)
+	}
+	return json.RawMessage(q.Document), nil
+}
+
+// ListedDashboard describes a dashboard.
+type ListedDashboard struct {
+	Name    string    `json:"name"`
+	Bytes   uint64    `json:"bytes"`
+	Updated time.Time `json:"updated"`
+}
+
+// Dashboards lists a tenant's dashboards by name.
+func (s *Store) Dashboards(ctx context.Context, tenant control.Tenant) ([]ListedDashboard, error) {
+	q := shard.AskDashboards{Tenant: tenant.ID}
+	_, err := s.ask(ctx, tenant.ID, &q)
+	listed := []ListedDashboard{}
+	for _, d := range q.Listed {
+		listed = append(listed, ListedDashboard{d.Name, d.Bytes, d.Updated.Std()})
+	}
+	return listed, err
+}

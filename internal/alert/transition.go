@@ -1,0 +1,115 @@
+package alert
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// maxAnswerBytes bounds the labels and values of one answer. An evaluation's record
+// holds at most those of two answers, and must fit in the log.
+const maxAnswerBytes = 1536 << 10
+
+// Column is a column of a rule's answer.
+type Column struct {
+	Name string
+	// Key is set for a grouping key, which is a label whatever its type.
+	Key bool
+}
+
+// Observe turns the rows of an answer into alerts, ordered by their labels. Only their
+// Labels and Values are set. An error means that the answer makes the rule unknown.
+func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]string, maxAlerts int) ([]shard.Alert, error) {
+	if len(rows) > maxAlerts {
+		return nil, fmt.Errorf("the answer has %d rows, and the tenant's limit alerts_per_rule is %d", len(rows), maxAlerts)
+	}
+	if len(rows) == 0 {
+		return nil, nil
+	}
+	names := distinctNames(columns)
+	alerts, bytes := make([]shard.Alert, 0, len(rows)), 0
+	for _, row := range rows {
+		labels, values := map[string]string{}, map[string]value.Value{}
+		for i, v := range row {
+			switch {
+			case v.IsNull():
+			case columns[i].Key || v.Type() == value.TypeString || v.Type() == value.TypeBool:
+				labels[names[i]] = v.String()
+			case v.IsNumber():
+				values[names[i]] = v
+			}
+		}
+		maps.Copy(labels, ruleLabels)
+		a := shard.Alert{Labels: encodeObject(labels), Values: encodeObject(values)}
+		bytes += len(a.Labels) + len(a.Values)
+		if bytes > maxAnswerBytes {
+			return nil, fmt.Errorf("the answer's labels and values take more than %d bytes", maxAnswerBytes)
+		}
+		alerts = append(alerts, a)
+	}
+	slices.SortFunc(alerts, func(a, b shard.Alert) int { return cmp.Compare(a.Labels, b.Labels) })
+	for i := 1; i < len(alerts); i++ {
+		if alerts[i].Labels == alerts[i-1].Labels {
+			// The reason is recorded, and erasure does not reach it, so it names no value.
+			repeated := slices.Sorted(maps.Keys(decodeLabels(alerts[i].Labels)))
+			return nil, fmt.Errorf("two rows of the answer have the same labels, %.200q: select every grouping key", repeated)
+		}
+	}
+	return alerts, nil
+}
+
+// distinctNames numbers the columns that repeat a name: count, count_2.
+func distinctNames(columns []Column) []string {
+	names, taken := make([]string, len(columns)), map[string]bool{}
+	for i, c := range columns {
+		names[i] = c.Name
+		for n := 2; taken[names[i]]; n++ {
+			names[i] = c.Name + "_" + strconv.Itoa(n)
+		}
+		taken[names[i]] = true
+	}
+	return names
+}
+
+// Transition compares an answer with the alerts before it. It returns the alerts that
+// are new or have changed state, and the labels of those that have gone.
+//
+// With restart, the time that pending alerts have waited does not count, because the
+// rule was not watched throughout.
+func Transition(before, observed []shard.Alert, now logtypes.Time, hold time.Duration, restart bool) (set []shard.Alert, gone []string) {
+	for _, a := range before {
+		if _, present := shard.FindAlert(observed, a.Labels); !present {
+			gone = append(gone, a.Labels)
+		}
+	}
+	for _, a := range observed {
+		i, known := shard.FindAlert(before, a.Labels)
+		a.Since = now
+		switch {
+		case known && before[i].Firing:
+		case !known || restart:
+			a.Firing = hold == 0
+			set = append(set, a)
+		case hold == 0 || now >= before[i].Since.Add(hold):
+			a.Firing = true
+			set = append(set, a)
+		}
+	}
+	return set, gone
+}
+
+func sortedPositions(positions map[logtypes.Shard]logtypes.Position) []shard.ShardPosition {
+	sorted := make([]shard.ShardPosition, 0, len(positions))
+	for s, p := range positions {
+		sorted = append(sorted, shard.ShardPosition{Shard: s, Position: p})
+	}
+	slices.SortFunc(sorted, func(a, b shard.ShardPosition) int { return cmp.Compare(a.Shard, b.Shard) })
+	return sorted
+}

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// DryRunner counts the events that a delete would remove.
+type DryRunner interface {
+	DryRun(context.Context, query.DryRun) (query.Matches, error)
+}
+
+func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
+	var body struct {
+		Where   string `json:"where"`
+		Force   bool   `json:"force"`
+		DryRun  bool   `json:"dry_run"`
+		Timeout string `json:"timeout"`
+	}
+	if err := readJSON(r, &body); err != nil {
+		return nil, err
+	}
+	if body.Where == "" {
+		return nil, apierr.New(apierr.BadRequest, `a delete needs a "where"; to delete every event, say "true"`)
+	}
+	d := ingest.Deletion{Dataset: r.PathValue("dataset"), Where: body.Where, Force: body.Force}
+	if body.DryRun {
+		return s.dryRun(r.Context(), grant.Tenant, d, body.Timeout)
+	}
+	if body.Timeout != "" {
+		return nil, apierr.New(apierr.BadRequest, `only a dry run takes a "timeout"`)
+	}
+	var err error
+	d.Key, err = idempotencyKey(r)
+	if err != nil {
+		return nil, err
+	}
+	positions, err := s.Writes.Delete(r.Context(), auditedTenant(grant), d)
+	return map[string]any{"positions": positions}, err
+}
+
+func (s *server) dryRun(ctx context.Context, t control.Tenant, d ingest.Deletion, timeoutText string) (any, error) {
+	timeout, err := parseTimeout(timeoutText)
+	if err != nil {
+		return nil, err
+	}
+	meaning, err := s.Writes.CheckDelete(ctx, ingestTenant(t), d)
+	if err != nil {
+		return nil, err
+	}
+	return s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(t), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Timeout: timeout})
+}
+
+func (s *server) listDeletes(r *http.Request, t control.Tenant) (any, error) {
+	name := r.PathValue("dataset")
+	if err := writer.CheckName(name); err != nil {
+		return nil, err
+	}
+	unerased, err := s.Reads.Unerased(r.Context(), reader(t), name)
+	type entry struct {
+		Where   string    `json:"where"`
+		Created time.Time `json:"created"`
+	}
+	entries := make([]entry, len(unerased))
+	for i, d := range unerased {
+		entries[i] = entry{d.Where, d.Time.Std()}
+	}
+	return map[string]any{"deletes": entries}, err
+}

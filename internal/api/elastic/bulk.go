@@ -1,0 +1,268 @@
+// Package elastic takes events from shippers that speak Elasticsearch's bulk API.
+// docs/shippers.md is its contract.
+package elastic
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// BulkRoutes are patterns for an http.ServeMux. Clients of Elasticsearch 6 name a type.
+var BulkRoutes = []string{
+	"POST /_bulk", "PUT /_bulk", "POST /{dataset}/_bulk", "PUT /{dataset}/_bulk", "POST /{dataset}/_doc/_bulk",
+}
+
+const (
+	maxIndexes = 1024
+	// concurrentIndexes is how many of a request's batches are saved at once.
+	concurrentIndexes = 16
+	// itemBytes is about what an item takes, with its error.
+	itemBytes = 384
+)
+
+// item is one action of a request.
+type item struct {
+	action, index string
+	id            json.RawMessage
+	document      []byte
+	// refusal says why it was not saved.
+	refusal *apierr.Error
+}
+
+// Outcome is what came of a request in which every item's fate is known. It is an
+// http.Handler that says so.
+type Outcome struct {
+	items []item
+	// receipt is set if the request was one batch.
+	receipt ingest.Receipt
+	release func()
+}
+
+// request is a bulk request while it is saved.
+type request struct {
+	in     *intake.Intake
+	memory *intake.Reservation
+	tenant ingest.Tenant
+	limits quota.Limits
+	key    string
+}
+
+// Bulk saves a request as one batch for each index. Answer an error with WriteError.
+//
+// An item's error promises that it was not saved, and clients then send such items again in a
+// request of other bytes, which has another key. So a failure that may pass, or whose outcome
+// is unknown, is never an item's: it fails the whole request, and the same bytes come again.
+func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
+	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits}
+	outcome, err := b.serve(r)
+	if err != nil {
+		b.memory.Release()
+	}
+	return outcome, err
+}
+
+func (b *request) serve(r *http.Request) (*Outcome, error) {
+	sent, err := b.memory.Read(r)
+	if err != nil {
+		return nil, err
+	}
+	outcome := &Outcome{release: b.memory.Release}
+	batches := map[string][]*item{}
+	err = b.in.Convert(r.Context(), b.tenant, func() error {
+		body, err := b.memory.Decompress(sent, r.Header.Get("Content-Encoding"))
+		if err != nil {
+			return err
+		}
+		b.key = intake.Key(intake.Elasticsearch, r.PathValue("dataset"), r, body)
+		outcome.items, err = b.parse(body, r.PathValue("dataset"))
+		if err != nil {
+			return err
+		}
+		for i := range outcome.items {
+			if it := &outcome.items[i]; it.refusal == nil {
+				batches[it.index] = append(batches[it.index], it)
+			}
+		}
+		if len(batches) > maxIndexes {
+			return apierr.New(apierr.TooLarge, "a request may name %d indexes", maxIndexes)
+		}
+		return b.memory.Grow(len(body)) // for the batches
+	})
+	if err != nil {
+		return nil, err
+	}
+	outcome.receipt, err = b.saveAll(r.Context(), batches)
+	return outcome, err
+}
+
+// parse splits a body into items. As in Elasticsearch, a bad action refuses the request,
+// since there is no telling whether the next line is a document.
+func (b *request) parse(body []byte, defaultIndex string) (items []item, err error) {
+	var line []byte
+	for number := 1; len(body) > 0; number++ {
+		line, body, _ = bytes.Cut(body, []byte("\n"))
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		if err := b.memory.Grow(itemBytes); err != nil {
+			return nil, err
+		}
+		it, ok := parseAction(line)
+		if !ok {
+			return nil, apierr.New(apierr.BadRequest, `line %d must be an action, such as {"index": {"_index": "logs"}}`, number)
+		}
+		it.index = cmp.Or(it.index, defaultIndex)
+		if it.action != "delete" {
+			line, body, _ = bytes.Cut(body, []byte("\n"))
+			it.document = bytes.TrimSpace(line)
+			number++
+		}
+		it.refusal = b.check(&it)
+		items = append(items, it)
+	}
+	if len(items) == 0 {
+		return nil, apierr.New(apierr.BadRequest, "the request has no actions")
+	}
+	return items, nil
+}
+
+func parseAction(line []byte) (it item, ok bool) {
+	var action map[string]struct {
+		Index string          `json:"_index"`
+		ID    json.RawMessage `json:"_id"`
+	}
+	if json.Unmarshal(line, &action) != nil || len(action) != 1 {
+		return item{}, false
+	}
+	for name, target := range action {
+		it = item{action: name, index: target.Index, id: target.ID}
+	}
+	return it, slices.Contains([]string{"index", "create", "update", "delete"}, it.action)
+}
+
+// check finds what is wrong with an item at little cost. Most documents are not read here.
+func (b *request) check(it *item) *apierr.Error {
+	switch {
+	case it.action == "update" || it.action == "delete":
+		return apierr.New(apierr.BadRequest, "%s is not supported: events can only be added here, and deleted by a condition", it.action)
+	case it.index == "":
+		return apierr.New(apierr.BadRequest, "the action names no _index")
+	case len(it.document) == 0 || it.document[0] != '{':
+		return apierr.New(apierr.BadEvent, "a document must be a JSON object on one line")
+	}
+	if err := writer.CheckName(it.index); err != nil {
+		return apierr.From(err)
+	}
+	if int64(len(it.document)) > b.limits.Get(quota.ValueBytes) {
+		return b.checkDocument(it.document, new(block.Builder))
+	}
+	return nil
+}
+
+// checkDocument reads a document as a batch of its own.
+func (b *request) checkDocument(document []byte, events *block.Builder) *apierr.Error {
+	defer events.Reset()
+	err := event.Parse(events, event.Body{Format: event.NDJSON, Data: document})
+	if bad, ok := errors.AsType[*event.Error](err); ok {
+		return apierr.New(apierr.BadEvent, "%s", bad.Reason)
+	}
+	if err != nil {
+		return intake.ErrTooLarge
+	}
+	longest := events.LongestText(int(b.limits.Get(quota.ValueBytes)))
+	if err := b.limits.Check(quota.ValueBytes, int64(longest)); err != nil {
+		return apierr.From(err)
+	}
+	return nil
+}
+
+func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (ingest.Receipt, error) {
+	type result struct {
+		receipt ingest.Receipt
+		err     error
+	}
+	results := make(chan result, len(batches))
+	var saves errgroup.Group
+	saves.SetLimit(concurrentIndexes)
+	for index, items := range batches {
+		saves.Go(func() error {
+			receipt, err := b.save(ctx, index, items)
+			results <- result{receipt, err}
+			return err
+		})
+	}
+	err := saves.Wait()
+	close(results)
+	var receipt ingest.Receipt
+	for result := range results {
+		// A 429 says that nothing changed, which holds only if every batch got one.
+		if apierr.Is(err, apierr.OverLimit) && !apierr.Is(result.err, apierr.OverLimit) {
+			refusal := apierr.From(err)
+			err = apierr.New(apierr.Unavailable, "%s", refusal.Message).After(refusal.RetryAfter)
+		}
+		if len(batches) == 1 {
+			receipt = result.receipt
+		}
+	}
+	return receipt, err
+}
+
+// save saves one index's items, or sets their refusals. It returns only failures that may pass.
+func (b *request) save(ctx context.Context, index string, items []*item) (ingest.Receipt, error) {
+	size := 0
+	for _, it := range items {
+		size += len(it.document) + 1
+	}
+	saveGood := func() (ingest.Receipt, error) {
+		lines := make([]byte, 0, size)
+		for _, it := range items {
+			if it.refusal == nil {
+				lines = append(append(lines, it.document...), '\n')
+			}
+		}
+		if len(lines) == 0 {
+			return ingest.Receipt{}, nil
+		}
+		return b.in.Save(ctx, intake.Elasticsearch, b.tenant, index, b.key, lines)
+	}
+	receipt, err := saveGood()
+	if apierr.Is(err, apierr.BadEvent) {
+		// Only now is each document read alone. A resend leaves out the same ones, so it is the same batch.
+		err = b.in.Convert(ctx, b.tenant, func() error {
+			events := new(block.Builder)
+			for _, it := range items {
+				it.refusal = b.checkDocument(it.document, events)
+			}
+			return nil
+		})
+		if err == nil {
+			receipt, err = saveGood()
+		}
+	}
+	if err == nil {
+		return receipt, nil
+	}
+	failure := apierr.From(err)
+	if _, passing := intake.Status(failure); passing {
+		return receipt, err
+	}
+	for _, it := range items {
+		it.refusal = cmp.Or(it.refusal, failure)
+	}
+	return ingest.Receipt{}, nil
+}

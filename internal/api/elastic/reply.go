@@ -1,0 +1,88 @@
+package elastic
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+)
+
+// setHeader has the product's name, without which Elastic's own clients refuse a reply.
+func setHeader(h http.Header) {
+	h.Set("Content-Type", "application/json")
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("X-Elastic-Product", "Elasticsearch")
+}
+
+// failure is an error in Elasticsearch's shape, and in that of the native API too.
+type failure struct {
+	Type    string      `json:"type"`
+	Reason  string      `json:"reason"`
+	Code    apierr.Code `json:"code,omitempty"`
+	Message string      `json:"message,omitempty"`
+}
+
+func typeOf(code apierr.Code) string {
+	switch code {
+	case apierr.BadEvent:
+		return "document_parsing_exception"
+	case apierr.Unauthorized, apierr.Forbidden:
+		return "security_exception"
+	case apierr.OverLimit:
+		return "es_rejected_execution_exception"
+	case apierr.BadRequest, apierr.TooLarge, apierr.UnsupportedMediaType, apierr.QuotaExceeded:
+		return "illegal_argument_exception"
+	}
+	return "unavailable_shards_exception"
+}
+
+// WriteError answers a whole request with err.
+func WriteError(w http.ResponseWriter, _ *http.Request, err error) {
+	f := apierr.From(err)
+	setHeader(w.Header())
+	status := intake.PrepareFailure(w.Header(), f)
+	if status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Basic realm="shardlog"`) // some clients wait for this before they send a password
+	}
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(map[string]any{"status": status, "error": failure{typeOf(f.Code), f.Message, f.Code, f.Message}}) // the client has left
+}
+
+func (o *Outcome) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	defer o.release()
+	setHeader(w.Header())
+	intake.SetReceipt(w.Header(), o.receipt)
+	out := bufio.NewWriter(w)
+	defer out.Flush()
+	// Some shippers look for "errors":false as text, and only near the start.
+	fmt.Fprintf(out, `{"took":0,"errors":%t,"items":[`, slices.ContainsFunc(o.items, func(it item) bool { return it.refusal != nil }))
+	for i, it := range o.items {
+		reply := struct {
+			Index  string          `json:"_index"`
+			ID     json.RawMessage `json:"_id,omitempty"`
+			Status int             `json:"status"`
+			Result string          `json:"result,omitempty"`
+			Error  *failure        `json:"error,omitempty"`
+		}{Index: it.index, ID: it.id, Status: http.StatusCreated, Result: "created"}
+		if it.refusal != nil {
+			reply.Status, _ = intake.Status(it.refusal)
+			reply.Result, reply.Error = "", &failure{Type: typeOf(it.refusal.Code), Reason: it.refusal.Message}
+		}
+		if i > 0 {
+			out.WriteByte(',')
+		}
+		text, _ := json.Marshal(reply) // the id was read as JSON
+		fmt.Fprintf(out, `{"%s":%s}`, it.action, text)
+	}
+	out.WriteString("]}\n")
+}
+
+// IsBulk reports whether a path is one of BulkRoutes.
+func IsBulk(path string) bool {
+	return strings.HasSuffix(path, "/_bulk") && !strings.HasPrefix(path, "/v1/datasets/")
+}

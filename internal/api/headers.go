@@ -1,0 +1,124 @@
+package api
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+)
+
+// net/http bounds a request's header only in bytes, and takes over a hundred bytes for each line
+// however short. A stranger who sent thousands of lines on every connection, and never the last,
+// would hold ten times what the connections are counted for. HTTP/2 has such a bound of its own.
+
+// maxHeaderLines is several times what a browser sends through a few proxies.
+const maxHeaderLines = 128
+
+var errTooManyHeaderLines = errors.New("the request has too many header lines")
+
+// NewListener wraps a TCP listener for a server from NewHTTPServer. config is nil without TLS.
+//
+// Lines can be counted only inside TLS, so the server never sees a *tls.Conn. It tells HTTP/2 by
+// its preface, as it does without TLS, and the handshake is part of the wait for the first header.
+func NewListener(tcp net.Listener, config *tls.Config) net.Listener {
+	return headerListener{tcp, config}
+}
+
+type headerListener struct {
+	net.Listener
+	config *tls.Config
+}
+
+func (l headerListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if l.config != nil {
+		conn = tls.Server(conn, l.config)
+	}
+	return &headerConn{Conn: conn}, nil
+}
+
+// headerConn fails a read that brings one line too many of a header.
+type headerConn struct {
+	net.Conn
+
+	mu     sync.Mutex
+	header headerLines
+}
+
+func (c *headerConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
+		_ = notTLS.Conn.Close() // The sender is no client, or will be told again.
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.header.add(p[:n]) {
+		return 0, errTooManyHeaderLines
+	}
+	return n, err
+}
+
+// CloseWrite lets net/http end a reply in good order before it closes a connection with input unread.
+func (c *headerConn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+// noteState is called with each change of the connection's state.
+func (c *headerConn) noteState(state http.ConnState) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.header.http2:
+	case state == http.StateIdle:
+		c.header = headerLines{}
+	case state == http.StateActive:
+		c.header.ended = true // It may have been read along with the last request.
+	}
+}
+
+// headerLines counts the lines of one request's header, up to the empty one that ends it.
+type headerLines struct {
+	lines int
+	// length is that of the current line so far, and start has its first bytes.
+	length int
+	start  [len(http2Start)]byte
+	// http2 is set if the connection will carry no further header in lines.
+	ended, http2 bool
+}
+
+const http2Start = "PRI * HTTP/2.0"
+
+// add reports whether the header is still within its limit.
+func (h *headerLines) add(data []byte) bool {
+	for len(data) > 0 && !h.ended && h.lines <= maxHeaderLines {
+		piece, rest, whole := bytes.Cut(data, []byte("\n"))
+		copy(h.start[min(h.length, len(h.start)):], piece)
+		h.length += len(piece)
+		if whole {
+			h.endLine()
+		}
+		data = rest
+	}
+	return h.lines <= maxHeaderLines
+}
+
+func (h *headerLines) endLine() {
+	start := string(h.start[:min(h.length, len(h.start))])
+	h.length = 0
+	if start == "" || start == "\r" {
+		h.ended = h.lines > 0 // An empty line before the request's first is allowed.
+		return
+	}
+	h.http2 = h.lines == 0 && start == http2Start // The preface has no second line.
+	h.lines++
+}

@@ -1,0 +1,156 @@
+package intake
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zlib"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/event"
+)
+
+const (
+	readBytes       = 16 << 10
+	stateBytes      = 192 << 10 // of a gzip or snappy reader
+	zstdWindowBytes = 8 << 20
+	// snappyStream starts snappy's framing format, and no valid block.
+	snappyStream = "\xff\x06\x00\x00sNaPpY"
+)
+
+// ErrTooLarge refuses a request that is, or would become, more than one batch may be.
+var ErrTooLarge = apierr.New(apierr.TooLarge, "a request may be %d MiB, decompressed and as events: send smaller batches", event.MaxBodyBytes>>20)
+
+// Read returns a request's body as it was sent.
+func (h *Reservation) Read(r *http.Request) ([]byte, error) {
+	if r.ContentLength > event.MaxBodyBytes {
+		return nil, ErrTooLarge
+	}
+	return h.readAll(r.Body) // an error that is no fault says to try again
+}
+
+// Decompress undoes a Content-Encoding.
+func (h *Reservation) Decompress(sent []byte, encoding string) ([]byte, error) {
+	body, err := h.decompress(sent, strings.ToLower(encoding))
+	if _, ok := errors.AsType[*apierr.Error](err); err != nil && !ok {
+		return nil, apierr.New(apierr.BadRequest, "the body cannot be decompressed: %w", err)
+	}
+	return body, err
+}
+
+func (h *Reservation) decompress(sent []byte, encoding string) ([]byte, error) {
+	if encoding == "" || encoding == "identity" {
+		return sent, nil
+	}
+	err := h.Grow(stateBytes)
+	if err != nil {
+		return nil, err
+	}
+	var r io.Reader
+	switch encoding {
+	case "gzip":
+		r, err = gzip.NewReader(bytes.NewReader(sent))
+	case "deflate", "zlib":
+		r, err = zlib.NewReader(bytes.NewReader(sent))
+	case "snappy", "x-snappy-framed":
+		// Senders differ on which of snappy's two formats the name stands for.
+		if !bytes.HasPrefix(sent, []byte(snappyStream)) {
+			return h.snappyBlock(sent)
+		}
+		r = snappy.NewReader(bytes.NewReader(sent))
+	case "zstd":
+		if err := h.Grow(zstdWindowBytes); err != nil {
+			return nil, err
+		}
+		decoder, err := zstd.NewReader(bytes.NewReader(sent), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindowBytes))
+		if err != nil {
+			return nil, err
+		}
+		defer decoder.Close()
+		r = decoder
+	default:
+		err = apierr.New(apierr.UnsupportedMediaType, "the compression may be gzip, zstd, snappy or deflate")
+	}
+	if err != nil {
+		return nil, err
+	}
+	return h.readAll(r)
+}
+
+func (h *Reservation) snappyBlock(sent []byte) ([]byte, error) {
+	// Three bytes of a block stand for at most 64, so a few bytes cannot ask for megabytes.
+	const maxRatio = 32
+	size, err := snappy.DecodedLen(sent)
+	switch {
+	case err != nil:
+		return nil, err
+	case size > event.MaxBodyBytes:
+		return nil, ErrTooLarge
+	case size > maxRatio*len(sent):
+		return nil, snappy.ErrCorrupt
+	}
+	if err := h.Grow(size); err != nil {
+		return nil, err
+	}
+	return snappy.Decode(nil, sent)
+}
+
+func (h *Reservation) readAll(r io.Reader) (data []byte, err error) {
+	for err == nil {
+		if len(data) == cap(data) {
+			data, err = h.Extend(data, readBytes)
+			if err != nil {
+				break
+			}
+		}
+		var n int
+		n, err = r.Read(data[len(data):cap(data)])
+		data = data[:len(data)+n]
+		if len(data) > event.MaxBodyBytes {
+			return nil, ErrTooLarge
+		}
+	}
+	if err != io.EOF {
+		return nil, err
+	}
+	return data, nil
+}
+
+// MendUTF8 puts a question mark for each byte that is not UTF-8, and so keeps lengths. Shippers
+// copy such bytes from log files, and would not send a request again that was refused for them.
+func MendUTF8(text []byte) {
+	if utf8.Valid(text) {
+		return
+	}
+	for len(text) > 0 {
+		r, n := utf8.DecodeRune(text)
+		if r == utf8.RuneError && n == 1 {
+			text[0] = '?'
+		}
+		text = text[n:]
+	}
+}
+
+// CountOutsideStrings counts a character in JSON, to tell what decoding will take. It leaves
+// out strings, since log lines are often JSON themselves.
+func CountOutsideStrings(text []byte, wanted byte) (n int) {
+	quoted := false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case !quoted && c == wanted:
+			n++
+		}
+	}
+	return n
+}

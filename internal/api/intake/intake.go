@@ -1,0 +1,147 @@
+// Package intake is what OTLP, Elasticsearch's bulk API and Loki's push API have in common.
+// Each reads a whole request, turns it into lines of JSON, and saves those under a key made
+// from the request's bytes, since none of these protocols has a key of its own.
+package intake
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+)
+
+// maxConvertWait is how long a request may wait for a processor. Shippers give up about then.
+const maxConvertWait = 30 * time.Second
+
+// Protocol names a protocol in keys and metrics.
+type Protocol string
+
+// The protocols.
+const (
+	OTLP          Protocol = "otlp"
+	Elasticsearch Protocol = "elasticsearch"
+	Loki          Protocol = "loki"
+)
+
+// Ingester saves a batch.
+type Ingester interface {
+	Ingest(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
+}
+
+// Intake shares memory and processors among requests while they are converted, which is
+// before ingest counts them. It is safe for concurrent use.
+type Intake struct {
+	to         Ingester
+	memory     *memory.Budget
+	processors *fairqueue.Queue
+	duplicates *prometheus.CounterVec
+}
+
+// New returns an intake whose requests share about memoryBytes. ceiling may be nil.
+func New(to Ingester, memoryBytes int64, ceiling *memory.Ceiling, registry prometheus.Registerer) *Intake {
+	in := &Intake{
+		to: to, memory: newBudget(int(memoryBytes), ceiling), processors: fairqueue.New(max(2, runtime.GOMAXPROCS(0))),
+		duplicates: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "shardlog_shipper_duplicates_total", Help: "Batches that were not saved again, because a request with the same bytes had been.",
+		}, []string{"protocol"}),
+	}
+	for _, protocol := range []Protocol{OTLP, Elasticsearch, Loki} {
+		in.duplicates.WithLabelValues(string(protocol))
+	}
+	return in
+}
+
+// Reserve returns an empty reservation for one request. Release it.
+func (in *Intake) Reserve(tenant ingest.Tenant) *Reservation {
+	return &Reservation{in.memory.Reserve(tenant.ID)}
+}
+
+// Reserved returns the bytes that all requests hold.
+func (in *Intake) Reserved() int { return in.memory.InUse() }
+
+// Convert runs work once the tenant has a processor free.
+func (in *Intake) Convert(ctx context.Context, tenant ingest.Tenant, work func() error) error {
+	release, err := in.processors.Acquire(ctx, tenant.ID, maxConvertWait)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return work()
+}
+
+// Key names a request by its decompressed bytes, and whatever else gives them their meaning.
+// Changing it makes resends across an upgrade count twice.
+func Key(protocol Protocol, meaning string, r *http.Request, body []byte) string {
+	h := sha256.New()
+	fmt.Fprintf(h, "%s %q ", meaning, r.Header.Get("Idempotency-Key"))
+	h.Write(body)
+	return fmt.Sprintf("%s-%x", protocol, h.Sum(nil))
+}
+
+// Save saves lines of JSON as one batch. The receipt is empty if the request was saved
+// before by a version that wrote its events differently.
+func (in *Intake) Save(ctx context.Context, protocol Protocol, tenant ingest.Tenant, dataset, key string, lines []byte) (ingest.Receipt, error) {
+	receipt, err := in.to.Ingest(ctx, tenant, ingest.Request{
+		Dataset: dataset, Key: key, Format: event.NDJSON, Body: bytes.NewReader(lines), Length: int64(len(lines)), Converted: true,
+	})
+	reused := apierr.Is(err, apierr.KeyReused)
+	if reused || receipt.Duplicate {
+		in.duplicates.WithLabelValues(string(protocol)).Inc()
+	}
+	if reused {
+		return ingest.Receipt{}, nil
+	}
+	return receipt, err
+}
+
+// SetReceipt puts a receipt, unless it is empty, in a reply's header.
+func SetReceipt(h http.Header, receipt ingest.Receipt) {
+	if receipt.Position != 0 {
+		h.Set("Shardlog-Shard", strconv.Itoa(int(receipt.Shard)))
+		h.Set("Shardlog-Position", strconv.FormatUint(uint64(receipt.Position), 10))
+		h.Set("Shardlog-Duplicate", strconv.FormatBool(receipt.Duplicate))
+	}
+}
+
+var statuses = map[apierr.Code]int{
+	apierr.BadRequest:           http.StatusBadRequest,
+	apierr.BadEvent:             http.StatusBadRequest,
+	apierr.Unauthorized:         http.StatusUnauthorized,
+	apierr.Forbidden:            http.StatusForbidden,
+	apierr.TooLarge:             http.StatusRequestEntityTooLarge,
+	apierr.UnsupportedMediaType: http.StatusUnsupportedMediaType,
+	apierr.QuotaExceeded:        http.StatusUnprocessableEntity,
+	apierr.OverLimit:            http.StatusTooManyRequests,
+}
+
+// Status returns a failure's HTTP status, and whether the same request may yet succeed. All
+// that may pass is 429 or 503. Clients retry those, whereas a 500 or 408 would lose the batch.
+func Status(f *apierr.Error) (status int, passing bool) {
+	status, listed := statuses[f.Code]
+	if !listed {
+		return http.StatusServiceUnavailable, true
+	}
+	return status, status == http.StatusTooManyRequests
+}
+
+// PrepareFailure sets the headers that go with a failure, and returns its status.
+func PrepareFailure(h http.Header, f *apierr.Error) int {
+	status, passing := Status(f)
+	if passing {
+		h.Set("Retry-After", strconv.Itoa(int(max(1, (f.RetryAfter+time.Second-1)/time.Second))))
+	}
+	return status
+}

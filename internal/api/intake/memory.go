@@ -1,0 +1,32 @@
+package intake
+
+import "github.com/lanternwatch/shardlog/internal/ingest/memory"
+
+// On an idle node one request may take mostShares times the budget, and leastRequestBytes on any, as far as the ceiling allows.
+const mostShares, leastRequestBytes = 3, 96 << 20
+
+// newBudget is for the requests that ingest does not count yet.
+func newBudget(bytes int, ceiling *memory.Ceiling) *memory.Budget {
+	request := max(mostShares*bytes, leastRequestBytes)
+	if ceiling != nil {
+		request = min(request, ceiling.RequestBytes())
+	}
+	return memory.NewBudget(memory.Limits{Total: bytes, Request: request, Ceiling: ceiling})
+}
+
+// Reservation is one request's memory, with ways to read into it.
+type Reservation struct{ *memory.Reservation }
+
+// Extend returns buf with room for n more bytes, and counts that first.
+func (h *Reservation) Extend(buf []byte, n int) ([]byte, error) {
+	if cap(buf)-len(buf) >= n {
+		return buf, nil
+	}
+	size := len(buf) + max(n, min(len(buf), 16<<20))
+	// Both are held while the one is copied to the other.
+	if err := h.Grow(size); err != nil {
+		return buf, err
+	}
+	defer h.Adjust(-cap(buf))
+	return append(make([]byte, 0, size), buf...), nil
+}

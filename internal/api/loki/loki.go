@@ -1,0 +1,145 @@
+// Package loki takes events from shippers that speak Loki's push API. docs/shippers.md is its contract.
+package loki
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+)
+
+// PushPath is where shippers POST.
+const PushPath = "/loki/api/v1/push"
+
+// Push saves a request as one batch, and returns the reply. Answer an error with WriteError.
+func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant) (http.Handler, error) {
+	memory := in.Reserve(tenant)
+	defer memory.Release()
+	sent, err := memory.Read(r)
+	if err != nil {
+		return nil, err
+	}
+	var key string
+	events := &eventWriter{memory: memory}
+	err = in.Convert(r.Context(), tenant, func() error {
+		// As in Loki, whatever is not JSON is protobuf in snappy, whether or not a header says so.
+		isJSON := strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json")
+		encoding := r.Header.Get("Content-Encoding")
+		body, err := memory.Decompress(sent, encoding)
+		if err == nil && !isJSON && !strings.EqualFold(encoding, "snappy") {
+			body, err = memory.Decompress(body, "snappy")
+		}
+		if err != nil {
+			return err
+		}
+		if isJSON {
+			key = intake.Key(intake.Loki, "", r, body)
+			return readJSON(body, events)
+		}
+		key = intake.Key(intake.Loki, "streams", r, digestStreams(body))
+		return readProtobuf(body, events)
+	})
+	if err != nil {
+		return nil, err
+	}
+	memory.ShrinkTo(cap(events.out))
+	var receipt ingest.Receipt
+	if len(events.out) > 0 {
+		receipt, err = in.Save(r.Context(), intake.Loki, tenant, cmp.Or(r.Header.Get("Shardlog-Dataset"), "logs"), key, events.out)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		intake.SetReceipt(w.Header(), receipt)
+		w.WriteHeader(http.StatusNoContent)
+	}), err
+}
+
+// WriteError answers with err as plain text, as Loki does.
+func WriteError(w http.ResponseWriter, _ *http.Request, err error) {
+	f := apierr.From(err)
+	status := intake.PrepareFailure(w.Header(), f)
+	if status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Basic realm="shardlog"`)
+	}
+	http.Error(w, string(f.Code)+": "+f.Message, status)
+}
+
+// field is a label, or an item of an entry's structured metadata.
+type field struct {
+	name  string
+	value json.RawMessage
+}
+
+func textField(name, text string) field {
+	return field{name, value.AppendJSON(nil, value.String(text))}
+}
+
+var errTooManyFields = apierr.New(apierr.BadEvent, "an entry has more than %d labels and items of metadata", event.MaxEventFields)
+
+// eventWriter writes each entry as a line of JSON. What it writes depends on the request alone.
+type eventWriter struct {
+	memory *intake.Reservation
+	out    []byte
+	// labels is the present stream's part of each event, and labelNames the names in it.
+	labels     []byte
+	labelNames map[string]bool
+}
+
+// appendField puts prefix before a name that is taken. If that is taken too, the first holds.
+func appendField(dst []byte, f field, prefix string, own, others map[string]bool) []byte {
+	if f.name == "" || f.name == "time" || f.name == "body" || others[f.name] {
+		f.name = prefix + f.name
+	}
+	if own[f.name] || others[f.name] {
+		return dst
+	}
+	own[f.name] = true
+	dst = value.AppendJSON(append(dst, ','), value.String(f.name))
+	return append(append(dst, ':'), f.value...)
+}
+
+func (w *eventWriter) startStream(labels []field) error {
+	if len(labels) > event.MaxEventFields {
+		return errTooManyFields
+	}
+	w.labels, w.labelNames = w.labels[:0], map[string]bool{}
+	for _, label := range labels {
+		w.labels = appendField(w.labels, label, "labels.", w.labelNames, nil)
+	}
+	return nil
+}
+
+// addEntry takes the line as a JSON string. An entry with no time gets that of its arrival.
+func (w *eventWriter) addEntry(nanos int64, line json.RawMessage, metadata []field) (err error) {
+	const (
+		fixedBytes   = 64 // for the time, and the names time and body
+		maxEscapeLen = len(`\u0000`)
+	)
+	size := fixedBytes + len(line) + len(w.labels)
+	for _, f := range metadata {
+		size += len(`,"metadata.":`) + maxEscapeLen*len(f.name) + len(f.value)
+	}
+	w.out, err = w.memory.Extend(w.out, size)
+	if err != nil {
+		return err
+	}
+	w.out = append(append(w.out, `{"body":`...), line...)
+	if nanos != 0 {
+		w.out = value.AppendJSON(append(w.out, `,"time":`...), value.Time(nanos))
+	}
+	w.out = append(w.out, w.labels...)
+	names := map[string]bool{}
+	for _, f := range metadata {
+		w.out = appendField(w.out, f, "metadata.", names, w.labelNames)
+	}
+	w.out = append(w.out, "}\n"...)
+	if len(w.out) > event.MaxBodyBytes {
+		return intake.ErrTooLarge
+	}
+	return nil
+}

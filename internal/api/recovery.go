@@ -1,0 +1,228 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
+)
+
+const (
+	// recoveryTimeout is how long a log node has to give its survey, or to take its orders.
+	recoveryTimeout = 4 * time.Second
+	// maxRecoveryBytes bounds a survey, and a node's orders. Both grow with the number of shards.
+	maxRecoveryBytes = 128 << 20
+	// witnessesPerRole bounds the nodes of each role but ingest that are asked which histories they have seen.
+	witnessesPerRole = 32
+	reconcileTimeout = 10 * time.Minute
+)
+
+// LogNode is a log node's part in recovery by an operator.
+type LogNode interface {
+	Survey() recovery.Survey
+	Recover(recovery.Orders) error
+}
+
+// routeLogNode adds the calls that the node which plans a recovery makes on log nodes.
+func (s *server) routeLogNode() {
+	s.handleAdmin("GET /v1/node/recovery", func(*http.Request) (any, error) { return s.LogNode.Survey(), nil })
+	s.handleAdmin("POST /v1/node/recovery", func(r *http.Request) (any, error) {
+		var orders recovery.Orders
+		if err := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxRecoveryBytes)).Decode(&orders); err != nil {
+			return nil, apierr.New(apierr.BadRequest, "bad body: %v", err)
+		}
+		if err := s.LogNode.Recover(orders); err != nil {
+			return nil, apierr.New(apierr.Conflict, "%w", err)
+		}
+		return done{}, nil
+	})
+}
+
+// Witness is a node's record of the latest history of each log: see package highwater.
+type Witness interface {
+	Histories() map[logtypes.Shard]uint64
+	Raise(map[logtypes.Shard]uint64)
+}
+
+// routeWitness adds a call that raises the node's histories to those in its body, and returns them all.
+func (s *server) routeWitness() {
+	s.handleAdmin("POST /v1/node/histories", func(r *http.Request) (any, error) {
+		var histories map[logtypes.Shard]uint64
+		if err := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxRecoveryBytes)).Decode(&histories); err != nil {
+			return nil, apierr.New(apierr.BadRequest, "bad body: %v", err)
+		}
+		s.Witness.Raise(histories)
+		return s.Witness.Histories(), nil
+	})
+}
+
+// recoverLogs replies with the plan as it stood before it was carried out. An empty request only plans.
+func (s *server) recoverLogs(r *http.Request) (any, error) {
+	var request struct {
+		Vouch      bool   `json:"vouch"`
+		AcceptLoss string `json:"accept_loss"`
+		Reconcile  bool   `json:"reconcile"`
+	}
+	if err := readJSON(r, &request); err != nil {
+		return nil, err
+	}
+	nodes, seen := s.activeNodes(cluster.Log), recovery.Seen{Control: s.View.Position()}
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		seen.Histories = s.exchangeHistories(r.Context(), map[logtypes.Shard]uint64{}, witnessesPerRole)
+	})
+	surveys := s.Nodes.Survey(r.Context(), nodes, s.Cluster.AdminToken)
+	asking.Wait()
+	plan := recovery.NewPlan(surveys, s.Cluster.Shards, s.Cluster.Replicas, seen, time.Now())
+
+	acceptLoss := request.AcceptLoss != ""
+	if len(plan.Running) > 0 && (request.Vouch || acceptLoss) {
+		return nil, apierr.New(apierr.Conflict, "nothing was done, since other log nodes still hear from %s: "+
+			"let this node reach them, or stop them", strings.Join(plan.Running, ", "))
+	}
+	// This comes second, since the loss keeps changing while the logs serve.
+	if acceptLoss && request.AcceptLoss != plan.Loss {
+		return nil, apierr.New(apierr.Conflict, "what would be lost is no longer what was accepted, so nothing was done: look at the new plan")
+	}
+	orders := plan.Orders(request.Vouch, acceptLoss)
+	failures := make([]error, len(nodes))
+	callEach(r.Context(), nodes, func(ctx context.Context, i int) {
+		if o, ok := orders[nodes[i].Name]; ok {
+			failures[i] = s.sendOrders(ctx, nodes[i], o)
+		}
+	})
+	begun := map[logtypes.Shard]uint64{}
+	for i, node := range nodes {
+		for _, restart := range orders[node.Name].Restarts {
+			if failures[i] == nil {
+				begun[restart.Shard] = restart.To.Position.History()
+			}
+		}
+	}
+	if len(begun) > 0 {
+		s.exchangeHistories(context.WithoutCancel(r.Context()), begun, math.MaxInt)
+	}
+	if err := errors.Join(failures...); err != nil {
+		return nil, apierr.New(apierr.Conflict, "the plan was carried out only in part, so look at the new one: %v", err)
+	}
+	if request.Reconcile && plan.MayReconcile() {
+		return plan, s.reconcile(r.Context())
+	}
+	return plan, nil
+}
+
+// reconcile goes on if its caller leaves, since the shards that it has suspended refuse batches until it ends.
+func (s *server) reconcile(ctx context.Context) error {
+	if !s.reconciling.TryLock() {
+		return apierr.New(apierr.Unavailable, "the shards are being reconciled")
+	}
+	defer s.reconciling.Unlock()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconcileTimeout)
+	defer cancel()
+	if err := s.Reconcile(ctx); err != nil {
+		return apierr.New(apierr.Unavailable, "the shards are not reconciled yet, so try again: %v", err)
+	}
+	return nil
+}
+
+// exchangeHistories tells witnesses of the histories that have begun, and returns the latest of each log
+// that any of them knows. Ingest nodes acknowledge writes, so all of them are called, and perRole of the rest.
+func (s *server) exchangeHistories(ctx context.Context, begun map[logtypes.Shard]uint64, perRole int) map[logtypes.Shard]uint64 {
+	witnesses := s.activeNodes(cluster.Ingest)
+	for _, role := range []cluster.Role{cluster.Retention, cluster.Compactor, cluster.Query} {
+		nodes := s.activeNodes(role)
+		witnesses = append(witnesses, nodes[:min(len(nodes), perRole)]...)
+	}
+	news, _ := json.Marshal(begun) // a map of numbers can't fail
+	var mu sync.Mutex
+	latest := s.Witness.Histories()
+	callEach(ctx, witnesses, func(ctx context.Context, i int) {
+		var seen map[logtypes.Shard]uint64
+		body, err := s.Nodes.exchange(ctx, http.MethodPost, witnesses[i], "/v1/node/histories", s.Cluster.AdminToken, bytes.NewReader(news), maxRecoveryBytes)
+		if err != nil || json.Unmarshal(body, &seen) != nil {
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for shard, history := range seen {
+			latest[shard] = max(latest[shard], history)
+		}
+	})
+	return latest
+}
+
+// activeNodes returns the nodes of a role that have not been removed. The control log may be among
+// those that wait, so the cluster file counts as well as the list of members.
+func (s *server) activeNodes(role cluster.Role) (nodes []cluster.Member) {
+	members := s.View.Members()
+	for _, n := range s.Cluster.Nodes {
+		i := slices.IndexFunc(members, func(m control.Member) bool { return m.Name == n.Name })
+		switch {
+		case i < 0 && !n.Retired:
+			members = append(members, control.Member{Member: n.Member})
+		case i >= 0 && n.Retired:
+			members[i].Status = control.Removed
+		}
+	}
+	for _, m := range members {
+		if m.Role == role && m.Status != control.Removed {
+			nodes = append(nodes, m.Member)
+		}
+	}
+	return nodes
+}
+
+func callEach(ctx context.Context, nodes []cluster.Member, call func(ctx context.Context, i int)) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i := range nodes {
+		calls.Go(func() { call(ctx, i) })
+	}
+	calls.Wait()
+}
+
+// Survey returns each log node's account of its disk, or why it gave none.
+func (n *Nodes) Survey(ctx context.Context, nodes []cluster.Member, adminToken string) []recovery.Survey {
+	surveys := make([]recovery.Survey, len(nodes))
+	callEach(ctx, nodes, func(ctx context.Context, i int) { surveys[i] = n.survey(ctx, nodes[i], adminToken) })
+	return surveys
+}
+
+func (n *Nodes) survey(ctx context.Context, node cluster.Member, adminToken string) (survey recovery.Survey) {
+	body, err := n.exchange(ctx, http.MethodGet, node, "/v1/node/recovery", adminToken, nil, maxRecoveryBytes)
+	if err == nil {
+		err = json.Unmarshal(body, &survey)
+	}
+	if err == nil && survey.Node != node.Name {
+		err = fmt.Errorf("%s answers at its address", survey.Node)
+	}
+	if err != nil {
+		return recovery.Survey{Node: node.Name, Silence: err.Error()}
+	}
+	return survey
+}
+
+func (s *server) sendOrders(ctx context.Context, node cluster.Member, orders recovery.Orders) error {
+	body, err := json.Marshal(orders)
+	if err == nil {
+		_, err = s.Nodes.send(ctx, http.MethodPost, node, "/v1/node/recovery", s.Cluster.AdminToken, bytes.NewReader(body))
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", node.Name, err)
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"encoding/base64"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/api/elastic"
+	"github.com/lanternwatch/shardlog/internal/api/loki"
+	"github.com/lanternwatch/shardlog/internal/api/otlp"
+	"github.com/lanternwatch/shardlog/internal/control"
+)
+
+type errorWriter = func(http.ResponseWriter, *http.Request, error)
+
+// routeShippers adds the protocols by which others' clients send events.
+func (s *server) routeShippers() {
+	for _, signal := range otlp.Signals {
+		for _, route := range signal.Routes {
+			s.handleShipper(route, otlp.WriteError, func(r *http.Request, t control.Tenant) (any, error) {
+				return otlp.Export(s.Intake, signal, r, ingestTenant(t))
+			})
+		}
+	}
+	for _, route := range elastic.BulkRoutes {
+		s.handleShipper(route, elastic.WriteError, func(r *http.Request, t control.Tenant) (any, error) {
+			return elastic.Bulk(s.Intake, r, ingestTenant(t), t.Limits)
+		})
+	}
+	s.handleShipper("POST "+loki.PushPath, loki.WriteError, func(r *http.Request, t control.Tenant) (any, error) {
+		return loki.Push(s.Intake, r, ingestTenant(t))
+	})
+	s.mux.Handle("GET /{$}", elastic.Info)
+}
+
+// routeLokiProbe goes on query nodes too, since that is where a proxy sends a GET.
+func (s *server) routeLokiProbe() {
+	s.mux.HandleFunc("GET /ready", func(w http.ResponseWriter, r *http.Request) {
+		if err := s.Ready(); err != nil {
+			loki.WriteError(w, r, err)
+			return
+		}
+		_, _ = io.WriteString(w, "ready\n") // the client has left
+	})
+}
+
+func (s *server) handleShipper(route string, fail errorWriter, call func(*http.Request, control.Tenant) (any, error)) {
+	s.handleWith(route, func(r *http.Request) (any, error) {
+		if token, ok := passwordOf(r); ok {
+			r.Header.Set("Authorization", "Bearer "+token)
+		}
+		grant, err := s.authorize(r, control.ScopeIngest)
+		if err != nil {
+			return nil, err
+		}
+		return call(r, grant.Tenant)
+	}, fail)
+}
+
+// passwordOf finds a token that was sent as a Basic password, or as an Elasticsearch API key.
+func passwordOf(r *http.Request) (token string, ok bool) {
+	if _, password, ok := r.BasicAuth(); ok {
+		return password, true
+	}
+	scheme, key, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	// Clients send a key as it is, or else encode "id:key".
+	decoded, err := base64.StdEncoding.DecodeString(key)
+	if _, secret, hasID := strings.Cut(string(decoded), ":"); err == nil && hasID {
+		key = secret
+	}
+	return key, strings.EqualFold(scheme, "ApiKey")
+}
+
+// shipperErrorWriter returns nil unless the request is in a shipper's protocol.
+func shipperErrorWriter(r *http.Request) errorWriter {
+	for _, signal := range otlp.Signals {
+		if slices.Contains(signal.Routes, r.Method+" "+r.URL.Path) {
+			return otlp.WriteError
+		}
+	}
+	switch {
+	case elastic.IsBulk(r.URL.Path):
+		return elastic.WriteError
+	case r.URL.Path == loki.PushPath:
+		return loki.WriteError
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/blob"
+)
+
+const (
+	leasePrefix = "leases/"
+	renewEvery  = 30 * time.Second
+	// A holder stops after leaseHeldFor without a renewal, long before others may take over. The
+	// gap is for clocks that differ, and for a call that was under way.
+	leaseHeldFor = 3 * time.Minute
+	leaseExpires = 15 * time.Minute
+	leaseTries   = 5
+)
+
+// lease keeps two runs from working in one destination at once, where one's pruning would take
+// blocks that the other counts on. A run writes its own, and then looks for others. Objects
+// cannot be changed, so a renewal is a new one.
+type lease struct {
+	to  *Destination
+	run string
+
+	mu      sync.Mutex
+	name    string
+	renewed time.Time
+}
+
+type leaseHolder struct {
+	Host    string
+	PID     int
+	Renewed time.Time
+}
+
+// alive need not wait for the lease of a run that was killed on this machine to expire.
+func (h leaseHolder) alive() bool {
+	if time.Since(h.Renewed) > leaseExpires {
+		return false
+	}
+	return h.Host != thisHost() || !errors.Is(syscall.Kill(h.PID, 0), syscall.ESRCH)
+}
+
+// thisHost also tells containers apart, whose process ids mean nothing to each other.
+func thisHost() string {
+	host, _ := os.Hostname()
+	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	return strings.TrimSpace(host + " " + namespace)
+}
+
+func acquireLease(ctx context.Context, to *Destination) (*lease, error) {
+	l := &lease{to: to, run: rand.Text()}
+	for try := 1; ; try++ {
+		err := l.renew(ctx)
+		if err != nil {
+			return nil, err
+		}
+		err = l.checkAlone(ctx)
+		if err == nil {
+			return l, nil
+		}
+		// Two runs that start together see each other, and one comes back first.
+		l.release(ctx)
+		if try == leaseTries || !beat.Sleep(ctx, mathrand.N(time.Second)) {
+			return nil, err
+		}
+	}
+}
+
+func (l *lease) checkAlone(ctx context.Context) error {
+	names, err := l.to.list(ctx, leasePrefix)
+	if err != nil {
+		return err
+	}
+	var expired []string
+	for _, name := range names {
+		if name == l.name || strings.HasPrefix(path.Base(name), partialPrefix) {
+			continue
+		}
+		text, err := l.to.read(ctx, name)
+		if errors.Is(err, blob.ErrNotFound) {
+			return errors.New("another backup to the same place is running") // and has just renewed, or has just ended
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		var holder leaseHolder
+		if json.Unmarshal(text, &holder) == nil && holder.alive() {
+			return fmt.Errorf("another backup to the same place is running, as process %d on %s; if it has died, its lease ends by %s",
+				holder.PID, holder.Host, holder.Renewed.Add(leaseExpires).Format(time.RFC3339))
+		}
+		expired = append(expired, name)
+	}
+	return l.to.remove(ctx, expired)
+}
+
+func (l *lease) renew(ctx context.Context) error {
+	// Round leaves out the monotonic clock, which stands still while a machine sleeps.
+	now := time.Now().Round(0)
+	name := fmt.Sprintf("%s%s-%d", leasePrefix, l.run, now.UnixNano())
+	text, _ := json.Marshal(leaseHolder{thisHost(), os.Getpid(), now})
+	if err := l.to.write(ctx, name, text); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	previous := l.name
+	if previous == "" || time.Since(l.renewed) < leaseHeldFor { // one that has lapsed stays so
+		l.renewed = now
+	}
+	l.name = name
+	l.mu.Unlock()
+	if previous == "" {
+		return nil
+	}
+	return l.to.remove(ctx, []string{previous})
+}
+
+// keep renews the lease until ctx ends.
+func (l *lease) keep(ctx context.Context) {
+	for beat.Sleep(ctx, renewEvery) {
+		_ = l.renew(ctx) // check notices if that goes on failing
+	}
+}
+
+// check must pass before a run finishes a backup, or removes anything.
+func (l *lease) check() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.renewed) > leaseHeldFor {
+		return errors.New("this run was held up for so long that another may have taken over: run it again")
+	}
+	return nil
+}
+
+func (l *lease) release(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	_ = l.to.remove(ctx, []string{l.name}) // or else it expires
+	l.name = ""
+}

@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const formatVersion = 1
+
+// The prefixes of a destination's objects, beside its leases.
+const (
+	manifestPrefix = "manifests/"
+	statePrefix    = "states/"
+	blockPrefix    = "blocks/"
+)
+
+// Manifest describes one backup. It is written last, so a backup that has one is finished.
+type Manifest struct {
+	Version int `json:"version"`
+	// Number counts a destination's finished backups.
+	Number int `json:"number"`
+	// Run names the run's states.
+	Run string `json:"run"`
+	// Began is before everything that the backup holds was read.
+	Began time.Time `json:"began"`
+
+	Cluster    string               `json:"cluster"`
+	AdminToken string               `json:"admin_token"`
+	Shards     int                  `json:"shards"`
+	Replicas   int                  `json:"replicas"`
+	KeyWindow  cluster.Duration     `json:"key_window"`
+	TLS        bool                 `json:"tls,omitempty"`
+	BlobStore  string               `json:"blob_store,omitempty"`
+	Nodes      map[cluster.Role]int `json:"nodes"`
+
+	// Positions is by shard. Control is the control log's.
+	Positions []logtypes.Position `json:"positions"`
+	Control   logtypes.Position   `json:"control"`
+	Blocks    int64               `json:"blocks"`
+	Bytes     int64               `json:"bytes"`
+}
+
+func manifestName(number int) string { return fmt.Sprintf("%s%010d", manifestPrefix, number) }
+
+var manifestPattern = regexp.MustCompile(`^` + manifestPrefix + `\d{10}$`)
+
+// ownName matches what a run writes, so that pruning leaves alone whatever else a folder holds.
+var ownName = regexp.MustCompile(`^(manifests/\d{10}|states/[A-Z2-7]{26}-\w+|blocks/[0-9a-f]{5}/[0-9a-f]{8}-[0-9a-f]{24}|.*/\.partial-\d+)$`)
+
+func (m *Manifest) stateName(s logtypes.Shard) string {
+	if s == logtypes.Control {
+		return statePrefix + m.Run + "-control"
+	}
+	return fmt.Sprintf("%s%s-%05x", statePrefix, m.Run, uint32(s))
+}
+
+// blockName has one folder for each shard.
+func blockName(s logtypes.Shard, b shard.BlobID) string {
+	return fmt.Sprintf("%s%05x/%08x-%x", blockPrefix, uint32(s), uint32(b.Era), b.Unique[:])
+}
+
+// finished returns the numbers of the finished backups, oldest first.
+func (d *Destination) finished(ctx context.Context) ([]int, error) {
+	names, err := d.list(ctx, manifestPrefix)
+	var numbers []int
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !manifestPattern.MatchString(name) }) {
+		var number int
+		_, _ = fmt.Sscanf(strings.TrimPrefix(name, manifestPrefix), "%d", &number) // the pattern has matched
+		numbers = append(numbers, number)
+	}
+	return numbers, err
+}
+
+// Manifest returns a finished backup's, or with the number zero the latest one's. It never
+// falls back on an earlier backup, which would quietly restore less.
+func (d *Destination) Manifest(ctx context.Context, number int) (*Manifest, error) {
+	numbers, err := d.finished(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(numbers) == 0:
+		return nil, errors.New("there is no finished backup there")
+	case number == 0:
+		number = numbers[len(numbers)-1]
+	case !slices.Contains(numbers, number):
+		return nil, fmt.Errorf("there is no backup %d there, only %v", number, numbers)
+	}
+	text, err := d.read(ctx, manifestName(number))
+	if err != nil {
+		return nil, err
+	}
+	var m Manifest
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&m); err != nil || m.Version != formatVersion {
+		return nil, fmt.Errorf("backup %d was written in a newer format: upgrade", number)
+	}
+	return &m, nil
+}
+
+// Machine reads a shard's state as a backup has it.
+func (d *Destination) Machine(ctx context.Context, m *Manifest, s logtypes.Shard) (*shard.Machine, error) {
+	snapshot, err := d.read(ctx, m.stateName(s))
+	if err != nil {
+		return nil, err
+	}
+	machine := shard.NewMachine(shard.Layout{Shards: uint32(m.Shards)}, s)
+	return machine, machine.Restore(snapshot)
+}
+
+// ControlState reads the control log's snapshot.
+func (d *Destination) ControlState(ctx context.Context, m *Manifest) ([]byte, error) {
+	return d.read(ctx, m.stateName(logtypes.Control))
+}
+
+// Block reads one of the blocks that a shard's state names.
+func (d *Destination) Block(ctx context.Context, s logtypes.Shard, u shard.Upload) ([]byte, error) {
+	return d.read(ctx, blockName(s, u.Blob))
+}

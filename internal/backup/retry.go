@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/blob"
+)
+
+const (
+	// retryFor is how long a run waits for a part of the cluster, or for a bucket, that is unavailable.
+	retryFor = time.Minute
+	// transferTimeout bounds one try at one object.
+	transferTimeout = 10 * time.Minute
+	retryPause      = 250 * time.Millisecond
+)
+
+// retry repeats a call on a blob store while the store says that it is worth it.
+func retry(ctx context.Context, call func(context.Context) error) error {
+	for giveUp := time.Now().Add(retryFor); ; {
+		limited, cancel := context.WithTimeout(ctx, transferTimeout)
+		err := call(limited)
+		cancel()
+		if !errors.Is(err, blob.ErrUnavailable) || time.Now().After(giveUp) || !beat.Sleep(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+func fetch(ctx context.Context, store blob.Store, name string) (data []byte, err error) {
+	err = retry(ctx, func(ctx context.Context) error {
+		data, err = store.Get(ctx, name, 0, blob.ToEnd)
+		return err
+	})
+	return data, err
+}

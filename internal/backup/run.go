@@ -1,0 +1,374 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// concurrentSnapshots is low because a log node serves nothing else while it takes one.
+	concurrentSnapshots = 8
+	concurrentCopies    = 8
+	concurrentPins      = 256
+	// Pins are renewed several times within the time after which retention evicts one.
+	pinEvery, hurriedPinEvery = 5 * time.Second, 500 * time.Millisecond
+	cleanupTimeout            = 5 * time.Second
+	removeBatch               = 1000
+)
+
+// Source is the cluster that is backed up.
+type Source struct {
+	File  *cluster.File
+	Log   log.Log
+	Blobs blob.Store
+	View  *control.View
+}
+
+// Options are the operator's choices for one run.
+type Options struct {
+	// Keep is how many backups are left afterwards, this one included.
+	Keep int
+	// Verify reads the blocks that earlier runs copied, and copies any again that is damaged.
+	Verify bool
+	// Progress is told how many bytes of blocks there are to copy, and returns what is told of each.
+	Progress func(totalBytes int64) (copied func(bytes int64))
+}
+
+// Result describes a finished backup.
+type Result struct {
+	*Manifest
+	CopiedBlocks, CopiedBytes int64
+	// Removed counts the objects that only earlier backups, or unfinished runs, needed.
+	Removed int
+}
+
+// run is one backup while it is made.
+type run struct {
+	from     Source
+	to       *Destination
+	options  Options
+	lease    *lease
+	manifest *Manifest
+	reader   string
+	// blocks is by shard.
+	blocks [][]shard.Upload
+
+	mu sync.Mutex
+	// pins has the position that each shard is to be held at. Zero holds it where it is.
+	pins map[logtypes.Shard]logtypes.Position
+}
+
+// Run makes a backup. A Result beside an error means that the backup is finished, and that
+// older ones were not all removed.
+//
+// It is a reader like any other. It pins each shard, takes a snapshot of its state from the
+// log, and copies the blocks which that names. The pin only keeps them from being collected
+// meanwhile: if it is evicted and a block has gone, the run fails.
+func Run(ctx context.Context, from Source, to *Destination, options Options) (*Result, error) {
+	lease, err := acquireLease(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	defer lease.release(ctx)
+	r := &run{
+		from: from, to: to, options: options, lease: lease, reader: "backup-" + lease.run,
+		blocks: make([][]shard.Upload, from.File.Shards), pins: map[logtypes.Shard]logtypes.Position{},
+	}
+	if err := r.begin(ctx); err != nil {
+		return nil, err
+	}
+	defer r.unpinAll(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	background.Go(func() { lease.keep(ctx) })
+	background.Go(func() { r.keepPins(ctx) })
+
+	if err := r.takeSnapshots(ctx); err != nil {
+		return nil, err
+	}
+	result, err := r.copyBlocks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := lease.check(); err != nil {
+		return nil, err
+	}
+	text, _ := json.MarshalIndent(r.manifest, "", "  ")
+	if err := to.write(ctx, manifestName(r.manifest.Number), append(text, '\n')); err != nil {
+		return nil, err
+	}
+	result.Removed, err = r.prune(ctx)
+	return result, err
+}
+
+// begin refuses a destination that has another cluster's backups, which pruning would remove.
+func (r *run) begin(ctx context.Context) error {
+	file := r.from.File
+	r.manifest = &Manifest{
+		Version: formatVersion, Number: 1, Run: r.lease.run, Began: time.Now().UTC(),
+		Cluster: file.ID, AdminToken: file.AdminToken, Shards: file.Shards, Replicas: file.Replicas, KeyWindow: file.KeyWindow,
+		TLS: file.TLSDir != "", BlobStore: file.BlobStore, Nodes: map[cluster.Role]int{}, Positions: make([]logtypes.Position, file.Shards),
+	}
+	numbers, err := r.to.finished(ctx)
+	if err != nil || len(numbers) == 0 {
+		return err
+	}
+	r.manifest.Number = numbers[len(numbers)-1] + 1
+	for _, number := range slices.Backward(numbers) {
+		last, err := r.to.Manifest(ctx, number)
+		switch {
+		case errors.Is(err, ErrDamaged):
+		case err == nil && last.Cluster != file.ID:
+			return errors.New("the backups there are of another cluster, such as the one that this was restored from: choose another place")
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) append(ctx context.Context, s logtypes.Shard, record shard.Record) error {
+	_, err := r.from.Log.Append(ctx, s, shard.Encode(record))
+	return err
+}
+
+func (r *run) setPin(s logtypes.Shard, position logtypes.Position) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pins[s] = position
+}
+
+// eachPin tries every shard, whatever becomes of the others.
+func (r *run) eachPin(ctx context.Context, timeout time.Duration, record func(logtypes.Position) shard.Record) {
+	r.mu.Lock()
+	pins := maps.Clone(r.pins)
+	r.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var appends errgroup.Group
+	appends.SetLimit(concurrentPins)
+	for s, position := range pins {
+		appends.Go(func() error { return r.append(ctx, s, record(position)) })
+	}
+	_ = appends.Wait()
+}
+
+func (r *run) keepPins(ctx context.Context) {
+	period := pinEvery
+	if r.from.File.Hurry {
+		period = hurriedPinEvery
+	}
+	for beat.Sleep(ctx, period) {
+		r.eachPin(ctx, 2*period, func(position logtypes.Position) shard.Record { return &shard.Pin{Reader: r.reader, Position: position} })
+	}
+}
+
+// unpinAll saves retention the wait before it would evict them.
+func (r *run) unpinAll(ctx context.Context) {
+	r.eachPin(context.WithoutCancel(ctx), cleanupTimeout, func(logtypes.Position) shard.Record {
+		return &shard.Evict{Reader: r.reader, Renewed: math.MaxUint64}
+	})
+}
+
+// takeSnapshots reads the control log last, so that it knows every tenant that has data.
+func (r *run) takeSnapshots(ctx context.Context) error {
+	shards, failing := errgroup.WithContext(ctx)
+	shards.SetLimit(concurrentSnapshots)
+	for s := range logtypes.Shard(r.from.File.Shards) {
+		shards.Go(func() error { return r.takeSnapshot(failing, s) })
+	}
+	if err := shards.Wait(); err != nil {
+		return err
+	}
+	limited, cancel := context.WithTimeout(ctx, retryFor)
+	defer cancel()
+	snapshot, position, err := control.ReadSnapshot(limited, r.from.Log)
+	for err == nil && r.from.View.Sync(limited) != nil {
+		err = limited.Err()
+	}
+	if err != nil {
+		return fmt.Errorf("reading the tenants and tokens: %w", err)
+	}
+	r.manifest.Control = position
+	for _, member := range r.from.View.Members() {
+		if member.Status == control.Active {
+			r.manifest.Nodes[member.Role]++
+		}
+	}
+	return r.to.write(ctx, r.manifest.stateName(logtypes.Control), snapshot)
+}
+
+func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	limited, cancel := context.WithTimeout(ctx, retryFor)
+	defer cancel()
+	r.setPin(s, 0)
+	// A log whose disks are full takes no pin, and collects nothing either. That is no time to refuse a backup.
+	pinning, cancelPin := context.WithTimeout(limited, pinEvery)
+	_ = r.append(pinning, s, &shard.Pin{Reader: r.reader})
+	cancelPin()
+	var q shard.AskSnapshot
+	position, err := shard.Ask(limited, r.from.Log, s, &q)
+	if err != nil {
+		return fmt.Errorf("the cluster must be serving for a backup: %w", err)
+	}
+	machine := shard.NewMachine(shard.Layout{Shards: uint32(r.from.File.Shards)}, s)
+	if err := machine.Restore(q.Snapshot); err != nil {
+		return err
+	}
+	r.setPin(s, position)
+	r.manifest.Positions[s], r.blocks[s] = position, machine.LiveBlocks()
+	return r.to.write(ctx, r.manifest.stateName(s), q.Snapshot)
+}
+
+func (r *run) copyBlocks(ctx context.Context) (*Result, error) {
+	present, err := r.to.list(ctx, blockPrefix)
+	if err != nil {
+		return nil, err
+	}
+	type job struct {
+		shard logtypes.Shard
+		shard.Upload
+		present bool
+	}
+	var jobs []job
+	var totalBytes int64
+	for s, blocks := range r.blocks {
+		for _, u := range blocks {
+			r.manifest.Blocks++
+			r.manifest.Bytes += int64(u.Bytes)
+			_, found := slices.BinarySearch(present, blockName(logtypes.Shard(s), u.Blob))
+			if !found || r.options.Verify {
+				jobs = append(jobs, job{logtypes.Shard(s), u, found})
+				totalBytes += int64(u.Bytes)
+			}
+		}
+	}
+	// The newest blocks are the likeliest to be compacted away, should a pin be evicted.
+	slices.SortFunc(jobs, func(a, b job) int { return int(b.Blob.Era) - int(a.Blob.Era) })
+
+	progress := r.options.Progress(totalBytes)
+	var copiedBlocks, copiedBytes atomic.Int64
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(concurrentCopies)
+	for _, j := range jobs {
+		copies.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			defer progress(int64(j.Bytes))
+			if j.present {
+				if _, err := r.to.Block(ctx, j.shard, j.Upload); !errors.Is(err, ErrDamaged) {
+					return err
+				}
+			}
+			copiedBlocks.Add(1)
+			copiedBytes.Add(int64(j.Bytes))
+			return r.copyBlock(ctx, j.shard, j.Upload, j.present)
+		})
+	}
+	err = copies.Wait()
+	return &Result{Manifest: r.manifest, CopiedBlocks: copiedBlocks.Load(), CopiedBytes: copiedBytes.Load()}, err
+}
+
+func (r *run) copyBlock(ctx context.Context, s logtypes.Shard, u shard.Upload, replace bool) error {
+	data, err := fetch(ctx, r.from.Blobs, u.Blob.Name(s))
+	if errors.Is(err, blob.ErrNotFound) {
+		return fmt.Errorf("block %s has gone: if this run was held up, its pin was evicted, and it must be run again", u.Blob.Name(s))
+	}
+	var b *block.Block
+	if err == nil {
+		b, err = block.Open(data)
+	}
+	if err == nil {
+		err = replay.CheckHeader(b.Header, &shard.Block{Upload: u})
+	}
+	if err != nil {
+		return fmt.Errorf("reading block %s: %w", u.Blob.Name(s), err)
+	}
+	name := blockName(s, u.Blob)
+	if replace {
+		if err := r.to.remove(ctx, []string{name}); err != nil {
+			return err
+		}
+	}
+	return r.to.write(ctx, name, data)
+}
+
+// prune removes the manifests beyond those to keep, and only then what none that is left needs.
+func (r *run) prune(ctx context.Context) (removed int, err error) {
+	numbers, err := r.to.finished(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// This run's own is needed whatever the listing says.
+	numbers = slices.DeleteFunc(numbers, func(number int) bool { return number == r.manifest.Number })
+	needed := map[string]bool{}
+	markNeeded(needed, r.manifest, r.blocks)
+	for _, number := range numbers[max(0, len(numbers)-(r.options.Keep-1)):] {
+		m, err := r.to.Manifest(ctx, number)
+		if err != nil {
+			return 0, err
+		}
+		blocks := make([][]shard.Upload, m.Shards)
+		for s := range blocks {
+			machine, err := r.to.Machine(ctx, m, logtypes.Shard(s))
+			if err != nil {
+				return 0, err
+			}
+			blocks[s] = machine.LiveBlocks()
+		}
+		markNeeded(needed, m, blocks)
+	}
+	for _, prefix := range []string{manifestPrefix, statePrefix, blockPrefix} {
+		names, err := r.to.list(ctx, prefix)
+		if err != nil {
+			return removed, err
+		}
+		unneeded := slices.DeleteFunc(names, func(name string) bool { return needed[name] || !ownName.MatchString(name) })
+		for batch := range slices.Chunk(unneeded, removeBatch) {
+			if err := r.lease.check(); err != nil {
+				return removed, err
+			}
+			if err := r.to.remove(ctx, batch); err != nil {
+				return removed, err
+			}
+			removed += len(batch)
+		}
+	}
+	return removed, nil
+}
+
+func markNeeded(needed map[string]bool, m *Manifest, blocks [][]shard.Upload) {
+	needed[manifestName(m.Number)], needed[m.stateName(logtypes.Control)] = true, true
+	for s, uploads := range blocks {
+		needed[m.stateName(logtypes.Shard(s))] = true
+		for _, u := range uploads {
+			needed[blockName(logtypes.Shard(s), u.Blob)] = true
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package blobserver
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/volume"
+	"github.com/lanternwatch/shardlog/internal/disk"
+)
+
+// A thousandth of a pass is paced on a simulated clock, with a spinning disk's reads.
+func TestAScrubCoversALargeNodeInTwoWeeks(t *testing.T) {
+	const nodeBytes, parts = 64e12, 1000
+	const seek, diskBytesPerSecond = 15 * time.Millisecond, 120e6
+	for _, size := range []uint32{3 << 20, 30 << 20, 96 << 20} {
+		simtime.Test(t, func(t *testing.T) {
+			held := volume.Stats{Bytes: nodeBytes, Copies: nodeBytes / int(size)}
+			limit, began := scrubRate(usualPace.ScrubBytesPerSecond, held), time.Now()
+			for range held.Copies / parts {
+				_ = limit.wait(t.Context(), size)
+				time.Sleep(seek + time.Duration(size)*time.Second/diskBytesPerSecond)
+			}
+			if pass := parts * time.Since(began); pass > 13*24*time.Hour {
+				t.Errorf("with copies of %d MiB, a pass takes %.1f days", size>>20, pass.Hours()/24)
+			}
+		})
+	}
+}
+
+func TestAScrubKeepsItsPlace(t *testing.T) {
+	dir := disk.NewFake(rand.New(rand.NewPCG(1, 1)))
+	before := loadCursor(dir)
+	saveCursor(dir, "s/00011/x")
+	if before != "" || loadCursor(dir) != "s/00011/x" {
+		t.Errorf("the cursor was %q, and is %q", before, loadCursor(dir))
+	}
+}
+
+func TestAPassScrubsEveryCopyOnce(t *testing.T) {
+	v := must(volume.Open(volume.Config{Dir: disk.NewFake(rand.New(rand.NewPCG(1, 1)))}, slog.New(slog.DiscardHandler)))
+	objects := make([]volume.Object, 1000)
+	for i := range objects {
+		name := fmt.Sprintf("s/%05x/%021x%03x", i%7, i, i%3*0x7ff+i%2) // some groups have several pages
+		if i%2 == 0 {
+			name = name[:len(name)-3] + "fff"
+		}
+		objects[i] = volume.Object{Name: name, Span: checksum.Seal(name, []byte("x"))}
+	}
+	v.PutAll(objects)
+	seen, visits := map[string]bool{}, 0
+	for page := nextToScrub(v, ""); len(page) > 0; page = nextToScrub(v, page[len(page)-1].Name) {
+		for _, e := range page {
+			seen[e.Name] = true
+			visits++
+		}
+	}
+	if len(seen) != len(objects) || visits != len(objects) {
+		t.Errorf("%d visits to %d of %d copies", visits, len(seen), len(objects))
+	}
+}

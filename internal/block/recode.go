@@ -1,0 +1,79 @@
+package block
+
+// These loops run for every value that Gather copies, so each reads and writes its integers in one pass.
+
+// A recoding gives a value's new code: table[code] if there is a table, or else offset + factor*code.
+type recoding struct {
+	table          []uint32
+	offset, factor uint64
+}
+
+// moveCodes puts a piece's values in their places in dst.
+func moveCodes(dst *Uints, p *columnPiece, by recoding) {
+	switch {
+	case dst.U8 != nil:
+		moveCodesTo(dst.U8, p, by)
+	case dst.U16 != nil:
+		moveCodesTo(dst.U16, p, by)
+	case dst.U32 != nil:
+		moveCodesTo(dst.U32, p, by)
+	default:
+		moveCodesTo(dst.U64, p, by)
+	}
+}
+
+func moveCodesTo[D Uint](dst []D, p *columnPiece, by recoding) {
+	switch src := &p.Codes; {
+	case p.Direct: // A string's number is its code.
+		for i, from := range p.from {
+			dst[p.to[i]] = D(by.table[from])
+		}
+	case src.U8 != nil:
+		recode(dst, src.U8, p.from, p.to, by)
+	case src.U16 != nil:
+		recode(dst, src.U16, p.from, p.to, by)
+	case src.U32 != nil:
+		recode(dst, src.U32, p.from, p.to, by)
+	default:
+		recode(dst, src.U64, p.from, p.to, by)
+	}
+}
+
+//go:noinline
+func recode[D, S Uint](dst []D, src []S, from, to []uint32, by recoding) {
+	to = to[:len(from)]
+	if table := by.table; table != nil {
+		for i, at := range from {
+			dst[to[i]] = D(table[src[at]])
+		}
+		return
+	}
+	for i, at := range from {
+		dst[to[i]] = D(by.offset + by.factor*uint64(src[at]))
+	}
+}
+
+// markUsed sets p.codes to 1 for each string that one of the piece's values is.
+func markUsed(p *columnPiece) {
+	switch src := &p.Codes; {
+	case p.Direct:
+		for _, from := range p.from {
+			p.codes[from] = 1
+		}
+	case src.U8 != nil:
+		markCodes(p.codes, src.U8, p.from)
+	case src.U16 != nil:
+		markCodes(p.codes, src.U16, p.from)
+	case src.U32 != nil:
+		markCodes(p.codes, src.U32, p.from)
+	default:
+		markCodes(p.codes, src.U64, p.from)
+	}
+}
+
+//go:noinline
+func markCodes[S Uint](used []uint32, src []S, from []uint32) {
+	for _, at := range from {
+		used[src[at]] = 1
+	}
+}

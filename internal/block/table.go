@@ -1,0 +1,562 @@
+package block
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/base/intern"
+)
+
+// Table is rows of several blocks, gathered in memory: decoded columns for some
+// fields, sorted by time. It reads like a block, and is never encoded. It is immutable.
+type Table struct {
+	// Header describes the columns. Its offsets and lengths mean nothing.
+	*Header
+	// Fields are those that were asked for, sorted, whether or not any row has them.
+	Fields  []string
+	columns []tableColumn
+}
+
+type tableColumn struct {
+	entry
+	*Column
+}
+
+// Column returns column i. It never fails.
+func (t *Table) Column(i int) (*Column, error) { return t.columns[i].Column, nil }
+
+// Time returns a row's time.
+func (t *Table) Time(row int) int64 { return t.columns[TimeColumn].Int(row) }
+
+// RowsBetween returns exactly the rows whose times are from least to greatest.
+func (t *Table) RowsBetween(least, greatest int64) Span {
+	from := sort.Search(t.Rows, func(row int) bool { return t.Time(row) >= least })
+	return Span{from, from + sort.Search(t.Rows-from, func(i int) bool { return t.Time(from+i) > greatest })}
+}
+
+// Size is the memory that the table holds, in bytes.
+func (t *Table) Size() int {
+	size := t.Header.Size()
+	for i := range t.columns {
+		size += t.columns[i].Size()
+	}
+	return size
+}
+
+// Selection is some rows of a block or a table.
+type Selection struct {
+	Header *Header
+	// Columns may hold only a range of the block's rows. Rows are counted as they count them.
+	Columns interface{ Column(i int) (*Column, error) }
+	// Rows ascend.
+	Rows []uint32
+}
+
+// Gather copies the selected rows into a table, or returns nil if there are none.
+// places has the table's row for each of them, one selection after another.
+// A field whose name ends in a dot stands for all that begin so.
+func Gather(selections []Selection, fields []string) (t *Table, places []uint32, err error) {
+	g := gatherers.Get().(*gatherer)
+	defer g.release()
+	times, places, err := g.sortByTime(selections)
+	if err != nil || len(places) == 0 {
+		return nil, nil, err
+	}
+	t, err = g.extend(&Table{columns: []tableColumn{times}}, selections, places, fields)
+	return t, places, err
+}
+
+// WithFields returns the table with more fields. The selections must be all of its
+// rows, and places says where each is, as Gather did.
+func (t *Table) WithFields(selections []Selection, places []uint32, fields []string) (*Table, error) {
+	g := gatherers.Get().(*gatherer)
+	defer g.release()
+	return g.extend(t, selections, places, fields)
+}
+
+// Lacks returns those of some fields that were not gathered.
+func (t *Table) Lacks(fields []string) (lacked []string) {
+	for _, name := range fields {
+		if _, has := slices.BinarySearch(t.Fields, name); !has && name != TimeField {
+			lacked = append(lacked, name)
+		}
+	}
+	return lacked
+}
+
+// gatherer is scratch space.
+type gatherer struct {
+	keys              []uint64
+	order, spareOrder []uint32
+	starts            []uint32
+	// placeOf has, for each selection that lacks some value, one more than the place of each row, or zero.
+	placeOf  [][]uint32
+	placeAll []uint32
+	pieces   [numKinds][]columnPiece
+	indexes  []uint32 // backs the pieces' lists
+	codes    []uint32 // likewise
+	strings  intern.Table
+	text     []byte
+}
+
+var gatherers = sync.Pool{New: func() any { return new(gatherer) }}
+
+func (g *gatherer) release() {
+	for kind := range g.pieces {
+		clear(g.pieces[kind][:cap(g.pieces[kind])])
+	}
+	clear(g.placeOf)
+	const maxKeptRows = 1 << 21
+	if cap(g.keys) <= maxKeptRows && g.strings.Size() <= 32*maxKeptRows {
+		gatherers.Put(g)
+	}
+}
+
+// columnPiece says that value from[i] of a column goes to place to[i] of the table's.
+type columnPiece struct {
+	*Column
+	info     ColumnInfo
+	from, to []uint32
+	// codes translates a string's place in the column's dictionary.
+	codes []uint32
+}
+
+func (g *gatherer) sortByTime(selections []Selection) (times tableColumn, places []uint32, err error) {
+	columns := make([]*Column, len(selections))
+	base, step, rows := int64(math.MaxInt64), intPowers[maxTimeScale], 0
+	for i, s := range selections {
+		if len(s.Rows) == 0 {
+			continue
+		}
+		columns[i], err = s.Columns.Column(TimeColumn)
+		if err != nil {
+			return times, nil, err
+		}
+		base, step, rows = min(base, columns[i].Base), min(step, columns[i].Step), rows+len(s.Rows)
+	}
+	if rows == 0 {
+		return times, nil, nil
+	}
+	if rows > MaxRows {
+		return times, nil, tooLarge("%d rows", rows)
+	}
+	// Steps are powers of ten and divide their columns' bases, so the least divides every time.
+	g.keys = resize(g.keys, rows)
+	keys := g.keys
+	for i, s := range selections {
+		if c := columns[i]; c != nil {
+			pickCodes(keys[:len(s.Rows)], &c.Codes, s.Rows, uint64(c.Base-base)/uint64(step), uint64(c.Step/step))
+			keys = keys[len(s.Rows):]
+		}
+	}
+	least, greatest := g.keys[0], g.keys[0]
+	for _, key := range g.keys {
+		least, greatest = min(least, key), max(greatest, key)
+	}
+	for i := range g.keys {
+		g.keys[i] -= least
+	}
+	places = g.rank(bits.Len64(greatest - least))
+	c := &Column{Kind: Time, Rows: rows, Count: rows, Base: base + int64(least)*step, Step: step, MaxCode: greatest - least}
+	c.Codes = newUints(nil, rows, c.MaxCode)
+	c.Codes.scatter(places, g.keys)
+	scale := slices.Index(intPowers[:], step)
+	return tableColumn{entry{name: []byte(TimeField), kind: Time, count: rows, scale: uint8(scale), base: c.Base / step, span: c.MaxCode}, c}, places, nil
+}
+
+// rank returns each key's place in ascending order. It is a radix sort from the low
+// digit up, and a single pass for a few seconds of times in milliseconds.
+func (g *gatherer) rank(keyBits int) []uint32 {
+	n := len(g.keys)
+	most := min(max(bits.Len(uint(n)), 8), 16)
+	passes := max((keyBits+most-1)/most, 1)
+	width := uint((keyBits + passes - 1) / passes)
+	mask := uint64(1)<<width - 1
+	places := make([]uint32, n)
+	g.starts = resize(g.starts, 1<<width)
+	countDigits := func(shift uint) {
+		starts, sum := g.starts, uint32(0)
+		clear(starts)
+		for _, key := range g.keys {
+			starts[key>>shift&mask]++
+		}
+		for digit, count := range starts {
+			starts[digit], sum = sum, sum+count
+		}
+	}
+	if passes == 1 {
+		countDigits(0)
+		starts := g.starts
+		for i, key := range g.keys {
+			places[i] = starts[key]
+			starts[key]++
+		}
+		return places
+	}
+	g.order, g.spareOrder = resize(g.order, n), resize(g.spareOrder, n)
+	for i := range g.order {
+		g.order[i] = uint32(i)
+	}
+	for pass := range uint(passes) {
+		countDigits(pass * width)
+		for _, i := range g.order {
+			at := &g.starts[g.keys[i]>>(pass*width)&mask]
+			g.spareOrder[*at] = i
+			*at++
+		}
+		g.order, g.spareOrder = g.spareOrder, g.order
+	}
+	for place, i := range g.order {
+		places[i] = uint32(place)
+	}
+	return places
+}
+
+func (g *gatherer) extend(t *Table, selections []Selection, places []uint32, fields []string) (*Table, error) {
+	added := t.Lacks(fields)
+	slices.Sort(added)
+	added = slices.Compact(added)
+	out := &Table{Fields: slices.Concat(t.Fields, added), columns: slices.Clone(t.columns)}
+	slices.Sort(out.Fields)
+	g.placeOf, g.placeAll = resize(g.placeOf, len(selections)), g.placeAll[:0]
+	clear(g.placeOf)
+	for _, name := range t.namesOf(added, selections) {
+		if err := g.findPieces(selections, places, name); err != nil {
+			return nil, err
+		}
+		for kind, pieces := range g.pieces {
+			if len(pieces) == 0 {
+				continue
+			}
+			c, err := g.column(name, Kind(kind), pieces, len(places))
+			if err != nil {
+				return nil, err
+			}
+			out.columns = append(out.columns, c)
+		}
+	}
+	slices.SortFunc(out.columns[1:], func(a, b tableColumn) int {
+		return cmp.Or(slices.Compare(a.name, b.name), cmp.Compare(a.kind, b.kind))
+	})
+	out.Header = headerOf(out.columns)
+	return out, nil
+}
+
+// Match returns the columns [first, end) that Gather reads for a field.
+func (h *Header) Match(field string) (first, end int) {
+	if strings.HasSuffix(field, ".") {
+		return h.FindPrefix(field)
+	}
+	return h.Find(field)
+}
+
+// namesOf spells out some fields, less those that t has columns for.
+func (t *Table) namesOf(fields []string, selections []Selection) (names []string) {
+	for _, field := range fields {
+		if !strings.HasSuffix(field, ".") {
+			names = append(names, field)
+			continue
+		}
+		for _, s := range selections {
+			for i, end := s.Header.FindPrefix(field); i < end; i++ {
+				names = append(names, s.Header.name(i))
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		return slices.ContainsFunc(t.columns, func(c tableColumn) bool { return string(c.name) == name })
+	})
+}
+
+func headerOf(columns []tableColumn) *Header {
+	times := columns[TimeColumn]
+	h := &Header{Rows: times.Rows, MinTime: times.Int(0), MaxTime: times.Int(times.Rows - 1), Sorted: true}
+	for i := range columns {
+		e := &columns[i].entry
+		h.places, h.tags = append(h.places, place{entry: uint32(len(h.raw))}), append(h.tags, nameTag(viewString(e.name)))
+		h.raw, h.TextBytes = e.append(h.raw), h.TextBytes+int64(e.textBytes)
+	}
+	return h
+}
+
+// findPieces lists, by kind, the selected values of a field.
+func (g *gatherer) findPieces(selections []Selection, places []uint32, name string) error {
+	for kind := range g.pieces {
+		g.pieces[kind] = g.pieces[kind][:0]
+	}
+	g.indexes = g.indexes[:0]
+	for n, s := range selections {
+		to := places[:len(s.Rows)]
+		places = places[len(s.Rows):]
+		if len(s.Rows) == 0 {
+			continue
+		}
+		for i, end := s.Header.Find(name); i < end; i++ {
+			c, err := s.Columns.Column(i)
+			if err != nil {
+				return err
+			}
+			p := columnPiece{Column: c, info: s.Header.Info(i), from: s.Rows, to: to}
+			if c.Present != nil {
+				p.from, p.to = g.presentOnly(n, c, s.Rows, to)
+			}
+			if len(p.from) > 0 {
+				g.pieces[c.Kind] = append(g.pieces[c.Kind], p)
+			}
+		}
+	}
+	return nil
+}
+
+// presentOnly returns the numbers and places of the values that selection n's rows have in c.
+func (g *gatherer) presentOnly(n int, c *Column, rows, places []uint32) (from, to []uint32) {
+	most := min(c.Count, len(rows)) + 1
+	from, to, count := carve(&g.indexes, most), carve(&g.indexes, most), 0
+	if len(rows) < c.Count {
+		for i, row := range rows {
+			if value, present := c.Present.Index(int(row)); present {
+				from[count], to[count] = uint32(value), places[i]
+				count++
+			}
+		}
+		return from[:count], to[:count]
+	}
+	if g.placeOf[n] == nil {
+		g.placeOf[n] = carve(&g.placeAll, c.Rows)
+		clear(g.placeOf[n])
+		for i, row := range rows {
+			g.placeOf[n][row] = places[i] + 1
+		}
+	}
+	placeOf, value := g.placeOf[n], uint32(0)
+	take := func(row int) {
+		from[count], to[count] = value, placeOf[row]-1
+		count += int(min(placeOf[row], 1))
+		value++
+	}
+	for _, row := range c.Present.List {
+		take(int(row))
+	}
+	for w, word := range c.Present.Bits {
+		for ; word != 0; word &= word - 1 {
+			take(64*w + bits.TrailingZeros64(word))
+		}
+	}
+	return from[:count], to[:count]
+}
+
+// carve takes n elements from the end of a slab. Earlier ones stay where they are.
+func carve(slab *[]uint32, n int) []uint32 {
+	if len(*slab)+n > cap(*slab) {
+		*slab = make([]uint32, 0, 2*cap(*slab)+n)
+	}
+	*slab = (*slab)[:len(*slab)+n]
+	return (*slab)[len(*slab)-n:]
+}
+
+func (g *gatherer) column(name string, kind Kind, pieces []columnPiece, rows int) (tableColumn, error) {
+	c := &Column{Kind: kind, Rows: rows, Step: 1}
+	for i := range pieces {
+		c.Count += len(pieces[i].from)
+	}
+	if c.Count < rows {
+		g.numberValues(c, pieces)
+	}
+	e := entry{name: []byte(name), kind: kind, count: c.Count}
+	switch kind {
+	case String:
+		err := g.copyStrings(c, pieces)
+		e.entries, e.textBytes = c.Dict.Len(), len(c.Dict.data)
+		return tableColumn{e, c}, err
+	case Float:
+		e.scale, e.base, e.span = g.copyFloats(c, pieces)
+	default:
+		g.copyInts(c, pieces)
+		e.base, e.span = c.Base, c.MaxCode
+	}
+	return tableColumn{e, c}, nil
+}
+
+// numberValues sets c.Present, and turns the pieces' places from rows into numbers of values.
+func (g *gatherer) numberValues(c *Column, pieces []columnPiece) {
+	words := (c.Rows + 63) / 64
+	present := &Presence{Bits: make([]uint64, words), ranks: make([]uint32, words+1)}
+	for i := range pieces {
+		for _, row := range pieces[i].to {
+			present.Bits[row/64] |= 1 << (row % 64)
+		}
+	}
+	for w, word := range present.Bits {
+		present.ranks[w+1] = present.ranks[w] + uint32(bits.OnesCount64(word))
+	}
+	for i := range pieces {
+		values := carve(&g.indexes, len(pieces[i].to))
+		for j, row := range pieces[i].to {
+			values[j] = present.ranks[row/64] + uint32(bits.OnesCount64(present.Bits[row/64]&(1<<(row%64)-1)))
+		}
+		pieces[i].to = values
+	}
+	c.Present = present
+}
+
+func (g *gatherer) copyInts(c *Column, pieces []columnPiece) {
+	c.MaxCode = 1
+	if c.Kind == Int {
+		least, greatest := int64(math.MaxInt64), int64(math.MinInt64)
+		for i := range pieces {
+			least, greatest = min(least, pieces[i].info.MinInt), max(greatest, pieces[i].info.MaxInt)
+		}
+		c.Base, c.MaxCode = least, uint64(greatest-least)
+	}
+	c.Codes = newUints(nil, c.Count, c.MaxCode)
+	for i := range pieces {
+		p, offset := &pieces[i], uint64(0)
+		if c.Kind == Int {
+			offset = uint64(p.Base - c.Base)
+		}
+		moveCodes(&c.Codes, p, recoding{offset: offset, factor: 1})
+	}
+}
+
+// copyFloats keeps decimals as codes if they all fit the finest scale among them. Scaling
+// the digits and the divisor alike leaves the quotient, and so its rounding, as it was.
+func (g *gatherer) copyFloats(c *Column, pieces []columnPiece) (scale uint8, base int64, span uint64) {
+	decimal, least, greatest := true, math.Inf(1), math.Inf(-1)
+	for i := range pieces {
+		p := &pieces[i]
+		decimal, c.Divisor = decimal && p.Floats == nil, max(c.Divisor, p.Divisor)
+		least, greatest = min(least, p.info.MinFloat), max(greatest, p.info.MaxFloat)
+	}
+	if !decimal || max(-least, greatest)*c.Divisor > maxExact/2 {
+		c.Floats, c.Divisor = make([]float64, c.Count), 0
+		for i := range pieces {
+			for j, from := range pieces[i].from {
+				c.Floats[pieces[i].to[j]] = pieces[i].Float(int(from))
+			}
+		}
+		return rawScale, floatKey(least), uint64(floatKey(greatest) - floatKey(least))
+	}
+	factorOf := func(p *columnPiece) int64 { return int64(c.Divisor) / int64(p.Divisor) }
+	top := int64(math.MinInt64)
+	c.Base = math.MaxInt64
+	for i := range pieces {
+		p := &pieces[i]
+		c.Base, top = min(c.Base, p.Base*factorOf(p)), max(top, (p.Base+int64(p.MaxCode))*factorOf(p))
+	}
+	c.MaxCode = uint64(top - c.Base)
+	c.Codes = newUints(nil, c.Count, c.MaxCode)
+	for i := range pieces {
+		p := &pieces[i]
+		moveCodes(&c.Codes, p, recoding{offset: uint64(p.Base*factorOf(p) - c.Base), factor: uint64(factorOf(p))})
+	}
+	return uint8(slices.Index(intPowers[:], int64(c.Divisor))), c.Base, c.MaxCode
+}
+
+// copyStrings gives c a dictionary of just the strings that its rows have.
+func (g *gatherer) copyStrings(c *Column, pieces []columnPiece) error {
+	g.strings.Reset()
+	g.codes = g.codes[:0]
+	for i := range pieces {
+		g.internPiece(&pieces[i])
+		if len(g.strings.Data) > MaxTextBytes {
+			return tooLarge("more than %d bytes of text in a column", MaxTextBytes)
+		}
+	}
+	c.MaxCode = uint64(g.strings.Len() - 1)
+	c.Dict = Strings{data: slices.Clone(g.strings.Data), bounds: slices.Concat([]uint32{0}, g.strings.Ends)}
+	if c.Dict.Len() >= minTagged {
+		c.Dict.tags = new(tags)
+	}
+	c.Codes = newUints(nil, c.Count, c.MaxCode)
+	for i := range pieces {
+		moveCodes(&c.Codes, &pieces[i], recoding{table: pieces[i].codes})
+	}
+	return nil
+}
+
+func (g *gatherer) internPiece(p *columnPiece) {
+	p.codes = carve(&g.codes, p.Dict.Len())
+	clear(p.codes)
+	markUsed(p)
+	for entry, used := range p.codes {
+		switch {
+		case used == 0:
+		case p.Dict.Packed():
+			g.text = p.Dict.Append(g.text[:0], entry)
+			p.codes[entry] = g.strings.Intern(g.text)
+		default:
+			p.codes[entry] = g.strings.Intern(p.Dict.stored(entry))
+		}
+	}
+}
+
+// pickCodes sets out[i] to offset + factor * codes[at[i]].
+func pickCodes(out []uint64, codes *Uints, at []uint32, offset, factor uint64) {
+	switch {
+	case codes.U8 != nil:
+		pickCodesOf(out, codes.U8, at, offset, factor)
+	case codes.U16 != nil:
+		pickCodesOf(out, codes.U16, at, offset, factor)
+	case codes.U32 != nil:
+		pickCodesOf(out, codes.U32, at, offset, factor)
+	default:
+		pickCodesOf(out, codes.U64, at, offset, factor)
+	}
+}
+
+func pickCodesOf[T Uint](out []uint64, codes []T, at []uint32, offset, factor uint64) {
+	out = out[:len(at)]
+	for i, j := range at {
+		out[i] = offset + factor*uint64(codes[j])
+	}
+}
+
+// scatter sets integer places[i] to values[i].
+func (u *Uints) scatter(places []uint32, values []uint64) {
+	switch {
+	case u.U8 != nil:
+		scatterInto(u.U8, places, values)
+	case u.U16 != nil:
+		scatterInto(u.U16, places, values)
+	case u.U32 != nil:
+		scatterInto(u.U32, places, values)
+	default:
+		scatterInto(u.U64, places, values)
+	}
+}
+
+func scatterInto[T Uint](out []T, places []uint32, values []uint64) {
+	values = values[:len(places)]
+	for i, place := range places {
+		out[place] = T(values[i])
+	}
+}
+
+// AppendInts appends all values of a Time or Int column.
+func (c *Column) AppendInts(dst []int64) []int64 {
+	switch u := &c.Codes; {
+	case u.U8 != nil:
+		return appendInts(dst, u.U8, c.Base, c.Step)
+	case u.U16 != nil:
+		return appendInts(dst, u.U16, c.Base, c.Step)
+	case u.U32 != nil:
+		return appendInts(dst, u.U32, c.Base, c.Step)
+	default:
+		return appendInts(dst, u.U64, c.Base, c.Step)
+	}
+}
+
+func appendInts[T Uint](dst []int64, codes []T, base, step int64) []int64 {
+	dst = slices.Grow(dst, len(codes))
+	out := dst[len(dst):][:len(codes)]
+	for i, code := range codes {
+		out[i] = base + int64(code)*step
+	}
+	return dst[:len(dst)+len(codes)]
+}

@@ -1,0 +1,243 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/lanternwatch/shardlog/client"
+)
+
+// Alert is `shardlog alert`.
+type Alert struct {
+	Apply   alertApply   `cmd:"" help:"Create or update the rules in YAML files."`
+	List    alertList    `cmd:"" help:"Show each rule's state, and its alerts."`
+	History alertHistory `cmd:"" help:"Show a rule's latest changes."`
+	Test    alertTest    `cmd:"" help:"Show what rules would have done over the last day. It changes nothing."`
+	Delete  alertDelete  `cmd:"" help:"Delete a rule, which resolves its alerts."`
+}
+
+// Help is the longer text of --help.
+func (*Alert) Help() string {
+	return `Each row of a rule's answer is an alert. docs/alerts.md has more. With this in rules.yaml:
+
+    rules:
+      - name: errors
+        sql: |
+          SELECT service, count(*) AS n FROM requests
+          WHERE status >= 500 AND time > now() - interval '5 minutes'
+          GROUP BY service HAVING count(*) > 100
+        every: 30s
+        for: 2m
+        notify: [{type: alertmanager, url: "http://localhost:9093"}]
+
+    shardlog alert test rules.yaml
+    shardlog alert apply rules.yaml
+    shardlog alert list`
+}
+
+// readRules refuses a key that it does not know, so that a misspelt one is not taken to be in force.
+func readRules(paths ...string) ([]client.Rule, error) {
+	var rules []client.Rule
+	for _, path := range paths {
+		text, err := readFileOrStdin(path)
+		if err != nil {
+			return nil, err
+		}
+		decoder := yaml.NewDecoder(strings.NewReader(string(text)))
+		decoder.KnownFields(true)
+		for {
+			var document struct{ Rules []client.Rule }
+			err := decoder.Decode(&document)
+			if errors.Is(err, io.EOF) {
+				break
+			}
+			if err != nil {
+				return nil, fmt.Errorf("%s must hold a list of rules under \"rules\": %w", path, err)
+			}
+			rules = append(rules, document.Rules...)
+		}
+	}
+	named := map[string]bool{}
+	for i, rule := range rules {
+		if rule.Name == "" {
+			return nil, fmt.Errorf("rule %d has no name", i+1)
+		}
+		if named[rule.Name] {
+			return nil, fmt.Errorf("two rules are named %q", rule.Name)
+		}
+		named[rule.Name] = true
+	}
+	if len(rules) == 0 {
+		return nil, errors.New("the files hold no rules")
+	}
+	return rules, nil
+}
+
+func readFileOrStdin(path string) ([]byte, error) {
+	if path == "-" {
+		return io.ReadAll(os.Stdin)
+	}
+	return os.ReadFile(path)
+}
+
+type alertApply struct {
+	Connection
+	Files []string `arg:"" name:"file" help:"YAML files, or - for standard input."`
+	Prune bool     `help:"Also delete the tenant's rules that are not in the files."`
+}
+
+// Run applies every rule that it can, and fails if any was refused. It prunes only if none was.
+func (c *alertApply) Run(ctx context.Context) error {
+	rules, err := readRules(c.Files...)
+	if err != nil {
+		return err
+	}
+	api, err := c.asTenant(time.Minute)
+	if err != nil {
+		return err
+	}
+	// A token that can only manage still applies rules. It just cannot tell which have changed.
+	existing, listErr := api.Rules(ctx)
+	if refusal, ok := errors.AsType[*client.Error](listErr); listErr != nil && (c.Prune || !ok || refusal.Code != "forbidden") {
+		return listErr
+	}
+	unlisted := map[string]client.Rule{}
+	for _, status := range existing {
+		unlisted[status.Name] = status.Rule
+	}
+	var failures []error
+	for _, rule := range rules {
+		saved, err := api.PutRule(ctx, rule)
+		before, existed := unlisted[rule.Name]
+		delete(unlisted, rule.Name)
+		switch {
+		case err != nil:
+			failures = append(failures, fmt.Errorf("%s: %w", rule.Name, err))
+		case listErr != nil:
+			fmt.Println(rule.Name, "applied")
+		case !existed:
+			fmt.Println(rule.Name, "created")
+		case reflect.DeepEqual(before, saved):
+			fmt.Println(rule.Name, "unchanged")
+		default:
+			fmt.Println(rule.Name, "updated")
+		}
+	}
+	if !c.Prune || failures != nil {
+		return errors.Join(failures...)
+	}
+	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
+		if err := api.DeleteRule(ctx, name); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		fmt.Println(name, "deleted")
+	}
+	return nil
+}
+
+type alertList struct {
+	Connection
+	Format string `short:"f" enum:"table,json" default:"table" help:"One of table and json."`
+}
+
+func (c *alertList) Run(ctx context.Context) error {
+	api, err := c.asTenant(interactiveRetry)
+	if err != nil {
+		return err
+	}
+	rules, err := api.Rules(ctx)
+	if err != nil {
+		return err
+	}
+	if c.Format == "json" {
+		return json.NewEncoder(os.Stdout).Encode(rules)
+	}
+	table := [][]string{{"rule", "state", "every", "evaluated", "detail"}}
+	for _, rule := range rules {
+		evaluated := "never"
+		if !rule.EvaluatedAt.IsZero() {
+			evaluated = formatSecond(rule.EvaluatedAt)
+		}
+		table = append(table, []string{rule.Name, rule.State, rule.Every, evaluated, rule.Error})
+		for _, a := range rule.Alerts {
+			table = append(table, []string{"", "  " + a.State, "", "", pairs(a.Labels) + " " + pairs(a.Values) + " since " + formatSecond(a.Since)})
+		}
+		if rule.AlertsOmitted > 0 {
+			table = append(table, []string{"", "  not listed", "", "", fmt.Sprintf("%d alerts, too many for this list", rule.AlertsOmitted)})
+		}
+		for _, b := range rule.Undelivered {
+			table = append(table, []string{"", "  undelivered", "", "", fmt.Sprintf("%d to %s %s", b.Changes, b.Type, b.Error)})
+		}
+	}
+	writeTable(os.Stdout, table, nil)
+	return nil
+}
+
+func formatSecond(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+
+// pairs writes {a="x", n=1}.
+func pairs[V string | json.Number](m map[string]V) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(m)) {
+		text := string(m[name])
+		if _, isLabel := any(m[name]).(string); isLabel {
+			text = strconv.Quote(text)
+		}
+		parts = append(parts, name+"="+text)
+	}
+	return "{" + strings.Join(parts, ", ") + "}"
+}
+
+type alertHistory struct {
+	Connection
+	Rule string `arg:"" help:"The rule's name."`
+}
+
+func (c *alertHistory) Run(ctx context.Context) error {
+	api, err := c.asTenant(interactiveRetry)
+	if err != nil {
+		return err
+	}
+	changes, err := api.RuleHistory(ctx, c.Rule)
+	if err == nil {
+		writeChanges(changes)
+	}
+	return err
+}
+
+func writeChanges(changes []client.Change) {
+	table := [][]string{{"time", "change", "labels", "detail"}}
+	for _, c := range changes {
+		detail := c.Error
+		if len(c.Values) > 0 {
+			detail = pairs(c.Values)
+		}
+		table = append(table, []string{formatSecond(c.Now), c.State, pairs(c.Labels), detail})
+	}
+	writeTable(os.Stdout, table, nil)
+}
+
+type alertDelete struct {
+	Connection
+	Rule string `arg:"" help:"The rule's name."`
+}
+
+func (c *alertDelete) Run(ctx context.Context) error {
+	api, err := c.asTenant(interactiveRetry)
+	if err != nil {
+		return err
+	}
+	return api.DeleteRule(ctx, c.Rule)
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/lanternwatch/shardlog/client"
+)
+
+// Delete is `shardlog delete`.
+type Delete struct {
+	Connection
+	Dataset string        `arg:"" help:"The dataset to delete from."`
+	Where   string        `arg:"" help:"An SQL condition, such as \"user_id = 'u7'\"."`
+	Yes     bool          `short:"y" help:"Do not ask before deleting."`
+	DryRun  bool          `help:"Only print how many events match."`
+	Force   bool          `help:"Accept a field, or a type of a field, that the dataset has never had."`
+	Key     string        `help:"Finish the delete that was begun under this idempotency key."`
+	Timeout time.Duration `default:"5m" help:"How long counting the events may take."`
+}
+
+// Run prints the count to standard output, and everything else to standard error.
+func (c *Delete) Run(ctx context.Context) error {
+	api, err := c.asTenant(interactiveRetry)
+	if err != nil {
+		return err
+	}
+	d := client.Deletion{Where: c.Where, Force: c.Force, Key: cmp.Or(c.Key, client.NewKey())}
+	matches, err := api.CountMatches(ctx, c.Dataset, d, c.Timeout)
+	if err != nil {
+		return errors.New(strings.Replace(err.Error(), `"force": true`, "--force", 1))
+	}
+	fmt.Printf("%s events match in %s\n", humanize.Comma(matches.Matched), c.Dataset)
+	if c.DryRun {
+		return nil
+	}
+	if !c.Yes {
+		if err := confirm(ctx, "Delete them for good, with any that match and arrive meanwhile? [y/N] ", "y", "yes", "Y"); err != nil {
+			return err
+		}
+	}
+	positions, err := api.DeleteEvents(ctx, c.Dataset, d)
+	if refusal, ok := errors.AsType[*client.Error](err); err != nil && (!ok || refusal.Status >= 500) {
+		return fmt.Errorf("%w\nSome shards may have the delete already. To finish it, run this again with --key %s", err, d.Key)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "deleted, in %d shards\n", len(positions))
+	return nil
+}
+
+// confirm returns an error unless the next line of standard input is one of the answers.
+func confirm(ctx context.Context, question string, answers ...string) error {
+	fmt.Fprint(os.Stderr, question)
+	typed := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n') // the end of the input is no answer
+		typed <- strings.TrimSpace(line)
+	}()
+	select {
+	case line := <-typed:
+		for _, answer := range answers {
+			if line == answer {
+				return nil
+			}
+		}
+	case <-ctx.Done():
+	}
+	fmt.Fprintln(os.Stderr)
+	return errors.New("nothing was changed; in a script, give --yes")
+}

@@ -1,0 +1,207 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+)
+
+const (
+	// resumeWithin is how long logs get to elect sequencers once nothing else holds them up.
+	resumeWithin    = time.Minute
+	resumePollEvery = 500 * time.Millisecond
+	maxShardsNamed  = 8
+)
+
+// Recover is `shardlog recover`.
+type Recover struct {
+	Connection
+	Vouch      bool `help:"Give your word that no log node that answers was restored from a backup or a snapshot, or left behind by --accept-loss, and that the silent ones are stopped. Resumes the logs that then lose nothing."`
+	AcceptLoss bool `help:"Also resume the logs that may lose acknowledged writes, from the latest copy that is left. First make sure that the silent nodes are stopped."`
+}
+
+// Run says what the cluster knows, and then does what the flags allow. It fails unless every log serves in the end.
+func (c *Recover) Run(ctx context.Context) error {
+	api, err := c.asAdmin()
+	if err != nil {
+		return err
+	}
+	plan, err := api.Recover(ctx, client.Recovery{})
+	if err != nil {
+		return err
+	}
+	writePlan(os.Stdout, plan)
+
+	allowed := client.Recovery{Vouch: c.Vouch || c.AcceptLoss}
+	if c.AcceptLoss {
+		allowed.AcceptLoss = plan.Loss
+	}
+	if allowed.Vouch && len(plan.Waiting) > 0 {
+		plan, err = resume(ctx, api, allowed)
+		if err != nil {
+			return err
+		}
+	}
+	if plan.ShortOfReplicas > 0 {
+		fmt.Printf("%d logs have fewer replicas than they should. They regain them by themselves on log nodes that start on empty folders.\n", plan.ShortOfReplicas)
+	}
+	if len(plan.Waiting) == 0 {
+		fmt.Println("Every log serves.")
+	}
+	return verdictOn(plan)
+}
+
+// resume carries out the plan, waits for the logs that it frees, and returns the plan that is left.
+func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (client.RecoveryPlan, error) {
+	if _, err := api.Recover(ctx, allowed); err != nil {
+		return client.RecoveryPlan{}, err
+	}
+	if allowed.AcceptLoss != "" {
+		fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
+	}
+	deadline := time.Now().Add(resumeWithin)
+	for beat.Sleep(ctx, resumePollEvery) {
+		// The operator's word is not given again: a node that has started since was not shown.
+		plan, err := api.Recover(ctx, client.Recovery{Reconcile: true})
+		if err == nil && onlyReconciling(plan) {
+			continue // that call has done it, and the next shows the result
+		}
+		// Logs that need vouching for a node that has started since will not resume, and are not waited for.
+		resuming := slices.ContainsFunc(plan.Waiting, func(logs client.WaitingLogs) bool { return logs.Need == client.NeedsTime || logs.Vouched })
+		if err != nil || !resuming || time.Now().After(deadline) {
+			return plan, err
+		}
+	}
+	return client.RecoveryPlan{}, ctx.Err()
+}
+
+func onlyReconciling(plan client.RecoveryPlan) bool {
+	other := func(logs client.WaitingLogs) bool { return logs.Need != client.NeedsReconciling }
+	return len(plan.Waiting) > 0 && !slices.ContainsFunc(plan.Waiting, other)
+}
+
+// verdictOn returns what the operator has left to do, worst first.
+func verdictOn(plan client.RecoveryPlan) error {
+	if len(plan.Running) > 0 {
+		return fmt.Errorf("other log nodes still hear from %s, so the logs may well be serving: "+
+			"let the ingest nodes reach them, or stop them, and run this again", strings.Join(plan.Running, ", "))
+	}
+	var left []error
+	for _, step := range []struct{ need, advice string }{
+		{client.NeedsDisk, "%d logs have no copy on any node that answers: bring back one of their disks"},
+		{client.NeedsLoss, "%d logs were left waiting, since they may lose acknowledged writes: bring back their silent nodes, or restore their disks. " +
+			"Only if those are gone for good, run this again with --accept-loss"},
+		{client.NeedsVouching, "%d logs are waiting: bring back the silent nodes. If those are stopped for good, and no disk that answers " +
+			"was restored from a backup or a snapshot, run this again with --vouch"},
+		{client.NeedsTime, "%d logs have no sequencer yet: if that lasts, 'shardlog status' says why"},
+		{client.NeedsReconciling, "%d shards wait to be reconciled after an accepted loss: once every other log serves, run this again with --accept-loss"},
+	} {
+		if count := countLogs(plan, step.need); count > 0 {
+			left = append(left, fmt.Errorf(step.advice, count))
+		}
+	}
+	return errors.Join(left...)
+}
+
+func countLogs(plan client.RecoveryPlan, need string) (count int) {
+	for _, logs := range plan.Waiting {
+		if logs.Need != need {
+			continue
+		}
+		count += len(logs.Shards)
+		if logs.Control {
+			count++
+		}
+	}
+	return count
+}
+
+func writePlan(w io.Writer, plan client.RecoveryPlan) {
+	rows := [][]string{{"log node", "disk"}}
+	for _, disk := range plan.Disks {
+		rows = append(rows, []string{disk.Node, describeDisk(disk)})
+	}
+	writeTable(w, rows, nil)
+	fmt.Fprintln(w)
+	if plan.Outdated {
+		fmt.Fprint(w, "The disks that answer lack records that other nodes have seen: they are old copies, or the logs went on without them.\n\n")
+	}
+	for _, logs := range plan.Waiting {
+		fmt.Fprintf(w, "%s: %s.\n  %s\n\n", nameLogs(logs), describeReplicas(logs), describeNeed(logs))
+	}
+}
+
+func describeDisk(disk client.LogDisk) string {
+	switch {
+	case disk.Silence != "":
+		return "SILENT: " + disk.Silence
+	case len(disk.Replicas) == 0:
+		return "answers, and is EMPTY"
+	}
+	var counts []string
+	for _, state := range slices.Sorted(maps.Keys(disk.Replicas)) {
+		counts = append(counts, fmt.Sprint(disk.Replicas[state], " ", strings.ReplaceAll(state, "_", " ")))
+	}
+	return "answers, with copies of logs: " + strings.Join(counts, ", ")
+}
+
+func nameLogs(logs client.WaitingLogs) string {
+	var parts []string
+	if logs.Control {
+		parts = append(parts, "The control log (tenants, tokens and members)")
+	}
+	if len(logs.Shards) > 0 {
+		named := logs.Shards[:min(len(logs.Shards), maxShardsNamed)]
+		shards := "Shards " + strings.Trim(fmt.Sprint(named), "[]")
+		if more := len(logs.Shards) - len(named); more > 0 {
+			shards += fmt.Sprintf(" and %d more", more)
+		}
+		parts = append(parts, shards)
+	}
+	return strings.Join(parts, "; ")
+}
+
+func describeReplicas(logs client.WaitingLogs) string {
+	var parts []string
+	add := func(state string, nodes []string) {
+		if len(nodes) > 0 {
+			parts = append(parts, state+" on "+strings.Join(nodes, ", "))
+		}
+	}
+	add("intact", logs.Intact)
+	add("silent", logs.Silent)
+	add("empty", logs.Empty)
+	add("damaged", logs.Damaged)
+	if len(parts) == 0 {
+		return "known to no node that answers"
+	}
+	return strings.Join(parts, "; ")
+}
+
+func describeNeed(logs client.WaitingLogs) string {
+	switch logs.Need {
+	case client.NeedsVouching:
+		return "A majority is intact. Going on loses nothing, unless one of those disks was restored from an older copy."
+	case client.NeedsLoss:
+		since := "at any time"
+		if !logs.CompleteUntil.IsZero() {
+			since = "after " + logs.CompleteUntil.Format(time.RFC3339)
+		}
+		return fmt.Sprintf("ACKNOWLEDGED WRITES COULD BE LOST. The latest copy is on %s, and may lack what was written %s:\n"+
+			"  such events would be gone, and such deletes undone.", logs.Source, since)
+	case client.NeedsReconciling:
+		return "A loss has been accepted. These shards take no batches until the datasets on them are made consistent, which gives up nothing more."
+	case client.NeedsDisk:
+		return "No node that answers has a copy."
+	}
+	return "A majority is current, and should elect a sequencer by itself."
+}

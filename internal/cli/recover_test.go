@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/client"
+)
+
+// A log node starts just after the operator's word was given, so the word does not cover it.
+func TestRecoverWaitsOnlyForLogsThatWereVouchedFor(t *testing.T) {
+	plans := [][]client.WaitingLogs{
+		{{Need: client.NeedsVouching, Shards: []int{0, 1}}},
+		{{Need: client.NeedsVouching, Shards: []int{0}, Vouched: true}, {Need: client.NeedsVouching, Shards: []int{1}}},
+		{{Need: client.NeedsVouching, Shards: []int{1}}},
+	}
+	var calls atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		call := int(calls.Add(1)) - 1
+		if call >= len(plans) {
+			t.Error("the command waits for a log that nobody has vouched for")
+			_ = json.NewEncoder(w).Encode(client.RecoveryPlan{})
+			return
+		}
+		_ = json.NewEncoder(w).Encode(client.RecoveryPlan{Waiting: plans[call]})
+	}))
+	defer server.Close()
+	api, err := client.New(client.Config{URLs: []string{server.URL}, Token: "admin"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := resume(t.Context(), api, client.Recovery{Vouch: true})
+	if err != nil || countLogs(plan, client.NeedsVouching) != 1 {
+		t.Errorf("got %+v, %v", plan, err)
+	}
+}

@@ -1,0 +1,85 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/quota"
+)
+
+// maxAuditEntries bounds what the audit log adds to the state, which every node loads.
+// Replicas must agree on it, so it is part of the stored format.
+const maxAuditEntries = 2000
+
+// AuditEntry is one change that the admin made. The record that makes the change
+// also adds the entry, so neither exists without the other.
+type AuditEntry struct {
+	Position logtypes.Position `json:"position"`
+	Time     logtypes.Time     `json:"time"`
+	Action   string            `json:"action"`
+	// Subject is the tenant or the node that was changed.
+	Subject string `json:"subject"`
+	Detail  string `json:"detail,omitempty"`
+}
+
+// auditNote is an entry as the sender words it. Records carry the words, so that
+// builds which word a change differently still reach the same state.
+type auditNote struct {
+	Action string `json:"action"`
+	Detail string `json:"detail,omitempty"`
+}
+
+// noteOf describes a record, without a token's hash. It is zero for the cluster's own bookkeeping.
+func noteOf(r record) auditNote {
+	switch r.Op {
+	case opPutTenant:
+		var set []string
+		for limit := range quota.All() {
+			amount, named := r.Limits[limit]
+			if named {
+				set = append(set, fmt.Sprint(limit, "=", amount))
+			}
+		}
+		return auditNote{"put_tenant", strings.Join(set, " ")}
+	case opDropTenant:
+		return auditNote{Action: "drop_tenant"}
+	case opAddToken:
+		detail := fmt.Sprintf("id=%s scopes=%v", r.TokenID, r.Scopes)
+		if r.TokenName != "" {
+			detail += fmt.Sprintf(" name=%q", r.TokenName)
+		}
+		if r.TokenLifetime > 0 {
+			detail += fmt.Sprint(" expires_in=", r.TokenLifetime)
+		}
+		return auditNote{"create_token", detail}
+	case opRevokeToken:
+		return auditNote{"revoke_token", "id=" + r.TokenID}
+	case opSetMember:
+		return auditNote{"set_node", fmt.Sprintf("status=%s role=%s host=%.255s", r.Member.Status, r.Member.Role, r.Member.Host)}
+	}
+	return auditNote{}
+}
+
+// audit adds the entry of a record that has taken effect, if it carries one.
+func (s *state) audit(pos logtypes.Position, at logtypes.Time, r record) {
+	if r.Audit == (auditNote{}) {
+		return
+	}
+	s.Audit = append(s.Audit, AuditEntry{
+		Position: pos, Time: at, Action: r.Audit.Action, Subject: cmp.Or(r.Tenant, r.Member.Name), Detail: r.Audit.Detail,
+	})
+	if len(s.Audit) > maxAuditEntries {
+		s.Audit = s.Audit[1:]
+		s.AuditDropped++
+	}
+}
+
+// Audit returns the latest entries, oldest first, and how many earlier ones are no longer kept.
+func (v *View) Audit() (entries []AuditEntry, dropped int64) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return slices.Clone(v.machine.Audit), v.machine.AuditDropped
+}

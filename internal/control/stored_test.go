@@ -1,0 +1,58 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/test/fixture"
+)
+
+// recordsOfVersion1 has every op, spelled as it is stored. Never edit them.
+var recordsOfVersion1 = []string{
+	`{"version":1,"request":"a","after":0,"op":"put_tenant","tenant":"acme","limits":{"events_per_second":7,"concurrent_queries":3,"query_memory_bytes":1000000}}`,
+	`{"version":1,"request":"b","after":0,"op":"put_tenant","tenant":"gone"}`,
+	`{"version":1,"request":"c","after":0,"op":"add_token","tenant":"acme","token_id":"t1","token_hash":"h1","scopes":["ingest","query","manage"]}`,
+	`{"version":1,"request":"d","after":0,"op":"add_token","tenant":"acme","token_id":"t2","token_hash":"h2","scopes":["query"]}`,
+	`{"version":1,"request":"e","after":0,"op":"revoke_token","tenant":"acme","token_id":"t2"}`,
+	`{"version":1,"request":"f","after":0,"op":"drop_tenant","tenant":"gone"}`,
+	`{"version":1,"request":"g","after":0,"op":"add_token","tenant":"gone","token_id":"t3","token_hash":"h3","scopes":["query"]}`,
+	`{"version":1,"request":"h","after":0,"op":"set_member","member":{"name":"query-3","role":"query","host":"c","rpc":"c:1","http":"c:2","postgres":"c:3","status":"active"}}`,
+	`{"version":1,"request":"i","after":0,"op":"set_loads","loads":{"3":9}}`,
+	`{"version":1,"request":"j","after":0,"op":"set_busy","host":"c","percent":80}`,
+	`{"version":1,"request":"k","after":0,"op":"move_shards"}`,
+}
+
+// Replicas compare their verdicts, so those must keep their bytes, like the state that the records build.
+func TestStoredRecordsOfVersion1(t *testing.T) {
+	m := NewMachine()
+	var verdicts []string
+	for i, record := range recordsOfVersion1 {
+		verdict, err := m.Apply(logtypes.Position(i+1), logtypes.Time(1.8e18), []byte(record))
+		if err != nil {
+			t.Fatalf("%s: %v", record, err)
+		}
+		verdicts = append(verdicts, fmt.Sprintf("%d %s", i+1, verdict))
+	}
+	fixture.Lines(t, "v1.verdicts", verdicts)
+
+	restored := NewMachine()
+	err := restored.Restore(fixture.File(t, "v1.snapshot", func() []byte { return m.Snapshot(nil) }))
+	if err != nil || string(restored.Snapshot(nil)) != string(m.Snapshot(nil)) {
+		t.Fatalf("the stored snapshot is not the state that its records build: %v\n%s\n%s", err, restored.Snapshot(nil), m.Snapshot(nil))
+	}
+}
+
+func TestStoredTokenWithANameAndAnExpiry(t *testing.T) {
+	m := NewMachine()
+	for i, record := range []string{
+		recordsOfVersion1[0],
+		`{"version":1,"request":"b","after":0,"op":"add_token","tenant":"acme","token_id":"t1","token_hash":"h1","scopes":["query"],"token_name":"grafana","token_lifetime":3600000000000}`,
+	} {
+		_, err := m.Apply(logtypes.Position(i+1), logtypes.Time(1.8e18), []byte(record))
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	fixture.Lines(t, "named-token.snapshot", []string{string(m.Snapshot(nil))})
+}

@@ -1,0 +1,345 @@
+// Package agg has the state of each aggregate function, for all groups at once: how to add
+// rows to it, merge, subtract and encode it. Packages exact and sketch do the arithmetic.
+//
+// Groups are known here only by their numbers, which an Interner gives out. The states of
+// one partial result share an Env, and know nothing else of it.
+package agg
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
+	"github.com/lanternwatch/shardlog/internal/exact"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// accumulator is one aggregate's state in every group.
+type accumulator interface {
+	Grow(groups int)
+	Reset()
+	Size() int
+	Append(dst []byte, how Encoding) []byte
+	// Merge reads what append wrote. ids gives our number for each group there.
+	Merge(in *Input, ids []uint32)
+	Result(g uint32, w *sql.Warnings) (value.Value, error)
+	// SubtractFrom copies what append wrote, less what this one holds, or reports
+	// that it cannot tell what is left.
+	SubtractFrom(c *Cut) bool
+}
+
+// Aggregator is an accumulator that can be given rows.
+type Aggregator interface {
+	accumulator
+	// Bind starts on a block.
+	Bind()
+	// Add takes at least one row. GroupOf is nil if all are in group 0.
+	Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow)
+}
+
+// collector is an accumulator that can be given values.
+type collector interface {
+	accumulator
+	// addValue takes a value that is not NULL, or reports that its type is wrong.
+	addValue(g uint32, v value.Value) bool
+	// addColumn does the same as addValue for each value, or reports that it has
+	// no quicker way for this kind of column. groups is as GroupsOf returns it.
+	addColumn(s *vector.Scanner, l vector.Located, groups []uint32) bool
+}
+
+func newAggregator(env *Env, agg *sql.Agg) Aggregator {
+	var c collector
+	switch agg.Func {
+	case sql.AggCountRows:
+		return new(RowCounter)
+	case sql.AggCountDistinct:
+		return newDistinct(env, agg)
+	case sql.AggApproxCountDistinct:
+		return newApproxDistinct(env, agg)
+	case sql.AggCount:
+		c = new(counter)
+	case sql.AggSum, sql.AggAvg:
+		c = &summer{agg: agg, mean: agg.Func == sql.AggAvg}
+	case sql.AggMin:
+		c = &extreme{side: -1}
+		time, sign := agg.FirstByTime()
+		if time != nil {
+			return &firstByTime{feeder: newFeeder(c, agg), timeSlot: time.Slots, sign: sign}
+		}
+	case sql.AggMax:
+		c = &extreme{side: 1}
+	case sql.AggPercentileDisc, sql.AggPercentileCont:
+		c = newPercentile(env, agg)
+	case sql.AggApproxPercentile:
+		c = &approxPercentile{env: env, agg: agg}
+	case sql.AggMoments, sql.AggPairMoments:
+		c = newMoments(agg)
+	case sql.AggMode, sql.AggCollect:
+		c = &multiset{env: env, agg: agg}
+	default:
+		panic("engine: unknown aggregate " + agg.Func.String())
+	}
+	return newFeeder(c, agg)
+}
+
+// Extend lengthens s to n with zeros, at least doubling its room when it must move.
+func Extend[T any](s []T, n int) []T {
+	if n <= len(s) {
+		return s
+	}
+	if n > cap(s) {
+		s = grow.By(s, max(n-len(s), len(s)))
+	}
+	clear(s[len(s):n])
+	return s[:n]
+}
+
+// extendEmptied is extend for elements that were left empty but ready for reuse.
+func extendEmptied[T any](s []T, n int) []T {
+	return Extend(s[:cap(s)], n)[:max(n, len(s))]
+}
+
+// Detach returns v with memory of its own.
+func Detach(v value.Value) value.Value {
+	if v.Kind() == value.KindString {
+		return value.String(strings.Clone(v.Str()))
+	}
+	return v
+}
+
+// counter is count(x).
+type counter struct{ Counts []uint64 }
+
+func (c *counter) Grow(n int) { c.Counts = Extend(c.Counts, n) }
+func (c *counter) Reset()     { c.Counts = c.Counts[:0] }
+func (c *counter) Size() int  { return 8 * len(c.Counts) }
+
+func (c *counter) addValue(g uint32, _ value.Value) bool {
+	c.Counts[g]++
+	return true
+}
+
+func (c *counter) addColumn(s *vector.Scanner, l vector.Located, groups []uint32) bool {
+	c.count(s, len(l.Rows), groups)
+	return true
+}
+
+func (c *counter) count(s *vector.Scanner, rows int, groups []uint32) {
+	switch g, sole := s.SoleGroup(groups); {
+	case sole:
+		c.Counts[g] += uint64(rows)
+	case len(c.Counts) <= 64 && rows >= 256:
+		vector.CountFew(c.Counts, groups)
+	default:
+		counts := c.Counts
+		for _, g := range groups {
+			counts[g]++
+		}
+	}
+}
+
+func (c *counter) Append(dst []byte, how Encoding) []byte {
+	for g := range how.Groups(len(c.Counts)) {
+		dst = wire.AppendUvarint(dst, c.Counts[g])
+	}
+	return dst
+}
+
+func (c *counter) Merge(in *Input, ids []uint32) {
+	var counts [64]uint64
+	for ids := range slices.Chunk(ids, len(counts)) {
+		in.Uvarints(counts[:len(ids)])
+		for i, g := range ids {
+			c.Counts[g] += counts[i]
+		}
+	}
+}
+
+func (c *counter) Result(g uint32, _ *sql.Warnings) (value.Value, error) {
+	return value.Int(int64(c.Counts[g])), nil
+}
+
+// RowCounter is count(*).
+type RowCounter struct{ counter }
+
+func (c *RowCounter) Bind() {}
+
+func (c *RowCounter) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
+	c.count(s, len(rows), s.GroupsOf(groupOf, rows))
+}
+
+// summer is sum and avg.
+type summer struct {
+	agg    *sql.Agg
+	sums   exact.Sums
+	groups int
+	mean   bool
+}
+
+func (a *summer) Grow(n int) { a.groups = n; a.sums.Grow(n) }
+func (a *summer) Reset()     { a.sums.Reset() }
+func (a *summer) Size() int  { return a.sums.Size() }
+
+func (a *summer) addValue(g uint32, v value.Value) bool {
+	switch v.Kind() {
+	case value.KindInt:
+		a.sums.AddInt(g, v.Int())
+	case value.KindFloat:
+		a.sums.AddFloat(g, v.Float())
+	default:
+		return false
+	}
+	return true
+}
+
+func (a *summer) addColumn(s *vector.Scanner, l vector.Located, groups []uint32) bool {
+	g, sole := s.SoleGroup(groups)
+	switch c := l.Column; {
+	case c.Kind == block.Int && sole:
+		a.sums.AddIntsTo(g, s.IntsOf(l))
+	case c.Kind == block.Int:
+		a.sums.AddInts(groups, s.IntsOf(l))
+	case c.Floats != nil:
+		a.sums.AddFloats(groups, s.FloatsOf(l))
+	case c.Kind == block.Float && sole:
+		a.sums.AddDecimalsTo(g, s.IntsOf(l), c.Divisor)
+	case c.Kind == block.Float:
+		a.sums.AddDecimals(groups, s.IntsOf(l), c.Divisor)
+	default:
+		return false
+	}
+	return true
+}
+
+func (a *summer) Append(dst []byte, how Encoding) []byte {
+	for g := range how.Groups(a.groups) {
+		dst = a.sums.Append(dst, g)
+	}
+	return dst
+}
+
+func (a *summer) Merge(in *Input, ids []uint32) { a.sums.MergeAll(ids, &in.Reader) }
+
+func (a *summer) Result(g uint32, w *sql.Warnings) (value.Value, error) {
+	switch {
+	case a.sums.Count(g) == 0:
+		return value.Null, nil
+	case a.mean:
+		mean := value.Float(a.sums.Mean(g))
+		if a.sums.Whole(g) {
+			*w |= a.agg.MeanWarning(mean)
+		}
+		return mean, nil
+	case a.sums.Whole(g):
+		small, large := a.sums.Int(g)
+		if large != nil {
+			return value.Big(large), nil
+		}
+		return value.Int(small), nil
+	}
+	sum := a.sums.Float(g)
+	if math.IsInf(sum, 0) {
+		return value.Null, apierr.New(apierr.NumericOverflow, "a sum is too large for a float64")
+	}
+	return value.Float(sum), nil
+}
+
+// extreme is min and max.
+type extreme struct {
+	side      int // 1 for max, -1 for min
+	best      []value.Value
+	textBytes int
+	// threshold is a float such that no number or time can be better than best unless
+	// its own nearest float, times side, is above it.
+	threshold []float64
+}
+
+func (a *extreme) Grow(n int) {
+	a.best = Extend(a.best, n)
+	for len(a.threshold) < n {
+		a.threshold = append(a.threshold, math.Inf(-1))
+	}
+}
+
+func (a *extreme) Reset() {
+	clear(a.best)
+	a.best, a.threshold, a.textBytes = a.best[:0], a.threshold[:0], 0
+}
+
+func (a *extreme) Size() int { return len(a.best)*(value.Null.Size()+8) + a.textBytes }
+
+func (a *extreme) addValue(g uint32, v value.Value) bool {
+	best := &a.best[g]
+	if !best.IsNull() && value.Order(v, *best) != a.side {
+		return true
+	}
+	a.textBytes += v.Size() - best.Size()
+	*best = Detach(v)
+	if v.IsNumber() || v.Kind() == value.KindTime {
+		a.threshold[g] = v.Float() * float64(a.side)
+		if math.Abs(a.threshold[g]) >= 1<<53 { // Different integers can have this float.
+			a.threshold[g] = math.Nextafter(a.threshold[g], math.Inf(-1))
+		}
+	}
+	return true
+}
+
+func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32) bool {
+	if l.Column.Kind == block.String || l.Column.Kind == block.Bool {
+		return false
+	}
+	if g, sole := s.SoleGroup(groups); sole && l.Column.Floats == nil {
+		return a.addValue(g, vector.ValueOfCode(l.Column, vector.BestCode(l, a.side)))
+	}
+	side := float64(a.side)
+	for i, x := range s.FloatsOf(l) {
+		if g := vector.GroupAt(groups, i); x*side > a.threshold[g] {
+			a.addValue(g, vector.ValueAt(l.Column, l.First+int(l.At[i])))
+		}
+	}
+	return true
+}
+
+func (a *extreme) Append(dst []byte, how Encoding) []byte {
+	for g := range how.Groups(len(a.best)) {
+		dst = value.AppendBinary(dst, a.best[g])
+	}
+	return dst
+}
+
+func (a *extreme) Merge(in *Input, ids []uint32) {
+	for _, g := range ids {
+		if v := in.value(); !v.IsNull() {
+			a.addValue(g, v)
+		}
+	}
+}
+
+func (a *extreme) Result(g uint32, _ *sql.Warnings) (value.Value, error) { return a.best[g], nil }
+
+// ScoreOf returns the scores of a count's or a sum's groups, for a top N. A group with a
+// lower score comes later, if the higher is above zero. It returns nil for other aggregates.
+func ScoreOf(a accumulator, nullsFirst bool) func(group uint32) float64 {
+	switch a := a.(type) {
+	case *feeder:
+		return ScoreOf(a.collector, nullsFirst)
+	case *RowCounter:
+		return ScoreOf(&a.counter, nullsFirst)
+	case *counter:
+		return func(g uint32) float64 { return float64(a.Counts[g]) }
+	case *summer:
+		return func(g uint32) float64 {
+			if nullsFirst && a.sums.Count(g) == 0 {
+				return math.Inf(1)
+			}
+			return a.sums.Float(g)
+		}
+	}
+	return nil
+}

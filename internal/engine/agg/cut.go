@@ -1,0 +1,216 @@
+package agg
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/engine/dict"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
+	"github.com/lanternwatch/shardlog/internal/exact"
+	"github.com/lanternwatch/shardlog/internal/sketch"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// Cut is the copying of an encoded partial without some of its rows. The states
+// of the partial that has those rows do the work.
+type Cut struct {
+	Input
+	Out     []byte
+	Deletes []*sql.Condition
+	Within  sql.Range
+
+	Groups int
+	Losses []Loss // by group
+}
+
+// Loss is a group of the encoding that loses rows.
+type Loss struct {
+	Group int
+	Gone  uint32 // the group of those rows
+	All   bool   // It has no others.
+}
+
+// Peek returns what is left to read, without reading it.
+func (c *Cut) Peek() []byte {
+	ahead := c.Reader
+	return ahead.Rest()
+}
+
+// Copy passes on what read reads.
+func (c *Cut) Copy(read func()) {
+	from := c.Peek()
+	read()
+	c.Out = append(c.Out, from[:len(from)-c.Len()]...)
+}
+
+// States copies one state for each group that is left. skip reads a state, and
+// less reads one and appends it without the rows of a group that is gone.
+func (c *Cut) States(skip func(*wire.Reader), less func(gone uint32) bool) bool {
+	next := 0
+	keepTo := func(end int) {
+		c.Copy(func() {
+			for ; next < end; next++ {
+				skip(&c.Reader)
+			}
+		})
+	}
+	for _, l := range c.Losses {
+		keepTo(l.Group)
+		next++
+		if l.All {
+			skip(&c.Reader)
+		} else if !less(l.Gone) {
+			return false
+		}
+	}
+	keepTo(c.Groups)
+	return true
+}
+
+// Match reads n keys, and calls found for those that are in own too.
+func (t *Interner) Match(c *Cut, n int, found func(place int, ref uint32)) {
+	t.Own.Reserve(1)
+	t.Own.Index()
+	var batch [vector.BatchKeys][]byte
+	var refs [vector.BatchKeys]uint32
+	for done := 0; done < n && c.Err() == nil; done += len(batch) {
+		keys := batch[:min(len(batch), n-done)]
+		dict.ReadKeys(&c.Reader, keys)
+		for i, key := range keys {
+			if ref, isStub := dict.StubRef(key); !isStub {
+				t.Own.Find(keys[i:i+1], refs[i:])
+			} else {
+				refs[i] = dict.NotFound
+				if int(ref-dict.SharedRef) < len(t.Stubs) {
+					refs[i] = t.Stubs[ref-dict.SharedRef] - 1
+				}
+			}
+			if refs[i] != dict.NotFound {
+				found(done+i, refs[i])
+			}
+		}
+	}
+}
+
+func (a *counter) SubtractFrom(c *Cut) bool {
+	return c.States(func(r *wire.Reader) { r.Uvarint() }, func(g uint32) bool {
+		c.Out = wire.AppendUvarint(c.Out, c.Uvarint()-a.Counts[g])
+		return true
+	})
+}
+
+func (a *summer) SubtractFrom(c *Cut) bool {
+	return c.States(exact.SkipSum, func(g uint32) (sure bool) {
+		c.Out, sure = a.sums.AppendWithout(c.Out, &c.Reader, g)
+		return sure || a.mean
+	})
+}
+
+func (a *extreme) SubtractFrom(c *Cut) bool {
+	return c.States(func(*wire.Reader) { c.value() }, func(g uint32) bool {
+		best := c.value()
+		c.Out = value.AppendBinary(c.Out, best)
+		return a.best[g].IsNull() || value.Order(best, a.best[g]) == a.side
+	})
+}
+
+func (a *percentile) SubtractFrom(c *Cut) bool {
+	ok := c.States(exact.SkipBag, func(g uint32) (ok bool) {
+		c.Out, ok = a.numbers.AppendWithout(c.Out, &c.Reader, g)
+		return ok
+	})
+	if !ok {
+		return false
+	}
+	// Values that are not numbers are rare, and are listed by group number.
+	others := c.Uvarint()
+	c.Out = append(c.Out, 0)
+	return others == 0
+}
+
+func (a *approxPercentile) SubtractFrom(c *Cut) bool {
+	return c.States(sketch.SkipHistogram, func(g uint32) bool {
+		c.Out = a.histograms.AppendWithout(c.Out, &c.Reader, g)
+		return true
+	})
+}
+
+func (d *approxDistinct) SubtractFrom(c *Cut) bool {
+	return c.States(sketch.SkipDistinct, func(g uint32) (ok bool) {
+		c.Out, ok = d.sketches[g].AppendWithout(c.Out, &c.Reader)
+		return ok
+	})
+}
+
+func (d *distinct) SubtractFrom(c *Cut) bool {
+	t, head := &d.values, len(c.Out)
+	n := c.Count(1)
+	values, places := c.Reader, slices.Repeat([]uint32{dict.NotFound}, t.Own.Len())
+	t.Match(c, n, func(place int, ref uint32) { places[ref] = uint32(place) })
+	skip := func(r *wire.Reader) {
+		exact.SkipSet(r)
+		if t.Dictionary != nil {
+			exact.SkipSet(r)
+		}
+	}
+	erased := d.erasedBy(c)
+	ok := c.States(skip, func(g uint32) bool {
+		d.ids = d.own.AppendIDs(d.ids[:0], g)
+		for i, ref := range d.ids {
+			d.ids[i] = places[ref]
+			if d.ids[i] == dict.NotFound || !erased(ref) {
+				return false
+			}
+		}
+		slices.Sort(d.ids)
+		c.Out = exact.AppendSetWithout(c.Out, &c.Reader, d.ids)
+		if t.Dictionary == nil {
+			return true
+		}
+		d.ids = d.shared.AppendIDs(d.ids[:0], g)
+		slices.Sort(d.ids)
+		c.Out = exact.AppendSetWithout(c.Out, &c.Reader, d.ids)
+		return !slices.ContainsFunc(d.ids, func(id uint32) bool { return !erased(id | dict.SharedRef) })
+	})
+	if ok {
+		c.Out = slices.Insert(c.Out, head, d.valuesInUse(values, n, c.Out[head:])...)
+	}
+	return ok
+}
+
+// erasedBy returns a test of whether the deletes leave no row with a ref's value.
+func (d *distinct) erasedBy(c *Cut) func(ref uint32) bool {
+	arg := d.values.exprs[0]
+	return func(ref uint32) bool {
+		v, _, _ := dict.ReadValue(d.values.Key(ref))
+		return arg.Op == sql.OpSlot && slices.ContainsFunc(c.Deletes, func(by *sql.Condition) bool {
+			return len(by.Fields) == 1 && by.Fields[0] == arg.Name && by.Range.Covers(c.Within.Min, c.Within.Max) &&
+				by.Filter != nil && by.Filter.Eval([]value.Value{v}, new(sql.Warnings)) == value.Bool(true)
+		})
+	}
+}
+
+// valuesInUse encodes n values again, with a NULL for each that none of the sets
+// has, since what was deleted must not stay in memory.
+func (d *distinct) valuesInUse(values wire.Reader, n int, sets []byte) []byte {
+	used := make([]bool, n)
+	for r := wire.NewReader(sets); n > 0 && r.Len() > 0; {
+		d.ids = exact.ReadSet(d.ids[:0], r, n)
+		for _, place := range d.ids {
+			used[place] = true
+		}
+		if d.values.Dictionary != nil {
+			exact.SkipSet(r)
+		}
+	}
+	dst := wire.AppendUvarint(nil, n)
+	for _, keep := range used {
+		if key := values.Bytes(); keep {
+			dst = wire.AppendBytes(dst, key)
+		} else {
+			dst = append(dst, dict.NullKey...)
+		}
+	}
+	return dst
+}

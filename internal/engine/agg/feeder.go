@@ -1,0 +1,126 @@
+package agg
+
+import (
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const (
+	// maxRememberedBytes bounds the values that a feeder's memo stands for.
+	maxRememberedBytes = 1 << 18
+	// A value larger than maxRememberedValue is not kept. Its class is
+	// notRemembered, and each of its rows is evaluated again.
+	maxRememberedValue = 256
+	notRemembered      = vector.Awaited - 2
+)
+
+// feeder gives a collector the values of an aggregate's argument.
+type feeder struct {
+	collector
+	agg       *sql.Agg
+	isFormula bool
+
+	memo vector.Memo
+	// values is what the argument came to, by the memo's classes. floats is the
+	// same as a formula would have it, which is good unless notFloats is set.
+	values     []value.Value
+	valueBytes int
+	floats     []float64
+	notFloats  bool
+}
+
+func newFeeder(c collector, agg *sql.Agg) *feeder {
+	f := &feeder{collector: c, agg: agg, isFormula: vector.IsFormula(agg.Arg)}
+	if agg.Arg.Op != sql.OpSlot {
+		f.memo = vector.NewMemo(agg.Arg)
+	}
+	return f
+}
+
+func (f *feeder) Bind() {
+	f.memo.Forget()
+	f.dropValues()
+}
+
+func (f *feeder) dropValues() {
+	clear(f.values)
+	f.values, f.valueBytes, f.floats, f.notFloats = f.values[:0], 0, f.floats[:0], false
+}
+
+func (f *feeder) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
+	arg := f.agg.Arg
+	if !s.Load(arg.Slots) {
+		return
+	}
+	if arg.Op == sql.OpSlot {
+		for _, c := range s.Fields[arg.Slot].Parts() {
+			f.giveColumn(s, s.Locate(c, rows), groupOf)
+		}
+		return
+	}
+	if f.isFormula {
+		if l, ok := s.Formula(arg, rows); ok {
+			f.giveColumn(s, l, groupOf)
+			return
+		}
+	}
+	f.giveEvaluated(s, rows, groupOf)
+}
+
+func (f *feeder) give(s *vector.Scanner, g uint32, v value.Value) {
+	if !v.IsNull() && !f.addValue(g, v) {
+		s.Warnings |= f.agg.Warn
+	}
+}
+
+func (f *feeder) giveColumn(s *vector.Scanner, l vector.Located, groupOf *vector.PerRow) {
+	groups := s.GroupsOf(groupOf, l.Rows)
+	if len(l.Rows) == 0 || f.addColumn(s, l, groups) {
+		return
+	}
+	for i, at := range l.At {
+		f.give(s, vector.GroupAt(groups, i), vector.ValueAt(l.Column, l.First+int(at)))
+	}
+}
+
+func (f *feeder) giveEvaluated(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
+	if f.valueBytes > maxRememberedBytes {
+		f.memo.Table = nil // Few rows are alike, so remembering does not pay.
+		f.dropValues()
+	}
+	remembers := !f.memo.Ready || f.memo.Table != nil
+	if remembers && !f.memo.Classify(s, rows, &s.ClassOf, func(fresh vector.Selection) { f.remember(s, fresh) }) {
+		return
+	}
+	if remembers && !f.notFloats {
+		floats := s.ScratchFloats(0, len(rows))
+		for i, r := range rows {
+			floats[i] = f.floats[s.ClassOf[r%vector.ChunkRows]]
+		}
+		f.giveColumn(s, s.AsColumn(rows, floats), groupOf)
+		return
+	}
+	groups := s.GroupsOf(groupOf, rows)
+	for i, r := range rows {
+		if class := s.ClassOf[r]; remembers && class != notRemembered {
+			f.give(s, vector.GroupAt(groups, i), f.values[class])
+		} else {
+			f.give(s, vector.GroupAt(groups, i), s.Eval(f.agg.Arg, r))
+		}
+	}
+}
+
+func (f *feeder) remember(s *vector.Scanner, rows vector.Selection) {
+	for _, r := range rows {
+		v := s.Eval(f.agg.Arg, r)
+		x, ok := vector.AsFloat(v)
+		f.notFloats = f.notFloats || !ok
+		s.ClassOf[r] = notRemembered
+		if v.Size() <= maxRememberedValue {
+			s.ClassOf[r] = uint32(len(f.values))
+			f.values, f.floats = append(f.values, v), append(f.floats, x)
+			f.valueBytes += v.Size()
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package agg
+
+import (
+	"math/big"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
+	"github.com/lanternwatch/shardlog/internal/exact"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// moments is the count and the exact sums from which the result part works out
+// stddev, corr and their like. Nothing is rounded until then, so the results have
+// the same bits however the rows were grouped.
+type moments struct {
+	counter
+	// sums has, for each group, those of x and x², and for pairs then y, y² and xy.
+	sums      []exact.ProductSum
+	perGroup  int
+	heapBytes int
+}
+
+func newMoments(agg *sql.Agg) *moments {
+	if agg.Func == sql.AggPairMoments {
+		return &moments{perGroup: 5}
+	}
+	return &moments{perGroup: 2}
+}
+
+func (m *moments) of(g uint32) []exact.ProductSum { return m.sums[int(g)*m.perGroup:][:m.perGroup] }
+
+func (m *moments) Grow(n int) {
+	m.counter.Grow(n)
+	m.sums = Extend(m.sums, n*m.perGroup)
+}
+
+func (m *moments) Reset() {
+	m.counter.Reset()
+	clear(m.sums)
+	m.sums, m.heapBytes = m.sums[:0], 0
+}
+
+func (m *moments) Size() int {
+	return m.counter.Size() + len(m.sums)*exact.ProductSumSize + m.heapBytes
+}
+
+var one = exact.IntFactor(1)
+
+func factorOf(v value.Value) exact.Factor {
+	if v.Kind() == value.KindInt {
+		return exact.IntFactor(v.Int())
+	}
+	return exact.FloatFactor(v.Float())
+}
+
+func (m *moments) addNumber(g uint32, x exact.Factor) {
+	sums := m.of(g)
+	m.Counts[g]++
+	m.heapBytes += sums[0].Add(x, one) + sums[1].Add(x, x)
+}
+
+func (m *moments) addValue(g uint32, v value.Value) bool {
+	if m.perGroup == 2 {
+		if v.IsNumber() {
+			m.addNumber(g, factorOf(v))
+		}
+		return v.IsNumber()
+	}
+	first, second := sql.UnpackPair(v)
+	x, y, sums := factorOf(first), factorOf(second), m.of(g)
+	m.addNumber(g, x)
+	m.heapBytes += sums[2].Add(y, one) + sums[3].Add(y, y) + sums[4].Add(x, y)
+	return true
+}
+
+func (m *moments) addColumn(s *vector.Scanner, l vector.Located, groups []uint32) bool {
+	switch l.Column.Kind {
+	case block.Int:
+		for i, n := range s.IntsOf(l) {
+			m.addNumber(vector.GroupAt(groups, i), exact.IntFactor(n))
+		}
+	case block.Float:
+		for i, x := range s.FloatsOf(l) {
+			m.addNumber(vector.GroupAt(groups, i), exact.FloatFactor(x))
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+func (m *moments) Append(dst []byte, how Encoding) []byte {
+	dst = m.counter.Append(dst, how)
+	for g := range how.Groups(len(m.Counts)) {
+		for i := range m.perGroup {
+			dst = m.of(g)[i].Append(dst)
+		}
+	}
+	return dst
+}
+
+func (m *moments) Merge(in *Input, ids []uint32) {
+	m.counter.Merge(in, ids)
+	for _, g := range ids {
+		for i := range m.perGroup {
+			m.heapBytes += m.of(g)[i].Merge(&in.Reader)
+		}
+	}
+}
+
+func (m *moments) Result(g uint32, _ *sql.Warnings) (value.Value, error) {
+	sums := make([]*big.Rat, m.perGroup)
+	for i := range sums {
+		sums[i] = m.of(g)[i].Rat()
+	}
+	return sql.PackMoments(m.Counts[g], sums), nil
+}
+
+func (m *moments) SubtractFrom(*Cut) bool { return false }

@@ -1,0 +1,69 @@
+package agg
+
+import (
+	"sync/atomic"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
+)
+
+// A column keeps a note for each of its strings, such as its number in a dictionary or its hash. So
+// that is worked out once for all queries and views, and a row costs one lookup. Zero means unknown.
+
+// readOrWriteNotes sets noteOf for the rows, and returns those for which it is still zero: the ones
+// that have no string in c, or a long one. work, unless it is nil, gives the missing notes of a batch of encoded strings.
+func readOrWriteNotes(s *vector.Scanner, c *block.Column, notes []atomic.Uint32, rows vector.Selection, noteOf *vector.PerRow,
+	work func(keys [][]byte, notes []uint32),
+) vector.Selection {
+	if c.Present != nil {
+		clear(noteOf[rows[0] : rows[len(rows)-1]+1])
+	}
+	unknown := readNotes(s, notes, s.Locate(c, rows), rows, noteOf)
+	if len(unknown) == 0 || work == nil {
+		return unknown
+	}
+	l := s.Locate(c, unknown)
+	if len(l.Rows) == 0 {
+		return unknown
+	}
+	writeNotes(s, notes, l, work)
+	return readNotes(s, notes, l, unknown, noteOf)
+}
+
+// readNotes sets noteOf for the located rows, and returns those of all the rows for which it is still zero.
+func readNotes(s *vector.Scanner, notes []atomic.Uint32, l vector.Located, rows vector.Selection, noteOf *vector.PerRow) vector.Selection {
+	least := uint32(vector.OneIf(len(l.Rows) == len(rows)))
+	for i, code := range s.CodesOf(l)[:len(l.Rows)] {
+		note := notes[code].Load()
+		noteOf[l.Rows[i]%vector.ChunkRows] = note
+		least = min(least, note)
+	}
+	if least != 0 {
+		return nil
+	}
+	unknown, n := s.Buffer(), 0
+	for _, r := range rows {
+		unknown[n%vector.ChunkRows] = r
+		n += vector.OneIf(noteOf[r%vector.ChunkRows] == 0)
+	}
+	return unknown[:n]
+}
+
+// writeNotes fills in the notes of the located rows' strings. The notes themselves tell which have been seen, so this needs no memo.
+func writeNotes(s *vector.Scanner, notes []atomic.Uint32, l vector.Located, work func(keys [][]byte, notes []uint32)) {
+	var batch [vector.BatchKeys]uint32
+	for codes := s.CodesOf(l); len(codes) > 0; {
+		n := 0
+		for ; len(codes) > 0 && n < len(batch); codes = codes[1:] {
+			batch[n] = uint32(codes[0])
+			n += vector.OneIf(notes[codes[0]].Load() == 0)
+		}
+		entries, keys := s.EncodeEntries(&l.Column.Dict, batch[:n])
+		work(keys, s.Keys.IDs[:])
+		for i, entry := range entries {
+			if note := s.Keys.IDs[i]; note != 0 {
+				notes[entry].Store(note)
+			}
+		}
+	}
+}

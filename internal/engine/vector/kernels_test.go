@@ -1,0 +1,53 @@
+package vector
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+)
+
+func TestCodeKernelsAtEveryWidthAndLength(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 5))
+	s := new(Scanner)
+	for range 4000 {
+		n, first := 1+rng.IntN(oneOf(rng, 200, ChunkRows)), rng.IntN(70)
+		top := oneOf[uint64](rng, math.MaxUint8, math.MaxUint16, math.MaxUint32, math.MaxUint64)
+		draw := func() uint64 { return oneOf(rng, 0, top, top/2, top/2+1, rng.Uint64()&top) }
+		c := &block.Column{Kind: block.Int, MaxCode: top}
+		for range first + n {
+			switch codes := &c.Codes; top {
+			case math.MaxUint8:
+				codes.U8 = append(codes.U8, uint8(draw()))
+			case math.MaxUint16:
+				codes.U16 = append(codes.U16, uint16(draw()))
+			case math.MaxUint32:
+				codes.U32 = append(codes.U32, uint32(draw()))
+			default:
+				codes.U64 = append(codes.U64, draw())
+			}
+		}
+		rows, r := AllRows[:n], CodeRange{draw(), draw(), rng.IntN(2) == 0}
+		if rng.IntN(3) == 0 {
+			rows = slices.DeleteFunc(slices.Clone(rows), func(uint16) bool { return rng.IntN(9) == 0 })
+		}
+		want := slices.DeleteFunc(slices.Clone(rows), func(row uint16) bool {
+			code := c.Codes.At(first + int(row))
+			return (r.lo <= code && code <= r.hi) == r.outside
+		})
+		c.Base = int64(rng.Uint64())
+		for i, got := range s.IntsOf(Located{c, rows, rows, first}) {
+			if want := c.Base + int64(c.Codes.At(first+int(rows[i]))); got != want {
+				t.Fatalf("value %d of %d with codes up to %d is %d, want %d", i, n, top, got, want)
+			}
+		}
+		s.Taken = 0
+		if got := s.KeepCodes(Located{c, rows, rows, first}, r); !slices.Equal(got, want) {
+			t.Fatalf("%d codes up to %d in %+v: got %v, want %v", n, top, r, got, want)
+		}
+	}
+}
+
+func oneOf[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }

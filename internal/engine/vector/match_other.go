@@ -1,0 +1,14 @@
+//go:build !amd64
+
+package vector
+
+// Other CPUs use the plain loops, and never call these.
+var hasVectors = false
+
+func match8(*uint64, *uint8, int, uint32, uint32)   { panic("vector: no vectors") }
+func match16(*uint64, *uint16, int, uint32, uint32) { panic("vector: no vectors") }
+func match32(*uint64, *uint32, int, uint32, uint32) { panic("vector: no vectors") }
+
+func widen8(*int64, *uint8, int, int64)   { panic("vector: no vectors") }
+func widen16(*int64, *uint16, int, int64) { panic("vector: no vectors") }
+func widen32(*int64, *uint32, int, int64) { panic("vector: no vectors") }

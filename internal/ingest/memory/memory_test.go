@@ -1,0 +1,42 @@
+package memory
+
+import "testing"
+
+func TestHugeRequestLeavesRoomForSmallOnes(t *testing.T) {
+	m := NewBudget(Limits{Total: 1000})
+	huge, second, small := m.Reserve(1), m.Reserve(2), m.Reserve(3)
+	if huge.Grow(5000) != nil || second.Grow(5000) == nil || small.Grow(200) != nil || second.Grow(200) == nil {
+		t.Fatalf("reservations are %d, %d and %d", huge.bytes, second.bytes, small.bytes)
+	}
+}
+
+func TestOneTenantCannotTakeAllMemory(t *testing.T) {
+	m := NewBudget(Limits{Total: 1000})
+	for i := 0; m.Reserve(1).Grow(100) == nil; i++ {
+		if i == 10 {
+			t.Fatal("there is no limit")
+		}
+	}
+	if err := m.Reserve(2).Grow(100); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTwoBudgetsDoNotEachAdmitAHugeRequest(t *testing.T) {
+	const huge = 64 << 20
+	limits := Limits{Total: huge / 4, Ceiling: NewCeiling(huge)}
+	first, second := NewBudget(limits).Reserve(1), NewBudget(limits)
+	if err := first.Grow(huge); err != nil {
+		t.Fatal(err)
+	}
+	if err := second.Reserve(2).Grow(huge); err != ErrExhausted {
+		t.Errorf("a second huge request: %v", err)
+	}
+	if err := second.Reserve(2).Grow(1 << 20); err != nil {
+		t.Errorf("a small request: %v", err)
+	}
+	first.Release()
+	if err := second.Reserve(2).Grow(huge); err != nil {
+		t.Errorf("a huge request after the first: %v", err)
+	}
+}

@@ -1,0 +1,77 @@
+package ingest
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// No batch is held back during the first probeTime of each probeCycle. Cycles
+	// follow the wall clock, so that all nodes probe together.
+	probeCycle = 10 * time.Second
+	probeTime  = 500 * time.Millisecond
+	// While holding does no harm, only one cycle in probeEvery has a probe: it is
+	// the one in the middle of each minute, away from the alerts.
+	probeEvery = 6
+	// minProbed is how many batches a probe must see for waiting to be worth it.
+	minProbed = 3
+	// probeSlack keeps chance from passing for a slowdown.
+	probeSlack = 4
+)
+
+// lingerProbe decides whether a dataset's batches may be held back to share blocks.
+//
+// Producers that send on a timer lose nothing by that, and the cluster saves a
+// blob and a record for each batch that joins. But senders that wait for each
+// receipt would be slowed by the whole wait. They can be told apart only by
+// trying: if batches come clearly slower than in the probe once they are held back,
+// holding stops for the rest of the cycle.
+type lingerProbe struct {
+	cycle         time.Time
+	probed, after int
+	// probing is set if this cycle began with a probe, and otherwise probed is an earlier one's.
+	probing bool
+	slowed  bool
+	// overlapped is when a batch last came before another had been answered. One
+	// sender that waits for its receipts never does that.
+	overlapped time.Time
+}
+
+// arrive counts a batch, and reports whether it may be held back.
+func (p *lingerProbe) arrive(now time.Time, overlaps bool) bool {
+	if overlaps {
+		p.overlapped = now
+	}
+	if cycle := now.Truncate(probeCycle); !cycle.Equal(p.cycle) {
+		p.begin(cycle)
+	}
+	held := now.Sub(p.cycle)
+	if p.probing {
+		held -= probeTime
+	}
+	if held < 0 {
+		p.probed++
+		return false
+	}
+	p.after++
+	if p.probed < minProbed {
+		return false
+	}
+	// A probe that saw more batches is less a matter of chance.
+	expected := float64(p.probed) * float64(held) / float64(probeTime)
+	if expected*max(0.5, 0.9-2/math.Sqrt(float64(p.probed))) > float64(p.after+probeSlack) {
+		p.slowed = true
+	}
+	return !p.slowed && now.Sub(p.overlapped) < probeCycle
+}
+
+func (p *lingerProbe) begin(cycle time.Time) {
+	next := lingerProbe{cycle: cycle, overlapped: p.overlapped, probing: true}
+	wentWell := cycle.Sub(p.cycle) == probeCycle && !p.slowed && p.probed >= minProbed
+	// An old probe says nothing about senders that have since grown in number.
+	steady := p.after <= 2*p.probed*int(probeCycle/probeTime)
+	if wentWell && steady && cycle.Unix()/int64(probeCycle/time.Second)%probeEvery != probeEvery/2 {
+		next.probed, next.probing = p.probed, false
+	}
+	*p = next
+}

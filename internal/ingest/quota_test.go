@@ -1,0 +1,284 @@
+package ingest
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// limited is two nodes whose tenants all have the same limits.
+type limited struct {
+	*cluster
+	limits quota.Limits
+	nodes  [2]*Node
+	sent   atomic.Int64
+}
+
+func newLimited(t *testing.T, limits quota.Limits) *limited {
+	l := &limited{cluster: newCluster(t), limits: limits}
+	for i := range l.nodes {
+		l.nodes[i] = l.node(Config{Limits: func(shard.TenantID) quota.Limits { return l.limits }})
+	}
+	return l
+}
+
+// next takes the nodes in turn.
+func (l *limited) next() *Node { return l.nodes[l.sent.Add(1)%2] }
+
+func (l *limited) send(name, key, body string) (Receipt, error) {
+	r := request(key, body)
+	r.Dataset = name
+	return l.next().Ingest(l.Context(), acme, r)
+}
+
+func (l *limited) resize(name string, partitions shard.Width) error {
+	_, err := l.next().Configure(l.Context(), acme, name, writer.Change{Partitions: &partitions})
+	return err
+}
+
+func (l *limited) wantSaved(name, key, body string) Receipt {
+	l.Helper()
+	receipt, err := l.send(name, key, body)
+	l.must(err)
+	return receipt
+}
+
+func (l *limited) wantRefused(limit quota.Limit, name, key, body string) {
+	l.Helper()
+	_, before := l.saved()
+	_, err := l.send(name, key, body)
+	if !apierr.Is(err, apierr.QuotaExceeded) || !strings.Contains(err.Error(), "limit "+limit.String()) {
+		l.Fatalf("a batch past %s: %v", limit, err)
+	}
+	if _, after := l.saved(); after != before {
+		l.Fatal("a refused batch was saved")
+	}
+}
+
+// eventWith returns an event with the fields numbered from first up to end.
+func eventWith(first, end int) string {
+	var members []string
+	for i := first; i < end; i++ {
+		members = append(members, fmt.Sprintf(`"f%05d":1`, i))
+	}
+	return "{" + strings.Join(members, ",") + "}"
+}
+
+func TestDatasetsAreCountedOverAllNodes(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.Datasets: 20, quota.DatasetNames: 21})
+		for i := range 20 {
+			l.wantSaved(fmt.Sprint("d", i), "k", "{}")
+		}
+		l.wantRefused(quota.Datasets, "d20", "k", "{}")
+		if err := l.resize("d20", 1); !apierr.Is(err, apierr.QuotaExceeded) {
+			t.Fatalf("creating one too many: %v", err)
+		}
+		l.wantSaved("d3", "", `{"new":1}`)
+
+		l.must(l.next().Drop(t.Context(), acme, "d0"))
+		l.wantSaved("d20", "k", "{}")
+		for range l.nodes {
+			l.wantRefused(quota.Datasets, "d0", "other", "{}") // also at the node that knows its route
+		}
+		if !l.wantSaved("d0", "k", "{}").Duplicate {
+			t.Error("a repeat of a dropped batch was saved anew")
+		}
+		l.must(l.next().Drop(t.Context(), acme, "d1"))
+		l.wantRefused(quota.DatasetNames, "d21", "", "{}")
+		l.wantSaved("d0", "other", "{}")
+	})
+}
+
+func TestRacingCreationsOvershootByOneNodesWorthAtMost(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.Datasets: 10})
+		var senders sync.WaitGroup
+		for i := range 200 {
+			senders.Go(func() { _, _ = l.send(fmt.Sprint("d", i), "", "{}") })
+		}
+		senders.Wait()
+		if _, blocks := l.saved(); blocks == 0 || blocks > 20 {
+			t.Errorf("%d datasets were created", blocks)
+		}
+	})
+}
+
+func TestFieldNamesAreCountedOverAllShards(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.FieldNames: 1000})
+		l.must(l.resize("d", testShards))
+		for i := range 20 {
+			l.wantSaved("d", fmt.Sprint(i), eventWith(50*i, 50*i+50))
+		}
+		for i := range 20 {
+			l.wantRefused(quota.FieldNames, "d", fmt.Sprint("more", i), eventWith(999, 1001))
+			l.wantSaved("d", fmt.Sprint("known", i), eventWith(0, 1000))
+		}
+		l.wantSaved("other", "", eventWith(1000, 2000))
+		l.must(l.next().Drop(t.Context(), acme, "d"))
+		l.wantSaved("d", "", eventWith(2000, 3000))
+	})
+}
+
+func TestFieldBytesAreCountedOverAllDatasets(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.FieldBytes: 1000 * shard.Field{Name: "f00000"}.Bytes()})
+		for i := range 10 {
+			l.wantSaved(fmt.Sprint("d", i), "", eventWith(0, 100))
+		}
+		l.wantRefused(quota.FieldBytes, "d10", "", eventWith(0, 1))
+		l.wantRefused(quota.FieldBytes, "d0", "", eventWith(0, 101))
+		l.wantSaved("d0", "", eventWith(0, 100))
+	})
+}
+
+func TestARepeatIsNeverOverQuota(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.ValueBytes: 1000})
+		withValue := func(n int) string { return `{"s":"` + strings.Repeat("x", n) + `"}` }
+		first := l.wantSaved("d", "k", withValue(1000))
+		l.wantRefused(quota.ValueBytes, "d", "other", withValue(1001))
+		l.wantRefused(quota.ValueBytes, "d", "", `{"a":[`+strings.Repeat("1,", 500)+`1]}`)
+
+		l.limits[quota.ValueBytes] = 10
+		l.must(l.resize("d", testShards))
+		first.Duplicate = true
+		if again := l.wantSaved("d", "k", withValue(1000)); again != first {
+			t.Errorf("the repeat got %+v, and the first try %+v", again, first)
+		}
+		if _, err := l.send("d", "k", withValue(999)); !apierr.Is(err, apierr.KeyReused) {
+			t.Errorf("other content under the key: %v", err)
+		}
+		l.wantSaved("d", "other", withValue(10)) // the refusal used up no key
+	})
+}
+
+func TestChangesOfPartitionsAreLimited(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.Partitions: 2 * testShards, quota.DatasetChangesPerMinute: 5})
+		l.nodes[1] = l.nodes[0]
+		l.must(l.resize("a", 8192))
+		l.must(l.resize("b", testShards))
+		if err := l.resize("c", 1); !apierr.Is(err, apierr.QuotaExceeded) {
+			t.Fatalf("one partition too many: %v", err)
+		}
+		changes := 0
+		for changes < 100 && l.resize("a", 1<<(changes%2)) == nil {
+			changes++
+		}
+		if err := l.resize("a", 16); changes < 5 || changes > 6 || !apierr.Is(err, apierr.OverLimit) {
+			t.Fatalf("after %d changes: %v", changes, err)
+		}
+		l.must(l.resize("b", testShards)) // no change
+		l.must(l.next().Drop(t.Context(), acme, "b"))
+	})
+}
+
+func TestChangingBackAndForthWritesEachKeyOnce(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const keys = 400
+		l := newLimited(t, quota.Limits{})
+		var first [keys]Receipt
+		for i := range keys {
+			first[i] = l.wantSaved("d", fmt.Sprint(i), "{}")
+			first[i].Duplicate = true
+		}
+		for change := range 11 {
+			l.must(l.resize("d", []shard.Width{testShards, 1}[change%2]))
+		}
+		for i := range keys {
+			if again := l.wantSaved("d", fmt.Sprint(i), "{}"); again != first[i] {
+				t.Fatalf("key %d has the receipt %+v, and had %+v", i, again, first[i])
+			}
+		}
+		handed := 0
+		for s := range logtypes.Shard(testShards) {
+			page, err := l.log.Read(t.Context(), s, 0, 1<<30)
+			l.must(err)
+			for _, e := range page.Entries {
+				record, _ := shard.Decode(e.Record)
+				if open, ok := record.(*shard.Open); ok {
+					handed += len(open.Receipts)
+				}
+			}
+		}
+		if handed > keys {
+			t.Errorf("%d receipts were written for %d keys", handed, keys)
+		}
+	})
+}
+
+func TestStoredBytesAreLimitedUntilDataIsDropped(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{})
+		first := l.wantSaved("a", "first", `{"n":1}`)
+		stored := func() int64 {
+			usage, err := l.nodes[0].datasets.Usage(l.Context(), acme.ID)
+			l.must(err)
+			return usage.Bytes
+		}
+		l.limits[quota.StoredBytes] = 5*stored() + stored()/2
+		for range 4 {
+			l.wantSaved("b", "", `{"n":1}`)
+		}
+		for _, name := range []string{"a", "b"} {
+			l.wantRefused(quota.StoredBytes, name, "new", `{"n":1}`)
+		}
+		if again := l.wantSaved("a", "first", `{"n":1}`); !again.Duplicate || again.Position != first.Position {
+			t.Errorf("a repeat got %+v, after %+v", again, first)
+		}
+		l.must(l.next().Drop(l.Context(), acme, "b"))
+		l.wantSaved("a", "new", `{"n":1}`)
+	})
+}
+
+func TestKeysAreLimitedUntilTheyAreForgotten(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.RememberedKeys: 5})
+		for i := range 5 {
+			l.wantSaved("a", fmt.Sprint("key", i), `{"n":1}`)
+		}
+		for range l.nodes {
+			l.wantRefused(quota.RememberedKeys, "a", "new", `{"n":1}`)
+		}
+		if !l.wantSaved("a", "key0", `{"n":1}`).Duplicate {
+			t.Error("a repeat was taken for new")
+		}
+		l.wantSaved("a", "", `{"n":1}`)
+		time.Sleep(l.nodes[0].cfg.KeyWindow + time.Minute)
+		l.wantSaved("a", "new", `{"n":1}`)
+	})
+}
+
+func TestANodeLearnsWhatOthersHaveStored(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.RememberedKeys: 100})
+		send := func(n *Node, key string) error {
+			_, err := n.Ingest(l.Context(), acme, request(key, `{"n":1}`))
+			return err
+		}
+		saved := 0
+		for ; saved < 200 && send(l.nodes[0], fmt.Sprint("busy", saved)) == nil; saved++ {
+		}
+		if saved != 100 {
+			t.Fatalf("one node saved %d batches", saved)
+		}
+		// The other has no survey yet, and does not wait for one.
+		l.must(send(l.nodes[1], "quiet"))
+		l.nodes[1].datasets.RenewSurveys(l.Context())
+		if err := send(l.nodes[1], "later"); !apierr.Is(err, apierr.QuotaExceeded) {
+			t.Errorf("after its survey the other node says %v", err)
+		}
+	})
+}

@@ -1,0 +1,119 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/certs"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+)
+
+const joinRetry = 2 * time.Second
+
+// joiner makes a host's nodes members of a running cluster. Every step is safe to
+// repeat, so a host that is restarted halfway carries on, and one that has joined does nothing.
+type joiner struct {
+	path  string
+	file  *cluster.File
+	own   []cluster.Node
+	nodes *api.Nodes
+	log   *slog.Logger
+}
+
+// run tries until the nodes are members, the cluster refuses them, or ctx ends.
+func (j *joiner) run(ctx context.Context) error {
+	for {
+		err := j.try(ctx)
+		refusal, refused := errors.AsType[*client.Error](err)
+		if err == nil || refused && refusal.Status/100 == 4 {
+			return err
+		}
+		j.log.Warn("this host has not joined yet", "because", err)
+		if !beat.Sleep(ctx, joinRetry) {
+			return nil
+		}
+	}
+}
+
+func (j *joiner) try(ctx context.Context) error {
+	admin, err := j.admin()
+	if err != nil {
+		return err
+	}
+	status, err := admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if status.ControlProblem != "" {
+		return errors.New(status.ControlProblem)
+	}
+	members := MembersOf(status)
+	outsiders := slices.DeleteFunc(slices.Clone(j.own), func(n cluster.Node) bool {
+		return slices.ContainsFunc(members, func(m cluster.Member) bool { return m.Name == n.Name })
+	})
+	if len(outsiders) == 0 {
+		return nil
+	}
+
+	// After a power cut, a log node with an old disk learns from its cluster file whom to
+	// ask (docs/log.md). So a log node must be in every file before it holds any replica.
+	// Other roles are found through the control log, and need not wait for a node that is down.
+	listed, failures := j.nodes.ListOnAll(ctx, members, j.file.AdminToken, outsiders)
+	// Of two hosts that join at once, the one that a member listed second has just learnt of
+	// the first, which may not have learnt of it. So it lists itself there too.
+	var joiningLogs []cluster.Member
+	for _, n := range listed {
+		if n.Role == cluster.Log && !n.Retired && !slices.Contains(members, n.Member) {
+			joiningLogs = append(joiningLogs, n.Member)
+		}
+	}
+	_, more := j.nodes.ListOnAll(ctx, joiningLogs, j.file.AdminToken, outsiders)
+	failures = append(failures, more...)
+	addsLog := slices.ContainsFunc(outsiders, func(n cluster.Node) bool { return n.Role == cluster.Log })
+	if addsLog && len(failures) > 0 {
+		return fmt.Errorf("a log node must be in every host's cluster file first; bring back or remove the nodes that did not list it: %w", errors.Join(failures...))
+	}
+	_, err = cluster.ListIn(j.path, listed)
+	if err != nil {
+		return err
+	}
+	for _, n := range outsiders {
+		// A node that is not running must not be given replicas or shards.
+		err = j.nodes.Probe(ctx, n.Member)
+		if err != nil && !errors.Is(err, api.ErrNotReady) {
+			return fmt.Errorf("%s: %w", n.Name, err)
+		}
+		err = admin.AddNode(ctx, client.Member{Name: n.Name, Role: string(n.Role), Host: n.Host, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
+		if err != nil {
+			return fmt.Errorf("%s: %w", n.Name, err)
+		}
+		j.log.Info("joined the cluster", "node", n.Name)
+	}
+	return nil
+}
+
+func (j *joiner) admin() (*client.Client, error) {
+	cfg := client.Config{Token: j.file.AdminToken, RetryFor: joinRetry}
+	dir := j.file.CertsDir(j.path)
+	if dir != "" {
+		cfg.CAFile = certs.CAPath(dir)
+	}
+	cfg.URLs, cfg.QueryURLs = j.file.URLsOf(cluster.Ingest), j.file.URLsOf(cluster.Query)
+	return client.New(cfg)
+}
+
+// MembersOf lists the nodes of a status.
+func MembersOf(status client.ClusterStatus) []cluster.Member {
+	var members []cluster.Member
+	for _, n := range status.Nodes {
+		members = append(members, cluster.Member{Name: n.Name, Role: cluster.Role(n.Role), Host: n.Host, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
+	}
+	return members
+}

@@ -1,0 +1,163 @@
+package launch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/backup"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/node"
+)
+
+// unfinishedName is in a folder while a restore fills it. Up refuses to found an empty cluster beside it.
+const unfinishedName = "RESTORE-UNFINISHED"
+
+// RestoreConfig describes the cluster that a backup is restored to.
+type RestoreConfig struct {
+	From     *backup.Destination
+	Manifest *backup.Manifest
+	Dir      string
+	// Replicas, Counts and BlobStore replace the backup's where they are set. Asking for
+	// blob nodes replaces a BlobStore.
+	Replicas   int
+	Counts     map[cluster.Role]int
+	BlobStore  string
+	MuteAlerts bool
+	// Copied is told of each block's bytes.
+	Copied func(bytes int64)
+}
+
+func (cfg RestoreConfig) shape() cluster.Shape {
+	m := cfg.Manifest
+	shape := cluster.Shape{
+		Shards: m.Shards, Replicas: cmp.Or(cfg.Replicas, m.Replicas), KeyWindow: time.Duration(m.KeyWindow),
+		BlobStore: cfg.BlobStore, Counts: map[cluster.Role]int{},
+	}
+	if cfg.Counts[cluster.Blob] == 0 {
+		shape.BlobStore = cmp.Or(cfg.BlobStore, m.BlobStore)
+	}
+	if m.TLS {
+		shape.Network.TLSDir = cluster.DefaultTLSDir
+	}
+	for _, role := range cluster.Roles {
+		least := 1
+		if role.Stores() {
+			least = shape.Replicas
+		}
+		shape.Counts[role] = cmp.Or(cfg.Counts[role], max(m.Nodes[role], least))
+	}
+	return shape
+}
+
+// Restore founds a cluster for Up in an empty folder, with a backup's contents. After a
+// failure the folder is as it was.
+func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (err error) {
+	dir, err := filepath.Abs(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	_, statErr := os.Stat(dir)
+	lock, err := lockDir(ctx, dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if entries, err := os.ReadDir(dir); err != nil || len(entries) > 0 {
+		return cmp.Or(err, fmt.Errorf("%s is not empty, and a restore never replaces anything", dir))
+	}
+
+	// The new cluster has an id and a secret of its own, so that its nodes and the old one's refuse each other.
+	file := cluster.New(cfg.shape(), dir)
+	file.AdminToken, file.MuteAlerts = cfg.Manifest.AdminToken, cfg.MuteAlerts
+	topology, unfinished := filepath.Join(dir, TopologyName), filepath.Join(dir, unfinishedName)
+	defer func() {
+		if err == nil {
+			return
+		}
+		os.Remove(topology)
+		for _, n := range file.Nodes {
+			err = errors.Join(err, os.RemoveAll(n.Dir))
+		}
+		os.Remove(unfinished)
+		if statErr != nil {
+			os.Remove(dir)
+		}
+	}()
+	claims := portClaims{}
+	defer claims.release()
+	if err := claims.assign(file); err != nil {
+		return err
+	}
+	if err := file.Validate(); err != nil {
+		return err
+	}
+	if err := cluster.WriteJSON(unfinished, "A restore into this folder did not finish. Empty the folder, and restore again."); err != nil {
+		return err
+	}
+	if err := node.FormatFrom(ctx, file, file.Nodes, cfg.From, cfg.Manifest, cfg.Copied, log); err != nil {
+		return err
+	}
+	if err := file.Save(topology); err != nil {
+		return err
+	}
+	return os.Remove(unfinished)
+}
+
+// PlanRestore makes a new cluster's file one for the backup: RestoreHost then takes the place of Init.
+// The file names the backup, since hosts that restored different ones would have logs that disagree.
+func PlanRestore(file *cluster.File, m *backup.Manifest) {
+	file.Shards, file.KeyWindow, file.AdminToken = m.Shards, m.KeyWindow, m.AdminToken
+	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run}
+}
+
+// RestoreHost fills the empty folders of a host's founders from the backup that the cluster file
+// names. After a failure they are empty again. progress is given the backup's size, and returns
+// what is told of each block's bytes.
+func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Destination, progress func(total int64) func(int64), log *slog.Logger) (*backup.Manifest, error) {
+	file, nodes, err := nodesOn(clusterPath, host)
+	if err != nil {
+		return nil, err
+	}
+	if file.Restores == nil {
+		return nil, fmt.Errorf("%s was not planned for a restore: make a new one with 'shardlog plan --from'", clusterPath)
+	}
+	manifest, err := from.Manifest(ctx, file.Restores.Number)
+	if err != nil {
+		return nil, err
+	}
+	if manifest.Run != file.Restores.Run {
+		return nil, fmt.Errorf("backup %d there is not the one that %s was planned for", manifest.Number, clusterPath)
+	}
+	err = checkNotFounded(ctx, clusterPath, file, nodes)
+	if err != nil {
+		return nil, err
+	}
+	nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return !n.Role.Stores() || n.Joins })
+	for _, n := range nodes {
+		entries, _ := os.ReadDir(n.Dir) // it need not exist yet
+		if len(entries) > 0 {
+			return nil, fmt.Errorf("%s is not empty, and a restore never replaces anything", n.Dir)
+		}
+	}
+	if len(nodes) == 0 {
+		return manifest, nil
+	}
+	err = node.FormatFrom(ctx, file, nodes, from, manifest, progress(manifest.Bytes), log)
+	if err == nil {
+		return manifest, nil
+	}
+	for _, n := range nodes {
+		entries, _ := os.ReadDir(n.Dir)
+		for _, entry := range entries { // The folder itself may be a mount point.
+			err = errors.Join(err, os.RemoveAll(filepath.Join(n.Dir, entry.Name())))
+		}
+	}
+	return nil, err
+}

@@ -1,0 +1,238 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+)
+
+// A replica B that restarts has to learn all that it may have acknowledged, and
+// every epoch in which it may have voted. With voters A, B and C, that takes both
+// others, because B may have formed a majority with either one.
+//
+// So while C is gone, B pledges to A that it will be part of no majority without
+// A, and tells A its epoch and its last entry at that moment. Whatever B has done
+// is then covered: before the pledge by what it told A, and since by A's own log
+// and epoch. If B restarts, A's report and the pledge are as good as reports from
+// A and C. B's disk is trusted no more than before: it must still reach that catch-up target.
+//
+// The invariant is that B is bound for as long as A holds the pledge:
+//
+//   - B is bound before it answers, and A holds a pledge only in answer to its latest request,
+//     which is never older than the last run of B that A has heard from.
+//   - A sends a release only while it neither holds nor asks for a pledge. The release names
+//     a token that B has replaced if it has been asked again since, so a late one does nothing.
+//   - A new run of B is bound by A's report, without which it can't come to count.
+//   - B is otherwise freed only by a committed change of voters, which took A's part.
+//     News that A has restarted is not enough: it may be a late frame from an earlier run.
+//
+// Timers decide only when a pledge is asked for. docs/log.md has the whole argument.
+
+// A pledge is what binds a replica to form majorities only with the holder.
+type pledge struct {
+	holder, absent *peer
+	// token is drawn anew each time that the replica is bound, and a release must name it.
+	token   uint64
+	members logtypes.Position // of the voters that it is for
+	// number counts this run's pledges, so that an operator voids only those that were surveyed.
+	number uint64
+}
+
+// A heldPledge is one that a replica has asked for. It is never written to disk.
+type heldPledge struct {
+	giver, absent *peer
+	serial        uint64
+	members       logtypes.Position
+	// given is set once the giver is bound. Its epoch and last entry are as of then.
+	given bool
+	token uint64
+	epoch epoch
+	last  entryID
+}
+
+// gone reports whether p is unlikely to be back soon. One that refuses connections
+// will have to restart, and then needs both its peers anyway, so a pledge costs
+// nothing. One that is only silent may return to find the holder gone in its turn.
+func (n *Node) gone(p *peer) bool {
+	return !p.alive && (p.refuses || n.now-p.changedAt >= n.cfg.Tuning.GoneAfter)
+}
+
+// takesForGone also goes by the holder's verdict. A new run would otherwise wait
+// GoneAfter again before it asked, and the holder could not restart meanwhile.
+func (r *replica) takesForGone(p *peer) bool {
+	return r.node.gone(p) || r.pledge != nil && r.pledge.absent == p && !p.alive
+}
+
+// mayUsePledges reports whether the replica is one of three settled voters, and has forgotten nothing.
+func (r *replica) mayUsePledges() bool {
+	return r.recoveryState == recovered && len(r.members.voters) == 3 && r.latest.pos == r.members.pos && r.members.voters.has(r.node.self)
+}
+
+// reviewPledges asks for the pledge that is wanted now, and ends those that are not.
+// It repeats whatever may have been lost, so it is safe to call at any time.
+func (r *replica) reviewPledges() {
+	n := r.node
+	if h := r.held; h != nil && (!r.mayUsePledges() || h.members != r.members.pos || h.absent.alive) {
+		r.held = nil
+		r.send(h.giver, message{kind: msgRelease, serial: h.token})
+	}
+	if r.held == nil && r.mayUsePledges() {
+		voters := r.members.voters
+		absent := slices.IndexFunc(voters, r.takesForGone)
+		giver := slices.IndexFunc(voters, func(p *peer) bool { return p != n.self && p.alive })
+		if absent >= 0 && giver >= 0 {
+			n.rounds++
+			r.held = &heldPledge{giver: voters[giver], absent: voters[absent], serial: n.rounds, members: r.members.pos}
+		}
+	}
+	r.requestPledge()
+
+	r.endPledgeIfMoved(r.members)
+	if r.pledge != nil && r.pledge.absent.alive && r.pledge.holder.alive {
+		r.send(r.pledge.holder, message{kind: msgStillBound, serial: r.pledge.token})
+	}
+}
+
+func (r *replica) requestPledge() {
+	if h := r.held; h != nil && !h.given && h.giver.alive {
+		r.sendSynced(h.giver, message{kind: msgRequestPledge, serial: h.serial, pos: h.members})
+	}
+}
+
+func (r *replica) onRequestPledge(from *peer, m *message) {
+	self, voters := r.node.self, r.members.voters
+	if !r.mayUsePledges() || m.pos != r.members.pos || !voters.has(from) {
+		return
+	}
+	absent := voters[slices.IndexFunc(voters, func(p *peer) bool { return p != self && p != from })]
+	r.endPledgeIfMoved(r.members)
+	if absent.alive || r.pledge != nil && r.pledge.holder != from {
+		return
+	}
+	r.bind(from, absent, m.pos)
+	if r.seq != nil { // or a crash could leave a catch-up target that no log reaches
+		r.seq.writeTail()
+	}
+	last := r.last()
+	r.node.buf = wire.AppendUint64(r.node.buf[:0], r.pledge.token)
+	r.sendSynced(from, message{kind: msgPledge, serial: m.serial, lastEpoch: last.epoch, pos: last.pos, body: r.node.buf})
+	r.requestPledge() // the holder may not have missed the absent one yet when it was first asked
+}
+
+func (r *replica) bind(holder, absent *peer, members logtypes.Position) {
+	n := r.node
+	n.pledges++
+	r.pledge = &pledge{holder: holder, absent: absent, members: members, token: n.cfg.Rand.Uint64(), number: n.pledges}
+	// Entries that came from another sequencer before this run was bound must not be acknowledged now.
+	if r.leader != nil && r.leader != holder {
+		r.forgetLeader(r.leader)
+	}
+}
+
+func (r *replica) onPledge(from *peer, m *message) {
+	h := r.held
+	if h == nil || h.giver != from || h.serial != m.serial {
+		return
+	}
+	h.token = wire.NewReader(m.body).Uint64()
+	if !h.given {
+		h.given, h.epoch, h.last = true, m.epoch, m.last()
+	}
+}
+
+// renewPledgeRequest is called on news that p has restarted. Its new run is not bound, so
+// an answer from the old one must not be held. That may yet arrive under a higher incarnation.
+func (r *replica) renewPledgeRequest(p *peer) {
+	if h := r.held; h != nil && !h.given && h.giver == p {
+		r.node.rounds++
+		h.serial = r.node.rounds
+	}
+}
+
+// onStillBound handles the news that the giver hears from the absent voter. It could
+// then restart without a pledge, and with one it could not outlive this replica.
+func (r *replica) onStillBound(from *peer, m *message) {
+	if r.held != nil && r.held.giver == from {
+		r.held = nil
+	}
+	r.send(from, message{kind: msgRelease, serial: m.serial})
+}
+
+func (r *replica) onRelease(from *peer, m *message) {
+	if r.pledge != nil && r.pledge.holder == from && r.pledge.token == m.serial {
+		r.endPledge()
+	}
+}
+
+func (r *replica) endPledgeIfMoved(committed membership) {
+	if r.pledge != nil && committed.pos > r.pledge.members {
+		r.endPledge()
+	}
+}
+
+func (r *replica) endPledge() {
+	r.pledge, r.tries = nil, 0
+	r.wake(retryAfter)
+}
+
+// breaksPledge reports whether acting on a message could make a majority without the holder.
+// That leaves the replica following and voting for nobody else. As a sequencer it may count a
+// fourth voter, since three of four, without the absent one, still include the holder.
+func (r *replica) breaksPledge(from *peer, m *message) bool {
+	if r.pledge == nil || from == r.pledge.holder {
+		return false
+	}
+	switch m.kind {
+	case msgVote, msgAck, msgConfirmed:
+		return from == r.pledge.absent
+	case msgPreVote, msgRequestVote, msgAppend, msgConfirm, msgSnapshotEntries, msgSnapshotState, msgTimeoutNow:
+		return true
+	}
+	return false
+}
+
+// appendHeldPledge ends a report to p with the pledge that p has given, if that is still good.
+func (r *replica) appendHeldPledge(dst []byte, p *peer) []byte {
+	h := r.held
+	if h == nil || !h.given || h.giver != p || r.members.pos != h.members {
+		return dst
+	}
+	dst = wire.AppendUvarint(wire.AppendUint64(dst, uint64(h.absent.id)), h.epoch)
+	return wire.AppendUvarint(wire.AppendUvarint(dst, h.last.epoch), h.last.pos)
+}
+
+func (n *Node) readHeldPledge(in *wire.Reader) *heldPledge {
+	if in.Len() == 0 {
+		return nil
+	}
+	absent := n.parseVoters(in.Raw(8))
+	if len(absent) == 0 {
+		return nil
+	}
+	return &heldPledge{
+		absent: absent[0], epoch: epoch(in.Uvarint()),
+		last: entryID{epoch(in.Uvarint()), logtypes.Position(in.Uvarint())},
+	}
+}
+
+// lacksPledged reports whether a pledge has shown that this disk is an old copy.
+// It is then no more evidence than a damaged one, whatever an operator says.
+func (r *replica) lacksPledged() bool {
+	return r.recoveryState != recovered && r.last().before(r.pledgedLast)
+}
+
+// withPledge returns the round with a pledge in place of the absent voter's report, or nil if it has none to use.
+func (o *round) withPledge(requiredVoters voters) *round {
+	for _, rep := range o.reports {
+		h := rep.pledge
+		if h == nil || rep.flags&flagRecovered == 0 || h.absent.alive || o.from(h.absent) != nil {
+			continue
+		}
+		if rep.latest.pos == rep.members.pos && slices.Equal(rep.members.voters, requiredVoters) {
+			standIn := report{from: h.absent, flags: flagRecovered, epoch: h.epoch, last: h.last}
+			return &round{reports: append(slices.Clone(o.reports), standIn)}
+		}
+	}
+	return nil
+}

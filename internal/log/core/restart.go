@@ -1,0 +1,345 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+)
+
+// This file is the recovery that every replica goes through at every start.
+//
+// Raft's safety rests on two things that a replica remembers: the epochs in which it has
+// voted, and the entries that it has acknowledged. A disk cannot tell that it is an old copy,
+// so at any start a replica may have forgotten both. Each vote and acknowledgement that mattered
+// was part of a majority, so the replica asks enough peers to meet every such majority. It
+// takes their highest epoch as one in which it has voted, and their latest log as one that it
+// has acknowledged.
+
+// recoveryState is how far a replica has come with that.
+type recoveryState uint8
+
+const (
+	// recovering replicas store entries, but neither vote, confirm nor count.
+	recovering recoveryState = iota
+	// catchingUp replicas know their catch-up target: an entry at or after all that they can have
+	// acknowledged. They vote only for logs that reach it, and do not count toward a commit.
+	catchingUp
+	// recovered replicas have reached their catch-up target.
+	recovered
+)
+
+// A round gathers reports on one log, from peers that know of this incarnation.
+type round struct {
+	serial  uint64
+	reports []report
+}
+
+type report struct {
+	from            *peer
+	flags           flags
+	epoch           epoch
+	last            entryID
+	members, latest membership
+	// pledge is the one that the sender holds from this replica, if any.
+	pledge *heldPledge
+}
+
+func (o *round) from(p *peer) *report {
+	for i := range o.reports {
+		if o.reports[i].from == p {
+			return &o.reports[i]
+		}
+	}
+	return nil
+}
+
+func (o *round) put(rep report) {
+	if old := o.from(rep.from); old != nil {
+		*old = rep
+	} else {
+		o.reports = append(o.reports, rep)
+	}
+}
+
+// requiredVoters returns the voters that the round must hear from. They are the newest
+// committed ones, unless the latest log holds a further change. That change may have been
+// committed without any of the reporters knowing. If it was not, using it is still safe:
+// it adds or removes one voter, so its majorities overlap those of the voters before it.
+func (o *round) requiredVoters() voters {
+	var members membership
+	for _, rep := range o.reports {
+		if rep.members.newerThan(members) {
+			members = rep.members
+		}
+	}
+	if best := o.best(func(*peer) bool { return true }); best != nil && best.latest.newerThan(members) {
+		members = best.latest
+	}
+	return members.voters
+}
+
+// best returns the report with the latest undamaged log, or nil.
+func (o *round) best(among func(*peer) bool) (best *report) {
+	for i := range o.reports {
+		rep := &o.reports[i]
+		if rep.flags&flagDamaged == 0 && among(rep.from) && (best == nil || best.last.before(rep.last)) {
+			best = rep
+		}
+	}
+	return best
+}
+
+// A finding is what a round's reports amount to.
+type finding uint8
+
+const (
+	tooFew finding = iota
+	// enough means that every majority which this replica was ever part of has a witness.
+	enough
+	// enoughUnlessMoved is enough if these are still the log's voters. Those that
+	// have left a log are no part of the minority that may fail, so all of them
+	// may have been wiped or rolled back to before it moved.
+	enoughUnlessMoved
+	// enoughIfVouched means that a majority is intact, and not old by an operator's word.
+	// That word covers the nodes that are gone, but those that answer must still be heard.
+	enoughIfVouched
+)
+
+func (o *round) evaluate(v voters, self *peer) finding {
+	var heard, recoveredVoters, undamaged, trusted int
+	for _, p := range v {
+		rep := o.from(p)
+		if rep == nil {
+			continue
+		}
+		heard++
+		if rep.flags&flagDamaged != 0 {
+			continue
+		}
+		undamaged++
+		isRecovered := rep.flags&flagRecovered != 0 && p != self
+		if isRecovered {
+			recoveredVoters++
+		}
+		// A replica without an entry may be a lost disk that was formatted again, and has not
+		// met a peer that could tell it so. No operator's word makes it evidence.
+		if isRecovered || rep.flags&flagVouched != 0 && rep.last.epoch > 0 {
+			trusted++
+		}
+	}
+	switch {
+	case recoveredVoters >= v.majority():
+		return enough
+	case trusted >= v.majority():
+		return enoughIfVouched
+	case heard == len(v) && undamaged >= v.majority():
+		return enoughUnlessMoved
+	}
+	return tooFew
+}
+
+// spareWitnesses is how many of the nodes that a log may have gone to need not
+// say that it has not. Once a log has moved, either one of its former voters
+// still knows, or more of its present ones do than this: removeVoter sees to that.
+const spareWitnesses = 1
+
+// unheardWitnesses returns up to most of those that the log may have gone to, and that the round lacks.
+func (r *replica) unheardWitnesses(most int) (unheard voters) {
+	for _, p := range r.node.peers {
+		if len(unheard) < most && r.round.from(p) == nil && (p.alive || r.round.names(p)) {
+			unheard = append(unheard, p)
+		}
+	}
+	return unheard
+}
+
+// names reports whether p is a node that the log may have moved to, and so has to be asked.
+//
+// This node's own member list is not enough, because it may be as old as this process, and
+// the log may have moved to nodes that were added since. But a former voter can forget a
+// move only by starting again on an old or empty disk, and at that start it reads a list with
+// every node that had been added by then. So the reporter that started last names nodes that
+// knew of the move at the time. They have not restarted since, or they would be that reporter.
+// Hence the reporters' lists count too.
+//
+// The list of a reporter that is itself on nobody's list is left out. The argument does not
+// need it, and it may name nodes that are long gone, for which the round would wait for ever.
+func (o *round) names(p *peer) bool {
+	named := func(q *peer) bool {
+		return q.mayHoldLogs || slices.ContainsFunc(o.reports, func(rep report) bool { return rep.from.memberList.has(q) })
+	}
+	return p.mayHoldLogs || slices.ContainsFunc(o.reports, func(rep report) bool { return rep.from.memberList.has(p) && named(rep.from) })
+}
+
+// mayHaveMoved reports whether the round needs the witnesses as well as the voters.
+func (r *replica) mayHaveMoved() bool {
+	return r.recoveryState != recovered && r.round.evaluate(r.round.requiredVoters(), r.node.self) == enoughUnlessMoved
+}
+
+// probeTargets returns those that the round has to ask. If the voters have no more
+// to say and that settles nothing, another node may know where the log has gone.
+func (r *replica) probeTargets() voters {
+	o, v := r.round, r.round.requiredVoters()
+	awaited := func(p *peer) bool { return p.mayHoldLogs && o.from(p) == nil }
+	finding := o.evaluate(v, r.node.self)
+	votersHeard := v.count(awaited) == 0 || r.node.vouched || finding == enoughIfVouched
+	if r.recoveryState != recovered && votersHeard && finding != enough {
+		return slices.Clip(r.node.peers)
+	}
+	return v
+}
+
+func (r *replica) flags() flags {
+	vouched := r.node.vouched && !r.lacksPledged()
+	return flagIf(r.recoveryState == recovered, flagRecovered) | flagIf(r.damaged, flagDamaged) | flagIf(r.uninitialized, flagUninitialized) |
+		flagIf(r.hasGaps(), flagHasGaps) | flagIf(vouched, flagVouched) | flagIf(r.unused(), flagUnused)
+}
+
+// reportFlags is the flags for a report. A replica with gaps may not campaign, so it must
+// not set a catch-up target that no other could reach.
+func (r *replica) reportFlags() flags {
+	if r.hasGaps() {
+		return r.flags()&^flagRecovered | flagDamaged
+	}
+	return r.flags()
+}
+
+// probe starts a round, or asks everyone again in the one that is running.
+func (r *replica) probe() {
+	if r.round == nil {
+		r.node.rounds++
+		r.round = &round{serial: r.node.rounds}
+	}
+	r.sendProbes(nil)
+	r.concludeRound()
+}
+
+// restartRound drops the reports so far. It is called when a node restarts, since its new run
+// may have forgotten what the old one reported, and when a member list changes, since the
+// argument at round.names needs every report to be later than the lists that the round uses.
+func (r *replica) restartRound() {
+	if r.round != nil {
+		r.round, r.tries = nil, 0
+		r.wake(0)
+	}
+}
+
+// sendProbes probes the nodes that the round needs, apart from those already asked.
+func (r *replica) sendProbes(asked voters) {
+	n := r.node
+	r.round.put(report{n.self, r.reportFlags(), r.epoch, r.last(), r.members, r.latest, nil})
+	n.buf = r.members.append(n.buf[:0])
+	for _, p := range r.probeTargets() {
+		if p != n.self && p.alive && !asked.has(p) {
+			r.send(p, message{kind: msgProbe, serial: r.round.serial, body: n.buf})
+		}
+	}
+}
+
+func (r *replica) onProbe(from *peer, m *message) {
+	n := r.node
+	in := wire.NewReader(m.body)
+	members := n.readMembership(in)
+	if in.Done() != nil {
+		return
+	}
+	r.hearOfMembers(members)
+	r.onSearchBy(from, m)
+	if r.seq != nil {
+		r.seq.writeTail()
+	}
+	last := r.last()
+	n.buf = r.appendHeldPledge(r.latest.append(r.members.append(n.buf[:0])), from)
+	r.sendSynced(from, message{
+		kind: msgReport, serial: m.serial, flags: r.reportFlags(), lastEpoch: last.epoch, pos: last.pos, body: n.buf,
+	})
+}
+
+// hearOfMembers tells an uninitialized replica whose log it may be part of.
+func (r *replica) hearOfMembers(members membership) {
+	if r.uninitialized && members.newerThan(r.members) {
+		r.members, r.latest = members, members
+		r.wake(0)
+	}
+}
+
+func (r *replica) onReport(from *peer, m *message) {
+	if r.round == nil || r.round.serial != m.serial {
+		return
+	}
+	in := wire.NewReader(m.body)
+	rep := report{from, m.flags, m.epoch, m.last(), r.node.readMembership(in), r.node.readMembership(in), r.node.readHeldPledge(in)}
+	if in.Done() != nil {
+		return
+	}
+	r.endPledgeIfMoved(rep.members)
+	if h := rep.pledge; h != nil && r.recoveryState != recovered {
+		r.bind(from, h.absent, rep.members.pos)
+		r.pledgedLast = h.last
+	}
+	asked := r.probeTargets()
+	r.hearOfMembers(rep.members)
+	r.round.put(rep)
+	r.sendProbes(asked)
+	r.concludeRound()
+}
+
+// roundIsComplete reports whether the round has all the reports that it needs.
+func (r *replica) roundIsComplete(requiredVoters voters) bool {
+	o := r.round
+	switch finding := o.evaluate(requiredVoters, r.node.self); {
+	case finding == tooFew:
+		return false
+	case finding == enough || r.recoveryState == recovered:
+		return true
+	case finding == enoughIfVouched:
+		stopped := func(p *peer) bool { return r.node.vouched && !r.node.answering.has(p) }
+		awaited := func(p *peer) bool { return o.from(p) == nil && (p.alive || requiredVoters.has(p) && !stopped(p)) }
+		return !slices.ContainsFunc(r.node.peers, awaited)
+	}
+	return len(r.unheardWitnesses(spareWitnesses+1)) <= spareWitnesses
+}
+
+func (r *replica) concludeRound() {
+	o, self := r.round, r.node.self
+	requiredVoters := o.requiredVoters()
+	if !r.roundIsComplete(requiredVoters) {
+		o = o.withPledge(requiredVoters)
+	}
+	if o == nil || r.recoveryState != recovered && r.awaitsFounders(o, requiredVoters) {
+		return
+	}
+	r.round = nil
+	if r.recoveryState == recovered {
+		return // the round only looked for the sequencer
+	}
+	for _, rep := range o.reports {
+		r.raiseEpoch(rep.epoch)
+	}
+	if r.recoveryState == recovering {
+		if r.vote == 0 { // it may have voted in this epoch and forgotten
+			r.vote = self.id
+		}
+		r.tries = 0
+		r.snooze(r.campaignDelay())
+	}
+	r.recoveryState = catchingUp
+	r.catchUpTarget = o.best(requiredVoters.has).last
+	if r.checkCaughtUp() && r.leader != nil {
+		r.ack(true)
+	}
+}
+
+// checkCaughtUp ends the recovery if the replica has reached its catch-up target, and reports whether it did.
+func (r *replica) checkCaughtUp() bool {
+	if r.recoveryState != catchingUp || r.uninitialized || r.last().before(r.catchUpTarget) {
+		return false
+	}
+	r.recoveryState = recovered
+	if r.damaged {
+		r.damaged = false
+		r.checkpoint()
+	}
+	r.reviewPledges()
+	return true
+}

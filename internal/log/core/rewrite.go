@@ -1,0 +1,245 @@
+package core
+
+import (
+	"errors"
+	"math"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
+)
+
+// A trim only moves a number. Space comes back when the write-ahead log is rewritten: start a new segment,
+// write every replica there, and remove the older segments. A rewrite costs what
+// is live, and starts only when there is more garbage than that, so snapshots
+// are paid for by the bytes written and not by the number of trims.
+
+// space is what the node knows of its disk.
+type space struct {
+	free, live int64
+	// stateBytes is the part of live that no trim can shrink.
+	stateBytes int64
+	// recent is the bytes written in this period of Tuning.QuietAfter.
+	recent        int64
+	writing       bool
+	writingSince  Ticks
+	rewriteWanted bool
+	// eraseBy is when a rewrite must begin for the sake of erasure, or zero.
+	eraseBy Ticks
+	rewrite *rewrite
+}
+
+type rewrite struct {
+	keepFrom wal.Segment
+	began    Ticks
+	slot     int
+	ticket   wal.Ticket // of the last batch that has had its share
+	// erased is what each replica's erased becomes if the rewrite is finished.
+	erased map[*replica]logtypes.Position
+}
+
+func newSpace() space { return space{free: math.MaxInt64} }
+
+func (s *space) wrote(bytes int) {
+	s.free -= int64(bytes)
+	s.recent += int64(bytes)
+}
+
+// SetFreeSpace tells the node how much room its disk has.
+func (n *Node) SetFreeSpace(bytes int64) { n.space.free = bytes - int64(n.wal.Backlog()) }
+
+// Extents lists the parts of the node's files that a scrubber can verify.
+func (n *Node) Extents() []wal.Extent { return n.wal.Extents() }
+
+// OnDamage takes a scrubber's finding. A rewrite cures it: what is in memory is
+// written afresh, and a chunk that turns out to be bad is fetched from a peer.
+func (n *Node) OnDamage(e wal.Extent) {
+	if n.wal.Wants(e.Segment) && n.space.rewrite == nil {
+		n.cfg.Logger.Error("the write-ahead log is damaged, and will be rewritten", "segment", e.Segment)
+		n.space.rewriteWanted = true
+		n.counters.Damage++
+	}
+}
+
+func (n *Node) checkHealth() {
+	s := &n.space
+	var h health
+	for _, limit := range spaceLimits {
+		if s.free < n.cfg.Tuning.HeadroomBytes/limit.divisor+s.stateBytes { // what a rewrite needs once all is trimmed
+			h |= limit.stoppedBy
+		}
+	}
+	if n.wal.Backlog() > maxBacklogBytes || s.writing && n.now-s.writingSince > stalledAfter {
+		h |= stalled
+	}
+	if n.givenUp > 0 {
+		h |= holdsGivenUp
+	}
+	if n.now < n.slowness.until {
+		h |= slow
+	}
+	if h != n.self.health {
+		n.self.health = h
+		n.tellEveryone()
+	}
+}
+
+func (n *Node) tickSpace() {
+	s, t := &n.space, &n.cfg.Tuning
+	quiet := false
+	if n.now%t.QuietAfter == 0 {
+		quiet, s.recent = s.recent < max(t.QuietSlackBytes, s.live/16), 0
+	}
+	if s.rewrite != nil || n.now%second != 0 && !quiet {
+		return
+	}
+	s.live, s.stateBytes = 0, 0
+	n.each(func(r *replica) {
+		s.live += r.liveBytes()
+		s.stateBytes += int64(r.stateBytes)
+		r.scheduleErasure()
+	})
+	garbage := n.wal.Bytes() - s.live
+	pressed := s.free < 4*(s.live+t.HeadroomBytes)
+	worthIt := garbage > 2*s.live+t.BusySlackBytes || (quiet || pressed) && garbage > s.live/2+t.QuietSlackBytes
+	erasureDue := s.eraseBy != 0 && n.now >= s.eraseBy
+	if (worthIt || erasureDue || s.rewriteWanted) && s.free > s.live {
+		s.rewrite = &rewrite{keepFrom: n.wal.Roll(), began: n.now, erased: map[*replica]logtypes.Position{}}
+		s.rewriteWanted, s.eraseBy = false, 0
+	}
+}
+
+func (r *replica) liveBytes() int64 {
+	bytes := int64(r.stateBytes + r.cachedBytes + r.uncommittedBytes)
+	for _, c := range r.chunks {
+		bytes += int64(c.ref.Bytes)
+	}
+	if r.incoming != nil {
+		for _, c := range r.incoming.chunks {
+			bytes += int64(c.ref.Bytes)
+		}
+	}
+	return bytes
+}
+
+// advanceRewrite advances the rewrite by a little for each batch, so that commits,
+// which share those batches, are not held up for long.
+func (n *Node) advanceRewrite() {
+	p := n.space.rewrite
+	if p == nil || n.wal.Segment() < p.keepFrom {
+		return
+	}
+	// The share starts small and doubles every second, up to a size that goes by
+	// what is live, so that slow fsyncs cannot drag a rewrite out.
+	chunk := n.cfg.Tuning.ChunkBytes
+	share := min((1+chunk/4)<<min((n.now-p.began)/second, 8), max(4*chunk, int(min(n.space.live/64, maxRewriteShareBytes))))
+	for start := n.wal.Backlog(); p.slot < len(n.replicas); {
+		if p.ticket == n.wal.Ticket() || n.wal.Backlog()-start >= share {
+			p.ticket = n.wal.Ticket()
+			return
+		}
+		done, err := p.step(n.replicas[p.slot])
+		switch {
+		case errors.Is(err, errReading):
+			n.readAheadForRewrite(p)
+			return
+		case errors.Is(err, errEncoding):
+			return
+		case err != nil:
+			n.cfg.Logger.Warn("cannot reclaim space for now", "error", err)
+			n.space.rewrite = nil
+			return
+		case done:
+			p.slot++
+		}
+	}
+	n.wal.DropBefore(p.keepFrom)
+	for r, through := range p.erased {
+		r.erased = through
+	}
+	n.space.rewrite = nil
+	n.counters.Rewrites++
+}
+
+var errEncoding = errors.New("the state is still being encoded")
+
+// step writes one more record for a replica, which may be nil, and reports whether that was its checkpoint.
+func (p *rewrite) step(r *replica) (done bool, err error) {
+	switch {
+	case r == nil:
+		return true, nil
+	case r.frozen != nil && r.frozen.encoded == nil:
+		return false, errEncoding
+	case r.frozen != nil:
+		return r.writeFrozenPart(), nil
+	}
+	moved, err := r.moveChunk(p.keepFrom)
+	if !moved {
+		return false, err
+	}
+	through, err := r.dropErasable()
+	if err != nil {
+		return false, err
+	}
+	delete(p.erased, r) // from a frozen state that was replaced before its checkpoint
+	if through > r.erased {
+		p.erased[r] = through
+	}
+	r.frozen = r.freezeIfLarge()
+	if r.frozen != nil {
+		return false, nil
+	}
+	r.checkpoint()
+	return true, nil
+}
+
+// readAheadForRewrite starts to read the next chunks that the rewrite will copy, so that each batch can take its share.
+func (n *Node) readAheadForRewrite(p *rewrite) {
+	const maxSlots = 256
+	wanted := maxChunkReads / 4
+	for _, r := range n.replicas[p.slot:min(p.slot+maxSlots, len(n.replicas))] {
+		if r == nil {
+			continue
+		}
+		for _, c := range r.chunks {
+			if wanted > 0 && c.ref.Segment < p.keepFrom {
+				n.startChunkRead(c.ref)
+				wanted--
+			}
+		}
+	}
+}
+
+// moveChunk copies one chunk out of the old segments, or reports that none is left.
+func (r *replica) moveChunk(keepFrom wal.Segment) (done bool, err error) {
+	for i := range r.chunks {
+		if c := &r.chunks[i]; c.ref.Segment < keepFrom {
+			err = r.copyChunk(c)
+			if errors.Is(err, wal.ErrDamaged) {
+				r.onDamagedChunk(i, err)
+				return false, nil
+			}
+			return false, err
+		}
+	}
+	for i := 0; r.incoming != nil && i < len(r.incoming.chunks); i++ {
+		if c := &r.incoming.chunks[i]; c.ref.Segment < keepFrom {
+			err = r.copyChunk(c)
+			if errors.Is(err, errReading) {
+				return false, err
+			}
+			if err != nil {
+				r.incoming = nil
+			}
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+func (r *replica) copyChunk(c *chunk) error {
+	body, err := r.node.readChunk(c.ref)
+	if err == nil {
+		c.ref = r.write(recordChunk, func(dst []byte) []byte { return append(dst, body[1:]...) })
+	}
+	return err
+}

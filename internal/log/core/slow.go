@@ -1,0 +1,83 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// Every append and read of a log waits for its sequencer, but only for the faster of its followers. So a
+// node whose disk, processors or network are much slower than its peers' transfers its logs' leadership to them.
+//
+// It is judged against its peers and not by a fixed limit alone, so that nothing moves when the whole
+// cluster is overloaded. None of this bears on safety: a transfer is an election like any other.
+
+const (
+	// slowDelay is the least delay that is worth moving for, and slowFactor how far it must exceed the median peer's.
+	slowDelay  = 30 * time.Millisecond
+	slowFactor = 4
+	// slowReports is how many reports in a row must be slow, so that one hiccup moves nothing.
+	slowReports = 4
+)
+
+// DelayInterval is how often to call Node.ReportDelay.
+const DelayInterval = 500 * time.Millisecond
+
+// slowness is the node's judgement of itself.
+type slowness struct {
+	reports int // slow ones in a row
+	// until is when it takes logs back. Giving them up may be just what made it faster, so that is not at once.
+	until Ticks
+}
+
+// ReportDelay tells the node how long its work has lately waited for a processor and for the disk.
+// The node adds its network's share itself.
+func (n *Node) ReportDelay(delay time.Duration) {
+	delay += n.shortestRoundTrip()
+	n.self.delay = delay
+	if delay < slowDelay || !n.slowerThanPeers() {
+		n.slowness.reports = 0
+		return
+	}
+	n.slowness.reports++
+	if n.slowness.reports < slowReports {
+		return
+	}
+	n.slowness.until = n.now + n.cfg.Tuning.SlowFor
+	if n.self.health&slow == 0 {
+		n.cfg.Logger.Warn("this node is much slower than its peers, so they will order its logs", "delay", delay)
+		n.checkHealth()
+	}
+	// A starved node misses ticks, so its sweep would take too long to come round.
+	n.each(func(r *replica) {
+		if r.seq != nil {
+			r.seq.rebalance()
+		}
+	})
+}
+
+// shortestRoundTrip is long only if all of this node's links are, and then the cause is at this end.
+func (n *Node) shortestRoundTrip() time.Duration {
+	var trips []time.Duration
+	for _, p := range n.peers {
+		if p.alive {
+			trips = append(trips, max(0, p.inbound+p.outbound))
+		}
+	}
+	if len(trips) == 0 {
+		return 0
+	}
+	return slices.Min(trips)
+}
+
+func (n *Node) slowerThanPeers() bool {
+	var delays []time.Duration
+	for _, p := range n.peers {
+		if p.alive && p.listed {
+			delays = append(delays, p.delay)
+		}
+	}
+	slices.Sort(delays)
+	return len(delays) > 0 && n.self.delay > slowFactor*delays[len(delays)/2]
+}
+
+func (p *peer) keepsUp() bool { return p.health&slow == 0 }

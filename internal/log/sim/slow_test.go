@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log/core"
+)
+
+// reportDelays has every running node report a delay at each interval, for good.
+func (w *world) reportDelays(delayOf func(*host) time.Duration) {
+	for _, h := range w.hosts {
+		if p := h.process; p != nil {
+			w.input(p, 0, func() { p.ReportDelay(delayOf(h)) })
+		}
+	}
+	w.after(core.DelayInterval, func() { w.reportDelays(delayOf) })
+}
+
+// TestSeedsWithSlowNodes is TestSeeds with nodes that call themselves slow at any time, truly or not.
+func TestSeedsWithSlowNodes(t *testing.T) {
+	runSeeds(t, func(w *world) {
+		var slow uint32
+		w.weather.faults = append(w.weather.faults, func(w *world) { slow = w.rng.Uint32() & w.rng.Uint32() })
+		slow = 1 << w.rng.IntN(len(w.hosts))
+		w.reportDelays(func(h *host) time.Duration {
+			if slow>>h.index&1 == 1 && !w.healed {
+				return time.Second
+			}
+			return ms
+		})
+	})
+}
+
+// With production's timers, and a disk or a network that really is slow. The victim's clock is wrong too.
+func TestSequencersLeaveASlowNodeAndComeBack(t *testing.T) {
+	t.Run("disk", func(t *testing.T) { testSlowNode(t, 100*ms, 0) })
+	t.Run("network", func(t *testing.T) { testSlowNode(t, 0, 100*ms) })
+}
+
+func testSlowNode(t *testing.T, diskLag, networkLag time.Duration) {
+	for seed := range uint64(10) {
+		w := &world{rng: rand.New(rand.NewPCG(seed, 0)), tuning: core.DefaultTuning(false)}
+		w.cluster.Shards, w.cluster.Replicas, w.weather = 12, 3, weather{latency: ms, diskLatency: 2 * ms}
+		err := w.catch(func() {
+			w.populate(3, 3)
+			for _, h := range w.hosts {
+				w.boot(h)
+			}
+			s, delays := script{world: w}, []time.Duration{ms, ms, ms}
+			w.reportDelays(func(h *host) time.Duration { return delays[h.index] })
+			s.runFor(10 * time.Second)
+			victim := w.logs[0].sequencer
+			orders := func() int { return victim.process.Status().Sequencers }
+			expectOrders := func(want int, when string) {
+				if got := orders(); got != want {
+					w.failf("%s orders %d logs %s, and not %d", victim.name, got, when, want)
+				}
+			}
+			share := orders()
+			victim.skew = -time.Hour
+
+			delays[victim.index] = time.Second
+			s.runFor(time.Second)
+			delays[victim.index] = ms
+			s.runFor(5 * time.Second)
+			expectOrders(share, "after a hiccup")
+
+			delays = slices.Repeat([]time.Duration{200 * ms}, 3)
+			s.runFor(10 * time.Second)
+			expectOrders(share, "while all are slow")
+
+			delays = []time.Duration{ms, ms, ms}
+			delays[victim.index], victim.diskLag, victim.networkLag = max(diskLag, ms), diskLag, networkLag
+			s.askAll(w.logs, 4*time.Second)
+			expectOrders(0, "4 s after it became slow")
+			s.expectService(true, time.Second)
+
+			delays[victim.index], victim.diskLag, victim.networkLag = ms, 0, 0
+			s.runFor(20 * time.Second)
+			expectOrders(0, "soon after it was slow")
+			s.runFor(20 * time.Second)
+			expectOrders(share, "long after it was slow")
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/alert"
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+// ownAddresses returns a function that lists every port of the cluster, later members' too.
+func (n *node) ownAddresses(fronts []string) func() []string {
+	listed := slices.Clone(fronts)
+	for _, other := range n.file.Nodes {
+		listed = append(listed, other.HTTP, other.RPC, other.RPCListen, other.Postgres)
+	}
+	return func() []string {
+		own := slices.Clone(listed)
+		for _, m := range n.view.Members() {
+			own = append(own, m.HTTP, m.RPC, m.Postgres)
+		}
+		return own
+	}
+}
+
+func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
+	peers := alert.NewPeers(queryNodes, queryMembers.founders(n.file))
+	queryMembers.watch(n, peers.SetMembers)
+	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers}
+}
+
+func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNodes *rpc.Pool) {
+	n.api.Alerts = n.alertStore(queryNodes)
+	notifier := notify.NewClient(n.notifyPolicy)
+	notifier.Muted = n.file.MuteAlerts
+	if notifier.Muted {
+		n.logger.Warn("alerts are muted: rules are evaluated, and nobody is notified")
+	}
+	n.closers = append(n.closers, notifier.Close)
+	evaluator := alert.NewEvaluator(alert.Config{
+		Name: n.self.Name, Log: n.log, Layout: n.layout(), View: n.view, Peers: n.api.Alerts.Peers,
+		Server: server, Queries: queries, Notifier: notifier, Now: n.now, Hurry: n.file.Hurry, Dir: n.dir,
+	}, n.logger, n.metrics)
+	n.tasks = append(n.tasks, evaluator.Run)
+}

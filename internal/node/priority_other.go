@@ -1,0 +1,11 @@
+//go:build !linux
+
+package node
+
+import "github.com/lanternwatch/shardlog/internal/cluster"
+
+// Only Linux keeps a priority for each thread.
+
+func takePlace(cluster.Role) {}
+func yieldThread(int)        {}
+func takeShortTurns()        {}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/backup"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob/blobserver"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logserver"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const concurrentRestores = 16
+
+// FormatFrom is Format for those of a new cluster's founders that are on this machine, and fills their
+// folders from a backup. They may not run meanwhile. copied is told of each block's bytes.
+//
+// What it writes depends only on the backup and the cluster file, so each host can do its own part.
+func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, from *backup.Destination, m *backup.Manifest, copied func(int64), logger *slog.Logger) error {
+	machines := make([]*shard.Machine, m.Shards)
+	for s := range machines {
+		var err error
+		machines[s], err = from.Machine(ctx, m, logtypes.Shard(s))
+		if err != nil {
+			return err
+		}
+	}
+	snapshot, err := from.ControlState(ctx, m)
+	if err != nil {
+		return err
+	}
+	tenants, err := control.ForNewCluster(snapshot)
+	if err != nil {
+		return err
+	}
+	if err := restoreBlocks(ctx, file, nodes, from, machines, copied, logger); err != nil {
+		return err
+	}
+
+	start := shard.StartHistory(machines)
+	initial := func(s logtypes.Shard) log.Initial {
+		if s == logtypes.Control {
+			return log.Initial{Position: m.Control, Machine: tenants}
+		}
+		_, at := machines[s].Position()
+		return log.Initial{Position: start, Time: at, Machine: machines[s]}
+	}
+	for _, n := range nodes {
+		if n.Role != cluster.Log {
+			continue
+		}
+		dir, err := disk.OpenDir(n.Dir)
+		if err == nil {
+			err = logserver.FormatWith(dir, logCluster(file), n.Name, initial)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", n.Name, err)
+		}
+	}
+	return ctx.Err()
+}
+
+// restoreBlocks copies the blocks that the nodes are to have. To S3 it copies them all, so that
+// they are there as soon as any log can name them.
+func restoreBlocks(ctx context.Context, file *cluster.File, nodes []cluster.Node, from *backup.Destination, machines []*shard.Machine, copied func(int64), logger *slog.Logger) (err error) {
+	var to interface {
+		Put(ctx context.Context, name string, data []byte) error
+	}
+	wanted := func(string) bool { return true }
+	if file.BlobStore != "" {
+		to, err = (&node{file: file}).openBlobs()
+		if err != nil {
+			return err
+		}
+	} else {
+		dirs := map[string]disk.Dir{}
+		for _, n := range nodes {
+			if n.Role == cluster.Blob {
+				dirs[n.Name], err = disk.OpenDir(n.Dir)
+				if err != nil {
+					return err
+				}
+			}
+		}
+		loader, loadErr := blobserver.NewLoader(file.ID, blobMembers.founders(file), file.Replicas, dirs, logger)
+		if loadErr != nil {
+			return loadErr
+		}
+		defer func() { err = errors.Join(err, loader.Close()) }()
+		to, wanted = loader, loader.Holds
+	}
+	copies, ctx := errgroup.WithContext(ctx)
+	copies.SetLimit(concurrentRestores)
+	for s, machine := range machines {
+		for _, u := range machine.LiveBlocks() {
+			copies.Go(func() error {
+				if ctx.Err() != nil {
+					return ctx.Err()
+				}
+				defer copied(int64(u.Bytes))
+				if !wanted(u.Blob.Name(logtypes.Shard(s))) {
+					return nil
+				}
+				data, err := from.Block(ctx, logtypes.Shard(s), u)
+				if err != nil {
+					return err
+				}
+				return to.Put(ctx, u.Blob.Name(logtypes.Shard(s)), data)
+			})
+		}
+	}
+	return copies.Wait()
+}

@@ -1,0 +1,111 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+)
+
+const (
+	scrapeTimeout = 3 * time.Second
+	scrapesAtOnce = 32
+	// A scrape is reused for this long, since anyone may ask for one, with no token.
+	scrapeLasts = time.Second
+)
+
+// clusterMetrics gathers every node's metrics, with labels for the node and its role.
+type clusterMetrics struct {
+	members []cluster.Member
+	client  *http.Client
+	scheme  string
+
+	mu        sync.Mutex
+	families  []*dto.MetricFamily
+	scrapedAt time.Time
+}
+
+// Gather implements prometheus.Gatherer. A node that does not answer has only shardlog_node_up, at 0.
+func (c *clusterMetrics) Gather() ([]*dto.MetricFamily, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.scrapedAt) < scrapeLasts {
+		return c.families, nil
+	}
+	scrapes := make([]map[string]*dto.MetricFamily, len(c.members))
+	var group errgroup.Group
+	group.SetLimit(scrapesAtOnce)
+	for i, member := range c.members {
+		group.Go(func() error {
+			scrapes[i], _ = c.scrape(member)
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+
+	up := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "shardlog_node_up", Help: "1 if the node's metrics could be read."}, []string{"node", "role"})
+	merged := map[string]*dto.MetricFamily{}
+	for i, member := range c.members {
+		answered := up.WithLabelValues(member.Name, string(member.Role))
+		if scrapes[i] != nil {
+			answered.Set(1)
+		}
+		addLabelled(merged, scrapes[i], member)
+	}
+	own := prometheus.NewRegistry()
+	own.MustRegister(up)
+	families, err := own.Gather()
+	for _, name := range slices.Sorted(maps.Keys(merged)) {
+		families = append(families, merged[name])
+	}
+	c.families, c.scrapedAt = families, time.Now()
+	return families, err
+}
+
+func addLabelled(merged, scraped map[string]*dto.MetricFamily, member cluster.Member) {
+	labels := []*dto.LabelPair{{Name: new("node"), Value: new(member.Name)}, {Name: new("role"), Value: new(string(member.Role))}}
+	for name, family := range scraped {
+		for _, metric := range family.Metric {
+			metric.Label = append(metric.Label, labels...)
+		}
+		if merged[name] == nil {
+			merged[name] = family
+		} else {
+			merged[name].Metric = append(merged[name].Metric, family.Metric...)
+		}
+	}
+}
+
+func (c *clusterMetrics) scrape(member cluster.Member) (map[string]*dto.MetricFamily, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.scheme+"://"+member.HTTP+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := c.client.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", member.Name, resp.Status)
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(resp.Body)
+	if err != nil {
+		return nil, err
+	}
+	return families, nil
+}

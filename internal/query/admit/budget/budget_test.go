@@ -1,0 +1,56 @@
+package budget
+
+import (
+	"context"
+	"testing"
+)
+
+func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
+	p := NewPool(12800)
+	grow := func(a *Account, n int64, want error) {
+		t.Helper()
+		if err := a.Grow(n); err != want {
+			t.Fatalf("growing by %d: %v, want %v", n, err, want)
+		}
+	}
+	limited, large, second, small := p.Open(1, 50), p.Open(2, 0), p.Open(3, 0), p.Open(4, 0)
+	grow(limited, 51, ErrTooLarge)
+	limited.Close()
+	grow(large, 9600, nil)
+	grow(second, 101, ErrBusy)
+	grow(small, 100, nil)
+	grow(large, 1, ErrTooLarge)
+	for _, a := range []*Account{large, second, small} {
+		a.Close()
+	}
+	grow(large, 5, nil)
+	if p.Used() != 0 {
+		t.Errorf("%d bytes leaked", p.Used())
+	}
+}
+
+func TestAQueryThatFindsThePoolFullQueues(t *testing.T) {
+	p := NewPool(12800)
+	first, second, other := p.Open(1, 6000), p.Open(1, 6000), p.Open(2, 0)
+	if first.Grow(6000) != nil || second.Grow(1000) != ErrBusy || other.Grow(1000) != nil {
+		t.Fatal("one tenant got more than half, or kept another out")
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := second.Reopen(ended); err != ErrBusy || p.Used() != 7000 {
+		t.Fatalf("with no room: %v, and %d bytes in use", err, p.Used())
+	}
+	go first.Close()
+	again, err := second.Reopen(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if other.Grow(8000) != ErrBusy || again.Grow(2000) != nil {
+		t.Error("the reservation did not hold")
+	}
+	again.Close()
+	other.Close()
+	if p.Used() != 0 {
+		t.Errorf("%d bytes leaked", p.Used())
+	}
+}

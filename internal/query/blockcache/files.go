@@ -1,0 +1,175 @@
+package blockcache
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/disk"
+)
+
+const (
+	// diskPatience is how long a query waits for the disk before it asks the
+	// blob service instead.
+	diskPatience = 100 * time.Millisecond
+	// maxReads bounds the threads that a stuck disk can hold.
+	maxReads = 64
+	// maxWrites bounds the columns that wait to be written. More are not cached.
+	maxWrites = 8
+	pageBytes = 4096
+)
+
+// file is a column's bytes on disk, and nothing else. Its name and checksum are
+// kept only in memory, so there is no format and nothing to sync or recover.
+type file struct {
+	name   string
+	length int
+	sum    uint64
+}
+
+func (f file) diskBytes() int { return (f.length + pageBytes - 1) / pageBytes * pageBytes }
+
+type write struct {
+	data []byte
+	// index takes charge of the file, or says that it is not wanted.
+	index func(file) bool
+}
+
+// files is the cache's folder. One goroutine makes every change to it, so that
+// no query waits for a write.
+type files struct {
+	dir     disk.Dir
+	logger  *slog.Logger
+	reads   chan struct{}
+	writes  chan write
+	wake    chan struct{}
+	stop    chan struct{}
+	stopped chan struct{}
+
+	mu     sync.Mutex
+	doomed []string // no more than there are files
+}
+
+func openFiles(dir disk.Dir, logger *slog.Logger) *files {
+	d := &files{
+		dir: dir, logger: logger,
+		reads: make(chan struct{}, maxReads), writes: make(chan write, maxWrites),
+		wake: make(chan struct{}, 1), stop: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	go d.run()
+	return d
+}
+
+func (d *files) close() {
+	close(d.stop)
+	<-d.stopped
+}
+
+func (d *files) run() {
+	defer close(d.stopped)
+	// What an earlier process left may hold rows that were deleted since.
+	old, err := d.dir.List()
+	if err != nil {
+		d.logger.Warn("cannot list the cache folder", "error", err)
+	}
+	d.remove(old)
+	for serial := uint64(0); ; serial++ {
+		select {
+		case <-d.stop:
+			return
+		case <-d.wake:
+		case w := <-d.writes:
+			f := file{strconv.FormatUint(serial, 36) + ".column", len(w.data), xxh3.Hash(w.data)}
+			if !d.hasRoom() || d.create(f.name, w.data) != nil || !w.index(f) {
+				d.discard(f)
+			}
+		}
+		d.mu.Lock()
+		doomed := d.doomed
+		d.doomed = nil
+		d.mu.Unlock()
+		d.remove(doomed)
+	}
+}
+
+func (d *files) create(name string, data []byte) error {
+	f, err := d.dir.Create(name)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(data, 0)
+	return errors.Join(err, f.Close())
+}
+
+func (d *files) remove(names []string) {
+	for _, name := range names {
+		if err := d.dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			d.logger.Warn("cannot remove a cache file", "file", name, "error", err)
+		}
+	}
+}
+
+func (d *files) write(data []byte, index func(file) bool) {
+	select {
+	case d.writes <- write{data, index}:
+	default:
+	}
+}
+
+func (d *files) discard(f file) {
+	d.mu.Lock()
+	d.doomed = append(d.doomed, f.name)
+	d.mu.Unlock()
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+// read returns the file's bytes, or nil if it is lost or the disk is slow.
+func (d *files) read(ctx context.Context, f file) (data []byte, lost bool) {
+	select {
+	case d.reads <- struct{}{}:
+	default:
+		return nil, false
+	}
+	result := make(chan []byte, 1)
+	go func() {
+		result <- d.readVerified(f)
+		<-d.reads
+	}()
+	timer := time.NewTimer(diskPatience)
+	defer timer.Stop()
+	select {
+	case data = <-result:
+		return data, data == nil
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return nil, false
+}
+
+func (d *files) readVerified(f file) []byte {
+	open, err := d.dir.Open(f.name)
+	if err != nil {
+		return nil
+	}
+	defer open.Close()
+	data := make([]byte, f.length)
+	if n, _ := open.ReadAt(data, 0); n != len(data) || xxh3.Hash(data) != f.sum {
+		return nil
+	}
+	return data
+}
+
+// hasRoom keeps the cache out of the space that storage nodes on the same disk need in order to free any.
+func (d *files) hasRoom() bool {
+	space, err := d.dir.Space()
+	return err == nil && space.Free > min(space.Capacity/4, 1<<30)
+}

@@ -1,0 +1,393 @@
+package blockcache
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/words"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
+)
+
+const (
+	// wholeBytes is the largest block that is fetched in one piece. Between them,
+	// the queries that meet a fresh block read most of its columns.
+	wholeBytes = 512 << 10
+	// parallelColumns bounds the fetches under way for one block.
+	parallelColumns = 8
+	// maxSpareRows is how many more rows than it needs a reader takes, to share another's pieces.
+	maxSpareRows = 1 << 17
+)
+
+// Getter is the part of blob.Store that the cache needs.
+type Getter interface {
+	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
+}
+
+// TimedGetter is a Getter that gives up after a time.
+type TimedGetter interface {
+	ReadTimeout(length int64) time.Duration
+}
+
+func timeoutOf(from Getter, length int64) time.Duration {
+	if p, ok := from.(TimedGetter); ok {
+		return p.ReadTimeout(length)
+	}
+	return 0
+}
+
+// head is a block's header, with all its bytes if the block is small.
+type head struct {
+	header *block.Header
+	whole  []byte
+
+	mu sync.Mutex
+	// spans is the rows that readers were last narrowed to, latest first.
+	spans [4]block.Span
+}
+
+// share returns rows, or a few more whose pieces are likely to be cached. So the
+// start of a window, as it slides through a block, does not leave a trail of pieces.
+func (h *head) share(rows block.Span) block.Span {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	at := len(h.spans) - 1
+	for i, s := range h.spans {
+		if s.Covers(rows) && s.Len() <= rows.Len()+maxSpareRows {
+			at, rows = i, s
+			break
+		}
+	}
+	copy(h.spans[1:], h.spans[:at])
+	h.spans[0] = rows
+	return rows
+}
+
+// Reader is one goroutine's hold on a block. What it has fetched stays at hand
+// even if the cache evicts it, so a scan makes progress however small the cache.
+//
+// Open and Fetch wait for I/O and hardly compute. Column computes and never
+// waits for I/O.
+type Reader struct {
+	*Block
+	head     *head
+	uncached bool
+	// rows is zero unless the reader is narrowed.
+	rows    block.Span
+	fetched map[uint64]any // by piece: []byte or *block.Column
+}
+
+// Reader returns a reader, which is open if the header is in memory.
+func (b *Block) Reader() Reader {
+	h, _ := b.get(key{kind: kindHead}).(*head)
+	return Reader{Block: b, head: h}
+}
+
+// Header returns nil until the reader is open.
+func (r *Reader) Header() *block.Header {
+	if r.head == nil {
+		return nil
+	}
+	return r.head.header
+}
+
+// OpenBytes is how much Open fetches.
+func (b *Block) OpenBytes() int64 {
+	if b.upload.Bytes <= wholeBytes {
+		return int64(b.upload.Bytes)
+	}
+	return int64(b.upload.HeaderBytes)
+}
+
+// Open gets the header.
+func (r *Reader) Open(ctx context.Context, from Getter) error {
+	if r.head != nil {
+		return nil
+	}
+	v, err := r.load(ctx, key{kind: kindHead}, hot, timeoutOf(from, r.OpenBytes()), func() (any, int, error) {
+		h, err := r.fetchHead(ctx, from)
+		if err != nil {
+			return nil, 0, err
+		}
+		return h, h.header.Size() + cap(h.whole), nil
+	})
+	r.head, _ = v.(*head)
+	return err
+}
+
+func (b *Block) fetchHead(ctx context.Context, from Getter) (*head, error) {
+	size, rows := int64(b.upload.Bytes), int(b.upload.Rows)
+	data, err := b.fetch(ctx, from, 0, b.OpenBytes())
+	if err != nil {
+		return nil, err
+	}
+	header, err := block.ReadHeader(data)
+	if err != nil {
+		return nil, err
+	}
+	if header.Bytes != size || header.Rows != rows {
+		return nil, fmt.Errorf("%w: it has %d rows in %d bytes, and the log says %d in %d",
+			block.ErrDamaged, header.Rows, header.Bytes, rows, size)
+	}
+	if header.MinTime != int64(b.upload.MinTime) || header.MaxTime != int64(b.upload.MaxTime) {
+		return nil, fmt.Errorf("%w: its times are not those in the log", block.ErrDamaged)
+	}
+	if int64(len(data)) < size {
+		data = nil
+	}
+	return &head{header: header, whole: data}, nil
+}
+
+func (b *Block) fetch(ctx context.Context, from Getter, offset, length int64) ([]byte, error) {
+	data, err := from.Get(ctx, b.upload.Blob.Name(b.shard), offset, length)
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(data)) != length {
+		return nil, fmt.Errorf("%w: got %d of %d bytes", block.ErrDamaged, len(data), length)
+	}
+	b.cache.fetches.Add(1)
+	b.cache.fetchedBytes.Add(length)
+	return data, nil
+}
+
+// Whole reports whether every column is at hand. The reader must be open.
+func (r *Reader) Whole() bool { return r.head.whole != nil }
+
+// Within returns a reader for the rows whose times are from least to greatest. If
+// they are a small part of a large sorted block, it is narrowed: it fetches and
+// decodes only their pages, and its columns hold only Rows. The two readers share
+// what they have fetched, and so belong to one goroutine. The reader must be open.
+func (r *Reader) Within(least, greatest int64) Reader {
+	if r.Whole() {
+		return *r
+	}
+	if r.fetched == nil {
+		r.fetched = map[uint64]any{}
+	}
+	narrowed, header := *r, r.head.header
+	switch rows := header.Between(least, greatest); {
+	case r.rows.Covers(rows):
+	case rows.Len() <= header.Rows/2:
+		narrowed.rows = r.head.share(rows)
+	default:
+		narrowed.rows = block.Span{}
+	}
+	return narrowed
+}
+
+// Rows is the rows that a narrowed reader's columns hold, and otherwise zero.
+func (r *Reader) Rows() block.Span { return r.rows }
+
+// pieces returns what the reader needs of column i.
+func (r *Reader) pieces(i int) []block.Piece {
+	if r.rows != (block.Span{}) && r.fetched[uint64(i)] == nil {
+		c := r.decoded(i)
+		if c == nil {
+			return r.head.header.Pieces(i, r.rows)
+		}
+		r.fetched[uint64(i)] = c // It must not be evicted now that the reader relies on it.
+	}
+	return []block.Piece{r.head.header.Whole(i)}
+}
+
+func (r *Reader) has(piece uint64) bool {
+	return r.fetched[piece] != nil || r.get(pieceKey(kindColumn, piece)) != nil
+}
+
+// Has reports whether column i is in memory now. The reader must be open.
+func (r *Reader) Has(i int) bool {
+	return r.Whole() || r.has(uint64(i)) || !slices.ContainsFunc(r.pieces(i), func(p block.Piece) bool { return !r.has(p.ID) })
+}
+
+// TextToDecode is about the text that Column would decode, which is none if it is cached. The reader must be open.
+func (r *Reader) TextToDecode(i int) int64 {
+	if r.decoded(i) != nil {
+		return 0
+	}
+	return int64(r.head.header.Info(i).TextBytes)
+}
+
+// FetchBytes is the most that Fetch fetches. The reader must be open.
+func (r *Reader) FetchBytes(columns []int) (bytes int64) {
+	for _, i := range columns {
+		for _, p := range r.pieces(i) {
+			bytes += p.Length
+		}
+	}
+	return bytes
+}
+
+// Lacks reports whether column i is sure not to have a string, if a small read
+// can tell. The reader must be open.
+func (r *Reader) Lacks(ctx context.Context, from Getter, i int, want string) (bool, error) {
+	probe, ok := r.head.header.Probe(i, want)
+	if !ok {
+		return false, nil
+	}
+	return r.absent(ctx, from, probe)
+}
+
+// LacksTerm is Lacks for a term of a search, in any column.
+func (r *Reader) LacksTerm(ctx context.Context, from Getter, term words.Term) (bool, error) {
+	return r.head.header.LacksTerm(term, func(probe block.Probe) (bool, error) { return r.absent(ctx, from, probe) })
+}
+
+func (r *Reader) absent(ctx context.Context, from Getter, probe block.Probe) (bool, error) {
+	data, err := r.fetch(ctx, from, probe.Offset, probe.Length)
+	if err != nil {
+		return false, err
+	}
+	// A damaged filter tells nothing, and the column itself still can.
+	absent, err := probe.Absent(data)
+	return absent && err == nil, nil
+}
+
+// Fetch brings the columns to hand, in parallel. The reader must be open.
+func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
+	if r.Whole() || len(columns) == 0 {
+		return nil
+	}
+	var pieces []block.Piece
+	for _, i := range columns {
+		pieces = append(pieces, r.pieces(i)...)
+	}
+	b, got := r.Block, make([]any, len(pieces))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelColumns)
+	for n, p := range pieces {
+		got[n] = b.get(pieceKey(kindColumn, p.ID))
+		if got[n] == nil {
+			got[n] = r.fetched[p.ID]
+		}
+		if got[n] != nil {
+			continue
+		}
+		fetch := func() (err error) {
+			got[n], err = b.load(ctx, pieceKey(kindBytes, p.ID), bulk, timeoutOf(from, p.Length), func() (any, int, error) {
+				data, err := b.fetchPiece(ctx, from, p)
+				return data, cap(data), err
+			})
+			return err
+		}
+		group.Go(func() error { return guard.Run(fetch) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if r.fetched == nil {
+		r.fetched = make(map[uint64]any, len(pieces))
+	}
+	for n, p := range pieces {
+		r.fetched[p.ID] = got[n]
+	}
+	return nil
+}
+
+// fetchPiece reads from the disk if it can. A piece goes to disk only when it
+// is fetched for the second time, so blocks that are soon compacted away, and
+// working sets that fit in memory, cost no writes.
+func (b *Block) fetchPiece(ctx context.Context, from Getter, p block.Piece) ([]byte, error) {
+	c, fileKey := b.cache, pieceKey(kindFile, p.ID)
+	if f, ok := b.get(fileKey).(file); ok {
+		data, lost := c.files.read(ctx, f)
+		if data != nil {
+			c.diskHits.Add(1)
+			return data, nil
+		}
+		if lost {
+			b.forget(fileKey)
+		}
+	}
+	data, err := b.fetch(ctx, from, p.Offset, p.Length)
+	if err != nil || c.files == nil || p.Length > c.diskBytes/4 {
+		return data, err
+	}
+	if note := pieceKey(kindFetched, p.ID); b.get(note) == nil {
+		b.put(note, true, 0, hot)
+	} else if b.get(fileKey) == nil {
+		c.files.write(data, func(f file) bool { return b.put(fileKey, f, f.diskBytes(), onDisk) })
+	}
+	return data, nil
+}
+
+// Column returns column i, or nil if it must be fetched first. The reader must
+// be open.
+func (r *Reader) Column(ctx context.Context, i int) (*block.Column, error) {
+	if r.rows == (block.Span{}) {
+		if c, ok := r.get(pieceKey(kindColumn, uint64(i))).(*block.Column); ok {
+			return c, nil
+		}
+		return r.decode(ctx, r.head.header.Whole(i))
+	}
+	var decoded [2]*block.Column
+	pieces := r.pieces(i)
+	for n, p := range pieces {
+		var err error
+		decoded[n], err = r.decode(ctx, p)
+		if decoded[n] == nil {
+			return nil, err
+		}
+	}
+	first := pieces[0].Rows.From
+	return decoded[0].Slice(block.Span{From: r.rows.From - first, To: r.rows.To - first}, decoded[1]), nil
+}
+
+// decode returns nil for a piece that must be fetched first.
+func (r *Reader) decode(ctx context.Context, p block.Piece) (*block.Column, error) {
+	k := pieceKey(kindColumn, p.ID)
+	if c, ok := r.get(k).(*block.Column); ok {
+		return c, nil
+	}
+	var data []byte
+	ring := bulk
+	switch have := r.fetched[p.ID].(type) {
+	case *block.Column:
+		return have, nil
+	case []byte:
+		data = have
+		defer r.forget(pieceKey(kindBytes, p.ID))
+	default:
+		if !r.Whole() {
+			return nil, nil
+		}
+		data, ring = r.head.whole[p.Offset:][:p.Length], hot
+	}
+	if r.uncached {
+		return r.decodeBytes(p, data)
+	}
+	v, err := r.load(ctx, k, ring, 0, func() (any, int, error) {
+		c, err := r.decodeBytes(p, data)
+		if err != nil {
+			return nil, 0, err
+		}
+		return c, c.Size(), nil
+	})
+	c, _ := v.(*block.Column)
+	return c, err
+}
+
+func (r *Reader) decodeBytes(p block.Piece, data []byte) (*block.Column, error) {
+	c, err := r.head.header.DecodePiece(p, data)
+	if err != nil {
+		r.distrust(p)
+	}
+	return c, err
+}
+
+// SkipCache has the reader keep none of the columns that it decodes from now on.
+func (r *Reader) SkipCache() { r.uncached = true }
+
+// distrust makes the next try start from the blob service.
+func (r *Reader) distrust(p block.Piece) {
+	if r.Whole() {
+		r.forget(key{kind: kindHead})
+	}
+	r.forget(pieceKey(kindBytes, p.ID))
+	r.forget(pieceKey(kindFile, p.ID))
+}

@@ -1,0 +1,97 @@
+package query
+
+import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// freePlanningBytes is what planning may take without a charge. Ordinary queries
+// stay below it, and below the meter's first pause, and so wait for nothing.
+const freePlanningBytes = 128 << 10
+
+// Plan runs work, which parses text or plans it, under the tenant's share of the
+// processors and of memory. It is for protocols that read SQL before they ask for an answer.
+func (n *Node) Plan(ctx context.Context, tenant Tenant, text string, work func(*sql.Meter) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, DefaultTimeout, errTimeout)
+	defer cancel()
+	err := guard.Run(func() error { return n.metered(ctx, tenant.ID, text, work) })
+	if isRefusal(err) {
+		return n.classify(err)
+	}
+	return err
+}
+
+// bind plans a statement under the tenant's share.
+func (n *Node) bind(ctx context.Context, tenant TenantID, statement *sql.Statement, now int64, params []value.Value) (plan *sql.Plan, err error) {
+	err = n.metered(ctx, tenant, "", func(m *sql.Meter) error {
+		plan, err = statement.Metered(m).Bind(now, params...)
+		return err
+	})
+	return plan, err
+}
+
+// metered is Plan within a request. The memory that work takes stays charged until
+// ctx ends, since the request holds on to the statement or the plan until then.
+func (n *Node) metered(ctx context.Context, tenant TenantID, toParse string, work func(*sql.Meter) error) error {
+	p := &planning{Context: ctx, node: n, tenant: tenant}
+	defer p.releaseProcessor()
+	m := sql.NewPlanningMeter(p, p.reserve)
+	err := m.BeforeParsing(toParse)
+	if err != nil {
+		return err
+	}
+	return work(m)
+}
+
+// planning is the context of one metered call. It takes a processor and an account only once it needs them.
+type planning struct {
+	context.Context
+	node   *Node
+	tenant TenantID
+
+	job       *sched.Job
+	slot      *sched.Slot
+	memory    *budget.Account
+	uncharged int64
+}
+
+// Pause implements sql.Pauser.
+func (p *planning) Pause() error {
+	if p.job == nil {
+		if p.node.cpu.Swamped(sched.Tenant(p.tenant)) {
+			return sched.ErrBusy
+		}
+		p.job = p.node.cpu.Begin(sched.Tenant(p.tenant))
+		p.slot = p.job.Slot()
+	}
+	err := p.slot.Yield(p.Context)
+	if err != nil {
+		return err
+	}
+	return context.Cause(p.Context)
+}
+
+func (p *planning) releaseProcessor() {
+	if p.job != nil {
+		p.slot.Release()
+		p.node.chargeCPU(p.tenant, p.job.End())
+	}
+}
+
+func (p *planning) reserve(bytes int64) error {
+	p.uncharged += bytes
+	if p.uncharged < freePlanningBytes {
+		return nil
+	}
+	if p.memory == nil {
+		p.memory = p.node.memory.Open(budget.Tenant(p.tenant), p.node.queryMemory)
+		context.AfterFunc(p.Context, p.memory.Close)
+	}
+	bytes, p.uncharged = p.uncharged, 0
+	return p.memory.Grow(bytes)
+}

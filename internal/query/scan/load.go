@@ -1,0 +1,151 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/blockcache"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// This file reads rows for a caller that has many plans to run over them. Its jobs need no
+// Plan, and its fields are as block.Gather takes them.
+
+// decoded is some of a block's columns, by index.
+type decoded struct {
+	indexes []int
+	columns []*block.Column
+}
+
+func (d *decoded) Column(i int) (*block.Column, error) {
+	at, loaded := slices.BinarySearch(d.indexes, i)
+	if !loaded {
+		return nil, errors.New("a column was wanted that had not been loaded")
+	}
+	return d.columns[at], nil
+}
+
+// matching returns the columns of time and of some fields, ascending.
+func matching(h *block.Header, fields []string) []int {
+	columns := []int{block.TimeColumn}
+	for _, field := range fields {
+		for i, end := h.Match(field); i < end; i++ {
+			columns = append(columns, i)
+		}
+	}
+	slices.Sort(columns)
+	return slices.Compact(columns)
+}
+
+// Load returns each part's block with time and some fields decoded, and with its hidden
+// rows. Its columns may hold rows outside the part. They stay charged to the job's memory.
+func (s *Scanner) Load(ctx context.Context, job *Job, parts []Part, fields []string) (blocks []engine.Block, bytes int64, err error) {
+	blocks = make([]engine.Block, len(parts))
+	var charged atomic.Int64
+	r := s.newRun(job, nil)
+	r.columns = func(t *task) []int {
+		return matching(t.reader.Header(), fields)
+	}
+	r.visit = func(_ context.Context, w *worker, t *task) error {
+		if job.ReadOnce {
+			w.source.reader.SkipCache()
+		}
+		d, size := &decoded{indexes: r.columns(t)}, 0
+		for _, i := range d.indexes {
+			c, err := w.source.Column(i)
+			if err != nil {
+				return err
+			}
+			d.columns, size = append(d.columns, c), size+c.Size()
+		}
+		blocks[t.index] = w.source.block(t.hidden.set(t.Block))
+		blocks[t.index].Columns = d
+		charged.Add(int64(size))
+		return job.Memory.Grow(int64(size))
+	}
+	err = r.visitAll(ctx, parts)
+	return blocks, charged.Load(), err
+}
+
+// Hidden is the rows of a block that some deletes hid.
+type Hidden struct {
+	Count int
+	// Rows has time and the fields that were asked for. It is nil if there are none, or
+	// if they are so many that scanning the others is about as quick as subtracting them.
+	Rows *block.Block
+}
+
+// NewlyHidden returns, for each part, the rows of its whole block that are hidden by the deletes
+// which its snapshot lists above its own position, and by none of the others.
+func (s *Scanner) NewlyHidden(ctx context.Context, job *Job, parts []Part, fields []string) ([]Hidden, error) {
+	found := make([]Hidden, len(parts))
+	r := s.newRun(job, nil)
+	r.columns = func(*task) []int { return nil }
+	r.findsNewlyHidden = true
+	r.visit = func(ctx context.Context, w *worker, t *task) (err error) {
+		const most, always = 16, 4096
+		h := &found[t.index]
+		h.Count = len(t.newlyHidden)
+		if h.Count > 0 && h.Count <= max(int(t.Block.Rows)/most, always) {
+			slices.Sort(t.newlyHidden)
+			h.Rows, err = w.pick(ctx, t, t.newlyHidden, fields)
+		}
+		return err
+	}
+	return found, r.visitAll(ctx, parts)
+}
+
+// pick returns some rows of a task's block as a block of their own.
+func (w *worker) pick(ctx context.Context, t *task, rows []uint32, fields []string) (*block.Block, error) {
+	w.slot.Release()
+	picking, err := t.reader.FetchRows(w.source.ctx, w.store, rows, matching(t.reader.Header(), fields))
+	if err := w.slot.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	var picked *block.Block
+	if err == nil {
+		picked, err = picking.Block()
+	}
+	if err != nil {
+		return nil, unreadable{err}
+	}
+	return picked, nil
+}
+
+// visitAll runs the parts, and returns any block's failure as an error.
+func (r *run) visitAll(ctx context.Context, parts []Part) error {
+	r.inPassing = true
+	err := r.do(ctx, tasksOf(parts))
+	for s, f := range r.failures {
+		err = errors.Join(err, &BlockError{s, f})
+	}
+	return err
+}
+
+// BlockError says which block of a shard could not be read.
+type BlockError struct {
+	Shard logtypes.Shard
+	Failure
+}
+
+func (e *BlockError) Error() string { return e.Err.Error() }
+func (e *BlockError) Unwrap() error { return e.Err }
+
+// IsLasting reports whether an error of Load would most likely come again.
+func IsLasting(err error) bool {
+	return errors.Is(err, budget.ErrTooLarge) || errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, block.ErrDamaged)
+}
+
+// DropColumns takes the decoded columns of blocks that will seldom be read again out of the cache.
+func (s *Scanner) DropColumns(id shard.DatasetID, parts []Part) {
+	for _, p := range parts {
+		s.cache.Group(blockcache.Scope{Dataset: id, Shard: p.Snapshot.Shard}).Block(p.Block, p.Snapshot.Position).DropDecoded()
+	}
+}

@@ -1,0 +1,88 @@
+package views
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+)
+
+// The invariant that answers rest on is that of a pane (pane.go), which only a scan can check (audit.go).
+// These are the ones that steps rely on to keep it. Under Hurry every state is checked before it is published.
+
+// checkInvariants returns the first that a step's next state breaks.
+func (s *step) checkInvariants() error {
+	next := s.next
+	if err := next.epoch.checkAfter(s.from); err != nil {
+		return err
+	}
+	for i, r := range next.repairs {
+		if r.deletes > next.deletes || i > 0 && r.deletes <= next.repairs[i-1].deletes {
+			return fmt.Errorf("repair %d is of deletes %d, which is out of order in an epoch with %d", i, r.deletes, next.deletes)
+		}
+	}
+	for v := range s.changed {
+		c := next.views[v]
+		if c == nil || s.failed[v] { // A task that failed may have left its view half changed.
+			continue
+		}
+		if !slices.IsSortedFunc(c.panes, func(a, b *pane) int { return cmp.Compare(a.times.Min, b.times.Min) }) {
+			return errors.New("a view's panes are not in the order of their times")
+		}
+		for _, p := range c.panes {
+			if err := p.checkIn(next.epoch); err != nil {
+				return fmt.Errorf("the pane from %d to %d: %w", p.times.Min, p.times.Max, err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkAfter checks an epoch, given the state before it or nil.
+func (e *epoch) checkAfter(previous *state) error {
+	if !slices.IsSortedFunc(e.snapshots, func(a, b scan.Snapshot) int { return cmp.Compare(a.Shard, b.Shard) }) {
+		return errors.New("the snapshots are not in the order of their shards")
+	}
+	for key := range e.sources {
+		if e.snapshots[e.indexOf(key.shard)].Block(key.id) == nil {
+			return fmt.Errorf("block %d of shard %d has outliers, but is not live", key.id, key.shard)
+		}
+	}
+	for _, o := range e.outliers {
+		if len(o.origins) != o.Rows || slices.ContainsFunc(o.sources, func(s *source) bool { return e.sources[s.key()] != s }) {
+			return errors.New("some outliers are of no source of the epoch's, and so would count twice")
+		}
+	}
+	if previous == nil {
+		return nil
+	}
+	if e.cutoff < previous.cutoff || e.deletes < previous.deletes {
+		return errors.New("the cutoff or the count of deletes has gone back")
+	}
+	for _, was := range previous.snapshots {
+		if i := e.indexOf(was.Shard); i < 0 || e.snapshots[i].Position < was.Position {
+			return fmt.Errorf("shard %d has gone back from %d, or left the epoch", was.Shard, was.Position)
+		}
+	}
+	return nil
+}
+
+func (p *pane) checkIn(e *epoch) error {
+	switch {
+	case p.times.Empty() || p.times.Max > e.cutoff:
+		return fmt.Errorf("it is empty, or reaches past the cutoff at %d", e.cutoff)
+	case p.times.Min < floorOf(e.snapshots):
+		return errors.New("it reaches below what has expired")
+	case p.span.Empty() != (len(p.pieces) == 0) || !p.span.Empty() && !covers(p.times, p.span):
+		return fmt.Errorf("its %d pieces are said to have rows from %d to %d", len(p.pieces), p.span.Min, p.span.Max)
+	case p.bytes != sizeOf(p.pieces):
+		return fmt.Errorf("it is charged for %d bytes, and holds %d", p.bytes, sizeOf(p.pieces))
+	case !slices.IsSortedFunc(p.pieces, func(a, b *piece) int { return cmp.Compare(a.deletes, b.deletes) }):
+		return errors.New("its pieces are not in the order of the deletes that they have seen")
+	case len(p.pieces) > 0 && p.pieces[len(p.pieces)-1].deletes > e.deletes:
+		return errors.New("a piece has seen deletes that the epoch has not")
+	}
+	return nil
+}

@@ -1,0 +1,416 @@
+package views
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
+)
+
+const (
+	// keepOldStates is how long a state stays readable after the next epoch, for
+	// statements that hold snapshots. At most maxStates are kept.
+	keepOldStates = 3 * time.Second
+	maxStates     = 4
+	// A set that has not advanced for maxLag, or has maxChanges to take in, starts afresh.
+	// That also bounds how long it keeps deleted rows while steps fail.
+	maxLag     = 2 * time.Minute
+	maxChanges = 1 << 17
+	// retryAfter is the pause after a step has failed.
+	retryAfter = 500 * time.Millisecond
+	// A maintainer rests briefly after so many steps. That costs real work next to nothing, and
+	// keeps steps that do nothing from taking a whole processor, whoever keeps asking for them.
+	stepsPerRest, briefRest = 16, time.Millisecond
+	// resetPause doubles with each reset in a row, and is how long a set then goes without views.
+	resetPause = 10 * time.Millisecond
+	// repairTurn is how long repairs go on before further deletes are taken in, so
+	// that a steady stream of deletes does not leave every pane stale all the time.
+	repairTurn = 250 * time.Millisecond
+	// contendedTidying is how much less often views are tidied while processors are short. Nobody waits for that.
+	contendedTidying = 8
+)
+
+// errLostTrack means that a set cannot follow the log from its epoch.
+var errLostTrack = errors.New("the views have lost track of the log")
+
+// A maintainer is the goroutine that changes a set's views, and what it has published.
+type maintainer struct {
+	*Manager
+	set    *viewSet
+	woken  chan struct{}
+	cancel context.CancelFunc
+	effort effort
+
+	// These need set.mu.
+	active []*view
+	// changes has every data record and delete of each shard since the oldest of states.
+	changes map[logtypes.Shard][]change
+	// recorded is the position of each shard's last change.
+	recorded map[logtypes.Shard]logtypes.Position
+	// states ends with the current one. The slice is never changed in place.
+	states    []*state
+	replaced  []time.Time   // when each but the last was
+	published chan struct{} // closed when there is news for a waiting query
+	// urgent asks for an advance at once. backlog is what the next would take in.
+	urgent  bool
+	backlog backlog
+	// failing is set from a failed step until the next that succeeds. Nobody waits meanwhile.
+	failing, ended bool
+	bytes          int64 // as charged
+
+	// The rest is the goroutine's own.
+	holds            map[*epoch]func() // release their snapshots
+	repairs          []*repair
+	conversions      map[*view]*conversion
+	bulk             bulkPace
+	untidy           []*view
+	rate             float64 // rows a second
+	advanced, tidied time.Time
+	// blocksAtOnce is how many blocks a build has in memory together. A few rows of each of many shards bring
+	// each block's whole dictionaries with them, so it is halved whenever they turn out not to fit.
+	blocksAtOnce int
+}
+
+// backlog is what has come since the epoch, and how many blocks of it queries have scanned.
+type backlog struct {
+	rows, blocksScanned int64
+	deletes             bool
+}
+
+func newMaintainer(set *viewSet) *maintainer {
+	return &maintainer{
+		Manager: set.manager, set: set, woken: make(chan struct{}, 1), published: make(chan struct{}),
+		changes: map[logtypes.Shard][]change{}, recorded: map[logtypes.Shard]logtypes.Position{},
+		holds: map[*epoch]func(){}, conversions: map[*view]*conversion{},
+		blocksAtOnce: set.manager.sizes.stepBlocks,
+		advanced:     time.Now(), tidied: time.Now(), cancel: func() {},
+	}
+}
+
+func (mt *maintainer) wake() {
+	select {
+	case mt.woken <- struct{}{}:
+	default:
+	}
+}
+
+// hasten asks for an advance at once. It needs set.mu, as do the next five.
+func (mt *maintainer) hasten() {
+	mt.urgent = true
+	mt.wake()
+}
+
+// announce wakes the queries that are waiting.
+func (mt *maintainer) announce() {
+	close(mt.published)
+	mt.published = make(chan struct{})
+}
+
+// end takes the maintainer from its set, which must have no active view.
+func (mt *maintainer) end() {
+	mt.ended, mt.set.maintainer, mt.states = true, nil, nil
+	mt.recharge()
+	mt.cancel()
+	mt.wake()
+	mt.announce()
+}
+
+// recharge brings the tenant's usage up to date.
+func (mt *maintainer) recharge() {
+	var bytes int64
+	for _, v := range mt.active {
+		bytes += v.spreaderBytes + v.bytes
+	}
+	for _, s := range mt.states {
+		bytes += int64(32 * len(s.blocks))
+	}
+	if s := mt.current(); s != nil {
+		for _, o := range s.outliers {
+			bytes += o.size()
+		}
+	}
+	mt.charge(mt.set.dataset.Tenant, bytes-mt.bytes)
+	mt.bytes = bytes
+}
+
+func (mt *maintainer) current() *state {
+	if len(mt.states) == 0 {
+		return nil
+	}
+	return mt.states[len(mt.states)-1]
+}
+
+func (mt *maintainer) record(s logtypes.Shard, c change) {
+	// A position that comes again means that replay has started again from a checkpoint.
+	if c.position <= mt.recorded[s] || len(mt.changes[s]) >= maxChanges {
+		mt.counts.add(Reset, 1)
+		mt.set.dropAll()
+		return
+	}
+	mt.changes[s], mt.recorded[s] = append(mt.changes[s], c), c.position
+	if c.block != nil {
+		mt.backlog.rows += int64(c.block.Rows)
+	} else {
+		mt.backlog.deletes = true
+	}
+	if mt.backlogDue() {
+		mt.wake()
+	}
+}
+
+// backlogDue reports whether an advance is worth its cost. That is a few blocks' worth
+// for each view, so it is due once queries have spent as much on scanning the backlog.
+func (mt *maintainer) backlogDue() bool {
+	const blocksPerView, fixedBlocks = 5, 40
+	b := mt.backlog
+	return b.deletes || b.rows >= mt.sizes.advanceRows || b.blocksScanned >= int64(blocksPerView*len(mt.active)+fixedBlocks)
+}
+
+func (mt *maintainer) run(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	mt.set.mu.Lock()
+	mt.cancel = cancel
+	mt.set.mu.Unlock()
+	defer mt.close()
+
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for steps := 0; ctx.Err() == nil; {
+		s, work := mt.next(time.Now())
+		pause, woken := mt.sizes.advanceEvery/4, mt.woken
+		if s == nil {
+			return
+		} else if work != nil {
+			succeeded := mt.do(ctx, s, work)
+			steps++
+			if succeeded && steps%stepsPerRest != 0 {
+				continue
+			}
+			pause, woken = retryAfter, nil
+			if succeeded {
+				pause = briefRest
+			}
+		}
+		timer.Reset(pause)
+		select {
+		case <-woken:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (mt *maintainer) close() {
+	mt.builds.withdraw(mt)
+	mt.set.mu.Lock()
+	if !mt.ended {
+		mt.set.dropAll()
+	}
+	mt.set.mu.Unlock()
+	for _, release := range mt.holds {
+		release()
+	}
+}
+
+// next picks the most pressing step, if any is due. It returns nil once there is nothing to maintain.
+func (mt *maintainer) next(now time.Time) (*step, func(*step) error) {
+	mt.set.mu.Lock()
+	defer mt.set.mu.Unlock()
+	if mt.ended || len(mt.active) == 0 {
+		return nil, nil
+	}
+	mt.dropOldStates(now)
+	s := &step{maintainer: mt, from: mt.current(), shards: mt.set.shards}
+	work := mt.choose(now)
+	if work != nil {
+		for _, v := range mt.active {
+			s.demands = append(s.demands, v.demand())
+		}
+	}
+	return s, work
+}
+
+func (mt *maintainer) choose(now time.Time) func(*step) error {
+	since := now.Sub(mt.advanced)
+	repairing := len(mt.repairs) > 0
+	due := mt.urgent || mt.current() == nil || mt.backlogDue() || since >= mt.sizes.advanceEvery
+	if due && (!repairing || since >= repairTurn) {
+		mt.urgent, mt.backlog = false, backlog{}
+		mt.builds.withdraw(mt)
+		return (*step).advance
+	}
+	class := -1
+	for _, v := range mt.active {
+		if v.buildsDone < v.buildsWanted && (class < 0 || v.class() < class) {
+			class = v.class()
+		}
+	}
+	// A repair of weeks of history gives way to the panes of short windows, once it is past its start.
+	if class >= 0 && (!repairing || class < 2 && since >= repairTurn/2) && mt.builds.enter(mt, class) {
+		return func(s *step) error {
+			return mt.builds.run(mt.set.dataset.Tenant, func() error { return s.build(class) })
+		}
+	}
+	if class < 0 || repairing {
+		mt.builds.withdraw(mt)
+	}
+	if repairing {
+		return (*step).repair
+	}
+	tidyEvery := mt.sizes.tidyEvery
+	if mt.cfg.Contended() {
+		tidyEvery *= contendedTidying
+	}
+	if len(mt.untidy) == 0 && now.Sub(mt.tidied) >= tidyEvery {
+		mt.untidy, mt.tidied = slices.Clone(mt.active), now
+	}
+	if len(mt.untidy) > 0 {
+		return (*step).tidy
+	}
+	return nil
+}
+
+// do runs a step, and reports whether it succeeded. One that fails changes nothing.
+func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) bool {
+	s.begin(ctx)
+	err := guard.Run(func() error {
+		err := work(s)
+		if err != nil || !mt.cfg.Hurry {
+			return err
+		}
+		if broken := s.checkInvariants(); broken != nil {
+			panic(broken)
+		}
+		return nil
+	})
+	s.finish()
+	if err == nil {
+		mt.publish(s)
+	} else if ctx.Err() == nil {
+		mt.fail(err)
+	}
+	mt.releaseUnused()
+	mt.makeRoom()
+	return err == nil
+}
+
+func (mt *maintainer) publish(s *step) {
+	sizes := make(map[*view]int64, len(s.changed))
+	for v := range s.changed {
+		if c := s.next.views[v]; c != nil {
+			sizes[v] = c.size()
+		}
+	}
+	mt.set.mu.Lock()
+	defer mt.set.mu.Unlock()
+	if mt.ended {
+		return
+	}
+	for v, bytes := range sizes {
+		v.bytes = bytes
+	}
+	for v, done := range s.built {
+		v.buildsDone, v.cold = done, false
+	}
+	for _, v := range s.lacking {
+		v.buildsWanted++
+	}
+	for v := range s.failed {
+		if v.active && v.interest.abandoned() {
+			// It is not banned, since its query may only have been beaten by a hedge.
+			mt.counts.add(Failed, 1)
+			mt.set.deactivate(v)
+			mt.hasten()
+		}
+		mt.set.ban(v, Failed)
+	}
+	if !s.building {
+		mt.chargeUpkeep(s.effort.begun.Load() - s.effortBefore)
+	}
+	maps.DeleteFunc(s.next.views, func(v *view, _ *contents) bool { return !v.active })
+	states := slices.Clone(mt.states)
+	if s.from != nil && s.from.epoch == s.next.epoch {
+		states[len(states)-1] = s.next
+	} else {
+		states = append(states, s.next)
+		if s.from != nil {
+			mt.replaced = append(mt.replaced, time.Now())
+		}
+	}
+	mt.states, mt.failing, mt.urgent = states, false, mt.urgent || s.wantsAdvance
+	mt.dropOldStates(time.Now())
+	mt.recharge()
+	mt.announce()
+}
+
+// dropOldStates needs set.mu.
+func (mt *maintainer) dropOldStates(now time.Time) {
+	old := 0
+	for old < len(mt.replaced) && (now.Sub(mt.replaced[old]) > keepOldStates || len(mt.states)-old > maxStates) {
+		old++
+	}
+	if old == 0 {
+		return
+	}
+	mt.states, mt.replaced = slices.Clone(mt.states[old:]), mt.replaced[old:]
+	for s, changes := range mt.changes {
+		// A shard that no state has yet will be read from a snapshot that is still to be taken.
+		from := mt.recorded[s]
+		for _, state := range slices.Backward(mt.states) {
+			if i := state.indexOf(s); i >= 0 {
+				from = state.snapshots[i].Position
+			}
+		}
+		mt.changes[s] = slices.Clone(between(changes, from, mt.recorded[s]))
+	}
+}
+
+// releaseUnused lets the blocks be collected that only earlier epochs had. A query that
+// is still reading one then finds a block missing at worst, and scans instead.
+func (mt *maintainer) releaseUnused() {
+	mt.set.mu.Lock()
+	states := mt.states
+	mt.set.mu.Unlock()
+	for e, release := range mt.holds {
+		if !slices.ContainsFunc(states, func(s *state) bool { return s.epoch == e }) &&
+			!slices.ContainsFunc(mt.repairs, func(r *repair) bool { return r.base == e }) {
+			release()
+			delete(mt.holds, e)
+		}
+	}
+}
+
+func (mt *maintainer) fail(err error) {
+	bug, panicked := errors.AsType[*guard.Panic](err)
+	if panicked {
+		mt.logger.Error("maintaining views panicked", "panic", bug.Value, "stack", string(bug.Stack))
+	}
+	hopeless := panicked || errors.Is(err, budget.ErrTooLarge) || errors.Is(err, block.ErrTooLarge)
+	lost := errors.Is(err, errLostTrack) || errors.Is(err, blob.ErrNotFound) || time.Since(mt.advanced) > maxLag
+
+	mt.set.mu.Lock()
+	defer mt.set.mu.Unlock()
+	switch {
+	case mt.ended:
+	case hopeless || lost:
+		mt.logger.Warn("a dataset's views were dropped, and will be built again", "dataset", mt.set.dataset, "error", err)
+		mt.counts.add(Reset, 1)
+		// A block that is too large, or is lost for good, would fail the next try too.
+		for _, v := range mt.active {
+			v.bannedUntil = time.Now().Add(resetPause<<min(mt.set.resets, 13) - resetPause)
+		}
+		mt.set.resets++
+		mt.set.dropAll()
+	default:
+		mt.failing, mt.urgent = true, true
+		mt.announce()
+	}
+}

@@ -1,0 +1,150 @@
+package views
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// A pane is a plan's result over a range of time. It is immutable.
+//
+// Invariant: in a state, the pieces of a pane that is not stale add up to the plan's
+// result over exactly the epoch's settled rows in that range. Each pane holds this by
+// itself. So panes may nest or overlap, and any of them may be dropped at any time.
+type pane struct {
+	times sql.Range
+	// span covers the times of the rows in the pieces, and is sql.NoTime if there are none.
+	span   sql.Range
+	pieces []*piece // oldest first
+	bytes  int64    // of the pieces
+	// added counts the rows that have gone in other than by a build. A pane with many
+	// is too coarse for a window's edge, and a rollup counts as having any number.
+	added int64
+	// addedAt is the epoch's cutoff when it last got a piece that way.
+	addedAt int64
+}
+
+// setPieces is for a pane that is still being made.
+func (p *pane) setPieces(pieces ...*piece) { p.pieces, p.bytes = pieces, sizeOf(pieces) }
+
+// A piece is the result over some of a pane's rows. Its bytes hold no pointers.
+type piece struct {
+	engine.Encoded
+	// deletes is the epoch's count of deletes when the piece was made.
+	deletes uint64
+}
+
+// What a pane and a piece take besides their results. Each state that is kept has a pointer to the pane.
+const paneBytes, pieceBytes = 96 + 8*maxStates, 64
+
+// contents is a view's panes in one state. A step works on a copy.
+type contents struct {
+	// shared has the dictionaries whose numbers the pieces use.
+	shared *engine.Shared
+	// panes are by their first times, and then the widest first.
+	panes []*pane
+}
+
+func (c *contents) clone() *contents { return &contents{c.shared, slices.Clone(c.panes)} }
+
+func (c *contents) sort() {
+	slices.SortStableFunc(c.panes, func(a, b *pane) int {
+		return cmp.Or(cmp.Compare(a.times.Min, b.times.Min), cmp.Compare(b.times.Max, a.times.Max))
+	})
+}
+
+func (c *contents) size() (bytes int64) {
+	for _, p := range c.panes {
+		bytes += paneBytes + p.bytes
+	}
+	return bytes
+}
+
+func sizeOf(pieces []*piece) (bytes int64) {
+	for _, p := range pieces {
+		bytes += pieceBytes + int64(p.Size())
+	}
+	return bytes
+}
+
+// cover splits a window between the panes that usable admits, the widest first, and
+// gaps. Each time in the window is in exactly one of them. A pane that reaches outside
+// the window will do if all of its rows are inside, or if none is.
+func cover(panes []*pane, window sql.Range, usable func(*pane) bool) (used []*pane, gaps []sql.Range) {
+	if window.Empty() {
+		return nil, nil
+	}
+	next := window.Min // the first time that is not accounted for
+	for _, p := range panes {
+		if p.times.Min > window.Max {
+			break
+		}
+		clashes := p.times.Min < next && next != window.Min
+		inside := p.span.Empty() || covers(window, p.span)
+		if p.times.Max < next || clashes || !inside && overlap(window, p.span) || !usable(p) {
+			continue
+		}
+		if p.times.Min > next {
+			gaps = append(gaps, sql.Range{Min: next, Max: p.times.Min - 1})
+		}
+		if inside {
+			used = append(used, p)
+		}
+		if p.times.Max >= window.Max {
+			return used, gaps
+		}
+		next = p.times.Max + 1
+	}
+	return used, append(gaps, sql.Range{Min: next, Max: window.Max})
+}
+
+// mergeInto adds pieces to a partial of their view.
+func mergeInto(ctx context.Context, sum *engine.Partial, pieces []*piece) error {
+	for _, p := range pieces {
+		if err := cmp.Or(ctx.Err(), sum.MergeEncoded(p.Encoded)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// seal makes a piece of what a partial holds and of some more pieces, and empties the partial.
+func seal(ctx context.Context, sum *engine.Partial, more []*piece, deletes uint64) (*piece, error) {
+	defer sum.Reset()
+	if err := mergeInto(ctx, sum, more); err != nil {
+		return nil, err
+	}
+	encoded, err := sum.Encode()
+	if task, inStep := ctx.(taskContext); inStep && err == nil {
+		err = task.step.grow(int64(encoded.Size()) - sizeOf(more))
+	}
+	return &piece{encoded, deletes}, err
+}
+
+const (
+	// A piece of up to smallPieceBytes costs less to write again than to have beside another.
+	smallPieceBytes = 600
+	maxPieces       = 4
+)
+
+// absorbable returns how many of a pane's last pieces should be merged with a new one.
+// It leaves the first frozen alone. The sizes are tiered, so that a trickle of late rows
+// does not have a large piece written again and again.
+func absorbable(pieces []*piece, frozen int) int {
+	pieces = pieces[frozen:]
+	switch n := len(pieces); {
+	case n == 0:
+		return 0
+	case pieces[n-1].Size() <= smallPieceBytes:
+		return 1
+	case n < maxPieces:
+		return 0
+	case sizeOf(pieces[1:]) < sizeOf(pieces[:1])/4:
+		return n - 1
+	default:
+		return n
+	}
+}

@@ -1,0 +1,285 @@
+package views
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const (
+	// A query waits for a step rather than scan gaps that are larger than maxGapPanes panes.
+	maxGapPanes = 8
+	// rowsPerBlock take as long to scan as the fixed cost of opening a block.
+	rowsPerBlock = 4096
+)
+
+// Scan evaluates the job's plan over exactly the visible rows of the snapshots, from
+// views where it can. Unless the job is Held, it may move on to later snapshots, which
+// the result then has.
+func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snapshot) (scan.Result, error) {
+	if job.NoResultCache || !canHaveView(job.Plan) {
+		return m.cfg.Scanner.Scan(ctx, job, snapshots)
+	}
+	// All groups are observed before any is read, so that their builds run side by side.
+	var total scan.Result
+	var unserved []scan.Snapshot
+	queries := m.observe(job, snapshots)
+	for _, q := range queries {
+		if q.view != nil {
+			q.view.interest.begin()
+			defer func() { q.view.interest.end(ctx.Err() != nil) }()
+		}
+	}
+	var scanning bool
+	for _, q := range queries {
+		q.scanning = scanning
+		result, served, err := q.read(ctx)
+		if q.scanning && !scanning {
+			scanning = true
+			defer func() { <-m.scanning }()
+		}
+		if !served && err == nil {
+			unserved = append(unserved, q.snapshots...)
+			continue
+		}
+		err = absorb(ctx, job, &total, result, err)
+		if err != nil || len(total.Failures) > 0 {
+			return total, err
+		}
+	}
+	if len(unserved) == 0 {
+		return total, nil
+	}
+	result, err := m.cfg.Scanner.Scan(ctx, job, unserved)
+	result.Snapshots = unserved
+	return total, absorb(ctx, job, &total, result, err)
+}
+
+// absorb adds the outcome for some shards to that for others.
+func absorb(ctx context.Context, job *scan.Job, total *scan.Result, more scan.Result, err error) error {
+	if err != nil || len(more.Failures) > 0 {
+		if total.Partial != nil {
+			total.Partial.Release()
+		}
+		*total = scan.Result{Failures: more.Failures}
+		return err
+	}
+	total.Stats.Add(more.Stats)
+	total.Snapshots = append(total.Snapshots, more.Snapshots...)
+	if total.Partial == nil || more.Partial == nil {
+		total.Partial = cmp.Or(total.Partial, more.Partial)
+		return nil
+	}
+	defer more.Partial.Release()
+	slot := job.CPU.Slot()
+	defer slot.Release()
+	if err := slot.Acquire(ctx); err != nil {
+		return err
+	}
+	return total.Partial.Merge(more.Partial)
+}
+
+// A query is a job's part in one group of shards.
+type query struct {
+	job       *scan.Job
+	snapshots []scan.Snapshot // by shard number
+	set       *viewSet
+	view      *view // nil if there is none
+	// scanning is set if it has a place in Manager.scanning.
+	scanning bool
+}
+
+func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot) (queries []query) {
+	byShard := make(map[logtypes.Shard]*scan.Snapshot, len(snapshots))
+	for i := range snapshots {
+		byShard[snapshots[i].Shard] = &snapshots[i]
+	}
+	now := time.Now()
+	for key, shards := range m.groupsOf(job.Dataset, slices.Collect(maps.Keys(byShard))) {
+		q, blocks := query{job: job}, 0
+		for _, s := range shards {
+			q.snapshots, blocks = append(q.snapshots, *byShard[s]), blocks+len(byShard[s].Blocks)
+		}
+		if blocks > 0 {
+			m.withSet(key, shards, func(set *viewSet) {
+				// A hedge says that another node is slow just now, and not that its queries will come here.
+				q.set = set
+				if job.Hedge {
+					q.view = set.find(job.Plan)
+				} else {
+					q.view = set.observe(&q, shards, now)
+				}
+			})
+		}
+		queries = append(queries, q)
+	}
+	return queries
+}
+
+// A reading is a plan for getting a query's result from a state. Each row that its snapshots
+// show in the window is in exactly one of: the panes, the parts, and the state's outliers.
+type reading struct {
+	state     *state
+	contents  *contents
+	snapshots []scan.Snapshot
+	panes     []*pane
+	// parts are the settled rows that no pane covers, and the blocks that came after the epoch.
+	parts []scan.Part
+	// backlog is what those blocks cost to scan, in small blocks.
+	backlog int64
+	// gapRows is about how many settled rows the parts have.
+	gapRows int64
+	// costly says that the parts are too many rows, and stale that a repair would lessen them.
+	costly, stale bool
+}
+
+// bestReading returns nil if no state will do.
+func (q *query) bestReading(n news) (best *reading) {
+	window := q.job.Plan.Range
+	for i, s := range slices.Backward(n.states) {
+		// An epoch that has only just passed the window's end has it in the middle of a pane.
+		justPast := i > 0 && s.cutoff > window.Max && n.states[i-1].cutoff <= window.Max
+		r := q.readingOf(s, n.changes)
+		if r != nil && (best == nil || !r.costly) {
+			best = r
+		}
+		if r != nil && !r.costly && !justPast {
+			break
+		}
+	}
+	return best
+}
+
+// readingOf returns nil if the query cannot be served from a state.
+func (q *query) readingOf(s *state, changes [][]change) *reading {
+	c, window := s.views[q.view], q.job.Plan.Range
+	if c == nil || len(s.snapshots) != len(q.snapshots) {
+		return nil
+	}
+	r := &reading{state: s, contents: c, snapshots: slices.Clone(q.snapshots)}
+	for i := range r.snapshots {
+		base, at := &s.snapshots[i], &r.snapshots[i]
+		// In another generation, records may have been replayed that the changes lack.
+		if base.Shard != at.Shard || base.Generation != at.Generation || base.Position > at.Position && q.job.Held {
+			return nil
+		}
+		if base.Position > at.Position {
+			*at = *base
+		}
+		for _, change := range between(changes[i], base.Position, at.Position) {
+			if change.block == nil {
+				return nil // The panes have rows that this delete hides.
+			}
+			if within := at.Visible(change.block, window); !within.Empty() {
+				r.parts = append(r.parts, scan.Part{Snapshot: base, Block: change.block, Within: within})
+				r.backlog += 1 + int64(change.block.Rows)/rowsPerBlock
+			}
+		}
+	}
+	floor := floorOf(r.snapshots)
+	var gaps []sql.Range
+	r.panes, gaps = cover(c.panes, window, func(p *pane) bool {
+		stale := !s.repairable(p)
+		r.stale = r.stale || stale
+		return p.times.Min >= floor && !stale
+	})
+	r.addGaps(gaps, &q.set.manager.sizes)
+	return r
+}
+
+func (r *reading) addGaps(gaps []sql.Range, z *sizes) {
+	var rows int64
+	var weight float64
+	coverable := sql.Range{Min: math.MinInt64, Max: r.state.cutoff}
+	for _, gap := range gaps {
+		gapRows, gapTimes := int64(0), sql.NoTime
+		for b := range r.state.blocksIn(gap) {
+			within := r.snapshots[b.snapshot].Visible(b.block, gap.Intersect(b.times))
+			if !within.Empty() {
+				r.parts = append(r.parts, scan.Part{Snapshot: &r.state.snapshots[b.snapshot], Block: b.block, Within: within})
+			}
+			within = within.Intersect(coverable)
+			if !within.Empty() {
+				gapRows, gapTimes = gapRows+b.rowsIn(within), hull(gapTimes, within)
+			}
+		}
+		if gapRows > 0 {
+			rows, weight = rows+gapRows, weight+float64(gapRows)*max(secondsOf(gapTimes), 1)
+		}
+	}
+	r.gapRows, r.costly = rows, rows > z.waitRows && weight > maxGapPanes*z.paneLimit
+}
+
+func (q *query) serve(ctx context.Context, r *reading, mt *maintainer) (result scan.Result, served bool, err error) {
+	m := q.set.manager
+	result, err = m.evaluate(ctx, q.job, r)
+	if err != nil {
+		return scan.Result{}, false, err
+	}
+	for s, failure := range result.Failures {
+		// The query's own snapshot may do without a block that the epoch needs.
+		at := slices.IndexFunc(q.snapshots, func(in scan.Snapshot) bool { return in.Shard == s })
+		if q.snapshots[at].Block(failure.Block) == nil || errors.Is(failure.Err, blob.ErrNotFound) {
+			q.set.mu.Lock()
+			mt.hasten()
+			q.set.mu.Unlock()
+			return scan.Result{}, false, nil
+		}
+	}
+	q.set.mu.Lock()
+	q.set.resets = 0
+	mt.backlog.blocksScanned += r.backlog
+	if mt.backlogDue() {
+		mt.wake()
+	}
+	q.set.mu.Unlock()
+	m.counts.add(Served, 1)
+	m.maybeAudit(q)
+	return result, true, nil
+}
+
+// evaluate adds up a reading.
+func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *reading) (scan.Result, error) {
+	if err := r.repairPanes(ctx, job, &m.sizes); err != nil {
+		return scan.Result{}, err
+	}
+	shared := r.contents.shared.For(job.Plan)
+	result, err := m.cfg.Scanner.ScanParts(ctx, job, shared, r.parts)
+	if err != nil || len(result.Failures) > 0 {
+		return result, err
+	}
+	result.Snapshots = r.snapshots
+	if result.Partial == nil {
+		result.Partial = shared.NewPartial(job.Memory)
+	}
+	slot := job.CPU.Slot()
+	defer slot.Release()
+	if err := slot.Acquire(ctx); err != nil {
+		return scan.Result{}, err
+	}
+	polite, window := slot.Polite(ctx), job.Plan.Range
+	for _, o := range r.state.outliers {
+		b := blockOf(o.Table)
+		b.Hidden = o.expired(window, r.snapshots)
+		if err := result.Partial.Scan(polite, b, window); err != nil {
+			return scan.Result{}, err
+		}
+		result.Stats.RowsScanned += int64(o.RowsBetween(window.Min, window.Max).Len())
+	}
+	for _, p := range r.panes {
+		if err := cmp.Or(slot.Yield(ctx), mergeInto(ctx, result.Partial, p.pieces)); err != nil {
+			return scan.Result{}, err
+		}
+		result.Stats.BlocksCached += int64(len(p.pieces))
+	}
+	return result, nil
+}

@@ -1,0 +1,421 @@
+package views
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const (
+	// maxRepairs bounds the repairs under way. Past it, the oldest one's panes are dropped.
+	maxRepairs = 16
+	// maxRemoved bounds the rows that a repair holds. Past it, panes are built again instead.
+	maxRemoved = 1 << 20
+	// Subtracting from every view takes a while, and a query can subtract from its own once the
+	// rows are found. So up to maxSearches steps search before one subtracts.
+	maxSearches = 8
+)
+
+// A repair takes the rows that some deletes hid out of the panes that had them. It
+// searches the blocks of the epoch before those deletes, the newest first, so that short
+// windows are right again long before a search of all history is through.
+type repair struct {
+	repairFront
+	base *epoch
+	// after is base's snapshots with the deletes, which lie above their positions.
+	after []scan.Snapshot
+	// times covers all that the deletes can match.
+	times sql.Range
+	// everywhere has the conditions that were applied in every shard.
+	everywhere []*sql.Condition
+
+	// unsearched is by last time, and is taken from its end.
+	unsearched []settled
+	// searches counts the steps that have searched since the last that subtracted.
+	searches int
+	// searchRows is how many rows the next should search, if that is more than sizes says.
+	searchRows int64
+}
+
+// A removal is what a repair has found. It is immutable.
+type removal struct {
+	// from is the time from which it has all hidden rows that any pane still holds.
+	from int64
+	// removed has them, or is nil. spoiled has the times of those that were too many to hold.
+	removed    *block.Table
+	spoiled    []sql.Range
+	everywhere []*sql.Condition
+}
+
+func (r *removal) spoils(p *pane) bool {
+	return slices.ContainsFunc(r.spoiled, func(times sql.Range) bool { return overlap(times, p.span) })
+}
+
+func (r *removal) rows() int64 {
+	if r.removed != nil {
+		return int64(r.removed.Rows)
+	}
+	return 0
+}
+
+// searchedFrom returns the time from which all hidden rows have been found.
+func (r *repair) searchedFrom() int64 {
+	if len(r.unsearched) == 0 {
+		return math.MinInt64
+	}
+	return r.unsearched[len(r.unsearched)-1].times.Max + 1
+}
+
+// awaitedTimes returns a range that covers the panes that await a repair.
+func (s *state) awaitedTimes(r repairFront) sql.Range {
+	times := sql.NoTime
+	for _, c := range s.views {
+		for _, p := range c.panes {
+			if r.awaits(p) {
+				times = hull(times, p.times)
+			}
+		}
+	}
+	return times
+}
+
+// queueRepair ends an advance that took in deletes.
+func (s *step) queueRepair(r *repair) {
+	// Rows past the old cutoff went into their panes with the deletes applied.
+	within := s.next.awaitedTimes(r.repairFront).Intersect(r.times).Intersect(sql.Range{Min: 0, Max: r.base.cutoff})
+	r.unsearched = overlapping(r.base.blocks, within)
+	for i := range r.unsearched {
+		b := &r.unsearched[i]
+		b.times, b.block = b.times.Intersect(within), s.next.epoch.withVector(r.base.snapshots[b.snapshot].Shard, b.block)
+	}
+	slices.SortFunc(r.unsearched, func(a, b settled) int { return cmp.Compare(a.times.Max, b.times.Max) })
+	s.repairs = append(s.repairs, r)
+	if len(s.repairs) <= maxRepairs && !s.repairsCostMoreThanBuilding() {
+		return
+	}
+	for _, d := range s.present() {
+		c := s.edit(d.view)
+		before := len(c.panes)
+		c.panes = slices.DeleteFunc(c.panes, s.repairs[0].awaits)
+		s.noteSpoiled(d.view, before-len(c.panes))
+	}
+	s.repairs, s.next.repairs = slices.Delete(s.repairs, 0, 1), s.next.repairs[1:]
+}
+
+// repairsCostMoreThanBuilding reports whether a burst of deletes has left so many passes over
+// a long history that one more, which builds the panes again, would be quicker.
+func (s *step) repairsCostMoreThanBuilding() bool {
+	const passesPerBuild = 4
+	var all, longest int64
+	for _, r := range s.repairs {
+		var rows int64
+		for _, b := range r.unsearched {
+			rows += int64(b.block.Rows)
+		}
+		all, longest = all+rows, max(longest, rows)
+	}
+	return longest >= longGapRows && all > passesPerBuild*longest
+}
+
+// withVector returns an earlier epoch's block with the deletion vector that it has in e. A
+// delete's vectors are saved just before it comes, so the epoch before it mostly lacks them.
+func (e *epoch) withVector(s logtypes.Shard, b *shard.Block) *shard.Block {
+	at := e.indexOf(s)
+	if at < 0 {
+		return b
+	}
+	now := e.snapshots[at].Block(b.ID)
+	if now == nil || now.Vector == b.Vector {
+		return b
+	}
+	with := *b
+	with.Vector = now.Vector
+	return &with
+}
+
+func (s *step) noteSpoiled(v *view, panes int) {
+	if panes > 0 {
+		s.counts.add(PaneSpoiled, panes)
+		s.lacking = append(s.lacking, v)
+	}
+}
+
+// repair searches some more blocks, or else repairs the panes whose rows have all been searched.
+func (s *step) repair() error {
+	repairs := make([]*repair, len(s.repairs))
+	furthestBehind := 0
+	for i, r := range s.repairs {
+		repairs[i] = new(*r)
+		if r.found == nil || repairs[furthestBehind].found != nil && r.searchedFrom() > repairs[furthestBehind].searchedFrom() {
+			furthestBehind = i
+		}
+	}
+	var err error
+	if next := repairs[furthestBehind]; s.shouldSearch(next) {
+		err = s.search(next)
+	} else {
+		err = s.subtractAll(repairs)
+	}
+	if err != nil {
+		return err
+	}
+	s.repairs, s.next.repairs = nil, nil
+	for _, r := range repairs {
+		if r.before != math.MinInt64 {
+			s.repairs, s.next.repairs = append(s.repairs, r), append(s.next.repairs, r.repairFront)
+		}
+	}
+	return nil
+}
+
+func (s *step) shouldSearch(r *repair) bool {
+	if r.found == nil {
+		return true
+	}
+	roomy := r.found.rows() < min(maxRemoved, s.rowsAtOnce())/4
+	return len(r.unsearched) > 0 && (r.searches == 0 || r.searches < maxSearches && roomy)
+}
+
+// subtractAll needs each repair to have begun its search.
+func (s *step) subtractAll(repairs []*repair) error {
+	// A pane is repaired for its deletes in their order, since each repair merges the pieces before it.
+	before := int64(math.MinInt64)
+	for _, r := range repairs {
+		before, r.searches = max(before, r.found.from), 0
+		if err := s.subtract(r, before); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fieldsAwaiting returns the fields of just those views that may hold rows of the parts. Most views have short
+// windows, and fetching their fields too from weeks of blocks would take several times as long.
+//
+// The rows that are found then lack the other fields. No other view will subtract them: a pane that is made
+// from now on does not await the repair.
+func (s *step) fieldsAwaiting(r *repair, parts []scan.Part) []string {
+	times := sql.NoTime
+	for _, p := range parts {
+		times = hull(times, p.Within)
+	}
+	var awaiting []demand
+	for v, c := range s.next.views {
+		if !slices.ContainsFunc(c.panes, func(p *pane) bool { return r.awaits(p) && overlap(p.times, times) }) {
+			continue
+		}
+		at := slices.IndexFunc(s.demands, func(d demand) bool { return d.view == v })
+		if at < 0 {
+			return r.base.fields // The view is not active, so its plan is not known, but it may yet become active again.
+		}
+		awaiting = append(awaiting, s.demands[at])
+	}
+	return fieldsOf(awaiting)
+}
+
+// nextSearchRows sizes a repair's next search by its last. The first is small, for the sake of short windows. Later
+// ones grow until other nodes can share them, but stay short, and find no more rows than the repair can hold.
+func (s *step) nextSearchRows(rows int64, found []scan.Hidden, took time.Duration) int64 {
+	const mostGrowth = 4
+	hidden := 1
+	for _, h := range found {
+		hidden += h.Count
+	}
+	room := float64(min(maxRemoved, s.rowsAtOnce())) / 4
+	return int64(float64(rows) * min(mostGrowth, room/float64(hidden), float64(bulkStepTime)/float64(took+1)))
+}
+
+func (s *step) search(r *repair) error {
+	// Panes may have been dropped since the repair began, and their blocks need no search.
+	awaited := s.next.awaitedTimes(r.repairFront)
+	needless, _ := slices.BinarySearchFunc(r.unsearched, awaited.Min, func(b settled, t int64) int { return cmp.Compare(b.times.Max, t) })
+	r.unsearched = r.unsearched[needless:]
+	from, rows := len(r.unsearched), int64(0)
+	for from > 0 && rows < max(r.searchRows, s.sizes.searchRows) {
+		from--
+		rows += int64(r.unsearched[from].block.Rows)
+	}
+	parts := partsOf(r.unsearched[from:], r.after, sql.AllTime)
+	s.noteEffort(parts, 1)
+	began := time.Now()
+	found, err := s.cfg.NewlyHidden(s.ctx, s.job, parts, s.fieldsAwaiting(r, parts))
+	r.searchRows = s.nextSearchRows(rows, found, time.Since(began))
+	if err == nil {
+		err = s.slot.Acquire(s.ctx)
+	}
+	if err != nil {
+		return err
+	}
+
+	var selections []block.Selection
+	held, next := 0, removal{everywhere: r.everywhere}
+	if r.found != nil {
+		next = *r.found
+	}
+	if t := next.removed; t != nil {
+		span := t.RowsBetween(awaited.Min, awaited.Max)
+		selections, held = append(selections, block.Selection{Header: t.Header, Columns: t, Rows: rowsOf(span)}), span.Len()
+	}
+	for i, hidden := range found {
+		switch {
+		case hidden.Count == 0:
+		case hidden.Rows == nil || int64(held+hidden.Count) > min(maxRemoved, s.rowsAtOnce()):
+			next.spoiled = append(slices.Clip(next.spoiled), parts[i].Within)
+		default:
+			selection, err := selectWithin(hidden.Rows, parts[i].Within)
+			if err != nil {
+				return err
+			}
+			selections, held = append(selections, selection), held+len(selection.Rows)
+		}
+	}
+	r.unsearched, r.searches = r.unsearched[:from], r.searches+1
+	next.from, r.found = r.searchedFrom(), &next
+	next.removed, _, err = block.Gather(selections, r.base.fields)
+	return err
+}
+
+func rowsOf(span block.Span) []uint32 {
+	rows := make([]uint32, span.Len())
+	for i := range rows {
+		rows[i] = uint32(span.From + i)
+	}
+	return rows
+}
+
+func selectWithin(b *block.Block, within sql.Range) (block.Selection, error) {
+	s := block.Selection{Header: b.Header, Columns: b}
+	times, err := b.Column(block.TimeColumn)
+	for row := 0; err == nil && row < b.Rows; row++ {
+		if within.Contains(times.Int(row)) {
+			s.Rows = append(s.Rows, uint32(row))
+		}
+	}
+	return s, err
+}
+
+// subtract repairs the panes that start at or after a time.
+func (s *step) subtract(r *repair, from int64) error {
+	if from >= r.before {
+		return nil
+	}
+	due := func(p *pane) bool { return p.times.Min >= from && r.awaits(p) }
+	var tasks []viewTask
+	var work int64
+	for v, c := range s.next.views {
+		if !slices.ContainsFunc(c.panes, due) {
+			continue
+		}
+		c := s.edit(v)
+		work += c.size()
+		tasks = append(tasks, viewTask{v, func(ctx context.Context, sum *engine.Partial) (err error) {
+			for i := 0; i < len(c.panes) && err == nil; i++ {
+				was := c.panes[i]
+				if due(was) {
+					c.panes[i], err = r.found.repaired(ctx, r.deletes, c.shared, was, sum)
+				}
+				if c.panes[i] != was && c.panes[i] != nil {
+					s.counts.add(PaneRepaired, 1)
+				}
+			}
+			return err
+		}})
+	}
+	if err := s.runAll(tasks, work); err != nil {
+		return err
+	}
+	for _, task := range tasks {
+		c := s.next.views[task.view]
+		before := len(c.panes)
+		c.panes = slices.DeleteFunc(c.panes, func(p *pane) bool { return p == nil })
+		s.noteSpoiled(task.view, before-len(c.panes))
+	}
+	r.before = from
+	return nil
+}
+
+// repaired returns a pane without the removed rows, or nil if there is no telling what is left.
+// deletes is the repair's, and sum an empty partial of shared.
+func (r *removal) repaired(ctx context.Context, deletes uint64, shared *engine.Shared, p *pane, sum *engine.Partial) (*pane, error) {
+	if r.spoils(p) {
+		return nil, nil
+	}
+	if r.removed == nil {
+		return p, nil
+	}
+	defer sum.Reset()
+	if err := sum.Scan(ctx, blockOf(r.removed), p.times); err != nil || sum.Empty() {
+		return p, err
+	}
+	// Rows that came after the deletes may match them too, and must stay.
+	older := 0
+	for older < len(p.pieces) && p.pieces[older].deletes < deletes {
+		older++
+	}
+	whole := p.pieces[0]
+	if older > 1 {
+		var err error
+		sum.Reset()
+		whole, err = seal(ctx, sum, p.pieces[:older], 0)
+		if err == nil {
+			err = sum.Scan(ctx, blockOf(r.removed), p.times)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	rest, known := shared.Subtract(whole.Encoded, sum, r.everywhere, p.span)
+	if !known {
+		return nil, nil
+	}
+	next := *p
+	next.setPieces(append([]*piece{{rest, deletes}}, p.pieces[older:]...)...)
+	return &next, nil
+}
+
+// repairPanes does for one reading's stale panes what a step has yet to, and has those scanned that it can't.
+func (r *reading) repairPanes(ctx context.Context, job *scan.Job, z *sizes) error {
+	if !slices.ContainsFunc(r.panes, r.state.stale) {
+		return nil
+	}
+	slot := job.CPU.Slot()
+	defer slot.Release()
+	if err := slot.Acquire(ctx); err != nil {
+		return err
+	}
+	shared := r.contents.shared.For(job.Plan)
+	sum := shared.NewPartial(job.Memory)
+	defer sum.Release()
+	var panes []*pane
+	var gaps []sql.Range
+	for _, p := range r.panes {
+		times, err := p.times.Intersect(job.Plan.Range), slot.Yield(ctx)
+		for _, front := range r.state.repairs {
+			if p != nil && err == nil && front.awaits(p) {
+				p, err = front.found.repaired(slot.Polite(ctx), front.deletes, shared, p, sum)
+			}
+		}
+		switch last := len(gaps) - 1; {
+		case err != nil:
+			return err
+		case p != nil:
+			panes = append(panes, p)
+		case last >= 0 && gaps[last].Max == times.Min-1:
+			gaps[last].Max = times.Max
+		default:
+			gaps = append(gaps, times)
+		}
+	}
+	r.panes = panes
+	r.addGaps(gaps, z)
+	return nil
+}

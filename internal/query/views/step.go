@@ -1,0 +1,207 @@
+package views
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const (
+	// readTimeout is how long a step waits for a blob or the log. Queries may be waiting for the
+	// step, and must have time left to try for themselves. On a node that is short of processors
+	// they would do no better, and a step that gave up would leave each of them its work.
+	readTimeout, contendedReadTimeout = time.Second, 8 * time.Second
+	// workPerGoroutine is the rows times views that are worth another processor.
+	workPerGoroutine = 1 << 23
+	// bytesPerRow is a guess at what a row takes in memory while a step works on it.
+	bytesPerRow = 256
+)
+
+// A step makes a set's next state from its current one. It runs as a job of the
+// dataset's tenant, and so shares the processors and memory as a query does.
+type step struct {
+	*maintainer
+	from    *state // nil before the first advance
+	shards  []logtypes.Shard
+	demands []demand
+
+	ctx  context.Context
+	job  *scan.Job
+	slot *sched.Slot
+
+	next *state
+	// changed has the views whose contents in next are the step's own, and may be changed.
+	changed map[*view]bool
+	// built has the views whose builds are done, and lacking those that now need one.
+	built   map[*view]uint64
+	lacking []*view
+	// wantsAdvance says that a view reads fields that the epoch lacks.
+	wantsAdvance bool
+	// building is set for a build, whose effort is no upkeep. effortBefore is that of the set's earlier steps.
+	building     bool
+	effortBefore int64
+
+	// grown is the step's part of what is unpublished.
+	grown atomic.Int64
+
+	resultsMu sync.Mutex
+	failed    map[*view]bool
+	work      map[*view]*atomic.Int64 // see costly.go
+}
+
+func (s *step) begin(ctx context.Context) {
+	tenant := s.set.dataset.Tenant
+	s.ctx, s.job = ctx, &scan.Job{
+		Dataset: s.set.dataset, ReadTimeout: readTimeout,
+		CPU: s.cfg.CPU.BeginUpkeep(sched.Tenant(tenant)), Memory: s.cfg.Memory.Open(budget.Tenant(tenant), s.cfg.StepBytes),
+	}
+	if s.cfg.Contended() {
+		s.job.ReadTimeout = contendedReadTimeout
+	}
+	s.slot, s.effortBefore = s.job.CPU.Slot(), s.effort.begun.Load()
+	s.next = &state{views: map[*view]*contents{}}
+	if s.from != nil {
+		s.next = &state{epoch: s.from.epoch, views: maps.Clone(s.from.views), repairs: s.from.repairs}
+	}
+	s.changed, s.built, s.failed = map[*view]bool{}, map[*view]uint64{}, map[*view]bool{}
+	s.work = map[*view]*atomic.Int64{}
+}
+
+func (s *step) finish() {
+	s.slot.Release()
+	s.endJob(s.job)
+	s.effort.ended.Store(s.effort.begun.Load())
+	s.unpublished.add(s.set.dataset.Tenant, -s.grown.Load())
+}
+
+// edit returns a view's contents in the next state, to be changed.
+func (s *step) edit(v *view) *contents {
+	if !s.changed[v] {
+		s.next.views[v], s.changed[v] = s.next.views[v].clone(), true
+	}
+	return s.next.views[v]
+}
+
+// present returns the demands of the views that the next state has.
+func (s *step) present() []demand {
+	return slices.DeleteFunc(slices.Clone(s.demands), func(d demand) bool { return s.next.views[d.view] == nil })
+}
+
+// appendStored appends the stored fields that a plan's or a condition's are read from.
+func appendStored(stored, fields []string) []string {
+	for _, name := range fields {
+		if derived, isDerived := sql.DerivedOf(name); isDerived {
+			name = derived.Argument + "."
+		}
+		stored = append(stored, name)
+	}
+	return stored
+}
+
+func fieldsOf(demands []demand) (fields []string) {
+	for _, d := range demands {
+		fields = appendStored(fields, d.plan.Fields)
+	}
+	slices.Sort(fields)
+	return slices.Compact(fields)
+}
+
+// rowsAtOnce is how many rows the step should have in memory.
+func (s *step) rowsAtOnce() int64 { return s.sizes.rowsIn(s.job.Memory.Limit()) }
+
+func (z *sizes) rowsIn(memory int64) int64 { return min(z.stepRows, memory/bytesPerRow) }
+
+// load reads some fields of the parts, and returns holding a processor.
+func (s *step) load(parts []scan.Part, fields []string) (loaded []engine.Block, release func(), err error) {
+	s.slot.Release()
+	loaded, bytes, err := s.cfg.Scanner.Load(s.ctx, s.job, parts, fields)
+	if err == nil {
+		err = s.slot.Acquire(s.ctx)
+	}
+	return loaded, func() { _ = s.job.Memory.Grow(-bytes) }, err // Shrinking cannot fail.
+}
+
+// A viewTask is work on one view that no other task touches.
+type viewTask struct {
+	view *view
+	// run is given an empty partial of the view's.
+	run func(ctx context.Context, sum *engine.Partial) error
+}
+
+// runAll runs tasks that go through so many rows in all, side by side if that pays. A
+// task that fails by its own plan's fault has its view dropped, and the others go on.
+func (s *step) runAll(tasks []viewTask, rows int64) error {
+	const rowsPerTask = 256 // take as long as setting out on one
+	s.effort.begun.Add(int64(len(tasks)) * rowsPerTask)
+	s.slot.Release()
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	defer cancel(nil)
+	limited, stop := context.WithTimeout(ctx, maxTasksTime)
+	defer stop()
+	var taken atomic.Int64
+	work := func() error {
+		slot := s.job.CPU.Slot()
+		defer slot.Release()
+		for i := int(taken.Add(1)) - 1; i < len(tasks); i = int(taken.Add(1)) - 1 {
+			if err := slot.Yield(ctx); err != nil {
+				return err
+			}
+			if err := s.run(ctx, slot.Polite(limited), tasks[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	var helpers sync.WaitGroup
+	stopping := func() {
+		if err := guard.Run(work); err != nil {
+			cancel(err)
+		}
+	}
+	for range min(int(rows/workPerGoroutine), s.cfg.CPU.Slots()-1, len(tasks)-1) {
+		helpers.Go(stopping)
+	}
+	stopping()
+	helpers.Wait()
+	return cmp.Or(context.Cause(ctx), s.slot.Acquire(s.ctx))
+}
+
+// maxTasksTime is how long a step's tasks may take together. The views of those that are not done by
+// then are dropped: they hold up the set's others, and the collection of blocks in all of its shards.
+const maxTasksTime = 30 * time.Second
+
+// run gives the task the limited context, whose end is the view's fault unless ctx has ended too.
+func (s *step) run(ctx, limited context.Context, task viewTask) error {
+	// Each has an account of its own, so that only the view that is too large fails.
+	memory := s.cfg.Memory.Open(budget.Tenant(s.set.dataset.Tenant), s.cfg.StepBytes)
+	defer memory.Close()
+	sum := s.next.views[task.view].shared.NewPartial(memory)
+	defer sum.Release()
+	err := limited.Err()
+	if err == nil {
+		err = task.run(s.contextFor(limited, task.view), sum)
+	}
+	_, bug := errors.AsType[*guard.Panic](err)
+	if bug || errors.Is(err, budget.ErrBusy) || ctx.Err() != nil {
+		return cmp.Or(err, ctx.Err())
+	}
+	if err != nil || limited.Err() != nil {
+		s.resultsMu.Lock()
+		defer s.resultsMu.Unlock()
+		s.failed[task.view] = true
+	}
+	return nil
+}

@@ -1,0 +1,326 @@
+package views
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const (
+	// maxViews bounds the queries that are remembered for one tenant, with or without panes.
+	maxViews = 8192
+	// viewBytes is about what remembering one takes, and planBytes what its plan adds while it is maintained or on standby.
+	viewBytes, planBytes = 256, 5 << 10
+)
+
+// usage is the memory that views hold, by tenant. Its lock is taken last.
+type usage struct {
+	mu      sync.Mutex
+	bytes   int64
+	tenants map[shard.TenantID]*tenantUsage
+	// evicting is held by whoever is making room, so that two don't both drop a view for it.
+	evicting sync.Mutex
+}
+
+type tenantUsage struct {
+	views int
+	bytes int64
+	// largePlans is the excess of its views' plans, whether or not those are maintained.
+	largePlans int64
+}
+
+// excess is what a plan, which may be nil, takes beyond an ordinary one. A short text can stand for megabytes of constants.
+func excess(plan *sql.Plan) int64 {
+	const ordinaryBytes = 8 << 10
+	if plan == nil {
+		return 0
+	}
+	return int64(max(plan.Bytes-ordinaryBytes, 0))
+}
+
+func planSize(plan *sql.Plan) int64 {
+	if plan == nil {
+		return 0
+	}
+	return planBytes + excess(plan)
+}
+
+// setPlan gives a view a plan or nil. If the tenant has no room for the plan, it ends the view's
+// maintenance instead and reports false. It needs the set's lock.
+func (set *viewSet) setPlan(v *view, plan *sql.Plan) bool {
+	m := set.manager
+	fits := m.usage.holdPlans(set.dataset.Tenant, excess(plan)-excess(v.plan), m.cfg.KeepBytes/8)
+	if fits {
+		if more := planSize(plan) - planSize(v.plan); more != 0 {
+			m.charge(set.dataset.Tenant, more)
+		}
+		v.plan = plan
+		return true
+	}
+	set.deactivate(v)
+	v.standby = false
+	set.setPlan(v, nil)
+	return false
+}
+
+func (u *usage) holdPlans(id shard.TenantID, more, most int64) bool {
+	if more == 0 {
+		return true
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	t := u.tenants[id] // which is there while the tenant has a view
+	if more > 0 && t.largePlans+more > most {
+		return false
+	}
+	t.largePlans += more
+	return true
+}
+
+// change needs u.mu.
+func (u *usage) change(id shard.TenantID, views int, bytes int64) {
+	t := u.tenants[id]
+	if t == nil {
+		t = &tenantUsage{}
+		u.tenants[id] = t
+	}
+	t.views, t.bytes, u.bytes = t.views+views, t.bytes+bytes, u.bytes+bytes
+	if *t == (tenantUsage{}) {
+		delete(u.tenants, id)
+	}
+}
+
+// admit counts another view of a tenant, unless it has too many.
+func (u *usage) admit(id shard.TenantID) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if t := u.tenants[id]; t != nil && t.views >= maxViews {
+		return false
+	}
+	u.change(id, 1, viewBytes)
+	return true
+}
+
+func (u *usage) dismiss(id shard.TenantID) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.change(id, -1, -viewBytes)
+}
+
+// Bytes returns the memory that views hold.
+func (m *Manager) Bytes() int64 {
+	m.usage.mu.Lock()
+	defer m.usage.mu.Unlock()
+	return m.usage.bytes
+}
+
+func (m *Manager) charge(id shard.TenantID, bytes int64) {
+	m.usage.mu.Lock()
+	defer m.usage.mu.Unlock()
+	m.usage.change(id, 0, bytes)
+	m.cfg.Lend(m.usage.bytes)
+}
+
+// allowed is what views may hold now. They cost far more to make again than the cache's columns, and
+// so give up only half of the excess. But if that keeps rising they give up nearly all, since a
+// process whose heap is full does little but collect garbage.
+func (m *Manager) allowed() int64 { return max(m.cfg.KeepBytes-m.cfg.Excess()/2, m.cfg.KeepBytes/16) }
+
+// pressed reports whether a tenant should keep less: memory is getting short, and it
+// has more than an equal share.
+func (m *Manager) pressed(id shard.TenantID) bool {
+	u, allowed := &m.usage, m.allowed()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	t := u.tenants[id]
+	return t != nil && u.bytes > allowed/4*3 && t.bytes*int64(len(u.tenants)) >= u.bytes
+}
+
+// greediest returns the tenant that holds most, if views hold more than they may.
+func (m *Manager) greediest() (id shard.TenantID, over bool) {
+	u, allowed := &m.usage, m.allowed()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.bytes <= allowed {
+		return 0, false
+	}
+	most := int64(-1)
+	for other, t := range u.tenants {
+		if t.bytes > most {
+			id, most = other, t.bytes
+		}
+	}
+	return id, true
+}
+
+// makeRoom drops the largest view of the tenant that holds most, until the rest fit.
+// That is max-min fairness: a tenant never loses a view to one that holds more.
+func (m *Manager) makeRoom() {
+	if !m.usage.evicting.TryLock() {
+		return
+	}
+	defer m.usage.evicting.Unlock()
+	for {
+		id, over := m.greediest()
+		if !over || !m.evictLargest(id) {
+			return
+		}
+	}
+}
+
+// evictLargest counts the plans that a set keeps for views which are not maintained as one more view.
+func (m *Manager) evictLargest(id shard.TenantID) (evicted bool) {
+	var in *viewSet
+	var largest *view // nil for those plans
+	var most int64
+	for _, set := range m.allSets() {
+		if set.dataset.Tenant != id {
+			continue
+		}
+		var idlePlans int64
+		set.mu.Lock()
+		for v := range set.all {
+			if !v.active {
+				idlePlans += planSize(v.plan)
+			} else if bytes := v.bytes + planSize(v.plan); bytes > most {
+				in, largest, most = set, v, bytes
+			}
+		}
+		set.mu.Unlock()
+		if idlePlans > most {
+			in, largest, most = set, nil, idlePlans
+		}
+	}
+	if in == nil {
+		return false
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if largest == nil {
+		in.dropIdlePlans()
+		return true
+	}
+	in.ban(largest, Evicted)
+	if !largest.active {
+		largest.standby = false
+		in.setPlan(largest, nil)
+	}
+	if in.maintainer != nil {
+		in.maintainer.recharge()
+	}
+	return true
+}
+
+func (set *viewSet) dropIdlePlans() {
+	for v := range set.all {
+		if !v.active {
+			v.standby = false
+			set.setPlan(v, nil)
+		}
+	}
+}
+
+// OnStandby returns how many queries would get views if their shards' queries came here.
+func (m *Manager) OnStandby() (count int) {
+	for _, set := range m.allSets() {
+		set.mu.Lock()
+		for v := range set.all {
+			if v.standby {
+				count++
+			}
+		}
+		set.mu.Unlock()
+	}
+	return count
+}
+
+// buildQueue bounds the builds that are under way on a node. Each step of one queues
+// again, so alerts of all tenants go before panels, and yet nobody waits for ever.
+type buildQueue struct {
+	mu   sync.Mutex
+	free int
+	// waiting has when each maintainer's turn is due.
+	waiting map[*maintainer]time.Time
+	// overlong counts each tenant's steps that have outlasted their turn. Those have given
+	// up their places, so that they hold up only their own tenant's builds.
+	overlong map[shard.TenantID]int
+}
+
+// buildTurn is how long a step keeps its place.
+const buildTurn = time.Second
+
+// classDelay is how much longer a build waits than one of the class before.
+const classDelay = 10 * time.Second
+
+// enter reports whether a step may start now. If not, the maintainer is woken when it should ask again.
+func (q *buildQueue) enter(mt *maintainer, class int) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	tenant := mt.set.dataset.Tenant
+	due := time.Now().Add(time.Duration(class) * classDelay)
+	if earlier, queued := q.waiting[mt]; queued && earlier.Before(due) {
+		due = earlier
+	}
+	q.waiting[mt] = due
+	ahead := 0
+	for other, otherDue := range q.waiting {
+		if otherDue.Before(due) && q.overlong[other.set.dataset.Tenant] == 0 {
+			ahead++
+		}
+	}
+	if ahead >= q.free || q.overlong[tenant] > 0 {
+		return false
+	}
+	delete(q.waiting, mt)
+	q.free--
+	return true
+}
+
+// run runs a step that has entered.
+func (q *buildQueue) run(tenant shard.TenantID, step func() error) error {
+	change := func(free, overlong int) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.free += free
+		q.overlong[tenant] += overlong
+		if q.overlong[tenant] == 0 {
+			delete(q.overlong, tenant)
+		}
+		q.wakeAll()
+	}
+	turn := time.AfterFunc(buildTurn, func() { change(1, 1) })
+	defer func() {
+		if turn.Stop() {
+			change(1, 0)
+		} else {
+			change(0, -1)
+		}
+	}()
+	return step()
+}
+
+// holdsUp reports whether a maintainer is waiting for others' builds.
+func (q *buildQueue) holdsUp(mt *maintainer) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	_, queued := q.waiting[mt]
+	return queued
+}
+
+// withdraw takes a maintainer out of the queue, if it is there.
+func (q *buildQueue) withdraw(mt *maintainer) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if _, queued := q.waiting[mt]; queued {
+		delete(q.waiting, mt)
+		q.wakeAll()
+	}
+}
+
+func (q *buildQueue) wakeAll() {
+	for mt := range q.waiting {
+		mt.wake()
+	}
+}

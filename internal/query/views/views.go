@@ -1,0 +1,306 @@
+// Package views keeps the aggregations that repeat current along the log, as
+// incrementally maintained materialized views. It owns every result that a node keeps.
+//
+// A view is a plan's partial results by time, in panes (pane.go). The views of one
+// dataset's group of shards form a set (registry.go), and share an epoch: a snapshot
+// of each shard, at which all of their panes are exact (epoch.go). A query merges the
+// panes in its window, and scans the rest: the window's edges, a few outliers, and the
+// blocks that have come since the epoch (read.go).
+//
+// One goroutine for each set changes its views, a step at a time (maintain.go). Each
+// step publishes an immutable state, so readers take no lock while they work:
+//
+//	advance.go  takes in the data records since the epoch, in one pass for all views
+//	repair.go   subtracts the rows that deletes have hidden
+//	build.go    makes the panes that views lack, from blocks
+//	tidy.go     rolls panes up into wider ones, and moves them to new dictionaries
+//
+// Long windows are also saved to the blob store in slices, from which any node builds its panes (slice.go).
+//
+// Compaction changes no pane. Which views exist, and when they are advanced, decides
+// only what a query costs: whatever no pane covers is scanned. audit.go compares a
+// sample with a plain scan all the same. docs/queries.md is the operator's view.
+package views
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/query/memo"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// Config is what a Manager needs.
+type Config struct {
+	Layout shard.Layout
+	// Shards must show each record that it applies to Manager.Applied.
+	Shards *replay.Reader
+	// Follow keeps shards followed for a while.
+	Follow  func([]logtypes.Shard)
+	Scanner *scan.Scanner
+	// NewlyHidden is Scanner.NewlyHidden, and may have other nodes help.
+	NewlyHidden func(context.Context, *scan.Job, []scan.Part, []string) ([]scan.Hidden, error)
+	// Writer saves slices, and its store is where they are read from.
+	Writer *writer.Client
+	CPU    *sched.Scheduler
+	// Used is told of the processor time that went on a tenant's views.
+	Used func(shard.TenantID, time.Duration)
+	// Memory is for steps under way, of which one may hold StepBytes.
+	Memory    *budget.Pool
+	StepBytes int64
+	// KeepBytes bounds what views hold. Lend is told how much that is now.
+	KeepBytes int64
+	Lend      func(bytes int64)
+	// Excess is how much memory the process should give up just now. Contended reports
+	// whether its processors have no time for what can be spared.
+	Excess    func() int64
+	Contended func() bool
+	// Hurry shortens periods and makes panes small, so that small tests reach all paths.
+	Hurry bool
+	// Now is the wall clock.
+	Now func() time.Time
+}
+
+// Manager is a leaf's scanner. It is safe for concurrent use.
+type Manager struct {
+	cfg         Config
+	sizes       sizes
+	logger      *slog.Logger
+	counts      counts
+	builds      buildQueue
+	usage       usage
+	audits      auditPace
+	unpublished unpublished
+	// unusable has the saved results that are being done without, and until when.
+	unusable *memo.Map[unusableKey, time.Time]
+	// waiters counts the queries under way that have waited for a step, and scanning has a
+	// place for each that may scan what a step will soon cover.
+	waiters  atomic.Int32
+	scanning chan struct{}
+
+	// open ends when Run does, which then waits for background.
+	open       context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+
+	// mu is taken before a set's.
+	mu   sync.RWMutex
+	sets map[setKey]*viewSet
+	// groupShards changes only under mu.
+	groupShards atomic.Uint32
+}
+
+// maxUnusable bounds Manager.unusable.
+const maxUnusable = 1 << 16
+
+type setKey struct {
+	dataset shard.DatasetID
+	anchor  logtypes.Shard
+}
+
+// New returns a manager, which the caller must Run.
+func New(cfg Config, logger *slog.Logger) *Manager {
+	m := &Manager{cfg: cfg, sizes: normalSizes, logger: logger, sets: map[setKey]*viewSet{}}
+	if cfg.Hurry {
+		m.sizes = hurriedSizes
+	}
+	m.groupShards.Store(place.GroupShards(1, cfg.Hurry))
+	m.unusable = memo.New[unusableKey, time.Time](maxUnusable)
+	m.builds = buildQueue{free: max(cfg.CPU.Slots()/2, 2), waiting: map[*maintainer]time.Time{}, overlong: map[shard.TenantID]int{}}
+	m.scanning = make(chan struct{}, max(cfg.CPU.Slots()/2, 1))
+	m.unpublished.tenants = map[shard.TenantID]int64{}
+	m.usage.tenants = map[shard.TenantID]*tenantUsage{}
+	m.open, m.stop = context.WithCancel(context.Background())
+	return m
+}
+
+// Anchor returns the first shard of the group that a dataset's shard is in.
+func (m *Manager) Anchor(id shard.DatasetID, s logtypes.Shard) logtypes.Shard {
+	layout := m.cfg.Layout
+	offset := layout.Offset(id, s)
+	return layout.Partition(id, offset-offset%m.groupShards.Load())
+}
+
+// SetNodes says how many query nodes there are. If that changes the groups, all views are built again.
+func (m *Manager) SetNodes(nodes int) {
+	size := place.GroupShards(nodes, m.cfg.Hurry)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.groupShards.Swap(size) == size {
+		return
+	}
+	// A set's records are found by its shards' anchor, so it would miss some from now on.
+	for _, set := range m.sets {
+		set.mu.Lock()
+		if set.maintainer != nil {
+			set.dropAll()
+		}
+		set.mu.Unlock()
+	}
+}
+
+// Run saves slices and forgets the queries that have stopped coming until ctx ends, and then drops all views.
+func (m *Manager) Run(ctx context.Context) {
+	m.background.Go(func() { m.saveSlices(ctx) })
+	for beat.Sleep(ctx, m.sizes.forgetEvery) {
+		m.forget(time.Now())
+		m.makeRoom() // A standby takes no steps, which otherwise see to this.
+	}
+	m.mu.Lock()
+	m.stop()
+	m.mu.Unlock()
+	m.background.Wait()
+}
+
+// spawn runs work in the background, and reports false if the manager has stopped.
+// It needs m.mu, for reading at least.
+func (m *Manager) spawn(work func(ctx context.Context)) bool {
+	if m.open.Err() != nil {
+		return false
+	}
+	m.background.Go(func() { work(m.open) })
+	return true
+}
+
+func (m *Manager) allSets() []*viewSet {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	sets := make([]*viewSet, 0, len(m.sets))
+	for _, set := range m.sets {
+		sets = append(sets, set)
+	}
+	return sets
+}
+
+func (m *Manager) forget(now time.Time) {
+	for _, set := range m.allSets() {
+		m.mu.Lock()
+		set.mu.Lock()
+		if set.forget(now) {
+			delete(m.sets, set.setKey)
+		}
+		set.mu.Unlock()
+		m.mu.Unlock()
+	}
+}
+
+// Applied must be shown each record that changes a catalog, before any snapshot has it.
+// These three kinds are the only ones that add or hide rows, apart from retention,
+// which a query takes from its own snapshot.
+func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, record shard.Record) {
+	switch r := record.(type) {
+	case *shard.Data:
+		m.withMaintainer(r.Dataset, s, func(mt *maintainer) {
+			blocks := c.Dataset(r.Dataset).Blocks
+			mt.record(s, change{position: c.Position, block: blocks[len(blocks)-1]})
+		})
+	case *shard.Delete:
+		m.withMaintainer(r.Dataset, s, func(mt *maintainer) {
+			mt.record(s, change{position: c.Position, delete: new(c.LastDelete(r))})
+		})
+	case *shard.Purge:
+		m.withMaintainer(r.Dataset, s, func(mt *maintainer) { mt.set.dropAll() })
+	}
+}
+
+// withMaintainer calls f under the set's lock, if the shard has views that are maintained.
+func (m *Manager) withMaintainer(id shard.DatasetID, s logtypes.Shard, f func(*maintainer)) {
+	m.mu.RLock()
+	set := m.sets[setKey{id, m.Anchor(id, s)}]
+	m.mu.RUnlock()
+	if set == nil {
+		return
+	}
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if set.maintainer != nil {
+		f(set.maintainer)
+	}
+}
+
+// groupsOf splits shards by their anchors. Each group is sorted.
+func (m *Manager) groupsOf(id shard.DatasetID, shards []logtypes.Shard) map[setKey][]logtypes.Shard {
+	groups := map[setKey][]logtypes.Shard{}
+	for _, s := range slices.Sorted(slices.Values(shards)) {
+		key := setKey{id, m.Anchor(id, s)}
+		groups[key] = append(groups[key], s)
+	}
+	return groups
+}
+
+// An Event is something that happens to views, and is counted.
+type Event int
+
+// The events.
+const (
+	Served           Event = iota // a group of shards was read from a view
+	Advanced                      // a set moved to a new epoch
+	PaneBuilt                     // from blocks
+	PaneBuiltInBulk               // by a long scan
+	PaneRepaired                  // by subtracting deleted rows
+	PaneSpoiled                   // deleted rows could not be subtracted
+	PaneRolledUp                  // from narrower ones
+	PaneConsolidated              // its pieces were merged into one
+	Converted                     // a view moved to new dictionaries
+	Evicted                       // a view was dropped for lack of memory
+	Shed                          // a view was dropped because it did not pay, on a node that is short of processors or memory
+	Failed                        // a view was dropped because its plan failed or was too slow
+	Reset                         // a set lost track of the log, and dropped its views
+	Audited                       // a view agreed with a plain scan
+	AuditMismatch                 // it did not, and was dropped
+	SliceSaved                    // to the blob store
+	SaveFailed                    // a slice was not saved
+	SliceRead                     // a slice was fetched
+	SliceRepaired                 // deleted rows were subtracted from a saved result
+	SliceUnusable                 // a result could not be saved or used, and blocks took its place
+	numEvents
+)
+
+// EventNames has a name for each Event.
+var EventNames = [numEvents]string{
+	"served", "advanced", "pane_built", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
+	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
+	"slice_saved", "save_failed", "slice_read", "slice_repaired", "slice_unusable",
+}
+
+type counts struct {
+	events [numEvents]atomic.Int64
+	busy   atomic.Int64
+	saving atomic.Int64 // the part of busy
+	active atomic.Int64
+}
+
+func (c *counts) add(e Event, n int) { c.events[e].Add(int64(n)) }
+
+// endJob ends a job of the manager's own, and returns the processor time that it took.
+func (m *Manager) endJob(job *scan.Job) time.Duration {
+	job.Memory.Close()
+	used := job.CPU.End()
+	m.counts.busy.Add(int64(used))
+	m.cfg.Used(job.Dataset.Tenant, used)
+	return used
+}
+
+// Count returns how often something has happened since the start.
+func (m *Manager) Count(e Event) int64 { return m.counts.events[e].Load() }
+
+// Active returns how many views are being maintained.
+func (m *Manager) Active() int64 { return m.counts.active.Load() }
+
+// Busy returns the time for which maintaining and auditing views has held processors.
+func (m *Manager) Busy() time.Duration { return time.Duration(m.counts.busy.Load()) }
+
+// Saving returns the part of Busy that went on saving slices.
+func (m *Manager) Saving() time.Duration { return time.Duration(m.counts.saving.Load()) }

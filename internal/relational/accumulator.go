@@ -1,0 +1,317 @@
+package relational
+
+import (
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sketch"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// accumulator is a primitive aggregate over rows in the registers. It gives what
+// the engine would over the same values. The engine's own take columns of blocks,
+// which hold no intervals or large integers, and cannot follow a sliding frame.
+type accumulator interface {
+	// add takes the current row so many times. If the aggregate slides, a count
+	// of -1 takes away the oldest row that is left, which must be the current one.
+	add(count int64)
+	result() value.Value
+}
+
+// slides reports whether rows can be taken out of an aggregate again.
+func slides(agg *sql.Agg) bool { return agg.Func <= sql.AggCollect }
+
+// accumulatorBytes is about the size of an empty accumulator.
+const accumulatorBytes = 128
+
+func newAccumulator(x *execution, agg *sql.Agg, memory *reservation) accumulator {
+	memory.grow(accumulatorBytes)
+	in := argument{x, agg, memory}
+	switch agg.Func {
+	case sql.AggCountRows, sql.AggCount:
+		return &counter{argument: in}
+	case sql.AggSum, sql.AggAvg:
+		return &summer{argument: in}
+	case sql.AggMin, sql.AggMax:
+		return &extreme{argument: in}
+	case sql.AggCountDistinct, sql.AggApproxCountDistinct, sql.AggPercentileDisc, sql.AggPercentileCont, sql.AggApproxPercentile,
+		sql.AggMode, sql.AggCollect:
+		return &bag{argument: in, counts: map[value.Value]int64{}}
+	case sql.AggMoments, sql.AggPairMoments:
+		return newMoments(in)
+	}
+	refuse("the aggregate %s is not supported over joins, subqueries or windows", agg.Func)
+	return nil
+}
+
+// argument is what all accumulators have.
+type argument struct {
+	x      *execution
+	agg    *sql.Agg
+	memory *reservation
+}
+
+func (a argument) value() value.Value {
+	v := a.x.eval(a.agg.Arg)
+	a.x.work(rowWork + len(v.Str())/4) // for comparing or hashing it
+	return v
+}
+
+// skip warns that a value of the wrong type was left out.
+func (a argument) skip() { a.x.warnings |= a.agg.Warn }
+
+type counter struct {
+	argument
+	count int64
+}
+
+func (c *counter) add(count int64) {
+	if c.agg.Arg == nil || !c.value().IsNull() {
+		c.count = plus(c.count, count)
+	}
+}
+
+func (c *counter) result() value.Value { return value.Int(c.count) }
+
+// exactBits is enough to hold any sum of float64s and large integers without rounding.
+const exactBits = 2400
+
+// summer is sum and avg. It adds exactly, and rounds once at the end.
+type summer struct {
+	argument
+	count     int64
+	fractions int64 // how many of the values are not integers
+	small     int64
+	rest      *big.Float // what small could not take
+}
+
+func (s *summer) add(count int64) {
+	v := s.value()
+	if !v.IsNumber() {
+		if !v.IsNull() {
+			s.skip()
+		}
+		return
+	}
+	s.count = plus(s.count, count)
+	const safe = 1 << 31
+	if n := v.Int(); v.Kind() == value.KindInt && max(n, -n-1) < safe && count < safe && max(s.small, -s.small) < safe*safe {
+		s.small += n * count
+		return
+	}
+	term := new(big.Float).SetPrec(exactBits)
+	if v.Kind() == value.KindFloat {
+		s.fractions += count
+		term.SetFloat64(v.Float())
+	} else {
+		term.SetInt(v.Big())
+	}
+	s.addExactly(term, count)
+}
+
+// addPartial takes a result of sql.PartialSumFunction so many times.
+func (s *summer) addPartial(packed value.Value, count int64) {
+	numbers, sum, whole := sql.UnpackSum(packed)
+	s.count = plus(s.count, times(numbers, count))
+	if !whole {
+		s.fractions++
+	}
+	s.addExactly(new(big.Float).SetPrec(exactBits).SetRat(sum), count)
+}
+
+func (s *summer) addExactly(term *big.Float, count int64) {
+	s.x.work(8 * rowWork)
+	if s.rest == nil {
+		s.memory.grow(exactBits / 4)
+		s.rest = new(big.Float).SetPrec(exactBits)
+	}
+	if count != 1 {
+		term.Mul(term, new(big.Float).SetInt64(count))
+	}
+	s.rest.Add(s.rest, term)
+}
+
+func (s *summer) result() value.Value {
+	mean := s.agg.Func == sql.AggAvg
+	switch {
+	case s.count == 0:
+		return value.Null
+	case s.rest == nil && !mean:
+		return value.Int(s.small)
+	case s.rest == nil && max(s.small, -s.small, s.count) < 1<<53:
+		return value.Float(float64(s.small) / float64(s.count))
+	}
+	total := new(big.Float).SetPrec(exactBits).SetInt64(s.small)
+	if s.rest != nil {
+		total.Add(total, s.rest)
+	}
+	if mean {
+		total = new(big.Float).SetPrec(53).Quo(total, new(big.Float).SetInt64(s.count))
+	}
+	rounded, _ := total.Float64()
+	if math.IsInf(rounded, 0) {
+		check(apierr.New(apierr.NumericOverflow, "a sum is too large for a float64"))
+	}
+	if !mean && s.fractions == 0 {
+		whole, _ := total.Int(nil)
+		return value.Big(whole)
+	}
+	if mean && s.fractions == 0 {
+		s.x.warnings |= s.agg.MeanWarning(value.Float(rounded))
+	}
+	return value.Float(rounded)
+}
+
+// extreme is min and max. In a sliding frame it keeps the values that may yet
+// be the best once older ones have gone, best first: a monotonic queue.
+type extreme struct {
+	argument
+	sliding bool
+	queue   []value.Value
+}
+
+func (e *extreme) add(count int64) {
+	v, better := e.value(), 1
+	if e.agg.Func == sql.AggMin {
+		better = -1
+	}
+	switch {
+	case v.IsNull():
+	case count < 0:
+		if value.Order(e.queue[0], v) == 0 {
+			e.drop(0)
+			e.queue = e.queue[1:]
+		}
+	default:
+		for len(e.queue) > 0 && value.Order(v, e.queue[len(e.queue)-1]) == better {
+			e.drop(len(e.queue) - 1)
+			e.queue = e.queue[:len(e.queue)-1]
+		}
+		if e.sliding || len(e.queue) == 0 {
+			e.memory.grow(v.Size())
+			e.queue = append(e.queue, v)
+		}
+	}
+}
+
+func (e *extreme) drop(i int) { e.memory.grow(-e.queue[i].Size()) }
+
+func (e *extreme) result() value.Value {
+	if len(e.queue) == 0 {
+		return value.Null
+	}
+	if e.agg.Arg.MayHoldArray() {
+		e.memory.x.warnings |= sql.ArrayWarning(e.queue[0])
+	}
+	return e.queue[0]
+}
+
+// bag counts each distinct value, for the aggregates that need them all.
+type bag struct {
+	argument
+	counts map[value.Value]int64
+}
+
+func (b *bag) add(count int64) {
+	v := b.value()
+	switch {
+	case v.IsNull():
+		return
+	case !v.IsNumber() && (b.agg.Func == sql.AggPercentileCont || b.agg.Func == sql.AggApproxPercentile):
+		b.skip()
+		return
+	}
+	before := b.counts[v]
+	b.counts[v] = plus(before, count)
+	switch {
+	case before == 0:
+		b.memory.grow(v.Size() + mapEntryBytes)
+	case before+count == 0:
+		b.memory.grow(-v.Size() - mapEntryBytes)
+		delete(b.counts, v)
+	}
+}
+
+func (b *bag) result() value.Value {
+	switch b.agg.Func {
+	case sql.AggCountDistinct:
+		return value.Int(int64(len(b.counts)))
+	case sql.AggMode, sql.AggCollect:
+		for range b.counts {
+			b.x.countRow()
+		}
+		if b.agg.Func == sql.AggMode {
+			return sql.MostFrequent(b.counts, b.agg.Desc)
+		}
+		return sql.PackCollection(b.counts)
+	case sql.AggApproxCountDistinct:
+		var distinct sketch.Distinct
+		for v := range b.counts {
+			b.x.countRow()
+			distinct.Add(sketch.TokenOf(xxh3.Hash(value.AppendBinary(nil, v))))
+		}
+		return value.Int(distinct.Estimate())
+	}
+	return b.percentile()
+}
+
+func (b *bag) percentile() value.Value {
+	values := slices.SortedFunc(maps.Keys(b.counts), func(v, w value.Value) int {
+		b.x.countRow()
+		return value.Order(v, w)
+	})
+	if slices.ContainsFunc(values, value.Value.IsNumber) {
+		values = slices.DeleteFunc(values, func(v value.Value) bool { return !v.IsNumber() })
+		if len(values) < len(b.counts) {
+			b.skip()
+		}
+	}
+	if len(values) == 0 {
+		return value.Null
+	}
+	if b.agg.Desc {
+		slices.Reverse(values)
+	}
+	var n int64
+	for _, v := range values {
+		n = plus(n, b.counts[v])
+	}
+	at := func(index int64) value.Value {
+		for _, v := range values {
+			index -= b.counts[v]
+			if index < 0 {
+				return v
+			}
+		}
+		return values[len(values)-1]
+	}
+	if b.agg.Func == sql.AggPercentileCont {
+		place := float64(b.agg.Fraction * float64(n-1))
+		return interpolate(at(int64(place)), at(int64(place)+1), place-math.Floor(place))
+	}
+	v := at(max(int64(math.Ceil(b.agg.Fraction*float64(n))), 1) - 1)
+	if b.agg.Func == sql.AggApproxPercentile { // The estimate is the middle of the value's bucket.
+		var histogram sketch.Histograms
+		histogram.Grow(1)
+		histogram.Add(0, v.Float())
+		return value.Float(histogram.At(0, 0))
+	}
+	return v
+}
+
+// interpolate works exactly and rounds once.
+func interpolate(from, to value.Value, beyond float64) value.Value {
+	if beyond == 0 || from == to {
+		return from
+	}
+	step := to.Rat()
+	step.Mul(step.Sub(step, from.Rat()), new(big.Rat).SetFloat64(beyond))
+	f, _ := step.Add(step, from.Rat()).Float64()
+	return value.Float(f)
+}

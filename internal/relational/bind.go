@@ -1,0 +1,510 @@
+package relational
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// Limits on what a statement may expand to. A WITH query is bound again at each
+// mention, and an inlined column is copied to each use, so a short text can
+// stand for a huge tree.
+const (
+	maxPlanningSteps = 4 << 20
+	maxVariables     = 20_000
+	maxItems         = 4000
+	maxColumns       = 1664
+)
+
+// About how much memory a node of a bound expression takes, and a variable with its share of the operators.
+const nodeBytes, variableBytes = 160, 2 << 10
+
+// binder resolves a statement's names, and checks its types.
+type binder struct {
+	*execution
+	planning  *sql.Meter
+	compiler  *sql.RowCompiler
+	variables []*variable
+	datasets  map[string]bool // that the statement mentions
+	// inferred is set while the types of parameters are being inferred.
+	inferred  []sql.Param
+	oidParams []int // the n of each $n::oid
+
+	items, catalogTables int
+	// now is the variable from which operators read now().
+	now *variable
+	// These are for Kept. fixedTimes is set if the plan holds only for the same quoted times.
+	quotedTimes []quotedTime
+	fixedTimes  bool
+
+	settingChanges []settingChange
+}
+
+func newBinder(x *execution) *binder {
+	b := &binder{execution: x, datasets: map[string]bool{}}
+	b.planning = sql.NewPlanningMeter(x.ctx, x.reserve)
+	b.compiler = sql.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot })
+	return b
+}
+
+func (b *binder) spend(steps int) {
+	b.planningSteps += steps
+	if b.planningSteps > maxPlanningSteps {
+		refuse("the query is too complex to plan")
+	}
+	b.work(steps * (rowWork + len(b.variables)/8)) // A step may go through a set of variables.
+}
+
+func (b *binder) identifier(parsed string) string { return b.Statement.Identifier(parsed) }
+
+func (b *binder) statement() *query {
+	q := b.query(b.Statement.Tree(), nil)
+	if len(q.columns) > maxColumns {
+		refuse("a result may have at most %d columns", maxColumns)
+	}
+	return q
+}
+
+func (b *binder) newVariable(name string, like ...*sql.Expr) *variable {
+	if len(b.variables) == maxVariables {
+		refuse("the query has too many columns and expressions")
+	}
+	b.charge(variableBytes)
+	v := &variable{id: len(b.variables), name: name, like: like}
+	v.node = &pg.Node{Node: &pg.Node_Var{Var: &pg.Var{Varno: int32(v.id)}}}
+	v.slot = b.compiler.Slot(v.id, name, like)
+	b.variables = append(b.variables, v)
+	return v
+}
+
+// variableLike returns a new variable that can hold the value of any of the expressions.
+func (b *binder) variableLike(name string, nodes ...*pg.Node) *variable {
+	like, count := make([]*sql.Expr, len(nodes)), true
+	for i, node := range nodes {
+		like[i] = b.typed(node)
+		from := b.variableOf(node)
+		count = count && (from != nil && from.count || like[i].IsCount())
+	}
+	v := b.newVariable(name, like...)
+	v.count = count
+	return v
+}
+
+// define returns a new variable that an expression computes.
+func (b *binder) define(name string, def *pg.Node) *variable {
+	v := b.variableLike(name, def)
+	v.def = def
+	return v
+}
+
+// typed checks an expression, and returns it in a form that is only good for telling its type.
+func (b *binder) typed(node *pg.Node) *sql.Expr {
+	b.infer(node, value.TypeAny)
+	b.rewrite(node, func(*pg.Node) *pg.Node { return nil }) // The compiler visits as many nodes.
+	return must(b.compiler.Check(node))
+}
+
+func (b *binder) ofType(name string) *sql.Expr { return b.typed(castNode(nullNode(), name)) }
+
+// infer notes what an expression, which should have the given type, tells of parameters.
+func (b *binder) infer(node *pg.Node, want value.Type) {
+	if b.inferred == nil || !b.contains(node, func(n *pg.Node) bool { return n.GetParamRef() != nil }) {
+		return
+	}
+	b.compiler.Infer(node, want, b.inferred, func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
+}
+
+// likelyType narrows a variable's type by those of the fields that it comes
+// from. Unless it may fetch them, it goes by what scans have reported.
+func (b *binder) likelyType(v *variable, fetch bool) value.Type {
+	switch {
+	case v.slot.Type != value.TypeAny:
+		return v.slot.Type
+	case v.likelyKnown:
+		return v.likely
+	case v.table != nil && v.def == nil && (fetch || b.described[v.table.dataset] != nil):
+		return b.fieldsOf(v.table.dataset)[v.name]
+	}
+	v.likely = sql.TypeOverSlots(v.like, func(slot int) value.Type { return b.likelyType(b.variables[slot], fetch) })
+	v.likelyKnown = true
+	return v.likely
+}
+
+// settledType gives a result column the type of its values, if they have just one.
+func (b *binder) settledType(v *variable, rows [][]value.Value, column int) value.Type {
+	if v.slot.Type != value.TypeAny {
+		return v.slot.Type
+	}
+	found := value.TypeAny
+	for _, row := range rows {
+		switch t := row[column].Type(); {
+		case found == value.TypeAny:
+			found = t
+		case t != value.TypeAny && t != found:
+			return value.TypeAny
+		}
+	}
+	if found == value.TypeAny {
+		return b.likelyType(v, false)
+	}
+	return found
+}
+
+// selection is a SELECT that is being bound.
+type selection struct {
+	*binder
+	tree *pg.SelectStmt
+	q    *query
+	// scope has the columns of FROM.
+	scope *scope
+	// targets is the select list. Until finish, it is over the columns of FROM.
+	targets []entry
+	// aliasKeys are the targets that GROUP BY has found by their names.
+	aliasKeys []entry
+	// known has the variables that have been made for expressions, by their canonical text.
+	known map[string]*variable
+}
+
+func (b *binder) query(tree *pg.SelectStmt, outer *scope) *query {
+	return b.begin(tree, outer).finish()
+}
+
+// countItem counts a SELECT or an item of FROM.
+func (b *binder) countItem() {
+	b.items++
+	if b.items > maxItems {
+		refuse("the query is too complex: counting each use of a WITH query, it has more than %d SELECTs and items of FROM", maxItems)
+	}
+}
+
+// begin binds WITH, FROM, WHERE and the select list.
+func (b *binder) begin(tree *pg.SelectStmt, outer *scope) *selection {
+	b.countItem()
+	switch {
+	case tree.IntoClause != nil:
+		refuse("INTO is not supported")
+	case tree.LockingClause != nil:
+		refuse("FOR UPDATE and FOR SHARE are not supported")
+	case max(len(tree.TargetList), len(tree.GroupClause), len(tree.SortClause), len(tree.DistinctClause)) > maxColumns:
+		refuse("a list may have at most %d columns", maxColumns)
+	}
+	outer = b.with(tree.WithClause, outer)
+	s := &selection{binder: b, tree: tree, q: &query{from: &joinSet{}}, scope: &scope{parent: outer}, known: map[string]*variable{}}
+	switch {
+	case tree.Op != pg.SetOperation_SETOP_NONE:
+		s.selectAll(b.combine(tree, b.query(tree.Larg, outer), b.query(tree.Rarg, outer)))
+	case tree.ValuesLists != nil:
+		s.selectAll(b.values(tree.ValuesLists, outer))
+	default:
+		for _, item := range tree.FromClause {
+			set, names := b.fromItem(item, s.scope, false)
+			s.q.from.absorb(set)
+			s.scope.namespace = s.scope.plus(names)
+			b.checkWidth(s.scope.entries)
+		}
+		s.q.from.conditions = append(s.q.from.conditions, clause{binder: b, scope: s.scope, name: "WHERE"}.condition(tree.WhereClause)...)
+		s.selectList()
+	}
+	return s
+}
+
+func (b *binder) with(with *pg.WithClause, sc *scope) *scope {
+	var names []string
+	for _, node := range with.GetCtes() {
+		cte := node.GetCommonTableExpr()
+		switch {
+		case cte.Ctequery.GetSelectStmt() == nil:
+			refuse("only SELECT is supported, in WITH too")
+		case slices.Contains(names, cte.Ctename):
+			refuse("WITH names %q more than once", b.identifier(cte.Ctename))
+		}
+		names = append(names, cte.Ctename)
+		sc = &scope{parent: sc, cte: cte, recursive: with.Recursive}
+	}
+	return sc
+}
+
+// selectAll makes the selection SELECT * FROM item.
+func (s *selection) selectAll(item source, columns []entry) {
+	s.q.from.items, s.scope.entries, s.targets = []source{item}, columns, slices.Clone(columns)
+}
+
+// clause returns the context for an expression that comes after grouping.
+func (s *selection) clause(name string) clause {
+	return clause{binder: s.binder, scope: s.scope, name: name, selection: s, aggregates: true, windows: true}
+}
+
+func (s *selection) selectList() {
+	for _, node := range s.tree.TargetList {
+		target := node.GetResTarget()
+		if fields := target.Val.GetColumnRef().GetFields(); fields != nil && fields[len(fields)-1].GetAStar() != nil {
+			s.targets = append(s.targets, s.star(fields[:len(fields)-1])...)
+			s.checkWidth(s.targets)
+			continue
+		}
+		bound := s.clause("the select list").expr(target.Val)
+		s.targets = append(s.targets, entry{name: cmp.Or(s.identifier(target.Name), s.columnName(target.Val), "?column?"), node: bound})
+	}
+}
+
+// checkWidth bounds a list of columns, which each * or join can double.
+func (b *binder) checkWidth(columns []entry) {
+	b.spend(len(columns) / 16)
+	if len(columns) > maxVariables {
+		refuse("a subquery or a join may have at most %d columns", maxVariables)
+	}
+}
+
+func (s *selection) star(qualifier []*pg.Node) []entry {
+	if len(qualifier) == 0 {
+		if len(s.tree.FromClause) == 0 {
+			refuse("* needs a FROM clause")
+		}
+		return s.scope.entries
+	}
+	parts := s.nameParts(qualifier)
+	r, at, rest := findRelation(s.scope, append(parts, "*"))
+	if at != s.scope || len(rest) != 1 {
+		refuse("%q is not in this query's FROM, so it has no *", parts[len(parts)-1])
+	}
+	return r.entries
+}
+
+// columnName returns the name that PostgreSQL would give a column, or "".
+func (s *selection) columnName(node *pg.Node) string {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_ColumnRef:
+		_, name := s.resolve(s.scope, n.ColumnRef)
+		return name
+	case *pg.Node_TypeCast:
+		return cmp.Or(s.columnName(n.TypeCast.Arg), lastName(n.TypeCast.TypeName.Names))
+	case *pg.Node_CollateClause:
+		return s.columnName(n.CollateClause.Arg)
+	case *pg.Node_AIndirection:
+		return cmp.Or(lastName(n.AIndirection.Indirection), s.columnName(n.AIndirection.Arg))
+	case *pg.Node_CaseExpr:
+		return cmp.Or(s.columnName(n.CaseExpr.Defresult), "case")
+	case *pg.Node_GroupingFunc:
+		return "grouping"
+	case *pg.Node_SubLink:
+		return s.subqueryName(n.SubLink)
+	}
+	return sql.ColumnName(node)
+}
+
+func (s *selection) subqueryName(link *pg.SubLink) string {
+	switch link.SubLinkType {
+	case pg.SubLinkType_EXISTS_SUBLINK:
+		return "exists"
+	case pg.SubLinkType_ARRAY_SUBLINK:
+		return "array"
+	}
+	targets := link.Subselect.GetSelectStmt().GetTargetList()
+	if link.SubLinkType != pg.SubLinkType_EXPR_SUBLINK || len(targets) != 1 {
+		return ""
+	}
+	target := targets[0].GetResTarget()
+	if ref := target.Val.GetColumnRef(); ref != nil && target.Name == "" {
+		return s.identifier(lastName(ref.Fields))
+	}
+	return cmp.Or(s.identifier(target.Name), sql.ColumnName(target.Val))
+}
+
+// onlyProjects reports whether the SELECT does no more than join, filter and compute columns.
+func (s *selection) onlyProjects() bool {
+	t, q := s.tree, s.q
+	return t.GroupClause == nil && t.HavingClause == nil && t.DistinctClause == nil && t.SortClause == nil && t.LimitCount == nil &&
+		t.LimitOffset == nil && q.aggregates == nil && q.groupings == nil && q.windows == nil && q.expansions == nil
+}
+
+// finish binds the remaining clauses.
+func (s *selection) finish() *query {
+	q, tree := s.q, s.tree
+	s.targets = s.expand(s.targets)
+	s.groupBy(tree.GroupClause)
+	having := s.clause("HAVING")
+	having.windows, having.aliases = false, true
+	q.having = having.condition(tree.HavingClause)
+	for _, target := range s.targets {
+		q.columns = append(q.columns, output{target.name, s.define(target.name, target.node)})
+	}
+	for _, node := range tree.SortClause {
+		q.order = append(q.order, sortKey{s.sortVariable("ORDER BY", node.GetSortBy().Node), orderOf(node.GetSortBy())})
+	}
+	s.distinct()
+	q.offset, q.limit = s.rowCount("OFFSET", tree.LimitOffset), s.rowCount("LIMIT", tree.LimitCount)
+	q.withTies = tree.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES
+	q.grouped = tree.GroupClause != nil || tree.HavingClause != nil || q.aggregates != nil || q.groupings != nil
+	if q.grouped {
+		s.overGroups()
+	}
+	return q
+}
+
+// target returns the index of the column that an ordinal or a bare name stands for, or -1.
+func (s *selection) target(clause string, node *pg.Node) int {
+	if constant := node.GetAConst(); constant != nil {
+		i := int(constant.GetIval().GetIval())
+		switch {
+		case constant.GetIval() == nil:
+			refuse("a constant in %s must be a column's position; names take double quotes or none", clause)
+		case i < 1 || i > len(s.targets):
+			refuse("%s position %d is not in the select list", clause, i)
+		}
+		return i - 1
+	}
+	fields := node.GetColumnRef().GetFields()
+	if len(fields) != 1 {
+		return -1
+	}
+	name, found := s.nameParts(fields)[0], -1
+	s.spend(len(s.targets) / 16)
+	for i, t := range s.targets {
+		switch {
+		case t.name != name:
+		case found < 0:
+			found = i
+		case s.canonical(t.node) != s.canonical(s.targets[found].node):
+			refuse("%s %q is ambiguous", clause, name)
+		}
+	}
+	return found
+}
+
+// sortVariable returns the column for an item of ORDER BY or DISTINCT ON, adding a hidden one if need be.
+func (s *selection) sortVariable(name string, node *pg.Node) *variable {
+	q := s.q
+	if i := s.target(name, node); i >= 0 {
+		return q.columns[i].out
+	}
+	c := s.clause(name)
+	c.aliases = s.tree.GroupClause != nil || q.aggregates != nil
+	bound := c.expr(node)
+	text := s.canonical(bound)
+	for _, v := range append(q.outputs(), q.hidden...) {
+		if s.canonical(v.def) == text {
+			return v
+		}
+	}
+	q.hidden = append(q.hidden, s.define(cmp.Or(sql.ColumnName(node), "?column?"), bound))
+	return q.hidden[len(q.hidden)-1]
+}
+
+func (s *selection) distinct() {
+	q, list := s.q, s.tree.DistinctClause
+	if len(list) == 1 && list[0].GetNode() == nil {
+		q.distinct = true
+		if q.hidden != nil {
+			refuse("with SELECT DISTINCT, ORDER BY may use only what is in the select list")
+		}
+		return
+	}
+	for _, node := range list {
+		if v := s.sortVariable("DISTINCT ON", node); !slices.Contains(q.distinctOn, v) {
+			q.distinctOn = append(q.distinctOn, v)
+		}
+	}
+	s.checkExpansionsAreKeys()
+	for i, v := range q.distinctOn {
+		if i < len(q.order) && !slices.Contains(q.distinctOn, q.order[i].of) {
+			refuse("the expressions of DISTINCT ON must come first in ORDER BY")
+		}
+		if !slices.ContainsFunc(q.order, func(key sortKey) bool { return key.of == v }) {
+			q.order = append(q.order, sortKey{of: v})
+		}
+	}
+}
+
+// checkExpansionsAreKeys refuses a set-returning function that PostgreSQL would call only after DISTINCT ON, as no key needs it.
+func (s *selection) checkExpansionsAreKeys() {
+	q := s.q
+	if q.distinctOn == nil || len(q.expansions) == 0 {
+		return
+	}
+	needed := s.reads(definitions(q.distinctOn)...)
+	for _, key := range q.order {
+		needed = needed.union(s.reads(key.of.def))
+	}
+	if !needed.overlaps(s.produces(&joinSet{items: sources(q.expansions)})) {
+		refuse("with DISTINCT ON, a set-returning function in the select list must be among the keys; call it in an outer query")
+	}
+}
+
+func (s *selection) rowCount(name string, node *pg.Node) *pg.Node {
+	if node == nil {
+		return nil
+	}
+	bound := clause{binder: s.binder, scope: s.scope.parent, name: name}.expr(node)
+	s.infer(bound, value.TypeNumber)
+	bound = castNode(bound, "int8")
+	s.typed(bound)
+	return bound
+}
+
+// combine binds a set operation, given its sides.
+func (b *binder) combine(tree *pg.SelectStmt, left, right *query) (*setOperation, []entry) {
+	name := keywords(tree.Op, "SETOP_")
+	if len(left.columns) != len(right.columns) {
+		refuse("the two sides of %s must have the same number of columns", name)
+	}
+	op := &setOperation{op: tree.Op, all: tree.All, left: left, right: right}
+	var columns []entry
+	for i, c := range left.columns {
+		sides := []*output{&left.columns[i], &right.columns[i]}
+		for j, def := range b.alike([]*pg.Node{sides[0].out.def, sides[1].out.def}) {
+			if out := sides[j].out; def != out.def {
+				out.def, out.like = def, []*sql.Expr{b.typed(def)}
+				out.slot = b.compiler.Slot(out.id, out.name, out.like)
+			}
+		}
+		v := b.variableLike(c.name, sides[0].out.def, sides[1].out.def)
+		v.like = append(v.like[:0], sides[0].out.slot, sides[1].out.slot) // Scans report types for these.
+		op.vars, columns = append(op.vars, v), append(columns, entry{name: c.name, node: v.node})
+	}
+	return op, columns
+}
+
+// typeNames are the names by which to cast to each type.
+var typeNames = map[value.Type]string{
+	value.TypeBool: "bool", value.TypeNumber: "numeric", value.TypeString: "text", value.TypeTime: "timestamptz", value.TypeInterval: "interval",
+}
+
+// alike reads the quoted literals of one column as the type that the rest of it has.
+func (b *binder) alike(column []*pg.Node) []*pg.Node {
+	common, declared := value.TypeAny, sql.Declared{}
+	for _, node := range column {
+		if !isQuoted(node) && node.GetParamRef() == nil && common == value.TypeAny {
+			e := b.typed(node)
+			common, declared = e.Type, e.Declared
+		}
+	}
+	for i, node := range column {
+		b.infer(node, common)
+		switch {
+		case declared.Kind >= sql.JSON && b.typed(node).Declared.Kind < sql.JSON:
+			column[i] = asStructured(node, declared) // A field's text, too, is not canonical.
+		case isQuoted(node) && declared.Kind >= sql.Real:
+			column[i] = castNode(node, declared.Kind.TypeName())
+		case isQuoted(node) && common != value.TypeAny:
+			column[i] = castNode(node, typeNames[common])
+		}
+	}
+	return column
+}
+
+// asStructured casts a node to JSON, or to an array, like the given one.
+func asStructured(node *pg.Node, like sql.Declared) *pg.Node {
+	switch {
+	case like.Kind != sql.Array:
+		return castNode(node, like.Kind.TypeName())
+	case like.ElementType == value.TypeAny && isQuoted(node):
+		refuse("the elements of '%.63s' could be of any type here; cast it, as in '{1,2}'::int[]", node.GetAConst().GetSval().Sval)
+	case like.ElementType == value.TypeAny:
+		return functionNode("array_cat", node, nullNode())
+	}
+	return functionNode("array_cat", node, nullArrayNode(cmp.Or(like.ElementKind.TypeName(), typeNames[like.ElementType])))
+}

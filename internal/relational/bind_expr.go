@@ -1,0 +1,407 @@
+package relational
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/relational/catalog"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// clause is where an expression stands, and so what it may hold.
+type clause struct {
+	*binder
+	scope *scope
+	name  string
+	// selection collects the aggregates, window calls and set-returning calls, where any are allowed.
+	selection           *selection
+	aggregates, windows bool
+	// aliases lets a bare name stand for a column of the select list.
+	aliases bool
+}
+
+// condition binds a condition, which may be nil, and returns the terms that must all be true.
+func (c clause) condition(node *pg.Node) []*pg.Node {
+	if node == nil {
+		return nil
+	}
+	terms := c.conjuncts(nil, c.expr(node))
+	for _, term := range terms {
+		c.infer(term, value.TypeBool)
+		if t := c.typed(term).Type; t != value.TypeBool && t != value.TypeAny && !isQuoted(term) {
+			refuse("%s needs a value of type boolean, but is given one of type %s", c.name, t)
+		}
+	}
+	return terms
+}
+
+func (c clause) exprs(nodes []*pg.Node) []*pg.Node {
+	bound, _ := mapList(nodes, c.expr)
+	return bound
+}
+
+// expr returns an expression with variables in place of its columns, aggregates,
+// window calls and set-returning calls, and SubPlans in place of its subqueries.
+func (c clause) expr(node *pg.Node) *pg.Node {
+	c.spend(1)
+	c.charge(nodeBytes)
+	switch n := node.GetNode().(type) {
+	case *pg.Node_ColumnRef:
+		if c.aliases {
+			if aliased := c.selection.alias(n.ColumnRef); aliased != nil {
+				return aliased
+			}
+		}
+		bound, _ := c.resolve(c.scope, n.ColumnRef)
+		return bound
+	case *pg.Node_AConst:
+		if isQuoted(node) {
+			return c.quoted(node)
+		}
+	case *pg.Node_SubLink:
+		return c.subLink(n.SubLink)
+	case *pg.Node_FuncCall:
+		return c.call(node)
+	case *pg.Node_GroupingFunc:
+		return c.grouping(n.GroupingFunc)
+	case *pg.Node_AExpr:
+		if n.AExpr.Lexpr.GetRowExpr() != nil {
+			return c.rowComparison(n.AExpr)
+		}
+		if takesMember(n.AExpr) {
+			return c.inScanIfObject(c.withObjectOperand(mapChildren(node, c.expr)))
+		}
+	case *pg.Node_NullTest:
+		if row := n.NullTest.Arg.GetRowExpr(); len(row.GetArgs()) > 0 {
+			tests, _ := mapList(c.exprs(row.Args), func(column *pg.Node) *pg.Node {
+				return &pg.Node{Node: &pg.Node_NullTest{NullTest: &pg.NullTest{Arg: column, Nulltesttype: n.NullTest.Nulltesttype}}}
+			})
+			return logicNode(pg.BoolExprType_AND_EXPR, tests...)
+		}
+	case *pg.Node_RowExpr:
+		refuse("row values are supported only in comparisons and count(DISTINCT ...)")
+	}
+	if bound := c.catalogExpr(node); bound != nil {
+		return bound
+	}
+	return c.inScanIfObject(mapChildren(node, c.expr))
+}
+
+func (c clause) call(node *pg.Node) *pg.Node {
+	call := node.GetFuncCall()
+	name := lastName(call.Funcname)
+	switch {
+	case call.Over != nil:
+		return c.windowCall(call)
+	case sql.IsAggregate(name) || call.AggWithinGroup && sql.IsHypotheticalRank(name):
+		return c.aggregate(name, node)
+	case windowFunctions[name] != nil && !call.AggWithinGroup:
+		refuse("%s is a window function, and needs OVER (...)", name)
+	case name == "search" && len(call.Args) == 1:
+		time := pg.MakeColumnRefNode(nameNodes(sql.TimeField), 0)
+		return functionNode(sql.SearchEvent, c.expr(time), c.expr(call.Args[0]))
+	case setFunctions[name] != nil:
+		return c.expansion(name, node)
+	case (name == "row_to_json" || strings.HasPrefix(name, "to_json")) && len(call.Args) == 1 && call.Args[0].GetColumnRef() != nil:
+		return c.inScanIfObject(functionNode(strings.TrimPrefix(name, "row_"), c.exprOrRow(call.Args[0])))
+	case name == setConfig:
+		return c.setConfig(node)
+	case catalog.Function(name) != "":
+		return c.systemFunction(name, c.exprs(call.Args))
+	}
+	return c.inScanIfObject(c.withObjectArguments(mapChildren(node, c.expr)))
+}
+
+// intern returns the variable for an expression, and adds it to the list if it is new.
+func (s *selection) intern(list *[]*variable, bound *pg.Node, create func() *variable) *pg.Node {
+	text := s.canonical(bound)
+	v := s.known[text]
+	if v == nil {
+		v = create()
+		v.def, s.known[text], *list = bound, v, append(*list, v)
+	}
+	return v.node
+}
+
+func (c clause) aggregate(name string, node *pg.Node) *pg.Node {
+	if !c.aggregates {
+		refuse("aggregates such as %s are not allowed in %s", name, c.name)
+	}
+	inside := clause{binder: c.binder, scope: c.scope, name: "an aggregate"}
+	bound := mapChildren(node, func(arg *pg.Node) *pg.Node {
+		if row := arg.GetRowExpr(); row != nil && name == "count" {
+			return rowKey(inside.exprs(row.Args))
+		}
+		if name == "count" && !node.GetFuncCall().AggDistinct {
+			if event := inside.anyEvent(arg); event != nil {
+				return event
+			}
+		}
+		if strings.HasPrefix(name, "json") {
+			return inside.exprOrRow(arg)
+		}
+		return inside.expr(arg)
+	})
+	bound = c.withObjectArguments(bound)
+	s := c.selection
+	if read := c.reads(bound); !read.empty() && !read.overlaps(c.produces(s.q.from)) {
+		refuse("an aggregate over only the columns of an outer query, as %s is here, is not supported", name)
+	}
+	return s.intern(&s.q.aggregates, bound, func() *variable { return c.variableLike(c.describe(bound), bound) })
+}
+
+// wholeRow returns the relation that t.* stands for, or a bare t that is no column. Otherwise it returns nil.
+func (c clause) wholeRow(node *pg.Node) *relation {
+	fields := node.GetColumnRef().GetFields()
+	starred := len(fields) == 2 && fields[1].GetAStar() != nil
+	if !starred && (len(fields) != 1 || fields[0].GetAStar() != nil) {
+		return nil
+	}
+	name := c.nameParts(fields[:1])[0]
+	r, at, _ := findRelation(c.scope, []string{name, "*"})
+	if r == nil || at != c.scope || !starred && c.chooseKnown(at.entries, name) != nil {
+		return nil
+	}
+	return r
+}
+
+// anyEvent returns, for count(t.*) of a dataset, a column that is NULL just where an outer join found no event.
+func (c clause) anyEvent(node *pg.Node) *pg.Node {
+	r := c.wholeRow(node)
+	if r == nil || len(r.entries) == 0 || r.entries[0].table == nil {
+		return nil
+	}
+	return c.fieldVariable(r.entries[0].table, sql.TimeField).node
+}
+
+// exprOrRow is expr, but takes a whole row for the JSON object of its columns.
+func (c clause) exprOrRow(node *pg.Node) *pg.Node {
+	r := c.wholeRow(node)
+	if r == nil || c.scope.hasOuterJoin { // A row that an outer join left NULL can't be told from a row of NULLs.
+		return c.expr(node)
+	}
+	var members []*pg.Node
+	for _, column := range c.expand(r.entries) {
+		members = append(members, pg.MakeAConstStrNode(column.name, 0), column.node)
+	}
+	return functionNode("jsonb_build_object", members...)
+}
+
+// rowKey returns a string that is the same for two rows just if they are not distinct.
+func rowKey(columns []*pg.Node) *pg.Node {
+	var parts []*pg.Node
+	for _, column := range columns {
+		text := castNode(column, "text")
+		parts = append(parts, functionNode("typeof", column), functionNode("length", text), pg.MakeAConstStrNode(":", 0), text, pg.MakeAConstStrNode(",", 0))
+	}
+	return functionNode("concat", parts...)
+}
+
+func (c clause) grouping(n *pg.GroupingFunc) *pg.Node {
+	if !c.aggregates {
+		refuse("GROUPING is not allowed in %s", c.name)
+	}
+	if len(n.Args) > 31 {
+		refuse("GROUPING takes at most 31 arguments")
+	}
+	args := clause{binder: c.binder, scope: c.scope, name: "GROUPING"}.exprs(n.Args)
+	s := c.selection
+	return s.intern(&s.q.groupings, pg.MakeListNode(args), func() *variable { return c.countVariable("grouping") })
+}
+
+// expansion binds a set-returning function in the select list. As in PostgreSQL,
+// calls at the same depth run side by side, and nested ones in turn.
+func (c clause) expansion(name string, node *pg.Node) *pg.Node {
+	if !c.windows {
+		refuse("set-returning functions such as %s are not allowed in %s; call it in FROM", name, c.name)
+	}
+	calls, s := c.setCalls(node), c.selection
+	if len(calls) != 1 || len(calls[0].vars) != 1 {
+		refuse("%s returns several columns here; call it in FROM", name)
+	}
+	call := calls[0]
+	text := "set " + c.canonical(functionNode(name, call.args...))
+	if known := s.known[text]; known != nil {
+		return known.node
+	}
+	depth := len(s.q.expansions)
+	for read := c.reads(call.args...); depth > 0 && !read.overlaps(c.produces(s.q.expansions[depth-1])); {
+		depth--
+	}
+	if depth == len(s.q.expansions) {
+		s.q.expansions = append(s.q.expansions, &functionSource{})
+	}
+	s.q.expansions[depth].calls = append(s.q.expansions[depth].calls, call)
+	s.known[text] = call.vars[0]
+	return call.vars[0].node
+}
+
+func subPlanNode(v *variable, tests []*pg.Node) *pg.Node {
+	plan := &pg.SubPlan{PlanId: int32(v.id), Args: v.subquery.args}
+	if tests != nil {
+		plan.Testexpr = pg.MakeListNode(tests)
+	}
+	return &pg.Node{Node: &pg.Node_SubPlan{SubPlan: plan}}
+}
+
+func (c clause) subLink(link *pg.SubLink) *pg.Node {
+	sub := &subquery{kind: link.SubLinkType, link: link, operator: "="}
+	s := c.begin(link.Subselect.GetSelectStmt(), &scope{parent: c.scope, subquery: sub})
+	if sub.kind == pg.SubLinkType_EXISTS_SUBLINK && s.onlyProjects() {
+		s.targets = nil // So * needs no list of fields.
+		if outer := s.existsAsMembership(sub); outer != nil {
+			sub.query, sub.params, sub.args = s.finish(), nil, nil
+			v := c.variableLike("exists", sub.comparison([]*pg.Node{outer}))
+			v.subquery = sub
+			return coalesceNode(subPlanNode(v, []*pg.Node{outer}), castNode(intNode(0), "bool"))
+		}
+	}
+	sub.query = s.finish()
+	c.dropUnusedParams(sub)
+	columns := sub.query.outputs()
+
+	var tests []*pg.Node
+	if row := link.Testexpr.GetRowExpr(); row != nil {
+		tests = c.exprs(row.Args)
+	} else if link.Testexpr != nil {
+		tests = []*pg.Node{c.expr(link.Testexpr)}
+	}
+	if want := max(len(tests), 1); sub.kind != pg.SubLinkType_EXISTS_SUBLINK && len(columns) != want {
+		refuse("a subquery here must have %d column, but it has %d", want, len(columns))
+	}
+	var v *variable
+	switch sub.kind {
+	case pg.SubLinkType_EXPR_SUBLINK:
+		v = c.variableLike("subquery", columns[0].node)
+	case pg.SubLinkType_ARRAY_SUBLINK:
+		v = c.variableLike("array", arrayNode([]*pg.Node{columns[0].node}))
+	case pg.SubLinkType_ANY_SUBLINK, pg.SubLinkType_ALL_SUBLINK:
+		if link.OperName != nil {
+			sub.operator = lastName(link.OperName)
+		}
+		v = c.variableLike("subquery", sub.comparison(tests))
+	default:
+		v = c.newVariable("exists", c.ofType("bool"))
+	}
+	v.subquery = sub
+	return subPlanNode(v, tests)
+}
+
+func (b *binder) dropUnusedParams(sub *subquery) {
+	for i := len(sub.params) - 1; i >= 0; i-- {
+		if !b.freeIn(sub.query).has(sub.params[i]) {
+			sub.params, sub.args = slices.Delete(sub.params, i, i+1), slices.Delete(sub.args, i, i+1)
+		}
+	}
+}
+
+// comparison returns what ANY or ALL tests for each of the subquery's rows.
+func (sub *subquery) comparison(tests []*pg.Node) *pg.Node {
+	var columns []*pg.Node
+	for _, v := range sub.query.outputs() {
+		columns = append(columns, v.node)
+	}
+	return compareRows(sub.operator, tests, columns)
+}
+
+// subqueryRow returns the columns of a subquery that gives one row at most.
+func (c clause) subqueryRow(link *pg.SubLink) (columns []*pg.Node) {
+	sub := &subquery{kind: link.SubLinkType, link: link}
+	sub.query = c.query(link.Subselect.GetSelectStmt(), &scope{parent: c.scope, subquery: sub})
+	c.dropUnusedParams(sub)
+	for i, column := range sub.query.columns {
+		v := c.variableLike(column.name, column.out.node)
+		v.subquery, v.column = sub, i
+		columns = append(columns, subPlanNode(v, nil))
+	}
+	return columns
+}
+
+func checkRowWidths(left, right []*pg.Node) {
+	if len(left) != len(right) || len(left) == 0 {
+		refuse("rows that are compared must have the same number of columns")
+	}
+}
+
+// compareRows compares two rows as PostgreSQL does: from the left, until a pair differs.
+func compareRows(symbol string, left, right []*pg.Node) *pg.Node {
+	checkRowWidths(left, right)
+	first := operatorNode(symbol, left[0], right[0])
+	if len(left) == 1 {
+		return first
+	}
+	rest := compareRows(symbol, left[1:], right[1:])
+	switch symbol {
+	case "=":
+		return logicNode(pg.BoolExprType_AND_EXPR, first, rest)
+	case "<>":
+		return logicNode(pg.BoolExprType_OR_EXPR, first, rest)
+	case "<", "<=", ">", ">=":
+		tied := logicNode(pg.BoolExprType_AND_EXPR, operatorNode("=", left[0], right[0]), rest)
+		return logicNode(pg.BoolExprType_OR_EXPR, operatorNode(symbol[:1], left[0], right[0]), tied)
+	}
+	refuse("the operator %s is not supported between rows", symbol)
+	return nil
+}
+
+func (c clause) rowComparison(n *pg.A_Expr) *pg.Node {
+	left, symbol := c.exprs(n.Lexpr.GetRowExpr().Args), lastName(n.Name)
+	row := func(node *pg.Node) []*pg.Node { return c.exprs(node.GetRowExpr().GetArgs()) }
+	switch n.Kind {
+	case pg.A_Expr_Kind_AEXPR_OP:
+		if link := n.Rexpr.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+			return compareRows(symbol, left, c.subqueryRow(link))
+		}
+		return compareRows(symbol, left, row(n.Rexpr))
+	case pg.A_Expr_Kind_AEXPR_DISTINCT, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT:
+		right := row(n.Rexpr)
+		checkRowWidths(left, right)
+		var tests []*pg.Node
+		for i := range left {
+			tests = append(tests, pg.MakeAExprNode(n.Kind, n.Name, left[i], right[i], 0))
+		}
+		if n.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT {
+			return logicNode(pg.BoolExprType_OR_EXPR, tests...)
+		}
+		return logicNode(pg.BoolExprType_AND_EXPR, tests...)
+	case pg.A_Expr_Kind_AEXPR_IN:
+		var tests []*pg.Node
+		for _, item := range n.Rexpr.GetList().Items {
+			tests = append(tests, compareRows(symbol, left, row(item)))
+		}
+		if symbol == "<>" {
+			return logicNode(pg.BoolExprType_AND_EXPR, tests...)
+		}
+		return logicNode(pg.BoolExprType_OR_EXPR, tests...)
+	}
+	refuse("rows can only be compared, or looked for with IN")
+	return nil
+}
+
+// describe returns an expression as a user might have written it, shortened, for messages and plans.
+func (b *binder) describe(node *pg.Node) string {
+	f := formatter{binder: b, readable: true, placeholder: func(f *formatter, n *pg.Node) bool {
+		v := b.variableOf(n)
+		if v != nil {
+			f.text(v.name)
+		}
+		return v != nil
+	}}
+	f.expr(node)
+	const most = 120
+	if text := f.String(); len(text) > most {
+		return strings.ToValidUTF8(text[:most], "") + "…"
+	}
+	return f.String()
+}
+
+func (b *binder) describeAll(nodes []*pg.Node, separator string) string {
+	texts := make([]string, len(nodes))
+	for i, node := range nodes {
+		texts[i] = b.describe(node)
+	}
+	return strings.Join(slices.Compact(texts), separator)
+}

@@ -1,0 +1,222 @@
+package relational
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// maxGroupingSets is CUBE of eight columns. Each set is a scan of its own.
+const maxGroupingSets = 256
+
+func (s *selection) groupBy(items []*pg.Node) {
+	sets := []varSet{nil}
+	for _, item := range items {
+		sets = crossSets(sets, s.groupingSets(item))
+	}
+	for _, set := range sets {
+		repeated := slices.ContainsFunc(s.q.sets, func(other varSet) bool { return set.within(other) && other.within(set) })
+		if !s.tree.GroupDistinct || !repeated {
+			s.q.sets = append(s.q.sets, set)
+		}
+	}
+	s.warnOfAliasKeys()
+}
+
+// warnOfAliasKeys is for the aliases in GROUP BY that PostgreSQL would take for fields. It would
+// refuse the statement for that unless the aliased column can be computed from the other keys.
+func (s *selection) warnOfAliasKeys() {
+	for _, alias := range s.aliasKeys {
+		others := slices.DeleteFunc(slices.Clone(s.q.keys), func(key *variable) bool { return key.node == alias.node })
+		if !s.reads(alias.node).within(setOf(others...)) {
+			continue
+		}
+		for _, e := range s.candidates(s.scope.entries, alias.name) {
+			if e.table != nil && s.hasField(e.table, alias.name) {
+				s.warn(sql.AliasWarning(alias.name))
+			}
+		}
+	}
+}
+
+func crossSets(left, right []varSet) (sets []varSet) {
+	checkSetCount(len(left) * len(right))
+	for _, l := range left {
+		for _, r := range right {
+			sets = append(sets, l.union(r))
+		}
+	}
+	return sets
+}
+
+func checkSetCount(n int) {
+	if n > maxGroupingSets {
+		refuse("a query may have at most %d grouping sets", maxGroupingSets)
+	}
+}
+
+// groupingSets returns the sets that one item of GROUP BY stands for.
+func (s *selection) groupingSets(item *pg.Node) []varSet {
+	set := item.GetGroupingSet()
+	if set == nil {
+		return []varSet{s.keySet(item)}
+	}
+	sets := []varSet{nil}
+	switch set.Kind {
+	case pg.GroupingSetKind_GROUPING_SET_ROLLUP:
+		for _, element := range set.Content {
+			sets = slices.Insert(sets, 0, sets[0].union(s.keySet(element)))
+		}
+	case pg.GroupingSetKind_GROUPING_SET_CUBE:
+		for _, element := range set.Content {
+			sets = crossSets(sets, []varSet{s.keySet(element), nil})
+		}
+	case pg.GroupingSetKind_GROUPING_SET_SETS:
+		sets = nil
+		for _, element := range set.Content {
+			sets = append(sets, s.groupingSets(element)...)
+			checkSetCount(len(sets))
+		}
+	}
+	return sets
+}
+
+// keySet binds one key, or several in brackets.
+func (s *selection) keySet(node *pg.Node) (set varSet) {
+	if row := node.GetRowExpr(); row != nil {
+		for _, arg := range row.Args {
+			set = set.union(s.keySet(arg))
+		}
+		return set
+	}
+	var bound *pg.Node
+	if i := s.target("GROUP BY", node); i >= 0 && (node.GetAConst() != nil || !s.isInput(s.targets[i])) {
+		bound = s.targets[i].node
+		if node.GetAConst() == nil {
+			s.aliasKeys = append(s.aliasKeys, s.targets[i])
+		}
+	} else {
+		bound = clause{binder: s.binder, scope: s.scope, name: "GROUP BY"}.expr(node)
+	}
+	bound = s.expandBeforeGrouping(bound)
+	if s.reads(bound).overlaps(setOf(slices.Concat(s.q.aggregates, s.q.groupings, s.q.windows)...)) {
+		refuse("aggregates and window functions are not allowed in GROUP BY")
+	}
+	text := "key " + s.canonical(bound)
+	key := s.known[text]
+	if key == nil {
+		key = s.variableOf(bound)
+		if key == nil || !s.produces(s.q.from).has(key) {
+			key = s.define(s.describe(bound), bound)
+		}
+		s.known[text], s.q.keys = key, append(s.q.keys, key)
+	}
+	return setOf(key)
+}
+
+// expandBeforeGrouping moves the select list's set-returning functions into FROM
+// if a key needs one, as in SELECT unnest(tags), count(*) ... GROUP BY 1.
+func (s *selection) expandBeforeGrouping(key *pg.Node) *pg.Node {
+	q, needed := s.q, s.reads(key)
+	for len(q.expansions) > 0 && needed.overlaps(s.produces(&joinSet{items: sources(q.expansions)})) {
+		first := q.expansions[0]
+		if s.freeIn(first).overlaps(setOf(slices.Concat(q.aggregates, q.windows)...)) {
+			refuse("aggregates and window functions are not allowed in GROUP BY")
+		}
+		q.from.items, q.expansions = append(q.from.items, first), q.expansions[1:]
+	}
+	return key
+}
+
+func sources(functions []*functionSource) (items []source) {
+	for _, f := range functions {
+		items = append(items, f)
+	}
+	return items
+}
+
+// isInput reports whether an output's name is also a column of FROM, which
+// PostgreSQL prefers in GROUP BY.
+func (s *selection) isInput(target entry) bool {
+	for _, e := range s.candidates(s.scope.entries, target.name) {
+		if e.table == nil || target.name == sql.TimeField || s.reads(target.node).overlaps(setOf(s.q.aggregates...)) {
+			return true
+		}
+		if v := e.table.byName[target.name]; v != nil && s.reads(target.node).has(v) {
+			return true
+		}
+	}
+	return false
+}
+
+// alias returns the output that a bare name stands for inside HAVING or ORDER BY
+// of a grouped query, or nil. PostgreSQL would refuse such a name, unless a key
+// reads a column of that name, so nothing that it accepts changes its meaning.
+func (s *selection) alias(ref *pg.ColumnRef) *pg.Node {
+	if len(ref.Fields) != 1 {
+		return nil
+	}
+	name := s.nameParts(ref.Fields)[0]
+	i := slices.IndexFunc(s.targets, func(t entry) bool { return t.name == name })
+	if i < 0 {
+		return nil
+	}
+	keyed := setOf(s.q.keys...).union(s.reads(definitions(s.q.keys)...))
+	for _, e := range s.candidates(s.scope.entries, name) {
+		if e.table == nil && s.reads(e.node).within(keyed) || e.table != nil && e.table.byName[name] != nil && keyed.has(e.table.byName[name]) {
+			return nil
+		}
+	}
+	return s.targets[i].node
+}
+
+// overGroups rewrites all that comes after grouping in terms of the keys.
+func (s *selection) overGroups() {
+	q, inputs := s.q, s.produces(s.q.from)
+	regroup := func(node *pg.Node) *pg.Node {
+		return s.rewrite(node, func(n *pg.Node) *pg.Node {
+			if len(q.keys) > 0 && n.GetAConst() == nil && isValue(n) {
+				if key := s.known["key "+s.canonical(n)]; key != nil {
+					return key.node
+				}
+			}
+			if v := s.variableOf(n); v != nil && inputs.has(v) {
+				refuse("the column %q must appear in GROUP BY or be used in an aggregate", v.name)
+			}
+			return nil
+		})
+	}
+	q.having, _ = mapList(q.having, regroup)
+	for _, v := range slices.Concat(q.windows, q.outputs(), q.hidden) {
+		if key := s.known["key "+s.canonical(v.def)]; key != nil {
+			v.def = key.node
+		} else {
+			v.def = regroup(v.def)
+		}
+	}
+	for _, expansion := range q.expansions {
+		for _, call := range expansion.calls {
+			call.args, _ = mapList(call.args, regroup)
+		}
+	}
+	for _, grouping := range q.groupings {
+		grouping.def = mapChildren(grouping.def, func(arg *pg.Node) *pg.Node {
+			key := s.known["key "+s.canonical(arg)]
+			if key == nil {
+				refuse("the arguments of GROUPING must be keys of GROUP BY")
+			}
+			return key.node
+		})
+	}
+}
+
+// isValue reports whether a node is an expression in its own right, and not just a part of one.
+func isValue(node *pg.Node) bool {
+	switch node.Node.(type) {
+	case *pg.Node_List, *pg.Node_CaseWhen, *pg.Node_SortBy, *pg.Node_NamedArgExpr, *pg.Node_AIndices, *pg.Node_String_:
+		return false
+	}
+	return !sql.IsNetworkCast(node)
+}

@@ -1,0 +1,247 @@
+package relational
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
+)
+
+// The set-returning functions that take an array or a JSON value apart.
+
+func expectArguments(name string, args []*pg.Node, n int) {
+	if len(args) != n {
+		refuse("%s can't take %d arguments", name, len(args))
+	}
+}
+
+// partsOf returns a call that evaluates whole, which must be JSON of the given kind, and has each yield its rows.
+func (b *binder) partsOf(name string, whole *pg.Node, kind jsontext.Kind, vars []*variable, each func(text string, yield func(...value.Value) bool)) *setCall {
+	b.typed(whole)
+	return &setCall{name, []*pg.Node{whole}, vars, func(p *planner, args []*pg.Node) iter.Seq[struct{}] {
+		e, wrongKind := p.compile(args[0]), p.warnOfTypes(func() string { return p.describe(functionNode(name, args...)) })
+		return func(yield func(struct{}) bool) {
+			v := e.eval()
+			p.meter.Spend(len(v.Str()))
+			switch {
+			case v.IsNull():
+			case jsontext.KindOf(v.Str()) != kind:
+				wrongKind()
+			default:
+				each(v.Str(), func(row ...value.Value) bool {
+					p.setRow(vars, row)
+					return yield(struct{}{})
+				})
+			}
+		}
+	}}
+}
+
+// elementsOf returns a call with a row for each element of an array.
+func (b *binder) elementsOf(name string, array *pg.Node, v *variable, convert func(string) value.Value) *setCall {
+	return b.partsOf(name, array, jsontext.Array, []*variable{v}, func(text string, yield func(...value.Value) bool) {
+		for element := range jsontext.Elements(text) {
+			if !yield(convert(element)) {
+				return
+			}
+		}
+	})
+}
+
+func unnest(b *binder, name string, args []*pg.Node) *setCall {
+	expectArguments(name, args, 1)
+	array := functionNode("array_cat", args[0], nullNode()) // which reads a field or a literal as an array
+	first := &pg.A_Indirection{Arg: array, Indirection: []*pg.Node{{Node: &pg.Node_AIndices{AIndices: &pg.A_Indices{Uidx: intNode(1)}}}}}
+	v := b.variableLike(name, &pg.Node{Node: &pg.Node_AIndirection{AIndirection: first}})
+	return b.elementsOf(name, array, v, b.typed(array).Declared.ElementValue)
+}
+
+// unnested makes a function that gives the elements of what another returns.
+func unnested(function string) func(*binder, string, []*pg.Node) *setCall {
+	return func(b *binder, name string, args []*pg.Node) *setCall {
+		return unnest(b, name, []*pg.Node{functionNode(function, args...)})
+	}
+}
+
+func regexpMatches(b *binder, name string, args []*pg.Node) *setCall {
+	return b.elementsOf(name, functionNode("regexp_matches_array", args...), b.variableLike(name, nullArrayNode("text")), value.String)
+}
+
+func generateSubscripts(b *binder, name string, args []*pg.Node) *setCall {
+	expectArguments(name, args, 2)
+	return generateSeries(b, name, []*pg.Node{intNode(1), functionNode("array_length", args...)})
+}
+
+// jsonValue returns the column called value of a function such as jsonb_each or jsonb_each_text, and what fills it.
+func (b *binder) jsonValue(function string) (*variable, func(string) value.Value) {
+	if !strings.HasSuffix(function, "_text") {
+		return b.newVariable("value", b.ofType(jsonTypeOf(function))), value.String
+	}
+	return b.newVariable("value", b.ofType("text")), func(text string) value.Value {
+		switch jsontext.KindOf(text) {
+		case jsontext.Null:
+			return value.Null
+		case jsontext.String:
+			return value.String(jsontext.Unquote(text))
+		}
+		return value.String(text)
+	}
+}
+
+func jsonTypeOf(function string) string {
+	name, _, _ := strings.Cut(function, "_")
+	return name
+}
+
+func (c clause) jsonArgument(name string, args []*pg.Node) *pg.Node {
+	expectArguments(name, args, 1)
+	return c.inScanIfObject(castNode(args[0], jsonTypeOf(name)))
+}
+
+func jsonArrayElements(b *binder, name string, args []*pg.Node) *setCall {
+	v, convert := b.jsonValue(name)
+	return b.elementsOf(name, args[0], v, func(element string) value.Value {
+		if name == "json_array_elements_text" && jsontext.KindOf(element) >= jsontext.Array {
+			b.warn(name + " writes arrays and objects as jsonb does. PostgreSQL's json keeps their spacing, and the order of their keys. Use jsonb")
+		}
+		return convert(element)
+	})
+}
+
+// jsonEach is also jsonb_object_keys.
+func jsonEach(b *binder, name string, args []*pg.Node) *setCall {
+	v, convert := b.jsonValue(name)
+	vars := []*variable{b.newVariable("key", b.ofType("text")), v}
+	if strings.HasSuffix(name, "_keys") {
+		vars, vars[0].name = vars[:1], name
+	}
+	return b.partsOf(name, args[0], jsontext.Object, vars, func(text string, yield func(...value.Value) bool) {
+		if jsonTypeOf(name) == "json" {
+			b.warn(name + " gives keys and values as jsonb has them. PostgreSQL's json keeps their order and spacing, and keys that repeat. Use jsonb")
+		}
+		for key, member := range jsontext.Members(text) {
+			if !yield(value.String(key), convert(member)) {
+				return
+			}
+		}
+	})
+}
+
+// array returns ARRAY(subquery).
+func (s *subplan) array(r *subresult) value.Value {
+	var elements []string
+	size := 0
+	for _, row := range r.rows {
+		s.setRow(s.columns, row)
+		singleton := s.singleton.eval().Str()
+		size += len(singleton)
+		if size > jsontext.MaxBytes {
+			tooLarge("an array may have at most %d bytes", jsontext.MaxBytes)
+		}
+		elements = append(elements, singleton[1:len(singleton)-1])
+	}
+	return value.String(jsontext.ArrayOf(elements))
+}
+
+// An event's nested object is stored as dotted fields, and only a scan can put it
+// together. So doc->'a' must go into the scan whole: there is no value of doc to send.
+
+var objectOperators = map[string]bool{"->": true, "->>": true, "#>": true, "#>>": true, "#-": true, "?": true, "?|": true, "?&": true, "@>": true, "<@": true}
+
+// objectFunctions are named without their json_ or jsonb_.
+var objectFunctions = map[string]bool{"extract_path": true, "extract_path_text": true, "typeof": true, "strip_nulls": true, "pretty": true, "set": true}
+
+// readsObject reports whether a node may read its operand as an object. All such nodes are NULL if that is.
+func readsObject(node *pg.Node) bool {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_AExpr:
+		return n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_OP && objectOperators[lastName(n.AExpr.Name)]
+	case *pg.Node_TypeCast:
+		return strings.HasPrefix(lastName(n.TypeCast.TypeName.Names), "json")
+	case *pg.Node_AIndirection:
+		return true
+	case *pg.Node_FuncCall:
+		name := lastName(n.FuncCall.Funcname)
+		_, operation, _ := strings.Cut(name, "_")
+		return strings.HasPrefix(name, "to_json") || strings.HasPrefix(name, "json") && objectFunctions[operation]
+	}
+	return false
+}
+
+// isObjectPath reports whether a node only reads objects, down to its variables and constants.
+func (b *binder) isObjectPath(node *pg.Node) bool {
+	return readsObject(node) && !b.contains(node, func(n *pg.Node) bool {
+		return !readsObject(n) && isValue(n) && n.GetVar() == nil && !b.reads(n).empty()
+	})
+}
+
+// isField reports whether a node is a dataset's field, which may be a flattened object.
+func (b *binder) isField(node *pg.Node) bool {
+	v := b.variableOf(node)
+	return v != nil && v.table != nil && v.def == nil && v.name != sql.TimeField
+}
+
+func takesMember(e *pg.A_Expr) bool {
+	return e.Kind == pg.A_Expr_Kind_AEXPR_OP && slices.Contains([]string{"->", "->>", "#>", "#>>", "?"}, lastName(e.Name))
+}
+
+// withObjectOperand has the scan send the whole object for doc->key, if the key comes from elsewhere.
+func (b *binder) withObjectOperand(node *pg.Node) *pg.Node {
+	e := node.GetAExpr()
+	if !b.isField(e.Lexpr) || b.reads(e.Rexpr).empty() {
+		return node
+	}
+	return operatorNode(lastName(e.Name), castNode(e.Lexpr, "jsonb"), e.Rexpr)
+}
+
+// withObjectArguments spells out the to_jsonb that a function such as jsonb_agg applies to a
+// field, so that a scan can do that much of a call whose other arguments it does not have.
+func (b *binder) withObjectArguments(node *pg.Node) *pg.Node {
+	call := node.GetFuncCall()
+	kind, operation, _ := strings.Cut(lastName(call.Funcname), "_")
+	hasKeys := operation == "build_object" || operation == "object_agg"
+	if kind != "json" && kind != "jsonb" || call.AggDistinct || !hasKeys && operation != "build_array" && operation != "agg" {
+		return node
+	}
+	args := slices.Clone(call.Args)
+	for i, arg := range args {
+		if b.isField(arg) && (!hasKeys || i%2 == 1) {
+			args[i] = functionNode("to_jsonb", arg)
+		}
+	}
+	changed := withoutWindow(call)
+	changed.GetFuncCall().Args = args
+	return changed
+}
+
+// inScanIfObject moves the reading of an outer query's object out of a subquery, and so to where a scan can do it.
+func (c clause) inScanIfObject(node *pg.Node) *pg.Node {
+	if !readsObject(node) {
+		return node
+	}
+	sc := c.scope
+	for sc != nil && sc.subquery == nil {
+		sc = sc.parent
+	}
+	if read := c.reads(node); sc == nil || read.empty() || !read.within(setOf(sc.subquery.params...)) {
+		return node
+	}
+	if c.contains(node, func(n *pg.Node) bool { return n.GetSubPlan() != nil }) {
+		return node
+	}
+	sub := sc.subquery
+	outside := c.rewrite(node, func(n *pg.Node) *pg.Node {
+		for i, param := range sub.params {
+			if n == param.node {
+				return sub.args[i]
+			}
+		}
+		return nil
+	})
+	return c.carry(outside, c.describe(node), sc, sc.parent)
+}

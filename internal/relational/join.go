@@ -1,0 +1,348 @@
+package relational
+
+import (
+	"slices"
+	"sort"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+)
+
+// join looks each row of its left side up in an index of its right side.
+type join struct {
+	*execution
+	joinStep
+	index     *index
+	passes    func() bool // the conditions that the index does not test
+	rightVars varSet
+}
+
+func (j *join) describe(p *planner) string {
+	label := "Join"
+	switch {
+	case j.keepRight:
+		label = "Full join"
+	case j.keepLeft:
+		label = "Left join"
+	}
+	switch {
+	case j.index.inner != nil:
+		label += " by hash"
+	case j.index.sortedBy != nil:
+		label += " by range"
+	default:
+		label += " of every pair"
+	}
+	if j.on != nil {
+		label += ": " + p.describeAll(j.on, " AND ")
+	}
+	return label
+}
+
+func (j *join) rows(yield func(int64) bool) {
+	var matched []bool // by right row
+	if j.keepRight {
+		j.index.prepare()
+		matched = make([]bool, j.index.rows.len())
+	}
+	for count := range j.left.rows {
+		found := false
+		for _, i := range j.index.lookup() {
+			j.countRow()
+			rightCount := j.index.rows.restore(i)
+			if !j.passes() {
+				continue
+			}
+			found = true
+			if j.keepRight {
+				matched[i] = true
+			}
+			if !yield(times(count, rightCount)) {
+				return
+			}
+		}
+		if !found && j.keepLeft {
+			j.setNull(j.rightVars)
+			if !yield(count) {
+				return
+			}
+		}
+	}
+	for i, isMatched := range matched {
+		if isMatched {
+			continue
+		}
+		j.setNull(j.leftVars)
+		if !yield(j.index.rows.restore(i)) {
+			return
+		}
+	}
+}
+
+func (x *execution) setNull(vars varSet) {
+	x.countRow()
+	for id := range vars.ids() {
+		x.work(1)
+		x.registers[id] = value.Null
+	}
+}
+
+// typeSet has a bit for each value.Type. That of TypeAny stands for NULL.
+type typeSet uint8
+
+func typeOf(v value.Value) typeSet { return 1 << v.Type() }
+
+const nullType typeSet = 1 << value.TypeAny
+
+// index holds a source's rows in a hash table by the equalities of a join, and
+// sorts each bucket by one expression that the join's inequalities bound.
+type index struct {
+	*execution
+	input *operator
+	// free are the outer variables that input reads. When they change it is run again.
+	free     []*variable
+	builtFor []byte
+	built    bool
+
+	inner, outer []*expression // the sides of the equalities
+	sortedBy     *expression
+	above, below []*expression // bounds on sortedBy, taken as inclusive
+	mismatch     func()        // warns that keys of different types were compared
+
+	rows      *buffer
+	keys      *keyTable
+	buckets   [][]int
+	keyTypes  []typeSet
+	sortKeys  []value.Value // by row
+	sortTypes typeSet
+	key       []byte
+}
+
+func (p *planner) newIndex(input *operator, keep, free varSet, bounds []bound) *index {
+	ix := &index{execution: p.execution, input: input, rows: p.newBuffer(keep), keys: p.newKeyTable()}
+	p.forgetters = append(p.forgetters, func() {
+		ix.rows.clear()
+		ix.built, ix.keys, ix.buckets, ix.sortKeys, ix.key, ix.builtFor = false, p.newKeyTable(), nil, nil, nil, nil
+	})
+	for id := range free.ids() {
+		ix.free = append(ix.free, p.variables[id])
+	}
+	var equalities []*pg.Node
+	sortedBy := ""
+	for _, b := range bounds {
+		if b.op == "=" {
+			ix.inner, ix.outer = append(ix.inner, p.compile(b.inner)), append(ix.outer, p.compile(b.outer))
+			equalities = append(equalities, operatorNode("=", b.outer, b.inner))
+			continue
+		}
+		if sortedBy == "" {
+			sortedBy, ix.sortedBy = p.canonical(b.inner), p.compile(b.inner)
+		}
+		switch {
+		case p.canonical(b.inner) != sortedBy:
+		case b.op[0] == '>':
+			ix.above = append(ix.above, p.compile(b.outer))
+		default:
+			ix.below = append(ix.below, p.compile(b.outer))
+		}
+	}
+	ix.mismatch = p.warnOfTypes(func() string { return p.describeAll(equalities, " AND ") })
+	return ix
+}
+
+// warnOfTypes returns a function that warns, once, of values that could not be compared.
+func (p *planner) warnOfTypes(where func() string) func() {
+	warned := false
+	p.forgetters = append(p.forgetters, func() { warned = false })
+	return func() {
+		if !warned {
+			warned = true
+			p.warn("values of the wrong type or out of range counted as NULL in " + where())
+		}
+	}
+}
+
+// prepare builds the index, unless it is up to date.
+func (ix *index) prepare() {
+	ix.key = ix.keyOf(ix.key, ix.free)
+	if ix.built && slices.Equal(ix.key, ix.builtFor) {
+		return
+	}
+	ix.built, ix.builtFor = true, append(ix.builtFor[:0], ix.key...)
+	ix.rows.clear()
+	ix.keys.release()
+	ix.keys, ix.buckets, ix.keyTypes = ix.newKeyTable(), nil, make([]typeSet, len(ix.inner))
+	ix.sortKeys, ix.sortTypes = nil, 0
+	for count := range ix.input.rows {
+		ix.insert(count)
+	}
+	if ix.sortedBy == nil {
+		return
+	}
+	for _, bucket := range ix.buckets {
+		slices.SortFunc(bucket, func(i, j int) int {
+			ix.work(rowWork + len(ix.sortKeys[i].Str())/8)
+			if order := value.Order(ix.sortKeys[i], ix.sortKeys[j]); order != 0 {
+				return order
+			}
+			return i - j
+		})
+	}
+}
+
+func (ix *index) insert(count int64) {
+	ix.countRow()
+	row, matchable := ix.rows.len(), true
+	ix.rows.add(count)
+	ix.key = ix.key[:0]
+	for i, e := range ix.inner {
+		v := e.eval()
+		ix.key, ix.keyTypes[i], matchable = ix.appendKey(ix.key, e.compiled, v), ix.keyTypes[i]|typeOf(v), matchable && !v.IsNull()
+	}
+	if ix.sortedBy != nil {
+		v := ix.sortedBy.eval()
+		ix.rows.grow(v.Size() + valueOverhead)
+		ix.sortKeys, ix.sortTypes, matchable = append(ix.sortKeys, v), ix.sortTypes|typeOf(v), matchable && !v.IsNull()
+	}
+	if !matchable {
+		return
+	}
+	ix.work(len(ix.key))
+	n, added := ix.keys.number(ix.key)
+	if added {
+		ix.rows.grow(rowOverhead)
+		ix.buckets = append(ix.buckets, nil)
+	}
+	ix.buckets[n] = append(ix.buckets[n], row)
+}
+
+// lookup returns the rows that meet the equalities with the current outer row, and may meet the inequalities.
+func (ix *index) lookup() []int {
+	ix.prepare()
+	ix.yield()
+	ix.key = ix.key[:0]
+	for i, e := range ix.outer {
+		v := e.eval()
+		if v.IsNull() {
+			return nil
+		}
+		if ix.keyTypes[i]&^(typeOf(v)|nullType) != 0 {
+			ix.mismatch()
+		}
+		ix.key = ix.appendKey(ix.key, e.compiled, v)
+	}
+	ix.work(len(ix.key))
+	n, found := ix.keys.numbers[string(ix.key)]
+	if !found {
+		return nil
+	}
+	rows := ix.buckets[n]
+	for _, e := range ix.above {
+		if first, ok := ix.search(rows, e.eval(), 0); ok {
+			rows = rows[first:]
+		}
+	}
+	for _, e := range ix.below {
+		if end, ok := ix.search(rows, e.eval(), 1); ok {
+			rows = rows[:end]
+		}
+	}
+	return rows
+}
+
+// search returns the first of rows whose order against limit is at least the
+// given one. With mixed types it declines, so that the condition itself can warn.
+func (ix *index) search(rows []int, limit value.Value, least int) (int, bool) {
+	if ix.sortTypes&^nullType != typeOf(limit) {
+		return 0, false
+	}
+	return sort.Search(len(rows), func(i int) bool {
+		order, _ := value.Compare(ix.sortKeys[rows[i]], limit)
+		return order >= least
+	}), true
+}
+
+// keyFilter passes what a join's left side has of a key to the scan on its
+// right side, which can then leave out rows that would match nothing.
+type keyFilter struct {
+	bound
+	used bool // by a scan
+
+	values *valueSet
+}
+
+func newKeyFilters(bounds []bound) (filters []*keyFilter) {
+	for _, b := range bounds {
+		filters = append(filters, &keyFilter{bound: b})
+	}
+	return filters
+}
+
+// gatherKeys reads all of a join's left side before it passes any of it on, and fills in the filters.
+func (p *planner) gatherKeys(left *operator, keep varSet, filters []*keyFilter) *operator {
+	filters = slices.DeleteFunc(filters, func(f *keyFilter) bool { return !f.used })
+	if len(filters) == 0 {
+		return left
+	}
+	keys := make([]*expression, len(filters))
+	for i, f := range filters {
+		keys[i] = p.compile(f.outer)
+		p.forgetters = append(p.forgetters, func() { f.values = nil })
+	}
+	return p.operator(nil, func(yield func(int64) bool) {
+		rows := p.newBuffer(keep)
+		defer rows.release()
+		for _, f := range filters {
+			f.values = &valueSet{}
+		}
+		for count := range left.rows {
+			rows.add(count)
+			for i, f := range filters {
+				f.values.add(keys[i].eval(), &rows.reservation)
+			}
+		}
+		for i := range rows.len() {
+			if !yield(rows.restore(i)) {
+				return
+			}
+		}
+	}, left)
+}
+
+// Limits on a list of values in a scan. Every node parses and plans the list.
+const (
+	maxListValues = 10_000
+	maxListBytes  = 1 << 20
+)
+
+// valueSet gathers values for a scan's filter. Past the limits it keeps only their range and types.
+type valueSet struct {
+	members     map[value.Value]bool
+	bytes       int
+	tooMany     bool
+	types       typeSet
+	least, most value.Value
+}
+
+func (s *valueSet) add(v value.Value, memory *reservation) {
+	s.types |= typeOf(v)
+	if v.IsNull() {
+		return
+	}
+	if s.least.IsNull() || value.Order(v, s.least) < 0 {
+		s.least = v
+	}
+	if s.most.IsNull() || value.Order(v, s.most) > 0 {
+		s.most = v
+	}
+	if s.tooMany || s.members[v] {
+		return
+	}
+	if s.members == nil {
+		s.members = map[value.Value]bool{}
+	}
+	memory.grow(v.Size() + mapEntryBytes)
+	s.members[v], s.bytes = true, s.bytes+v.Size()
+	s.tooMany = len(s.members) > maxListValues || s.bytes > maxListBytes
+}

@@ -1,0 +1,161 @@
+package relational
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// These rewrites turn common ways of writing a query, which would need every
+// event, into ones that a scan can aggregate or filter.
+
+// existsAsMembership turns EXISTS (SELECT ... WHERE inner = outer) into outer IN
+// (SELECT inner ...), if nothing else in it is correlated. It returns outer, or nil.
+func (s *selection) existsAsMembership(sub *subquery) *pg.Node {
+	from, params := s.q.from, setOf(sub.params...)
+	i := slices.IndexFunc(from.conditions, func(condition *pg.Node) bool { return s.reads(condition).overlaps(params) })
+	if i < 0 {
+		return nil
+	}
+	e := from.conditions[i].GetAExpr()
+	if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || lastName(e.Name) != "=" || e.Lexpr == nil {
+		return nil
+	}
+	rest := &joinSet{items: from.items, conditions: slices.Delete(slices.Clone(from.conditions), i, i+1)}
+	for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
+		inner, param := sides[0], slices.Index(sub.params, s.variableOf(sides[1]))
+		if read := s.reads(inner); param >= 0 && !read.empty() && read.within(s.produces(from)) && s.freeIn(rest).empty() {
+			s.q.from, s.targets, sub.kind = rest, []entry{{name: "?column?", node: inner}}, pg.SubLinkType_ANY_SUBLINK
+			return sub.args[param]
+		}
+	}
+	return nil
+}
+
+// firstRowsAsDistinctOn turns a subquery whose row_number() must be 1 into one with DISTINCT ON.
+func (p *planner) firstRowsAsDistinctOn(q *query, conditions []*pg.Node) {
+	if len(q.windows) != 1 || q.grouped || q.distinct || q.order != nil || q.limit != nil || q.offset != nil || len(q.expansions) > 0 {
+		return
+	}
+	number, call := q.windows[0], q.windows[0].def.GetFuncCall()
+	isFirst := func(condition *pg.Node) bool {
+		e := condition.GetAExpr()
+		v := p.variableOf(e.GetLexpr())
+		return e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && slices.Contains([]string{"=", "<="}, lastName(e.Name)) &&
+			e.Rexpr.GetAConst().GetIval().GetIval() == 1 && v != nil && v.def == number.node
+	}
+	if lastName(call.Funcname) != "row_number" || len(call.Over.PartitionClause) == 0 || !slices.ContainsFunc(conditions, isFirst) {
+		return
+	}
+	for _, v := range q.outputs() {
+		v.def = p.rewrite(v.def, func(n *pg.Node) *pg.Node {
+			if n == number.node {
+				return functionNode("abs", intNode(1)) // Unlike a literal, it makes no quotient truncate.
+			}
+			return nil
+		})
+	}
+	q.windows, q.order = nil, p.windowKeys(call.Over)
+	for i, key := range q.order {
+		q.hidden = append(q.hidden, key.of)
+		if i < len(call.Over.PartitionClause) {
+			q.distinctOn = append(q.distinctOn, key.of)
+		}
+	}
+}
+
+// maxFirstRowColumns bounds pushFirstRows, whose work for each event grows with the square of the columns.
+const maxFirstRowColumns = 12
+
+// pushFirstRows returns a scan that gives the rows of DISTINCT ON, in no order, or nil.
+// It groups by the keys and takes each other column from the group's first row. All
+// columns settle ties, so that all are from one row.
+func (p *planner) pushFirstRows(q *query, columns []*variable) *operator {
+	t := q.from.soleTable()
+	if t == nil || q.distinctOn == nil || q.grouped || q.windows != nil || len(q.expansions) > 0 || len(columns) > maxFirstRowColumns ||
+		!p.pushable(setOf(t.vars...), slices.Concat(q.from.conditions, definitions(columns))...) ||
+		slices.ContainsFunc(columns, func(v *variable) bool { return v.slot.Declared.Kind >= sql.JSON }) {
+		return nil
+	}
+	varies := func(v *variable) bool { return !slices.Contains(q.distinctOn, v) && !p.reads(v.def).empty() }
+	var order []*pg.Node
+	var ordered []*variable
+	for _, key := range slices.Concat(q.order, ascending(columns)) {
+		if varies(key.of) && !slices.Contains(ordered, key.of) {
+			order, ordered = append(order, key.node(key.of.def)), append(ordered, key.of)
+		}
+	}
+	s := &scan{table: t, into: columns, where: q.from.conditions, grouped: true, groupBy: definitions(q.distinctOn)}
+	for _, v := range columns {
+		column := v.def
+		if varies(v) {
+			column = callNode(&pg.FuncCall{Funcname: nameNodes(sql.FirstValueFunction), Args: []*pg.Node{v.def}, AggOrder: order})
+		}
+		s.columns = append(s.columns, column)
+	}
+	return p.scan(s)
+}
+
+func ascending(vars []*variable) (keys []sortKey) {
+	for _, v := range vars {
+		keys = append(keys, sortKey{of: v})
+	}
+	return keys
+}
+
+// node returns an item of ORDER BY.
+func (d direction) node(by *pg.Node) *pg.Node {
+	way, nulls := pg.SortByDir_SORTBY_ASC, pg.SortByNulls_SORTBY_NULLS_LAST
+	if d.descending {
+		way = pg.SortByDir_SORTBY_DESC
+	}
+	if d.nullsFirst {
+		nulls = pg.SortByNulls_SORTBY_NULLS_FIRST
+	}
+	return pg.MakeSortByNode(by, way, nulls, 0)
+}
+
+// partial is an aggregate that a scan below a join has worked out for each of its rows: eager aggregation.
+type partial struct {
+	// result is over the events that the scan's row stands for, and events is their number.
+	result, events *variable
+}
+
+// pushPartial has a scan do part of an aggregate that reads only one dataset. Otherwise
+// the scan would have to send each different value of the argument. It returns nil if it can't.
+func (p *planner) pushPartial(j *joinSet, node *pg.Node, nullable bool) *partial {
+	call := node.GetFuncCall()
+	function := map[string]string{"count": "count", "min": "min", "max": "max", "sum": sql.PartialSumFunction, "avg": sql.PartialSumFunction}[lastName(call.Funcname)]
+	if function == "" || len(call.Args) != 1 || call.AggDistinct || call.AggOrder != nil || p.reads(call.Args[0]).empty() || p.typed(call.Args[0]).Type == value.TypeInterval {
+		return nil
+	}
+	for _, item := range j.items {
+		switch item := item.(type) {
+		case *outerJoin:
+			if found := p.pushPartial(item.left, node, nullable || item.full); found != nil {
+				return found
+			}
+			if found := p.pushPartial(item.right, node, true); found != nil {
+				return found
+			}
+		case *table:
+			// A row of NULLs that an outer join adds has no partial result, so it must count for nothing.
+			plain := slices.DeleteFunc(slices.Clone(item.vars), func(v *variable) bool { return v.partial })
+			if !p.pushable(setOf(plain...), node) || nullable && call.Args[0].GetVar() == nil {
+				continue
+			}
+			result := p.tableVariable(item, callNode(&pg.FuncCall{Funcname: nameNodes(function), Args: call.Args, AggFilter: call.AggFilter}))
+			events := p.tableVariable(item, countRowsNode())
+			result.partial, events.partial = true, true
+			return &partial{result, events}
+		}
+	}
+	return nil
+}
+
+func countRowsNode() *pg.Node {
+	return callNode(&pg.FuncCall{Funcname: nameNodes("count"), AggStar: true})
+}

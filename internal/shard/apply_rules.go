@@ -1,0 +1,297 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+)
+
+// maxTargets bounds a rule's targets, with the removed ones that are still owed changes.
+const maxTargets = 64
+
+// tenant returns a tenant's state, or a blank one that is not yet in the machine.
+func (m *Machine) tenant(id TenantID) *tenantState {
+	if t := m.tenants[id]; t != nil {
+		return t
+	}
+	return &tenantState{}
+}
+
+func put[K comparable, V any](m *map[K]V, key K, v V) {
+	if *m == nil {
+		*m = map[K]V{}
+	}
+	(*m)[key] = v
+}
+
+// update changes a rule, drops what it no longer needs, and keeps the tenant's totals.
+func (m *Machine) update(t *tenantState, rule *ruleState, change func()) {
+	if t.rules[rule.ID.Name] != nil {
+		t.subtract(rule)
+	}
+	change()
+	rule.Touched, t.touched = m.catalog.Position, m.catalog.Position
+	put(&m.tenants, rule.ID.Tenant, t)
+
+	rule.Targets = slices.DeleteFunc(rule.Targets, func(target Target) bool {
+		return target.Removed && target.Delivered >= target.Until
+	})
+	if rule.Deleted() && len(rule.Targets) == 0 {
+		delete(t.rules, rule.ID.Name)
+		t.removed, t.removedSeq = m.catalog.Position, max(t.removedSeq, rule.Seq)
+		return
+	}
+	rule.forget(min(rule.beforeHistory(), rule.TakenByAll()))
+	put(&t.rules, rule.ID.Name, rule)
+	t.add(rule)
+}
+
+// admits reports whether a tenant has room for an evaluation that adds some bytes to a rule.
+//
+// A rule whose undelivered changes reach back beyond its history may use only the first three
+// quarters of the limit. The rest is kept for the other rules, which a dead receiver so cannot
+// silence. Alerts that were let in may always resolve. But a rule with such a backlog stays
+// unknown once it is, or it could turn known and unknown without end.
+func (t *tenantState) admits(r *Evaluation, rule *ruleState, grow uint64) bool {
+	addsAlerts := len(r.Set) > 0
+	if !r.KeepUndelivered {
+		return t.makeRoom(grow, r.MaxBytes) || !addsAlerts
+	}
+	if rule.TakenByAll() >= rule.beforeHistory() {
+		return t.ruleBytes+grow <= r.MaxBytes || !addsAlerts
+	}
+	return t.ruleBytes+grow <= r.MaxBytes-r.MaxBytes/4 || !addsAlerts && rule.Error == ""
+}
+
+// makeRoom judges the evaluations of earlier builds. It reports whether a tenant's rules may
+// grow by some bytes. If that takes it, it gives up the oldest undelivered changes of the
+// rules that have the most. The sender finds the gap, and counts those changes as lost.
+func (t *tenantState) makeRoom(grow, limit uint64) bool {
+	if t.ruleBytes+grow <= limit {
+		return true
+	}
+	var backlogged []*ruleState
+	var spare uint64
+	for _, rule := range t.rules {
+		if bytes := rule.backlogBytes(); bytes > 0 {
+			backlogged = append(backlogged, rule)
+			spare += bytes
+		}
+	}
+	if t.ruleBytes-spare+grow > limit {
+		return false
+	}
+	slices.SortFunc(backlogged, func(a, b *ruleState) int {
+		return cmp.Or(cmp.Compare(b.changeBytes, a.changeBytes), cmp.Compare(a.ID.Name, b.ID.Name))
+	})
+	// Free a little more than is needed, so that the next records need not search again.
+	goal := limit - limit/64
+	for _, rule := range backlogged {
+		for t.ruleBytes+grow > goal && len(rule.changes) > 0 && rule.changes[0].Last() <= rule.beforeHistory() {
+			t.ruleBytes -= rule.changes[0].size()
+			rule.forget(rule.changes[0].Last())
+		}
+	}
+	return true
+}
+
+// backlogBytes is the size of the sets that are kept only because they are undelivered.
+func (r *ruleState) backlogBytes() uint64 {
+	bytes := r.changeBytes
+	for i := len(r.changes) - 1; i >= 0 && r.changes[i].Last() > r.beforeHistory(); i-- {
+		bytes -= r.changes[i].size()
+	}
+	return bytes
+}
+
+func (r *PutRule) judge(m *Machine) Outcome {
+	c, t := m.catalog, m.tenant(r.Rule.Tenant)
+	rule := t.rules[r.Rule.Name]
+	if rule == nil {
+		rule = &ruleState{Rule: Rule{ID: r.Rule, Defined: t.removed, Seq: t.removedSeq, HistoryAfter: t.removedSeq}}
+	}
+	if rule.Defined > r.Seen || rule.Definition == r.Definition {
+		return Stale
+	}
+	m.update(t, rule, func() {
+		rule.TenantName, rule.Definition, rule.Load = r.TenantName, r.Definition, r.Load
+		rule.Defined, rule.DefinedAt, rule.Version = c.Position, c.Time, c.Position
+		if rule.Deleted() {
+			rule.resolveAll(c)
+		}
+		rule.retarget(r.Addresses)
+	})
+	return Applied
+}
+
+// resolveAll ends what a deleted rule has told its targets, and its history.
+func (r *ruleState) resolveAll(c *Catalog) {
+	set := ChangeSet{Recorded: c.Time, Now: c.Time, Deleted: true}
+	for _, a := range r.Alerts {
+		if a.Firing {
+			set.Changes = append(set.Changes, Change{State: Resolved, Labels: a.Labels})
+		}
+	}
+	if r.Error != "" {
+		set.Changes = append(set.Changes, Change{State: Withdrawn, Labels: r.UnknownLabels})
+	}
+	r.record(set)
+	r.HistoryAfter = r.Seq
+	r.Alerts, r.Error, r.Now, r.Positions = nil, "", 0, nil
+}
+
+// retarget starts new addresses at the next change, and ends those that are left out
+// at the latest.
+func (r *Rule) retarget(addresses []Address) {
+	for i := range r.Targets {
+		target := &r.Targets[i]
+		target.Until = r.Owed(*target)
+		target.Removed = !slices.Contains(addresses, target.Address)
+	}
+	for _, address := range addresses {
+		if !slices.ContainsFunc(r.Targets, func(t Target) bool { return t.Address == address }) {
+			r.Targets = append(r.Targets, Target{Address: address, Delivered: r.Seq})
+		}
+	}
+	excess := len(r.Targets) - maxTargets
+	r.Targets = slices.DeleteFunc(r.Targets, func(t Target) bool {
+		if !t.Removed || excess <= 0 {
+			return false
+		}
+		excess--
+		return true
+	})
+}
+
+func (r *Evaluation) judge(m *Machine) Outcome {
+	c, t := m.catalog, m.tenant(r.Rule.Tenant)
+	rule := t.rules[r.Rule.Name]
+	if rule == nil || rule.Deleted() || rule.Version != r.Version {
+		return Stale
+	}
+	if c.Time > r.Deadline {
+		return Stale
+	}
+	set := ChangeSet{Recorded: c.Time, Now: r.Now, Positions: r.Positions, Annotations: r.Annotations, Error: r.Error}
+	if r.Error != "" {
+		if rule.Error != "" {
+			return Stale
+		}
+		// Not held to the quota, since this is how a rule says that it has met it.
+		set.Changes = []Change{{State: Unknown, Labels: r.Labels}}
+		m.update(t, rule, func() {
+			rule.Version, rule.Error, rule.UnknownLabels = c.Position, r.Error, r.Labels
+			rule.record(set)
+		})
+		return Applied
+	}
+	if goesBack(rule.Positions, r.Positions) {
+		return Stale
+	}
+	if rule.Error != "" {
+		set.Changes = []Change{{State: Known, Labels: rule.UnknownLabels}}
+	}
+	alerts, changes, ok := r.ApplyTo(rule.Alerts)
+	if !ok {
+		return Stale
+	}
+	set.Changes = append(set.Changes, changes...)
+	grow := set.size()
+	for _, a := range r.Set {
+		grow += a.size()
+	}
+	if !t.admits(r, rule, grow) {
+		return OverQuota
+	}
+	m.update(t, rule, func() {
+		rule.Version, rule.Error, rule.Now, rule.Positions, rule.Alerts = c.Position, "", r.Now, r.Positions, alerts
+		rule.record(set)
+	})
+	return Applied
+}
+
+// goesBack reports whether any shard is at a lower position in next than in last.
+func goesBack(last, next []ShardPosition) bool {
+	for len(last) > 0 && len(next) > 0 {
+		switch {
+		case last[0].Shard < next[0].Shard:
+			last = last[1:]
+		case last[0].Shard == next[0].Shard && next[0].Position < last[0].Position:
+			return true
+		default:
+			next = next[1:]
+		}
+	}
+	return false
+}
+
+// FindAlert looks for labels in a list that is ordered by them.
+func FindAlert(alerts []Alert, labels string) (int, bool) {
+	return slices.BinarySearchFunc(alerts, labels, func(a Alert, labels string) int { return cmp.Compare(a.Labels, labels) })
+}
+
+// ApplyTo returns the alerts after an evaluation, and the changes that this makes. The
+// changes follow from the recorded alerts and not from what the writer believed, so
+// that firing and resolved alternate whatever is appended.
+func (r *Evaluation) ApplyTo(before []Alert) (after []Alert, changes []Change, ok bool) {
+	for _, a := range before {
+		_, gone := slices.BinarySearch(r.Gone, a.Labels)
+		_, replaced := FindAlert(r.Set, a.Labels)
+		switch {
+		case a.Firing && replaced:
+			return nil, nil, false
+		case a.Firing && gone:
+			changes = append(changes, Change{State: Resolved, Labels: a.Labels})
+		case !gone && !replaced:
+			after = append(after, a)
+		}
+	}
+	for _, a := range r.Set {
+		after = append(after, a)
+		if a.Firing {
+			changes = append(changes, Change{Firing, a.Labels, a.Values})
+		}
+	}
+	slices.SortFunc(after, func(a, b Alert) int { return cmp.Compare(a.Labels, b.Labels) })
+	return after, changes, true
+}
+
+func (r *Delivered) judge(m *Machine) Outcome {
+	t := m.tenant(r.Rule.Tenant)
+	rule := t.rules[r.Rule.Name]
+	if rule == nil {
+		return Stale
+	}
+	i := slices.IndexFunc(rule.Targets, func(t Target) bool { return t.Address == r.Address })
+	if i < 0 || r.Seq <= rule.Targets[i].Delivered || r.Seq > rule.Seq {
+		return Stale
+	}
+	m.update(t, rule, func() { rule.Targets[i].Delivered = r.Seq })
+	return Applied
+}
+
+func (r *PutDashboard) judge(m *Machine) Outcome {
+	c, t := m.catalog, m.tenant(r.Tenant)
+	old, exists := t.dashboards[r.Name]
+	if !exists {
+		old.Defined = t.removed
+	}
+	if old.Defined > r.Seen || old.Document == r.Document {
+		return Stale
+	}
+	if r.Document == "" {
+		delete(t.dashboards, r.Name)
+		t.removed = c.Position
+		return Applied
+	}
+	put(&t.dashboards, r.Name, Dashboard{r.Document, c.Position, c.Time})
+	put(&m.tenants, r.Tenant, t)
+	return Applied
+}
+
+func (r *PurgeTenant) judge(m *Machine) Outcome {
+	if m.tenants[r.Tenant] == nil {
+		return Stale
+	}
+	delete(m.tenants, r.Tenant)
+	return Applied
+}

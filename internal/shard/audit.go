@@ -1,0 +1,206 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// A dataset's audit trail is in its home shard, whose verdict decides whether a delete or a
+// change of settings happens. The record that makes the change also adds the entry, so neither
+// exists without the other. Only a record that names its caller adds one: those of the
+// autoscaler do not, nor do those of builds that kept no trail.
+//
+// An entry never holds a delete's condition, which must leave the disks with the events.
+
+// A trail keeps its latest entries. Deletes are counted apart from the rest, so that a flood
+// of them cannot push out a drop or a change of retention. Replicas must agree on these
+// numbers, so they are part of the stored format.
+const (
+	maxAuditedDeletes = 500
+	maxAuditedOthers  = 100
+)
+
+// AuditAction is what a caller did to a dataset.
+type AuditAction uint8
+
+// The actions. Their numbers are stored.
+const (
+	AuditDelete AuditAction = iota
+	AuditConfigure
+	AuditDrop
+	auditActions
+)
+
+// AuditEntry is one change that a tenant made to a dataset.
+type AuditEntry struct {
+	// Position and Time are those of the record, in the dataset's home shard.
+	Position logtypes.Position
+	Time     logtypes.Time
+	Action   AuditAction
+	// Caller is the id of the token that was used.
+	Caller string
+	// Settings and Width are those that an AuditConfigure put in force.
+	Settings Settings
+	Width    Width
+}
+
+type auditTrail struct {
+	// Both lists are oldest first.
+	deletes, others []AuditEntry
+	// dropped counts the entries that have left them.
+	dropped uint64
+}
+
+// audit adds an entry for the record that is being applied, unless that names no caller.
+func (m *Machine) audit(id DatasetID, entry AuditEntry) {
+	if entry.Caller == "" {
+		return
+	}
+	if m.audits[id] == nil {
+		put(&m.audits, id, &auditTrail{})
+	}
+	trail := m.audits[id]
+	entries, limit := &trail.others, maxAuditedOthers
+	if entry.Action == AuditDelete {
+		entries, limit = &trail.deletes, maxAuditedDeletes
+	}
+	entry.Position, entry.Time = m.catalog.Position, m.catalog.Time
+	*entries = append(*entries, entry)
+	if len(*entries) > limit {
+		*entries = (*entries)[1:]
+		trail.dropped++
+	}
+}
+
+func (r *Delete) auditEntry() AuditEntry {
+	if r.ForgetFields {
+		return AuditEntry{Action: AuditDrop, Caller: r.Caller}
+	}
+	return AuditEntry{Action: AuditDelete, Caller: r.Caller}
+}
+
+func (m *Machine) configure(r *Configure) Verdict {
+	v := r.apply(m.catalog)
+	if v.Outcome == Applied {
+		m.audit(r.Dataset, AuditEntry{Action: AuditConfigure, Caller: r.Caller, Settings: r.Settings, Width: r.Width})
+	}
+	return v
+}
+
+func callerSection(caller *string) section {
+	return section{tagCaller, *caller != "", func(c *codec) { c.text(caller) }}
+}
+
+func codeAuditEntry(c *codec, e *AuditEntry) {
+	number(c, &e.Position)
+	signed(c, &e.Time)
+	number(c, &e.Action)
+	c.require(e.Action < auditActions)
+	c.text(&e.Caller)
+	if e.Action == AuditConfigure {
+		e.Settings.code(c)
+		e.Width.code(c)
+		c.innerSections(e.Settings.sections()...)
+	}
+}
+
+func (m *Machine) codeAudits(c *codec) {
+	table(c, &m.audits, DatasetID.compare, func(c *codec, id *DatasetID, p **auditTrail) {
+		id.code(c)
+		trail := pointee(c, p)
+		list(c, &trail.deletes, codeAuditEntry)
+		list(c, &trail.others, codeAuditEntry)
+		number(c, &trail.dropped)
+	})
+}
+
+// DatasetAuditEntry is an entry, with the dataset whose trail has it.
+type DatasetAuditEntry struct {
+	Dataset DatasetID
+	AuditEntry
+}
+
+// AskAudit asks for the latest entries of the datasets whose home is the shard.
+type AskAudit struct {
+	// Tenant, unless zero, leaves out the other tenants.
+	Tenant TenantID
+	// Entries are the latest Limit of those from the time Since on.
+	Since logtypes.Time
+	Limit uint64
+
+	Entries []DatasetAuditEntry // oldest first
+	// Total counts all the entries that those datasets have ever had.
+	Total uint64
+}
+
+func (*AskAudit) kind() kind { return kindAskAudit }
+
+func (q *AskAudit) ask(c *codec) {
+	number(c, &q.Tenant)
+	signed(c, &q.Since)
+	number(c, &q.Limit)
+}
+
+func (q *AskAudit) answer(m *Machine) {
+	for id, trail := range m.audits {
+		if q.Tenant != 0 && id.Tenant != q.Tenant {
+			continue
+		}
+		q.Total += trail.dropped + uint64(len(trail.deletes)+len(trail.others))
+		for _, entries := range [][]AuditEntry{trail.deletes, trail.others} {
+			for i := len(entries) - 1; i >= 0 && entries[i].Time >= q.Since; i-- {
+				q.Entries = append(q.Entries, DatasetAuditEntry{id, entries[i]})
+			}
+		}
+	}
+	slices.SortFunc(q.Entries, func(a, b DatasetAuditEntry) int { return cmp.Compare(a.Position, b.Position) })
+	excess := uint64(len(q.Entries)) - min(q.Limit, uint64(len(q.Entries)))
+	q.Entries = q.Entries[excess:]
+}
+
+func (q *AskAudit) reply(c *codec) {
+	list(c, &q.Entries, func(c *codec, e *DatasetAuditEntry) {
+		e.Dataset.code(c)
+		codeAuditEntry(c, &e.AuditEntry)
+	})
+	number(c, &q.Total)
+}
+
+// AskDeleteTimes asks a dataset's home shard when its events were deleted, or it was dropped.
+// Unlike AskUnerased, it also finds the deletes whose rows are long gone.
+type AskDeleteTimes struct {
+	Dataset DatasetID
+
+	Times []logtypes.Time // ascending
+	// Truncated says that there may have been more, at any time before the first of Times.
+	Truncated   bool
+	EraseWithin time.Duration
+}
+
+func (*AskDeleteTimes) kind() kind     { return kindAskDeleteTimes }
+func (q *AskDeleteTimes) ask(c *codec) { q.Dataset.code(c) }
+
+func (q *AskDeleteTimes) answer(m *Machine) {
+	q.EraseWithin = m.catalog.lookup(q.Dataset).Settings.ErasureBound()
+	trail := m.audits[q.Dataset]
+	if trail == nil {
+		return
+	}
+	q.Truncated = len(trail.deletes) == maxAuditedDeletes
+	for _, e := range slices.Concat(trail.deletes, trail.others) {
+		olderThanAGap := q.Truncated && e.Time < trail.deletes[0].Time
+		if e.Action != AuditConfigure && !olderThanAGap {
+			q.Times = append(q.Times, e.Time)
+		}
+	}
+	slices.Sort(q.Times)
+}
+
+func (q *AskDeleteTimes) reply(c *codec) {
+	list(c, &q.Times, signed)
+	c.flag(&q.Truncated)
+	signed(c, &q.EraseWithin)
+}

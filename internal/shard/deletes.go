@@ -1,0 +1,184 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// maxOriginalDeletes is the limit on pending deletes that earlier builds had replay
+// enforce. It still judges their records. Now ingest nodes apply the tenant's limit.
+const maxOriginalDeletes = 1024
+
+// Meaning fixes what a delete's text means, once and for all, when the delete is
+// accepted. It is zero for the deletes of builds that had only one dialect.
+type Meaning struct {
+	// Dialect is the number of an sql.Dialect.
+	Dialect uint8
+	// Resolved maps each name that was qualified by the dataset's to its field.
+	Resolved map[string]string
+}
+
+// Predicate is a delete that some live block has not had applied yet.
+type Predicate struct {
+	Position logtypes.Position
+	Time     logtypes.Time
+	Where    string   // an SQL condition
+	Covers   Interval // every event in here matches Where; may be empty
+	Meaning  Meaning
+	// Origin is the delete's position in the home shard, or zero if Meaning is zero.
+	Origin logtypes.Position
+	// Announced is the position of the delete's announcement, if it had one.
+	Announced logtypes.Position
+}
+
+// Predicate returns the delete as a shard keeps it, given its record's position and time, but
+// without its announcement. So it must not be looked up in a later vector: see LastDelete.
+func (r *Delete) Predicate(at logtypes.Position, created logtypes.Time) Predicate {
+	p := Predicate{Position: at, Time: created, Where: r.Where, Covers: r.Covers, Meaning: r.Meaning}
+	if r.Meaning.Dialect != 0 {
+		p.Origin = cmp.Or(r.Origin, at)
+	}
+	return p
+}
+
+// LastDelete returns r, which must be the last record applied, as the shard keeps it.
+func (c *Catalog) LastDelete(r *Delete) Predicate {
+	deletes := c.lookup(r.Dataset).Deletes
+	if len(deletes) == 0 {
+		return r.Predicate(c.Position, c.Time) // it left no block, and so no vector
+	}
+	return deletes[len(deletes)-1]
+}
+
+func (r *Delete) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	switch first := r.Origin == 0; {
+	case first != c.isHome(r.Dataset):
+		return void(Stale)
+	case first && !d.Exists:
+		return void(NoDataset)
+	case first && r.Meaning.Dialect == 0 && len(d.Deletes) >= maxOriginalDeletes && r.Covers != Always:
+		// Only the home shard may say no: the others must finish what it began.
+		return void(Busy)
+	}
+	d.keepsFields = d.keepsFields || r.Meaning.Dialect != 0
+	p := r.Predicate(c.Position, c.Time)
+	p.Announced = d.takeAnnouncement(r)
+	d.Deletes = append(d.Deletes, p)
+	c.removeHidden(d, func(b *Block) bool { return r.Covers.covers(&b.Upload) })
+	if r.ForgetFields && len(d.Blocks) == 0 {
+		d.forgetFields()
+	}
+	c.commit(r.Dataset, d)
+	return Verdict{Span: d.Span}
+}
+
+func (m *Machine) delete(r *Delete) Verdict {
+	c := m.catalog
+	if r.Origin == 0 && c.datasets[r.Dataset] == nil {
+		return void(NoDataset)
+	}
+	mem := m.memory(r.Dataset)
+	mem.deleteWindow = max(r.KeyWindow, minDeleteWindow)
+	if v, decided := mem.judgeDelete(r, c.Time); decided {
+		return v
+	}
+	v := r.apply(c)
+	if v.Outcome == Applied {
+		key, content := r.identity()
+		mem.deletes.add(Receipt{key, content, logtypes.Shard(v.Span), c.Position, max(c.Time, r.KeyTime)})
+		if r.Origin == 0 {
+			mem.noteMeaning(key, r.Meaning)
+			m.audit(r.Dataset, r.auditEntry())
+		}
+	}
+	return v
+}
+
+func (m *memory) noteMeaning(key Key, meaning Meaning) {
+	if meaning.Dialect == 0 {
+		delete(m.meanings, key)
+		return
+	}
+	if m.meanings == nil {
+		m.meanings = map[Key]Meaning{}
+	}
+	m.meanings[key] = meaning
+}
+
+// forgetMeanings drops the meanings of deletes whose keys have been forgotten.
+func (m *memory) forgetMeanings() {
+	maps.DeleteFunc(m.meanings, func(key Key, _ Meaning) bool {
+		_, remembered := m.deletes.find(key)
+		return !remembered
+	})
+}
+
+// AskDelete asks whether a shard has a delete already.
+type AskDelete struct {
+	Dataset DatasetID
+	Key     Key
+	Content uint64
+
+	// Known is set if the shard has it. Verdict is then that on a repeat of it.
+	Known   bool
+	Verdict Verdict
+}
+
+// Question returns the question whether a shard has r.
+func (r *Delete) Question() *AskDelete {
+	key, content := r.identity()
+	return &AskDelete{Dataset: r.Dataset, Key: key, Content: content}
+}
+
+func (q *AskDelete) ask(c *codec) {
+	q.Dataset.code(c)
+	c.raw(q.Key[:])
+	number(c, &q.Content)
+}
+
+func (q *AskDelete) answer(m *Machine) {
+	if mem := m.memories[q.Dataset]; mem != nil {
+		q.Verdict, q.Known = mem.recallDelete(q.Key, q.Content)
+	}
+}
+
+func (q *AskDelete) reply(c *codec) {
+	c.flag(&q.Known)
+	q.Verdict.code(c)
+}
+
+// AskUnerased asks for the deletes whose rows may still be on a shard's disks.
+type AskUnerased struct {
+	Dataset DatasetID
+	// Except lists the origins of deletes that the asker has already, ascending.
+	Except []logtypes.Position
+
+	// Deletes have only their Time, Where and Origin.
+	Deletes []Predicate
+}
+
+func (q *AskUnerased) ask(c *codec) {
+	q.Dataset.code(c)
+	codeAscending(c, &q.Except)
+}
+
+func (q *AskUnerased) answer(m *Machine) {
+	d := m.catalog.lookup(q.Dataset)
+	for _, r := range d.Retired {
+		q.Deletes = append(q.Deletes, r.Predicate)
+	}
+	q.Deletes = append(q.Deletes, d.Deletes...)
+	q.Deletes = slices.DeleteFunc(q.Deletes, func(p Predicate) bool { return contains(q.Except, p.Origin) })
+}
+
+func (q *AskUnerased) reply(c *codec) {
+	list(c, &q.Deletes, func(c *codec, p *Predicate) {
+		signed(c, &p.Time)
+		c.text(&p.Where)
+		number(c, &p.Origin)
+	})
+}

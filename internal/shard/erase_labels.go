@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// erasedValues stands in the Values of a change whose labels were erased. It is not JSON.
+const erasedValues = "erased"
+
+// Erased reports whether some of a change's labels, and all of its values, were erased.
+func (c Change) Erased() bool { return c.Values == erasedValues }
+
+// EraseLabels takes what came from deleted events out of a rule's history. It also has log
+// nodes rewrite their files, whose old records and snapshots hold every label that any rule
+// has had. For that alone it may have no changes and no rule's name.
+//
+// Outcomes: Applied, Stale.
+type EraseLabels struct {
+	Rule RuleID
+	// Changes are ordered by Seq. Those that some target has yet to take are left as they are.
+	Changes []ErasedChange
+	// Within is the erase_within of the dataset whose events were deleted.
+	Within time.Duration
+}
+
+// ErasedChange gives a change the labels that it is to keep.
+type ErasedChange struct {
+	Seq    uint64
+	Labels string
+}
+
+// TakenByAll returns the last change that no target is owed any more.
+func (r *Rule) TakenByAll() uint64 {
+	taken := r.Seq
+	for _, target := range r.Targets {
+		taken = min(taken, target.Delivered)
+	}
+	return taken
+}
+
+func (*EraseLabels) kind() kind { return kindEraseLabels }
+
+func (r *EraseLabels) code(c *codec) {
+	r.Rule.code(c)
+	list(c, &r.Changes, func(c *codec, change *ErasedChange) {
+		number(c, &change.Seq)
+		c.text(&change.Labels)
+	})
+	signed(c, &r.Within)
+	c.require(r.Within >= MinEraseWithin)
+}
+
+func (r *EraseLabels) judge(m *Machine) Outcome {
+	t := m.tenants[r.Rule.Tenant]
+	if t == nil {
+		return Stale
+	}
+	rule := t.rules[r.Rule.Name]
+	if rule != nil {
+		m.update(t, rule, func() { rule.erase(r.Changes) })
+	}
+	return Applied
+}
+
+func (r *ruleState) erase(changes []ErasedChange) {
+	taken := r.TakenByAll()
+	for _, erased := range changes {
+		i, _ := slices.BinarySearchFunc(r.changes, erased.Seq, func(set ChangeSet, seq uint64) int { return cmp.Compare(set.Last(), seq) })
+		if erased.Seq > taken || i == len(r.changes) || erased.Seq < r.changes[i].First {
+			continue
+		}
+		set := &r.changes[i]
+		r.changeBytes -= set.size()
+		change := &set.Changes[erased.Seq-set.First]
+		change.Labels, change.Values = erased.Labels, erasedValues
+		r.changeBytes += set.size()
+	}
+}
+
+func (r *EraseLabels) apply(c *Catalog) Verdict {
+	bound := r.Within
+	if c.textDropped > c.Floor {
+		bound = min(bound, c.textBound) // the log has yet to act on that deadline
+	}
+	c.noteTextDropped()
+	c.textBound = min(c.textBound, bound)
+	return c.noteChange()
+}

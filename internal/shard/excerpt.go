@@ -1,0 +1,27 @@
+package shard
+
+import "math"
+
+// Excerpt returns as much of the dataset as it takes to scan some of its blocks,
+// which must be in the order of their IDs.
+func (d *Dataset) Excerpt(blocks []*Block) Dataset {
+	oldest := Block{Stamp: math.MaxUint64}
+	for _, b := range blocks {
+		oldest.Stamp = min(oldest.Stamp, b.Stamp)
+	}
+	return Dataset{Metadata: d.Metadata, Blocks: blocks, Deletes: d.DeletesFor(&oldest), Expiry: d.Expiry}
+}
+
+// AppendExcerpt encodes an Excerpt for another node, as a checkpoint would.
+func (d *Dataset) AppendExcerpt(dst []byte) []byte { return encode(dst, d.codeExcerpt) }
+
+// DecodeExcerpt reads what AppendExcerpt wrote.
+func DecodeExcerpt(b []byte) (d Dataset, err error) {
+	err = decode(b, d.codeExcerpt)
+	return d, err
+}
+
+func (d *Dataset) codeExcerpt(c *codec) {
+	d.code(c)
+	c.sections(d.sections()...)
+}

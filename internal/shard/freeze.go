@@ -1,0 +1,49 @@
+package shard
+
+// Nearly all of a large state is lists of receipts and of blocks. A record may shorten
+// such a list, add to its end or replace it, but never changes an item. So a copy of the
+// slice is a snapshot, and can be encoded by another goroutine while the machine goes on.
+
+// A deferredList is a list that has been left out of an encoding, at an offset.
+type deferredList struct {
+	at   int
+	code func(*codec)
+}
+
+// immutableList is list for one whose items never change.
+func immutableList[T any](c *codec, p *[]T, each func(*codec, *T)) {
+	if c.deferred == nil {
+		list(c, p, each)
+		return
+	}
+	items := *p
+	*c.deferred = append(*c.deferred, deferredList{len(c.out), func(c *codec) { list(c, &items, each) }})
+}
+
+// SnapshotBytes estimates the size of a snapshot, without reading the long lists.
+func (m *Machine) SnapshotBytes() (bytes int) {
+	const perReceipt, perBlock = 44, 56
+	for _, mem := range m.memories {
+		bytes += perReceipt * (len(mem.batches.receipts) + len(mem.deletes.receipts))
+	}
+	for _, d := range m.catalog.datasets {
+		bytes += perBlock * len(d.Blocks)
+	}
+	return bytes
+}
+
+// Freeze returns a function that appends what Snapshot would now. It may be called at any time, from any goroutine.
+func (m *Machine) Freeze() func(dst []byte) []byte {
+	var deferred []deferredList
+	rest := codec{deferred: &deferred}
+	m.code(&rest)
+	estimate := m.SnapshotBytes() + len(rest.out)
+	return func(dst []byte) []byte {
+		c, from := codec{out: append(make([]byte, 0, len(dst)+estimate), dst...)}, 0
+		for _, l := range deferred {
+			c.out, from = append(c.out, rest.out[from:l.at]...), l.at
+			l.code(&c)
+		}
+		return append(c.out, rest.out[from:]...)
+	}
+}

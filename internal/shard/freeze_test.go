@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestAFrozenStateIgnoresLaterRecords(t *testing.T) {
+	w := newWorld(2)
+	var want [][]byte
+	var frozen []func([]byte) []byte
+	for i := range 60 {
+		w.now = w.now.Add(window / 20)
+		w.append(w.home, w.data(Batch{Key: Key{15: byte(i)}, Keyed: true}, row{w.now, fmt.Sprint(i % 3)}, row{w.now.Add(time.Second), "kept"}))
+		switch i % 10 {
+		case 3:
+			w.delete("1", Interval{})
+		case 5:
+			w.append(w.home, w.restamp())
+		case 7:
+			w.append(w.home, w.compaction(func(id BlockID) bool { return id%2 == 0 }))
+		case 9:
+			w.collect()
+		}
+		want, frozen = append(want, w.logs[w.home].Snapshot([]byte("head"))), append(frozen, w.logs[w.home].Freeze())
+	}
+	for i, appendSnapshot := range frozen {
+		if !bytes.Equal(appendSnapshot([]byte("head")), want[i]) {
+			t.Fatalf("the state that was frozen after step %d has changed", i)
+		}
+	}
+	if w.failure != nil {
+		t.Error(w.failure)
+	}
+}

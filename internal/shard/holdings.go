@@ -1,0 +1,178 @@
+package shard
+
+import (
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// The questions in this file serve quotas and usage. They change nothing that is stored.
+const (
+	kindAskHoldings kind = iota + 192
+	kindAskReceipt
+	kindAskLacking
+)
+
+// fieldOverheadBytes is about what a listed field takes in memory besides its name.
+const fieldOverheadBytes = 24
+
+// Bytes is what listing the field in one shard counts against its tenant.
+func (f Field) Bytes() int64 { return int64(len(f.Name)) + fieldOverheadBytes }
+
+// FieldHash stands for a field's name where names are only counted.
+type FieldHash uint64
+
+// Hash returns the hash of the field's name.
+func (f Field) Hash() FieldHash { return FieldHash(xxh3.HashString(f.Name)) }
+
+// Holding is what one shard keeps for one dataset.
+type Holding struct {
+	Name string
+	// Listed, Exists and Span are as in Metadata.
+	Listed, Exists bool
+	Span           uint32
+	// FieldBytes sums Field.Bytes, and BlockBytes the sizes of the live blocks.
+	FieldBytes, BlockBytes int64
+	RowsIngested           uint64
+	// Keys is about how many batches' keys are remembered from AskHoldings.KeysSince on.
+	Keys int64
+}
+
+// AskHoldings asks what a shard keeps for a tenant.
+type AskHoldings struct {
+	Tenant TenantID
+	// FieldsOf, if set, names a dataset whose fields are wanted.
+	FieldsOf string
+	// WithBlocks asks for BlockBytes, which takes a pass over the blocks.
+	WithBlocks bool
+	// KeysSince is the start of the key window. Earlier keys go with the dataset's next batch.
+	KeysSince logtypes.Time
+
+	Holdings []Holding // in no order
+	Fields   []FieldHash
+}
+
+func (*AskHoldings) kind() kind { return kindAskHoldings }
+
+func (q *AskHoldings) ask(c *codec) {
+	number(c, &q.Tenant)
+	c.text(&q.FieldsOf)
+	c.flag(&q.WithBlocks)
+	signed(c, &q.KeysSince)
+}
+
+func (q *AskHoldings) answer(m *Machine) {
+	for id, d := range m.catalog.datasets {
+		if id.Tenant != q.Tenant {
+			continue
+		}
+		h := Holding{Name: id.Name, Listed: d.Listed, Exists: d.Exists, Span: d.Span, RowsIngested: d.RowsIngested}
+		for _, f := range d.Fields {
+			h.FieldBytes += f.Bytes()
+		}
+		if q.WithBlocks {
+			for _, b := range d.Blocks {
+				h.BlockBytes += int64(b.Bytes)
+			}
+		}
+		if mem := m.memories[id]; mem != nil {
+			receipts := mem.batches.receipts
+			h.Keys = int64(len(receipts) - sort.Search(len(receipts), func(i int) bool { return receipts[i].Kept >= q.KeysSince }))
+		}
+		if id.Name == q.FieldsOf {
+			for _, f := range d.Fields {
+				q.Fields = append(q.Fields, f.Hash())
+			}
+		}
+		q.Holdings = append(q.Holdings, h)
+	}
+}
+
+func (q *AskHoldings) reply(c *codec) {
+	list(c, &q.Holdings, func(c *codec, h *Holding) {
+		c.text(&h.Name)
+		c.flag(&h.Listed)
+		c.flag(&h.Exists)
+		number(c, &h.Span)
+		signed(c, &h.FieldBytes)
+		signed(c, &h.BlockBytes)
+		number(c, &h.RowsIngested)
+		signed(c, &h.Keys)
+	})
+	list(c, &q.Fields, number[FieldHash])
+}
+
+// AskReceipt asks whether a shard remembers a batch's key.
+type AskReceipt struct {
+	Dataset DatasetID
+	Key     Key
+
+	// Accepts is as in AskMetadata. Only a shard that accepts a key is sure to remember it.
+	Accepts bool
+	Known   bool
+	Receipt Receipt
+}
+
+func (*AskReceipt) kind() kind { return kindAskReceipt }
+
+func (q *AskReceipt) ask(c *codec) {
+	q.Dataset.code(c)
+	c.raw(q.Key[:])
+}
+
+func (q *AskReceipt) answer(m *Machine) {
+	q.Accepts = m.catalog.accepts(q.Dataset, m.catalog.lookup(q.Dataset), q.Key)
+	if mem := m.memories[q.Dataset]; mem != nil {
+		q.Receipt, q.Known = mem.batches.find(q.Key)
+	}
+}
+
+func (q *AskReceipt) reply(c *codec) {
+	c.flag(&q.Accepts)
+	c.flag(&q.Known)
+	codeReceipt(c, &q.Receipt)
+}
+
+// AskLacking asks a shard that is about to take keys which of their receipts it needs.
+// It still has those of keys that it gave away within the key window.
+//
+// Leaving such a receipt out of an Open is safe. The taker's copy is kept for a whole
+// window from when it came, which was no earlier than its batch, and nothing can
+// replace it while the taker does not accept its key.
+type AskLacking struct {
+	Dataset  DatasetID
+	Receipts []Receipt
+
+	// Lacking has the indexes in Receipts of those that the shard does not have.
+	Lacking []uint32
+}
+
+func (*AskLacking) kind() kind { return kindAskLacking }
+
+func (q *AskLacking) ask(c *codec) {
+	q.Dataset.code(c)
+	list(c, &q.Receipts, codeReceipt)
+}
+
+func (q *AskLacking) answer(m *Machine) {
+	var table keyTable
+	if mem := m.memories[q.Dataset]; mem != nil {
+		table = mem.batches
+	}
+	for i, offered := range q.Receipts {
+		own, known := table.find(offered.Key)
+		own.Kept = offered.Kept
+		if !known || own != offered {
+			q.Lacking = append(q.Lacking, uint32(i))
+		}
+	}
+}
+
+func (q *AskLacking) reply(c *codec) {
+	list(c, &q.Lacking, func(c *codec, i *uint32) {
+		number(c, i)
+		c.require(int(*i) < len(q.Receipts))
+	})
+}

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// rulePageBytes is about the most that one answer on rules holds, since a log node
+// serves nothing else while it encodes one.
+const rulePageBytes = 1 << 20
+
+// AskRules asks a directory shard what has happened to its rules after a position.
+type AskRules struct {
+	After logtypes.Position
+	// Tenant, unless zero, leaves out the other tenants.
+	Tenant TenantID
+	// CountOnly leaves Rules and Remaining empty.
+	CountOnly bool
+
+	// Tenants are those that have had rules or dashboards here, and Count their rules.
+	Tenants []TenantID
+	Count   uint64
+	// Rules were touched after After, and are ordered by Touched. If More is set, ask
+	// again after the last of them.
+	Rules []Rule
+	More  bool
+	// Remaining has all the rules' names for each tenant that may have lost one.
+	Remaining map[TenantID][]string
+}
+
+// AskRule asks for one rule, and some of its changes.
+type AskRule struct {
+	ID RuleID
+	// The changes are the first Limit of those above After that are still kept, or
+	// fewer if they are large.
+	After, Limit uint64
+
+	// Rule is nil if there is none. It may be a deleted one.
+	Rule    *Rule
+	Changes []ChangeSet
+	Usage   RuleUsage
+	// StateBytes is what all the tenant's rules count against Evaluation.MaxBytes, deleted ones too.
+	StateBytes uint64
+}
+
+// AskDashboards asks for the list of a tenant's dashboards, or else for the one with a Name.
+type AskDashboards struct {
+	Tenant TenantID
+	Name   string
+
+	Listed   []ListedDashboard
+	Document string
+	Count    uint64
+}
+
+// ListedDashboard describes a dashboard.
+type ListedDashboard struct {
+	Name    string
+	Bytes   uint64
+	Updated logtypes.Time
+}
+
+func (q *AskRules) answer(m *Machine) {
+	var touched []*ruleState
+	for _, id := range slices.Sorted(maps.Keys(m.tenants)) {
+		if q.Tenant != 0 && id != q.Tenant {
+			continue
+		}
+		t := m.tenants[id]
+		q.Tenants = append(q.Tenants, id)
+		q.Count += uint64(len(t.rules))
+		if q.CountOnly || t.touched <= q.After {
+			continue
+		}
+		if t.removed > q.After {
+			put(&q.Remaining, id, slices.Sorted(maps.Keys(t.rules)))
+		}
+		for _, rule := range t.rules {
+			if rule.Touched > q.After {
+				touched = append(touched, rule)
+			}
+		}
+	}
+	slices.SortFunc(touched, func(a, b *ruleState) int { return cmp.Compare(a.Touched, b.Touched) })
+	var bytes uint64
+	for _, rule := range touched {
+		if bytes >= rulePageBytes {
+			q.More = true
+			return
+		}
+		q.Rules = append(q.Rules, rule.Rule)
+		bytes += rule.size() - rule.changeBytes
+	}
+}
+
+func (q *AskRule) answer(m *Machine) {
+	t := m.tenant(q.ID.Tenant)
+	q.Usage, q.StateBytes = t.usage, t.ruleBytes
+	rule := t.rules[q.ID.Name]
+	if rule == nil {
+		return
+	}
+	q.Rule = &rule.Rule
+	first := sort.Search(len(rule.changes), func(i int) bool { return rule.changes[i].Last() > q.After })
+	room, bytes := q.Limit, uint64(0)
+	for _, set := range rule.changes[first:] {
+		if room == 0 || bytes >= rulePageBytes {
+			return
+		}
+		set = set.after(q.After)
+		set.Changes = set.Changes[:min(room, uint64(len(set.Changes)))]
+		q.Changes = append(q.Changes, set)
+		room -= uint64(len(set.Changes))
+		bytes += set.size()
+	}
+}
+
+func (q *AskDashboards) answer(m *Machine) {
+	dashboards := m.tenant(q.Tenant).dashboards
+	q.Count = uint64(len(dashboards))
+	if q.Name != "" {
+		q.Document = dashboards[q.Name].Document
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(dashboards)) {
+		d := dashboards[name]
+		q.Listed = append(q.Listed, ListedDashboard{name, uint64(len(d.Document)), d.DefinedAt})
+	}
+}

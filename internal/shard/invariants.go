@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+)
+
+// CheckInvariants returns the first invariant that the state breaks. They hold after every
+// record. The check reads the whole state, so it is for tests.
+//
+// Two more span shards, and the model checks those: at most one shard accepts a key, and it has
+// every receipt for that key; and every live block lies in its dataset's read set.
+func (m *Machine) CheckInvariants() error {
+	c := m.catalog
+	if broken := c.brokenInvariant(); broken != "" {
+		return fmt.Errorf("shard %d breaks the invariant that %s", c.shard, broken)
+	}
+	for id, d := range c.datasets {
+		if broken := d.brokenInvariant(c, id); broken != "" {
+			return fmt.Errorf("dataset %v in shard %d breaks the invariant that %s", id, c.shard, broken)
+		}
+	}
+	for id, mem := range m.memories {
+		if !mem.batches.isIndexed() || !mem.deletes.isIndexed() {
+			return fmt.Errorf("the keys of dataset %v in shard %d differ from their index or their digest", id, c.shard)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) brokenInvariant() string {
+	if c.Floor > c.Position || c.Changed > c.Position {
+		return "no position in the state is ahead of the last record"
+	}
+	garbage := make(map[BlobID]bool, len(c.Garbage))
+	for _, g := range c.Garbage {
+		garbage[g.Blob] = true
+	}
+	for _, d := range c.datasets {
+		for _, b := range d.Blocks {
+			if garbage[b.Blob] || b.Vector != nil && garbage[b.Vector.Blob] {
+				return "no blob that a live block needs is garbage"
+			}
+		}
+	}
+	return ""
+}
+
+func (d *Dataset) brokenInvariant(c *Catalog, id DatasetID) string {
+	switch {
+	case !c.isHome(id) && d.Exists:
+		return "only the home shard says that a dataset exists"
+	case c.isHome(id) && d.Span < c.layout.Span(max(d.Route.From, d.Route.To)):
+		return "the read set has every shard that may take a batch"
+	case c.isHome(id) && d.Route.Changing() && !d.Unsettled():
+		return "a change of width is settled only once its keys have moved"
+	case len(d.opened) > 0 && !d.Route.Changing():
+		return "givers are listed only during a change of width"
+	case !slices.IsSortedFunc(d.Fields, func(a, b Field) int { return compareField(a, b.Name) }) || len(d.Fields) > MaxFields:
+		return "fields are sorted by name, and bounded"
+	}
+	for i, p := range d.Deletes {
+		if p.Position <= d.forgotten || i > 0 && p.Position <= d.Deletes[i-1].Position {
+			return "deletes are kept in order, and forgotten oldest first"
+		}
+	}
+	for i, b := range d.Blocks {
+		switch {
+		case b.ID > c.lastBlock || i > 0 && b.ID <= d.Blocks[i-1].ID:
+			return "blocks are in the order of their ids, which are never reused"
+		case b.Stamp < d.forgotten:
+			return "a delete is forgotten only once every live block has had it applied"
+		case d.whollyHidden(b):
+			return "no live block is wholly hidden"
+		}
+	}
+	return ""
+}
+
+func (t *keyTable) isIndexed() bool {
+	var sum uint64
+	current := 0
+	for i := range t.receipts {
+		n := t.first + uint64(i)
+		sum += t.receipts[i].hash(n)
+		if t.current(n) {
+			current++
+		}
+	}
+	return sum == t.sum && current == len(t.index)
+}

@@ -1,0 +1,19 @@
+package shard
+
+import "github.com/lanternwatch/shardlog/internal/base/logtypes"
+
+// Purpose tells the log which records to go on taking as its disks fill.
+func (*Machine) Purpose(record []byte) logtypes.Purpose {
+	if len(record) < 2 {
+		return logtypes.Adds
+	}
+	switch kind(record[1]) {
+	case kindMark, kindCheckpoint, kindPin, kindPostpone, kindEvict, kindRelease, kindCollected, kindSuspend, kindReconcile, kindResume:
+		return logtypes.Reclaims
+	case kindDelete, kindHasten, kindExpire, kindReexpire, kindDrop, kindEnlist, kindPurge, kindPurgeTenant:
+		return logtypes.Removes
+	case kindConfigure, kindAdopt, kindOpen, kindSettle, kindNarrow: // the steps of a change of retention
+		return logtypes.Removes
+	}
+	return logtypes.Adds
+}

@@ -1,0 +1,268 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// When an operator accepts the loss of a log's latest records, that shard goes back in
+// time and the others do not. A dataset's home may then have forgotten a change of width
+// that its other shards remember, and those may hold receipts for batches that are gone.
+// Left alone, that would hide events from queries and deletes, save a batch twice, or call
+// a lost batch a duplicate.
+//
+// So such a shard is unreconciled: it answers no question and takes no batch until the
+// datasets that lie on it have been made consistent. Package writer does that in a round:
+// it suspends the shards concerned, reads them, appends a Reconcile record for each dataset
+// to each of its shards, and resumes them. A later round voids the records of an earlier one.
+
+// ErrUnreconciled is the reply of a shard that has lost records, and is not reconciled yet.
+var ErrUnreconciled = errors.New("this shard has lost records, and waits to be reconciled with the others: run 'shardlog recover'")
+
+// A Loss is the positions of a shard above Kept and below Resumed, which were given up.
+type Loss struct {
+	Shard         logtypes.Shard
+	Kept, Resumed logtypes.Position
+}
+
+// Took reports whether the receipt's batch was lost.
+func (l Loss) Took(r Receipt) bool {
+	return r.Shard == l.Shard && l.Kept < r.Position && r.Position < l.Resumed
+}
+
+// Reconciliation is a shard's part in all this. It is zero in a cluster that has never had a loss.
+type Reconciliation struct {
+	// Losses are this shard's own. They are kept for good, since another shard may
+	// later go back to a state that still had receipts from them.
+	Losses []Loss
+	// Unreconciled is set by a loss, and Suspended by a round. Resume clears both.
+	Unreconciled, Suspended bool
+	// Round is the latest that has suspended the shard.
+	Round uint64
+}
+
+// NoteLoss is called by the log when it goes on from this state after an accepted loss.
+func (m *Machine) NoteLoss(kept, resumed logtypes.Position) {
+	r := &m.reconciliation
+	r.Losses = append(r.Losses, Loss{m.catalog.shard, kept, resumed})
+	r.Unreconciled, r.Suspended = true, false
+}
+
+// AwaitsReconciliation reports whether the shard refuses batches until a round has ended.
+func (m *Machine) AwaitsReconciliation() bool {
+	return m.reconciliation.Unreconciled || m.reconciliation.Suspended
+}
+
+// changesWhatARoundReads reports whether a suspended shard must refuse a record. Deletes
+// are among them because the home shard's span decides where they are copied to.
+func changesWhatARoundReads(record Record) bool {
+	switch record.(type) {
+	case *Data, *Delete, *Configure, *Adopt, *Open, *Settle, *Narrow, *Drop:
+		return true
+	}
+	return false
+}
+
+// Suspend begins a round in one shard.
+//
+// Outcomes: Applied, Stale.
+type Suspend struct{ Round uint64 }
+
+// Resume ends a round in one shard.
+//
+// Outcomes: Applied, Stale.
+type Resume struct{ Round uint64 }
+
+// Reconcile sets a dataset's settings and route in one suspended shard, and mends its receipts.
+//
+// Outcomes: Applied, Stale.
+type Reconcile struct {
+	Round   uint64
+	Dataset DatasetID
+	// Metadata must be settled. Its Listed is ignored.
+	Metadata Metadata
+	// Forget names the losses whose receipts the shard is to drop.
+	Forget []Loss
+	// Receipts are added for the keys that then have none. Horizon is as in Open.
+	Receipts []Receipt
+	Horizon  logtypes.Time
+}
+
+// roundRecord is a record whose verdict depends on the shard's round, which readers do not keep.
+type roundRecord interface{ judgeRound(*Machine) Outcome }
+
+func (r *Reconciliation) inRound(round uint64) bool { return r.Suspended && r.Round == round }
+
+func (r *Suspend) judgeRound(m *Machine) Outcome {
+	if r.Round <= m.reconciliation.Round {
+		return Stale
+	}
+	m.reconciliation.Round, m.reconciliation.Suspended = r.Round, true
+	return Applied
+}
+
+func (r *Resume) judgeRound(m *Machine) Outcome {
+	if !m.reconciliation.inRound(r.Round) {
+		return Stale
+	}
+	m.reconciliation.Unreconciled, m.reconciliation.Suspended = false, false
+	return Applied
+}
+
+func (r *Reconcile) judgeRound(m *Machine) Outcome {
+	if !m.reconciliation.inRound(r.Round) {
+		return Stale
+	}
+	mem := m.memory(r.Dataset)
+	if len(r.Forget) > 0 {
+		mem.batches.remove(func(receipt Receipt) bool {
+			return slices.ContainsFunc(r.Forget, func(l Loss) bool { return l.Took(receipt) })
+		})
+	}
+	mem.horizon = max(mem.horizon, r.Horizon)
+	for _, receipt := range r.Receipts {
+		if _, known := mem.batches.find(receipt.Key); !known {
+			receipt.Kept = max(receipt.Kept, m.catalog.Time)
+			mem.batches.add(receipt)
+		}
+	}
+	return Applied
+}
+
+// remove drops some receipts, and numbers the rest anew.
+func (t *keyTable) remove(drop func(Receipt) bool) {
+	kept := keyTable{first: t.end()}
+	for i, r := range t.receipts {
+		if t.current(t.first+uint64(i)) && !drop(r) {
+			kept.add(r)
+		}
+	}
+	*t = kept
+}
+
+func (*Suspend) apply(*Catalog) Verdict { return Verdict{} }
+func (*Resume) apply(*Catalog) Verdict  { return Verdict{} }
+
+func (r *Reconcile) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	d.Settings, d.Route, d.opened = r.Metadata.Settings, r.Metadata.Route, nil
+	if c.isHome(r.Dataset) {
+		d.Exists, d.Span, d.Settled = r.Metadata.Exists, r.Metadata.Span, r.Metadata.Settings.Version
+	}
+	return c.commit(r.Dataset, d)
+}
+
+// AskRoutes asks a shard what a round needs to know of it. An unreconciled shard answers it.
+type AskRoutes struct {
+	Reconciliation
+	Parts []Part
+}
+
+// Part is one shard's part of a dataset, in brief.
+type Part struct {
+	Dataset   DatasetID
+	Metadata  Metadata
+	HasBlocks bool
+}
+
+// AskStrayReceipts asks for a page of the receipts that a round may have to drop or move: those
+// of batches that other shards saved, and those of keys that other shards own at Width.
+// An unreconciled shard answers it.
+type AskStrayReceipts struct {
+	Dataset DatasetID
+	Width   Width
+	Cursor  uint64
+
+	// These are as in AskHandover.
+	Receipts []Receipt
+	Horizon  logtypes.Time
+	Next     uint64
+}
+
+func isPartOfARound(q Question) bool {
+	return q.kind() == kindAskRoutes || q.kind() == kindAskStrayReceipts
+}
+
+func (q *AskRoutes) answer(m *Machine) {
+	q.Reconciliation = m.reconciliation
+	for _, id := range m.catalog.Datasets() {
+		d := m.catalog.datasets[id]
+		if d.Exists || d.Route.Change > 0 || len(d.Blocks) > 0 {
+			q.Parts = append(q.Parts, Part{id, d.Metadata, len(d.Blocks) > 0})
+		}
+	}
+}
+
+func (q *AskStrayReceipts) answer(m *Machine) {
+	c, mem := m.catalog, m.memories[q.Dataset]
+	if mem == nil {
+		return
+	}
+	q.Horizon = mem.horizon
+	q.Receipts, q.Next = mem.batches.page(q.Cursor, func(r Receipt) bool {
+		return r.Shard != c.shard || c.layout.Owner(q.Dataset, r.Key, q.Width) != c.shard
+	})
+}
+
+func (*Suspend) kind() kind          { return kindSuspend }
+func (*Resume) kind() kind           { return kindResume }
+func (*Reconcile) kind() kind        { return kindReconcile }
+func (*AskRoutes) kind() kind        { return kindAskRoutes }
+func (*AskStrayReceipts) kind() kind { return kindAskStrayReceipts }
+
+func (r *Suspend) code(c *codec) { number(c, &r.Round) }
+func (r *Resume) code(c *codec)  { number(c, &r.Round) }
+
+func (r *Reconcile) code(c *codec) {
+	number(c, &r.Round)
+	r.Dataset.code(c)
+	r.Metadata.code(c)
+	list(c, &r.Forget, codeLoss)
+	list(c, &r.Receipts, codeReceipt)
+	signed(c, &r.Horizon)
+	c.require(!r.Metadata.Route.Changing())
+	c.sections(r.Metadata.Settings.sections()...)
+}
+
+func codeLoss(c *codec, l *Loss) {
+	number(c, &l.Shard)
+	number(c, &l.Kept)
+	number(c, &l.Resumed)
+}
+
+func (r *Reconciliation) section() section {
+	return section{tagReconciliation, r.Round > 0 || len(r.Losses) > 0, r.code}
+}
+
+func (r *Reconciliation) code(c *codec) {
+	list(c, &r.Losses, codeLoss)
+	c.flag(&r.Unreconciled)
+	c.flag(&r.Suspended)
+	number(c, &r.Round)
+}
+
+func (*AskRoutes) ask(*codec) {}
+
+func (q *AskRoutes) reply(c *codec) {
+	q.Reconciliation.code(c)
+	list(c, &q.Parts, func(c *codec, p *Part) {
+		p.Dataset.code(c)
+		p.Metadata.code(c)
+		c.flag(&p.HasBlocks)
+		c.innerSections(p.Metadata.Settings.sections()...)
+	})
+}
+
+func (q *AskStrayReceipts) ask(c *codec) {
+	q.Dataset.code(c)
+	q.Width.code(c)
+	number(c, &q.Cursor)
+}
+
+func (q *AskStrayReceipts) reply(c *codec) {
+	list(c, &q.Receipts, codeReceipt)
+	signed(c, &q.Horizon)
+	number(c, &q.Next)
+}

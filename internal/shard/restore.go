@@ -1,0 +1,182 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// AskSnapshot asks for all that the log's replicas hold of a shard, for a backup. The
+// answer is what [Machine.Restore] takes.
+type AskSnapshot struct{ Snapshot []byte }
+
+func (*AskSnapshot) kind() kind          { return kindAskSnapshot }
+func (*AskSnapshot) ask(*codec)          {}
+func (q *AskSnapshot) answer(m *Machine) { q.Snapshot = m.Snapshot(nil) }
+func (q *AskSnapshot) reply(c *codec)    { c.bytes(&q.Snapshot) }
+
+// Position returns the position and the time of the last record.
+func (m *Machine) Position() (logtypes.Position, logtypes.Time) {
+	return m.catalog.Position, m.catalog.Time
+}
+
+// LiveBlocks returns the blobs that a restore of this state needs.
+func (m *Machine) LiveBlocks() (blocks []Upload) {
+	for _, id := range m.catalog.Datasets() {
+		for _, b := range m.catalog.datasets[id].Blocks {
+			blocks = append(blocks, b.Upload)
+		}
+	}
+	return blocks
+}
+
+// StartHistory turns the snapshots of all of a cluster's shards, in order, into the states
+// that a new cluster starts from, and returns the position at which its logs start.
+//
+// The snapshots were taken one after another while the cluster ran. Each is a true state of
+// its shard, but together they may be no state that the cluster was ever in: a dataset's home
+// can be from before a change of width, and its other shards from after it. So whatever spans
+// shards is worked out again from what the shards hold. Their events are not touched.
+//
+// Positions skip to a new history. A shard may remember a delete that its home's snapshot is
+// too early for, by its position in the home. If the home used that position again, for a new
+// delete, the shard would take it for a repeat and not apply it.
+func StartHistory(machines []*Machine) logtypes.Position {
+	var history uint64
+	holders := map[DatasetID][]*Machine{}
+	for _, m := range machines {
+		history = max(history, m.catalog.Position.History())
+		for id := range m.memories {
+			if m.catalog.datasets[id] == nil {
+				holders[id] = append(holders[id], m)
+			}
+		}
+		for id := range m.catalog.datasets {
+			holders[id] = append(holders[id], m)
+		}
+	}
+	for id, held := range holders {
+		reconcile(machines, id, held)
+	}
+	start := logtypes.StartOfHistory(history + 1)
+	for _, m := range machines {
+		m.startAt(start)
+	}
+	return start
+}
+
+// reconcile leaves a dataset settled, with every block in its read set, and with each key
+// remembered in the shard that accepts it just if the key's batch is in the snapshots.
+func reconcile(machines []*Machine, id DatasetID, holders []*Machine) {
+	layout := machines[0].catalog.layout
+	home := machines[layout.Home(id)]
+	metadata := settledMetadata(home, id, holders)
+	receipts, horizon := heldReceipts(machines, id, holders)
+
+	concerned := map[*Machine]bool{}
+	for _, m := range holders {
+		concerned[m] = true
+	}
+	for _, s := range layout.ReadSet(id, metadata.Span) {
+		concerned[machines[s]] = true
+	}
+	for m := range concerned {
+		d := m.catalog.lookup(id)
+		d.Settings, d.Route, d.opened = metadata.Settings, metadata.Route, nil
+		if m == home {
+			d.Exists, d.Span, d.Settled = metadata.Exists, metadata.Span, metadata.Settings.Version
+		}
+		m.catalog.commit(id, d)
+		m.catalog.Changed = max(m.catalog.Changed, 1) // also in a shard that had had no record
+		mem := m.memory(id)
+		mem.batches, mem.horizon = keyTable{}, horizon
+	}
+	for _, r := range receipts {
+		machines[layout.Owner(id, r.Key, metadata.Route.To)].memory(id).batches.add(r)
+	}
+	if metadata.Exists {
+		directory := machines[layout.Directory(id.Tenant)].catalog
+		(&Enlist{Dataset: id}).apply(directory)
+		directory.Changed = max(directory.Changed, 1)
+	}
+}
+
+// settledMetadata returns a dataset's metadata with no change under way. Its version and the
+// number of its route are the highest in any shard, so that each accepts the next change.
+func settledMetadata(home *Machine, id DatasetID, holders []*Machine) Metadata {
+	layout := home.catalog.layout
+	metadata := home.catalog.lookup(id).Metadata
+	latest, hasBlocks := metadata, false
+	var change uint64
+	for _, m := range holders {
+		d := m.catalog.lookup(id)
+		change = max(change, d.Route.Change)
+		if d.Settings.Version > latest.Settings.Version {
+			latest = d.Metadata
+		}
+		if len(d.Blocks) > 0 {
+			offset := (uint32(m.catalog.shard) + layout.Shards - uint32(layout.Home(id))) % layout.Shards
+			metadata.Span, hasBlocks = max(metadata.Span, offset+1), true
+		}
+	}
+	if !metadata.Exists && hasBlocks {
+		// It was created after the home's snapshot, or dropped before that and after another's.
+		metadata.Exists, metadata.Settings, metadata.Route = true, latest.Settings, latest.Route
+	}
+	metadata.Settings.Version = latest.Settings.Version
+	metadata.Route = Route{Change: change, From: metadata.Route.To, To: metadata.Route.To}
+	metadata.Span = max(metadata.Span, layout.Span(metadata.Route.To))
+	return metadata
+}
+
+// heldReceipts returns, oldest first, the receipts of the batches that the snapshots hold, and
+// the time before which some shard had forgotten them.
+//
+// A shard keeps a receipt after it has handed the key over. So each held batch has one in the
+// shard that saved it, unless it is older than that shard's horizon. A shard that took keys over
+// may also have receipts for batches that came after their own shard's snapshot. Keeping those
+// would answer a resend with "duplicate" for events that are not there.
+func heldReceipts(machines []*Machine, id DatasetID, holders []*Machine) (receipts []Receipt, horizon logtypes.Time) {
+	byKey := map[Key]Receipt{}
+	for _, m := range holders {
+		mem := m.memories[id]
+		if mem == nil {
+			continue
+		}
+		horizon = max(horizon, mem.horizon)
+		for _, r := range mem.batches.receipts {
+			held := int(r.Shard) < len(machines) && r.Position <= machines[r.Shard].catalog.Position
+			if held && r.Kept >= byKey[r.Key].Kept {
+				byKey[r.Key] = r
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(byKey), func(a, b Receipt) int {
+		return cmp.Or(cmp.Compare(a.Kept, b.Kept), bytes.Compare(a.Key[:], b.Key[:]))
+	}), horizon
+}
+
+// startAt drops all that refers to the old cluster's readers, or to blobs that a backup lacks.
+// With a floor and no checkpoint, readers ask the log for the catalog until retention writes one.
+func (m *Machine) startAt(start logtypes.Position) {
+	c := m.catalog
+	c.Position, c.Floor = start, start
+	if c.Changed != 0 {
+		c.Changed = start
+	}
+	c.Checkpoints, c.Pins, c.Garbage = nil, nil, nil
+	c.textDropped, c.textBound = 0, 0
+	for _, d := range c.datasets {
+		d.hidden, d.Retired, d.Slices = nil, nil, nil
+		for i, b := range d.Blocks {
+			bare := *b
+			bare.Vector = nil // compactors search again
+			d.Blocks[i] = &bare
+		}
+	}
+	m.uploads, m.marks = nil, nil
+	m.reconciliation = Reconciliation{}
+}

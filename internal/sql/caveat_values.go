@@ -1,0 +1,90 @@
+package sql
+
+import (
+	"math"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
+)
+
+// Groups and DISTINCT tell values apart by how they are written. Of all the equal
+// ways to write an interval or a JSON value, these two caveats pass exactly one, so
+// no answer can have two groups for one value without a warning.
+
+var otherInterval = &caveat{
+	name: "maybe_same_interval",
+	applies: func(v, _ value.Value) bool {
+		if v.Kind() != value.KindInterval {
+			return false
+		}
+		return v.Months() != 0 || v.Days() != v.Nanos()/value.Day
+	},
+	sentence: "intervals in %s that are equal but written differently, such as '1 day' and '24 hours', count as different here. " +
+		"Use extract(epoch FROM ...) or justify_hours",
+}
+
+var otherJSON = &caveat{
+	name:     "maybe_same_json",
+	applies:  func(v, _ value.Value) bool { return jsontext.Reduced(v.Str()) != v.Str() },
+	sentence: "numbers in %s that are equal but written differently, such as 1 and 1.0, count as different here. Take them out and cast them to numeric",
+}
+
+// beforeGrouping returns e for a place where equal values should count as one.
+func (b *builder) beforeGrouping(e *Expr) *Expr {
+	switch {
+	case e.isConst() || e.Declared.Kind == TimeOfDay:
+		return e
+	case e.isStructured():
+		return b.withCaveat(e, otherJSON)
+	case e.Type == tInterval || e.Type == tAny && e.temporal:
+		return b.withCaveat(e, otherInterval)
+	}
+	return e
+}
+
+// rewrittenNumber is for a value of type json, beside the text that it was read from.
+var rewrittenNumber = &caveat{
+	name: "maybe_exponent",
+	applies: func(_, text value.Value) bool {
+		return text.Kind() == value.KindString && jsontext.HasRewrittenNumber(text.Str())
+	},
+	sentence: "a number in %s lost its exponent or the sign of its zero, as in jsonb. PostgreSQL's json keeps them. Use jsonb",
+}
+
+var rebuiltObject = &caveat{
+	name:    "any_object",
+	applies: anyValue,
+	sentence: "%s is an object that was put together from dotted fields. It lacks any null or {} that the event had, " +
+		"and a key with a dot in it has become two levels",
+}
+
+// PostgreSQL keeps 16 digits of the variance of integers, and as many places of its root.
+// From a million on, that leaves a deviation no more than four places.
+var roundedDeviation = &caveat{
+	name:     "maybe_rounded",
+	applies:  func(v, _ value.Value) bool { return v.Float() >= 1e6 },
+	sentence: "%s has all the digits of a float64, where PostgreSQL rounds it to four places or fewer for an integer column. Cast the argument to float8",
+}
+
+// MeanWarning returns the warning, if any, for a result of a, which is an avg of whole numbers.
+func (a *Agg) MeanWarning(mean value.Value) Warnings {
+	if math.Abs(mean.Float()) < 1<<53 || declaredOfMean(a.Arg.declared()).Kind == Float {
+		return 0
+	}
+	return roundedMean
+}
+
+var nearlyEqualTotal = &caveat{
+	name:     "maybe_equal_total",
+	applies:  narrowlyDiffer,
+	sentence: "%s adds decimals up as float64, and missed what it is compared with by a rounding error that PostgreSQL would not make. Round it first",
+}
+
+// totalsDecimals reports whether e is a sum or an avg of numerics that may have fractions.
+func (e *Expr) totalsDecimals() bool {
+	if e.Op != opAggregate || e.agg.Func != AggSum && e.agg.Func != AggAvg {
+		return false
+	}
+	d := e.agg.Arg.declared()
+	return d.Kind == Numeric && d.Scale != 0
+}

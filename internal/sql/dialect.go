@@ -1,0 +1,58 @@
+package sql
+
+import "fmt"
+
+// Dialect is one version of what SQL means.
+//
+// A delete is stored as text, and is evaluated again by every node that reads
+// the blocks below it. If an upgrade changed what that text matches, deleted
+// events would come back or others would vanish. So a delete's record names the
+// dialect that accepted it, and a released dialect never changes. Queries always
+// use CurrentDialect. The tables under testdata/dialects pin each one.
+type Dialect uint8
+
+// The dialects. Their numbers are stored in shard logs.
+const (
+	// DialectOriginal is that of the deletes whose records name no dialect. A
+	// quoted literal beside a field is only a string, / never truncates, the . of
+	// a pattern stops at a newline, a field is never a time, and a value past a
+	// limit on work or size counts as NULL.
+	DialectOriginal Dialect = 0
+	// DialectExact gives a quoted literal the type of the value beside it, and
+	// accepts only the deletes that it can evaluate exactly.
+	DialectExact Dialect = 1
+
+	// CurrentDialect is that of queries and of new deletes.
+	CurrentDialect = DialectExact
+)
+
+// ErrUnknownDialect is returned for a delete that a later version accepted. The
+// blocks below that delete can't be read without it.
+var ErrUnknownDialect = fmt.Errorf("a delete is written in an SQL dialect later than %d: upgrade this node", CurrentDialect)
+
+// originalFunctions holds, by the name given to builder.call, the earlier
+// definition of each function whose results have changed since DialectOriginal.
+var originalFunctions = map[string]*function{}
+
+// definition returns what the function of this name is in the builder's dialect,
+// given what it is in the current one.
+func (b *builder) definition(name string, current *function) *function {
+	if earlier := originalFunctions[name]; b.original && earlier != nil {
+		return earlier
+	}
+	if b.inExactDelete() && current == concatenate {
+		return exactConcatenate
+	}
+	return current
+}
+
+// inExactDelete reports whether the expression being built may never give up on a value.
+func (b *builder) inExactDelete() bool { return b.inDelete && !b.original }
+
+// refuseInDelete fails if a delete's condition is being built. what names
+// something whose result could change after the delete was accepted.
+func (b *builder) refuseInDelete(what string) {
+	if b.inDelete {
+		b.fail("%s is not allowed in a delete, which must match the same events whenever it is applied", what)
+	}
+}

@@ -1,0 +1,209 @@
+package sql
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+)
+
+// Each line of this file has a column for each dialect, and then a condition. A
+// column has a bit for each event of events.ndjson that the condition matches, or
+// says that the dialect refused it. The first column was written by bc6673b.
+const (
+	dialectTable = "testdata/dialects/matches.tsv"
+	refused      = "----"
+)
+
+func dialectEvents(t *testing.T) []event {
+	text, err := os.ReadFile("testdata/dialects/events.ndjson")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var events []event
+	for line := range strings.Lines(string(text)) {
+		decoder := json.NewDecoder(strings.NewReader(line))
+		decoder.UseNumber()
+		var fields map[string]any
+		if err := decoder.Decode(&fields); err != nil {
+			t.Fatal(err)
+		}
+		e := event{}
+		for name, field := range fields {
+			switch v := field.(type) {
+			case bool:
+				e[name] = value.Bool(v)
+			case json.Number:
+				e[name] = parseNumber(v.String())
+			case string:
+				e[name] = value.String(v)
+			}
+		}
+		at, _ := parseTime(e[TimeField].Str())
+		e[TimeField] = value.Time(at.UnixNano())
+		events = append(events, e)
+	}
+	return events
+}
+
+func matchesEvent(c *Condition, e event) (bool, Warnings) {
+	var w Warnings
+	return c.Range.Contains(e[TimeField].Nanos()) && (c.Filter == nil || c.Filter.Eval(rowOf(c.Fields, e), &w).Bool()), w
+}
+
+func matchedEvents(d Dialect, where string, events []event) string {
+	c, err := d.ParseCondition(where, nil)
+	if err != nil {
+		return refused
+	}
+	matched := 0
+	for i, e := range events {
+		if matches, _ := matchesEvent(c, e); matches {
+			matched |= 1 << i
+		}
+	}
+	return fmt.Sprintf("%04x", matched)
+}
+
+// If this fails, an upgrade would bring deleted events back, or delete others. Keep
+// the old behaviour for the old dialect, as docs/sql.md says. Only while the current
+// dialect is unreleased may SHARDLOG_WRITE_DIALECT=1 rewrite its column.
+func TestStoredDeletesKeepTheirMeaning(t *testing.T) {
+	text, err := os.ReadFile(dialectTable)
+	if err != nil {
+		t.Fatal(err)
+	}
+	events, rewrite := dialectEvents(t), os.Getenv("SHARDLOG_WRITE_DIALECT") != ""
+	var rewritten strings.Builder
+	for line := range strings.Lines(string(text)) {
+		columns := strings.SplitN(strings.TrimSuffix(line, "\n"), "\t", int(CurrentDialect)+2)
+		where := columns[CurrentDialect+1]
+		for d := range CurrentDialect + 1 {
+			got := matchedEvents(d, where, events)
+			if rewrite && d == CurrentDialect {
+				columns[d] = got
+			}
+			// No log holds what its dialect refused, so that may be accepted later.
+			if columns[d] != refused && got != columns[d] {
+				t.Errorf("in dialect %d, %s matched the events %s, and now %s", d, where, columns[d], got)
+			}
+		}
+		rewritten.WriteString(strings.Join(columns, "\t") + "\n")
+	}
+	if rewrite {
+		if err := os.WriteFile(dialectTable, []byte(rewritten.String()), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestALaterDialectIsNotGuessedAt(t *testing.T) {
+	if _, err := (CurrentDialect + 1).ParseCondition("a = 1", nil); !errors.Is(err, ErrUnknownDialect) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func addresses(n int) string {
+	list := make([]string, n)
+	for i := range list {
+		list[i] = fmt.Sprintf("%x.person%d@example.com", i*2654435761%(1<<20), i)
+	}
+	return strings.Join(list, "|")
+}
+
+// The original dialect gave up on each of these, and so must go on doing.
+func TestADeleteIsExactHoweverLongTheValue(t *testing.T) {
+	e := event{TimeField: value.Time(testNow), "s": value.String(strings.Repeat("a", 1<<20) + " 0.person0@example.com")}
+	for _, where := range []string{
+		"s ~ '" + addresses(500) + "'",
+		"s ~* '" + strings.ToUpper(addresses(500)) + "'",
+		"s !~ '(a|b){300}c'",
+		"s LIKE '%" + strings.Repeat("a_", 200) + "%.com'",
+		"s ILIKE '%" + strings.Repeat("A_", 200) + "%.COM'",
+		"length(s || s) > 2000000",
+	} {
+		for d, want := range map[Dialect]bool{DialectOriginal: false, DialectExact: true} {
+			c, err := d.ParseCondition(where, nil)
+			if err == nil && d == CurrentDialect {
+				err = c.CheckCost()
+			}
+			if err != nil {
+				t.Fatalf("%s: %v", abbreviate(where), err)
+			}
+			if matches, w := matchesEvent(c, e); matches != want || (w == 0) != want {
+				t.Errorf("in dialect %d, %s gave %t with warnings %b", d, abbreviate(where), matches, w)
+			}
+		}
+	}
+}
+
+func TestWhichConditionsANewDeleteMayHave(t *testing.T) {
+	check := func(where string) error {
+		c, err := CurrentDialect.ParseCondition(where, nil)
+		if err != nil {
+			return err
+		}
+		return c.CheckCost()
+	}
+	many := func(format string) string {
+		var terms []string
+		for size := 0; size < 16<<10; size += len(terms[len(terms)-1]) + len(" OR ") {
+			terms = append(terms, fmt.Sprintf(format, len(terms)))
+		}
+		return strings.Join(terms, " OR ")
+	}
+	for _, where := range []string{
+		many("lower(s) LIKE '%%_%d%%'"), many("length(s) = %d"), many("s ILIKE '%d%%'"), many(`s ~ '^u%d\d+'`), many("upper(s) = '%d'"),
+		"s LIKE '" + strings.Repeat("%_", 8000) + "'", `s ~ '^[\w.+-]{1,64}@(\w+\.)+\w{2,}$'`, "s ~ 'a.{100}b'",
+		"a || ':' || b = 'x:y'", "replace(s, '-', '') = 'x'", "trim(s) = ''", "split_part(s, '@', 2) = 'x'", "substring(s FROM '@(.*)') = 'x'",
+		"md5(lower(s)) IN ('x', 'y')", "a::int / 100 = 4", "s > timestamptz '2027-01-04'",
+	} {
+		if err := check(where); err != nil {
+			t.Errorf("%s: %v", abbreviate(where), err)
+		}
+	}
+	for _, where := range []string{
+		"s ~ u", "s LIKE u", "repeat(s, 2) = ''", "lpad(s, b) = ''", "replace(s, 'a', 'bb') = ''", "replace(s, 'a', u) = ''",
+		"regexp_replace(s, 'a', 'b', 'g') = ''", "translate(s, u, '') = ''", "btrim(s, repeat('a', 2000)) = ''",
+		strings.Repeat("translate(", 200) + "s" + strings.Repeat(", 'a', 'b')", 200) + " = ''",
+		strings.Repeat("lower(", 200) + "s" + strings.Repeat(")", 200) + " = ''",
+		"s" + strings.Repeat(" || s", 100) + " = ''", "substring(s FROM '" + addresses(500) + "') = ''",
+		"s ~ '(a?){1000}(b?){1000}(c?){1000}d'", "time > now()", "time > current_date", "a IN (SELECT 1)", "a = random()",
+		"time AT TIME ZONE 'Europe/Paris' > '2027-01-04'",
+	} {
+		if check(where) == nil {
+			t.Errorf("%s was accepted", abbreviate(where))
+		}
+	}
+}
+
+func TestAConditionListsTheTypesThatItExpects(t *testing.T) {
+	for where, want := range map[string]string{
+		"a = '7'":                             "a: number or string",
+		"a IS DISTINCT FROM 't'":              "a: boolean or string",
+		"a IN (7, 'x') AND b IS NULL":         "a: number; a: string",
+		"'7'::text < coalesce(a, b)":          "a: string; b: string",
+		"a + 1 > 2 OR lower(b) = 'x' OR c":    "a: number; b: string; c: boolean",
+		"a > timestamptz '2027-01-04'":        "a: string",
+		"a + interval '1 hour' > time":        "a: string",
+		"a = b":                               "a: b; b: a",
+		"a::text = '7' AND b::int = 7":        "",
+		"false AND d.a LIKE 'x' AND b = NULL": "a: string",
+	} {
+		c, err := CurrentDialect.ParseCondition(where, map[string]string{"d.a": "a"})
+		if err != nil {
+			t.Fatalf("%s: %v", where, err)
+		}
+		var uses []string
+		for _, use := range c.Uses {
+			uses = append(uses, use.Field+": "+use.Types.String()+use.Other)
+		}
+		if got := strings.Join(uses, "; "); got != want || c.Named[0] != "a" {
+			t.Errorf("%s names %q and expects %q, want %q", where, c.Named, got, want)
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package sql
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+)
+
+// Fields have no declared type, and 3 and 3.0 are one number, so the values can't
+// tell whether / should truncate. The way that its sides are written does.
+
+// integerForm says how an expression is written. The forms are ordered so that an
+// operator over integers has the greater form of its operands.
+type integerForm uint8
+
+const (
+	notInteger      integerForm = iota
+	integerLiterals             // integer literals joined by + - * / %
+	integerCasts                // likewise, with at least one cast to an integer type
+)
+
+func (t *translator) integerForm(node *pg.Node) integerForm {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_AConst, *pg.Node_ParamRef:
+		if t.isIntegerLiteral(node) {
+			return integerLiterals
+		}
+	case *pg.Node_Var, *pg.Node_SubPlan:
+		if t.slotOf(node).integerCast {
+			return integerCasts
+		}
+	case *pg.Node_TypeCast:
+		if slices.Contains([]string{"int2", "int4", "int8"}, t.builtinName(n.TypeCast.TypeName.Names)) {
+			return integerCasts
+		}
+	case *pg.Node_FuncCall:
+		if slices.Contains([]string{"int2", "int4", "int8"}, t.builtinName(n.FuncCall.Funcname)) {
+			return integerCasts
+		}
+	case *pg.Node_AExpr:
+		return t.integerFormOfOperator(n.AExpr)
+	}
+	return notInteger
+}
+
+func (t *translator) integerFormOfOperator(n *pg.A_Expr) integerForm {
+	if n.Kind != pg.A_Expr_Kind_AEXPR_OP || !slices.Contains([]string{"+", "-", "*", "/", "%"}, t.builtinName(n.Name)) {
+		return notInteger
+	}
+	right := t.integerForm(n.Rexpr)
+	if n.Lexpr == nil || right == notInteger {
+		return right
+	}
+	if left := t.integerForm(n.Lexpr); left != notInteger {
+		return max(left, right)
+	}
+	return notInteger
+}
+
+// isIntegerLiteral reports whether node is a literal or a parameter, quoted or
+// not, that is written as a whole number: 60 and '60' are, but 60.0 is not.
+func (t *translator) isIntegerLiteral(node *pg.Node) bool {
+	if node.GetAConst() == nil && node.GetParamRef() == nil {
+		return false
+	}
+	e, written := t.expr(node), node.GetAConst().GetFval().GetFval()
+	if e.quoted {
+		e, written = t.beside(e, tNumber), e.Value.Str()
+	}
+	isHex := strings.ContainsAny(written, "xX")
+	return e.Value.IsNumber() && e.Value.Kind() != value.KindFloat && (isHex || !strings.ContainsAny(written, ".eE"))
+}
+
+// integerDivision truncates toward zero. A side that outgrew int64 is a whole float64.
+var integerDivision = &function{params: takes(tNumber, tNumber), result: tNumber, declares: alwaysInteger, onNull: justNull,
+	eval: func(a, b, _ value.Value) value.Value {
+		switch {
+		case b == value.Int(0):
+			return value.Null
+		case a.Kind() == value.KindInt && b.Kind() == value.KindInt && a.Int() != math.MinInt64:
+			return value.Int(a.Int() / b.Int())
+		}
+		quotient := a.Rat()
+		return fromBig(truncRat(quotient.Quo(quotient, b.Rat())))
+	}}
+
+// divide makes the operator / of node n, whose sides are already translated.
+func (t *translator) divide(n *pg.A_Expr, left, right *Expr) *Expr {
+	if t.original {
+		return t.arithmetic(OpDiv, left, right)
+	}
+	if t.integerFormOfOperator(n) == integerCasts {
+		return t.call("integer_division", integerDivision, left, right)
+	}
+	quotient := t.typedArithmetic(OpDiv, left, right)
+	if quotient.Type == tNumber && quotient.Value.Kind() != value.KindInt && !quotient.isNull() && t.isIntegerLiteral(n.Rexpr) {
+		if t.quotients == nil {
+			t.quotients = map[*Expr]bool{}
+		}
+		t.quotients[quotient] = true
+	}
+	return quotient
+}
+
+// maxQuotientWarnings bounds the warnings about one statement's quotients.
+const maxQuotientWarnings = 8
+
+// warnOfQuotients is told of an expression that is grouped by or tested for
+// equality. If a quotient by an integer literal reaches that unrounded, as in
+// status / 100 = 4, whoever wrote it most likely expected it to truncate.
+func (b *builder) warnOfQuotients(e *Expr) {
+	switch {
+	case len(b.quotients) == 0 || len(b.textWarnings) >= maxQuotientWarnings:
+	case b.quotients[e]:
+		b.warnOfText(fmt.Sprintf("/ does not truncate in %s, which is grouped by or tested for equality: for whole quotients use div(x, y), or cast the dividend with ::int",
+			abbreviate(e.String())))
+	case e.Type == tBool || e.Op == opAggregate:
+	case e.Op == OpCall && slices.Contains([]string{"floor", "ceil", "round", "round_even", "trunc", "div"}, e.Name):
+	default:
+		for _, arg := range e.Args {
+			b.warnOfQuotients(arg)
+		}
+	}
+}

@@ -1,0 +1,228 @@
+package sql
+
+import (
+	"fmt"
+	"regexp"
+	"regexp/syntax"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
+)
+
+func init() {
+	withFlags := takes(tString, tString, tString)
+	define("regexp_match", 2, 3, withFlags, func(t *translator, args []*Expr) *Expr {
+		flags := t.regexpFlags(args, 2, "i")
+		return t.overMatches("regexp_match", args, flags, stringArray, func(s string, found [][]int) value.Value {
+			if found == nil {
+				return value.Null
+			}
+			return value.String(groupsOf(s, found[0]))
+		})
+	})
+	// This is what regexp_matches returns a row for each element of.
+	define("regexp_matches_array", 2, 3, withFlags, func(t *translator, args []*Expr) *Expr {
+		flags := t.regexpFlags(args, 2, "gi")
+		return t.overMatches("regexp_matches", args, flags, stringArray, func(s string, found [][]int) value.Value {
+			matches := make([]string, len(found))
+			for i, match := range found {
+				matches[i] = groupsOf(s, match)
+			}
+			return value.String(jsontext.ArrayOf(matches))
+		})
+	})
+	define("regexp_split_to_array", 2, 3, withFlags, func(t *translator, args []*Expr) *Expr {
+		return t.overMatches("regexp_split", args, "g"+t.regexpFlags(args, 2, "i"), stringArray, splitAtMatches)
+	})
+	define("regexp_count", 2, 4, takes(tString, tString, tNumber, tString), func(t *translator, args []*Expr) *Expr {
+		_, args[0] = t.splitAtStart(args, 2)
+		return t.overMatches("regexp_count", args, "g"+t.regexpFlags(args, 3, "i"), Declared{Kind: Integer},
+			func(_ string, found [][]int) value.Value { return value.Int(int64(len(found))) })
+	})
+	define("regexp_substr", 2, 6, takes(tString, tString, tNumber, tNumber, tString, tNumber), func(t *translator, args []*Expr) *Expr {
+		return t.nthMatch("regexp_substr", args, 4, Declared{}, func(s string, at []int) value.Value {
+			if at == nil {
+				return value.Null
+			}
+			return value.String(s[at[0]:at[1]])
+		})
+	})
+	define("regexp_instr", 2, 7, takes(tString, tString, tNumber, tNumber, tNumber, tString, tNumber), func(t *translator, args []*Expr) *Expr {
+		start, end := t.optionalCount(args, 2, 1), min(1, t.optionalCount(args, 4, 0))
+		return t.nthMatch(fmt.Sprint("regexp_instr", end, "_", start), args, 5, Declared{Kind: Integer}, func(s string, at []int) value.Value {
+			if at == nil {
+				return value.Int(0)
+			}
+			return value.Int(int64(utf8.RuneCountInString(s[:at[end]]) + start))
+		})
+	})
+}
+
+var stringArray = Declared{Kind: Array, ElementType: tString}
+
+// overMatches calls a function of the first match in args[0] of the pattern args[1], or with the flag g, of all.
+func (b *builder) overMatches(name string, args []*Expr, flags string, result Declared, of func(s string, found [][]int) value.Value) *Expr {
+	name += "_" + flags
+	t := tString
+	if result.Kind == Integer {
+		t = tNumber
+	}
+	if args[1].isNull() {
+		return b.declare(b.null(t), result)
+	}
+	m := b.constantMatcher(name, flags, args[1])
+	eval := func(s, _, _ value.Value) (value.Value, problem) {
+		found, ok := m.find(s.Str(), strings.Contains(flags, "g"))
+		if !ok || result.Kind == Array && max(len(s.Str()), bytesInGroups(found)) > jsontext.MaxBytes {
+			return value.Null, pastLimit
+		}
+		return withinLimit(of(s.Str(), found))
+	}
+	f := limited(twoStrings, t, always(result), eval)
+	f.patternWork, f.patternSteps = m.steps, &m.steps
+	subject := args[0]
+	if m.mayDiffer {
+		subject = b.withCaveat(subject, otherMatch)
+	}
+	return b.call(name, f, subject, args[1])
+}
+
+func (b *builder) constantMatcher(function, flags string, pattern *Expr) *matcher {
+	if !pattern.isText() {
+		b.fail("%s needs a constant pattern", function)
+	}
+	m, err := b.compileMatcher(flags, pattern.Value.Str())
+	if err != nil {
+		b.failPattern(pattern, err)
+	}
+	b.spend(m.steps * bytesPerStep)
+	b.work(m.steps * compileWorkPerStep)
+	return m
+}
+
+func bytesInGroups(found [][]int) (bytes int) {
+	for _, match := range found {
+		for i := 2; i < len(match); i += 2 {
+			bytes += match[i+1] - match[i]
+		}
+	}
+	return bytes
+}
+
+// groupsOf returns the array of a match's groups, or without any, of the whole match.
+func groupsOf(s string, match []int) string {
+	if len(match) > 2 {
+		match = match[2:]
+	}
+	var groups []string
+	for ; len(match) > 0; match = match[2:] {
+		group := "null"
+		if match[0] >= 0 {
+			group = jsontext.Quote(s[match[0]:match[1]])
+		}
+		groups = append(groups, group)
+	}
+	return jsontext.ArrayOf(groups)
+}
+
+// splitAtMatches ignores an empty match at either end, or just after another match.
+func splitAtMatches(s string, found [][]int) value.Value {
+	var parts []string
+	done := 0
+	for _, match := range found {
+		if match[0] < len(s) && match[1] > done {
+			parts, done = append(parts, jsontext.Quote(s[done:match[0]])), match[1]
+		}
+	}
+	return value.String(jsontext.ArrayOf(append(parts, jsontext.Quote(s[done:]))))
+}
+
+// splitAtStart cuts the subject, args[0], before the position that the optional argument at index i gives.
+func (b *builder) splitAtStart(args []*Expr, i int) (before, rest *Expr) {
+	start := b.optionalCount(args, i, 1)
+	switch {
+	case start == 1:
+		return b.constant(value.String("")), args[0]
+	case start == 0:
+		b.fail("positions in a string count from 1")
+	case !args[1].isNull():
+		// The search is over the rest alone, which may be empty because the position is past the end.
+		tree := b.constantMatcher("this function", "", args[1]).tree
+		if tree == nil || contains(tree, looksBehind) || matchesEmpty(tree, syntax.EmptyEndLine|syntax.EmptyEndText) {
+			b.fail("a pattern that has ^ or \\b, or may match nothing, can only be searched for from position 1; use substr")
+		}
+	}
+	return b.call("left", stringFunctions["left"], args[0], b.constant(value.Int(int64(start-1)))),
+		b.call("substr", stringFunctions["substr"], args[0], b.constant(value.Int(int64(start))))
+}
+
+func looksBehind(re *syntax.Regexp) bool {
+	return anchors[re.Op]&^(syntax.EmptyEndLine|syntax.EmptyEndText) != 0
+}
+
+// optionalCount returns the constant whole number at index i, or absent.
+func (b *builder) optionalCount(args []*Expr, i, absent int) int {
+	if i >= len(args) {
+		return absent
+	}
+	n, isWhole := count(b.coerce(args[i], tNumber, "this function").Value)
+	if !isWhole || n < 0 {
+		b.fail("argument %d of this function must be a constant whole number", i+1)
+	}
+	return n
+}
+
+// nthMatch reads the arguments that regexp_substr and regexp_instr share. of gets
+// the start and the end of the wanted group of the wanted match, or nil.
+func (b *builder) nthMatch(name string, args []*Expr, flagsAt int, result Declared, of func(s string, at []int) value.Value) *Expr {
+	_, args[0] = b.splitAtStart(args, 2)
+	nth, flags, group := b.optionalCount(args, 3, 1), b.regexpFlags(args, flagsAt, "i"), b.optionalCount(args, flagsAt+1, 0)
+	if nth < 1 {
+		b.fail("%s counts matches from 1", name)
+	}
+	if nth > 1 {
+		flags = "g" + flags
+	}
+	return b.overMatches(fmt.Sprintf("%s_%d_%d", name, nth, group), args, flags, result, func(s string, found [][]int) value.Value {
+		if nth > len(found) {
+			return of(s, nil)
+		}
+		match := found[nth-1]
+		if group == 1 && len(match) == 2 {
+			return of(s, match) // A pattern without groups is its own first group.
+		}
+		if 2*group >= len(match) || match[2*group] < 0 {
+			return of(s, nil)
+		}
+		return of(s, match[2*group:])
+	})
+}
+
+// similarTo is SIMILAR TO, with its pattern and any escape character.
+func (b *builder) similarTo(s *Expr, args []*Expr) *Expr {
+	if len(args) != 1 || !args[0].isText() || len(args[0].Value.Str()) > maxPatternBytes {
+		b.fail("SIMILAR TO needs a constant pattern, and takes no ESCAPE")
+	}
+	var pattern strings.Builder
+	escaped, inBrackets := false, false
+	for _, r := range args[0].Value.Str() {
+		switch {
+		case escaped || inBrackets && r != '\\':
+			inBrackets = inBrackets && (escaped || r != ']' || strings.HasSuffix(pattern.String(), ":"))
+			escaped = false
+			pattern.WriteRune(r)
+		case r == '%':
+			pattern.WriteString(".*")
+		case r == '_':
+			pattern.WriteByte('.')
+		case r == '.' || r == '^' || r == '$':
+			pattern.WriteString(regexp.QuoteMeta(string(r)))
+		default:
+			escaped, inBrackets = r == '\\', inBrackets || r == '['
+			pattern.WriteRune(r)
+		}
+	}
+	return b.matches(s, b.constant(value.String("^(?:"+pattern.String()+")$")), "")
+}

@@ -1,0 +1,226 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// GroupingKeys tells which columns of a statement's result are grouping keys: items of
+// GROUP BY or of DISTINCT ON, the plain columns of SELECT DISTINCT, and columns that pass
+// such a key on unchanged from a subquery or a WITH.
+type GroupingKeys struct {
+	// items is the select list, in which a * is one item.
+	items []outputItem
+}
+
+type outputItem struct {
+	name string
+	key  bool
+	star bool
+	// starKeys names the keys among the columns that a * stands for.
+	starKeys []string
+}
+
+// FindGroupingKeys reads a statement that has been run. In one that does not parse it finds none.
+func FindGroupingKeys(text string) *GroupingKeys {
+	s, parsed, err := parseTree(text)
+	if err != nil {
+		return &GroupingKeys{}
+	}
+	clearLocations(parsed.Stmts[0].Stmt)
+	return &GroupingKeys{keyFinder{s}.outputs(parsed.Stmts[0].Stmt.GetSelectStmt(), nil)}
+}
+
+// parseTree reads one statement, and leaves it to the caller what it may hold.
+func parseTree(text string) (*Statement, *pg.ParseResult, error) {
+	defer takeTurn(text)()
+	s := &Statement{}
+	text, err := s.prepare(text)
+	if err != nil {
+		return nil, nil, err
+	}
+	parsed, err := pg.Parse(text)
+	if err != nil {
+		return nil, nil, parserError(err)
+	}
+	if len(parsed.Stmts) != 1 {
+		return nil, nil, errorf("expected one statement, but there are %d", len(parsed.Stmts))
+	}
+	return s, parsed, nil
+}
+
+// Has reports whether the column at an index, of so many in the result, is a key.
+func (k *GroupingKeys) Has(index, columns int, name string) bool {
+	isStar := func(item outputItem) bool { return item.star }
+	if index < len(k.items) && !slices.ContainsFunc(k.items[:index+1], isStar) {
+		return k.items[index].key
+	}
+	fromEnd := len(k.items) - (columns - index)
+	if fromEnd >= 0 && !slices.ContainsFunc(k.items[fromEnd:], isStar) {
+		return k.items[fromEnd].key
+	}
+	return slices.Contains(keyNames(k.items), name)
+}
+
+func keyNames(items []outputItem) (names []string) {
+	for _, item := range items {
+		if item.key {
+			names = append(names, item.name)
+		}
+		names = append(names, item.starKeys...)
+	}
+	return names
+}
+
+type keyFinder struct{ statement *Statement }
+
+// relation is a WITH query or an item of FROM, by the names of its keys.
+type relation struct {
+	name string
+	keys []string
+}
+
+func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
+	for _, node := range tree.GetWithClause().GetCtes() {
+		cte := node.GetCommonTableExpr()
+		keys := f.renamedKeys(f.outputs(cte.GetCtequery().GetSelectStmt(), with), cte.GetAliascolnames())
+		with = append([]relation{{f.statement.identifier(cte.GetCtename()), keys}}, with...)
+	}
+	if tree.GetLarg() != nil {
+		left, right := f.outputs(tree.Larg, with), f.outputs(tree.Rarg, with)
+		for i := range min(len(left), len(right)) {
+			left[i].key = left[i].key || right[i].key && !left[i].star
+		}
+		return left
+	}
+	var from []relation
+	for _, node := range tree.GetFromClause() {
+		from = append(from, f.relations(node, with)...)
+	}
+	groups := flattenGroups(slices.Concat(tree.GetGroupClause(), tree.GetDistinctClause()))
+	distinct := len(tree.GetDistinctClause()) > 0 && tree.DistinctClause[0].GetNode() == nil && tree.GroupClause == nil
+
+	var items []outputItem
+	for i, node := range tree.GetTargetList() {
+		target := node.GetResTarget()
+		parts := f.nameParts(target.GetVal())
+		item := outputItem{name: f.statement.identifier(target.GetName())}
+		if len(parts) > 0 && parts[len(parts)-1] == "*" {
+			items = append(items, outputItem{star: true, starKeys: keysOf(from, parts[:len(parts)-1])})
+			continue
+		}
+		qualifier, column := splitQualifier(from, parts)
+		if item.name == "" {
+			item.name = column
+		}
+		if call := target.GetVal().GetFuncCall(); item.name == "" && call != nil {
+			item.name = call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
+		}
+		item.key = parts != nil && (distinct && len(keysOf(from, nil)) == 0 || slices.Contains(keysOf(from, qualifier), column)) ||
+			slices.ContainsFunc(groups, func(group *pg.Node) bool { return f.groupsBy(group, i+1, item.name, target.GetVal(), from) })
+		items = append(items, item)
+	}
+	return items
+}
+
+// groupsBy reports whether an item of GROUP BY is an output column.
+func (f keyFinder) groupsBy(group *pg.Node, ordinal int, name string, expr *pg.Node, from []relation) bool {
+	if constant := group.GetAConst(); constant != nil {
+		return int(constant.GetIval().GetIval()) == ordinal
+	}
+	parts := f.nameParts(group)
+	if parts == nil {
+		return proto.Equal(group, expr)
+	}
+	qualifier, column := splitQualifier(from, parts)
+	exprQualifier, exprColumn := splitQualifier(from, f.nameParts(expr))
+	sameRelation := qualifier == nil || exprQualifier == nil || slices.Equal(qualifier, exprQualifier)
+	return qualifier == nil && column == name || column == exprColumn && sameRelation
+}
+
+func (f keyFinder) relations(node *pg.Node, with []relation) []relation {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_JoinExpr:
+		return append(f.relations(n.JoinExpr.Larg, with), f.relations(n.JoinExpr.Rarg, with)...)
+	case *pg.Node_RangeSubselect:
+		alias := n.RangeSubselect.Alias
+		items := f.outputs(n.RangeSubselect.Subquery.GetSelectStmt(), with)
+		return []relation{{f.statement.identifier(alias.GetAliasname()), f.renamedKeys(items, alias.GetColnames())}}
+	case *pg.Node_RangeVar:
+		r := relation{name: f.statement.identifier(n.RangeVar.Relname)}
+		if i := slices.IndexFunc(with, func(w relation) bool { return w.name == r.name }); i >= 0 {
+			r.keys = with[i].keys
+		}
+		if n.RangeVar.Alias != nil {
+			r.name = f.statement.identifier(n.RangeVar.Alias.Aliasname)
+		}
+		return []relation{r}
+	}
+	return nil
+}
+
+// renamedKeys applies a list of column names, as in WITH t (a, b).
+func (f keyFinder) renamedKeys(items []outputItem, names []*pg.Node) []string {
+	for i := range min(len(items), len(names)) {
+		items[i].name = f.statement.identifier(names[i].GetString_().GetSval())
+	}
+	// Without this, each SELECT *, * over the last would double the list.
+	return slices.Compact(slices.Sorted(slices.Values(keyNames(items))))
+}
+
+// keysOf returns the keys of the relation that a qualifier names, or with none of them all.
+func keysOf(from []relation, qualifier []string) (keys []string) {
+	for _, r := range from {
+		if len(qualifier) == 0 || r.name == qualifier[0] {
+			keys = append(keys, r.keys...)
+		}
+	}
+	return keys
+}
+
+// splitQualifier tells t.status, a column of t, from http.status, a field with a dotted name.
+func splitQualifier(from []relation, parts []string) (qualifier []string, column string) {
+	if len(parts) > 1 && slices.ContainsFunc(from, func(r relation) bool { return r.name == parts[0] }) {
+		return parts[:1], strings.Join(parts[1:], ".")
+	}
+	return nil, strings.Join(parts, ".")
+}
+
+// nameParts returns nil unless the node is a name.
+func (f keyFinder) nameParts(node *pg.Node) (parts []string) {
+	for _, part := range node.GetColumnRef().GetFields() {
+		if part.GetAStar() != nil {
+			return append(parts, "*")
+		}
+		parts = append(parts, f.statement.identifier(part.GetString_().GetSval()))
+	}
+	return parts
+}
+
+func flattenGroups(nodes []*pg.Node) (flat []*pg.Node) {
+	for _, node := range nodes {
+		switch n := node.GetNode().(type) {
+		case nil:
+		case *pg.Node_RowExpr:
+			flat = append(flat, flattenGroups(n.RowExpr.Args)...)
+		case *pg.Node_GroupingSet:
+			flat = append(flat, flattenGroups(n.GroupingSet.Content)...)
+		default:
+			flat = append(flat, node)
+		}
+	}
+	return flat
+}
+
+// clearLocations makes two copies of an expression equal, wherever in the text they were.
+func clearLocations(node *pg.Node) {
+	walk(node.ProtoReflect(), func(m protoreflect.Message) {
+		if field := m.Descriptor().Fields().ByName("location"); field != nil {
+			m.Clear(field)
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package sql
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestGroupingKeys(t *testing.T) {
+	// Columns are given by name, with the keys marked.
+	for text, columns := range map[string]string{
+		"SELECT status, count(*) AS n, 5 AS limit_ FROM d GROUP BY status":                           "+status n limit_",
+		"SELECT count(*), status / 100 AS class FROM d GROUP BY 2":                                   "count +class",
+		"SELECT div(status, 100), max(status) FROM d GROUP BY div(status,100)":                       "+div max",
+		"SELECT status + 1 AS s, status * 2 AS twice FROM d GROUP BY s, status":                      "+s twice",
+		"SELECT d.status, http.code, sum(x) FROM d GROUP BY status, \"http.code\"":                   "+status +http.code sum",
+		"SELECT a, b, count(*) FROM d GROUP BY ROLLUP (a, b)":                                        "+a +b count",
+		"SELECT DISTINCT status FROM d":                                                              "+status",
+		"SELECT DISTINCT ON (host) host, load FROM d ORDER BY host, time DESC":                       "+host load",
+		"SELECT status, ms FROM d":                                                                   "status ms",
+		"SELECT 1 AS one, *, 2 AS two FROM (SELECT status, count(*) n FROM d GROUP BY 1) x":          "one +status n two",
+		"WITH t (s, c) AS (SELECT status, count(*) FROM d GROUP BY 1) SELECT c, s AS code FROM t":    "c +code",
+		"WITH t AS (SELECT s, sum(x) n FROM d GROUP BY s) SELECT a.s, b.n FROM t a JOIN t b ON true": "+s n",
+		"SELECT s, count(*) FROM d GROUP BY s UNION ALL SELECT s, count(*) FROM e GROUP BY s":        "+s count",
+		"SELECT max(s) FROM (SELECT s FROM d GROUP BY s) x":                                          "max",
+		"not SQL": "x",
+	} {
+		keys, names := FindGroupingKeys(text), strings.Fields(columns)
+		for i, marked := range names {
+			name, want := strings.CutPrefix(marked, "+")
+			if keys.Has(i, len(names), name) != want {
+				t.Errorf("%s: %s is a key: got %v", text, name, !want)
+			}
+		}
+	}
+}
+
+func TestUntilNow(t *testing.T) {
+	long := strings.Repeat("Long", 20)
+	for text, want := range map[string]string{
+		"SELECT count(*) FROM d":                       `SELECT count(*) FROM d WHERE "time" <= now()`,
+		`SELECT 1 FROM d WHERE a OR "` + long + `"`:    `SELECT 1 FROM d WHERE (a OR "` + long + `") AND "time" <= now()`,
+		"WITH t AS (SELECT a FROM d) SELECT a FROM t":  `WITH t AS (SELECT a FROM d WHERE "time" <= now()) SELECT a FROM t`,
+		"SELECT 1 FROM d LEFT JOIN e x ON d.id = x.id": `SELECT 1 FROM (SELECT * FROM d WHERE "time" <= now()) d LEFT JOIN (SELECT * FROM e WHERE "time" <= now()) x ON d.id = x.id`,
+		"WITH d AS (SELECT a FROM d) SELECT a FROM d":  "",
+	} {
+		if got, err := UntilNow(text); got != want {
+			t.Errorf("%s\n got %s, %v\nwant %s", text, got, err, want)
+		}
+	}
+}

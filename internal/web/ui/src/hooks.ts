@@ -1,0 +1,146 @@
+// Loading and refreshing.
+import {useEffect, useMemo, useRef, useState} from 'preact/hooks';
+import {call, now, type Answer} from './api';
+import {resolve, type Period, type Range} from './time';
+import {messageOf, toJSON} from './values';
+
+/** A Loaded never has both a value and an error: what a failed refresh would have replaced is gone. */
+export interface Loaded<T> {
+  value?: T;
+  error?: string;
+  /** The value or error is that of other inputs, and those now wanted are loading. */
+  outdated: boolean;
+  reload(): void;
+}
+
+/**
+ * useLoad runs load whenever inputs change, and again when tick does. A tick is skipped while a load is under way,
+ * and for three times as long afterwards, so that a slow query can't occupy the cluster.
+ */
+export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promise<T>, tick?: unknown): Loaded<T> {
+  const [reloads, setReloads] = useState(0);
+  const key = toJSON([inputs, reloads]);
+  const [result, setResult] = useState<{key?: string; value?: T; error?: string}>({});
+  const latest = useRef({key: '', restUntil: 0, controller: new AbortController()});
+
+  useEffect(() => {
+    if (latest.current.key === key && performance.now() < latest.current.restUntil) return;
+    latest.current.controller.abort();
+    const attempt = {key, restUntil: Infinity, controller: new AbortController()};
+    latest.current = attempt;
+    const began = performance.now();
+    const finish = (outcome: {value: T} | {error: string}) => {
+      attempt.restUntil = performance.now() + 3 * (performance.now() - began);
+      if (!attempt.controller.signal.aborted) setResult({key, ...outcome});
+    };
+    Promise.resolve(attempt.controller.signal)
+      .then(load)
+      .then(
+        (value) => finish({value}),
+        (error) => finish({error: messageOf(error)}),
+      );
+  }, [key, tick]);
+  useEffect(() => () => latest.current.controller.abort(), []);
+
+  return {value: result.value, error: result.error, outdated: result.key !== key, reload: () => setReloads((n) => n + 1)};
+}
+
+/** useTick counts up while the tab is seen, and the user is not selecting text or reading something that would move. */
+export function useTick(everyMs: number, enabled = true): number {
+  const [tick, setTick] = useState(0);
+  useEffect(() => {
+    if (!enabled) return;
+    const advance = () => {
+      const isReading = getSelection()?.toString() || document.querySelector('[data-pauses-refresh], .u-over:active');
+      if (!document.hidden && !isReading) setTick((n) => n + 1);
+    };
+    const timer = setInterval(advance, everyMs);
+    document.addEventListener('visibilitychange', advance);
+    return () => {
+      clearInterval(timer);
+      document.removeEventListener('visibilitychange', advance);
+    };
+  }, [everyMs, enabled]);
+  return tick;
+}
+
+/** A Clock is the range that a view's panels share. */
+export interface Clock {
+  range: Range;
+  period: Period;
+  /** How often the user has asked for a refresh. */
+  refreshes: number;
+  refresh(): void;
+}
+
+export function useClock(range: Range, live: boolean): Clock {
+  const tick = useTick(5000, live && 'last' in range);
+  const [refreshes, setRefreshes] = useState(0);
+  const period = useMemo(() => resolve(range, now()), [toJSON(range), tick, refreshes]);
+  return {range, period, refreshes, refresh: () => setRefreshes((n) => n + 1)};
+}
+
+/** Coverage sums up what all the answers behind one panel were computed from. */
+export interface Coverage {
+  period: Period;
+  partial: boolean;
+  missingShards: number[];
+  warnings: string[];
+  /** Retention has deleted events before this time. */
+  expiredBefore: number;
+  now: string;
+  elapsedMs: number;
+}
+
+export interface Covered<T> {
+  data: T;
+  coverage: Coverage;
+}
+
+export type Ask = (sql: string) => Promise<Answer>;
+
+/**
+ * useAnswers loads a panel's data. Every answer that passes through ask is added to the coverage,
+ * which <Answered> shows, so no panel can forget to say that it is partial.
+ */
+export function useAnswers<T>(inputs: unknown, clock: Clock, load: (ask: Ask, period: Period) => Promise<T>): Loaded<Covered<T>> {
+  const {period} = clock;
+  const loadCovered = async (signal: AbortSignal) => {
+    const answers: Answer[] = [];
+    const data = await load(async (sql) => {
+      const answer = await call<Answer>('query', {method: 'POST', body: {sql, allow_partial: true}, signal});
+      answers.push(answer);
+      return answer;
+    }, period);
+    return {data, coverage: coverageOf(answers, period)};
+  };
+  return useLoad([inputs, clock.range, clock.refreshes], loadCovered, period);
+}
+
+function coverageOf(answers: Answer[], period: Period): Coverage {
+  const expiries = answers.flatMap((a) => Object.values(a.expired ?? {})).map((e) => Date.parse(e.before));
+  return {
+    period,
+    partial: answers.some((a) => a.partial),
+    missingShards: [...new Set(answers.flatMap((a) => a.missing_shards))].sort((a, b) => a - b),
+    warnings: [...new Set(answers.flatMap((a) => a.warnings))],
+    expiredBefore: expiries.reduce((a, b) => Math.max(a, b), -Infinity),
+    now: answers[0].now,
+    elapsedMs: answers.reduce((sum, a) => sum + a.stats.elapsed_ms, 0),
+  };
+}
+
+/** useAction runs what a button asks for, and keeps its error. */
+export function useAction() {
+  const [state, setState] = useState({busy: false, error: ''});
+  const run = async (action: () => Promise<unknown>) => {
+    setState({busy: true, error: ''});
+    try {
+      await action();
+      setState({busy: false, error: ''});
+    } catch (error) {
+      setState({busy: false, error: messageOf(error)});
+    }
+  };
+  return {...state, run};
+}

@@ -1,0 +1,79 @@
+// What a rule's query would have answered at earlier times.
+import {useState} from 'preact/hooks';
+import {call, inTurn, now, type Answer} from '../api';
+import {Await} from '../components/Answered';
+import {useLoad} from '../hooks';
+import type {Rule} from '../rules';
+import {day, formatDuration, formatSecond, hour, iso} from '../time';
+import {label, messageOf, several} from '../values';
+
+const evaluations = 120;
+
+interface Evaluation {
+  time: number;
+  state: 'ok' | 'firing' | 'unknown';
+  detail: string;
+}
+
+function evaluate(rule: Rule, lengthMs: number, signal: AbortSignal): Promise<Evaluation[]> {
+  const end = Math.floor(now());
+  const times = Array.from({length: evaluations}, (_, i) => end - ((evaluations - 1 - i) * lengthMs) / evaluations);
+  return inTurn(times, async (time): Promise<Evaluation> => {
+    signal.throwIfAborted();
+    try {
+      const body = {sql: rule.sql, now: iso(time), until_now: true, unknown_fields: rule.unknown_fields ?? 'error'};
+      const {rows} = await call<Answer>('query', {method: 'POST', body, signal});
+      const first = rows.slice(0, 5).map((row) => row.map(label).join(', '));
+      return {time, state: rows.length > 0 ? 'firing' : 'ok', detail: [several(rows.length, 'row'), ...first].join('\n')};
+    } catch (error) {
+      return {time, state: 'unknown', detail: messageOf(error)};
+    }
+  });
+}
+
+export function Backtest({rule}: {rule: Rule}) {
+  const [asked, setAsked] = useState<{sql: string; lengthMs: number}>();
+  const button = (lengthMs: number, text: string) => (
+    <button type="button" onClick={() => setAsked({sql: rule.sql, lengthMs})}>
+      {text}
+    </button>
+  );
+  return (
+    <div class="stack" id="backtest">
+      <div class="row">
+        Run its query over {button(hour, 'the last hour')} {button(day, 'the last day')}
+      </div>
+      {asked?.sql === rule.sql && <Timeline key={asked.lengthMs} rule={rule} lengthMs={asked.lengthMs} />}
+    </div>
+  );
+}
+
+function Timeline({rule, lengthMs}: {rule: Rule; lengthMs: number}) {
+  const loaded = useLoad(rule.sql, (signal) => evaluate(rule, lengthMs, signal));
+  return (
+    <Await loaded={loaded}>
+      {(results) => {
+        const failed = results.filter((result) => result.state === 'unknown');
+        return (
+          <>
+            <div class="timeline">
+              {results.map(({time, state, detail}) => (
+                <span class={state} title={`${formatSecond(time)}\n${detail}`} />
+              ))}
+            </div>
+            <p class="footnote">
+              It had rows at {results.filter((result) => result.state === 'firing').length} of {evaluations} times,{' '}
+              {formatDuration(lengthMs / evaluations)} apart, from {formatSecond(results[0].time)}. Anything between them is not
+              seen, and “for” is not applied.
+            </p>
+            {failed.length > 0 && (
+              <p class="notice bad">
+                No answer at {several(failed.length, 'time')}: {failed[0].detail}
+              </p>
+            )}
+          </>
+        );
+      }}
+    </Await>
+  );
+}

@@ -1,0 +1,122 @@
+// Making a rule from a chart, and changing one.
+import {useState} from 'preact/hooks';
+import {find, pathOf} from '../api';
+import {Failure} from '../components/Answered';
+import {Input, Labelled, Select, submitting} from '../components/controls';
+import {useAction, useClock} from '../hooks';
+import {go, searchOf, type Link} from '../link';
+import {Backtest} from '../panels/Backtest';
+import {Chart} from '../panels/Chart';
+import {exploreAnnotation, ruleSQL, saveRule, type Rule} from '../rules';
+import {describeFilter, describeMeasure} from '../search';
+import {floorTo, parseDuration} from '../time';
+
+export function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}) {
+  const {notify} = rule;
+  return (
+    <>
+      <div class="row">
+        <Labelled text="Evaluate every">
+          <Input name="every" value={rule.every} onInput={(every) => onChange({...rule, every})} required />
+        </Labelled>
+        <Labelled text="Fire once it has held for">
+          <Input name="for" value={rule.for} onInput={(text) => onChange({...rule, for: text})} required />
+        </Labelled>
+      </div>
+      {notify.map((target, i) => (
+        <div class="row target">
+          <Select
+            name="type"
+            value={target.type}
+            options={['webhook', 'alertmanager']}
+            onChange={(type) => onChange({...rule, notify: notify.with(i, {...target, type})})}
+          />
+          <Input
+            name="url"
+            placeholder="https://…"
+            value={target.url}
+            onInput={(url) => onChange({...rule, notify: notify.with(i, {...target, url})})}
+            required
+          />
+          <button type="button" title="Remove" onClick={() => onChange({...rule, notify: notify.toSpliced(i, 1)})}>
+            ×
+          </button>
+        </div>
+      ))}
+      <div class="row">
+        <button type="button" onClick={() => onChange({...rule, notify: [...notify, {type: 'webhook', url: ''}]})}>
+          Add a target
+        </button>
+        {notify.length === 0 && <span class="muted">Without one, nobody is told when it fires.</span>}
+      </div>
+    </>
+  );
+}
+
+export function NewRule({link}: {link: Link}) {
+  const search = searchOf(link);
+  const [window, setWindow] = useState('5m');
+  const [comparison, setComparison] = useState('>');
+  const [thresholdText, setThresholdText] = useState('');
+  const [settings, setSettings] = useState<Rule>({
+    name: '',
+    sql: '',
+    every: '1m',
+    for: '0s',
+    labels: {},
+    annotations: {},
+    notify: [],
+  });
+  const {busy, error, run} = useAction();
+
+  const windowMs = parseDuration(window);
+  const threshold = thresholdText.trim() === '' ? NaN : Number(thresholdText);
+  const sql = Number.isFinite(threshold) ? ruleSQL(search, {windowMs, comparison, threshold}) : '';
+  const rule = {...settings, sql, annotations: exploreAnnotation(search)};
+  const lastDay = useClock({last: '24h'}, false);
+  const period = {from: floorTo(lastDay.period.from, windowMs), to: lastDay.period.to, step: windowMs};
+
+  const save = async () => {
+    if (!sql) throw new Error('The threshold must be a number.');
+    const existing = await find(pathOf('alerts', rule.name));
+    if (existing && !confirm(`Replace the rule “${rule.name}”?`)) return;
+    await saveRule(rule);
+    go({view: 'alerts', rule: rule.name});
+  };
+  const scope = [search.dataset, ...search.filters.map(describeFilter), search.words, search.where].filter(Boolean).join(' · ');
+  return (
+    <main class="stack narrow">
+      <h1>New alert</h1>
+      <form class="card stack" onSubmit={submitting(() => run(save))}>
+        <p class="muted">{scope}</p>
+        <div class="row">
+          Fire {search.by && `for each ${search.by}`} when <b>{describeMeasure(search)}</b> over the last
+          <Select name="window" value={window} options={['1m', '5m', '15m', '1h']} onChange={setWindow} /> is
+          <Select name="comparison" value={comparison} options={['>', '>=', '<', '<=']} onChange={setComparison} />
+          <Input name="threshold" placeholder="threshold" value={thresholdText} onInput={setThresholdText} required />
+        </div>
+        {comparison.startsWith('<') && (search.by || search.measure !== 'count') && (
+          <p class="notice warn">Where there are no events at all there is no value, and this rule does not fire.</p>
+        )}
+        <h2>The last day</h2>
+        <Chart search={search} clock={{...lastDay, range: period, period}} threshold={sql ? threshold : 0} />
+        {sql && <pre>{sql}</pre>}
+        {sql && <Backtest rule={rule} />}
+        <RuleSettings rule={settings} onChange={setSettings} />
+        <Failure error={error} />
+        <div class="row end">
+          <Input
+            name="name"
+            placeholder="The rule’s name"
+            value={rule.name}
+            onInput={(name) => setSettings({...settings, name})}
+            required
+          />
+          <button class="primary" disabled={busy}>
+            Create
+          </button>
+        </div>
+      </form>
+    </main>
+  );
+}

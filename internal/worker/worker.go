@@ -1,0 +1,159 @@
+// Package worker shares shards among workers of one role that never talk to each
+// other. Each shard has a first worker and some stand-bys, which all replay it.
+// This decides only who works first: two on one shard waste work, nothing else.
+package worker
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// depth is how many workers follow each shard.
+const depth = 3
+
+// Member is a worker. Its name is also that of its pins, and it needs no address.
+type Member = place.Node
+
+// Worker is one worker's view of its shards.
+type Worker struct {
+	// Reader follows the worker's shards.
+	Reader *replay.Reader
+	cfg    replay.Config
+
+	mu    sync.Mutex
+	table *place.Table
+	// due has the shards that need a look, and from when.
+	due map[logtypes.Shard]time.Time
+}
+
+// New starts following the shards that fall to cfg.Name. Close the Reader.
+func New(cfg replay.Config, members []Member) *Worker {
+	w := &Worker{table: place.NewTable(nil), due: map[logtypes.Shard]time.Time{}}
+	cfg.Changed = func(s logtypes.Shard) { w.LookAgain(s, 0) }
+	w.cfg, w.Reader = cfg, replay.New(cfg)
+	w.SetMembers(members)
+	return w
+}
+
+// SetMembers shares the shards out anew.
+func (w *Worker) SetMembers(members []Member) {
+	w.mu.Lock()
+	w.table = w.table.WithNodes(members)
+	w.mu.Unlock()
+	for s := range logtypes.Shard(w.cfg.Layout.Shards) {
+		w.reassign(s)
+	}
+}
+
+// SetOverrides moves some shards. It must not be called while SetMembers is.
+func (w *Worker) SetOverrides(overrides place.Overrides) {
+	w.mu.Lock()
+	old := w.table.Overrides()
+	w.table = w.table.WithOverrides(overrides)
+	w.mu.Unlock()
+	for s := range logtypes.Shard(w.cfg.Layout.Shards) {
+		if old[s] != overrides[s] {
+			w.reassign(s)
+		}
+	}
+}
+
+func (w *Worker) reassign(s logtypes.Shard) {
+	if _, mine := w.ahead(s); mine {
+		w.Reader.Follow(s)
+		w.LookAgain(s, 0)
+	} else {
+		w.Reader.Drop(s)
+	}
+}
+
+func (w *Worker) ahead(s logtypes.Shard) (ahead []*place.Node, mine bool) {
+	w.mu.Lock()
+	table := w.table
+	w.mu.Unlock()
+	ranked := table.Rank(s)
+	i := slices.IndexFunc(ranked, func(n *place.Node) bool { return n.Name == w.cfg.Name })
+	if i < 0 || i >= depth {
+		return nil, false
+	}
+	return ranked[:i], true
+}
+
+// Place is how many workers rank above this one for a shard, dead or alive.
+func (w *Worker) Place(s logtypes.Shard) (place int, mine bool) {
+	ahead, mine := w.ahead(s)
+	return len(ahead), mine
+}
+
+// Turn is how many live workers come before this one. The log tells who is
+// alive: a worker that has stopped loses its pin.
+func (w *Worker) Turn(s logtypes.Shard, pins []shard.Hold) (turn int) {
+	ahead, _ := w.ahead(s)
+	for _, n := range ahead {
+		if slices.ContainsFunc(pins, func(h shard.Hold) bool { return h.Reader == n.Name }) {
+			turn++
+		}
+	}
+	return turn
+}
+
+// LookAgain makes a shard due after a wait, unless it is due sooner already.
+func (w *Worker) LookAgain(s logtypes.Shard, wait time.Duration) {
+	at := time.Now().Add(wait)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if old, ok := w.due[s]; !ok || at.Before(old) {
+		w.due[s] = at
+	}
+}
+
+// View is a shard's state as it was at one moment.
+type View struct {
+	shard.Upkeep
+	Shard    logtypes.Shard
+	Datasets []Dataset
+}
+
+// Dataset is a named snapshot.
+type Dataset struct {
+	ID shard.DatasetID
+	shard.Dataset
+}
+
+// View returns a shard's state, unless the shard is still starting.
+func (w *Worker) View(s logtypes.Shard) (v View, ok bool) {
+	ok = w.Reader.Peek(s, func(catalog *shard.Catalog) {
+		v = View{Upkeep: catalog.Upkeep, Shard: s}
+		for _, id := range catalog.Datasets() {
+			v.Datasets = append(v.Datasets, Dataset{id, catalog.Dataset(id)})
+		}
+	})
+	return v, ok
+}
+
+// Due returns the shards that have new records, or whose wait is over. Each
+// comes once, so an idle shard costs nothing until LookAgain asks for it.
+func (w *Worker) Due() (views []View) {
+	var shards []logtypes.Shard
+	now := time.Now()
+	w.mu.Lock()
+	for s, at := range w.due {
+		if !at.After(now) {
+			shards = append(shards, s)
+			delete(w.due, s)
+		}
+	}
+	w.mu.Unlock()
+	for _, s := range shards {
+		if v, ok := w.View(s); ok && v.Changed != 0 {
+			views = append(views, v)
+		}
+	}
+	return views
+}

@@ -1,0 +1,331 @@
+package writer
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Whatever adds to the shards' catalogs is checked against its tenant's quotas before
+// its record is sent. The check adds this node's own claims to a survey of the shards.
+// Other nodes' claims can't be seen, which is how racing requests overshoot a limit.
+// A block that brings no new field to its shard is checked only as in volume.go.
+
+const (
+	// surveyLasts is how long a survey may be used while the tenant is far from its limits.
+	surveyLasts = 10 * time.Second
+	// unseenNodes is how many nodes may each be claiming as much as this one. If
+	// that would pass a limit, the check waits for a new survey.
+	unseenNodes = 8
+	// maxClaims bounds the claims that one check adds up, by asking for a new survey.
+	maxClaims = 2048
+	// restAfterRefusal keeps a tenant at its limit from having the shards surveyed without pause.
+	restAfterRefusal = 200 * time.Millisecond
+	// The limit on field bytes over all shards grows with each shardsPerFieldLimit of the cluster.
+	shardsPerFieldLimit = 128
+	// cheapSpan is the most shards that a change may touch without counting against a rate.
+	cheapSpan = 64
+)
+
+// claim is what one request is about to add to the catalogs.
+type claim struct {
+	dataset string
+	// creates is set if the dataset did not exist just now. span is the least that it will lie on.
+	creates bool
+	span    uint32
+	// fields are new to the shard at, and take fieldBytes there.
+	at         logtypes.Shard
+	fields     []shard.FieldHash
+	fieldBytes int64
+	// shardBytes is what that shard listed for the tenant just before, and shardFields for the dataset.
+	shardBytes  int64
+	shardFields []shard.FieldHash
+
+	// ended is when the request's record was judged or given up. Later surveys show its effect.
+	ended atomic.Uint64
+}
+
+// end must be called once the claim's record has a verdict, or will not be sent.
+func (cl *claim) end() {
+	if cl != nil {
+		cl.ended.Store(now().order)
+	}
+}
+
+func (cl *claim) shownBy(surveyBegan moment) bool {
+	ended := cl.ended.Load()
+	return ended != 0 && ended < surveyBegan.order
+}
+
+// moment is a time that is never equal to another in this process.
+type moment struct {
+	order uint64
+	time  time.Time
+}
+
+var moments atomic.Uint64
+
+func now() moment { return moment{moments.Add(1), time.Now()} }
+
+func (m moment) after(other moment) bool { return m.order > other.order }
+
+// account is what this node knows of one tenant's holdings.
+type account struct {
+	volume volumeAccount
+	// lock is a mutex that a caller can give up on. It guards the fields below.
+	lock   chan struct{}
+	survey *survey
+	// claims are those that the survey may not show.
+	claims    []*claim
+	fields    map[string]*fieldSet // by dataset
+	refusedAt moment
+}
+
+// fieldSet is a dataset's field names: those that a survey found, and those admitted here since.
+type fieldSet struct {
+	began    moment
+	surveyed int
+	names    map[shard.FieldHash]bool
+}
+
+func (c *Client) account(tenant shard.TenantID) *account {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := c.accounts[tenant]
+	if a == nil {
+		if len(c.accounts) >= maxKnown {
+			clear(c.accounts)
+		}
+		a = &account{lock: make(chan struct{}, 1), fields: map[string]*fieldSet{}}
+		a.volume.surveying = make(chan struct{}, 1)
+		c.accounts[tenant] = a
+	}
+	return a
+}
+
+// admitFields checks what a block would add to its shard. The claim is nil if that is nothing.
+func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtypes.Shard, fields []shard.Field) (*claim, error) {
+	if c.Limits == nil {
+		return nil, nil
+	}
+	q := shard.AskHoldings{Tenant: id.Tenant, FieldsOf: id.Name}
+	_, err := shard.Ask(ctx, c.Log, to, &q)
+	if err != nil {
+		return nil, err
+	}
+	cl := &claim{dataset: id.Name, creates: to == c.Layout.Home(id), span: 1, at: to, shardFields: q.Fields}
+	for _, h := range q.Holdings {
+		cl.shardBytes += h.FieldBytes
+		cl.creates = cl.creates && (h.Name != id.Name || !h.Exists)
+	}
+	slices.Sort(q.Fields)
+	for _, f := range fields {
+		_, listed := slices.BinarySearch(q.Fields, f.Hash())
+		if !listed {
+			cl.fields = append(cl.fields, f.Hash())
+			cl.fieldBytes += f.Bytes()
+		}
+	}
+	if !cl.creates && len(cl.fields) == 0 {
+		return nil, nil
+	}
+	return cl, c.admit(ctx, id.Tenant, cl)
+}
+
+// admitChange checks a change of settings, and charges it to the tenant's rate if it is costly.
+func (c *Client) admitChange(ctx context.Context, id shard.DatasetID, s shard.Metadata, to shard.Width) (*claim, error) {
+	cl := &claim{dataset: id.Name, creates: !s.Exists, span: c.Layout.Span(to)}
+	if cl.creates || cl.span > s.Span {
+		err := c.admit(ctx, id.Tenant, cl)
+		if err != nil {
+			return nil, err
+		}
+	}
+	// A dataset's first change of width is free, so that many can be set up at once.
+	movesKeysAgain := to != s.Route.To && s.Route.Change > 0
+	if c.Rates != nil && (movesKeysAgain || max(cl.span, s.Span) > cheapSpan) {
+		err := c.Rates.Take(quota.Tenant(id.Tenant), quota.DatasetChangesPerMinute, 1, time.Now())
+		if err != nil {
+			cl.end()
+			return nil, err
+		}
+	}
+	return cl, nil
+}
+
+// admit returns a apierr.QuotaExceeded unless the claim fits. It refuses only on
+// a survey that began after it was called, so what was dropped before is never counted.
+func (c *Client) admit(ctx context.Context, tenant shard.TenantID, cl *claim) error {
+	if c.Limits == nil {
+		return nil
+	}
+	asked, a, limits := now(), c.account(tenant), c.Limits(tenant)
+	select {
+	case a.lock <- struct{}{}:
+		defer func() { <-a.lock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	err := c.admitTotals(ctx, tenant, a, cl, limits, asked)
+	if err == nil {
+		err = c.admitNames(ctx, tenant, a, cl, limits, asked)
+	}
+	if err == nil {
+		cl.shardFields = nil
+		a.claims = append(a.claims, cl)
+	} else if apierr.Is(err, apierr.QuotaExceeded) {
+		a.refusedAt = now()
+	}
+	return err
+}
+
+func (a *account) restSince(ctx context.Context, surveyBegan moment) {
+	if a.refusedAt.after(surveyBegan) {
+		beat.Sleep(ctx, time.Until(surveyBegan.time.Add(restAfterRefusal)))
+	}
+}
+
+func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *account, cl *claim, limits quota.Limits, asked moment) error {
+	if old := a.survey; old != nil {
+		if old.began.after(asked) {
+			return c.checkTotals(a, cl, limits, 1)
+		}
+		usable := !cl.creates && time.Since(old.began.time) < surveyLasts && len(a.claims) < maxClaims
+		if usable && c.checkTotals(a, cl, limits, unseenNodes) == nil {
+			return nil
+		}
+		a.restSince(ctx, old.began)
+	}
+	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant})
+	if err != nil {
+		return err
+	}
+	a.survey = s
+	a.claims = slices.DeleteFunc(a.claims, func(cl *claim) bool { return cl.shownBy(s.began) })
+	maps.DeleteFunc(a.fields, func(_ string, set *fieldSet) bool { return time.Since(set.began.time) > surveyLasts })
+	return c.checkTotals(a, cl, limits, 1)
+}
+
+// checkTotals adds the claims, each taken weight times, to the survey. It checks only
+// the limits that cl adds to, so a tenant over one limit can still work under the others.
+func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight int64) error {
+	s, spans := a.survey, map[string]uint32{}
+	var fieldBytes, shardBytes int64
+	for _, other := range append(slices.Clip(a.claims), cl) {
+		spans[other.dataset] = max(spans[other.dataset], other.span)
+		fieldBytes += other.fieldBytes
+		if other.at == cl.at && other.ended.Load() == 0 {
+			shardBytes += other.fieldBytes
+		}
+	}
+	var surveyedShards, newShards, newDatasets, newNames int64
+	for _, span := range s.spans {
+		surveyedShards += int64(span)
+	}
+	for name, span := range spans {
+		newShards += max(int64(span)-int64(s.spans[name]), 0)
+		if s.spans[name] == 0 {
+			newDatasets++
+		}
+		if !s.listed[name] {
+			newNames++
+		}
+	}
+	clusterSize := max(int64(c.Layout.Shards)/shardsPerFieldLimit, 1)
+	for _, total := range []struct {
+		adds   bool
+		limit  quota.Limit
+		amount int64
+	}{
+		{cl.creates, quota.Datasets, int64(len(s.spans)) + weight*newDatasets},
+		{cl.creates && !s.listed[cl.dataset], quota.DatasetNames, int64(len(s.listed)) + weight*newNames},
+		{cl.creates || cl.span > 1, quota.Partitions, surveyedShards + weight*newShards},
+		{cl.fieldBytes > 0, quota.FieldBytes, cl.shardBytes + shardBytes},
+		{cl.fieldBytes > 0, quota.FieldBytes, (s.fieldBytes + weight*fieldBytes) / clusterSize},
+	} {
+		err := limits.Check(total.limit, total.amount)
+		if total.adds && err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// admitNames holds a dataset to its number of field names, over all of its shards.
+func (c *Client) admitNames(ctx context.Context, tenant shard.TenantID, a *account, cl *claim, limits quota.Limits, asked moment) error {
+	if len(cl.fields) == 0 {
+		return nil
+	}
+	set := a.fields[cl.dataset]
+	if set != nil {
+		set.addSurveyed(cl.shardFields)
+	}
+	if set == nil || asked.after(set.began) && (cl.creates || !set.farFrom(limits, cl)) {
+		if set != nil {
+			a.restSince(ctx, set.began)
+		}
+		set = &fieldSet{began: now()}
+		id := shard.DatasetID{Tenant: tenant, Name: cl.dataset}
+		metadata, err := c.Metadata(ctx, id)
+		if err == nil {
+			set.names, err = c.surveyFields(ctx, id, metadata.Span)
+		}
+		if err != nil {
+			return err
+		}
+		set.surveyed = len(set.names)
+		set.addSurveyed(cl.shardFields)
+		for _, other := range a.claims {
+			if other.dataset == cl.dataset && !other.shownBy(set.began) {
+				set.add(other)
+			}
+		}
+		a.fields[cl.dataset] = set
+	}
+	if added := set.lacks(cl); added > 0 {
+		err := limits.Check(quota.FieldNames, int64(len(set.names)+added))
+		if err != nil {
+			return err
+		}
+	}
+	set.add(cl)
+	return nil
+}
+
+func (set *fieldSet) farFrom(limits quota.Limits, cl *claim) bool {
+	lacking := set.lacks(cl)
+	claimed := len(set.names) - set.surveyed + lacking
+	return lacking == 0 || int64(set.surveyed+unseenNodes*claimed) <= limits.Get(quota.FieldNames)
+}
+
+func (set *fieldSet) lacks(cl *claim) (lacking int) {
+	for _, f := range cl.fields {
+		if !set.names[f] {
+			lacking++
+		}
+	}
+	return lacking
+}
+
+func (set *fieldSet) addSurveyed(fields []shard.FieldHash) {
+	for _, f := range fields {
+		if !set.names[f] {
+			set.names[f] = true
+			set.surveyed++
+		}
+	}
+}
+
+func (set *fieldSet) add(cl *claim) {
+	for _, f := range cl.fields {
+		set.names[f] = true
+	}
+}

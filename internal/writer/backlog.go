@@ -1,0 +1,64 @@
+package writer
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// backlogPatience is how long a shard has to say what deletes it holds. One that
+	// can't is passed over, so that a delete still reaches the shards that are up.
+	backlogPatience = time.Second
+	// backlogRetry is about how long a small dataset's erasure takes to finish.
+	backlogRetry = 10 * time.Second
+)
+
+// checkBacklog refuses a delete while too many await erasure in any of its shards. From
+// half of a limit on it brings erasure forward, so that a steady stream is never refused.
+// It returns what each shard said.
+//
+// Every shard is asked, since one may hold the deletes of datasets with many homes.
+func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, adding *shard.Predicate, limits quota.Limits) ([]shard.AskDeleteLoad, error) {
+	ctx, cancel := context.WithTimeout(ctx, backlogPatience)
+	defer cancel()
+	maxCount, maxBytes := uint64(limits.Get(quota.PendingDeletes)), uint64(limits.Get(quota.PendingDeleteBytes))
+	// Every shard of the dataset keeps the text, and writes it out with each checkpoint.
+	const mostSharing = 32
+	maxBytes /= uint64(min(len(shards), mostSharing))
+	loads := make([]shard.AskDeleteLoad, len(shards))
+	err := forEach(shards, func(i int, at logtypes.Shard) error {
+		q := &loads[i]
+		q.Dataset = id
+		if _, err := shard.Ask(ctx, c.Log, at, q); err != nil {
+			return nil
+		}
+		tooMany := q.Unerased.Count >= maxCount
+		// One delete is always let in, or a long one could never be.
+		tooLong := q.Unerased.Bytes > 0 && q.Unerased.Bytes+adding.Bytes() > maxBytes
+		// If this fails, the next delete tries again.
+		switch {
+		case q.Waiting.Bytes > 0 && (tooLong || q.Waiting.Bytes >= maxBytes/2):
+			_, _ = c.Append(ctx, at, &shard.Hasten{Dataset: id, WholeTenant: true})
+		case q.Waiting.Count > 0 && (tooMany || q.Waiting.Count >= maxCount/2):
+			_, _ = c.Append(ctx, at, &shard.Hasten{Dataset: id})
+		}
+		switch {
+		case tooMany:
+			return backlogged(quota.PendingDeletes, limits)
+		case tooLong:
+			return backlogged(quota.PendingDeleteBytes, limits)
+		}
+		return nil
+	})
+	return loads, err
+}
+
+func backlogged(limit quota.Limit, limits quota.Limits) error {
+	return apierr.New(apierr.OverLimit, "too many deletes await erasure for the tenant's limit %s of %d. Their erasure has been brought forward: try again soon",
+		limit, limits.Get(limit)).After(backlogRetry)
+}

@@ -1,0 +1,172 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+const forceAdvice = `Nothing was deleted; if the condition is right, send it with "force": true`
+
+// Checked is a delete's condition that may be accepted.
+type Checked struct {
+	Meaning shard.Meaning
+	// Covers is a range in which every event matches. It may be empty.
+	Covers shard.Interval
+	shards []logtypes.Shard
+}
+
+// Check fixes the meaning of a delete's condition. Unless forced, it refuses one that
+// is probably a mistake: `usr IS NULL` is true of every event. It changes nothing.
+func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Checked, error) {
+	if err := d.Limits.Check(quota.DeleteConditionBytes, int64(len(d.Where))); err != nil {
+		return Checked{}, err
+	}
+	var qualified map[string]string
+	err := c.planning(ctx, id.Tenant, func() (err error) {
+		qualified, err = sql.QualifiedNames(d.Where, id.Name)
+		return err
+	})
+	if err != nil {
+		return Checked{}, err
+	}
+	s, err := c.Metadata(ctx, id)
+	if err != nil {
+		return Checked{}, err
+	}
+	if !s.Exists {
+		return Checked{}, notFound(id)
+	}
+	shards := c.Layout.ReadSet(id, s.Span)
+	meaning := shard.Meaning{Dialect: uint8(sql.CurrentDialect)}
+	meaning.Resolved, err = c.resolve(ctx, id, shards, qualified)
+	if err != nil {
+		return Checked{}, err
+	}
+	var condition *sql.Condition
+	err = c.planning(ctx, id.Tenant, func() (err error) {
+		condition, err = sql.ParseNewCondition(ctx, d.Where, meaning.Resolved)
+		if err != nil {
+			return err
+		}
+		return condition.CheckCost()
+	})
+	if err != nil {
+		return Checked{}, err
+	}
+	if !d.Force {
+		if err := c.checkFields(ctx, id, shards, condition); err != nil {
+			return Checked{}, err
+		}
+	}
+	return Checked{meaning, covers(condition), shards}, nil
+}
+
+// planning runs work in the tenant's turn, and calls its errors of SQL the sender's.
+func (c *Client) planning(ctx context.Context, tenant shard.TenantID, work func() error) error {
+	if c.AcquirePlanner != nil {
+		done, err := c.AcquirePlanner(ctx, tenant)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
+	err := work()
+	if _, bad := errors.AsType[*sql.Error](err); bad {
+		return apierr.New(apierr.BadQuery, "%w", err)
+	}
+	return err
+}
+
+func parse(where string, m shard.Meaning) (*sql.Condition, error) {
+	condition, err := sql.Dialect(m.Dialect).ParseCondition(where, m.Resolved)
+	if err != nil {
+		return nil, apierr.New(apierr.BadQuery, "%w", err)
+	}
+	return condition, nil
+}
+
+func covers(condition *sql.Condition) shard.Interval {
+	r, ok := condition.Covered()
+	if !ok {
+		return shard.Interval{}
+	}
+	// No event is anywhere near MaxInt64, so leaving that out loses nothing.
+	return shard.Interval{From: logtypes.Time(r.Min), To: logtypes.Time(min(r.Max, math.MaxInt64-1) + 1)}
+}
+
+func (c *Client) resolve(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, qualified map[string]string) (map[string]string, error) {
+	if len(qualified) == 0 {
+		return nil, nil
+	}
+	known := Fields{}
+	question := shard.AskFields{Dataset: id, Names: slices.Sorted(maps.Keys(qualified))}
+	if err := c.askFields(ctx, shards, question, known); err != nil {
+		return nil, err
+	}
+	resolved, _ := known.Resolve(qualified)
+	return resolved, nil
+}
+
+// checkFields asks the home shard first, which nearly always settles it. Knowing
+// more can only turn a refusal into acceptance, so only a refusal needs every shard.
+func (c *Client) checkFields(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, condition *sql.Condition) error {
+	known, question := Fields{}, shard.AskFields{Dataset: id, Names: condition.Named}
+	var unknown string
+	var mistyped error
+	for _, some := range [][]logtypes.Shard{shards[:1], shards[1:]} {
+		if err := c.askFields(ctx, some, question, known); err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(condition.Named, func(name string) bool { return !known.Has(name) }); i >= 0 {
+			unknown = condition.Named[i]
+			continue
+		}
+		unknown, mistyped = "", known.checkTypes(condition.Uses)
+		if mistyped == nil {
+			return nil
+		}
+	}
+	if unknown == "" {
+		return mistyped
+	}
+	// The nearest field is only advice, so some shards will do, and so will none.
+	_ = c.askFields(ctx, shards[:min(len(shards), 4*maxListings)], shard.AskFields{Dataset: id, All: true}, known)
+	return known.Unknown(unknown, forceAdvice)
+}
+
+func (f Fields) checkTypes(uses []sql.FieldUse) error {
+	for _, use := range uses {
+		has := f[use.Field] &^ shard.Unlisted
+		switch {
+		case use.Other != "" && has&f[use.Other] == 0:
+			return apierr.New(apierr.BadQuery, "the field %q, of type %s, is compared with %q, of type %s, so they never match. %s",
+				use.Field, typeWords(has), use.Other, typeWords(f[use.Other]), forceAdvice)
+		case use.Other == "" && has&fieldTypes(use.Types) == 0:
+			return apierr.New(apierr.BadQuery, "the field %q has only been of type %s, but the condition needs a %s there. %s",
+				use.Field, typeWords(has), use.Types, forceAdvice)
+		}
+	}
+	return nil
+}
+
+func typeWords(t shard.Types) string { return strings.Join(t.Names(), " or ") }
+
+func fieldTypes(set sql.TypeSet) (types shard.Types) {
+	for t, bit := range map[value.Type]shard.Types{value.TypeBool: shard.Boolean, value.TypeNumber: shard.Number, value.TypeString: shard.String} {
+		if set.Has(t) {
+			types |= bit
+		}
+	}
+	return types
+}

@@ -1,0 +1,204 @@
+// Package writer writes to shard logs. It holds the protocols that take more
+// than one record: saving a block, deleting across shards, changing settings and
+// width, and dropping. Every step is safe to repeat and any node can finish
+// what another began, so nothing here needs to survive a crash.
+package writer
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// fanOut bounds the calls that one operation has in flight. It is wide because
+// the log batches them, and batches wait while 8,192 shards are opened.
+const fanOut = 1024
+
+// Config is what a Client needs.
+type Config struct {
+	Log       log.Log
+	Blobs     blob.Store
+	Layout    shard.Layout
+	KeyWindow time.Duration
+	// Search is DefaultSearch unless it is set.
+	Search SearchPolicy
+	Now    func() time.Time
+	// Limits and Rates, if set, hold tenants to their quotas: see admit.go.
+	Limits func(shard.TenantID) quota.Limits
+	Rates  *quota.Rates
+	// AcquirePlanner, if set, waits for a processor on which to plan a delete's condition.
+	AcquirePlanner func(context.Context, shard.TenantID) (done func(), err error)
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	Config
+	// skew is the log's clock less ours, as last seen.
+	skew    atomic.Int64
+	clocked atomic.Bool // whether it has been seen at all
+
+	mu       sync.Mutex
+	known    map[shard.DatasetID]*knowledge
+	accounts map[shard.TenantID]*account
+}
+
+// New returns a client that has no background work until it is used.
+func New(cfg Config) *Client {
+	if cfg.Search == (SearchPolicy{}) {
+		cfg.Search = DefaultSearch
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	return &Client{Config: cfg, known: map[shard.DatasetID]*knowledge{}, accounts: map[shard.TenantID]*account{}}
+}
+
+// Result is a committed record's verdict.
+type Result struct {
+	shard.Verdict
+	// Position is where the record took effect: for a repeat, the first copy's.
+	Position logtypes.Position
+	// Resent is set if there may be other copies of the record.
+	Resent bool
+}
+
+// Append orders a record. After an error the outcome is unknown.
+func (c *Client) Append(ctx context.Context, to logtypes.Shard, r shard.Record) (Result, error) {
+	a, err := c.Clocked().Append(ctx, to, shard.Encode(r))
+	if err != nil {
+		return Result{}, fmt.Errorf("appending to shard %d: %w", to, err)
+	}
+	v, err := shard.DecodeVerdict(a.Verdict)
+	if v.Outcome == shard.Suspended {
+		return Result{}, fmt.Errorf("%w: shard %d waits to be reconciled after an accepted loss: run 'shardlog recover'", log.ErrUnavailable, to)
+	}
+	return Result{v, v.At(a.Position), a.Resent}, err
+}
+
+// Clocked returns the log, made so that every append corrects LogTime.
+func (c *Client) Clocked() log.Log { return clocked{c.Log, c} }
+
+type clocked struct {
+	log.Log
+	client *Client
+}
+
+func (l clocked) Append(ctx context.Context, to logtypes.Shard, record []byte) (log.Appended, error) {
+	sent := l.client.Now()
+	a, err := l.Log.Append(ctx, to, record)
+	// After a slow reply, the stamp says little about what time it is now.
+	if now := l.client.Now(); err == nil && (now.Sub(sent) < time.Second || !l.client.clocked.Load()) {
+		l.client.skew.Store(int64(a.Time - logtypes.TimeOf(now)))
+		l.client.clocked.Store(true)
+	}
+	return a, err
+}
+
+// LogTime estimates the log's clock, so that a node whose own is hours off
+// still does its work at sensible times. Nothing rests on it for safety.
+func (c *Client) LogTime() logtypes.Time {
+	return logtypes.TimeOf(c.Now()) + logtypes.Time(c.skew.Load())
+}
+
+// NewBlob names an upload whose record should be appended within about lead.
+func (c *Client) NewBlob(ctx context.Context, s logtypes.Shard, lead time.Duration) (shard.BlobID, error) {
+	// An orphan named by a clock that is hours ahead could not be collected for
+	// hours, so first learn the time from a record that changes nothing.
+	if !c.clocked.Load() {
+		if _, err := c.Append(ctx, s, &shard.Evict{}); err != nil {
+			return shard.BlobID{}, err
+		}
+	}
+	b := shard.BlobID{Era: shard.EraOf(c.LogTime().Add(lead))}
+	rand.Read(b.Unique[:])
+	if store, ok := c.Blobs.(blob.Advisor); ok {
+		end := b.Unique[len(b.Unique)-2:]
+		binary.BigEndian.PutUint16(end, uint16(end[0])>>4<<12|store.Advise(s))
+	}
+	return b, nil
+}
+
+// Discard deletes blobs that can never become live. If it fails they are left
+// for the collector's search for orphans.
+func (c *Client) Discard(ctx context.Context, s logtypes.Shard, blobs ...shard.BlobID) {
+	names := make([]string, len(blobs))
+	for i, b := range blobs {
+		names[i] = b.Name(s)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 250*time.Millisecond)
+	defer cancel()
+	_ = c.Blobs.Delete(ctx, names)
+}
+
+// Metadata reads a dataset's settings from its home shard.
+func (c *Client) Metadata(ctx context.Context, id shard.DatasetID) (shard.Metadata, error) {
+	q := shard.AskMetadata{Dataset: id}
+	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q)
+	return q.Metadata, err
+}
+
+// List returns the names of a tenant's datasets, in order.
+func (c *Client) List(ctx context.Context, tenant shard.TenantID) ([]string, error) {
+	q := shard.AskListed{Tenant: tenant}
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Directory(tenant), &q); err != nil {
+		return nil, err
+	}
+	exists := make([]bool, len(q.Names))
+	err := forEach(q.Names, func(i int, name string) error {
+		s, err := c.Metadata(ctx, shard.DatasetID{Tenant: tenant, Name: name})
+		exists[i] = s.Exists
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	names := []string{}
+	for i, name := range q.Names {
+		if exists[i] {
+			names = append(names, name)
+		}
+	}
+	return names, nil
+}
+
+// enlist comes before creation, so that no dataset exists unlisted.
+func (c *Client) enlist(ctx context.Context, id shard.DatasetID) error {
+	_, err := c.Append(ctx, c.Layout.Directory(id.Tenant), &shard.Enlist{Dataset: id})
+	return err
+}
+
+// errOvertaken means that another node has moved on. Read the state again.
+var errOvertaken = errors.New("overtaken by another change")
+
+// step appends a record that can fail only by being overtaken.
+func (c *Client) step(ctx context.Context, to logtypes.Shard, r shard.Record) error {
+	result, err := c.Append(ctx, to, r)
+	if err == nil && result.Outcome != shard.Applied {
+		return errOvertaken
+	}
+	return err
+}
+
+// forEach tries every item even if some fail: one dead shard should not hold
+// up the work on the others.
+func forEach[T any](items []T, do func(int, T) error) error {
+	var g errgroup.Group
+	g.SetLimit(fanOut)
+	for i, item := range items {
+		g.Go(func() error { return do(i, item) })
+	}
+	return g.Wait()
+}

@@ -1,0 +1,229 @@
+package writer
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Deletion is a request to delete.
+type Deletion struct {
+	Where string
+	// Key is the idempotency key, or empty. KeyTime is as in shard.Batch.
+	Key     string
+	KeyTime logtypes.Time
+	// Force accepts fields, and types of fields, that are not known.
+	Force  bool
+	Limits quota.Limits
+	// Caller, if set, is put in the dataset's audit trail.
+	Caller string
+	// Charge, if set, is called for a delete that is new and sound. It may refuse it, or return its own undoing.
+	Charge func() (refund func(), err error)
+}
+
+// Positions are where a delete is in each shard.
+type Positions = map[logtypes.Shard]logtypes.Position
+
+// Delete returns the delete's position in each shard, once all of them have it.
+func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Positions, error) {
+	record := shard.Delete{Dataset: id, Where: d.Where, Key: shard.KeyOf(d.Key), KeyTime: d.KeyTime, KeyWindow: c.KeyWindow, Caller: d.Caller}
+	if d.Key == "" {
+		rand.Read(record.Key[:]) // the log may order this one call twice
+	} else if first, known, err := c.recall(ctx, c.Layout.Home(id), &record); known || err != nil {
+		return c.finishDelete(ctx, record, first, err)
+	}
+	refund, refused := c.admitDelete(ctx, d, &record)
+	if refused == nil {
+		home, err := c.Append(ctx, c.Layout.Home(id), &record)
+		if err == nil && (home.Outcome != shard.Applied || home.First != 0 && !home.Resent) {
+			refund()
+		}
+		return c.finishDelete(ctx, record, home, err)
+	}
+	if d.Key != "" {
+		// Another try under this key may have been accepted meanwhile.
+		if first, known, _ := c.recall(ctx, c.Layout.Home(id), &record); known {
+			return c.finishDelete(ctx, record, first, nil)
+		}
+	}
+	return nil, refused
+}
+
+// admitDelete completes the record of a new delete, or says why it must not be written.
+func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Delete) (refund func(), err error) {
+	checked, err := c.Check(ctx, record.Dataset, d)
+	if err != nil {
+		return nil, err
+	}
+	record.Meaning, record.Covers = checked.Meaning, checked.Covers
+	refund = func() {}
+	if d.Charge != nil {
+		refund, err = d.Charge()
+		if err != nil {
+			return nil, err
+		}
+	}
+	adding := record.Predicate(0, 0)
+	loads, err := c.checkBacklog(ctx, record.Dataset, checked.shards, &adding, d.Limits)
+	if err != nil {
+		refund()
+		return nil, err
+	}
+	c.searchAhead(ctx, record, checked.shards, loads)
+	return refund, nil
+}
+
+// recall returns the verdict that a shard would give a repeat, if it knows the key.
+// Unlike an append, that writes nothing, and cannot count as a new delete.
+func (c *Client) recall(ctx context.Context, at logtypes.Shard, record *shard.Delete) (r Result, known bool, err error) {
+	q := record.Question()
+	_, err = shard.Ask(ctx, c.Log, at, q)
+	return Result{Verdict: q.Verdict, Position: q.Verdict.First}, q.Known && err == nil, err
+}
+
+// finishDelete copies a delete to the other shards, given the home shard's reply.
+func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Result, err error) (Positions, error) {
+	if err != nil {
+		return nil, err
+	}
+	if home.Outcome != shard.Applied {
+		return nil, refusal(record.Dataset, home)
+	}
+	record.Origin, record.Caller = home.Position, ""
+	repeat := home.First != 0
+	shards := c.Layout.ReadSet(record.Dataset, home.Span)
+	if repeat && len(shards) > 1 && !record.ForgetFields {
+		// Every shard must get the first try's meaning, whatever fields have appeared since.
+		condition, err := parse(record.Where, home.Meaning)
+		if err != nil {
+			return nil, apierr.New(apierr.Unavailable, "this node cannot read the delete that it should finish: %v", err)
+		}
+		record.Meaning, record.Covers = home.Meaning, covers(condition)
+	}
+	positions := make([]logtypes.Position, len(shards))
+	positions[0] = home.Position
+	err = forEach(shards[1:], func(i int, to logtypes.Shard) (err error) {
+		positions[i+1], err = c.copyDelete(ctx, to, &record, repeat)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	byShard := make(Positions, len(shards))
+	for i, s := range shards {
+		byShard[s] = positions[i]
+	}
+	return byShard, nil
+}
+
+func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record *shard.Delete, repeat bool) (logtypes.Position, error) {
+	if repeat {
+		first, known, err := c.recall(ctx, to, record)
+		if known || err != nil {
+			return first.Position, err
+		}
+	}
+	result, err := c.Append(ctx, to, record)
+	if err == nil && result.Outcome != shard.Applied {
+		return 0, fmt.Errorf("shard %d no longer knows whether it has this delete: send it under a new key", to)
+	}
+	return result.Position, err
+}
+
+// Unerased returns the deletes whose rows may still be on the disks, oldest first.
+// They have only their Time and Where.
+func (c *Client) Unerased(ctx context.Context, id shard.DatasetID) ([]shard.Predicate, error) {
+	s, err := c.Metadata(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if !s.Exists {
+		return nil, notFound(id)
+	}
+	var deletes []shard.Predicate
+	var origins []logtypes.Position
+	// Deletes from earlier builds have no origin, so their text must tell them apart.
+	texts := map[string]bool{}
+	// Shards mostly have the same deletes. The first few are asked on their own, so that the rest send little.
+	shards := c.Layout.ReadSet(id, s.Span)
+	for atOnce := 1; len(shards) > 0; atOnce = min(2*atOnce, fanOut) {
+		questions := make([]shard.AskUnerased, min(atOnce, len(shards)))
+		err := forEach(shards[:len(questions)], func(i int, at logtypes.Shard) error {
+			questions[i] = shard.AskUnerased{Dataset: id, Except: origins}
+			_, err := shard.Ask(ctx, c.Log, at, &questions[i])
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, q := range questions {
+			for _, d := range q.Deletes {
+				i, seen := slices.BinarySearch(origins, d.Origin)
+				switch {
+				case seen || d.Origin == 0 && texts[d.Where]:
+					continue
+				case d.Origin == 0:
+					texts[d.Where] = true
+				default:
+					origins = slices.Insert(origins, i, d.Origin)
+				}
+				deletes = append(deletes, d)
+			}
+		}
+		shards = shards[len(questions):]
+	}
+	slices.SortStableFunc(deletes, func(a, b shard.Predicate) int { return cmp.Compare(a.Time, b.Time) })
+	return deletes, nil
+}
+
+func refusal(id shard.DatasetID, r Result) error {
+	switch {
+	case r.Outcome == shard.KeyConflict && r.Conflicts[0].Clash == shard.Reused:
+		return apierr.New(apierr.KeyReused, "this key was used for a delete with another condition")
+	case r.Resent:
+		// A copy that is still on its way may meet another state, and count.
+		return apierr.New(apierr.Unavailable, "the delete's outcome is unknown: send it again")
+	case r.Outcome == shard.KeyConflict:
+		return apierr.New(apierr.KeyExpired, "this key's time is outside the key window")
+	case r.Outcome == shard.NoDataset:
+		return notFound(id)
+	default:
+		return apierr.New(apierr.OverLimit, "too many deletes are waiting to be compacted away").After(10 * time.Second)
+	}
+}
+
+func notFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no dataset %q", id.Name) }
+
+// Drop deletes a dataset's events and settings. A batch that arrives meanwhile
+// is either deleted with the rest, or creates the dataset anew. The caller is as in Deletion.
+func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) error {
+	s, err := c.Metadata(ctx, id)
+	if err != nil {
+		return err
+	}
+	if !s.Exists {
+		return notFound(id)
+	}
+	// With one partition the home shard alone can tell whether anything is left.
+	d := shard.DefaultSettings
+	s, err = c.configure(ctx, id, Change{Partitions: &d.Requested, Retention: &d.Retention, Autoscale: &d.Autoscale, EraseWithin: &d.EraseWithin}, false)
+	if err != nil {
+		return err
+	}
+	all := shard.Delete{Dataset: id, Where: "true", Covers: shard.Always, KeyWindow: c.KeyWindow, ForgetFields: true, Caller: caller}
+	rand.Read(all.Key[:])
+	home, err := c.Append(ctx, c.Layout.Home(id), &all)
+	if _, err := c.finishDelete(ctx, all, home, err); err != nil {
+		return apierr.New(apierr.Unavailable, "the drop is unfinished: %v", err)
+	}
+	_, err = c.Append(ctx, c.Layout.Home(id), &shard.Drop{Dataset: id, Version: s.Settings.Version})
+	return err
+}

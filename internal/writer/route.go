@@ -1,0 +1,127 @@
+package writer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// maxKnown bounds the datasets that a client remembers.
+	maxKnown = 1 << 16
+	// movePoll is how often, during a change of width, a batch asks whether the shard
+	// that its key now hashes to is ready to accept it.
+	movePoll = 25 * time.Millisecond
+	// helpAfter is how long a batch waits for whoever began a change of width
+	// before this node finishes it too.
+	helpAfter   = time.Second
+	helpTimeout = 30 * time.Second
+)
+
+// knowledge is what a client remembers of a dataset. The shard checks all of
+// it, so when it is stale that costs a retry and nothing else.
+type knowledge struct {
+	route   atomic.Pointer[seenRoute]
+	asking  chan struct{} // a lock that a caller can give up on
+	helping atomic.Bool
+
+	mu      sync.Mutex
+	numbers map[string]int // of field names
+	listed  map[logtypes.Shard]*listedFields
+}
+
+type seenRoute struct {
+	shard.Route
+	at time.Time
+}
+
+func (c *Client) knowledge(id shard.DatasetID) *knowledge {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := c.known[id]
+	if k == nil {
+		if len(c.known) >= maxKnown {
+			clear(c.known)
+		}
+		k = &knowledge{asking: make(chan struct{}, 1)}
+		c.known[id] = k
+	}
+	return k
+}
+
+// Knows reports whether Route has lately succeeded for a dataset, and so would
+// not be what first makes it known.
+func (c *Client) Knows(id shard.DatasetID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k := c.known[id]
+	return k != nil && k.route.Load() != nil
+}
+
+// Route returns the shard for a batch with this key, which for a batch without
+// an idempotency key is a random one. While the key is moving, it waits.
+func (c *Client) Route(ctx context.Context, id shard.DatasetID, key shard.Key) (logtypes.Shard, error) {
+	k := c.knowledge(id)
+	for waited := time.Duration(0); ; waited += movePoll {
+		route, err := c.route(ctx, id, k)
+		if err != nil {
+			return 0, err
+		}
+		owner := c.Layout.Owner(id, key, route.To)
+		if !route.Changing() || owner == c.Layout.Owner(id, key, route.From) {
+			return owner, nil
+		}
+		q := shard.AskMetadata{Dataset: id, Key: key}
+		if _, err := shard.Ask(ctx, c.Log, owner, &q); err != nil || q.Accepts {
+			return owner, err
+		}
+		if waited >= helpAfter && k.helping.CompareAndSwap(false, true) {
+			go c.help(context.WithoutCancel(ctx), id, k)
+		}
+		if !beat.Sleep(ctx, movePoll) {
+			return 0, ctx.Err()
+		}
+	}
+}
+
+func (c *Client) help(ctx context.Context, id shard.DatasetID, k *knowledge) {
+	defer k.helping.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, helpTimeout)
+	defer cancel()
+	_, _ = c.Settle(ctx, id) // if it fails, a batch that still waits starts it again
+}
+
+func (c *Client) route(ctx context.Context, id shard.DatasetID, k *knowledge) (shard.Route, error) {
+	usable := func(r *seenRoute) bool { return r != nil && (!r.Changing() || c.Now().Sub(r.at).Abs() < movePoll) }
+	if r := k.route.Load(); usable(r) {
+		return r.Route, nil
+	}
+	select {
+	case k.asking <- struct{}{}:
+		defer func() { <-k.asking }()
+	case <-ctx.Done():
+		return shard.Route{}, ctx.Err()
+	}
+	if r := k.route.Load(); usable(r) {
+		return r.Route, nil
+	}
+	s, err := c.Metadata(ctx, id)
+	if err == nil && !s.Exists {
+		cl := &claim{dataset: id.Name, creates: true, span: 1}
+		defer cl.end()
+		err = c.admit(ctx, id.Tenant, cl)
+	}
+	if err == nil && !s.Exists {
+		err = c.enlist(ctx, id)
+	}
+	if err != nil {
+		return shard.Route{}, err
+	}
+	k.route.Store(&seenRoute{s.Route, c.Now()})
+	return s.Route, nil
+}

@@ -1,0 +1,137 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// maxUploads bounds how often one Save uploads its block, each time under a new name.
+const maxUploads = 4
+
+// Block is an encoded block and the batches whose events it holds.
+type Block struct {
+	Bytes []byte
+	// Upload describes it. Save fills in Blob and Bytes.
+	Upload shard.Upload
+	// Fields are all of its fields but time, sorted by name.
+	Fields []shard.Field
+	// Batches must have distinct keys, which Route sent to the same shard.
+	Batches []shard.Batch
+}
+
+// Saved is a definite outcome. If Position is zero nothing was saved, and
+// nothing will be: batches without a Conflict should be routed and saved again.
+type Saved struct {
+	Position  logtypes.Position
+	Conflicts []shard.Conflict
+}
+
+// Save puts a block in the blob store, then appends its record. After an error
+// the outcome is unknown, so it must not be tried again without keys. The exception
+// is apierr.QuotaExceeded, after which nothing was saved.
+func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard, b Block) (Saved, error) {
+	end, err := c.admitVolume(ctx, id.Tenant, volumeOf(&b))
+	if err != nil {
+		return Saved{}, err
+	}
+	defer end()
+	k := c.knowledge(id)
+	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow}
+	record.Block.Bytes = uint32(len(b.Bytes))
+	admitted := false
+	for range maxUploads {
+		record.Fields, record.FieldsSince = k.unlisted(to, b.Fields)
+		if !admitted && (len(record.Fields) > 0 || record.FieldsSince == 0) {
+			cl, err := c.admitFields(ctx, id, to, b.Fields)
+			defer cl.end()
+			if err != nil {
+				return Saved{}, err
+			}
+			admitted = true
+		}
+		record.Block.Blob, err = c.NewBlob(ctx, to, 0)
+		if err != nil {
+			return Saved{}, err
+		}
+		if err := c.Blobs.Put(ctx, record.Block.Blob.Name(to), b.Bytes); err != nil {
+			return Saved{}, fmt.Errorf("storing a block: %w", err)
+		}
+		result, err := c.Append(ctx, to, &record)
+		if err != nil {
+			return Saved{}, err
+		}
+		if result.Outcome.Abandoned() {
+			c.Discard(ctx, to, record.Block.Blob)
+		}
+		switch result.Outcome {
+		case shard.Applied:
+			k.noteListed(to, record.Fields, result.FieldsSince)
+			return Saved{Position: result.Position}, nil
+		case shard.KeyConflict:
+			return Saved{Conflicts: result.Conflicts}, nil
+		case shard.WrongShard:
+			k.route.Store(nil)
+			return Saved{}, nil
+		case shard.StaleFields:
+			k.noteListed(to, nil, 0)
+		case shard.EraClosed:
+			if result.Resent {
+				return Saved{}, errors.New("the log answered too late to say whether the block was saved")
+			}
+		default:
+			return Saved{}, fmt.Errorf("shard %d judged a block %v", to, result.Outcome)
+		}
+	}
+	return Saved{}, errors.New("uploads are too slow to be committed")
+}
+
+// listedFields is what one shard is known to list, so that a data record need
+// not repeat a few hundred names.
+type listedFields struct {
+	since logtypes.Position
+	types []shard.Types // by knowledge.numbers
+}
+
+func (k *knowledge) unlisted(s logtypes.Shard, fields []shard.Field) (news []shard.Field, since logtypes.Position) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	l := k.listed[s]
+	if l == nil || l.since == 0 {
+		return fields, 0
+	}
+	for _, f := range fields {
+		if n, ok := k.numbers[f.Name]; !ok || n >= len(l.types) || f.Types&^l.types[n] != 0 {
+			news = append(news, f)
+		}
+	}
+	return news, l.since
+}
+
+func (k *knowledge) noteListed(s logtypes.Shard, fields []shard.Field, since logtypes.Position) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.numbers == nil || len(k.numbers) > shard.MaxFields {
+		k.numbers, k.listed = map[string]int{}, map[logtypes.Shard]*listedFields{}
+	}
+	l := k.listed[s]
+	if l == nil || l.since != since {
+		l = &listedFields{since: since}
+		k.listed[s] = l
+	}
+	for _, f := range fields {
+		n, ok := k.numbers[f.Name]
+		if !ok {
+			n = len(k.numbers)
+			k.numbers[strings.Clone(f.Name)] = n // the name may be part of a block's header
+		}
+		if n >= len(l.types) {
+			l.types = append(l.types, make([]shard.Types, n+1-len(l.types))...)
+		}
+		l.types[n] |= f.Types
+	}
+}

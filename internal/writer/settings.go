@@ -1,0 +1,251 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+var validName = regexp.MustCompile(`^[a-z_][a-z0-9_.-]{0,62}$`)
+
+// CheckName returns a fault unless a dataset may have that name.
+func CheckName(name string) error {
+	if !validName.MatchString(name) {
+		return apierr.New(apierr.BadRequest, "the dataset name %.80q does not match %s", name, validName)
+	}
+	return nil
+}
+
+// Change names the settings to change. A nil one keeps its value.
+type Change struct {
+	Partitions  *shard.Width
+	Retention   *time.Duration // zero keeps events for ever
+	Autoscale   *bool
+	EraseWithin *time.Duration // zero is the default
+	// MustExist refuses to create the dataset.
+	MustExist bool
+	// Caller, if set, is put in the dataset's audit trail.
+	Caller string
+}
+
+func (ch Change) recordFor(id shard.DatasetID, s shard.Metadata) *shard.Configure {
+	r := &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To, Caller: ch.Caller}
+	if ch.Partitions != nil {
+		r.Width, r.Settings.Requested = *ch.Partitions, *ch.Partitions
+	}
+	if ch.Retention != nil {
+		r.Settings.Retention = *ch.Retention
+	}
+	if ch.Autoscale != nil {
+		r.Settings.Autoscale = *ch.Autoscale
+	}
+	if ch.EraseWithin != nil {
+		r.Settings.EraseWithin = *ch.EraseWithin
+	}
+	return r
+}
+
+// Configure creates the dataset if need be, and returns once the change is in
+// force in every shard. The width is Route.To.
+func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (shard.Metadata, error) {
+	if ch.Partitions != nil && !ch.Partitions.Valid() {
+		return shard.Metadata{}, apierr.New(apierr.BadRequest, "partitions must be a power of two from 1 to %d", shard.MaxWidth)
+	}
+	if ch.Retention != nil && *ch.Retention < 0 {
+		return shard.Metadata{}, apierr.New(apierr.BadRequest, "retention must not be negative")
+	}
+	if e := ch.EraseWithin; e != nil && *e != 0 && *e < shard.MinEraseWithin {
+		return shard.Metadata{}, apierr.New(apierr.BadRequest, "erase_within must be at least %.0f minutes", shard.MinEraseWithin.Minutes())
+	}
+	return c.configure(ctx, id, ch, true)
+}
+
+// configure checks the change against the tenant's quotas first, if it is metered.
+func (c *Client) configure(ctx context.Context, id shard.DatasetID, ch Change, metered bool) (shard.Metadata, error) {
+	for {
+		s, err := c.Settle(ctx, id)
+		if err != nil {
+			return s, err
+		}
+		if ch.MustExist && !s.Exists {
+			return s, notFound(id)
+		}
+		r := ch.recordFor(id, s)
+		if s.Exists && r.Settings == s.Settings && r.Width == s.Route.To {
+			return s, nil
+		}
+		if metered {
+			cl, err := c.admitChange(ctx, id, s, r.Width)
+			if err != nil {
+				return s, err
+			}
+			defer cl.end()
+			metered = false // once is enough, also if this try is overtaken
+		}
+		if !s.Exists {
+			if err := c.enlist(ctx, id); err != nil {
+				return s, err
+			}
+		}
+		r.Settings.Version++
+		switch err := c.step(ctx, c.Layout.Home(id), r); {
+		case err == nil:
+			return c.Settle(ctx, id)
+		case !errors.Is(err, errOvertaken):
+			return s, err
+		}
+	}
+}
+
+// Resize changes the width for the autoscaler. It does nothing if the settings
+// are no longer those that the decision rested on.
+func (c *Client) Resize(ctx context.Context, id shard.DatasetID, seen shard.Settings, w shard.Width) error {
+	seen.Version++
+	if _, err := c.Append(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: seen, Width: w}); err != nil {
+		return err
+	}
+	_, err := c.Settle(ctx, id)
+	return err
+}
+
+// Settle finishes any change of settings or width, whoever began it.
+func (c *Client) Settle(ctx context.Context, id shard.DatasetID) (shard.Metadata, error) {
+	for {
+		s, err := c.Metadata(ctx, id)
+		if err != nil || !s.Unsettled() {
+			return s, err
+		}
+		err = c.spread(ctx, id, s)
+		if err == nil {
+			err = c.step(ctx, c.Layout.Home(id), &shard.Settle{Dataset: id, Version: s.Settings.Version})
+		}
+		if err != nil && !errors.Is(err, errOvertaken) {
+			return s, err
+		}
+	}
+}
+
+// spread gives every shard of the read set the settings and the route, and
+// moves the keys. Each giver's keys move as soon as it is fenced.
+func (c *Client) spread(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
+	adopt := shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}
+	takers, takes := c.moves(id, s.Route)
+	return forEach(c.Layout.ReadSet(id, s.Span), func(i int, to logtypes.Shard) error {
+		// The home shard has them already, and an Open carries them too.
+		if i > 0 && (len(takers[to]) > 0 || !takes[to]) {
+			if err := c.step(ctx, to, &adopt); err != nil {
+				return err
+			}
+		}
+		if len(takers[to]) == 0 {
+			return nil
+		}
+		return c.handOver(ctx, adopt, to, takers[to])
+	})
+}
+
+// moves returns the shards that each giver's keys go to, and all the takers.
+func (c *Client) moves(id shard.DatasetID, r shard.Route) (takers map[logtypes.Shard][]logtypes.Shard, takes map[logtypes.Shard]bool) {
+	takers, takes = map[logtypes.Shard][]logtypes.Shard{}, map[logtypes.Shard]bool{}
+	for p := range uint32(max(r.From, r.To)) {
+		giver, taker := c.Layout.Partition(id, p%uint32(r.From)), c.Layout.Partition(id, p%uint32(r.To))
+		if giver != taker {
+			takers[giver], takes[taker] = append(takers[giver], taker), true
+		}
+	}
+	for giver, list := range takers {
+		slices.Sort(list)
+		takers[giver] = slices.Compact(list)
+	}
+	return takers, takes
+}
+
+// handOver copies a fenced giver's receipts to their takers, a page at a time.
+func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes.Shard, takers []logtypes.Shard) error {
+	for cursor := uint64(0); ; {
+		q := shard.AskHandover{Dataset: adopt.Dataset, Change: adopt.Route.Change, Cursor: cursor}
+		if _, err := shard.Ask(ctx, c.Log, giver, &q); err != nil {
+			return err
+		}
+		if !q.Fenced {
+			return errOvertaken
+		}
+		receipts, last := map[logtypes.Shard][]shard.Receipt{}, q.Next == 0
+		for _, r := range q.Receipts {
+			taker := c.Layout.Owner(adopt.Dataset, r.Key, adopt.Route.To)
+			receipts[taker] = append(receipts[taker], r)
+		}
+		err := forEach(takers, func(_ int, taker logtypes.Shard) error {
+			needed, err := c.lacking(ctx, adopt.Dataset, taker, receipts[taker])
+			if err != nil || !last && len(needed) == 0 {
+				return err
+			}
+			return c.step(ctx, taker, &shard.Open{Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Last: last})
+		})
+		if err != nil || last {
+			return err
+		}
+		cursor = q.Next
+	}
+}
+
+// lacking returns the receipts that a taker does not have. Without this, each change
+// of width back and forth would write every key to the logs, and keep it, once more.
+func (c *Client) lacking(ctx context.Context, id shard.DatasetID, taker logtypes.Shard, receipts []shard.Receipt) ([]shard.Receipt, error) {
+	const worthAsking = 16
+	if len(receipts) < worthAsking {
+		return receipts, nil
+	}
+	q := shard.AskLacking{Dataset: id, Receipts: receipts}
+	_, err := shard.Ask(ctx, c.Log, taker, &q)
+	if err != nil {
+		return nil, err
+	}
+	needed := make([]shard.Receipt, len(q.Lacking))
+	for i, at := range q.Lacking {
+		needed[i] = receipts[at]
+	}
+	return needed, nil
+}
+
+// Narrow takes out of the read set the shards that a shrunken dataset has no
+// more blocks in. s must be a settled metadata from the home shard.
+func (c *Client) Narrow(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
+	span, needed := s.Span, c.Layout.Span(s.Route.To)
+	for stride := uint32(1); span > needed; stride = min(2*stride, fanOut) {
+		from := span - min(stride, span-needed)
+		inUse := make([]bool, span-from)
+		err := forEach(c.Layout.ReadSet(id, span)[from:], func(i int, at logtypes.Shard) error {
+			q := shard.AskMetadata{Dataset: id}
+			_, err := shard.Ask(ctx, c.Log, at, &q)
+			inUse[i] = q.Blocks > 0
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for span > from && !inUse[span-from-1] {
+			span--
+		}
+		if span > from {
+			break
+		}
+	}
+	if span == s.Span {
+		return nil
+	}
+	// Nothing can be added to those shards, so these are all the fields that they will have.
+	fields, err := c.fieldsIn(ctx, id, c.Layout.ReadSet(id, s.Span)[span:])
+	if err != nil {
+		return err
+	}
+	fields = fields[:min(len(fields), shard.MaxFields+1)] // one more than fits marks the list as truncated
+	_, err = c.Append(ctx, c.Layout.Home(id), &shard.Narrow{Dataset: id, Change: s.Route.Change, Span: span, Fields: fields})
+	return err
+}

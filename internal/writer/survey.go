@@ -1,0 +1,185 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// What a tenant keeps is not tallied anywhere: it is read from the shards when it is
+// wanted. So there is no tally to repair after a crash, a drop or a restore.
+
+const (
+	// sampledShards is how many shards, besides the homes, a survey for quotas reads.
+	// It scales up what it finds there.
+	sampledShards = 128
+	// surveyStep bounds each round of a survey for quotas. A shard that takes longer
+	// counts as empty, since its outage must not stop writes to the others.
+	surveyStep = time.Second
+)
+
+// survey is what a tenant's shards held at about one time.
+type survey struct {
+	began moment
+	// listed has every name in the directory, and spans the datasets that exist.
+	listed map[string]bool
+	spans  map[string]uint32
+
+	fieldBytes, blockBytes, keys, events int64
+}
+
+// Usage is what a tenant keeps.
+type Usage struct {
+	Datasets int `json:"datasets"`
+	// Events counts each saved event once, also if it has been deleted since.
+	Events int64 `json:"events"`
+	// Bytes is the size of one copy of the live blocks.
+	Bytes      int64 `json:"bytes"`
+	FieldBytes int64 `json:"field_bytes"`
+}
+
+// Usage reads every shard that has had events of the tenant, and fails if it can't.
+func (c *Client) Usage(ctx context.Context, tenant shard.TenantID) (Usage, error) {
+	// A shard that has left a read set still counts the events that it once took, so ask them all.
+	all := make([]logtypes.Shard, c.Layout.Shards)
+	for i := range all {
+		all[i] = logtypes.Shard(i)
+	}
+	answers, err := c.askHoldings(ctx, all, shard.AskHoldings{Tenant: tenant, WithBlocks: true})
+	if err != nil {
+		return Usage{}, err
+	}
+	s := newSurvey()
+	s.add(answers, 1)
+	return Usage{Datasets: len(s.spans), Events: s.events, Bytes: s.blockBytes, FieldBytes: s.fieldBytes}, nil
+}
+
+func newSurvey() *survey {
+	return &survey{began: now(), listed: map[string]bool{}, spans: map[string]uint32{}}
+}
+
+// add counts answers, each of which stands for weight shards.
+func (s *survey) add(answers []shard.AskHoldings, weight float64) {
+	var fieldBytes, blockBytes, keys int64
+	for _, q := range answers {
+		for _, h := range q.Holdings {
+			if h.Listed {
+				s.listed[h.Name] = true
+			}
+			if h.Exists {
+				s.spans[h.Name] = h.Span
+			}
+			fieldBytes += h.FieldBytes
+			blockBytes += h.BlockBytes
+			keys += h.Keys
+			s.events += int64(h.RowsIngested)
+		}
+	}
+	scaled := func(amount int64) int64 { return int64(math.Round(float64(amount) * weight)) }
+	s.fieldBytes += scaled(fieldBytes)
+	s.blockBytes += scaled(blockBytes)
+	s.keys += scaled(keys)
+}
+
+// askHoldings puts one question to each shard. The answer of one that fails is empty.
+func (c *Client) askHoldings(ctx context.Context, shards []logtypes.Shard, question shard.AskHoldings) ([]shard.AskHoldings, error) {
+	answers := make([]shard.AskHoldings, len(shards))
+	err := forEach(shards, func(i int, s logtypes.Shard) error {
+		q := question
+		_, err := shard.Ask(ctx, c.Log, s, &q)
+		if err == nil {
+			answers[i] = q
+		}
+		return err
+	})
+	return answers, err
+}
+
+// askBriefly is askHoldings for a survey that makes do with the shards that answer in time.
+func (c *Client) askBriefly(ctx context.Context, shards []logtypes.Shard, question shard.AskHoldings) []shard.AskHoldings {
+	ctx, cancel := context.WithTimeout(ctx, surveyStep)
+	defer cancel()
+	answers, _ := c.askHoldings(ctx, shards, question)
+	return answers
+}
+
+// surveyTenant reads the directory, then the homes of the names there, and then a
+// sample of the other shards that those datasets lie on.
+func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings) (*survey, error) {
+	s, tenant := newSurvey(), question.Tenant
+	seen := map[logtypes.Shard]bool{}
+	var next []logtypes.Shard
+	want := func(at logtypes.Shard) {
+		if !seen[at] {
+			seen[at] = true
+			next = append(next, at)
+		}
+	}
+	read := func(most int) {
+		sample := sampleOf(next, most)
+		s.add(c.askBriefly(ctx, sample, question), float64(len(next))/float64(max(len(sample), 1)))
+		next = nil
+	}
+
+	want(c.Layout.Directory(tenant))
+	read(1)
+	for name := range s.listed {
+		want(c.Layout.Home(shard.DatasetID{Tenant: tenant, Name: name}))
+	}
+	read(len(next))
+	for name, span := range s.spans {
+		for _, at := range c.Layout.ReadSet(shard.DatasetID{Tenant: tenant, Name: name}, span) {
+			want(at)
+		}
+	}
+	read(sampledShards)
+	return s, ctx.Err() // a survey that its caller cut short must not be kept for others
+}
+
+// surveyFields returns the fields that a sample of a dataset's shards list.
+func (c *Client) surveyFields(ctx context.Context, id shard.DatasetID, span uint32) (map[shard.FieldHash]bool, error) {
+	shards := c.Layout.ReadSet(id, max(span, 1))
+	shards = append(shards[:1], sampleOf(shards[1:], sampledShards/2)...)
+	fields := map[shard.FieldHash]bool{}
+	for _, q := range c.askBriefly(ctx, shards, shard.AskHoldings{Tenant: id.Tenant, FieldsOf: id.Name}) {
+		for _, f := range q.Fields {
+			fields[f] = true
+		}
+	}
+	return fields, ctx.Err()
+}
+
+// sampleOf reorders the shards, and returns up to n of them.
+func sampleOf(shards []logtypes.Shard, n int) []logtypes.Shard {
+	rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
+	return shards[:min(n, len(shards))]
+}
+
+// Receipt returns what the cluster remembers of a batch's key, and changes nothing.
+func (c *Client) Receipt(ctx context.Context, id shard.DatasetID, key shard.Key) (receipt shard.Receipt, known bool, err error) {
+	const tries = 3
+	for range tries {
+		s, err := c.Metadata(ctx, id)
+		if err != nil {
+			return receipt, false, err
+		}
+		// Until the new owner accepts the key, the old one has all receipts for it.
+		for _, width := range []shard.Width{s.Route.From, s.Route.To} {
+			q := shard.AskReceipt{Dataset: id, Key: key}
+			_, err := shard.Ask(ctx, c.Log, c.Layout.Owner(id, key, width), &q)
+			if err != nil || q.Known || q.Accepts {
+				return q.Receipt, q.Known, err
+			}
+		}
+		_, err = c.Settle(ctx, id)
+		if err != nil {
+			return receipt, false, err
+		}
+	}
+	return receipt, false, errors.New("the dataset's partitions keep changing")
+}

@@ -1,0 +1,182 @@
+package writer
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Every block adds to its tenant's stored bytes and remembered keys, so those limits can't be
+// checked by a survey each time, as those in admit.go are. A node adds what it has admitted to its
+// last survey, and renews that in the background. A block waits for a survey only if the
+// tenant would pass a limit were unseenNodes nodes each admitting as much as this one.
+
+const (
+	// A tenant is near a limit from one part in nearShare of it on.
+	nearShare = 16
+	// A survey is renewed after surveyLasts if its tenant is near a limit, and otherwise after farSurveyLasts.
+	farSurveyLasts = 10 * time.Minute
+	// oldestNearSurvey is the age past which a survey near a limit is not used even until then.
+	oldestNearSurvey = time.Minute
+	// maxRenewals bounds the surveys that run in the background at once.
+	maxRenewals = 8
+)
+
+// volume is an amount of what blocks add.
+type volume struct{ bytes, keys int64 }
+
+func (v volume) plus(other volume, times int64) volume {
+	return volume{v.bytes + times*other.bytes, v.keys + times*other.keys}
+}
+
+func volumeOf(b *Block) volume {
+	v := volume{bytes: int64(len(b.Bytes))}
+	for _, batch := range b.Batches {
+		if batch.Keyed {
+			v.keys++
+		}
+	}
+	return v
+}
+
+func volumeLimits(limits quota.Limits) volume {
+	return volume{limits.Get(quota.StoredBytes), limits.Get(quota.RememberedKeys)}
+}
+
+// checkVolume checks only the limits that are added to, so batches without keys pass that on keys.
+func checkVolume(limits quota.Limits, total, adding volume) error {
+	if adding.keys == 0 {
+		total.keys = 0
+	}
+	return cmp.Or(limits.Check(quota.StoredBytes, total.bytes), limits.Check(quota.RememberedKeys, total.keys))
+}
+
+// volumeAccount is what this node knows of one tenant's volume.
+type volumeAccount struct {
+	// surveying is a mutex that a caller can give up on. It is held for a whole survey.
+	surveying chan struct{}
+
+	mu sync.Mutex
+	// surveyed was found by a survey that began at began, under those limits. began is zero until there is one.
+	surveyed, limits volume
+	began            moment
+	// saving is on its way to the shards. saved has come there, or failed to, since the survey began.
+	saving, saved volume
+	// due asks for a survey in the background.
+	due       bool
+	refusedAt moment
+}
+
+// admitVolume returns an apierr.QuotaExceeded unless a block fits, and otherwise a
+// function to call once the block's record has a verdict or is given up.
+func (c *Client) admitVolume(ctx context.Context, tenant shard.TenantID, adding volume) (end func(), err error) {
+	if c.Limits == nil {
+		return func() {}, nil
+	}
+	asked, a, limits := now(), &c.account(tenant).volume, c.Limits(tenant)
+	if !a.admitIfFar(limits, adding) {
+		if err := c.surveyVolume(ctx, tenant, a, asked); err != nil {
+			return nil, err
+		}
+		if err := a.admitIfFits(limits, adding); err != nil {
+			return nil, err
+		}
+	}
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.saving, a.saved = a.saving.plus(adding, -1), a.saved.plus(adding, 1)
+	}, nil
+}
+
+// admitIfFar admits a block if no new survey is needed to be sure of it.
+func (a *volumeAccount) admitIfFar(limits quota.Limits, adding volume) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	most, unseen := volumeLimits(limits), a.saving.plus(a.saved, 1).plus(adding, 1)
+	known, age := a.surveyed.plus(unseen, 1), time.Since(a.began.time)
+	near := known.bytes > most.bytes/nearShare || known.keys > most.keys/nearShare
+	usable := a.limits == most && (!near || age < oldestNearSurvey)
+	if a.began == (moment{}) {
+		// A tenant's first block need not wait, unless the admin has had reason to limit it.
+		usable = limits[quota.StoredBytes] == 0 && !near
+	}
+	if !usable || checkVolume(limits, a.surveyed.plus(unseen, unseenNodes), adding) != nil {
+		return false
+	}
+	a.due = a.due || age > farSurveyLasts || near && age > surveyLasts
+	a.saving = a.saving.plus(adding, 1)
+	return true
+}
+
+func (a *volumeAccount) admitIfFits(limits quota.Limits, adding volume) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	err := checkVolume(limits, a.surveyed.plus(a.saving, 1).plus(a.saved, 1).plus(adding, 1), adding)
+	if err != nil {
+		a.refusedAt = now()
+		return err
+	}
+	a.saving = a.saving.plus(adding, 1)
+	return nil
+}
+
+// surveyVolume returns once the account has a survey that began after a moment.
+func (c *Client) surveyVolume(ctx context.Context, tenant shard.TenantID, a *volumeAccount, after moment) error {
+	select {
+	case a.surveying <- struct{}{}:
+		defer func() { <-a.surveying }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	a.mu.Lock()
+	last, refusedAt := a.began, a.refusedAt
+	a.mu.Unlock()
+	if last.after(after) {
+		return nil
+	}
+	if refusedAt.after(last) {
+		beat.Sleep(ctx, time.Until(last.time.Add(restAfterRefusal)))
+	}
+
+	a.mu.Lock()
+	shown := a.saved
+	a.mu.Unlock()
+	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant, WithBlocks: true, KeysSince: c.LogTime().Add(-c.KeyWindow)})
+	if err != nil {
+		return err
+	}
+	limits := volumeLimits(c.Limits(tenant))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.surveyed, a.limits, a.began = volume{s.blockBytes, s.keys}, limits, s.began
+	a.saved, a.due = a.saved.plus(shown, -1), false
+	return nil
+}
+
+// RenewSurveys does the surveys that Save has asked for. A client with Limits needs it about once a second.
+func (c *Client) RenewSurveys(ctx context.Context) {
+	c.mu.Lock()
+	accounts := maps.Clone(c.accounts)
+	c.mu.Unlock()
+	var renewals errgroup.Group
+	renewals.SetLimit(maxRenewals)
+	for tenant, account := range accounts {
+		a := &account.volume
+		a.mu.Lock()
+		due := a.due
+		a.mu.Unlock()
+		if due {
+			renewals.Go(func() error { return c.surveyVolume(ctx, tenant, a, now()) })
+		}
+	}
+	_ = renewals.Wait() // Those that failed are still due.
+}

@@ -1,0 +1,120 @@
+# The journal
+
+One page for each design decision: the problem, the options with their figures, what failed, and the wrong guesses. A page tells of the code as it was then, and its figures are of the commits that it names.
+[The docs](../docs/README.md) say what is true now. Two commits recur: 2631253, "the baseline", and bc6673b, the last before views, alert rules and composite statements were begun.
+
+## Repeating queries
+
+These are one story, oldest first.
+
+| Page | Decision | Since then |
+| --- | --- | --- |
+| [Caches and hedging](query-caches-and-hedging.md) | Keep each block's partial result. Hedge a slow node, within a budget. | Results by block were **replaced** by views. The column cache and hedging stand. |
+| [Working ahead](repeating-queries.md) | Precompute repeating queries as bundles of blocks. A first try along the log lost. | **Replaced** by shelves, then by views. |
+| [Shelves](shelves.md) | Carry kept results through deletes and compaction. | **Replaced** by views, in 8251dcd. |
+| [Views](views.md) | Keep repeating aggregations current along the log, in panes of time. | Stands. |
+| [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |
+| [The cost of queries](query-cost.md) | Keep a backfilled dataset narrow, and merge quiet panes once. Larger groups of shards lost. | Stands. |
+
+## Queries
+
+| Page | Decision | Since then |
+| --- | --- | --- |
+| [Fresh reads](fresh-reads.md) | Ask the log for its committed position in every query. | Stands. |
+| [The scan](scan-kernels.md) | One evaluator, called once for each distinct combination of values, and a few kernels. | Stands. |
+| [Exact sums](exact-sums.md) | Sums, ranks and sketches depend on the values alone, and not on their order. | Stands. |
+| [Distinct counts](distinct-counts.md) | Number a field's values once on each node, and merge bitmaps. | Stands. |
+| [Renewing dictionaries](dictionary-renewal.md) | Erase deleted values by moving results to an empty dictionary. | The idea stands. Its mechanism was **replaced**: each view moves itself. |
+| [Taking rows out](taking-rows-out.md) | Subtract deleted rows from an encoded result. | Stands, now for views' panes. |
+| [Merging between nodes](merging-between-nodes.md) | The receiver remembers the sender's numbers for values. | **Replaced** by the next page, and removed in f03d126. |
+| [Abridged replies](abridged-replies.md) | Send only what can matter to a top N or a percentile, check, and retry if in doubt. | Stands. The code calls it pruning. |
+| [Taking over](taking-over.md) | A shard's next node remembers its repeating queries, and computes them on taking over. | Stands, but it now builds views. |
+| [Long scans](long-scans.md) | Share a long scan between nodes by block. | Stands. |
+| [Large results](large-results.md) | Past one node's memory, run in passes by hash, and don't spill. | Stands. |
+
+## SQL and clients
+
+| Page | Decision | Since then |
+| --- | --- | --- |
+| [The front end](sql-front-end.md) | PostgreSQL's own parser, behind a guard. | Stands. Metering made evaluation interruptible. |
+| [Quoted literals and dialects](quoted-literals-and-dialects.md) | A quoted literal takes the type of what it meets. A stored delete keeps its dialect. | Stands. |
+| [Known fields](known-fields.md) | Remember fields until the dataset is dropped, and refuse unknown ones. | Stands. |
+| [Differences from PostgreSQL](postgresql-differences.md) | Test against a real PostgreSQL, and give expressions declared types. | Stands. |
+| [The relational layer](relational-layer.md) | Our own joins and windows above the engine, and not DuckDB. Hold snapshots between scans, make independent ones together, and keep plans while only times change. | Stands. |
+| [Held snapshots](held-snapshots.md) | A statement's hold is a lease that its coordinator renews. A long read holds only its own blobs. | Stands. |
+| [JSON and ordered aggregates](json-and-ordered-aggregates.md) | Rebuild flattened objects in the scan. Three new states serve the new aggregates. | Stands. |
+| [Word search](word-search.md) | A Bloom filter of words in each kept block. | Stands. |
+| [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, and its catalog by real tables. |
+| [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
+| [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |
+| [The web page](the-page.md) | Libraries under the same content policy. Series are cut on the server. | Stands. |
+
+## Writing and blocks
+
+| Page | Decision | Since then |
+| --- | --- | --- |
+| [Keys](keys.md) | The log's replicas remember keys, and apart from them blob names. | Stands. |
+| [Repartitioning](repartitioning.md) | At most one shard accepts a key, and receipts are handed over. | Stands. |
+| [Parsing events](event-parser.md) | One scanner of our own, tested against a library. A cache of whole members lost. | Stands. |
+| [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Stands. |
+| [The write path's cost](write-path-cost.md) | Share wake-ups and fsyncs, merge an event only once, and keep no idle processors. | Stands. |
+| [The block format](block-format.md) | One layout, with two efforts of compression. | Its Huffman-coded planes were **replaced** by the next page. |
+| [Block pages](block-pages.md) | Packed integers with patches, in pages that can be read alone. | Stands. |
+| [Stored formats](stored-formats.md) | Pin formats by fixtures that are never rewritten. | Stands. |
+| [Hand-written parts](hand-written-parts.md) | Keep our own RPC layer, codecs and sets of ids, measured against gRPC, protobuf and Roaring. | Stands. |
+| [Slow peers](slow-peers.md) | Eject a blob node or a gatherer that answers but is slow, for longer each time. | Stands. |
+
+## Deletes and background work
+
+| Page | Decision | Since then |
+| --- | --- | --- |
+| [Compaction against deletes](compaction-against-deletes.md) | A compaction commits past a delete, and is not redone. | Stands. Its schedule of erasure was **replaced** by the next page. |
+| [Lazy erasure](lazy-erasure.md) | Erase within a set time, a week by default, and the delete's text too. | Stands. |
+| [Deletion vectors](deletion-vectors.md) | Search for a delete's rows once, and save them. Regrouping blocks was tried and removed. | Stands. |
+| [Trimming and collection](trimming-and-collection.md) | One floor in the shard's state, from checkpoints and pins. | Stands. |
+| [Long histories](long-histories.md) | A two-level blob index, and digests computed in pieces. | Its pace of erasure was **replaced** by lazy erasure, and queries now have an index by time. |
+| [Two weeks of one tenant](two-weeks.md) | Share the building of long views, and the search for a delete's rows, between query nodes. | Stands. A delete's cost still grows with history. |
+| [Full disks](full-disks.md) | Record a checkpoint without its blob, and keep room for the records that free space. | Stands. |
+| [Backup](backup.md) | Take any snapshots, and work out what spans shards at the restore. | Stands. |
+| [Upgrades](upgrades.md) | One protocol number says whether two builds may run together. | Stands. |
+
+## The log and the blob service
+
+| Page | Decision | Since then |
+| --- | --- | --- |
+| [The log's protocol](log-protocol.md) | Raft's elections, with heartbeats for each pair of nodes and not for each log. | Stands. |
+| [The write-ahead log](log-storage.md) | One for all of a node's logs, rewritten in passes. | Stands. |
+| [Slow log nodes](log-slow-nodes.md) | Cold reads and large snapshots run beside the node. Sequencers and clients leave a node that is much slower than its peers. | Stands. |
+| [Old disks](log-old-disks.md) | Treat every start as a possible rollback. | Stands, extended by the next two pages. |
+| [Pledges](log-pledges.md) | A promise between two replicas lets one restart while the third is dead. | Stands. |
+| [Recovery by an operator](log-operator-recovery.md) | `shardlog recover` parts vouching from accepting a loss. | Stands. It replaced `node vouch`. |
+| [The control log](control-log.md) | Check tokens against a local copy, and make late repeats harmless. | Stands, extended by the next page. |
+| [The control log down](control-log-down.md) | A starting node takes the latest control state from running ones. | Stands. |
+| [Blobs on disk](blob-layout.md) | Small objects share segments, and large ones get files. The index has a tree for each placement group. | Stands. |
+| [Blob placement and repair](blob-placement-and-repair.md) | Groups by rendezvous hashing, and one repair by comparing digests. | Stands. |
+
+## Tenants and load
+
+| Page | Decision | Since then |
+| --- | --- | --- |
+| [Overload](overload.md) | Bound every queue, refuse early, and spread the retries. | Stands. |
+| [Isolation](isolation.md) | No long uninterruptible copies, spare threads, and a query's cost remembered. | Stands. |
+| [Metering](metering.md) | Count work as it runs, within a row too. | Stands. |
+| [Built strings](built-strings.md) | Bound the garbage from long strings that queries build. | Its rule now serves every large allocation. |
+| [Small budgets](small-budgets.md) | Whoever allocates much waits for the collector. Connections and processors go by the budget. | Stands. |
+| [Attacks that were on no list](unlisted-attacks.md) | Charge memory where a thing is made, and not where it is kept. | Stands. |
+| [Quotas](quotas.md) | One table of limits, and no tally of what is kept. | Stands. |
+| [Starvation](starvation.md) | A due merge goes before erasure. Admit queries by their wait for a core. | Stands. |
+
+## Clusters, and measuring them
+
+| Page | Decision | Since then |
+| --- | --- | --- |
+| [One command](up.md) | `up` claims its ports, and its proxy never resends a write. | Stands. |
+| [Degraded nodes](degraded-nodes.md) | "Degraded" is a state apart from "starting". | Stands. |
+| [Placement](placement.md) | Hash hosts, and move shards by load through the control log. | Stands. Views now put a group of shards on one node. |
+| [Large fleets](large-fleets.md) | Let subscriptions rest, and put timers in step. | Stands. |
+| [Real machines](real-machines.md) | What runs on many machines showed, up to 40M events/s. | Findings. [Scaling](../docs/scaling.md) has the latest runs. |
+| [The benchmark](benchmark.md) | Events are a pure function of a seed, so the oracle keeps none. | Stands. |
+| [The checker](checker.md) | Record what clients see under faults, and judge it against the contract. | Stands. |
+| [Tests that fail by chance](tests-that-fail-by-chance.md) | Repeat tests under load, and mend the cause. Never retry a test. | Stands. |

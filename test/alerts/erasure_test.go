@@ -1,0 +1,169 @@
+package alerts
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+// fileWith returns a node's file that has the text, or "".
+func fileWith(c *harness.Cluster, text string) (found string) {
+	for _, n := range c.Nodes {
+		_ = filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, _ error) error {
+			content, _ := os.ReadFile(path)
+			if bytes.Contains(content, []byte(text)) {
+				found = path
+			}
+			return nil // a running node may remove files
+		})
+	}
+	return found
+}
+
+func awaitErased(t *testing.T, c *harness.Cluster, label string) {
+	t.Helper()
+	harness.Eventually(t, "the label leaves the disks", func() error {
+		path := fileWith(c, label)
+		if path != "" {
+			return fmt.Errorf("%s has it", path)
+		}
+		return nil
+	})
+}
+
+func (me tenant) awaitHistory(rule, want string) (history []client.Change) {
+	me.t.Helper()
+	harness.Eventually(me.t, "the history of "+rule+" is "+want, func() (err error) {
+		history, err = me.RuleHistory(me.t.Context(), rule)
+		history = alertChanges(history)
+		if err == nil && summary(history) != want {
+			return fmt.Errorf("it is %s", summary(history))
+		}
+		return err
+	})
+	return history
+}
+
+func TestADeleteReachesTheLabelsOfAlerts(t *testing.T) {
+	t.Parallel()
+	const secret = "ada@example.org"
+	c := harness.Start(t, "--shards", "4", "--hurry")
+	me, hook, down := newTenant(t, c, "acme"), newReceiver(t), newReceiver(t)
+	down.status.Store(http.StatusServiceUnavailable)
+	me.send(`{"id": 1, "email": "`+secret+`", "service": "cart", "n": 1}`, `{"id": 2, "email": "bob@example.org", "service": "cart", "n": 1}`)
+	const byUser = "SELECT email AS who, service, sum(n) AS n FROM d GROUP BY 1, 2 HAVING sum(n) > 0"
+	me.put(client.Rule{Name: "sent", SQL: byUser, EraseLabels: true, Every: "1s", Labels: map[string]string{"team": "ops"}, Notify: []client.Target{hook.target()}})
+	me.put(client.Rule{Name: "owed", SQL: byUser, EraseLabels: true, Every: "1s", Labels: map[string]string{"team": "ops"}, Notify: []client.Target{down.target()}})
+	// This one's label is in no history, and its period is longer than erasure may take.
+	me.put(client.Rule{Name: "pending", SQL: byUser, EraseLabels: true, Every: "1d", For: "1d"})
+	// This one has not asked for erasure. Its label is another value of the deleted event.
+	me.put(client.Rule{Name: "kept", SQL: "SELECT id, count(*) AS n FROM d WHERE id = 1 GROUP BY 1", Every: "1s"})
+	me.awaitHistory("kept", "firing id=1")
+	const changes = "firing service=cart team=ops who=ADA, firing service=cart team=ops who=bob@example.org, " +
+		"resolved service=cart team=ops who=bob@example.org, resolved service=cart team=ops who=ADA"
+	asSent, erased := strings.ReplaceAll(changes, "ADA", secret), strings.ReplaceAll(changes, "ADA", "[erased]")
+	awaitBoth := func(count int) {
+		for _, rule := range []string{"sent", "owed"} {
+			me.awaitHistory(rule, strings.Join(strings.Split(asSent, ", ")[:count], ", "))
+		}
+	}
+	awaitBoth(2)
+	me.awaitState("pending", "pending")
+	me.send(`{"id": 2, "email": "bob@example.org", "service": "cart", "n": -1}`)
+	awaitBoth(3)
+	if fileWith(c, secret) == "" {
+		t.Fatal("the search does not find what is there")
+	}
+
+	// The condition does not name the label's field.
+	_, err := me.Delete(t.Context(), "d", "id = 1", "")
+	me.must(err)
+	hook.await(asSent)
+	history := me.awaitHistory("sent", erased)
+	if !history[0].Erased || len(history[0].Values) > 0 || history[1].Erased || history[1].Values["n"] != "1" {
+		t.Errorf("got %+v", history)
+	}
+	if !slices.EqualFunc(history, alertChanges(hook.taken()), func(a, b client.Change) bool { return a.ID == b.ID && a.Seq == b.Seq }) {
+		t.Errorf("the history is %+v, and the webhook got %+v", history, hook.taken())
+	}
+
+	// What a target is owed is sent as it was, and erased afterwards.
+	me.awaitHistory("owed", asSent)
+	down.status.Store(http.StatusOK)
+	down.await(asSent)
+	me.awaitHistory("owed", erased)
+	awaitErased(t, c, secret)
+	me.awaitHistory("kept", "firing id=1, resolved id=1")
+}
+
+// A tenant that has no room for more undelivered changes is told so, and loses none.
+func fullBacklog(t *testing.T, c *harness.Cluster, me tenant) {
+	const perStep = 60
+	_, err := c.Admin().PutTenant(t.Context(), me.name, client.Limits{"alert_state_bytes": 64 << 10})
+	me.must(err)
+	good, dead, other := newReceiver(t), newReceiver(t), newReceiver(t)
+	dead.status.Store(http.StatusInternalServerError)
+	me.send(`{"step": 0, "k": 0}`)
+	me.put(client.Rule{Name: "flaps", Every: "1s", Notify: []client.Target{good.target(), dead.target()},
+		SQL: "SELECT step, k FROM d WHERE step > 0 AND step = (SELECT max(step) FROM d) GROUP BY 1, 2"})
+	me.put(client.Rule{Name: "quiet", SQL: positiveSums, Every: "1s", Notify: []client.Target{other.target()}})
+
+	step, isFull := 0, false
+	awaitStep := func(hook *receiver, orFull bool) {
+		harness.Eventually(t, fmt.Sprint("step ", step, " is sent"), func() error {
+			status, err := me.Rule(t.Context(), "flaps")
+			isFull = err == nil && strings.Contains(status.Error, "alert_state_bytes")
+			changes := alertChanges(hook.taken())
+			if orFull && isFull || len(changes) > 0 && changes[len(changes)-1].Labels["step"] == fmt.Sprint(step) && len(changes)%(2*perStep) == perStep {
+				return nil
+			}
+			return fmt.Errorf("%d changes are", len(changes))
+		})
+	}
+	for !isFull {
+		step++
+		if step > 100 {
+			t.Fatal("the backlog has no bound")
+		}
+		var events []string
+		for k := range perStep {
+			events = append(events, fmt.Sprintf(`{"step": %d, "k": %d}`, step, k))
+		}
+		me.send(events...)
+		awaitStep(good, true)
+	}
+	good.awaitLatest("unknown")
+	me.add("cart", 1)
+	other.await("firing service=cart")
+
+	dead.status.Store(http.StatusOK)
+	awaitStep(good, false)
+	dead.await(summary(alertChanges(good.taken())))
+	if got, want := len(alertChanges(dead.taken())), (2*step-1)*perStep; got != want {
+		t.Errorf("the receiver got %d changes of %d", got, want)
+	}
+}
+
+func TestADeletedRuleLeavesTheDisks(t *testing.T) {
+	t.Parallel()
+	const secret = "only-in-the-rule@example.org"
+	c := harness.Start(t, "--shards", "2", "--hurry", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1")
+	me, hook := newTenant(t, c, "acme"), newReceiver(t)
+	me.add("a", 1)
+	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Labels: map[string]string{"who": secret}, Notify: []client.Target{hook.target()}})
+	hook.await("firing service=a who=" + secret)
+	if fileWith(c, secret) == "" {
+		t.Fatal("the search does not find what is there")
+	}
+	me.must(me.DeleteRule(t.Context(), "r"))
+	awaitErased(t, c, secret)
+}

@@ -1,0 +1,203 @@
+package judge
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lanternwatch/shardlog/bench/oracle"
+	"github.com/lanternwatch/shardlog/test/check/history"
+)
+
+// staleAfter is how long a rule that runs every second may go without a whole answer and not be unknown.
+const staleAfter = 10 * time.Second
+
+// A ruleChange is a change, with the op in which it was first seen.
+type ruleChange struct {
+	history.Change
+	text string
+	op   *history.Op
+}
+
+// alertJudge checks the promises of docs/alerts.md.
+type alertJudge struct {
+	*Verdict
+	steps []*history.Op
+	// changes is by rule and seq.
+	changes map[string]map[int]ruleChange
+	ids     map[string]ruleChange
+}
+
+func (v *Verdict) checkAlerts() {
+	j := alertJudge{Verdict: v, changes: map[string]map[int]ruleChange{}, ids: map[string]ruleChange{}}
+	var ops []*history.Op
+	for _, op := range v.ops {
+		if op.Kind == history.Alert {
+			ops = append(ops, op)
+			if op.Alerting.Step != nil {
+				j.steps = append(j.steps, op)
+			}
+		}
+	}
+	if len(ops) == 0 {
+		return // the record is from before there were alerts
+	}
+	// taken is the highest seq that each receiver has taken of each rule.
+	taken := map[[2]string]int{}
+	for _, op := range ops {
+		seen := op.Alerting
+		if seen.Report != nil {
+			j.checkReport(op)
+		}
+		previous := 0
+		for _, text := range seen.History {
+			change := j.note(op, text)
+			if previous != 0 && change.Seq != previous+1 {
+				v.violate(history.Alerts, fmt.Sprintf("a history goes from seq %d to %d", previous, change.Seq), op)
+			}
+			previous = change.Seq
+		}
+		if seen.Delivery != "" {
+			change := j.note(op, seen.Delivery)
+			stream := [2]string{seen.Receiver, change.Rule}
+			// A rule that is made again may skip numbers. The others start at 1 and skip none.
+			if change.Rule != history.ChurnRule && change.Seq > taken[stream]+1 {
+				v.violate(history.Delivered, fmt.Sprintf("a receiver got seq %d when it had taken only %d", change.Seq, taken[stream]), op)
+			}
+			if seen.Taken {
+				taken[stream] = max(taken[stream], change.Seq)
+			}
+		}
+	}
+	for rule, bySeq := range j.changes {
+		j.checkChanges(rule, bySeq)
+		v.alertChanges += len(bySeq)
+	}
+	if len(j.changes[history.InstantRule]) == 0 || len(j.changes[history.HeldRule]) == 0 {
+		v.violate(history.Valid, "a rule's alerts never changed")
+	}
+}
+
+// note checks that a change is the same wherever and however often it is seen.
+func (j *alertJudge) note(op *history.Op, text string) ruleChange {
+	change := ruleChange{text: text, op: op}
+	if err := json.Unmarshal([]byte(text), &change.Change); err != nil || change.ID == "" {
+		j.violate(history.Delivered, fmt.Sprintf("a change has no id, or cannot be read: %v", err), op)
+	}
+	if j.changes[change.Rule] == nil {
+		j.changes[change.Rule] = map[int]ruleChange{}
+	}
+	first, seen := j.changes[change.Rule][change.Seq]
+	if !seen {
+		first, seen = j.ids[change.ID]
+	}
+	switch {
+	case !seen:
+		j.changes[change.Rule][change.Seq], j.ids[change.ID] = change, change
+	case first.text != text:
+		j.violate(history.Delivered, fmt.Sprintf("one seq or id is both %s and %s", first.text, text), op, first.op)
+	}
+	return change
+}
+
+// levels returns each key's level at some positions. A key is left out if a batch that was
+// never acknowledged may have moved it.
+func (j *alertJudge) levels(positions map[oracle.Shard]oracle.Position, by history.Time) map[string]int {
+	levels := map[string]int{}
+	for _, op := range j.steps {
+		key := strconv.Itoa(op.Alerting.Step.Key)
+		levels[key] += 0
+		if op.Receipt != nil && op.Receipt.Position <= positions[op.Receipt.Shard] {
+			levels[key] += op.Alerting.Step.By
+		}
+	}
+	for _, op := range j.steps {
+		if op.Receipt == nil && op.Sent < by {
+			delete(levels, strconv.Itoa(op.Alerting.Step.Key))
+		}
+	}
+	return levels
+}
+
+func (j *alertJudge) checkChanges(rule string, bySeq map[int]ruleChange) {
+	// last has the latest change of each alert, and under "" that of the rule.
+	last, highest, previous := map[string]ruleChange{}, map[oracle.Shard]oracle.Position{}, 0
+	// unseen is set once there may have been changes that no client saw.
+	unseen := false
+	for _, seq := range slices.Sorted(maps.Keys(bySeq)) {
+		c := bySeq[seq]
+		wrong := func(format string, args ...any) {
+			j.violate(history.Alerts, fmt.Sprintf(format, args...)+": "+c.text, c.op)
+		}
+		if rule != history.ChurnRule && seq != previous+1 {
+			clear(last)
+			unseen = true
+		}
+		previous = seq
+		before, followed := last[c.Labels.Key]
+		last[c.Labels.Key] = c
+		ends := c.State == "resolved" || c.State == "known"
+		// A rule that is deleted while it is unknown never becomes known.
+		remade := rule == history.ChurnRule && c.State == "unknown"
+		if followed && before.State == c.State && !remade || !followed && ends && !unseen {
+			wrong("states do not alternate")
+		}
+		if c.Now.After(c.op.Returned.Add(clockSlack).Time()) {
+			wrong("now is in the future")
+		}
+		if c.State == "unknown" || c.Reason == "deleted" && rule == history.ChurnRule {
+			continue
+		}
+		if len(c.Positions) != history.LevelsShards {
+			wrong("the answer is not whole")
+		}
+		for shard, position := range c.Positions {
+			if position < highest[shard] {
+				wrong("shard %d goes back from %d", shard, highest[shard])
+			}
+			highest[shard] = max(highest[shard], position)
+		}
+		level, decided := j.levels(c.Positions, c.op.Returned)[c.Labels.Key]
+		if decided && (c.State == "firing" && (level <= 0 || c.Values.Level != level) || c.State == "resolved" && level > 0) {
+			wrong("the level at those positions is %d", level)
+		}
+		if rule == history.HeldRule && c.State == "firing" && followed && c.Now.Sub(before.Now) < history.HeldFor {
+			wrong("it fires again sooner than its \"for\" after %v", before.Now)
+		}
+		j.checkCovers(c.Positions, c.Now, c.op)
+	}
+}
+
+// checkCovers checks that an evaluation has every batch that was acknowledged before its now.
+func (j *alertJudge) checkCovers(positions map[oracle.Shard]oracle.Position, now time.Time, op *history.Op) {
+	for _, step := range j.steps {
+		if r := step.Receipt; r != nil && step.Returned.Add(clockSlack).Time().Before(now) && r.Position > positions[r.Shard] {
+			j.violate(history.Alerts, "an evaluation lacks a batch that was acknowledged before it", op, step)
+			return
+		}
+	}
+}
+
+func (j *alertJudge) checkReport(op *history.Op) {
+	report := op.Alerting.Report
+	if report.State == "unknown" {
+		return
+	}
+	j.alertReports++
+	if age := op.Sent.Time().Sub(report.EvaluatedAt); age > staleAfter+clockSlack || len(report.Positions) != history.LevelsShards {
+		j.violate(history.Alerts, fmt.Sprintf("a rule is %s by an answer that is %v old, or not whole", report.State, age), op)
+	}
+	j.checkCovers(report.Positions, report.EvaluatedAt, op)
+	firing := map[string]bool{}
+	for _, a := range report.Alerts {
+		firing[a.Labels.Key] = a.State == "firing"
+	}
+	for key, level := range j.levels(report.Positions, op.Returned) {
+		if firing[key] != (level > 0) || level > 0 && report.State != "firing" {
+			j.violate(history.Alerts, fmt.Sprintf("key %s has the level %d at the positions that a rule reports", key, level), op)
+		}
+	}
+}

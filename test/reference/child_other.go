@@ -1,0 +1,7 @@
+//go:build !linux
+
+package reference
+
+import "syscall"
+
+func quitWithTest(*syscall.SysProcAttr) {}

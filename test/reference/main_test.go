@@ -1,0 +1,47 @@
+package reference
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// TestAgainstPostgreSQL shares one cluster and one server among all comparisons.
+func TestAgainstPostgreSQL(t *testing.T) {
+	pair := Start(t, "--hurry")
+	t.Run("every verdict can be reached", func(t *testing.T) { testVerdicts(t, pair) })
+
+	r := random{rand.New(rand.NewPCG(*seed, 0))}
+	pair.Load(t, "e", columns, r.events())
+	t.Run("known cases", func(t *testing.T) { testCases(t, pair) })
+	t.Run("repeated", func(t *testing.T) { testRepeated(t, pair, random{rand.New(rand.NewPCG(*seed, 1))}) })
+	t.Run("generated", func(t *testing.T) { testGenerated(t, pair, r) })
+}
+
+func testVerdicts(t *testing.T, pair *Pair) {
+	pair.Load(t, "two", "time timestamptz, n bigint, s text, tags text[]", []Event{
+		{"time": "2027-01-04T09:00:00.25Z", "n": 1, "s": "a", "tags": []string{"x", "y z"}},
+		{"time": "2027-01-04T09:00:01Z", "n": 9007199254740993},
+	})
+	for q, want := range map[Query]Verdict{
+		{SQL: "SELECT time, time::date, n, s, tags, n > 1 FROM two"}:                                    Agrees,
+		{SQL: "SELECT n FROM two ORDER BY n", Postgres: "SELECT n FROM two ORDER BY n DESC"}:            Agrees,
+		{SQL: "SELECT n FROM two ORDER BY n", Postgres: "SELECT n FROM two ORDER BY -n", Ordered: true}: Differs,
+		{SQL: "SELECT max(n) FROM two", Postgres: "SELECT max(n) - 1 FROM two"}:                         Differs,
+		{SQL: "SELECT 0.5", Postgres: "SELECT 0.5000001"}:                                               Differs,
+		{SQL: "SELECT '1'", Postgres: "SELECT 1"}:                                                       Differs,
+		{SQL: "SELECT s FROM two", Postgres: "SELECT coalesce(s, '') FROM two"}:                         Differs,
+		{SQL: "SELECT s FROM two", Postgres: "SELECT s FROM two LIMIT 1"}:                               Differs,
+		{SQL: "SELECT abs(s) FROM two", Postgres: "SELECT s FROM two"}:                                  Warned,
+		{SQL: "SELECT random()"}:           Refused,
+		{SQL: "SELECT median(n) FROM two"}: NoReference,
+	} {
+		got := pair.Compare(t, q)
+		if got.Verdict != want {
+			t.Errorf("%+v: %s, want %s", q, got, want)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+// Package s3 holds the S3 blob store to its contract on a real server.
+package s3
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/blobs3"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+func open(t *testing.T, url string) *blobs3.Store {
+	t.Helper()
+	store, err := blobs3.Open(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
+func TestContract(t *testing.T) {
+	blobtest.Contract(t, open(t, harness.StartS3(t).URL("some/prefix")))
+}
+
+// A store that passed for empty would have its blocks reported as lost.
+func TestWrongCredentialsDoNotLookLikeAnEmptyStore(t *testing.T) {
+	url := harness.StartS3(t).URL("prefix")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+	store := open(t, url)
+	_, getErr := store.Get(t.Context(), "a", 0, blob.ToEnd)
+	_, listErr := store.List(t.Context(), "", "", 10)
+	for call, err := range map[string]error{
+		"get": getErr, "list": listErr, "put": store.Put(t.Context(), "a", nil), "delete": store.Delete(t.Context(), []string{"a"}),
+	} {
+		if !errors.Is(err, blob.ErrUnavailable) {
+			t.Errorf("%s: %v", call, err)
+		}
+	}
+}
