@@ -147,7 +147,8 @@ func (a *Admin) setMember(ctx context.Context, name string, decide func(old Memb
 	if err := a.view.Sync(ctx); err != nil {
 		return err
 	}
-	others, version := a.view.members()
+	list := a.view.MemberList()
+	others := list.Members
 	var old Member
 	if i := slices.IndexFunc(others, func(m Member) bool { return m.Name == name }); i >= 0 {
 		old = others[i]
@@ -157,7 +158,7 @@ func (a *Admin) setMember(ctx context.Context, name string, decide func(old Memb
 	if err != nil || member == old {
 		return err
 	}
-	return a.submit(ctx, record{Op: opSetMember, Member: member, MembersSeen: version})
+	return a.submit(ctx, record{Op: opSetMember, Member: member, MembersSeen: list.Version})
 }
 
 func (a *Admin) submit(ctx context.Context, r record) error {

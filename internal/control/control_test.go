@@ -199,3 +199,22 @@ func TestMovesPlannedOnOldOverridesAreVoid(t *testing.T) {
 		t.Error("a placement changed after it was handed out")
 	}
 }
+
+// A node must be able to tell the founders that it assumes from the founders that it has read.
+func TestListsAreToldOnceReadAndAtEachVersion(t *testing.T) {
+	told := make(chan MemberList, 10)
+	view := NewView(newLog(), founders, slog.New(slog.DiscardHandler))
+	if view.MemberList().Read {
+		t.Fatal("the founders pass for a list that was read")
+	}
+	var running sync.WaitGroup
+	running.Go(func() { view.Run(t.Context(), Watchers{Lists: []func(MemberList){func(l MemberList) { told <- l }}}) })
+	t.Cleanup(running.Wait)
+	if first := <-told; !first.Read || first.Version != 0 || len(first.Members) != len(founders) {
+		t.Fatalf("first told %+v", first)
+	}
+	wantCode(t, NewAdmin(view, 3).AddMember(t.Context(), logNode("d")), "")
+	if next := <-told; !next.Read || next.Version == 0 || len(next.Members) != len(founders)+1 {
+		t.Fatalf("then told %+v", next)
+	}
+}

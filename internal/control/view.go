@@ -53,6 +53,8 @@ type Watchers struct {
 	Members []func([]Member)
 	// Loaded are given the first list that is read from the log, even if it is the founders.
 	Loaded []func([]Member)
+	// Lists are given the first list that is read from the log, even if it is the founders, and then each later version.
+	Lists []func(MemberList)
 	// Placement are called when the members or the overrides have changed, after Members.
 	Placement []func()
 	// Drops are called once View.Dropped is true of more tenants.
@@ -63,6 +65,7 @@ type Watchers struct {
 func (v *View) Run(ctx context.Context, watchers Watchers) {
 	var toldMembers, toldMoves logtypes.Position
 	var toldDrops int
+	var toldList MemberList
 	tell := func() {
 		v.mu.RLock()
 		version, moves, drops := v.machine.MembersVersion, v.machine.MovesVersion, len(v.machine.Dropped)
@@ -76,6 +79,12 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 			watch(v.Members())
 		}
 		watchers.Loaded = nil
+		if list := v.MemberList(); !toldList.Read || list.Version != toldList.Version {
+			toldList = list
+			for _, watch := range watchers.Lists {
+				watch(list)
+			}
+		}
 		if version != toldMembers || moves != toldMoves {
 			for _, watch := range watchers.Placement {
 				watch()
@@ -311,12 +320,24 @@ func (v *View) Tokens(tenant string) []Token {
 
 // Members lists every node that is or was a member: the founders in their
 // order, then the others by name.
-func (v *View) Members() []Member {
-	members, _ := v.members()
-	return members
+func (v *View) Members() []Member { return v.MemberList().Members }
+
+// MemberList is the members as of one position in the control log.
+type MemberList struct {
+	// Members are in the order of View.Members.
+	Members []Member
+	// Version is the position of the last change to any member, or zero if there
+	// has been none. Of two lists, the one with the higher version is the later.
+	Version logtypes.Position
+	// Read is false until the view has loaded the control state. Members are then
+	// only the founders, who may all have been removed long ago. A storage node
+	// never borrows that state, so there Read means that the list was current at
+	// some moment since the process started.
+	Read bool
 }
 
-func (v *View) members() ([]Member, logtypes.Position) {
+// MemberList returns the members together with their version.
+func (v *View) MemberList() MemberList {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	changed := maps.Clone(v.machine.Members)
@@ -329,5 +350,5 @@ func (v *View) members() ([]Member, logtypes.Position) {
 	for _, name := range slices.Sorted(maps.Keys(changed)) {
 		members = append(members, changed[name])
 	}
-	return members, v.machine.MembersVersion
+	return MemberList{Members: members, Version: v.machine.MembersVersion, Read: v.loaded}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
@@ -73,4 +74,11 @@ func (r roster[M]) watch(n *node, set func([]M)) {
 			set(list)
 		}
 	})
+}
+
+// watchVersions has set called with the first list that is read from the control log, even if it
+// is the founders, and then with each later version, even if only other roles have changed.
+// Until the first call, the node does not know who the members are, or whether it is one.
+func (r roster[M]) watchVersions(n *node, set func(members []M, version logtypes.Position)) {
+	n.watchers.Lists = append(n.watchers.Lists, func(list control.MemberList) { set(r.pick(list.Members), list.Version) })
 }
