@@ -93,6 +93,7 @@ func (b *builder) constantMatcher(function, flags string, pattern *Expr) *matche
 	if !pattern.isText() {
 		b.fail("%s needs a constant pattern", function)
 	}
+	b.chargeClasses(pattern)
 	m, err := b.compileMatcher(flags, pattern.Value.Str())
 	if err != nil {
 		b.failPattern(pattern, err)

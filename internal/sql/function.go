@@ -49,7 +49,8 @@ type function struct {
 	// patternCost is what each byte costs a delete, if the function applies a regular expression.
 	patternCost int
 	// compilesEachRow says that its pattern is not a constant.
-	compilesEachRow bool
+	// parsesClasses adds that it is a regular expression, which may be refused for its classWork.
+	compilesEachRow, parsesClasses bool
 	// grid, if set, gives the buckets in which a call on the event's time is constant.
 	grid func(call *Expr) Grid
 	// zone is set if the function converts times to or from a constant zone.
@@ -100,6 +101,12 @@ func (e *Expr) call(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 	if f.patternSteps != nil && *f.patternSteps*len(a.Str()) > maxPatternWork {
 		*w |= TooLarge
 		return value.Null
+	}
+	if f.parsesClasses {
+		if work := classWork(b.Str()); work > maxClassWork || !m.Spend(work*workPerClassUnit) {
+			*w |= TooLarge
+			return value.Null
+		}
 	}
 	if work := f.patternWork * len(a.Str()); m != nil && (work > 0 || f.compilesEachRow) {
 		if f.matchLong != nil && work*regexpStepCost > longMatchWork {

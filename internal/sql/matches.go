@@ -29,6 +29,12 @@ func (b *builder) compileMatcher(flags, pattern string) (*matcher, error) {
 		return nil, err
 	}
 	m := &matcher{Regexp: re, steps: steps}
+	if steps*re.NumSubexp() > maxGroupSteps && !b.isStoredDelete() {
+		return nil, errTooManyGroups
+	}
+	if !b.inDelete { // whose steps decide which events it matches, and are few
+		m.steps *= 1 + re.NumSubexp()/groupsPerStep
+	}
 	if b.original {
 		return m, nil
 	}
@@ -52,6 +58,7 @@ func (b *builder) compileMatcher(flags, pattern string) (*matcher, error) {
 // expression, and whose result depends on where that matches.
 func (b *builder) withMatcher(name string, f function, flags string, apply func(m *matcher, s string, third value.Value) value.Value, args ...*Expr) *Expr {
 	if args[1].isText() {
+		b.chargeClasses(args[1])
 		m, err := b.compileMatcher(flags, args[1].Value.Str())
 		if err == nil && m.mayDiffer {
 			args = slices.Clone(args)

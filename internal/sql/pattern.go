@@ -56,7 +56,11 @@ func byRegexp(steps int, eval evalFunc) compiledPattern {
 // withPattern calls a function whose second argument is a pattern. A constant
 // one is compiled once; any other for each row.
 func (b *builder) withPattern(name string, f function, compile patternCompiler, args ...*Expr) *Expr {
+	isRegexp := name != "like" && name != "ilike"
 	if pattern := args[1]; pattern.isText() {
+		if isRegexp {
+			b.chargeClasses(pattern)
+		}
 		compiled, err := compile(pattern.Value.Str())
 		if err != nil {
 			b.failPattern(pattern, err)
@@ -84,6 +88,7 @@ func (b *builder) withPattern(name string, f function, compile patternCompiler, 
 	if b.inDelete {
 		mostWork = maxPatternWork
 	}
+	f.parsesClasses = isRegexp && !b.inDelete
 	f.evalChecked = func(s, pattern, c value.Value) (value.Value, problem) {
 		compiled, err := compile(pattern.Str())
 		switch {

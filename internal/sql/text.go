@@ -127,6 +127,9 @@ func (s *Statement) prepare(text string) (string, error) {
 	if err := checkSize(scanned.Tokens); err != nil {
 		return "", err
 	}
+	if err := checkGrammar(scanned.Tokens, opensQuery); err != nil {
+		return "", err
+	}
 	var out strings.Builder
 	done := 0
 	for i, token := range scanned.Tokens {

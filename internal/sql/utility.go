@@ -49,6 +49,9 @@ func ParseUtility(text string) (*Utility, error) {
 	if err := checkSize(scanned.Tokens); err != nil {
 		return nil, err
 	}
+	if err := checkGrammar(scanned.Tokens, opensUtility); err != nil {
+		return nil, err
+	}
 	u := &Utility{}
 	if start, end, found := queryIn(scanned.Tokens, len(text)); found {
 		u.Query, text = text[start:end], text[:start]+" SELECT "+text[end:]
