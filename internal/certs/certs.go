@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 )
 
@@ -26,7 +27,8 @@ func CAPath(dir string) string { return filepath.Join(dir, authorityName+".crt")
 type Identity struct {
 	authority *x509.CertPool
 	// served starts with the machine's own certificate.
-	served []tls.Certificate
+	served  []tls.Certificate
+	machine string
 }
 
 // Load reads a machine's identity, and refuses one that its peers would.
@@ -35,7 +37,7 @@ func Load(dir, machine string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{authority: trust.RootCAs}
+	id := &Identity{authority: trust.RootCAs, machine: machine}
 	own, err := loadPair(dir, machine)
 	if err == nil {
 		_, err = own.Leaf.Verify(x509.VerifyOptions{Roots: id.authority, DNSName: machine})
@@ -87,7 +89,18 @@ func (id *Identity) Public() *tls.Config {
 	if id == nil {
 		return nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: id.served}
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: id.served, GetCertificate: id.preferPublic}
+}
+
+// preferPublic picks the public certificate for every name that it covers, even one that
+// the machine's has too. The exceptions are the names by which the cluster's own nodes and
+// commands call the machine, since they trust only its authority. With nil, the first that fits is used.
+func (id *Identity) preferPublic(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	public := &id.served[len(id.served)-1]
+	if hello.ServerName == "" || strings.EqualFold(hello.ServerName, id.machine) || hello.SupportsCertificate(public) != nil {
+		return nil, nil
+	}
+	return public, nil
 }
 
 // HTTP is Public with HTTP/2, which gRPC needs.

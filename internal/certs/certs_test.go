@@ -98,3 +98,21 @@ func TestIssueReplacesOnlyWhatItMust(t *testing.T) {
 	}
 	load(t, dir, "a")
 }
+
+func TestThePublicCertificateWinsForAllButTheMachinesOwnName(t *testing.T) {
+	ours, theirs := t.TempDir(), t.TempDir()
+	issue(t, ours, map[string][]string{"a": {"lb.example", "inside"}}, time.Now(), "a")
+	issue(t, theirs, map[string][]string{"lb.example": {"a"}}, time.Now(), "lb.example")
+	outside := load(t, theirs, "lb.example")
+	for _, ext := range []string{".crt", ".key"} {
+		if err := os.Rename(filepath.Join(theirs, "lb.example"+ext), filepath.Join(ours, publicName+ext)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a := load(t, ours, "a")
+	for name, signer := range map[string]*Identity{"lb.example": outside, "a": a, "inside": a} {
+		if err := shake(&tls.Config{RootCAs: signer.authority}, name, a.HTTP()); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
