@@ -23,6 +23,10 @@ const (
 	// roomWait is how long a newcomer waits for room, and how long it then has to show a token.
 	roomWait = 250 * time.Millisecond
 	roomPoll = 5 * time.Millisecond
+	// maxStreams is how many requests a connection may have in progress over HTTP/2.
+	maxStreams = 100
+	// minReplies lets all the streams of two connections be refused at once.
+	minReplies = 2 * maxStreams
 )
 
 // connections bounds a server's open connections. Only one that is serving a request
@@ -49,6 +53,9 @@ type connections struct {
 	// byTenant counts the tenants' requests in progress, and tenantRequests is the sum.
 	byTenant       map[shard.TenantID]int
 	tenantRequests int
+	// replying has the requests over HTTP/2 whose reply is being sent, and which count against
+	// no tenant: those without a valid token, and those with one. Both are of *request, oldest first.
+	replying [2]list.List
 }
 
 type connection struct {
@@ -182,6 +189,9 @@ type request struct {
 	counted bool
 	// early is set by answered.
 	early bool
+	// reply is its place in replies, one of connections.replying, if it has one.
+	reply   *list.Element
+	replies *list.List
 }
 
 // begin counts a request as anonymous. The caller must end it.
@@ -225,6 +235,39 @@ func (r *request) setTenant(tenant shard.TenantID) bool {
 	return r.counted
 }
 
+// beginReply is for a request over HTTP/2. There a caller who takes no reply holds a
+// goroutine and its buffers with each of a hundred streams, and refusing it only makes one
+// more reply. So the replies that no tenant's share bounds are bounded here: past the
+// limit, the connection of the one that has waited longest is closed.
+func (r *request) beginReply() {
+	cs := r.of
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if r.counted || r.reply != nil || cs.open[r.conn.conn] != r.conn {
+		return
+	}
+	r.replies = &cs.replying[0]
+	if r.authenticated {
+		r.replies = &cs.replying[1]
+	}
+	r.reply = r.replies.PushBack(r)
+	// Each kind has its own limit, so that strangers can't cut off a proxy's tenants.
+	if r.replies.Len() > max(cs.limit/4, minReplies) {
+		oldest := r.replies.Front().Value.(*request)
+		oldest.endReply()
+		if cs.open[oldest.conn.conn] == oldest.conn {
+			cs.evict(oldest.conn)
+		}
+	}
+}
+
+func (r *request) endReply() {
+	if r.reply != nil {
+		r.replies.Remove(r.reply)
+		r.reply = nil
+	}
+}
+
 func (r *request) leaveTenant() {
 	if !r.counted {
 		return
@@ -260,6 +303,7 @@ func (r *request) end() {
 	r.of.mu.Lock()
 	defer r.of.mu.Unlock()
 	r.leaveTenant()
+	r.endReply()
 	r.count(-1)
 	r.conn.trusted = r.authenticated
 	r.of.requeue(r.conn)

@@ -12,12 +12,20 @@ import (
 
 // net/http bounds a request's header only in bytes, and takes over a hundred bytes for each line
 // however short. A stranger who sent thousands of lines on every connection, and never the last,
-// would hold ten times what the connections are counted for. HTTP/2 has such a bound of its own.
+// would hold ten times what the connections are counted for.
+// HTTP/2 allows a thousand, for each stream, so there they are counted once the header is whole.
 
 // maxHeaderLines is several times what a browser sends through a few proxies.
 const maxHeaderLines = 128
 
 var errTooManyHeaderLines = errors.New("the request has too many header lines")
+
+func headerFields(header http.Header) (n int) {
+	for _, values := range header {
+		n += len(values)
+	}
+	return n
+}
 
 // NewListener wraps a TCP listener for a server from NewHTTPServer. config is nil without TLS.
 //

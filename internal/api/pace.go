@@ -1,15 +1,19 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
+	stdlog "log"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -44,10 +48,15 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 	open := newConnections(ConnectionLimit(memoryBytes))
 	return &http.Server{
 		Protocols: &protocols,
-		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: 100, MaxReadFrameSize: 64 << 10, WriteByteTimeout: patience},
+		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 64 << 10, WriteByteTimeout: patience},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w)}
-			x.request = open.begin(r.Context().Value(connKey{}).(net.Conn))
+			conn := r.Context().Value(connKey{}).(net.Conn)
+			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), multiplexed: r.ProtoMajor > 1}
+			if x.multiplexed && headerFields(r.Header) > maxHeaderLines {
+				_ = conn.Close() // as over HTTP/1, and with it the other streams
+				return
+			}
+			x.request = open.begin(conn)
 			defer x.request.end()
 			// This is also a copy, since net/http needs its own request's Body as it was.
 			r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
@@ -57,7 +66,6 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 			if r.ContentLength != 0 {
 				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience}
 				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
-				x.multiplexed = r.ProtoMajor > 1
 				r.Body = x.body
 			}
 			h.ServeHTTP(x, r)
@@ -75,8 +83,22 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ErrorLog:          stdlog.New(&complaints{log: log, rate: rate.Sometimes{Interval: time.Second}}, "", 0),
 	}
+}
+
+// complaints is net/http's log. A stranger can cause a line with each connection, and choose
+// much of its text. So that this can't fill a disk, one line a second gets through, cut short.
+type complaints struct {
+	log  *slog.Logger
+	rate rate.Sometimes
+}
+
+const maxComplaintBytes = 2 << 10
+
+func (c *complaints) Write(line []byte) (int, error) {
+	c.rate.Do(func() { c.log.Warn(string(bytes.TrimSpace(line[:min(len(line), maxComplaintBytes)]))) })
+	return len(line), nil
 }
 
 type (
@@ -132,6 +154,13 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 func (x *exchange) WriteHeader(status int) {
 	if status >= http.StatusOK {
 		x.status = status
+		if x.multiplexed {
+			x.request.beginReply()
+			if x.body != nil {
+				x.body.stop()
+				_ = x.body.src.Close() // frees the megabyte that may have been sent ahead
+			}
+		}
 		if x.body != nil && x.body.stop() != io.EOF && !x.multiplexed {
 			_ = x.control.SetReadDeadline(time.Now().Add(drainTimeout))
 			x.mustDrain = x.bodyIsLarge
@@ -158,8 +187,19 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 
 // finish lets a client that was refused early send the rest of its body. Many
 // read nothing until then, and would see a reset instead of the reason.
+//
+// Over HTTP/2 it sends what is left of the reply. Otherwise net/http would wait for the
+// client to take that after the request has ended here, and nothing would count the wait.
 func (x *exchange) finish() {
-	if x.body == nil || x.multiplexed || x.body.stop() == io.EOF {
+	if x.multiplexed {
+		if x.status == 0 {
+			x.WriteHeader(http.StatusOK)
+		}
+		_ = x.control.SetWriteDeadline(time.Now().Add(patience))
+		_ = x.control.Flush() // fails only if the client has left
+		return
+	}
+	if x.body == nil || x.body.stop() == io.EOF {
 		return
 	}
 	// Waiting for the rest is a courtesy, and no claim to the connection. The
@@ -173,7 +213,7 @@ func (x *exchange) finish() {
 // pacedBody counts only the time spent waiting for the client, not the time
 // that the node takes between reads.
 type pacedBody struct {
-	src       io.Reader
+	src       io.ReadCloser
 	control   *http.ResponseController
 	allowance time.Duration
 	// account is set if the request is a tenant's.

@@ -3,6 +3,7 @@ package launch
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -23,8 +24,9 @@ const (
 	// A node that lived this long was not in a crash loop.
 	stableAfter = 2 * time.Second
 	stopGrace   = 4 * time.Second
-	// A log file past this size is set aside when its node starts.
+	// A log file past this size is set aside, which is looked into every rotateEvery.
 	maxLogBytes = 64 << 20
+	rotateEvery = 5 * time.Second
 )
 
 // process is one node under supervision.
@@ -102,6 +104,13 @@ func (s *supervisor) startGroup(group []*process) error {
 		}
 		watchers.Go(func() { s.watch(ctx, p, cmd) })
 	}
+	watchers.Go(func() {
+		for beat.Sleep(ctx, rotateEvery) {
+			for _, p := range group {
+				rotateLog(p.logPath, maxLogBytes)
+			}
+		}
+	})
 	return nil
 }
 
@@ -112,10 +121,27 @@ func (s *supervisor) stop() {
 	}
 }
 
-func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
-	if info, err := os.Stat(p.logPath); err == nil && info.Size() > maxLogBytes {
-		_ = os.Rename(p.logPath, p.logPath+".old") // a long log is no reason to stay down
+// rotateLog keeps the last limit bytes of a longer log as its .old, and empties it. The node
+// has the file open for appending, so it can't be renamed. Lines written meanwhile may be
+// lost, and so is the copy if the disk is full, when emptying the log matters most.
+func rotateLog(path string, limit int64) {
+	log, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return
 	}
+	defer log.Close()
+	if info, err := log.Stat(); err != nil || info.Size() <= limit {
+		return
+	}
+	if old, err := os.OpenFile(path+".old", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
+		_, _ = log.Seek(-limit, io.SeekEnd)
+		_, _ = io.CopyN(old, log, limit)
+		_ = old.Close()
+	}
+	_ = log.Truncate(0) // tried again at the next look
+}
+
+func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 	out, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err

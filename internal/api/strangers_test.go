@@ -1,0 +1,119 @@
+package api
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+)
+
+// pipes is a listener whose callers read whatever they are sent.
+type pipes struct {
+	arriving chan net.Conn
+	open     atomic.Int32
+}
+
+func (p *pipes) Accept() (net.Conn, error) {
+	if conn, ok := <-p.arriving; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p *pipes) Close() error   { close(p.arriving); return nil }
+func (p *pipes) Addr() net.Addr { return &net.TCPAddr{} }
+
+// send opens a connection, and returns once the server has done all that it can with the bytes.
+func (p *pipes) send(data []byte) {
+	near, far := net.Pipe()
+	p.open.Add(1)
+	go func() {
+		io.Copy(io.Discard, near)
+		p.open.Add(-1)
+	}()
+	p.arriving <- far
+	near.Write(data)
+	synctest.Wait()
+}
+
+func serveOnPipes(t *testing.T, h http.HandlerFunc, log *slog.Logger) *pipes {
+	p := &pipes{arriving: make(chan net.Conn)}
+	server := NewHTTPServer(h, 128<<20, log)
+	go server.Serve(NewListener(p, nil))
+	t.Cleanup(func() { server.Close() })
+	return p
+}
+
+func frame(kind, flags byte, stream uint32, body ...byte) []byte {
+	head := binary.BigEndian.AppendUint32(nil, uint32(len(body))<<8|uint32(kind))
+	return append(binary.BigEndian.AppendUint32(append(head, flags), stream), body...)
+}
+
+// stalledStreams opens HTTP/2 with no window for replies, and sends GETs with further HPACK fields.
+func stalledStreams(streams uint32, fields ...byte) []byte {
+	const headers, settings, endOfBoth = 1, 4, 5
+	data := append([]byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), frame(settings, 0, 0, 0, 4, 0, 0, 0, 0)...)
+	data = append(data, frame(settings, 1, 0)...)
+	for i := range streams {
+		data = append(data, frame(headers, endOfBoth, 2*i+1, append([]byte("\x82\x86\x84\x01\x01x"), fields...)...)...)
+	}
+	return data
+}
+
+func TestRepliesThatNobodyTakesAreBounded(t *testing.T) {
+	for name, hasToken := range map[string]bool{"a stranger": false, "a tenant past its share": true} {
+		t.Run(name, func(t *testing.T) {
+			simtime.Test(t, func(t *testing.T) {
+				p := serveOnPipes(t, func(w http.ResponseWriter, r *http.Request) {
+					if hasToken {
+						Authenticated(r)
+						countRequest(r, 1)
+					}
+					http.Error(w, "no", http.StatusTooManyRequests)
+				}, slog.New(slog.DiscardHandler))
+				for range 30 {
+					p.send(stalledStreams(maxStreams))
+				}
+				if held := int(p.open.Load()) * maxStreams; held == 0 || held > 2*ConnectionLimit(128<<20) {
+					t.Errorf("%d streams are waiting", held)
+				}
+			})
+		})
+	}
+}
+
+func TestHeaderLinesAreBoundedOverHTTP2(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		var served atomic.Int32
+		p := serveOnPipes(t, func(http.ResponseWriter, *http.Request) { served.Add(1) }, slog.New(slog.DiscardHandler))
+		const acceptEncoding = 0x90
+		p.send(stalledStreams(1, slices.Repeat([]byte{acceptEncoding}, maxHeaderLines)...))
+		p.send(stalledStreams(1, slices.Repeat([]byte{acceptEncoding}, maxHeaderLines+1)...))
+		if served.Load() != 1 || p.open.Load() != 1 {
+			t.Errorf("%d requests were served, and %d connections are open", served.Load(), p.open.Load())
+		}
+	})
+}
+
+func TestStrangersCannotFillTheLog(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		var logged bytes.Buffer
+		log := slog.New(slog.NewTextHandler(&logged, nil))
+		errorLog := NewHTTPServer(nil, 0, log).ErrorLog
+		for range 100 {
+			errorLog.Print(strings.Repeat("x", 60_000))
+		}
+		if logged.Len() == 0 || logged.Len() > 2*maxComplaintBytes {
+			t.Errorf("%d bytes were logged at one moment", logged.Len())
+		}
+	})
+}
