@@ -53,6 +53,10 @@ func (d *osDir) open(name string, flags int) (File, error) {
 		return nil, err
 	}
 	f, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if flags == 0 && errors.Is(err, syscall.EROFS) {
+		// A file system turns read-only after an error. What it holds can still be read.
+		f, err = os.Open(path)
+	}
 	if err != nil {
 		return nil, classify(err)
 	}

@@ -58,6 +58,22 @@ type testNode struct {
 	addr   string // guarded by cluster.mu; empty while stopped
 	stop   func()
 	paused atomic.Pointer[chan struct{}]
+	// unopenable has the names of files that fail to open, as with a bad inode.
+	unopenable sync.Map
+}
+
+type testDir struct {
+	*disk.Fake
+	node *testNode
+}
+
+func (n *testNode) folder() disk.Dir { return testDir{n.dir, n} }
+
+func (d testDir) Open(name string) (disk.File, error) {
+	if _, bad := d.node.unopenable.Load(name); bad {
+		return nil, errors.New("structure needs cleaning")
+	}
+	return d.Fake.Open(name)
 }
 
 func newCluster(t *testing.T, nodes, replicas int, pace Pace) *cluster {
@@ -120,7 +136,7 @@ func (c *cluster) start(n *testNode) {
 		c.t.Fatal(err)
 	}
 	server, err := New(Config{
-		Name: n.name, Dir: n.dir, Listener: pausableListener{l, n}, RPC: c.rpcConfig(),
+		Name: n.name, Dir: n.folder(), Listener: pausableListener{l, n}, RPC: c.rpcConfig(),
 		Members: c.members, Replicas: c.replicas, Hurry: true, Pace: c.pace,
 	}, quiet, nil)
 	if err != nil {

@@ -93,7 +93,7 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 			return rpc.Reply{}, err
 		}
 	}
-	before := s.peers.syncState()
+	before := s.syncState()
 	r, err := s.volume.Read(m.Name, m.Offset, m.Length)
 	if errors.Is(err, volume.ErrDiskFailed) {
 		// Disks fail together, as when the power goes. The reader must try again, not give the object up.
@@ -117,10 +117,17 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	return rpc.Reply{Parts: found.Encode(), Sent: func() { r.Release(); leave() }}, nil
 }
 
+// syncState is out of sync while there is a file that could not be read, since any object may be in it.
+func (s *Server) syncState() protocol.SyncState {
+	state := s.peers.syncState()
+	state.InSync = state.InSync && !s.volume.HasUnreadable()
+	return state
+}
+
 // syncStateSince is in sync only if the node was so before and after it looked: a
 // refill may end, or a hand-off begin, in between.
 func (s *Server) syncStateSince(before protocol.SyncState) protocol.SyncState {
-	after := s.peers.syncState()
+	after := s.syncState()
 	after.InSync = after.InSync && before.InSync
 	return after
 }
@@ -130,7 +137,7 @@ func (s *Server) handleList(_ context.Context, req []byte) (rpc.Reply, error) {
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	before := s.peers.syncState()
+	before := s.syncState()
 	entries := s.volume.List(m.Prefix, m.After, m.Limit+1)
 	reply := protocol.ListReply{SyncState: s.syncStateSince(before), More: len(entries) > m.Limit}
 	for _, e := range entries[:min(len(entries), m.Limit)] {
@@ -160,7 +167,8 @@ func (s *Server) handleCompare(_ context.Context, req []byte) (rpc.Reply, error)
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	reply := protocol.CompareReply{Blank: s.peers.blank.Load()}
+	stats := s.volume.Stats()
+	reply := protocol.CompareReply{Blank: s.peers.blank.Load(), Impaired: stats.Damaged+stats.Unreadable > 0}
 	if tallies := s.volume.Tallies(); combinedDigest(tallies, &m.Groups) != m.Digest {
 		for g := range m.Groups.All() {
 			t := tallies[g]
@@ -184,18 +192,15 @@ func (s *Server) handleOffer(ctx context.Context, req []byte) (rpc.Reply, error)
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	inSync := s.peers.syncState().InSync
 	verdicts, _ := s.obtainAll(ctx, m.From, m.Entries) // a failure shows as Lacking
 	reply := make([]byte, len(verdicts))
 	// The caller may drop its copy on our word, so give it under the lock that
 	// orders our own drops with changes to the assignment.
 	s.peers.withAssignment(func(r *assignment) {
 		for i, e := range m.Entries {
-			switch own, ok := s.volume.Stat(e.Name); {
-			case verdicts[i] == protocol.Held && ok && own.Sum == e.Sum && !own.Damaged && r.mine.Has(placement.GroupOf(e.Name)):
+			own, ok := s.volume.Stat(e.Name)
+			if verdicts[i] == protocol.Held && ok && own.Sum == e.Sum && !own.Damaged && r.mine.Has(placement.GroupOf(e.Name)) {
 				verdicts[i] = protocol.Kept
-			case verdicts[i] == protocol.Lacking && e.Damaged && !ok && inSync:
-				verdicts[i] = protocol.Unknown
 			}
 			reply[i] = byte(verdicts[i])
 		}

@@ -47,9 +47,11 @@ func (s *Server) handOff(ctx context.Context) {
 }
 
 // place offers copies to all of their other holders, and drops those that a
-// full set of holders keeps, or that a majority has with other bytes. It also
-// drops a damaged copy of an object that a majority is sure not to have, which
-// was deleted or never acknowledged, and could never be repaired.
+// full set of holders keeps, or that a majority has with other bytes.
+//
+// A damaged copy is never dropped because the others lack the object. It may have
+// been acknowledged on stand-ins, and a read that failed may work again, so this can
+// be the last copy. If the object was deleted, the search for orphans removes it.
 //
 // A stray is dropped only on the word of nodes that mean to keep it, and only
 // if this node has not meant to keep it at any time since it began to ask. So
@@ -61,9 +63,6 @@ func (s *Server) place(ctx context.Context, r *assignment, entries []protocol.En
 		switch tally := votes[e.Name]; {
 		case tally.conflicting >= r.Majority():
 			s.logger.Error("dropping a copy that differs from the majority's", "name", e.Name)
-			outvoted = append(outvoted, volume.Entry(e))
-		case tally.unknown >= r.Majority():
-			s.logger.Warn("dropping a damaged copy of an object that no other holder has", "name", e.Name)
 			outvoted = append(outvoted, volume.Entry(e))
 		case tally.kept >= r.Replicas && !r.mine.Has(placement.GroupOf(e.Name)):
 			moved = append(moved, volume.Entry(e))
@@ -82,7 +81,7 @@ func (s *Server) place(ctx context.Context, r *assignment, entries []protocol.En
 	})
 }
 
-type votes struct{ kept, conflicting, unknown int }
+type votes struct{ kept, conflicting int }
 
 // poll offers each copy to the other holders of its group, all at once.
 func (s *Server) poll(ctx context.Context, r *assignment, entries []protocol.Entry) map[string]votes {
@@ -109,8 +108,6 @@ func (s *Server) poll(ctx context.Context, r *assignment, entries []protocol.Ent
 					tally.kept++
 				case protocol.Conflicting:
 					tally.conflicting++
-				case protocol.Unknown:
-					tally.unknown++
 				}
 				byName[e.Name] = tally
 			}

@@ -59,6 +59,7 @@ type peer struct {
 	// that holds for every peer, our own disk may be old without knowing it.
 	caughtUp  bool
 	formatted bool
+	impaired  bool      // see protocol.CompareReply
 	awaySince time.Time // zero while it answers
 	lost      bool
 	lastErr   error
@@ -176,6 +177,14 @@ func (p *peers) refilled() bool {
 	defer p.mu.Unlock()
 	formatted := func(pe *peer) bool { return pe.formatted }
 	return p.caughtUp.Load() && slices.ContainsFunc(slices.Collect(maps.Values(p.byName)), formatted)
+}
+
+// allSound reports whether this node has fetched all that its peers have, and none of them is in trouble.
+func (p *peers) allSound() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	troubled := func(pe *peer) bool { return pe.lastErr != nil || pe.impaired || !pe.formatted }
+	return p.caughtUp.Load() && !slices.ContainsFunc(slices.Collect(maps.Values(p.byName)), troubled)
 }
 
 // visit is one comparison with one peer.

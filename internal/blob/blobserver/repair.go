@@ -99,7 +99,7 @@ func (s *Server) compare(ctx context.Context, v visit, groups *placement.Set) (m
 	if err != nil {
 		return nil, err
 	}
-	s.peers.update(v, func(pe *peer) { pe.formatted = !reply.Blank })
+	s.peers.update(v, func(pe *peer) { pe.formatted, pe.impaired = !reply.Blank, reply.Impaired })
 	gaps := map[placement.Group]int{}
 	for _, theirs := range reply.Groups {
 		ours := tallies[theirs.Group]

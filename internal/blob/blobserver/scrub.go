@@ -2,6 +2,7 @@ package blobserver
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,7 +23,7 @@ const longestPass = 12 * 24 * time.Hour
 
 // cursorFile has the name of the last copy scrubbed, so that a node which restarts more often
 // than a pass takes still gets through. If it is lost or damaged, a pass begins elsewhere.
-const cursorFile, saveCursorEvery = "SCRUB", 10 * time.Minute
+const cursorFile = "SCRUB"
 
 // scrubRate paces a pass, at least by so many bytes a second. A small copy costs as much as one of leastCostBytes.
 func scrubRate(least int, held volume.Stats) byteRate {
@@ -37,15 +38,20 @@ func loadCursor(dir disk.Dir) string {
 		return ""
 	}
 	defer f.Close()
-	name := make([]byte, blob.MaxNameBytes)
-	n, _ := f.ReadAt(name, 0)
-	return string(name[:n])
+	b := make([]byte, blob.MaxNameBytes)
+	n, _ := f.ReadAt(b, 0)
+	name, _, _ := strings.Cut(string(b[:n]), "\n")
+	return name
 }
 
+// saveCursor writes over the old name. A file that was emptied first could be found empty after a power cut.
 func saveCursor(dir disk.Dir, name string) {
-	f, err := dir.Create(cursorFile)
+	f, err := dir.Open(cursorFile)
+	if err != nil {
+		f, err = dir.Create(cursorFile)
+	}
 	if err == nil {
-		_, _ = f.WriteAt([]byte(name), 0)
+		_, _ = f.WriteAt([]byte(name+"\n"), 0)
 		f.Close()
 	}
 }
@@ -76,12 +82,8 @@ func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 	currentLimit := func() byteRate { return scrubRate(s.pace.ScrubBytesPerSecond, s.volume.Stats()) }
 	limit, checkUntil, savedAt := currentLimit(), time.Now().Add(startupCheck), time.Now()
 	after := loadCursor(s.cfg.Dir)
-	saved := after
+	saved := after != ""
 	for {
-		if time.Since(savedAt) > saveCursorEvery || after == "" && saved != "" {
-			saveCursor(s.cfg.Dir, after)
-			limit, saved, savedAt = currentLimit(), after, time.Now()
-		}
 		page := nextToScrub(s.volume, after)
 		for _, e := range page {
 			if time.Now().After(checkUntil) {
@@ -94,14 +96,23 @@ func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 			s.volume.Verify(e.Name)
 			s.metrics.scrubbedBytes.Add(float64(e.Size))
 			after = e.Name
+			if time.Since(savedAt) > s.pace.CompareEvery {
+				saveCursor(s.cfg.Dir, after)
+				saved, savedAt = true, time.Now()
+				limit.limiter.SetLimit(currentLimit().limiter.Limit())
+			}
 		}
 		if len(page) == 0 {
 			endCheck()
 			s.metrics.scrubPasses.Inc()
-			after, checkUntil = "", (time.Time{})
+			if saved {
+				_ = s.cfg.Dir.Remove(cursorFile) // or else the next start takes up an old place
+			}
+			after, saved, checkUntil = "", false, (time.Time{})
 			if !beat.Sleep(ctx, s.pace.ScrubEvery) {
 				return
 			}
+			limit, savedAt = currentLimit(), time.Now()
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package blobserver
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -62,4 +64,34 @@ func TestAPassScrubsEveryCopyOnce(t *testing.T) {
 	if len(seen) != len(objects) || visits != len(objects) {
 		t.Errorf("%d visits to %d of %d copies", visits, len(seen), len(objects))
 	}
+}
+
+// The node is never up for as long as a pass takes.
+func TestTheScrubGetsThroughANodeThatRestarts(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const copies, perRead, uptime = 100, time.Second, 45 * time.Second
+		dir := emptyDisk()
+		cfg := Config{Name: "a", Dir: dir, Members: []blob.Member{{Name: "a", Addr: "a"}}, Replicas: 1}
+		s := must(New(cfg, quiet, nil))
+		for i := range copies {
+			name := fmt.Sprint("o/", i)
+			if err := s.volume.Put(name, checksum.Seal(name, []byte("x"))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		dir.SetHook(func(op disk.Op, _ string) error {
+			if op == disk.OpRead {
+				time.Sleep(perRead)
+			}
+			return nil
+		})
+		for range 4 {
+			ctx, stop := context.WithTimeout(t.Context(), uptime)
+			s.scrub(ctx, make(chan struct{}))
+			stop()
+		}
+		if counterValue(s.metrics.scrubPasses) == 0 {
+			t.Error("no pass has ended")
+		}
+	})
 }

@@ -135,6 +135,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return s.newRPCServer().Serve(ctx, s.cfg.Listener) })
 	tasks.Go(func() error { s.scrub(ctx, checked); return nil })
 	tasks.Go(func() error { s.repair(ctx, checked); return nil })
+	tasks.Go(func() error { s.recheck(ctx); return nil })
 	tasks.Go(func() error { s.handOff(ctx); return nil })
 	tasks.Go(func() error { s.upkeep(ctx); return nil })
 	if s.cfg.tunesGC() {

@@ -312,6 +312,18 @@ func TestDamagedCopyOfADeletedObjectGoes(t *testing.T) {
 				}
 			}
 			c.start(n)
+			if forget {
+				// Nothing shows that this is not the last copy of a live object. It must be
+				// listed, so that the search for orphans finds it, and one delete must do.
+				c.awaitReady(n)
+				names, _, err := blobtest.ListAll(t.Context(), c.newClient(), "", 100)
+				if err == nil {
+					err = c.newClient().Delete(t.Context(), names)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
 			c.eventually("gone", func() error {
 				if s := n.Status(); s.Objects > 0 || n.volume.DamageFound() == 0 {
 					return fmt.Errorf("%+v", s)

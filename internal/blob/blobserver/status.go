@@ -21,6 +21,8 @@ type Status struct {
 	ShortOfCopies int `json:"short_of_copies"`
 	// Damaged counts the copies here that await repair.
 	Damaged int `json:"damaged"`
+	// UnreadableFiles counts the files that could not be read as the node started, nor since.
+	UnreadableFiles int `json:"unreadable_files"`
 	// Misplaced counts the copies here that are to move elsewhere.
 	Misplaced int `json:"misplaced"`
 	// Drained is set once a draining node holds nothing, and can be removed.
@@ -39,9 +41,9 @@ func (s *Server) Status() Status {
 	r, stats, tallies := s.peers.assignment.Load(), s.volume.Stats(), s.volume.Tallies()
 	status := Status{
 		Objects: stats.Copies, Bytes: stats.Bytes, DeadBytes: stats.DeadBytes, Damaged: stats.Damaged,
-		Drained:  r.member && r.Members[r.self].Draining && r.mine.Empty() && stats.Copies == 0,
-		InSync:   s.peers.syncState().InSync,
-		DiskFull: stats.Full,
+		Drained:  r.member && r.Members[r.self].Draining && r.mine.Empty() && stats.Copies == 0 && stats.Unreadable == 0,
+		InSync:   s.syncState().InSync,
+		DiskFull: stats.Full, UnreadableFiles: stats.Unreadable,
 	}
 	if err := s.Ready(); err != nil {
 		status.Why = err.Error()
@@ -114,6 +116,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit(gauge, "dead_bytes", "Space of deleted copies that is not yet reclaimed.", status.DeadBytes)
 	emit(gauge, "objects_short_of_copies", "Objects of this node's groups that lack a good copy somewhere.", int64(status.ShortOfCopies))
 	emit(gauge, "damaged_copies", "Copies on this node that await repair.", int64(status.Damaged))
+	emit(gauge, "unreadable_files", "Files that could not be read as the node started, nor since.", int64(status.UnreadableFiles))
 	emit(gauge, "misplaced_copies", "Copies on this node that are to move elsewhere.", int64(status.Misplaced))
 	emit(gauge, "unreachable_peers", "Peers that did not answer when last called.", int64(len(status.Unreachable)))
 	emit(gauge, "in_sync", "1 if this node's lack of an object counts as evidence.", flag[status.InSync])

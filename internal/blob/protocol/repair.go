@@ -44,13 +44,15 @@ type CompareReply struct {
 	// Blank is set if the node started on an empty folder and has yet to be
 	// refilled from one that did not.
 	Blank bool
+	// Impaired is set if it has damaged copies or unreadable files, which its digests leave out.
+	Impaired bool
 	// Groups is empty if the combined digests are equal.
 	Groups []GroupDigest
 }
 
 // Encode returns the message's bytes.
 func (m CompareReply) Encode() []byte {
-	b := wire.AppendUvarint(wire.AppendBool(nil, m.Blank), len(m.Groups))
+	b := wire.AppendUvarint(wire.AppendBool(wire.AppendBool(nil, m.Blank), m.Impaired), len(m.Groups))
 	for _, g := range m.Groups {
 		b = wire.AppendUvarint(wire.AppendUint64(wire.AppendUvarint(b, g.Group), g.Digest), g.Copies)
 	}
@@ -60,7 +62,7 @@ func (m CompareReply) Encode() []byte {
 // DecodeCompareReply is the inverse of Encode.
 func DecodeCompareReply(b []byte) (CompareReply, error) {
 	r := wire.NewReader(b)
-	m := CompareReply{Blank: r.Bool(), Groups: make([]GroupDigest, readCount(r))}
+	m := CompareReply{Blank: r.Bool(), Impaired: r.Bool(), Groups: make([]GroupDigest, readCount(r))}
 	for i := range m.Groups {
 		group := r.Uvarint()
 		if group >= placement.Groups {
@@ -170,7 +172,4 @@ const (
 	Conflicting
 	// Gone means that the offering node no longer had the copy.
 	Gone
-	// Unknown answers the offer of a damaged copy: the node has none at all, and
-	// is sure of it.
-	Unknown
 )

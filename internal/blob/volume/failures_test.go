@@ -162,3 +162,20 @@ func TestACopyThatReadsAgainIsNotDamaged(t *testing.T) {
 		t.Errorf("still counted as damaged: %+v", e)
 	}
 }
+
+func TestErasureIsNotPutOffByRestarts(t *testing.T) {
+	f := open(t, newDisk(1))
+	names := f.fill(5, 5000)
+	f.Delete(names[:1])
+	for range 3 {
+		f.upkeepAfter(testEraseAfter / 2)
+		if err := f.Close(); err != nil {
+			t.Fatal(err)
+		}
+		f = open(t, f.dir)
+	}
+	if f.onDisk(names[0]) {
+		t.Error("the deleted bytes are still there")
+	}
+	f.mustHave(names[1:]...)
+}

@@ -2,8 +2,8 @@ package volume
 
 import (
 	"bytes"
+	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -42,31 +42,95 @@ func (v *Volume) load() error {
 		switch {
 		case !ok:
 		case suffix == segmentSuffix:
-			workers.Go(func() error { return v.tolerate(name, v.loadSegment(id)) })
+			workers.Go(func() error { return v.loadFile(name) })
 		case suffix == partialSuffix, sidecar && !segments[id]:
 			workers.Go(func() error { return dir.Remove(name) })
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(unread)) {
-		workers.Go(func() error { return v.tolerate(id.name(largeSuffix), v.loadLarge(id)) })
+		workers.Go(func() error { return v.loadFile(id.name(largeSuffix)) })
 	}
 	if err := workers.Wait(); err != nil {
 		return err
 	}
-	v.deleted.turnedAt = v.cfg.Now()
+	v.deleted.turnedAt, v.serving = v.cfg.Now(), true
 	return dir.Sync()
 }
 
-var errUnreadable = errors.New("unreadable")
-
-// tolerate lets a node with a bad sector start. The file stays, in case the
-// fault passes.
-func (v *Volume) tolerate(name string, err error) error {
-	if !errors.Is(err, errUnreadable) {
+// loadFile takes in a segment or a large object's file. One that can't be read must not keep
+// the node from starting, and is noted for LoadUnreadable.
+func (v *Volume) loadFile(name string) error {
+	load := v.loadSegment
+	id, suffix, _ := parseFileName(name)
+	if suffix == largeSuffix {
+		load = v.loadLarge
+	}
+	err := load(id)
+	if outOfResources(err) {
 		return err
 	}
-	v.counters.diskErrors.Add(1)
-	v.logger.Error("skipping a file", "file", name, "error", err)
+	v.mu.Lock()
+	_, known := v.unreadable[name]
+	if err != nil {
+		v.unreadable[name] = struct{}{}
+	} else {
+		delete(v.unreadable, name)
+	}
+	v.mu.Unlock()
+	if err != nil && !known {
+		v.counters.diskErrors.Add(1)
+		v.logger.Error("skipping a file until it can be read", "file", name, "error", err)
+	}
+	return nil
+}
+
+// Unreadable names the files that have not been read since Open. Any object may be in them.
+func (v *Volume) Unreadable() []string {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return slices.Sorted(maps.Keys(v.unreadable))
+}
+
+// HasUnreadable reports whether there are any.
+func (v *Volume) HasUnreadable() bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return len(v.unreadable) > 0
+}
+
+// LoadUnreadable tries those files again.
+func (v *Volume) LoadUnreadable(ctx context.Context) {
+	v.loadMu.Lock()
+	defer v.loadMu.Unlock()
+	for _, name := range v.Unreadable() {
+		if ctx.Err() != nil || v.loadFile(name) != nil {
+			return
+		}
+	}
+}
+
+// DiscardUnreadable removes those files, so that no deleted bytes stay in them.
+// The caller must know that other nodes have whatever they held.
+func (v *Volume) DiscardUnreadable() error {
+	v.loadMu.Lock()
+	defer v.loadMu.Unlock()
+	for _, name := range v.Unreadable() {
+		var err error
+		if id, suffix, _ := parseFileName(name); suffix == segmentSuffix {
+			err = v.removeSegment(&segment{id: id})
+		} else {
+			v.filesMu.Lock()
+			err = v.remove(name)
+			v.filesMu.Unlock()
+		}
+		if err != nil {
+			return err
+		}
+		v.mu.Lock()
+		delete(v.unreadable, name)
+		v.mu.Unlock()
+		v.logger.Error("removed a file that stayed unreadable", "file", name)
+	}
 	return nil
 }
 
@@ -79,7 +143,7 @@ func (v *Volume) loadLarge(id fileID) error {
 	front := make([]byte, headerBytes+blob.MaxNameBytes)
 	n, err := f.ReadAt(front, 0)
 	if err != nil && err != io.EOF {
-		return fmt.Errorf("%w: %w", errUnreadable, err)
+		return err
 	}
 	rec, ok := parseHeader(front[:n], id, 0)
 	v.mu.Lock()
@@ -106,9 +170,9 @@ func (v *Volume) loadSegment(id fileID) error {
 	if err != nil {
 		return err
 	}
-	table, tableErr := v.readSidecar(id.name(tableSuffix))
-	marks, marksErr := v.readSidecar(id.name(marksSuffix))
-	if err := errors.Join(tableErr, marksErr); err != nil {
+	table, _ := v.readSidecar(id.name(tableSuffix)) // a scan finds the same
+	marks, err := v.readSidecar(id.name(marksSuffix))
+	if err != nil { // without its marks, the segment would bring deleted objects back
 		return err
 	}
 	records, ok := parseTable(table, id, seg.size)
@@ -116,10 +180,10 @@ func (v *Volume) loadSegment(id fileID) error {
 		// After a kill, the tail may be in the page cache and nowhere else.
 		content := make([]byte, seg.size)
 		if _, err := f.ReadAt(content, 0); err != nil {
-			return fmt.Errorf("%w: %w", errUnreadable, err)
+			return err
 		}
 		if err := v.sync(f); err != nil {
-			return fmt.Errorf("%w: %w", errUnreadable, err)
+			return err
 		}
 		records, seg.unaccounted = scan(content, id), true
 	}
@@ -127,7 +191,9 @@ func (v *Volume) loadSegment(id fileID) error {
 	seg.unerased, seg.marked, seg.markBytes = unerased, len(unerased), int64(len(marks)/markBytes*markBytes)
 	seg.marksUnsynced = len(unerased) > 0
 	if seg.unaccounted || len(unerased) > 0 {
-		seg.noteDeath(v.cfg.Now())
+		// Nothing says how long these bytes have waited. If the wait began again at each
+		// start, a node that restarts often would never erase them.
+		seg.noteDeath(v.cfg.Now().Add(-v.cfg.EraseAfter))
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -143,7 +209,13 @@ func (v *Volume) loadSegment(id fileID) error {
 // adopt takes in a record that Open found. A crash during a move or a repair
 // leaves two of one name, and the one that is kept must be intact.
 func (v *Volume) adopt(rec record) {
-	if other, twice := v.index.get(rec.name); twice {
+	other, twice := v.index.get(rec.name)
+	switch {
+	case v.deleted.has(rec.name), v.serving && twice && !other.damaged:
+		// Its file was read late, and the object has been deleted or fetched again meanwhile.
+		v.markDead(rec.name, rec.at)
+		return
+	case twice && !v.serving:
 		// No call is being served yet, so I/O under the lock holds up only Open.
 		if r, err := v.readAt(rec.name, other, 0, int64(other.size)); err == nil {
 			r.Release()
@@ -154,7 +226,7 @@ func (v *Volume) adopt(rec record) {
 	v.bind(rec.name, rec.at)
 }
 
-// readSidecar returns what can be read of a file that we can do without.
+// readSidecar returns what can be read of a file that may not exist.
 func (v *Volume) readSidecar(name string) ([]byte, error) {
 	f, err := v.cfg.Dir.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -169,8 +241,11 @@ func (v *Volume) readSidecar(name string) ([]byte, error) {
 		return nil, err
 	}
 	b := make([]byte, size)
-	n, _ := f.ReadAt(b, 0)
-	return b[:n], nil
+	n, err := f.ReadAt(b, 0)
+	if err == io.EOF {
+		err = nil
+	}
+	return b[:n], err
 }
 
 // scan finds the intact records of a segment that has no table of contents.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
@@ -73,14 +74,22 @@ func (v *Volume) readAt(name string, at location, offset, end int64) (Reading, e
 	if errors.Is(err, fs.ErrNotExist) {
 		return Reading{}, fmt.Errorf("%w: its file is gone", blob.ErrDamaged)
 	}
-	if err != nil {
+	if outOfResources(err) {
 		return Reading{}, err
+	}
+	if err != nil {
+		return Reading{}, fmt.Errorf("%w: %w: %w", blob.ErrDamaged, ErrDiskFailed, err)
 	}
 	defer f.Close()
 	if end-offset < int64(at.size) {
 		f.ExpectRanges() // What follows a column is other columns, which would push useful pages out of the cache.
 	}
 	return readRange(f, name, at, offset, end)
+}
+
+// outOfResources reports whether an error is about this process, and says nothing of the file.
+func outOfResources(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 func readRange(f disk.File, name string, at location, offset, end int64) (Reading, error) {
@@ -131,6 +140,9 @@ func (v *Volume) flagDamaged(name string, at location, cause error) bool {
 	if fresh {
 		v.sealIfOpen(at.file) // the repaired copy should not go to the same file
 		v.counters.damageFound.Add(1)
+		if errors.Is(cause, ErrDiskFailed) {
+			v.counters.diskErrors.Add(1)
+		}
 		v.logger.Warn("found a damaged copy", "name", name, "file", at.fileName(), "error", cause)
 	}
 	return still

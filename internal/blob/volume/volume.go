@@ -57,6 +57,8 @@ type Tally struct {
 // Stats are a volume's totals.
 type Stats struct {
 	Copies, Damaged int
+	// Unreadable counts the files that Volume.Unreadable names.
+	Unreadable int
 	// Bytes is the data of all copies; DeadBytes is segment space not yet reclaimed.
 	Bytes, DeadBytes int64
 	// Full is set if the last write was refused for lack of room.
@@ -65,7 +67,7 @@ type Stats struct {
 	Syncs, DiskErrors, MovedBytes, ErasedBytes int64
 }
 
-// Volume is safe for concurrent use. Locks are taken in the order upkeepMu,
+// Volume is safe for concurrent use. Locks are taken in the order loadMu, upkeepMu,
 // appender.mu, filesMu, mu, and mu is never held across I/O.
 type Volume struct {
 	cfg          Config
@@ -78,6 +80,7 @@ type Volume struct {
 	segmentBytes atomic.Int64  // Config.SegmentBytes, or less on a small disk
 	counters     struct{ syncs, diskErrors, damageFound, movedBytes, erasedBytes atomic.Int64 }
 
+	loadMu   sync.Mutex // held to read or remove the unreadable files
 	upkeepMu sync.Mutex
 	manifest manifest
 	filesMu  sync.Mutex // orders writes to mark files with removals
@@ -95,6 +98,8 @@ type Volume struct {
 	largeCopies int
 	writing     map[string]chan struct{}
 	deleted     tombstones
+	unreadable  map[string]struct{} // by file name
+	serving     bool                // Open has returned
 }
 
 // Open reads the folder, and makes all that it finds durable before vouching for it.
@@ -109,7 +114,7 @@ func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
 	v := &Volume{
 		cfg: cfg, logger: logger,
 		segments: map[fileID]*segment{}, unmarked: map[*segment]struct{}{}, writing: map[string]chan struct{}{},
-		slices: make(chan struct{}, maxSlices),
+		slices: make(chan struct{}, maxSlices), unreadable: map[string]struct{}{},
 	}
 	v.segmentBytes.Store(cfg.SegmentBytes)
 	v.young, v.old = &appender{volume: v}, &appender{volume: v}
@@ -178,6 +183,7 @@ func (v *Volume) Tallies() *[placement.Groups]Tally {
 func (v *Volume) Stats() Stats {
 	v.mu.RLock()
 	s := v.stats
+	s.Unreadable = len(v.unreadable)
 	for _, seg := range v.segments {
 		s.DeadBytes += seg.size - seg.liveBytes
 	}
