@@ -101,6 +101,8 @@ type upCommand struct {
 	Demo       bool   `help:"Also feed live sample events with an incident, and print links to a dashboard and an alert."`
 	NoRestart  bool   `help:"Leave a node that dies dead."`
 	MuteAlerts *bool  `negatable:"" help:"Have alert rules notify nobody, or notify again. The cluster remembers it."`
+
+	OriginalIsGone bool `help:"The folder is a copy, and the cluster will never again run from the original. Needed once, if it has a blob store or nodes that joined."`
 	shapeFlags
 	memoryFlag
 	notifyFlag
@@ -113,6 +115,7 @@ func (c *upCommand) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	return launch.Up(ctx, launch.UpConfig{
 		Dir: c.Dir, Listen: c.Listen, Shape: c.shape(), MuteAlerts: c.MuteAlerts, Restart: !c.NoRestart, NodeArgs: append(c.nodeArgs(), notifyArgs...),
+		OriginalIsGone: c.OriginalIsGone,
 		Serving: func(ctx context.Context, m launch.Manifest) {
 			fmt.Printf("Shardlog serves its API and its web page at %s, on %d nodes. Ctrl-C stops it.\n", m.URL, len(m.Nodes))
 			if i := slices.IndexFunc(m.Nodes, func(n launch.ManifestNode) bool { return n.Postgres != "" }); i >= 0 {

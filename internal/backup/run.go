@@ -69,6 +69,8 @@ type run struct {
 	options  Options
 	lease    *lease
 	manifest *Manifest
+	// previous is the destination's latest backup that can be read, if any.
+	previous *Manifest
 	reader   string
 	// blocks is by shard.
 	blocks [][]shard.Upload
@@ -108,6 +110,9 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if err := r.takeSnapshots(ctx); err != nil {
 		return nil, err
 	}
+	if err := r.checkNotBehind(); err != nil {
+		return nil, err
+	}
 	result, err := r.copyBlocks(ctx)
 	if err != nil {
 		return nil, err
@@ -128,7 +133,7 @@ func (r *run) begin(ctx context.Context) error {
 	file := r.from.File
 	r.manifest = &Manifest{
 		Version: formatVersion, Number: 1, Run: r.lease.run, Began: time.Now().UTC(),
-		Cluster: file.ID, AdminToken: file.AdminToken, Shards: file.Shards, Replicas: file.Replicas, KeyWindow: file.KeyWindow,
+		Cluster: file.ID + file.Copy, AdminToken: file.AdminToken, Shards: file.Shards, Replicas: file.Replicas, KeyWindow: file.KeyWindow,
 		TLS: file.TLSDir != "", BlobStore: file.BlobStore, Nodes: map[cluster.Role]int{}, Positions: make([]logtypes.Position, file.Shards),
 	}
 	numbers, err := r.to.finished(ctx)
@@ -140,11 +145,28 @@ func (r *run) begin(ctx context.Context) error {
 		last, err := r.to.Manifest(ctx, number)
 		switch {
 		case errors.Is(err, ErrDamaged):
-		case err == nil && last.Cluster != file.ID:
-			return errors.New("the backups there are of another cluster, such as the one that this was restored from: choose another place")
+		case err == nil && last.Cluster != r.manifest.Cluster:
+			return errors.New("the backups there are of another cluster, such as the one that this was restored or copied from: choose another place")
 		default:
+			r.previous = last
 			return err
 		}
+	}
+	return nil
+}
+
+// checkNotBehind refuses a cluster whose logs have gone back since the previous backup. That
+// backup may have the only copy of what they lack, and pruning would remove it.
+func (r *run) checkNotBehind() error {
+	if r.previous == nil {
+		return nil
+	}
+	behind := r.manifest.Control < r.previous.Control
+	for s, position := range r.manifest.Positions {
+		behind = behind || s < len(r.previous.Positions) && position < r.previous.Positions[s]
+	}
+	if behind {
+		return fmt.Errorf("backup %d there has records that this cluster lacks, so it runs on old copies of its folders: restore that backup, or choose another place", r.previous.Number)
 	}
 	return nil
 }

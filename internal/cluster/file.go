@@ -49,6 +49,8 @@ func (r Role) Stores() bool { return r == Log || r == Blob }
 type File struct {
 	Version int    `json:"version"`
 	ID      string `json:"id"`
+	// Copy tells a cluster that was started from a copy of another's folders from that one, whose ID it has.
+	Copy string `json:"copy,omitempty"`
 	// Secret is what nodes prove to each other that they know.
 	Secret     string   `json:"secret"`
 	AdminToken string   `json:"admin_token"`

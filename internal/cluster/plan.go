@@ -26,7 +26,7 @@ func New(shape Shape, dir string) *File {
 	f := &File{
 		Version:    Version,
 		ID:         rand.Text(),
-		Secret:     rand.Text() + rand.Text(),
+		Secret:     NewSecret(),
 		AdminToken: "sla_" + rand.Text(),
 		Shards:     shape.Shards,
 		Replicas:   shape.Replicas,
@@ -49,6 +49,9 @@ func New(shape Shape, dir string) *File {
 	}
 	return f
 }
+
+// NewSecret returns a value for File.Secret.
+func NewSecret() string { return rand.Text() + rand.Text() }
 
 // Spread deals the nodes out to hosts in turn, so that a role's nodes share a
 // host only if they outnumber the hosts. Each host's ports count up from firstPort.

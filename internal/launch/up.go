@@ -62,6 +62,8 @@ type UpConfig struct {
 	// Shape counts only the first time, apart from its Tuning, and that TLS can be turned on.
 	Shape   cluster.Shape
 	Restart bool
+	// OriginalIsGone is the operator's word that, if Dir is a copy, the cluster will never run from another.
+	OriginalIsGone bool
 	// MuteAlerts, if set, changes whether the cluster's alerts are muted.
 	MuteAlerts *bool
 	// NodeArgs are added to every node's command.
@@ -98,7 +100,7 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	defer listener.Close()
 	claims := portClaims{}
 	defer claims.release()
-	file, err := openTopology(ctx, dir, cfg.Shape, claims, log)
+	file, err := openTopology(ctx, dir, cfg, claims, log)
 	if err != nil {
 		return err
 	}
@@ -230,11 +232,14 @@ func lockDir(ctx context.Context, dir string) (*os.File, error) {
 }
 
 // openTopology founds the cluster, or brings back the one that dir holds.
-func openTopology(ctx context.Context, dir string, shape cluster.Shape, claims portClaims, log *slog.Logger) (*cluster.File, error) {
-	path := filepath.Join(dir, TopologyName)
+func openTopology(ctx context.Context, dir string, cfg UpConfig, claims portClaims, log *slog.Logger) (*cluster.File, error) {
+	path, shape := filepath.Join(dir, TopologyName), cfg.Shape
 	file, err := cluster.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return found(dir, shape, claims)
+	}
+	if err == nil && !cfg.OriginalIsGone {
+		err = separateCopy(dir, file, log)
 	}
 	if err != nil {
 		return nil, err
@@ -252,7 +257,10 @@ func openTopology(ctx context.Context, dir string, shape cluster.Shape, claims p
 			return nil, err
 		}
 	}
-	return file, file.Save(path)
+	if err := file.Save(path); err != nil {
+		return nil, err
+	}
+	return file, noteFolder(dir)
 }
 
 // found formats the nodes' folders. The topology gets its name last, so a
@@ -286,6 +294,9 @@ func found(dir string, shape cluster.Shape, claims portClaims) (*cluster.File, e
 		if err := node.Format(file, n); err != nil {
 			return nil, err
 		}
+	}
+	if err := noteFolder(dir); err != nil {
+		return nil, err
 	}
 	return file, cluster.Rename(draft, path)
 }

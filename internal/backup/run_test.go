@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// backUp makes a backup of a cluster whose one shard has so many records.
+func backUp(t *testing.T, file cluster.File, records int, to *Destination) error {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	file.Shards = 1
+	logs := logtest.New(func(s logtypes.Shard) log.Machine {
+		if s == logtypes.Control {
+			return control.NewMachine()
+		}
+		return shard.NewMachine(shard.Layout{Shards: 1}, s)
+	})
+	for range records {
+		if _, err := logs.Append(ctx, 0, shard.Encode(&shard.Mark{})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	view := control.NewView(logs, nil, slog.New(slog.DiscardHandler))
+	go view.Run(ctx, control.Watchers{})
+	_, err := Run(ctx, Source{File: &file, Log: logs, View: view}, to, Options{Keep: 1, Progress: func(int64) func(int64) { return nil }})
+	return err
+}
+
+func TestACopyOfAClusterDoesNotReplaceItsBackups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		to, original := &Destination{folder(t.TempDir())}, cluster.File{ID: "id"}
+		for _, records := range []int{10, 10, 20} {
+			if err := backUp(t, original, records, to); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := backUp(t, cluster.File{ID: "id", Copy: "copy"}, 30, to); err == nil || !strings.Contains(err.Error(), "another cluster") {
+			t.Errorf("a copy that has run on by itself got %v", err)
+		}
+		if err := backUp(t, original, 10, to); err == nil || !strings.Contains(err.Error(), "old copies") {
+			t.Errorf("a cluster that was rolled back got %v", err)
+		}
+		if m, err := to.Manifest(t.Context(), 0); err != nil || m.Number != 3 {
+			t.Errorf("the latest backup is %+v: %v", m, err)
+		}
+	})
+}

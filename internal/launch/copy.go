@@ -1,0 +1,88 @@
+package launch
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+)
+
+// A copy of a cluster's folder has the original's id and secret, and logs that name none of the
+// blobs written since. If it reached a blob store or a node of the original's, it would delete those
+// blobs as orphans. No protocol can tell a copy from a cluster that has moved, so Up notes which
+// folder it ran in, and takes any other for a copy unless the operator says that the original is gone.
+
+// folderName is the file in which Up notes that.
+const folderName = "folder.json"
+
+// folder identifies a folder. The path alone would not do: a copy in another
+// container, or on another machine, often has the same one.
+type folder struct {
+	Path   string `json:"path"`
+	Device uint64 `json:"device"`
+	Inode  uint64 `json:"inode"`
+}
+
+func folderAt(path string) (folder, error) {
+	var stat syscall.Stat_t
+	if err := syscall.Stat(path, &stat); err != nil {
+		return folder{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return folder{path, uint64(stat.Dev), stat.Ino}, nil
+}
+
+// is allows for a folder that was renamed, or else for a device that got another number at a
+// reboot. A snapshot of a file system keeps the inode, but has another path and another device.
+func (f folder) is(o folder) bool {
+	return f.Inode == o.Inode && (f.Device == o.Device || f.Path == o.Path)
+}
+
+// noteFolder records that the cluster in dir belongs there.
+func noteFolder(dir string) error {
+	here, err := folderAt(dir)
+	if err != nil {
+		return err
+	}
+	if noted, ok := notedFolder(dir); ok && noted == here {
+		return nil
+	}
+	return cluster.WriteJSON(filepath.Join(dir, folderName), here)
+}
+
+func notedFolder(dir string) (noted folder, ok bool) {
+	text, err := os.ReadFile(filepath.Join(dir, folderName))
+	return noted, err == nil && json.Unmarshal(text, &noted) == nil
+}
+
+// separateCopy makes sure that, if dir is a copy, its cluster can't harm the original.
+// It must see the file as it was loaded, and the caller must save it before noteFolder.
+func separateCopy(dir string, file *cluster.File, log *slog.Logger) error {
+	here, err := folderAt(dir)
+	if err != nil {
+		return err
+	}
+	original, ok := notedFolder(dir)
+	if !ok { // an earlier build ran it, and left only the path
+		path := filepath.Dir(file.Nodes[0].Dir)
+		original, _ = folderAt(path) // if there is nothing there, it is no match
+		original.Path = path
+	}
+	if here.is(original) {
+		return nil
+	}
+	if file.BlobStore != "" || slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool { return n.Joins }) {
+		return fmt.Errorf("%s is not the folder in which this cluster last ran, at %s. A copy would share the original's blob store, or the nodes that joined it, "+
+			"and delete its events there. If the original will never run again, add --original-is-gone. For a second cluster, use 'shardlog backup' and 'restore'",
+			dir, original.Path)
+	}
+	// Nodes that only the control log lists may still be the original's. They refuse another secret.
+	log.Warn("this folder is a copy, so its cluster gets a secret of its own, and needs its own place for backups", "original", original.Path)
+	file.Secret, file.Copy = cluster.NewSecret(), rand.Text()
+	return nil
+}
