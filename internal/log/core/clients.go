@@ -54,7 +54,9 @@ func (s *sequencer) serve(q *request) {
 
 func (s *sequencer) serveAppend(q *request) {
 	n := s.node
-	if len(q.Payload) > log.MaxRecordBytes {
+	if q.Position != 0 && q.Position.History() != s.commit.pos.History() {
+		n.reply(q, protocol.Reply{Status: protocol.StatusGap, Position: logtypes.StartOfHistory(s.commit.pos.History())})
+	} else if len(q.Payload) > log.MaxRecordBytes {
 		n.decline(q, protocol.StatusRefused, "the record is too large")
 	} else if err := s.needMachine().Check(q.Payload); err != nil {
 		n.decline(q, protocol.StatusRefused, err.Error())

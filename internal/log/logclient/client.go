@@ -140,7 +140,7 @@ func (c *Client) doWithPayload(ctx context.Context, op protocol.Op, shard logtyp
 	if len(payload) > log.MaxRecordBytes {
 		return nil, fmt.Errorf("%w: %d bytes is past the limit of %d", log.ErrRefused, len(payload), log.MaxRecordBytes)
 	}
-	return c.do(ctx, protocol.Request{Op: op, Shard: shard, Payload: payload})
+	return c.do(ctx, protocol.Request{Op: op, Shard: shard, Position: log.SeenIn(ctx), Payload: payload})
 }
 
 // Committed implements log.Log.

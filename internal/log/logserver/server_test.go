@@ -288,6 +288,47 @@ func TestLostMajorityWaitsForAnOperator(t *testing.T) {
 	}
 }
 
+// The client has read records that are then given up, and has heard nothing since.
+func TestARecordMadeBeforeAnAcceptedLossIsRefusedAfterIt(t *testing.T) {
+	c := newCluster(t, 3, 3, 1)
+	var noticed atomic.Int32
+	watch := func() log.Log {
+		l := log.WatchHistory(c.client, 1, func(logtypes.Shard) { noticed.Add(1) })
+		c.must(second(l.Append(c.ctx, 0, []byte("before"))))
+		return l
+	}
+	compactor, collector := watch(), watch()
+	for _, n := range c.nodes[1:] {
+		c.crash(n)
+		n.dir = newDisk()
+		c.start(n)
+	}
+	c.await("the log to go on", func() error {
+		c.recover(true)
+		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
+		defer cancel()
+		pos, err := c.client.Committed(ctx, 0)
+		return expect(err == nil && pos.History() > 0, "it is at %d: %v", pos, err)
+	})
+
+	before, _, err := c.client.Inspect(c.ctx, 0, nil)
+	c.must(err)
+	for range 2 { // before it has noticed, and after
+		if _, err := compactor.Append(c.ctx, 0, []byte("late")); !errors.Is(err, log.ErrUnavailable) {
+			t.Errorf("an append got %v", err)
+		}
+	}
+	if after, _, err := c.client.Inspect(c.ctx, 0, nil); err != nil || !slices.Equal(before, after) {
+		t.Errorf("the log has taken a record that was made in another history (%v)", err)
+	}
+	if err := collector.Trim(c.ctx, 0, 1); !errors.Is(err, log.ErrUnavailable) {
+		t.Errorf("a trim got %v", err)
+	}
+	if noticed.Load() != 2 {
+		t.Errorf("%d of the two have noticed", noticed.Load())
+	}
+}
+
 // recover plays an operator who vouches for every disk.
 func (c *cluster) recover(acceptLoss bool) {
 	var surveys []recovery.Survey

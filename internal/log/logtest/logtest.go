@@ -101,6 +101,9 @@ func (l *Log) do(ctx context.Context, call Call, effect func(*shardLog) error) e
 // Append implements log.Log.
 func (l *Log) Append(ctx context.Context, shard logtypes.Shard, record []byte) (out log.Appended, err error) {
 	err = l.do(ctx, Call{Method: "Append", Shard: shard, Record: record}, func(s *shardLog) error {
+		if seen := log.SeenIn(ctx); seen != 0 && seen.History() != s.last.History() {
+			return &log.GapError{Shard: shard, Trimmed: logtypes.StartOfHistory(s.last.History())}
+		}
 		if err := s.machine.Check(record); err != nil {
 			return fmt.Errorf("%w: %w", log.ErrRefused, err)
 		}

@@ -31,9 +31,10 @@ const (
 
 // Request is one call.
 type Request struct {
-	ID       uint64
-	Op       Op
-	Shard    logtypes.Shard
+	ID    uint64
+	Op    Op
+	Shard logtypes.Shard
+	// Position is, for OpAppend, as from log.SeenIn.
 	Position logtypes.Position
 	MaxBytes uint32
 	Payload  []byte
