@@ -28,6 +28,8 @@ const (
 	// A gatherer that takes slowForward over slowForwardsToEject batches in a row, beyond their lingering, is passed over.
 	slowForward         = 300 * time.Millisecond
 	slowForwardsToEject = 3
+	// One that fails a batch, or holds one for stuckForward, is passed over for shunFor.
+	stuckForward, shunFor = 5 * time.Second, 30 * time.Second
 	// codeDeclined means that the gatherer saved nothing, and never will.
 	codeDeclined = rpc.CodeUser
 )
@@ -58,11 +60,21 @@ func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
 		if m.Name == n.cfg.Name {
 			break
 		}
-		if !n.cfg.Peers.Suspect(m.Addr) && !n.slowGatherers.Avoid(m.Addr) {
+		if !n.cfg.Peers.Suspect(m.Addr) && !n.isShunned(m.Addr) && !n.slowGatherers.Avoid(m.Addr) {
 			return m.Addr, true
 		}
 	}
 	return "", false
+}
+
+// shun leaves a gatherer alone for a while. Its connection may be good while it can't reach the
+// storage nodes, and every retry of a batch, through any node, would then fail in the same way.
+// Any number may be shunned at once, since this node can always save a batch itself.
+func (n *Node) shun(addr string) { n.shunned.Store(addr, time.Now().Add(shunFor)) }
+
+func (n *Node) isShunned(addr string) bool {
+	until, ok := n.shunned.Load(addr)
+	return ok && time.Now().Before(until.(time.Time))
 }
 
 // forward has the gatherer save a batch, and saves it here if that one does not.
@@ -70,7 +82,9 @@ func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
 func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, error) {
 	b.forwarded = true
 	end := n.slowGatherers.Watch(addr, n.cfg.Linger+slowForward, n.metrics.ejections.Inc)
+	began, stuck := time.Now(), time.AfterFunc(n.cfg.Linger+stuckForward, func() { n.shun(addr) })
 	reply, err := n.cfg.Peers.Call(ctx, addr, methodForward, b.appendHead(nil), b.sent.data)
+	stuck.Stop()
 	end(err == nil)
 	if err == nil {
 		r := wire.NewReader(reply)
@@ -82,6 +96,9 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	b.sent.data = append(make([]byte, 0, cap(b.sent.data)), b.sent.data...)
 	if code := rpc.CodeOf(err); errors.Is(err, rpc.ErrNotSent) || code == codeDeclined {
 		return n.save(ctx, b)
+	}
+	if ctx.Err() == nil || time.Since(began) > n.cfg.Linger+slowForward { // a sender that hangs up at once proves nothing
+		n.shun(addr)
 	}
 	// The gatherer may yet wake and save it, after any length of time. Only a key
 	// that tells its age is sure to count once all the same.

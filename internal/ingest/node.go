@@ -137,6 +137,7 @@ type Node struct {
 	metrics       *metrics
 	gatherers     atomic.Pointer[place.Table]
 	slowGatherers *outlier.Detector
+	shunned       sync.Map // from a gatherer's address to the time until which it is passed over
 	// peers are the other ingest nodes.
 	peers atomic.Pointer[[]place.Node]
 }

@@ -80,3 +80,54 @@ func TestASlowGathererIsLeftAndTakenBack(t *testing.T) {
 		}
 	})
 }
+
+// cutOffStore is the blob store as a host that can't reach it sees it.
+type cutOffStore struct {
+	blob.Store
+	silent bool
+}
+
+func (s cutOffStore) Put(ctx context.Context, _ string, _ []byte) error {
+	if s.silent {
+		<-ctx.Done()
+	}
+	return blob.ErrUnavailable
+}
+
+func TestARetryPassesOverGatherersThatCannotSave(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			var network rpctest.Network
+			members := []place.Node{{Name: "a", Host: "a", Addr: "a"}, {Name: "b", Host: "b", Addr: "b"}, {Name: "c", Host: "c", Addr: "c"}}
+			rank := place.NewTable(members).Rank(shard.Layout{Shards: testShards}.Home(shard.DatasetID{Tenant: acme.ID, Name: "logs"}))
+			var healthy *Node
+			for i, blobs := range []blob.Store{cutOffStore{c.blobs, silent}, cutOffStore{c.blobs, silent}, c.blobs} {
+				peers := rpc.NewPool(network.Config())
+				t.Cleanup(peers.Close)
+				healthy = New(Config{
+					Name: rank[i].Name, Members: members, Server: network.Serve(t, rank[i].Name), Peers: peers, Log: c.log, Blobs: blobs, Shards: testShards,
+				}, slog.New(slog.DiscardHandler), nil)
+			}
+			const batches = 5
+			for i := range batches {
+				for tries := 1; ; tries++ {
+					ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+					_, err := healthy.Ingest(ctx, acme, one(fmt.Sprint(i)))
+					cancel()
+					if err == nil {
+						break
+					}
+					if tries == len(members) { // one try for each node that is sick, and one that works
+						t.Errorf("silent is %v: batch %d still gets %v", silent, i, err)
+						break
+					}
+				}
+			}
+			if spots, _ := c.saved(); len(spots) != batches {
+				t.Errorf("silent is %v: %d of %d batches were saved", silent, len(spots), batches)
+			}
+			time.Sleep(time.Minute) // lets the gatherers give up
+		})
+	}
+}
