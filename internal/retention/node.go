@@ -107,10 +107,12 @@ type Node struct {
 	checkpoints, collected, orphans, evictions, expiries prometheus.Counter
 	resizes                                              *prometheus.CounterVec
 
-	// homes and resting belong to Run's goroutine.
+	// homes, resting and overdue belong to Run's goroutine.
 	homes map[shard.DatasetID]*home
 	// resting has chores whose pace the log does not record, and when each may run again.
 	resting map[chore]logtypes.Time
+	// overdue has the chores that this worker stands by for, and that have yet to show a result.
+	overdue map[chore]overdue
 
 	mu     sync.Mutex
 	chores map[chore]bool // in progress
@@ -143,7 +145,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		resizes: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_autoscale_total", Help: "Changes of width that autoscaling asked for."}, []string{"direction"}),
 		homes: map[shard.DatasetID]*home{}, resting: map[chore]logtypes.Time{},
-		chores: map[chore]bool{}, unstored: map[logtypes.Shard]replay.Image{},
+		overdue: map[chore]overdue{}, chores: map[chore]bool{}, unstored: map[logtypes.Shard]replay.Image{},
 	}
 	n.resizes.WithLabelValues("grow")
 	n.resizes.WithLabelValues("shrink")
@@ -256,12 +258,43 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 			n.lookAtHome(ctx, v, d, now, turn, due)
 		}
 	}
-	if due(n.timing.nextRound(v, n.storeFull.Load())) {
-		n.start(ctx, chore{what: "upkeep", shard: v.Shard}, func(ctx context.Context) error { return n.round(ctx, v) })
+
+	// Rounds and collection are timed from the last Release, which a worker appends even if it can't
+	// reach the blob store. So a stand-by counts from when the result was first due, not from the last try.
+	dueByResult := func(c chore, wanted bool, result logtypes.Position, at logtypes.Time) bool {
+		if !wanted || turn == 0 {
+			delete(n.overdue, c)
+			return due(at)
+		}
+		if o, ok := n.overdue[c]; ok && o.result == result {
+			at = min(at, o.since)
+		}
+		ripe := due(at)
+		if ripe {
+			at = now // if this try fails too, the next has its turn again
+		}
+		n.overdue[c] = overdue{result, at}
+		return ripe
 	}
-	if slices.ContainsFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }) && due(v.Released) {
-		n.start(ctx, chore{what: "collect", shard: v.Shard}, func(ctx context.Context) error { return n.collect(ctx, v) })
+	var checkpointed logtypes.Position
+	if len(v.Checkpoints) > 0 {
+		checkpointed = v.Checkpoints[len(v.Checkpoints)-1].At
 	}
+	upkeep, collect := chore{what: "upkeep", shard: v.Shard}, chore{what: "collect", shard: v.Shard}
+	if dueByResult(upkeep, needsCheckpoint(&v.Upkeep), checkpointed, n.timing.nextRound(v, n.storeFull.Load())) {
+		n.start(ctx, upkeep, func(ctx context.Context) error { return n.round(ctx, v) })
+	}
+	if i := slices.IndexFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }); i < 0 {
+		delete(n.overdue, collect)
+	} else if dueByResult(collect, true, v.Garbage[i].Removed, v.Released) {
+		n.start(ctx, collect, func(ctx context.Context) error { return n.collect(ctx, v) })
+	}
+}
+
+// overdue says since when a chore has been due, with its result still at one position.
+type overdue struct {
+	result logtypes.Position
+	since  logtypes.Time
 }
 
 func (n *Node) start(ctx context.Context, c chore, do func(context.Context) error) {
