@@ -2,6 +2,8 @@ package replay
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -65,5 +67,41 @@ func (f *follower) readAhead(ctx context.Context, after logtypes.Position, pages
 			return
 		}
 		after = page.Through
+	}
+}
+
+const (
+	// skipRecords is how far ahead a checkpoint must be for loading it to beat replaying up to it.
+	skipRecords = 100_000
+	skipEvery   = time.Second
+)
+
+var errSkipped = errors.New("starting again from a later checkpoint")
+
+// skipAhead starts the follower again from a checkpoint that has been written since it began, if that
+// is far ahead. The checkpoint is loaded first, so that one which can't be read costs no progress.
+func (f *follower) skipAhead() {
+	f.mu.Lock()
+	catalog := f.catalog
+	f.mu.Unlock()
+	worthwhile := func(records uint64) bool {
+		return catalog != nil && f.catalog == catalog && records > catalog.Records+skipRecords
+	}
+	var later *shard.Catalog
+	start, _ := f.askStart(f.reader.ctx) // without it, replay goes on
+	if n := len(start.Checkpoints); n > 0 && !start.Checkpoints[n-1].Blob.IsUnstored() {
+		f.mu.Lock()
+		load := worthwhile(start.Checkpoints[n-1].Records)
+		f.mu.Unlock()
+		if load {
+			later, _ = f.loadCheckpoint(f.reader.ctx, start.Checkpoints[n-1], mostPatience)
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.nextSkip = time.Now().Add(skipEvery)
+	if later != nil && worthwhile(later.Records) {
+		f.skippedTo = later
+		f.discard(errSkipped)
 	}
 }

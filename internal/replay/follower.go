@@ -38,8 +38,10 @@ type follower struct {
 	failure    error             // why catalog is nil, if known
 	ended      bool
 	pulling    bool
-	moved      chan struct{} // if anyone waits: closed when the above change
-	image      *Image        // if set, filled in at each mark
+	nextSkip   time.Time      // when skipAhead may next look for a checkpoint
+	skippedTo  *shard.Catalog // what it has loaded, for the next start
+	moved      chan struct{}  // if anyone waits: closed when the above change
+	image      *Image         // if set, filled in at each mark
 	holds      []*hold
 	pin        pinState
 }
@@ -84,7 +86,14 @@ func (f *follower) await(ctx context.Context, pos logtypes.Position, then func(*
 			f.moved = make(chan struct{})
 		}
 		moved, through, failure := f.moved, f.through, f.failure
+		skip := f.catalog != nil && pos-through > skipRecords && time.Now().After(f.nextSkip)
+		if skip {
+			f.nextSkip = time.Now().Add(askTimeout + loadTimeout*mostPatience)
+		}
 		f.mu.Unlock()
+		if skip {
+			f.reader.spawn(f.skipAhead)
+		}
 		if !waited {
 			defer f.reader.lag.observe(time.Now())
 		}
@@ -187,6 +196,8 @@ func (f *follower) discard(cause error) {
 	reason, delay := "gap", time.Duration(0)
 	if gap, ok := errors.AsType[*log.GapError](cause); ok {
 		f.trimmed = gap.Trimmed
+	} else if cause == errSkipped {
+		reason = "behind"
 	} else {
 		reason, delay = "diverged", restartAfter
 		f.reader.cfg.Logger.Error("not serving a shard until it replays cleanly", "shard", f.shard, "error", cause)

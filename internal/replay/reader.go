@@ -84,7 +84,7 @@ func New(cfg Config) *Reader {
 		loads: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_checkpoint_loads_total", Help: "Tries to load a shard's starting state."}, []string{"outcome"}),
 	}
-	for _, reason := range []string{"gap", "diverged"} {
+	for _, reason := range []string{"gap", "diverged", "behind"} {
 		r.restarts.WithLabelValues(reason)
 	}
 	for _, outcome := range []string{"loaded", "unreadable", "from_log"} {

@@ -69,7 +69,7 @@ func (f *fixture) round() (floor logtypes.Position, checkpoint string) {
 	f.must(err)
 	name, err := f.NewBlob(ctx, 0, 0)
 	f.must(errors.Join(err, f.blobs.Put(ctx, name.Name(0), image.Bytes)))
-	f.append(&shard.Checkpoint{At: image.At, Blob: name, Digest: image.Digest})
+	f.append(&shard.Checkpoint{At: image.At, Blob: name, Digest: image.Digest, Records: image.Records})
 	time.Sleep(5 * time.Second)
 	f.append(&shard.Release{Grace: time.Minute})
 	var q shard.AskStart

@@ -15,19 +15,22 @@ const (
 	askTimeout   = 3 * time.Second
 	loadTimeout  = 5 * time.Second
 	imageTimeout = 30 * time.Second
+	// Those two double with each start that fails, up to mostPatience times. Otherwise a
+	// state that always takes a little too long to load would never be loaded.
+	mostPatience = 8
 )
 
 // start tries until the follower has a catalog and a subscription, or has ended.
 func (f *follower) start(delay time.Duration) {
 	r := f.reader
-	for ; ; delay = restartAfter {
+	for patience := time.Duration(1); ; delay, patience = restartAfter, min(2*patience, mostPatience) {
 		select {
 		case <-time.After(delay):
 		case <-r.ctx.Done():
 			return
 		}
 		r.starting <- struct{}{}
-		catalog, through, err := f.load(r.ctx)
+		catalog, through, err := f.load(r.ctx, patience)
 		<-r.starting
 
 		f.mu.Lock()
@@ -77,11 +80,16 @@ func (f *follower) askStart(ctx context.Context) (q shard.AskStart, err error) {
 }
 
 // load returns the newest starting state that can be read, and the position to follow the log from.
-func (f *follower) load(ctx context.Context) (*shard.Catalog, logtypes.Position, error) {
+func (f *follower) load(ctx context.Context, patience time.Duration) (*shard.Catalog, logtypes.Position, error) {
 	cfg := f.reader.cfg
 	f.mu.Lock()
-	trimmed := f.trimmed
+	trimmed, skippedTo := f.trimmed, f.skippedTo
+	f.skippedTo = nil
 	f.mu.Unlock()
+	if skippedTo != nil {
+		f.reader.loads.WithLabelValues("loaded").Inc()
+		return skippedTo, skippedTo.Position, nil
+	}
 	start, err := f.askStart(ctx)
 	// Pinning keeps collection from taking the checkpoint while it is read. It is
 	// only for progress, so a log that cannot take appends does not stop reads.
@@ -98,7 +106,7 @@ func (f *follower) load(ctx context.Context) (*shard.Catalog, logtypes.Position,
 		if checkpoint.Blob.IsUnstored() {
 			continue
 		}
-		catalog, err := f.loadCheckpoint(ctx, checkpoint)
+		catalog, err := f.loadCheckpoint(ctx, checkpoint, patience)
 		if err == nil {
 			f.reader.loads.WithLabelValues("loaded").Inc()
 			return catalog, catalog.Position, nil
@@ -110,7 +118,7 @@ func (f *follower) load(ctx context.Context) (*shard.Catalog, logtypes.Position,
 		return shard.NewCatalog(cfg.Layout, f.shard), 0, nil
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
+	ctx, cancel := context.WithTimeout(ctx, imageTimeout*patience)
 	defer cancel()
 	var q shard.AskCatalog
 	through, err := shard.Ask(ctx, cfg.Log, f.shard, &q)
@@ -122,8 +130,8 @@ func (f *follower) load(ctx context.Context) (*shard.Catalog, logtypes.Position,
 	return catalog, through, err
 }
 
-func (f *follower) loadCheckpoint(ctx context.Context, checkpoint shard.Checkpoint) (*shard.Catalog, error) {
-	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+func (f *follower) loadCheckpoint(ctx context.Context, checkpoint shard.Checkpoint, patience time.Duration) (*shard.Catalog, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout*patience)
 	defer cancel()
 	image, err := f.reader.cfg.Blobs.Get(ctx, checkpoint.Blob.Name(f.shard), 0, blob.ToEnd)
 	if err != nil {
