@@ -41,7 +41,8 @@ type Config struct {
 	// timeout. The default is 15 s.
 	TryTimeout time.Duration
 	// RetryFor is how long a call keeps being retried. The default is 2 minutes.
-	// Keep it within the cluster's key window.
+	// Keep it within the cluster's key window. Any call but a batch tries each
+	// address once, however long that takes.
 	RetryFor time.Duration
 	// CAFile is a certificate authority to trust in place of the system's: the
 	// ca.crt that `shardlog certs` made.
@@ -208,7 +209,10 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 				}
 				wait += rand.N(wait / 2)
 			}
-			if time.Now().Add(wait).Before(giveUp) && sleep(ctx, wait) {
+			// A silent address uses up a whole TryTimeout, which may be more than RetryFor.
+			// Only a batch is held to that strictly, since it must stay within the key window.
+			untried := tries < len(to.urls) && !strings.HasSuffix(k.path, "/events")
+			if (untried || time.Now().Add(wait).Before(giveUp)) && sleep(ctx, wait) {
 				continue
 			}
 		}
