@@ -45,6 +45,35 @@ type task struct {
 	conditions     map[logtypes.Position]*engine.Criterion
 	conditionBytes int
 	hiddenRows     map[shard.BlockID]engine.RowSet
+	// lost has the blocks that the job went on without.
+	lost lostBlocks
+}
+
+// lostBlocks is the error of a job that has met blocks of which no good copy can be found.
+// They stay in the dataset, since a disk may yet return. But they are set aside for
+// a while, or they would keep the blocks beside them from being merged and erased.
+type lostBlocks struct {
+	blocks []*shard.Block
+	first  error
+}
+
+func (l *lostBlocks) Error() string {
+	b := l.blocks[0]
+	return fmt.Sprintf("%d blocks can't be read, the first with events from %s to %s. Bring back their disks, or give them up with a delete of that time alone: %v",
+		len(l.blocks), b.MinTime.Std().UTC().Format(time.RFC3339Nano), b.MaxTime.Std().UTC().Format(time.RFC3339Nano), l.first)
+}
+
+func isLoss(err error) bool {
+	return errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, block.ErrDamaged)
+}
+
+// setAside notes b as lost if err says so, and otherwise returns err.
+func (t *task) setAside(b *shard.Block, err error) error {
+	if !isLoss(err) {
+		return err
+	}
+	t.lost.blocks, t.lost.first = append(t.lost.blocks, b), cmp.Or(t.lost.first, err)
+	return nil
 }
 
 // catchPanic turns a panic into an error, so that one block can't end every compactor that meets it.
@@ -131,21 +160,29 @@ func (n *Node) work(ctx context.Context, j job) error {
 		slow: j.slow, searchLeft: costlySearch,
 		conditions: map[logtypes.Position]*engine.Criterion{}, hiddenRows: map[shard.BlockID]engine.RowSet{},
 	}
+	err = t.run(ctx, j)
+	if err == nil && len(t.lost.blocks) > 0 {
+		return &t.lost
+	}
+	return err
+}
+
+func (t *task) run(ctx context.Context, j job) (err error) {
 	if j.Kind == plan.Search {
-		return t.saveVectors(ctx, inputs, j.helped && !j.slow)
+		return t.saveVectors(ctx, j.Inputs, j.helped && !j.slow)
 	}
 	if j.Kind == plan.Erase {
 		t.due = math.MaxInt64 // queries lose nothing by this backlog
-		return t.erase(ctx, inputs)
+		return t.erase(ctx, j.Inputs)
 	}
 	if !j.slow {
 		return t.compact(ctx, j.Job)
 	}
-	j.Inputs, err = t.searchAhead(ctx, inputs)
+	j.Inputs, err = t.searchAhead(ctx, j.Inputs)
 	if err != nil {
 		return err
 	}
-	return n.withMemory(ctx, j.Inputs, func() error { return t.compact(ctx, j.Job) })
+	return t.withMemory(ctx, j.Inputs, func() error { return t.compact(ctx, j.Job) })
 }
 
 // erase reads only the columns that the deletes name, and rewrites only the
@@ -167,7 +204,7 @@ func (t *task) erase(ctx context.Context, blocks []*shard.Block) error {
 			restamp.Blocks = append(restamp.Blocks, b.ID)
 		}
 		delete(t.hiddenRows, b.ID)
-		failure = cmp.Or(failure, err)
+		failure = cmp.Or(failure, t.setAside(b, err))
 		if errors.Is(err, errCostly) {
 			break
 		}
@@ -195,8 +232,9 @@ func (t *task) hidesRows(ctx context.Context, b *shard.Block) (bool, error) {
 }
 
 func (t *task) compact(ctx context.Context, j plan.Job) error {
-	inputs, err := t.fetch(ctx, j.Inputs)
-	if err != nil {
+	planned := len(j.Inputs)
+	inputs, err := t.fetch(ctx, &j)
+	if err != nil || len(inputs) == 0 {
 		return err
 	}
 	headers := make([]*block.Header, len(inputs))
@@ -206,7 +244,7 @@ func (t *task) compact(ctx context.Context, j plan.Job) error {
 	runs := t.policy.Runs(headers)
 	for _, run := range runs {
 		part := j.Part(run)
-		if len(runs) == 1 || part.Changes() {
+		if len(runs) == 1 && len(inputs) == planned || part.Changes() {
 			err = cmp.Or(t.compactRun(ctx, part, inputs[run.From:run.To], run.DecodedBytes), err)
 		}
 	}
@@ -252,8 +290,10 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 	return t.commit(ctx, &record)
 }
 
-func (t *task) fetch(ctx context.Context, blocks []*shard.Block) ([]*block.Block, error) {
-	opened := make([]*block.Block, len(blocks))
+// fetch opens a job's inputs, and takes those that are lost out of it.
+func (t *task) fetch(ctx context.Context, j *plan.Job) ([]*block.Block, error) {
+	blocks := j.Inputs
+	opened, failures := make([]*block.Block, len(blocks)), make([]error, len(blocks))
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(fetchers)
 	for i, b := range blocks {
@@ -266,12 +306,26 @@ func (t *task) fetch(ctx context.Context, blocks []*shard.Block) ([]*block.Block
 				err = replay.CheckHeader(opened[i].Header, b)
 			}
 			if err != nil {
-				return fmt.Errorf("reading %s: %w", b.Blob.Name(t.shard), err)
+				opened[i], failures[i] = nil, fmt.Errorf("reading %s: %w", b.Blob.Name(t.shard), err)
 			}
-			return nil
+			if isLoss(err) {
+				return nil
+			}
+			return failures[i]
 		})
 	}
-	return opened, g.Wait()
+	if err := g.Wait(); err != nil {
+		return nil, err
+	}
+	j.Inputs = nil
+	for i, b := range blocks {
+		if failures[i] == nil {
+			j.Inputs = append(j.Inputs, b)
+		} else if err := t.setAside(b, failures[i]); err != nil {
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(opened, func(b *block.Block) bool { return b == nil }), nil
 }
 
 func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, decodedBytes int64) (outputs []*block.Block, cuts []int64, err error) {

@@ -26,7 +26,7 @@ func (t *task) searchAhead(ctx context.Context, blocks []*shard.Block) ([]*shard
 			return blocks[:i], nil
 		}
 		_, err := t.hidesRows(ctx, b)
-		if err != nil {
+		if err != nil && !isLoss(err) { // the merge sets such a block aside
 			return nil, err
 		}
 	}

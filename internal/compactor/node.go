@@ -39,6 +39,8 @@ const (
 	jobTimeout = 2 * time.Minute
 	// restAfterFailure keeps a block that cannot be read from being tried in a loop.
 	restAfterFailure = 3 * time.Second
+	// restAfterLoss is how long a block with no good copy is left out of all jobs.
+	restAfterLoss = 10 * time.Second
 	// agePoll is how often a quiet shard's blocks are checked for having aged.
 	agePoll = 10
 )
@@ -306,6 +308,17 @@ func (n *Node) finish(j job, err error) {
 	if n.jobsOf[j.dataset.Tenant] == 0 {
 		delete(n.jobsOf, j.dataset.Tenant)
 	}
+	rest := restAfterFailure
+	if lost, ok := errors.AsType[*lostBlocks](err); ok {
+		for _, b := range j.Inputs {
+			delete(n.busy, blockKey{j.shard, b.ID})
+		}
+		j.Inputs, rest = lost.blocks, restAfterLoss
+		for _, b := range j.Inputs {
+			n.busy[blockKey{j.shard, b.ID}] = true
+		}
+		defer n.worker.LookAgain(j.shard, 0)
+	}
 	n.noteOutcome(j, err)
 	n.mu.Unlock()
 	free := func() {
@@ -324,5 +337,5 @@ func (n *Node) finish(j job, err error) {
 		n.metrics.compactions.WithLabelValues("error").Inc()
 		n.logger.Warn("compaction failed, and will be tried again", "shard", j.shard, "dataset", j.dataset, "error", err)
 	}
-	time.AfterFunc(restAfterFailure, free)
+	time.AfterFunc(rest, free)
 }

@@ -41,7 +41,7 @@ func (t *task) saveVectors(ctx context.Context, blocks []*shard.Block, helped bo
 		if len(out.Record.Blocks) > 0 && time.Since(began) > t.policy.Fresh/2 || len(out.Blob) > maxVectorBytes || errors.Is(failure, errCostly) {
 			break
 		}
-		failure = cmp.Or(failure, t.searchBlock(ctx, b, &out))
+		failure = cmp.Or(failure, t.setAside(b, t.searchBlock(ctx, b, &out)))
 	}
 	if len(out.Record.Blocks) == 0 {
 		return failure

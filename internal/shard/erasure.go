@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -122,22 +123,31 @@ func (p *Predicate) Bytes() uint64 {
 // AskDeleteLoad asks what a dataset's deletes take up in a shard.
 type AskDeleteLoad struct {
 	Dataset DatasetID
+	// Covers is that of a delete which is about to be written.
+	Covers Interval
 
 	// Unerased is of all that await erasure, and Waiting of those which Hasten would bring forward.
 	Unerased, Waiting Load
 	// Rows counts the dataset's, and Latest is the time of its last pending delete or announcement.
 	Rows   uint64
 	Latest logtypes.Time
+	// Unblocks is set if that delete would remove, unread, a block that the oldest pending delete waits for.
+	Unblocks bool
 }
 
-func (*AskDeleteLoad) kind() kind     { return kindAskDeleteLoad }
-func (q *AskDeleteLoad) ask(c *codec) { q.Dataset.code(c) }
+func (*AskDeleteLoad) kind() kind { return kindAskDeleteLoad }
+
+func (q *AskDeleteLoad) ask(c *codec) {
+	q.Dataset.code(c)
+	q.Covers.code(c)
+}
 
 func (q *AskDeleteLoad) answer(m *Machine) {
 	own := m.catalog.lookup(q.Dataset)
 	q.Rows = own.Rows()
 	if len(own.Deletes) > 0 {
 		q.Latest = own.Deletes[len(own.Deletes)-1].Time
+		q.Unblocks = slices.ContainsFunc(own.Blocks, func(b *Block) bool { return b.Stamp < own.Deletes[0].Position && q.Covers.covers(&b.Upload) })
 	}
 	if own.Announcement != nil {
 		q.Latest = max(q.Latest, own.Announcement.Time)
@@ -172,4 +182,5 @@ func (q *AskDeleteLoad) reply(c *codec) {
 	}
 	number(c, &q.Rows)
 	signed(c, &q.Latest)
+	c.flag(&q.Unblocks)
 }

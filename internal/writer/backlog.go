@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -33,7 +34,7 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 	loads := make([]shard.AskDeleteLoad, len(shards))
 	err := forEach(shards, func(i int, at logtypes.Shard) error {
 		q := &loads[i]
-		q.Dataset = id
+		q.Dataset, q.Covers = id, adding.Covers
 		if _, err := shard.Ask(ctx, c.Log, at, q); err != nil {
 			return nil
 		}
@@ -55,6 +56,15 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 		}
 		return nil
 	})
+	// A block that can't be read keeps all later deletes pending, and the way out is a delete of its
+	// time. That one must get in, so it may pass the limits, though by no more than as much again.
+	unblocks := slices.ContainsFunc(loads, func(q shard.AskDeleteLoad) bool { return q.Unblocks })
+	farPast := slices.ContainsFunc(loads, func(q shard.AskDeleteLoad) bool {
+		return q.Unerased.Count >= 2*maxCount || q.Unerased.Bytes+adding.Bytes() > 2*maxBytes
+	})
+	if unblocks && !farPast {
+		return loads, nil
+	}
 	return loads, err
 }
 
