@@ -122,7 +122,7 @@ func blank[T any, P interface {
 
 var blanks = func() (byKind [256]func() message) {
 	for _, f := range []func() message{
-		blank[AskHoldings], blank[AskReceipt], blank[AskLacking], blank[Postpone],
+		blank[AskHoldings], blank[AskReceipt], blank[AskLacking], blank[AskProgress], blank[Postpone],
 		blank[Data], blank[Compaction], blank[Restamp], blank[Delete], blank[Expire], blank[Configure],
 		blank[Adopt], blank[Open], blank[Settle], blank[Narrow], blank[Drop], blank[Enlist], blank[Purge],
 		blank[Mark], blank[Checkpoint], blank[Pin], blank[Evict], blank[Release], blank[Collected], blank[Reexpire],
@@ -259,7 +259,7 @@ func (r *Open) code(c *codec) {
 	signed(c, &r.Horizon)
 	c.flag(&r.Last)
 	c.require(r.Route.Changing())
-	c.sections(r.Settings.sections()...)
+	c.sections(append(r.Settings.sections(), section{tagCursor, r.Cursor != 0, func(c *codec) { number(c, &r.Cursor) }})...)
 }
 
 func (r *Settle) code(c *codec) {

@@ -13,6 +13,7 @@ const (
 	kindAskHoldings kind = iota + 192
 	kindAskReceipt
 	kindAskLacking
+	kindAskProgress
 )
 
 // fieldOverheadBytes is about what a listed field takes in memory besides its name.

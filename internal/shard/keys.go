@@ -113,6 +113,9 @@ type memory struct {
 	meanings map[Key]Meaning
 	// lostOrigin is the highest origin forgotten.
 	lostOrigin logtypes.Position
+
+	// handovers has, by giver, how far the copying of its keys has got. It is in no snapshot.
+	handovers map[logtypes.Shard]HandoverProgress
 }
 
 func (m *memory) forget(now logtypes.Time, window time.Duration, home bool) {

@@ -107,6 +107,7 @@ func (m *Machine) judge(record Record) Verdict {
 	case *Open:
 		if r.awaited(c.lookup(r.Dataset)) {
 			m.memory(r.Dataset).takeOver(r, c.Time)
+			m.memory(r.Dataset).noteProgress(r, c.Position)
 		}
 	case *SaveSlice:
 		if m.wasLost(r.Slice.Position) {

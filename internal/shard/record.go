@@ -141,6 +141,9 @@ type Open struct {
 	// Horizon is how far back the giver had forgotten.
 	Horizon logtypes.Time
 	Last    bool
+	// Cursor is where this part begins, as in AskHandover. The sender vouches that
+	// every taker has the giver's receipts before it.
+	Cursor uint64
 }
 
 // Settle tells the home shard that the whole read set holds a version of the

@@ -38,6 +38,7 @@ const (
 	tagKeepUndelivered
 	tagReconciliation
 	tagSlices
+	tagCursor
 )
 
 // sections codes those that are present, each behind its tag. They must be listed

@@ -3,11 +3,13 @@ package writer
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -167,8 +169,18 @@ func (c *Client) moves(id shard.DatasetID, r shard.Route) (takers map[logtypes.S
 }
 
 // handOver copies a fenced giver's receipts to their takers, a page at a time.
+//
+// Any number of nodes may be at it, each for a limited time. If all began at the first page, and
+// all sent every page, none might ever reach the last. So the first taker is told of each page, a
+// node goes on from the last that it was told of, and only the one that got there first works.
 func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes.Shard, takers []logtypes.Shard) error {
+	turn := handoverTurn{ask: shard.AskProgress{Dataset: adopt.Dataset, Change: adopt.Route.Change, Giver: giver}, taker: takers[0], patience: helpAfter}
+	var told logtypes.Position
 	for cursor := uint64(0); ; {
+		if err := turn.await(ctx, c.Log, told); err != nil {
+			return err
+		}
+		cursor = max(cursor, turn.seen.Cursor)
 		q := shard.AskHandover{Dataset: adopt.Dataset, Change: adopt.Route.Change, Cursor: cursor}
 		if _, err := shard.Ask(ctx, c.Log, giver, &q); err != nil {
 			return err
@@ -181,17 +193,58 @@ func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes
 			taker := c.Layout.Owner(adopt.Dataset, r.Key, adopt.Route.To)
 			receipts[taker] = append(receipts[taker], r)
 		}
-		err := forEach(takers, func(_ int, taker logtypes.Shard) error {
+		err := forEach(takers, func(i int, taker logtypes.Shard) error {
 			needed, err := c.lacking(ctx, adopt.Dataset, taker, receipts[taker])
-			if err != nil || !last && len(needed) == 0 {
+			if err != nil || !last && len(needed) == 0 && i > 0 {
 				return err
 			}
-			return c.step(ctx, taker, &shard.Open{Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Last: last})
+			result, err := c.Append(ctx, taker, &shard.Open{Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Last: last, Cursor: cursor})
+			if err == nil && result.Outcome != shard.Applied {
+				err = errOvertaken
+			}
+			if i == 0 {
+				told = result.Position
+			}
+			return err
 		})
 		if err != nil || last {
 			return err
 		}
 		cursor = q.Next
+	}
+}
+
+// handoverTurn decides when this node works on a handover of several pages. Safety does not rest on it.
+type handoverTurn struct {
+	ask      shard.AskProgress
+	taker    logtypes.Shard
+	seen     shard.HandoverProgress
+	patience time.Duration
+}
+
+// await returns at once unless another node has moved the handover on. It then waits
+// until that one has finished or stalled. own is the position of this node's last Open, if any.
+func (t *handoverTurn) await(ctx context.Context, log shard.Inspector, own logtypes.Position) error {
+	const poll, mostPatience = 200 * time.Millisecond, 8 * time.Second
+	for stalledAt := time.Now(); ; {
+		q := t.ask
+		if _, err := shard.Ask(ctx, log, t.taker, &q); err != nil {
+			return err
+		}
+		moved := q.Progress != t.seen
+		t.seen = q.Progress
+		switch {
+		case q.Progress.At == own || !q.Awaited:
+			return nil
+		case moved:
+			stalledAt = time.Now().Add(t.patience + rand.N(t.patience))
+		case !time.Now().Before(stalledAt):
+			t.patience = min(2*t.patience, mostPatience) // a page may just take that long
+			return nil
+		}
+		if !beat.Sleep(ctx, poll) {
+			return ctx.Err()
+		}
 	}
 }
 

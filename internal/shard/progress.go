@@ -1,0 +1,62 @@
+package shard
+
+import "github.com/lanternwatch/shardlog/internal/base/logtypes"
+
+// HandoverProgress says how far a giver's keys have been copied, so that whoever goes on
+// with a long handover need not begin it again.
+//
+// It is only a hint, on which no verdict rests. A replica that has applied an Open knows
+// that its Cursor is true. One that has since been restored from a snapshot knows
+// nothing, and the earlier pages are then merely offered again.
+type HandoverProgress struct {
+	Change uint64
+	// Cursor is the highest of any Open, and At the position of the first that had it.
+	Cursor uint64
+	At     logtypes.Position
+}
+
+func (m *memory) noteProgress(r *Open, at logtypes.Position) {
+	old := m.handovers[r.Giver]
+	if r.Cursor == 0 && r.Last || old.Change == r.Route.Change && old.Cursor >= r.Cursor {
+		return // a single page, or a repeat
+	}
+	if m.handovers == nil {
+		m.handovers = map[logtypes.Shard]HandoverProgress{}
+	}
+	m.handovers[r.Giver] = HandoverProgress{r.Route.Change, r.Cursor, at}
+}
+
+// AskProgress asks a taker how far a giver's keys have been copied.
+type AskProgress struct {
+	Dataset DatasetID
+	Change  uint64
+	Giver   logtypes.Shard
+
+	// Progress is zero if the shard knows of none in that change.
+	Progress HandoverProgress
+	// Awaited is false once this taker has had the last page.
+	Awaited bool
+}
+
+func (*AskProgress) kind() kind { return kindAskProgress }
+
+func (q *AskProgress) ask(c *codec) {
+	q.Dataset.code(c)
+	number(c, &q.Change)
+	number(c, &q.Giver)
+}
+
+func (q *AskProgress) answer(m *Machine) {
+	open := Open{Adopt: Adopt{Route: Route{Change: q.Change}}, Giver: q.Giver}
+	q.Awaited = open.awaited(m.catalog.lookup(q.Dataset))
+	if mem := m.memories[q.Dataset]; mem != nil && mem.handovers[q.Giver].Change == q.Change {
+		q.Progress = mem.handovers[q.Giver]
+	}
+}
+
+func (q *AskProgress) reply(c *codec) {
+	number(c, &q.Progress.Change)
+	number(c, &q.Progress.Cursor)
+	number(c, &q.Progress.At)
+	c.flag(&q.Awaited)
+}
