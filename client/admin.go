@@ -60,6 +60,8 @@ type NodeStatus struct {
 	Problem string `json:"problem,omitempty"`
 	// Warning says what will become a problem unless an operator acts.
 	Warning string `json:"warning,omitempty"`
+	// Unsafe is set while a storage node knows of data that is short of copies or still moving.
+	Unsafe string `json:"unsafe,omitempty"`
 	// Detail is a storage node's own account of itself.
 	Detail map[string]any `json:"detail,omitempty"`
 	// Vitals are a few of its metrics, such as "replay_lag_seconds".

@@ -698,4 +698,4 @@ components:
         shards: {type: integer}
         replicas: {type: integer}
         control_problem: {type: string}
-        nodes: {type: array, items: {type: object, properties: {<<: [*member, *status], status: {type: string, enum: [active, draining]}}}}
+        nodes: {type: array, items: {type: object, properties: {<<: [*member, *status], status: {type: string, enum: [active, draining]}, unsafe: {type: string, description: Why no storage node should be taken away yet}}}}

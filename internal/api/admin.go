@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -191,6 +192,39 @@ func (s *server) mayHoldData(ctx context.Context, m control.Member) bool {
 type memberStatus struct {
 	control.Member
 	nodeStatus
+	// Unsafe is a storage node's reason why no other should be taken away yet, though it may be ready itself.
+	Unsafe string `json:"unsafe,omitempty"`
+}
+
+// askAgainAfter is the pause before a node is asked again whether it has heard of the last change of members.
+const askAgainAfter = 100 * time.Millisecond
+
+// ask fills in what the node says. Its word on the data counts only if it goes by the
+// current list of members, which reaches it a moment after the node that changed it.
+func (n *memberStatus) ask(ctx context.Context, version logtypes.Position, get func() ([]byte, error)) {
+	for again := false; ; again = true {
+		body, err := get()
+		if err != nil && again {
+			return
+		}
+		n.nodeStatus = nodeStatus{}
+		if err == nil {
+			err = json.Unmarshal(body, &n.nodeStatus)
+		}
+		if err != nil {
+			n.Problem = err.Error()
+			return
+		}
+		detail, _ := n.Detail.(map[string]any)
+		n.Unsafe, _ = detail["unsafe"].(string)
+		if has, reported := detail["members_version"].(float64); !reported || has >= float64(version) {
+			return
+		}
+		n.Unsafe = "it has not heard of the last change of members yet: if this lasts, see that it can reach the log nodes"
+		if !n.Ready || !beat.Sleep(ctx, askAgainAfter) {
+			return
+		}
+	}
 }
 
 // clusterStatus answers even while the control log is down, when it is needed most.
@@ -204,20 +238,17 @@ func (s *server) clusterStatus(r *http.Request) (any, error) {
 	if err := s.View.Sync(r.Context()); err != nil {
 		reply.ControlProblem = apierr.From(err).Message
 	}
-	for _, m := range s.View.Members() {
+	list := s.View.MemberList()
+	for _, m := range list.Members {
 		if m.Status != control.Removed {
 			reply.Nodes = append(reply.Nodes, memberStatus{Member: m})
 		}
 	}
 	forEachNode(r.Context(), len(reply.Nodes), func(ctx context.Context, i int) {
 		n := &reply.Nodes[i]
-		body, err := s.Nodes.call(ctx, http.MethodGet, n.Member.Member, "/v1/node", s.Cluster.AdminToken)
-		if err == nil {
-			err = json.Unmarshal(body, &n.nodeStatus)
-		}
-		if err != nil {
-			n.Problem = err.Error()
-		}
+		n.ask(ctx, list.Version, func() ([]byte, error) {
+			return s.Nodes.call(ctx, http.MethodGet, n.Member.Member, "/v1/node", s.Cluster.AdminToken)
+		})
 	})
 	return reply, nil
 }

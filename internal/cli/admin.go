@@ -26,7 +26,7 @@ type Status struct {
 	JSON bool `name:"json" help:"Print JSON instead of a table."`
 }
 
-// Run fails if any node is not ready.
+// Run fails unless every node is ready, and it is safe to take one away.
 func (c *Status) Run(ctx context.Context) error {
 	api, err := c.asAdmin()
 	if err != nil {
@@ -58,6 +58,9 @@ func (c *Status) Run(ctx context.Context) error {
 			if n.Warning != "" {
 				fmt.Printf("WARNING: %s: %s\n", n.Name, n.Warning)
 			}
+			if n.Unsafe != "" {
+				fmt.Printf("WAIT: %s: %s\n", n.Name, n.Unsafe)
+			}
 		}
 	}
 	switch {
@@ -65,6 +68,8 @@ func (c *Status) Run(ctx context.Context) error {
 		return errors.New(status.ControlProblem)
 	case unready > 0:
 		return errors.New("some nodes are not ready")
+	case slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Unsafe != "" }):
+		return errors.New("some data is short of copies or still moving: take no storage node away yet")
 	}
 	return err
 }
@@ -73,7 +78,7 @@ func (c *Status) Run(ctx context.Context) error {
 func summarize(detail map[string]any) string {
 	var parts []string
 	for _, key := range slices.Sorted(maps.Keys(detail)) {
-		if v := fmt.Sprint(detail[key]); v != "0" && v != "false" && v != "" {
+		if v := fmt.Sprint(detail[key]); v != "0" && v != "false" && v != "" && key != "unsafe" {
 			parts = append(parts, key+"="+v)
 		}
 	}

@@ -6,7 +6,7 @@ type Member struct {
 	Name string
 	// Addr is where others reach it.
 	Addr string
-	// Host is its failure domain. A log's replicas are spread over hosts.
+	// Host is its failure domain. A log's replicas are on different hosts.
 	Host string
 	// Draining asks the node to hand its replicas to others.
 	Draining bool

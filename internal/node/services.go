@@ -184,9 +184,7 @@ func (n *node) beLog() error {
 	n.add(server)
 	n.problems = append(n.problems, server.Problem)
 	n.watchDisk()
-	logMembers.watch(n, server.SetMembers)
-	// The node moves no replica for a while unless it has the list, so it needs to hear even that nothing has changed.
-	n.watchers.Loaded = append(n.watchers.Loaded, func(members []control.Member) { server.SetMembers(logMembers.pick(members)) })
+	logMembers.watchVersions(n, server.SetMembers)
 	n.api.LogNode, n.api.Detail = server, func() any { return server.Status() }
 	return nil
 }

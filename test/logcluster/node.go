@@ -70,6 +70,7 @@ func runNode(spec string, machine func(logtypes.Shard) log.Machine) error {
 	if err != nil {
 		return err
 	}
+	server.SetMembers(a.Cluster.Founders, 0) // they never change here
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
 		defer stop() // the parent has gone

@@ -9,7 +9,15 @@ import (
 
 // Each sequencer moves its own log toward where placement wants it, one step
 // at a time: bring a learner up to date, make it a voter, remove a voter, hand
-// over. Nodes that disagree about the members waste work and nothing else.
+// over. Some node will always have an old list of members, so an old list must be harmless:
+//
+//   - A node becomes a voter only on its own word, which it gives if it has read the list since
+//     it started, and is active in it. One that leaves is the only node that is sure to have heard.
+//   - A sequencer changes no voters until it has read the list, nor while a peer has a later one.
+//     That covers a node that was removed while it was silent, and so never heard.
+//
+// And no change may weaken a log. Its voters are on different hosts, or else it stays one short.
+// Two share a host only while one replaces the other, which is then the next to leave.
 
 // sweep visits a share of the replicas at each tick.
 type sweep struct {
@@ -27,15 +35,33 @@ func (n *Node) tickSweep() {
 		if r.seq != nil {
 			r.seq.dropWaiters(func(q request) bool { return q.session.client == nil })
 			r.seq.rebalance()
-		} else if r.hasLeader() && r.halted == nil && (r.slot+w.number)%n.cfg.Tuning.AuditEvery == 0 {
-			// This is how a replica that missed its retirement finds out.
-			r.ack(true)
+		}
+		if (r.slot+w.number)%n.cfg.Tuning.AuditEvery == 0 {
+			r.audit()
 		}
 	}
 	w.tick++
 	if w.tick == ticks {
 		w.tick, w.number = 0, w.number+1
 	}
+}
+
+// audit is how a replica of an idle log finds out that the log has gone on without it.
+// Nobody writes to a former voter, and its old peers still echo its heartbeats.
+func (r *replica) audit() {
+	if r.seq != nil {
+		r.seq.askToConfirm()
+	} else if r.hasLeader() && r.halted == nil {
+		r.ack(true)
+	}
+}
+
+// takesReplicas is this node's word that it may be made a voter.
+func (n *Node) takesReplicas() bool { return n.membersRead && n.self.listed && !n.self.draining }
+
+// hasLatestMembers reports whether this node has read the list of members, and no peer a later one.
+func (n *Node) hasLatestMembers() bool {
+	return n.membersRead && !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.alive && p.membersVersion > n.self.membersVersion })
 }
 
 func (n *Node) wanted(p *peer) bool {
@@ -78,7 +104,7 @@ func (s *sequencer) rebalance() {
 	if n.self.health&^slow != 0 && s.transferLeadership(func(*peer) bool { return true }) {
 		return
 	}
-	if n.now >= n.membersAt && s.moveReplicas() || n.now-s.since < n.cfg.Tuning.SteadyAfter {
+	if !n.hasLatestMembers() || s.moveReplicas() || n.now-s.since < n.cfg.Tuning.SteadyAfter {
 		return
 	}
 	own := placement.Score(s.shard, n.self.id)
@@ -90,16 +116,23 @@ func (s *sequencer) rebalance() {
 // moveReplicas reports whether a change of voters is under way.
 func (s *sequencer) moveReplicas() bool {
 	n, target := s.node, s.node.target(s.shard)
-	if s.learner != nil && (!target.has(s.learner.peer) || !s.learner.peer.alive) {
-		s.dropFollower(s.learner)
+	if f := s.learner; f != nil && (!target.has(f.peer) || !s.mayJoin(f.peer)) {
+		s.dropFollower(f)
+		if !f.peer.takesReplicas {
+			s.announceTo(f.peer) // so that it need not wait for its audit to be drained
+		}
 	}
-	if len(s.latest.voters) > n.cfg.Cluster.Replicas {
-		return s.removeVoter(target)
+	if len(s.latest.voters) > n.cfg.Cluster.Replicas && s.removeVoter(target) {
+		return true
 	}
-	for _, p := range target {
-		if s.learner == nil && !s.latest.voters.has(p) && n.fit(p) && n.learners < maxLearners {
-			s.setLearner(s.addFollower(p))
-			s.wake(0)
+	// A node on a host of its own goes first, since the log is never the weaker for it.
+	for _, besideAVoter := range []bool{false, true} {
+		for _, p := range target {
+			if s.learner == nil && !s.latest.voters.has(p) && (s.latest.voters.beside(p) != nil) == besideAVoter &&
+				n.fit(p) && s.mayJoin(p) && n.learners < maxLearners {
+				s.setLearner(s.addFollower(p))
+				s.wake(0)
+			}
 		}
 	}
 	if s.learner != nil {
@@ -107,6 +140,27 @@ func (s *sequencer) moveReplicas() bool {
 		return true
 	}
 	return false
+}
+
+// working reports whether a voter counts toward commits now.
+func (s *sequencer) working(p *peer) bool {
+	return p == s.node.self || p.alive && s.follower(p).counts()
+}
+
+// mayJoin reports whether p could be made a voter now, if it were up to date.
+func (s *sequencer) mayJoin(p *peer) bool {
+	v, replicas := s.latest.voters, s.node.cfg.Cluster.Replicas
+	if !p.alive || !p.takesReplicas {
+		return false
+	}
+	if leaving := v.beside(p); leaving != nil {
+		// The host will have two voters until removeVoter can take one away, so that must be soon.
+		return len(v) == replicas && !v.shareAHost() && (!leaving.alive || v.count(s.working) == len(v))
+	}
+	// If a third voter is lost for good while two share a host, neither of those may leave
+	// until it has been replaced, and it may not leave before them. So that takes one voter more.
+	stuck := len(v) == replicas+1 && len(v) < maxVoters && v.shareAHost() && v.count(s.working) < len(v)
+	return len(v) <= replicas || stuck
 }
 
 func (s *sequencer) setLearner(f *follower) {
@@ -125,20 +179,25 @@ const closeEnough = 256
 
 func (s *sequencer) promoteLearner() {
 	f := s.learner
-	if s.transferee == nil && f.counts() && f.match >= s.seal && f.match+closeEnough >= s.commit.pos {
+	caughtUp := f.counts() && f.match >= s.seal && f.match+closeEnough >= s.commit.pos
+	if caughtUp && s.transferee == nil && s.latest.pos == s.members.pos && s.node.hasLatestMembers() && s.mayJoin(f.peer) {
 		s.setLearner(nil)
 		s.propose(entry{kind: entryMembers, data: append(slices.Clone(s.latest.voters), f.peer).append(nil)})
 	}
 }
 
 func (s *sequencer) removeVoter(target voters) bool {
-	n := s.node
-	working := func(p *peer) bool { return p == n.self || p.alive && s.follower(p).counts() }
+	n, v, working := s.node, s.latest.voters, s.working
+	// If two voters share a host, the last to leave must be one of those.
+	anyMayLeave := !v.shareAHost() || len(v) > n.cfg.Cluster.Replicas+1
 	var victim *peer
-	for _, p := range s.latest.voters {
-		if !target.has(p) && (victim == nil || working(victim) && (victim == n.self || !working(p))) {
+	for _, p := range v {
+		if !target.has(p) && (anyMayLeave || v.beside(p) != nil) && (victim == nil || working(victim) && (victim == n.self || !working(p))) {
 			victim = p
 		}
+	}
+	if victim == nil { // a node and its peers' list differ about its host
+		return false
 	}
 	if victim == n.self { // a sequencer never removes itself
 		return s.transferLeadership(target.has)
@@ -154,8 +213,14 @@ func (s *sequencer) removeVoter(target voters) bool {
 	//
 	// A follower counts as knowing only if it also has the seal. Otherwise a log from an abandoned
 	// epoch, without the change, could end in a later entry than its own and be preferred.
+	// Only what is synced counts, on this node too: the others can commit a change without its disk.
 	through := max(s.members.pos, s.seal)
-	knowing := rest.count(func(p *peer) bool { return p == n.self || working(p) && s.follower(p).match >= through })
+	knowing := rest.count(func(p *peer) bool {
+		if p == n.self {
+			return s.synced >= through
+		}
+		return working(p) && s.follower(p).match >= through
+	})
 	if knowing < min(len(rest), rest.majority()+spareWitnesses) {
 		return false
 	}

@@ -32,8 +32,8 @@ type Node struct {
 	self      *peer
 	peers     []*peer // in order of discovery, without self
 	peersByID map[placement.NodeID]*peer
-	// membersAt is when placement may start to act on the list of members.
-	membersAt Ticks
+	// membersRead is false until SetMembers. The founders, which stand in, may be long out of date.
+	membersRead bool
 
 	// replicas is indexed by slot, and is nil where this node has never heard of the log.
 	replicas      []*replica
@@ -90,9 +90,7 @@ func newNode(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, replicas: make([]*replica, cfg.Cluster.Shards+1), space: newSpace(), chunkReads: map[wal.Ref]*chunkRead{}}
 	n.self = &peer{id: placement.IDOf(cfg.Name), alive: true}
 	n.peersByID = map[placement.NodeID]*peer{n.self.id: n.self}
-	n.SetMembers(cfg.Cluster.Founders)
-	// The founders may be long out of date, so give the real list time to arrive.
-	n.membersAt = cfg.Tuning.ReplaceAfter
+	n.place(cfg.Cluster.Founders)
 	if cfg.MemberList != nil {
 		n.setMemberList(cfg.MemberList)
 	}
@@ -104,7 +102,7 @@ func (n *Node) setMemberList(memberList []log.Member) {
 	var named voters
 	for _, m := range memberList {
 		p := n.peer(placement.IDOf(m.Name))
-		p.name, p.addr, named = m.Name, m.Addr, append(named, p)
+		p.name, p.addr, p.host, named = m.Name, m.Addr, m.Host, append(named, p)
 	}
 	changed := false
 	for _, p := range append(voters{n.self}, n.peers...) {
@@ -153,6 +151,9 @@ func FormatWith(cfg Config, initial func(logtypes.Shard) log.Initial) error {
 	}
 	if !n.self.listed {
 		return fmt.Errorf("%s is not a founder, and needs no formatting", cfg.Name)
+	}
+	if hosts := len(n.target(logtypes.Control)); hosts < cfg.Cluster.Replicas {
+		return fmt.Errorf("%d replicas need log nodes on as many hosts, not %d", cfg.Cluster.Replicas, hosts)
 	}
 	n.wal, err = wal.Create(cfg.walOptions())
 	if err != nil {
@@ -208,8 +209,15 @@ func (n *Node) each(visit func(*replica)) {
 }
 
 // SetMembers replaces the list of nodes that replicas are placed on. The list
-// must be no older than this process.
-func (n *Node) SetMembers(members []log.Member) {
+// must have been read from the control log since this process started, and its
+// version is the position of its last change there.
+func (n *Node) SetMembers(members []log.Member, version logtypes.Position) {
+	n.place(members)
+	n.membersRead, n.self.membersVersion = true, version
+	n.tellEveryone()
+}
+
+func (n *Node) place(members []log.Member) {
 	n.setMemberList(members)
 	for _, p := range n.peers {
 		p.listed = false
@@ -217,9 +225,8 @@ func (n *Node) SetMembers(members []log.Member) {
 	n.self.listed = false
 	for _, m := range members {
 		p := n.peer(placement.IDOf(m.Name))
-		p.listed, p.host, p.draining = true, m.Host, m.Draining
+		p.listed, p.draining = true, m.Draining
 	}
-	n.membersAt = n.now
 }
 
 // Tick advances the node's timers by TickInterval.

@@ -52,6 +52,7 @@ func (a *alone) restart() {
 	var err error
 	a.Node, err = Open(a.cfg)
 	a.must(err)
+	a.SetMembers(a.cfg.Cluster.Founders, 0)
 	a.run(second)
 }
 

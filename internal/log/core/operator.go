@@ -70,8 +70,7 @@ func (r *replica) awaitsReconciliation() bool {
 }
 
 func (s *sequencer) serving() bool {
-	working := func(p *peer) bool { return p == s.node.self || p.alive && s.follower(p).counts() }
-	return s.sealed() && s.latest.voters.count(working) >= s.latest.voters.majority()
+	return s.sealed() && s.latest.voters.count(s.working) >= s.latest.voters.majority()
 }
 
 func (m entryID) surveyed() recovery.EntryID {

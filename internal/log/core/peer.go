@@ -50,6 +50,9 @@ type peer struct {
 	mayHoldLogs bool
 	// memberList is the nodes that may hold logs as far as the peer knows. It may be newer than this node's.
 	memberList voters
+	// membersVersion is that of the last list that it has read, and takesReplicas its word that it may be made a voter.
+	membersVersion logtypes.Position
+	takesReplicas  bool
 
 	incarnation incarnation
 	clock       logtypes.Time // a time that its clock has reached
@@ -141,13 +144,36 @@ func (n *Node) learnIncarnation(p *peer, inc incarnation) {
 	}
 	if p == n.self {
 		p.incarnation = inc + n.incarnationSalt()
+		n.startOver()
 	} else {
+		p.takesReplicas = false
 		p.incarnation, p.acked, p.received, p.echoed, p.health = inc, p.sent, 0, 0, 0
 		p.out, p.held = nil, [2][]byte{}
 		p.changedAt = n.now
 	}
 	n.tellEveryone()
 	n.each(func(r *replica) { r.onRestart(p) })
+}
+
+// startOver is called on hearing of a run of this node with a higher incarnation. That is usually
+// an earlier one whose clock was ahead. But this process may have been frozen or cut off, and been
+// replaced under its own name by one that has voted and acknowledged since. This disk and this
+// memory are then an old copy like any other, so the node trusts them no more than at a start.
+func (n *Node) startOver() {
+	n.cfg.Logger.Warn("peers know of another run of this node, so it recovers as at a start; " +
+		"if this repeats, two processes have one name, and the older must be stopped")
+	n.vouched, n.answering = false, nil
+	n.each(func(r *replica) {
+		if r.seq != nil {
+			r.seq.resign()
+		}
+		r.recoveryState, r.election, r.leader, r.tries = recovering, nil, nil, 0
+		r.pledge, r.held = nil, nil
+		r.wake(0)
+	})
+	for _, p := range n.peers { // what is queued would go out under the new incarnation
+		p.out, p.held = nil, [2][]byte{}
+	}
 }
 
 func (n *Node) tellEveryone() {
@@ -162,6 +188,10 @@ type frameHeader struct {
 	health     health
 	delay      time.Duration
 	inbound    time.Duration // of the receiver, at the sender
+	// host comes from the sender, since a voter may be on no list that the receiver has.
+	host           []byte
+	membersVersion logtypes.Position
+	takesReplicas  bool
 	// known has knownBytes for each node: its id, the last incarnation heard of, and whether it may hold logs.
 	known []byte
 }
@@ -176,6 +206,7 @@ func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 	dst = wire.AppendUvarint(wire.AppendUvarint(dst, to.sent), to.received)
 	dst = append(wire.AppendUint64(dst, uint64(n.cfg.Clock())), byte(n.self.health))
 	dst = wire.AppendVarint(wire.AppendVarint(dst, n.self.delay/time.Millisecond), to.inbound/time.Millisecond)
+	dst = wire.AppendBool(wire.AppendUvarint(wire.AppendString(dst, n.self.host), n.self.membersVersion), n.takesReplicas())
 	dst = wire.AppendUvarint(dst, 1+len(n.peers))
 	dst = n.self.appendKnown(dst)
 	for _, p := range n.peers {
@@ -191,6 +222,7 @@ func (n *Node) Receive(from placement.NodeID, frame []byte) error {
 	h := frameHeader{sent: r.Uvarint(), echo: r.Uvarint(), clock: logtypes.Time(r.Uint64()), health: health(r.Byte())}
 	h.delay = time.Duration(r.Varint()) * time.Millisecond
 	h.inbound = time.Duration(r.Varint()) * time.Millisecond
+	h.host, h.membersVersion, h.takesReplicas = r.Bytes(), logtypes.Position(r.Uvarint()), r.Bool()
 	h.known = r.Raw(knownBytes * r.Count(knownBytes))
 	n.messages = n.messages[:0]
 	for r.Len() > 0 {
@@ -235,6 +267,10 @@ func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 	if h.sent > p.received {
 		p.received, p.clock, p.health, p.delay = h.sent, h.clock, h.health, h.delay
 		p.inbound, p.outbound = time.Duration(n.cfg.Clock()-h.clock), h.inbound
+		p.membersVersion, p.takesReplicas = h.membersVersion, h.takesReplicas
+		if p.host == "" {
+			p.host = string(h.host)
+		}
 		p.frameWanted = p.frameWanted || !p.alive && p.sentAt < n.now ||
 			p.received-p.echoed > uint64(n.cfg.Tuning.WindowBytes/4)
 		if !slices.Equal(p.memberList, n.memberList) {

@@ -47,6 +47,12 @@ type Status struct {
 	Slow bool `json:"slow"`
 	// Rewriting means that the files are being, or are about to be, written afresh.
 	Rewriting bool `json:"rewriting"`
+	// MembersVersion is that of the list of members that the node goes by.
+	MembersVersion logtypes.Position `json:"members_version"`
+	// Unsettled counts the logs, here or meant to be, that lack a full set of good voters where they belong.
+	// While there are any, Unsafe says why no other node should be taken away.
+	Unsettled int    `json:"unsettled"`
+	Unsafe    string `json:"unsafe,omitempty"`
 	// Unreachable names the members that have gone silent.
 	Unreachable []string `json:"unreachable,omitempty"`
 	Counters    Counters `json:"-"`
@@ -96,6 +102,11 @@ func (n *Node) Status() Status {
 			}
 		}
 	})
+	if s.Why == "" && !n.membersRead {
+		s.Why = "it has not read the list of members from the control log yet, so it cannot tell which logs belong on it"
+	}
+	s.MembersVersion = n.self.membersVersion
+	s.Unsettled, s.Unsafe = n.unsettledLogs()
 	if s.Why == "" && n.lacksLogs() {
 		s.Why = "this disk lacks logs that belong on it, and no peer has sent them yet"
 	}
@@ -105,6 +116,56 @@ func (n *Node) Status() Status {
 		}
 	}
 	return s
+}
+
+// unsettledLogs counts the logs that the loss of one more host could stop, or that are
+// yet to pass through such a state. Each is reported by all its voters and by the nodes that
+// it belongs on, so none goes unseen between two sequencers, or for want of any replica.
+func (n *Node) unsettledLogs() (count int, first string) {
+	for slot, r := range n.replicas {
+		target, why := n.target(shardAt(slot)), ""
+		if r != nil && r.latest.voters.has(n.self) && !r.givenUp {
+			why = r.whyUnsettled(target)
+		} else if n.membersRead && target.has(n.self) {
+			why = "belongs on this node, and has not moved here yet"
+		}
+		if why == "" {
+			continue
+		}
+		count++
+		if count == 1 {
+			first = logName(shardAt(slot)) + " " + why
+		}
+	}
+	if count > 1 {
+		first += fmt.Sprintf(", and %d more logs are not settled", count-1)
+	}
+	return count, first
+}
+
+// settleWithin is how long a voter may be silent, or unheard by a new sequencer, before its log
+// is called unsettled. Without it every transfer of leadership would show in the cluster's status.
+const settleWithin = 3 * second
+
+func (r *replica) whyUnsettled(target voters) string {
+	n, v := r.node, r.latest.voters
+	for _, p := range v {
+		switch {
+		case !p.listed:
+			return fmt.Sprintf("is a replica short until %s, which is no member, has been replaced", p.describe())
+		case !p.alive && n.now-p.changedAt > settleWithin:
+			return fmt.Sprintf("is a replica short while %s is silent", p.describe())
+		case r.seq != nil && p.alive && !r.seq.working(p) && n.now-r.seq.since > settleWithin:
+			return fmt.Sprintf("is a replica short while %s catches up", p.describe())
+		}
+	}
+	switch replicas := n.cfg.Cluster.Replicas; {
+	case len(target) < replicas:
+		return fmt.Sprintf("needs log nodes on %d hosts, and there are %d to use: bring one back, or add one", replicas, len(target))
+	case len(v) != replicas || v.count(target.has) != replicas || r.latest.pos != r.members.pos:
+		return "is moving to other nodes"
+	}
+	return ""
 }
 
 func logName(shard logtypes.Shard) string {

@@ -113,6 +113,7 @@ func (c *cluster) start(n *node) {
 		Hurry: true, Clock: func() time.Time { return time.Now().Add(n.skew) },
 	}, logger().With("node", n.Name), prometheus.NewRegistry())
 	c.must(err)
+	n.server.SetMembers(c.spec.Founders, 0)
 	ctx, cancel := context.WithCancel(c.ctx)
 	server, result := n.server, make(chan error, 1)
 	go func() { result <- server.Run(ctx) }()

@@ -287,9 +287,11 @@ func (s *Server) Problem() error {
 }
 
 // SetMembers replaces the list of log nodes. Replicas move off a node that is
-// draining or left out.
-func (s *Server) SetMembers(members []log.Member) {
-	s.with(func(n *core.Node) { n.SetMembers(members) })
+// draining or left out. Until the first call the node is not ready, and takes no new
+// replica. The list must have been read since the process started, and its version
+// is the position of its last change in the control log.
+func (s *Server) SetMembers(members []log.Member, version logtypes.Position) {
+	s.with(func(n *core.Node) { n.SetMembers(members, version) })
 }
 
 // Status reports the node's state.

@@ -395,7 +395,7 @@ func TestAllFoundersAreDrainedUnderLoad(t *testing.T) {
 		members = append(members, n.Member)
 	}
 	for _, n := range c.nodes {
-		n.server.SetMembers(members)
+		n.server.SetMembers(members, 1)
 	}
 	for _, n := range c.nodes[:3] { // the client is never told, and goes by hints
 		c.await("the drain", func() error {

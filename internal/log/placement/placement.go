@@ -33,18 +33,17 @@ func Score(shard logtypes.Shard, id NodeID) uint64 {
 	return x ^ x>>31
 }
 
-// Choose returns up to n of the nodes, favourite first, sharing a host only
-// when every host is in use. It reorders nodes, and the result aliases it.
+// Choose returns up to n of the nodes, favourite first, each on a host of its own.
+// With too few hosts it returns fewer: a log that is one replica short loses nothing with
+// a host, and one with two replicas there may. It reorders nodes, and the result aliases it.
 func Choose(shard logtypes.Shard, nodes []Node, n int) []Node {
 	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Compare(Score(shard, b.ID), Score(shard, a.ID)) })
 	chosen := 0
-	for perHost := 1; chosen < min(n, len(nodes)); perHost++ {
-		for i := chosen; i < len(nodes) && chosen < n; i++ {
-			if node := nodes[i]; countOnHost(nodes[:chosen], node.Host) < perHost {
-				copy(nodes[chosen+1:i+1], nodes[chosen:i])
-				nodes[chosen] = node
-				chosen++
-			}
+	for i := 0; i < len(nodes) && chosen < n; i++ {
+		if node := nodes[i]; countOnHost(nodes[:chosen], node.Host) == 0 {
+			copy(nodes[chosen+1:i+1], nodes[chosen:i])
+			nodes[chosen] = node
+			chosen++
 		}
 	}
 	return nodes[:chosen]

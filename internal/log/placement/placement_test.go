@@ -15,15 +15,15 @@ func nodesOn(hosts string) (nodes []Node) {
 	return nodes
 }
 
-func TestReplicasShareAHostOnlyWhenTheyMust(t *testing.T) {
+func TestReplicasNeverShareAHost(t *testing.T) {
 	for _, c := range []struct {
-		hosts                 string
-		replicas, mostPerHost int
-	}{{"aaaabc", 3, 1}, {"aaabbb", 3, 2}, {"aaabbbccc", 5, 2}, {"aaa", 3, 3}} {
+		hosts          string
+		replicas, want int
+	}{{"aaaabc", 3, 3}, {"aaabbb", 3, 2}, {"aaabbbccc", 5, 3}, {"aaa", 3, 1}} {
 		for shard := range logtypes.Shard(200) {
 			chosen := Choose(shard, nodesOn(c.hosts), c.replicas)
-			crowded := func(n Node) bool { return countOnHost(chosen, n.Host) > c.mostPerHost }
-			if len(chosen) != c.replicas || slices.ContainsFunc(chosen, crowded) {
+			crowded := func(n Node) bool { return countOnHost(chosen, n.Host) > 1 }
+			if len(chosen) != c.want || slices.ContainsFunc(chosen, crowded) {
 				t.Fatalf("%+v: chose %v", c, chosen)
 			}
 		}

@@ -73,8 +73,19 @@ var plantedSoleVoterBugs = []plantedBug{
 	{"lead alone before the vote is durable", "core/election.go", "r.node.soleCampaigns = append(r.node.soleCampaigns, soleCampaign{r, r.election, r.ticket})", "r.lead()"},
 }
 
+// plantedMemberBugs are in the rules for changes of members. The random worlds must find those in the first list by themselves.
+var plantedMemberBugs, plantedScriptedMemberBugs = []plantedBug{
+	{"count the sequencer as knowing of a move before it has synced", "core/balance.go", "return s.synced >= through", "return true"},
+	{"make a voter of a node without its word", "core/balance.go", "!p.alive || !p.takesReplicas", "!p.alive"},
+	{"stay in good standing on news of another run", "core/peer.go", "\t\tn.startOver()\n", ""},
+	{"remove another voter than one of two on a host", "core/balance.go", "(anyMayLeave || v.beside(p) != nil)", "(anyMayLeave || true)"},
+}, []plantedBug{
+	{"move logs by a list that is known to be old", "core/balance.go", "p.alive && p.membersVersion > n.self.membersVersion", "false"},
+	{"move logs by the founders", "core/balance.go", "return n.membersRead && !slices", "return !slices"},
+}
+
 func TestPlantedBugsStillApply(t *testing.T) {
-	for _, bug := range slices.Concat(plantedBugs, plantedRecoveryBugs, plantedSoleVoterBugs) {
+	for _, bug := range slices.Concat(plantedBugs, plantedRecoveryBugs, plantedMemberBugs, plantedScriptedMemberBugs, plantedSoleVoterBugs) {
 		t.Run(bug.name, func(t *testing.T) { bug.overlay(t) })
 	}
 }
@@ -89,6 +100,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	expectCaught(t, plantedBugs, "^(TestSeeds|TestOldVoters.*|TestAVoterStays.*|.*Verdicts.*)$")
 	expectCaught(t, plantedRecoveryBugs, "^(TestSeeds|TestVouchingForA.*|TestDisksThat.*|TestOrders.*|TestReplicasThatReturn.*|TestAPledge.*|TestARestartedNode.*)$")
+	expectCaught(t, plantedMemberBugs, "^TestSeedsWithChangingMembers$")
+	expectCaught(t, plantedScriptedMemberBugs, "^(TestAnOldList.*|TestLogsDoNotMoveBack.*)$")
 	expectCaught(t, plantedSoleVoterBugs, "^TestASoleVoter")
 }
 
@@ -97,7 +110,7 @@ func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			cmd := exec.Command("go", "test", "-overlay", bug.overlay(t), "-vet=off", "-count=1", "-timeout=0", "-failfast", "-run="+tests, ".")
-			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000")
+			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000", "SHARDLOG_SIM_MEMBER_SEEDS=10000")
 			output, _ := cmd.CombinedOutput()
 			if found := finding.Find(output); found != nil {
 				t.Logf("%.200s", found)

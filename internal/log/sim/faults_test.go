@@ -18,6 +18,8 @@ type weather struct {
 	latency, diskLatency          time.Duration
 	faultGap, callGap             time.Duration
 	faults                        []func(*world)
+	// longer is added to the time for which faults go on, and listLag to that which a list of members may take.
+	longer, listLag time.Duration
 	// mayOverwhelm allows a majority of disks to be wiped. No disk is then
 	// rolled back, since that on top could not be detected.
 	mayOverwhelm bool
@@ -239,7 +241,7 @@ func (w *world) mayLose(h *host, wiping bool) bool {
 		}
 		w.overwhelmed = true
 	}
-	h.faulty, h.old = true, h.old || !wiping
+	h.faulty, h.everFaulty, h.old = true, true, h.old || !wiping
 	w.reached.lostDisks++
 	return true
 }
@@ -377,6 +379,7 @@ func (w *world) changeMembers() {
 func (w *world) setMembers(members []log.Member) {
 	w.tell("members are %v", members)
 	w.members = members
+	w.membersVersion++
 	for _, h := range w.hosts {
 		if h.process != nil {
 			w.tellMembers(h.process)
@@ -387,7 +390,13 @@ func (w *world) setMembers(members []log.Member) {
 // tellMembers takes a while, so nodes act on different lists.
 func (w *world) tellMembers(p *process) {
 	if !w.listWithheld && !p.host.listWithheld {
-		w.input(p, w.upTo(time.Second), func() { p.SetMembers(w.members) })
+		w.input(p, w.upTo(time.Second+w.weather.listLag), func() {
+			if p.host.listLateUntil > w.now {
+				w.tellMembers(p)
+			} else {
+				p.SetMembers(w.members, w.membersVersion)
+			}
+		})
 	}
 }
 
@@ -411,6 +420,7 @@ func (w *world) heal() {
 	w.setMembers(members)
 	for _, h := range w.hosts {
 		h.dir.SetCapacity(math.MaxInt64)
+		h.listLateUntil = 0
 		w.start(h)
 	}
 }

@@ -30,7 +30,11 @@ func runScript(t *testing.T, play func(s script)) {
 }
 
 func playScript(t *testing.T, seed uint64, replicas, hosts int, play func(s script)) {
-	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), tuning: core.DefaultTuning(true)}
+	playScriptOnSites(t, seed, replicas, hosts, "", play)
+}
+
+func playScriptOnSites(t *testing.T, seed uint64, replicas, hosts int, sites string, play func(s script)) {
+	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), tuning: core.DefaultTuning(true), sites: sites}
 	w.cluster, w.weather = log.Cluster{Shards: 1, Replicas: replicas}, weather{latency: 5 * ms, diskLatency: 10 * ms}
 	err := w.catch(func() {
 		w.populate(replicas, hosts)
@@ -51,7 +55,7 @@ func (s script) list(names string) {
 	var members []log.Member
 	for _, letter := range strings.Split(names, "") {
 		name := strings.ToUpper(letter)
-		members = append(members, log.Member{Name: name, Addr: name, Host: name, Draining: name != letter})
+		members = append(members, log.Member{Name: name, Addr: name, Host: s.hosts[name[0]-'A'].site, Draining: name != letter})
 	}
 	s.setMembers(members)
 }

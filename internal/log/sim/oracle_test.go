@@ -137,6 +137,7 @@ func (w *world) observe(p *process) {
 			o.voters = o.voters[:0]
 		}
 		if s.Sequencer {
+			o.checkVoters(s)
 			for _, id := range s.Voters {
 				if !slices.Contains(o.voters, id) {
 					o.voters = append(o.voters, id)
@@ -170,7 +171,7 @@ func (w *world) noteRepairs() {
 			s := p.LogStatus(o.shard)
 			return o.sequencer == nil || !s.Sound && (!s.Uninitialized || slices.Contains(o.voters, h.id))
 		}
-		if h.faulty && p != nil && !p.Status().Rewriting && !slices.ContainsFunc(w.logs, lacking) && p.scrub() {
+		if h.faulty && p != nil && (p.thawedAs == 0 || p.thawedAs != p.Survey().Incarnation) && !p.Status().Rewriting && !slices.ContainsFunc(w.logs, lacking) && p.scrub() {
 			w.tell("%s is repaired", h.name)
 			h.faulty, h.old = false, false
 		}

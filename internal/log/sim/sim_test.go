@@ -29,14 +29,18 @@ func TestSeeds(t *testing.T) { runSeeds(t) }
 func TestSeedsWithErasure(t *testing.T) { runSeeds(t, func(w *world) { w.erases = true }) }
 
 func runSeeds(t *testing.T, variations ...func(*world)) {
+	runWorlds(t, (*world).build, envNumber(t, "SHARDLOG_SIM_SEEDS", 200), variations...)
+}
+
+func runWorlds(t *testing.T, build func(*world), count uint64, variations ...func(*world)) {
 	if seed := envNumber(t, "SHARDLOG_SIM_SEED", 0); seed != 0 {
-		if _, err := simulate(seed, os.Stdout, variations...); err != nil {
+		if _, err := simulateWorld(build, seed, os.Stdout, variations...); err != nil {
 			t.Fatal(err)
 		}
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the heap is tiny and the garbage is not
-	first, count := envNumber(t, "SHARDLOG_SIM_FIRST", 1), envNumber(t, "SHARDLOG_SIM_SEEDS", 200)
+	first := envNumber(t, "SHARDLOG_SIM_FIRST", 1)
 	maxFailures := envNumber(t, "SHARDLOG_SIM_FAILURES", 1)
 	var (
 		started, failures atomic.Uint64
@@ -47,7 +51,7 @@ func runSeeds(t *testing.T, variations ...func(*world)) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := started.Add(1) - 1; i < count && failures.Load() < maxFailures; i = started.Add(1) - 1 {
-				w, err := simulate(first+i, nil, variations...)
+				w, err := simulateWorld(build, first+i, nil, variations...)
 				if err != nil {
 					failures.Add(1)
 					t.Errorf("SHARDLOG_SIM_SEED=%d fails %v", first+i, err)

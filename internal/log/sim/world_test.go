@@ -54,6 +54,10 @@ type world struct {
 	cluster log.Cluster
 	tuning  core.Tuning
 	members []log.Member
+	// membersVersion counts the changes of members.
+	membersVersion logtypes.Position
+	// sites has a letter for each host, for the failure domain that it is in. If it is empty, each has its own.
+	sites string
 	// memberList names every host, as the cluster file would.
 	memberList []log.Member
 	// erases has the machines ask for their past to be erased.
@@ -76,6 +80,7 @@ type world struct {
 type host struct {
 	index int
 	name  string
+	site  string
 	id    placement.NodeID
 	dir   *disk.Fake
 	// A bad clock is set anew at each start, so it goes backwards too.
@@ -86,6 +91,12 @@ type host struct {
 	backups []*disk.Fake
 	// listWithheld is the world's, for this host alone.
 	listWithheld bool
+	// listLateUntil is when it can next read the list of members.
+	listLateUntil time.Duration
+	// drained means that it has said so to the operator, and has not been added again.
+	drained bool
+	// everFaulty is faulty, and stays set.
+	everFaulty bool
 	// faulty means that its disk has lost something that is not repaired yet.
 	faulty bool
 	// old means that the loss may not show on the disk, so an operator could not truthfully vouch for it.
@@ -106,6 +117,10 @@ type process struct {
 	host    *host
 	writing *wal.Batch
 	client  *client
+	// frozenUntil is a pause during which the host may run another process.
+	frozenUntil time.Duration
+	// thawedAs is its incarnation after such a pause. While that lasts, it can't know that it is out of date.
+	thawedAs uint64
 }
 
 type violation string
@@ -151,16 +166,20 @@ func (w *world) runFor(d time.Duration) {
 
 // simulate runs one seed, and returns what went wrong, if anything did. Each variation may add to the faults.
 func simulate(seed uint64, story io.Writer, variations ...func(*world)) (*world, error) {
+	return simulateWorld((*world).build, seed, story, variations...)
+}
+
+func simulateWorld(build func(*world), seed uint64, story io.Writer, variations ...func(*world)) (*world, error) {
 	w := &world{rng: rand.New(rand.NewPCG(seed, 0x5eed)), story: story}
 	return w, w.catch(func() {
-		w.build()
+		build(w)
 		for _, vary := range variations {
 			vary(w)
 		}
 		w.callNow()
 		w.runFor(w.upTo(time.Second))
 		w.faultNow()
-		w.runFor(2*time.Second + w.upTo(20*time.Second))
+		w.runFor(2*time.Second + w.weather.longer + w.upTo(20*time.Second))
 		w.heal()
 		w.converge()
 	})
@@ -185,6 +204,12 @@ func (w *world) build() {
 	replicas := pick(w, 1, 3, 3, 3, 3, 5, 5)
 	founders, spares := replicas+pick(w, 0, 0, 1), pick(w, 0, 0, 1, 2)
 	w.cluster = log.Cluster{Shards: pick(w, 1, 1, 2), Replicas: replicas}
+	w.drawTuning()
+	w.drawWeather()
+	w.open(founders, spares)
+}
+
+func (w *world) drawTuning() {
 	w.tuning = core.DefaultTuning(true)
 	w.tuning.SegmentBytes = pick[int64](w, 2<<10, 64<<10)
 	w.tuning.ChunkBytes = pick(w, 1, 500, 4<<10)
@@ -196,8 +221,10 @@ func (w *world) build() {
 	w.tuning.SteadyAfter = pick[core.Ticks](w, 2, 40)
 	w.tuning.ReplaceAfter = pick[core.Ticks](w, 10, 100)
 	w.tuning.GoneAfter = w.tuning.ReplaceAfter / 10
-	w.drawWeather()
+}
 
+func (w *world) open(founders, spares int) {
+	replicas := w.cluster.Replicas
 	w.populate(founders, founders+spares)
 	for range replicas / 2 {
 		w.anyHost().badClock = true
@@ -211,11 +238,15 @@ func (w *world) build() {
 func (w *world) populate(founders, count int) {
 	for i := range count {
 		name := string(rune('A' + i))
+		site := name
+		if w.sites != "" {
+			site = w.sites[i : i+1]
+		}
 		w.hosts = append(w.hosts, &host{
-			index: i, name: name, id: placement.IDOf(name), dir: w.emptyDisk(),
+			index: i, name: name, site: site, id: placement.IDOf(name), dir: w.emptyDisk(),
 			cut: make([]bool, count), lastArrival: make([]time.Duration, count),
 		})
-		w.memberList = append(w.memberList, log.Member{Name: name, Addr: name, Host: name})
+		w.memberList = append(w.memberList, log.Member{Name: name, Addr: name, Host: site})
 	}
 	w.members = w.memberList[:founders:founders]
 	w.cluster.Founders = w.members
@@ -281,6 +312,8 @@ func (w *world) start(h *host) {
 func (w *world) input(p *process, delay time.Duration, do func()) {
 	w.after(delay, func() {
 		switch h := p.host; {
+		case p.frozenUntil > w.now:
+			w.input(p, p.frozenUntil-w.now, do)
 		case h.process != p:
 		case h.pausedUntil > w.now:
 			w.input(p, h.pausedUntil-w.now, do)
