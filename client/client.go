@@ -47,7 +47,7 @@ type Config struct {
 	// CAFile is a certificate authority to trust in place of the system's: the
 	// ca.crt that `shardlog certs` made.
 	CAFile string
-	// HTTPClient replaces the default one, and CAFile with it.
+	// HTTPClient replaces the default one, and CAFile with it. Redirects are never followed.
 	HTTPClient *http.Client
 }
 
@@ -89,6 +89,10 @@ func New(cfg Config) (*Client, error) {
 			return nil, err
 		}
 	}
+	// A redirect would turn a call into another: the same DELETE on a shorter path, or a GET that changes nothing and says 200.
+	direct := *cfg.HTTPClient
+	direct.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	cfg.HTTPClient = &direct
 	if len(cfg.QueryURLs) == 0 {
 		cfg.QueryURLs = cfg.URLs
 	}
@@ -179,6 +183,9 @@ func (c *Client) callJSON(ctx context.Context, k call, request, reply any) error
 }
 
 func (c *Client) do(ctx context.Context, k call, reply any) error {
+	if err := checkPath(k.path); err != nil {
+		return err
+	}
 	to := c.writes
 	if k.isRead {
 		to = c.reads
@@ -224,6 +231,17 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 		}
 		return err
 	}
+}
+
+// checkPath refuses a name that a server or a proxy might resolve to another call's path.
+func checkPath(path string) error {
+	path, _, _ = strings.Cut(path, "?")
+	for part := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
+		if part == "" || part == "." || part == ".." {
+			return &Error{Status: http.StatusBadRequest, Code: "bad_request", Message: fmt.Sprintf("%q is not a name or an id", part)}
+		}
+	}
+	return nil
 }
 
 // passes reports whether the same request may yet succeed. A query that ran
@@ -277,6 +295,9 @@ func parseError(resp *http.Response, body []byte) *Error {
 		reply.Error = Error{Code: "http", Message: resp.Status} // from a load balancer, say
 		if bytes.Contains(body, []byte("to an HTTPS server")) {
 			reply.Error.Message = "this address speaks TLS: use https://"
+		}
+		if to := resp.Header.Get("Location"); to != "" {
+			reply.Error.Message += ": redirects are not followed, so give the address of " + to
 		}
 	}
 	reply.Error.Status = resp.StatusCode

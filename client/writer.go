@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -91,8 +92,15 @@ func (w *Writer) Write(ctx context.Context, event any) error {
 	if err != nil {
 		return err
 	}
+	if bytes.Contains(line, []byte(`\u`)) {
+		line = []byte(needlessEscapes.Replace(string(line)))
+	}
 	return w.WriteJSON(ctx, line)
 }
+
+// needlessEscapes undoes what encoding/json escapes for the sake of HTML, also inside a type's own
+// MarshalJSON. An array is stored as its text, so LIKE '%R&D%' would miss R\u0026D there.
+var needlessEscapes = strings.NewReplacer(`\\`, `\\`, `\u003c`, "<", `\u003e`, ">", `\u0026`, "&", `\u2028`, "\u2028", `\u2029`, "\u2029")
 
 // WriteJSON adds an event that is JSON already, and does not keep the slice.
 // After an error the event has not been added.
@@ -151,11 +159,11 @@ func (w *Writer) dispatch(ctx context.Context) error {
 	case w.slots <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
+	case <-w.sending.Done():
+		return errClosed
 	}
-	w.linger.Stop()
-	batch, first, done := Batch{Body: w.open, Key: NewKey()}, w.written, make(chan struct{})
-	w.written += int64(w.events)
-	w.open, w.events = make([]byte, 0, len(batch.Body)), 0
+	batch, first := w.seal()
+	done := make(chan struct{})
 	w.mu.Lock()
 	w.inFlight[done] = true
 	w.mu.Unlock()
@@ -176,6 +184,15 @@ func (w *Writer) dispatch(ctx context.Context) error {
 	return nil
 }
 
+// seal takes the open batch, which is not empty, and counts the events before it. The caller has the turn.
+func (w *Writer) seal() (batch Batch, first int64) {
+	w.linger.Stop()
+	batch, first = Batch{Body: w.open, Key: NewKey()}, w.written
+	w.written += int64(w.events)
+	w.open, w.events = make([]byte, 0, len(batch.Body)), 0
+	return batch, first
+}
+
 func (w *Writer) failure() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -183,6 +200,7 @@ func (w *Writer) failure() error {
 }
 
 // Flush returns once every event written before it is saved or given up on.
+// If ctx ends first, the batches are still being sent: Flush again, or Close.
 func (w *Writer) Flush(ctx context.Context) error {
 	if err := w.withTurn(ctx, func() error { return w.dispatch(ctx) }); err != nil {
 		return err
@@ -200,11 +218,27 @@ func (w *Writer) Flush(ctx context.Context) error {
 	return w.failure()
 }
 
-// Close flushes, and gives up on what is still unsent when ctx ends.
+// Close flushes, and gives up on what is still unsent when ctx ends. Every event that is
+// not known to be saved is then in a *BatchError, under the key to send it again with.
 func (w *Writer) Close(ctx context.Context) error {
-	defer w.abort()
-	if err := w.withTurn(ctx, func() error { w.closed = true; return nil }); err != nil {
-		return err
+	// Either step fails only if ctx ends or a batch has failed, and the failures say what came of that.
+	if w.withTurn(ctx, func() error { w.closed = true; return nil }) == nil {
+		_ = w.Flush(ctx)
 	}
-	return w.Flush(ctx)
+	w.abort() // Senders return at once, and so does a Write that holds the turn while it waits for one.
+	settle := context.WithoutCancel(ctx)
+	_ = w.withTurn(settle, func() error {
+		w.closed = true
+		if w.events > 0 {
+			batch, first := w.seal()
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.failures = append(w.failures, &BatchError{First: first, Batch: batch, Err: errors.New("it was never sent")})
+		}
+		return nil
+	})
+	if err := w.Flush(settle); err != nil {
+		return errors.Join(ctx.Err(), err)
+	}
+	return nil
 }

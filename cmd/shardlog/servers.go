@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -108,14 +109,14 @@ type upCommand struct {
 	notifyFlag
 }
 
-func (c *upCommand) Run(ctx context.Context, log *slog.Logger) error {
+func (c *upCommand) Run(ctx context.Context, command *kong.Context, log *slog.Logger) error {
 	notifyArgs, err := c.notifyArgs()
 	if err != nil {
 		return err
 	}
 	return launch.Up(ctx, launch.UpConfig{
 		Dir: c.Dir, Listen: c.Listen, Shape: c.shape(), MuteAlerts: c.MuteAlerts, Restart: !c.NoRestart, NodeArgs: append(c.nodeArgs(), notifyArgs...),
-		OriginalIsGone: c.OriginalIsGone,
+		OriginalIsGone: c.OriginalIsGone, Asked: cli.GivenFlags(command),
 		Serving: func(ctx context.Context, m launch.Manifest) {
 			fmt.Printf("Shardlog serves its API and its web page at %s, on %d nodes. Ctrl-C stops it.\n", m.URL, len(m.Nodes))
 			if i := slices.IndexFunc(m.Nodes, func(n launch.ManifestNode) bool { return n.Postgres != "" }); i >= 0 {
@@ -160,7 +161,13 @@ func (c *planCommand) planRestore(ctx context.Context, file *cluster.File) (comm
 	return fmt.Sprintf("restore --from '%s'", c.From), nil
 }
 
-func (c *planCommand) Run(ctx context.Context) error {
+func (c *planCommand) Run(ctx context.Context, command *kong.Context) error {
+	switch given := cli.GivenFlags(command); {
+	case c.From == "" && given["backup"]:
+		return errors.New("--backup needs --from")
+	case c.From != "" && (given["shards"] || given["key-window"]):
+		return errors.New("with --from, the shards and the key window are the backup's: leave those flags out")
+	}
 	if _, err := os.Stat(c.Cluster); err == nil {
 		return fmt.Errorf("%s exists, and a cluster cannot start without its file: choose another name", c.Cluster)
 	}
@@ -253,7 +260,10 @@ type hostCommand struct {
 	notifyFlag
 }
 
-func (c *hostCommand) Run(ctx context.Context, log *slog.Logger) error {
+func (c *hostCommand) Run(ctx context.Context, command *kong.Context, log *slog.Logger) error {
+	if given := cli.GivenFlags(command); len(c.Join) == 0 && (given["dir"] || given["first-port"]) {
+		return errors.New("--dir and --first-port go with --join: otherwise the cluster file has the folders and the ports")
+	}
 	notifyArgs, err := c.notifyArgs()
 	if err != nil {
 		return err

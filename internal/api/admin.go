@@ -31,6 +31,8 @@ func tenantReplyOf(t control.Tenant) tenantReply {
 	return tenantReply{t.Name, t.Limits, t.Limits.InForce()}
 }
 
+const drainRoute = "POST /v1/cluster/nodes/{node}/drain"
+
 func (s *server) routeAdminWrites() {
 	s.handleAdmin("PUT /v1/tenants/{tenant}", s.putTenant)
 	s.handleAdmin("DELETE /v1/tenants/{tenant}", func(r *http.Request) (any, error) {
@@ -41,7 +43,7 @@ func (s *server) routeAdminWrites() {
 		return done{}, s.admin.RevokeToken(r.Context(), r.PathValue("tenant"), r.PathValue("id"))
 	})
 	s.handleAdmin("PUT /v1/cluster/nodes/{node}", s.addNode)
-	s.handleAdmin("POST /v1/cluster/nodes/{node}/drain", func(r *http.Request) (any, error) {
+	s.handleAdmin(drainRoute, func(r *http.Request) (any, error) {
 		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Draining)
 	})
 	s.handleAdmin("DELETE /v1/cluster/nodes/{node}", s.removeNode)
@@ -122,6 +124,9 @@ func (s *server) addNode(r *http.Request) (any, error) {
 	var m cluster.Member
 	if err := readJSON(r, &m); err != nil {
 		return nil, err
+	}
+	if m.Name != "" && m.Name != r.PathValue("node") {
+		return nil, apierr.New(apierr.BadRequest, "the body names the node %.63q, and the path %.63q", m.Name, r.PathValue("node"))
 	}
 	m.Name = r.PathValue("node")
 	if m.Role == cluster.Blob && s.Cluster.BlobStore != "" {

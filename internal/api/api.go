@@ -125,10 +125,10 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 		return nil, apierr.New(apierr.NotFound, "there is no call %s %.200s", r.Method, r.URL.Path)
 	})
 	if cfg.Writes == nil && cfg.Reads == nil {
-		return s.mux
+		return refuseUncleanPaths(s.mux)
 	}
 	s.routeLokiProbe()
-	return elastic.RouteProbes(s.mux)
+	return refuseUncleanPaths(elastic.RouteProbes(s.mux))
 }
 
 var cancelPath = regexp.MustCompile(`^/v1/(tenants/[^/]+/)?queries/`)
@@ -195,6 +195,9 @@ func (s *server) handleGrant(route string, scope control.Scope, call func(*http.
 			body.account = &bodyAccount{of: &s.bodies, tenant: grant.Tenant.ID}
 			defer body.account.close()
 		}
+		if err := refuseUnasked(r); err != nil {
+			return nil, err
+		}
 		return call(r, grant)
 	})
 }
@@ -224,6 +227,9 @@ func (s *server) authorize(r *http.Request, scope control.Scope) (control.Grant,
 func (s *server) handleAdmin(route string, call func(*http.Request) (any, error)) {
 	s.handle(route, func(r *http.Request) (any, error) {
 		if err := s.checkAdmin(r); err != nil {
+			return nil, err
+		}
+		if err := refuseUnasked(r); err != nil {
 			return nil, err
 		}
 		return call(r)

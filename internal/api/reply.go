@@ -166,7 +166,7 @@ func readJSON(r *http.Request, into any) error {
 	if _, err := dec.Token(); err != io.EOF {
 		return apierr.New(apierr.BadRequest, "the body must be one JSON object")
 	}
-	return nil
+	return refuseRepeats(data)
 }
 
 // orEmpty makes a list encode as [] and never as null.

@@ -5,9 +5,15 @@ package cli
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/certs"
@@ -22,6 +28,63 @@ type Connection struct {
 	Token    string        `env:"SHARDLOG_TOKEN" help:"Token to call with."`
 	CA       string        `name:"ca" env:"SHARDLOG_CA" placeholder:"FILE" help:"The ca.crt to trust, for https. --cluster finds it by itself."`
 	RetryFor time.Duration `placeholder:"DURATION" help:"How long to keep trying while the cluster is unavailable."`
+
+	// urlIsFlag and tokenIsFlag are set if those were on the command line, and so may not be passed over.
+	urlIsFlag, tokenIsFlag bool
+}
+
+// AfterApply settles which cluster is meant. A flag outranks the environment. Of two that rank
+// alike neither is chosen, since the command may drop a tenant: they must name the same cluster.
+func (c *Connection) AfterApply(command *kong.Context) error {
+	given := GivenFlags(command)
+	c.urlIsFlag, c.tokenIsFlag = given["url"], given["token"]
+	hasURL := c.urlIsFlag || !given["cluster"] && os.Getenv("SHARDLOG_URL") != ""
+	if c.Cluster == "" || !hasURL {
+		return nil
+	}
+	err := c.checkURLs()
+	if err != nil && c.urlIsFlag && !given["cluster"] {
+		c.Cluster = "" // Its admin token must not go to another cluster either.
+		return nil
+	}
+	return err
+}
+
+// GivenFlags returns the names of the flags on the command line.
+func GivenFlags(command *kong.Context) map[string]bool {
+	given := map[string]bool{}
+	for _, step := range command.Path {
+		if step.Flag != nil && !step.Resolved {
+			given[step.Flag.Name] = true
+		}
+	}
+	return given
+}
+
+// checkURLs fails unless every URL is that of a node in the cluster file, or of the 'up' that runs it.
+func (c Connection) checkURLs() error {
+	file, err := c.file()
+	if err != nil {
+		return err
+	}
+	var manifest launch.Manifest
+	text, _ := os.ReadFile(filepath.Join(filepath.Dir(c.filePath()), launch.ManifestName)) // there is none but under 'up'
+	_ = json.Unmarshal(text, &manifest)
+	for _, given := range c.URL {
+		isGiven := func(known string) bool { return sameAddress(known, given) }
+		isFront := manifest.AdminToken == file.AdminToken && isGiven(manifest.URL)
+		if !isFront && !slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool { return isGiven(file.URL(n.HTTP)) }) {
+			return fmt.Errorf("%s is not an address of the cluster in %s: give either --url (SHARDLOG_URL) or --cluster (SHARDLOG_CLUSTER)", given, c.Cluster)
+		}
+	}
+	return nil
+}
+
+func sameAddress(a, b string) bool {
+	x, errX := url.Parse(a)
+	y, errY := url.Parse(b)
+	host := func(u *url.URL) string { return strings.Replace(u.Host, "localhost:", "127.0.0.1:", 1) }
+	return errX == nil && errY == nil && host(x) == host(y)
 }
 
 // interactiveRetry is about as long as a person waits for a prompt.
@@ -39,13 +102,13 @@ func (c Connection) asTenant(retryFor time.Duration) (*client.Client, error) {
 	return client.New(cfg)
 }
 
-// asAdmin prefers the cluster file's token, since SHARDLOG_TOKEN is usually a tenant's.
+// asAdmin prefers the cluster file's token to SHARDLOG_TOKEN, which is usually a tenant's.
 func (c Connection) asAdmin() (*client.Client, error) {
 	cfg, file, err := c.config(interactiveRetry)
 	if err != nil {
 		return nil, err
 	}
-	if file != nil {
+	if file != nil && !c.tokenIsFlag {
 		cfg.Token = file.AdminToken
 	}
 	if cfg.Token == "" {
@@ -69,7 +132,9 @@ func (c Connection) config(retryFor time.Duration) (client.Config, *cluster.File
 	if dir := file.CertsDir(c.filePath()); dir != "" && c.CA == "" {
 		cfg.CAFile = certs.CAPath(dir)
 	}
-	cfg.URLs, cfg.QueryURLs = file.URLsOf(cluster.Ingest), file.URLsOf(cluster.Query)
+	if !c.urlIsFlag {
+		cfg.URLs, cfg.QueryURLs = file.URLsOf(cluster.Ingest), file.URLsOf(cluster.Query)
+	}
 	return cfg, file, nil
 }
 

@@ -5,6 +5,7 @@ package launch
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -60,7 +61,9 @@ type UpConfig struct {
 	Dir    string
 	Listen string
 	// Shape counts only the first time, apart from its Tuning, and that TLS can be turned on.
-	Shape   cluster.Shape
+	Shape cluster.Shape
+	// Asked names the flags that were given for Shape, and so may not be passed over.
+	Asked   map[string]bool
 	Restart bool
 	// OriginalIsGone is the operator's word that, if Dir is a copy, the cluster will never run from another.
 	OriginalIsGone bool
@@ -88,10 +91,10 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	defer lock.Close()
 	// Tools take the manifest's presence to mean that the cluster serves.
 	manifestPath := filepath.Join(dir, ManifestName)
-	if err := os.Remove(manifestPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := removeManifest(manifestPath); err != nil {
 		return err
 	}
-	defer os.Remove(manifestPath)
+	defer removeManifest(manifestPath)
 
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
@@ -156,6 +159,23 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 			}
 		}
 	}
+}
+
+// removeManifest refuses any other file of that name. The documents call a cluster file
+// cluster.json too, and that may hold the only copy of a cluster's id and secret.
+func removeManifest(path string) error {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var manifest Manifest
+	if len(text) > 0 && (json.Unmarshal(text, &manifest) != nil || manifest.URL == "" || manifest.AdminToken == "") {
+		return fmt.Errorf("%s was not written by 'up', which needs that name: choose another --dir, or run a planned cluster with 'shardlog host'", path)
+	}
+	return os.Remove(path)
 }
 
 // notifyArgs keeps alerts from calling the front. Only this machine's users reach a front
@@ -244,6 +264,9 @@ func openTopology(ctx context.Context, dir string, cfg UpConfig, claims portClai
 	if err != nil {
 		return nil, err
 	}
+	if err := checkShape(file, shape, cfg.Asked); err != nil {
+		return nil, err
+	}
 	log.Info("bringing back a cluster, in the shape that it was founded with",
 		"shards", file.Shards, "replicas", file.Replicas, "nodes", len(file.Nodes))
 	file.Tuning, file.TLSDir = shape.Tuning, cmp.Or(file.TLSDir, shape.Network.TLSDir)
@@ -261,6 +284,30 @@ func openTopology(ctx context.Context, dir string, cfg UpConfig, claims portClai
 		return nil, err
 	}
 	return file, noteFolder(dir)
+}
+
+// checkShape refuses a flag that asks for another shape than the cluster has. Whoever
+// gave --replicas 5 or --key-window 24h would otherwise count on what is not so.
+func checkShape(file *cluster.File, shape cluster.Shape, asked map[string]bool) error {
+	founded := map[string][2]any{
+		"shards": {file.Shards, shape.Shards}, "replicas": {file.Replicas, shape.Replicas},
+		"key-window": {time.Duration(file.KeyWindow), shape.KeyWindow}, "blob-store": {file.BlobStore, shape.BlobStore},
+	}
+	counts := map[cluster.Role]int{}
+	for _, m := range file.Founders() {
+		counts[m.Role]++
+	}
+	for role, count := range shape.Counts {
+		if role != cluster.Blob || file.BlobStore == "" {
+			founded[string(role)] = [2]any{counts[role], count}
+		}
+	}
+	for flag, values := range founded {
+		if asked[flag] && values[0] != values[1] {
+			return fmt.Errorf("the cluster in this folder was founded with --%s=%v, which 'up' can't change: leave the flag out, or use another --dir", flag, values[0])
+		}
+	}
+	return nil
 }
 
 // found formats the nodes' folders. The topology gets its name last, so a

@@ -69,7 +69,10 @@ func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger
 	scraper := &http.Client{Transport: p.transport}
 	p.metrics = promhttp.HandlerFor(&clusterMetrics{members: scraped, client: scraper, scheme: nodes.Scheme()}, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
 	p.reverse = &httputil.ReverseProxy{
-		Rewrite:      func(r *httputil.ProxyRequest) { r.Out.URL.Scheme = nodes.Scheme() },
+		Rewrite: func(r *httputil.ProxyRequest) {
+			// ReverseProxy drops parameters that it can't parse. The node must see them, to refuse the call.
+			r.Out.URL.Scheme, r.Out.URL.RawQuery = nodes.Scheme(), r.In.URL.RawQuery
+		},
 		Transport:    roundTripper(p.roundTrip),
 		BufferPool:   &buffers{},
 		ErrorLog:     slog.NewLogLogger(log.Handler(), slog.LevelDebug),

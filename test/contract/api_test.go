@@ -37,6 +37,7 @@ func checkAPI(t *testing.T, c *harness.Cluster) {
 		"tokens": testTokens, "isolation": testIsolation, "roles": testRoles, "formats": testFormats,
 		"values": testValues, "bad_events": testBadEvents, "keys": testKeys, "settings": testSettings,
 		"answers": testAnswers, "deletes": testDeletes, "retention": testRetention, "lengthened": testLengthenedRetention, "drops": testDrops,
+		"unasked": testNothingIsIgnored, "which_cluster": testWhichCluster,
 		"bulk": testElasticsearchBulk, "loki": testLokiPush,
 		"limits": testLimits, "insight": testInsight, "shared_rate": testSharedRate, "commands": testCommands,
 	} {
