@@ -45,6 +45,9 @@ type File interface {
 	// Reserve makes the file at least size bytes long, reading as zeros, so
 	// that writes below size cannot fail for lack of room.
 	Reserve(size int64) error
+	// Punch makes a range read as zeros, and frees the whole pages in it. It needs no room, and leaves
+	// the size alone. On a file system that has no holes it fails with errors.ErrUnsupported.
+	Punch(offset, length int64) error
 	Truncate(size int64) error
 	Size() (int64, error)
 	Sync() error

@@ -13,6 +13,9 @@ import (
 // sectorBytes is the unit in which a power cut keeps or drops writes.
 const sectorBytes = 512
 
+// pageBytes is the unit in which a hole frees room.
+const pageBytes = 4096
+
 // Op names an operation for a Fake's hook.
 type Op string
 
@@ -25,6 +28,7 @@ const (
 	OpRead     Op = "read"
 	OpWrite    Op = "write"
 	OpReserve  Op = "reserve"
+	OpPunch    Op = "punch"
 	OpTruncate Op = "truncate"
 	OpSync     Op = "sync"
 )
@@ -56,6 +60,7 @@ func (r rebind) apply(names map[string]*inode) {
 type inode struct {
 	data, synced []byte
 	dirty        map[int]struct{} // sectors written since the last Sync
+	holes        map[int]struct{} // pages that take no room
 }
 
 // NewFake returns an empty folder whose crashes are drawn from rng.
@@ -103,7 +108,12 @@ func (d *Fake) copyOf(names map[string]*inode, content func(*inode) []byte) *Fak
 	out.capacity = d.capacity
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		data := content(names[name])
-		out.names[name] = &inode{data: data, synced: slices.Clone(data)}
+		holes := maps.Clone(names[name].holes)
+		maps.DeleteFunc(holes, func(page int, _ struct{}) bool { // a power cut may have undone it
+			end := (page + 1) * pageBytes
+			return end > len(data) || [pageBytes]byte(data[end-pageBytes:end]) != [pageBytes]byte{}
+		})
+		out.names[name] = &inode{data: data, synced: slices.Clone(data), holes: holes}
 	}
 	out.synced = maps.Clone(out.names)
 	return out
@@ -175,7 +185,7 @@ func (d *Fake) Used() int64 {
 
 func (d *Fake) used() (n int64) {
 	for _, f := range d.names {
-		n += int64(len(f.data))
+		n += int64(len(f.data) - len(f.holes)*pageBytes)
 	}
 	return n
 }
@@ -283,6 +293,31 @@ func (f *fakeFile) grow(size int64) error {
 	return nil
 }
 
+func (f *fakeFile) fillHoles(start, end int) error {
+	for page := start / pageBytes; len(f.holes) > 0 && page*pageBytes < end; page++ {
+		if _, hole := f.holes[page]; hole && f.dir.capacity-f.dir.used() < pageBytes {
+			return ErrFull
+		}
+		delete(f.holes, page)
+	}
+	return nil
+}
+
+func (f *fakeFile) Punch(offset, length int64) error {
+	return f.do(OpPunch, func() error {
+		start, end := min(int(offset), len(f.data)), min(int(offset+length), len(f.data))
+		clear(f.data[start:end])
+		f.touch(start, end)
+		if f.holes == nil {
+			f.holes = map[int]struct{}{}
+		}
+		for page := (start + pageBytes - 1) / pageBytes; page < end/pageBytes; page++ {
+			f.holes[page] = struct{}{}
+		}
+		return nil
+	})
+}
+
 func (f *fakeFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(OpRead, func() error {
 		n = copy(p, f.data[min(offset, int64(len(f.data))):])
@@ -297,6 +332,9 @@ func (f *fakeFile) ReadAt(p []byte, offset int64) (n int, err error) {
 func (f *fakeFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(OpWrite, func() error {
 		if err := f.grow(offset + int64(len(p))); err != nil {
+			return err
+		}
+		if err := f.fillHoles(int(offset), int(offset)+len(p)); err != nil {
 			return err
 		}
 		n = copy(f.data[offset:], p)
@@ -317,6 +355,7 @@ func (f *fakeFile) Truncate(size int64) error {
 		}
 		f.touch(int(size), len(f.data))
 		f.data = f.data[:size]
+		maps.DeleteFunc(f.holes, func(page int, _ struct{}) bool { return page >= int(size)/pageBytes })
 		return nil
 	})
 }

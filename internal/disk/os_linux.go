@@ -16,6 +16,15 @@ func allocate(f *os.File, size int64) error {
 	return onDescriptor(f, "fallocate", func(fd int) error { return syscall.Fallocate(fd, 0, 0, size) })
 }
 
+func (f osFile) Punch(offset, length int64) error {
+	if length == 0 {
+		return nil
+	}
+	return classify(onDescriptor(f.File, "punch", func(fd int) error {
+		return syscall.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	}))
+}
+
 // Uncache keeps a last, partial page, which the next append would have to read back.
 func (f osFile) Uncache(offset, length int64) {
 	length -= (offset + length) % int64(os.Getpagesize())

@@ -13,6 +13,8 @@ func allocate(*os.File, int64) error { return errors.ErrUnsupported }
 
 func isLastHandle(*os.File) bool { return false }
 
+func (osFile) Punch(_, _ int64) error { return errors.ErrUnsupported }
+
 func (osFile) Uncache(_, _ int64) {}
 
 func (osFile) ExpectRanges() {}

@@ -48,6 +48,9 @@ type segment struct {
 	// so could not erase. Such a segment is rewritten.
 	unaccounted bool
 
+	// hollowedAt, which Volume.upkeepMu guards, is liveBytes when the rest was last freed in place.
+	hollowedAt int64
+
 	// Guarded by Volume.filesMu.
 	markBytes     int64
 	marksUnsynced bool

@@ -217,13 +217,23 @@ func (v *Volume) adopt(rec record) {
 		return
 	case twice && !v.serving:
 		// No call is being served yet, so I/O under the lock holds up only Open.
-		if r, err := v.readAt(rec.name, other, 0, int64(other.size)); err == nil {
-			r.Release()
+		// The second may be a hole already, so a read of the first that merely fails proves nothing.
+		err := v.check(rec.name, other)
+		if err == nil || !errors.Is(err, errChecksum) && errors.Is(v.check(rec.name, rec.at), errChecksum) {
 			v.markDead(rec.name, rec.at)
 			return
 		}
 	}
 	v.bind(rec.name, rec.at)
+}
+
+// check reads a whole record.
+func (v *Volume) check(name string, at location) error {
+	r, err := v.readAt(name, at, 0, int64(at.size))
+	if err == nil {
+		r.Release()
+	}
+	return err
 }
 
 // readSidecar returns what can be read of a file that may not exist.

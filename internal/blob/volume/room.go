@@ -1,15 +1,21 @@
 package volume
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
-// Reclaiming space takes space: a segment's live records are copied before it is
-// removed. So new objects are refused while a reserve is still free. Other nodes
+// Reclaiming space is quickest with some space: a segment's live records are copied before it
+// is removed. So new objects are refused while a reserve is still free. Other nodes
 // may share the disk, and each sees the same free space, so the reserve is several
 // segments, and a node copies only what fits in its share of that.
+//
+// Anything else on the disk can take the reserve, so freeing must not depend on it. Without
+// room, a node punches holes where the dead records lie, and moves the rest a step at a time.
 const (
 	reserveSegments = 8
 	// On a small disk the reserve is at most this fraction of the room, and segments shrink with it.
@@ -17,10 +23,26 @@ const (
 	leastSegmentBytes = 256 << 10
 	// maxSharers is how many nodes are allowed for on one disk.
 	maxSharers = 4
+	// stepsPerSegment is how many steps it takes to move a segment's worth of records without room.
+	stepsPerSegment = 32
 )
 
 // CheckRoom fails unless there is room for a small object now.
 func (v *Volume) CheckRoom() error { return v.checkRoom(64 << 10) }
+
+// isNearlyFull reports whether dead records are worth more as room than as a chance to copy less.
+func (v *Volume) isNearlyFull() bool {
+	space, err := v.cfg.Dir.Space()
+	return err == nil && space.NearlyFull()
+}
+
+// noteHeld brings heldBytes up to date.
+func (v *Volume) noteHeld() {
+	stats := v.Stats()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.heldBytes = stats.Bytes + stats.DeadBytes
+}
 
 // checkRoom fails if a new object would eat into the reserve. After one refusal it
 // waits for an eighth more, so that a trickle of small objects can't hold the disk at the brink.
@@ -30,9 +52,10 @@ func (v *Volume) checkRoom(size int64) error {
 		return err
 	}
 	v.mu.RLock()
-	stored := v.stats.Bytes
+	stored := max(v.stats.Bytes, v.heldBytes)
 	v.mu.RUnlock()
-	// Room is the disk without whatever else is on it, as far as that can be told.
+	// Room is the disk without whatever else is on it, as far as that can be told. Dead
+	// records count, or the reserve would shrink just when it is needed to reclaim them.
 	room := space.Free + min(space.Capacity-space.Free, maxSharers*stored)
 	reserve := min(reserveSegments*v.cfg.SegmentBytes, room/reserveShare)
 	v.segmentBytes.Store(min(v.cfg.SegmentBytes, max(reserve/reserveSegments, leastSegmentBytes)))
@@ -48,12 +71,106 @@ func (v *Volume) checkRoom(size int64) error {
 	return nil
 }
 
+// claimRoom takes a large object's room before any of it is written, or puts that arrive together
+// would each count on the same free bytes. It looks again afterwards, since another node on this
+// disk may have done the same meanwhile. After an error the caller removes the file.
+func (v *Volume) claimRoom(f disk.File, size int64) error {
+	v.claimMu.Lock()
+	defer v.claimMu.Unlock()
+	err := v.checkRoom(size)
+	if err == nil {
+		err = f.Reserve(size)
+	}
+	if err == nil {
+		err = v.checkRoom(0)
+	}
+	if err != nil {
+		_ = f.Truncate(0) // at once, since a removed file's room comes back slowly
+	}
+	return err
+}
+
+// moveWithoutRoom empties a segment whose live records can't all be copied first. It frees what
+// is dead where it lies. Then it frees each step's records as soon as their copies are durable,
+// so it needs room for only one step, and stopping half way has cost none.
+func (v *Volume) moveWithoutRoom(ctx context.Context, seg *segment, records []record) error {
+	slices.SortFunc(records, byOffset)
+	v.mu.RLock()
+	size := seg.size
+	v.mu.RUnlock()
+	if _, live := prefixOf(records, size); live != seg.hollowedAt {
+		if err := v.hollow(seg, records, size); err != nil {
+			return err
+		}
+		seg.hollowedAt = live
+	}
+	for next := 0; next < len(records); {
+		count, bytes := prefixOf(records[next:], v.segmentBytes.Load()/stepsPerSegment)
+		if err := cmp.Or(ctx.Err(), v.checkRoomToCopy(bytes)); err != nil {
+			return err
+		}
+		if err := v.moveBatch(records[next : next+count]); err != nil {
+			return err
+		}
+		_ = v.syncMarks() // without them, a restart has to find out which of two records is intact
+		// A record that could not be read has stayed, and must be stepped around.
+		stayed := slices.DeleteFunc(slices.Clone(records[:next+count]), func(rec record) bool { return !v.isAt(rec) })
+		records, next = append(stayed, records[next+count:]...), len(stayed)
+		end := size
+		if next < len(records) {
+			end = int64(records[next].at.offset)
+		}
+		if err := v.hollow(seg, stayed, end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isAt reports whether the index still points at a record.
+func (v *Volume) isAt(rec record) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	at, ok := v.index.get(rec.name)
+	return ok && at.samePlace(rec.at)
+}
+
+// hollow frees all of a closed segment below end, but for the records to keep, which are in order.
+// That gives up no more than removing the segment would, once those had been moved. A dead
+// record whose mark is lost in a power cut comes back as a damaged copy, as it does after erase.
+func (v *Volume) hollow(seg *segment, keep []record, end int64) error {
+	f, err := v.cfg.Dir.Open(seg.id.name(segmentSuffix))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	from := int64(0)
+	for _, rec := range keep {
+		if to := int64(rec.at.offset); to > from {
+			if err := f.Punch(from, to-from); err != nil {
+				return err
+			}
+		}
+		from = int64(rec.at.offset) + recordBytes(rec.name, rec.at.size)
+	}
+	if end > from {
+		if err := f.Punch(from, end-from); err != nil {
+			return err
+		}
+	}
+	return v.sync(f) // some file systems hand the pages out again only after this
+}
+
 // checkRoomToMove fails unless a segment's live records can be copied, even if
 // the disk's other nodes do the same. A copy that stopped half way would free nothing.
 func (v *Volume) checkRoomToMove(seg *segment) error {
 	v.mu.RLock()
 	live := seg.liveBytes
 	v.mu.RUnlock()
+	return v.checkRoomToCopy(live)
+}
+
+func (v *Volume) checkRoomToCopy(live int64) error {
 	if live == 0 {
 		return nil
 	}

@@ -26,14 +26,14 @@ const (
 )
 
 // treatment weighs copying against waiting. The records of a segment tend to
-// die together, so one that is still losing them is left to finish.
-func (s *segment) treatment(now time.Time, eraseAfter time.Duration, pressed bool) treatment {
+// die together, so one that is still losing them is left to finish, unless room is short.
+func (s *segment) treatment(now time.Time, eraseAfter time.Duration, nearlyFull, pressed bool) treatment {
 	overdue := !s.firstDeath.IsZero() && now.Sub(s.firstDeath) >= eraseAfter
 	settled := now.Sub(s.lastDeath) >= max(eraseAfter/10, 2*time.Second)
 	closed := s.appender == nil
 	switch {
 	case closed && s.liveBytes*32 <= s.size,
-		s.liveBytes*2 < s.size && (overdue || settled),
+		s.liveBytes*2 < s.size && (overdue || settled || nearlyFull && closed),
 		s.liveBytes*8 < s.size*7 && pressed,
 		s.unaccounted && overdue:
 		return rewrite
@@ -48,12 +48,14 @@ func (s *segment) treatment(now time.Time, eraseAfter time.Duration, pressed boo
 func (v *Volume) Upkeep(ctx context.Context) error {
 	v.upkeepMu.Lock()
 	defer v.upkeepMu.Unlock()
-	now, pressed := v.cfg.Now(), v.CheckRoom() != nil || v.full.Load()
+	v.noteHeld()
+	defer v.noteHeld()
+	now, nearlyFull, pressed := v.cfg.Now(), v.isNearlyFull(), v.CheckRoom() != nil || v.full.Load()
 	due := map[treatment][]*segment{}
 	v.mu.Lock()
 	v.deleted.age(now)
 	for _, seg := range v.segments {
-		if t := seg.treatment(now, v.cfg.EraseAfter, pressed); t != leave {
+		if t := seg.treatment(now, v.cfg.EraseAfter, nearlyFull, pressed); t != leave {
 			due[t] = append(due[t], seg)
 		}
 	}
@@ -102,13 +104,23 @@ func (v *Volume) rewrite(ctx context.Context, segments []*segment) (stuck []*seg
 			})
 		}
 	}
+	var noRoom error
 	for i, seg := range segments {
 		err := v.checkRoomToMove(seg)
 		if err != nil { // it may be taken by segments that were removed, until the folder is synced
-			err = cmp.Or(v.syncMarks(), v.checkRoomToMove(seg))
+			_ = v.syncMarks() // on a full disk the marks themselves may have to wait; Upkeep tries again
+			err = v.checkRoomToMove(seg)
 		}
 		if err == nil {
 			err = v.move(ctx, survivors[seg.id])
+		} else if errors.Is(err, disk.ErrFull) {
+			if failed := v.moveWithoutRoom(ctx, seg, survivors[seg.id]); !errors.Is(failed, errors.ErrUnsupported) {
+				err = failed
+			}
+		}
+		if errors.Is(err, disk.ErrFull) { // the next may yet free some room in place
+			stuck, noRoom = append(stuck, seg), err
+			continue
 		}
 		if err == nil && v.isEmpty(seg) {
 			err = v.removeSegment(seg)
@@ -119,7 +131,7 @@ func (v *Volume) rewrite(ctx context.Context, segments []*segment) (stuck []*seg
 			return append(stuck, segments[i:]...), err
 		}
 	}
-	return stuck, nil
+	return stuck, noRoom
 }
 
 func (v *Volume) hasUnerased(seg *segment) bool {
@@ -136,18 +148,25 @@ func (v *Volume) isEmpty(seg *segment) bool {
 
 // move copies records to the old appender.
 func (v *Volume) move(ctx context.Context, records []record) error {
-	slices.SortFunc(records, func(a, b record) int { return cmp.Compare(a.at.offset, b.at.offset) })
+	slices.SortFunc(records, byOffset)
 	for len(records) > 0 {
-		count, size := 0, int64(0)
-		for ; count < len(records) && size < 4*batchBytes; count++ {
-			size += recordBytes(records[count].name, records[count].at.size)
-		}
+		count, _ := prefixOf(records, 4*batchBytes)
 		if err := cmp.Or(ctx.Err(), v.moveBatch(records[:count])); err != nil {
 			return err
 		}
 		records = records[count:]
 	}
 	return nil
+}
+
+func byOffset(a, b record) int { return cmp.Compare(a.at.offset, b.at.offset) }
+
+// prefixOf returns how many of the records it takes to reach a size, and at least one.
+func prefixOf(records []record, size int64) (count int, bytes int64) {
+	for ; count < len(records) && bytes < max(size, 1); count++ {
+		bytes += recordBytes(records[count].name, records[count].at.size)
+	}
+	return count, bytes
 }
 
 func (v *Volume) moveBatch(records []record) error {
@@ -228,10 +247,15 @@ func (v *Volume) erase(seg *segment, now time.Time) error {
 	defer f.Close()
 	var zeros []byte
 	for _, e := range extents {
-		if len(zeros) < int(e.length) {
-			zeros = make([]byte, e.length)
+		// A hole also frees the room, where zeros would fill the holes that are there already.
+		err := f.Punch(int64(e.offset), int64(e.length))
+		if errors.Is(err, errors.ErrUnsupported) {
+			if len(zeros) < int(e.length) {
+				zeros = make([]byte, e.length)
+			}
+			_, err = f.WriteAt(zeros[:e.length], int64(e.offset))
 		}
-		if _, err := f.WriteAt(zeros[:e.length], int64(e.offset)); err != nil {
+		if err != nil {
 			return err
 		}
 		v.counters.erasedBytes.Add(int64(e.length))

@@ -81,6 +81,7 @@ type Volume struct {
 	counters     struct{ syncs, diskErrors, damageFound, movedBytes, erasedBytes atomic.Int64 }
 
 	loadMu   sync.Mutex // held to read or remove the unreadable files
+	claimMu  sync.Mutex // held while a large object claims its room
 	upkeepMu sync.Mutex
 	manifest manifest
 	filesMu  sync.Mutex // orders writes to mark files with removals
@@ -100,6 +101,8 @@ type Volume struct {
 	deleted     tombstones
 	unreadable  map[string]struct{} // by file name
 	serving     bool                // Open has returned
+	// heldBytes is the live and dead bytes at the last Upkeep.
+	heldBytes int64
 }
 
 // Open reads the folder, and makes all that it finds durable before vouching for it.

@@ -237,7 +237,10 @@ func (v *Volume) writeLarge(w *write) error {
 		return err
 	}
 	front := append(appendHeader(nil, w.name, at), w.object.Table...)
-	_, err = f.WriteAt(front, 0)
+	err = v.claimRoom(f, recordBytes(w.name, at.size))
+	if err == nil {
+		_, err = f.WriteAt(front, 0)
+	}
 	for rest, offset := w.object.Data, len(front); len(rest) > 0 && err == nil; {
 		n := min(len(rest), leastSliceBytes+int(v.sliceGrowth.Load()))
 		err = v.writeSlice(f, rest[:n], offset)
