@@ -285,6 +285,11 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 		g.Go(func() error { return t.cfg.Blobs.Put(uploading, record.Outputs[i].Blob.Name(t.shard), b.Data()) })
 	}
 	if err := g.Wait(); err != nil {
+		var blobs []shard.BlobID
+		for _, u := range record.Outputs {
+			blobs = append(blobs, u.Blob)
+		}
+		t.client.DiscardRefused(ctx, t.shard, err, blobs...)
 		return fmt.Errorf("storing outputs: %w", err)
 	}
 	return t.commit(ctx, &record)

@@ -72,6 +72,7 @@ func (t *task) commitVectors(ctx context.Context, out *replay.VectorWriter) (err
 			return err
 		}
 		if err := t.cfg.Blobs.Put(ctx, record.Blob.Name(t.shard), out.Blob); err != nil {
+			t.client.DiscardRefused(ctx, t.shard, err, record.Blob)
 			return fmt.Errorf("storing deletion vectors: %w", err)
 		}
 	}

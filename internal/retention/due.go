@@ -21,6 +21,8 @@ const (
 	roundsPerErasure = 60
 	// keySlack covers UUIDv7 keys from the future, which are kept for longer.
 	keySlack = 6 * time.Minute
+	// bulkBytes is how much a quiet shard must have removed for its rounds to come as a busy one's do.
+	bulkBytes = 1 << 20
 )
 
 // nextExpiry returns when a retention delete would next be of use.
@@ -68,14 +70,49 @@ func needsCheckpoint(u *shard.Upkeep) bool {
 	return unstored || u.Covered() < u.Changed || recordsSince(u, 2) > uint64(16+3*len(u.Pins))
 }
 
+// removals follows how many bytes of blocks a shard has removed, which its catalog does not record.
+// A single record can remove all of them, so the number of records says nothing about that.
+type removals struct {
+	// changed, newest and live are from the last look: the position, the newest block, and the bytes of all.
+	changed logtypes.Position
+	newest  shard.BlockID
+	live    int64
+	// bytes have been removed since bulk, the last position by which they had added up to bulkBytes.
+	bytes int64
+	bulk  logtypes.Position
+}
+
+// note returns the position that the floor must reach for the bulk of the shard's garbage to be collected.
+func (r *removals) note(v worker.View) logtypes.Position {
+	if v.Changed == r.changed {
+		return r.bulk
+	}
+	var live, survivors int64
+	newest := r.newest
+	for _, d := range v.Datasets {
+		for _, b := range d.Blocks {
+			live, newest = live+int64(b.Bytes), max(newest, b.ID)
+			if b.ID <= r.newest {
+				survivors += int64(b.Bytes)
+			}
+		}
+	}
+	r.bytes += max(0, r.live-survivors)
+	// Garbage from before the first look may be of any size.
+	if r.bytes >= bulkBytes || r.changed == 0 && len(v.Garbage) > 0 {
+		r.bytes, r.bulk = 0, v.Changed
+	}
+	r.changed, r.newest, r.live = v.Changed, newest, live
+	return r.bulk
+}
+
 // nextRound returns when a shard next needs upkeep. One in which nothing has
-// changed for two checkpoints needs none. With the blob store full, even a quiet
-// shard hurries, since what it has removed is collected only after three rounds.
-func (t timing) nextRound(v worker.View, storeFull bool) logtypes.Time {
+// changed for two checkpoints needs none. Even a quiet shard hurries until its floor has
+// reached wanted, since what it has removed is collected only after three rounds.
+func (t timing) nextRound(v worker.View, wanted logtypes.Position) logtypes.Time {
 	if needsCheckpoint(&v.Upkeep) || v.Floor < v.Covered() {
 		period, blocks := t.round, 0
-		pressed := storeFull && v.Floor < v.Changed
-		if recordsSince(&v.Upkeep, 1) < busyRecords && !pressed {
+		if recordsSince(&v.Upkeep, 1) < busyRecords && v.Floor >= wanted {
 			period = t.quietRound
 		}
 		longest := time.Duration(math.MaxInt64)

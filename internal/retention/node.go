@@ -107,8 +107,9 @@ type Node struct {
 	checkpoints, collected, orphans, evictions, expiries prometheus.Counter
 	resizes                                              *prometheus.CounterVec
 
-	// homes, resting and overdue belong to Run's goroutine.
-	homes map[shard.DatasetID]*home
+	// homes, removals, resting and overdue belong to Run's goroutine.
+	homes    map[shard.DatasetID]*home
+	removals map[logtypes.Shard]removals
 	// resting has chores whose pace the log does not record, and when each may run again.
 	resting map[chore]logtypes.Time
 	// overdue has the chores that this worker stands by for, and that have yet to show a result.
@@ -118,7 +119,7 @@ type Node struct {
 	chores map[chore]bool // in progress
 	// unstored has images that the blob store would not take. Trying those again
 	// spares every reader a mark each round, on a state that meanwhile only grows.
-	unstored map[logtypes.Shard]replay.Image
+	unstored map[logtypes.Shard]markedImage
 }
 
 // chore is work that is not started twice at once.
@@ -144,8 +145,8 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		expiries:    counter("shardlog_retention_deletes_total", "Retention deletes committed."),
 		resizes: promauto.With(reg).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_autoscale_total", Help: "Changes of width that autoscaling asked for."}, []string{"direction"}),
-		homes: map[shard.DatasetID]*home{}, resting: map[chore]logtypes.Time{},
-		overdue: map[chore]overdue{}, chores: map[chore]bool{}, unstored: map[logtypes.Shard]replay.Image{},
+		homes: map[shard.DatasetID]*home{}, removals: map[logtypes.Shard]removals{}, resting: map[chore]logtypes.Time{},
+		overdue: map[chore]overdue{}, chores: map[chore]bool{}, unstored: map[logtypes.Shard]markedImage{},
 	}
 	n.resizes.WithLabelValues("grow")
 	n.resizes.WithLabelValues("shrink")
@@ -281,7 +282,7 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 		checkpointed = v.Checkpoints[len(v.Checkpoints)-1].At
 	}
 	upkeep, collect := chore{what: "upkeep", shard: v.Shard}, chore{what: "collect", shard: v.Shard}
-	if dueByResult(upkeep, needsCheckpoint(&v.Upkeep), checkpointed, n.timing.nextRound(v, n.storeFull.Load())) {
+	if dueByResult(upkeep, needsCheckpoint(&v.Upkeep), checkpointed, n.timing.nextRound(v, n.wantedFloor(v))) {
 		n.start(ctx, upkeep, func(ctx context.Context) error { return n.round(ctx, v) })
 	}
 	if i := slices.IndexFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }); i < 0 {
@@ -295,6 +296,17 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 type overdue struct {
 	result logtypes.Position
 	since  logtypes.Time
+}
+
+// wantedFloor returns how far a shard's floor should rise without delay.
+func (n *Node) wantedFloor(v worker.View) logtypes.Position {
+	r := n.removals[v.Shard]
+	bulk := r.note(v)
+	n.removals[v.Shard] = r
+	if n.storeFull.Load() {
+		return v.Changed
+	}
+	return bulk
 }
 
 func (n *Node) start(ctx context.Context, c chore, do func(context.Context) error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
 )
@@ -21,6 +22,9 @@ const (
 	deleteBatch = 4096
 	collectPart = 16 * deleteBatch
 	listPage    = 2000
+	// keepImageFor is how long an image that could not be stored is tried again.
+	// Its size may be the reason, and the state may have shrunk since.
+	keepImageFor = time.Minute
 	// The search for orphans rests for as long as its last page took, within these bounds. That
 	// limits its load on the blob service, and on a log node whose shard has a large catalog.
 	listRest, longestListRest = 20 * time.Millisecond, time.Second
@@ -79,14 +83,21 @@ func (n *Node) withRoomFor(ctx context.Context, v worker.View, do func(context.C
 	return do(ctx, v.Shard)
 }
 
+// markedImage is a shard's state, and when it was taken.
+type markedImage struct {
+	replay.Image
+	taken time.Time
+}
+
 func (n *Node) checkpoint(ctx context.Context, s logtypes.Shard) error {
 	n.mu.Lock()
 	image, kept := n.unstored[s]
 	delete(n.unstored, s)
 	n.mu.Unlock()
 	var err error
-	if !kept {
-		image, err = n.worker.Reader.Mark(ctx, s)
+	if !kept || time.Since(image.taken) > keepImageFor {
+		image.taken = time.Now()
+		image.Image, err = n.worker.Reader.Mark(ctx, s)
 		if err != nil {
 			return err
 		}
@@ -97,10 +108,16 @@ func (n *Node) checkpoint(ctx context.Context, s logtypes.Shard) error {
 		return err
 	}
 	err = n.store(ctx, record.Blob.Name(s), image.Bytes)
-	if errors.Is(err, blob.ErrFull) {
+	if full := errors.Is(err, blob.ErrFull); full || errors.Is(err, blob.ErrInvalid) {
 		// Nothing can be collected until checkpoints cover it, so waiting for room would be for ever.
+		// So would waiting for an image that is too large for a blob.
 		// A checkpoint only spares the log: a reader that finds none takes the state from there.
-		n.storeFull.Store(true)
+		if full {
+			n.storeFull.Store(true)
+			n.client.DiscardRefused(ctx, s, err, record.Blob)
+		} else {
+			n.logger.Warn("a shard's state cannot be stored, so readers that start will load it from the log", "shard", s, "error", err)
+		}
 		record.Blob = record.Blob.Unstored()
 		_, err = n.append(ctx, s, &record)
 		return err

@@ -134,11 +134,24 @@ func (c *Client) NewBlob(ctx context.Context, s logtypes.Shard, lead time.Durati
 // Discard deletes blobs that can never become live. If it fails they are left
 // for the collector's search for orphans.
 func (c *Client) Discard(ctx context.Context, s logtypes.Shard, blobs ...shard.BlobID) {
+	c.discardWithin(ctx, 250*time.Millisecond, s, blobs)
+}
+
+// DiscardRefused follows a put that failed with err, of blobs that no record names. If the store
+// is full, a node that had a little more room has kept its copy. Left to the search for orphans,
+// such copies would take whatever room is freed meanwhile, so this tries harder than Discard.
+func (c *Client) DiscardRefused(ctx context.Context, s logtypes.Shard, err error, blobs ...shard.BlobID) {
+	if errors.Is(err, blob.ErrFull) {
+		c.discardWithin(context.WithoutCancel(ctx), 3*time.Second, s, blobs)
+	}
+}
+
+func (c *Client) discardWithin(ctx context.Context, limit time.Duration, s logtypes.Shard, blobs []shard.BlobID) {
 	names := make([]string, len(blobs))
 	for i, b := range blobs {
 		names[i] = b.Name(s)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 250*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	_ = c.Blobs.Delete(ctx, names)
 }

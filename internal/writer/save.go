@@ -59,6 +59,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			return Saved{}, err
 		}
 		if err := c.Blobs.Put(ctx, record.Block.Blob.Name(to), b.Bytes); err != nil {
+			c.DiscardRefused(ctx, to, err, record.Block.Blob)
 			return Saved{}, fmt.Errorf("storing a block: %w", err)
 		}
 		result, err := c.Append(ctx, to, &record)

@@ -183,12 +183,13 @@ func (m *Monitor) probeWrites(ctx context.Context, leftovers []string) error {
 	defer cancel()
 	name := probeName(time.Now())
 	err := m.Store.Put(ctx, name, make([]byte, min(1+m.failedPutBytes.Load(), maxProbeBytes)))
-	if err != nil {
-		return err
+	if err == nil {
+		m.failedPutBytes.Store(0)
 	}
-	m.failedPutBytes.Store(0)
-	_ = m.Store.Delete(ctx, append(leftovers, name)) // a later probe removes what is left
-	return nil
+	if err == nil || errors.Is(err, blob.ErrFull) { // a node with more room than the others has kept its copy
+		_ = m.Store.Delete(ctx, append(leftovers, name)) // a later probe removes what is left
+	}
+	return err
 }
 
 func probeName(t time.Time) string {
