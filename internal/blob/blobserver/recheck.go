@@ -29,7 +29,10 @@ func (s *Server) recheck(ctx context.Context) {
 		s.volume.LoadUnreadable(ctx)
 		if s.cfg.Replicas == 1 || !s.volume.HasUnreadable() || s.volume.Stats().Damaged > 0 || !s.peers.allSound() {
 			soundRounds = 0
-		} else if soundRounds++; soundRounds > enough {
+		} else {
+			soundRounds++
+		}
+		if soundRounds > enough {
 			if err := s.volume.DiscardUnreadable(); err != nil {
 				s.logger.Warn("cannot remove an unreadable file: replace the disk", "error", err)
 			}
