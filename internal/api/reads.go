@@ -108,7 +108,7 @@ func (s *server) query(r *http.Request, t control.Tenant) (any, error) {
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		defer answer.Release()
-		writeJSON(w, http.StatusOK, answer)
+		writeAnswer(w, answer)
 	}), nil
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/query"
 )
 
 // MaxSmallBytes bounds every body but a batch of events.
@@ -90,39 +91,49 @@ func writeFault(w http.ResponseWriter, f *apierr.Error) {
 	writeJSON(w, status, reply)
 }
 
-// jsonAppender is a reply that is large or frequent enough to encode itself.
-type jsonAppender interface{ AppendJSON(dst []byte) []byte }
-
 // Growing a new buffer for a dashboard's answer costs about as much as filling it.
 var replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 const maxPooledBytes = 512 << 10
 
-func writeJSON(w http.ResponseWriter, status int, reply any) {
-	var body []byte
-	if a, ok := reply.(jsonAppender); ok {
-		room := replyBuffers.Get().(*[]byte)
-		defer replyBuffers.Put(room)
-		body = append(a.AppendJSON((*room)[:0]), '\n')
-		if cap(body) <= maxPooledBytes {
-			*room = body
+// writeAnswer sends a long answer in pieces, and so without a Content-Length.
+func writeAnswer(w http.ResponseWriter, answer *query.Answer) {
+	room := replyBuffers.Get().(*[]byte)
+	defer replyBuffers.Put(room)
+	labelJSON(w.Header())
+	whole := true
+	rest := append(answer.StreamJSON((*room)[:0], func(piece []byte) {
+		whole = false
+		if _, err := w.Write(piece); err != nil {
+			panic(http.ErrAbortHandler) // The client has left, and must not take a part for the whole.
 		}
-	} else {
-		var buf bytes.Buffer
-		enc := json.NewEncoder(&buf)
-		enc.SetEscapeHTML(false)
-		if err := enc.Encode(reply); err != nil {
-			WriteError(w, apierr.New(apierr.Internal, "encode the reply: %w", err))
-			return
-		}
-		body = buf.Bytes()
+	}), '\n')
+	if cap(rest) <= maxPooledBytes {
+		*room = rest
 	}
-	h := w.Header()
+	if whole {
+		w.Header().Set("Content-Length", strconv.Itoa(len(rest)))
+	}
+	_, _ = w.Write(rest) // the client has left
+}
+
+func labelJSON(h http.Header) {
 	h.Set("Content-Type", "application/json")
 	h.Set("X-Content-Type-Options", "nosniff")
-	h.Set("Content-Length", strconv.Itoa(len(body)))
+}
+
+func writeJSON(w http.ResponseWriter, status int, reply any) {
+	var body bytes.Buffer
+	enc := json.NewEncoder(&body)
+	enc.SetEscapeHTML(false)
+	if err := enc.Encode(reply); err != nil {
+		WriteError(w, apierr.New(apierr.Internal, "encode the reply: %w", err))
+		return
+	}
+	labelJSON(w.Header())
+	w.Header().Set("Content-Length", strconv.Itoa(body.Len()))
 	w.WriteHeader(status)
-	_, _ = w.Write(body) // the client has left
+	_, _ = w.Write(body.Bytes()) // the client has left
 }
 
 // ReadSmall reads a body that is not a batch of events.

@@ -16,12 +16,19 @@ func (a *Answer) MarshalJSON() ([]byte, error) { return a.AppendJSON(nil), nil }
 
 // AppendJSON appends the answer as the public API has it. It spares large
 // answers the reflection and second pass of encoding/json.
-func (a *Answer) AppendJSON(dst []byte) []byte {
+func (a *Answer) AppendJSON(dst []byte) []byte { return a.StreamJSON(dst, nil) }
+
+// streamBytes is how much of the JSON StreamJSON gathers before it passes it on.
+const streamBytes = 256 << 10
+
+// StreamJSON is AppendJSON that calls send, unless that is nil, with pieces of a long answer, and
+// returns only the rest. JSON can be six times the size of the rows, which is all that was charged.
+func (a *Answer) StreamJSON(dst []byte, send func(piece []byte)) []byte {
 	dst = appendList(append(dst, `{"columns":`...), a.Columns, func(dst []byte, c Column) []byte {
 		dst = appendText(append(dst, `{"name":`...), c.Name)
 		return append(appendText(append(dst, `,"type":`...), c.Type), '}')
 	})
-	dst = appendRows(append(dst, `,"rows":`...), a.Rows)
+	dst = appendRows(append(dst, `,"rows":`...), a.Rows, send)
 	dst = a.AppendCoverage(append(dst, ','))
 	dst = value.AppendJSON(append(dst, `,"now":`...), value.Time(a.Now.UnixNano()))
 	dst = strconv.AppendBool(append(dst, `,"partial":`...), a.Partial)
@@ -63,10 +70,14 @@ func (a *Answer) appendByDataset(dst []byte, one func([]byte, *DatasetReading) [
 
 // appendRows copies a time that is the last one again, as a chart's buckets mostly
 // are. That is several times cheaper than writing it.
-func appendRows(dst []byte, rows [][]value.Value) []byte {
+func appendRows(dst []byte, rows [][]value.Value, send func([]byte)) []byte {
 	var last value.Value
 	var from, to int // where last is in dst
 	appendValue := func(dst []byte, v value.Value) []byte {
+		if send != nil && len(dst) >= streamBytes {
+			send(dst)
+			dst, last = dst[:0], value.Null
+		}
 		switch {
 		case v.Kind() != value.KindTime:
 			return value.AppendJSON(dst, v)

@@ -321,7 +321,7 @@ func TestAWideQueryGoesThroughRelays(t *testing.T) {
 func TestRepeatedTimesInJSON(t *testing.T) {
 	early, late := value.Time(0), value.Time(1_500_000_000)
 	rows := slices.Repeat([][]value.Value{{early, value.Null}, {early, late}, {late, value.Int(0)}, {late, early}}, 5000)
-	if want, err := json.Marshal(rows); err != nil || string(appendRows(nil, rows)) != string(want) {
+	if want, err := json.Marshal(rows); err != nil || string(appendRows(nil, rows, nil)) != string(want) {
 		t.Errorf("the rows differ from encoding/json's: %v", err)
 	}
 }
