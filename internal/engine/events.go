@@ -286,7 +286,7 @@ func (e *events) fill(s *vector.Scanner) bool {
 			}
 			ev.data = appendTo(ev.data, ev.row)
 			e.bytes += cap(ev.data) - before
-			if i%64 == 0 {
+			if i%64 == 0 || cap(ev.data)-before > agg.ChargeUnit {
 				e.partial.env.Fail(s.Ctx.Err())
 				if !e.partial.env.Charge(0) {
 					s.Err = e.partial.env.Err
@@ -305,7 +305,7 @@ func (e *events) fill(s *vector.Scanner) bool {
 		}
 	}
 	s.Base = base
-	for i := vector.TimeColumn + 1; e.plan.Star && i < s.Header.NumColumns(); i++ {
+	for i := vector.TimeColumn + 1; e.plan.Star && s.Err == nil && i < s.Header.NumColumns(); i++ {
 		c, name := s.Column(i), s.Header.Info(i).Name
 		if c == nil {
 			break

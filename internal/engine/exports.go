@@ -18,6 +18,8 @@ type (
 	Needle = vector.Needle
 	// Dictionary numbers the values of one field for all of a node's queries.
 	Dictionary = dict.Dictionary
+	// DictionaryAllowance bounds many dictionaries together.
+	DictionaryAllowance = dict.Allowance
 	// IDLookup asks another node for its numbers of some values.
 	IDLookup = dict.IDLookup
 	// Ask is what the reader of an encoded partial can make do with.

@@ -100,6 +100,7 @@ type output struct {
 	warnings sql.Warnings
 	offset   int64 // rows still to pass over
 	bytes    int
+	charged  int // bytes, when check last looked
 	seen     map[string]struct{}
 	key      []byte
 	room     []value.Value // for rows to come
@@ -113,7 +114,12 @@ func (o *output) addColumn(name string, t value.Type, field string) {
 // check says whether to go on at the given step of a loop, which is using
 // scratch bytes. Aggregates can be slow to work out, so it looks often.
 func (o *output) check(ctx context.Context, step uint32, scratch int) error {
-	if step%64 != 0 || !o.partial.env.Charge(max(o.bytes, o.partial.env.Output)+scratch) {
+	const chargeEvery = 1 << 20
+	if step%64 != 0 && o.bytes < o.charged+chargeEvery {
+		return o.partial.env.Err
+	}
+	o.charged = o.bytes
+	if !o.partial.env.Charge(max(o.bytes, o.partial.env.Output) + scratch) {
 		return o.partial.env.Err
 	}
 	return ctx.Err()

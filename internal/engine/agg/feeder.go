@@ -38,6 +38,14 @@ func newFeeder(c collector, agg *sql.Agg) *feeder {
 	return f
 }
 
+// Size has the remembered values too, since a plan may have a thousand feeders.
+func (f *feeder) Size() int { return f.collector.Size() + f.valueBytes + 8*len(f.floats) }
+
+func (f *feeder) Reset() {
+	f.collector.Reset()
+	f.Bind()
+}
+
 func (f *feeder) Bind() {
 	f.memo.Forget()
 	f.dropValues()
@@ -79,8 +87,11 @@ func (f *feeder) giveColumn(s *vector.Scanner, l vector.Located, groupOf *vector
 	if len(l.Rows) == 0 || f.addColumn(s, l, groups) {
 		return
 	}
-	for i, at := range l.At {
-		f.give(s, vector.GroupAt(groups, i), vector.ValueAt(l.Column, l.First+int(at)))
+	// A block holds a long string once, however many rows have it, but each group may keep a copy.
+	for i := 0; i < len(l.At) && s.Err == nil; i++ {
+		v := vector.ValueAt(l.Column, l.First+int(l.At[i]))
+		f.give(s, vector.GroupAt(groups, i), v)
+		s.NoteBuilt(len(v.Str()))
 	}
 }
 

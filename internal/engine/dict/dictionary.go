@@ -39,6 +39,8 @@ type Dictionary struct {
 	limit  int
 	size   atomic.Int64
 	closed atomic.Bool
+	// allowance is nil unless it shares one.
+	allowance *Allowance
 
 	mu     sync.RWMutex
 	values stringTable
@@ -54,6 +56,21 @@ var dictionarySerials atomic.Uint64
 func NewDictionary(limit int64) *Dictionary {
 	d := &Dictionary{Serial: dictionarySerials.Add(1), limit: int(min(limit, maxDictionaryBytes))}
 	_, _ = rand.Read(d.ID[:]) // It never fails.
+	return d
+}
+
+// Allowance bounds many dictionaries together. They are handed out while they are empty, and
+// one query can fill a thousand before their owner next adds them up.
+type Allowance struct {
+	Limit int64
+	// Used rises as the dictionaries grow. Their owner lowers it when it drops one.
+	Used atomic.Int64
+}
+
+// NewDictionary returns one that also closes when it would grow while the allowance is spent.
+func (a *Allowance) NewDictionary(limit int64) *Dictionary {
+	d := NewDictionary(limit)
+	d.allowance = a
 	return d
 }
 
@@ -110,11 +127,16 @@ func (d *Dictionary) add(keys [][]byte, ids []uint32) {
 		}
 	}
 	d.mu.Lock()
+	if d.allowance != nil && d.allowance.Used.Load() > d.allowance.Limit {
+		d.closed.Store(true)
+	}
 	if t := &d.values; d.Closed() {
 		t.find(rest, batchIDs[:]) // Some may have got in since we looked.
 	} else {
 		t.intern(rest, batchIDs[:])
-		d.size.Store(int64(t.size()))
+		if before := d.size.Swap(int64(t.size())); d.allowance != nil {
+			d.allowance.Used.Add(int64(t.size()) - before)
+		}
 		d.closed.Store(t.size() >= d.limit)
 	}
 	d.mu.Unlock()

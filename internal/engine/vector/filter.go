@@ -92,6 +92,9 @@ func canWarn(e *sql.Expr) bool {
 	return e.Warn != 0 || e.Op == sql.OpCall
 }
 
+// manyBuffers is more than an ordinary filter takes.
+const manyBuffers = 32
+
 // junction passes the rows that pass all of its terms, or any.
 type junction struct {
 	terms []Predicate
@@ -124,13 +127,18 @@ func (j *junction) Bind(s *Scanner) Outlook {
 }
 
 func (j *junction) Keep(s *Scanner, rows Selection) Selection {
-	open := rows
+	open, taken := rows, s.Taken
 	for _, term := range j.needed {
 		passed := term.Keep(s, open)
 		if j.any {
 			open = s.Without(open, passed)
 		} else {
 			open = passed
+		}
+		if s.Taken > max(manyBuffers, taken+1) { // Keep one, or a thousand terms would hold several each.
+			s.Taken = taken
+			kept := s.Buffer()
+			open = kept[:copy(kept[:], open)]
 		}
 		// One term may go through all the text of the block.
 		if !s.Meter.Spend(len(rows) + int(s.Header.TextBytes)/(1+s.Header.Rows/ChunkRows)) {

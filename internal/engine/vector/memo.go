@@ -367,26 +367,3 @@ func (m *Memo) classifyHashed(s *Scanner, rows Selection, classOf *PerRow, work 
 		classOf[r%ChunkRows] = classOf[classOf[r%ChunkRows]%ChunkRows]
 	}
 }
-
-// memoArena hands out the memos' tables for one block.
-type memoArena struct {
-	slab  []uint32
-	words int // handed out so far, perhaps from earlier slabs too
-}
-
-// take returns n zeros, or nil if the scan has had its share.
-func (a *memoArena) take(n int) []uint32 {
-	if a.words+n > MaxMemoWords {
-		return nil
-	}
-	a.words += n
-	if len(a.slab)+n > cap(a.slab) {
-		a.slab = make([]uint32, 0, min(2*a.words, MaxMemoWords))
-	}
-	table := a.slab[len(a.slab):][:n]
-	a.slab = a.slab[:len(a.slab)+n]
-	clear(table)
-	return table
-}
-
-func (a *memoArena) reset() { a.slab, a.words = a.slab[:0], 0 }

@@ -44,13 +44,13 @@ func (s *Scanner) Eval(e *sql.Expr, r uint16) value.Value {
 	}
 	v := s.Meter.Eval(e, s.row, &s.Warnings)
 	s.Err = cmp.Or(s.Err, s.Meter.Err())
-	s.noteBuilt(len(v.Str()))
+	s.NoteBuilt(len(v.Str()))
 	return v
 }
 
-// noteBuilt brings the budget up to date now and then while long strings are
+// NoteBuilt brings the budget up to date now and then while long strings are
 // produced. A whole chunk of them could be gigabytes.
-func (s *Scanner) noteBuilt(bytes int) {
+func (s *Scanner) NoteBuilt(bytes int) {
 	if bytes > ShortStringBytes && s.Account != nil && s.Err == nil {
 		s.Err = s.Account.NoteBuilt(bytes, cap(s.Keys.Data))
 	}
@@ -129,7 +129,7 @@ func (s *Scanner) EncodeKeys(exprs []*sql.Expr, rows Selection) [][]byte {
 			data = s.AppendValue(data, e, rows[n])
 			if len(data)-before > ShortStringBytes {
 				b.Data = data
-				s.noteBuilt(len(data) - before)
+				s.NoteBuilt(len(data) - before)
 				if s.Err != nil {
 					data = value.AppendBinary(data[:before], value.Null) // The scan has failed, so any key will do.
 				}

@@ -44,9 +44,10 @@ type dictionary struct {
 // dictionaries keeps a node's engine.Dictionary values within a budget. Losing
 // one costs time and nothing else.
 type dictionaries struct {
-	budget             int64
-	period             time.Duration
-	bytes, compactions atomic.Int64
+	budget      int64
+	period      time.Duration
+	allowance   engine.DictionaryAllowance
+	compactions atomic.Int64
 
 	mu      sync.Mutex
 	all     map[dictionaryKey]*dictionary
@@ -57,6 +58,7 @@ type dictionaries struct {
 
 func newDictionaries(budget int64, hurry bool) *dictionaries {
 	ds := &dictionaries{budget: budget, period: compactionPeriod, all: map[dictionaryKey]*dictionary{}}
+	ds.allowance.Limit = budget * 9 / 8
 	if hurry {
 		ds.period = hurryCompactionPeriod
 	}
@@ -107,7 +109,7 @@ func (ds *dictionaries) get(key dictionaryKey, now time.Time) *engine.Dictionary
 			return nil
 		}
 		// Many are made together, and should not fall due together.
-		d = &dictionary{Dictionary: engine.NewDictionary(ds.budget / 3), made: now}
+		d = &dictionary{Dictionary: ds.allowance.NewDictionary(ds.budget / 3), made: now}
 		d.timer = time.AfterFunc(ds.period/2+rand.N(ds.period/2), func() { ds.tend(key, d) })
 		ds.all[key] = d
 	}
@@ -126,7 +128,7 @@ func (ds *dictionaries) tend(key dictionaryKey, d *dictionary) {
 	}
 	if now.Sub(d.deleted) < erasureWatch || now.Sub(d.made) > maxLife || d.Closed() && !ds.full {
 		d.Close()
-		d.Dictionary, d.made = engine.NewDictionary(ds.budget/3), now
+		d.Dictionary, d.made = ds.allowance.NewDictionary(ds.budget/3), now
 		ds.compactions.Add(1)
 	}
 	d.timer.Reset(ds.period)
@@ -138,7 +140,7 @@ func (ds *dictionaries) drop(key dictionaryKey) {
 	d.Close()
 	d.timer.Stop()
 	delete(ds.all, key)
-	ds.bytes.Store(max(ds.bytes.Load()-d.Size()-dictionaryOverhead, 0))
+	ds.allowance.Used.Store(max(ds.allowance.Used.Load()-d.Size()-dictionaryOverhead, 0))
 }
 
 // deleted has the dataset's dictionaries compacted from now on, or if all of it has gone, dropped.
@@ -173,14 +175,14 @@ func (ds *dictionaries) weigh(now time.Time) {
 			shares[key.dataset.Tenant] += d.Size()
 		}
 	}
-	ds.bytes.Store(total)
+	ds.allowance.Used.Store(total)
 	ds.weighed, ds.full = now, total > ds.budget
 	if total <= ds.budget*7/8 {
 		return
 	}
 	for key, d := range ds.all {
 		greedy := shares[key.dataset.Tenant]*int64(len(shares)) > ds.budget
-		if !d.Closed() && (d.Size() > small && (greedy || ds.full) || total > ds.budget*9/8) {
+		if !d.Closed() && (d.Size() > small && (greedy || ds.full) || total > ds.allowance.Limit) {
 			d.Close()
 		}
 	}

@@ -70,3 +70,23 @@ func TestDictionariesAreCompactedSoonAfterADeleteAndSeldomOtherwise(t *testing.T
 		}
 	})
 }
+
+func TestDictionariesThatFillTogetherKeepToTheBudget(t *testing.T) {
+	const budget = 3 << 20
+	ds := newDictionaries(budget, false)
+	defer ds.close()
+	var all []*engine.Dictionary
+	for field := range 80 {
+		all = append(all, ds.get(keyOf(1, field), time.Now()))
+	}
+	var total int64
+	for _, d := range all {
+		for i := range 2000 {
+			d.Refer([][]byte{fmt.Appendf(nil, "%0200d", i)}, make([]uint32, 1))
+		}
+		total += d.Size()
+	}
+	if total < budget/2 || total > budget*5/4 {
+		t.Errorf("they hold %d bytes", total)
+	}
+}

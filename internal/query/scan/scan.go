@@ -146,7 +146,7 @@ func New(c *blockcache.Cache, blobs blockcache.Getter, workers int, dictionaryBy
 func (s *Scanner) Close() { s.dictionaries.close() }
 
 // DictionaryBytes is about how much memory the dictionaries hold.
-func (s *Scanner) DictionaryBytes() int64 { return s.dictionaries.bytes.Load() }
+func (s *Scanner) DictionaryBytes() int64 { return s.dictionaries.allowance.Used.Load() }
 
 // DictionaryCompactions counts the dictionaries that have been replaced by empty ones.
 func (s *Scanner) DictionaryCompactions() int64 { return s.dictionaries.compactions.Load() }
