@@ -60,6 +60,7 @@ func runNode(encoded string) error {
 	if err != nil {
 		return err
 	}
+	server.SetMembers(spec.Members, 0)
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()

@@ -156,7 +156,7 @@ func (n *node) openBlobs() (blob.Store, error) {
 		return nil, err
 	}
 	n.closers = append(n.closers, func() { client.Close() })
-	blobMembers.watch(n, client.SetMembers)
+	blobMembers.watchVersions(n, client.SetMembers)
 	return client, nil
 }
 
@@ -200,7 +200,7 @@ func (n *node) beBlob() error {
 	calls.HeldBytes = n.memory / 3
 	rpc.KeepBuffers(int(min(n.memory/8, 128<<20)))
 	server, err := blobserver.New(blobserver.Config{
-		Name: n.self.Name, Dir: n.dir, Listener: listener, RPC: calls,
+		Name: n.self.Name, Addr: n.self.RPC, Dir: n.dir, Listener: listener, RPC: calls,
 		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,
 		OwnsProcess: true,
 	}, n.logger, n.metrics)
@@ -218,7 +218,7 @@ func (n *node) beBlob() error {
 	})
 	n.problems = append(n.problems, server.Problem)
 	n.watchDisk()
-	blobMembers.watch(n, server.SetMembers)
-	n.api.Detail = func() any { return server.Status() }
+	blobMembers.watchVersions(n, server.SetMembers)
+	n.api.Detail = func() any { return server.FreshStatus() }
 	return nil
 }

@@ -2,6 +2,7 @@ package blobclient
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -127,7 +128,14 @@ func (c *Client) Delete(ctx context.Context, names []string) error {
 		return err
 	}
 	for batch := range slices.Chunk(names, protocol.MaxNames) {
-		if err := c.deleteBatch(ctx, batch); err != nil {
+		err := errAimAgain
+		for try := 0; try < listTries && err == errAimAgain; try++ {
+			err = c.deleteBatch(ctx, batch)
+		}
+		if err == errAimAgain {
+			return unavailable("delete", []error{protocol.ErrOldList})
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -148,11 +156,12 @@ func (c *Client) deleteBatch(parent context.Context, names []string) error {
 	}
 	requests := map[placement.Node][]byte{}
 	for n, names := range byNode {
-		requests[n] = names.Encode()
+		requests[n] = protocol.Delete{Version: v.version, Names: names}.Encode()
 	}
 
 	told := make([]bool, len(v.nodes))
 	var errs []error
+	var better []placement.Node // have a later list
 	enough := func() bool {
 		for _, nodes := range targets {
 			count := 0
@@ -174,8 +183,14 @@ func (c *Client) deleteBatch(parent context.Context, names []string) error {
 		if err != nil {
 			errs = append(errs, err)
 		}
-	}, enough)
-	if enough() {
+		if errors.Is(err, protocol.ErrOldList) {
+			better = append(better, n)
+		}
+	}, func() bool { return len(better) > 0 || enough() })
+	if len(better) > 0 && c.catchUp(ctx, v, better[0]) {
+		return errAimAgain
+	}
+	if len(better) == 0 && enough() {
 		return nil
 	}
 	if err := parent.Err(); err != nil {

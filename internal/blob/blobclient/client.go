@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +70,8 @@ var _ blob.Store = (*Client)(nil)
 // view is a member list and what the client has seen of each node.
 type view struct {
 	*placement.Map
-	nodes []*node
+	version logtypes.Position
+	nodes   []*node
 	// cheapest lists, by the host that will read them, the groups to write to.
 	cheapest func() map[string][]placement.Group
 }
@@ -99,18 +101,18 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Cl
 		slowReaders: outlier.New(1), slowWriters: outlier.New(slowPutsToEject),
 	}
 	c.batcher.client, c.hedgeAfter.least = c, cfg.HedgeAfter
-	c.view.Store(c.newView(placement.New(cfg.Members, cfg.Replicas), nil))
+	c.view.Store(c.newView(placement.New(cfg.Members, cfg.Replicas), 0, nil))
 	return c, nil
 }
 
-func (c *Client) newView(m *placement.Map, old []*node) *view {
+func (c *Client) newView(m *placement.Map, version logtypes.Position, old []*node) *view {
 	c.slowReaders.SetPeers(len(m.Members))
 	c.slowWriters.SetPeers(len(m.Members))
 	known := map[string]*node{}
 	for _, n := range old {
 		known[n.addr] = n
 	}
-	v := &view{Map: m, cheapest: sync.OnceValue(func() map[string][]placement.Group { return c.cheapestGroups(m) })}
+	v := &view{Map: m, version: version, cheapest: sync.OnceValue(func() map[string][]placement.Group { return c.cheapestGroups(m) })}
 	for _, member := range m.Members {
 		if known[member.Addr] == nil {
 			known[member.Addr] = &node{addr: member.Addr}
@@ -120,12 +122,46 @@ func (c *Client) newView(m *placement.Map, old []*node) *view {
 	return v
 }
 
-// SetMembers replaces the list of blob nodes.
-func (c *Client) SetMembers(members []blob.Member) {
+// SetMembers replaces the list of blob nodes, unless a node has told the client of a later version.
+func (c *Client) SetMembers(members []blob.Member, version logtypes.Position) {
 	c.viewMu.Lock()
 	defer c.viewMu.Unlock()
-	old := c.view.Load()
-	c.view.Store(c.newView(old.With(members), old.nodes))
+	if old := c.view.Load(); version >= old.version {
+		c.view.Store(c.newView(old.With(members), version, old.nodes))
+	}
+}
+
+// listTries bounds how often a put or a delete is aimed again because the members have changed.
+const listTries = 4
+
+// catchUp takes the list of a node that has refused a call aimed by v, so that the client need not
+// wait for the control log, which it may be cut off from. It reports whether there is a later list now.
+func (c *Client) catchUp(ctx context.Context, v *view, n placement.Node) bool {
+	if c.view.Load().version > v.version {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, protocol.SearchTimeout)
+	defer cancel()
+	reply, err := c.call(ctx, v.nodes[n].addr, protocol.MethodMembers)
+	if err != nil {
+		return false
+	}
+	theirs, err := protocol.DecodeMembers(reply)
+	if err != nil {
+		return false
+	}
+	c.viewMu.Lock()
+	defer c.viewMu.Unlock()
+	if old := c.view.Load(); theirs.Version > old.version {
+		members := slices.Clone(theirs.List)
+		for i, m := range members {
+			if known, ok := old.Find(m.Name); ok { // another host may reach it by another address
+				members[i].Addr = old.Members[known].Addr
+			}
+		}
+		c.view.Store(c.newView(old.With(members), theirs.Version, old.nodes))
+	}
+	return c.view.Load().version > v.version
 }
 
 // Close fails the calls under way. Copies that were still on their way are left

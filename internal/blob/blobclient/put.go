@@ -1,6 +1,7 @@
 package blobclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,20 +29,42 @@ func (c *Client) Put(ctx context.Context, name string, data []byte) error {
 		return err
 	}
 	object := checksum.Seal(name, data)
-	p := &put{client: c, view: c.view.Load(), name: name, group: placement.GroupOf(name)}
-	p.request = protocol.Put{Name: name, Object: object}
-	p.cost = int64(len(data)) + lateOverheadBytes
-	p.answers = make(chan *attempt, 2*p.view.Replicas)
 	leaveBy := blob.Leaves(ctx)
 	if leaveBy.IsZero() {
 		c.batcher.puts.Add(1)
 		defer c.batcher.puts.Add(-1)
 	}
+	for try := 1; ; try++ {
+		p := &put{client: c, view: c.view.Load(), name: name, group: placement.GroupOf(name)}
+		p.request = protocol.Put{Name: name, Object: object, Version: p.view.version}
+		p.cost = int64(len(data)) + lateOverheadBytes
+		p.answers = make(chan *attempt, 2*p.view.Replicas)
+		err := p.run(ctx, leaveBy)
+		if err != errAimAgain {
+			return err
+		}
+		if try == listTries {
+			return unavailable("put "+name, p.errs)
+		}
+	}
+}
+
+var errAimAgain = errors.New("the client has a later list of members now")
+
+func (p *put) run(ctx context.Context, leaveBy time.Time) error {
 	p.send(leaveBy, p.targets()...)
 	for p.waiting > 0 && !p.durable() {
 		select {
 		case a := <-p.answers:
 			p.record(a)
+			if errors.Is(a.err, protocol.ErrOldList) {
+				// Those that take this put may all have been removed, so none of them counts.
+				p.leave(false)
+				if p.client.catchUp(ctx, p.view, a.node) {
+					return errAimAgain
+				}
+				return cmp.Or(ctx.Err(), unavailable("put "+p.name, p.errs))
+			}
 		case <-ctx.Done():
 			p.leave(false)
 			return ctx.Err()
@@ -52,12 +75,12 @@ func (c *Client) Put(ctx context.Context, name string, data []byte) error {
 		return nil
 	}
 	if p.conflicts >= p.view.Majority() {
-		p.retract(ctx, object.Sum())
+		p.retract(ctx, p.request.Object.Sum())
 	}
 	return p.failure()
 }
 
-// put is one call of Put.
+// put is one call of Put, aimed by one list of members.
 type put struct {
 	client  *Client
 	view    *view
@@ -140,7 +163,7 @@ func (p *put) record(a *attempt) {
 		p.refusedBusy++
 	}
 	p.errs = append(p.errs, fmt.Errorf("%s: %w", p.view.Members[a.node].Name, a.err))
-	if p.conflicts == 0 && len(p.attempts) < cap(p.answers) {
+	if p.conflicts == 0 && !errors.Is(a.err, protocol.ErrOldList) && len(p.attempts) < cap(p.answers) {
 		p.tryAnother()
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
@@ -45,6 +46,7 @@ type cluster struct {
 	replicas int
 	pace     Pace
 	members  []blob.Member
+	version  logtypes.Position
 	client   *blobclient.Client
 
 	mu    sync.Mutex
@@ -131,13 +133,19 @@ func (c *cluster) newClient() *blobclient.Client {
 }
 
 func (c *cluster) start(n *testNode) {
+	c.startFrom(n, c.members)
+	n.SetMembers(c.members, c.version)
+}
+
+// startFrom starts a node that knows only the founders, as while the control log is out.
+func (c *cluster) startFrom(n *testNode, founders []blob.Member) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	server, err := New(Config{
-		Name: n.name, Dir: n.folder(), Listener: pausableListener{l, n}, RPC: c.rpcConfig(),
-		Members: c.members, Replicas: c.replicas, Hurry: true, Pace: c.pace,
+		Name: n.name, Addr: n.name, Dir: n.folder(), Listener: pausableListener{l, n}, RPC: c.rpcConfig(),
+		Members: founders, Replicas: c.replicas, Hurry: true, Pace: c.pace,
 	}, quiet, nil)
 	if err != nil {
 		c.t.Fatal(err)
@@ -208,11 +216,14 @@ func (c pausableConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *cluster) announce() {
-	for _, n := range c.nodes {
-		n.SetMembers(c.members)
+func (c *cluster) announce() { c.announceTo(c.nodes...) }
+
+func (c *cluster) announceTo(nodes ...*testNode) {
+	c.version++
+	for _, n := range nodes {
+		n.SetMembers(c.members, c.version)
 	}
-	c.client.SetMembers(c.members)
+	c.client.SetMembers(c.members, c.version)
 }
 
 func (c *cluster) eventually(what string, check func() error) {

@@ -214,7 +214,7 @@ func TestNodesThatDisagreeDropNothing(t *testing.T) {
 			for j := range members {
 				members[j].Draining = (j/3 == i/3) == (round%3 != 1 || i%2 == 0)
 			}
-			n.SetMembers(members)
+			n.SetMembers(members, c.version)
 		}
 		l.advance()
 	}
@@ -223,7 +223,7 @@ func TestNodesThatDisagreeDropNothing(t *testing.T) {
 }
 
 // A node starts from the founders, and hears of later changes a moment after. What
-// it compared by then says nothing about the groups that turn out to be its own.
+// it could compare by then says nothing about the groups that turn out to be its own.
 func TestReadyIsNotWonOnTheFoundingList(t *testing.T) {
 	c := newCluster(t, 4, 3, Pace{CompareEvery: time.Hour, RebuildAfter: time.Hour})
 	founders, wiped := c.members, c.nodes[0]
@@ -234,13 +234,16 @@ func TestReadyIsNotWonOnTheFoundingList(t *testing.T) {
 	all := c.fill("a", 50)
 
 	time.Sleep(5 * repairTick) // for the visits that the change set off, which would fill it
-	wiped.dir, c.members = emptyDisk(), founders
-	c.start(wiped)
-	c.awaitReady(wiped)
+	wiped.dir = emptyDisk()
+	c.startFrom(wiped, founders)
+	time.Sleep(5 * repairTick)
+	if wiped.Ready() == nil {
+		t.Error("ready on the founding list")
+	}
 	for _, peer := range c.nodes[1:3] {
 		c.pause(peer)
 	}
-	wiped.SetMembers(founders[:3])
+	wiped.SetMembers(founders[:3], c.version)
 	if s := wiped.Status(); s.Objects < len(all) && (s.Why == "" || s.InSync) {
 		t.Errorf("with %d objects to hold: %+v", len(all), s)
 	}

@@ -3,6 +3,7 @@ package blobserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,8 @@ const (
 	fetchMemoryBytes = 128 << 20
 	fetchTimeout     = 2 * time.Minute
 )
+
+var errCannotStore = errors.New("cannot store a copy")
 
 // fetcher bounds repair. Copies are always pulled, never pushed, so that the
 // node that needs one gets it once and at its own pace, however many offer it.
@@ -89,6 +92,11 @@ func (s *Server) fetch(ctx context.Context, from string, e protocol.Entry) (prot
 		return protocol.Lacking, err
 	}
 	defer leave()
+	done, err := s.standing.admit()
+	if err != nil {
+		return protocol.Lacking, err
+	}
+	defer done()
 
 	req := protocol.Get{Name: e.Name, Length: int64(e.Size)}
 	b, err := s.call(ctx, fetchTimeout, from, protocol.MethodGet, req.Encode())
@@ -111,7 +119,7 @@ func (s *Server) fetch(ctx context.Context, from string, e protocol.Entry) (prot
 	case errors.Is(err, blob.ErrConflict):
 		return protocol.Conflicting, nil
 	case err != nil:
-		return protocol.Lacking, err
+		return protocol.Lacking, fmt.Errorf("%w: %w", errCannotStore, err)
 	}
 	s.metrics.repairedCopies.Inc()
 	s.metrics.repairedBytes.Add(float64(e.Size))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
@@ -20,6 +21,7 @@ func (s *Server) newRPCServer() *rpc.Server {
 		protocol.MethodList:      s.handleList,
 		protocol.MethodDelete:    s.handleDelete,
 		protocol.MethodRetract:   s.handleRetract,
+		protocol.MethodMembers:   s.handleMembers,
 		protocol.MethodCompare:   s.handleCompare,
 		protocol.MethodInventory: s.handleInventory,
 		protocol.MethodOffer:     s.handleOffer,
@@ -55,10 +57,21 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 		return rpc.Reply{}, err
 	}
 	defer leave()
+	done, refusal := s.standing.admit()
+	if refusal == nil {
+		defer done()
+	}
+	version := s.standing.version()
 	objects := make([]volume.Object, len(puts))
 	for i, p := range puts {
 		objects[i] = (volume.Object{Name: p.Name, Span: p.Object, Spare: s.isSpare(p.Name)})
-		if !p.Object.Intact(p.Name) {
+		switch {
+		case p.Version < version:
+			// This guards against a node that was removed while it was silent, and so takes the put.
+			objects[i].Err = protocol.ErrOldList
+		case refusal != nil:
+			objects[i].Err = refusal
+		case !p.Object.Intact(p.Name):
 			objects[i].Err = fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
 		}
 	}
@@ -66,10 +79,10 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 	results := make(protocol.Results, len(puts))
 	for i, o := range objects {
 		results[i] = o.Err
-		if o.Err != nil {
-			s.metrics.refusedCopies.Inc()
-		} else {
+		if o.Err == nil {
 			s.metrics.storedCopies.Inc()
+		} else if o.Err != protocol.ErrOldList { // which is routine, and is sent again
+			s.metrics.refusedCopies.Inc()
 		}
 	}
 	return replyOf(results.Encode()), nil
@@ -147,11 +160,20 @@ func (s *Server) handleList(_ context.Context, req []byte) (rpc.Reply, error) {
 }
 
 func (s *Server) handleDelete(_ context.Context, req []byte) (rpc.Reply, error) {
-	names, err := protocol.DecodeNames(req)
-	if err == nil {
-		s.volume.Delete(names)
+	m, err := protocol.DecodeDelete(req)
+	if err != nil {
+		return rpc.Reply{}, err
 	}
-	return rpc.Reply{}, err
+	s.volume.Delete(m.Names)
+	if m.Version < s.standing.version() {
+		return rpc.Reply{}, protocol.ErrOldList
+	}
+	return rpc.Reply{}, nil
+}
+
+func (s *Server) handleMembers(context.Context, []byte) (rpc.Reply, error) {
+	list, err := s.standing.members()
+	return replyOf(list.Encode()), err
 }
 
 func (s *Server) handleRetract(_ context.Context, req []byte) (rpc.Reply, error) {
@@ -169,6 +191,11 @@ func (s *Server) handleCompare(_ context.Context, req []byte) (rpc.Reply, error)
 	}
 	stats := s.volume.Stats()
 	reply := protocol.CompareReply{Blank: s.peers.blank.Load(), Impaired: stats.Damaged+stats.Unreadable > 0}
+	reply.Refusing = stats.WriteFailed
+	reply.RoundAge = max(time.Since(*s.handedOffFrom.Load()), s.peers.roundAge())
+	if m.Hurry {
+		s.hurry()
+	}
 	if tallies := s.volume.Tallies(); combinedDigest(tallies, &m.Groups) != m.Digest {
 		for g := range m.Groups.All() {
 			t := tallies[g]
@@ -192,15 +219,21 @@ func (s *Server) handleOffer(ctx context.Context, req []byte) (rpc.Reply, error)
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	verdicts, _ := s.obtainAll(ctx, m.From, m.Entries) // a failure shows as Lacking
+	verdicts, err := s.obtainAll(ctx, m.From, m.Entries) // any other failure shows as Lacking
+	refusing := errors.Is(err, errCannotStore)
 	reply := make([]byte, len(verdicts))
 	// The caller may drop its copy on our word, so give it under the lock that
 	// orders our own drops with changes to the assignment.
 	s.peers.withAssignment(func(r *assignment) {
+		// By an old list, the caller may be counting on a node that has been removed, too.
+		current := m.Version >= s.standing.version()
 		for i, e := range m.Entries {
 			own, ok := s.volume.Stat(e.Name)
-			if verdicts[i] == protocol.Held && ok && own.Sum == e.Sum && !own.Damaged && r.mine.Has(placement.GroupOf(e.Name)) {
+			switch {
+			case verdicts[i] == protocol.Held && current && ok && own.Sum == e.Sum && !own.Damaged && r.mine.Has(placement.GroupOf(e.Name)):
 				verdicts[i] = protocol.Kept
+			case verdicts[i] == protocol.Lacking && refusing && !e.Damaged:
+				verdicts[i] = protocol.Refused
 			}
 			reply[i] = byte(verdicts[i])
 		}

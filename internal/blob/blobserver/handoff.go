@@ -21,15 +21,23 @@ const (
 
 // handOff passes on strays: copies of groups that this node should not hold,
 // because members changed or because it stood in for a node that is back. It
-// also asks about damaged copies, which comparisons leave out.
+// also asks about damaged copies, which comparisons leave out. A node that has
+// been removed does so too: it may have taken puts before it heard.
 func (s *Server) handOff(ctx context.Context) {
-	for beat.Sleep(ctx, s.pace.CompareEvery) {
-		r := s.peers.assignment.Load()
-		away, tallies := s.peers.away(r), s.volume.Tallies()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.handOffNow:
+		case <-beat.After(s.pace.CompareEvery):
+		}
+		began, r, tallies := time.Now(), s.peers.assignment.Load(), s.volume.Tallies()
+		if !r.listed {
+			continue
+		}
 		var groups placement.Set
 		for g := range placement.Group(placement.Groups) {
-			waiting := slices.ContainsFunc(r.holders[g], func(n placement.Node) bool { return away[n] })
-			if r.member && !waiting && (tallies[g].Damaged > 0 || tallies[g].Copies > 0 && !r.mine.Has(g)) {
+			if tallies[g].Damaged > 0 || tallies[g].Copies > 0 && !r.mine.Has(g) {
 				groups.Add(g)
 			}
 		}
@@ -43,11 +51,15 @@ func (s *Server) handOff(ctx context.Context) {
 				return !e.Damaged && r.mine.Has(placement.GroupOf(e.Name))
 			}))
 		}
+		if s.peers.assignment.Load() == r {
+			s.handedOffFrom.Store(&began)
+		}
 	}
 }
 
 // place offers copies to all of their other holders, and drops those that a
-// full set of holders keeps, or that a majority has with other bytes.
+// full set of holders keeps, or that a majority has with other bytes. It finds
+// stand-ins for the holders that refuse them.
 //
 // A damaged copy is never dropped because the others lack the object. It may have
 // been acknowledged on stand-ins, and a read that failed may work again, so this can
@@ -79,53 +91,119 @@ func (s *Server) place(ctx context.Context, r *assignment, entries []protocol.En
 			s.metrics.handedOff.Add(float64(len(moved)))
 		}
 	})
+	s.spread(ctx, r, entries, votes)
 }
 
-type votes struct{ kept, conflicting int }
+// spread has stand-ins take the copies that holders have refused, as a writer would. Otherwise an
+// object stays short for as long as those are full, and a stand-in's copy that is lost is never made again.
+// It goes object by object: standing in for all that a full node holds would fill the next one.
+func (s *Server) spread(ctx context.Context, r *assignment, entries []protocol.Entry, votes map[string]votes) {
+	unfit := make([]bool, len(r.Members))
+	keepers := map[string][]placement.Node{}
+	for _, e := range entries {
+		refused := votes[e.Name].refused
+		if len(refused) == 0 {
+			continue
+		}
+		for _, n := range refused {
+			unfit[n] = true
+		}
+		// A holder that is silent counts, until it has been away for long enough to be replaced.
+		nodes := slices.DeleteFunc(slices.Clone(r.holders[placement.GroupOf(e.Name)]), func(n placement.Node) bool { return slices.Contains(refused, n) })
+		if r.member && !r.Members[r.self].Draining && !r.SharesHost(r.self, nodes) {
+			nodes = append(nodes, r.self)
+		}
+		keepers[e.Name] = nodes
+	}
+	skip := func(n placement.Node) bool { return unfit[n] || r.Members[n].Draining }
+	// Each turn finds an object another keeper, or finds a node unfit.
+	for ctx.Err() == nil {
+		offers := map[placement.Node][]protocol.Entry{}
+		for _, e := range entries {
+			if nodes, short := keepers[e.Name]; short && len(nodes) < r.Replicas {
+				if n, ok := r.StandIn(placement.GroupOf(e.Name), nodes, skip); ok {
+					offers[n] = append(offers[n], e)
+				}
+			}
+		}
+		if len(offers) == 0 {
+			return
+		}
+		s.offerAll(ctx, r, offers, func(n placement.Node, e protocol.Entry, verdict protocol.Verdict) {
+			switch verdict {
+			case protocol.Kept, protocol.Held:
+				keepers[e.Name] = append(keepers[e.Name], n)
+			case protocol.Lacking, protocol.Refused:
+				unfit[n] = true
+			default:
+				delete(keepers, e.Name)
+			}
+		})
+	}
+}
+
+type votes struct {
+	kept, conflicting int
+	refused           []placement.Node
+}
 
 // poll offers each copy to the other holders of its group, all at once.
 func (s *Server) poll(ctx context.Context, r *assignment, entries []protocol.Entry) map[string]votes {
-	byHolder := map[placement.Node][]protocol.Entry{}
+	byHolder, away := map[placement.Node][]protocol.Entry{}, s.peers.away(r)
 	for _, e := range entries {
 		for _, n := range r.holders[placement.GroupOf(e.Name)] {
-			if n != r.self {
+			if !away[n] && !(r.member && n == r.self) {
 				byHolder[n] = append(byHolder[n], e)
 			}
 		}
 	}
+	byName := map[string]votes{}
+	s.offerAll(ctx, r, byHolder, func(n placement.Node, e protocol.Entry, verdict protocol.Verdict) {
+		tally := byName[e.Name]
+		switch verdict {
+		case protocol.Kept:
+			tally.kept++
+		case protocol.Conflicting:
+			tally.conflicting++
+		case protocol.Refused:
+			tally.refused = append(tally.refused, n)
+		}
+		byName[e.Name] = tally
+	})
+	return byName
+}
+
+// offerAll makes its offers at once, and gives record the verdicts one at a time.
+func (s *Server) offerAll(ctx context.Context, r *assignment, byNode map[placement.Node][]protocol.Entry,
+	record func(placement.Node, protocol.Entry, protocol.Verdict)) {
 	var mu sync.Mutex
 	var offers sync.WaitGroup
-	byName := map[string]votes{}
-	for n, offered := range byHolder {
+	for n, offered := range byNode {
 		offers.Go(func() {
 			verdicts := s.offer(ctx, r, n, offered)
 			mu.Lock()
 			defer mu.Unlock()
 			for i, e := range offered {
-				tally := byName[e.Name]
-				switch verdicts[i] {
-				case protocol.Kept:
-					tally.kept++
-				case protocol.Conflicting:
-					tally.conflicting++
-				}
-				byName[e.Name] = tally
+				record(n, e, verdicts[i])
 			}
 		})
 	}
 	offers.Wait()
-	return byName
 }
 
 // offer returns a peer's verdicts, which are Lacking where it gave none. It
 // deletes here the objects that the peer knows to be deleted.
 func (s *Server) offer(ctx context.Context, r *assignment, to placement.Node, entries []protocol.Entry) []protocol.Verdict {
 	verdicts := make([]protocol.Verdict, len(entries))
+	addr := s.cfg.Addr
+	if r.member {
+		addr = r.Members[r.self].Addr
+	}
 	for from, end := 0, 0; from < len(entries); from = end {
 		for size := 0; end < len(entries) && end-from < offerEntries && size < offerBytes; end++ {
 			size += int(entries[end].Size)
 		}
-		req := protocol.Offer{From: r.Members[r.self].Addr, Entries: entries[from:end]}
+		req := protocol.Offer{From: addr, Version: s.standing.version(), Entries: entries[from:end]}
 		reply, err := s.call(ctx, offerTimeout, r.Members[to].Addr, protocol.MethodOffer, req.Encode())
 		if err != nil || len(reply) != end-from {
 			break

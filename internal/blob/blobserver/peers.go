@@ -19,6 +19,10 @@ import (
 const (
 	// readyGrace is how long a starting node waits for a peer that is down.
 	readyGrace = 2 * time.Second
+	// reconnectWithin is how long after a node's start its peers may still take it to be down.
+	reconnectWithin = time.Second
+	// longVisit is how long a visit may take to settle a difference that is only routine.
+	longVisit = 2 * time.Second
 	// movingFor is how long after handing copies off a node says that it is not
 	// in sync. It outlasts a client's search, which could otherwise ask the new
 	// holders too early and the old ones too late.
@@ -30,17 +34,22 @@ const (
 type assignment struct {
 	*placement.Map
 	self    placement.Node
-	member  bool // whether self is valid
+	listed  bool // whether the members were read from the control log, and are not just the founders
+	member  bool // whether self is valid, which it is only if they were
 	holders [placement.Groups][]placement.Node
 	mine    placement.Set
 	shared  []placement.Set // by node: the groups that both it and this node hold
 }
 
-func newAssignment(m *placement.Map, self string, lost func(placement.Node) bool) *assignment {
-	r := &assignment{Map: m, shared: make([]placement.Set, len(m.Members))}
-	r.self, r.member = m.Find(self)
+func newAssignment(m *placement.Map, listed bool, self string, lost func(placement.Node) bool) *assignment {
+	r := &assignment{Map: m, listed: listed, shared: make([]placement.Set, len(m.Members))}
+	if listed {
+		r.self, r.member = m.Find(self)
+	}
+	// A draining node stands in for nobody: others would drop their copies on its word.
+	skip := func(n placement.Node) bool { return m.Members[n].Draining || lost(n) }
 	for g := range placement.Group(placement.Groups) {
-		r.holders[g] = m.Choose(g, lost)
+		r.holders[g] = m.Choose(g, skip)
 		if r.member && slices.Contains(r.holders[g], r.self) {
 			r.mine.Add(g)
 			for _, n := range r.holders[g] {
@@ -65,6 +74,14 @@ type peer struct {
 	lastErr   error
 	// gaps counts, by group, the objects that one of us has and the other lacks.
 	gaps map[placement.Group]int
+
+	refusing bool // see protocol.CompareReply
+	// madeRound is set once it has been through all its copies since this node could take them.
+	madeRound bool
+	// began is when the latest visit did. The rest is about the last one that has ended.
+	began, lastBegan time.Time
+	lastUnder        *assignment
+	lastGaps         int
 }
 
 // peers keeps the assignment and the state of each peer. It does no I/O.
@@ -80,54 +97,33 @@ type peers struct {
 
 	// assignmentMu is held to replace the assignment, and to act on it staying the same.
 	assignmentMu sync.RWMutex
-	told         bool // whether setMembers has been called; guarded by assignmentMu
 
 	mu       sync.Mutex // taken after assignmentMu
 	byName   map[string]*peer
 	wasReady bool
+	listedAt time.Time // when this node last became a member
 }
 
 func newPeers(self string, m *placement.Map, blank bool, pace Pace, logger *slog.Logger) *peers {
 	p := &peers{self: self, pace: pace, logger: logger}
 	p.blank.Store(blank)
-	p.rebuild(m)
+	p.rebuild(m, false)
 	return p
 }
 
-func (p *peers) setMembers(members []blob.Member) {
+// setMembers then runs with, so that the two changes are one to withAssignment.
+func (p *peers) setMembers(members []blob.Member, with func()) {
 	p.assignmentMu.Lock()
 	defer p.assignmentMu.Unlock()
+	defer with()
 	old := p.assignment.Load()
-	if m := old.With(members); m != old.Map {
-		if !p.told {
-			p.startOver(old, m)
-		}
-		p.rebuild(m)
-	}
-	p.told = true
-}
-
-// startOver is for the first list that a node is given. It may have been in force
-// long before the node started, and then what the node compared under the founding
-// list left out copies that it had acknowledged. It runs under assignmentMu.
-func (p *peers) startOver(old *assignment, m *placement.Map) {
-	gained := false
-	for g := range newAssignment(m, p.self, func(placement.Node) bool { return false }).mine.All() {
-		gained = gained || !old.mine.Has(g)
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.wasReady = false
-	if gained {
-		p.caughtUp.Store(false)
-		for name, pe := range p.byName { // new ones, so that a visit under way counts for nothing
-			p.byName[name] = &peer{awaySince: pe.awaySince, lost: pe.lost}
-		}
+	if m := old.With(members); m != old.Map || !old.listed {
+		p.rebuild(m, true)
 	}
 }
 
 // rebuild runs under assignmentMu.
-func (p *peers) rebuild(m *placement.Map) {
+func (p *peers) rebuild(m *placement.Map, listed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	old, lost := p.byName, make([]bool, len(m.Members))
@@ -143,7 +139,10 @@ func (p *peers) rebuild(m *placement.Map) {
 		pe.dueAt, pe.gaps = time.Time{}, nil
 		p.byName[member.Name], lost[i] = pe, pe.lost
 	}
-	p.assignment.Store(newAssignment(m, p.self, func(n placement.Node) bool { return lost[n] }))
+	r := newAssignment(m, listed, p.self, func(n placement.Node) bool { return lost[n] })
+	if was := p.assignment.Swap(r); r.member && !was.member {
+		p.listedAt = time.Now()
+	}
 	p.review()
 }
 
@@ -193,6 +192,8 @@ type visit struct {
 	node       placement.Node
 	peer       *peer // guarded by peers.mu
 	first      bool
+	// awaitsRound is set if this node cannot be ready until the peer has made a round.
+	awaitsRound bool
 }
 
 func (v visit) member() blob.Member { return v.assignment.Members[v.node] }
@@ -207,6 +208,7 @@ func (p *peers) due(now time.Time, hurry bool, hasCopies func(placement.Group) b
 		return nil
 	}
 	var wanted []bool
+	awaitsRounds := p.awaitsRounds()
 	for i, member := range r.Members {
 		pe := p.byName[member.Name]
 		if pe == nil {
@@ -215,6 +217,9 @@ func (p *peers) due(now time.Time, hurry bool, hasCopies func(placement.Group) b
 		if hurry {
 			pe.dueAt = time.Time{}
 		}
+		if awaitsRounds && !pe.madeRound && pe.dueAt.After(now.Add(retryAfter)) {
+			pe.dueAt = now.Add(retryAfter)
+		}
 		if pe.busy || now.Before(pe.dueAt) {
 			continue
 		}
@@ -222,12 +227,77 @@ func (p *peers) due(now time.Time, hurry bool, hasCopies func(placement.Group) b
 			wanted = r.holdersOf(func(g placement.Group) bool { return r.mine.Has(g) || hasCopies(g) })
 		}
 		pe.dueAt = now.Add(p.pace.CompareEvery)
-		if wanted[i] || !pe.caughtUp || !pe.awaySince.IsZero() {
-			pe.busy = true
-			visits = append(visits, visit{r, placement.Node(i), pe, !pe.caughtUp})
+		awaitsRound := awaitsRounds && !pe.madeRound
+		if wanted[i] || !pe.caughtUp || !pe.awaySince.IsZero() || awaitsRound {
+			pe.busy, pe.began = true, now
+			visits = append(visits, visit{r, placement.Node(i), pe, !pe.caughtUp, awaitsRound})
 		}
 	}
 	return visits
+}
+
+// awaitsRounds reports whether this node is starting while a peer cannot store copies. It may
+// have stood in for that peer, and lost those copies. They are not of its own groups, so it does
+// not fetch them: it waits until their other holders have offered them again. It runs under mu.
+func (p *peers) awaitsRounds() bool {
+	if p.wasReady {
+		return false
+	}
+	for _, pe := range p.byName {
+		if pe.refusing && pe.awaySince.IsZero() {
+			return true
+		}
+	}
+	return false
+}
+
+// hurry makes every peer due.
+func (p *peers) hurry() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, pe := range p.byName {
+		pe.dueAt = time.Time{}
+	}
+}
+
+// sharers yields the peers that hold some of this node's groups. It runs under mu.
+func (p *peers) sharers(yield func(string, *peer) bool) {
+	r := p.assignment.Load()
+	for i, member := range r.Members {
+		if pe := p.byName[member.Name]; pe != nil && !r.shared[i].Empty() && !yield(member.Name, pe) {
+			return
+		}
+	}
+}
+
+// roundAge is the time within which each of those has had a whole visit.
+func (p *peers) roundAge() (age time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, pe := range p.sharers {
+		age = max(age, time.Since(pe.lastBegan))
+	}
+	return age
+}
+
+// unsettled returns nil if the last visits found this node's groups whole on all their holders.
+// Copies that are only on their way do not count, or it would flicker under any load.
+func (p *peers) unsettled() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for name, pe := range p.sharers {
+		switch {
+		case pe.lastUnder != p.assignment.Load():
+			return fmt.Errorf("has yet to compare copies with %s since the members changed", name)
+		case pe.lastErr != nil:
+			return fmt.Errorf("cannot compare copies with %s: %w", name, pe.lastErr)
+		case pe.lastGaps > 0:
+			return fmt.Errorf("%d blobs lack a copy here or on %s", pe.lastGaps, name)
+		case pe.busy && len(pe.gaps) > 0 && time.Since(pe.began) > longVisit:
+			return fmt.Errorf("is exchanging missing copies with %s", name)
+		}
+	}
+	return nil
 }
 
 func (r *assignment) holdersOf(include func(placement.Group) bool) []bool {
@@ -254,6 +324,10 @@ func (p *peers) finish(v visit, now time.Time, err error) {
 	pe := v.peer
 	wasLost, wasWell := pe.lost, pe.lastErr == nil
 	pe.busy, pe.lastErr = false, err
+	pe.lastBegan, pe.lastUnder, pe.lastGaps = pe.began, v.assignment, 0
+	for _, n := range pe.gaps {
+		pe.lastGaps += n
+	}
 	if !errors.Is(err, rpc.ErrUnreachable) {
 		pe.awaySince = time.Time{}
 	} else if pe.awaySince.IsZero() {
@@ -281,7 +355,7 @@ func (p *peers) finish(v visit, now time.Time, err error) {
 		p.logger.Info("moving copies for a peer that left or came back", "peer", v.member().Name, "left", lost)
 		p.assignmentMu.Lock()
 		defer p.assignmentMu.Unlock()
-		p.rebuild(p.assignment.Load().Map)
+		p.rebuild(p.assignment.Load().Map, true)
 	}
 }
 
@@ -318,6 +392,9 @@ func (p *peers) ready() error {
 		return nil
 	}
 	r := p.assignment.Load()
+	if !r.listed {
+		return errNoList
+	}
 	if !r.member {
 		return fmt.Errorf("%s is not among the blob nodes yet", p.self)
 	}
@@ -341,6 +418,13 @@ func (p *peers) ready() error {
 		}
 		if len(down) >= r.Majority() {
 			return fmt.Errorf("cannot be refilled while %v are down", down)
+		}
+	}
+	if p.awaitsRounds() {
+		for _, member := range r.Members {
+			if pe := p.byName[member.Name]; pe != nil && pe.awaySince.IsZero() && !pe.madeRound {
+				return fmt.Errorf("waiting for %s to offer the copies that a full or failing node has refused", member.Name)
+			}
 		}
 	}
 	p.wasReady = true

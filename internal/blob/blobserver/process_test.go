@@ -43,6 +43,7 @@ func runNode(encoded string) error {
 	if err != nil {
 		return err
 	}
+	s.SetMembers(spec.Members, 0)
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() { io.Copy(io.Discard, os.Stdin); cancel() }()
 	return s.Run(ctx)

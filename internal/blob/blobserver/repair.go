@@ -90,7 +90,8 @@ func (s *Server) reconcile(ctx context.Context, v visit) error {
 // which each does.
 func (s *Server) compare(ctx context.Context, v visit, groups *placement.Set) (map[placement.Group]int, error) {
 	tallies := s.volume.Tallies()
-	req := protocol.Compare{Groups: *groups, Digest: combinedDigest(tallies, groups)}
+	req := protocol.Compare{Groups: *groups, Digest: combinedDigest(tallies, groups), Hurry: v.awaitsRound}
+	asked := time.Now()
 	b, err := s.call(ctx, callTimeout, v.member().Addr, protocol.MethodCompare, req.Encode())
 	if err != nil {
 		return nil, err
@@ -99,7 +100,10 @@ func (s *Server) compare(ctx context.Context, v visit, groups *placement.Set) (m
 	if err != nil {
 		return nil, err
 	}
-	s.peers.update(v, func(pe *peer) { pe.formatted, pe.impaired = !reply.Blank, reply.Impaired })
+	s.peers.update(v, func(pe *peer) {
+		pe.formatted, pe.impaired, pe.refusing = !reply.Blank, reply.Impaired, reply.Refusing
+		pe.madeRound = reply.RoundAge < asked.Sub(s.peers.listedAt)-reconnectWithin
+	})
 	gaps := map[placement.Group]int{}
 	for _, theirs := range reply.Groups {
 		ours := tallies[theirs.Group]
@@ -182,8 +186,15 @@ func (e *exchange) give(ctx context.Context, theirs []protocol.Entry, after, thr
 				missing = append(missing, own)
 			}
 		}
-		e.tally(missing, e.offer(ctx, e.assignment, e.node, missing))
-		e.place(ctx, e.assignment, disputed)
+		verdicts := e.offer(ctx, e.assignment, e.node, missing)
+		e.tally(missing, verdicts)
+		var refused []protocol.Entry
+		for i, own := range missing {
+			if verdicts[i] == protocol.Refused {
+				refused = append(refused, own)
+			}
+		}
+		e.place(ctx, e.assignment, slices.Concat(disputed, refused))
 	}
 }
 
@@ -191,7 +202,7 @@ func (e *exchange) give(ctx context.Context, theirs []protocol.Entry, after, thr
 func (e *exchange) tally(entries []protocol.Entry, verdicts []protocol.Verdict) {
 	e.peers.update(e.visit, func(pe *peer) {
 		for i, entry := range entries {
-			if g := placement.GroupOf(entry.Name); verdicts[i] == protocol.Lacking {
+			if g := placement.GroupOf(entry.Name); verdicts[i] == protocol.Lacking || verdicts[i] == protocol.Refused {
 				e.unsettled[g]++
 			} else if pe.gaps[g] > 0 {
 				pe.gaps[g]--

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +21,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/rpc"
@@ -31,12 +34,15 @@ import (
 type Config struct {
 	// Name is this node's name among the members.
 	Name string
+	// Addr is where peers reach this node. It is needed only to hand off copies after the node has been removed.
+	Addr string
 	// Dir holds this node's copies. It may be empty, or an old copy of itself.
 	Dir disk.Dir
 	// Listener is where calls arrive. Run closes it.
 	Listener net.Listener
 	RPC      rpc.Config
-	// Members is the founding list, good until SetMembers.
+	// Members is the founding list. The node only refers readers by it: it takes, drops
+	// and fetches no copy until SetMembers is called.
 	Members  []blob.Member
 	Replicas int
 	// Hurry makes repair, scrubbing and erasing come round within seconds.
@@ -97,6 +103,11 @@ type Server struct {
 	pool    *rpc.Pool // open while Run runs
 	fetcher fetcher
 
+	standing *standing
+	// handOffNow cuts the pause before the next hand-off short. handedOffFrom is when the last whole one began.
+	handOffNow    chan struct{}
+	handedOffFrom atomic.Pointer[time.Time]
+
 	smallPuts, largePuts, largeReads gate
 }
 
@@ -112,12 +123,14 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, pace: cfg.pace(), logger: logger}
+	s := &Server{cfg: cfg, pace: cfg.pace(), logger: logger, handOffNow: make(chan struct{}, 1)}
+	s.handedOffFrom.Store(new(time.Time))
 	s.volume, err = volume.Open(volume.Config{Dir: cfg.Dir, EraseAfter: s.pace.EraseAfter}, logger)
 	if err != nil {
 		return nil, err
 	}
 	s.peers = newPeers(cfg.Name, placement.New(cfg.Members, cfg.Replicas), !formatted, s.pace, logger)
+	s.standing = &standing{self: cfg.Name, volume: s.volume}
 	s.fetcher = newFetcher(s.pace.RepairBytesPerSecond)
 	s.smallPuts, s.largePuts, s.largeReads = newGate(64<<20), newGate(512<<20), newGate(1<<30)
 	s.metrics = newMetrics(s, registerer)
@@ -149,8 +162,8 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 // Ready returns nil once this node and each peer that it can reach have given
-// each other what they lacked. Only then is it safe to take down the next node.
-// Puts and gets are served before that.
+// each other what they lacked. It is about this node's start: Status.Unsafe says
+// whether the next node may be taken down. Puts and gets are served before that.
 func (s *Server) Ready() error { return s.peers.ready() }
 
 // Problem returns why this node cannot take new copies, or nil. It still serves those that it has.
@@ -162,9 +175,21 @@ func (s *Server) Problem() error {
 	return nil
 }
 
-// SetMembers replaces the list of blob nodes. Copies move off a node that is
-// draining, and those of a node that is left out are rebuilt.
-func (s *Server) SetMembers(members []blob.Member) { s.peers.setMembers(members) }
+// SetMembers gives the node a list of blob nodes that was read from the control log since
+// the process started. Copies move off a node that is draining or left out, and those
+// that it cannot hand on are rebuilt.
+func (s *Server) SetMembers(members []blob.Member, version logtypes.Position) {
+	s.peers.setMembers(members, func() { s.standing.set(protocol.Members{Version: version, List: slices.Clone(members)}) })
+}
+
+// hurry begins the next comparisons and the next hand-off now.
+func (s *Server) hurry() {
+	s.peers.hurry()
+	select {
+	case s.handOffNow <- struct{}{}:
+	default:
+	}
+}
 
 func (s *Server) upkeep(ctx context.Context) {
 	for beat.Sleep(ctx, min(time.Second, s.pace.EraseAfter/4)) {

@@ -360,7 +360,7 @@ func TestStrayIsDroppedOnlyWhenThatIsSafe(t *testing.T) {
 			members[drainingFrom+i].Draining = true
 		}
 		for _, n := range nodes {
-			n.SetMembers(members)
+			n.SetMembers(members, c.version)
 		}
 	}
 	n := c.nodes[0]

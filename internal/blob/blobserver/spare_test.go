@@ -11,7 +11,7 @@ import (
 func TestANodeCachesWhatItIsAskedFor(t *testing.T) {
 	s := &Server{peers: &peers{}}
 	m := placement.New([]blob.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}, 3)
-	s.peers.assignment.Store(newAssignment(m, "a", func(placement.Node) bool { return false }))
+	s.peers.assignment.Store(newAssignment(m, true, "a", func(placement.Node) bool { return false }))
 	spares := func(reads func(name string) bool) (n int) {
 		for i := range 900 {
 			if name := fmt.Sprint("x/", i); reads(name) {

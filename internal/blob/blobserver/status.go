@@ -1,11 +1,15 @@
 package blobserver
 
 import (
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 )
 
@@ -25,23 +29,28 @@ type Status struct {
 	UnreadableFiles int `json:"unreadable_files"`
 	// Misplaced counts the copies here that are to move elsewhere.
 	Misplaced int `json:"misplaced"`
-	// Drained is set once a draining node holds nothing, and can be removed.
+	// MembersVersion is that of the list of members that the node goes by.
+	MembersVersion logtypes.Position `json:"members_version"`
+	// Drained is set once a draining node holds nothing, and can be removed. It stays so under that version.
 	Drained bool `json:"drained"`
 	// InSync is set if this node's lack of an object counts as evidence.
 	InSync   bool `json:"in_sync"`
 	DiskFull bool `json:"disk_full"`
 	// Why says what keeps the node from being ready.
 	Why string `json:"why,omitempty"`
+	// Unsafe says why no other blob node should be taken away now, as far as this one knows.
+	Unsafe string `json:"unsafe,omitempty"`
 	// Unreachable names the peers that did not answer when last called.
 	Unreachable []string `json:"unreachable,omitempty"`
 }
 
 // Status reports the node's state.
 func (s *Server) Status() Status {
+	drained, version := s.standing.drained() // first, so that the rest is at least as new as that version
 	r, stats, tallies := s.peers.assignment.Load(), s.volume.Stats(), s.volume.Tallies()
 	status := Status{
 		Objects: stats.Copies, Bytes: stats.Bytes, DeadBytes: stats.DeadBytes, Damaged: stats.Damaged,
-		Drained:  r.member && r.Members[r.self].Draining && r.mine.Empty() && stats.Copies == 0 && stats.Unreadable == 0,
+		MembersVersion: version, Drained: drained,
 		InSync:   s.syncState().InSync,
 		DiskFull: stats.Full, UnreadableFiles: stats.Unreadable,
 	}
@@ -57,6 +66,7 @@ func (s *Server) Status() Status {
 	for g := range placement.Group(placement.Groups) {
 		holders, t := r.holders[g], tallies[g]
 		switch {
+		case !r.listed:
 		case !r.mine.Has(g):
 			status.Misplaced += int(t.Copies)
 		case len(holders) < r.Replicas || slices.ContainsFunc(holders, func(n placement.Node) bool { return away[n] }):
@@ -64,6 +74,43 @@ func (s *Server) Status() Status {
 		default:
 			status.ShortOfCopies += max(gaps[g], int(t.Damaged))
 		}
+	}
+	status.Unsafe = s.unsafe(status)
+	return status
+}
+
+func (s *Server) unsafe(status Status) string {
+	switch {
+	case status.Why != "":
+		return status.Why
+	case status.UnreadableFiles > 0:
+		return fmt.Sprintf("%d files cannot be read", status.UnreadableFiles)
+	case status.Damaged > 0:
+		return fmt.Sprintf("%d copies are damaged", status.Damaged)
+	case len(status.Unreachable) > 0:
+		return "cannot reach " + strings.Join(status.Unreachable, ", ")
+	case status.Misplaced > 0:
+		return fmt.Sprintf("%d copies are yet to move to other nodes", status.Misplaced)
+	}
+	if err := s.peers.unsettled(); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// secondLook is how long FreshStatus waits for better news. It is well within a probe's timeout.
+const secondLook = 750 * time.Millisecond
+
+// FreshStatus is Status for someone who is waiting to take the next step. What a node knows of its
+// peers is as old as its last comparison, so before it says that a step is unsafe, it looks again.
+func (s *Server) FreshStatus() Status {
+	status := s.Status()
+	if status.Unsafe == "" || status.Why != "" {
+		return status
+	}
+	s.hurry()
+	for deadline := time.Now().Add(secondLook); status.Unsafe != "" && time.Now().Before(deadline); status = s.Status() {
+		time.Sleep(repairTick / 2)
 	}
 	return status
 }

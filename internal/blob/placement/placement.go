@@ -1,6 +1,6 @@
 // Package placement decides which blob nodes keep an object. It is a pure
-// function of the member list, so nodes and clients agree without talking, and
-// nothing is unsafe while their lists differ.
+// function of the member list, so nodes and clients agree without talking. An old
+// list is made harmless by the nodes, which refuse what is aimed by one.
 package placement
 
 import (
@@ -165,7 +165,7 @@ func (m *Map) StandIn(g Group, chosen []Node, skip func(Node) bool) (Node, bool)
 	best, bestScore := Node(-1), uint64(0)
 	for i := range m.Members {
 		n := Node(i)
-		if score := m.score(g, n); score > bestScore && !m.sharesHost(n, chosen) && (skip == nil || !skip(n)) {
+		if score := m.score(g, n); score > bestScore && !m.SharesHost(n, chosen) && (skip == nil || !skip(n)) {
 			best, bestScore = n, score
 		}
 	}
@@ -183,7 +183,8 @@ func (m *Map) extend(chosen []Node, g Group, count int, skip func(Node) bool) []
 	return chosen
 }
 
-func (m *Map) sharesHost(n Node, others []Node) bool {
+// SharesHost reports whether n is on the host of any of the others.
+func (m *Map) SharesHost(n Node, others []Node) bool {
 	return slices.ContainsFunc(others, func(o Node) bool { return m.Members[o].Host == m.Members[n].Host })
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
@@ -19,8 +20,9 @@ const (
 	MethodPut     = "blob.put"     // Puts, answered by Results
 	MethodGet     = "blob.get"     // Get, answered by GetReply
 	MethodList    = "blob.list"    // List, answered by ListReply
-	MethodDelete  = "blob.delete"  // Names
+	MethodDelete  = "blob.delete"  // Delete
 	MethodRetract = "blob.retract" // Retract
+	MethodMembers = "blob.members" // nothing, answered by Members
 )
 
 // MaxNames bounds the names or entries in one message.
@@ -30,8 +32,12 @@ const MaxNames = 8192
 // show that an object is absent or that a listing is complete.
 const SearchTimeout = 3 * time.Second
 
+// ErrOldList answers a put or a delete that was aimed by an older list of members than
+// the node's. The nodes that the sender counts on may have been removed since.
+var ErrOldList = errors.New("the list of blob nodes has changed")
+
 // The position of an error here is its code on the wire, so only append.
-var wireErrors = []error{blob.ErrInvalid, blob.ErrConflict, blob.ErrDamaged, blob.ErrFull}
+var wireErrors = []error{blob.ErrInvalid, blob.ErrConflict, blob.ErrDamaged, blob.ErrFull, ErrOldList}
 
 // ToWire gives a handler's error the code of its kind.
 func ToWire(err error) error {
@@ -66,6 +72,8 @@ func (e remoteError) Unwrap() error { return e.kind }
 type Put struct {
 	Name   string
 	Object checksum.Span
+	// Version is that of the list of members by which the writer chose its nodes.
+	Version logtypes.Position
 }
 
 // Puts share a call, and so a wake-up, a write and an fsync.
@@ -76,7 +84,7 @@ func (m Puts) Encode() [][]byte {
 	head, parts := wire.AppendUvarint(make([]byte, 0, 80*len(m)), len(m)), make([][]byte, 1, 1+len(m))
 	for _, p := range m {
 		head = wire.AppendBytes(wire.AppendString(head, p.Name), p.Object.Table)
-		head, parts = wire.AppendUvarint(head, len(p.Object.Data)), append(parts, p.Object.Data)
+		head, parts = wire.AppendUvarint(wire.AppendUvarint(head, len(p.Object.Data)), p.Version), append(parts, p.Object.Data)
 	}
 	parts[0] = head
 	return parts
@@ -89,6 +97,7 @@ func DecodePuts(b []byte) (Puts, error) {
 	sizes := make([]uint32, len(m))
 	for i := range m {
 		m[i].Name, m[i].Object.Table, sizes[i] = r.Text(), r.Bytes(), r.Uvarint32()
+		m[i].Version = logtypes.Position(r.Uvarint())
 	}
 	for i := range m {
 		m[i].Object.Data = r.Raw(int(sizes[i]))
@@ -261,22 +270,12 @@ func DecodeListReply(b []byte) (ListReply, error) {
 // Names is a list of names.
 type Names []string
 
-// Encode returns the message's bytes.
-func (m Names) Encode() []byte { return m.append(nil) }
-
 func (m Names) append(b []byte) []byte {
 	b = wire.AppendUvarint(b, len(m))
 	for _, name := range m {
 		b = wire.AppendString(b, name)
 	}
 	return b
-}
-
-// DecodeNames is the inverse of Encode.
-func DecodeNames(b []byte) (Names, error) {
-	r := wire.NewReader(b)
-	m := readNames(r)
-	return m, r.Done()
 }
 
 func readNames(r *wire.Reader) Names {
@@ -294,6 +293,50 @@ func readCount(r *wire.Reader) int {
 		return 0
 	}
 	return n
+}
+
+// Delete asks a node to remove objects.
+type Delete struct {
+	// Version is as in Put.
+	Version logtypes.Position
+	Names   Names
+}
+
+// Encode returns the message's bytes.
+func (m Delete) Encode() []byte { return m.Names.append(wire.AppendUvarint(nil, m.Version)) }
+
+// DecodeDelete is the inverse of Encode.
+func DecodeDelete(b []byte) (Delete, error) {
+	r := wire.NewReader(b)
+	m := Delete{Version: logtypes.Position(r.Uvarint()), Names: readNames(r)}
+	return m, r.Done()
+}
+
+// Members is a list of blob nodes that was read from the control log.
+type Members struct {
+	// Version is the position of the last change to the cluster's members, or zero for the founders.
+	Version logtypes.Position
+	List    []blob.Member
+}
+
+// Encode returns the message's bytes.
+func (m Members) Encode() []byte {
+	b := wire.AppendUvarint(wire.AppendUvarint(nil, m.Version), len(m.List))
+	for _, member := range m.List {
+		b = wire.AppendString(wire.AppendString(b, member.Name), member.Host)
+		b = wire.AppendBool(wire.AppendString(b, member.Addr), member.Draining)
+	}
+	return b
+}
+
+// DecodeMembers is the inverse of Encode.
+func DecodeMembers(b []byte) (Members, error) {
+	r := wire.NewReader(b)
+	m := Members{Version: logtypes.Position(r.Uvarint()), List: make([]blob.Member, readCount(r))}
+	for i := range m.List {
+		m.List[i] = blob.Member{Name: r.Text(), Host: r.Text(), Addr: r.Text(), Draining: r.Bool()}
+	}
+	return m, r.Done()
 }
 
 // Retract takes back a copy from a put that a majority refused as a conflict.

@@ -1,6 +1,9 @@
 package protocol
 
 import (
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
@@ -19,15 +22,19 @@ type Compare struct {
 	Groups placement.Set
 	// Digest is the caller's digests of those groups, XORed together.
 	Digest uint64
+	// Hurry asks the node to begin its next round now. See CompareReply.RoundAge.
+	Hurry bool
 }
 
 // Encode returns the message's bytes.
-func (m *Compare) Encode() []byte { return append(wire.AppendUint64(nil, m.Digest), m.Groups[:]...) }
+func (m *Compare) Encode() []byte {
+	return append(wire.AppendBool(wire.AppendUint64(nil, m.Digest), m.Hurry), m.Groups[:]...)
+}
 
 // DecodeCompare is the inverse of Encode.
 func DecodeCompare(b []byte) (*Compare, error) {
 	r := wire.NewReader(b)
-	m := &Compare{Digest: r.Uint64()}
+	m := &Compare{Digest: r.Uint64(), Hurry: r.Bool()}
 	copy(m.Groups[:], r.Raw(len(m.Groups)))
 	return m, r.Done()
 }
@@ -46,13 +53,19 @@ type CompareReply struct {
 	Blank bool
 	// Impaired is set if it has damaged copies or unreadable files, which its digests leave out.
 	Impaired bool
+	// Refusing is set if it cannot store copies, because its disk is full or fails.
+	Refusing bool
+	// RoundAge is the time since it began its last whole round, in which it offered each
+	// copy to the holders that lack it, and to stand-ins for those that refuse it.
+	RoundAge time.Duration
 	// Groups is empty if the combined digests are equal.
 	Groups []GroupDigest
 }
 
 // Encode returns the message's bytes.
 func (m CompareReply) Encode() []byte {
-	b := wire.AppendUvarint(wire.AppendBool(wire.AppendBool(nil, m.Blank), m.Impaired), len(m.Groups))
+	b := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, m.Blank), m.Impaired), m.Refusing)
+	b = wire.AppendUvarint(wire.AppendVarint(b, int64(m.RoundAge)), len(m.Groups))
 	for _, g := range m.Groups {
 		b = wire.AppendUvarint(wire.AppendUint64(wire.AppendUvarint(b, g.Group), g.Digest), g.Copies)
 	}
@@ -62,7 +75,8 @@ func (m CompareReply) Encode() []byte {
 // DecodeCompareReply is the inverse of Encode.
 func DecodeCompareReply(b []byte) (CompareReply, error) {
 	r := wire.NewReader(b)
-	m := CompareReply{Blank: r.Bool(), Impaired: r.Bool(), Groups: make([]GroupDigest, readCount(r))}
+	m := CompareReply{Blank: r.Bool(), Impaired: r.Bool(), Refusing: r.Bool(), RoundAge: time.Duration(r.Varint())}
+	m.Groups = make([]GroupDigest, readCount(r))
 	for i := range m.Groups {
 		group := r.Uvarint()
 		if group >= placement.Groups {
@@ -142,17 +156,21 @@ func DecodeInventoryReply(b []byte) (InventoryReply, error) {
 // Offer asks a node to fetch whichever of these copies it lacks.
 type Offer struct {
 	// From is the address of the node that has them.
-	From    string
+	From string
+	// Version is that of its list of members.
+	Version logtypes.Position
 	Entries []Entry
 }
 
 // Encode returns the message's bytes.
-func (m Offer) Encode() []byte { return appendEntries(wire.AppendString(nil, m.From), m.Entries) }
+func (m Offer) Encode() []byte {
+	return appendEntries(wire.AppendUvarint(wire.AppendString(nil, m.From), m.Version), m.Entries)
+}
 
 // DecodeOffer is the inverse of Encode.
 func DecodeOffer(b []byte) (Offer, error) {
 	r := wire.NewReader(b)
-	m := Offer{From: r.Text(), Entries: readEntries(r)}
+	m := Offer{From: r.Text(), Version: logtypes.Position(r.Uvarint()), Entries: readEntries(r)}
 	return m, r.Done()
 }
 
@@ -172,4 +190,6 @@ const (
 	Conflicting
 	// Gone means that the offering node no longer had the copy.
 	Gone
+	// Refused is Lacking because the node's disk is full or fails. Another should stand in for it.
+	Refused
 )

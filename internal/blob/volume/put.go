@@ -101,6 +101,7 @@ func (v *Volume) store(a *appender, objects []*Object) {
 
 // classify notes how a write ended, and gives its error the store's meaning.
 func (v *Volume) classify(err error) error {
+	v.writeFailed.Store(err != nil)
 	full := errors.Is(err, disk.ErrFull)
 	v.full.Store(full)
 	if full {

@@ -63,6 +63,8 @@ type Stats struct {
 	Bytes, DeadBytes int64
 	// Full is set if the last write was refused for lack of room.
 	Full bool
+	// WriteFailed is set if the last write failed, for that reason or any other.
+	WriteFailed bool
 	// The rest count from the start of the process.
 	Syncs, DiskErrors, MovedBytes, ErasedBytes int64
 }
@@ -77,7 +79,8 @@ type Volume struct {
 	sliceGrowth  atomic.Int64  // bytes above the least
 	full         atomic.Bool   // the last write was refused for lack of room
 	refusing     atomic.Bool   // so was the last check of it
-	segmentBytes atomic.Int64  // Config.SegmentBytes, or less on a small disk
+	writeFailed  atomic.Bool
+	segmentBytes atomic.Int64 // Config.SegmentBytes, or less on a small disk
 	counters     struct{ syncs, diskErrors, damageFound, movedBytes, erasedBytes atomic.Int64 }
 
 	loadMu   sync.Mutex // held to read or remove the unreadable files
@@ -193,6 +196,7 @@ func (v *Volume) Stats() Stats {
 	v.mu.RUnlock()
 	c := &v.counters
 	s.Full, s.Syncs, s.DiskErrors = v.full.Load(), c.syncs.Load(), c.diskErrors.Load()
+	s.WriteFailed = v.writeFailed.Load()
 	s.MovedBytes, s.ErasedBytes = c.movedBytes.Load(), c.erasedBytes.Load()
 	return s
 }
