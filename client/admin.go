@@ -167,7 +167,7 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return c.remove(ctx, nodePath(name))
 }
 
-// ForceRemoveNode is RemoveNode for a live storage node that is not drained.
+// ForceRemoveNode is RemoveNode for a live storage node that is not drained, or a silent one while another host is silent too.
 // What it holds is a copy short until the others have repaired it.
 func (c *Client) ForceRemoveNode(ctx context.Context, name string) error {
 	return c.remove(ctx, nodePath(name)+"?force=true")

@@ -375,7 +375,7 @@ paths:
     delete:
       operationId: removeNode
       summary: Forget a node that is drained or dead (admin)
-      parameters: [{name: force, in: query, description: Even a live storage node that is not drained, schema: {type: boolean}}]
+      parameters: [{name: force, in: query, description: "Even a live storage node that is not drained, or a silent one while another host is silent too", schema: {type: boolean}}]
       responses: *done
   /v1/cluster/nodes/{node}/drain:
     parameters: [{$ref: "#/components/parameters/node"}]

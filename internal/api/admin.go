@@ -3,9 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -133,65 +131,6 @@ func (s *server) addNode(r *http.Request) (any, error) {
 		return nil, apierr.New(apierr.Conflict, "a cluster with a blob_store has no blob nodes")
 	}
 	return m, s.admin.AddMember(r.Context(), m)
-}
-
-func (s *server) removeNode(r *http.Request) (any, error) {
-	name := r.PathValue("node")
-	switch r.URL.Query().Get("force") {
-	case "true":
-	case "", "false":
-		if err := s.checkDrained(r.Context(), name); err != nil {
-			return nil, err
-		}
-	default:
-		return nil, apierr.New(apierr.BadRequest, "force must be true or false")
-	}
-	return done{}, s.admin.Retire(r.Context(), name, control.Removed)
-}
-
-// checkDrained refuses a storage node that answers and may hold data. One that
-// does not answer is the operator's to declare dead.
-func (s *server) checkDrained(ctx context.Context, name string) error {
-	if err := s.View.Sync(ctx); err != nil {
-		return err
-	}
-	members := s.View.Members()
-	i := slices.IndexFunc(members, func(m control.Member) bool { return m.Name == name })
-	if i < 0 || !members[i].Role.Stores() || members[i].Status == control.Removed {
-		return nil
-	}
-	m := members[i]
-	// A node that has been seen drained may take in a straggler, from a peer that has not heard of the
-	// drain yet, and pass it on. So one that is draining is given a while to be empty again.
-	deadline := time.Now().Add(drainGrace)
-	for s.mayHoldData(ctx, m) {
-		if m.Status != control.Draining || time.Now().After(deadline) || !beat.Sleep(ctx, drainPollEvery) {
-			return apierr.New(apierr.Conflict, "%s is alive and not drained: drain it and wait, or force its removal and be a copy short until repair is done", name)
-		}
-	}
-	return ctx.Err()
-}
-
-const drainGrace, drainPollEvery = 20 * time.Second, 200 * time.Millisecond
-
-// mayHoldData reports whether a storage node answers, and is not drained.
-func (s *server) mayHoldData(ctx context.Context, m control.Member) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	body, err := s.Nodes.call(ctx, http.MethodGet, m.Member, "/v1/node", s.Cluster.AdminToken)
-	if err != nil && !errors.Is(err, ErrNotReady) {
-		return false
-	}
-	var status struct {
-		Detail struct {
-			Drained  bool // of a blob node
-			Replicas *int // of a log node
-		}
-	}
-	if json.Unmarshal(body, &status) != nil || m.Status != control.Draining {
-		return true
-	}
-	return !status.Detail.Drained && (status.Detail.Replicas == nil || *status.Detail.Replicas > 0)
 }
 
 type memberStatus struct {

@@ -228,7 +228,7 @@ type Node struct {
 	Drain  named `cmd:"" help:"Have a node hand its work and data to others. 'status' shows the progress."`
 	Remove struct {
 		named
-		Force bool `help:"Even a live storage node that is not drained. What it holds is a copy short until that is repaired."`
+		Force bool `help:"Even a live storage node that is not drained, or a silent one while another host is silent too. What it holds is a copy short until that is repaired, and what only silent nodes hold is lost."`
 	} `cmd:"" help:"Forget a node that is drained, or dead for good."`
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -101,7 +102,7 @@ func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
 	if err := m.Validate(); err != nil {
 		return apierr.New(apierr.BadRequest, "%w", err)
 	}
-	return a.setMember(ctx, m.Name, func(old Member, others []Member) (Member, error) {
+	return a.setMember(ctx, m.Name, nil, func(old Member, others []Member) (Member, error) {
 		isFounder := slices.ContainsFunc(a.view.founders, func(f cluster.Member) bool { return f.Name == m.Name })
 		switch {
 		case old.Status == Removed:
@@ -119,7 +120,17 @@ func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
 
 // Retire sets a member to Draining or Removed, unless that would leave too few for its role.
 func (a *Admin) Retire(ctx context.Context, name string, status Status) error {
-	return a.setMember(ctx, name, func(old Member, others []Member) (Member, error) {
+	return a.setMember(ctx, name, nil, a.retiring(name, status))
+}
+
+// RemoveAsOf removes a member on the strength of what was found under one version of
+// the list. It is void under any other: the node's drain may have been cancelled since.
+func (a *Admin) RemoveAsOf(ctx context.Context, name string, version logtypes.Position) error {
+	return a.setMember(ctx, name, &version, a.retiring(name, Removed))
+}
+
+func (a *Admin) retiring(name string, status Status) func(Member, []Member) (Member, error) {
+	return func(old Member, others []Member) (Member, error) {
 		if old.Name == "" || old.Status == Removed && status != Removed {
 			return old, apierr.New(apierr.NotFound, "there is no node %q", name)
 		}
@@ -138,12 +149,12 @@ func (a *Admin) Retire(ctx context.Context, name string, status Status) error {
 		}
 		old.Status = status
 		return old, nil
-	})
+	}
 }
 
 // setMember appends what decide makes of a member, which is zero if unknown.
-// The record is void if any member has changed since decide looked.
-func (a *Admin) setMember(ctx context.Context, name string, decide func(old Member, others []Member) (Member, error)) error {
+// The record is void if any member has changed since decide looked, or since asOf if that is set.
+func (a *Admin) setMember(ctx context.Context, name string, asOf *logtypes.Position, decide func(old Member, others []Member) (Member, error)) error {
 	if err := a.view.Sync(ctx); err != nil {
 		return err
 	}
@@ -158,7 +169,7 @@ func (a *Admin) setMember(ctx context.Context, name string, decide func(old Memb
 	if err != nil || member == old {
 		return err
 	}
-	return a.submit(ctx, record{Op: opSetMember, Member: member, MembersSeen: list.Version})
+	return a.submit(ctx, record{Op: opSetMember, Member: member, MembersSeen: *cmp.Or(asOf, &list.Version)})
 }
 
 func (a *Admin) submit(ctx context.Context, r record) error {

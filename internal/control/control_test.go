@@ -218,3 +218,14 @@ func TestListsAreToldOnceReadAndAtEachVersion(t *testing.T) {
 		t.Fatalf("then told %+v", next)
 	}
 }
+
+func TestARemovalIsVoidIfTheDrainWasCancelled(t *testing.T) {
+	ctx, admin := t.Context(), NewAdmin(runView(t, newLog(), ignore), 3)
+	wantCode(t, admin.AddMember(ctx, logNode("d")), "")
+	wantCode(t, admin.Retire(ctx, "a", Draining), "")
+	wantCode(t, admin.view.Sync(ctx), "")
+	drained := admin.view.MemberList().Version
+	wantCode(t, admin.AddMember(ctx, logNode("a")), "")
+	wantCode(t, admin.RemoveAsOf(ctx, "a", drained), apierr.Unavailable)
+	wantCode(t, admin.RemoveAsOf(ctx, "a", admin.view.MemberList().Version), "")
+}

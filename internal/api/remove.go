@@ -1,0 +1,168 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/control"
+)
+
+const (
+	// drainGrace is how long a draining node is given to be empty.
+	drainGrace, drainPollEvery = 20 * time.Second, 200 * time.Millisecond
+	// silentAfter is how many probes in a row a node must miss. One can be lost to load alone.
+	silentAfter = 3
+	// hearWithin is how long the other nodes are given to hear of a removal before it is reported.
+	hearWithin = 5 * time.Second
+)
+
+func (s *server) removeNode(r *http.Request) (any, error) {
+	ctx, name := r.Context(), r.PathValue("node")
+	switch r.URL.Query().Get("force") {
+	case "true":
+		return done{}, s.admin.Retire(ctx, name, control.Removed)
+	case "", "false":
+	default:
+		return nil, apierr.New(apierr.BadRequest, "force must be true or false")
+	}
+	if err := s.View.Sync(ctx); err != nil {
+		return nil, err
+	}
+	list := s.View.MemberList()
+	i := slices.IndexFunc(list.Members, func(m control.Member) bool { return m.Name == name })
+	if i < 0 || !list.Members[i].Role.Stores() || list.Members[i].Status == control.Removed {
+		return done{}, s.admin.Retire(ctx, name, control.Removed)
+	}
+	removal := removal{leaver: list.Members[i], list: list, replicas: s.Cluster.Replicas, ask: s.askStorage}
+	if err := removal.check(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.admin.RemoveAsOf(ctx, name, list.Version); err != nil {
+		return nil, err
+	}
+	removal.awaitNews(ctx)
+	return done{}, nil
+}
+
+// storageReport is what a storage node says of itself that bears on a removal.
+type storageReport struct {
+	MembersVersion logtypes.Position `json:"members_version"`
+	Drained        bool              // of a blob node
+	Replicas       *int              // of a log node
+}
+
+// askStorage returns an empty report for a node that answers with anything else.
+func (s *server) askStorage(ctx context.Context, m control.Member) (_ storageReport, answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	body, err := s.Nodes.call(ctx, http.MethodGet, m.Member, "/v1/node", s.Cluster.AdminToken)
+	if err != nil && !errors.Is(err, ErrNotReady) {
+		return storageReport{}, false
+	}
+	var status struct{ Detail storageReport }
+	if json.Unmarshal(body, &status) != nil {
+		return storageReport{}, true
+	}
+	return status.Detail, true
+}
+
+// removal decides whether a storage node can go without --force, as of one list of members.
+type removal struct {
+	leaver   control.Member
+	list     control.MemberList
+	replicas int
+	ask      func(context.Context, control.Member) (_ storageReport, answered bool)
+}
+
+func (r removal) check(ctx context.Context) error {
+	// A draining node may take in a straggler, from a peer that has not heard of the drain yet, and pass it on.
+	for deadline := time.Now().Add(drainGrace); ; {
+		report, answered := r.askPatiently(ctx, r.leaver)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if !answered {
+			return r.checkSilent(ctx)
+		}
+		// Only by the current list does a node know that it is to take nothing more.
+		draining := r.leaver.Status == control.Draining
+		if draining && report.MembersVersion >= r.list.Version && (report.Drained || report.Replicas != nil && *report.Replicas == 0) {
+			return nil
+		}
+		if !draining || time.Now().After(deadline) || !beat.Sleep(ctx, drainPollEvery) {
+			return apierr.New(apierr.Conflict, "%s is alive and not drained: drain it and wait, or force its removal and be a copy short until repair is done", r.leaver.Name)
+		}
+	}
+}
+
+// checkSilent is for a node that does not answer. Nothing tells a dead node from one that is paused or
+// cut off, so its removal must be safe either way. It is, if the nodes on all other hosts answer: they
+// have a copy of everything that was acknowledged, and will hear of the removal. Should the node
+// wake with its old list, it is alone with that, and one node's word acknowledges nothing.
+func (r removal) checkSilent(ctx context.Context) error {
+	if r.replicas == 1 {
+		return apierr.New(apierr.Conflict, "%s does not answer, and has the only copy of what it holds: bring it back, or force its removal and lose that", r.leaver.Name)
+	}
+	silent := r.others(ctx, func(ctx context.Context, m control.Member) bool {
+		_, answered := r.askPatiently(ctx, m)
+		return !answered
+	})
+	if len(silent) > 0 {
+		return apierr.New(apierr.Conflict, "%s does not answer, and neither does %s on another host, so between them they may have the only copies of some data: "+
+			"bring one of them back, or, if they are gone for good, see that they are switched off and force the removal", r.leaver.Name, strings.Join(silent, ", "))
+	}
+	return ctx.Err()
+}
+
+// awaitNews gives the others time to hear of the removal. One that fell silent
+// before it did, and was removed next, could wake with the same old list as this one.
+func (r removal) awaitNews(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, hearWithin)
+	defer cancel()
+	r.others(ctx, func(ctx context.Context, m control.Member) bool {
+		for {
+			report, answered := r.ask(ctx, m)
+			if !answered || report.MembersVersion > r.list.Version || !beat.Sleep(ctx, drainPollEvery) {
+				return false
+			}
+		}
+	})
+}
+
+func (r removal) askPatiently(ctx context.Context, m control.Member) (report storageReport, answered bool) {
+	for try := 1; ; try++ {
+		report, answered = r.ask(ctx, m)
+		if answered || try == silentAfter || !beat.Sleep(ctx, drainPollEvery) {
+			return report, answered
+		}
+	}
+}
+
+// others names the members of the leaver's role, on other hosts, of which the test is true.
+func (r removal) others(ctx context.Context, test func(context.Context, control.Member) bool) []string {
+	names := make([]string, len(r.list.Members))
+	var tests errgroup.Group
+	tests.SetLimit(probesAtOnce)
+	for i, m := range r.list.Members {
+		if m.Role == r.leaver.Role && m.Host != r.leaver.Host && m.Status != control.Removed {
+			tests.Go(func() error {
+				if test(ctx, m) {
+					names[i] = m.Name
+				}
+				return nil
+			})
+		}
+	}
+	_ = tests.Wait() // none fails
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
+}

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+)
+
+func TestWhenAStorageNodeMayBeRemoved(t *testing.T) {
+	const version = 7
+	type reports = map[string]storageReport // a node that is left out is silent
+	well := storageReport{MembersVersion: version}
+	for what, c := range map[string]struct {
+		status   control.Status
+		replicas int
+		reports  reports
+		missed   int // of the first probes of the leaver
+		allowed  bool
+	}{
+		"drained":                       {control.Draining, 3, reports{"a1": {MembersVersion: version, Drained: true}}, 0, true},
+		"drained by an old list":        {control.Draining, 3, reports{"a1": {MembersVersion: version - 1, Drained: true}}, 0, false},
+		"empty before it has the list":  {control.Draining, 3, reports{"a1": {Replicas: new(0)}}, 0, false},
+		"not drained":                   {control.Draining, 3, reports{"a1": well}, 0, false},
+		"slow to answer":                {control.Active, 3, reports{"a1": well, "b": well, "c": well}, 1, false},
+		"silent, with its whole host":   {control.Active, 3, reports{"b": well, "c": well}, 0, true},
+		"silent, with another host":     {control.Active, 3, reports{"a2": well, "b": well}, 0, false},
+		"silent, with the only replica": {control.Active, 1, reports{"a2": well, "b": well, "c": well}, 0, false},
+	} {
+		t.Run(what, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := removal{replicas: c.replicas, list: control.MemberList{Version: version}}
+				for _, name := range []string{"a1", "a2", "b", "c"} {
+					r.list.Members = append(r.list.Members, control.Member{Member: cluster.Member{Name: name, Host: name[:1], Role: cluster.Blob}, Status: control.Active})
+				}
+				r.list.Members[0].Status = c.status
+				r.leaver = r.list.Members[0]
+				r.ask = func(_ context.Context, m control.Member) (storageReport, bool) {
+					if m == r.leaver && c.missed > 0 {
+						c.missed--
+						return storageReport{}, false
+					}
+					report, answers := c.reports[m.Name]
+					return report, answers
+				}
+				if err := r.check(t.Context()); c.allowed && err != nil || !c.allowed && !apierr.Is(err, apierr.Conflict) {
+					t.Errorf("got %v", err)
+				}
+			})
+		})
+	}
+}
