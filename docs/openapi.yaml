@@ -400,7 +400,9 @@ paths:
   /v1/node/control:
     get:
       operationId: copyControlState
-      summary: Any node's copy of the control state, for a node that starts while the control log is down (admin)
+      summary: Any node's copy of the control state, for a node that cannot reach the control log (admin)
+      parameters:
+        - {name: after, in: query, schema: {type: integer}, description: The state is left empty unless its position is above this}
       responses:
         "200": {description: The copy, content: {application/json: {schema: {type: object, required: [position, state]}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -689,6 +691,7 @@ components:
         ready: {type: boolean}
         problem: {type: string}
         warning: {type: string}
+        view_age_seconds: {type: number, description: How long ago the control log last confirmed the node's view of it}
         detail: {type: object, description: A storage node's account of itself}
         vitals: {type: object, additionalProperties: {type: number}}
     Cluster:

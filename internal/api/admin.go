@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -140,6 +141,9 @@ type memberStatus struct {
 	Unsafe string `json:"unsafe,omitempty"`
 }
 
+// staleViewAfter is several failed tries. Such a node goes on serving, so only the cluster's status calls it not ready.
+const staleViewAfter = 15 * time.Second
+
 // askAgainAfter is the pause before a node is asked again whether it has heard of the last change of members.
 const askAgainAfter = 100 * time.Millisecond
 
@@ -158,6 +162,10 @@ func (n *memberStatus) ask(ctx context.Context, version logtypes.Position, get f
 		if err != nil {
 			n.Problem = err.Error()
 			return
+		}
+		if n.Ready && n.ViewAgeSeconds > staleViewAfter.Seconds() {
+			n.Ready, n.Problem = false, fmt.Sprintf("it has been out of touch with the control log for %.0f s, and may honour revoked tokens: "+
+				"see that it can reach the log nodes, and that its cluster file lists them", n.ViewAgeSeconds)
 		}
 		detail, _ := n.Detail.(map[string]any)
 		n.Unsafe, _ = detail["unsafe"].(string)

@@ -38,6 +38,7 @@ type Config struct {
 	Cluster *cluster.File
 	// ClusterPath is where Cluster was read from.
 	ClusterPath string
+	Name        string
 	Role        cluster.Role
 	View        *control.View
 	Log         shard.Inspector
@@ -125,10 +126,10 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 		return nil, apierr.New(apierr.NotFound, "there is no call %s %.200s", r.Method, r.URL.Path)
 	})
 	if cfg.Writes == nil && cfg.Reads == nil {
-		return refuseUncleanPaths(s.mux)
+		return refuseMisdirected(cfg.Name, refuseUncleanPaths(s.mux))
 	}
 	s.routeLokiProbe()
-	return refuseUncleanPaths(elastic.RouteProbes(s.mux))
+	return refuseMisdirected(cfg.Name, refuseUncleanPaths(elastic.RouteProbes(s.mux)))
 }
 
 var cancelPath = regexp.MustCompile(`^/v1/(tenants/[^/]+/)?queries/`)

@@ -25,11 +25,13 @@ const (
 )
 
 type nodeStatus struct {
-	Ready   bool               `json:"ready"`
-	Problem string             `json:"problem,omitempty"`
-	Warning string             `json:"warning,omitempty"`
-	Detail  any                `json:"detail,omitempty"`
-	Vitals  map[string]float64 `json:"vitals,omitempty"`
+	Ready   bool   `json:"ready"`
+	Problem string `json:"problem,omitempty"`
+	Warning string `json:"warning,omitempty"`
+	// ViewAgeSeconds is how long ago the control log last confirmed the node's view.
+	ViewAgeSeconds float64            `json:"view_age_seconds,omitempty"`
+	Detail         any                `json:"detail,omitempty"`
+	Vitals         map[string]float64 `json:"vitals,omitempty"`
 }
 
 // routeNode adds the calls that every node answers about itself.
@@ -53,11 +55,12 @@ func (s *server) routeNode() {
 		if s.Detail != nil {
 			status.Detail = s.Detail()
 		}
+		status.ViewAgeSeconds = s.View.Age().Truncate(time.Second).Seconds()
 		status.Vitals = s.vitals()
 		return status, nil
 	})
 	s.handleAdmin("PUT /v1/node/listed", s.listNodes)
-	s.handleAdmin("GET /v1/node/control", func(*http.Request) (any, error) { return s.View.Copy() })
+	s.handleAdmin("GET /v1/node/control", s.lendControl)
 	if s.Witness != nil {
 		s.routeWitness()
 	}
@@ -111,6 +114,20 @@ var ErrDegraded = errors.New("degraded")
 
 // degradedHeader marks such a reply from /readyz.
 const degradedHeader = "Shardlog-Degraded"
+
+// wantedHeader names the node that a call from another node is meant for.
+const wantedHeader = "Shardlog-Node"
+
+// refuseMisdirected keeps a node from answering for a dead one whose address has come to lead here.
+func refuseMisdirected(name string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if wanted := r.Header.Get(wantedHeader); wanted != "" && name != "" && wanted != name {
+			WriteError(w, apierr.New(apierr.Unavailable, "the address of %.63s leads to another node: correct the cluster file, or what the address leads to", wanted))
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
 
 // Nodes calls nodes' HTTP ports.
 type Nodes struct {
@@ -173,6 +190,7 @@ func (n *Nodes) exchange(ctx context.Context, method string, m cluster.Member, p
 	if err != nil {
 		return nil, err
 	}
+	req.Header.Set(wantedHeader, m.Name)
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}

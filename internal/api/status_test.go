@@ -2,9 +2,13 @@ package api
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
 func TestStatusTakesAStorageNodesWordOnlyByTheCurrentList(t *testing.T) {
@@ -32,5 +36,24 @@ func TestStatusTakesAStorageNodesWordOnlyByTheCurrentList(t *testing.T) {
 				t.Errorf("%v: %+v", c.details, n)
 			}
 		})
+	}
+}
+
+func TestStatusDoesNotCallANodeWithAStaleViewReady(t *testing.T) {
+	var n memberStatus
+	n.ask(t.Context(), 7, func() ([]byte, error) { return []byte(`{"ready": true, "view_age_seconds": 60}`), nil })
+	if n.Ready || !strings.Contains(n.Problem, "out of touch") {
+		t.Errorf("%+v", n)
+	}
+}
+
+func TestANodeDoesNotAnswerForAnother(t *testing.T) {
+	server := httptest.NewServer(refuseMisdirected("blob-1", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+	defer server.Close()
+	for name, want := range map[string]bool{"blob-1": true, "blob-3": false} {
+		err := NewNodes(nil).Probe(t.Context(), cluster.Member{Name: name, HTTP: server.Listener.Addr().String()})
+		if (err == nil) != want {
+			t.Errorf("as %s: %v", name, err)
+		}
 	}
 }

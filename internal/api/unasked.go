@@ -19,6 +19,7 @@ import (
 // parametersOf lists the query parameters of each route that has any.
 var parametersOf = map[string][]string{
 	"DELETE /v1/cluster/nodes/{node}": {"force"},
+	"GET /v1/node/control":            {"after"},
 	"GET /v1/audit":                   {"subject"},
 }
 

@@ -70,6 +70,12 @@ type File struct {
 	Nodes    []Node  `json:"nodes"`
 }
 
+// FixedSettings describes what every node must have alike, for the cluster's life. Connections and
+// storage nodes' folders are checked against it, so its form must not change.
+func (f *File) FixedSettings() string {
+	return fmt.Sprintf("shards %d, replicas %d, key_window %v", f.Shards, f.Replicas, time.Duration(f.KeyWindow))
+}
+
 // Backup names one finished backup. Its Run tells it from one of that Number in another place.
 type Backup struct {
 	Number int    `json:"number"`

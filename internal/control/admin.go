@@ -102,6 +102,7 @@ func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
 	if err := m.Validate(); err != nil {
 		return apierr.New(apierr.BadRequest, "%w", err)
 	}
+	listed, isListed := a.view.rereadFile()[m.Name]
 	return a.setMember(ctx, m.Name, nil, func(old Member, others []Member) (Member, error) {
 		isFounder := slices.ContainsFunc(a.view.founders, func(f cluster.Member) bool { return f.Name == m.Name })
 		switch {
@@ -113,6 +114,8 @@ func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
 			return old, apierr.New(apierr.Conflict, "%s is the address of a node on another host: remove that one first, or give its host", m.RPC)
 		case isFounder && old.Member != m:
 			return old, apierr.New(apierr.Conflict, "%s is a founder: its addresses are those in the cluster file", m.Name)
+		case old.Name != "" && isListed && listed != m:
+			return old, apierr.New(apierr.Conflict, "%s has other addresses in the cluster file: change them there first, on every host", m.Name)
 		}
 		return Member{Member: m, Status: Active}, nil
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -76,6 +77,14 @@ const (
 type Member struct {
 	cluster.Member
 	Status Status `json:"status"`
+}
+
+// PeerAddress is what to dial to reach this member and no other. It is empty if the member serves no peers.
+func (m Member) PeerAddress() string {
+	if m.RPC == "" {
+		return ""
+	}
+	return rpc.Address(m.Name, m.RPC)
 }
 
 // state is what the control log's records add up to.

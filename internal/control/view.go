@@ -25,6 +25,8 @@ const (
 	syncTimeout  = 3 * time.Second
 	loadTimeout  = 10 * time.Second
 	maxLoadPause = time.Second
+	// A revocation must reach every connected node within five seconds, even if its subscription is dead.
+	confirmEvery, confirmTimeout = time.Second, 1500 * time.Millisecond
 )
 
 // View is one node's copy of the control state. It is safe for concurrent use.
@@ -32,19 +34,26 @@ type View struct {
 	log      log.Log
 	founders []cluster.Member
 	logger   *slog.Logger
-	peers    func(context.Context) []Copy // nil unless it may borrow
+	peers    Lenders // nil unless it may borrow
+	// startsFromPeers means that it may borrow before it has read the control log at all.
+	startsFromPeers bool
+	readFile        func() []cluster.Member // nil unless addresses come from there
 
 	mu       sync.RWMutex
 	machine  *Machine
 	loaded   bool
 	position logtypes.Position
+	// confirmed is when the last question began whose answer, by a majority, the view has reached.
+	confirmed time.Time
+	// listed is the cluster file's nodes, by name.
+	listed map[string]cluster.Member
 	// advanced is closed and replaced whenever position moves.
 	advanced chan struct{}
 }
 
 // NewView returns a view that knows only the founders until Run has loaded more.
 func NewView(l log.Log, founders []cluster.Member, logger *slog.Logger) *View {
-	return &View{log: l, founders: founders, logger: logger, machine: NewMachine(), advanced: make(chan struct{})}
+	return &View{log: l, founders: founders, logger: logger, machine: NewMachine(), advanced: make(chan struct{}), confirmed: time.Now()}
 }
 
 // Watchers hear of changes, one call at a time.
@@ -57,6 +66,8 @@ type Watchers struct {
 	Lists []func(MemberList)
 	// Placement are called when the members or the overrides have changed, after Members.
 	Placement []func()
+	// OutOfTouch are called again and again while the control log cannot be reached.
+	OutOfTouch []func()
 	// Drops are called once View.Dropped is true of more tenants.
 	Drops []func()
 }
@@ -71,6 +82,7 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 		version, moves, drops := v.machine.MembersVersion, v.machine.MovesVersion, len(v.machine.Dropped)
 		v.mu.RUnlock()
 		if version != toldMembers {
+			v.rereadFile()
 			for _, watch := range watchers.Members {
 				watch(v.Members())
 			}
@@ -97,13 +109,21 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 		}
 		toldMembers, toldMoves, toldDrops = version, moves, drops
 	}
+	outOfTouch := func() {
+		for _, watch := range watchers.OutOfTouch {
+			watch()
+		}
+		if v.mayBorrow() && v.borrow(ctx) == nil {
+			tell()
+		}
+	}
 	const minPause = 20 * time.Millisecond
 	for pause := minPause; ctx.Err() == nil; pause = min(2*pause, maxLoadPause) {
 		err := v.load(ctx, pause == minPause)
 		if err == nil {
-			err = v.follow(ctx, tell)
-		} else if v.mayBorrow() && v.borrow(ctx) == nil {
-			tell()
+			err = v.follow(ctx, tell, outOfTouch)
+		} else {
+			outOfTouch()
 		}
 		if _, trimmed := errors.AsType[*log.GapError](err); trimmed {
 			pause = minPause
@@ -116,16 +136,20 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 
 func (v *View) load(ctx context.Context, firstTry bool) error {
 	timeout := loadTimeout
-	if v.mayBorrow() && firstTry {
+	if v.Ready() != nil && v.mayBorrow() && firstTry {
 		timeout = borrowAfter
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	began := time.Now()
 	state, pos, err := v.log.Inspect(ctx, logtypes.Control, nil)
-	if err != nil {
-		return err
+	if err == nil {
+		err = v.install(Copy{pos, state})
 	}
-	return v.install(Copy{pos, state})
+	if err == nil {
+		v.noteConfirmed(began)
+	}
+	return err
 }
 
 func (v *View) install(c Copy) error {
@@ -159,7 +183,7 @@ func (v *View) progress() (pos logtypes.Position, loaded bool, advanced <-chan s
 }
 
 // follow calls tell from its own goroutine, since the log's must not wait.
-func (v *View) follow(ctx context.Context, tell func()) error {
+func (v *View) follow(ctx context.Context, tell, outOfTouch func()) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	pos, _, advanced := v.progress()
@@ -172,6 +196,11 @@ func (v *View) follow(ctx context.Context, tell func()) error {
 		}
 	})
 	defer stop()
+	unconfirmed := make(chan struct{}, 1)
+	var confirming sync.WaitGroup
+	defer confirming.Wait()
+	defer fail(nil)
+	confirming.Go(func() { fail(v.keepConfirming(ctx, unconfirmed)) })
 	for {
 		tell()
 		select {
@@ -179,8 +208,53 @@ func (v *View) follow(ctx context.Context, tell func()) error {
 			return context.Cause(ctx)
 		case <-advanced:
 			_, _, advanced = v.progress()
+		case <-unconfirmed:
+			outOfTouch()
 		}
 	}
+}
+
+// keepConfirming reads the log's end, which a majority confirms, again and again. Silence is not
+// news: a subscription is as quiet at a sequencer that the log has left as when nothing happens.
+// It signals each read that gets no answer, and returns an error if the view must be loaded afresh.
+func (v *View) keepConfirming(ctx context.Context, unconfirmed chan<- struct{}) error {
+	for beat.Sleep(ctx, confirmEvery) {
+		began := time.Now()
+		reading, cancel := context.WithTimeout(ctx, confirmTimeout)
+		page, err := v.log.Read(reading, logtypes.Control, v.Position(), log.MaxRecordBytes)
+		cancel()
+		if _, trimmed := errors.AsType[*log.GapError](err); trimmed {
+			return err
+		}
+		if err != nil {
+			select {
+			case unconfirmed <- struct{}{}:
+			default:
+			}
+			continue
+		}
+		if page.Through > v.Position() {
+			err = v.apply(page)
+		}
+		if err != nil {
+			return err
+		}
+		v.noteConfirmed(began)
+	}
+	return nil
+}
+
+func (v *View) noteConfirmed(at time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.confirmed = at
+}
+
+// Age is how long ago the view was last known to hold every change, or else was made.
+func (v *View) Age() time.Duration {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return time.Since(v.confirmed)
 }
 
 func (v *View) apply(page log.Page) error {
@@ -331,9 +405,30 @@ type MemberList struct {
 	Version logtypes.Position
 	// Read is false until the view has loaded the control state. Members are then
 	// only the founders, who may all have been removed long ago. A storage node
-	// never borrows that state, so there Read means that the list was current at
+	// never starts from a borrowed state, so there Read means that the list was current at
 	// some moment since the process started.
 	Read bool
+}
+
+// TakeAddressesFrom has the cluster file decide the addresses of the members that it lists.
+// It is read now, and again at each change of members. Call it before Run.
+func (v *View) TakeAddressesFrom(readFile func() []cluster.Member) {
+	v.readFile = readFile
+	v.rereadFile()
+}
+
+func (v *View) rereadFile() map[string]cluster.Member {
+	if v.readFile == nil {
+		return nil
+	}
+	listed := map[string]cluster.Member{}
+	for _, m := range v.readFile() {
+		listed[m.Name] = m
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.listed = listed
+	return listed
 }
 
 // MemberList returns the members together with their version.
@@ -348,7 +443,12 @@ func (v *View) MemberList() MemberList {
 		delete(changed, f.Name)
 	}
 	for _, name := range slices.Sorted(maps.Keys(changed)) {
-		members = append(members, changed[name])
+		m := changed[name]
+		// So is any other's, once the file lists it. The log could not say where the log is.
+		if l, ok := v.listed[name]; ok && l.Role == m.Role {
+			m.RPC, m.HTTP, m.Postgres = l.RPC, l.HTTP, l.Postgres
+		}
+		members = append(members, m)
 	}
 	return MemberList{Members: members, Version: v.machine.MembersVersion, Read: v.loaded}
 }

@@ -10,18 +10,22 @@ import (
 // otherBuildShownFor is how long a refusal is reported. Peers that are needed are dialled far more often.
 const otherBuildShownFor = 15 * time.Second
 
-// otherBuilds remembers the latest peer that ran a build which this one can't work with.
+// otherBuilds remembers the latest peer that this node can't work with, for its build, its name or its settings.
 // To every other part of the node such a peer merely seems to be down.
 type otherBuilds struct {
-	mu   sync.Mutex
-	addr string
-	met  time.Time
+	mu  sync.Mutex
+	why string
+	met time.Time
 }
 
 func (o *otherBuilds) note(addr string) {
+	o.noteMismatch(fmt.Errorf("the node at %s runs a build that can't work with this one: run one build on every node", addr))
+}
+
+func (o *otherBuilds) noteMismatch(err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.addr, o.met = addr, time.Now()
+	o.why, o.met = err.Error(), time.Now()
 }
 
 func (o *otherBuilds) warning() string {
@@ -30,7 +34,7 @@ func (o *otherBuilds) warning() string {
 	if time.Since(o.met) > otherBuildShownFor {
 		return ""
 	}
-	return fmt.Sprintf("the node at %s runs a build that can't work with this one: run one build on every node", o.addr)
+	return o.why
 }
 
 // reportOtherBuilds adds such a peer to the node's warning, and to its reason for not being ready.

@@ -38,6 +38,7 @@ func (r roster[M]) pick(members []control.Member) []M {
 	var list []M
 	for _, m := range members {
 		if m.Role == r.role && (m.Status == control.Active || m.Status == control.Draining && r.role.Stores()) {
+			m.RPC = m.PeerAddress()
 			list = append(list, r.convert(m))
 		}
 	}

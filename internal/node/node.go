@@ -23,6 +23,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -120,6 +121,9 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 		return err
 	}
 	if err := n.openDir(); err != nil {
+		return err
+	}
+	if err := n.checkSettings(); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", n.self.HTTP)
@@ -238,9 +242,10 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	n.reportOtherBuilds()
 	n.api.MemoryBytes = n.memory
 	n.api.Nodes = api.NewNodes(n.tls.Peer())
-	if !n.self.Role.Stores() {
-		n.view.BorrowFrom(func(ctx context.Context) []control.Copy { return n.api.Nodes.ControlCopies(ctx, n.file) })
-	}
+	n.api.Name = n.self.Name
+	n.view.BorrowFrom(!n.self.Role.Stores(), func(ctx context.Context, after logtypes.Position) []control.Copy {
+		return n.api.Nodes.ControlCopies(ctx, n.lenders(), n.file.AdminToken, after)
+	})
 	server := api.NewHTTPServer(api.NewHandler(n.api, n.logger, n.metrics), n.memory, n.logger)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))

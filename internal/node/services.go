@@ -60,7 +60,10 @@ func EmptyDir(n cluster.Node) (disk.Dir, error) {
 }
 
 func (n *node) rpc() rpc.Config {
-	return rpc.Config{Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer(), OtherVersion: n.otherBuilds.note}
+	return rpc.Config{
+		Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer(),
+		Name: n.self.Name, Settings: n.file.FixedSettings(), OtherVersion: n.otherBuilds.note, Mismatch: n.otherBuilds.noteMismatch,
+	}
 }
 
 func (n *node) listenRPC() (net.Listener, error) {
@@ -97,6 +100,40 @@ func (n *node) connectLog() {
 		n.stop(fmt.Errorf("log %d: %w", shard, errHistoryChanged))
 	})
 	n.view = control.NewView(logs, n.file.Founders(), n.logger)
+	n.view.TakeAddressesFrom(func() []cluster.Member { return membersOf(n.rereadFile()) })
+	// The control log may have moved to nodes that were added while this one was away.
+	n.watchers.OutOfTouch = append(n.watchers.OutOfTouch, func() {
+		client.SetMembers(slices.Concat(logMembers.pick(n.view.Members()), logMembers.listed(n.rereadFile())))
+	})
+}
+
+// rereadFile returns the cluster file as it is now, for its list of nodes, or else as it was at the start.
+func (n *node) rereadFile() *cluster.File {
+	if file, err := cluster.Load(n.filePath); err == nil && file.ID == n.file.ID {
+		return file
+	}
+	return n.file
+}
+
+func membersOf(file *cluster.File) (members []cluster.Member) {
+	for _, n := range file.Nodes {
+		if !n.Retired {
+			members = append(members, n.Member)
+		}
+	}
+	return members
+}
+
+// lenders returns the nodes that may have the control state: those of the file, and any others that the view knows.
+func (n *node) lenders() []cluster.Member {
+	lenders := membersOf(n.rereadFile())
+	for _, m := range n.view.Members() {
+		i := slices.IndexFunc(lenders, func(l cluster.Member) bool { return l.Name == m.Name })
+		if i < 0 && m.Status != control.Removed {
+			lenders = append(lenders, m.Member)
+		}
+	}
+	return lenders
 }
 
 // besideEveryBlobNode reports whether each blob node shares its host with a node of the role.

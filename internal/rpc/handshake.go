@@ -16,12 +16,13 @@ import (
 // The handshake is three frames:
 //
 //	server: protocol, server nonce
-//	client: client nonce, proof, service name
+//	client: client nonce, proof, request
 //	server: 1, proof   or   0, reason
 //
-// Each proof covers the side that gives it, the cluster, the service and both
-// nonces, so it can't be replayed or reflected. The server proves nothing to a
-// caller that has not proved itself.
+// The request is three lines: the service, the node that the caller wants, and
+// Config.Settings. Each proof covers the side that gives it, the cluster, the request
+// and both nonces, so it can't be replayed or reflected. The server proves nothing
+// to a caller that has not proved itself.
 const (
 	protocolFamily    = "shardlog-rpc/"
 	nonceBytes        = 16
@@ -34,16 +35,39 @@ const (
 // each other to read. Raise it whenever a node of the build before could misread a message, a record
 // or a block, or read a query or a delete otherwise: the two builds then make no connection at all.
 // It is a variable only so that test/upgrade can link a build that has another.
-var protocol = "shardlog-rpc/3"
+var protocol = "shardlog-rpc/4"
 
 // Protocol is the same in any two builds that can run together.
 func Protocol() string { return protocol }
 
 var errOtherVersion = errors.New("run one build on every node")
 
-func (c Config) proof(side, service string, serverNonce, clientNonce []byte) []byte {
+// errMismatch is a refusal by a node of this cluster, which only an operator can end.
+var errMismatch = errors.New("correct the cluster file, or what the address leads to")
+
+// The first byte of the server's verdict.
+const (
+	verdictRefused byte = iota
+	verdictAdmitted
+	verdictMismatch
+)
+
+// Address names a node together with its host:port. A connection to it is made only if that very
+// node answers. Hosts share port numbers, so a stale DNS entry or a reused IP address
+// could otherwise make one disk count as two copies.
+func Address(name, hostPort string) string { return name + "@" + hostPort }
+
+// splitAddress returns no name for a bare host:port, at which any node of the cluster will do.
+func splitAddress(addr string) (name, hostPort string) {
+	if name, hostPort, named := strings.Cut(addr, "@"); named {
+		return name, hostPort
+	}
+	return "", addr
+}
+
+func (c Config) proof(side, request string, serverNonce, clientNonce []byte) []byte {
 	mac := hmac.New(sha256.New, []byte(c.Secret))
-	fmt.Fprintf(mac, "%s %s %q %q %x %x", protocol, side, c.Cluster, service, serverNonce, clientNonce)
+	fmt.Fprintf(mac, "%s %s %q %q %x %x", protocol, side, c.Cluster, request, serverNonce, clientNonce)
 	return mac.Sum(nil)
 }
 
@@ -59,7 +83,8 @@ func Dial(ctx context.Context, cfg Config, addr, service string) (*Conn, error) 
 	cfg = cfg.withDefaults()
 	ctx, cancel := context.WithTimeout(ctx, cfg.DeadAfter)
 	defer cancel()
-	nc, err := cfg.Dial(ctx, addr)
+	name, hostPort := splitAddress(addr)
+	nc, err := cfg.Dial(ctx, hostPort)
 	if err != nil {
 		return nil, unreachable(addr, err)
 	}
@@ -67,18 +92,21 @@ func Dial(ctx context.Context, cfg Config, addr, service string) (*Conn, error) 
 	if cfg.TLS != nil {
 		tc := cfg.TLS.Clone()
 		if tc.ServerName == "" {
-			tc.ServerName, _, _ = net.SplitHostPort(addr)
+			tc.ServerName, _, _ = net.SplitHostPort(hostPort)
 		}
 		nc = tls.Client(nc, tc)
 	}
 	c := newConn(nc)
 	stop := context.AfterFunc(ctx, func() { nc.Close() })
-	err = c.greet(cfg, service)
+	err = c.greet(cfg, service+"\n"+name+"\n"+cfg.Settings)
 	if !stop() {
 		err = errors.New("no handshake in time")
 	}
 	if errors.Is(err, errOtherVersion) && cfg.OtherVersion != nil {
-		cfg.OtherVersion(addr)
+		cfg.OtherVersion(hostPort)
+	}
+	if errors.Is(err, errMismatch) && cfg.Mismatch != nil {
+		cfg.Mismatch(fmt.Errorf("%s: %w", addr, err))
 	}
 	if err != nil {
 		nc.Close()
@@ -96,7 +124,7 @@ func unreachable(addr string, cause error) error {
 	return fmt.Errorf("%w: %s: %w", ErrUnreachable, addr, cause)
 }
 
-func (c *Conn) greet(cfg Config, service string) error {
+func (c *Conn) greet(cfg Config, request string) error {
 	challenge, err := c.recv(nil, maxHandshakeBytes)
 	if err != nil {
 		return err
@@ -106,16 +134,18 @@ func (c *Conn) greet(cfg Config, service string) error {
 		return err
 	}
 	ours := newNonce()
-	if err := c.Send(ours, cfg.proof("client", service, theirs, ours), []byte(service)); err != nil {
+	if err := c.Send(ours, cfg.proof("client", request, theirs, ours), []byte(request)); err != nil {
 		return err
 	}
 	verdict, err := c.recv(nil, maxHandshakeBytes)
 	switch {
 	case err != nil:
 		return err
-	case len(verdict) > 0 && verdict[0] == 0:
+	case len(verdict) > 0 && verdict[0] == verdictRefused:
 		return fmt.Errorf("%w: %q", ErrRefused, verdict[1:])
-	case len(verdict) == 0 || !hmac.Equal(verdict[1:], cfg.proof("server", service, theirs, ours)):
+	case len(verdict) > 0 && verdict[0] == verdictMismatch:
+		return fmt.Errorf("%w: %q: %w", ErrRefused, verdict[1:], errMismatch)
+	case len(verdict) == 0 || !hmac.Equal(verdict[1:], cfg.proof("server", request, theirs, ours)):
 		return fmt.Errorf("%w: the server is not of this cluster", ErrRefused)
 	}
 	return nil
@@ -147,20 +177,26 @@ func (c *Conn) admit(cfg Config, offers func(service string) bool) (string, erro
 	if err != nil {
 		return "", err
 	}
-	refuse := func(reason string) (string, error) {
-		c.Send([]byte{0}, []byte(reason))
+	refuse := func(verdict byte, reason string) (string, error) {
+		c.Send([]byte{verdict}, []byte(reason))
 		return "", fmt.Errorf("%w: %s", ErrRefused, reason)
 	}
 	if len(hello) < nonceBytes+sha256.Size {
-		return refuse("malformed greeting")
+		return refuse(verdictRefused, "malformed greeting")
 	}
 	theirs, proof := hello[:nonceBytes], hello[nonceBytes:nonceBytes+sha256.Size]
-	service := string(hello[nonceBytes+sha256.Size:])
-	if !hmac.Equal(proof, cfg.proof("client", service, ours, theirs)) {
-		return refuse("wrong cluster or secret")
+	request := string(hello[nonceBytes+sha256.Size:])
+	service, rest, _ := strings.Cut(request, "\n")
+	name, settings, _ := strings.Cut(rest, "\n")
+	switch {
+	case !hmac.Equal(proof, cfg.proof("client", request, ours, theirs)):
+		return refuse(verdictRefused, "wrong cluster or secret")
+	case name != "" && name != cfg.Name:
+		return refuse(verdictMismatch, fmt.Sprintf("the address of %s leads to %s", name, cfg.Name))
+	case settings != cfg.Settings:
+		return refuse(verdictMismatch, fmt.Sprintf("%s has %s, and the caller %s", cfg.Name, cfg.Settings, settings))
+	case !offers(service):
+		return refuse(verdictRefused, "no such service")
 	}
-	if !offers(service) {
-		return refuse("no such service")
-	}
-	return service, c.Send([]byte{1}, cfg.proof("server", service, ours, theirs))
+	return service, c.Send([]byte{verdictAdmitted}, cfg.proof("server", request, ours, theirs))
 }

@@ -6,7 +6,7 @@
 // one connection per peer. [Dial] and [Server.HandleConn] give a dedicated
 // [Conn] to protocols that do their own batching.
 //
-// The handshake keeps out strangers and other clusters. It does not stop
+// The handshake keeps out strangers, other clusters and misdirected calls. It does not stop
 // someone who can read or rewrite packets: that takes [Config.TLS].
 package rpc
 
@@ -30,12 +30,18 @@ type DialFunc func(ctx context.Context, addr string) (net.Conn, error)
 type Config struct {
 	Cluster string
 	Secret  string
+	// Name is this node's. Its server admits only callers that want it, or any node: see Address.
+	Name string
+	// Settings is one line with whatever both ends must agree on.
+	Settings string
 	// TLS, if set, wraps every connection, dialled or accepted.
 	TLS *tls.Config
 	// Dial defaults to plain TCP.
 	Dial DialFunc
 	// OtherVersion, if set, is told of each dialled peer that speaks another version of the protocol.
 	OtherVersion func(addr string)
+	// Mismatch, if set, is told of each dialled peer that is another node than was wanted, or has other Settings.
+	Mismatch func(error)
 	// DeadAfter is how long a peer may take over a handshake, or stay silent
 	// to pings while calls wait on it. The default is 4s.
 	DeadAfter time.Duration

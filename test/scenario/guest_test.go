@@ -47,7 +47,7 @@ func (l *ledger) join() *guest {
 		l.FailNow()
 	}
 	logs, blobs := log.Cluster{Shards: file.Shards, Replicas: file.Replicas}, blobclient.Config{Replicas: file.Replicas}
-	blobs.RPC = rpc.Config{Cluster: file.ID, Secret: file.Secret}
+	blobs.RPC = rpc.Config{Cluster: file.ID, Secret: file.Secret, Settings: file.FixedSettings()}
 	for _, n := range file.Nodes {
 		switch n.Role {
 		case cluster.Log:
