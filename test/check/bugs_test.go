@@ -30,6 +30,8 @@ const (
 )
 
 var plantedBugs = []plantedBug{
+	{history.Recovers, "blocks are merged once, and never again", "compactor/plan/plan.go",
+		"b.Rows < KeepRows && b.Bytes < keepBytes", "b.Rows < KeepRows && b.Bytes < 1", "--faults=kill-sequencer --hold=1s --rest=20s --duration=4m"},
 	{history.Durable, "a compaction also removes blocks that came while it ran", "shard/apply_blocks.go",
 		"c.removeListed(d, r.Inputs)", "c.removeBlocks(d, func(b *Block) bool { return b.ID >= r.Inputs[0] })", kills},
 	{history.Once, "keys stay behind when a dataset is repartitioned", "shard/keys.go",

@@ -146,6 +146,9 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 	if err != nil {
 		stop(0)
 	} else {
+		if c.Hurry {
+			d.CheckMerged()
+		}
 		finish(d, stop, record)
 		began := time.Now()
 		var hidden sync.WaitGroup

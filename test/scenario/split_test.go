@@ -109,3 +109,37 @@ func split(t *testing.T, autoscale bool) {
 		t.Error("the race did not happen")
 	}
 }
+
+// The brief's growth with no fault in force, and with its limit on freshness. That is a
+// limit on real time, so this runs only at full size, which has a machine to itself.
+func TestGrowthKeepsAnswersFresh(t *testing.T) {
+	if !full {
+		t.Skip("it needs 8 cores to itself; set SHARDLOG_FULL=1")
+	}
+	const freshWithin = 5 * time.Second
+	l := start(t, client.Settings{Partitions: 32, Autoscale: fixed}, "--shards=8192", "--log=5", "--query=8")
+	write := func() { l.send(10, time.Now) }
+	var slowest time.Duration
+	d := l.newLoad()
+	d.every(20, time.Second, write)
+	d.every(1, time.Second, func() {
+		write()
+		acknowledged := time.Now()
+		l.ask(l.client)
+		took := time.Since(acknowledged)
+		slowest = max(slowest, took)
+		if took > freshWithin {
+			t.Errorf("an answer came %v after the receipt", took)
+		}
+	})
+	time.Sleep(10 * time.Second)
+	d.every(980, time.Second, write)
+	time.Sleep(5 * time.Second)
+	began := time.Now()
+	l.configure(client.Settings{Partitions: 8192})
+	grew := time.Since(began)
+	time.Sleep(time.Minute)
+	d.stop()
+	t.Logf("it grew in %v, and the slowest answer took %v", grew, slowest)
+	l.check()
+}

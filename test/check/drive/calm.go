@@ -42,6 +42,28 @@ func (d *Driver) CheckHealthy() {
 	d.CheckRevoked(true)
 }
 
+// CheckMerged checks that compaction keeps up while the writers go on. It is for a cluster with
+// --hurry, whose partitions then have about 30 small blocks each. One that has fallen behind for good has hundreds.
+func (d *Driver) CheckMerged() {
+	const smallPerShard, largeBytes = 120, 256 << 10
+	rng := d.rand(4)
+	for _, l := range d.lanes {
+		var got struct {
+			Blocks, Bytes int
+			Shards        []int
+		}
+		merged := d.within(Patience, func() bool {
+			var op history.Op
+			d.call(&op, request{node: d.queryNode(rng), method: "GET", path: "/v1/datasets/" + l.Name, token: l.token, timeout: freshWithin}, &got)
+			return op.OK() && got.Blocks <= smallPerShard*len(got.Shards)+got.Bytes/largeBytes
+		})
+		if !merged {
+			d.record.Lapse(history.Recovers, "%v still has %d blocks of %d bytes in %d shards after %v", l, got.Blocks, got.Bytes, len(got.Shards), Patience)
+			return
+		}
+	}
+}
+
 // CheckExpiry checks that all old events go, once the writers have stopped.
 func (d *Driver) CheckExpiry() {
 	for _, l := range d.lanes {
