@@ -32,6 +32,16 @@ type RecoveryPlan struct {
 	Running []string `json:"running,omitempty"`
 	// Loss identifies what the plan would give up, if anything.
 	Loss string `json:"loss,omitempty"`
+	// Keyless is set by Reconcile, once every log serves.
+	Keyless []KeylessDataset `json:"keyless,omitempty"`
+}
+
+// KeylessDataset is one that was taken from a checkpoint after an accepted loss. It has got back batches
+// that were acknowledged before Until, but not their keys, so one that is sent again may count twice.
+type KeylessDataset struct {
+	Tenant  string    `json:"tenant"`
+	Dataset string    `json:"dataset"`
+	Until   time.Time `json:"until"`
 }
 
 // LogDisk is what a log node holds.

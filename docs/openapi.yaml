@@ -522,6 +522,10 @@ components:
         outdated: {type: boolean, description: The disks that answer are known to lack committed records}
         running: {$ref: "#/components/schemas/Strings"}
         loss: {type: string}
+        keyless:
+          type: array
+          description: With reconcile, once every log serves. Datasets that have got batches back without their keys
+          items: {type: object, required: [tenant, dataset, until], properties: {tenant: {type: string}, dataset: {type: string}, until: {$ref: "#/components/schemas/Time"}}}
     RuleName: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$"}
     Labels: {type: object, additionalProperties: {type: string}}
     Values: {type: object, additionalProperties: {type: number}}

@@ -3,7 +3,6 @@
 package api
 
 import (
-	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"log/slog"
@@ -57,8 +56,8 @@ type Config struct {
 	Detail func() any
 	// Witness is set on the nodes that store nothing.
 	Witness Witness
-	// Reconcile makes the shards consistent after an accepted loss.
-	Reconcile func(context.Context) error
+	// Reconciler is set on ingest nodes.
+	Reconciler Reconciler
 	// LogNode is set on log nodes, Writes on ingest nodes and Reads on query nodes.
 	LogNode LogNode
 	Writes  Writes

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log/recovery"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 const (
@@ -119,9 +120,51 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 		return nil, apierr.New(apierr.Conflict, "the plan was carried out only in part, so look at the new one: %v", err)
 	}
 	if request.Reconcile && plan.MayReconcile() {
-		return plan, s.reconcile(r.Context())
+		if err := s.reconcile(r.Context()); err != nil {
+			return nil, err
+		}
 	}
-	return plan, nil
+	reply := struct {
+		*recovery.Plan
+		Keyless []keylessDataset `json:"keyless,omitempty"`
+	}{Plan: plan}
+	wentBack := func(s recovery.Survey) bool {
+		return slices.ContainsFunc(s.Replicas, func(r recovery.Replica) bool { return recovery.Generation(r.Epoch) > 0 })
+	}
+	if request.Reconcile && len(plan.Waiting) == 0 && slices.ContainsFunc(surveys, wentBack) {
+		var err error
+		if reply.Keyless, err = s.keylessDatasets(r.Context()); err != nil {
+			return nil, apierr.New(apierr.Unavailable, "cannot ask the shards what was salvaged, so try again: %v", err)
+		}
+	}
+	return reply, nil
+}
+
+// Reconciler is a writer.Client.
+type Reconciler interface {
+	Reconcile(context.Context) error
+	Keyless(context.Context) (map[shard.DatasetID]logtypes.Time, error)
+}
+
+// keylessDataset was taken from a checkpoint, and has got back batches without their keys.
+type keylessDataset struct {
+	Tenant  string    `json:"tenant"`
+	Dataset string    `json:"dataset"`
+	Until   time.Time `json:"until"`
+}
+
+func (s *server) keylessDatasets(ctx context.Context) (list []keylessDataset, err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	until, err := s.Reconciler.Keyless(ctx)
+	for _, tenant := range s.View.Tenants() {
+		for id, at := range until {
+			if id.Tenant == tenant.ID {
+				list = append(list, keylessDataset{tenant.Name, id.Name, at.Std()})
+			}
+		}
+	}
+	return list, err
 }
 
 // reconcile goes on if its caller leaves, since the shards that it has suspended refuse batches until it ends.
@@ -132,7 +175,7 @@ func (s *server) reconcile(ctx context.Context) error {
 	defer s.reconciling.Unlock()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconcileTimeout)
 	defer cancel()
-	if err := s.Reconcile(ctx); err != nil {
+	if err := s.Reconciler.Reconcile(ctx); err != nil {
 		return apierr.New(apierr.Unavailable, "the shards are not reconciled yet, so try again: %v", err)
 	}
 	return nil

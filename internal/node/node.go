@@ -66,6 +66,8 @@ type node struct {
 	metrics  *prometheus.Registry
 	log      log.Log
 	view     *control.View
+	// anyHistory is log for the recovery itself, which goes on when a log's history changes.
+	anyHistory log.Log
 	// stop ends the node's run, as a signal does.
 	stop context.CancelCauseFunc
 	// notifyPolicy says where alerts may go.

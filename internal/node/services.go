@@ -24,7 +24,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logserver"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // followRest is how far behind a log a node may stay while nothing there waits for it.
@@ -95,7 +94,7 @@ func (n *node) connectLog() {
 		n.tasks = append(n.tasks, guarded.Run)
 		logs, n.api.Witness = guarded, guarded
 	}
-	n.api.Reconcile = writer.New(writer.Config{Log: logs, Layout: n.layout()}).Reconcile
+	n.anyHistory = logs
 	n.log = log.WatchHistory(logs, n.file.Shards, func(shard logtypes.Shard) {
 		n.stop(fmt.Errorf("log %d: %w", shard, errHistoryChanged))
 	})

@@ -234,8 +234,16 @@ func (n *Node) searchPage(ctx context.Context, after string) (last string, more 
 
 func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []shard.BlobID) error {
 	q := shard.AskOrphans{Blobs: blobs}
-	if _, err := shard.Ask(ctx, n.cfg.Log, s, &q); err != nil {
+	at, err := shard.Ask(ctx, n.cfg.Log, s, &q)
+	if err != nil {
 		return err
+	}
+	// A log that has gone back names none of the blocks into which its lost records merged its own.
+	// If those are gone, and no checkpoint could be found to say so, an orphan has their events' last copy.
+	if len(q.Orphans) > 0 && at.History() > 0 {
+		if lacks, err := n.client.LacksBlocks(ctx, s); lacks || err != nil {
+			return err
+		}
 	}
 	if err := n.delete(ctx, s, q.Orphans); err != nil {
 		return err

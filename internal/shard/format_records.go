@@ -55,6 +55,7 @@ const (
 	kindResume
 	kindPostpone
 	kindSaveSlice
+	kindSalvage
 )
 
 const (
@@ -78,6 +79,7 @@ const (
 	kindAskDeleteTimes
 	kindAskRoutes
 	kindAskStrayReceipts
+	kindAskSurvivor
 )
 
 func (*Data) kind() kind        { return kindData }
@@ -134,6 +136,7 @@ var blanks = func() (byKind [256]func() message) {
 		blank[Announce], blank[Searched], blank[SaveSlice], blank[AskSearch],
 		blank[EraseLabels], blank[AskAudit], blank[AskDeleteTimes],
 		blank[Suspend], blank[Reconcile], blank[Resume], blank[AskRoutes], blank[AskStrayReceipts],
+		blank[Salvage], blank[AskSurvivor],
 	} {
 		byKind[f().kind()] = f
 	}

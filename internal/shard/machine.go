@@ -25,6 +25,8 @@ type Machine struct {
 	audits map[DatasetID]*auditTrail
 
 	reconciliation Reconciliation
+	// salvage has the parts that this round's Salvage records have brought.
+	salvage []byte
 }
 
 type firstVerdict struct {
@@ -101,6 +103,9 @@ func (m *Machine) judge(record Record) Verdict {
 	case *Data:
 		return m.data(r)
 	case *Delete:
+		if m.originWasLost(r) {
+			return void(Stale)
+		}
 		return m.delete(r)
 	case *Configure:
 		return m.configure(r)
@@ -116,6 +121,7 @@ func (m *Machine) judge(record Record) Verdict {
 	case *Purge:
 		delete(m.memories, r.Dataset)
 		delete(m.audits, r.Dataset)
+		m.reconciliation.Salvaged = without(m.reconciliation.Salvaged, func(s Salvaged) bool { return s.Dataset == r.Dataset })
 	case *Mark:
 		v := r.apply(c)
 		v.Keys = keyDigest(m.memories)
@@ -151,6 +157,9 @@ func (m *Machine) data(r *Data) Verdict {
 	mem := m.memory(r.Dataset)
 	mem.forget(c.Time, r.KeyWindow, c.isHome(r.Dataset))
 	if conflicts := mem.conflicts(r.Batches, c.Time); conflicts != nil {
+		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
+	}
+	if conflicts := m.reconciliation.keyless(r); conflicts != nil {
 		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 	}
 	for _, b := range r.Batches {

@@ -124,6 +124,9 @@ func (b BlobID) IsUnstored() bool { return b == b.Unstored() }
 // BlobPrefix starts the name of every blob that a shard can own.
 const BlobPrefix = "s/"
 
+// BlobPrefixOf starts the name of every blob of one shard.
+func BlobPrefixOf(s logtypes.Shard) string { return fmt.Sprintf("%s%05x/", BlobPrefix, uint32(s)) }
+
 // Name is the blob's name in the store.
 func (b BlobID) Name(s logtypes.Shard) string {
 	return fmt.Sprintf("%s%05x/%08x/%x", BlobPrefix, uint32(s), uint32(b.Era), b.Unique[:])

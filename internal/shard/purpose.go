@@ -8,7 +8,7 @@ func (*Machine) Purpose(record []byte) logtypes.Purpose {
 		return logtypes.Adds
 	}
 	switch kind(record[1]) {
-	case kindMark, kindCheckpoint, kindPin, kindPostpone, kindEvict, kindRelease, kindCollected, kindSuspend, kindReconcile, kindResume:
+	case kindMark, kindCheckpoint, kindPin, kindPostpone, kindEvict, kindRelease, kindCollected, kindSuspend, kindSalvage, kindReconcile, kindResume:
 		return logtypes.Reclaims
 	case kindDelete, kindHasten, kindExpire, kindReexpire, kindDrop, kindEnlist, kindPurge, kindPurgeTenant:
 		return logtypes.Removes

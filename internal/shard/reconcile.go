@@ -41,6 +41,18 @@ type Reconciliation struct {
 	Unreconciled, Suspended bool
 	// Round is the latest that has suspended the shard.
 	Round uint64
+	// Salvaged lists the datasets that have got some of the lost records back.
+	Salvaged []Salvaged
+	// homeLosses are those of the home shards of the datasets that lie here.
+	homeLosses []Loss
+}
+
+// originWasLost reports whether r copies a delete that its home has lost. The user may have sent that
+// again long ago, under a new origin, so a copy from a node that was paused would remove later events.
+func (m *Machine) originWasLost(r *Delete) bool {
+	return slices.ContainsFunc(m.reconciliation.homeLosses, func(l Loss) bool {
+		return l.Took(Receipt{Shard: m.catalog.layout.Home(r.Dataset), Position: r.Origin})
+	})
 }
 
 // NoteLoss is called by the log when it goes on from this state after an accepted loss.
@@ -88,6 +100,8 @@ type Reconcile struct {
 	// Receipts are added for the keys that then have none. Horizon is as in Open.
 	Receipts []Receipt
 	Horizon  logtypes.Time
+	// HomeLosses are those of the dataset's home shard.
+	HomeLosses []Loss
 }
 
 // roundRecord is a record whose verdict depends on the shard's round, which readers do not keep.
@@ -99,7 +113,7 @@ func (r *Suspend) judgeRound(m *Machine) Outcome {
 	if r.Round <= m.reconciliation.Round {
 		return Stale
 	}
-	m.reconciliation.Round, m.reconciliation.Suspended = r.Round, true
+	m.reconciliation.Round, m.reconciliation.Suspended, m.salvage = r.Round, true, nil
 	return Applied
 }
 
@@ -107,13 +121,18 @@ func (r *Resume) judgeRound(m *Machine) Outcome {
 	if !m.reconciliation.inRound(r.Round) {
 		return Stale
 	}
-	m.reconciliation.Unreconciled, m.reconciliation.Suspended = false, false
+	m.reconciliation.Unreconciled, m.reconciliation.Suspended, m.salvage = false, false, nil
 	return Applied
 }
 
 func (r *Reconcile) judgeRound(m *Machine) Outcome {
 	if !m.reconciliation.inRound(r.Round) {
 		return Stale
+	}
+	for _, l := range r.HomeLosses {
+		if !slices.Contains(m.reconciliation.homeLosses, l) {
+			m.reconciliation.homeLosses = append(m.reconciliation.homeLosses, l)
+		}
 	}
 	mem := m.memory(r.Dataset)
 	if len(r.Forget) > 0 {
@@ -182,7 +201,7 @@ type AskStrayReceipts struct {
 }
 
 func isPartOfARound(q Question) bool {
-	return q.kind() == kindAskRoutes || q.kind() == kindAskStrayReceipts
+	return q.kind() == kindAskRoutes || q.kind() == kindAskStrayReceipts || q.kind() == kindAskSurvivor
 }
 
 func (q *AskRoutes) answer(m *Machine) {
@@ -223,7 +242,11 @@ func (r *Reconcile) code(c *codec) {
 	list(c, &r.Receipts, codeReceipt)
 	signed(c, &r.Horizon)
 	c.require(!r.Metadata.Route.Changing())
-	c.sections(r.Metadata.Settings.sections()...)
+	c.sections(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses))...)
+}
+
+func lossesSection(losses *[]Loss) section {
+	return section{tagHomeLosses, len(*losses) > 0, func(c *codec) { list(c, losses, codeLoss) }}
 }
 
 func codeLoss(c *codec, l *Loss) {
@@ -247,6 +270,7 @@ func (*AskRoutes) ask(*codec) {}
 
 func (q *AskRoutes) reply(c *codec) {
 	q.Reconciliation.code(c)
+	list(c, &q.Salvaged, codeSalvaged)
 	list(c, &q.Parts, func(c *codec, p *Part) {
 		p.Dataset.code(c)
 		p.Metadata.code(c)

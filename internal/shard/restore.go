@@ -178,5 +178,5 @@ func (m *Machine) startAt(start logtypes.Position) {
 		}
 	}
 	m.uploads, m.marks = nil, nil
-	m.reconciliation = Reconciliation{}
+	m.reconciliation, m.salvage = Reconciliation{}, nil
 }

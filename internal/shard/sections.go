@@ -39,6 +39,8 @@ const (
 	tagReconciliation
 	tagSlices
 	tagCursor
+	tagSalvage
+	tagHomeLosses
 )
 
 // sections codes those that are present, each behind its tag. They must be listed

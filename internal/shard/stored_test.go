@@ -317,6 +317,50 @@ func TestStoredHistoryOfAReconciliation(t *testing.T) {
 	fixture.Lines(t, "reconciliation.history", h.lines)
 }
 
+// This history takes a dataset from a lost checkpoint, in two parts that are each ordered twice.
+func TestStoredHistoryOfASalvage(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	first := h.upload(1, 0, 0)
+	h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{Key: keyIn(0)}}, Block: first, KeyWindow: window})
+	loss := Loss{Shard: home, Kept: h.last, Resumed: logtypes.StartOfHistory(1)}
+
+	survivor, lost := h.machines[home], NewMachine(h.layout, home)
+	if err := lost.Restore(survivor.Snapshot(nil)); err != nil {
+		t.Fatal(err)
+	}
+	for i, r := range []Record{
+		&Data{Dataset: id, Batches: []Batch{{Key: keyIn(0)}}, Block: h.upload(2, 0, 0), KeyWindow: window},
+		&Compaction{Dataset: id, Stamp: 2, Inputs: []BlockID{1, 2}, Outputs: []Upload{h.upload(3, 0, 0)}},
+	} {
+		if _, err := lost.Apply(logtypes.Position(2+i), h.now, Encode(r)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	encoded, digest := survivor.catalog.Salvage(lost.catalog, map[BlobID]bool{first.Blob: true})
+	survivor.NoteLoss(loss.Kept, loss.Resumed)
+	h.last = loss.Resumed
+
+	parts := []*Salvage{{Round: 1, Part: encoded[:10]}, {Round: 1, Offset: 10, Part: encoded[10:], Digest: digest}}
+	h.add(home, Stale, parts[0])
+	h.add(home, Applied, &Suspend{Round: 1})
+	h.add(home, Stale, parts[1])
+	for _, i := range []int{0, 0, 1, 1, 0} {
+		h.add(home, Applied, parts[i])
+	}
+	metadata := survivor.catalog.Dataset(id).Metadata
+	h.add(home, Applied, &Reconcile{Round: 1, Dataset: id, Metadata: metadata, HomeLosses: []Loss{loss}})
+	h.pinState("salvage", home)
+	h.add(home, Applied, &Resume{Round: 1})
+	h.add(home, KeyConflict, &Data{Dataset: id, Batches: []Batch{{Key: keyIn(0), Keyed: true, KeyTime: start}}, Block: h.upload(4, 0, 0), KeyWindow: window})
+	if blocks := survivor.LiveBlocks(); len(blocks) != 1 || blocks[0].Blob.Unique[0] != 3 {
+		t.Errorf("the live blocks are %v", blocks)
+	}
+	h.add(home, Applied, &Mark{})
+	fixture.Lines(t, "salvage.history", h.lines)
+}
+
 // This history postpones the collection of a block that has a deleted row.
 func TestStoredHistoryOfPostponing(t *testing.T) {
 	h := newStoredHistory(t)

@@ -20,11 +20,17 @@ const (
 
 // Reconcile makes the datasets consistent again after an operator has accepted the loss of some
 // shards' latest records (see shard/reconcile.go). It keeps every event that is left, and the latest
-// settings that any shard has. It needs every shard. After an error, call it again: some shards may
+// settings that any shard has. It needs every shard, and the blob store. After an error, call it again: some shards may
 // refuse batches until a call has succeeded.
 func (c *Client) Reconcile(ctx context.Context) error {
 	r := &reconciler{Client: c, suspended: map[logtypes.Shard]bool{}}
-	datasets, err := r.suspend(ctx)
+	if _, err := r.suspend(ctx); err != nil {
+		return err
+	}
+	if err := r.salvage(ctx); err != nil {
+		return err
+	}
+	datasets, err := r.suspend(ctx) // a salvaged dataset may have spread further
 	if err != nil {
 		return err
 	}
@@ -177,7 +183,7 @@ func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 	for i, holder := range shards {
 		horizon = max(horizon, strays[i].Horizon)
 		for _, receipt := range strays[i].Receipts {
-			loss, lost := r.lossOf(receipt)
+			loss, lost := r.lossOf(d.id, receipt)
 			owner := r.Layout.Owner(d.id, receipt.Key, metadata.Route.To)
 			switch {
 			case lost && !slices.Contains(forget[holder], loss):
@@ -189,6 +195,7 @@ func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 	}
 	return forEach(shards, func(_ int, s logtypes.Shard) error {
 		record := shard.Reconcile{Round: r.round, Dataset: d.id, Metadata: metadata, Forget: forget[s], Horizon: horizon}
+		record.HomeLosses = r.shards[shards[0]].Losses
 		for rest := arriving[s]; ; record.Forget = nil {
 			count := min(len(rest), receiptsPerRecord)
 			record.Receipts, rest = rest[:count], rest[count:]
@@ -212,8 +219,8 @@ func (r *reconciler) strayReceipts(ctx context.Context, s logtypes.Shard, id sha
 	}
 }
 
-func (r *reconciler) lossOf(receipt shard.Receipt) (loss shard.Loss, lost bool) {
-	for _, loss := range r.shards[receipt.Shard].Losses {
+func (r *reconciler) lossOf(id shard.DatasetID, receipt shard.Receipt) (loss shard.Loss, lost bool) {
+	for _, loss := range r.shards[receipt.Shard].LossesOf(id) {
 		if loss.Took(receipt) {
 			return loss, true
 		}

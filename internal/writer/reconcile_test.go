@@ -1,8 +1,10 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -89,5 +91,68 @@ func TestReconcilingKeepsEveryBatchThatIsLeftJustOnce(t *testing.T) {
 				t.Fatalf("queries would read %d batches after all %d were sent again", got, changes*keysPerChange)
 			}
 		})
+	}
+}
+
+// A node is paused between a delete's record in the home shard, which is then lost, and its copy in another.
+func TestACopyOfALostDeleteRemovesNothing(t *testing.T) {
+	ctx, width := t.Context(), shard.Width(2)
+	c, logs := newClient(2)
+	must(c.Configure(ctx, id, Change{Partitions: &width}))
+	home := c.Layout.Home(id)
+	kept := must(logs.Committed(ctx, home))
+	late := shard.Delete{Dataset: id, Where: "true", Covers: shard.Always, KeyWindow: c.KeyWindow}
+	late.Origin = must(c.Append(ctx, home, &late)).Position
+	if err := cmp.Or(logs.Lose(home, kept), c.Reconcile(ctx)); err != nil {
+		t.Fatal(err)
+	}
+
+	c = New(c.Config)
+	sendAll(t, c, 20, map[int]receipt{})
+	must(c.Append(ctx, c.Layout.Partition(id, 1), &late))
+	if got := visibleBatches(ctx, c); got != 20 {
+		t.Errorf("%d of the 20 batches that were saved after the recovery are left", got)
+	}
+}
+
+// The lost records merged the survivor's blocks, wrote a checkpoint, and collected those blocks.
+func TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint(t *testing.T) {
+	for _, lostBatches := range []int{0, 3} {
+		ctx := t.Context()
+		c, logs := newClient(1)
+		catalog := func() *shard.Catalog {
+			var q shard.AskCatalog
+			must(shard.Ask(ctx, logs, 0, &q))
+			return must(shard.LoadCatalog(c.Layout, 0, q.Encoded, q.Digest))
+		}
+		first := map[int]receipt{}
+		sendAll(t, c, 10, first)
+		kept := must(logs.Committed(ctx, 0))
+		sendAll(t, c, 10+lostBatches, maps.Clone(first))
+
+		merged := shard.Upload{Blob: must(c.NewBlob(ctx, 0, 0)), Rows: uint32(10 + lostBatches), Level: 1}
+		merge, inputs := shard.Compaction{Dataset: id, Stamp: catalog().Position, Outputs: []shard.Upload{merged}}, []shard.BlobID(nil)
+		for _, b := range catalog().Dataset(id).Blocks {
+			merge.Inputs, inputs = append(merge.Inputs, b.ID), append(inputs, b.Blob)
+		}
+		must(c.Append(ctx, 0, &merge))
+		checkpoint, _ := catalog().Encode()
+		err := cmp.Or(
+			c.Blobs.Put(ctx, merged.Blob.Name(0), []byte("SLB")), c.Blobs.Put(ctx, must(c.NewBlob(ctx, 0, 0)).Name(0), checkpoint),
+			c.Blobs.Delete(ctx, []string{inputs[0].Name(0)}), logs.Lose(0, kept), c.Reconcile(ctx))
+		if err != nil {
+			t.Fatal(err)
+		}
+
+		if blocks := catalog().Dataset(id).Blocks; len(blocks) != 1 || blocks[0].Upload != merged || must(c.LacksBlocks(ctx, 0)) {
+			t.Fatalf("the dataset has %d blocks, and not just the merged one", len(blocks))
+		}
+		if _, keyless := must(c.Keyless(ctx))[id]; keyless != (lostBatches > 0) {
+			t.Errorf("with %d batches back, keyless is %v", lostBatches, keyless)
+		}
+		sendAll(t, New(c.Config), 10, first) // the survivor's keys still count
+		if got := visibleBatches(ctx, c); got != 1 {
+			t.Errorf("there are %d blocks after the same batches were sent again", got)
+		}
 	}
 }

@@ -1,0 +1,147 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const (
+	// salvagesAtOnce is low because each holds two catalogs in memory.
+	salvagesAtOnce = 8
+	listPage       = 2000
+	// salvagePartBytes keeps a Salvage record well below the log's limit.
+	salvagePartBytes = 1 << 20
+)
+
+// salvage brings forward the datasets whose blocks were collected by records that are lost (see shard/salvage.go).
+func (r *reconciler) salvage(ctx context.Context) error {
+	var shards errgroup.Group
+	shards.SetLimit(salvagesAtOnce)
+	for _, q := range r.shards {
+		if q.Unreconciled {
+			shards.Go(func() error { return r.salvageShard(ctx, q.Losses[len(q.Losses)-1]) })
+		}
+	}
+	return shards.Wait()
+}
+
+func (r *reconciler) salvageShard(ctx context.Context, loss shard.Loss) error {
+	survivor, err := r.takeStock(ctx, loss.Shard)
+	if err != nil || len(survivor.gone) == 0 {
+		return err
+	}
+	later, err := r.lastCheckpoint(ctx, loss, survivor)
+	if err != nil || later == nil {
+		return err
+	}
+	rest, digest := survivor.catalog.Salvage(later, survivor.gone)
+	for offset := 0; len(rest) > 0; {
+		size := min(len(rest), salvagePartBytes)
+		record := shard.Salvage{Round: r.round, Offset: uint64(offset), Part: rest[:size]}
+		if offset, rest = offset+size, rest[size:]; len(rest) == 0 {
+			record.Digest = digest
+		}
+		if err := r.step(ctx, loss.Shard, &record); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stock compares a shard's catalog with the blob store.
+type stock struct {
+	catalog *shard.Catalog
+	// gone has the live blocks that the store does not list, and others the rest of what it does, oldest first.
+	gone   map[shard.BlobID]bool
+	others []shard.BlobID
+}
+
+func (c *Client) takeStock(ctx context.Context, s logtypes.Shard) (stock, error) {
+	var q shard.AskSurvivor
+	if _, err := shard.Ask(ctx, c.Log, s, &q); err != nil {
+		return stock{}, err
+	}
+	catalog, err := shard.LoadCatalog(c.Layout, s, q.Encoded, q.Digest)
+	if err != nil {
+		return stock{}, err
+	}
+	st := stock{catalog: catalog, gone: map[shard.BlobID]bool{}}
+	for _, id := range catalog.Datasets() {
+		for _, b := range catalog.Dataset(id).Blocks {
+			st.gone[b.Blob] = true
+		}
+	}
+	for after, more := "", len(st.gone) > 0; more; {
+		page, err := c.Blobs.List(ctx, shard.BlobPrefixOf(s), after, listPage)
+		if err != nil {
+			return stock{}, fmt.Errorf("listing the blobs of shard %d: %w", s, err)
+		}
+		for _, name := range page.Names {
+			if _, b, ok := shard.ParseBlobName(name); ok && st.gone[b] {
+				delete(st.gone, b)
+			} else if ok {
+				st.others = append(st.others, b)
+			}
+			after = name
+		}
+		more = page.More && len(page.Names) > 0
+	}
+	return st, nil
+}
+
+// LacksBlocks reports whether the blob store does not list some block that a shard needs.
+// It may also say so of a block that is collected during the call.
+func (c *Client) LacksBlocks(ctx context.Context, s logtypes.Shard) (bool, error) {
+	st, err := c.takeStock(ctx, s)
+	return len(st.gone) > 0, err
+}
+
+// lastCheckpoint returns the latest that the lost records wrote, or nil. Its name does not tell it from a block.
+func (c *Client) lastCheckpoint(ctx context.Context, loss shard.Loss, st stock) (last *shard.Catalog, err error) {
+	oldest := st.catalog.OpenEra
+	for _, b := range slices.Backward(st.others) {
+		if b.Era < oldest {
+			break
+		}
+		data, err := c.Blobs.Get(ctx, b.Name(loss.Shard), 0, 1)
+		if err == nil && shard.MayBeCheckpoint(data[0]) {
+			data, err = c.Blobs.Get(ctx, b.Name(loss.Shard), 0, blob.ToEnd)
+		}
+		if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrInvalid) {
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("looking for a checkpoint of shard %d: %w", loss.Shard, err)
+		}
+		if found := loss.LostCheckpoint(c.Layout, data); found != nil && (last == nil || found.Position > last.Position) {
+			last, oldest = found, b.Era
+		}
+	}
+	return last, nil
+}
+
+// Keyless returns the datasets that the shards' latest losses have left with batches whose keys
+// are unknown, each with the time of its last such batch.
+func (c *Client) Keyless(ctx context.Context) (map[shard.DatasetID]logtypes.Time, error) {
+	r := &reconciler{Client: c}
+	if _, err := r.survey(ctx); err != nil {
+		return nil, err
+	}
+	until := map[shard.DatasetID]logtypes.Time{}
+	for _, q := range r.shards {
+		for _, s := range q.Salvaged {
+			if s.KeylessUntil != 0 && s.At > q.Losses[len(q.Losses)-1].Kept {
+				until[s.Dataset] = max(until[s.Dataset], s.KeylessUntil)
+			}
+		}
+	}
+	return until, nil
+}
