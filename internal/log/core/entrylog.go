@@ -139,7 +139,8 @@ func (r *replica) tidy() {
 	if r.node.cachedBytes > tuning.CacheBytes {
 		limit = max(1, min(limit, tuning.CacheBytes/len(r.node.replicas)))
 	}
-	for r.cachedBytes >= limit && r.node.wal.Backlog() < maxBacklogBytes {
+	// Eviction writes entries a second time. On a full disk few more arrive, so memory is the better place.
+	for r.cachedBytes >= limit && r.node.wal.Backlog() < maxBacklogBytes && r.node.self.health&lowOnSpace == 0 {
 		entries := prefix(r.tail[:r.commit.pos-r.base], tuning.ChunkBytes)
 		c := r.writeChunk(recordEvicted, r.base, entries)
 		r.chunks = append(r.chunks, c)

@@ -23,6 +23,8 @@ func (r *replica) follow(leader *peer, m *message) {
 		r.onSnapshotEntries(m)
 	case msgSnapshotState:
 		r.onSnapshotState(m)
+	case msgTrimmed:
+		r.onTrimmed(m)
 	case msgTimeoutNow:
 		if r.mayCampaign() {
 			r.campaign()
@@ -44,6 +46,10 @@ func (r *replica) onAppend(m *message) {
 	}
 	r.attempt, r.matched = m.serial, max(r.matched, r.commit.pos)
 	if r.uninitialized || m.pos > r.matched {
+		r.ack(false)
+		return
+	}
+	if len(n.entries) > 0 && !n.admitBytes(len(m.body)) {
 		r.ack(false)
 		return
 	}

@@ -52,6 +52,8 @@ const (
 	msgStillBound
 	// msgRelease says that the sender holds no pledge of the receiver's: serial is the token.
 	msgRelease
+	// msgTrimmed tells a follower that is short of room how far the log is trimmed: pos.
+	msgTrimmed
 
 	lastMessageKind = iota
 )

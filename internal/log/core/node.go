@@ -136,6 +136,7 @@ func Open(cfg Config) (*Node, error) {
 		replay.checkChunks(r)
 		r.wake(0)
 	})
+	n.measureSpace()
 	return n, nil
 }
 

@@ -30,6 +30,8 @@ const (
 	noRoomToReclaim
 	// slow means that the node should order no logs, though it still holds them: see slow.go.
 	slow
+	// refusesEntries means that the node has no room for them: see room.go.
+	refusesEntries
 )
 
 // spaceLimits says, for each purpose, which state of a disk stops its records, and
@@ -302,7 +304,7 @@ func (p *peer) releaseHeld(ticket wal.Ticket) {
 
 // hasRoom reports whether the peer can take more entries now.
 func (n *Node) hasRoom(p *peer) bool {
-	return p.alive && p.health&stalled == 0 && p.sent-p.acked+uint64(len(p.out)) < uint64(n.cfg.Tuning.WindowBytes)
+	return p.alive && p.health&(stalled|refusesEntries) == 0 && p.sent-p.acked+uint64(len(p.out)) < uint64(n.cfg.Tuning.WindowBytes)
 }
 
 // await gives r a turn once p has room.

@@ -186,7 +186,7 @@ func (r *replica) breaksPledge(from *peer, m *message) bool {
 	switch m.kind {
 	case msgVote, msgAck, msgConfirmed:
 		return from == r.pledge.absent
-	case msgPreVote, msgRequestVote, msgAppend, msgConfirm, msgSnapshotEntries, msgSnapshotState, msgTimeoutNow:
+	case msgPreVote, msgRequestVote, msgAppend, msgConfirm, msgSnapshotEntries, msgSnapshotState, msgTimeoutNow, msgTrimmed:
 		return true
 	}
 	return false

@@ -15,7 +15,9 @@ import (
 
 // space is what the node knows of its disk.
 type space struct {
-	free, live int64
+	free, reserve, live int64
+	// refused is the room that was wanted for entries which did not fit, until they would.
+	refused int64
 	// stateBytes is the part of live that no trim can shrink.
 	stateBytes int64
 	// recent is the bytes written in this period of Tuning.QuietAfter.
@@ -32,6 +34,7 @@ type rewrite struct {
 	keepFrom wal.Segment
 	began    Ticks
 	slot     int
+	owed     int64      // the bytes that it may yet write
 	ticket   wal.Ticket // of the last batch that has had its share
 	// erased is what each replica's erased becomes if the rewrite is finished.
 	erased map[*replica]logtypes.Position
@@ -64,9 +67,19 @@ func (n *Node) checkHealth() {
 	s := &n.space
 	var h health
 	for _, limit := range spaceLimits {
-		if s.free < n.cfg.Tuning.HeadroomBytes/limit.divisor+s.stateBytes { // what a rewrite needs once all is trimmed
+		room := s.usable()
+		if limit.stoppedBy == lowOnSpace {
+			room = s.spare()
+		}
+		if room < n.cfg.Tuning.HeadroomBytes/limit.divisor+n.rewriteBytes(s.stateBytes) { // what a rewrite needs once all is trimmed
 			h |= limit.stoppedBy
 		}
+	}
+	if s.refused > 0 && n.fits(s.refused) {
+		s.refused = 0
+	}
+	if s.refused > 0 {
+		h |= lowOnSpace | refusesEntries
 	}
 	if n.wal.Backlog() > maxBacklogBytes || s.writing && n.now-s.writingSince > stalledAfter {
 		h |= stalled
@@ -92,19 +105,34 @@ func (n *Node) tickSpace() {
 	if s.rewrite != nil || n.now%second != 0 && !quiet {
 		return
 	}
+	n.countLive()
+	n.each((*replica).scheduleErasure)
+	garbage := n.wal.Bytes() - s.live
+	pressed := s.free < 4*(s.live+t.HeadroomBytes) || s.refused > 0
+	worthIt := garbage > 2*s.live+t.BusySlackBytes || (quiet || pressed) && garbage > s.live/2+t.QuietSlackBytes
+	// A rewrite that only just fits had better wait for the entries to be trimmed.
+	margin := min(s.live-s.stateBytes, t.HeadroomBytes) / 2
+	erasureDue := s.eraseBy != 0 && n.now >= s.eraseBy
+	if (worthIt || erasureDue || s.rewriteWanted) && s.usable() > n.rewriteBytes(s.live)+margin {
+		s.rewrite = &rewrite{keepFrom: n.wal.Roll(), began: n.now, owed: n.rewriteBytes(s.live), erased: map[*replica]logtypes.Position{}}
+		s.rewriteWanted, s.eraseBy = false, 0
+	}
+}
+
+func (n *Node) countLive() {
+	s := &n.space
 	s.live, s.stateBytes = 0, 0
 	n.each(func(r *replica) {
 		s.live += r.liveBytes()
 		s.stateBytes += int64(r.stateBytes)
-		r.scheduleErasure()
 	})
-	garbage := n.wal.Bytes() - s.live
-	pressed := s.free < 4*(s.live+t.HeadroomBytes)
-	worthIt := garbage > 2*s.live+t.BusySlackBytes || (quiet || pressed) && garbage > s.live/2+t.QuietSlackBytes
-	erasureDue := s.eraseBy != 0 && n.now >= s.eraseBy
-	if (worthIt || erasureDue || s.rewriteWanted) && s.free > s.live {
-		s.rewrite = &rewrite{keepFrom: n.wal.Roll(), began: n.now, erased: map[*replica]logtypes.Position{}}
-		s.rewriteWanted, s.eraseBy = false, 0
+}
+
+// measureSpace is for the start, so that a node with a full disk says so before it is sent anything.
+func (n *Node) measureSpace() {
+	n.countLive()
+	if space, err := n.cfg.Dir.Space(); err == nil {
+		n.SetFreeSpace(space.Free)
 	}
 }
 
@@ -137,7 +165,9 @@ func (n *Node) advanceRewrite() {
 			p.ticket = n.wal.Ticket()
 			return
 		}
+		before := n.wal.Backlog()
 		done, err := p.step(n.replicas[p.slot])
+		p.owed -= int64(n.wal.Backlog() - before)
 		switch {
 		case errors.Is(err, errReading):
 			n.readAheadForRewrite(p)

@@ -177,6 +177,9 @@ func (s *sequencer) feedPeer(p *peer) feeding {
 
 // feed sends the follower one message.
 func (s *sequencer) feed(f *follower) feeding {
+	if s.spares(f) {
+		return fedAll
+	}
 	if f.snapshot == nil && f.sent < s.floor() && !s.startSnapshot(f) {
 		return fedAll
 	}
@@ -334,7 +337,9 @@ func (s *sequencer) onTimer() {
 			continue
 		}
 		waiting = true
-		if f.snapshot == nil && n.hasRoom(f.peer) {
+		if f.peer.health&refusesEntries != 0 || s.spares(f) {
+			s.helpToFreeRoom(f)
+		} else if f.snapshot == nil && n.hasRoom(f.peer) {
 			s.sendEntries(f, nil)
 		}
 	}

@@ -85,12 +85,19 @@ func (s *sequencer) feedSnapshot(f *follower) feeding {
 	return s.feedingAfterSend(f)
 }
 
-// snapshotFor returns the snapshot that the message is part of, or nil if it is stale.
+// snapshotFor returns the snapshot that the message is part of, or nil if it is stale or there is no room for it.
 func (r *replica) snapshotFor(m *message) *incomingSnapshot {
 	if m.serial < r.attempt {
 		return nil
 	}
 	r.attempt = m.serial
+	bytes := len(m.body)
+	if m.kind == msgSnapshotState {
+		bytes += int(m.pos) // the parts before are only in memory yet
+	}
+	if !r.node.admitBytes(bytes) {
+		return nil
+	}
 	if r.incoming == nil || r.incoming.attempt != m.serial {
 		r.incoming = &incomingSnapshot{attempt: m.serial}
 	}

@@ -91,6 +91,7 @@ type Server struct {
 	fsyncs  prometheus.Histogram
 
 	readiness readiness
+	reserve   reserve
 
 	queued        atomic.Int32 // goroutines waiting for mu
 	mu            sync.Mutex
@@ -161,6 +162,9 @@ func (s *Server) with(input func(*core.Node)) {
 // Run serves until ctx ends or the disk fails.
 func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	s.reserve.open(s.cfg.Dir, s.reserveWanted())
+	defer s.reserve.close()
+	s.measureFreeSpace()
 	s.with(func(*core.Node) { s.running = ctx })
 	server := rpc.NewServer(s.cfg.RPC, s.logger)
 	server.HandleConn(peerService, s.servePeer)
@@ -222,7 +226,7 @@ func (s *Server) writeBatches(ctx context.Context) error {
 		case batch = <-s.batches:
 		}
 		start := time.Now()
-		err := batch.Write()
+		err := s.write(batch)
 		if errors.Is(err, disk.ErrFull) {
 			s.logger.Error("the log's disk is full; waiting for room", "error", err)
 		}
@@ -230,7 +234,7 @@ func (s *Server) writeBatches(ctx context.Context) error {
 			if !beat.Sleep(ctx, fullDiskRetry) {
 				return nil
 			}
-			err = batch.Write()
+			err = s.write(batch)
 		}
 		if err != nil {
 			return err
@@ -240,9 +244,26 @@ func (s *Server) writeBatches(ctx context.Context) error {
 	}
 }
 
+// write draws on the reserve if it must.
+func (s *Server) write(batch *wal.Batch) error {
+	err := batch.Write()
+	for errors.Is(err, disk.ErrFull) && s.reserve.release() {
+		err = batch.Write()
+	}
+	return err
+}
+
+func (s *Server) reserveWanted() (bytes int64) {
+	s.with(func(n *core.Node) { bytes = n.ReserveWanted() })
+	return bytes
+}
+
 func (s *Server) measureFreeSpace() {
-	if space, err := s.cfg.Dir.Space(); err == nil {
-		s.with(func(n *core.Node) { n.SetFreeSpace(space.Free) })
+	if free, held, err := s.reserve.adjust(s.reserveWanted()); err == nil {
+		s.with(func(n *core.Node) {
+			n.SetFreeSpace(free)
+			n.SetReserve(held)
+		})
 	}
 }
 
