@@ -229,7 +229,7 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	began := time.Now()
 	position, err := shard.Ask(ctx, e.cfg.Log, d.shard, &q)
 	if err == nil && term != nil && q.Count > 0 {
-		err = e.clock.calibrate(ctx, d.shard)
+		_, err = e.clock.Now(ctx) // no rule's timers start by a guess
 	}
 	if err != nil {
 		return false, err

@@ -44,7 +44,7 @@ type Config struct {
 	Server   *rpc.Server
 	Queries  Queries
 	Notifier *notify.Client
-	Now      func() time.Time
+	Clock    Clock
 	Hurry    bool
 	// Dir is the node's folder.
 	Dir disk.Dir
@@ -61,7 +61,7 @@ type Evaluator struct {
 	cfg     Config
 	logger  *slog.Logger
 	metrics *metrics
-	clock   *clock
+	clock   clock
 	queue   *queue
 
 	erasureTiming   erasureTiming
@@ -80,7 +80,7 @@ type Evaluator struct {
 // NewEvaluator registers its handlers with cfg.Server. The caller must Run it.
 func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registerer) *Evaluator {
 	e := &Evaluator{
-		cfg: cfg, logger: logger, clock: &clock{local: cfg.Now, log: cfg.Log}, queue: newQueue(),
+		cfg: cfg, logger: logger, clock: clock{cfg.Clock}, queue: newQueue(),
 		decideNow: make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
 	}
 	e.erasureTiming, e.coverageAtStart = defaultErasure, loadCoverage(cfg.Dir)
@@ -256,7 +256,11 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	if err != nil {
 		return tryReply{}, err
 	}
-	answer, err := e.query(ctx, request.Tenant, s, e.clock.now(), query.DefaultTimeout)
+	now, err := e.clock.Now(ctx)
+	if err != nil {
+		return tryReply{}, err
+	}
+	answer, err := e.query(ctx, request.Tenant, s, now, query.DefaultTimeout)
 	answer.Release()
 	if err != nil {
 		return tryReply{apierr.From(err)}, ctx.Err()
@@ -282,7 +286,6 @@ func (e *Evaluator) append(ctx context.Context, s logtypes.Shard, record shard.R
 	if err != nil {
 		return 0, err
 	}
-	e.clock.observe(appended.Time)
 	verdict, err := shard.DecodeVerdict(appended.Verdict)
 	return verdict.Outcome, err
 }

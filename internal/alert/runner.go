@@ -301,7 +301,11 @@ func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
 	if !ok {
 		return nil, errors.New("this node does not know the rule's tenant")
 	}
-	now, timeout := e.clock.now(), min(s.unknownAfter(), maxQueryTime)
+	now, err := e.clock.Now(r.ctx)
+	if err != nil {
+		return nil, err
+	}
+	timeout := min(s.unknownAfter(), maxQueryTime)
 	result, err := e.query(r.ctx, tenant, s, now, timeout)
 	if err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/place"
@@ -62,6 +63,8 @@ type Config struct {
 	Yield func(steps int)
 	Hurry bool
 	Now   func() time.Time
+	// Clock, if set, paces the work. Without it the last stamp does.
+	Clock *clock.Clock
 }
 
 // Node is a compactor.
@@ -117,7 +120,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 1<<30)
 	n := &Node{
 		cfg: cfg, policy: plan.Default, helpedRows: helpedRows, logger: logger,
-		client:  writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now}),
+		client:  writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock}),
 		memory:  semaphore.NewWeighted(cfg.MemoryBytes),
 		decoded: semaphore.NewWeighted(cfg.MemoryBytes / 2),
 		jobsOf:  map[shard.TenantID]int{}, failures: map[blockKey]*failure{}, slow: slowQueue{tenants: map[shard.TenantID]*slowTenant{}},

@@ -44,7 +44,7 @@ type Token struct {
 	Created logtypes.Time `json:"created"`
 	// Name says what the token is for.
 	Name string `json:"name,omitempty"`
-	// Expires, if set, is when nodes stop taking it, each by its own clock.
+	// Expires, if set, is when nodes stop taking it, by the agreed time.
 	Expires logtypes.Time `json:"expires,omitempty"`
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -31,6 +32,9 @@ const (
 
 // View is one node's copy of the control state. It is safe for concurrent use.
 type View struct {
+	// Clock, if set before any use, gives the time by which tokens expire and calls are dated.
+	Clock *clock.Clock
+
 	log      log.Log
 	founders []cluster.Member
 	logger   *slog.Logger
@@ -321,26 +325,34 @@ type Grant struct {
 // that the view is current; without one the error is apierr.Unavailable.
 func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 	hash := hashToken(token)
-	if g, ok := v.grant(hash); ok {
-		return g, nil
+	if g, ok, err := v.grant(ctx, hash); ok || err != nil {
+		return g, err
 	}
 	if err := v.Sync(ctx); err != nil {
 		return Grant{}, apierr.New(apierr.Unavailable, "this node cannot verify the token now: try again")
 	}
-	if g, ok := v.grant(hash); ok {
-		return g, nil
+	if g, ok, err := v.grant(ctx, hash); ok || err != nil {
+		return g, err
 	}
 	return Grant{}, apierr.New(apierr.Unauthorized, "the token is unknown, has expired or was revoked")
 }
 
-func (v *View) grant(hash string) (Grant, bool) {
+func (v *View) grant(ctx context.Context, hash string) (g Grant, ok bool, err error) {
 	v.mu.RLock()
-	defer v.mu.RUnlock()
 	t, ok := v.machine.Tokens[hash]
-	if t.Expires != 0 && time.Now().After(t.Expires.Std()) {
-		return Grant{}, false
+	g = Grant{Tenant: v.machine.Tenants[t.Tenant], Scopes: t.Scopes, TokenID: t.ID}
+	v.mu.RUnlock()
+	if t.Expires == 0 {
+		return g, ok, nil
 	}
-	return Grant{Tenant: v.machine.Tenants[t.Tenant], Scopes: t.Scopes, TokenID: t.ID}, ok
+	now := logtypes.TimeOf(time.Now())
+	if v.Clock != nil {
+		now, err = v.Clock.Now(ctx)
+	}
+	if err != nil || now > t.Expires {
+		return Grant{}, false, err
+	}
+	return g, true, nil
 }
 
 // Tenant finds a tenant by name.

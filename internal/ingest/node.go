@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
@@ -78,6 +79,8 @@ type Config struct {
 
 	// Now is the wall clock behind times of arrival, time.Now by default.
 	Now func() time.Time
+	// Clock, if set, takes its place, and dates requests: see docs/time.md.
+	Clock *clock.Clock
 }
 
 // Tenant is who a call is for.
@@ -163,7 +166,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		rates: rates, slowGatherers: outlier.New(slowForwardsToEject),
 		datasets: writer.New(writer.Config{
 			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)},
-			KeyWindow: cfg.KeyWindow, Search: cfg.Search, Now: cfg.Now, Limits: cfg.Limits, Rates: rates,
+			KeyWindow: cfg.KeyWindow, Search: cfg.Search, Now: cfg.Now, Clock: cfg.Clock, Limits: cfg.Limits, Rates: rates,
 			AcquirePlanner: func(ctx context.Context, t shard.TenantID) (func(), error) {
 				done, err := planners.Acquire(ctx, t, maxWait)
 				if err != nil {

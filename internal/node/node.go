@@ -26,6 +26,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/certs"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -61,11 +62,13 @@ type node struct {
 	dir      disk.Dir
 	tls      *certs.Identity // nil without TLS
 	memory   int64
-	now      func() time.Time
-	logger   *slog.Logger
-	metrics  *prometheus.Registry
-	log      log.Log
-	view     *control.View
+	// now is the wall clock, which may be wrong. Roles that need the time go by clock.
+	now     func() time.Time
+	clock   *clock.Clock
+	logger  *slog.Logger
+	metrics *prometheus.Registry
+	log     log.Log
+	view    *control.View
 	// anyHistory is log for the recovery itself, which goes on when a log's history changes.
 	anyHistory log.Log
 	// stop ends the node's run, as a signal does.

@@ -68,7 +68,7 @@ func (n *node) beIngest() error {
 		Name: n.self.Name, Members: ingestMembers.founders(n.file),
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: memory.NewCeiling(batchBytes),
-		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.now,
+		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
 	}
 	if n.file.Hurry {
 		cfg.Search = writer.HurriedSearch
@@ -86,7 +86,7 @@ func (n *node) beIngest() error {
 	n.watchOverrides(cluster.Ingest, role.SetOverrides)
 	role.SetCompactors(compactorNames.founders(n.file))
 	compactorNames.watch(n, role.SetCompactors)
-	n.checks = append(n.checks, n.view.Ready) // without it no token can be checked
+	n.checks = append(n.checks, n.view.Ready, n.clock.Ready) // without them no token can be checked, and no request dated
 	queryNodes := rpc.NewPool(n.rpc())
 	n.closers = append(n.closers, queryNodes.Close)
 	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
@@ -122,13 +122,13 @@ func (n *node) beQuery() error {
 		Name: n.self.Name, Host: n.self.Host, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers,
 		Processors: coresForQueries(), MemoryBytes: n.memory - restingBytes/2, Dir: n.dir, CacheDir: cacheDir,
-		Load: new(loadMeter).Load, CoreWait: gauge.CoreWait, HeapExcess: gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.now,
+		Load: new(loadMeter).Load, CoreWait: gauge.CoreWait, HeapExcess: gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err
 	}
 	n.add(role)
-	n.checks = append(n.checks, n.view.Ready)
+	n.checks = append(n.checks, n.view.Ready, n.clock.Ready)
 	queryMembers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Query, role.SetOverrides)
 	n.reportBusy()
@@ -178,7 +178,7 @@ func (n *node) beCompactor() error {
 		Processors: coresForWork(), Yield: yieldThread,
 		Name: n.self.Name, Members: compactorMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
 		MemoryBytes: n.memory / 2, // the other half is for shard state, and for garbage
-		Hurry:       n.file.Hurry, Now: n.now,
+		Hurry:       n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)
 	n.add(role)
 	n.problems = append(n.problems, role.Problem)
@@ -194,7 +194,7 @@ func (n *node) beRetention() error {
 	}
 	role := retention.New(retention.Config{
 		Name: n.self.Name, Members: retentionMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
-		MemoryBytes: n.memory, Dropped: n.view.Dropped, PartitionRate: n.file.PartitionRate, Hurry: n.file.Hurry, Now: n.now,
+		MemoryBytes: n.memory, Dropped: n.view.Dropped, PartitionRate: n.file.PartitionRate, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)
 	n.add(role)
 	n.problems = append(n.problems, role.Problem)

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/blobhealth"
 	"github.com/lanternwatch/shardlog/internal/blob/blobs3"
 	"github.com/lanternwatch/shardlog/internal/blob/blobserver"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -86,6 +87,10 @@ func (n *node) connectLog() {
 	// The founders may all be gone by now, so look for the control log on later nodes too.
 	client.SetMembers(logMembers.listed(n.file))
 	logMembers.watch(n, client.SetMembers)
+	n.clock = clock.New(n.now, client.Time)
+	if !n.self.Role.Stores() {
+		n.tasks = append(n.tasks, n.clock.Run)
+	}
 	var logs log.Log = client
 	// A storage node acknowledges nothing to users, and its folder holds only its own data.
 	// A command such as backup has no folder.
@@ -99,6 +104,9 @@ func (n *node) connectLog() {
 		n.stop(fmt.Errorf("log %d: %w", shard, errHistoryChanged))
 	})
 	n.view = control.NewView(logs, n.file.Founders(), n.logger)
+	if !n.self.Role.Stores() {
+		n.view.Clock = n.clock
+	}
 	n.view.TakeAddressesFrom(func() []cluster.Member { return membersOf(n.rereadFile()) })
 	// The control log may have moved to nodes that were added while this one was away.
 	n.watchers.OutOfTouch = append(n.watchers.OutOfTouch, func() {
@@ -220,6 +228,7 @@ func (n *node) beLog() error {
 	n.add(server)
 	n.problems = append(n.problems, server.Problem)
 	n.watchDisk()
+	n.api.Warning = func() string { return cmp.Or(server.Warning(), n.diskWarning()) }
 	logMembers.watchVersions(n, server.SetMembers)
 	n.api.LogNode, n.api.Detail = server, func() any { return server.Status() }
 	return nil

@@ -114,7 +114,11 @@ func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, st
 		Dataset: shard.DatasetID{Tenant: tenant.ID}, ReadTimeout: readTimeout,
 		MemoryBytes: cmp.Or(tenant.Limits.Get(quota.QueryMemoryBytes), n.queryMemory),
 	}
-	req.Now = cmp.Or(req.Now, n.now()).UTC()
+	now, err := n.nowFor(ctx, req)
+	if err != nil {
+		return err
+	}
+	req.Now = now
 	for restarts := 0; restarts <= maxRestarts; restarts++ {
 		err := n.attempt(ctx, whole, nil, func(e *execution) error {
 			c := &composite{execution: e, ctx: ctx, slot: e.cpu.Slot(), tenant: tenant, request: req, restarted: restarts > 0,

@@ -32,6 +32,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/place"
@@ -129,6 +130,8 @@ type Config struct {
 	Hurry bool
 	// Now is the wall clock behind now(), time.Now by default.
 	Now func() time.Time
+	// Clock, if set, takes its place. No query is answered while that does not know the time.
+	Clock *clock.Clock
 }
 
 // Node answers queries. It is safe for concurrent use, and every error from its
@@ -137,6 +140,7 @@ type Node struct {
 	name    string
 	layout  shard.Layout
 	now     func() time.Time
+	clock   *clock.Clock
 	logger  *slog.Logger
 	metrics *metrics
 	stopped atomic.Bool
@@ -204,7 +208,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	}
 	memoryBytes := cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
 	n := &Node{
-		name: cfg.Name, layout: shard.Layout{Shards: uint32(cfg.Shards)}, now: cfg.Now, logger: logger, pool: cfg.Peers,
+		name: cfg.Name, layout: shard.Layout{Shards: uint32(cfg.Shards)}, now: cfg.Now, clock: cfg.Clock, logger: logger, pool: cfg.Peers,
 		telling:     newDetached(maxTellings, tellTimeout),
 		learning:    newDetached(maxLookups, lookupTimeout),
 		shadowing:   newDetached(maxShadows, shadowTimeout),
@@ -237,7 +241,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		logger.Warn("the tenants' processor time starts from zero", "error", err)
 	}
 	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad || n.cpu.Contended() }
-	n.datasets = writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now})
+	n.datasets = writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now, Clock: cfg.Clock})
 	n.cache = blockcache.New(blockcache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
 		Reclaimed: func() int64 {

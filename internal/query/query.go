@@ -116,9 +116,22 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 	return answer, nil
 }
 
+// nowFor returns a query's now(). By a wrong clock a query over the last minutes would silently count nothing.
+func (n *Node) nowFor(ctx context.Context, req Request) (time.Time, error) {
+	if !req.Now.IsZero() || n.clock == nil {
+		return cmp.Or(req.Now, n.now()).UTC(), nil
+	}
+	now, err := n.clock.Now(ctx)
+	return now.Std(), err
+}
+
 // run answers a statement whose names have been resolved.
 func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *sql.Statement, resolved map[string]string, readTimeout time.Duration) (*Answer, error) {
-	now := cmp.Or(req.Now, n.now()).UnixNano()
+	at, err := n.nowFor(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	now := at.UnixNano()
 	plan, err := n.bind(ctx, tenant.ID, statement.Resolve(resolved), now, req.Params)
 	if err != nil {
 		return nil, err

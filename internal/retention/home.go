@@ -61,7 +61,7 @@ func (n *Node) lookAtHome(ctx context.Context, v worker.View, d worker.Dataset, 
 		n.worker.LookAgain(s, rateWindow) // silence is a load too
 	}
 	limits := scaleLimits{n.cfg.Layout, n.cfg.PartitionRate, n.timing.shrink}
-	if width := h.scaler.observe(limits, &d.Dataset, v.Time, now); width != d.Route.To {
+	if width := h.scaler.observe(limits, &d.Dataset, v.Time, max(v.Time, n.client.StampTime())); width != d.Route.To {
 		direction := "grow"
 		if width < d.Route.To {
 			direction = "shrink"

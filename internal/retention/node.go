@@ -26,6 +26,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -38,6 +39,8 @@ const (
 	maxChores   = 256
 	choreLimit  = 30 * time.Second
 	failureRest = time.Second
+	// trailing is how far behind the time stamps must be for chores to rest.
+	trailing = 2 * time.Second
 	// DefaultPartitionRate is the events a second at which a partition splits.
 	DefaultPartitionRate = 100_000
 )
@@ -86,6 +89,8 @@ type Config struct {
 	// Its data is then destroyed. Call TenantsChanged when the answers change.
 	Dropped func(shard.TenantID) bool
 	Now     func() time.Time
+	// Clock, if set, paces the work. Without it the last stamp does.
+	Clock *clock.Clock
 }
 
 // Node is a retention worker.
@@ -117,6 +122,8 @@ type Node struct {
 
 	mu     sync.Mutex
 	chores map[chore]bool // in progress
+	// notBefore has the chores that ended while stamps trailed the time, and so would look due again at once.
+	notBefore map[chore]time.Time
 	// unstored has images that the blob store would not take. Trying those again
 	// spares every reader a mark each round, on a state that meanwhile only grows.
 	unstored map[logtypes.Shard]markedImage
@@ -137,7 +144,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	}
 	n := &Node{
 		cfg: cfg, timing: defaultTiming, logger: logger,
-		client:      writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now}),
+		client:      writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock}),
 		checkpoints: counter("shardlog_checkpoints_total", "Checkpoints committed."),
 		collected:   counter("shardlog_blobs_collected_total", "Blobs deleted, orphans included."),
 		orphans:     counter("shardlog_orphans_collected_total", "Blobs deleted that no record had committed."),
@@ -147,6 +154,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 			Name: "shardlog_autoscale_total", Help: "Changes of width that autoscaling asked for."}, []string{"direction"}),
 		homes: map[shard.DatasetID]*home{}, removals: map[logtypes.Shard]removals{}, resting: map[chore]logtypes.Time{},
 		overdue: map[chore]overdue{}, chores: map[chore]bool{}, unstored: map[logtypes.Shard]markedImage{},
+		notBefore: map[chore]time.Time{},
 	}
 	n.resizes.WithLabelValues("grow")
 	n.resizes.WithLabelValues("shrink")
@@ -221,6 +229,9 @@ func (n *Node) Run(ctx context.Context) error {
 		case <-ticker.C:
 			now := n.client.LogTime()
 			maps.DeleteFunc(n.resting, func(_ chore, until logtypes.Time) bool { return until < now })
+			n.mu.Lock()
+			maps.DeleteFunc(n.notBefore, func(_ chore, until time.Time) bool { return time.Until(until) < 0 })
+			n.mu.Unlock()
 			for _, view := range n.worker.Due() {
 				n.look(ctx, view)
 			}
@@ -315,6 +326,10 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 	if n.chores[c] {
 		return
 	}
+	if wait := time.Until(n.notBefore[c]); wait > 0 {
+		n.worker.LookAgain(c.shard, wait)
+		return
+	}
 	// Thousands of shards can keep every place filled with routine, and a resize that is refused is not asked for again soon.
 	most := maxChores
 	if c.what == "resize" || c.what == "settle" {
@@ -334,6 +349,9 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 		}
 		n.mu.Lock()
 		delete(n.chores, c)
+		if n.client.LogTime() > n.client.StampTime().Add(trailing) {
+			n.notBefore[c] = time.Now().Add(n.timing.round)
+		}
 		n.mu.Unlock()
 		n.worker.LookAgain(c.shard, 0)
 	})

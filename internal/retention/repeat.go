@@ -57,7 +57,7 @@ func (n *Node) repeatExpiry(ctx context.Context, s logtypes.Shard, id shard.Data
 		if !n.worker.Reader.Peek(s, func(c *shard.Catalog) { d = c.Dataset(id) }) {
 			return nil
 		}
-		kept := shard.Interval{From: n.client.LogTime().Add(-d.Settings.Retention).Add(-clockSlack), To: d.Expiry.Before}
+		kept := shard.Interval{From: n.client.StampTime().Add(-d.Settings.Retention).Add(-clockSlack), To: d.Expiry.Before}
 		suspects := d.Stragglers(kept)
 		if slices.ContainsFunc(suspects, func(b *shard.Block) bool { return kept.Has(b.MinTime) || kept.Has(b.MaxTime) }) {
 			return nil

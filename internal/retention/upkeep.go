@@ -41,7 +41,7 @@ func (n *Node) round(ctx context.Context, v worker.View) error {
 	}
 	// v is from before that checkpoint, so readers have had a round to move.
 	for _, pin := range v.Pins {
-		if pin.Position < v.Covered() && n.client.LogTime() > pin.Time.Add(n.timing.evict) {
+		if pin.Position < v.Covered() && n.client.StampTime() > pin.Time.Add(n.timing.evict) {
 			evicted, err := n.append(ctx, v.Shard, &shard.Evict{Reader: pin.Reader, Renewed: pin.Renewed})
 			if err != nil {
 				return err

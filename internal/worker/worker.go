@@ -17,6 +17,9 @@ import (
 // depth is how many workers follow each shard.
 const depth = 3
 
+// longestWait bounds the harm of a wait that was worked out from a wrong time.
+const longestWait = 30 * time.Second
+
 // Member is a worker. Its name is also that of its pins, and it needs no address.
 type Member = place.Node
 
@@ -105,7 +108,7 @@ func (w *Worker) Turn(s logtypes.Shard, pins []shard.Hold) (turn int) {
 
 // LookAgain makes a shard due after a wait, unless it is due sooner already.
 func (w *Worker) LookAgain(s logtypes.Shard, wait time.Duration) {
-	at := time.Now().Add(wait)
+	at := time.Now().Add(min(wait, longestWait))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if old, ok := w.due[s]; !ok || at.Before(old) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -35,7 +36,10 @@ type Config struct {
 	KeyWindow time.Duration
 	// Search is DefaultSearch unless it is set.
 	Search SearchPolicy
-	Now    func() time.Time
+	// Now stands in for the log's time until a stamp has been seen.
+	Now func() time.Time
+	// Clock, if set, gives the agreed time. Without it requests are not dated.
+	Clock *clock.Clock
 	// Limits and Rates, if set, hold tenants to their quotas: see admit.go.
 	Limits func(shard.TenantID) quota.Limits
 	Rates  *quota.Rates
@@ -46,13 +50,17 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	Config
-	// skew is the log's clock less ours, as last seen.
-	skew    atomic.Int64
-	clocked atomic.Bool // whether it has been seen at all
+	lastStamp atomic.Pointer[seenStamp]
 
 	mu       sync.Mutex
 	known    map[shard.DatasetID]*knowledge
 	accounts map[shard.TenantID]*account
+}
+
+// seenStamp is a stamp, and when it came by the steady clock.
+type seenStamp struct {
+	stamp logtypes.Time
+	at    time.Time
 }
 
 // New returns a client that has no background work until it is used.
@@ -97,12 +105,11 @@ type clocked struct {
 }
 
 func (l clocked) Append(ctx context.Context, to logtypes.Shard, record []byte) (log.Appended, error) {
-	sent := l.client.Now()
+	sent := time.Now()
 	a, err := l.Log.Append(ctx, to, record)
 	// After a slow reply, the stamp says little about what time it is now.
-	if now := l.client.Now(); err == nil && (now.Sub(sent) < time.Second || !l.client.clocked.Load()) {
-		l.client.skew.Store(int64(a.Time - logtypes.TimeOf(now)))
-		l.client.clocked.Store(true)
+	if now := time.Now(); err == nil && (now.Sub(sent) < time.Second || l.client.lastStamp.Load() == nil) {
+		l.client.lastStamp.Store(&seenStamp{a.Time, now})
 	}
 	return a, err
 }
@@ -110,19 +117,46 @@ func (l clocked) Append(ctx context.Context, to logtypes.Shard, record []byte) (
 // LogTime estimates the log's clock, so that a node whose own is hours off
 // still does its work at sensible times. Nothing rests on it for safety.
 func (c *Client) LogTime() logtypes.Time {
-	return logtypes.TimeOf(c.Now()) + logtypes.Time(c.skew.Load())
+	now, _ := c.estimateTime()
+	return now
+}
+
+// StampTime estimates the stamp that a record would get now. It is behind LogTime while stamps trail.
+func (c *Client) StampTime() logtypes.Time {
+	if seen := c.lastStamp.Load(); seen != nil {
+		return min(c.LogTime(), seen.stamp.Add(time.Since(seen.at)))
+	}
+	return c.LogTime()
+}
+
+// estimateTime prefers the agreed time, since a stamp may trail by any amount. It carries
+// a stamp on by the steady clock, since the wall clock may be set at any moment.
+func (c *Client) estimateTime() (now logtypes.Time, fromLog bool) {
+	if c.Clock != nil {
+		if now, known := c.Clock.Known(); known {
+			return now, true
+		}
+	}
+	if seen := c.lastStamp.Load(); seen != nil {
+		return seen.stamp.Add(time.Since(seen.at)), true
+	}
+	return logtypes.TimeOf(c.Now()), false
 }
 
 // NewBlob names an upload whose record should be appended within about lead.
 func (c *Client) NewBlob(ctx context.Context, s logtypes.Shard, lead time.Duration) (shard.BlobID, error) {
 	// An orphan named by a clock that is hours ahead could not be collected for
 	// hours, so first learn the time from a record that changes nothing.
-	if !c.clocked.Load() {
+	if _, fromLog := c.estimateTime(); !fromLog {
 		if _, err := c.Append(ctx, s, &shard.Evict{}); err != nil {
 			return shard.BlobID{}, err
 		}
 	}
-	b := shard.BlobID{Era: shard.EraOf(c.LogTime().Add(lead))}
+	now := c.LogTime()
+	if seen := c.lastStamp.Load(); seen != nil {
+		now = max(now, seen.stamp) // stamps close eras, so an earlier name could be void for good
+	}
+	b := shard.BlobID{Era: shard.EraOf(now.Add(lead))}
 	rand.Read(b.Unique[:])
 	if store, ok := c.Blobs.(blob.Advisor); ok {
 		end := b.Unique[len(b.Unique)-2:]

@@ -97,7 +97,7 @@ func (c *Client) help(ctx context.Context, id shard.DatasetID, k *knowledge) {
 }
 
 func (c *Client) route(ctx context.Context, id shard.DatasetID, k *knowledge) (shard.Route, error) {
-	usable := func(r *seenRoute) bool { return r != nil && (!r.Changing() || c.Now().Sub(r.at).Abs() < movePoll) }
+	usable := func(r *seenRoute) bool { return r != nil && (!r.Changing() || time.Since(r.at) < movePoll) }
 	if r := k.route.Load(); usable(r) {
 		return r.Route, nil
 	}
@@ -122,6 +122,6 @@ func (c *Client) route(ctx context.Context, id shard.DatasetID, k *knowledge) (s
 	if err != nil {
 		return shard.Route{}, err
 	}
-	k.route.Store(&seenRoute{s.Route, c.Now()})
+	k.route.Store(&seenRoute{s.Route, time.Now()})
 	return s.Route, nil
 }

@@ -78,7 +78,7 @@ var plantedBugs = []plantedBug{
 	{history.Retention, "a change of settings forgets the expiry", "shard/apply_route.go",
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings, d.Expiry = true, r.Settings, Expiry{}", kills},
 	{history.Retention, "records are stamped by the sequencer's own clock", "log/core/sequencer.go",
-		"logtypes.Time { return p.clock }", "logtypes.Time { return n.self.clock }", "--faults=clock-skew --hold=4s --duration=30s"},
+		"n.stampFor(s.latest.voters)", "n.cfg.Clock()", "--faults=clock-skew --hold=4s --duration=30s"},
 	{history.Retention, "retention deletes stop after the first", "retention/due.go",
 		"if before > never.Add(-retention) {", "if true {", kills},
 	{history.InForce, "a change of partitions alone is taken for no change", "writer/settings.go",

@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"relational"},
 	{"shard", "engine", "event"},
 	{"sql", "block", "exact", "sketch", "quota"},
-	{"flight", "pressure", "rpc", "certs", "disk", "cluster", "place"},
+	{"clock", "flight", "pressure", "rpc", "certs", "disk", "cluster", "place"},
 	{"base"},
 }
 

@@ -37,6 +37,12 @@ func (s *sequencer) serve(q *request) {
 	switch q.Op {
 	case protocol.OpAppend:
 		s.serveAppend(q)
+	case protocol.OpTime: // It needs no read index: fresh readings hold whoever leads.
+		if now, whyNot := s.agreedTime(); whyNot != "" {
+			s.node.decline(q, protocol.StatusBusy, whyNot)
+		} else {
+			s.node.reply(q, protocol.Reply{Status: protocol.StatusOK, Time: now})
+		}
 	case protocol.OpFollow:
 		if q.Position < s.commit.pos {
 			s.read(q)

@@ -128,7 +128,9 @@ type Config struct {
 	// Background runs work without holding up the node, and then runs what that returns as an input to the node.
 	Background func(work func() (finish func()))
 	// Clock is the wall clock. It is used for stamps and may be wrong.
-	Clock  func() logtypes.Time
+	Clock func() logtypes.Time
+	// Steady is a monotonic clock that is not negative, and goes on while the process is paused. Nil counts ticks.
+	Steady func() time.Duration
 	Rand   *rand.Rand
 	Logger *slog.Logger
 }

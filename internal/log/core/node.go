@@ -28,6 +28,8 @@ type Node struct {
 	cfg Config
 	wal *wal.Log
 	now Ticks
+	// clocks is for stamps and the agreed time. No timer goes by it.
+	clocks clocks
 
 	self      *peer
 	peers     []*peer // in order of discovery, without self
@@ -132,8 +134,13 @@ func Open(cfg Config) (*Node, error) {
 		n.space.rewriteWanted = true
 		n.counters.Damage++
 	}
+	n.readClocks()
 	n.each(func(r *replica) {
 		replay.checkChunks(r)
+		n.clocks.believe(r.commitTime)
+		if len(r.tail) > 0 {
+			n.clocks.believe(r.tail[len(r.tail)-1].time)
+		}
 		r.wake(0)
 	})
 	n.measureSpace()
@@ -233,6 +240,7 @@ func (n *Node) place(members []log.Member) {
 // Tick advances the node's timers by TickInterval.
 func (n *Node) Tick() {
 	n.now++
+	n.tickClocks()
 	n.tickPeers()
 	n.tickTimers()
 	n.tickSweep()

@@ -57,9 +57,11 @@ type peer struct {
 	takesReplicas  bool
 
 	incarnation incarnation
-	clock       logtypes.Time // a time that its clock has reached
-	health      health
-	delay       time.Duration // see Node.ReportDelay
+	reading     reading // of its clock
+	// steady is its steady clock in its last frame. The next frame to it echoes that.
+	steady time.Duration
+	health health
+	delay  time.Duration // see Node.ReportDelay
 	// inbound is how long its last frame took to come, and outbound how long one of ours took, by the
 	// receiver's clock less the sender's. The clocks' difference cancels in the sum, which is the round trip.
 	inbound, outbound time.Duration
@@ -150,7 +152,7 @@ func (n *Node) learnIncarnation(p *peer, inc incarnation) {
 	} else {
 		p.takesReplicas = false
 		p.incarnation, p.acked, p.received, p.echoed, p.health = inc, p.sent, 0, 0, 0
-		p.out, p.held = nil, [2][]byte{}
+		p.out, p.held, p.reading, p.steady = nil, [2][]byte{}, reading{}, 0
 		p.changedAt = n.now
 	}
 	n.tellEveryone()
@@ -186,10 +188,12 @@ func (n *Node) tellEveryone() {
 
 type frameHeader struct {
 	sent, echo uint64
-	clock      logtypes.Time
-	health     health
-	delay      time.Duration
-	inbound    time.Duration // of the receiver, at the sender
+	// clock, believed and steady are the sender's, as in clocks. asked is the receiver's steady clock, echoed.
+	clock, believed logtypes.Time
+	steady, asked   time.Duration
+	health          health
+	delay           time.Duration
+	inbound         time.Duration // of the receiver, at the sender
 	// host comes from the sender, since a voter may be on no list that the receiver has.
 	host           []byte
 	membersVersion logtypes.Position
@@ -206,7 +210,9 @@ func (p *peer) appendKnown(dst []byte) []byte {
 
 func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 	dst = wire.AppendUvarint(wire.AppendUvarint(dst, to.sent), to.received)
-	dst = append(wire.AppendUint64(dst, uint64(n.cfg.Clock())), byte(n.self.health))
+	n.readClocks()
+	dst = append(wire.AppendUint64(dst, uint64(n.clocks.wall)), byte(n.self.health))
+	dst = wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(dst, n.clocks.believed), n.clocks.steady), to.steady)
 	dst = wire.AppendVarint(wire.AppendVarint(dst, n.self.delay/time.Millisecond), to.inbound/time.Millisecond)
 	dst = wire.AppendBool(wire.AppendUvarint(wire.AppendString(dst, n.self.host), n.self.membersVersion), n.takesReplicas())
 	dst = wire.AppendUvarint(dst, 1+len(n.peers))
@@ -222,6 +228,7 @@ func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 func (n *Node) Receive(from placement.NodeID, frame []byte) error {
 	r := wire.NewReader(frame)
 	h := frameHeader{sent: r.Uvarint(), echo: r.Uvarint(), clock: logtypes.Time(r.Uint64()), health: health(r.Byte())}
+	h.believed, h.steady, h.asked = logtypes.Time(r.Varint()), time.Duration(r.Varint()), time.Duration(r.Varint())
 	h.delay = time.Duration(r.Varint()) * time.Millisecond
 	h.inbound = time.Duration(r.Varint()) * time.Millisecond
 	h.host, h.membersVersion, h.takesReplicas = r.Bytes(), logtypes.Position(r.Uvarint()), r.Bool()
@@ -267,8 +274,13 @@ func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 		return false
 	}
 	if h.sent > p.received {
-		p.received, p.clock, p.health, p.delay = h.sent, h.clock, h.health, h.delay
-		p.inbound, p.outbound = time.Duration(n.cfg.Clock()-h.clock), h.inbound
+		p.received, p.steady, p.health, p.delay = h.sent, h.steady, h.health, h.delay
+		n.readClocks()
+		if receiver == n.self.incarnation && h.asked <= n.clocks.steady {
+			p.reading = reading{h.clock, h.asked, n.clocks.steady}
+			n.clocks.believe(h.believed)
+		}
+		p.inbound, p.outbound = time.Duration(n.clocks.wall-h.clock), h.inbound
 		p.membersVersion, p.takesReplicas = h.membersVersion, h.takesReplicas
 		if p.host == "" {
 			p.host = string(h.host)

@@ -107,8 +107,7 @@ func (s *sequencer) propose(e entry) logtypes.Position {
 	if len(s.tail) > 0 {
 		previous = s.tail[len(s.tail)-1].time
 	}
-	n.self.clock = n.cfg.Clock()
-	e.epoch, e.time = s.epoch, max(previous, agreed(s.latest.voters, func(p *peer) logtypes.Time { return p.clock }))
+	e.epoch, e.time = s.epoch, max(previous, n.stampFor(s.latest.voters))
 	if s.written == s.end() {
 		n.proposing = append(n.proposing, s)
 	}

@@ -7,8 +7,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +42,8 @@ type Client struct {
 	logger  *slog.Logger
 	retries prometheus.Counter
 	pages   *pageQueue
+	// timeFailures counts the calls of Time that have failed in a row.
+	timeFailures atomic.Uint32
 
 	ctx        context.Context // ends on Close
 	close      func()
@@ -175,4 +179,20 @@ func (c *Client) Read(ctx context.Context, shard logtypes.Shard, after logtypes.
 func (c *Client) Trim(ctx context.Context, shard logtypes.Shard, through logtypes.Position) error {
 	_, err := c.do(ctx, protocol.Request{Op: protocol.OpTrim, Shard: shard, Position: through})
 	return err
+}
+
+// Time returns the time that a majority of one log's replicas agreed on at some moment during the call.
+// It asks the control log, and after a failure others, so that no single log is needed.
+func (c *Client) Time(ctx context.Context) (logtypes.Time, error) {
+	shard := logtypes.Control
+	if c.timeFailures.Load()%2 == 1 {
+		shard = logtypes.Shard(rand.IntN(c.cfg.Cluster.Shards))
+	}
+	k, err := c.do(ctx, protocol.Request{Op: protocol.OpTime, Shard: shard})
+	if err != nil {
+		c.timeFailures.Add(1)
+		return 0, err
+	}
+	c.timeFailures.Store(0)
+	return k.reply.Time, nil
 }

@@ -117,11 +117,13 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	s := &Server{cfg: cfg, logger: logger, batches: make(chan *wal.Batch, 1), links: map[placement.NodeID]*link{}}
 	s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.with(func(*core.Node) { s.writeTimerSet = false }) })
 	var err error
+	started := time.Now()
 	s.node, err = core.Open(core.Config{
 		Name: cfg.Name, Cluster: cfg.Cluster, MemberList: cfg.MemberList, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
 		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger,
-		Clock: func() logtypes.Time { return logtypes.TimeOf(cfg.Clock()) },
-		Rand:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Clock:  func() logtypes.Time { return logtypes.TimeOf(cfg.Clock()) },
+		Steady: func() time.Duration { return time.Since(started) },
+		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
@@ -305,6 +307,17 @@ func (s *Server) Problem() error {
 		return fmt.Errorf("%d shards wait to be reconciled after an accepted loss: run 'shardlog recover'", status.Unreconciled)
 	}
 	return nil
+}
+
+// Warning says if stamps are about to follow a leap of the clocks.
+func (s *Server) Warning() string {
+	var leap, believedIn time.Duration
+	s.with(func(n *core.Node) { leap, believedIn = n.DoubtedLeap() })
+	if leap < time.Minute {
+		return ""
+	}
+	return fmt.Sprintf("most log nodes' clocks are %v ahead of the last stamp. That is normal after the cluster was switched off. "+
+		"If they are wrong, set them or stop the nodes within %v, or events will expire early", leap.Round(time.Second), believedIn.Round(time.Second))
 }
 
 // SetMembers replaces the list of log nodes. Replicas move off a node that is

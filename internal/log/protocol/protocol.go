@@ -14,7 +14,7 @@ const Service = "log.client.1"
 // Op is what a request asks for.
 type Op uint8
 
-// The operations. All but the last two are those of log.Log.
+// The operations. All but the last three are those of log.Log.
 const (
 	OpAppend Op = iota + 1
 	OpCommitted
@@ -27,6 +27,8 @@ const (
 	// OpCancel withdraws the OpFollow with the same ID. It has no reply.
 	OpCancel
 	OpPing
+	// OpTime asks for the time that a majority of the log's replicas agree on.
+	OpTime
 )
 
 // Request is one call.
@@ -57,7 +59,7 @@ func ParseRequests(dst []Request, frame []byte) ([]Request, error) {
 			ID: r.Uvarint(), Op: Op(r.Byte()), Shard: logtypes.Shard(r.Uvarint32()),
 			Position: logtypes.Position(r.Uvarint()), MaxBytes: r.Uvarint32(), Payload: r.Bytes(),
 		}
-		if q.Op < OpAppend || q.Op > OpPing {
+		if q.Op < OpAppend || q.Op > OpTime {
 			r.Fail()
 		}
 		dst = append(dst, q)

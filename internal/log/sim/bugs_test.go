@@ -40,7 +40,7 @@ var plantedBugs = []plantedBug{
 	{"confirm before committing in the new epoch", "core/clients.go", "if !s.sealed() {", "if false {"},
 	{"confirm in a round that began before the question", "core/clients.go", "readRequest{*q, s.asked + 1,", "readRequest{*q, max(1, s.asked),"},
 	{"commit an earlier epoch's entry by counting copies", "core/sequencer.go", " || pos < s.seal {", " {"},
-	{"stamp by the sequencer's own clock", "core/sequencer.go", "logtypes.Time { return p.clock }", "logtypes.Time { return n.self.clock }"},
+	{"stamp by the sequencer's own clock", "core/sequencer.go", "n.stampFor(s.latest.voters)", "n.cfg.Clock()"},
 	{"count a follower that has other verdicts", "core/sequencer.go", "f.flags&(flagRecovered|flagDiffers) == flagRecovered", "f.flags&flagRecovered != 0"},
 	{"rebuild a follower on the sequencer's word alone", "core/verdicts.go", "case f.differsAt <= s.upheldThrough():", "case true:"},
 	{"let go of entries that a frozen state lacks", "core/entrylog.go", "if r.frozen != nil {", "if false {"},

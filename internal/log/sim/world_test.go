@@ -275,6 +275,7 @@ func (w *world) config(h *host) core.Config {
 		Name: h.name, Cluster: w.cluster, MemberList: w.memberList, Tuning: w.tuning, Dir: h.dir, Rand: w.rng, Logger: logger,
 		Machine:    func(shard logtypes.Shard) log.Machine { return &machine{oracle: w.oracle(shard), host: h} },
 		Clock:      func() logtypes.Time { return startTime.Add(w.now + h.skew) },
+		Steady:     func() time.Duration { return w.now },
 		Background: func(work func() func()) { w.inBackground(h, work) },
 		Send:       func(to core.Destination, frame []byte) { w.send(h, to, frame) },
 	}
