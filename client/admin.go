@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"time"
@@ -81,13 +80,8 @@ func tenantPath(tenant string) string { return "/v1/tenants/" + url.PathEscape(t
 
 func nodePath(name string) string { return "/v1/cluster/nodes/" + url.PathEscape(name) }
 
-// remove counts "not found" as success if an earlier try may be the cause.
 func (c *Client) remove(ctx context.Context, path string) error {
-	err := c.callJSON(ctx, call{method: http.MethodDelete, path: path}, nil, nil)
-	if e, ok := errors.AsType[*Error](err); ok && e.Code == "not_found" && errors.Is(err, ErrOutcomeUnknown) {
-		return nil
-	}
-	return err
+	return c.callJSON(ctx, call{method: http.MethodDelete, path: path}, nil, nil)
 }
 
 // PutTenant creates a tenant if need be, and changes its limits.

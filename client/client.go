@@ -1,6 +1,6 @@
 // Package client talks to a Shardlog cluster. Every call is retried across the
 // given addresses until it has a definite answer or its context ends, and every
-// batch and delete carries a UUIDv7 key, so a retry never counts twice.
+// call that writes carries a UUIDv7 key, so a retry never counts twice.
 //
 //	c, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:7400"}, Token: token})
 //	w := c.NewWriter("requests", client.WriterConfig{})
@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -190,6 +191,14 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 	if k.isRead {
 		to = c.reads
 	}
+	// With a key, a repeat is told what the first try did, and a try that was held up does nothing.
+	if !k.isRead && k.header.Get("Idempotency-Key") == "" {
+		k.header = k.header.Clone()
+		if k.header == nil {
+			k.header = http.Header{}
+		}
+		k.header.Set("Idempotency-Key", NewKey())
+	}
 	giveUp := time.Now().Add(c.cfg.RetryFor)
 	mayHaveWritten, distrusts := false, 0
 	for tries, backoff := 1, 25*time.Millisecond; ; tries++ {
@@ -204,7 +213,7 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 		if untrusted {
 			distrusts++
 		}
-		mayHaveWritten = mayHaveWritten || !k.isRead && !untrusted && (!refused || refusal.Status >= 500)
+		mayHaveWritten = mayHaveWritten || !k.isRead && !untrusted && !neverConnected(err) && (!refused || refusal.Status >= 500)
 		hopeless := distrusts == tries && tries >= len(to.urls)
 		if (!refused || refusal.passes(k)) && !hopeless {
 			to.current.CompareAndSwap(at, at+1)
@@ -242,6 +251,11 @@ func checkPath(path string) error {
 		}
 	}
 	return nil
+}
+
+func neverConnected(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial"
 }
 
 // passes reports whether the same request may yet succeed. A query that ran

@@ -222,7 +222,7 @@ func (s *sender) note() error {
 // sender is to read the rule again first.
 func (s *sender) deliver(batch []notify.Message) bool {
 	e := s.runner.directory.evaluator
-	expired := func() bool { return e.clock.now() > batch[len(batch)-1].Recorded.Add(giveUpAfter) }
+	expired := func() bool { return e.clock.now() > batch[len(batch)-1].Happened().Add(giveUpAfter) }
 	// A receiver that hangs would take longer to refuse its old changes than new ones take to come.
 	if expired() && time.Since(s.failedAt) < maxBackoff {
 		s.expired += uint64(len(batch))

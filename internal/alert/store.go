@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	agreed "github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -28,6 +29,8 @@ type Store struct {
 	Layout shard.Layout
 	Policy *notify.Policy
 	Peers  *Peers
+	// Clock, if set, dates changes, so that one which was held up can't undo a later one.
+	Clock *agreed.Clock
 	// Charge counts a change against the tenant's rate, or refuses it. Only writes need it.
 	Charge func(control.Tenant) error
 }
@@ -42,29 +45,50 @@ func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q shard.Question
 	return position, nil
 }
 
+// callOn describes ctx's request, which gives a rule or a dashboard some content, or deletes it.
+func (s *Store) callOn(ctx context.Context, tenant control.Tenant, kind, name, content string) (shard.Call, error) {
+	date, err := s.Clock.Date(ctx, agreed.MaxLife)
+	return shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content), err
+}
+
 // write appends the record that next makes from a fresh reading, until one counts or
-// next finds nothing to do.
-func (s *Store) write(ctx context.Context, tenant control.Tenant, next func(context.Context) (shard.Record, error)) error {
+// next finds nothing to do. If that is so from the start, a call that deletes returns missing.
+func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Call, missing error, next func(context.Context) (shard.Record, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	unknownOutcome := func(err error) error {
 		return apierr.New(apierr.Unavailable, "the change may not have been saved, so send it again: %v", err)
 	}
 	record, err := next(ctx)
-	if record == nil || err != nil {
+	if err == nil && record != nil {
+		err = s.Charge(tenant)
+	}
+	if err != nil {
 		return err
 	}
-	if err := s.Charge(tenant); err != nil {
-		return err
-	}
-	for record != nil {
+	for absent := missing != nil && record == nil; ; {
+		switch {
+		case record != nil:
+		case call != shard.Call{}:
+			record = &shard.NoteCall{Call: call, Missing: absent}
+		case absent:
+			return missing
+		default:
+			return nil
+		}
 		appended, err := s.Log.Append(ctx, s.Layout.Directory(tenant.ID), shard.Encode(record))
 		if err != nil {
 			return unknownOutcome(err)
 		}
-		verdict, err := shard.DecodeVerdict(appended.Verdict)
-		if err != nil || verdict.Outcome == shard.Applied {
+		switch verdict, err := shard.DecodeVerdict(appended.Verdict); {
+		case err != nil || verdict.Outcome == shard.Applied:
 			return err
+		case verdict.Outcome == shard.NoDataset:
+			return missing
+		case verdict.Outcome == shard.Late:
+			return agreed.ErrLate
+		case verdict.Outcome == shard.KeyConflict:
+			return apierr.New(apierr.KeyReused, "this key was used for another change")
 		}
 		// A refusal would promise that nothing changed, and an earlier copy may have counted.
 		record, err = next(ctx)
@@ -72,7 +96,6 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, next func(cont
 			return unknownOutcome(err)
 		}
 	}
-	return nil
 }
 
 // PutRule creates or replaces a rule, and returns it with its defaults filled in.
@@ -97,13 +120,17 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 		return Definition{}, err
 	}
 	id := shard.RuleID{Tenant: tenant.ID, Name: name}
-	err = s.write(ctx, tenant, func(ctx context.Context) (shard.Record, error) {
+	call, err := s.callOn(ctx, tenant, "rule", name, stored)
+	if err != nil {
+		return Definition{}, err
+	}
+	err = s.write(ctx, tenant, call, nil, func(ctx context.Context) (shard.Record, error) {
 		q := shard.AskRule{ID: id}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Rule != nil && q.Rule.Definition == stored {
 			return nil, err
 		}
-		record := &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
+		record := &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load(), Call: call}
 		return record, checkUsage(tenant.Limits, &q, record)
 	})
 	s.Peers.announce(ctx, directory)
@@ -138,18 +165,21 @@ func (s *Store) DeleteRule(ctx context.Context, tenant control.Tenant, name stri
 	if err := checkName("rule", name); err != nil {
 		return err
 	}
-	id, existed := shard.RuleID{Tenant: tenant.ID, Name: name}, false
-	err := s.write(ctx, tenant, func(ctx context.Context) (shard.Record, error) {
+	call, err := s.callOn(ctx, tenant, "rule", name, "")
+	if err != nil {
+		return err
+	}
+	id := shard.RuleID{Tenant: tenant.ID, Name: name}
+	err = s.write(ctx, tenant, call, noRule(name), func(ctx context.Context) (shard.Record, error) {
 		q := shard.AskRule{ID: id}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Rule == nil || q.Rule.Deleted() {
 			return nil, err
 		}
-		existed = true
-		return &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen}, nil
+		return &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Call: call}, nil
 	})
-	if err == nil && !existed {
-		return noRule(name)
+	if apierr.Is(err, apierr.NotFound) {
+		return err
 	}
 	s.Peers.announce(ctx, s.Layout.Directory(tenant.ID))
 	return err
@@ -212,24 +242,23 @@ func (s *Store) PutDashboard(ctx context.Context, tenant control.Tenant, name st
 	if err := tenant.Limits.Check(quota.DashboardBytes, int64(len(document))); err != nil {
 		return err
 	}
-	_, err := s.setDashboard(ctx, tenant, name, string(document))
-	return err
+	return s.setDashboard(ctx, tenant, name, string(document), nil)
 }
 
 // DeleteDashboard deletes a dashboard.
 func (s *Store) DeleteDashboard(ctx context.Context, tenant control.Tenant, name string) error {
-	changed, err := s.setDashboard(ctx, tenant, name, "")
-	if err == nil && !changed {
-		return noDashboard(name)
-	}
-	return err
+	return s.setDashboard(ctx, tenant, name, "", noDashboard(name))
 }
 
-func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, document string) (changed bool, err error) {
+func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, document string, missing error) error {
 	if err := checkName("dashboard", name); err != nil {
-		return false, err
+		return err
 	}
-	err = s.write(ctx, tenant, func(ctx context.Context) (shard.Record, error) {
+	call, err := s.callOn(ctx, tenant, "dashboard", name, document)
+	if err != nil {
+		return err
+	}
+	return s.write(ctx, tenant, call, missing, func(ctx context.Context) (shard.Record, error) {
 		q := shard.AskDashboards{Tenant: tenant.ID, Name: name}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Document == document {
@@ -238,10 +267,8 @@ func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, d
 		if q.Document == "" {
 			err = tenant.Limits.Check(quota.Dashboards, int64(q.Count+1))
 		}
-		changed = true
-		return &shard.PutDashboard{Tenant: tenant.ID, Name: name, Seen: seen, Document: document}, err
+		return &shard.PutDashboard{Tenant: tenant.ID, Name: name, Seen: seen, Document: document, Call: call}, err
 	})
-	return changed, err
 }
 
 func noDashboard(name string) error {

@@ -220,6 +220,12 @@ func (s *server) authorize(r *http.Request, scope control.Scope) (control.Grant,
 	if err == nil {
 		err = countRequest(r, grant.Tenant.ID)
 	}
+	if body, ok := r.Body.(*pacedBody); ok && err == nil {
+		body.reauthorize = func() error {
+			_, err := s.View.Authenticate(r.Context(), token)
+			return err
+		}
+	}
 	return grant, err
 }
 

@@ -32,6 +32,9 @@ func headerFields(header http.Header) (n int) {
 // Lines can be counted only inside TLS, so the server never sees a *tls.Conn. It tells HTTP/2 by
 // its preface, as it does without TLS, and the handshake is part of the wait for the first header.
 func NewListener(tcp net.Listener, config *tls.Config) net.Listener {
+	if plain, ok := tcp.(*net.TCPListener); ok {
+		tcp = newDatingListener(plain)
+	}
 	return headerListener{tcp, config}
 }
 
@@ -45,15 +48,17 @@ func (l headerListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	dated, _ := conn.(*datedConn)
 	if l.config != nil {
 		conn = tls.Server(conn, l.config)
 	}
-	return &headerConn{Conn: conn}, nil
+	return &headerConn{Conn: conn, dated: dated}, nil
 }
 
 // headerConn fails a read that brings one line too many of a header.
 type headerConn struct {
 	net.Conn
+	dated *datedConn // nil unless it is over TCP
 
 	mu     sync.Mutex
 	header headerLines
@@ -83,6 +88,9 @@ func (c *headerConn) CloseWrite() error {
 
 // noteState is called with each change of the connection's state.
 func (c *headerConn) noteState(state http.ConnState) {
+	if c.dated != nil && state != http.StateNew {
+		c.dated.setQuiet(state == http.StateIdle)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -51,7 +52,12 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 64 << 10, WriteByteTimeout: patience},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			conn := r.Context().Value(connKey{}).(net.Conn)
-			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), multiplexed: r.ProtoMajor > 1}
+			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), multiplexed: r.ProtoMajor > 1, began: time.Now(), held: heldFor(r)}
+			if conn, ok := r.Context().Value(connKey{}).(*headerConn); ok && conn.dated != nil {
+				x.conn = conn.dated
+				x.conn.setQuiet(false)
+			}
+			arrival := clock.Arrival{Between: x.arrivedBetween, Key: r.Header.Get("Idempotency-Key")}
 			if x.multiplexed && headerFields(r.Header) > maxHeaderLines {
 				_ = conn.Close() // as over HTTP/1, and with it the other streams
 				return
@@ -59,12 +65,12 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 			x.request = open.begin(conn)
 			defer x.request.end()
 			// This is also a copy, since net/http needs its own request's Body as it was.
-			r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
+			r = r.WithContext(context.WithValue(clock.WithArrival(r.Context(), arrival), exchangeKey{}, x))
 			if r.ProtoMajor == 1 && open.crowded() {
 				w.Header().Set("Connection", "close")
 			}
 			if r.ContentLength != 0 {
-				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience}
+				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience, opened: x.began}
 				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
 				r.Body = x.body
 			}
@@ -147,6 +153,10 @@ type exchange struct {
 	multiplexed bool // so a request can end early without its connection
 	status      int
 	mustDrain   bool
+	// These date the request: see arrival.go.
+	conn  *datedConn
+	began time.Time
+	held  time.Duration
 }
 
 func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
@@ -154,6 +164,9 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 func (x *exchange) WriteHeader(status int) {
 	if status >= http.StatusOK {
 		x.status = status
+		if x.conn.stalledAt() != nil {
+			x.Header().Set("Connection", "close") // or its next request would be taken for old too
+		}
 		if x.multiplexed {
 			x.request.beginReply()
 			if x.body != nil {
@@ -218,10 +231,18 @@ type pacedBody struct {
 	allowance time.Duration
 	// account is set if the request is a tenant's.
 	account *bodyAccount
+	// reauthorize, if set, checks the token again. A sender could otherwise hold a
+	// request open past a revocation, and only then choose what it asks for.
+	reauthorize func() error
+	opened      time.Time
 
 	// A proxy's transport reads from a goroutine of its own.
 	mu  sync.Mutex
 	end error
+	// waited is the time that reads have taken for so many bytes, and wholeAt when the last one came.
+	waited  time.Duration
+	bytes   int64
+	wholeAt time.Time
 }
 
 var errReplied = errors.New("the request was answered already")
@@ -239,10 +260,21 @@ func (b *pacedBody) Read(p []byte) (int, error) {
 	}
 	n, err := b.src.Read(p)
 	b.allowance = min(patience, b.allowance-time.Since(began)+time.Duration(n)*time.Second/minBytesPerSecond)
+	b.mu.Lock()
+	b.waited, b.bytes = b.waited+time.Since(began), b.bytes+int64(n)
+	if err == io.EOF {
+		b.wholeAt = time.Now()
+	}
+	b.mu.Unlock()
 	switch {
 	case err == nil:
 		return n, nil
 	case err == io.EOF: // net/http has lifted the deadline
+		if b.reauthorize != nil {
+			if refusal := b.reauthorize(); refusal != nil {
+				n, err = 0, refusal
+			}
+		}
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		err = apierr.New(apierr.RequestTimeout, "the body came too slowly: send at least %d bytes a second", minBytesPerSecond)
 	default:

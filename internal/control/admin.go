@@ -169,15 +169,18 @@ func (a *Admin) setMember(ctx context.Context, name string, asOf *logtypes.Posit
 		others = slices.Delete(others, i, i+1)
 	}
 	member, err := decide(old, others)
-	if err != nil || member == old {
+	if err != nil || member == old && a.view.Clock == nil {
 		return err
 	}
-	return a.submit(ctx, record{Op: opSetMember, Member: member, MembersSeen: *cmp.Or(asOf, &list.Version)})
+	return a.submit(ctx, record{Op: opSetMember, Member: member, MembersSeen: *cmp.Or(asOf, &list.Version), Call: call{Unchanged: member == old}})
 }
 
 func (a *Admin) submit(ctx context.Context, r record) error {
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
 	defer cancel()
+	if err := a.date(ctx, &r); err != nil {
+		return err
+	}
 	after, err := a.view.log.Committed(ctx, logtypes.Control)
 	if err != nil {
 		return apierr.New(apierr.Unavailable, "cannot reach the control log: %v", err)

@@ -73,10 +73,7 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, data []byte) ([
 	if r.After < m.Forgotten {
 		return encode(refuse(apierr.Unavailable, "the request took so long that its outcome is unknown: send it again")), nil
 	}
-	v := m.change(pos, at, r)
-	if v.Code == "" {
-		m.audit(pos, at, r)
-	}
+	v := m.judgeCall(pos, at, r)
 	m.packed = nil
 	m.Recent = append(m.Recent, request{ID: r.Request, Position: pos, Verdict: v})
 	if len(m.Recent) > rememberedRequests {
@@ -127,9 +124,9 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		if m.tokenCounts[r.Tenant] >= maxTokensPerTenant {
 			return refuse(apierr.Conflict, "tenant %q has %d tokens: revoke some", r.Tenant, maxTokensPerTenant)
 		}
-		token := Token{ID: r.TokenID, Tenant: r.Tenant, Scopes: r.Scopes, Created: at, Name: r.TokenName}
+		token := Token{ID: r.TokenID, Tenant: r.Tenant, Scopes: r.Scopes, Created: max(at, r.Call.Latest), Name: r.TokenName}
 		if r.TokenLifetime > 0 {
-			token.Expires = at.Add(r.TokenLifetime)
+			token.Expires = cmp.Or(r.Call.Latest, at).Add(r.TokenLifetime)
 		}
 		m.Tokens[r.TokenHash] = token
 		m.tokenCounts[r.Tenant]++

@@ -55,6 +55,8 @@ type record struct {
 	// MovesSeen is the version of the overrides that Moves were planned on.
 	MovesSeen logtypes.Position `json:"moves_seen,omitempty"`
 
+	Call call `json:"call,omitzero"`
+
 	// Audit is absent from the records of builds that kept no audit log, which so keep their effect.
 	Audit auditNote `json:"audit,omitzero"`
 }

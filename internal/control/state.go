@@ -111,6 +111,9 @@ type state struct {
 	// first verdict. Forgotten is the position of the last one to leave it.
 	Recent    []request         `json:"recent"`
 	Forgotten logtypes.Position `json:"forgotten"`
+	// Calls is by target, and by the hash of an idempotency key: see calls.go. CallsForgotten is when it was last pruned.
+	Calls          map[string]callMemory `json:"calls,omitempty"`
+	CallsForgotten logtypes.Time         `json:"calls_forgotten,omitempty"`
 	// Audit holds the admin's latest changes, oldest first. AuditDropped counts those that have left it.
 	Audit        []AuditEntry `json:"audit,omitempty"`
 	AuditDropped int64        `json:"audit_dropped,omitempty"`

@@ -115,6 +115,7 @@ func (b *batch) appendHead(dst []byte) []byte {
 	dst = wire.AppendString(wire.AppendUvarint(dst, b.tenant.ID), b.dataset.Name)
 	dst = append(wire.AppendVarint(dst, int64(0)), b.Key[:]...) // the zero is reserved
 	dst = wire.AppendVarint(wire.AppendVarint(dst, b.KeyTime), b.arrival)
+	dst = wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(dst, b.Date.Earliest), b.Date.Latest), b.Date.Life)
 	return append(dst, byte(b.format), byte(b.encoding))
 }
 
@@ -125,6 +126,7 @@ func readHead(r *wire.Reader) *batch {
 	r.Varint() // reserved
 	copy(b.Key[:], r.Raw(len(b.Key)))
 	b.Keyed, b.KeyTime, b.arrival = true, logtypes.Time(r.Varint()), r.Varint()
+	b.Date = logtypes.Date{Earliest: logtypes.Time(r.Varint()), Latest: logtypes.Time(r.Varint()), Life: time.Duration(r.Varint())}
 	b.format, b.encoding = event.Format(r.Byte()), Encoding(r.Byte())
 	return b
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
@@ -101,7 +103,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		held.ExemptFromCeiling()
 	}
 	b := &batch{
-		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, arrival: n.cfg.Now().UnixNano(),
+		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding,
 		held: held, sent: buffer{held: held},
 	}
 	defer b.sent.free()
@@ -110,6 +112,11 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	if err := receive(&b.sent, r); err != nil {
 		return Receipt{}, err
 	}
+	b.Date, err = n.datasets.Date(ctx)
+	if err != nil {
+		return Receipt{}, err
+	}
+	b.arrival = int64(cmp.Or(b.Date.Latest, logtypes.TimeOf(n.cfg.Now())))
 	b.textBytes = estimateText(b.sent.data, b.encoding)
 	b.Keyed = r.Key != ""
 	if b.Keyed {
@@ -200,6 +207,8 @@ func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
 	switch c.Clash {
 	case shard.Duplicate:
 		return Receipt{Events: b.rows, Shard: c.Shard, Position: c.Position, Duplicate: true}, nil
+	case shard.Outlived:
+		return Receipt{}, clock.ErrLate
 	case shard.Reused:
 		return Receipt{}, apierr.New(apierr.KeyReused, "this key was used for a batch with other content")
 	}

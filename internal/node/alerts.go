@@ -26,7 +26,7 @@ func (n *node) ownAddresses(fronts []string) func() []string {
 func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
 	peers := alert.NewPeers(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, peers.SetMembers)
-	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers}
+	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Clock: n.clock}
 }
 
 func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNodes *rpc.Pool) {

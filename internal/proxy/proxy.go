@@ -156,6 +156,10 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 		try := r.WithContext(r.Context())
 		url := *r.URL
 		try.URL, url.Host = &url, b.member.HTTP
+		if role == cluster.Ingest {
+			try.Header = r.Header.Clone() // the last try may still be reading it
+			api.TellArrival(try, isLoopback(url.Hostname()))
+		}
 		switch {
 		case held != nil:
 			try.Body = io.NopCloser(bytes.NewReader(held))
@@ -194,6 +198,8 @@ func holdingCost(r *http.Request) int64 {
 	}
 	return max(min(r.ContentLength, api.MaxSmallBytes)-freeBytes, 0)
 }
+
+func isLoopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
 
 func neverConnected(err error) bool {
 	op, ok := errors.AsType[*net.OpError](err)

@@ -41,7 +41,7 @@ func (n *Node) lookAtHome(ctx context.Context, v worker.View, d worker.Dataset, 
 		h = &home{version: d.Settings.Version, seen: now, narrowed: now}
 		n.homes[d.ID] = h
 	}
-	if d.Unsettled() {
+	if d.Unsettled() || d.Settings.Dropping {
 		if due(h.seen.Add(settleAfter)) {
 			n.start(ctx, chore{"settle", s, d.ID}, func(ctx context.Context) error {
 				_, err := n.client.Settle(ctx, d.ID)

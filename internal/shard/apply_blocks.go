@@ -160,7 +160,8 @@ func (r *Expire) apply(c *Catalog) Verdict {
 	before := c.Time.Add(-d.Settings.Retention)
 	// After retention is lengthened, Before may not fall, and repeating the old
 	// one could hide late events that the user now wants: see Reexpire.
-	if d.Settings.Retention == 0 || before <= d.Expiry.Before {
+	// During a drop, an expiry would be left to the next dataset of that name.
+	if d.Settings.Retention == 0 || before <= d.Expiry.Before || d.Settings.Dropping {
 		return void(Stale)
 	}
 	d.Expiry = Expiry{c.Position, before}

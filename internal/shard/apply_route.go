@@ -21,6 +21,12 @@ func (r *Configure) apply(c *Catalog) Verdict {
 	if !c.isHome(r.Dataset) || r.Settings.Version != d.Settings.Version+1 {
 		return void(Stale)
 	}
+	if d.Settings.Dropping {
+		return void(Busy)
+	}
+	if r.Settings.Dropping && !d.Exists {
+		return void(Stale)
+	}
 	if r.Width != d.Route.To {
 		if d.Route.Changing() {
 			return void(Busy)
@@ -44,6 +50,10 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 		d.Route, d.opened = r.Route, nil
 	}
 	if r.Settings.Version > d.Settings.Version {
+		// A shard that had left the read set has missed the drop's delete.
+		if r.Settings.LastDrop > d.Settings.Version && len(d.Blocks) == 0 {
+			d.Expiry = Expiry{}
+		}
 		d.Settings = r.Settings
 	}
 	return c.commit(r.Dataset, d)
@@ -92,8 +102,18 @@ func (r *Narrow) apply(c *Catalog) Verdict {
 
 func (r *Drop) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
-	if !d.Exists || r.Version != d.Settings.Version || d.Unsettled() || d.Route.To != 1 || len(d.Blocks) > 0 {
+	inUse := d.Route.To != 1 || len(d.Blocks) > 0
+	if !d.Exists || r.Version != d.Settings.Version || d.Unsettled() || inUse && !d.Settings.Dropping {
 		return void(Stale)
+	}
+	if d.Settings.Dropping {
+		// The new version voids whatever was decided for the dropped dataset, such as a change of width.
+		fresh := DefaultSettings
+		fresh.Version, fresh.LastDrop = r.Version+1, d.Settings.LastDrop
+		d.Settings, d.Settled = fresh, fresh.Version
+	}
+	if inUse {
+		return c.commit(r.Dataset, d)
 	}
 	// Versions, change numbers and keys stay, so that whatever is still in
 	// flight cannot be mistaken for part of a new dataset of the same name.

@@ -36,7 +36,7 @@ const (
 
 // AuditEntry is one change that a tenant made to a dataset.
 type AuditEntry struct {
-	// Position and Time are those of the record, in the dataset's home shard.
+	// Position is the record's, in the dataset's home shard. Time is its stamp, or its call's arrival if the stamp trailed.
 	Position logtypes.Position
 	Time     logtypes.Time
 	Action   AuditAction
@@ -67,7 +67,7 @@ func (m *Machine) audit(id DatasetID, entry AuditEntry) {
 	if entry.Action == AuditDelete {
 		entries, limit = &trail.deletes, maxAuditedDeletes
 	}
-	entry.Position, entry.Time = m.catalog.Position, m.catalog.Time
+	entry.Position, entry.Time = m.catalog.Position, max(entry.Time, m.catalog.Time)
 	*entries = append(*entries, entry)
 	if len(*entries) > limit {
 		*entries = (*entries)[1:]
@@ -77,15 +77,15 @@ func (m *Machine) audit(id DatasetID, entry AuditEntry) {
 
 func (r *Delete) auditEntry() AuditEntry {
 	if r.ForgetFields {
-		return AuditEntry{Action: AuditDrop, Caller: r.Caller}
+		return AuditEntry{Time: r.Call.Latest, Action: AuditDrop, Caller: r.Caller}
 	}
-	return AuditEntry{Action: AuditDelete, Caller: r.Caller}
+	return AuditEntry{Time: r.Call.Latest, Action: AuditDelete, Caller: r.Caller}
 }
 
 func (m *Machine) configure(r *Configure) Verdict {
-	v := r.apply(m.catalog)
-	if v.Outcome == Applied {
-		m.audit(r.Dataset, AuditEntry{Action: AuditConfigure, Caller: r.Caller, Settings: r.Settings, Width: r.Width})
+	v := m.judgeCall(&r.Call, func() Verdict { return r.apply(m.catalog) })
+	if v.changedState() {
+		m.audit(r.Dataset, AuditEntry{Time: r.Call.Latest, Action: AuditConfigure, Caller: r.Caller, Settings: r.Settings, Width: r.Width})
 	}
 	return v
 }
@@ -151,8 +151,10 @@ func (q *AskAudit) answer(m *Machine) {
 		}
 		q.Total += trail.dropped + uint64(len(trail.deletes)+len(trail.others))
 		for _, entries := range [][]AuditEntry{trail.deletes, trail.others} {
-			for i := len(entries) - 1; i >= 0 && entries[i].Time >= q.Since; i-- {
-				q.Entries = append(q.Entries, DatasetAuditEntry{id, entries[i]})
+			for _, e := range entries {
+				if e.Time >= q.Since {
+					q.Entries = append(q.Entries, DatasetAuditEntry{id, e})
+				}
 			}
 		}
 	}

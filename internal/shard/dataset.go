@@ -92,6 +92,12 @@ type Settings struct {
 	Requested Width // what the user last asked for; autoscaling stays at or above it
 	// EraseWithin is how long deleted events may stay on the disks. Zero stands for the default.
 	EraseWithin time.Duration
+
+	// LastDrop is the Version at which the latest drop began, or zero. Dropping is set until
+	// that is finished, which any node may do. DroppedBy is its caller meanwhile.
+	LastDrop  uint64
+	Dropping  bool
+	DroppedBy string
 }
 
 // ErasureBound is EraseWithin, with the default filled in.

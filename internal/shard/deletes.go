@@ -58,6 +58,8 @@ func (r *Delete) apply(c *Catalog) Verdict {
 	switch first := r.Origin == 0; {
 	case first != c.isHome(r.Dataset):
 		return void(Stale)
+	case r.DropVersion != 0 && r.DropVersion != d.Settings.Version:
+		return void(Stale) // that drop is over
 	case first && !d.Exists:
 		return void(NoDataset)
 	case first && r.Meaning.Dialect == 0 && len(d.Deletes) >= maxOriginalDeletes && r.Covers != Always:
@@ -72,6 +74,9 @@ func (r *Delete) apply(c *Catalog) Verdict {
 	if r.ForgetFields && len(d.Blocks) == 0 {
 		d.forgetFields()
 	}
+	if r.DropVersion != 0 && len(d.Blocks) == 0 {
+		d.Expiry = Expiry{}
+	}
 	c.commit(r.Dataset, d)
 	return Verdict{Span: d.Span}
 }
@@ -82,14 +87,16 @@ func (m *Machine) delete(r *Delete) Verdict {
 		return void(NoDataset)
 	}
 	mem := m.memory(r.Dataset)
-	mem.deleteWindow = max(r.KeyWindow, minDeleteWindow)
+	if r.DropVersion == 0 || mem.deleteWindow == 0 { // a worker that finishes a drop does not know the window
+		mem.deleteWindow = max(r.KeyWindow, minDeleteWindow)
+	}
 	if v, decided := mem.judgeDelete(r, c.Time); decided {
 		return v
 	}
-	v := r.apply(c)
+	v := m.judgeCall(&r.Call, func() Verdict { return r.apply(c) })
 	if v.Outcome == Applied {
 		key, content := r.identity()
-		mem.deletes.add(Receipt{key, content, logtypes.Shard(v.Span), c.Position, max(c.Time, r.KeyTime)})
+		mem.deletes.add(Receipt{key, content, logtypes.Shard(v.Span), c.Position, max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		if r.Origin == 0 {
 			mem.noteMeaning(key, r.Meaning)
 			m.audit(r.Dataset, r.auditEntry())

@@ -56,6 +56,7 @@ const (
 	kindPostpone
 	kindSaveSlice
 	kindSalvage
+	kindNoteCall
 )
 
 const (
@@ -124,7 +125,7 @@ func blank[T any, P interface {
 
 var blanks = func() (byKind [256]func() message) {
 	for _, f := range []func() message{
-		blank[AskHoldings], blank[AskReceipt], blank[AskLacking], blank[AskProgress], blank[Postpone],
+		blank[AskHoldings], blank[AskReceipt], blank[AskLacking], blank[AskProgress], blank[Postpone], blank[NoteCall],
 		blank[Data], blank[Compaction], blank[Restamp], blank[Delete], blank[Expire], blank[Configure],
 		blank[Adopt], blank[Open], blank[Settle], blank[Narrow], blank[Drop], blank[Enlist], blank[Purge],
 		blank[Mark], blank[Checkpoint], blank[Pin], blank[Evict], blank[Release], blank[Collected], blank[Reexpire],
@@ -190,6 +191,12 @@ func (r *Data) code(c *codec) {
 	codeFields(c, &r.Fields)
 	number(c, &r.FieldsSince)
 	c.require(len(r.Batches) > 0 && r.KeyWindow > 0 && distinctKeys(r.Batches))
+	dated := slices.ContainsFunc(r.Batches, func(b Batch) bool { return b.Date.Earliest != 0 })
+	c.sections(section{tagDates, dated, func(c *codec) {
+		for i := range r.Batches {
+			codeDate(c, &r.Batches[i].Date)
+		}
+	}})
 }
 
 func distinctKeys(batches []Batch) bool {
@@ -224,7 +231,8 @@ func (r *Delete) code(c *codec) {
 	signed(c, &r.KeyTime)
 	signed(c, &r.KeyWindow)
 	number(c, &r.Origin)
-	c.sections(flagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller))
+	c.sections(flagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller), r.Call.section(),
+		section{tagDrop, r.DropVersion != 0, func(c *codec) { number(c, &r.DropVersion) }})
 }
 
 func (m *Meaning) section() section { return section{tagMeaning, m.Dialect != 0, m.code} }
@@ -241,7 +249,7 @@ func (r *Configure) code(c *codec) {
 	r.Dataset.code(c)
 	r.Settings.code(c)
 	r.Width.code(c)
-	c.sections(append(r.Settings.sections(), callerSection(&r.Caller))...)
+	c.sections(byTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section()))...)
 }
 
 func (r *Adopt) code(c *codec) {
@@ -262,7 +270,7 @@ func (r *Open) code(c *codec) {
 	signed(c, &r.Horizon)
 	c.flag(&r.Last)
 	c.require(r.Route.Changing())
-	c.sections(append(r.Settings.sections(), section{tagCursor, r.Cursor != 0, func(c *codec) { number(c, &r.Cursor) }})...)
+	c.sections(append(r.Settings.sections(), section{tagCursor, r.Cursor != 0, func(c *codec) { number(c, &r.Cursor) }}, reachedSection(&r.Reached))...)
 }
 
 func (r *Settle) code(c *codec) {
@@ -344,7 +352,15 @@ func (s *Settings) sections() []section {
 	return []section{{tagEraseWithin, s.EraseWithin != 0, func(c *codec) {
 		signed(c, &s.EraseWithin)
 		c.require(s.EraseWithin > 0)
+	}}, {tagDrop, s.LastDrop != 0, func(c *codec) {
+		number(c, &s.LastDrop)
+		c.flag(&s.Dropping)
+		c.text(&s.DroppedBy)
 	}}}
+}
+
+func reachedSection(t *logtypes.Time) section {
+	return section{tagReached, *t != 0, func(c *codec) { signed(c, t) }}
 }
 
 func (r *Route) code(c *codec) {

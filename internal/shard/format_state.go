@@ -61,7 +61,7 @@ func (d *Dataset) sections() []section {
 		}},
 		section{tagHastened, d.Hastened != 0, func(c *codec) { number(c, &d.Hastened) }},
 	)
-	return append(append(all, d.vectorSections()...), d.sliceSection())
+	return byTag(append(append(all, d.vectorSections()...), d.sliceSection()))
 }
 
 func codePredicate(c *codec, p *Predicate) {
@@ -186,9 +186,8 @@ func (m *Machine) code(c *codec) {
 	list(c, &m.marks, codeCheckpoint)
 	all := append(m.catalog.sections(), perDataset(tagMemories, m.memories, (*memory).sections))
 	all = append(all, section{tagTenants, len(m.tenants) > 0, m.codeTenants}, section{tagAudits, len(m.audits) > 0, m.codeAudits})
-	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses))
-	slices.SortFunc(all, func(a, b section) int { return cmp.Compare(a.tag, b.tag) })
-	c.sections(all...)
+	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses), m.callsSection())
+	c.sections(byTag(all)...)
 }
 
 func (m *memory) sections() []section {
@@ -197,7 +196,7 @@ func (m *memory) sections() []section {
 			c.raw(key[:])
 			meaning.code(c)
 		})
-	}}}
+	}}, reachedSection(&m.reached)}
 }
 
 func compareBlobs(a, b BlobID) int {

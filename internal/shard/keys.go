@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -95,6 +96,26 @@ func (t *keyTable) forget(horizon logtypes.Time) (highest uint64) {
 	return highest
 }
 
+// forgetBehindTheFuture is forget for a table that starts with receipts which were dated by clocks
+// that were far ahead. It moves those to the end, so that they hold up no others until their time.
+func (t *keyTable) forgetBehindTheFuture(horizon, now logtypes.Time) {
+	for {
+		n := slices.IndexFunc(t.receipts, func(r Receipt) bool { return r.Kept <= now.Add(2*maxKeyLead) })
+		if n <= 0 || t.receipts[n].Kept >= horizon {
+			return
+		}
+		for range n {
+			r, current := t.receipts[0], t.current(t.first)
+			t.sum -= r.hash(t.first)
+			t.receipts, t.first = t.receipts[1:], t.first+1
+			if current {
+				t.add(r)
+			}
+		}
+		t.forget(horizon)
+	}
+}
+
 // memory is what only the log's replicas know of a dataset.
 type memory struct {
 	// batches has every key of this shard whose Kept is at or above horizon. A
@@ -102,6 +123,9 @@ type memory struct {
 	// horizon and not found is new.
 	batches keyTable
 	horizon logtypes.Time
+	// reached is the latest stamp of a shard that gave keys to this one. That may have
+	// forgotten keys by it, so it must void their late tries here too.
+	reached logtypes.Time
 
 	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it
 	// holds origins, in both Key and Content.
@@ -136,21 +160,30 @@ func (m *memory) forget(now logtypes.Time, window time.Duration, home bool) {
 	m.lostOrigin = max(m.lostOrigin, logtypes.Position(m.deletes.forget(now.Add(-2*m.deleteWindow))))
 }
 
-func outOfWindow(keyTime, horizon, now logtypes.Time) bool {
-	return keyTime != 0 && (keyTime < horizon || keyTime > now.Add(maxKeyLead))
+// outOfWindow judges a key from the future by its request's date too, since the stamp may trail.
+func outOfWindow(keyTime, horizon, now logtypes.Time, date logtypes.Date) bool {
+	return keyTime != 0 && (keyTime < horizon || keyTime > max(now, date.Latest).Add(maxKeyLead))
+}
+
+// windowStart needs no margin for a key that tells its age, which is refused once it may have been forgotten.
+func (b *Batch) windowStart(stamp logtypes.Time) logtypes.Time {
+	if b.KeyTime != 0 {
+		return max(stamp, b.KeyTime)
+	}
+	return b.Date.WindowStart(stamp)
 }
 
 func (m *memory) conflicts(batches []Batch, now logtypes.Time) (out []Conflict) {
 	for i, b := range batches {
-		if !b.Keyed {
-			continue
-		}
-		switch r, known := m.batches.find(b.Key); {
+		r, known := m.batches.find(b.Key)
+		switch known := known && b.Keyed; {
 		case known && r.Content == b.Content:
 			out = append(out, Conflict{uint32(i), Duplicate, r.Shard, r.Position})
 		case known:
 			out = append(out, Conflict{Batch: uint32(i), Clash: Reused})
-		case outOfWindow(b.KeyTime, m.horizon, now):
+		case b.Date.IsLate(max(now, m.reached)):
+			out = append(out, Conflict{Batch: uint32(i), Clash: Outlived})
+		case b.Keyed && outOfWindow(b.KeyTime, m.horizon, now, b.Date):
 			out = append(out, Conflict{Batch: uint32(i), Clash: Expired})
 		}
 	}
@@ -158,7 +191,7 @@ func (m *memory) conflicts(batches []Batch, now logtypes.Time) (out []Conflict) 
 }
 
 func (m *memory) takeOver(r *Open, now logtypes.Time) {
-	m.horizon = max(m.horizon, r.Horizon)
+	m.horizon, m.reached = max(m.horizon, r.Horizon), max(m.reached, r.Reached)
 	for _, receipt := range r.Receipts {
 		// The window restarts, since this shard's clock may be ahead of the giver's.
 		receipt.Kept = max(receipt.Kept, now)
@@ -181,7 +214,7 @@ func (m *memory) judgeDelete(r *Delete, now logtypes.Time) (v Verdict, decided b
 	switch {
 	case known:
 		return v, true
-	case r.Origin == 0 && outOfWindow(r.KeyTime, max(m.deleteHorizon, now.Add(-r.KeyWindow)), now):
+	case r.Origin == 0 && outOfWindow(r.KeyTime, max(m.deleteHorizon, now.Add(-r.KeyWindow)), now, r.Call.Date):
 		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Expired}}}, true
 	case r.Origin != 0 && r.Origin <= m.lostOrigin:
 		return void(Stale), true

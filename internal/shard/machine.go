@@ -23,6 +23,8 @@ type Machine struct {
 	tenants map[TenantID]*tenantState
 	// audits has the trails of the datasets whose home this is.
 	audits map[DatasetID]*auditTrail
+	// calls is by the hash of a target or of an idempotency key: see calls.go.
+	calls map[Key]callMemory
 
 	reconciliation Reconciliation
 	// salvage has the parts that this round's Salvage records have brought.
@@ -109,6 +111,12 @@ func (m *Machine) judge(record Record) Verdict {
 		return m.delete(r)
 	case *Configure:
 		return m.configure(r)
+	case *NoteCall:
+		return m.noteCall(r)
+	case *PutRule:
+		return m.judgeCall(&r.Call, func() Verdict { return m.define(r) })
+	case *PutDashboard:
+		return m.judgeCall(&r.Call, func() Verdict { return m.define(r) })
 	case *Open:
 		if r.awaited(c.lookup(r.Dataset)) {
 			m.memory(r.Dataset).takeOver(r, c.Time)
@@ -136,9 +144,7 @@ func (m *Machine) judge(record Record) Verdict {
 			return void(WrongDigest)
 		}
 	case tenantRecord:
-		if outcome := r.judge(m); outcome != Applied {
-			return void(outcome)
-		}
+		return m.define(r)
 	case roundRecord:
 		if outcome := r.judgeRound(m); outcome != Applied {
 			return void(outcome)
@@ -147,6 +153,13 @@ func (m *Machine) judge(record Record) Verdict {
 		defer m.sweep()
 	}
 	return record.apply(c)
+}
+
+func (m *Machine) define(r tenantRecord) Verdict {
+	if outcome := r.judge(m); outcome != Applied {
+		return void(outcome)
+	}
+	return r.(Record).apply(m.catalog)
 }
 
 func (m *Machine) data(r *Data) Verdict {
@@ -164,7 +177,7 @@ func (m *Machine) data(r *Data) Verdict {
 	}
 	for _, b := range r.Batches {
 		if b.Keyed {
-			mem.batches.add(Receipt{b.Key, b.Content, c.shard, c.Position, max(c.Time, b.KeyTime)})
+			mem.batches.add(Receipt{b.Key, b.Content, c.shard, c.Position, b.windowStart(c.Time)})
 		}
 	}
 	return r.apply(c)
@@ -189,8 +202,10 @@ func (m *Machine) sweep() {
 	}
 	for id, mem := range m.memories {
 		mem.forget(c.Time, c.KeyWindow, c.isHome(id))
+		mem.batches.forgetBehindTheFuture(mem.horizon, c.Time)
 		mem.forgetMeanings()
 	}
+	m.forgetCalls()
 }
 
 // Snapshot appends the whole state to dst.

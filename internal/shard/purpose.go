@@ -12,7 +12,7 @@ func (*Machine) Purpose(record []byte) logtypes.Purpose {
 		return logtypes.Reclaims
 	case kindDelete, kindHasten, kindExpire, kindReexpire, kindDrop, kindEnlist, kindPurge, kindPurgeTenant:
 		return logtypes.Removes
-	case kindConfigure, kindAdopt, kindOpen, kindSettle, kindNarrow: // the steps of a change of retention
+	case kindConfigure, kindNoteCall, kindAdopt, kindOpen, kindSettle, kindNarrow: // the steps of a change of retention
 		return logtypes.Removes
 	}
 	return logtypes.Adds

@@ -25,6 +25,7 @@ type Batch struct {
 	KeyTime logtypes.Time
 	// Content is a hash of the decompressed body.
 	Content uint64
+	Date    logtypes.Date
 }
 
 // Data adds one fresh block, which holds all the events of its batches. No two
@@ -67,7 +68,7 @@ type Restamp struct {
 // no Origin. That verdict fixes the Span, and its Position is the Origin for
 // the copies that go to the rest of that span.
 //
-// Outcomes: Applied, NoDataset, Busy, KeyConflict, Stale.
+// Outcomes: Applied, NoDataset, Busy, KeyConflict, Stale, Late.
 type Delete struct {
 	Dataset   DatasetID
 	Where     string
@@ -81,6 +82,9 @@ type Delete struct {
 	ForgetFields bool
 	// Caller, if set, is for the home shard's audit trail.
 	Caller string
+	Call   Call
+	// DropVersion is set in the delete of a drop, to the version of the settings that began it.
+	DropVersion uint64
 }
 
 // Expire applies retention. It carries neither a time nor a period: both come
@@ -110,13 +114,16 @@ type Reexpire struct {
 // Configure changes settings and width in the home shard, creating the dataset
 // if need be. Settings.Version must be one above the current one.
 //
-// Outcomes: Applied, Stale, Busy.
+// With Settings.Dropping it begins a drop.
+//
+// Outcomes: Applied, Stale, Busy, Late, KeyConflict.
 type Configure struct {
 	Dataset  DatasetID
 	Settings Settings
 	Width    Width
 	// Caller, if set, is for the audit trail.
 	Caller string
+	Call   Call
 }
 
 // Adopt copies the home shard's settings and route to another shard. It is
@@ -144,6 +151,8 @@ type Open struct {
 	// Cursor is where this part begins, as in AskHandover. The sender vouches that
 	// every taker has the giver's receipts before it.
 	Cursor uint64
+	// Reached is a stamp that the giver had reached by then.
+	Reached logtypes.Time
 }
 
 // Settle tells the home shard that the whole read set holds a version of the
@@ -164,7 +173,8 @@ type Narrow struct {
 }
 
 // Drop makes a dataset not exist. It must have one partition, settled at
-// Version, and no blocks in any shard.
+// Version, and no blocks in any shard. If the settings say Dropping, it resets them and
+// raises their version, and blocks that have come since the drop's delete make a new dataset.
 type Drop struct {
 	Dataset DatasetID
 	Version uint64

@@ -163,6 +163,7 @@ type PutRule struct {
 	Definition string
 	Addresses  []Address
 	Load       uint64
+	Call       Call
 }
 
 // Evaluation records an answer that changes a rule's alerts, or that the rule is unknown.
@@ -212,6 +213,7 @@ type PutDashboard struct {
 	// Seen is as in PutRule.
 	Seen     logtypes.Position
 	Document string
+	Call     Call
 }
 
 // PurgeTenant forgets the rules and dashboards of a tenant that was dropped.

@@ -1,5 +1,10 @@
 package shard
 
+import (
+	"cmp"
+	"slices"
+)
+
 // A section is an optional part at the end of a record, a verdict or a state. It
 // is how a format grows: a section that is absent takes no bytes, so whatever an
 // earlier build wrote still reads, and a state that uses nothing new keeps its digest.
@@ -41,6 +46,10 @@ const (
 	tagCursor
 	tagSalvage
 	tagHomeLosses
+	tagCall
+	tagDates
+	tagDrop
+	tagReached
 )
 
 // sections codes those that are present, each behind its tag. They must be listed
@@ -105,4 +114,10 @@ func anyPresent(all []section) bool {
 		}
 	}
 	return false
+}
+
+// byTag puts sections in the order that they are coded in.
+func byTag(all []section) []section {
+	slices.SortFunc(all, func(a, b section) int { return cmp.Compare(a.tag, b.tag) })
+	return all
 }

@@ -37,12 +37,14 @@ const (
 	OverQuota
 	// Suspended: the shard waits to be reconciled after an accepted loss. Try again later.
 	Suspended
+	// Late: the request has outlived its life, or a later call has overtaken it. Its sender may send it again.
+	Late
 	outcomes
 )
 
 var outcomeNames = [outcomes]string{
 	"applied", "stale", "busy", "no_dataset", "wrong_shard", "stale_fields", "key_conflict",
-	"era_closed", "input_gone", "delete_forgotten", "wrong_digest", "over_quota", "suspended",
+	"era_closed", "input_gone", "delete_forgotten", "wrong_digest", "over_quota", "suspended", "late",
 }
 
 func (o Outcome) String() string { return outcomeNames[o] }
@@ -62,6 +64,8 @@ const (
 	Reused
 	// Expired: the key's own age says that it may have been forgotten.
 	Expired
+	// Outlived: the batch is past its life, so the key of an earlier try may have been forgotten.
+	Outlived
 )
 
 // Conflict is the verdict on one batch's key.

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -35,6 +37,12 @@ type Positions = map[logtypes.Shard]logtypes.Position
 // Delete returns the delete's position in each shard, once all of them have it.
 func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Positions, error) {
 	record := shard.Delete{Dataset: id, Where: d.Where, Key: shard.KeyOf(d.Key), KeyTime: d.KeyTime, KeyWindow: c.KeyWindow, Caller: d.Caller}
+	date, err := c.Date(ctx)
+	if err != nil {
+		return nil, err
+	}
+	record.Call = shard.NewCall(date, id.Tenant, "delete", id.Name+" "+d.Where, "", "")
+	record.Call.Independent = d.Key != ""
 	if d.Key == "" {
 		rand.Read(record.Key[:]) // the log may order this one call twice
 	} else if first, known, err := c.recall(ctx, c.Layout.Home(id), &record); known || err != nil {
@@ -132,6 +140,9 @@ func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record *shar
 		}
 	}
 	result, err := c.Append(ctx, to, record)
+	if err == nil && result.Outcome == shard.Late {
+		return 0, clock.ErrLate
+	}
 	if err == nil && result.Outcome != shard.Applied {
 		return 0, fmt.Errorf("shard %d no longer knows whether it has this delete: send it under a new key", to)
 	}
@@ -188,6 +199,8 @@ func refusal(id shard.DatasetID, r Result) error {
 	switch {
 	case r.Outcome == shard.KeyConflict && r.Conflicts[0].Clash == shard.Reused:
 		return apierr.New(apierr.KeyReused, "this key was used for a delete with another condition")
+	case r.Outcome == shard.Late:
+		return clock.ErrLate
 	case r.Resent:
 		// A copy that is still on its way may meet another state, and count.
 		return apierr.New(apierr.Unavailable, "the delete's outcome is unknown: send it again")
@@ -204,26 +217,57 @@ func notFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no
 
 // Drop deletes a dataset's events and settings. A batch that arrives meanwhile
 // is either deleted with the rest, or creates the dataset anew. The caller is as in Deletion.
+//
+// One record begins the drop, and from then on Settle finishes it, on whichever node.
 func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) error {
+	call, err := c.callOn(ctx, id, "drop")
+	if err != nil {
+		return err
+	}
 	s, err := c.Metadata(ctx, id)
-	if err != nil {
-		return err
+	for existed := s.Exists; err == nil || errors.Is(err, errOvertaken); {
+		// A drop that is under way may have passed events that this one must take.
+		s, err = c.Settle(ctx, id)
+		if err != nil {
+			return err
+		}
+		if !s.Exists {
+			return c.noteCall(ctx, id, call, !existed)
+		}
+		// With one partition the home shard alone can tell whether anything is left.
+		begin := &shard.Configure{Dataset: id, Settings: s.Settings, Width: 1, Call: call}
+		begin.Settings.Version++
+		begin.Settings.LastDrop, begin.Settings.Dropping, begin.Settings.DroppedBy = begin.Settings.Version, true, caller
+		err = c.stepOfCall(ctx, id, begin)
+		if err == nil {
+			if _, err := c.Settle(ctx, id); err != nil {
+				return apierr.New(apierr.Unavailable, "the drop has begun, and will be finished once all shards answer: %v", err)
+			}
+			return nil
+		}
 	}
-	if !s.Exists {
-		return notFound(id)
+	return err
+}
+
+// finishDrop is for a settled dataset that is being dropped. All who help write the same delete,
+// so each shard takes it once, and none takes it after the settings' version has moved on.
+func (c *Client) finishDrop(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
+	all := shard.Delete{
+		Dataset: id, Where: "true", Covers: shard.Always, KeyWindow: c.KeyWindow, ForgetFields: true,
+		DropVersion: s.Settings.Version, Caller: s.Settings.DroppedBy,
+		Key: shard.KeyOf(fmt.Sprint("\x00drop ", s.Settings.Version)), // no header can hold that key
 	}
-	// With one partition the home shard alone can tell whether anything is left.
-	d := shard.DefaultSettings
-	s, err = c.configure(ctx, id, Change{Partitions: &d.Requested, Retention: &d.Retention, Autoscale: &d.Autoscale, EraseWithin: &d.EraseWithin}, false)
-	if err != nil {
-		return err
+	if c.Clock != nil { // only for the audit trail, by which rules' histories are erased
+		now := c.LogTime()
+		all.Call = shard.NewCall(logtypes.Date{Earliest: now, Latest: now, Life: clock.MaxLife}, id.Tenant, "drop", id.Name, "", "")
+		all.Call.Independent = true
 	}
-	all := shard.Delete{Dataset: id, Where: "true", Covers: shard.Always, KeyWindow: c.KeyWindow, ForgetFields: true, Caller: caller}
-	rand.Read(all.Key[:])
 	home, err := c.Append(ctx, c.Layout.Home(id), &all)
 	if _, err := c.finishDelete(ctx, all, home, err); err != nil {
-		return apierr.New(apierr.Unavailable, "the drop is unfinished: %v", err)
+		if now, failure := c.Metadata(ctx, id); failure == nil && now.Settings.Version != s.Settings.Version {
+			return errOvertaken
+		}
+		return apierr.New(apierr.Unavailable, "a drop of the dataset is unfinished: %v", err)
 	}
-	_, err = c.Append(ctx, c.Layout.Home(id), &shard.Drop{Dataset: id, Version: s.Settings.Version})
-	return err
+	return c.step(ctx, c.Layout.Home(id), &shard.Drop{Dataset: id, Version: s.Settings.Version})
 }

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"regexp"
@@ -65,12 +66,14 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 	if e := ch.EraseWithin; e != nil && *e != 0 && *e < shard.MinEraseWithin {
 		return shard.Metadata{}, apierr.New(apierr.BadRequest, "erase_within must be at least %.0f minutes", shard.MinEraseWithin.Minutes())
 	}
-	return c.configure(ctx, id, ch, true)
-}
-
-// configure checks the change against the tenant's quotas first, if it is metered.
-func (c *Client) configure(ctx context.Context, id shard.DatasetID, ch Change, metered bool) (shard.Metadata, error) {
-	for {
+	asked := ch
+	asked.Caller = ""
+	content, _ := json.Marshal(asked) // its types all encode
+	call, err := c.callOn(ctx, id, string(content))
+	if err != nil {
+		return shard.Metadata{}, err
+	}
+	for metered := true; ; {
 		s, err := c.Settle(ctx, id)
 		if err != nil {
 			return s, err
@@ -80,7 +83,7 @@ func (c *Client) configure(ctx context.Context, id shard.DatasetID, ch Change, m
 		}
 		r := ch.recordFor(id, s)
 		if s.Exists && r.Settings == s.Settings && r.Width == s.Route.To {
-			return s, nil
+			return s, c.noteCall(ctx, id, call, false)
 		}
 		if metered {
 			cl, err := c.admitChange(ctx, id, s, r.Width)
@@ -96,7 +99,8 @@ func (c *Client) configure(ctx context.Context, id shard.DatasetID, ch Change, m
 			}
 		}
 		r.Settings.Version++
-		switch err := c.step(ctx, c.Layout.Home(id), r); {
+		r.Call = call
+		switch err := c.stepOfCall(ctx, id, r); {
 		case err == nil:
 			return c.Settle(ctx, id)
 		case !errors.Is(err, errOvertaken):
@@ -116,16 +120,21 @@ func (c *Client) Resize(ctx context.Context, id shard.DatasetID, seen shard.Sett
 	return err
 }
 
-// Settle finishes any change of settings or width, whoever began it.
+// Settle finishes any change of settings or width, or drop, whoever began it.
 func (c *Client) Settle(ctx context.Context, id shard.DatasetID) (shard.Metadata, error) {
 	for {
 		s, err := c.Metadata(ctx, id)
-		if err != nil || !s.Unsettled() {
-			return s, err
-		}
-		err = c.spread(ctx, id, s)
-		if err == nil {
-			err = c.step(ctx, c.Layout.Home(id), &shard.Settle{Dataset: id, Version: s.Settings.Version})
+		switch {
+		case err != nil:
+		case s.Unsettled():
+			err = c.spread(ctx, id, s)
+			if err == nil {
+				err = c.step(ctx, c.Layout.Home(id), &shard.Settle{Dataset: id, Version: s.Settings.Version})
+			}
+		case s.Settings.Dropping:
+			err = c.finishDrop(ctx, id, s)
+		default:
+			return s, nil
 		}
 		if err != nil && !errors.Is(err, errOvertaken) {
 			return s, err
@@ -198,7 +207,7 @@ func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes
 			if err != nil || !last && len(needed) == 0 && i > 0 {
 				return err
 			}
-			result, err := c.Append(ctx, taker, &shard.Open{Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Last: last, Cursor: cursor})
+			result, err := c.Append(ctx, taker, &shard.Open{Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Reached: q.Reached, Last: last, Cursor: cursor})
 			if err == nil && result.Outcome != shard.Applied {
 				err = errOvertaken
 			}

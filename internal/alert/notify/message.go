@@ -125,3 +125,6 @@ func NextBatch(targetType string, messages []Message) []Message {
 	}
 	return messages[:n]
 }
+
+// Happened returns when the change came about. Recorded is a stamp, which may trail that by any amount.
+func (m *Message) Happened() logtypes.Time { return max(m.Recorded, m.set.Now) }

@@ -1,0 +1,52 @@
+package logtypes
+
+import "time"
+
+// Date says when one try of a request reached the cluster, by the agreed time. It goes into
+// the request's records, so that a try which was held up can't strike after its repeat.
+// The zero Date is that of the records of earlier builds, and is never late.
+type Date struct {
+	// The request arrived whole at some time from Earliest to Latest.
+	Earliest Time `json:"earliest"`
+	Latest   Time `json:"latest"`
+	// Life is how long after Earliest it may take effect.
+	Life time.Duration `json:"life"`
+}
+
+const (
+	// repeatAfter is how much later than a try's Earliest another call must have arrived to be a
+	// possible repeat. Calls that are closer are concurrent, and may take effect in either order.
+	repeatAfter = 2 * time.Second
+	// agreedError allows for the error in two nodes' agreed time.
+	agreedError = 4 * time.Second
+)
+
+// IsLate reports whether a record with that stamp comes after the request's life.
+func (d Date) IsLate(stamp Time) bool { return d.Earliest != 0 && stamp > d.Earliest.Add(d.Life) }
+
+// WindowStart returns when the window of a key starts, if this try is the first to be saved.
+//
+// The try arrived within one Life of Earliest, so every other that is within the window is dated
+// at most that and the window later, and is late one more Life on. So the stamp that forgets the
+// key also voids all of its tries, however far that stamp trails the time.
+func (d Date) WindowStart(stamp Time) Time {
+	if d.Earliest == 0 {
+		return stamp
+	}
+	return max(stamp, d.Earliest.Add(2*d.Life+agreedError))
+}
+
+// IsOvertaken reports whether a call that arrived at other may be this one's repeat, or have
+// followed that. An arrival after this one's life and the stamp was dated by clocks that were
+// wrong, and must not keep all calls out until that time comes.
+func (d Date) IsOvertaken(other, stamp Time) bool {
+	return d.Earliest != 0 && other > d.Earliest.Add(repeatAfter) && other <= max(stamp, d.Latest).Add(d.Life)
+}
+
+// After returns the arrival to remember once this call has taken effect, given the one remembered so far.
+func (d Date) After(other Time) Time {
+	if other > d.Latest.Add(d.Life) {
+		return d.Latest
+	}
+	return max(other, d.Latest)
+}

@@ -1,0 +1,111 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
+)
+
+// A paused node may hold the first try of a call until its repeat has been answered, and the
+// tenant or member has been changed again. So the state remembers when the last call on each
+// arrived, and the calls' idempotency keys, as a shard does: see shard/calls.go.
+
+const (
+	// keyWindow is how long a call's idempotency key is remembered.
+	keyWindow        = time.Hour
+	forgetCallsEvery = time.Minute
+)
+
+// call is one try of an admin's request. The records of nodes themselves have none.
+type call struct {
+	logtypes.Date
+	// Key is a hash of the idempotency key, and Content one of what is asked for.
+	Key     string `json:"key,omitempty"`
+	Content string `json:"content,omitempty"`
+	// Unchanged says that the member is as the call wants it already.
+	Unchanged bool `json:"unchanged,omitempty"`
+}
+
+// callMemory is what is remembered of a target, or of a key.
+type callMemory struct {
+	Until   logtypes.Time `json:"until"`
+	Arrived logtypes.Time `json:"arrived,omitempty"`
+	Content string        `json:"content,omitempty"`
+	Verdict verdict       `json:"verdict,omitzero"`
+}
+
+// target is empty for tokens: neither making nor revoking one can undo a later call.
+func (r *record) target() string {
+	switch r.Op {
+	case opPutTenant, opDropTenant:
+		return "tenant " + r.Tenant
+	case opSetMember:
+		return "member " + r.Member.Name
+	}
+	return ""
+}
+
+// date fills in the call of a record that an admin's request has led to.
+func (a *Admin) date(ctx context.Context, r *record) (err error) {
+	switch {
+	case r.Op == opRevokeToken || r.Op == opAddToken:
+		// These are never late, and a revocation must not wait for the time to be known.
+		if a.view.Clock == nil {
+			return nil
+		}
+		now, known := a.view.Clock.Known()
+		if !known && r.TokenLifetime > 0 {
+			now, err = a.view.Clock.Now(ctx)
+		}
+		r.Call.Latest = now
+	case r.target() != "":
+		r.Call.Date, err = a.view.Clock.Date(ctx, clock.MaxLife)
+	}
+	// A new token's secret is not kept, so a repeat could not be told it.
+	if key := clock.ArrivalOf(ctx).Key; key != "" && r.Op != opAddToken {
+		asked := record{Op: r.Op, Tenant: r.Tenant, Limits: r.Limits, TokenID: r.TokenID, Member: r.Member}
+		r.Call.Key, r.Call.Content = hashToken(r.target() + r.TokenID + " " + key)[:32], hashToken(string(encode(asked)))[:16]
+	}
+	return err
+}
+
+// judgeCall makes and audits a change, unless its call is a repeat or comes too late.
+func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (v verdict) {
+	c, target := r.Call, r.target()
+	first, known := m.Calls[c.Key]
+	switch {
+	case known && first.Content != c.Content:
+		return refuse(apierr.KeyReused, "this key was used for another change")
+	case known:
+		return first.Verdict
+	case c.IsLate(at) || c.IsOvertaken(m.Calls[target].Arrived, at):
+		return refuse(clock.ErrLate.Code, "%s", clock.ErrLate.Message)
+	case !c.Unchanged:
+		v = m.change(pos, at, r)
+		if v.Code == "" {
+			m.audit(pos, at, r)
+		}
+	}
+	if v.Code == apierr.Unavailable || c.Earliest == 0 && c.Key == "" {
+		return v
+	}
+	if at > m.CallsForgotten.Add(forgetCallsEvery) {
+		m.CallsForgotten = at
+		maps.DeleteFunc(m.Calls, func(_ string, c callMemory) bool { return c.Until < at })
+	}
+	if m.Calls == nil {
+		m.Calls = map[string]callMemory{}
+	}
+	if c.Earliest != 0 {
+		arrived := c.After(m.Calls[target].Arrived)
+		m.Calls[target] = callMemory{Until: arrived.Add(c.Life), Arrived: arrived}
+	}
+	if c.Key != "" {
+		m.Calls[c.Key] = callMemory{Until: max(c.WindowStart(at), c.Latest).Add(keyWindow), Content: c.Content, Verdict: v}
+	}
+	return v
+}

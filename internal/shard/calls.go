@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// A call that changes settings, drops, or defines a rule or a dashboard says nothing of the state
+// that it is meant for. If a paused node held its first try, that would strike after the repeat,
+// and after whatever the caller did next. So a shard remembers when the last call on each target
+// arrived, also one that changed nothing, and voids a try from well before that. It also
+// remembers calls' idempotency keys, which tell a repeat however soon it comes.
+
+const (
+	// maxCalls bounds what calls that change nothing may add, since no quota counts those.
+	maxCalls = 1 << 17
+	// forgetCallsEvery is for shards that have no datasets, and so no Release.
+	forgetCallsEvery = 1024
+)
+
+// Call is one try of a request. The zero Call is judged by nothing.
+type Call struct {
+	logtypes.Date
+	// Target names what the call is about.
+	Target Key
+	// Key, unless zero, is the idempotency key. It is remembered for KeyWindow, with Content.
+	Key       Key
+	Content   uint64
+	KeyWindow time.Duration
+	// Independent calls, which are deletes with keys of their own, are overtaken by none.
+	Independent bool
+}
+
+// NewCall returns a call on the tenant's thing of some kind and name. key may be empty, and content says what is asked for.
+func NewCall(date logtypes.Date, tenant TenantID, kind, name, key, content string) Call {
+	if date == (logtypes.Date{}) {
+		return Call{}
+	}
+	target := fmt.Sprintf("%d %s %q", tenant, kind, name)
+	call := Call{Date: date, Target: KeyOf(target)}
+	if key != "" {
+		call.Key, call.Content, call.KeyWindow = KeyOf(target+key), xxh3.HashString(content), minDeleteWindow
+	}
+	return call
+}
+
+// NoteCall has a shard remember a call that found nothing to change.
+//
+// Outcomes: Applied, with First if an earlier try under its key succeeded; NoDataset; KeyConflict.
+type NoteCall struct {
+	Call Call
+	// Missing says that there was nothing to drop or delete. The outcome is then NoDataset.
+	Missing bool
+}
+
+func (*NoteCall) kind() kind             { return kindNoteCall }
+func (*NoteCall) apply(*Catalog) Verdict { return Verdict{} }
+
+func (r *NoteCall) code(c *codec) {
+	r.Call.code(c)
+	c.flag(&r.Missing)
+}
+
+// callMemory is what is remembered of a target, or of a key.
+type callMemory struct {
+	until logtypes.Time
+	// arrived is a target's. The rest is a key's, with no position if its call was Missing.
+	arrived  logtypes.Time
+	content  uint64
+	position logtypes.Position
+}
+
+// judgeCall gives judge's verdict, unless the call is a repeat or comes too late.
+func (m *Machine) judgeCall(call *Call, judge func() Verdict) Verdict {
+	if v, known := m.recallCall(call); known {
+		return v
+	}
+	stamp := m.catalog.Time
+	if call.IsLate(stamp) || !call.Independent && call.IsOvertaken(m.calls[call.Target].arrived, stamp) {
+		return void(Late)
+	}
+	v := judge()
+	if v.changedState() {
+		m.rememberCall(call, m.catalog.Position)
+	}
+	return v
+}
+
+func (m *Machine) recallCall(call *Call) (v Verdict, known bool) {
+	first, known := m.calls[call.Key]
+	switch {
+	case !known:
+		return Verdict{}, false
+	case first.content != call.Content:
+		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Reused}}}, true
+	case first.position == 0:
+		return void(NoDataset), true
+	}
+	return Verdict{First: first.position}, true
+}
+
+func (m *Machine) noteCall(r *NoteCall) Verdict {
+	v, known := m.recallCall(&r.Call)
+	if known {
+		return v
+	}
+	position, call := m.catalog.Position, r.Call
+	if r.Missing {
+		position, v = 0, void(NoDataset)
+	}
+	if len(m.calls) >= maxCalls {
+		call.Key = Key{}
+		if r.Missing {
+			return v
+		}
+	}
+	m.rememberCall(&call, position)
+	return v
+}
+
+func (m *Machine) rememberCall(call *Call, position logtypes.Position) {
+	if call.Earliest == 0 {
+		return
+	}
+	if len(m.calls)%forgetCallsEvery == 0 {
+		m.forgetCalls()
+	}
+	// Every try that this call overtakes is late by the time that it is forgotten.
+	arrived := call.After(m.calls[call.Target].arrived)
+	put(&m.calls, call.Target, callMemory{until: arrived.Add(call.Life), arrived: arrived})
+	if call.Key != (Key{}) {
+		until := call.WindowStart(m.catalog.Time).Add(call.KeyWindow)
+		m.calls[call.Key] = callMemory{until: until, content: call.Content, position: position}
+	}
+}
+
+func (m *Machine) forgetCalls() {
+	maps.DeleteFunc(m.calls, func(_ Key, call callMemory) bool { return call.until < m.catalog.Time })
+}
+
+func codeDate(c *codec, d *logtypes.Date) {
+	signed(c, &d.Earliest)
+	signed(c, &d.Latest)
+	signed(c, &d.Life)
+}
+
+func (call *Call) code(c *codec) {
+	codeDate(c, &call.Date)
+	c.raw(call.Target[:])
+	c.raw(call.Key[:])
+	number(c, &call.Content)
+	signed(c, &call.KeyWindow)
+	c.flag(&call.Independent)
+}
+
+func (call *Call) section() section { return section{tagCall, call.Earliest != 0, call.code} }
+
+func (m *Machine) callsSection() section {
+	return section{tagCall, len(m.calls) > 0, func(c *codec) {
+		table(c, &m.calls, func(a, b Key) int { return bytes.Compare(a[:], b[:]) }, func(c *codec, key *Key, call *callMemory) {
+			c.raw(key[:])
+			signed(c, &call.until)
+			signed(c, &call.arrived)
+			number(c, &call.content)
+			number(c, &call.position)
+		})
+	}}
+}

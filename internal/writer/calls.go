@@ -1,0 +1,53 @@
+package writer
+
+import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Date returns the date of ctx's request, or refuses one that is too old.
+func (c *Client) Date(ctx context.Context) (logtypes.Date, error) {
+	return c.Clock.Date(ctx, clock.LifeFor(c.KeyWindow))
+}
+
+// callOn describes ctx's request, which changes a dataset's settings or drops it.
+func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string) (shard.Call, error) {
+	date, err := c.Date(ctx)
+	call := shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content)
+	if call.KeyWindow != 0 {
+		call.KeyWindow = max(call.KeyWindow, c.KeyWindow)
+	}
+	return call, err
+}
+
+// noteCall has the home shard remember a call that found nothing to change, so that an
+// earlier try of it will change nothing either. missing says that there was no dataset.
+func (c *Client) noteCall(ctx context.Context, id shard.DatasetID, call shard.Call, missing bool) error {
+	if call == (shard.Call{}) && missing {
+		return notFound(id)
+	}
+	if call == (shard.Call{}) {
+		return nil
+	}
+	return c.stepOfCall(ctx, id, &shard.NoteCall{Call: call, Missing: missing})
+}
+
+// stepOfCall is step for a record that has a Call. If an earlier try has made that call, it succeeds and changes nothing.
+func (c *Client) stepOfCall(ctx context.Context, id shard.DatasetID, r shard.Record) error {
+	result, err := c.Append(ctx, c.Layout.Home(id), r)
+	switch {
+	case err != nil || result.Outcome == shard.Applied:
+		return err
+	case result.Outcome == shard.NoDataset:
+		return notFound(id)
+	case result.Outcome == shard.Late:
+		return clock.ErrLate
+	case result.Outcome == shard.KeyConflict:
+		return apierr.New(apierr.KeyReused, "this key was used for another change")
+	}
+	return errOvertaken
+}
