@@ -124,9 +124,9 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		if m.tokenCounts[r.Tenant] >= maxTokensPerTenant {
 			return refuse(apierr.Conflict, "tenant %q has %d tokens: revoke some", r.Tenant, maxTokensPerTenant)
 		}
-		token := Token{ID: r.TokenID, Tenant: r.Tenant, Scopes: r.Scopes, Created: max(at, r.Call.Latest), Name: r.TokenName}
+		token := Token{ID: r.TokenID, Tenant: r.Tenant, Scopes: r.Scopes, Created: cmp.Or(r.Call.Latest, at), Name: r.TokenName}
 		if r.TokenLifetime > 0 {
-			token.Expires = cmp.Or(r.Call.Latest, at).Add(r.TokenLifetime)
+			token.Expires = token.Created.Add(r.TokenLifetime)
 		}
 		m.Tokens[r.TokenHash] = token
 		m.tokenCounts[r.Tenant]++

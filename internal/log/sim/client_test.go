@@ -74,6 +74,8 @@ func (k *call) check(p *protocol.Reply) {
 	}
 	fresh := true
 	switch k.Op {
+	case protocol.OpTime:
+		return // It has no position. Its caller checks the time.
 	case protocol.OpAppend:
 		o.w.reached.appends++
 		if !o.has(logtypes.Entry{Position: p.Position, Time: p.Time, Record: k.Payload, Verdict: p.Payload}) || p.Position <= k.floor {

@@ -1,0 +1,46 @@
+package alert
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Rules are written by the same steps as dashboards.
+func TestALateDeleteSparesALaterDefinition(t *testing.T) {
+	for _, key := range []string{"", "key"} {
+		simtime.Test(t, func(t *testing.T) {
+			ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+			s := Store{
+				Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+				Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
+			}
+			expect := func(err error, code apierr.Code) {
+				t.Helper()
+				if code == "" && err != nil || code != "" && !apierr.Is(err, code) {
+					t.Fatalf("with key %q got %v, want %q", key, err, code)
+				}
+			}
+			expect(s.DeleteDashboard(ctx, tenant, "d"), apierr.NotFound)
+			expect(s.PutDashboard(ctx, tenant, "d", []byte("{}")), "")
+			late, want := clocktest.Arrive(ctx, key), apierr.Code("")
+			if key == "" {
+				time.Sleep(2 * time.Second)
+				want = apierr.Unavailable
+			}
+			expect(s.DeleteDashboard(clocktest.Arrive(ctx, key), tenant, "d"), "")
+			expect(s.PutDashboard(ctx, tenant, "d", []byte("{}")), "")
+			expect(s.DeleteDashboard(late, tenant, "d"), want)
+			_, err := s.Dashboard(ctx, tenant, "d")
+			expect(err, "")
+		})
+	}
+}

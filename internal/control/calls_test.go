@@ -1,0 +1,96 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/quota"
+)
+
+func datingAdmin(t *testing.T, l log.Log, skew time.Duration) *Admin {
+	v := NewView(l, founders, slog.New(slog.DiscardHandler))
+	v.Clock = clocktest.Run(t, skew)
+	done := make(chan struct{})
+	go func() { v.Run(t.Context(), Watchers{}); close(done) }()
+	t.Cleanup(func() { <-done })
+	return NewAdmin(v, 3)
+}
+
+// E1, A8 and C2.
+func TestALateFirstTryUndoesNoLaterCall(t *testing.T) {
+	put := func(ctx context.Context, a *Admin) error {
+		_, err := a.PutTenant(ctx, "acme", quota.Change{})
+		return err
+	}
+	drop := func(ctx context.Context, a *Admin) error { return a.DropTenant(ctx, "acme") }
+	add := func(ctx context.Context, a *Admin) error { return a.AddMember(ctx, logNode("d")) }
+	drain := func(ctx context.Context, a *Admin) error { return a.Retire(ctx, "d", Draining) }
+	for i, pair := range [][2]func(context.Context, *Admin) error{{drop, put}, {put, drop}, {drain, add}, {add, drain}} {
+		for _, key := range []string{"", "key"} {
+			for _, pause := range []time.Duration{0, 2 * time.Hour} {
+				simtime.Test(t, func(t *testing.T) {
+					ctx, a, call, undo := t.Context(), datingAdmin(t, newLog(), 0), pair[0], pair[1]
+					wantCode(t, put(ctx, a), "")
+					wantCode(t, add(ctx, a), "")
+					late := clocktest.Arrive(ctx, key)
+					if key == "" {
+						time.Sleep(2 * time.Second)
+					}
+					wantCode(t, call(clocktest.Arrive(ctx, key), a), "")
+					wantCode(t, undo(ctx, a), "")
+					state := func() any {
+						wantCode(t, a.view.Sync(ctx), "")
+						return string(encode([]any{a.view.Tenants(), a.view.Members()}))
+					}
+					before := state()
+					time.Sleep(pause)
+					_ = call(late, a)
+					if after := state(); after != before {
+						t.Errorf("call %d with key %q turned %v into %v", i, key, before, after)
+					}
+				})
+			}
+		}
+	}
+}
+
+// E7.
+func TestARepeatIsToldWhatItsFirstTryDid(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		ctx, a := t.Context(), datingAdmin(t, newLog(), 0)
+		_, _ = a.PutTenant(ctx, "acme", quota.Change{})
+		id, _, err := a.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+		wantCode(t, err, "")
+		for range 2 {
+			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "1"), "acme", id), "")
+			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "2"), "acme", "mistyped"), apierr.NotFound)
+		}
+		for range 2 {
+			wantCode(t, a.DropTenant(clocktest.Arrive(ctx, "3"), "acme"), "")
+			time.Sleep(keyWindow - time.Minute)
+			wantCode(t, a.DropTenant(ctx, "acme"), apierr.NotFound)
+		}
+	})
+}
+
+func TestATokenLastsItsTimeHoweverFarStampsTrail(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLog()
+		l.SetClock(func() time.Time { return time.Now().Add(-24 * time.Hour) })
+		ctx, a := t.Context(), datingAdmin(t, l, -5*time.Hour)
+		_, _ = a.PutTenant(ctx, "acme", quota.Change{})
+		_, token, err := a.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}, Lifetime: time.Minute})
+		for _, code := range []apierr.Code{"", apierr.Unauthorized} {
+			wantCode(t, err, "")
+			time.Sleep(59 * time.Second)
+			_, refusal := a.view.Authenticate(ctx, token)
+			wantCode(t, refusal, code)
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const shortWindow = time.Minute
+
+func (c *cluster) datingNode(skew time.Duration) *Node {
+	return c.node(Config{KeyWindow: shortWindow, Clock: clocktest.Run(c.T, skew), Now: func() time.Time { return time.Now().Add(skew) }})
+}
+
+// trailStamps has stamps stand still until the function that it returns is called.
+func (c *cluster) trailStamps() (catchUp func()) {
+	stuck := time.Now()
+	c.log.SetClock(func() time.Time { return stuck })
+	return func() { c.log.SetClock(time.Now) }
+}
+
+func (c *cluster) send(n *Node, r Request) Receipt {
+	c.Helper()
+	receipt, err := n.Ingest(c.Context(), acme, r)
+	c.must(err)
+	return receipt
+}
+
+func (c *cluster) wantOnce(id string) {
+	c.Helper()
+	if spots, _ := c.saved(); len(spots[id]) != 1 {
+		c.Errorf("%s was saved at %v", id, spots[id])
+	}
+}
+
+func uuid7At(t time.Time) string {
+	ms := t.UnixMilli()
+	return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
+}
+
+// S1.
+func TestKeysLastTheirWindowHoweverFarStampsTrail(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n, catchUp := c.datingNode(0), c.trailStamps()
+		time.Sleep(time.Hour)
+		c.send(n, one("k"))
+		c.send(n, request(uuid7At(time.Now()), "{}"))
+		wantCode(t, n, acme, request(uuid7At(time.Now().Add(10*time.Minute)), "{}"), apierr.KeyExpired)
+		catchUp()
+		time.Sleep(shortWindow - time.Second)
+		c.send(n, one("k"))
+		c.wantOnce("k")
+	})
+}
+
+// S2. The late try waits in the node's socket, or at the gatherer, for every length of time.
+func TestALateTryNeverCountsAgain(t *testing.T) {
+	for pause := time.Duration(0); pause < 5*shortWindow; pause += 7 * time.Second {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			n := c.datingNode(0)
+			c.send(n, one("k"))
+			time.Sleep(shortWindow - time.Second)
+
+			inSocket := clocktest.Arrive(t.Context(), "")
+			passed := &batch{tenant: acme, dataset: shard.DatasetID{Tenant: acme.ID, Name: "logs"}}
+			passed.Key = shard.KeyOf("k")
+			var err error
+			passed.Date, err = n.datasets.Date(t.Context())
+			c.must(err)
+
+			time.Sleep(pause)
+			c.send(n, one("other")) // which has the shard forget
+			if _, err := n.Ingest(inSocket, acme, one("k")); err != nil && !apierr.Is(err, apierr.Unavailable) {
+				t.Fatal(err)
+			}
+			_, err = n.gather(t.Context(), readHead(wire.NewReader(passed.appendHead(nil))), []byte(`{"id":"k"}`))
+			if err != nil && !apierr.Is(err, apierr.Unavailable) {
+				t.Fatal(err)
+			}
+			c.wantOnce("k")
+		})
+	}
+}
+
+// S3.
+func TestEventsArriveAtTheAgreedTime(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		receipt := c.send(c.datingNode(-2*time.Hour), one("k"))
+		page, err := c.log.Read(context.Background(), receipt.Shard, receipt.Position-1, 1)
+		c.must(err)
+		record, err := shard.Decode(page.Entries[0].Record)
+		c.must(err)
+		if age := time.Since(record.(*shard.Data).Block.MinTime.Std()); age.Abs() > time.Second {
+			t.Errorf("the event is %v old", age)
+		}
+	})
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+)
+
+// In all of these the oracle fails at a stamp that is ahead of the true time.
+
+// askTime asks every node. It fails at a wrong answer, and reports whether any came.
+func (s script) askTime() (known bool) {
+	for _, h := range s.hosts {
+		s.callForTime(h, func() { known = true })
+	}
+	s.runFor(500 * ms)
+	return known
+}
+
+func (w *world) callForTime(h *host, answered func()) {
+	sent := startTime.Add(w.now)
+	w.call(h, pick(w, w.logs...), protocol.Request{Op: protocol.OpTime}, func(p *protocol.Reply) {
+		if p.Status != protocol.StatusOK {
+			return
+		}
+		if p.Time < sent.Add(-2*time.Second) || p.Time > startTime.Add(w.now+2*time.Second) {
+			w.failf("%s gives a time that is off by %v", h.name, time.Duration(p.Time-sent))
+		}
+		answered()
+	})
+}
+
+func (s script) expectStampsToTrailBy(least, most time.Duration) {
+	s.expectService(true, 3*time.Second)
+	for _, o := range s.logs {
+		if trail := time.Duration(startTime.Add(s.now) - o.records[len(o.records)-1].Time); trail < least || trail > most {
+			o.failf("stamps trail by %v", trail)
+		}
+	}
+}
+
+func TestSeedsAgreeOnTheRightTimeOrNone(t *testing.T) {
+	for seed := range uint64(40) {
+		_, err := simulate(seed, nil, func(w *world) {
+			var ask func()
+			ask = func() {
+				if !w.healed {
+					w.callForTime(w.anyHost(), func() {})
+					w.after(w.upTo(100*ms), ask)
+				}
+			}
+			w.after(time.Second, ask)
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// L3. One clock is wrong at a time, for longer than a leap is doubted.
+func TestAnOldReadingOfAWrongClockMakesNoMajority(t *testing.T) {
+	for seed := range uint64(6) {
+		playScript(t, seed, 3, 3, func(s script) {
+			a, b, c := s.hosts[seed%3], s.hosts[(seed+1)%3], s.hosts[(seed+2)%3]
+			b.skew = 30 * time.Second
+			s.expectService(true, 3*time.Second)
+			s.die(b, false)
+			s.runFor(3 * time.Second)
+			a.skew, c.skew = 0, 30*time.Second
+			s.expectService(true, 90*time.Second)
+			if s.askTime() {
+				s.failf("two clocks that differ give an agreed time")
+			}
+		})
+	}
+}
+
+// K3.
+func TestStampsDoNotFollowClocksThatLeapForMinutes(t *testing.T) {
+	for seed := range uint64(4) {
+		playScript(t, seed, 3, 3, func(s script) {
+			s.expectService(true, 3*time.Second)
+			for _, skew := range []time.Duration{365 * 24 * time.Hour, -time.Hour, 0} {
+				if seed%2 == 0 {
+					s.stopAll(s.hosts...)
+				}
+				for _, h := range s.hosts[seed/2:] {
+					h.skew = skew
+				}
+				for _, h := range s.hosts {
+					s.start(h)
+				}
+				s.expectService(true, time.Minute)
+			}
+			s.expectStampsToTrailBy(0, 70*time.Second) // a restart can't carry on the minute for which they stood
+			if !s.askTime() {
+				s.failf("the time is unknown")
+			}
+		})
+	}
+}
+
+func TestStampsCatchUpAfterTheClusterWasSwitchedOff(t *testing.T) {
+	playScript(t, 1, 3, 3, func(s script) {
+		s.expectService(true, 3*time.Second)
+		s.stopAll(s.hosts...)
+		s.runFor(time.Hour)
+		for _, h := range s.hosts {
+			s.start(h)
+		}
+		s.expectStampsToTrailBy(time.Hour, 2*time.Hour)
+		if !s.askTime() {
+			s.failf("the time is unknown")
+		}
+		s.runFor(10*time.Minute + 5*time.Second)
+		s.expectStampsToTrailBy(0, 2*time.Second)
+	})
+}
+
+// Clocks that are behind a stamp are wrong, or that stamp is.
+func TestNoTimeIsAgreedBelowTheStamps(t *testing.T) {
+	playScript(t, 1, 3, 3, func(s script) {
+		s.expectService(true, 3*time.Second)
+		s.a.skew, s.b.skew, s.c.skew = -time.Hour, -time.Hour, -time.Hour
+		s.runFor(3 * time.Second)
+		if s.askTime() {
+			s.failf("a time is agreed")
+		}
+	})
+}

@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/test/fixture"
+)
+
+// dated returns the date of a request that arrived so long ago.
+func (h *storedHistory) dated(ago time.Duration) logtypes.Date {
+	return logtypes.Date{Earliest: h.now.Add(-ago - time.Second), Latest: h.now.Add(-ago), Life: time.Minute}
+}
+
+// This history has dated batches and calls, a giver's stamp, and a drop that anyone may finish.
+func TestStoredHistoryOfLateTries(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home, second := h.layout.Home(id), h.layout.Partition(id, 1)
+	call := func(ago time.Duration, key, content string) Call {
+		return NewCall(h.dated(ago), id.Tenant, "dataset", id.Name, key, content)
+	}
+	data := func(n byte, key Key, ago time.Duration) *Data {
+		return &Data{Dataset: id, Batches: []Batch{{Key: key, Keyed: true, Date: h.dated(ago)}}, Block: h.upload(n, 0, 0), KeyWindow: window}
+	}
+	h.add(home, NoDataset, &NoteCall{Call: call(0, "absent", "drop"), Missing: true})
+	h.add(home, Applied, data(1, keyIn(0), 0))
+	if v := h.add(home, KeyConflict, data(2, keyIn(2), 2*time.Minute)); v.Conflicts[0].Clash != Outlived {
+		t.Errorf("a late batch has %+v", v.Conflicts)
+	}
+	settings := Settings{Version: 1, Retention: time.Hour, Requested: 2}
+	h.add(home, Late, &Configure{Dataset: id, Settings: settings, Width: 2, Call: call(10*time.Second, "", "")})
+	h.add(home, Applied, &Configure{Dataset: id, Settings: settings, Width: 2, Call: call(0, "put", "1h")})
+	h.add(home, KeyConflict, &NoteCall{Call: call(0, "put", "2h")})
+
+	// The giver's stamp is ahead of the taker's, and may have forgotten the key by then.
+	adopt := Adopt{Dataset: id, Settings: settings, Route: Route{Change: 1, From: 1, To: 2}}
+	h.add(second, Applied, &Open{Adopt: adopt, Giver: home, Last: true, Reached: h.now.Add(time.Minute)})
+	h.add(second, KeyConflict, data(3, keyIn(1), 10*time.Second))
+	h.add(home, Applied, &Settle{Dataset: id, Version: 1})
+	h.add(home, Applied, &Expire{Dataset: id, KeepFields: true})
+	h.add(home, Applied, &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}", Call: NewCall(h.dated(0), 7, "dashboard", "d", "", "")})
+	h.add(home, Late, &PutRule{Rule: RuleID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}", Call: NewCall(h.dated(time.Hour), 7, "rule", "r", "", "")})
+	h.add(home, Late, &Delete{Dataset: id, Where: "true", Key: KeyOf("late"), KeyWindow: window, Call: NewCall(h.dated(time.Hour), 7, "delete", "", "", "")})
+
+	settings.Version, settings.LastDrop, settings.Dropping, settings.DroppedBy = 2, 2, true, "token"
+	h.add(home, Applied, &Configure{Dataset: id, Settings: settings, Width: 1, Call: call(0, "drop", "drop")})
+	h.add(home, Applied, &Settle{Dataset: id, Version: 2})
+	all := &Delete{Dataset: id, Where: "true", Covers: Always, Key: KeyOf("drop"), ForgetFields: true, DropVersion: 2}
+	h.add(home, Applied, all)
+	h.add(home, Stale, &Expire{Dataset: id, KeepFields: true})
+	h.add(home, Applied, &Mark{})
+	h.pinState("late", home)
+	h.add(home, Applied, &Drop{Dataset: id, Version: 2})
+	h.add(home, Applied, &Mark{})
+	fixture.Lines(t, "late.history", h.lines)
+}
+
+func TestAKeyFromTheFutureHoldsUpNoOthers(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	for n, ago := range []time.Duration{-1000 * time.Hour, 0, -1000 * time.Hour, 0} {
+		batch := Batch{Key: keyIn(uint32(n)), Keyed: true, Date: h.dated(ago)}
+		h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{batch}, Block: h.upload(byte(n), 0, 0), KeyWindow: window})
+	}
+	h.now = h.now.Add(window + time.Hour)
+	h.add(home, Applied, &Release{})
+	keys := h.machines[home].memories[id].batches
+	if _, known := keys.find(keyIn(2)); !known || len(keys.receipts) != 2 {
+		t.Errorf("it remembers %+v", keys.receipts)
+	}
+}
+
+func TestACallFromTheFutureKeepsNoOthersOut(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	for i, ago := range []time.Duration{-1000 * time.Hour, 0, 0} {
+		call := NewCall(h.dated(ago), id.Tenant, "dataset", id.Name, "", "")
+		h.add(h.layout.Home(id), Applied, &Configure{Dataset: id, Settings: Settings{Version: uint64(i + 1), Requested: 1}, Width: 1, Call: call})
+	}
+}

@@ -1,0 +1,198 @@
+package writer
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// wide is a dataset of four partitions with events in all, and two nodes. The first can be stopped at any step.
+type wide struct {
+	*Client
+	t     *testing.T
+	logs  *logtest.Log
+	first *Client
+	fills int
+}
+
+type firstNodeKey struct{}
+
+func newWide(t *testing.T) *wide {
+	c, logs := newClient(4)
+	c.Clock = clocktest.Run(t, 0)
+	w := &wide{Client: c, t: t, logs: logs, first: New(c.Config)}
+	w.fill(24 * time.Hour)
+	return w
+}
+
+func (w *wide) fill(retention time.Duration) {
+	must(w.Configure(w.t.Context(), id, Change{Partitions: new(shard.Width(4)), Retention: &retention}))
+	w.fills++
+	for i := range 24 {
+		send(w.t.Context(), w.Client, fmt.Sprint(w.fills, "/", i))
+	}
+}
+
+func (w *wide) part(s logtypes.Shard) shard.Dataset {
+	var q shard.AskCatalog
+	must(shard.Ask(w.t.Context(), w.logs, s, &q))
+	return must(shard.LoadCatalog(w.Layout, s, q.Encoded, q.Digest)).Dataset(id)
+}
+
+func (w *wide) blocks() (n int) {
+	for s := range logtypes.Shard(4) {
+		n += len(w.part(s).Blocks)
+	}
+	return n
+}
+
+// stopAt runs a call on the first node, which does stop in place of its nth call to the log and
+// all later ones. It reports whether the call got so far. The channel has the call's error.
+func (w *wide) stopAt(n int, key string, call func(context.Context, *Client) error, stop func() error) (stopped bool, result chan error) {
+	var steps atomic.Int32
+	w.logs.SetHook(func(ctx context.Context, c logtest.Call) error {
+		if ctx.Value(firstNodeKey{}) != nil && !c.Done && int(steps.Add(1)) > n {
+			return stop()
+		}
+		return nil
+	})
+	result = make(chan error, 1)
+	ctx := context.WithValue(clocktest.Arrive(w.t.Context(), key), firstNodeKey{}, true)
+	go func() { result <- call(ctx, w.first) }()
+	synctest.Wait()
+	return int(steps.Load()) > n, result
+}
+
+func drop(ctx context.Context, c *Client) error { return c.Drop(ctx, id, "") }
+
+// C2, S4 and E1. The first try is paused at each of its steps, and wakes after the dataset has been filled anew.
+func TestAFirstTryNeverStrikesAfterItsRepeat(t *testing.T) {
+	calls := map[string]func(context.Context, *Client) error{
+		"drop": drop,
+		"put": func(ctx context.Context, c *Client) error {
+			_, err := c.Configure(ctx, id, Change{Retention: new(time.Hour)})
+			return err
+		},
+		"put that changes nothing": func(ctx context.Context, c *Client) error {
+			_, err := c.Configure(ctx, id, Change{Retention: new(24 * time.Hour)})
+			return err
+		},
+		"delete": func(ctx context.Context, c *Client) error {
+			_, err := c.Delete(ctx, id, Deletion{Where: "true"})
+			return err
+		},
+	}
+	for name, call := range calls {
+		for _, key := range []string{"", "key"} {
+			for step, stopped := 0, name != "delete" || key == ""; stopped; step++ {
+				simtime.Test(t, func(t *testing.T) {
+					w, wake := newWide(t), make(chan struct{})
+					var result chan error
+					stopped, result = w.stopAt(step, key, call, func() error { <-wake; return nil })
+					if key == "" {
+						time.Sleep(2 * time.Second)
+					}
+					err := call(clocktest.Arrive(t.Context(), key), w.Client)
+					if err != nil && (key != "" || !apierr.Is(err, apierr.NotFound)) {
+						t.Errorf("the repeat of a %s with key %q, at step %d: %v", name, key, step, err)
+					}
+					w.fill(0)
+					before := w.blocks()
+					close(wake)
+					<-result
+					if s := must(w.Settle(t.Context(), id)); w.blocks() != before || s.Settings.Retention != 0 || s.Route.To != 4 {
+						t.Errorf("a %s with key %q woke at step %d, and left %d of %d blocks, and %+v", name, key, step, w.blocks(), before, s)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestALateDropSparesADatasetThatItsRepeatDidNotFind(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c, _ := newClient(4)
+		c.Clock = clocktest.Run(t, 0)
+		late := clocktest.Arrive(t.Context(), "")
+		time.Sleep(2 * time.Second)
+		if err := drop(t.Context(), c); !apierr.Is(err, apierr.NotFound) {
+			t.Fatal(err)
+		}
+		send(t.Context(), c, "k")
+		if err := drop(late, c); !apierr.Is(err, apierr.Unavailable) || !must(c.Metadata(t.Context(), id)).Exists {
+			t.Errorf("the late try gave %v", err)
+		}
+	})
+}
+
+// S7.
+func TestADropThatIsCutOffIsWholeOrNothing(t *testing.T) {
+	for step, stopped := 0, true; stopped; step++ {
+		simtime.Test(t, func(t *testing.T) {
+			w := newWide(t)
+			stopped, _ = w.stopAt(step, "", drop, func() error { return log.ErrUnavailable })
+			s := must(w.Settle(t.Context(), id))
+			untouched := s.Exists && w.blocks() == 24 && s.Settings.Retention == 24*time.Hour && s.Route.To == 4
+			if gone := !s.Exists && w.blocks() == 0 && s.Settings.Retention == 0; !gone && !untouched {
+				t.Errorf("step %d left %d blocks, and %+v", step, w.blocks(), s)
+			}
+		})
+	}
+}
+
+// S12.
+func TestAutoscalingDoesNotBringADroppedDatasetBack(t *testing.T) {
+	c, _ := newClient(4)
+	send(t.Context(), c, "k")
+	seen := must(c.Metadata(t.Context(), id))
+	must(0, drop(t.Context(), c))
+	must(0, c.Resize(t.Context(), id, seen.Settings, 4))
+	if s := must(c.Metadata(t.Context(), id)); s.Exists {
+		t.Errorf("it is back: %+v", s)
+	}
+}
+
+// S8, also for shards that had left the read set before the drop.
+func TestANewDatasetInheritsNoExpiry(t *testing.T) {
+	for _, narrowed := range []bool{false, true} {
+		simtime.Test(t, func(t *testing.T) {
+			w, ctx := newWide(t), t.Context()
+			for s := range logtypes.Shard(4) {
+				must(w.Append(ctx, s, &shard.Expire{Dataset: id, KeepFields: true}))
+			}
+			if narrowed {
+				must(0, w.Narrow(ctx, id, must(w.Configure(ctx, id, Change{Partitions: new(shard.Width(1))}))))
+			}
+			must(0, drop(ctx, w.Client))
+			w.fill(0)
+			for s := range logtypes.Shard(4) {
+				if expiry := w.part(s).Expiry; expiry != (shard.Expiry{}) {
+					t.Errorf("shard %d has %+v", s, expiry)
+				}
+			}
+		})
+	}
+}
+
+// B17.
+func TestBlobsAreNotNamedByAWallClockThatJumps(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c, _ := newClient(1)
+		send(t.Context(), c, "k")
+		c.Now = func() time.Time { return time.Now().AddDate(1, 0, 0) }
+		if era := must(c.NewBlob(t.Context(), 0, 0)).Era; era != shard.EraOf(logtypes.TimeOf(time.Now())) {
+			t.Errorf("a blob is named for era %d", era)
+		}
+	})
+}
