@@ -62,7 +62,7 @@ func TestAKeyFromTheFutureHoldsUpNoOthers(t *testing.T) {
 	id := DatasetID{Tenant: 7, Name: "requests"}
 	home := h.layout.Home(id)
 	for n, ago := range []time.Duration{-1000 * time.Hour, 0, -1000 * time.Hour, 0} {
-		batch := Batch{Key: keyIn(uint32(n)), Keyed: true, Date: h.dated(ago)}
+		batch := Batch{Key: keyIn(byte(n)), Keyed: true, Date: h.dated(ago)}
 		h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{batch}, Block: h.upload(byte(n), 0, 0), KeyWindow: window})
 	}
 	h.now = h.now.Add(window + time.Hour)

@@ -12,15 +12,17 @@ import (
 // askTime asks every node. It fails at a wrong answer, and reports whether any came.
 func (s script) askTime() (known bool) {
 	for _, h := range s.hosts {
-		s.callForTime(h, func() { known = true })
+		for _, o := range s.logs {
+			s.callForTime(h, o, func() { known = true })
+		}
 	}
 	s.runFor(500 * ms)
 	return known
 }
 
-func (w *world) callForTime(h *host, answered func()) {
+func (w *world) callForTime(h *host, o *oracle, answered func()) {
 	sent := startTime.Add(w.now)
-	w.call(h, pick(w, w.logs...), protocol.Request{Op: protocol.OpTime}, func(p *protocol.Reply) {
+	w.call(h, o, protocol.Request{Op: protocol.OpTime}, func(p *protocol.Reply) {
 		if p.Status != protocol.StatusOK {
 			return
 		}
@@ -46,7 +48,7 @@ func TestSeedsAgreeOnTheRightTimeOrNone(t *testing.T) {
 			var ask func()
 			ask = func() {
 				if !w.healed {
-					w.callForTime(w.anyHost(), func() {})
+					w.callForTime(w.anyHost(), pick(w, w.logs...), func() {})
 					w.after(w.upTo(100*ms), ask)
 				}
 			}
