@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/log/wal"
 )
 
 // The protocol between nodes is tested in package sim. These tests need one node.
@@ -231,6 +232,39 @@ func TestALargeStateIsWrittenBesideAppends(t *testing.T) {
 	a.restart()
 	if got := a.call(protocol.Request{Op: protocol.OpInspect}); logtest.ParseChain(got.Payload) != want {
 		t.Errorf("after a restart the state is %+v", got)
+	}
+}
+
+// padded has a snapshot of a mebibyte, and calls it far larger.
+type padded struct{ large }
+
+func (m *padded) Snapshot(dst []byte) []byte {
+	return m.Chain.Snapshot(append(dst, make([]byte, 1<<20)...))
+}
+
+func (m *padded) Restore(snapshot []byte) error { return m.Chain.Restore(snapshot[1<<20:]) }
+
+// largestRecord is a wal.Replayer.
+type largestRecord int
+
+func (*largestRecord) Lost(logtypes.Shard) {}
+func (*largestRecord) LostAny()            {}
+func (l *largestRecord) Record(_ logtypes.Shard, _ wal.Ref, body []byte) error {
+	*l = max(*l, largestRecord(len(body)))
+	return nil
+}
+
+func TestAHugeStateIsNeverOneRecord(t *testing.T) {
+	a := newAlone(t, func(logtypes.Shard) log.Machine { return &padded{} })
+	want := a.append(0, []byte("a")).Payload
+	a.replicas[1].checkpoint() // as after a snapshot from a peer
+	a.settle()
+	var largest largestRecord
+	_, err := wal.Open(a.cfg.walOptions(), &largest)
+	a.must(err)
+	a.restart()
+	if got := a.call(protocol.Request{Op: protocol.OpInspect}).Payload; int(largest) > a.cfg.Tuning.ChunkBytes || !slices.Equal(got, want) {
+		t.Errorf("the largest record has %d bytes, and the state is %x", largest, got)
 	}
 }
 

@@ -95,6 +95,14 @@ func (n *Node) peer(id placement.NodeID) *peer {
 // Self returns what to tell a peer on connecting, for its Introduce.
 func (n *Node) Self() protocol.Hint { return protocol.Hint{ID: n.self.id, Addr: n.self.addr} }
 
+// AddressOf returns where a peer is reached, if it answers this node.
+func (n *Node) AddressOf(id placement.NodeID) (addr string, alive bool) {
+	if p := n.peersByID[id]; p != nil && p != n.self && p.alive {
+		return p.addr, true
+	}
+	return "", false
+}
+
 // Introduce gives the address of a node that the list of members may not have yet.
 func (n *Node) Introduce(h protocol.Hint) {
 	if p := n.peer(h.ID); !p.listed && h.Addr != "" {

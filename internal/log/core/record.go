@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
 )
@@ -73,7 +76,22 @@ const (
 )
 
 // checkpoint writes the whole replica.
-func (r *replica) checkpoint() { r.writeCheckpoint(0, r.state.append) }
+func (r *replica) checkpoint() {
+	machine, ok := r.machine.(log.Freezer)
+	if !ok || machine.SnapshotBytes() < maxChunksInARecord*r.node.cfg.Tuning.ChunkBytes {
+		r.writeCheckpoint(0, r.state.append)
+		return
+	}
+	// A record holds under 4 GiB, and a state has no bound, so this one goes in parts. They
+	// supersede any that a rewrite has written so far, which then freezes the state anew.
+	encoded := r.state.append(nil)
+	r.frozen = &frozenState{encoded: encoded, hash: xxh3.Hash(encoded)}
+	for done := false; !done; {
+		done = r.writeFrozenPart()
+	}
+}
+
+const maxChunksInARecord = 256
 
 func (r *replica) writeCheckpoint(form flags, appendState func([]byte) []byte) {
 	var tailBytes int

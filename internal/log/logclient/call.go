@@ -225,6 +225,9 @@ func (c *Client) redirect(k *call, from *node, payload []byte) {
 		if !n.listed && hint.Addr != "" {
 			n.addr = hint.Addr
 		}
+		if n.down && n != from {
+			n.relay = from
+		}
 		if n.addr != "" {
 			c.sequencers[k.Shard] = n
 		}

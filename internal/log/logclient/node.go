@@ -2,10 +2,12 @@ package logclient
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/rpc"
@@ -15,16 +17,20 @@ const (
 	// firstDialTimeout is short because calls are waiting on it.
 	firstDialTimeout = silentAfterBeats * beatInterval
 	maxRedialAfter   = 400 * time.Millisecond
+	tryDirectEvery   = 10 * time.Second
 	frameBytes       = 1 << 20
 )
 
 // node is one log node, and the calls that wait on it.
 type node struct {
+	id         placement.NodeID
 	addr, host string
 	listed     bool
 	running    bool // has a goroutine
 	// down keeps calls away until the node has answered a ping.
 	down bool
+	// relay is a node that has sent a call here since this one was last dialled in vain. It hears this one, so it can pass calls on.
+	relay *node
 	// slowUntil is how long other nodes are asked first, since this one has said that it is slow.
 	slowUntil time.Time
 	// unanswered means that something was sent since the node last spoke. It
@@ -41,7 +47,7 @@ type node struct {
 func (c *Client) node(id placement.NodeID) *node {
 	n := c.nodes[id]
 	if n == nil {
-		n = &node{pending: map[uint64]*call{}, ready: make(chan struct{}, 1)}
+		n = &node{id: id, pending: map[uint64]*call{}, ready: make(chan struct{}, 1)}
 		c.nodes[id] = n
 	}
 	return n
@@ -136,10 +142,18 @@ func (c *Client) converse(n *node) (connected bool, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	conn, err := rpc.Dial(ctx, c.cfg.RPC, addr, protocol.Service)
 	cancel()
-	if err != nil {
+	relayed := err != nil
+	if relayed {
+		conn = c.dialRelay(n)
+	}
+	if relayed && conn == nil {
 		return false, err
 	}
 	group, ctx := errgroup.WithContext(c.ctx)
+	if relayed {
+		c.logger.Warn("cannot reach a log node, so another passes on the calls", "addr", addr, "error", err)
+		group.Go(func() error { return c.awaitDirectRoute(ctx, addr) })
+	}
 	context.AfterFunc(ctx, func() { conn.Close() })
 	w := &watch{silent: make(chan struct{})}
 	c.mu.Lock()
@@ -149,6 +163,46 @@ func (c *Client) converse(n *node) (connected bool, err error) {
 	group.Go(func() error { return c.receive(n, conn, w) })
 	group.Go(func() error { return w.await(ctx) })
 	return true, group.Wait()
+}
+
+// dialRelay returns a connection to n through another node, or nil.
+func (c *Client) dialRelay(n *node) *rpc.Conn {
+	c.mu.Lock()
+	var addr string
+	if n.relay != nil {
+		addr, n.relay = n.relay.addr, nil
+	}
+	c.mu.Unlock()
+	if addr == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 2*firstDialTimeout)
+	defer cancel()
+	conn, err := rpc.Dial(ctx, c.cfg.RPC, addr, protocol.RelayService)
+	if err != nil {
+		return nil
+	}
+	keep := context.AfterFunc(ctx, func() { conn.Close() })
+	err = conn.Send(protocol.Hint{ID: n.id}.Append(nil))
+	if err == nil {
+		_, err = conn.Recv()
+	}
+	if !keep() || err != nil {
+		return nil // and closed
+	}
+	return conn
+}
+
+var errDirectRoute = errors.New("it can be reached without a relay again")
+
+func (c *Client) awaitDirectRoute(ctx context.Context, addr string) error {
+	for beat.Sleep(ctx, tryDirectEvery) {
+		if conn, err := rpc.Dial(ctx, c.cfg.RPC, addr, protocol.Service); err == nil {
+			conn.Close()
+			return errDirectRoute
+		}
+	}
+	return ctx.Err()
 }
 
 func (c *Client) send(ctx context.Context, n *node, conn *rpc.Conn) error {

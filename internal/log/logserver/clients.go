@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log/core"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
@@ -52,4 +53,39 @@ func (s *Server) serveClient(ctx context.Context, conn *rpc.Conn) {
 	hangUp()
 	writer.Wait()
 	s.with(func(n *core.Node) { n.Disconnect(session) })
+}
+
+// serveRelay joins a client to a peer that it cannot reach. That peer hears from the other
+// replicas, so it stays the sequencer, and moving its logs would only suit some other client less.
+func (s *Server) serveRelay(ctx context.Context, conn *rpc.Conn) {
+	in := receiver{conn: conn, timeout: clientReadTimeout}
+	frame, _ := in.next()
+	wanted, ok := protocol.ParseHint(frame)
+	if !ok {
+		return
+	}
+	s.with(func(n *core.Node) { wanted.Addr, ok = n.AddressOf(wanted.ID) })
+	if !ok {
+		return
+	}
+	onward, err := rpc.Dial(ctx, s.cfg.RPC, wanted.Addr, protocol.Service)
+	if err != nil {
+		return
+	}
+	pass := func(from *receiver, to *rpc.Conn) {
+		defer conn.Close()
+		defer onward.Close()
+		for {
+			frame, ok := from.next()
+			if !ok || to.Send(frame) != nil {
+				return
+			}
+		}
+	}
+	defer context.AfterFunc(ctx, func() { onward.Close() })()
+	_ = conn.Send(nil) // a closed connection fails below
+	var replies sync.WaitGroup
+	replies.Go(func() { pass(&receiver{conn: onward, timeout: clientReadTimeout}, conn) })
+	pass(&in, onward)
+	replies.Wait()
 }

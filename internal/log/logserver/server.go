@@ -171,6 +171,7 @@ func (s *Server) Run(ctx context.Context) error {
 	server := rpc.NewServer(s.cfg.RPC, s.logger)
 	server.HandleConn(peerService, s.servePeer)
 	server.HandleConn(protocol.Service, s.serveClient)
+	server.HandleConn(protocol.RelayService, s.serveRelay)
 	group.Go(func() error { return server.Serve(ctx, s.cfg.Listener) })
 	group.Go(func() error { return s.writeBatches(ctx) })
 	group.Go(func() error { return every(ctx, core.TickInterval, func() { s.with(s.tick) }) })

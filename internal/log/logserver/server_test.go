@@ -503,3 +503,20 @@ func TestStrangersAndBadFramesChangeNothing(t *testing.T) {
 		t.Error("formatted a disk twice")
 	}
 }
+
+func TestALogNodeThatOnlyItsPeersCanReachIsUsedThroughThem(t *testing.T) {
+	c := newCluster(t, 3, 3, 16)
+	cutOff := credentials
+	cutOff.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == c.nodes[0].Addr {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	c.await("sequencers on the first node", func() error { return expect(c.nodes[0].server.Status().Sequencers > 0, "it has none") })
+	c.client.Close()
+	c.client = logclient.New(logclient.Config{Cluster: c.spec, RPC: cutOff}, logger(), nil)
+	c.write(3, 100)
+	c.verify()
+}

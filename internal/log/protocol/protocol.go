@@ -11,6 +11,11 @@ import (
 // Service names this protocol, and its version, in the handshake.
 const Service = "log.client.1"
 
+// RelayService is Service through another log node, for a client that cannot reach the one that
+// it wants. The first frame is a Hint with that node's ID. The relay sends an empty frame once it
+// has connected, and then passes frames both ways.
+const RelayService = "log.relay.1"
+
 // Op is what a request asks for.
 type Op uint8
 

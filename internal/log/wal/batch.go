@@ -15,6 +15,7 @@ type Batch struct {
 	ticket Ticket
 	buf    []byte
 	drop   Segment // to remove afterwards, unless zero
+	err    error   // why it must not be written, nor any file removed
 }
 
 func (b *Batch) empty() bool { return len(b.buf) == batchHeaderBytes }
@@ -22,6 +23,9 @@ func (b *Batch) empty() bool { return len(b.buf) == batchHeaderBytes }
 // Write makes the batch durable. After disk.ErrFull, call it again when there
 // may be room. After any other error the node must stop.
 func (b *Batch) Write() error {
+	if b.err != nil {
+		return b.err
+	}
 	if !b.empty() {
 		if err := b.writer.write(b); err != nil {
 			return fmt.Errorf("write %s: %w", b.segment.fileName(), err)

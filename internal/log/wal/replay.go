@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -42,7 +43,7 @@ func Open(o Options, to Replayer) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir, segmentBytes: o.SegmentBytes, writer: &writer{dir: dir, owner: o.Owner}}
+	l := &Log{dir: dir, segmentBytes: o.SegmentBytes, maxRecordBytes: math.MaxUint32, writer: &writer{dir: dir, owner: o.Owner}}
 	p := replay{to: to, owner: o.Owner}
 	for _, segment := range segments {
 		file, err := p.load(dir, segment)
@@ -58,15 +59,20 @@ func Open(o Options, to Replayer) (*Log, error) {
 		}
 		l.segments = append(l.segments, extent)
 	}
-	// Only the newest file can be without a batch after a crash, so that one
-	// is written over. Any other has been emptied by something else.
-	for n := len(l.segments); n > 0 && l.segments[n-1].Segment > p.end.segment; n-- {
-		if err := dir.Remove(l.segments[n-1].Segment.fileName()); err != nil {
+	// A crash can leave one file without a batch: the one after the last that has any. That is written
+	// over. Any later one shows that files which held batches have been emptied or removed. Those all stay,
+	// and the log goes on behind them, so that every start sees the gap until a rewrite has dropped it.
+	next := place{segment: p.end.segment + 1, previous: p.end.offset}
+	if n := len(segments); n > 0 && segments[n-1] > next.segment {
+		to.LostAny()
+		next = place{segment: segments[n-1] + 1}
+	} else if n > 0 && segments[n-1] == next.segment {
+		if err := dir.Remove(next.segment.fileName()); err != nil {
 			return nil, err
 		}
 		l.segments = l.segments[:n-1]
 	}
-	l.openBatch(place{segment: p.end.segment + 1, previous: p.end.offset}, 1)
+	l.openBatch(next, 1)
 	return l, fatal(dir.Sync())
 }
 
@@ -99,8 +105,8 @@ type replay struct {
 	records []record
 }
 
-// load reads a file and syncs it: after a mere process crash it may hold
-// writes that look durable and are not.
+// load syncs a file, since after a mere process crash it may hold writes that look durable and
+// are not. It then reads the device: after a failed sync the cache has pages that never got there.
 func (p *replay) load(dir disk.Dir, segment Segment) ([]byte, error) {
 	f, err := dir.Open(segment.fileName())
 	if err != nil {
@@ -114,10 +120,14 @@ func (p *replay) load(dir disk.Dir, segment Segment) ([]byte, error) {
 	if int64(cap(p.buf)) < size {
 		p.buf = make([]byte, size)
 	}
+	if err := f.Sync(); err != nil {
+		return nil, fatal(err)
+	}
+	uncache(f, size)
 	if _, err := f.ReadAt(p.buf[:size], 0); err != nil {
 		return nil, err
 	}
-	return p.buf[:size], fatal(f.Sync())
+	return p.buf[:size], nil
 }
 
 // segment replays one file. Batches are written one after another, each only

@@ -31,6 +31,11 @@ func (l *Log) Wants(s Segment) bool { return s >= l.dropBefore }
 // Verify rereads an extent, from any goroutine, and returns ErrDamaged unless
 // it is all intact. A segment that was dropped meanwhile looks damaged too.
 func Verify(dir disk.Dir, e Extent) error {
+	// The cache would go on giving the bytes as they were written, and each scrub would keep it warm.
+	if f, err := dir.Open(e.Segment.fileName()); err == nil {
+		uncache(f, e.Bytes)
+		f.Close()
+	}
 	file, err := readAt(dir, Ref{Segment: e.Segment, Bytes: int(e.Bytes)})
 	if err != nil && !isLoss(err) {
 		return err
@@ -50,3 +55,7 @@ func Verify(dir disk.Dir, e Extent) error {
 	}
 	return fmt.Errorf("%w: %s", ErrDamaged, e.Segment.fileName())
 }
+
+// uncache has the next read of a file's first bytes come from the device. Only whole pages
+// are dropped, and the kernel may cache a file in very large ones, so it reaches well past the end.
+func uncache(f disk.File, bytes int64) { f.Uncache(0, bytes+4<<20) }

@@ -37,7 +37,9 @@ type Ticket uint64
 type Log struct {
 	dir          disk.Dir
 	segmentBytes int64
-	writer       *writer
+	// maxRecordBytes is what a record's header can count.
+	maxRecordBytes int64
+	writer         *writer
 
 	open    *Batch
 	writing *Batch // nil while the disk is idle
@@ -59,6 +61,9 @@ func (l *Log) Append(shard logtypes.Shard, encode func([]byte) []byte) Ref {
 	b := l.open
 	start := len(b.buf)
 	b.buf = encode(append(b.buf, make([]byte, recordHeaderBytes)...))
+	if bytes := len(b.buf) - start; int64(bytes) > l.maxRecordBytes {
+		b.err = fmt.Errorf("a record of log %d has %d bytes, which is too many to be read back", shard, bytes)
+	}
 	putRecordHeader(b.buf[start:], shard)
 	return Ref{b.segment, b.offset + int64(start), len(b.buf) - start}
 }

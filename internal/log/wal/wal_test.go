@@ -199,3 +199,86 @@ func read(l *Log, ref Ref) ([]byte, error) {
 	}
 	return ReadRecord(l.dir, ref)
 }
+
+func TestEmptiedNewestFilesAreDamageUnlessACrashCouldLeaveThem(t *testing.T) {
+	zero := func(dir disk.Dir, segment Segment) error {
+		file, err := dir.Open(segment.fileName())
+		must(t, err)
+		size, _ := file.Size()
+		_, err = file.WriteAt(make([]byte, size), 0)
+		return err
+	}
+	remove := func(dir disk.Dir, segment Segment) error { return dir.Remove(segment.fileName()) }
+	for name, spoil := range map[string]func(disk.Dir, Segment) error{"zeroed": zero, "removed": remove} {
+		dir, _, _, _ := filled(t)
+		must(t, zero(dir, 3))
+		if _, f := open(t, dir.Clone()); f.sawDamage() {
+			t.Errorf("with only the newest file zeroed: %+v", f)
+		}
+		must(t, spoil(dir, 2))
+		for start := range 4 {
+			l, f := open(t, dir)
+			if f.lostAny != (start < 3) {
+				t.Errorf("start %d with the one before %s too: %+v", start, name, f)
+			}
+			if start == 2 {
+				l.DropBefore(l.Roll())
+			}
+			if start > 0 {
+				add(l, "more")
+				commit(t, l)
+			}
+		}
+	}
+}
+
+// cachedDir reads each file from a copy, as from the page cache, until that is dropped.
+type cachedDir struct {
+	disk.Dir
+	cache disk.Dir
+}
+
+type cachedFile struct {
+	disk.File
+	cache disk.Dir
+	name  string
+}
+
+func (d cachedDir) Open(name string) (disk.File, error) {
+	f, err := d.Dir.Open(name)
+	return cachedFile{f, d.cache, name}, err
+}
+
+func (f cachedFile) Uncache(_, _ int64) { _ = f.cache.Remove(f.name) }
+
+func (f cachedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if cached, err := f.cache.Open(f.name); err == nil {
+		return cached.ReadAt(p, offset)
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+func TestScrubsAndStartsReadTheDeviceAndNotTheCache(t *testing.T) {
+	dir, l, _, refs := filled(t)
+	good := dir.Clone()
+	dir.FlipBit(refs[0].Segment.fileName(), 8*(refs[0].Offset+recordHeaderBytes))
+	if err := Verify(cachedDir{dir, good.Clone()}, l.Extents()[0]); !errors.Is(err, ErrDamaged) {
+		t.Errorf("Verify says %v", err)
+	}
+	if _, f := open(t, cachedDir{dir, good}); !f.sawDamage() {
+		t.Errorf("a start found %+v", f)
+	}
+}
+
+func TestARecordTooLargeToReadBackFailsItsBatchAndDropsNothing(t *testing.T) {
+	dir, l, records, _ := filled(t)
+	l.maxRecordBytes = 100
+	l.DropBefore(l.Roll())
+	add(l, fmt.Sprintf("%0100d", 0))
+	if err := l.Take().Write(); err == nil || errors.Is(err, disk.ErrFull) {
+		t.Errorf("the write says %v", err)
+	}
+	if _, f := open(t, dir); f.sawDamage() || !slices.Equal(f.records, records) {
+		t.Errorf("found %+v", f)
+	}
+}
