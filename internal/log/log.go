@@ -48,6 +48,13 @@ type Freezer interface {
 	Freeze() func(dst []byte) []byte
 }
 
+// SlowInspector is a Machine with answers that take too long to be built while the node's other logs wait.
+type SlowInspector interface {
+	// InspectLater quickly returns a function that gives what Inspect would now, or nil if Inspect is to be used.
+	// That function is called at most once, and may run at the same time as the machine's methods.
+	InspectLater(question []byte) func() []byte
+}
+
 // Triager is a Machine with records that the log must go on taking when its disks
 // are nearly full, since no space could be freed without them.
 type Triager interface {

@@ -245,7 +245,7 @@ func (n *node) beBlob() error {
 	calls.HeldBytes = n.memory / 3
 	rpc.KeepBuffers(int(min(n.memory/8, 128<<20)))
 	server, err := blobserver.New(blobserver.Config{
-		Name: n.self.Name, Addr: n.self.RPC, Dir: n.dir, Listener: listener, RPC: calls,
+		Name: n.self.Name, Addr: rpc.Address(n.self.Name, n.self.RPC), Dir: n.dir, Listener: listener, RPC: calls,
 		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,
 		OwnsProcess: true,
 	}, n.logger, n.metrics)

@@ -47,3 +47,15 @@ func (m *Machine) Freeze() func(dst []byte) []byte {
 		return append(c.out, rest.out[from:]...)
 	}
 }
+
+// InspectLater is [log.SlowInspector]. The one answer that grows with a shard's receipts is a backup's.
+func (m *Machine) InspectLater(question []byte) func() []byte { return m.inspectLater(question, 1<<20) }
+
+func (m *Machine) inspectLater(question []byte, largeBytes int) func() []byte {
+	isForSnapshot := len(question) == 2 && question[0] == formatVersion && kind(question[1]) == kindAskSnapshot
+	if !isForSnapshot || m.reconciliation.Unreconciled || m.SnapshotBytes() < largeBytes {
+		return nil
+	}
+	appendSnapshot := m.Freeze()
+	return func() []byte { return encode(nil, (&AskSnapshot{Snapshot: appendSnapshot(nil)}).reply) }
+}

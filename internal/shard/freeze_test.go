@@ -35,3 +35,18 @@ func TestAFrozenStateIgnoresLaterRecords(t *testing.T) {
 		t.Error(w.failure)
 	}
 }
+
+func TestABackupsAnswerCanBeBuiltLater(t *testing.T) {
+	w := newWorld(2)
+	w.append(w.home, w.data(Batch{Key: Key{15: 1}, Keyed: true}, row{w.now, "before"}))
+	m, question := w.logs[w.home], encode([]byte{formatVersion, byte(kindAskSnapshot)}, new(AskSnapshot).ask)
+	want, err := m.Inspect(question)
+	later := m.inspectLater(question, 1)
+	if err != nil || later == nil || m.inspectLater([]byte{formatVersion, byte(kindAskCatalog)}, 1) != nil {
+		t.Fatalf("the wrong questions are put off: %v", err)
+	}
+	w.append(w.home, w.data(Batch{Key: Key{15: 2}, Keyed: true}, row{w.now, "after"}))
+	if !bytes.Equal(later(), want) {
+		t.Error("the answer is not that of its moment")
+	}
+}

@@ -195,6 +195,9 @@ func (s *sequencer) inspect(q *request) {
 		n.decline(q, protocol.StatusBusy, "the client is not taking its replies")
 		return
 	}
+	if s.inspectInBackground(*q) {
+		return
+	}
 	answer, err := s.needMachine().Inspect(q.Payload)
 	switch {
 	case err == nil:
@@ -204,6 +207,35 @@ func (s *sequencer) inspect(q *request) {
 	default:
 		n.decline(q, protocol.StatusRefused, err.Error())
 	}
+}
+
+// maxSlowInspections bounds the memory for answers that are each as large as a log's state.
+const maxSlowInspections = 2
+
+// inspectInBackground reports whether it has taken the request. A node that is silent for long is
+// deposed, and the client would then put the same question to each of its successors in turn.
+func (s *sequencer) inspectInBackground(q request) bool {
+	machine, ok := s.needMachine().(log.SlowInspector)
+	if !ok {
+		return false
+	}
+	n, pos, build := s.node, s.commit.pos, machine.InspectLater(q.Payload)
+	switch {
+	case build == nil:
+		return false
+	case n.slowInspections == maxSlowInspections:
+		n.decline(&q, protocol.StatusBusy, "other large answers are being built")
+		return true
+	}
+	n.slowInspections++
+	n.cfg.Background(func() func() {
+		answer := build()
+		return func() {
+			n.slowInspections--
+			n.reply(&q, protocol.Reply{Status: protocol.StatusOK, Position: pos, Payload: answer})
+		}
+	})
+	return true
 }
 
 // retryReadIndex gives up on the requests that have waited too long, asks again for the rest, and reports whether any are left.

@@ -53,6 +53,8 @@ type Node struct {
 	slow    []*Session // with reads that wait for the client to catch up
 	// deferredReads wait for a turn at the disk. Each session's limit on requests bounds them.
 	deferredReads []request
+	// slowInspections counts the answers that are being built in the background.
+	slowInspections int
 
 	space    space
 	sweep    sweep
