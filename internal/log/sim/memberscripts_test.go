@@ -232,8 +232,11 @@ func TestAnIdleSequencerFindsOutThatItsLogHasMoved(t *testing.T) {
 		o := s.oracle(0)
 		old := o.sequencer
 		old.pausedUntil, old.listWithheld = s.now+20*time.Second, true
+		s.split(func(h *host) bool { return h == old }) // what is sent to a frozen host is lost
 		s.list(strings.ReplaceAll("ABCD", old.name, ""))
-		s.runFor(40 * time.Second)
+		s.runFor(19 * time.Second)
+		s.mendNetwork()
+		s.runFor(20 * time.Second)
 		if old.process.LogStatus(o.shard).Sequencer {
 			o.failf("%s still takes itself for the sequencer", old.name)
 		}
