@@ -49,6 +49,9 @@ func (n *Node) admitBytes(bytes int) bool {
 	s := &n.space
 	wanted := 2 * int64(bytes) // a rewrite has to copy them until they are committed
 	if s.refused == 0 && n.fits(wanted) {
+		if s.rewrite != nil { // it may not have reached their replica yet
+			s.rewrite.owed = max(0, s.rewrite.owed) + int64(bytes)
+		}
 		return true
 	}
 	if s.refused == 0 {
