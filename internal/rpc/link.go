@@ -34,7 +34,7 @@ type call struct {
 }
 
 func newLink(addr string, c *Conn) *link {
-	return &link{addr: addr, in: c.in, out: newSender(c.nc), calls: map[uint64]*call{}}
+	return &link{addr: addr, in: c.in, out: newSender(c.nc, stallTimeout), calls: map[uint64]*call{}}
 }
 
 func (l *link) call(ctx context.Context, method string, req [][]byte) ([]byte, error) {

@@ -45,15 +45,20 @@ type Config struct {
 	// DeadAfter is how long a peer may take over a handshake, or stay silent
 	// to pings while calls wait on it. The default is 4s.
 	DeadAfter time.Duration
+	// StallAfter is how long a Server lets a caller keep memory tied up, by sending no more of a
+	// request or by reading no more of the replies, before it closes the connection. The default is 10s.
+	StallAfter time.Duration
 	// IdleAfter is how long a Pool keeps an unused connection. The default is 2m.
 	IdleAfter time.Duration
 	// HeldBytes bounds the requests that a Server holds in memory, though one of any
-	// size is let in while it holds under half of that. The default is 2 GiB.
+	// size is let in while it holds under half of that. Small ones may take an eighth more,
+	// so that one slow upload does not shut out every other caller. The default is 2 GiB.
 	HeldBytes int64
 }
 
 func (c Config) withDefaults() Config {
 	c.DeadAfter = cmp.Or(c.DeadAfter, 4*time.Second)
+	c.StallAfter = cmp.Or(c.StallAfter, 10*time.Second)
 	c.IdleAfter = cmp.Or(c.IdleAfter, 2*time.Minute)
 	c.HeldBytes = cmp.Or(c.HeldBytes, 2<<30)
 	if c.Dial == nil {

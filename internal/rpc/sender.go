@@ -18,7 +18,7 @@ const (
 	mediumBytes = 2 << 20
 	// maxStreams is how many streams of one queue take turns.
 	maxStreams = 8
-	// stallTimeout ends a connection whose peer has stopped reading.
+	// stallTimeout ends a caller's connection whose peer has stopped reading.
 	stallTimeout = 30 * time.Second
 )
 
@@ -107,6 +107,8 @@ type queue []*stream
 type sender struct {
 	nc   net.Conn
 	wake chan struct{}
+	// patience is how long one write may take.
+	patience time.Duration
 
 	mu      sync.Mutex
 	small   batch
@@ -115,7 +117,9 @@ type sender struct {
 	closed  bool
 }
 
-func newSender(nc net.Conn) *sender { return &sender{nc: nc, wake: make(chan struct{}, 1)} }
+func newSender(nc net.Conn, patience time.Duration) *sender {
+	return &sender{nc: nc, wake: make(chan struct{}, 1), patience: patience}
+}
 
 // send queues a message without blocking; callers bound the queue by looking at
 // queuedBytes. It calls sent, if not nil, once the parts are no longer needed.
@@ -229,8 +233,8 @@ func (s *sender) run() {
 			}
 		}
 		if now := time.Now(); now.After(renewAt) {
-			s.nc.SetWriteDeadline(now.Add(stallTimeout))
-			renewAt = now.Add(time.Second)
+			s.nc.SetWriteDeadline(now.Add(s.patience))
+			renewAt = now.Add(s.patience / 16)
 		}
 		if out.flush(s.nc) != nil {
 			s.close()

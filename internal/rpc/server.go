@@ -55,6 +55,8 @@ type Server struct {
 	logger     *slog.Logger
 	complaints rate.Sometimes
 	heldBytes  atomic.Int64
+	// spareBytes is the part of heldBytes that small requests have taken beyond the limit.
+	spareBytes atomic.Int64
 
 	mu       sync.RWMutex
 	methods  map[uint32]method

@@ -15,6 +15,7 @@ type session struct {
 	out      *sender
 	arriving map[uint64]*request // used by the reader alone
 	handlers sync.WaitGroup
+	stall    stallWatch
 
 	mu      sync.Mutex
 	running map[uint64]context.CancelFunc
@@ -25,18 +26,24 @@ type request struct {
 	header header
 	method method
 	buffer *Buffer // nil if the handler owns the data
+	spare  bool    // whether it counts among Server.spareBytes
 }
 
 func (s *Server) serveCalls(_ context.Context, c *Conn) {
 	ses := &session{
-		server: s, in: c.in, out: newSender(c.nc),
+		server: s, in: c.in, out: newSender(c.nc, s.cfg.StallAfter),
 		arriving: map[uint64]*request{}, running: map[uint64]context.CancelFunc{},
 	}
+	ses.stall.period, ses.stall.end = s.cfg.StallAfter/stallTicks, ses.out.close
 	ses.handlers.Go(ses.out.run)
 	var err error
 	for err == nil {
 		err = ses.readFrame()
+		if len(ses.arriving) == 0 {
+			ses.stall.rest()
+		}
 	}
+	ses.stall.rest()
 	if errors.Is(err, ErrBadFrame) {
 		s.complain("closed a connection", c.RemoteAddr(), err)
 	}
@@ -95,11 +102,14 @@ func (s *session) accept(h header) (*request, error) {
 		return nil, Errorf(CodeBusy, "too many calls on this connection")
 	}
 	// Tiny requests are bounded by their count, so reads go on while writes are refused.
-	if limit, held := s.server.cfg.HeldBytes, s.server.heldBytes.Add(int64(h.total)); held > limit && held-int64(h.total) > limit/2 && h.total > copyBytes {
-		s.server.heldBytes.Add(-int64(h.total))
-		return nil, Errorf(CodeBusy, "too many request bytes in flight")
+	r, limit, size := &request{header: h, method: m}, s.server.cfg.HeldBytes, int64(h.total)
+	if held := s.server.heldBytes.Add(size); held > limit && held-size > limit/2 && size > copyBytes {
+		r.spare = true
+		if s.server.spareBytes.Add(size) > limit/8 {
+			s.release(r)
+			return nil, Errorf(CodeBusy, "too many request bytes in flight")
+		}
 	}
-	r := &request{header: h, method: m}
 	if m.borrows {
 		r.buffer = NewBuffer(int(h.total))
 		r.data = r.buffer.Bytes
@@ -111,12 +121,18 @@ func (s *session) accept(h header) (*request, error) {
 
 func (s *session) release(r *request) {
 	s.server.heldBytes.Add(-int64(r.header.total))
+	if r.spare {
+		s.server.spareBytes.Add(-int64(r.header.total))
+	}
 	if r.buffer != nil {
 		r.buffer.Release()
 	}
 }
 
 func (s *session) readRequest(r *request, h header) error {
+	if r.header.total > smallBytes {
+		s.stall.progress()
+	}
 	whole, err := r.read(s.in, h)
 	if !whole {
 		s.arriving[h.id] = r
