@@ -18,7 +18,7 @@ func OpenDir(path string) (Dir, error) {
 	if err := mkdirDurably(path); err != nil {
 		return nil, err
 	}
-	return &osDir{root: path}, nil
+	return &osDir{root: path, removed: removals{patience: syncWithin}}, nil
 }
 
 func mkdirDurably(path string) error {

@@ -12,6 +12,8 @@ const (
 	freePause     = 3 * time.Millisecond
 	// maxLingering bounds the files at each stage. Any more are freed at a stroke.
 	maxLingering = 64
+	// syncWithin is how long removed files wait for a sync of their folder.
+	syncWithin = 1500 * time.Millisecond
 )
 
 // removals frees the blocks of removed files a little at a time. Freeing a large
@@ -21,6 +23,10 @@ type removals struct {
 	mu sync.Mutex
 	// unsynced files must stay whole: a power cut may yet bring their names back.
 	unsynced []*os.File
+	// patience, if set, is how long they wait. They are then freed at a stroke, since not every
+	// user of a folder syncs it, and the bytes of an open file stay on the disk and can be read.
+	patience time.Duration
+	giveUp   *time.Timer
 	// freeing has a goroutine at work on its first file, unless it is empty.
 	freeing []*os.File
 }
@@ -44,6 +50,9 @@ func (r *removals) keep(f *os.File) bool {
 		return false
 	}
 	r.unsynced = append(r.unsynced, f)
+	if len(r.unsynced) == 1 && r.patience > 0 {
+		r.giveUp = time.AfterFunc(r.patience, func() { r.release(r.take(), false) })
+	}
 	return true
 }
 
@@ -52,6 +61,9 @@ func (r *removals) take() (files []*os.File) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	files, r.unsynced = r.unsynced, nil
+	if r.giveUp != nil {
+		r.giveUp.Stop()
+	}
 	return files
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -38,4 +39,20 @@ func TestRemovalSparesWhoeverStillHasTheFile(t *testing.T) {
 	if got := content(t, d, "backup"); !bytes.Equal(got, data) {
 		t.Errorf("a link was left with %d bytes", len(got))
 	}
+}
+
+func TestARemovedFileIsClosedThoughItsFolderIsNeverSynced(t *testing.T) {
+	root := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(root, "a"), make([]byte, 2*freeStepBytes), 0o600))
+	synctest.Test(t, func(t *testing.T) {
+		d, err := OpenDir(root)
+		must(t, err)
+		must(t, d.Remove("a"))
+		held := d.(*osDir).removed.unsynced[0]
+		time.Sleep(2 * time.Second)
+		synctest.Wait()
+		if _, err := held.Stat(); err == nil {
+			t.Error("it is still open")
+		}
+	})
 }
