@@ -127,6 +127,8 @@ type Node struct {
 	// unstored has images that the blob store would not take. Trying those again
 	// spares every reader a mark each round, on a state that meanwhile only grows.
 	unstored map[logtypes.Shard]markedImage
+	// lastCollected has the last blob deleted in each shard whose log has yet to be told.
+	lastCollected map[logtypes.Shard]shard.Garbage
 }
 
 // chore is work that is not started twice at once.
@@ -154,7 +156,8 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 			Name: "shardlog_autoscale_total", Help: "Changes of width that autoscaling asked for."}, []string{"direction"}),
 		homes: map[shard.DatasetID]*home{}, removals: map[logtypes.Shard]removals{}, resting: map[chore]logtypes.Time{},
 		overdue: map[chore]overdue{}, chores: map[chore]bool{}, unstored: map[logtypes.Shard]markedImage{},
-		notBefore: map[chore]time.Time{},
+		notBefore:     map[chore]time.Time{},
+		lastCollected: map[logtypes.Shard]shard.Garbage{},
 	}
 	n.resizes.WithLabelValues("grow")
 	n.resizes.WithLabelValues("shrink")

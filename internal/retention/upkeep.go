@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	deleteBatch = 4096
-	collectPart = 16 * deleteBatch
+	// deleteBatch is one request to S3, so that even a slow store gets through some within a chore.
+	deleteBatch = 1000
+	collectPart = 1 << 16
 	listPage    = 2000
 	// keepImageFor is how long an image that could not be stored is tried again.
 	// Its size may be the reason, and the state may have shrunk since.
@@ -163,16 +164,34 @@ func (n *Node) collect(ctx context.Context, v worker.View) error {
 	if len(v.Garbage) > collectPart {
 		through = min(through, v.Garbage[collectPart].Removed)
 	}
-	var blobs []shard.BlobID
-	for _, g := range v.Garbage {
-		if g.Removed <= through {
-			blobs = append(blobs, g.Blob)
-		}
+	// A drop removes all of its blocks at one position, which may be more than one chore has time for.
+	// Garbage at or below the floor keeps its order, so the next can go on where this one stopped.
+	n.mu.Lock()
+	last, begun := n.lastCollected[v.Shard]
+	n.mu.Unlock()
+	left := v.Garbage
+	if begun {
+		left = left[slices.Index(left, last)+1:]
 	}
-	if err := n.delete(ctx, v.Shard, blobs); err != nil {
-		return err
+	left = slices.DeleteFunc(slices.Clone(left), func(g shard.Garbage) bool { return g.Removed > through })
+	for batch := range slices.Chunk(left, deleteBatch) {
+		blobs := make([]shard.BlobID, len(batch))
+		for i, g := range batch {
+			blobs[i] = g.Blob
+		}
+		if err := n.delete(ctx, v.Shard, blobs); err != nil {
+			return err
+		}
+		n.mu.Lock()
+		n.lastCollected[v.Shard] = batch[len(batch)-1]
+		n.mu.Unlock()
 	}
 	_, err := n.append(ctx, v.Shard, &shard.Collected{Through: through})
+	if err == nil {
+		n.mu.Lock()
+		delete(n.lastCollected, v.Shard)
+		n.mu.Unlock()
+	}
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -165,4 +166,43 @@ func TestRefusedPutsLeaveNoCopies(t *testing.T) {
 			t.Errorf("refused checkpoints left %d blobs", len(names)-1)
 		}
 	})
+}
+
+// A drop removes all of its blocks at one position, and deleting these takes three chores' time.
+func TestALargeDropIsCollectedFromASlowStore(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const blocks, perSecond = 4500, 50
+		s := newOneShard(t, nil)
+		s.config.Blobs = slowStore{s.store, time.Second / perSecond}
+		for range blocks {
+			block := writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: make([]shard.Batch, 1)}
+			if _, err := s.writer.Save(t.Context(), s.id, 0, block); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.purge()
+		defer s.startWorker()()
+		time.Sleep(15 * time.Minute)
+		if left := len(s.store.Names()); left > 10 {
+			t.Errorf("%d of %d blobs are left", left, blocks)
+		}
+	})
+}
+
+// slowStore takes its time over each name that it is asked to delete, whether or not that exists.
+type slowStore struct {
+	blob.Store
+	perName time.Duration
+}
+
+func (s slowStore) Delete(ctx context.Context, names []string) error {
+	for some := range slices.Chunk(names, 100) {
+		if !beat.Sleep(ctx, time.Duration(len(some))*s.perName) {
+			return ctx.Err()
+		}
+		if err := s.Store.Delete(ctx, some); err != nil {
+			return err
+		}
+	}
+	return nil
 }
