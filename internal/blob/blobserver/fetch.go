@@ -17,9 +17,7 @@ import (
 const (
 	// fetchWorkers is enough for small copies to share fsyncs.
 	fetchWorkers = 128
-	// fetchMemoryBytes bounds the copies on their way here.
-	fetchMemoryBytes = 128 << 20
-	fetchTimeout     = 2 * time.Minute
+	fetchTimeout = 2 * time.Minute
 )
 
 var errCannotStore = errors.New("cannot store a copy")
@@ -32,8 +30,8 @@ type fetcher struct {
 	byName *singleflight.Group
 }
 
-func newFetcher(bytesPerSecond int) fetcher {
-	return fetcher{newByteRate(bytesPerSecond, 100*time.Millisecond), newGate(fetchMemoryBytes), new(singleflight.Group)}
+func newFetcher(bytesPerSecond int, memoryBytes int64) fetcher {
+	return fetcher{newByteRate(bytesPerSecond, 100*time.Millisecond), newGate(memoryBytes), new(singleflight.Group)}
 }
 
 // obtainAll fetches whichever of the copies this node lacks. It stops at the

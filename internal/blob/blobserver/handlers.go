@@ -88,23 +88,33 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 	return replyOf(results.Encode()), nil
 }
 
+// smallReadBytes is the size up to which reads are bounded only by their number.
+const smallReadBytes = 64 << 10
+
 func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	m, err := protocol.DecodeGet(req)
 	if err != nil {
 		return rpc.Reply{}, err
 	}
 	s.noteRead(m.Name)
+	length := m.Length
 	if m.Length == blob.ToEnd && m.Offset >= 0 {
-		if e, ok := s.volume.Stat(m.Name); ok && int64(e.Size)-m.Offset > protocol.MaxUnsizedBytes {
+		e, _ := s.volume.Stat(m.Name)
+		length = int64(e.Size) - m.Offset
+		if length > protocol.MaxUnsizedBytes {
 			return rpc.Reply{Parts: protocol.GetReply{Outcome: protocol.SizeOnly, Size: int64(e.Size)}.Encode()}, nil
 		}
 	}
+	// A read holds its memory until the reply is sent. Small ones never wait behind larger ones.
 	leave := func() {}
-	if m.Length > protocol.MaxUnsizedBytes {
-		leave, err = s.largeReads.enter(ctx, m.Length)
-		if err != nil {
-			return rpc.Reply{}, err
-		}
+	switch {
+	case length > protocol.MaxUnsizedBytes:
+		leave, err = s.largeReads.enter(ctx, length)
+	case length > smallReadBytes:
+		leave, err = s.mediumReads.enter(ctx, length)
+	}
+	if err != nil {
+		return rpc.Reply{}, err
 	}
 	before := s.syncState()
 	r, err := s.volume.Read(m.Name, m.Offset, m.Length)

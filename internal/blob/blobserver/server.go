@@ -49,6 +49,8 @@ type Config struct {
 	Hurry bool
 	// Pace overrides the defaults that Hurry picks, where it is not zero.
 	Pace Pace
+	// MemoryBytes is the budget of the process, 8 GiB by default. It bounds the copies being read and fetched.
+	MemoryBytes int64
 	// OwnsProcess lets the node tune the garbage collector, unless GOGC is set.
 	OwnsProcess bool
 }
@@ -108,7 +110,7 @@ type Server struct {
 	handOffNow    chan struct{}
 	handedOffFrom atomic.Pointer[time.Time]
 
-	smallPuts, largePuts, largeReads gate
+	smallPuts, largePuts, mediumReads, largeReads gate
 }
 
 // New reads the node's disk. The registerer may be nil.
@@ -131,8 +133,10 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	}
 	s.peers = newPeers(cfg.Name, placement.New(cfg.Members, cfg.Replicas), !formatted, s.pace, logger)
 	s.standing = &standing{self: cfg.Name, volume: s.volume}
-	s.fetcher = newFetcher(s.pace.RepairBytesPerSecond)
-	s.smallPuts, s.largePuts, s.largeReads = newGate(64<<20), newGate(512<<20), newGate(1<<30)
+	memory := cmp.Or(cfg.MemoryBytes, 8<<30)
+	s.fetcher = newFetcher(s.pace.RepairBytesPerSecond, min(memory/8, 128<<20))
+	s.smallPuts, s.largePuts = newGate(64<<20), newGate(512<<20) // their memory is bounded as they arrive
+	s.mediumReads, s.largeReads = newGate(memory/16), newGate(min(memory/5, 1<<30))
 	s.metrics = newMetrics(s, registerer)
 	logger.Info("opened the blob volume", "copies", s.volume.Stats().Copies, "formatted", formatted)
 	return s, nil
