@@ -48,7 +48,10 @@ func TestARemovedFileIsClosedThoughItsFolderIsNeverSynced(t *testing.T) {
 		d, err := OpenDir(root)
 		must(t, err)
 		must(t, d.Remove("a"))
-		held := d.(*osDir).removed.unsynced[0]
+		removed := &d.(*osDir).removed
+		removed.mu.Lock()
+		held := removed.unsynced[0]
+		removed.mu.Unlock()
 		time.Sleep(2 * time.Second)
 		synctest.Wait()
 		if _, err := held.Stat(); err == nil {
