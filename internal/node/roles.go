@@ -87,6 +87,7 @@ func (n *node) beIngest() error {
 	role.SetCompactors(compactorNames.founders(n.file))
 	compactorNames.watch(n, role.SetCompactors)
 	n.checks = append(n.checks, n.view.Ready, n.clock.Ready) // without them no token can be checked, and no request dated
+	n.watchContact()
 	queryNodes := rpc.NewPool(n.rpc())
 	n.closers = append(n.closers, queryNodes.Close)
 	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
@@ -129,6 +130,7 @@ func (n *node) beQuery() error {
 	}
 	n.add(role)
 	n.checks = append(n.checks, n.view.Ready, n.clock.Ready)
+	n.watchContact()
 	queryMembers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Query, role.SetOverrides)
 	n.reportBusy()

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log"
+)
+
+const (
+	// cutOffAfter is far longer than an election, so that routine work never makes a node unready.
+	cutOffAfter = 15 * time.Second
+	// Each contactEvery, a node that may be cut off asks contactShards logs, and waits contactTimeout.
+	contactEvery, contactTimeout, contactShards = time.Second, 3 * time.Second, 8
+)
+
+var errCutOff = errors.New("it can reach no log that has a majority, so it can serve nothing: check its network, and the log nodes")
+
+// contact tells whether a node is cut off from the logs, so that a load balancer can leave it.
+// The control log alone is no test: while only that is out, every node serves on, and none may be left.
+type contact struct {
+	log    log.Log
+	shards int
+	// controlAge is how long ago the control log last answered.
+	controlAge func() time.Duration
+	// silent is set if no shard answered the last time that they were asked.
+	silent atomic.Bool
+}
+
+func (n *node) watchContact() {
+	c := &contact{log: n.log, shards: n.file.Shards, controlAge: n.view.Age}
+	n.tasks, n.problems = append(n.tasks, c.run), append(n.problems, c.problem)
+}
+
+func (c *contact) problem() error {
+	if c.silent.Load() && c.controlAge() > cutOffAfter {
+		return errCutOff
+	}
+	return nil
+}
+
+func (c *contact) run(ctx context.Context) error {
+	for beat.Sleep(ctx, contactEvery) {
+		c.silent.Store(c.controlAge() > cutOffAfter && !c.reachesAShard(ctx))
+	}
+	return nil
+}
+
+func (c *contact) reachesAShard(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	var reached atomic.Bool
+	var calls sync.WaitGroup
+	for _, s := range rand.Perm(c.shards)[:min(c.shards, contactShards)] {
+		calls.Go(func() {
+			if _, err := c.log.Committed(ctx, logtypes.Shard(s)); err == nil {
+				reached.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return reached.Load()
+}

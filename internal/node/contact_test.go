@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+func TestANodeThatReachesNoLogIsDegraded(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 4}, s) })
+		var reachable atomic.Uint32
+		logs.SetHook(func(ctx context.Context, call logtest.Call) error {
+			if uint32(call.Shard) >= reachable.Load() {
+				<-ctx.Done()
+			}
+			return nil
+		})
+		controlLost := time.Now()
+		c := &contact{log: logs, shards: 4, controlAge: func() time.Duration { return time.Since(controlLost) }}
+		go c.run(t.Context())
+		for _, step := range []struct {
+			reachable uint32
+			wait      time.Duration
+			want      error
+		}{{0, 10 * time.Second, nil}, {0, 10 * time.Second, errCutOff}, {1, 5 * time.Second, nil}, {0, 5 * time.Second, errCutOff}} {
+			reachable.Store(step.reachable)
+			time.Sleep(step.wait)
+			if got := c.problem(); got != step.want {
+				t.Errorf("after %v, with %d shards in reach, the problem is %v", time.Since(controlLost), step.reachable, got)
+			}
+		}
+	})
+}
