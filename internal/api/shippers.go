@@ -20,7 +20,7 @@ func (s *server) routeShippers() {
 	for _, signal := range otlp.Signals {
 		for _, route := range signal.Routes {
 			s.handleShipper(route, otlp.WriteError, func(r *http.Request, t control.Tenant) (any, error) {
-				return otlp.Export(s.Intake, signal, r, ingestTenant(t))
+				return otlp.Export(s.Intake, signal, r, ingestTenant(t), t.Limits)
 			})
 		}
 	}
@@ -30,7 +30,7 @@ func (s *server) routeShippers() {
 		})
 	}
 	s.handleShipper("POST "+loki.PushPath, loki.WriteError, func(r *http.Request, t control.Tenant) (any, error) {
-		return loki.Push(s.Intake, r, ingestTenant(t))
+		return loki.Push(s.Intake, r, ingestTenant(t), t.Limits)
 	})
 	s.mux.Handle("GET /{$}", elastic.Info)
 }

@@ -168,8 +168,8 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 		}
 		var reply *http.Response
 		reply, err = b.send(p.transport, try)
-		if err == nil && len(reply.Trailer) > 0 {
-			err = readToTrailer(reply)
+		if err == nil && (len(reply.Trailer) > 0 || role == cluster.Ingest && reply.StatusCode >= http.StatusBadRequest) {
+			err = readWhole(reply)
 		}
 		if err == nil {
 			p.tokens.learn(r, reply)
@@ -182,10 +182,11 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 	return nil, apierr.New(apierr.Unavailable, "no %s node answered: %v", role, err)
 }
 
-// readToTrailer takes in the whole of a gRPC reply, which is small, and has its status last. Once a reply is
+// readWhole takes in the whole of a refusal or of a gRPC reply, which are small. The second has its status last.
+// Once a reply is
 // being passed on, the request's body is cut off. If the node has refused the call before reading all of
 // that, the connection to it would then close ahead of the status, and clients do not retry such a failure.
-func readToTrailer(reply *http.Response) error {
+func readWhole(reply *http.Response) error {
 	defer reply.Body.Close()
 	message, err := api.ReadSmall(reply.Body)
 	reply.Body = io.NopCloser(bytes.NewReader(message))

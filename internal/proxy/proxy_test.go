@@ -1,9 +1,11 @@
 package proxy
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -146,6 +148,46 @@ func TestEarlyRefusalReachesAClientThatIsStillSending(t *testing.T) {
 			if status, reply := post(t, url+writePath, make([]byte, size)); status != 413 {
 				t.Fatalf("%d bytes: got %d %s", size, status, reply)
 			}
+		}
+	}
+}
+
+// A node that refuses a call sends its reply's header, drains the body, and only then ends the reply.
+func TestARefusalIsPassedOnWholeOrAsOneThatIsRetried(t *testing.T) {
+	for name, begin := range map[string]func(w http.ResponseWriter){
+		"gRPC": func(w http.ResponseWriter) { w.Header().Set("Trailer", "Grpc-Status") },
+		"HTTP": func(w http.ResponseWriter) { w.WriteHeader(http.StatusTooManyRequests) },
+	} {
+		url := front(t, false, serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			begin(w)
+			_, _ = io.WriteString(w, "the start")
+			_ = http.NewResponseController(w).Flush()
+			panic(http.ErrAbortHandler)
+		})))
+		if status, reply := post(t, url+"/v1/logs", []byte("{}")); status != http.StatusServiceUnavailable {
+			t.Errorf("%s: got %d %s", name, status, reply)
+		}
+	}
+}
+
+// Shippers drop a request after a 408, which is what the native API says of a body that breaks off.
+func TestABrokenBodyGetsAStatusThatShippersRetry(t *testing.T) {
+	url := front(t, false, serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if _, err := io.Copy(io.Discard, r.Body); err != nil {
+			panic(http.ErrAbortHandler)
+		}
+	})))
+	for _, path := range []string{"/v1/logs", "/v1/traces", "/_bulk", "/d/_bulk", "/loki/api/v1/push"} {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "POST "+path+" HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n{\r\nnot a chunk\r\n")
+		reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil || reply.StatusCode != http.StatusServiceUnavailable || reply.Header.Get("Retry-After") == "" {
+			t.Errorf("%s: got %v, %v", path, reply, err)
 		}
 	}
 }

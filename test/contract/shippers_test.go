@@ -131,13 +131,23 @@ func testLokiPush(t *testing.T, c *harness.Cluster, me caller) {
 	push(204, client.JSON, streams, "Shardlog-Dataset", "app.logs")
 	push(204, client.JSON, string(snappy.Encode(nil, []byte(streams))), "Shardlog-Dataset", "app.logs", "Content-Encoding", "snappy")
 	push(204, client.JSON, `{"streams": []}`)
-	for _, bad := range []string{`{}`, `{"streams": [{"values": [["now", "x"]]}]}`, `{"streams": [{"values": [["1", "ok"], ["-1", "x"]]}]}`, `{"streams": [{"entries": []}]}`} {
+	for _, bad := range []string{`{}`, `{"streams": [{"values": [["now", "x"]]}]}`, `{"streams": [{"entries": []}]}`} {
 		push(400, client.JSON, bad, "Shardlog-Dataset", "app.logs")
 	}
 	push(400, "application/x-protobuf", "not snappy")
 	push(401, client.JSON, streams, basic("wrong")...)
 	me.wantRows(`SELECT time, body, job, labels.time, metadata.job, deep.n FROM "app.logs" ORDER BY time`,
 		`[["1970-01-01T00:00:00.000000005Z","two\n","a","x","b",2],["2023-11-14T22:13:20.000000001Z","one?","a","x",null,null]]`)
+
+	// A shipper drops a request that is refused, so an odd entry may not cost the others. Each is kept.
+	odd := `{"streams": [{"stream": {"job": "j", "labels.time": "1", "time": "2"}, "values": [["1", "good"], ["-1", "early"], ["1.5e18", "float"],
+		["1", "cut \ud83d"], ["1", "long name", {"` + strings.Repeat("n", 300) + `": "v"}], ["1", "twice", {"a.b": 1, "a": {"b": 2}}],
+		["1", "deep", {"d": ` + strings.Repeat("[", 40) + strings.Repeat("]", 40) + `}], ["1", "` + strings.Repeat("x", 3<<20) + `"]]}]}`
+	for range 2 {
+		push(204, client.JSON, odd, "Shardlog-Dataset", "odd")
+	}
+	me.wantRows(`SELECT count(*), count(job), count(shardlog.error), count(shardlog.rest), max(length(body)), count(labels.time_2) FROM odd`,
+		`[[8,8,6,5,2097152,8]]`)
 
 	// Each entry repeats its stream's labels, so a small request can stand for any amount.
 	bomb := `{"streams": [{"stream": {"a": "` + strings.Repeat("x", 1<<20) + `"}, "values": [` + strings.Repeat(`["1",""],`, 1000) + `["1",""]]}]}`

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"slices"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -169,24 +167,7 @@ func (b *request) check(it *item) *apierr.Error {
 		return apierr.From(err)
 	}
 	if int64(len(it.document)) > b.limits.Get(quota.ValueBytes) {
-		return b.checkDocument(it.document, new(block.Builder))
-	}
-	return nil
-}
-
-// checkDocument reads a document as a batch of its own.
-func (b *request) checkDocument(document []byte, events *block.Builder) *apierr.Error {
-	defer events.Reset()
-	err := event.Parse(events, event.Body{Format: event.NDJSON, Data: document})
-	if bad, ok := errors.AsType[*event.Error](err); ok {
-		return apierr.New(apierr.BadEvent, "%s", bad.Reason)
-	}
-	if err != nil {
-		return intake.ErrTooLarge
-	}
-	longest := events.LongestText(int(b.limits.Get(quota.ValueBytes)))
-	if err := b.limits.Check(quota.ValueBytes, int64(longest)); err != nil {
-		return apierr.From(err)
+		return intake.CheckEvent(it.document, b.limits, new(block.Builder))
 	}
 	return nil
 }
@@ -246,7 +227,7 @@ func (b *request) save(ctx context.Context, index string, items []*item) (ingest
 		err = b.in.Convert(ctx, b.tenant, func() error {
 			events := new(block.Builder)
 			for _, it := range items {
-				it.refusal = b.checkDocument(it.document, events)
+				it.refusal = intake.CheckEvent(it.document, b.limits, events)
 			}
 			return nil
 		})

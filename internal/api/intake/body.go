@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzip"
@@ -153,4 +155,31 @@ func CountOutsideStrings(text []byte, wanted byte) (n int) {
 		}
 	}
 	return n
+}
+
+// MendSurrogates puts U+FFFD for each escape in JSON that is half of a surrogate pair, and keeps lengths.
+// JavaScript writes those when it cuts a string inside an emoji.
+func MendSurrogates(text []byte) {
+	const width = len(`\ud83d`)
+	unit := func(at int) rune {
+		if at+width > len(text) || text[at] != '\\' || text[at+1] != 'u' {
+			return 0
+		}
+		n, _ := strconv.ParseUint(string(text[at+2:at+width]), 16, 16) // zero is no surrogate
+		return rune(n)
+	}
+	for i := 0; i < len(text); i += 2 {
+		next := bytes.IndexByte(text[i:], '\\')
+		if next < 0 {
+			return
+		}
+		i += next
+		switch first := unit(i); {
+		case !utf16.IsSurrogate(first):
+		case utf16.DecodeRune(first, unit(i+width)) != utf8.RuneError:
+			i += width
+		default:
+			copy(text[i:], `\ufffd`)
+		}
+	}
 }

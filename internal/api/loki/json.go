@@ -20,6 +20,7 @@ func readJSON(body []byte, events *eventWriter) error {
 		return err
 	}
 	intake.MendUTF8(body)
+	intake.MendSurrogates(body)
 	var request struct {
 		Streams []struct {
 			Stream map[string]json.RawMessage
@@ -54,11 +55,11 @@ func addJSONEntry(entry []json.RawMessage, events *eventWriter) error {
 		return errBadEntry
 	}
 	nanos, err := strconv.ParseInt(string(bytes.Trim(entry[0], `"`)), 10, 64)
-	var metadata map[string]json.RawMessage
-	if err == nil && len(entry) == 3 {
-		err = json.Unmarshal(entry[2], &metadata)
-	}
 	if err != nil {
+		nanos = badTime
+	}
+	var metadata map[string]json.RawMessage
+	if len(entry) == 3 && json.Unmarshal(entry[2], &metadata) != nil {
 		return errBadEntry
 	}
 	return events.addEntry(nanos, entry[1], fieldsOf(metadata))

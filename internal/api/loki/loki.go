@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
@@ -12,13 +13,14 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 // PushPath is where shippers POST.
 const PushPath = "/loki/api/v1/push"
 
 // Push saves a request as one batch, and returns the reply. Answer an error with WriteError.
-func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant) (http.Handler, error) {
+func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (http.Handler, error) {
 	memory := in.Reserve(tenant)
 	defer memory.Release()
 	sent, err := memory.Read(r)
@@ -51,7 +53,12 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant) (http.Handle
 	memory.ShrinkTo(cap(events.out))
 	var receipt ingest.Receipt
 	if len(events.out) > 0 {
-		receipt, err = in.Save(r.Context(), intake.Loki, tenant, cmp.Or(r.Header.Get("Shardlog-Dataset"), "logs"), key, events.out)
+		receipt, err = in.SaveSifted(r.Context(), intake.Batch{
+			Protocol: intake.Loki, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), "logs"),
+			Key: key, Lines: events.out, Memory: memory,
+		}, func(line []byte, fault *apierr.Error) []byte {
+			return salvage(line, fault, int(limits.Get(quota.ValueBytes)))
+		})
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		intake.SetReceipt(w.Header(), receipt)
@@ -79,7 +86,13 @@ func textField(name, text string) field {
 	return field{name, value.AppendJSON(nil, value.String(text))}
 }
 
-var errTooManyFields = apierr.New(apierr.BadEvent, "an entry has more than %d labels and items of metadata", event.MaxEventFields)
+// maxItems bounds the labels of a stream, and the metadata of an entry. No shipper sends so many.
+const maxItems = 4 * event.MaxEventFields
+
+var errTooManyFields = apierr.New(apierr.BadEvent, "an entry has more than %d labels or items of metadata", maxItems)
+
+// badTime stands for a time that is not one from 1970 to 2261. Ingest refuses it, and so the entry is salvaged.
+const badTime = -1
 
 // eventWriter writes each entry as a line of JSON. What it writes depends on the request alone.
 type eventWriter struct {
@@ -90,13 +103,16 @@ type eventWriter struct {
 	labelNames map[string]bool
 }
 
-// appendField puts prefix before a name that is taken. If that is taken too, the first holds.
+// appendField puts prefix before a name that is taken. If that is taken too, it also gets a number after it.
 func appendField(dst []byte, f field, prefix string, own, others map[string]bool) []byte {
 	if f.name == "" || f.name == "time" || f.name == "body" || others[f.name] {
 		f.name = prefix + f.name
 	}
 	if own[f.name] || others[f.name] {
-		return dst
+		taken := f.name
+		for n := len(own); own[f.name] || others[f.name]; n++ {
+			f.name = taken + "_" + strconv.Itoa(n)
+		}
 	}
 	own[f.name] = true
 	dst = value.AppendJSON(append(dst, ','), value.String(f.name))
@@ -104,7 +120,7 @@ func appendField(dst []byte, f field, prefix string, own, others map[string]bool
 }
 
 func (w *eventWriter) startStream(labels []field) error {
-	if len(labels) > event.MaxEventFields {
+	if len(labels) > maxItems {
 		return errTooManyFields
 	}
 	w.labels, w.labelNames = w.labels[:0], map[string]bool{}
@@ -122,7 +138,7 @@ func (w *eventWriter) addEntry(nanos int64, line json.RawMessage, metadata []fie
 	)
 	size := fixedBytes + len(line) + len(w.labels)
 	for _, f := range metadata {
-		size += len(`,"metadata.":`) + maxEscapeLen*len(f.name) + len(f.value)
+		size += len(`,"metadata._10000":`) + maxEscapeLen*len(f.name) + len(f.value)
 	}
 	w.out, err = w.memory.Extend(w.out, size)
 	if err != nil {

@@ -141,7 +141,7 @@ func readEntry(entry []byte, events *eventWriter) error {
 		case entryMetadata:
 			pair, err := readPair(f.bytes)
 			metadata = append(metadata, pair)
-			if len(metadata) > event.MaxEventFields {
+			if len(metadata) > maxItems {
 				return errTooManyFields
 			}
 			return err
@@ -152,7 +152,7 @@ func readEntry(entry []byte, events *eventWriter) error {
 		return err
 	}
 	if seconds < 0 || seconds >= endOfTime {
-		return apierr.New(apierr.BadEvent, "an entry's time is outside 1970 to 2261")
+		seconds, nanos = 0, badTime
 	}
 	return events.addEntry(seconds*int64(time.Second)+nanos, textField("", line).value, metadata)
 }
@@ -189,7 +189,7 @@ func parseLabels(text string) (labels []field, err error) {
 		if !found || !ok {
 			return nil, bad
 		}
-		if len(labels) == event.MaxEventFields {
+		if len(labels) == maxItems {
 			return nil, errTooManyFields
 		}
 		labels, rest = append(labels, textField(name, labelValue)), after

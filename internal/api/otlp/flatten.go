@@ -50,6 +50,7 @@ type flattener struct {
 	start    int
 	names    map[string]bool
 	reserved []string
+	maps     int    // that the value being flattened lies in
 	reason   string // why it is rejected
 }
 
@@ -172,9 +173,13 @@ func (f *flattener) finish(own []*common.KeyValue, scope *common.Instrumentation
 	f.raw("}\n")
 	if f.reason != "" {
 		f.out = f.out[:f.start]
-		f.rejected++
-		f.firstReason = cmp.Or(f.firstReason, "a record was rejected because "+f.reason)
+		f.noteRejected(1, f.reason)
 	}
+}
+
+func (f *flattener) noteRejected(records int, reason string) {
+	f.rejected += records
+	f.firstReason = cmp.Or(f.firstReason, "a record was rejected because "+reason)
 }
 
 func (f *flattener) attributes(fallback, prefix string, list []*common.KeyValue) {
@@ -188,19 +193,26 @@ func (f *flattener) attributes(fallback, prefix string, list []*common.KeyValue)
 }
 
 // flatten gives a map's values dotted names. A name that is taken gets fallback
-// before it. If that is taken too, the sender repeated a key, and the first holds.
+// before it. If that is taken too, it also gets a number after it.
 func (f *flattener) flatten(fallback, name string, v *common.AnyValue) {
 	if v.GetValue() == nil {
 		return
 	}
 	if inner := v.GetKvlistValue(); inner != nil && len(name) <= maxNameBytes {
+		f.maps++
+		f.checkLevel(f.maps + 1)
 		f.attributes(fallback, name+".", inner.Values)
+		f.maps--
 		return
 	}
 	if name == "" || f.names[name] || slices.Contains(f.reserved, name) {
 		name = fallback + name
 	}
-	if !f.names[name] && f.key(name) {
+	for taken, n := name, 2; f.names[name]; n++ {
+		name = taken + "_" + strconv.Itoa(n)
+		f.work += len(name)
+	}
+	if f.key(name) {
 		f.anyValue(v, 2)
 	}
 }

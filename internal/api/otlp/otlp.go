@@ -12,7 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 // Signal is a kind of telemetry.
@@ -44,7 +46,7 @@ type Outcome struct {
 }
 
 // Export saves one request as one batch. Answer an error with WriteError.
-func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Tenant) (*Outcome, error) {
+func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
 	held := in.Reserve(tenant)
 	defer held.Release()
 	form := formOf(r)
@@ -61,7 +63,7 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 		}
 		key = intake.Key(intake.OTLP, fmt.Sprintf("%s %t", signal.dataset, form == jsonForm), r, body)
 		request := signal.newRequest()
-		if err := decode(body, form, request, held); err != nil {
+		if err := decode(body, form, request, events); err != nil {
 			return err
 		}
 		return events.addAll(request)
@@ -70,12 +72,17 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 		return nil, err
 	}
 	held.ShrinkTo(cap(events.out))
-	outcome := &Outcome{signal: signal, rejected: events.rejected, reason: events.firstReason}
-	if len(events.out) == 0 {
-		return outcome, nil
+	var receipt ingest.Receipt
+	if len(events.out) > 0 {
+		receipt, err = in.SaveSifted(r.Context(), intake.Batch{
+			Protocol: intake.OTLP, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), signal.dataset),
+			Key: key, Lines: events.out, Memory: held,
+		}, func(_ []byte, fault *apierr.Error) []byte {
+			events.noteRejected(1, fault.Message)
+			return nil
+		})
 	}
-	outcome.receipt, err = in.Save(r.Context(), intake.OTLP, tenant, cmp.Or(r.Header.Get("Shardlog-Dataset"), signal.dataset), key, events.out)
-	return outcome, err
+	return &Outcome{signal: signal, receipt: receipt, rejected: events.rejected, reason: events.firstReason}, err
 }
 
 func (o *Outcome) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 const asJSON, asProtobuf = "application/json", "application/x-protobuf"
@@ -39,6 +40,9 @@ func (s *sink) Ingest(_ context.Context, _ ingest.Tenant, r ingest.Request) (ing
 	if err := event.Parse(new(block.Builder), event.Body{Format: r.Format, Data: data}); err != nil {
 		s.t.Errorf("%v in %.500s", err, data)
 	}
+	if bytes.Contains(data, bytes.Repeat([]byte("L"), 3<<20)) {
+		return ingest.Receipt{}, apierr.New(apierr.QuotaExceeded, "value_bytes")
+	}
 	s.events, s.key = string(data), r.Key
 	return ingest.Receipt{Shard: 3, Position: 9}, s.err
 }
@@ -49,7 +53,7 @@ func (s *sink) post(signal int, contentType, encoding string, body []byte) *http
 	r.Header.Set("Content-Type", contentType)
 	r.Header.Set("Content-Encoding", encoding)
 	receiver := intake.New(s, 1<<20, nil, nil)
-	if outcome, err := Export(receiver, Signals[signal], r, ingest.Tenant{ID: 1}); err != nil {
+	if outcome, err := Export(receiver, Signals[signal], r, ingest.Tenant{ID: 1}, quota.Limits{}); err != nil {
 		WriteError(w, r, err)
 	} else {
 		outcome.ServeHTTP(w, r)
@@ -173,7 +177,7 @@ func TestHostileRequests(t *testing.T) {
 	check("at the limits", 200, 3, asProtobuf, "", encodeLogs(nil, wide(1024), named(256), nested(31)))
 	check("past them", 200, 1, asProtobuf, "", encodeLogs(nil, wide(1025), named(257), nested(32), wide(0)))
 	check("not UTF-8", 200, 1, asProtobuf, "", bytes.Replace(encodeLogs([]*common.KeyValue{attribute("k", "XX")}, wide(0)), []byte("XX"), []byte("\xff\xfe"), 1))
-	check("deep", 400, 0, asProtobuf, "", encodeLogs(nil, nested(2000)))
+	check("deep", 200, 1, asProtobuf, "", encodeLogs(nil, nested(2000), wide(0)))
 	check("cut short", 400, 0, asProtobuf, "", encodeLogs(nil, wide(3))[:9])
 	check("not gzip", 400, 0, asProtobuf, "gzip", []byte("plain text, and long enough"))
 	check("another type", 415, 0, "text/plain", "", nil)
@@ -182,6 +186,51 @@ func TestHostileRequests(t *testing.T) {
 	check("tiny objects", 413, 0, asJSON, "", []byte(`{"resourceLogs":[`+strings.Repeat("{},", maxMessages)+"{}]}"))
 	check("a huge shared resource", 413, 0, asProtobuf, "",
 		encodeLogs([]*common.KeyValue{attribute("k", strings.Repeat("x", 1<<20))}, make([]*logs.LogRecord, 100_000)...))
+}
+
+func TestOneOddRecordCostsOnlyItself(t *testing.T) {
+	const good = `{"body":{"stringValue":"good \\ud83d \ud83d\ude00 [{"}}`
+	nest := func(open, end string, n int) string {
+		return `{"body":` + strings.Repeat(open, n) + `{"intValue":1}` + strings.Repeat(end, n) + "}"
+	}
+	const inMap, inArray = `{"kvlistValue":{"values":[{"key":"k","value":`, `{"arrayValue":{"values":[`
+	for odd, saved := range map[string]string{
+		nest(inMap, "}]}}", 31): "k.k", nest(inMap, "}]}}", 32): "", nest(inMap, "}]}}", 40): "", nest(inMap, "}]}}", 5000): "",
+		nest(inArray, "]}}", 31): "[[", nest(inArray, "]}}", 50): "", nest(inArray, "]}}", 20000): "",
+		`{"body":{"stringValue":"cut \ud83d"}}`: "cut \ufffd", `{"body":{"stringValue":"\ude00\ud83d\ud83d\ude00"}}`: "\ufffd\ufffd😀",
+		`{"body":{"intValue": 10000000000000000000}}`: `"body":1`, `{"body":{"intValue":-1e+21}}`: `"body":-1`,
+		`{"traceId":"not an id"}`: "", `{"spanId":"abcdefgh0123zzzz"}`: "", `{"timeUnixNano":-5}`: "", `{"body":{"bytesValue":{"0":1}}}`: "",
+		`{"body":{"stringValue":"` + strings.Repeat("L", 3<<20) + `"}}`: "",
+	} {
+		for _, records := range [][]string{{odd, good, good}, {good, odd, good}, {good, good, odd}} {
+			s := &sink{t: t}
+			w := s.post(0, asJSON, "", []byte(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[`+strings.Join(records, " , ")+`]}]}]}`))
+			rejected := strings.Contains(w.Body.String(), `"rejectedLogRecords":"1"`)
+			if w.Code != 200 || strings.Count(s.events, `good \\ud83d 😀`) != 2 || !strings.Contains(s.events, saved) || rejected != (saved == "") {
+				t.Errorf("beside %.80s: got %d %s and %.300s", odd, w.Code, w.Body, s.events)
+			}
+		}
+	}
+	for _, depth := range []int{32, 33, 34, 40, 3000} {
+		v := attribute("k", "deep")
+		for range depth {
+			v = &common.KeyValue{Key: "k", Value: &common.AnyValue{Value: &common.AnyValue_KvlistValue{KvlistValue: &common.KeyValueList{Values: []*common.KeyValue{v}}}}}
+		}
+		s := &sink{t: t}
+		w := s.post(0, asProtobuf, "", encodeLogs(nil, nested(0), &logs.LogRecord{Attributes: []*common.KeyValue{v}}))
+		if w.Code != 200 || strings.Count(s.events, "\n") != 1 || !strings.Contains(w.Body.String(), "too deeply") {
+			t.Errorf("beside a map of %d levels: got %d %q and %.300s", depth, w.Code, w.Body, s.events)
+		}
+	}
+}
+
+func TestNoAttributeIsDropped(t *testing.T) {
+	s := &sink{t: t}
+	own := []*common.KeyValue{attribute("k", "1"), attribute("resource.k", "2")}
+	s.post(0, asProtobuf, "", encodeLogs([]*common.KeyValue{attribute("k", "3"), attribute("k", "4")}, &logs.LogRecord{Attributes: own}))
+	if s.events != `{"k":"1","resource.k":"2","resource.k_2":"3","resource.k_3":"4"}`+"\n" {
+		t.Errorf("got %s", s.events)
+	}
 }
 
 // Whatever is accepted must be a batch that ingest accepts too.
@@ -207,7 +256,7 @@ func BenchmarkConvert(b *testing.B) {
 	for b.Loop() {
 		held, request := in.Reserve(ingest.Tenant{ID: 1}), new(logs.LogsData)
 		intake.Key(intake.OTLP, "", r, body)
-		if err := errors.Join(decode(body, protobufForm, request, held), newFlattener(held).addAll(request)); err != nil {
+		if err := errors.Join(decode(body, protobufForm, request, newFlattener(held)), newFlattener(held).addAll(request)); err != nil {
 			b.Fatal(err)
 		}
 		held.Release()

@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -20,14 +21,15 @@ const (
 	// counted before they are decoded.
 	maxMessages     = 2 << 20
 	bytesPerMessage = 160
-	// maxNesting is in messages, of which a level of an attribute takes up to three.
+	// maxNesting is in messages, of which a level of an attribute takes up to three. What lies
+	// deeper is cut off, and the flattener rejects its record for the levels that are left.
 	maxNesting = 8 + 3*event.MaxDepth
 )
 
 var (
 	errTooLarge = apierr.New(apierr.TooLarge, "a request may be %d MiB, decompressed and as events, and have %d messages: send smaller batches",
 		event.MaxBodyBytes>>20, maxMessages)
-	errMalformed = apierr.New(apierr.BadRequest, "the body is not an OTLP request, or is nested too deeply")
+	errMalformed = apierr.New(apierr.BadRequest, "the body is not an OTLP request")
 )
 
 // form is how a request is spelt, and so how its reply must be.
@@ -79,10 +81,14 @@ func receive(r *http.Request, f form, held *intake.Reservation) ([]byte, string,
 
 // decode may change body. It mends invalid UTF-8, which shippers copy from log
 // files: the decoders would refuse the whole request, and it would not be sent again.
-func decode(body []byte, f form, into proto.Message, held *intake.Reservation) (err error) {
+// It tells events of the records that it has to leave out.
+func decode(body []byte, f form, into proto.Message, events *flattener) (err error) {
+	held := events.held
 	var messages int
 	if f == jsonForm {
 		intake.MendUTF8(body)
+		intake.MendSurrogates(body)
+		cutDeepJSON(body)
 		messages = intake.CountOutsideStrings(body, '{')
 	} else {
 		messages, err = survey(body, into.ProtoReflect().Descriptor(), maxNesting)
@@ -99,9 +105,20 @@ func decode(body []byte, f form, into proto.Message, held *intake.Reservation) (
 	if f != jsonForm {
 		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, into)
 	} else if len(body) > 0 {
-		err = (protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxNesting}).Unmarshal(body, into)
-		if err == nil {
-			err = readHexIDs(into)
+		err = decodeJSON(body, into)
+	}
+	if err != nil && f == jsonForm {
+		// Only now is each record read alone. That takes a copy of the body, and a second decoding.
+		if err := held.Grow(3 * len(body)); err != nil {
+			return err
+		}
+		body = widenIntegers(body)
+		kept, dropped, reason := dropUnreadable(body)
+		if dropped > 0 {
+			events.noteRejected(dropped, fmt.Sprintf("it can't be read: %.200s", reason.Error()))
+		}
+		if kept > 0 {
+			err = decodeJSON(body, into)
 		}
 	}
 	if err != nil {
@@ -110,11 +127,20 @@ func decode(body []byte, f form, into proto.Message, held *intake.Reservation) (
 	return nil
 }
 
-// survey counts the messages in an encoded one, and mends its strings.
-func survey(data []byte, message protoreflect.MessageDescriptor, depth int) (count int, err error) {
-	if depth == 0 {
-		return 0, errMalformed
+var jsonDecoder = protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxJSONNesting + 1}
+
+func decodeJSON(body []byte, into proto.Message) error {
+	if err := jsonDecoder.Unmarshal(body, into); err != nil {
+		return err
 	}
+	return readHexIDs(into)
+}
+
+// discardedTag is that of field 15, with a length. No part of a value has that field, so the decoder passes over it.
+const discardedTag = 15<<3 | byte(protowire.BytesType)
+
+// survey counts the messages in an encoded one, mends its strings, and cuts off what is too deep.
+func survey(data []byte, message protoreflect.MessageDescriptor, depth int) (count int, err error) {
 	fields := message.Fields()
 	for len(data) > 0 && count <= maxMessages {
 		number, wireType, n := protowire.ConsumeField(data)
@@ -132,6 +158,10 @@ func survey(data []byte, message protoreflect.MessageDescriptor, depth int) (cou
 					count++
 				}
 			case protoreflect.MessageKind:
+				if depth == 1 {
+					data[0] = data[0]&0x80 | discardedTag
+					break
+				}
 				inner, err := survey(content, field.Message(), depth-1)
 				if err != nil {
 					return 0, err
