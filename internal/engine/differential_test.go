@@ -51,6 +51,9 @@ func cutIntoBlocks(t *testing.T, rng *rand.Rand, events []block.Row, most int) [
 func conditionOf(t *testing.T, text string) *sql.Condition {
 	t.Helper()
 	c, err := sql.CurrentDialect.ParseCondition(text, nil)
+	if err != nil { // Logs may hold what a new delete may not say.
+		c, err = sql.DialectExact.ParseCondition(text, nil)
+	}
 	if err != nil {
 		t.Fatalf("%s: %v", text, err)
 	}

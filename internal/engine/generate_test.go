@@ -132,7 +132,11 @@ func (q queryMaker) condition(depth int) string {
 	case n < 8:
 		return pick(q.Rand, "flag", "flag"+op+"true", "mixed = false", "small IN (200, 404)", "small NOT IN (200, NULL)")
 	case n < 9:
-		return q.numeric() + pick(q.Rand, " / ", " * ", " - ") + q.numeric() + op + q.number()
+		left, operator, right := q.numeric(), pick(q.Rand, " / ", " * ", " - "), q.numeric()
+		if operator == " / " && strings.Trim(right, "-0123456789") == "" {
+			right += ".0" // A quotient by an integer literal may not be tested for equality.
+		}
+		return left + operator + right + op + q.number()
 	case n < 10:
 		return q.field() + pick(q.Rand, op+q.field(), " + 1"+op+q.number(), " BETWEEN 0 AND "+q.number())
 	case n < 11:

@@ -181,7 +181,11 @@ func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational
 	if err != nil {
 		return nil, err
 	}
-	answer, err := c.node.run(ctx, c.tenant, req, statement, nil, c.req.ReadTimeout)
+	fieldTypes, _, err := c.node.resolveNames(ctx, c.tenant.ID, statement, c.req.ReadTimeout) // Every name has its alias.
+	if err != nil {
+		return nil, err
+	}
+	answer, err := c.node.run(ctx, c.tenant, req, statement, fieldTypes, c.req.ReadTimeout)
 	if err != nil {
 		return nil, err
 	}

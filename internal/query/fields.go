@@ -57,8 +57,8 @@ func (n *Node) resolveNames(ctx context.Context, tenant TenantID, s *sql.Stateme
 }
 
 // noteUnknown warns of each of the plan's fields that the shards which were read lack,
-// and lists those that are unknown for certain.
-func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) {
+// and lists those that are unknown for certain. It refuses an alias in GROUP BY that is also a field.
+func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 	for i, types := range known {
 		name := plan.Named[i]
 		object, isObject := sql.DerivedOf(name)
@@ -68,7 +68,7 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) {
 		switch {
 		case i >= len(plan.Named)-len(plan.GroupedAliases):
 			if types != 0 {
-				a.Warnings = append(a.Warnings, sql.AliasWarning(name))
+				return sql.AliasRefusal(name)
 			}
 		case types == shard.Unlisted:
 			a.Warnings = append(a.Warnings, fmt.Sprintf(`the dataset has too many fields to tell whether any event has "%s"`, name))
@@ -80,6 +80,7 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) {
 			a.unknown = append(a.unknown, name)
 		}
 	}
+	return nil
 }
 
 // refuseUnknown returns the fault, if any, for fields that an answer found unknown.

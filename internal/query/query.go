@@ -136,6 +136,9 @@ func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *s
 	if err != nil {
 		return nil, err
 	}
+	if plan.BadKey != nil && req.within == nil {
+		return nil, plan.BadKey
+	}
 	kind := kindOf(tenant.ID, plan, req.NoResultCache)
 	usual, _ := n.waits.Get(kind)
 	whole := leaf.Request{
@@ -255,6 +258,9 @@ func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, err
 		}
 	}
 	result := reply.Result
+	if err := e.plan.Refusal(result.Raised); err != nil {
+		return nil, err
+	}
 	a := &Answer{
 		Rows: result.Rows, Warnings: result.Warnings,
 		Positions: make(map[logtypes.Shard]logtypes.Position, len(reply.Read)), Expired: map[logtypes.Shard]Expiry{},
@@ -271,6 +277,8 @@ func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, err
 			a.Expired[r.Shard] = Expiry{r.Expiry.Position, r.Expiry.Before.Std()}
 		}
 	}
-	a.noteUnknown(e.plan, reply.Known)
+	if err := a.noteUnknown(e.plan, reply.Known); err != nil {
+		return nil, err
+	}
 	return a, nil
 }

@@ -48,6 +48,7 @@ func newBinder(x *execution) *binder {
 	b := &binder{execution: x, datasets: map[string]bool{}}
 	b.planning = sql.NewPlanningMeter(x.ctx, x.reserve)
 	b.compiler = sql.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot })
+	b.compiler.LearnTypesFrom(func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
 	return b
 }
 
@@ -165,6 +166,8 @@ type selection struct {
 	targets []entry
 	// aliasKeys are the targets that GROUP BY has found by their names.
 	aliasKeys []entry
+	// timesGrouped counts the items of GROUP BY that have led to each key.
+	timesGrouped map[*variable]int
 	// known has the variables that have been made for expressions, by their canonical text.
 	known map[string]*variable
 }
@@ -398,6 +401,9 @@ func (s *selection) distinct() {
 	q, list := s.q, s.tree.DistinctClause
 	if len(list) == 1 && list[0].GetNode() == nil {
 		q.distinct = true
+		for _, c := range q.columns {
+			check(s.compiler.NoteKey(c.out.node))
+		}
 		if q.hidden != nil {
 			refuse("with SELECT DISTINCT, ORDER BY may use only what is in the select list")
 		}

@@ -22,20 +22,20 @@ func (s *selection) groupBy(items []*pg.Node) {
 			s.q.sets = append(s.q.sets, set)
 		}
 	}
-	s.warnOfAliasKeys()
+	s.refuseAliasKeys()
 }
 
-// warnOfAliasKeys is for the aliases in GROUP BY that PostgreSQL would take for fields. It would
+// refuseAliasKeys is for the aliases in GROUP BY that PostgreSQL would take for fields. It would
 // refuse the statement for that unless the aliased column can be computed from the other keys.
-func (s *selection) warnOfAliasKeys() {
+func (s *selection) refuseAliasKeys() {
 	for _, alias := range s.aliasKeys {
-		others := slices.DeleteFunc(slices.Clone(s.q.keys), func(key *variable) bool { return key.node == alias.node })
+		others := slices.DeleteFunc(slices.Clone(s.q.keys), func(key *variable) bool { return key.node == alias.node && s.timesGrouped[key] == 1 })
 		if !s.reads(alias.node).within(setOf(others...)) {
 			continue
 		}
 		for _, e := range s.candidates(s.scope.entries, alias.name) {
 			if e.table != nil && s.hasField(e.table, alias.name) {
-				s.warn(sql.AliasWarning(alias.name))
+				refuse("%v", sql.AliasRefusal(alias.name))
 			}
 		}
 	}
@@ -104,6 +104,7 @@ func (s *selection) keySet(node *pg.Node) (set varSet) {
 	if s.reads(bound).overlaps(setOf(slices.Concat(s.q.aggregates, s.q.groupings, s.q.windows)...)) {
 		refuse("aggregates and window functions are not allowed in GROUP BY")
 	}
+	check(s.compiler.NoteKey(bound))
 	text := "key " + s.canonical(bound)
 	key := s.known[text]
 	if key == nil {
@@ -113,6 +114,10 @@ func (s *selection) keySet(node *pg.Node) (set varSet) {
 		}
 		s.known[text], s.q.keys = key, append(s.q.keys, key)
 	}
+	if s.timesGrouped == nil {
+		s.timesGrouped = map[*variable]int{}
+	}
+	s.timesGrouped[key]++
 	return setOf(key)
 }
 

@@ -107,7 +107,7 @@ func jsonArrayElements(b *binder, name string, args []*pg.Node) *setCall {
 	v, convert := b.jsonValue(name)
 	return b.elementsOf(name, args[0], v, func(element string) value.Value {
 		if name == "json_array_elements_text" && jsontext.KindOf(element) >= jsontext.Array {
-			b.warn(name + " writes arrays and objects as jsonb does. PostgreSQL's json keeps their spacing, and the order of their keys. Use jsonb")
+			refuse("%s would write arrays and objects as jsonb does. PostgreSQL's json keeps their spacing, and the order of their keys. Use jsonb", name)
 		}
 		return convert(element)
 	})
@@ -122,7 +122,7 @@ func jsonEach(b *binder, name string, args []*pg.Node) *setCall {
 	}
 	return b.partsOf(name, args[0], jsontext.Object, vars, func(text string, yield func(...value.Value) bool) {
 		if jsonTypeOf(name) == "json" {
-			b.warn(name + " gives keys and values as jsonb has them. PostgreSQL's json keeps their order and spacing, and keys that repeat. Use jsonb")
+			refuse("%s would give keys and values as jsonb has them. PostgreSQL's json keeps their order and spacing, and keys that repeat. Use jsonb", name)
 		}
 		for key, member := range jsontext.Members(text) {
 			if !yield(value.String(key), convert(member)) {

@@ -166,9 +166,6 @@ type grouping struct {
 func (p *planner) newGrouping(q *query, aggregates []*variable) *grouping {
 	keys := p.pushSubexpressions(q.from, q.keyExpressions(p.produces(q.from)))
 	calls := make([]*pg.Node, len(aggregates))
-	for _, key := range q.keyExpressions(p.produces(q.from)) {
-		check(p.compiler.NoteKey(key))
-	}
 	need, partials := p.reads(keys...), make([]*partial, len(aggregates))
 	for i, v := range aggregates {
 		partials[i], calls[i] = p.pushPartial(q.from, v.def, false), v.def

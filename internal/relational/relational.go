@@ -171,6 +171,9 @@ func (p *plan) run() (table *Table, err error) {
 			x.warn(sql.RealWarning)
 		}
 	}
+	if err := b.compiler.Refusal(x.warnings); err != nil {
+		return nil, err
+	}
 	for _, warning := range b.compiler.Explain(x.warnings) {
 		x.warn(warning)
 	}

@@ -89,6 +89,9 @@ func (t *translator) aggregateCall(name string, n *pg.FuncCall) aggregateCall {
 	if c.distinct && len(c.args) > 0 {
 		written := c.args[0]
 		c.args[0] = t.beforeGrouping(written)
+		if name == "count" {
+			c.args[0] = t.canonical(written)
+		}
 		for i, key := range c.order {
 			if key.expr == written {
 				c.order[i].expr = c.args[0]
@@ -137,9 +140,10 @@ func (b *builder) plainAggregate(form aggregateForm, c aggregateCall) *Expr {
 }
 
 var interpolatedDays = &caveat{
-	name:     "maybe_days",
-	applies:  func(v, _ value.Value) bool { return magnitude(v.Nanos()) >= value.Day },
-	sentence: "%s is written in hours, where PostgreSQL may write days. Use justify_hours",
+	name:      "maybe_days",
+	onlyWarns: true,
+	applies:   func(v, _ value.Value) bool { return magnitude(v.Nanos()) >= value.Day },
+	sentence:  "%s is written in hours, where PostgreSQL may write days. Use justify_hours",
 }
 
 // maxFractions bounds those of one percentile, each of which is an aggregate of its own.
@@ -188,8 +192,11 @@ func (b *builder) aggregated(f AggFunc, arg, filter *Expr) *Expr {
 }
 
 func (b *builder) aggregateNode(agg *Agg) *Expr {
-	if agg.Func == AggMode || agg.Func == AggApproxCountDistinct {
+	if agg.Func == AggMode {
 		agg.Arg = b.beforeGrouping(agg.Arg)
+	}
+	if agg.Func == AggApproxCountDistinct {
+		agg.Arg = b.canonical(agg.Arg)
 	}
 	if agg.Func == AggSum && agg.Arg.Declared.Kind == Real {
 		b.warnOfText(RealWarning)
@@ -265,7 +272,7 @@ func (b *builder) hypotheticalRank(c aggregateCall) *Expr {
 		return b.declareAs(b.arithmetic(OpDiv, b.arithmetic(OpAdd, preceding, one), b.arithmetic(OpAdd, all, one)), Float)
 	case "dense_rank":
 		anyNull := b.aggregated(AggCount, one, b.logic(OpAnd, precedes, b.isNull(by.expr)))
-		preceding = b.arithmetic(OpAdd, b.aggregated(AggCountDistinct, b.beforeGrouping(by.expr), precedes), b.extreme(false, []*Expr{anyNull, one}))
+		preceding = b.arithmetic(OpAdd, b.aggregated(AggCountDistinct, b.canonical(by.expr), precedes), b.extreme(false, []*Expr{anyNull, one}))
 	}
 	return b.arithmetic(OpAdd, preceding, one)
 }

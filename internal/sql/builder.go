@@ -43,12 +43,18 @@ type builder struct {
 	// original selects DialectOriginal. Whatever changes the result of an
 	// expression that it accepted must leave the old behaviour under this flag.
 	original bool
+	// earlier likewise selects a dialect before DialectStrict.
+	earlier  bool
 	inDelete bool // a delete's condition is being built
 	uses     []FieldUse
 	seenUses map[FieldUse]bool
 
-	quotients    map[*Expr]bool // those by an integer literal, which do not truncate
-	textWarnings []string       // about how the statement is written
+	quotients map[*Expr]bool // those by an integer literal, which do not truncate
+	// needsDigits is set once a number that may have been rounded is compared, cut to a whole one, or written as text.
+	needsDigits bool
+	// lostDigits is set once arithmetic on constants has been rounded.
+	lostDigits   bool
+	textWarnings []string // about how the statement is written
 }
 
 func (b *builder) fail(format string, args ...any) { panic(errorf(format, args...)) }
@@ -100,7 +106,10 @@ func (b *builder) intern(e Expr) *Expr {
 		e.weight += arg.weight
 		e.aggregated = e.aggregated || arg.aggregated
 		e.temporal = e.temporal || e.Type == tAny && arg.temporal
+		e.rounds = e.rounds || mayBeNumber(&e) && arg.rounds
 	}
+	e.rounds = (e.rounds || e.Op >= OpAdd && e.Op <= OpDiv && e.Type == tNumber || e.fn != nil && e.fn.check != nil && e.Type == tNumber) &&
+		e.Declared.Kind != Float
 	e.temporal = e.temporal || e.Type == tTime || e.Type == tInterval
 	if e.depth > maxDepth {
 		b.fail("an expression is nested too deeply")
@@ -167,6 +176,9 @@ func (b *builder) operator(e Expr) *Expr {
 		e.Args[i] = b.typed(arg)
 		if !constant && !aggregated {
 			e.Args[i] = b.overEvents(e.Args[i])
+			if arg.Value.Kind() == value.KindBig && (comparing || e.fn == notDistinct) {
+				b.refuseRounding(arg.Value.String(), e.Args[i].Value)
+			}
 		}
 	}
 	if e.Op == OpIn {
@@ -182,8 +194,8 @@ func (b *builder) operator(e Expr) *Expr {
 		if w&TooLarge != 0 {
 			b.fail("a constant string is too large for what is done to it")
 		}
-		if w&roundedDecimal != 0 {
-			b.warnOfText(roundedDecimalWarning)
+		if w&roundedDecimal != 0 && e.Declared.Kind != Float {
+			b.refuseLostDigits()
 		}
 		if w&^roundedDecimal == 0 {
 			return b.folded(&e, v)
@@ -228,6 +240,9 @@ func (b *builder) parseLiteral(text string, want value.Type) *Expr {
 		text = b.isoTime(text)
 	}
 	v := b.definition("to_"+want.String(), casts[want]).eval(value.String(text), value.Null, value.Null)
+	if want == tNumber && !b.earlier {
+		v = exactlyWhole(text, v)
+	}
 	if v.IsNull() {
 		if t, ok := parseTime(text); ok && want == tTime {
 			return b.clampedTime(t.After(latest))
@@ -359,6 +374,15 @@ var (
 )
 
 func (b *builder) compare(op Op, left, right *Expr) *Expr {
+	if op == OpEq || op == OpNe {
+		b.refuseQuotients(left)
+		b.refuseQuotients(right)
+	}
+	return b.compareAsWritten(op, left, right)
+}
+
+// compareAsWritten is compare for a test whose sides may be any quotients, as in a / nullif(b / 1000, 0).
+func (b *builder) compareAsWritten(op Op, left, right *Expr) *Expr {
 	order := b.structuredOrder(left, right)
 	if order != nil {
 		left, right = order, b.constant(value.Int(0))
@@ -367,10 +391,6 @@ func (b *builder) compare(op Op, left, right *Expr) *Expr {
 	if left.isConst() && !right.isConst() || left.clamped {
 		op, left, right = mirrored[op], right, left
 	}
-	if op == OpEq || op == OpNe {
-		b.warnOfQuotients(left)
-		b.warnOfQuotients(right)
-	}
 	left, right = b.beforeComparing(left, right), b.beforeComparing(right, left)
 	left = b.besideArrayLiteral(op, left, right)
 	return b.comparison(Expr{Op: op, Type: tBool, Args: []*Expr{left, right}})
@@ -378,6 +398,8 @@ func (b *builder) compare(op Op, left, right *Expr) *Expr {
 
 // notDistinct makes IS NOT DISTINCT FROM.
 func (b *builder) notDistinct(left, right *Expr) *Expr {
+	b.refuseQuotients(left)
+	b.refuseQuotients(right)
 	both := b.structuredAlike([]*Expr{left, right})
 	if order := b.structuredOrder(both[0], both[1]); order != nil {
 		bothNull := b.logic(OpAnd, b.isNull(both[0]), b.isNull(both[1]))
@@ -386,6 +408,9 @@ func (b *builder) notDistinct(left, right *Expr) *Expr {
 	left, right = b.comparable(both[0], both[1])
 	if left.quoted {
 		left, right = right, left
+	}
+	if !b.earlier {
+		left, right = b.beforeComparing(left, right), b.beforeComparing(right, left)
 	}
 	left = b.besideArrayLiteral(OpEq, left, right)
 	return b.comparison(Expr{Op: OpCall, Name: "not_distinct", Type: tBool, Args: []*Expr{left, right}, fn: notDistinct})
@@ -417,7 +442,8 @@ func (b *builder) in(e *Expr, list []*Expr) *Expr {
 		}
 	}
 	if len(args) > 1 {
-		b.warnOfQuotients(e)
+		b.refuseQuotients(e)
+		b.needDigits(e)
 		alternatives = append(alternatives, b.comparison(Expr{Op: OpIn, Type: tBool, Args: args}))
 	}
 	return b.logic(OpOr, alternatives...)

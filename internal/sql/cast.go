@@ -42,6 +42,7 @@ var jsonToNumber = &function{params: takes(tAny), result: tNumber, eval: casts[t
 // numericLiteral reads a number that is of type numeric.
 func (b *builder) numericLiteral(text string) *Expr {
 	number := b.parseLiteral(text, tNumber)
+	b.refuseRounding(text, number.Value)
 	if losesDigits(text, number.Value) {
 		b.warnOfText(roundedDecimalWarning)
 	}
@@ -175,6 +176,7 @@ func (b *builder) converted(e *Expr, name string, to value.Type) *Expr {
 	case name == "int2" || name == "int4" || name == "int8":
 		// toInteger takes a half to the even neighbour, as PostgreSQL does for floats.
 		kind := e.declared().Kind
+		b.needDigits(e)
 		if b.original && e.isConst() && e.Type == tNumber || kind == Numeric || kind == NumericOrFloat {
 			e = b.roundToWhole(e)
 		}
@@ -190,7 +192,7 @@ func (b *builder) converted(e *Expr, name string, to value.Type) *Expr {
 	case name == "timestamp":
 		return b.asWallClock(e, Timestamp)
 	case name == "bpchar":
-		return b.withCaveat(b.asText(e), paddedCharacters)
+		return b.asText(e)
 	case to == tString:
 		return b.asText(e)
 	case e.Type != to:
@@ -202,6 +204,8 @@ func (b *builder) converted(e *Expr, name string, to value.Type) *Expr {
 // modified applies what follows a type's name in brackets.
 func (b *builder) modified(e *Expr, name string, modifiers []int64) *Expr {
 	switch {
+	case modifiers == nil && name == "bpchar":
+		return b.withCaveat(e, paddedCharacters, b.constant(value.Int(0)))
 	case modifiers == nil:
 		return e
 	case e.Type == tTime && len(modifiers) == 1, e.Type == tInterval && (name == "time") == (len(modifiers) == 1):
@@ -209,7 +213,12 @@ func (b *builder) modified(e *Expr, name string, modifiers []int64) *Expr {
 	case name == "numeric" && len(modifiers) <= 2:
 		return b.call("round", mathFunctions["round"], e, b.constant(value.Int(append(modifiers, 0)[1])))
 	case (name == "varchar" || name == "bpchar") && len(modifiers) == 1 && modifiers[0] > 0:
-		return b.call("left", stringFunctions["left"], e, b.constant(value.Int(modifiers[0])))
+		width := b.constant(value.Int(modifiers[0]))
+		e = b.call("left", stringFunctions["left"], e, width)
+		if name == "bpchar" {
+			return b.withCaveat(e, paddedCharacters, width)
+		}
+		return e
 	}
 	b.fail("this precision for the type %s is not supported", name)
 	return nil

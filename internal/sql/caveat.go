@@ -3,24 +3,30 @@ package sql
 import (
 	"fmt"
 	"math"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // caveat is a way in which a result may differ from PostgreSQL's. Mostly that is
-// because it depends on a column's type, which a field does not have.
+// because it depends on a column's type, which a field does not have. A query
+// is refused if one applies to any of its values, and a delete if one could.
 type caveat struct {
 	name string
 	// applies reports whether the difference can arise for a value, which may be compared with another.
 	applies func(v, other value.Value) bool
 	// sentence has a %s for the expression.
 	sentence string
+	// onlyWarns is set where the result is right: by a rule of the contract, or as the same value written otherwise.
+	onlyWarns bool
 }
 
-// withCaveat returns e's values unchanged, and warns when c applies to one.
+// withCaveat returns e's values unchanged, and raises its warning bit when c applies to one.
 func (b *builder) withCaveat(e *Expr, c *caveat, other ...*Expr) *Expr {
 	if b.inDelete {
-		return e // nobody would see the warning
+		b.refuseCaveatInDelete(e, c, other)
+		return e
 	}
 	check := func(v, other, _ value.Value) (value.Value, problem) {
 		if c.applies(v, other) {
@@ -31,6 +37,23 @@ func (b *builder) withCaveat(e *Expr, c *caveat, other ...*Expr) *Expr {
 	args := append([]*Expr{e}, other...)
 	return b.call(c.name, &function{params: make([]value.Type, len(args)), result: e.Type, evalChecked: check, declares: likeArgument, caveat: c}, args...)
 }
+
+// refuseCaveatInDelete fails unless c is sure not to apply, since a delete can't be refused once it meets its events.
+func (b *builder) refuseCaveatInDelete(e *Expr, c *caveat, other []*Expr) {
+	if b.earlier || c.onlyWarns {
+		return
+	}
+	beside := b.null(tAny)
+	if len(other) > 0 {
+		beside = other[0]
+	}
+	if !e.isConst() || !beside.isConst() || !e.isNull() && c.applies(e.Value, beside.Value) {
+		b.fail("a delete must be exact for any event, and for some "+c.sentence, abbreviate(e.String()))
+	}
+}
+
+// refuses reports whether a warning at s is a reason to refuse the answer.
+func refuses(s site) bool { return caveatAt(s) != "" && !s.(*Expr).fn.caveat.onlyWarns }
 
 // caveatAt returns the sentence for a warning that a caveat raised, or "".
 func caveatAt(s site) string {
@@ -48,8 +71,14 @@ var ambiguousHalf = &caveat{
 	applies: func(v, _ value.Value) bool {
 		return v.Kind() == value.KindFloat && math.Round(v.Float()) != math.RoundToEven(v.Float())
 	},
-	sentence: "a half in %s was rounded away from zero, as PostgreSQL does for integer columns; for double precision ones it rounds to even. " +
+	sentence: "%s lies on a half, which PostgreSQL rounds away from zero for integer columns, and to even for double precision ones. " +
 		"Cast to numeric or float8 to choose",
+}
+
+// halfOfWholes only warns: 3 and 3.0 are one number, so fields that are whole are an integer column.
+var halfOfWholes = &caveat{
+	name: "half_of_wholes", applies: ambiguousHalf.applies, onlyWarns: true,
+	sentence: "a half in %s was rounded away from zero, as PostgreSQL does for integer columns. To round to even, cast to float8",
 }
 
 var nearlyWhole = &caveat{
@@ -57,15 +86,15 @@ var nearlyWhole = &caveat{
 	applies: func(v, _ value.Value) bool {
 		return narrowlyDiffer(v, value.Float(math.Round(v.Float()))) || math.Abs(v.Float()) >= largestExact
 	},
-	sentence: "%s missed a whole number by a rounding error of float64, which PostgreSQL would not make for integer columns. " +
-		"Cast the field to numeric to compute in decimal",
+	sentence: "%s misses a whole number by a rounding error of float64, which PostgreSQL would not make for integer columns. " +
+		"Cast the field to numeric to compute in decimal, or to float8",
 }
 
 var nearlyEqual = &caveat{
 	name:    "maybe_equal",
 	applies: narrowlyDiffer,
-	sentence: "%s missed what it is compared with by a rounding error of float64, which PostgreSQL would not make for integer columns. " +
-		"Cast the field to numeric to compute in decimal",
+	sentence: "%s misses what it is compared with by a rounding error of float64, which PostgreSQL would not make for integer columns. " +
+		"Cast the field to numeric to compute in decimal, or to float8",
 }
 
 // narrowlyDiffer reports whether two numbers differ, but only in the last bits of a float64.
@@ -77,30 +106,22 @@ func narrowlyDiffer(a, b value.Value) bool {
 var unknownScale = &caveat{
 	name:     "any_scale",
 	applies:  anyValue,
-	sentence: "%s is written with the digits that it needs, where PostgreSQL may write more. Use round(x::numeric, 2) or to_char to choose",
+	sentence: "%s would be written with the digits that it needs, where PostgreSQL may write more. Use round(x::numeric, 2) or to_char to choose",
 }
+
+// unknownScaleInJSON only warns, since 2.5 and 2.5000000000000000 are one number in JSON.
+var unknownScaleInJSON = &caveat{name: "any_json_scale", applies: anyValue, sentence: unknownScale.sentence, onlyWarns: true}
 
 var paddedCharacters = &caveat{
-	name:     "unpadded",
-	applies:  anyValue,
-	sentence: "%s is cast to char(n), which here neither pads with spaces nor ignores them. Cast to text or varchar(n)",
-}
-
-var offsetInText = &caveat{
-	name: "maybe_offset",
-	applies: func(v, _ value.Value) bool {
-		if v.Kind() != value.KindString {
-			return false
-		}
-		instant, _ := parseTime(v.Str())
-		return !instant.Equal(wallClockOf(v.Str()))
+	name: "unpadded",
+	applies: func(v, width value.Value) bool {
+		return strings.HasSuffix(v.Str(), " ") || int64(utf8.RuneCountInString(v.Str())) < width.Int()
 	},
-	sentence: "a time in %s has an offset, and was converted to UTC. PostgreSQL does so for a timestamptz column, but drops the offset " +
-		"for a text column. Cast to timestamptz first",
+	sentence: "%s is cast to char(n), which here neither pads with spaces nor ignores them. Cast to text or varchar(n)",
 }
 
 var otherTypeNames = &caveat{
 	name:     "own_type",
 	applies:  anyValue,
-	sentence: "pg_typeof(%s) names the type of each value as typeof does, since fields have no declared type",
+	sentence: "pg_typeof(%s) is not supported, since fields have no declared type. typeof names the type of each value",
 }

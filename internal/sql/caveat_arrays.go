@@ -47,13 +47,15 @@ func spellsArray(e *Expr) bool {
 const arrayAsStringAdvice = "an array is kept as its JSON text, and was taken for that string. Cast the field to text[] or to jsonb"
 
 var arrayBesideLiteral = &caveat{
-	name:     "maybe_array",
-	applies:  func(v, _ value.Value) bool { return holdsArray(v) },
-	sentence: "in %s " + arrayAsStringAdvice,
+	name:      "maybe_array",
+	onlyWarns: true,
+	applies:   func(v, _ value.Value) bool { return holdsArray(v) },
+	sentence:  "in %s " + arrayAsStringAdvice,
 }
 
 var arrayWrittenOtherwise = &caveat{
-	name: "maybe_same_array",
+	name:      "maybe_same_array",
+	onlyWarns: true,
 	applies: func(v, literal value.Value) bool {
 		if v == literal || !holdsArray(v) {
 			return false
@@ -66,8 +68,9 @@ var arrayWrittenOtherwise = &caveat{
 }
 
 var subscriptedField = &caveat{
-	name:    "any_subscript",
-	applies: func(v, _ value.Value) bool { return !v.IsNull() },
+	name:      "any_subscript",
+	onlyWarns: true,
+	applies:   func(v, _ value.Value) bool { return !v.IsNull() },
 	sentence: "the elements of %s were counted from 1, as PostgreSQL does for an array column. For a jsonb column it counts from 0. " +
 		"Cast the field to text[], or use ->>",
 }

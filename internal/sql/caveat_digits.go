@@ -10,7 +10,8 @@ import (
 
 // PostgreSQL's numeric has as many digits as it needs, and a float64 has 15 to 17.
 // A result that differs only in those last digits is the same number for most
-// purposes. The checks here raise roundedDecimal where the loss could show.
+// purposes. The checks here raise roundedDecimal where the loss could show. That is only
+// a warning while the number is just returned, and refuses the answer if anything depends on its digits.
 
 // largestExact is the size below which a float64 holds every whole number.
 const largestExact = 1 << 53
@@ -28,6 +29,17 @@ func losesDigits(text string, v value.Value) bool {
 	}
 	written, ok := new(big.Rat).SetString(text)
 	return ok && written.Cmp(decimal(v)) != 0
+}
+
+// needDigits is told of an expression whose last digit can decide a result.
+func (b *builder) needDigits(e *Expr) { b.needsDigits = b.needsDigits || e.rounds }
+
+// refuseLostDigits is for constants that are sure to be rounded.
+func (b *builder) refuseLostDigits() {
+	if b.inDelete && !b.earlier {
+		b.fail("%s", lostDigits)
+	}
+	b.lostDigits = true
 }
 
 // checkReadDigits is the check of a cast to numeric.
@@ -50,7 +62,8 @@ func checkDecimalOperator(op Op) resultCheck {
 		y, _, yIsShort := asDecimal(b)
 		if !xIsShort || !yIsShort {
 			// An operand was rounded, as 1 / 3.0 is. PostgreSQL rounded it elsewhere, and so would miss a round result.
-			return roundedDecimal.when(isRound(result))
+			// A large one may be whole by chance, as a time to the nanosecond in milliseconds is.
+			return roundedDecimal.when(isRound(result) && math.Abs(result.Float()) < 1e7)
 		}
 		const surelyFits = 1e15
 		if math.Abs(x.Float()) < surelyFits && math.Abs(y.Float()) < surelyFits && math.Abs(result.Float()) < 1e9 || !isRound(result) {

@@ -7,9 +7,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
 )
 
-// Groups and DISTINCT tell values apart by how they are written. Of all the equal
-// ways to write an interval or a JSON value, these two caveats pass exactly one, so
-// no answer can have two groups for one value without a warning.
+// Groups and DISTINCT tell values apart by how they are written. GROUP BY and count(DISTINCT)
+// therefore go by a canonical form. Elsewhere these two caveats pass exactly one of all the equal
+// ways to write an interval or a JSON value, so no answer can count one value as two.
 
 var otherInterval = &caveat{
 	name: "maybe_same_interval",
@@ -42,6 +42,36 @@ func (b *builder) beforeGrouping(e *Expr) *Expr {
 	return e
 }
 
+// canonical returns e with one spelling for all the values that are equal.
+func (b *builder) canonical(e *Expr) *Expr {
+	switch {
+	case e.isConst() || e.Declared.Kind == TimeOfDay:
+	case e.isStructured():
+		return b.call("reduced_json", reducedJSON, e)
+	case e.Type == tInterval || e.Type == tAny && e.temporal:
+		return b.call("interval_by_length", intervalByLength, e)
+	}
+	return e
+}
+
+var reducedJSON = writing(tString, func(v value.Value) string { return jsontext.Reduced(v.Str()) })
+
+// intervalByLength has every 30 days as a month, as value.Compare counts them, and less than a month left over.
+var intervalByLength = &function{params: takes(tAny), result: tAny, eval: func(v, _, _ value.Value) value.Value {
+	if v.Kind() != value.KindInterval {
+		return v
+	}
+	const month = 30 * value.Day
+	months, rest := int64(v.Months())+v.Nanos()/month, v.Nanos()%month
+	if rest < 0 {
+		months, rest = months-1, rest+month
+	}
+	if months != int64(int32(months)) {
+		return v
+	}
+	return value.Interval(int32(months), rest)
+}}
+
 // rewrittenNumber is for a value of type json, beside the text that it was read from.
 var rewrittenNumber = &caveat{
 	name: "maybe_exponent",
@@ -52,8 +82,9 @@ var rewrittenNumber = &caveat{
 }
 
 var rebuiltObject = &caveat{
-	name:    "any_object",
-	applies: anyValue,
+	name:      "any_object",
+	onlyWarns: true,
+	applies:   anyValue,
 	sentence: "%s is an object that was put together from dotted fields. It lacks any null or {} that the event had, " +
 		"and a key with a dot in it has become two levels",
 }
@@ -61,9 +92,10 @@ var rebuiltObject = &caveat{
 // PostgreSQL keeps 16 digits of the variance of integers, and as many places of its root.
 // From a million on, that leaves a deviation no more than four places.
 var roundedDeviation = &caveat{
-	name:     "maybe_rounded",
-	applies:  func(v, _ value.Value) bool { return v.Float() >= 1e6 },
-	sentence: "%s has all the digits of a float64, where PostgreSQL rounds it to four places or fewer for an integer column. Cast the argument to float8",
+	name:      "maybe_rounded",
+	onlyWarns: true,
+	applies:   func(v, _ value.Value) bool { return v.Float() >= 1e6 },
+	sentence:  "%s has all the digits of a float64, where PostgreSQL rounds it to four places or fewer for an integer column. Cast the argument to float8",
 }
 
 // MeanWarning returns the warning, if any, for a result of a, which is an avg of whole numbers.

@@ -84,7 +84,7 @@ func (d Dialect) parseCondition(text string, resolved map[string]string, m *Mete
 	s.isCondition, s.resolved = true, resolved
 
 	defer catch(&err)
-	t := translator{statement: s, builder: builder{original: d == DialectOriginal, inDelete: true, meter: m}}
+	t := translator{statement: s, builder: builder{original: d == DialectOriginal, earlier: d < DialectStrict, inDelete: true, meter: m}}
 	times, filter := t.where(tree.WhereClause)
 	var scan layout
 	scan.place(filter)

@@ -64,8 +64,8 @@ var toTimeOfDay = converting(tInterval, always(Declared{Kind: TimeOfDay}), func(
 // asTimeOfDay casts e to time.
 func (b *builder) asTimeOfDay(e *Expr) *Expr {
 	switch {
-	case b.inDelete:
-	case e.isText(): // It may have a date, an offset, or AM or PM.
+	case b.earlier:
+	case e.isText() && !b.inDelete: // It may have a date, an offset, or AM or PM.
 		for _, text := range []string{e.Value.Str(), "1970-01-01 " + e.Value.Str()} {
 			local := withoutOffset(b.isoTime(text))
 			_, isTime := parseTime(local)
@@ -74,7 +74,7 @@ func (b *builder) asTimeOfDay(e *Expr) *Expr {
 			}
 		}
 	case e.Type == tAny || e.Type == tString:
-		e = b.withCaveat(e, offsetInText)
+		e = b.call("without_offset", dropOffset, e)
 	}
 	return b.call("to_time_of_day", toTimeOfDay, e)
 }
@@ -99,6 +99,14 @@ func withoutOffset(s string) string {
 	return match[1]
 }
 
+// dropOffset leaves the date and the time of day that a string has, as written.
+var dropOffset = &function{params: takes(tAny), result: tAny, eval: func(v, _, _ value.Value) value.Value {
+	if v.Kind() != value.KindString {
+		return v
+	}
+	return value.String(withoutOffset(v.Str()))
+}}
+
 // asWallClock casts e to a Date or a Timestamp.
 func (b *builder) asWallClock(e *Expr, kind DeclaredKind) *Expr {
 	switch {
@@ -109,8 +117,10 @@ func (b *builder) asWallClock(e *Expr, kind DeclaredKind) *Expr {
 			local = withoutOffset(text)
 		}
 		e = b.parseLiteral(local, tTime)
+	case e.Type != tTime && b.earlier:
+		e = b.call("to_time", casts[tTime], e)
 	case e.Type != tTime:
-		e = b.call("to_time", casts[tTime], b.withCaveat(e, offsetInText))
+		e = b.call("to_time", casts[tTime], b.call("without_offset", dropOffset, e))
 	}
 	if kind == Date && !e.clamped {
 		e = b.bucket(e, value.Day, 0)

@@ -21,7 +21,7 @@ func (b *builder) typedArithmetic(op Op, left, right *Expr) *Expr {
 	}
 	l, r := left.declared(), right.declared()
 	if l.isDecimal() && r.isDecimal() && (isHugeLiteral(left) || isHugeLiteral(right)) {
-		b.warnOfText(roundedDecimalWarning)
+		b.refuseLostDigits()
 	}
 	switch {
 	case l.Kind == Real && r.Kind == Real:
@@ -40,7 +40,12 @@ func (b *builder) typedArithmetic(op Op, left, right *Expr) *Expr {
 
 // unlessZero is nullif(e, 0). Dividing by zero gives NULL without a warning.
 func (b *builder) unlessZero(e *Expr) *Expr {
-	return b.choose([]*Expr{b.compare(OpEq, e, b.constant(value.Int(0)))}, []*Expr{b.null(tAny), e})
+	return b.choose([]*Expr{b.isZero(e)}, []*Expr{b.null(tAny), e})
+}
+
+func (b *builder) isZero(e *Expr) *Expr {
+	defer func(before bool) { b.needsDigits = before }(b.needsDigits) // Rounding makes nothing zero that matters here.
+	return b.compareAsWritten(OpEq, e, b.constant(value.Int(0)))
 }
 
 var (
@@ -130,9 +135,15 @@ var roundToEven = toWhole(math.RoundToEven)
 // double precision, and away from zero for numeric.
 func (b *builder) roundToWhole(x *Expr) *Expr {
 	x = b.coerce(x, tNumber, "round")
+	b.needDigits(x)
 	d := numericOrFloat(0)([]*Expr{x})
 	switch kind := x.declared().Kind; {
+	case kind == NumericOrFloat && b.earlier:
 	case kind == NumericOrFloat:
+		if isFloat := b.readsFractions(x); isFloat != nil {
+			rounded := []*Expr{b.call("round_even", roundToEven, x), b.call("round", mathFunctions["round"], b.withCaveat(x, halfOfWholes))}
+			return b.declare(b.choose([]*Expr{isFloat}, rounded), d)
+		}
 		x = b.withCaveat(x, ambiguousHalf)
 	case kind != Numeric && !b.original:
 		return b.call("round_even", roundToEven, x)
@@ -140,17 +151,19 @@ func (b *builder) roundToWhole(x *Expr) *Expr {
 	return b.declare(b.call("round", mathFunctions["round"], x), d)
 }
 
-// beforeTruncating warns if a product or a quotient that PostgreSQL might have
+// beforeTruncating refuses the answer if a product or a quotient that PostgreSQL might have
 // computed in decimal only just misses a whole number, as 100 * 0.07 does.
 func (b *builder) beforeTruncating(x *Expr) *Expr {
+	b.needDigits(x)
 	if mayMissDecimal(x) {
 		return b.withCaveat(x, nearlyWhole)
 	}
 	return x
 }
 
-// beforeComparing warns likewise if x only just misses what it is compared with.
+// beforeComparing does likewise if x only just misses what it is compared with.
 func (b *builder) beforeComparing(x, other *Expr) *Expr {
+	b.needDigits(x)
 	if mayMissDecimal(x) {
 		return b.withCaveat(x, nearlyEqual, other)
 	}

@@ -21,9 +21,12 @@ const (
 	// DialectExact gives a quoted literal the type of the value beside it, and
 	// accepts only the deletes that it can evaluate exactly.
 	DialectExact Dialect = 1
+	// DialectStrict refuses what DialectExact only warned of, and mends its differences from
+	// PostgreSQL: builder.earlier marks each.
+	DialectStrict Dialect = 2
 
 	// CurrentDialect is that of queries and of new deletes.
-	CurrentDialect = DialectExact
+	CurrentDialect = DialectStrict
 )
 
 // ErrUnknownDialect is returned for a delete that a later version accepted. The
@@ -34,10 +37,16 @@ var ErrUnknownDialect = fmt.Errorf("a delete is written in an SQL dialect later 
 // definition of each function whose results have changed since DialectOriginal.
 var originalFunctions = map[string]*function{}
 
+// exactFunctions is the same for DialectExact.
+var exactFunctions = map[string]*function{}
+
 // definition returns what the function of this name is in the builder's dialect,
 // given what it is in the current one.
 func (b *builder) definition(name string, current *function) *function {
 	if earlier := originalFunctions[name]; b.original && earlier != nil {
+		return earlier
+	}
+	if earlier := exactFunctions[name]; b.earlier && earlier != nil {
 		return earlier
 	}
 	if b.inExactDelete() && current == concatenate {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // Each line of this file has a column for each dialect, and then a condition. A
@@ -126,7 +127,7 @@ func TestADeleteIsExactHoweverLongTheValue(t *testing.T) {
 		"s ILIKE '%" + strings.Repeat("A_", 200) + "%.COM'",
 		"length(s || s) > 2000000",
 	} {
-		for d, want := range map[Dialect]bool{DialectOriginal: false, DialectExact: true} {
+		for d, want := range map[Dialect]bool{DialectOriginal: false, DialectExact: true, DialectStrict: true} {
 			c, err := d.ParseCondition(where, nil)
 			if err == nil && d == CurrentDialect {
 				err = c.CheckCost()
@@ -206,4 +207,16 @@ func TestAConditionListsTheTypesThatItExpects(t *testing.T) {
 			t.Errorf("%s names %q and expects %q, want %q", where, c.Named, got, want)
 		}
 	}
+}
+
+func TestADeleteComputesWithAllDigits(t *testing.T) {
+	isolate.ExpectFailure(t, "NE1", isolate.Limits{}, func(t *testing.T) {
+		c, err := CurrentDialect.ParseCondition("big + 0.5 > big", nil)
+		if err != nil {
+			return // A refusal would do.
+		}
+		if matches, _ := matchesEvent(c, event{TimeField: value.Time(testNow), "big": value.Int(1<<60 + 1)}); !matches {
+			t.Error("a half was lost")
+		}
+	})
 }

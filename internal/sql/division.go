@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -107,23 +106,43 @@ func (t *translator) divide(n *pg.A_Expr, left, right *Expr) *Expr {
 	return quotient
 }
 
-// maxQuotientWarnings bounds the warnings about one statement's quotients.
-const maxQuotientWarnings = 8
-
-// warnOfQuotients is told of an expression that is grouped by or tested for
-// equality. If a quotient by an integer literal reaches that unrounded, as in
-// status / 100 = 4, whoever wrote it most likely expected it to truncate.
-func (b *builder) warnOfQuotients(e *Expr) {
+// quotientIn returns a quotient by an integer literal that reaches e's value unrounded, or nil.
+func (b *builder) quotientIn(e *Expr) *Expr {
+	if len(b.quotients) == 0 || b.earlier {
+		return nil
+	}
+	b.work(1)
 	switch {
-	case len(b.quotients) == 0 || len(b.textWarnings) >= maxQuotientWarnings:
-	case b.quotients[e]:
-		b.warnOfText(fmt.Sprintf("/ does not truncate in %s, which is grouped by or tested for equality: for whole quotients use div(x, y), or cast the dividend with ::int",
-			abbreviate(e.String())))
+	case e.quotient != nil:
+		return e.quotient
+	case b.quotients[e] || b.quotients[e.redeclares]:
+		return e
 	case e.Type == tBool || e.Op == opAggregate:
-	case e.Op == OpCall && slices.Contains([]string{"floor", "ceil", "round", "round_even", "trunc", "div"}, e.Name):
+	case e.Op == OpCall && e.fn.grid != nil: // date_trunc and its like
+	case e.Op == OpCall && slices.Contains([]string{"floor", "ceil", "round", "round_even", "trunc", "div", "width_bucket"}, e.Name):
 	default:
 		for _, arg := range e.Args {
-			b.warnOfQuotients(arg)
+			if found := b.quotientIn(arg); found != nil {
+				return found
+			}
 		}
+	}
+	return nil
+}
+
+// quotientRefusal is told of an expression that is grouped by or tested for equality. If it has
+// such a quotient, as status / 100 = 4 does, whoever wrote it most likely expected it to truncate.
+func (b *builder) quotientRefusal(e *Expr) error {
+	quotient := b.quotientIn(e)
+	if quotient == nil {
+		return nil
+	}
+	return errorf("/ does not truncate in %s, which is grouped by or tested for equality: for whole quotients use div(x, y), "+
+		"and to keep the fraction write the divisor with a decimal point, as in x / 100.0", abbreviate(quotient.String()))
+}
+
+func (b *builder) refuseQuotients(e *Expr) {
+	if err := b.quotientRefusal(e); err != nil {
+		panic(err)
 	}
 }

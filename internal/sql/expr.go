@@ -78,6 +78,8 @@ type Expr struct {
 	aggregated bool
 	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.
 	integerCast bool
+	// quotient is for a RowCompiler too. It is what quotientIn found in that which fills a slot.
+	quotient *Expr
 
 	// The rest matter only while planning.
 
@@ -87,6 +89,7 @@ type Expr struct {
 	id       int  // unique within a builder
 	depth    int  // of the tree
 	weight   int  // cost of the tree, counting shared nodes each time
+	rounds   bool // may raise roundedDecimal, where PostgreSQL would not compute in double precision
 	temporal bool // may give a time or an interval
 	quoted   bool // a string constant that is a quoted literal, and so may yet take another type
 	clamped  bool // a constant time beyond int64, held at its limit: good only for comparing

@@ -240,9 +240,14 @@ func (b *builder) numberToChar(e, template *Expr, compiled *formatting.Number) *
 	name, places := "float_to_char", compiled.Places()
 	write := func(v value.Value) string { return floatToPlaces(v, places) }
 	if e.Declared.Kind == NumericOrFloat {
+		if isFloat := b.readsFractions(e); isFloat != nil && !b.earlier {
+			asFloat := b.numberToChar(b.declareAs(e, Float), template, compiled)
+			return b.choose([]*Expr{isFloat}, []*Expr{asFloat, b.numberToChar(b.declare(b.withCaveat(e, lastDigitOfWholes, b.constant(value.Int(int64(places)))), numeric(ScaleUnknown)), template, compiled)})
+		}
 		e = b.withCaveat(e, ambiguousLastDigit, b.constant(value.Int(int64(places))))
 	}
 	if kind := e.declared().Kind; kind == Numeric || kind == NumericOrFloat {
+		b.needsDigits = true
 		name, write = "numeric_to_char", func(v value.Value) string { return decimalToPlaces(v, places) }
 	}
 	eval := func(v, _, _ value.Value) value.Value { return value.String(compiled.Format(write(v))) }
@@ -295,3 +300,5 @@ func (b *builder) readTime(name string, text, template *Expr, applyOffset bool) 
 	}
 	return b.call(name, &function{params: twoStrings, result: tTime, eval: eval}, text, template)
 }
+
+var lastDigitOfWholes = &caveat{name: "whole_last_digit", applies: ambiguousLastDigit.applies, sentence: halfOfWholes.sentence, onlyWarns: true}

@@ -113,15 +113,15 @@ func localGrid(local Grid, z *zone.Zone) Grid {
 
 // timesOfLocalComparison bounds the times at which f op limit can be true, if f
 // would be a rising function of the event's time but for a zone's offsets.
-func timesOfLocalComparison(op Op, f *Expr, limit value.Value) Range {
+func (b *builder) timesOfLocalComparison(op Op, f *Expr, limit value.Value) Range {
 	const margin = int64(zone.MaxOffset)
 	if f.isCall("from_local") && f.fn.zone != nil {
 		times := AllTime
 		if op == OpEq || op == OpGt || op == OpGe {
-			times = timesOfLocalComparison(OpGe, f.Args[0], value.Time(addSaturating(limit.Nanos(), -margin)))
+			times = b.timesOfLocalComparison(OpGe, f.Args[0], value.Time(addSaturating(limit.Nanos(), -margin)))
 		}
 		if op == OpEq || op == OpLt || op == OpLe {
-			times = times.Intersect(timesOfLocalComparison(OpLe, f.Args[0], value.Time(addSaturating(limit.Nanos(), margin))))
+			times = times.Intersect(b.timesOfLocalComparison(OpLe, f.Args[0], value.Time(addSaturating(limit.Nanos(), margin))))
 		}
 		return times
 	}
@@ -129,7 +129,7 @@ func timesOfLocalComparison(op Op, f *Expr, limit value.Value) Range {
 	if inUTC == nil {
 		return AllTime
 	}
-	local, _ := timesOfComparison(op, inUTC, limit)
+	local, _ := b.timesOfComparison(op, inUTC, limit)
 	return Range{addSaturating(local.Min, -margin), addSaturating(local.Max, margin)}
 }
 

@@ -137,7 +137,7 @@ func (b *builder) toJSON(e *Expr) *Expr {
 	case e.Type == tAny:
 		return b.call("field_to_json", fieldAsJSON, e)
 	case e.Declared.Kind == NumericOrFloat || e.Declared == numeric(ScaleUnknown):
-		return b.scalarJSON(b.withCaveat(e, unknownScale))
+		return b.scalarJSON(b.withCaveat(e, unknownScaleInJSON))
 	}
 	return b.scalarJSON(e)
 }

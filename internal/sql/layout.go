@@ -22,6 +22,8 @@ type layout struct {
 func (l *layout) warning(s site) Warnings {
 	if len(l.sites) < maxSites {
 		l.sites = append(l.sites, s)
+	} else if refuses(s) {
+		l.sites[maxSites-1] = s // The bit that is shared must refuse if any of its places does.
 	}
 	return 1 << (len(l.sites) - 1)
 }
@@ -81,6 +83,7 @@ func (p *planner) finish() *Plan {
 	for i := range out.Columns {
 		if out.Columns[i].Expr != nil {
 			if out.Distinct {
+				out.BadKey = cmp.Or(out.BadKey, p.quotientRefusal(out.Columns[i].Expr))
 				out.Columns[i].Expr = p.beforeGrouping(out.Columns[i].Expr)
 			}
 			results = append(results, &out.Columns[i].Expr)
@@ -100,6 +103,16 @@ func (p *planner) finish() *Plan {
 	}
 	if out.Grouped {
 		p.noMembersOfKeys(out.Keys, over)
+		for i, key := range out.Keys {
+			out.BadKey = cmp.Or(out.BadKey, p.quotientRefusal(key))
+			out.Keys[i] = p.canonical(key)
+			if out.Keys[i] != key {
+				// Of the equal values in a group, the least is shown.
+				least := *p.overRows(p.aggregated(AggMin, p.declareAs(key, Undeclared), nil), &out, over)
+				least.Declared = key.Declared
+				over[key] = &least
+			}
+		}
 	}
 	for _, e := range results {
 		weight += (*e).weight
@@ -109,17 +122,12 @@ func (p *planner) finish() *Plan {
 		*e = p.overRows(*e, &out, over)
 	}
 
-	if out.Grouped {
-		for i, key := range out.Keys {
-			p.warnOfQuotients(key)
-			out.Keys[i] = p.beforeGrouping(key)
-		}
-	}
 	if slices.ContainsFunc(out.Columns, func(c Column) bool { return c.Expr != nil && c.Expr.Declared.HasReals() }) {
 		p.warnOfText(RealWarning)
 	}
 	out.SortedFields = sortedFields(&out)
 	out.textWarnings, out.Bytes = p.textWarnings, p.spent
+	out.needsDigits, out.lostDigits = p.needsDigits, p.lostDigits
 
 	var l layout
 	l.place(out.Filter)
@@ -170,7 +178,7 @@ func (b *builder) overRows(e *Expr, plan *Plan, over map[*Expr]*Expr) *Expr {
 }
 
 func fingerprint(p *Plan, reused []byte) Fingerprint {
-	text := fmt.Appendf(make([]byte, 0, 512), "grouped %t star %t reused %x\n", p.Grouped, p.Star, reused)
+	text := fmt.Appendf(make([]byte, 0, 512), "dialect %d grouped %t star %t reused %x\n", CurrentDialect, p.Grouped, p.Star, reused)
 	if p.Filter != nil {
 		text = fmt.Appendln(text, "where", p.Filter)
 	}

@@ -130,13 +130,20 @@ var (
 // parseInterval reads '1 day 2 hours', '1h30m', '02:30:00', '5 minutes ago' or
 // 'PT5M', or gives NULL. A last number without a unit is seconds.
 // PostgreSQL rounds a fraction of a year to whole months.
-func parseInterval(s string) value.Value { return readInterval(s, true) }
+func parseInterval(s string) value.Value { return readInterval(s, CurrentDialect) }
 
-func readInterval(s string, roundYears bool) value.Value {
+// minutesAndSeconds is a time of two parts with a fraction, such as 5:30.5, which has no hours.
+var minutesAndSeconds = regexp.MustCompile(`(^|[^\d:])(\d+:\d\d?\.\d+)`)
+
+func readInterval(s string, d Dialect) value.Value {
+	roundYears := d > DialectOriginal
 	if len(s) > maxLiteralBytes {
 		return value.Null
 	}
 	s = strings.ToLower(strings.Join(strings.Fields(s), " "))
+	if d >= DialectStrict {
+		s = minutesAndSeconds.ReplaceAllString(s, "${1}0:$2")
+	}
 	if iso := isoInterval.FindStringSubmatch(s); iso != nil {
 		s = strings.ReplaceAll(iso[1], "m", "mon") + iso[2]
 	}

@@ -114,7 +114,7 @@ var otherMatch = &caveat{
 	name:    "any_match",
 	applies: func(v, _ value.Value) bool { return v.Kind() == value.KindString },
 	sentence: "a pattern applied to %s mixes greedy and lazy parts, or has an alternative that begins another. " +
-		"It was matched by RE2's rules, and PostgreSQL may choose another match",
+		"RE2 and PostgreSQL may choose different matches: use one kind of quantifier, and put the longer alternative first",
 }
 
 // find returns the first match or all, each as FindStringSubmatchIndex does. It

@@ -14,7 +14,10 @@ func init() {
 	originalFunctions["to_string"] = writing(tAny, originalText)
 	originalFunctions["concat"] = concatenating(originalText)
 	originalFunctions["to_interval"] = converting(tInterval, nil, func(v value.Value) value.Value {
-		return fromText(v, tInterval, func(s string) value.Value { return readInterval(s, false) })
+		return fromText(v, tInterval, func(s string) value.Value { return readInterval(s, DialectOriginal) })
+	})
+	exactFunctions["to_interval"] = converting(tInterval, nil, func(v value.Value) value.Value {
+		return fromText(v, tInterval, func(s string) value.Value { return readInterval(s, DialectExact) })
 	})
 	for _, unit := range []string{"day", "hour"} {
 		current := intervalParts[unit]

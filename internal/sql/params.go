@@ -22,6 +22,8 @@ type Param struct {
 	Quoted bool
 	// Array is set if the parameter is an array, whose elements the rest describes.
 	Array bool
+	// WallClock is Date or Timestamp for a time that has no zone, and is otherwise Undeclared.
+	WallClock DeclaredKind
 }
 
 // InferParams types each parameter by its surroundings, for protocols that send
@@ -77,7 +79,9 @@ func (in *inference) visit(m protoreflect.Message) {
 	switch n := m.Interface().(type) {
 	case *pg.TypeCast:
 		if names := n.TypeName.GetNames(); len(names) > 0 {
-			in.want(n.Arg, Param{Type: castTypes[names[len(names)-1].GetString_().GetSval()], Array: n.TypeName.ArrayBounds != nil})
+			name := names[len(names)-1].GetString_().GetSval()
+			wallClock := map[string]DeclaredKind{"date": Date, "timestamp": Timestamp}[name]
+			in.want(n.Arg, Param{Type: castTypes[name], Array: n.TypeName.ArrayBounds != nil, WallClock: wallClock})
 		}
 	case *pg.A_Expr:
 		in.infix(n)
@@ -195,6 +199,9 @@ func (in *inference) typeAmong(nodes []*pg.Node) (p Param) {
 			})}
 			if found.Type != tAny {
 				found.Quoted = e.Type == tAny
+				if isWallClock(e) {
+					found.WallClock = e.Declared.Kind
+				}
 				return found
 			}
 		}
@@ -282,6 +289,16 @@ func ParseLiteral(text string, t value.Type) (v value.Value, err error) {
 		if e := new(builder).parseLiteral(text, t); !e.clamped {
 			return e.Value, nil
 		}
+	}
+	return value.String(text), nil
+}
+
+// ParseWallClock is ParseLiteral for a Date or a Timestamp. It drops any offset, and for a Date the time of day.
+func ParseWallClock(text string, kind DeclaredKind) (v value.Value, err error) {
+	defer catch(&err)
+	b := new(builder)
+	if e := b.asWallClock(b.quoted(text), kind); e.isConst() && !e.clamped {
+		return e.Value, nil
 	}
 	return value.String(text), nil
 }

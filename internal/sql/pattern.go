@@ -323,12 +323,17 @@ func (b *builder) like(s, pattern *Expr, escape string, fold bool) *Expr {
 		name = "ilike"
 	}
 	f := function{params: takes(tString, tString, tString), result: tBool}
-	original := b.original
+	original, folding := b.original, func(r rune) rune { return r }
+	if fold && b.earlier {
+		folding = foldThroughUpper
+	} else if fold {
+		folding = foldCase
+	}
 	return b.withPattern(name, f, func(pattern string) (compiledPattern, error) {
-		match, err := compileLike(pattern, escape, fold)
+		match, err := compileLike(pattern, escape, folding)
 		compiled := compiledPattern{eval: matchedBy(match)}
 		if fold {
-			compiled.eval = matchedBy(func(s string) bool { return match(strings.Map(foldCase, s)) })
+			compiled.eval = matchedBy(func(s string) bool { return match(strings.Map(folding, s)) })
 		}
 		// Without _, it is a search for substrings.
 		if strings.Contains(pattern, "_") {
@@ -341,12 +346,20 @@ func (b *builder) like(s, pattern *Expr, escape string, fold bool) *Expr {
 	}, s, pattern, b.constant(value.String(escape)))
 }
 
-// foldCase goes through upper case so that σ and ς, say, end up alike.
+// foldCase folds as Unicode does, which keeps the dotless ı apart from i though its upper case is I.
 func foldCase(r rune) rune {
+	if r == 'ı' {
+		return r
+	}
+	return foldThroughUpper(r)
+}
+
+// foldThroughUpper goes through upper case so that σ and ς, say, end up alike.
+func foldThroughUpper(r rune) rune {
 	return unicode.ToLower(unicode.ToUpper(r))
 }
 
-func compileLike(pattern, escape string, fold bool) (func(string) bool, error) {
+func compileLike(pattern, escape string, fold func(rune) rune) (func(string) bool, error) {
 	if len(pattern) > maxPatternBytes {
 		return nil, errPatternTooLarge
 	}
@@ -369,9 +382,7 @@ func compileLike(pattern, escape string, fold bool) (func(string) bool, error) {
 			characters = append(characters, automaton.AnyCharacter)
 		default:
 			escaped = false
-			if fold {
-				r = foldCase(r)
-			}
+			r = fold(r)
 			part.WriteRune(r)
 			characters = append(characters, r)
 		}

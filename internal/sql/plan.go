@@ -36,7 +36,7 @@ type Plan struct {
 	// that were simplified away. Warn about any that the dataset lacks. A
 	// DerivedHasMembers among them stands for a field or else any of its members.
 	Named []string
-	// GroupedAliases are the last of Named, which has them only so that the answer can warn if the dataset has such
+	// GroupedAliases are the last of Named, which has them only so that the query can be refused if the dataset has such
 	// a field. GROUP BY has taken each for a column of the select list, where PostgreSQL prefers a field.
 	GroupedAliases []string
 
@@ -46,6 +46,9 @@ type Plan struct {
 	Grouped bool
 	Keys    []*Expr
 	Aggs    []*Agg
+	// BadKey, if set, refuses a statement that a client wrote. A scan for a composite statement
+	// may group by anything, just to count equal rows.
+	BadKey error
 	// Star says that a column is *, so each row also needs all of its event's
 	// fields. Such a plan is never Grouped.
 	Star bool
@@ -75,6 +78,8 @@ type Plan struct {
 	Pass *Pass
 
 	sites        []site   // what each bit of Warnings stands for
+	needsDigits  bool     // roundedDecimal refuses the answer
+	lostDigits   bool     // it is refused whatever is raised
 	textWarnings []string // about how the statement is written, whatever the events
 }
 

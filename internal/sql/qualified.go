@@ -11,7 +11,7 @@ import (
 // whole name. Only the dataset's known fields can tell, so the caller decides.
 
 // QualifiedNames maps each dotted name that begins with the statement's dataset to
-// the field that it stands for if that beginning is a qualifier.
+// the field that it stands for if that beginning is a qualifier. See AsksType for its other entries.
 func (s *Statement) QualifiedNames() map[string]string { return s.qualifiedBy(s.dataset) }
 
 // QualifiedNames is [Statement.QualifiedNames] for the condition of a delete. It checks only the syntax.
@@ -51,6 +51,12 @@ func (s *Statement) qualifiedBy(dataset string) (names map[string]string) {
 			names = map[string]string{}
 		}
 		names[strings.Join(parts, ".")] = strings.Join(field, ".")
+	}
+	for _, field := range s.typedFields {
+		if names == nil {
+			names = map[string]string{}
+		}
+		names[typeQuestion+field] = field
 	}
 	return names
 }

@@ -61,6 +61,9 @@ func (b *builder) beside(e *Expr, t value.Type) *Expr {
 		return e
 	}
 	if v := readAs(e.Value.Str(), t); !v.IsNull() {
+		if !b.earlier {
+			v = exactlyWhole(e.Value.Str(), v)
+		}
 		return b.constant(v)
 	}
 	return e
@@ -128,8 +131,8 @@ func (e *Expr) compareByType(operand value.Value, w *Warnings) value.Value {
 }
 
 // branches translates the alternative results of a CASE or a coalesce. A quoted
-// literal among them is a string, unless all the others are literals or casts of
-// one other type. A nil node is a NULL.
+// literal among them is a string, unless all the others are known to be of
+// one other type, which in earlier dialects only literals and casts were. A nil node is a NULL.
 func (t *translator) branches(nodes []*pg.Node) []*Expr {
 	results := make([]*Expr, len(nodes))
 	var others []*Expr
@@ -144,7 +147,9 @@ func (t *translator) branches(nodes []*pg.Node) []*Expr {
 			declared = declared && (results[i].isConst() || node.GetTypeCast() != nil)
 		}
 	}
-	if declared {
+	if !t.earlier {
+		t.typeBranches(results)
+	} else if declared {
 		common := commonType(others)
 		for i, result := range results {
 			results[i] = t.beside(result, common)

@@ -33,7 +33,7 @@ func TestAQuotedLiteralTakesTheTypeBesideIt(t *testing.T) {
 	checkExpressions(t, map[string]string{
 		"n = '200'": "true", "s = '200'": "true", "'200' = n": "true", "n <> '200'": "false", "n = '2e2'": "true", "s = '2e2'": "false",
 		"n >= '30'": "true", "s >= '30'": "false", "half < '2.75'": "true", "missing = '200'": "null",
-		"odd = '9007199254740993'": "true", "odd = '9007199254740992'": "false", "odd = '9007199254740993.0'": "false",
+		"odd = '9007199254740993'": "true", "odd = '9007199254740992'": "false", "odd = '9007199254740993.0'": "true",
 		"n < '99999999999999999999'": "true",
 		"b = 'TRUE'":                 "true", "b = 't'": "true", "b <> 'F'": "true", "(n > 1) = 'true'": "true",
 		"n = ' 200'": null, "n = '0200'": null, "n = '+200'": null, "n = '200.'": null, "n <> ''": null, "n < '1e999'": null,
@@ -79,16 +79,25 @@ func TestDivisionTruncatesBetweenIntegerCasts(t *testing.T) {
 		"n / 80": "2.5", "7 / 2": "3.5", "n::int / 80.0": "2.5", "n::int / 8e1": "2.5", "n::numeric / 80": "2.5", "minus::int / half": "-2.8",
 		"abs(n::int) / 80": "2.5", "(n::int * 1.0) / 80": "2.5",
 
-		"n / 80 = 2": "false ! div", "n / 80 IN (2, 3)": "false ! div", "(n / 80) * 80 <> 160": "true ! div", "CASE n / 80 WHEN 2 THEN 1 END": "null ! div",
 		"n / 80 > 2": "true", "n / 80.0 = 2.5": "true", "floor(n / 80) = 2": "true", "n::int / 80 = 2": "true", "div(n, 80) = 2": "true",
 	}, value.Int(60))
-	for text, warns := range map[string]bool{
+	for text, refused := range map[string]bool{
+		"SELECT n / 80 = 2 FROM d": true, "SELECT n / 80 IN (2, 3) FROM d": true, "SELECT (n / 80) * 80 <> 160 FROM d": true,
+		"SELECT CASE n / 80 WHEN 2 THEN 1 END FROM d": true, "SELECT DISTINCT date_trunc('day', to_timestamp(n / 1000)) FROM d": false,
 		"SELECT n / 100, count(*) FROM d GROUP BY 1": true, "SELECT DISTINCT to_timestamp(n / 60 * 60) FROM d": true,
 		"SELECT s FROM d GROUP BY s HAVING count(*) / 2 = 1": true, "SELECT n / 100 FROM d": false, "SELECT avg(n / 100) FROM d": false,
 		"SELECT floor(extract(epoch FROM time) / 60) * 60 FROM d GROUP BY 1": false, "SELECT n / 100 > 1 FROM d GROUP BY 1": false,
 	} {
-		if warnings := mustBind(t, text).Explain(0); (len(warnings) > 0) != warns {
-			t.Errorf("%s has the warnings %q", text, warnings)
+		statement, err := Parse(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		plan, err := statement.Bind(testNow)
+		if err == nil {
+			err = plan.BadKey
+		}
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "div(x, y)") {
+			t.Errorf("%s: got %v", text, err)
 		}
 	}
 }

@@ -24,6 +24,9 @@ func NewRowCompiler(planning *Meter, now int64, params []value.Value, slotOf fun
 	return &RowCompiler{t: translator{builder: builder{meter: planning, now: value.Time(now)}, statement: &Statement{}, params: params, slotOf: slotOf}}
 }
 
+// LearnTypesFrom gives the compiler the type that a slot's fields are known to have. It asks only for a quoted literal's sake.
+func (c *RowCompiler) LearnTypesFrom(slotType func(slot int) value.Type) { c.t.slotType = slotType }
+
 // slotName is how a slot appears in a warning.
 type slotName string
 
@@ -38,6 +41,7 @@ func (c *RowCompiler) Slot(slot int, name string, like []*Expr) *Expr {
 	for _, from := range like {
 		e.temporal = e.temporal || from.temporal
 		e.integerCast = e.integerCast && from.integerCast
+		e.quotient, e.rounds = cmp.Or(e.quotient, from.quotient), e.rounds || from.rounds
 	}
 	if c.t.nodes == nil {
 		c.t.nodes = map[string]*Expr{}
@@ -51,7 +55,9 @@ func (c *RowCompiler) Slot(slot int, name string, like []*Expr) *Expr {
 func (c *RowCompiler) Check(node *pg.Node) (e *Expr, err error) {
 	defer catch(&err)
 	defer func(before Folded) { c.t.folds = before }(c.t.folds)
-	checked := *c.t.expr(node)
+	translated := c.t.expr(node)
+	checked := *translated
+	checked.quotient = c.t.quotientIn(translated)
 	checked.integerCast = c.t.integerForm(node) == integerCasts
 	return &checked, nil
 }
@@ -72,11 +78,11 @@ func (c *RowCompiler) CompileCondition(node *pg.Node) (e *Expr, err error) {
 	return e, nil
 }
 
-// NoteKey warns of what is likely to be a mistake in an expression that is grouped by.
+// NoteKey refuses what is likely to be a mistake in an expression that is grouped by.
 func (c *RowCompiler) NoteKey(node *pg.Node) (err error) {
 	defer catch(&err)
 	defer func(before Folded) { c.t.folds = before }(c.t.folds)
-	c.t.warnOfQuotients(c.t.expr(node))
+	c.t.refuseQuotients(c.t.expr(node))
 	return nil
 }
 
@@ -140,6 +146,11 @@ func (c *RowCompiler) translate(build func() *Expr) *Expr {
 		return build()
 	}
 	return e
+}
+
+// Refusal is [Plan.Refusal] for the compiled expressions.
+func (c *RowCompiler) Refusal(w Warnings) error {
+	return (&Plan{sites: c.layout.sites, needsDigits: c.t.needsDigits, lostDigits: c.t.lostDigits}).Refusal(w)
 }
 
 // Explain returns a sentence for each warning in w.

@@ -17,6 +17,8 @@ type planner struct {
 	out Plan
 	// aliasKeys are the keys that GROUP BY has found by the name of a column.
 	aliasKeys []Column
+	// ownKeys are those that it has found otherwise. A key may be in both, as host is in SELECT host AS service … GROUP BY host, service.
+	ownKeys []*Expr
 }
 
 func (p *planner) plan() *Plan {
@@ -167,8 +169,10 @@ func (p *planner) groupBy(items []*pg.Node) {
 		switch {
 		case node.GetAConst() != nil:
 			key = p.byOrdinal("GROUP BY", node.GetAConst())
+			p.ownKeys = append(p.ownKeys, key)
 		case key == nil || name == TimeField || key.aggregated || reads(key, name):
 			key = p.expr(node)
+			p.ownKeys = append(p.ownKeys, key)
 		default:
 			p.aliasKeys = append(p.aliasKeys, Column{name, key})
 		}
@@ -183,22 +187,24 @@ func (p *planner) groupBy(items []*pg.Node) {
 // the statement for that unless the aliased column can be computed from the other keys.
 func (p *planner) doubtfulAliases() (names []string) {
 	for _, alias := range p.aliasKeys {
+		hasTwin := slices.Contains(p.ownKeys, alias.Expr) ||
+			slices.ContainsFunc(p.aliasKeys, func(c Column) bool { return c.Expr == alias.Expr && c.Name != alias.Name })
 		var needsOwnKey func(e *Expr) bool
 		needsOwnKey = func(e *Expr) bool {
 			p.work(len(p.out.Keys))
 			isOtherKey := e != alias.Expr && slices.Contains(p.out.Keys, e)
 			return !isOtherKey && (e.Op == OpSlot || slices.ContainsFunc(e.Args, needsOwnKey))
 		}
-		if !needsOwnKey(alias.Expr) && !slices.Contains(names, alias.Name) {
+		if (hasTwin || !needsOwnKey(alias.Expr)) && !slices.Contains(names, alias.Name) {
 			names = append(names, alias.Name)
 		}
 	}
 	return names
 }
 
-// AliasWarning is for one of a plan's GroupedAliases that is also a field.
-func AliasWarning(name string) string {
-	return "GROUP BY took " + QuoteName(name) + " for the column of the select list, where PostgreSQL takes the field of that name: give the column another name"
+// AliasRefusal is for one of a plan's GroupedAliases that is also a field.
+func AliasRefusal(name string) error {
+	return errorf("in GROUP BY, %s is both a field, which PostgreSQL would take, and a column of the select list: give the column another name", QuoteName(name))
 }
 
 func (p *planner) addKey(key *Expr) {

@@ -19,6 +19,8 @@ type Statement struct {
 	params                 int
 	longNames              map[string]string // by the stand-in that was parsed
 	dottedNames            [][]string        // the parts of each name that has several
+	needsTypes             bool              // of its fields, to give a quoted literal one
+	typedFields            []string          // those to ask about
 	resolved               map[string]string // the field that a qualified name stands for
 	// blanks are the literals that stand for times, if a Form was parsed.
 	blanks map[string]int
@@ -82,6 +84,12 @@ func parseAny(text string) (*Statement, error) {
 	s.tree = statement.GetSelectStmt()
 	if s.tree != nil && strings.Contains(text, ".") {
 		walk(s.tree.ProtoReflect(), s.noteDottedName)
+	}
+	if s.tree != nil && strings.ContainsAny(text, "'$") && choiceKeyword.MatchString(text) {
+		walk(s.tree.ProtoReflect(), s.noteChoice)
+	}
+	if s.needsTypes {
+		walk(s.tree.ProtoReflect(), s.noteField)
 	}
 	var unsupported string
 	switch tree := s.tree; {

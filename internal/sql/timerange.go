@@ -45,7 +45,7 @@ func conjuncts(terms []*Expr, e *Expr) []*Expr {
 
 // timesOf returns a range outside of which the condition e is never true. If
 // exact, it is also true everywhere inside.
-func timesOf(e *Expr) (r Range, exact bool) {
+func (b *builder) timesOf(e *Expr) (r Range, exact bool) {
 	switch e.Op {
 	case OpConst:
 		if e.Value.Bool() {
@@ -55,21 +55,21 @@ func timesOf(e *Expr) (r Range, exact bool) {
 	case OpAnd:
 		r, exact = AllTime, true
 		for _, arg := range e.Args {
-			part, partExact := timesOf(arg)
+			part, partExact := b.timesOf(arg)
 			r, exact = r.Intersect(part), exact && partExact
 		}
 		return r, exact
 	case OpOr:
 		r = NoTime
 		for _, arg := range e.Args {
-			if part, _ := timesOf(arg); !part.Empty() {
+			if part, _ := b.timesOf(arg); !part.Empty() {
 				r = Range{min(r.Min, part.Min), max(r.Max, part.Max)}
 			}
 		}
 		return r, false
 	case OpEq, OpLt, OpLe, OpGt, OpGe:
 		if e.Args[1].isConst() && e.Args[0].Type == e.Args[1].Type {
-			return timesOfComparison(e.Op, e.Args[0], e.Args[1].Value)
+			return b.timesOfComparison(e.Op, e.Args[0], e.Args[1].Value)
 		}
 	}
 	return AllTime, false
@@ -78,7 +78,7 @@ func timesOf(e *Expr) (r Range, exact bool) {
 // timesOfComparison solves f op limit for the time. Where f only rises or only
 // falls, bisection finds the ends with the very evaluator that would have
 // filtered the events, so no function needs an inverse.
-func timesOfComparison(op Op, f *Expr, limit value.Value) (Range, bool) {
+func (b *builder) timesOfComparison(op Op, f *Expr, limit value.Value) (Range, bool) {
 	var reaches, passes int64 // the first times at which f is at the limit or past it, and past it
 	switch direction := slope(f); {
 	case f.IsTime():
@@ -90,14 +90,19 @@ func timesOfComparison(op Op, f *Expr, limit value.Value) (Range, bool) {
 		}
 		reaches, passes = limit.Nanos(), limit.Nanos()+1
 	case direction == 0:
-		return timesOfLocalComparison(op, f, limit), false
+		return b.timesOfLocalComparison(op, f, limit), false
 	case at(f, eventTimes.Min).IsNull() || at(f, eventTimes.Max).IsNull():
 		return AllTime, false
 	default:
 		if direction < 0 {
 			op = mirrored[op]
 		}
-		order := func(t int64) int { return direction * value.Order(at(f, t), limit) }
+		order := func(t int64) int {
+			if c, ok := value.Compare(at(f, t), limit); ok && !b.earlier {
+				return direction * c
+			}
+			return direction * value.Order(at(f, t), limit) // It breaks the tie between '1 month' and '30 days'.
+		}
 		reaches = firstTime(func(t int64) bool { return order(t) >= 0 })
 		passes = firstTime(func(t int64) bool { return order(t) > 0 })
 	}
@@ -168,7 +173,7 @@ func (t *translator) where(node *pg.Node) (Range, *Expr) {
 	times := AllTime
 	var rest []*Expr
 	for _, term := range conjuncts(nil, t.withoutNot(condition, false)) {
-		r, exact := timesOf(term)
+		r, exact := t.timesOf(term)
 		times = times.Intersect(r)
 		if !exact {
 			rest = append(rest, term)

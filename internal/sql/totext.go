@@ -118,8 +118,10 @@ func (b *builder) asText(e *Expr) *Expr {
 		} else if e.isCall("to_numeric") && e.Args[0].Type == tAny {
 			e = b.withCaveat(e, scaleOfText, e.Args[0])
 		}
+		b.needsDigits = true
 		return b.call("numeric_to_text", numericToText, e, b.constant(value.Int(int64(max(0, d.Scale)))))
 	}
+	b.needDigits(e)
 	return b.callOnText("to_string", casts[tString], e)
 }
 

@@ -19,8 +19,9 @@ type translator struct {
 	builder
 	statement *Statement
 	params    []value.Value
-	// slotOf is set for a RowCompiler.
-	slotOf func(*pg.Node) *Expr
+	// slotOf and slotType are set for a RowCompiler.
+	slotOf   func(*pg.Node) *Expr
+	slotType func(slot int) value.Type
 
 	// noAggregates names the clause being translated if it may hold no aggregate.
 	noAggregates string
@@ -79,7 +80,11 @@ func (t *translator) expr(node *pg.Node) *Expr {
 	case *pg.Node_CoalesceExpr:
 		return t.coalesce(t.branches(n.CoalesceExpr.Args)...)
 	case *pg.Node_MinMaxExpr:
-		return t.extreme(n.MinMaxExpr.Op == pg.MinMaxOp_IS_GREATEST, t.exprs(n.MinMaxExpr.Args))
+		args := t.exprs(n.MinMaxExpr.Args)
+		if !t.earlier {
+			t.typeBranches(args)
+		}
+		return t.extreme(n.MinMaxExpr.Op == pg.MinMaxOp_IS_GREATEST, args)
 	case *pg.Node_TypeCast:
 		return t.cast(n.TypeCast)
 	case *pg.Node_AArrayExpr:
@@ -306,7 +311,10 @@ func (t *translator) infix(n *pg.A_Expr) *Expr {
 		return t.notIf(n.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT, t.notDistinct(left, t.expr(n.Rexpr)))
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
 		left, right := t.comparable(left, t.expr(n.Rexpr))
-		return t.choose([]*Expr{t.compare(OpEq, left, right)}, []*Expr{t.null(tAny), left})
+		if right.Value != value.Int(0) { // nullif(x / 1000, 0) only guards a divisor.
+			t.refuseQuotients(left)
+		}
+		return t.choose([]*Expr{t.compareAsWritten(OpEq, left, right)}, []*Expr{t.null(tAny), left})
 	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
 		ends := t.exprs(n.Rexpr.GetList().GetItems())
 		between := t.logic(OpAnd, t.compare(OpGe, left, ends[0]), t.compare(OpLe, left, ends[1]))

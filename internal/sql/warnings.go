@@ -46,6 +46,9 @@ var generalWarnings = []struct {
 const roundedDecimalWarning = "a number was rounded to the 15 to 17 digits of a float64, where PostgreSQL's numeric keeps more: " +
 	"round it to fewer places, cast it to float8, or use div(x, y) for whole quotients"
 
+const lostDigits = "the result would depend on more than the 15 to 17 digits of a float64, where PostgreSQL's numeric keeps more: " +
+	"round to fewer places, cast to float8, or use div(x, y) for whole quotients"
+
 // when returns w if the condition holds, and otherwise no warnings.
 func (w Warnings) when(condition bool) Warnings {
 	if condition {
@@ -82,6 +85,20 @@ func (p *Plan) Explain(w Warnings) []string {
 		sentences = append(sentences, fmt.Sprintf("values of the wrong type or out of range counted as NULL in %s", where))
 	}
 	return sentences
+}
+
+// Refusal returns an error if w says that the rows may not be PostgreSQL's. They must then not be
+// returned: nobody reads an alert's warnings, and Grafana shows none.
+func (p *Plan) Refusal(w Warnings) error {
+	if w&roundedDecimal != 0 && p.needsDigits || p.lostDigits {
+		return errorf("%s", lostDigits)
+	}
+	for i, s := range p.sites {
+		if w&(1<<i) != 0 && refuses(s) {
+			return errorf("%s", caveatAt(s))
+		}
+	}
+	return nil
 }
 
 // abbreviate shortens SQL for a message.

@@ -110,7 +110,9 @@ func (c *Client) resolve(ctx context.Context, id shard.DatasetID, shards []logty
 		return nil, nil
 	}
 	known := Fields{}
-	question := shard.AskFields{Dataset: id, Names: slices.Sorted(maps.Keys(qualified))}
+	names := slices.AppendSeq(slices.DeleteFunc(slices.Collect(maps.Keys(qualified)), sql.AsksType), maps.Values(qualified))
+	slices.Sort(names)
+	question := shard.AskFields{Dataset: id, Names: slices.Compact(names)}
 	if err := c.askFields(ctx, shards, question, known); err != nil {
 		return nil, err
 	}

@@ -70,7 +70,11 @@ func (f Fields) Resolve(qualified map[string]string) (resolved map[string]string
 	folded := f.byFoldedName()
 	for _, whole := range slices.Sorted(maps.Keys(qualified)) {
 		short := qualified[whole]
+		if sql.AsksType(whole) {
+			short = map[shard.Types]string{shard.Number: "number", shard.Boolean: "boolean"}[f[short]]
+		}
 		switch {
+		case short == "":
 		case f.Has(whole) && f.Has(short):
 			warnings = append(warnings, fmt.Sprintf("%s is read as the field %q, and not as the field %q: to say which you mean, give the dataset an alias",
 				whole, whole, short))

@@ -90,7 +90,7 @@ func testTypes(a asker) {
 		"SELECT count(*) FROM m WHERE at IN (SELECT time FROM n)", "[[1]]",
 		"SELECT count(*) / 2, count(*)::int / 2, count(*)::int / (SELECT 2::int), count(*)::int / (SELECT count(*) + 1 FROM n) FROM m", "[[1.5 1 1 1.5]]",
 		"SELECT m.big::int / n.code::int, g / 2 FROM m, n, generate_series(1, 1) g WHERE x < 0", "[[0 0.5]]",
-		"SELECT count(*) FROM m, n GROUP BY n.code / 3", "[[3]] warns",
+		"SELECT count(*) FROM m, n GROUP BY n.code / 3.0", "[[3]]",
 	)
 }
 

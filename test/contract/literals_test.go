@@ -37,7 +37,6 @@ func testOrdinaryPostgreSQL(t *testing.T, me caller) {
 		{count + "ok = 'T'", "[[1]]", ""},
 		{count + "msg ~ 'panic.*db'", "[[1]]", ""},
 		{count + "status::int / 100 = 4", "[[1]]", ""},
-		{count + "status / 100 = 4", "[[0]]", "div"},
 		{count + "started BETWEEN time - interval '10 s' AND time", "[[2]]", ""},
 		{count + "started BETWEEN '2027-01-04T09:00:00Z' AND '2027-01-04T09:01:00Z'", "[[1]]", "::timestamptz"},
 		{"SELECT (extract(epoch FROM time)::int / 60) * 60, count(*) FROM d GROUP BY 1 ORDER BY 1", "[[1799053200,2],[1799053260,1]]", ""},
@@ -49,6 +48,7 @@ func testOrdinaryPostgreSQL(t *testing.T, me caller) {
 			t.Errorf("%s gave %s and the warnings %q, want %s and %q", c.sql, got.rows(), warnings, c.rows, c.warning)
 		}
 	}
+	me.query(count + "status / 100 = 4").refusedNaming("div(x, y)")
 }
 
 func testQuotedDeletes(_ *testing.T, me caller) {

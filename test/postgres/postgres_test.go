@@ -142,6 +142,8 @@ func TestPostgres(t *testing.T) {
 	t.Run("jdbc", f.jdbc)
 	t.Run("psql", f.psql)
 	t.Run("grafana", f.grafana)
+	t.Run("dates as parameters", f.datesAsParameters)
+	t.Run("text for want of a type", f.textForWantOfAType)
 	t.Run("logins", f.logins)
 	t.Run("outage", f.outage)
 }
@@ -223,8 +225,30 @@ func (f fixture) changingFields(t *testing.T) {
 	c.want("2", numbers, 1)
 }
 
+func (f fixture) datesAsParameters(t *testing.T) {
+	f.send(t, "days", `{"time":"2027-01-03T12:00:00Z"}`+"\n"+`{"time":"2027-01-04T00:30:00Z"}`+"\n"+`{"time":"2027-01-04T10:15:00Z"}`)
+	berlin := time.Date(2027, 1, 4, 0, 0, 0, 0, time.FixedZone("", 3600))
+	c := f.connect(t, "")
+	for _, day := range []any{"2027-01-04 +01", "2027-01-04T00:00:00.000-05:00", berlin} {
+		c.want("2", "SELECT count(*) FROM days WHERE time::date = $1", day)
+		c.want("2", "SELECT count(*) FROM days WHERE time::date = $1::date", day)
+		c.want("2", "WITH d AS (SELECT time::date AS day FROM days) SELECT count(*) FROM d WHERE day = $1", day)
+	}
+	c.want("2", "SELECT count(*) FROM days WHERE time < $1::timestamp", "2027-01-04 02:00:00+02")
+}
+
+func (f fixture) textForWantOfAType(t *testing.T) {
+	f.send(t, "later", `{"time":1,"a":1}`)
+	c := f.connect(t, "?options=-c%20shardlog.unknown_fields%3Dnull")
+	const most = "SELECT max(retries) FROM later"
+	c.want("<nil>", most)
+	f.send(t, "later", `{"time":2,"retries":10}`)
+	c.want("0A000", most)
+	c.want("10", most)
+}
+
 func (f fixture) session(t *testing.T) {
-	c := f.connect(t, "?timezone=Europe/Oslo&max_protocol_version=3.2")
+	c := f.connect(t, "?TimeZone=Europe/Oslo&DateStyle=ISO&max_protocol_version=3.2")
 	c.want("UTC", "SHOW TIME ZONE")
 	c.want("", "SET TIME ZONE 'UTC'")
 	c.want("0A000", "SET timezone = 'Europe/Oslo'")

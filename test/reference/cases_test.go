@@ -39,33 +39,32 @@ var mended = []string{
 	"regexp_replace(word, 'b*', 'X', 'g')",
 }
 
-// warnedOf may still differ, since the result depends on a type that a field does not declare.
-var warnedOf = []string{
+// onceWarnedOf each gave other rows than PostgreSQL once, with a warning.
+var onceWarnedOf = []string{
 	"SELECT (half * 1.0)::int FROM e",
 	"SELECT round(avg(half)) FROM e GROUP BY id",
+	"SELECT ('2027-01-04T23:00:00-05:00' || left(word, 0))::date FROM e",
+	"SELECT count(*) FROM e GROUP BY CASE WHEN ok THEN interval '1 day' ELSE interval '24 hours' END",
+	"SELECT count(DISTINCT CASE WHEN ok THEN interval '1 month' ELSE interval '30 days' END) FROM e",
+	"SELECT count(*) FROM e GROUP BY (CASE WHEN ok THEN '[1]' ELSE '[1.0]' END)::jsonb",
+	"SELECT ('2027-01-04 23:00:00-05:00' || left(word, 0))::time FROM e",
+}
+
+// refused would give other rows than PostgreSQL.
+var refused = []string{
 	"SELECT floor(100 * (n * 0 + 1) * 0.29) FROM e",
 	"SELECT id FROM e WHERE n * 0.1 > 0.3",
 	"SELECT id FROM e WHERE n * 0.1 IN (0.3, 0.7)",
 	"SELECT avg(id)::text FROM e",
 	"SELECT word::char(4) FROM e",
 	"SELECT pg_typeof(n)::text FROM e",
-	"SELECT ('2027-01-04T23:00:00-05:00' || left(word, 0))::date FROM e",
 	`SELECT substring(msg FROM '^.*?(\d+)') FROM e`,
-	"SELECT count(*) FROM e GROUP BY CASE WHEN ok THEN interval '1 day' ELSE interval '24 hours' END",
-	"SELECT count(DISTINCT CASE WHEN ok THEN interval '1 month' ELSE interval '30 days' END) FROM e",
-	"SELECT count(*) FROM e GROUP BY (CASE WHEN ok THEN '[1]' ELSE '[1.0]' END)::jsonb",
 	"SELECT cardinality(array_agg(DISTINCT (CASE WHEN ok THEN '1' ELSE '1.00' END)::jsonb)) FROM e",
 	"SELECT DISTINCT max(CASE WHEN id = 1 THEN interval '1 day' ELSE interval '24 hours' END) FROM e GROUP BY id",
 	`SELECT '{"a": 1e3}'::json->>'a'`,
 	`SELECT body::json->>'a' FROM unusual`,
-	"SELECT doc::jsonb FROM unusual",
-	"SELECT doc->'in' FROM unusual",
-	"SELECT stddev(n * 100000007) FROM (VALUES (1), (2), (4)) v (n)",
 	"SELECT sum(x) = 0.3 FROM (SELECT (id * 0.1)::numeric(5, 1) AS x FROM e WHERE id IN (1, 2)) v",
 	`SELECT json_object_keys('{"b": 1, "a": 2, "b": 3}')`,
-	"SELECT avg(huge) FROM unusual",
-	"SELECT avg(huge) OVER () FROM unusual",
-
 	`SELECT '"\u00e9"'::json::text`,
 	`SELECT (body::json->'s')::text FROM unusual`,
 	`SELECT json_array_elements('["\u00e9"]'::json)::text`,
@@ -73,14 +72,11 @@ var warnedOf = []string{
 	`SELECT '1'::json->0`,
 	`SELECT '[1, 2]'::jsonb #> '{" 1"}'`,
 	`SELECT tags::jsonb #> ARRAY[' ' || id % 2] FROM e`,
-
 	"SELECT x::text FROM generate_series(1, 2, 0.5) x",
 	"SELECT x::text FROM generate_series(1.0, 2, 0.25) x",
 	"SELECT sum(x::float8::numeric)::text FROM (VALUES (1.5), (2.5)) v (x)",
 	"SELECT padded::numeric::text FROM unusual",
 	`SELECT ('{"a": 1.50}'::jsonb->'a')::numeric::text`,
-	"SELECT to_jsonb(1 / 3.0)::text",
-
 	"SELECT 0.12345678901234567890123::text",
 	"SELECT 1.00000000000000000001 > 1",
 	"SELECT '1.00000000000000000001'::numeric > 1",
@@ -97,9 +93,20 @@ var warnedOf = []string{
 	"SELECT 1e23 = 99999999999999991611392",
 	"SELECT huge + 0.5 > huge FROM unusual",
 	"SELECT sum(extract(epoch FROM time))::text FROM e",
+	"SELECT 'all' AS g, count(*) FROM e GROUP BY g",
+	"SELECT n % 2 AS g, count(*), rank() OVER () FROM e GROUP BY g, n",
+}
+
+// warnedOf differ by a rule of the contract, such as that an array is its JSON text, or only in digits that nothing depends on.
+var warnedOf = []string{
+	"SELECT doc::jsonb FROM unusual",
+	"SELECT doc->'in' FROM unusual",
+	"SELECT stddev(n * 100000007) FROM (VALUES (1), (2), (4)) v (n)",
+	"SELECT avg(huge) FROM unusual",
+	"SELECT avg(huge) OVER () FROM unusual",
+	"SELECT to_jsonb(1 / 3.0)::text",
 	"SELECT 0.1::real",
 	"SELECT x FROM (VALUES (0.1::real)) v (x)",
-
 	"SELECT count(*) FROM e WHERE words = '{}'",
 	"SELECT count(*) FROM e WHERE codes IN ('{200}', '{404,200,3}')",
 	"SELECT count(*) FROM e WHERE codes > '{300}'",
@@ -116,10 +123,6 @@ var warnedOf = []string{
 	"SELECT id, rank() OVER (ORDER BY codes) FROM e",
 	"SELECT max(codes) OVER () FROM e",
 	"SELECT id, tags[1] FROM e",
-	"SELECT ('2027-01-04 23:00:00-05:00' || left(word, 0))::time FROM e",
-
-	"SELECT 'all' AS g, count(*) FROM e GROUP BY g",
-	"SELECT n % 2 AS g, count(*), rank() OVER () FROM e GROUP BY g, n",
 }
 
 // unwarned are near those, and ordinary. A warning for one of them would teach people to ignore warnings.
@@ -180,6 +183,14 @@ func testCases(t *testing.T, pair *Pair) {
 		outcome := pair.Compare(t, Query{SQL: sql})
 		if outcome.Verdict != Agrees || len(outcome.Answer.Warnings) > 0 {
 			t.Errorf("%s\n\t%s %+v", sql, outcome, outcome.Answer)
+		}
+	}
+	for _, sql := range onceWarnedOf {
+		pair.MustAgree(t, sql)
+	}
+	for _, sql := range refused {
+		if outcome := pair.Compare(t, Query{SQL: sql}); outcome.Verdict != Refused {
+			t.Errorf("%s\n\t%s", sql, outcome)
 		}
 	}
 	for _, sql := range warnedOf {

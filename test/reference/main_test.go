@@ -17,6 +17,8 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	r := random{rand.New(rand.NewPCG(*seed, 0))}
 	pair.Load(t, "e", columns, r.events())
 	t.Run("known cases", func(t *testing.T) { testCases(t, pair) })
+	t.Run("conditions", func(t *testing.T) { testConditions(t, pair) })
+	t.Run("generated deletes", func(t *testing.T) { testGeneratedDeletes(t, pair, random{rand.New(rand.NewPCG(*seed, 2))}) })
 	t.Run("repeated", func(t *testing.T) { testRepeated(t, pair, random{rand.New(rand.NewPCG(*seed, 1))}) })
 	t.Run("generated", func(t *testing.T) { testGenerated(t, pair, r) })
 }

@@ -103,7 +103,7 @@ func (s *session) command(original string) *command {
 }
 
 func checkIsolation(modes string) error {
-	if strings.Contains(modes, "serializable") || strings.Contains(modes, "repeatable") {
+	if strings.Contains(modes, "serializable") || strings.Contains(modes, "repeatable") || strings.Contains(modes, "snapshot") {
 		return errorf(notSupported, "only READ COMMITTED is supported: each statement sees the latest events")
 	}
 	return nil

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -51,8 +52,9 @@ func (c *schema) resolve(parsed *sql.Statement) *sql.Statement {
 	}
 	c.load()
 	known := writer.Fields{}
-	for name := range c.types {
-		known[name] = shard.String // any type will do
+	for name, types := range c.types {
+		only := map[value.Type]shard.Types{value.TypeNumber: shard.Number, value.TypeBool: shard.Boolean}[typeOfField(types)]
+		known[name] = cmp.Or(only, shard.String) // Nothing else about its types matters.
 	}
 	resolved, _ := known.Resolve(qualified)
 	return parsed.Resolve(resolved)
@@ -146,10 +148,11 @@ func compositeColumns(described []relational.Column) []column {
 }
 
 func oidOfParam(p sql.Param) oid {
+	t := cmp.Or(declaredOIDs[p.WallClock], oidOf(p.Type, false))
 	if p.Array {
-		return arrayOf(oidOf(p.Type, false))
+		return arrayOf(t)
 	}
-	return oidOf(p.Type, false)
+	return t
 }
 
 // decodeParam reads the value of a statement's parameter i.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -113,6 +114,8 @@ func (s *session) query(ctx context.Context, parsed *sql.Statement, p *portal) (
 		}
 	} else if !conforms(answer, r.columns) {
 		return result{}, errResultChanged
+	} else if err := s.checkStillText(ctx, p.statement, answer); err != nil {
+		return result{}, err
 	}
 	if len(answer.Positions) > 0 && s.setting("shardlog.report_positions") == "on" {
 		s.notify(noticeLevel, success, provenance(answer))
@@ -160,6 +163,28 @@ func conforms(answer *query.Answer, columns []column) bool {
 		}
 	}
 	return true
+}
+
+// checkStillText fails if a column was promised as text for want of a type, and now has one. Only
+// planning afresh tells that from a column of mixed types whose rows happen to be all numbers.
+func (s *session) checkStillText(ctx context.Context, st *statement, answer *query.Answer) error {
+	var fresh []column
+	for i, c := range st.columns {
+		if t := typeNames[answer.Columns[i].Type]; c.oid != pgtype.TextOID || t == value.TypeString || t == value.TypeAny {
+			continue
+		}
+		if fresh == nil {
+			var err error
+			fresh, err = s.foresee(ctx, st)
+			if err != nil {
+				return err
+			}
+		}
+		if len(fresh) != len(st.columns) || fresh[i].oid != c.oid {
+			return errResultChanged
+		}
+	}
+	return nil
 }
 
 // provenance is the part of an HTTP answer that says what it covers.

@@ -147,3 +147,19 @@ func FuzzSession(f *testing.F) {
 		}
 	})
 }
+
+func TestALoginIsRefusedIfItsSettingsCannotBeMet(t *testing.T) {
+	_, connect := listen(t, newServer(nil))
+	for _, settings := range []string{
+		"options=-c%20TimeZone%3DAmerica/New_York", "options=--default-transaction-isolation%3Dserializable", "timezone=Europe/Oslo",
+		"default_transaction_isolation=serializable", "shardlog.unknown_fields=nul",
+	} {
+		_, err := connect("a", "disable&"+settings)
+		wantState(t, err, notSupported)
+	}
+	conn, err := connect("a", "disable&TimeZone=Europe/Oslo&DateStyle=ISO&options=-c%20default_transaction_isolation%3Dread%5C%20committed")
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantState(t, conn.Exec(t.Context(), "SET TRANSACTION SNAPSHOT '1'").Close(), notSupported)
+}

@@ -132,13 +132,17 @@ func (s *session) login(ctx context.Context) error {
 	if err != nil {
 		return classify(err)
 	}
+	zoneWarning, err := s.takeSettings(hello.Parameters)
+	if err != nil {
+		return err
+	}
 	if err := s.server.admit(s); err != nil {
 		return err
 	}
 	s.codecs = pgtype.NewMap()
 	s.wire.SetMaxBodyLen(maxMessageBytes)
 	s.wire.Send(&pgproto3.AuthenticationOk{})
-	s.greet(hello.Parameters)
+	s.greet(zoneWarning)
 	s.wire.Send(&pgproto3.BackendKeyData{ProcessID: s.id, SecretKey: s.secret[:]})
 	return s.ready()
 }

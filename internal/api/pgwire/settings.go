@@ -3,6 +3,7 @@ package pgwire
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -190,20 +191,48 @@ func (s *session) Set(name, to string, local bool) error { return s.settings.set
 // ProcessID is the number by which the client can cancel the session's statements.
 func (s *session) ProcessID() int64 { return int64(s.id) }
 
-// greet takes what settings it can. Drivers send their own time zone and the like
-// unasked, so the others are no error: the client is told what holds instead.
-func (s *session) greet(asked map[string]string) {
+var (
+	// decisiveSetting matches those that a client counts on for the meaning of its answers.
+	decisiveSetting = lazily(`(?i)^(timezone|(default_)?transaction_isolation|statement_timeout|role|shardlog\..*)$`)
+	// optionWord is one of the words of a login's options, in which a backslash escapes a space.
+	optionWord = lazily(`(?s)(?:\\.|[^\s\\])+`)
+	escaped    = lazily(`(?s)\\(.)`)
+)
+
+// takeSettings applies those of a login, and refuses it if one that a person asked for can't be met.
+// Drivers send an encoding and the like unasked, so those are no error: the client is told what holds instead.
+// JDBC, which shows itself by its DateStyle, so sends the machine's time zone. That draws the warning.
+func (s *session) takeSettings(asked map[string]string) (zoneWarning string, err error) {
 	if asked["application_name"] == "psql" {
 		_ = s.Set("shardlog.report_positions", "off", false)
 	}
 	for name, to := range asked {
-		_ = s.Set(name, to, false)
+		switch err := s.Set(name, to, false); {
+		case err == nil || !decisiveSetting().MatchString(name):
+		case name == "TimeZone" && asked["DateStyle"] != "":
+			zoneWarning = fmt.Sprintf("this session is in UTC, and not in %.63q: use AT TIME ZONE for local days", to)
+		default:
+			return "", err
+		}
 	}
-	for _, option := range strings.Fields(asked["options"]) {
-		name, to, _ := strings.Cut(strings.TrimLeft(strings.TrimPrefix(option, "-c"), "-"), "=")
-		_ = s.Set(name, to, false)
+	for _, option := range optionWord().FindAllString(asked["options"], -1) {
+		if option == "-c" {
+			continue
+		}
+		name, to, _ := strings.Cut(strings.TrimLeft(strings.TrimPrefix(escaped().ReplaceAllString(option, "$1"), "-c"), "-"), "=")
+		if err := s.Set(strings.ReplaceAll(name, "-", "_"), to, false); err != nil {
+			return "", err
+		}
 	}
 	s.settings.initial = maps.Clone(s.settings.current)
+	return zoneWarning, nil
+}
+
+// greet tells the client what holds.
+func (s *session) greet(zoneWarning string) {
+	if zoneWarning != "" {
+		s.notify(warningLevel, warning, zoneWarning)
+	}
 	for _, def := range settings {
 		if def.reported {
 			s.wire.Send(&pgproto3.ParameterStatus{Name: def.name, Value: def.value})

@@ -148,6 +148,12 @@ func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) 
 		if !utf8.Valid(data) {
 			return value.Null, errors.New("it is not UTF-8")
 		}
+		switch t {
+		case pgtype.DateOID:
+			return sql.ParseWallClock(string(data), sql.Date)
+		case pgtype.TimestampOID:
+			return sql.ParseWallClock(string(data), sql.Timestamp)
+		}
 		return sql.ParseLiteral(string(data), kind)
 	case len(data) > maxBinaryNumberBytes:
 		return value.Null, errors.New("it is too long")

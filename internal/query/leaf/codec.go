@@ -169,7 +169,7 @@ func appendResult(dst []byte, result *engine.Result) []byte {
 	for _, c := range result.Columns {
 		dst = append(wire.AppendString(dst, c.Name), byte(c.Type))
 	}
-	dst = wire.AppendUvarint(dst, len(result.Warnings))
+	dst = wire.AppendUvarint(wire.AppendUvarint(dst, result.Raised), len(result.Warnings))
 	for _, w := range result.Warnings {
 		dst = wire.AppendString(dst, w)
 	}
@@ -188,6 +188,7 @@ func readResult(r *wire.Reader) *engine.Result {
 	for range r.Count(2) {
 		result.Columns = append(result.Columns, engine.ResultColumn{Name: r.Text(), Type: value.Type(r.Byte())})
 	}
+	result.Raised = sql.Warnings(r.Uvarint())
 	for range r.Count(1) {
 		result.Warnings = append(result.Warnings, r.Text())
 	}

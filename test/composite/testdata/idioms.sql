@@ -240,7 +240,7 @@ SELECT round(100.0 * count(*) FILTER (WHERE status >= 500) / count(*), 2) || '%'
 SELECT round(count(*) FILTER (WHERE status >= 500)::numeric / count(*) * 100, 2), service FROM requests GROUP BY 2
 SELECT host, path, service, round((1 - count(*) FILTER (WHERE status >= 500)::numeric / count(*)) * 100, 3) FROM requests GROUP BY 1,2,3
 SELECT host, path, (count(*) FILTER (WHERE status >= 500) * 1.0 / count(*)) / (1 - 0.999) > 14.4 FROM requests GROUP BY 1,2
-SELECT avg(duration_ms) || ' ms', max(duration_ms) || ' ms', sum(bytes) || ' B' FROM requests
+SELECT round(avg(duration_ms)::numeric, 2) || ' ms', max(duration_ms) || ' ms', sum(bytes) || ' B' FROM requests
 SELECT avg(duration_ms) * interval '1 ms', make_interval(secs => sum(duration_ms) / 1000), (max(duration_ms) || ' ms')::interval FROM requests
 SELECT to_char(max(time) - min(time), 'DD"d" HH24"h"'), date_trunc('second', max(time) - min(time)), justify_interval(max(time) - min(time)) FROM requests
 SELECT max(time - prev), avg(time - prev), percentile_disc(0.5) WITHIN GROUP (ORDER BY time - prev) FROM (SELECT time, lag(time) OVER (ORDER BY time) prev FROM deploys) t

@@ -1,0 +1,96 @@
+package sql
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+)
+
+// In coalesce(n, '0') the literal takes the type of the field n, which only the dataset's known
+// fields can tell. So the question goes out among a statement's QualifiedNames, and its answer comes
+// back among the resolved names. It is then settled once for every node, and kept in a delete's record.
+
+// typeQuestion begins such a name. No name in SQL can hold a NUL.
+const typeQuestion = "\x00type of "
+
+// AsksType reports whether one of the QualifiedNames asks for the type of the field that it maps to.
+// Resolve it to "number" or "boolean" if the field has had that type and no other, and otherwise not at all.
+func AsksType(name string) bool { return strings.HasPrefix(name, typeQuestion) }
+
+var choiceKeyword = regexp.MustCompile(`(?i)coalesce|case|greatest|least|array`)
+
+// noteChoice keeps the fields in a choice among alternatives, if the type of one of those is open.
+func (s *Statement) noteChoice(node protoreflect.Message) {
+	var alternatives []*pg.Node
+	switch n := node.Interface().(type) {
+	case *pg.CoalesceExpr:
+		alternatives = n.Args
+	case *pg.MinMaxExpr:
+		alternatives = n.Args
+	case *pg.A_ArrayExpr:
+		alternatives = n.Elements
+	case *pg.CaseExpr:
+		alternatives = append(alternatives, n.Defresult)
+		for _, arm := range n.Args {
+			alternatives = append(alternatives, arm.GetCaseWhen().GetResult())
+		}
+	}
+	isOpen := func(n *pg.Node) bool {
+		return n.GetParamRef() != nil || ReadsAsOtherType(n.GetAConst().GetSval().GetSval())
+	}
+	isConstant := func(n *pg.Node) bool { return n == nil || n.GetParamRef() != nil || n.GetAConst() != nil }
+	if slices.ContainsFunc(alternatives, isOpen) && slices.ContainsFunc(alternatives, func(n *pg.Node) bool { return !isConstant(n) }) {
+		s.needsTypes = true
+	}
+}
+
+// noteField keeps each field that a name could stand for, with or without a qualifier.
+func (s *Statement) noteField(node protoreflect.Message) {
+	ref, ok := node.Interface().(*pg.ColumnRef)
+	if !ok {
+		return
+	}
+	parts := make([]string, len(ref.Fields))
+	for i, part := range ref.Fields {
+		parts[i] = s.identifier(part.GetString_().GetSval())
+	}
+	const mostQualifiers = 2 // public.dataset
+	for i := range min(len(parts), mostQualifiers+1) {
+		s.typedFields = append(s.typedFields, strings.Join(parts[i:], "."))
+	}
+}
+
+// knownType is the type of every value that e has been known to give, or TypeAny.
+func (t *translator) knownType(e *Expr) value.Type {
+	if t.slotType != nil {
+		return TypeOverSlots([]*Expr{e}, t.slotType)
+	}
+	types := map[string]value.Type{tNumber.String(): tNumber, tBool.String(): tBool}
+	return e.TypeOver(func(field string) value.Type { return types[t.statement.resolved[typeQuestion+field]] })
+}
+
+// typeBranches reads the quoted literals among alternatives as the type that all the others have.
+func (t *translator) typeBranches(results []*Expr) {
+	if !slices.ContainsFunc(results, (*Expr).isAmbiguous) {
+		return
+	}
+	var types TypeSet
+	for _, e := range results {
+		if !e.quoted && (!e.isNull() || e.Type != tAny) {
+			t.work(e.weight)
+			types |= TypesOf(t.knownType(e))
+		}
+	}
+	for _, common := range [...]value.Type{tNumber, tBool} {
+		for i, e := range results {
+			if types == TypesOf(common) {
+				results[i] = t.beside(e, common)
+			}
+		}
+	}
+}
