@@ -67,7 +67,8 @@ func TestScansAgreeWhileEventsArriveAndPartitionsChange(t *testing.T) {
 }
 
 func TestAStatementStartsAgainIfItsHolderDies(t *testing.T) {
-	c := newCluster(t, 2, 8)
+	// If the first scan were hedged, the asked node would hold every shard, and the other's death would not matter.
+	c := newCluster(t, 2, 8, withoutHedging)
 	shards, _, _ := c.spread()
 	everywhere := func() {
 		for missing := slices.Clone(shards); len(missing) > 0; {

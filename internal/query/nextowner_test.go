@@ -8,9 +8,8 @@ import (
 
 func TestANextOwnerIsWarmWhenItTakesOver(t *testing.T) {
 	const text, want = "SELECT count(*), sum(v) FROM d", "[[10000 49995000]]"
-	// A hedged request would have another node fetch the block, and a busy machine makes any request look slow.
-	// So the nodes are told that they are busy, as their gauges would tell them, and then they do not hedge.
-	c := newCluster(t, 3, 1, func(cfg *Config) { cfg.Load = func() float64 { return 1 } })
+	// A hedged request would have another node fetch the block.
+	c := newCluster(t, 3, 1, withoutHedging)
 	c.send(events(10000, 0))
 	_, err := c.compact(0)
 	c.must(err)

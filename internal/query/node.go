@@ -122,6 +122,8 @@ type Config struct {
 	// Load tells how busy the node's processors are, from 0 to 1, counting other
 	// processes too. Work that can be spared is left out when it is high. Nil means 0.
 	Load func() float64
+	// peerPatience is fanout.Peers.Patience, for tests that must know which node serves a shard.
+	peerPatience time.Duration
 	// CoreWait and HeapExcess are those of a pressure.Gauge. Nil means 0.
 	CoreWait   func() float64
 	HeapExcess func() int64
@@ -240,6 +242,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	if err != nil {
 		logger.Warn("the tenants' processor time starts from zero", "error", err)
 	}
+	n.peers.Patience = cfg.peerPatience
 	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad || n.cpu.Contended() }
 	n.datasets = writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now, Clock: cfg.Clock})
 	n.cache = blockcache.New(blockcache.Config{

@@ -8,9 +8,8 @@ import (
 
 func TestAStandbyBuildsAllViewsOnceAQueryComesToIt(t *testing.T) {
 	const early, late = "SELECT count(*) FROM d", "SELECT sum(k) FROM d"
-	// A hedged request may have the standby fetch a block, and a busy machine makes any request look slow.
-	// So the nodes are told that they are busy, as their gauges would tell them, and then they do not hedge.
-	c := newCluster(t, 2, 1, func(cfg *Config) { cfg.Load = func() float64 { return 1 } })
+	// A hedged request may have the standby fetch a block.
+	c := newCluster(t, 2, 1, withoutHedging)
 	_, err := c.compact(c.send(events(1000, 0)).shard)
 	c.must(err)
 	for range 2 {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -33,14 +34,23 @@ type Cluster struct {
 	up      *process
 }
 
-// Start runs `shardlog up` with the flags, and returns once it serves. To kill
+// Start runs `shardlog up` with the flags, and returns once every node has started. To kill
 // and restart nodes, pass --no-restart.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	return StartIn(t, t.TempDir(), flags...)
+	c := StartIn(t, t.TempDir(), flags...)
+	for _, n := range c.Nodes { // `up` does not wait for a node that is slow to start
+		Eventually(t, n.Name+" has started", func() error {
+			if err := n.Ready(); err != nil && !strings.Contains(err.Error(), "degraded") {
+				return err
+			}
+			return nil
+		})
+	}
+	return c
 }
 
-// StartIn is Start in a given folder, which may hold a stopped cluster.
+// StartIn runs `shardlog up` in a given folder, which may hold a stopped cluster, and returns once it serves.
 func StartIn(t testing.TB, dir string, flags ...string) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, Dir: dir}

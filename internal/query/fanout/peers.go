@@ -51,6 +51,8 @@ const (
 type Peers struct {
 	// Busy, if set before the first query, stops hedging against slow nodes while it is true.
 	Busy func() bool
+	// Patience, if set before the first query, is added to how long a node may go unheard before it seems quiet or silent.
+	Patience time.Duration
 
 	self  place.Node
 	born  time.Time
@@ -125,8 +127,8 @@ func (p *Peers) of(n *place.Node) *health {
 	return h
 }
 
-func (h *health) pulse() pulse {
-	switch unheard := min(time.Since(h.pinged), time.Since(h.replied)) - turnsPerPing*h.late; {
+func (h *health) pulse(patience time.Duration) pulse {
+	switch unheard := min(time.Since(h.pinged), time.Since(h.replied)) - turnsPerPing*h.late - patience; {
 	case h.down || h.pinging && unheard >= silentAfter:
 		return silent
 	case h.pinging && unheard >= quietAfter:
@@ -146,7 +148,7 @@ func (p *Peers) suspect(n *place.Node) bool {
 	if h.down {
 		p.probe(n, h, retryEvery)
 	}
-	return h.pulse() == silent || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
+	return h.pulse(p.Patience) == silent || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
 }
 
 // pulse also keeps the node pinged. The caller says how late it has been run.
@@ -159,7 +161,7 @@ func (p *Peers) pulse(n *place.Node, late time.Duration) pulse {
 	h := p.of(n)
 	h.late = max(h.late, late)
 	p.probe(n, h, checkEvery)
-	return h.pulse()
+	return h.pulse(p.Patience)
 }
 
 // probe starts a ping, unless one is under way or ended lately. p.mu is held.
@@ -228,7 +230,7 @@ func (p *Peers) hedgeWon(loser *place.Node, began time.Time, byFar bool) {
 	defer p.mu.Unlock()
 	p.allowance = min(p.allowance+triesPerHedge, maxAllowance)
 	h := p.of(loser)
-	if h.pulse() == quiet {
+	if h.pulse(p.Patience) == quiet {
 		h.down = true // until the ping is answered
 	}
 	// One hiccup lets all the hedges under way win. They count as one, since shunning
