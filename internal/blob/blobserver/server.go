@@ -172,9 +172,9 @@ func (s *Server) Ready() error { return s.peers.ready() }
 
 // Problem returns why this node cannot take new copies, or nil. It still serves those that it has.
 func (s *Server) Problem() error {
-	err := s.volume.CheckRoom()
+	err := s.volume.CheckSteadyRoom()
 	if err != nil {
-		return fmt.Errorf("takes no new copies (add a blob node, drop data or shorten retention): %w", err)
+		return fmt.Errorf("has no room for new copies (add a blob node, drop data or shorten retention): %w", err)
 	}
 	return nil
 }

@@ -3,8 +3,10 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
@@ -25,10 +27,29 @@ const (
 	maxSharers = 4
 	// stepsPerSegment is how many steps it takes to move a segment's worth of records without room.
 	stepsPerSegment = 32
+	// steadyAfter is how long there must have been room before a disk no longer counts as full.
+	steadyAfter = 10 * time.Second
 )
 
 // CheckRoom fails unless there is room for a small object now.
-func (v *Volume) CheckRoom() error { return v.checkRoom(64 << 10) }
+func (v *Volume) CheckRoom() error {
+	err := v.checkRoom(64 << 10)
+	if errors.Is(err, disk.ErrFull) {
+		now := v.cfg.Now()
+		v.lastFull.Store(&now)
+	}
+	return err
+}
+
+// CheckSteadyRoom also fails for a while after CheckRoom has. At the brink, each collection of
+// compaction's garbage makes room for a moment, and a status that followed that would flap.
+func (v *Volume) CheckSteadyRoom() error {
+	err := v.CheckRoom()
+	if last := v.lastFull.Load(); err == nil && last != nil && v.cfg.Now().Sub(*last) < steadyAfter {
+		return fmt.Errorf("%w until under %v ago", disk.ErrFull, steadyAfter)
+	}
+	return err
+}
 
 // isNearlyFull reports whether dead records are worth more as room than as a chance to copy less.
 func (v *Volume) isNearlyFull() bool {

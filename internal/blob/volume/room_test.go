@@ -204,3 +204,19 @@ func TestALargePutYieldsToANeighbourThatTookTheRoom(t *testing.T) {
 		t.Errorf("the put took %d bytes, and got %v", f.dir.Used()-used, err)
 	}
 }
+
+func TestAMomentOfRoomDoesNotEndAFullDisk(t *testing.T) {
+	f := open(t, newDisk(1))
+	f.dir.SetCapacity(1000)
+	f.upkeepAfter(0)
+	f.dir.SetCapacity(1 << 30)
+	f.upkeepAfter(time.Second)
+	if err := f.CheckSteadyRoom(); !errors.Is(err, disk.ErrFull) {
+		t.Errorf("a second after it was full: %v", err)
+	}
+	f.fill(1, 100) // puts don't wait for that
+	f.upkeepAfter(steadyAfter)
+	if err := f.CheckSteadyRoom(); err != nil {
+		t.Errorf("long after: %v", err)
+	}
+}
