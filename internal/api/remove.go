@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 )
 
@@ -28,11 +29,8 @@ const (
 
 func (s *server) removeNode(r *http.Request) (any, error) {
 	ctx, name := r.Context(), r.PathValue("node")
-	switch r.URL.Query().Get("force") {
-	case "true":
-		return done{}, s.admin.Retire(ctx, name, control.Removed)
-	case "", "false":
-	default:
+	force := r.URL.Query().Get("force")
+	if force != "" && force != "true" && force != "false" {
 		return nil, apierr.New(apierr.BadRequest, "force must be true or false")
 	}
 	if err := s.View.Sync(ctx); err != nil {
@@ -40,6 +38,15 @@ func (s *server) removeNode(r *http.Request) (any, error) {
 	}
 	list := s.View.MemberList()
 	i := slices.IndexFunc(list.Members, func(m control.Member) bool { return m.Name == name })
+	if i >= 0 && force == "true" {
+		if err := s.admin.Retire(ctx, name, control.Removed); err != nil {
+			return nil, err
+		}
+		if err := s.View.Sync(ctx); err != nil {
+			return nil, err
+		}
+		return done{}, removal{leaver: list.Members[i], ask: s.askStorage}.outwaitWriters(ctx, s.View.MemberList().Version)
+	}
 	if i < 0 || !list.Members[i].Role.Stores() || list.Members[i].Status == control.Removed {
 		return done{}, s.admin.Retire(ctx, name, control.Removed)
 	}
@@ -137,6 +144,24 @@ func (r removal) awaitNews(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// outwaitWriters follows a forced removal. A blob node that is silent may yet take puts, and so may
+// another that is removed with it. Writers stop counting on the two alone when their lease on the list ends.
+func (r removal) outwaitWriters(ctx context.Context, removedAt logtypes.Position) error {
+	if r.leaver.Role != cluster.Blob {
+		return nil
+	}
+	leaseEnds := time.Now().Add(control.ListLease)
+	for time.Now().Before(leaseEnds) {
+		if report, _ := r.ask(ctx, r.leaver); report.MembersVersion >= removedAt {
+			return nil // it has heard
+		}
+		if !beat.Sleep(ctx, drainPollEvery) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func (r removal) askPatiently(ctx context.Context, m control.Member) (report storageReport, answered bool) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -52,4 +53,14 @@ func TestWhenAStorageNodeMayBeRemoved(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestForcingASilentBlobNodeOutOutwaitsWriters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, began := removal{leaver: control.Member{Member: cluster.Member{Role: cluster.Blob}}}, time.Now()
+		r.ask = func(context.Context, control.Member) (storageReport, bool) { return storageReport{}, false }
+		if err := r.outwaitWriters(t.Context(), 7); err != nil || time.Since(began) < control.ListLease {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
 }

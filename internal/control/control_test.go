@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -228,4 +229,25 @@ func TestARemovalIsVoidIfTheDrainWasCancelled(t *testing.T) {
 	wantCode(t, admin.AddMember(ctx, logNode("a")), "")
 	wantCode(t, admin.RemoveAsOf(ctx, "a", drained), apierr.Unavailable)
 	wantCode(t, admin.RemoveAsOf(ctx, "a", admin.view.MemberList().Version), "")
+}
+
+func TestAListIsCurrentOnlyWhileTheLogConfirmsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLog()
+		if NewView(l, founders, slog.New(slog.DiscardHandler)).IsCurrent(0) {
+			t.Error("the founders are current before they are read")
+		}
+		view := runView(t, l, ignore)
+		wantCode(t, NewAdmin(view, 3).AddMember(t.Context(), logNode("d")), "")
+		time.Sleep(time.Minute)
+		version := view.MemberList().Version
+		if view.IsCurrent(0) || !view.IsCurrent(version) {
+			t.Errorf("current: the old list %v, and the new one %v", view.IsCurrent(0), view.IsCurrent(version))
+		}
+		l.SetHook(func(context.Context, logtest.Call) error { return log.ErrUnavailable })
+		time.Sleep(ListLease + time.Millisecond)
+		if view.IsCurrent(version) {
+			t.Error("current, though nothing has confirmed it")
+		}
+	})
 }

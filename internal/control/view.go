@@ -48,7 +48,8 @@ type View struct {
 	loaded   bool
 	position logtypes.Position
 	// confirmed is when the last question began whose answer, by a majority, the view has reached.
-	confirmed time.Time
+	confirmed     time.Time
+	everConfirmed bool
 	// listed is the cluster file's nodes, by name.
 	listed map[string]cluster.Member
 	// advanced is closed and replaced whenever position moves.
@@ -251,7 +252,7 @@ func (v *View) keepConfirming(ctx context.Context, unconfirmed chan<- struct{}) 
 func (v *View) noteConfirmed(at time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.confirmed = at
+	v.confirmed, v.everConfirmed = at, true
 }
 
 // Age is how long ago the view was last known to hold every change, or else was made.
@@ -259,6 +260,17 @@ func (v *View) Age() time.Duration {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return time.Since(v.confirmed)
+}
+
+// ListLease is how long a list of members counts as current after the control log has confirmed it.
+// So once a removal is that old, IsCurrent is false on every node for any list from before it.
+const ListLease = 10 * time.Second
+
+// IsCurrent reports whether that version of the members was the latest less than ListLease ago.
+func (v *View) IsCurrent(version logtypes.Position) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.everConfirmed && time.Since(v.confirmed) < ListLease && version >= v.machine.MembersVersion
 }
 
 func (v *View) apply(page log.Page) error {

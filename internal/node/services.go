@@ -189,6 +189,9 @@ func (n *node) openBlobs() (blob.Store, error) {
 	}
 	cfg := blobclient.Config{RPC: n.rpc(), Members: blobMembers.founders(n.file), Replicas: n.file.Replicas}
 	cfg.Host, cfg.WriteNearby, cfg.LateBytes = n.self.Host, n.besideEveryBlobNode(n.self.Role), min(n.memory/8, 128<<20)
+	if n.view != nil {
+		cfg.IsCurrent = n.view.IsCurrent
+	}
 	if n.self.Role != cluster.Query {
 		cfg.HedgeAfter = backgroundHedgeAfter
 	}

@@ -31,6 +31,9 @@ type Config struct {
 	// Members is the founding list, good until SetMembers.
 	Members  []blob.Member
 	Replicas int
+	// IsCurrent reports whether the control log has lately confirmed a version of the members.
+	// It may be nil if nodes are never removed by force.
+	IsCurrent func(version logtypes.Position) bool
 	// HedgeAfter is the least that a small read waits before it asks a second node too,
 	// 20 ms by default. A caller that nobody waits for should allow much longer.
 	HedgeAfter time.Duration

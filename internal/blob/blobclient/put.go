@@ -53,7 +53,7 @@ var errAimAgain = errors.New("the client has a later list of members now")
 
 func (p *put) run(ctx context.Context, leaveBy time.Time) error {
 	p.send(leaveBy, p.targets()...)
-	for p.waiting > 0 && !p.durable() {
+	for p.waiting > 0 && !(p.durable() && p.onMembers()) {
 		select {
 		case a := <-p.answers:
 			p.record(a)
@@ -70,9 +70,12 @@ func (p *put) run(ctx context.Context, leaveBy time.Time) error {
 			return ctx.Err()
 		}
 	}
-	if p.durable() {
+	if p.durable() && p.onMembers() {
 		p.leave(true)
 		return nil
+	}
+	if p.durable() {
+		return unavailable("put "+p.name+" needs an answer from one more node while the control log cannot be read", p.errs)
 	}
 	if p.conflicts >= p.view.Majority() {
 		p.retract(ctx, p.request.Object.Sum())
@@ -193,6 +196,15 @@ func (p *put) tryAnother() {
 func (p *put) durable() bool {
 	majority := p.view.Majority()
 	return p.storedAtHome >= majority || p.stored >= majority && p.waitingHomes == 0 && p.conflicts == 0
+}
+
+// onMembers reports whether the nodes that have answered can be taken to be members. Two that were
+// removed while they were silent do not know it, and if they wake cut off together with a writer as
+// old as they are, they make a majority. So unless the control log has lately confirmed the list, one
+// node more must have found nothing wrong with it. A forced removal waits until that confirmation has run out.
+func (p *put) onMembers() bool {
+	isCurrent := p.client.cfg.IsCurrent
+	return isCurrent == nil || p.stored+p.refusedFull >= min(p.view.Majority()+1, p.view.Replicas) || isCurrent(p.view.version)
 }
 
 // leave lets the unanswered copies go on if they are wanted and their node is

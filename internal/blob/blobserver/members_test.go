@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -217,3 +219,49 @@ func TestTheNextStepIsUnsafeUntilCopiesAreRebuilt(t *testing.T) {
 		}
 	}
 }
+
+// Two nodes were forced out while they were paused, and so was a writer. All three wake cut off from the rest.
+func TestTwoRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey(t *testing.T) {
+	c := newCluster(t, 3, 3, onlyWhenAsked)
+	confirmed := false
+	cfg := blobclient.Config{RPC: c.rpcConfig(), Members: c.members, Replicas: 3, IsCurrent: func(logtypes.Position) bool { return confirmed }}
+	writer := must(blobclient.New(cfg, quiet, nil))
+	defer writer.Close()
+	if err := writer.Put(t.Context(), "all-answer", []byte("x")); err != nil {
+		t.Errorf("with only the control log out: %v", err)
+	}
+	c.nodes[2].stop()
+	if err := writer.Put(t.Context(), "cut-off", []byte("x")); !errors.Is(err, blob.ErrUnavailable) {
+		t.Errorf("on an unconfirmed list: %v", err)
+	}
+	confirmed = true
+	if err := writer.Put(t.Context(), "one-down", []byte("x")); err != nil {
+		t.Errorf("with only one node down: %v", err)
+	}
+}
+
+func TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt(t *testing.T) {
+	c := newCluster(t, 3, 3, testPace)
+	all, absent := c.fill("a", 20), c.nodes[0]
+	c.awaitCopies(all)
+	absent.stop()
+	c.eventually("deleted on both", func() error {
+		err := c.client.Delete(t.Context(), slices.Collect(maps.Keys(all)))
+		if err == nil && copiesOn(c.nodes[1:], "a/0000") > 0 {
+			err = errors.New("a copy is left")
+		}
+		return err
+	})
+	for _, n := range c.nodes[1:] {
+		c.await(n, "has saved the deletes", func(Status) bool { return slices.Contains(must(n.dir.List()), deletesFile) })
+		n.stop()
+		c.start(n)
+	}
+	c.start(absent)
+	for _, n := range c.nodes {
+		c.await(n, "empty", func(s Status) bool { return s.Objects == 0 && !slices.Contains(must(n.dir.List()), deletesFile) })
+	}
+}
+
+// deletesFile is where a volume keeps its tombstones while a peer is away.
+const deletesFile = "DELETES"

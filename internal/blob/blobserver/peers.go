@@ -70,6 +70,7 @@ type peer struct {
 	formatted bool
 	impaired  bool      // see protocol.CompareReply
 	awaySince time.Time // zero while it answers
+	backAt    time.Time // when it last began to answer
 	lost      bool
 	lastErr   error
 	// gaps counts, by group, the objects that one of us has and the other lacks.
@@ -184,6 +185,20 @@ func (p *peers) allSound() bool {
 	defer p.mu.Unlock()
 	troubled := func(pe *peer) bool { return pe.lastErr != nil || pe.impaired || !pe.formatted }
 	return p.caughtUp.Load() && !slices.ContainsFunc(slices.Collect(maps.Values(p.byName)), troubled)
+}
+
+// anyBehind reports whether a peer may still have to hear of deletes that it missed. It hears
+// when it offers its copies, which it does before it has been back for a few rounds.
+func (p *peers) anyBehind() bool {
+	const rounds = 6
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, pe := range p.byName {
+		if !pe.caughtUp || !pe.awaySince.IsZero() || time.Since(pe.backAt) < rounds*p.pace.CompareEvery {
+			return true
+		}
+	}
+	return false
 }
 
 // visit is one comparison with one peer.
@@ -329,6 +344,9 @@ func (p *peers) finish(v visit, now time.Time, err error) {
 		pe.lastGaps += n
 	}
 	if !errors.Is(err, rpc.ErrUnreachable) {
+		if !pe.awaySince.IsZero() || !pe.caughtUp {
+			pe.backAt = now
+		}
 		pe.awaySince = time.Time{}
 	} else if pe.awaySince.IsZero() {
 		pe.awaySince = now

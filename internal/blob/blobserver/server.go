@@ -197,6 +197,7 @@ func (s *Server) hurry() {
 
 func (s *Server) upkeep(ctx context.Context) {
 	for beat.Sleep(ctx, min(time.Second, s.pace.EraseAfter/4)) {
+		s.volume.HoldDeletes(s.peers.anyBehind())
 		if err := s.volume.Upkeep(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Warn("cannot reclaim space", "error", err)
 		}

@@ -194,6 +194,7 @@ func TestDeletesReachANodeThatMissedThem(t *testing.T) {
 			if forget {
 				for _, n := range c.nodes[1:] {
 					n.stop()
+					n.dir.Remove(deletesFile)
 					c.start(n)
 				}
 			}
@@ -308,6 +309,7 @@ func TestDamagedCopyOfADeletedObjectGoes(t *testing.T) {
 			if forget {
 				for _, other := range c.nodes[1:] {
 					other.stop()
+					other.dir.Remove(deletesFile)
 					c.start(other)
 				}
 			}

@@ -128,39 +128,3 @@ func (s *segment) noteDeath(now time.Time) {
 		s.firstDeath = now
 	}
 }
-
-const (
-	tombstoneLife    = 10 * time.Minute
-	tombstonesPerAge = 1 << 18
-)
-
-// tombstones remember recent deletes, so that a late copy or a node that missed
-// the delete does not bring the object back. Forgetting one costs only space,
-// until the object is deleted again, so they are bounded and kept in memory.
-type tombstones struct {
-	newer, older map[xxh3.Uint128]struct{}
-	turnedAt     time.Time
-}
-
-func (t *tombstones) add(name string) {
-	if len(t.newer) >= tombstonesPerAge {
-		t.newer, t.older = nil, t.newer
-	}
-	if t.newer == nil {
-		t.newer = map[xxh3.Uint128]struct{}{}
-	}
-	t.newer[xxh3.HashString128(name)] = struct{}{}
-}
-
-func (t *tombstones) has(name string) bool {
-	key := xxh3.HashString128(name)
-	_, inNewer := t.newer[key]
-	_, inOlder := t.older[key]
-	return inNewer || inOlder
-}
-
-func (t *tombstones) age(now time.Time) {
-	if now.Sub(t.turnedAt) >= tombstoneLife {
-		t.newer, t.older, t.turnedAt = nil, t.newer, now
-	}
-}

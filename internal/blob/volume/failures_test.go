@@ -3,10 +3,13 @@ package volume
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // A real disk frees a removed file only once its folder has been synced.
@@ -178,4 +181,42 @@ func TestErasureIsNotPutOffByRestarts(t *testing.T) {
 		t.Error("the deleted bytes are still there")
 	}
 	f.mustHave(names[1:]...)
+}
+
+func TestHeldDeletesOutlastTimeAndRestarts(t *testing.T) {
+	f := open(t, newDisk(1))
+	f.Delete([]string{"before"})
+	f.HoldDeletes(true)
+	f.upkeepAfter(time.Hour)
+	f.Delete([]string{"after"})
+	for range 3 {
+		f.upkeepAfter(time.Hour)
+		f.upkeepAfter(time.Hour)
+		f = open(t, f.dir.Clone())
+	}
+	if !f.Deleted("before") || !f.Deleted("after") {
+		t.Fatal("a delete was forgotten")
+	}
+	f.HoldDeletes(false)
+	f.upkeepAfter(time.Hour)
+	f.upkeepAfter(time.Hour)
+	if f.Deleted("before") || f.dir.Used() > 0 {
+		t.Errorf("still remembered, in %d bytes", f.dir.Used())
+	}
+}
+
+// The node that missed the first delete would bring its object back, until the search for orphans.
+func TestHeldDeletesHaveNoBound(t *testing.T) {
+	isolate.ExpectFailure(t, "NB3", isolate.Limits{}, func(t *testing.T) {
+		f := open(t, newDisk(1))
+		f.HoldDeletes(true)
+		names := make([]string, 2*tombstonesPerAge+1)
+		for i := range names {
+			names[i] = strconv.Itoa(i)
+		}
+		f.Delete(names)
+		if !f.Deleted(names[0]) {
+			t.Error("the first delete was forgotten")
+		}
+	})
 }

@@ -88,8 +88,10 @@ type Volume struct {
 	claimMu  sync.Mutex // held while a large object claims its room
 	upkeepMu sync.Mutex
 	manifest manifest
-	filesMu  sync.Mutex // orders writes to mark files with removals
-	dirDirty bool       // guarded by filesMu
+	// savedTombstones counts those in their file. It is guarded by upkeepMu.
+	savedTombstones int
+	filesMu         sync.Mutex // orders writes to mark files with removals
+	dirDirty        bool       // guarded by filesMu
 
 	mu       sync.RWMutex
 	index    index
