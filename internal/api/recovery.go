@@ -133,7 +133,8 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 	}
 	if request.Reconcile && len(plan.Waiting) == 0 && slices.ContainsFunc(surveys, wentBack) {
 		var err error
-		if reply.Keyless, err = s.keylessDatasets(r.Context()); err != nil {
+		reply.Keyless, err = s.keylessDatasets(r.Context())
+		if err != nil {
 			return nil, apierr.New(apierr.Unavailable, "cannot ask the shards what was salvaged, so try again: %v", err)
 		}
 	}

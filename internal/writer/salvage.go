@@ -46,7 +46,8 @@ func (r *reconciler) salvageShard(ctx context.Context, loss shard.Loss) error {
 	for offset := 0; len(rest) > 0; {
 		size := min(len(rest), salvagePartBytes)
 		record := shard.Salvage{Round: r.round, Offset: uint64(offset), Part: rest[:size]}
-		if offset, rest = offset+size, rest[size:]; len(rest) == 0 {
+		offset, rest = offset+size, rest[size:]
+		if len(rest) == 0 {
 			record.Digest = digest
 		}
 		if err := r.step(ctx, loss.Shard, &record); err != nil {
