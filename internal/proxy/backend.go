@@ -25,6 +25,10 @@ const (
 	suspectAfter     = 500 * time.Millisecond
 	abandonAfter     = 3 * time.Second
 	abandonLastAfter = 15 * time.Second
+	// A write that is given up can't be sent elsewhere: its client is told that the outcome is unknown.
+	// Ingest nodes are also the first to be starved on a busy machine. So they are waited for longer,
+	// but not so long that a client's next try would come over 10 s after a pause began.
+	abandonWritesAfter = 8 * time.Second
 )
 
 var errSilent = errors.New("the node has stopped answering")
@@ -132,11 +136,18 @@ func (p *pool) probeSome(ctx context.Context, round int) {
 	for i, b := range p.backends {
 		due := i%turns == round%turns || b.inFlight.Load() > 0 || health(b.health.Load()) != ready
 		if due && b.probing.CompareAndSwap(false, true) {
-			timeout := abandonLastAfter
-			if other := p.pick([]*backend{b}); other != nil && health(other.health.Load()) == ready {
-				timeout = abandonAfter
-			}
-			go b.probe(ctx, timeout)
+			go b.probe(ctx, p.patienceWith(b))
 		}
 	}
+}
+
+// patienceWith is how long a node may be silent before the calls that wait on it are given up.
+func (p *pool) patienceWith(b *backend) time.Duration {
+	switch other := p.pick([]*backend{b}); {
+	case other == nil || health(other.health.Load()) != ready:
+		return abandonLastAfter
+	case b.member.Role == cluster.Ingest:
+		return abandonWritesAfter
+	}
+	return abandonAfter
 }
