@@ -409,7 +409,7 @@ paths:
   /v1/node/histories:
     post:
       operationId: exchangeHistories
-      summary: Raise and return the latest history of each log that a node which stores nothing knows of, for the node that plans a recovery (admin)
+      summary: Raise the latest history of each log that a node which stores nothing knows of, and return the highest positions that it has seen, for other nodes (admin)
       requestBody: {required: true, content: {application/json: {schema: {type: object, additionalProperties: {type: integer}}}}}
       responses:
         "200": {description: By shard, content: {application/json: {schema: {type: object, additionalProperties: {type: integer}}}}}

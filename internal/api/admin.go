@@ -191,6 +191,9 @@ func (s *server) clusterStatus(r *http.Request) (any, error) {
 		reply.ControlProblem = apierr.From(err).Message
 	}
 	list := s.View.MemberList()
+	if !list.Read { // the founders may be long gone, and the nodes that the control log waits on have joined since
+		list.Members = s.withListedNodes(list.Members)
+	}
 	for _, m := range list.Members {
 		if m.Status != control.Removed {
 			reply.Nodes = append(reply.Nodes, memberStatus{Member: m})

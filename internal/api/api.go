@@ -235,6 +235,9 @@ func (s *server) handleAdmin(route string, call func(*http.Request) (any, error)
 		if err := s.checkAdmin(r); err != nil {
 			return nil, err
 		}
+		if wanted := r.Header.Get(clusterHeader); wanted != "" && wanted != s.Cluster.Lineage() {
+			return nil, apierr.New(apierr.Conflict, "a node of another cluster answers at this address")
+		}
 		if err := refuseUnasked(r); err != nil {
 			return nil, err
 		}

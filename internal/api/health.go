@@ -133,12 +133,18 @@ func refuseMisdirected(name string, next http.Handler) http.Handler {
 type Nodes struct {
 	client *http.Client
 	tls    *tls.Config
+	// Cluster, if set, is the cluster.File's Lineage. Nodes of another then refuse the admin's calls.
+	Cluster string
 }
+
+// clusterHeader carries Nodes.Cluster. A restored or copied cluster has the original's admin token, and may have its
+// addresses. Its nodes must not take their control state, or their evidence for a recovery, from the original's.
+const clusterHeader = "Shardlog-Cluster"
 
 // NewNodes takes a nil config for a cluster without TLS.
 func NewNodes(config *tls.Config) *Nodes {
 	transport := &http.Transport{IdleConnTimeout: probeIdleAfter, DisableCompression: true, TLSClientConfig: config}
-	return &Nodes{&http.Client{Transport: transport}, config}
+	return &Nodes{client: &http.Client{Transport: transport}, tls: config}
 }
 
 // Scheme is "http" or "https".
@@ -193,6 +199,9 @@ func (n *Nodes) exchange(ctx context.Context, method string, m cluster.Member, p
 	req.Header.Set(wantedHeader, m.Name)
 	if token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
+	}
+	if n.Cluster != "" {
+		req.Header.Set(clusterHeader, n.Cluster)
 	}
 	resp, err := n.client.Do(req)
 	if e, ok := errors.AsType[*url.Error](err); ok {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,7 +29,9 @@ const (
 	maxRecoveryBytes = 128 << 20
 	// witnessesPerRole bounds the nodes of each role but ingest that are asked which histories they have seen.
 	witnessesPerRole = 32
-	reconcileTimeout = 10 * time.Minute
+	// A starting node asks so many, and goes on without those that are silent for so long.
+	witnessesAtStart, witnessesAtStartTimeout = 8, 500 * time.Millisecond
+	reconcileTimeout                          = 10 * time.Minute
 )
 
 // LogNode is a log node's part in recovery by an operator.
@@ -52,13 +55,13 @@ func (s *server) routeLogNode() {
 	})
 }
 
-// Witness is a node's record of the latest history of each log: see package highwater.
+// Witness is a node's record of how far each log has got: see package highwater.
 type Witness interface {
-	Histories() map[logtypes.Shard]uint64
+	Positions() map[logtypes.Shard]logtypes.Position
 	Raise(map[logtypes.Shard]uint64)
 }
 
-// routeWitness adds a call that raises the node's histories to those in its body, and returns them all.
+// routeWitness adds a call that raises the node's histories to those in its body, and returns its positions.
 func (s *server) routeWitness() {
 	s.handleAdmin("POST /v1/node/histories", func(r *http.Request) (any, error) {
 		var histories map[logtypes.Shard]uint64
@@ -66,7 +69,7 @@ func (s *server) routeWitness() {
 			return nil, apierr.New(apierr.BadRequest, "bad body: %v", err)
 		}
 		s.Witness.Raise(histories)
-		return s.Witness.Histories(), nil
+		return s.Witness.Positions(), nil
 	})
 }
 
@@ -80,13 +83,11 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 	if err := readJSON(r, &request); err != nil {
 		return nil, err
 	}
-	nodes, seen := s.activeNodes(cluster.Log), recovery.Seen{Control: s.View.Position()}
-	var asking sync.WaitGroup
-	asking.Go(func() {
-		seen.Histories = s.exchangeHistories(r.Context(), map[logtypes.Shard]uint64{}, witnessesPerRole)
-	})
+	// The witnesses come first, or a log that moved on between the two would seem to be on old disks.
+	seen := recovery.Seen{Positions: s.tellWitnesses(r.Context(), nil, witnessesPerRole)}
+	seen.Positions[logtypes.Control] = max(seen.Positions[logtypes.Control], s.View.Position())
+	nodes := s.activeNodes(cluster.Log)
 	surveys := s.Nodes.Survey(r.Context(), nodes, s.Cluster.AdminToken)
-	asking.Wait()
 	plan := recovery.NewPlan(surveys, s.Cluster.Shards, s.Cluster.Replicas, seen, time.Now())
 
 	acceptLoss := request.AcceptLoss != ""
@@ -97,6 +98,10 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 	// This comes second, since the loss keeps changing while the logs serve.
 	if acceptLoss && request.AcceptLoss != plan.Loss {
 		return nil, apierr.New(apierr.Conflict, "what would be lost is no longer what was accepted, so nothing was done: look at the new plan")
+	}
+	if acceptLoss && slices.ContainsFunc(plan.Waiting, func(g recovery.Group) bool { return g.Control && g.Need == recovery.NeedsLoss }) {
+		seen.Control = s.latestControlState(r.Context())
+		plan = recovery.NewPlan(surveys, s.Cluster.Shards, s.Cluster.Replicas, seen, time.Now())
 	}
 	orders := plan.Orders(request.Vouch, acceptLoss)
 	failures := make([]error, len(nodes))
@@ -114,7 +119,7 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 		}
 	}
 	if len(begun) > 0 {
-		s.exchangeHistories(context.WithoutCancel(r.Context()), begun, math.MaxInt)
+		s.tellWitnesses(context.WithoutCancel(r.Context()), begun, math.MaxInt)
 	}
 	if err := errors.Join(failures...); err != nil {
 		return nil, apierr.New(apierr.Conflict, "the plan was carried out only in part, so look at the new one: %v", err)
@@ -182,51 +187,104 @@ func (s *server) reconcile(ctx context.Context) error {
 	return nil
 }
 
-// exchangeHistories tells witnesses of the histories that have begun, and returns the latest of each log
+// latestControlState returns the latest that this node or some others have, or nil. Every node follows the
+// whole control log, so while one is still running, no tenant, revocation or change of members need be lost.
+func (s *server) latestControlState(ctx context.Context) (latest *recovery.Image) {
+	own, _ := s.View.Copy() // it is empty if the view has not loaded
+	var lenders []cluster.Member
+	for _, role := range cluster.Roles {
+		lenders = append(lenders, s.activeNodes(role)...)
+	}
+	for _, c := range append(s.Nodes.ControlCopies(ctx, lenders, s.Cluster.AdminToken, 0), own) {
+		if latest != nil && c.Position <= latest.Position {
+			continue
+		}
+		if snapshot, err := c.Snapshot(); err == nil {
+			latest = &recovery.Image{Position: c.Position, Snapshot: snapshot}
+		}
+	}
+	return latest
+}
+
+// tellWitnesses tells them of the histories that have begun, and returns the highest position of each log
 // that any of them knows. Ingest nodes acknowledge writes, so all of them are called, and perRole of the rest.
-func (s *server) exchangeHistories(ctx context.Context, begun map[logtypes.Shard]uint64, perRole int) map[logtypes.Shard]uint64 {
+func (s *server) tellWitnesses(ctx context.Context, begun map[logtypes.Shard]uint64, perRole int) map[logtypes.Shard]logtypes.Position {
 	witnesses := s.activeNodes(cluster.Ingest)
 	for _, role := range []cluster.Role{cluster.Retention, cluster.Compactor, cluster.Query} {
 		nodes := s.activeNodes(role)
 		witnesses = append(witnesses, nodes[:min(len(nodes), perRole)]...)
 	}
+	highest := s.Nodes.callWitnesses(ctx, witnesses, s.Cluster.AdminToken, begun)
+	raiseTo(highest, s.Witness.Positions())
+	return highest
+}
+
+func (n *Nodes) callWitnesses(ctx context.Context, witnesses []cluster.Member, adminToken string, begun map[logtypes.Shard]uint64) map[logtypes.Shard]logtypes.Position {
 	news, _ := json.Marshal(begun) // a map of numbers can't fail
 	var mu sync.Mutex
-	latest := s.Witness.Histories()
+	highest := map[logtypes.Shard]logtypes.Position{}
 	callEach(ctx, witnesses, func(ctx context.Context, i int) {
-		var seen map[logtypes.Shard]uint64
-		body, err := s.Nodes.exchange(ctx, http.MethodPost, witnesses[i], "/v1/node/histories", s.Cluster.AdminToken, bytes.NewReader(news), maxRecoveryBytes)
+		var seen map[logtypes.Shard]logtypes.Position
+		body, err := n.exchange(ctx, http.MethodPost, witnesses[i], "/v1/node/histories", adminToken, bytes.NewReader(news), maxRecoveryBytes)
 		if err != nil || json.Unmarshal(body, &seen) != nil {
 			return
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		for shard, history := range seen {
-			latest[shard] = max(latest[shard], history)
-		}
+		raiseTo(highest, seen)
 	})
-	return latest
+	return highest
+}
+
+func raiseTo(highest, seen map[logtypes.Shard]logtypes.Position) {
+	for shard, position := range seen {
+		highest[shard] = max(highest[shard], position)
+	}
+}
+
+// Histories asks a few of the file's other witnesses for the latest history of each log. A node that was
+// down when a loss was accepted would otherwise believe the replicas that were given up, if it met those first.
+func (n *Nodes) Histories(ctx context.Context, file *cluster.File, self string) map[logtypes.Shard]uint64 {
+	var witnesses []cluster.Member
+	for _, i := range rand.Perm(len(file.Nodes)) {
+		if node := file.Nodes[i]; !node.Role.Stores() && !node.Retired && node.Name != self && len(witnesses) < witnessesAtStart {
+			witnesses = append(witnesses, node.Member)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, witnessesAtStartTimeout)
+	defer cancel()
+	histories := map[logtypes.Shard]uint64{}
+	for shard, position := range n.callWitnesses(ctx, witnesses, file.AdminToken, nil) {
+		if position.History() > 0 {
+			histories[shard] = position.History()
+		}
+	}
+	return histories
 }
 
 // activeNodes returns the nodes of a role that have not been removed. The control log may be among
 // those that wait, so the cluster file counts as well as the list of members.
 func (s *server) activeNodes(role cluster.Role) (nodes []cluster.Member) {
-	members := s.View.Members()
-	for _, n := range s.Cluster.Nodes {
-		i := slices.IndexFunc(members, func(m control.Member) bool { return m.Name == n.Name })
-		switch {
-		case i < 0 && !n.Retired:
-			members = append(members, control.Member{Member: n.Member})
-		case i >= 0 && n.Retired:
-			members[i].Status = control.Removed
-		}
-	}
-	for _, m := range members {
+	for _, m := range s.withListedNodes(s.View.Members()) {
 		if m.Role == role && m.Status != control.Removed {
 			nodes = append(nodes, m.Member)
 		}
 	}
 	return nodes
+}
+
+// withListedNodes adds the cluster file's other nodes to the members, and counts its retired ones as removed.
+func (s *server) withListedNodes(members []control.Member) []control.Member {
+	for _, n := range s.Cluster.Nodes {
+		i := slices.IndexFunc(members, func(m control.Member) bool { return m.Name == n.Name })
+		switch {
+		case i < 0 && !n.Retired:
+			members = append(members, control.Member{Member: n.Member, Status: control.Active})
+		case i >= 0 && n.Retired:
+			members[i].Status = control.Removed
+		}
+	}
+	return members
 }
 
 func callEach(ctx context.Context, nodes []cluster.Member, call func(ctx context.Context, i int)) {

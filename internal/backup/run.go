@@ -133,7 +133,7 @@ func (r *run) begin(ctx context.Context) error {
 	file := r.from.File
 	r.manifest = &Manifest{
 		Version: formatVersion, Number: 1, Run: r.lease.run, Began: time.Now().UTC(),
-		Cluster: file.ID + file.Copy, AdminToken: file.AdminToken, Shards: file.Shards, Replicas: file.Replicas, KeyWindow: file.KeyWindow,
+		Cluster: file.Lineage(), AdminToken: file.AdminToken, Shards: file.Shards, Replicas: file.Replicas, KeyWindow: file.KeyWindow,
 		TLS: file.TLSDir != "", BlobStore: file.BlobStore, Nodes: map[cluster.Role]int{}, Positions: make([]logtypes.Position, file.Shards),
 	}
 	numbers, err := r.to.finished(ctx)

@@ -188,6 +188,9 @@ func Rename(from, to string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+// Lineage names the cluster, and unlike ID tells it from its copies.
+func (f *File) Lineage() string { return f.ID + f.Copy }
+
 // Node finds a node by name.
 func (f *File) Node(name string) (Node, error) {
 	i := slices.IndexFunc(f.Nodes, func(n Node) bool { return n.Name == name })

@@ -24,6 +24,9 @@ type Copy struct {
 	State    []byte            `json:"state"`
 }
 
+// Snapshot returns the state as Machine.Restore takes it.
+func (c Copy) Snapshot() ([]byte, error) { return unpack(c.State) }
+
 // Copy returns the view's state, if it has one.
 func (v *View) Copy() (Copy, error) {
 	err := v.Ready()

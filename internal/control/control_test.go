@@ -251,3 +251,13 @@ func TestAListIsCurrentOnlyWhileTheLogConfirmsIt(t *testing.T) {
 		}
 	})
 }
+
+// A storage node may have a list from the records that were lost, and refuses any with a lower version.
+func TestTheListOfMembersIsNewerThanAnyThatWasLost(t *testing.T) {
+	var machine log.Machine = NewMachine()
+	resumed := logtypes.StartOfHistory(1)
+	machine.(log.Reconciler).NoteLoss(10, resumed)
+	if got := machine.(*Machine).MembersVersion; got != resumed {
+		t.Errorf("the version is %d", got)
+	}
+}

@@ -173,6 +173,13 @@ func unpack(packed []byte) ([]byte, error) {
 	return io.ReadAll(r)
 }
 
+// NoteLoss implements log.Reconciler. Storage nodes refuse a list of members that is older than
+// theirs, and theirs may be from the lost records. So the list that is left gets a later version.
+func (m *Machine) NoteLoss(_, resumed logtypes.Position) { m.MembersVersion, m.packed = resumed, nil }
+
+// AwaitsReconciliation implements log.Reconciler.
+func (*Machine) AwaitsReconciliation() bool { return false }
+
 // Snapshot implements log.Machine.
 func (m *Machine) Snapshot(dst []byte) []byte { return append(dst, encode(m.state)...) }
 

@@ -131,6 +131,13 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 	if err := n.checkSettings(); err != nil {
 		return err
 	}
+	n.api.Nodes = api.NewNodes(n.tls.Peer())
+	n.api.Nodes.Cluster = n.file.Lineage()
+	// This comes before listening, so that nodes which start together refuse each other at once, and don't wait.
+	var histories map[logtypes.Shard]uint64
+	if !n.self.Role.Stores() {
+		histories = n.api.Nodes.Histories(ctx, n.file, n.self.Name)
+	}
 	listener, err := net.Listen("tcp", n.self.HTTP)
 	if err != nil {
 		return err
@@ -139,6 +146,9 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 	listener = api.NewListener(listener, n.tls.HTTP())
 	n.recordFlight()
 	n.connectLog()
+	if len(histories) > 0 {
+		n.api.Witness.Raise(histories)
+	}
 	n.notifyPolicy, err = notify.NewPolicy(slices.Concat(n.file.NotifyAllow, cfg.NotifyAllow), n.ownAddresses(cfg.Fronts))
 	if err != nil {
 		return err
@@ -246,7 +256,6 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	n.api.Problem, n.api.ClusterPath = n.problem, n.filePath
 	n.reportOtherBuilds()
 	n.api.MemoryBytes = n.memory
-	n.api.Nodes = api.NewNodes(n.tls.Peer())
 	n.api.Name = n.self.Name
 	n.view.BorrowFrom(!n.self.Role.Stores(), func(ctx context.Context, after logtypes.Position) []control.Copy {
 		return n.api.Nodes.ControlCopies(ctx, n.lenders(), n.file.AdminToken, after)

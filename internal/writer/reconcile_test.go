@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // visibleBatches counts the blocks that a query would read.
@@ -115,36 +116,38 @@ func TestACopyOfALostDeleteRemovesNothing(t *testing.T) {
 	}
 }
 
-// The lost records merged the survivor's blocks, wrote a checkpoint, and collected those blocks.
+// loseAMerge saves ten batches, which the log keeps. The records that it then loses save some more, merge
+// them all, write a checkpoint and collect an input. It returns the receipts that are kept, and the merged block.
+func loseAMerge(t *testing.T, c *Client, logs *logtest.Log, lostBatches int) (first map[int]receipt, merged shard.Upload) {
+	ctx, first := t.Context(), map[int]receipt{}
+	sendAll(t, c, 10, first)
+	kept := must(logs.Committed(ctx, 0))
+	sendAll(t, c, 10+lostBatches, maps.Clone(first))
+
+	merged = shard.Upload{Blob: must(c.NewBlob(ctx, 0, 0)), Rows: uint32(10 + lostBatches), Level: 1}
+	before := must(c.takeStock(ctx, 0)).catalog
+	merge := shard.Compaction{Dataset: id, Stamp: before.Position, Outputs: []shard.Upload{merged}}
+	for _, b := range before.Dataset(id).Blocks {
+		merge.Inputs = append(merge.Inputs, b.ID)
+	}
+	must(c.Append(ctx, 0, &merge))
+	checkpoint, _ := must(c.takeStock(ctx, 0)).catalog.Encode()
+	err := cmp.Or(
+		c.Blobs.Put(ctx, merged.Blob.Name(0), []byte("SLB")), c.Blobs.Put(ctx, must(c.NewBlob(ctx, 0, 0)).Name(0), checkpoint),
+		c.Blobs.Delete(ctx, []string{before.Dataset(id).Blocks[0].Blob.Name(0)}), logs.Lose(0, kept), c.Reconcile(ctx))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return first, merged
+}
+
 func TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint(t *testing.T) {
 	for _, lostBatches := range []int{0, 3} {
 		ctx := t.Context()
 		c, logs := newClient(1)
-		catalog := func() *shard.Catalog {
-			var q shard.AskCatalog
-			must(shard.Ask(ctx, logs, 0, &q))
-			return must(shard.LoadCatalog(c.Layout, 0, q.Encoded, q.Digest))
-		}
-		first := map[int]receipt{}
-		sendAll(t, c, 10, first)
-		kept := must(logs.Committed(ctx, 0))
-		sendAll(t, c, 10+lostBatches, maps.Clone(first))
-
-		merged := shard.Upload{Blob: must(c.NewBlob(ctx, 0, 0)), Rows: uint32(10 + lostBatches), Level: 1}
-		merge, inputs := shard.Compaction{Dataset: id, Stamp: catalog().Position, Outputs: []shard.Upload{merged}}, []shard.BlobID(nil)
-		for _, b := range catalog().Dataset(id).Blocks {
-			merge.Inputs, inputs = append(merge.Inputs, b.ID), append(inputs, b.Blob)
-		}
-		must(c.Append(ctx, 0, &merge))
-		checkpoint, _ := catalog().Encode()
-		err := cmp.Or(
-			c.Blobs.Put(ctx, merged.Blob.Name(0), []byte("SLB")), c.Blobs.Put(ctx, must(c.NewBlob(ctx, 0, 0)).Name(0), checkpoint),
-			c.Blobs.Delete(ctx, []string{inputs[0].Name(0)}), logs.Lose(0, kept), c.Reconcile(ctx))
-		if err != nil {
-			t.Fatal(err)
-		}
-
-		if blocks := catalog().Dataset(id).Blocks; len(blocks) != 1 || blocks[0].Upload != merged || must(c.LacksBlocks(ctx, 0)) {
+		first, merged := loseAMerge(t, c, logs, lostBatches)
+		st := must(c.takeStock(ctx, 0))
+		if blocks := st.catalog.Dataset(id).Blocks; len(blocks) != 1 || blocks[0].Upload != merged || len(st.gone) > 0 {
 			t.Fatalf("the dataset has %d blocks, and not just the merged one", len(blocks))
 		}
 		if _, keyless := must(c.Keyless(ctx))[id]; keyless != (lostBatches > 0) {
@@ -155,4 +158,15 @@ func TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint(t *testing.T) {
 			t.Errorf("there are %d blocks after the same batches were sent again", got)
 		}
 	}
+}
+
+func TestASalvagedBatchThatIsSentAgainCountsOnce(t *testing.T) {
+	isolate.ExpectFailure(t, "NR4", isolate.Limits{}, func(t *testing.T) {
+		c, logs := newClient(1)
+		first, _ := loseAMerge(t, c, logs, 3)
+		sendAll(t, New(c.Config), 13, first)
+		if got := visibleBatches(t.Context(), c); got != 1 {
+			t.Errorf("%d batches were saved again", got-1)
+		}
+	})
 }

@@ -434,3 +434,50 @@ func TestRecoveryRefusesWhileSilentNodesRun(t *testing.T) {
 	l.operate(false, "recover --accept-loss", "still hear from log-1, log-2")
 	l.check()
 }
+
+// Only the nodes that store nothing remember the control log's last records, and query-1 misses the recovery.
+func TestAcceptedLossKeepsWhatRunningNodesKnow(t *testing.T) {
+	t.Parallel()
+	l := start(t, client.Settings{Autoscale: fixed}, "--shards=1", "--query=1")
+	revoked, err := l.Admin().CreateToken(t.Context(), "tenant", client.ScopeIngest)
+	l.ok(err)
+	l.Node("log-1").Kill()
+	l.Tenant("earlier") // this needs log-3, so it has the token
+	l.Node("log-1").Start()
+	l.Node("log-1").AwaitReady()
+	l.Node("log-3").Kill()
+	l.ok(l.Admin().RevokeToken(t.Context(), "tenant", revoked.ID))
+	late := l.Client(l.Tenant("late"))
+	for _, name := range []string{"query-1", "log-1", "log-2"} {
+		l.Node(name).Kill()
+	}
+	l.Node("log-3").Start()
+	harness.Eventually(t, "the loss is accepted", func() error {
+		return exec.CommandContext(t.Context(), harness.Binary(t), "recover", "--accept-loss", "--cluster", l.Dir).Run()
+	})
+
+	l.Node("ingest-1").Kill()
+	l.Node("ingest-1").Start()
+	l.Node("ingest-1").AwaitReady()
+	batch := client.Batch{Body: []byte(`{"n": 1}`)}
+	if _, err := late.Send(t.Context(), "d", batch); err != nil {
+		t.Errorf("a tenant that the surviving log never had cannot write: %v", err)
+	}
+	if _, err := l.Client(revoked.Token).Send(t.Context(), "d", batch); err == nil {
+		t.Error("a revoked token is good again")
+	}
+
+	// It can't learn of the loss from the log. It waits only briefly for its peers, so it may need several starts.
+	l.Node("log-3").Kill()
+	query := l.Node("query-1")
+	harness.Eventually(t, "query-1 knows of the loss", func() error {
+		query.Kill()
+		query.Start()
+		harness.Eventually(t, "query-1 answers", func() error {
+			_, err := query.Metric("shardlog_memory_budget_bytes")
+			return err
+		})
+		_, err := os.Stat(filepath.Join(query.Dir, "histories.json"))
+		return err
+	})
+}

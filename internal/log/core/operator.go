@@ -142,6 +142,13 @@ func (r *replica) startGeneration(restart recovery.Restart) error {
 	if r.uninitialized || from.before(surveyed) || to.epoch.generation() <= r.epoch.generation() || to.pos <= from.pos {
 		return ErrStaleOrders
 	}
+	var later log.Machine
+	if image := restart.Image; image != nil && image.Position > from.pos {
+		later = r.node.cfg.Machine(r.shard)
+		if err := later.Restore(image.Snapshot); err != nil {
+			return fmt.Errorf("another node's copy of log %d cannot be read: %w", r.shard, err)
+		}
+	}
 	r.leaveGeneration(to.epoch)
 	r.applyThrough(from.pos, nil)
 	if r.halted != nil {
@@ -150,6 +157,9 @@ func (r *replica) startGeneration(restart recovery.Restart) error {
 	}
 	r.node.cfg.Logger.Warn("an operator has accepted the loss of whatever this replica lacks",
 		"shard", r.shard, "kept_through", from.pos, "continues_at", to.pos)
+	if later != nil {
+		r.machine = later
+	}
 	if machine, ok := r.needMachine().(log.Reconciler); ok {
 		machine.NoteLoss(from.pos, to.pos)
 	}

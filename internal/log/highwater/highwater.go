@@ -6,6 +6,9 @@
 // the new one is away, no log node can tell that they are outdated. Clients can: none
 // acknowledges a write in a new history before it has recorded that history here. So a
 // client refuses replies from an earlier history, and tells the planner of a recovery.
+//
+// While it runs it also remembers how far it has seen each log go. That shows the
+// planner when disks that an operator would vouch for are old copies.
 package highwater
 
 import (
@@ -44,8 +47,10 @@ type Log struct {
 
 	// seen and saved are indexed by shard plus one, so that the control log comes first.
 	seen, saved []atomic.Uint64
-	unsaved     chan struct{}
-	saving      sync.Mutex
+	// reached has, in the same order, the highest position in any reply.
+	reached []atomic.Uint64
+	unsaved chan struct{}
+	saving  sync.Mutex
 }
 
 // Open reads what earlier runs have recorded in dir.
@@ -53,6 +58,7 @@ func Open(l log.Log, dir disk.Dir, cluster log.Cluster, logger *slog.Logger) *Lo
 	h := &Log{
 		Log: l, dir: dir, cluster: cluster.ID, logger: logger, unsaved: make(chan struct{}, 1),
 		seen: make([]atomic.Uint64, cluster.Shards+1), saved: make([]atomic.Uint64, cluster.Shards+1),
+		reached: make([]atomic.Uint64, cluster.Shards+1),
 	}
 	file, err := read(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -87,6 +93,17 @@ func (h *Log) Histories() map[logtypes.Shard]uint64 {
 	}
 	maps.DeleteFunc(histories, func(_ logtypes.Shard, history uint64) bool { return history == 0 })
 	return histories
+}
+
+// Positions returns the highest position that each log is known to have committed, unless that is zero.
+func (h *Log) Positions() map[logtypes.Shard]logtypes.Position {
+	positions := map[logtypes.Shard]logtypes.Position{}
+	for slot := range h.seen {
+		if pos := max(logtypes.Position(h.reached[slot].Load()), logtypes.StartOfHistory(h.seen[slot].Load())); pos > 0 {
+			positions[logtypes.Shard(slot)-1] = pos
+		}
+	}
+	return positions
 }
 
 // Raise records histories that another node has seen.
@@ -157,6 +174,10 @@ func (h *Log) check(shard logtypes.Shard, pos logtypes.Position, err error) erro
 	}
 	if err != nil && !isGap || int(shard+1) >= len(h.seen) {
 		return err
+	}
+	reached := &h.reached[shard+1]
+	for old := reached.Load(); old < uint64(pos) && !reached.CompareAndSwap(old, uint64(pos)); {
+		old = reached.Load()
 	}
 	seen, history := &h.seen[shard+1], pos.History()
 	for {

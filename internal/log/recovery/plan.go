@@ -104,12 +104,8 @@ func NewPlan(surveys []Survey, shards, replicas int, seen Seen, now time.Time) *
 	views := make([]logView, shards+1)
 	for slot := range views {
 		shard := logtypes.Shard(slot) - 1 // the control log wraps round to come first
-		views[slot] = newLogView(byLog[shard], seen.Histories[shard])
-		p.Outdated = p.Outdated || views[slot].superseded()
-	}
-	control := &views[0]
-	if control.judge(answered, true).Need == NeedsVouching && control.source.Last.Position < seen.Control {
-		p.Outdated = true
+		views[slot] = newLogView(byLog[shard], seen.Positions[shard])
+		p.Outdated = p.Outdated || views[slot].superseded() || views[slot].onOldDisks(answered)
 	}
 
 	groups, loss := map[string]int{}, xxh3.New()
@@ -123,7 +119,11 @@ func NewPlan(surveys []Survey, shards, replicas int, seen Seen, now time.Time) *
 			continue
 		}
 		if g.Need == NeedsLoss {
-			p.restarts[g.Source] = append(p.restarts[g.Source], view.restart(seen.Control, now))
+			var image *Image
+			if shard == logtypes.Control {
+				image = seen.Control
+			}
+			p.restarts[g.Source] = append(p.restarts[g.Source], view.restart(image, now))
 			fmt.Fprintln(loss, shard, g.Source, g.Silent)
 			p.Loss = fmt.Sprintf("%016x", loss.Sum64())
 		}
@@ -198,14 +198,14 @@ type logView struct {
 	voters     []string
 	// source has the latest copy. Its Replica is nil if there is none.
 	source nodeReplica
-	// seenHistory is the latest that any client has seen the log in.
-	seenHistory uint64
+	// seen is the highest position that any client has seen.
+	seen logtypes.Position
 }
 
 // newLogView finds the voters as the nodes themselves do: the newest committed
 // ones, or the change to them that the latest intact log has in hand.
-func newLogView(replicas []nodeReplica, seenHistory uint64) logView {
-	v := logView{replicas: replicas, seenHistory: seenHistory}
+func newLogView(replicas []nodeReplica, seen logtypes.Position) logView {
+	v := logView{replicas: replicas, seen: seen}
 	for _, r := range replicas {
 		v.generation = max(v.generation, Generation(r.Epoch))
 		if r.State != Empty && (v.source.Replica == nil || v.source.reach().before(r.reach())) {
@@ -238,7 +238,14 @@ func (v *logView) intact(r nodeReplica) bool {
 
 // superseded reports whether the log has gone on, after an accepted loss, on nodes that do not answer.
 func (v *logView) superseded() bool {
-	return v.source.Replica != nil && v.source.Last.Position.History() < v.seenHistory
+	return v.source.Replica != nil && v.source.Last.Position.History() < v.seen.History()
+}
+
+// onOldDisks reports whether vouching would resume the log without a record that a client has seen.
+// An intact majority has every committed record, so one of those disks must be an old copy.
+func (v *logView) onOldDisks(answered map[string]bool) bool {
+	reaches := func(r nodeReplica) bool { return v.intact(r) && r.Last.Position >= v.seen }
+	return v.judge(answered, true).Need == NeedsVouching && !slices.ContainsFunc(v.replicas, reaches)
 }
 
 // mayBeFormattedAgain reports whether a replica has never had an entry, though the log has, or may have on a silent voter.
@@ -298,12 +305,15 @@ func (v *logView) judge(answered map[string]bool, mayVouch bool) Group {
 // that know nothing of each other then almost never use the same positions.
 const historyStride = 1024
 
-func (v *logView) restart(seen logtypes.Position, now time.Time) Restart {
+func (v *logView) restart(image *Image, now time.Time) Restart {
 	generation := max(v.generation+1, uint64(uint32(now.Unix())))
-	history := max(seen.History(), v.seenHistory)
+	history := v.seen.History()
+	if image != nil {
+		history = max(history, image.Position.History())
+	}
 	for _, r := range v.replicas {
 		history = max(history, r.Last.Position.History(), r.Committed.Position.History())
 	}
 	history += 1 + generation%historyStride
-	return Restart{Shard: v.source.Shard, From: v.source.Last, To: EntryID{FirstEpoch(generation), logtypes.StartOfHistory(history)}}
+	return Restart{Shard: v.source.Shard, From: v.source.Last, To: EntryID{FirstEpoch(generation), logtypes.StartOfHistory(history)}, Image: image}
 }

@@ -104,10 +104,16 @@ type Survey struct {
 
 // Seen is what the logs' clients know to have been committed. It can show that intact disks are outdated.
 type Seen struct {
-	// Control is a position of the control log that was committed before the surveys, or zero.
-	Control logtypes.Position
-	// Histories has the latest history in which any client has seen each log, unless that is the first.
-	Histories map[logtypes.Shard]uint64
+	// Positions has the highest that any client had seen of each log before the surveys were taken.
+	Positions map[logtypes.Shard]logtypes.Position
+	// Control, if set, is the latest copy that any client has of the control log's state.
+	Control *Image
+}
+
+// An Image is a log's whole state at a committed position, as its machine restores it.
+type Image struct {
+	Position logtypes.Position `json:"position"`
+	Snapshot []byte            `json:"snapshot"`
 }
 
 // Orders are a plan's instructions to one node.
@@ -134,4 +140,6 @@ type Restart struct {
 	From EntryID `json:"from"`
 	// To is where the log continues: at an epoch and a position that the lost replicas cannot have reached.
 	To EntryID `json:"to"`
+	// Image, if set, takes the place of the copy's state, unless the copy has got as far.
+	Image *Image `json:"image,omitempty"`
 }

@@ -59,6 +59,9 @@ func (c *client) Send(frame []byte) {
 
 func (k *call) check(p *protocol.Reply) {
 	o := k.oracle
+	if p.Position.History() < o.history && p.Status != protocol.StatusRefused {
+		return // as package highwater has clients do
+	}
 	switch p.Status {
 	case protocol.StatusOK:
 	case protocol.StatusGap:

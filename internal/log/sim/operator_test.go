@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +22,13 @@ func (w *world) plan() *recovery.Plan {
 			surveys = append(surveys, h.process.Survey())
 		}
 	}
-	return recovery.NewPlan(surveys, w.cluster.Shards, w.cluster.Replicas, recovery.Seen{}, startTime.Add(w.now).Std())
+	seen := recovery.Seen{Positions: map[logtypes.Shard]logtypes.Position{}}
+	for _, o := range w.logs {
+		if w.witnessed {
+			seen.Positions[o.shard] = max(o.returned, logtypes.StartOfHistory(o.history))
+		}
+	}
+	return recovery.NewPlan(surveys, w.cluster.Shards, w.cluster.Replicas, seen, startTime.Add(w.now).Std())
 }
 
 // vouch is `shardlog recover --vouch` by an operator whose word is true. It must never lose a record.
@@ -56,6 +64,9 @@ func (w *world) acceptLoss() {
 			w.oracle(restart.Shard).restartFrom(h, restart)
 		}
 		w.must(h.process.Recover(o))
+		for _, restart := range o.Restarts {
+			w.oracle(restart.Shard).restarting = false
+		}
 	}
 }
 
@@ -67,7 +78,9 @@ func (o *oracle) restartFrom(source *host, restart recovery.Restart) {
 	former := *o
 	o.former = &former
 	o.committed = source.process.LogStatus(o.shard).Committed
-	o.records = slices.Clone(o.records[:o.countThrough(o.committed)])
+	kept := former.at(o.committed)
+	o.records = slices.Clone(kept.records[:kept.countThrough(o.committed)])
+	o.history, o.restarting = restart.To.Position.History(), true
 	o.returned, o.trimAsked = min(o.returned, o.committed), restart.To.Position
 }
 
@@ -220,6 +233,22 @@ func TestVouchingResumesEveryLogWhenANodeDoesNotReturn(t *testing.T) {
 	}
 }
 
+// No replica is harmed, and the word is true. But the log has left the nodes that it is given for.
+func TestVouchingDoesNotReviveALogThatHasMoved(t *testing.T) {
+	runScript(t, func(s script) {
+		s.moveBehindC("abcDEF")
+		s.stopAll(s.a, s.b, s.c)
+		s.mendNetwork()
+		s.b.dir = s.emptyDisk()
+		for _, h := range []*host{s.b, s.c} { // whatever the plan says
+			s.start(h)
+			s.must(h.process.Recover(recovery.Orders{Incarnation: h.process.Survey().Incarnation, Vouch: true}))
+		}
+		s.askAll(s.logs, 10*time.Second)
+		s.finish()
+	})
+}
+
 func TestOrdersDoNotOutliveTheirProcess(t *testing.T) {
 	playScript(t, 1, 3, 3, func(s script) {
 		s.stopAll(s.hosts...)
@@ -352,4 +381,145 @@ func TestAPlanTellsSilentNodesFromStoppedOnes(t *testing.T) {
 			s.failf("%v are taken to be running", got)
 		}
 	})
+}
+
+// The operator's word is false, but a client has seen what the disks lack.
+func TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen(t *testing.T) {
+	for seed := range uint64(10) {
+		playScript(t, seed, 3, 3, func(s script) {
+			s.witnessed = true
+			s.askAll(s.logs[:1], 2*time.Second)
+			s.stopAll(s.c)
+			s.askAll(s.logs[:1], 5*time.Second) // the control log ends here, so only the shard can show it
+			s.runFor(time.Second)
+			backup := s.b.dir.Clone()
+			s.askAll(s.logs[1:], 5*time.Second)
+			s.stopAll(s.a, s.b)
+			s.b.dir = backup
+			s.start(s.b)
+			s.start(s.c)
+			s.runFor(2 * time.Second)
+			if plan := s.plan(); !plan.Outdated || len(plan.Orders(true, false)) > 0 {
+				s.failf("the plan would vouch: %+v", plan.Waiting)
+			}
+			s.finish()
+		})
+	}
+}
+
+// The plan checks the operator's word against what the clients have seen, and must never doubt a true one.
+func TestSeedsWithAWitness(t *testing.T) {
+	runSeeds(t, func(w *world) {
+		w.witnessed = true
+		w.weather.faults = append(w.weather.faults, (*world).loseOneInAPowerCut, (*world).wipe)
+		var watch func()
+		watch = func() {
+			if !slices.ContainsFunc(w.hosts, func(h *host) bool { return h.everFaulty }) && w.plan().Outdated {
+				w.failf("disks that have lost nothing are called old copies")
+			}
+			w.vouch()
+			w.unlessHealed(w.upTo(time.Second), watch)
+		}
+		watch()
+	})
+}
+
+// loseDisks takes all hosts but one or a few away under load. Some are replaced, and the disks of the rest may return.
+func (w *world) loseDisks() (gone []*host) {
+	order := w.rng.Perm(len(w.hosts))
+	for _, i := range order[1+w.rng.IntN(1+len(order)/2):] {
+		h := w.hosts[i]
+		w.stop(h, true)
+		h.everFaulty = true
+		if h.gone = w.chance(0.6); h.gone {
+			gone = append(gone, h)
+		} else {
+			h.dir = w.emptyDisk()
+			w.start(h)
+		}
+	}
+	return gone
+}
+
+func (w *world) lacksADisk() bool {
+	return slices.ContainsFunc(w.plan().Waiting, func(g recovery.Group) bool { return g.Need == recovery.NeedsDisk })
+}
+
+// giveUpAtRandom accepts a loss once or twice, the second time perhaps from a disk that the first gave up. Lost disks
+// return among other faults. No position may hold two records, and what is acknowledged after a loss must last until the next.
+func (w *world) giveUpAtRandom() {
+	w.build()
+	w.witnessed = true
+	w.callNow()
+	w.faultNow()
+	w.runFor(2*time.Second + w.upTo(8*time.Second))
+	w.weather.faults = []func(*world){(*world).mendNetwork}
+	w.runFor(15 * time.Second) // for what those faults have scheduled
+	for _, h := range w.hosts {
+		h.badClock, h.skew = false, 0
+	}
+	harmless := []func(*world){
+		(*world).crashOne, (*world).crashAll, (*world).isolate, (*world).partition, (*world).pause, (*world).slowDisk, (*world).mendNetwork,
+	}
+	for range 1 + w.rng.IntN(2) {
+		w.cutOff(w.anyHost()) // so that a survivor may be behind, or hold records that were never committed
+		w.runFor(w.upTo(2 * time.Second))
+		gone := w.loseDisks()
+		w.runFor(4 * time.Second)
+		w.mendNetwork()
+		w.runFor(6 * time.Second)
+		if w.lacksADisk() {
+			return
+		}
+		w.acceptLoss()
+		w.weather.faults = harmless
+		for _, h := range gone {
+			w.after(w.upTo(5*time.Second), func() {
+				h.gone = false
+				w.start(h)
+			})
+		}
+		w.runFor(5*time.Second + w.upTo(3*time.Second))
+		w.weather.faults = []func(*world){(*world).mendNetwork}
+		w.runFor(5 * time.Second)
+	}
+	w.heal()
+	w.runFor(10 * time.Second)
+	// A power cut may have undone a restart that was not yet on its disk. Nothing was acknowledged after it then.
+	if slices.ContainsFunc(w.logs, func(o *oracle) bool { return o.returned.History() < o.history }) && w.plan().Outdated {
+		w.acceptLoss()
+	}
+	w.vouchForAll()
+	deadline := w.now + convergeWithin
+	for _, o := range w.logs {
+		for check := o.finalCheck(); check() != ""; w.runFor(200 * ms) {
+			if w.now > deadline {
+				w.describe()
+				w.failf("no progress: %s, and the plan has %+v", check(), w.plan().Waiting)
+			}
+		}
+	}
+}
+
+// vouchForAll is vouch once every disk has been repaired or given up.
+func (w *world) vouchForAll() {
+	for _, h := range w.hosts {
+		h.faulty = false
+	}
+	w.vouch()
+}
+
+func TestSeedsWithAcceptedLosses(t *testing.T) {
+	first := envNumber(t, "SHARDLOG_SIM_FIRST", 1)
+	count := envNumber(t, "SHARDLOG_SIM_SEEDS", 15)
+	var story io.Writer
+	if seed := envNumber(t, "SHARDLOG_SIM_SEED", 0); seed != 0 {
+		first, count, story = seed, 1, os.Stdout
+	}
+	for seed := first; seed < first+count; seed++ {
+		w := &world{rng: rand.New(rand.NewPCG(seed, 0x1056)), story: story}
+		if err := w.catch(w.giveUpAtRandom); err != nil {
+			t.Errorf("SHARDLOG_SIM_SEED=%d fails %v", seed, err)
+		}
+	}
 }

@@ -35,6 +35,17 @@ type oracle struct {
 	spoiling *host
 	// former is the history before an operator accepted a loss.
 	former *oracle
+	// history is that of the positions that it gives out. While restarting, it also takes the survivor's tail.
+	history    uint64
+	restarting bool
+}
+
+// at returns the oracle of the history that a position belongs to.
+func (o *oracle) at(pos logtypes.Position) *oracle {
+	for o.former != nil && !o.restarting && o.history != pos.History() {
+		o = o.former
+	}
+	return o
 }
 
 func newOracle(w *world, shard logtypes.Shard) *oracle {
@@ -97,7 +108,7 @@ func (m *machine) Restore(snapshot []byte) error {
 }
 
 func (m *machine) Apply(pos logtypes.Position, at logtypes.Time, record []byte) ([]byte, error) {
-	o := m.oracle
+	o := m.oracle.at(pos)
 	if m.Chain != o.chainAt(pos-1) {
 		o.failf("%s has lost or changed a committed record below %d", m.host.name, pos)
 	}

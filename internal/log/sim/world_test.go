@@ -67,8 +67,10 @@ type world struct {
 	hosts        []*host
 	logs         []*oracle
 	weather      weather
-	healed       bool
-	huntUntil    time.Duration
+	// witnessed has recovery plans know what the clients have seen.
+	witnessed bool
+	healed    bool
+	huntUntil time.Duration
 	// overwhelmed means that a majority's disks may be gone, so the logs may refuse for good.
 	overwhelmed bool
 	spoiled     bool // some machine has been made to give wrong verdicts
@@ -89,6 +91,8 @@ type host struct {
 
 	process *process // nil while it is down
 	backups []*disk.Fake
+	// gone keeps it down.
+	gone bool
 	// listWithheld is the world's, for this host alone.
 	listWithheld bool
 	// listLateUntil is when it can next read the list of members.
@@ -284,7 +288,7 @@ func (w *world) config(h *host) core.Config {
 func (w *world) oracle(shard logtypes.Shard) *oracle { return w.logs[shard+1] } // Control wraps to zero
 
 func (w *world) start(h *host) {
-	if h.process != nil {
+	if h.process != nil || h.gone {
 		return
 	}
 	w.tell("%s starts", h.name)

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+)
+
+// unreadView has never read the control log.
+func unreadView(file *cluster.File) *control.View {
+	logs := logtest.New(logtest.NewChain)
+	logs.SetHook(func(context.Context, logtest.Call) error { return log.ErrUnavailable })
+	return control.NewView(logs, file.Founders(), slog.New(slog.DiscardHandler))
+}
+
+func TestStatusGoesByTheFileUntilTheControlLogIsRead(t *testing.T) {
+	file := &cluster.File{Nodes: []cluster.Node{
+		{Member: cluster.Member{Name: "log-1", Role: cluster.Log, HTTP: "127.0.0.1:1"}, Retired: true},
+		{Member: cluster.Member{Name: "log-4", Role: cluster.Log, HTTP: "127.0.0.1:1"}, Joins: true},
+	}}
+	s := &server{Config: Config{Cluster: file, View: unreadView(file), Nodes: NewNodes(nil)}}
+	reply, err := s.clusterStatus(httptest.NewRequest("GET", "/v1/cluster", nil))
+	text, _ := json.Marshal(reply)
+	if err != nil || strings.Contains(string(text), "log-1") || !strings.Contains(string(text), "log-4") {
+		t.Errorf("got %s, %v", text, err)
+	}
+}
+
+type witness map[logtypes.Shard]logtypes.Position
+
+func (w witness) Positions() map[logtypes.Shard]logtypes.Position { return w }
+func (witness) Raise(map[logtypes.Shard]uint64)                   {}
+
+// A restored cluster has the original's admin token, and one of the original's nodes still runs at one of its addresses.
+func TestANodeTakesNoEvidenceFromAnotherClusters(t *testing.T) {
+	original := &cluster.File{ID: "original", AdminToken: "shared"}
+	cfg := Config{Cluster: original, Role: cluster.Compactor, View: unreadView(original), Witness: witness{0: logtypes.StartOfHistory(5)}}
+	handler := NewHandler(cfg, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	peer := cluster.Member{Name: "compactor-1", Role: cluster.Compactor, HTTP: "127.0.0.1:1"}
+	for id, want := range map[string]uint64{"original": 5, "restored": 0} {
+		nodes := NewNodes(nil)
+		nodes.Cluster, nodes.client.Transport = id, handlerTransport{handler}
+		if got := nodes.Histories(t.Context(), &cluster.File{AdminToken: "shared", Nodes: []cluster.Node{{Member: peer}}}, ""); got[0] != want {
+			t.Errorf("a node of the %s cluster hears of the histories %v", id, got)
+		}
+	}
+}
+
+type handlerTransport struct{ http.Handler }
+
+func (h handlerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	reply := httptest.NewRecorder()
+	h.ServeHTTP(reply, r)
+	return reply.Result(), nil
+}
