@@ -3,9 +3,12 @@ package launch
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -55,12 +58,37 @@ func Init(ctx context.Context, clusterPath, host string) error {
 			return fmt.Errorf("%w, nor was any other: if this host has lost a disk, start it with that folder empty", err)
 		}
 	}
+	if err := checkNeverFormatted(clusterPath, file, host); err != nil {
+		return err
+	}
 	for _, n := range nodes {
 		if err := node.Format(file, n); err != nil {
 			return err
 		}
 	}
+	noteFormatted(clusterPath, file, host)
 	return nil
+}
+
+// formattedPath is beside the cluster file, and so outlives the host's data disks. It is the only
+// evidence of their past when no node answers, or when each log has but one replica.
+func formattedPath(clusterPath, host string) string {
+	return clusterPath + ".formatted-" + url.PathEscape(host)
+}
+
+// noteFormatted does without the note where the file's folder is read-only, as in a container.
+func noteFormatted(clusterPath string, file *cluster.File, host string) {
+	_ = cluster.WriteJSON(formattedPath(clusterPath, host), file.ID)
+}
+
+func checkNeverFormatted(clusterPath string, file *cluster.File, host string) error {
+	path := formattedPath(clusterPath, host)
+	var id string
+	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &id) != nil || id != file.ID {
+		return nil
+	}
+	return fmt.Errorf("%s says that this host's disks were formatted before, so nothing was: start the host on empty folders, "+
+		"and run 'shardlog recover' if logs then wait. To begin again with no data, plan a new cluster", path)
 }
 
 // checkNotFounded fails if a log node that answers has records. With three replicas or more, a log

@@ -149,8 +149,12 @@ func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Des
 	if len(nodes) == 0 {
 		return manifest, nil
 	}
+	if err := checkNeverFormatted(clusterPath, file, host); err != nil {
+		return nil, err
+	}
 	err = node.FormatFrom(ctx, file, nodes, from, manifest, progress(manifest.Bytes), log)
 	if err == nil {
+		noteFormatted(clusterPath, file, host)
 		return manifest, nil
 	}
 	for _, n := range nodes {
