@@ -31,13 +31,17 @@ const (
 // lease keeps two runs from working in one destination at once, where one's pruning would take
 // blocks that the other counts on. A run writes its own, and then looks for others. Objects
 // cannot be changed, so a renewal is a new one.
+//
+// Clocks that differ can make a live run's lease look expired. So a run that takes over first removes
+// the other's, and a run whose lease has been removed neither finishes its backup nor prunes.
 type lease struct {
 	to  *Destination
 	run string
 
-	mu      sync.Mutex
+	mu      sync.Mutex // held through a renewal, so that check never reads a name that has been replaced
 	name    string
 	renewed time.Time
+	lost    bool
 }
 
 type leaseHolder struct {
@@ -104,10 +108,18 @@ func (l *lease) checkAlone(ctx context.Context) error {
 		}
 		expired = append(expired, name)
 	}
-	return l.to.remove(ctx, expired)
+	if len(expired) == 0 {
+		return nil
+	}
+	if err := l.to.remove(ctx, expired); err != nil {
+		return err
+	}
+	return l.checkAlone(ctx) // its holder may have renewed it meanwhile
 }
 
 func (l *lease) renew(ctx context.Context) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	// Round leaves out the monotonic clock, which stands still while a machine sleeps.
 	now := time.Now().Round(0)
 	name := fmt.Sprintf("%s%s-%d", leasePrefix, l.run, now.UnixNano())
@@ -115,17 +127,27 @@ func (l *lease) renew(ctx context.Context) error {
 	if err := l.to.write(ctx, name, text); err != nil {
 		return err
 	}
-	l.mu.Lock()
-	previous := l.name
-	if previous == "" || time.Since(l.renewed) < leaseHeldFor { // one that has lapsed stays so
-		l.renewed = now
-	}
-	l.name = name
-	l.mu.Unlock()
-	if previous == "" {
+	replaced := l.name
+	if replaced == "" {
+		l.name, l.renewed = name, now
 		return nil
 	}
-	return l.to.remove(ctx, []string{previous})
+	// The old one must still be there now that the new one is, or there was a moment with neither.
+	if err := l.confirm(ctx); err != nil {
+		return errors.Join(err, l.to.remove(ctx, []string{name}))
+	}
+	l.name, l.renewed = name, now
+	return l.to.remove(ctx, []string{replaced})
+}
+
+// confirm needs l.mu. A lease that has lapsed stays so.
+func (l *lease) confirm(ctx context.Context) error {
+	_, err := l.to.get(ctx, l.name)
+	l.lost = l.lost || errors.Is(err, blob.ErrNotFound) || time.Since(l.renewed) > leaseHeldFor
+	if l.lost {
+		return errors.New("another run may have taken over, since this one was held up or their clocks differ: run it again")
+	}
+	return err
 }
 
 // keep renews the lease until ctx ends.
@@ -136,13 +158,10 @@ func (l *lease) keep(ctx context.Context) {
 }
 
 // check must pass before a run finishes a backup, or removes anything.
-func (l *lease) check() error {
+func (l *lease) check(ctx context.Context) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.renewed) > leaseHeldFor {
-		return errors.New("this run was held up for so long that another may have taken over: run it again")
-	}
-	return nil
+	return l.confirm(ctx)
 }
 
 func (l *lease) release(ctx context.Context) {

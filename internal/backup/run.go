@@ -117,7 +117,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if err != nil {
 		return nil, err
 	}
-	if err := lease.check(); err != nil {
+	if err := lease.check(ctx); err != nil {
 		return nil, err
 	}
 	text, _ := json.MarshalIndent(r.manifest, "", "  ")
@@ -373,7 +373,7 @@ func (r *run) prune(ctx context.Context) (removed int, err error) {
 		}
 		unneeded := slices.DeleteFunc(names, func(name string) bool { return needed[name] || !ownName.MatchString(name) })
 		for batch := range slices.Chunk(unneeded, removeBatch) {
-			if err := r.lease.check(); err != nil {
+			if err := r.lease.check(ctx); err != nil {
 				return removed, err
 			}
 			if err := r.to.remove(ctx, batch); err != nil {

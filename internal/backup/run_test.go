@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -53,6 +55,32 @@ func TestACopyOfAClusterDoesNotReplaceItsBackups(t *testing.T) {
 		}
 		if m, err := to.Manifest(t.Context(), 0); err != nil || m.Number != 3 {
 			t.Errorf("the latest backup is %+v: %v", m, err)
+		}
+	})
+}
+
+// The second run's clock is far ahead, so to it the first one's lease has expired.
+func TestARunWhoseLeaseWasTakenDoesNotGoOn(t *testing.T) {
+	ctx, to := t.Context(), &Destination{folder(t.TempDir())}
+	var first *lease
+	synctest.Test(t, func(t *testing.T) { // in the year 2000
+		var err error
+		if first, err = acquireLease(ctx, to); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		if err := cmp.Or(first.renew(ctx), first.check(ctx)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if _, err := acquireLease(ctx, to); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(2 * time.Second)
+		_ = first.renew(ctx)
+		if first.check(ctx) == nil {
+			t.Error("both runs may finish a backup and prune")
 		}
 	})
 }
