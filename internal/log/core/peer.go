@@ -157,7 +157,9 @@ func (n *Node) learnIncarnation(p *peer, inc incarnation) {
 	if p == n.self {
 		p.incarnation = inc + n.incarnationSalt()
 		n.startOver()
+		n.dropQueued()
 	} else {
+		n.each(func(r *replica) { r.renewPledgeRequest(p) })
 		p.takesReplicas = false
 		p.incarnation, p.acked, p.received, p.echoed, p.health = inc, p.sent, 0, 0, 0
 		p.out, p.held, p.reading, p.steady = nil, [2][]byte{}, reading{}, 0
@@ -183,7 +185,11 @@ func (n *Node) startOver() {
 		r.pledge, r.held = nil, nil
 		r.wake(0)
 	})
-	for _, p := range n.peers { // what is queued would go out under the new incarnation
+}
+
+// dropQueued keeps the promises of one incarnation from going out under the next.
+func (n *Node) dropQueued() {
+	for _, p := range n.peers {
 		p.out, p.held = nil, [2][]byte{}
 	}
 }

@@ -275,7 +275,6 @@ func (r *replica) onRestart(p *peer) {
 	if p == r.node.self {
 		return
 	}
-	r.renewPledgeRequest(p)
 	if r.election != nil {
 		r.election.strike(p)
 	}

@@ -66,16 +66,21 @@ func (o *round) put(rep report) {
 // committed without any of the reporters knowing. If it was not, using it is still safe:
 // it adds or removes one voter, so its majorities overlap those of the voters before it.
 func (o *round) requiredVoters() voters {
-	var members membership
+	members := o.committedMembers()
+	if best := o.best(func(*peer) bool { return true }); best != nil && best.latest.newerThan(members) {
+		members = best.latest
+	}
+	return members.voters
+}
+
+// committedMembers returns the newest that any report knows to be committed.
+func (o *round) committedMembers() (members membership) {
 	for _, rep := range o.reports {
 		if rep.members.newerThan(members) {
 			members = rep.members
 		}
 	}
-	if best := o.best(func(*peer) bool { return true }); best != nil && best.latest.newerThan(members) {
-		members = best.latest
-	}
-	return members.voters
+	return members
 }
 
 // best returns the report with the latest undamaged log, or nil.
@@ -134,8 +139,18 @@ func (o *round) evaluate(v voters, self *peer) finding {
 		return enoughIfVouched
 	case heard == len(v) && undamaged >= v.majority():
 		return enoughUnlessMoved
+	case heard == len(v) && len(v) > 2 && o.meetsEveryMajority(v) && o.meetsEveryMajority(o.committedMembers().voters):
+		// Half will do while a voter is being replaced, and there is an even number. The two may share a host, and be
+		// lost together. The change may not have been committed, so the voters before it must be met as well.
+		return enoughUnlessMoved
 	}
 	return tooFew
+}
+
+// meetsEveryMajority reports whether each majority of v has a voter that reports an undamaged log.
+func (o *round) meetsEveryMajority(v voters) bool {
+	undamaged := func(p *peer) bool { return o.from(p) != nil && o.from(p).flags&flagDamaged == 0 }
+	return v.count(undamaged) > len(v)-v.majority()
 }
 
 // spareWitnesses is how many of the nodes that a log may have gone to need not

@@ -281,6 +281,14 @@ func (s *sequencer) advanceCommit() {
 		return 0
 	})
 	if pos <= s.commit.pos || pos < s.seal {
+		// A follower may know of more that earlier epochs committed. Without that, a snapshot from here could
+		// have older voters than an empty replica has heard of, which would refuse it, and may be needed for the seal.
+		pos = 0
+		for _, f := range s.followers {
+			pos = max(pos, min(f.commit, s.seal-1))
+		}
+	}
+	if pos <= s.commit.pos {
 		return
 	}
 	members, trimmed := s.members, s.trimmed

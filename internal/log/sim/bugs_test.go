@@ -64,7 +64,8 @@ var plantedRecoveryBugs = []plantedBug{
 		"r.restartRound()", "r.restartRound()\nif r.pledge != nil && r.pledge.holder == p {\nr.endPledge()\n}"},
 	{"release a pledge and keep it", "core/pledge.go", "r.held = nil\n\t\tr.send(", "r.send("},
 	{"keep a pledge that its giver has asked to end", "core/pledge.go", "r.held != nil && r.held.giver == from", "false"},
-	{"hold a pledge from a run that has ended", "core/replica.go", "r.renewPledgeRequest(p)", ""},
+	{"hold a pledge from a run that has ended", "core/peer.go", // either of the two would prevent it
+		"n.dropQueued()\n\t} else {\n\t\tn.each(func(r *replica) { r.renewPledgeRequest(p) })", "} else {"},
 	{"acknowledge to the absent sequencer after a restart", "core/pledge.go", "r.leader != nil && r.leader != holder", "false"},
 }
 
@@ -76,11 +77,12 @@ var plantedSoleVoterBugs = []plantedBug{
 // plantedMemberBugs are in the rules for changes of members. The random worlds must find those in the first list by themselves.
 var plantedMemberBugs, plantedScriptedMemberBugs = []plantedBug{
 	{"count the sequencer as knowing of a move before it has synced", "core/balance.go", "return s.synced >= through", "return true"},
-	{"make a voter of a node without its word", "core/balance.go", "!p.alive || !p.takesReplicas", "!p.alive"},
+	{"move logs by any list, however old", "core/peer.go", "= h.membersVersion, h.takesReplicas", "= 0, true"},
 	{"stay in good standing on news of another run", "core/peer.go", "\t\tn.startOver()\n", ""},
 	{"remove another voter than one of two on a host", "core/balance.go", "(anyMayLeave || v.beside(p) != nil)", "(anyMayLeave || true)"},
 }, []plantedBug{
 	{"move logs by a list that is known to be old", "core/balance.go", "p.alive && p.membersVersion > n.self.membersVersion", "false"},
+	{"make a voter of a node without its word", "core/balance.go", "!p.alive || !p.takesReplicas", "!p.alive"},
 	{"move logs by the founders", "core/balance.go", "return n.membersRead && !slices", "return !slices"},
 }
 

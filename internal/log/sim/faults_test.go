@@ -54,7 +54,7 @@ func (w *world) faultNow() {
 		h.backups = append(h.backups, h.dir.Clone())
 	}
 	pick(w, w.weather.faults...)(w)
-	w.after(w.upTo(w.weather.faultGap), w.faultNow)
+	w.after(max(0, w.calmUntil-w.now)+w.upTo(w.weather.faultGap), w.faultNow)
 }
 
 // unlessHealed schedules a later part of a fault.

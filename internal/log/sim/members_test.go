@@ -77,6 +77,9 @@ func (w *world) operate() {
 	for _, h := range w.hosts {
 		w.noteDrained(h)
 	}
+	if w.now < w.calmUntil {
+		return
+	}
 	h, members := w.anyHost(), slices.Clone(w.members)
 	switch i := w.memberIndex(h); {
 	case i < 0 && h.drained: // a removed node's name is not used again
@@ -171,9 +174,11 @@ func (w *world) loseSite() {
 
 // cutPowerAndLoseDisks takes every disk that may be lost, and cuts off a node that has kept its own.
 func (w *world) cutPowerAndLoseDisks() {
+	w.mendNetwork()
 	for _, i := range w.rng.Perm(len(w.hosts)) {
 		h := w.hosts[i]
-		w.restart(h, true)
+		w.stop(h, true)
+		w.after(w.upTo(500*ms), func() { w.start(h) })
 		h.slowUntil = 0
 		if !w.mayLoseForEachLog(h) {
 			continue
@@ -190,15 +195,39 @@ func (w *world) cutPowerAndLoseDisks() {
 	}
 }
 
-// cutPowerDuringAMove hangs a disk first, so that whatever a log does meanwhile is done without it.
+// cutPowerDuringAMove hangs a sequencer's disk as a voter is drained, so that whatever its log does meanwhile is done without it.
 func (w *world) cutPowerDuringAMove() {
 	for _, h := range w.hosts {
-		h.backups = append(h.backups, h.dir.Clone())
+		h.backups = append(h.backups[:0], h.dir.Clone())
 	}
-	h, d := w.victim(), w.upTo(4*time.Second)
-	h.slowUntil = w.now + d
-	w.tell("%s's disk hangs until %v", h.name, h.slowUntil)
-	w.unlessHealed(d*9/10, w.cutPowerAndLoseDisks)
+	o, members := pick(w, w.logs...), slices.Clone(w.members)
+	if o.sequencer == nil {
+		return
+	}
+	leaving := pick(w, o.voters...)
+	for i, m := range members {
+		members[i].Draining = m.Draining || placement.IDOf(m.Name) == leaving
+	}
+	for _, h := range w.hosts { // so that the log has somewhere to go
+		i := w.memberIndex(h)
+		switch {
+		case slices.Contains(o.voters, h.id) || w.hasEnoughSites(members):
+		case i >= 0:
+			members[i].Draining, h.drained = false, false
+		case !h.drained:
+			members = append(members, w.memberList[h.index])
+		}
+	}
+	if w.hasEnoughSites(members) {
+		w.setMembers(members)
+	}
+	h, lead, d := o.sequencer, w.upTo(500*ms), w.upTo(3*time.Second)
+	w.calmUntil = w.now + lead + d + 4*time.Second
+	w.unlessHealed(lead, func() {
+		h.slowUntil = w.now + d + ms
+		w.tell("%s's disk hangs until %v", h.name, h.slowUntil)
+		w.unlessHealed(d, w.cutPowerAndLoseDisks)
+	})
 }
 
 func (w *world) replaceFrozenProcess() {

@@ -101,6 +101,22 @@ func TestNoLogHasAMajorityOnOneHost(t *testing.T) {
 			})
 		})
 	}
+	t.Run("when the host with two is lost in the middle of a swap", func(t *testing.T) {
+		someSeeds(t, "abca", func(s script) {
+			o := s.oracle(0)
+			s.askAll(s.logs, 2*time.Second)
+			s.list("aBCD")
+			for len(s.voters(o)) < 4 {
+				s.runFor(ms)
+			}
+			s.runFor(s.upTo(20 * ms))
+			for _, h := range s.site("a") {
+				s.stop(h, true)
+				h.dir = s.emptyDisk()
+			}
+			s.finish()
+		})
+	})
 	t.Run("when a third voter dies for good in the middle of a swap", func(t *testing.T) {
 		someSeeds(t, "abcad", func(s script) {
 			o := s.oracle(0)

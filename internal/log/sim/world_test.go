@@ -71,6 +71,8 @@ type world struct {
 	witnessed bool
 	healed    bool
 	huntUntil time.Duration
+	// calmUntil holds back new faults while a long one plays out.
+	calmUntil time.Duration
 	// overwhelmed means that a majority's disks may be gone, so the logs may refuse for good.
 	overwhelmed bool
 	spoiled     bool // some machine has been made to give wrong verdicts
