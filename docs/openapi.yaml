@@ -174,6 +174,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: configureDataset
+      parameters: [{$ref: "#/components/parameters/key"}]
       summary: Create a dataset, or change the settings that are given (manage)
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
       responses:
@@ -181,6 +182,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: dropDataset
+      parameters: [{$ref: "#/components/parameters/key"}]
       summary: Delete a dataset (manage)
       responses: &done
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
@@ -241,10 +243,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putRule
+      parameters: [{$ref: "#/components/parameters/key"}]
       summary: Run a rule's query once, and create or replace the rule (manage)
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
       responses: *rule
-    delete: {operationId: deleteRule, summary: Delete a rule and resolve its alerts (manage), responses: *done}
+    delete: {operationId: deleteRule, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a rule and resolve its alerts (manage), responses: *done}
   /v1/alerts/{rule}/history:
     parameters: [{$ref: "#/components/parameters/rule"}]
     get:
@@ -280,10 +283,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putDashboard
+      parameters: [{$ref: "#/components/parameters/key"}]
       summary: Keep any JSON object as a dashboard (manage)
       requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
       responses: *done
-    delete: {operationId: deleteDashboard, summary: Delete a dashboard (manage), responses: *done}
+    delete: {operationId: deleteDashboard, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a dashboard (manage), responses: *done}
 
   /v1/audit:
     get:
@@ -327,12 +331,13 @@ paths:
     parameters: [{$ref: "#/components/parameters/tenant"}]
     put:
       operationId: putTenant
+      parameters: [{$ref: "#/components/parameters/key"}]
       summary: Create a tenant, or change the limits that are given (admin)
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Limits"}}}}
       responses:
         "200": {description: The tenant, content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
         default: {$ref: "#/components/responses/Error"}
-    delete: {operationId: dropTenant, summary: Delete a tenant and all that it has (admin), responses: *done}
+    delete: {operationId: dropTenant, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a tenant and all that it has (admin), responses: *done}
   /v1/tenants/{tenant}/tokens:
     parameters: [{$ref: "#/components/parameters/tenant"}]
     get:
@@ -354,7 +359,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/tenants/{tenant}/tokens/{id}:
     parameters: [{$ref: "#/components/parameters/tenant"}, {name: id, in: path, required: true, schema: {type: string}}]
-    delete: {operationId: revokeToken, summary: Revoke a token (admin), responses: *done}
+    delete: {operationId: revokeToken, parameters: [{$ref: "#/components/parameters/key"}], summary: Revoke a token (admin), responses: *done}
 
   /v1/cluster:
     get:
@@ -367,6 +372,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/node"}]
     put:
       operationId: addNode
+      parameters: [{$ref: "#/components/parameters/key"}]
       summary: Admit a node, or end its draining (admin)
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Member"}}}}
       responses:
@@ -375,11 +381,11 @@ paths:
     delete:
       operationId: removeNode
       summary: Forget a node that is drained or dead (admin)
-      parameters: [{name: force, in: query, description: "Even a live storage node that is not drained, or a silent one while another host is silent too", schema: {type: boolean}}]
+      parameters: [{$ref: "#/components/parameters/key"}, {name: force, in: query, description: "Even a live storage node that is not drained, or a silent one while another host is silent too", schema: {type: boolean}}]
       responses: *done
   /v1/cluster/nodes/{node}/drain:
     parameters: [{$ref: "#/components/parameters/node"}]
-    post: {operationId: drainNode, summary: Have a node hand over its work and data (admin), responses: *done}
+    post: {operationId: drainNode, parameters: [{$ref: "#/components/parameters/key"}], summary: Have a node hand over its work and data (admin), responses: *done}
   /v1/cluster/recovery:
     post:
       operationId: recoverLogs

@@ -47,7 +47,7 @@ func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q shard.Question
 
 // callOn describes ctx's request, which gives a rule or a dashboard some content, or deletes it.
 func (s *Store) callOn(ctx context.Context, tenant control.Tenant, kind, name, content string) (shard.Call, error) {
-	date, err := s.Clock.Date(ctx, agreed.MaxLife)
+	date, err := s.Clock.DateOfCall(ctx, agreed.MaxLife)
 	return shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content), err
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log/recovery"
@@ -73,6 +74,15 @@ func (s *server) routeWitness() {
 	})
 }
 
+// checkFresh refuses an operator's word that has been held up: it was given for disks that may have been
+// swapped since. The logs are down, so it can't be dated. From the survey on, orders hold only for the runs surveyed.
+func checkFresh(ctx context.Context, allowed time.Duration) error {
+	if arrived, _ := clock.ArrivalOf(ctx).Between(); clock.Age(arrived) > 3*time.Second+allowed {
+		return clock.ErrLate
+	}
+	return nil
+}
+
 // recoverLogs replies with the plan as it stood before it was carried out. An empty request only plans.
 func (s *server) recoverLogs(r *http.Request) (any, error) {
 	var request struct {
@@ -81,6 +91,9 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 		Reconcile  bool   `json:"reconcile"`
 	}
 	if err := readJSON(r, &request); err != nil {
+		return nil, err
+	}
+	if err := checkFresh(r.Context(), 0); err != nil && (request.Vouch || request.AcceptLoss != "") {
 		return nil, err
 	}
 	// The witnesses come first, or a log that moved on between the two would seem to be on old disks.
@@ -98,6 +111,9 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 	// This comes second, since the loss keeps changing while the logs serve.
 	if acceptLoss && request.AcceptLoss != plan.Loss {
 		return nil, apierr.New(apierr.Conflict, "what would be lost is no longer what was accepted, so nothing was done: look at the new plan")
+	}
+	if err := checkFresh(r.Context(), 4*recoveryTimeout); err != nil && (request.Vouch || acceptLoss) {
+		return nil, err
 	}
 	if acceptLoss && slices.ContainsFunc(plan.Waiting, func(g recovery.Group) bool { return g.Control && g.Need == recovery.NeedsLoss }) {
 		seen.Control = s.latestControlState(r.Context())

@@ -34,6 +34,8 @@ type Manifest struct {
 	Run string `json:"run"`
 	// Began is before everything that the backup holds was read.
 	Began time.Time `json:"began"`
+	// RewindTo, if set, has a restore take stamps that are ahead back to that time.
+	RewindTo time.Time `json:"rewind_to,omitzero"`
 
 	Cluster    string               `json:"cluster"`
 	AdminToken string               `json:"admin_token"`

@@ -50,6 +50,8 @@ type Options struct {
 	Keep int
 	// Verify reads the blocks that earlier runs copied, and copies any again that is damaged.
 	Verify bool
+	// Rewind is for a cluster whose stamps have run ahead. It trusts this machine's clock.
+	Rewind bool
 	// Progress is told how many bytes of blocks there are to copy, and returns what is told of each.
 	Progress func(totalBytes int64) (copied func(bytes int64))
 }
@@ -119,6 +121,9 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	}
 	if err := lease.check(ctx); err != nil {
 		return nil, err
+	}
+	if options.Rewind {
+		r.manifest.RewindTo = time.Now().UTC()
 	}
 	text, _ := json.MarshalIndent(r.manifest, "", "  ")
 	if err := to.write(ctx, manifestName(r.manifest.Number), append(text, '\n')); err != nil {

@@ -22,6 +22,7 @@ type Backup struct {
 	To      string `required:"" placeholder:"FOLDER|s3://BUCKET/PREFIX" help:"Where this cluster's backups are kept. For S3, add ?endpoint=URL&region=NAME if need be."`
 	Keep    int    `default:"1" help:"How many backups to keep, this one included. What only older ones needed is removed."`
 	Verify  bool   `help:"Also read the blocks that earlier runs copied, and copy any again that is damaged."`
+	Rewind  bool   `help:"For a cluster whose stamps have followed clocks that were ahead: a restore of this backup takes them back to this machine's time."`
 }
 
 // Help is the longer text of --help.
@@ -45,7 +46,7 @@ func (c *Backup) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := backup.Options{Keep: c.Keep, Verify: c.Verify, Progress: func(total int64) func(int64) {
+	options := backup.Options{Keep: c.Keep, Verify: c.Verify, Rewind: c.Rewind, Progress: func(total int64) func(int64) {
 		bar := newByteBar(max(total, 1), "backing up")
 		return func(bytes int64) { _ = bar.Add64(bytes) }
 	}}

@@ -2,7 +2,11 @@ package clock
 
 import (
 	"context"
+	"encoding/binary"
+	"math"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -13,6 +17,8 @@ const (
 	UnnoticedStall = time.Second
 	// MaxLife is how long after its date a request may still take effect.
 	MaxLife = 2 * time.Minute
+	// CallKeyWindow is how long the key of a call that changes settings or definitions, or drops, is remembered.
+	CallKeyWindow = time.Hour
 	// minLife is that under a short key window. It leaves a slow save time to finish.
 	minLife = 15 * time.Second
 )
@@ -71,6 +77,31 @@ func (c *Clock) Date(ctx context.Context, life time.Duration) (logtypes.Date, er
 		return logtypes.Date{}, ErrLate
 	}
 	return logtypes.Date{Earliest: now.Add(-most), Latest: now.Add(-least), Life: life}, nil
+}
+
+// DateOfCall is Date for a call whose key is remembered for CallKeyWindow. A key that
+// tells its age is refused once it may have been forgotten, wherever the call was held up.
+func (c *Clock) DateOfCall(ctx context.Context, life time.Duration) (logtypes.Date, error) {
+	date, err := c.Date(ctx, life)
+	if made := KeyTime(ArrivalOf(ctx).Key); made != 0 && made < date.Latest.Add(-CallKeyWindow) {
+		return date, apierr.New(apierr.KeyExpired, "this key was made over an hour ago, so a repeat could not be told from a new call: use a new key, and check the sender's clock")
+	}
+	return date, err
+}
+
+// KeyTime is the time in a UUIDv7, or zero for any other key. Only the form with
+// dashes counts, since one random hex key in 64 would pass for the bare form.
+func KeyTime(key string) logtypes.Time {
+	const dashedChars = 36
+	if len(key) != dashedChars {
+		return 0
+	}
+	id, err := uuid.Parse(key)
+	if err != nil || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
+		return 0
+	}
+	ms := min(binary.BigEndian.Uint64(id[:])>>16, math.MaxInt64/uint64(time.Millisecond))
+	return max(logtypes.Time(ms*uint64(time.Millisecond)), 1)
 }
 
 // ErrLate refuses a request that was held up.

@@ -25,5 +25,6 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	}
 	m.Members, m.MembersVersion = map[string]Member{}, 0
 	m.Loads, m.Overrides, m.Busy, m.MovesVersion = nil, nil, nil, 0
+	m.CallsForgotten = 0 // the new log's stamps start afresh
 	return m, nil
 }

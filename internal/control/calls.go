@@ -14,11 +14,7 @@ import (
 // tenant or member has been changed again. So the state remembers when the last call on each
 // arrived, and the calls' idempotency keys, as a shard does: see shard/calls.go.
 
-const (
-	// keyWindow is how long a call's idempotency key is remembered.
-	keyWindow        = time.Hour
-	forgetCallsEvery = time.Minute
-)
+const forgetCallsEvery = time.Minute
 
 // call is one try of an admin's request. The records of nodes themselves have none.
 type call struct {
@@ -63,7 +59,7 @@ func (a *Admin) date(ctx context.Context, r *record) (err error) {
 		}
 		r.Call.Latest = now
 	case r.target() != "":
-		r.Call.Date, err = a.view.Clock.Date(ctx, clock.MaxLife)
+		r.Call.Date, err = a.view.Clock.DateOfCall(ctx, clock.MaxLife)
 	}
 	// A new token's secret is not kept, so a repeat could not be told it.
 	if key := clock.ArrivalOf(ctx).Key; key != "" && r.Op != opAddToken {
@@ -105,7 +101,7 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 		m.Calls[target] = callMemory{Until: arrived.Add(c.Life), Arrived: arrived}
 	}
 	if c.Key != "" {
-		m.Calls[c.Key] = callMemory{Until: max(c.WindowStart(at), c.Latest).Add(keyWindow), Content: c.Content, Verdict: v}
+		m.Calls[c.Key] = callMemory{Until: max(c.WindowStart(at), c.Latest).Add(clock.CallKeyWindow), Content: c.Content, Verdict: v}
 	}
 	return v
 }

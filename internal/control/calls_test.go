@@ -73,7 +73,7 @@ func TestARepeatIsToldWhatItsFirstTryDid(t *testing.T) {
 		}
 		for range 2 {
 			wantCode(t, a.DropTenant(clocktest.Arrive(ctx, "3"), "acme"), "")
-			time.Sleep(keyWindow - time.Minute)
+			time.Sleep(time.Hour - time.Minute)
 			wantCode(t, a.DropTenant(ctx, "acme"), apierr.NotFound)
 		}
 	})

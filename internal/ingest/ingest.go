@@ -120,7 +120,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	b.textBytes = estimateText(b.sent.data, b.encoding)
 	b.Keyed = r.Key != ""
 	if b.Keyed {
-		b.Key, b.KeyTime = shard.KeyOf(r.Key), keyTime(r.Key)
+		b.Key, b.KeyTime = shard.KeyOf(r.Key), clock.KeyTime(r.Key)
 	} else {
 		rand.Read(b.Key[:])
 	}

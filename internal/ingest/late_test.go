@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 const shortWindow = time.Minute
@@ -103,5 +104,19 @@ func TestEventsArriveAtTheAgreedTime(t *testing.T) {
 		if age := time.Since(record.(*shard.Data).Block.MinTime.Std()); age.Abs() > time.Second {
 			t.Errorf("the event is %v old", age)
 		}
+	})
+}
+
+// The second try was sent at once, and has waited in a balancer. It looks like a new batch under a key that is free again.
+func TestATryHeldUpOutsideTheClusterCountsOnce(t *testing.T) {
+	isolate.ExpectFailure(t, "NT1", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			n := c.datingNode(0)
+			c.send(n, one("k"))
+			time.Sleep(10 * shortWindow)
+			_, _ = n.Ingest(t.Context(), acme, one("k"))
+			c.wantOnce("k")
+		})
 	})
 }

@@ -2,14 +2,11 @@ package ingest
 
 import (
 	"context"
-	"encoding/binary"
-	"math"
 	"time"
-
-	"github.com/google/uuid"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -30,21 +27,6 @@ func identify(t Tenant, name, key string) (shard.DatasetID, error) {
 		return shard.DatasetID{}, apierr.New(apierr.BadRequest, "an idempotency key may have %d bytes", maxKeyBytes)
 	}
 	return shard.DatasetID{Tenant: t.ID, Name: name}, nil
-}
-
-// keyTime is the time in a UUIDv7, or zero for any other key. Only the form with
-// dashes counts, since one random hex key in 64 would pass for the bare form.
-func keyTime(key string) logtypes.Time {
-	const dashedChars = 36
-	if len(key) != dashedChars {
-		return 0
-	}
-	id, err := uuid.Parse(key)
-	if err != nil || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
-		return 0
-	}
-	ms := min(binary.BigEndian.Uint64(id[:])>>16, math.MaxInt64/uint64(time.Millisecond))
-	return max(logtypes.Time(ms*uint64(time.Millisecond)), 1)
 }
 
 // classify calls any failure that is not the sender's an unknown outcome.
@@ -77,7 +59,7 @@ func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.S
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
 	positions, err := n.datasets.Delete(ctx, id, writer.Deletion{
-		Where: d.Where, Key: d.Key, KeyTime: keyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
+		Where: d.Where, Key: d.Key, KeyTime: clock.KeyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
 		Charge: func() (func(), error) {
 			return func() { n.Refund(t, quota.DeletesPerSecond, 1) }, n.Take(t, quota.DeletesPerSecond, 1)
 		},

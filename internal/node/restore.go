@@ -46,6 +46,11 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 		return err
 	}
 
+	if !m.RewindTo.IsZero() {
+		for _, machine := range machines {
+			machine.Rewind(logtypes.TimeOf(m.RewindTo))
+		}
+	}
 	start := shard.StartHistory(machines)
 	initial := func(s logtypes.Shard) log.Initial {
 		if s == logtypes.Control {

@@ -2,12 +2,14 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net"
 	"net/url"
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/elastic"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -231,10 +233,27 @@ func (n *node) beLog() error {
 	n.add(server)
 	n.problems = append(n.problems, server.Problem)
 	n.watchDisk()
+	n.carryTime(server)
 	n.api.Warning = func() string { return cmp.Or(server.Warning(), n.diskWarning()) }
 	logMembers.watchVersions(n, server.SetMembers)
 	n.api.LogNode, n.api.Detail = server, func() any { return server.Status() }
 	return nil
+}
+
+// carryTime carries the log's time over a restart of the process, or a sleep of the machine: see uptime_linux.go.
+func (n *node) carryTime(server *logserver.Server) {
+	server.NoteReached(recallReached(n.self.Dir, n.file.ID))
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		for beat.Sleep(ctx, time.Second) {
+			recalled, reached := recallReached(n.self.Dir, n.file.ID), server.Reached()
+			if recalled > reached.Add(time.Second) {
+				server.NoteReached(recalled)
+			} else if reached > recalled.Add(time.Second) {
+				noteReached(n.self.Dir, n.file.ID, reached)
+			}
+		}
+		return nil
+	})
 }
 
 func (n *node) beBlob() error {

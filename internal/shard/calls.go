@@ -20,6 +20,8 @@ import (
 const (
 	// maxCalls bounds what calls that change nothing may add, since no quota counts those.
 	maxCalls = 1 << 17
+	// callKeyWindow must be at least clock.CallKeyWindow.
+	callKeyWindow = time.Hour
 	// forgetCallsEvery is for shards that have no datasets, and so no Release.
 	forgetCallsEvery = 1024
 )
@@ -45,7 +47,7 @@ func NewCall(date logtypes.Date, tenant TenantID, kind, name, key, content strin
 	target := fmt.Sprintf("%d %s %q", tenant, kind, name)
 	call := Call{Date: date, Target: KeyOf(target)}
 	if key != "" {
-		call.Key, call.Content, call.KeyWindow = KeyOf(target+key), xxh3.HashString(content), minDeleteWindow
+		call.Key, call.Content, call.KeyWindow = KeyOf(target+key), xxh3.HashString(content), callKeyWindow
 	}
 	return call
 }

@@ -180,3 +180,52 @@ func (m *Machine) startAt(start logtypes.Position) {
 	m.uploads, m.marks = nil, nil
 	m.reconciliation, m.salvage = Reconciliation{}, nil
 }
+
+// Rewind takes a snapshot whose stamps followed clocks that were ahead back to the true time, before
+// StartHistory. A running log can't do that, since its readers rely on stamps that never fall.
+//
+// Events keep their times. Those that were expired too early return if their blocks still hold them.
+func (m *Machine) Rewind(now logtypes.Time) {
+	c := m.catalog
+	if c.Time <= now {
+		return
+	}
+	back := func(times ...*logtypes.Time) {
+		for _, t := range times {
+			*t = min(*t, now)
+		}
+	}
+	back(&c.Time, &c.ChangedAt, &c.Released)
+	c.OpenEra = min(c.OpenEra, EraOf(now))
+	for _, d := range c.datasets {
+		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), 0))
+		d.Announcement = nil
+		for i, b := range d.Blocks {
+			rewound := *b
+			back(&rewound.Added)
+			d.Blocks[i] = &rewound
+		}
+		for i := range d.Deletes {
+			back(&d.Deletes[i].Time)
+		}
+	}
+	for _, mem := range m.memories {
+		// Keys from before now may have been forgotten, so those that tell their age stay refused.
+		back(&mem.horizon, &mem.deleteHorizon, &mem.reached)
+	}
+	for _, trail := range m.audits {
+		for _, entries := range [][]AuditEntry{trail.deletes, trail.others} {
+			for i := range entries {
+				back(&entries[i].Time)
+			}
+		}
+	}
+	for _, t := range m.tenants {
+		for _, rule := range t.rules {
+			back(&rule.DefinedAt, &rule.Now)
+			for i := range rule.Alerts {
+				back(&rule.Alerts[i].Since)
+			}
+		}
+	}
+}

@@ -16,12 +16,8 @@ func (c *Client) Date(ctx context.Context) (logtypes.Date, error) {
 
 // callOn describes ctx's request, which changes a dataset's settings or drops it.
 func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string) (shard.Call, error) {
-	date, err := c.Date(ctx)
-	call := shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content)
-	if call.KeyWindow != 0 {
-		call.KeyWindow = max(call.KeyWindow, c.KeyWindow)
-	}
-	return call, err
+	date, err := c.Clock.DateOfCall(ctx, clock.LifeFor(c.KeyWindow))
+	return shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content), err
 }
 
 // noteCall has the home shard remember a call that found nothing to change, so that an

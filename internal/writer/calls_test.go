@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // wide is a dataset of four partitions with events in all, and two nodes. The first can be stopped at any step.
@@ -194,5 +195,36 @@ func TestBlobsAreNotNamedByAWallClockThatJumps(t *testing.T) {
 		if era := must(c.NewBlob(t.Context(), 0, 0)).Era; era != shard.EraOf(logtypes.TimeOf(time.Now())) {
 			t.Errorf("a blob is named for era %d", era)
 		}
+	})
+}
+
+func TestACallIsRefusedOnceItsAgedKeyMayBeForgotten(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		w, ms := newWide(t), time.Now().UnixMilli()
+		key := fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
+		must(0, drop(clocktest.Arrive(t.Context(), key), w.Client))
+		w.fill(0)
+		for _, want := range []bool{false, true} {
+			time.Sleep(59 * time.Minute)
+			must(w.Append(t.Context(), w.Layout.Home(id), &shard.Release{}))
+			if err := drop(clocktest.Arrive(t.Context(), key), w.Client); apierr.Is(err, apierr.KeyExpired) != want || w.blocks() != 24 {
+				t.Errorf("%d blocks are left: %v", w.blocks(), err)
+			}
+		}
+	})
+}
+
+// A repeat without a key that comes at once can't be told from another caller's concurrent call.
+func TestAPromptRepeatWithoutAKeyIsNotUndone(t *testing.T) {
+	isolate.ExpectFailure(t, "NT2", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			w, late := newWide(t), clocktest.Arrive(t.Context(), "")
+			must(0, drop(t.Context(), w.Client))
+			w.fill(0)
+			time.Sleep(10 * time.Second)
+			if err := drop(late, w.Client); w.blocks() != 24 {
+				t.Errorf("the first try has left %d of 24 blocks: %v", w.blocks(), err)
+			}
+		})
 	})
 }

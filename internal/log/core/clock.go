@@ -176,3 +176,15 @@ func (n *Node) DoubtedLeap() (leap, believedIn time.Duration) {
 	c := &n.clocks
 	return c.leap, min(c.leap, longestDoubt) - c.stood
 }
+
+// Reached returns a time that has been reached, or zero.
+func (n *Node) Reached() logtypes.Time {
+	n.readClocks()
+	return n.clocks.believed
+}
+
+// NoteReached takes what Reached returned, in this run or an earlier one, plus no more than the time that has passed since.
+func (n *Node) NoteReached(t logtypes.Time) {
+	n.readClocks()
+	n.clocks.believe(t)
+}

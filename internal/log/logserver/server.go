@@ -321,6 +321,15 @@ func (s *Server) Warning() string {
 		"If they are wrong, set them or stop the nodes within %v, or events will expire early", leap.Round(time.Second), believedIn.Round(time.Second))
 }
 
+// Reached returns a time that has been reached, or zero.
+func (s *Server) Reached() (t logtypes.Time) {
+	s.with(func(n *core.Node) { t = n.Reached() })
+	return t
+}
+
+// NoteReached spares the stamps from trailing after a stop or a sleep. See core.Node.NoteReached.
+func (s *Server) NoteReached(t logtypes.Time) { s.with(func(n *core.Node) { n.NoteReached(t) }) }
+
 // SetMembers replaces the list of log nodes. Replicas move off a node that is
 // draining or left out. Until the first call the node is not ready, and takes no new
 // replica. The list must have been read since the process started, and its version

@@ -14,6 +14,8 @@ import (
 const (
 	// clockSlack is how far a clock that nobody has skewed may be from the recorder's.
 	clockSlack = 2 * time.Second
+	// agreedSlack is how far the agreed time may be from that, on a node whose own clock is wrong.
+	agreedSlack = clockSlack + 2*time.Second
 	// lingers is how long after its client gave up a request without a key is taken
 	// to be able to act. It exceeds every pause and partition of a run.
 	lingers = 90 * time.Second
@@ -62,6 +64,10 @@ func (v *Verdict) checkAnswerShape(d *dataset, op *history.Op) {
 	overlap := slices.ContainsFunc(a.Missing, func(s oracle.Shard) bool { _, read := a.Positions[s]; return read })
 	if overlap || a.Partial != (len(a.Missing) > 0) || a.Partial && !op.Query.AllowPartial || len(a.Positions) == 0 {
 		v.violate(history.Names, fmt.Sprintf("partial is %v, which does not fit the request, positions and missing shards", a.Partial), op)
+	}
+	// An answer that is exact for a wrong now() still leaves out the events that were asked for.
+	if !a.Now.IsZero() && op.Protocol != history.Backups && (a.Now.Before(op.Sent.Add(-agreedSlack).Time()) || a.Now.After(op.Returned.Add(agreedSlack).Time())) {
+		v.violate(history.Exact, fmt.Sprintf("now is %v, which is not a time during the call", a.Now), op)
 	}
 	for shard, e := range a.Expired {
 		switch {

@@ -58,6 +58,8 @@ var kinds = []kind{
 	{name: "failing-disk", inject: func(s *strike) func() bool { return s.tamper("error=EIO:when=2+3") }, damages: true, needsRoot: true},
 	{name: "power-cut-and-vouch", inject: (*strike).powerCutWithoutALogNode, alone: true, named: true},
 	{name: "restart-beside-dead-log", inject: (*strike).restartBesideDeadLog, damages: true, named: true},
+	{name: "pause-all", inject: func(s *strike) func() bool { return s.pause(s.aim(s.nodes...)) }, holds: 2, alone: true, named: true},
+	{name: "clock-skew-beside-dead-log", inject: (*strike).skewBesideDeadLog, holds: 9, alone: true, named: true},
 }
 
 // A strike is one fault as it is injected.
@@ -247,6 +249,19 @@ func (s *strike) skew(nodes []*node) func() bool {
 	}
 	set(func() time.Duration { return time.Duration(oneOf(s.rng, -1, 1, 1)*(2+s.rng.IntN(7))) * time.Hour })
 	return func() bool { set(func() time.Duration { return 0 }); return true }
+}
+
+// skewBesideDeadLog leaves the logs without a majority of good clocks, so that stamps may stand still.
+func (s *strike) skewBesideDeadLog() func() bool {
+	logs := s.role("log")
+	setRight := s.skew(s.aim(logs[0]))
+	_ = until(time.Now().Add(20*time.Second), func() error { _, err := s.status(logs[0].Member); return err }) // judged after the healing
+	revive := s.kill(s.aim(logs[1]))
+	return func() bool {
+		bit := revive()
+		_ = until(time.Now().Add(20*time.Second), func() error { _, err := s.status(logs[1].Member); return err })
+		return setRight() && bit
+	}
 }
 
 // damage kills a minority, and spoils their disks before they come back.

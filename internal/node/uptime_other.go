@@ -1,0 +1,13 @@
+//go:build !linux
+
+package node
+
+import (
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+func uptime() (_ time.Duration, known bool)    { return 0, false }
+func noteReached(_, _ string, _ logtypes.Time) {}
+func recallReached(_, _ string) logtypes.Time  { return 0 }
