@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: lost data
 - Test: `TestAFirstTryNeverStrikesAfterItsRepeat` in internal/writer, `TestALateFirstTryUndoesNoLaterCall` in internal/control, `TestALateDeleteSparesALaterDefinition` in internal/alert, `TestTimeAndLateTries` in test/contract
-- Cost: A call that changes nothing now writes a record. A call that a later one on the same thing overtakes gets 503. New fields in shard and control records
+- Cost: A call that changes nothing now writes a record. A call that a later one on the same thing overtakes gets 503. Commands that change things are refused on a machine whose clock is over an hour slow, as batches were. New fields in shard and control records
 - Upgrade: Every call that writes honours `Idempotency-Key`, so a script that sends one fixed key with different PUTs of one thing gets 422 `key_reused`.
 
 ## How it showed

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,6 +13,15 @@ import (
 	"github.com/lanternwatch/shardlog/internal/node"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
+
+// agelessKeys hides that the test's keys are a year old by the cluster's clocks.
+type agelessKeys struct{}
+
+func (agelessKeys) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Idempotency-Key", "key "+r.Header.Get("Idempotency-Key"))
+	return http.DefaultTransport.RoundTrip(r)
+}
 
 // K3. The cluster's stamps are a year ahead, as if its clocks had been for longer than a leap is doubted.
 func TestARewoundBackupIsTheWayBackFromTheFuture(t *testing.T) {
@@ -30,11 +40,16 @@ func TestARewoundBackupIsTheWayBackFromTheFuture(t *testing.T) {
 	for _, n := range c.Nodes {
 		n.AwaitReady()
 	}
-	token := c.Tenant("acme")
-	api, ahead := c.Client(token), time.Now().Add(8760*time.Hour)
+	admin, err := client.New(client.Config{URLs: []string{c.URL}, Token: c.AdminToken, HTTPClient: &http.Client{Transport: agelessKeys{}}})
+	must(t, err)
+	_, err = admin.PutTenant(t.Context(), "acme", nil)
+	must(t, err)
+	issued, err := admin.CreateToken(t.Context(), "acme", client.ScopeIngest, client.ScopeQuery, client.ScopeManage)
+	must(t, err)
+	api, ahead := admin.WithToken(issued.Token), time.Now().Add(8760*time.Hour)
 	_, err = api.Configure(t.Context(), "d", client.Settings{Retention: "24h"})
 	must(t, err)
-	_, err = api.Send(t.Context(), "d", client.Batch{Key: "early", Body: fmt.Appendf(nil, `{"time": %d}`, ahead.Unix())})
+	_, err = api.Send(t.Context(), "d", client.Batch{Body: fmt.Appendf(nil, `{"time": %d}`, ahead.Unix())})
 	must(t, err)
 	harness.Eventually(t, "retention is in force", func() error {
 		if answer, err := api.Query(t.Context(), client.Query{SQL: "SELECT count(*) FROM d"}); err != nil || len(answer.Expired) == 0 {
@@ -47,7 +62,7 @@ func TestARewoundBackupIsTheWayBackFromTheFuture(t *testing.T) {
 	c.Kill()
 	dir := filepath.Join(t.TempDir(), "restored")
 	succeed(t, "restore", "--from", to, "--dir", dir)
-	api = harness.StartIn(t, dir, "--hurry").Client(token)
+	api = harness.StartIn(t, dir, "--hurry").Client(issued.Token)
 	_, err = api.Send(t.Context(), "d", client.Batch{Body: []byte("{}")})
 	must(t, err)
 	answer, err := api.Query(t.Context(), client.Query{SQL: "SELECT count(*) FROM d"})
