@@ -65,7 +65,8 @@ func TestARunWhoseLeaseWasTakenDoesNotGoOn(t *testing.T) {
 	var first *lease
 	synctest.Test(t, func(t *testing.T) { // in the year 2000
 		var err error
-		if first, err = acquireLease(ctx, to); err != nil {
+		first, err = acquireLease(ctx, to)
+		if err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Second)

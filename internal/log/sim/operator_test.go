@@ -431,7 +431,8 @@ func (w *world) loseDisks() (gone []*host) {
 		h := w.hosts[i]
 		w.stop(h, true)
 		h.everFaulty = true
-		if h.gone = w.chance(0.6); h.gone {
+		h.gone = w.chance(0.6)
+		if h.gone {
 			gone = append(gone, h)
 		} else {
 			h.dir = w.emptyDisk()
