@@ -72,8 +72,25 @@ func (t *task) setAside(b *shard.Block, err error) error {
 	if !isLoss(err) {
 		return err
 	}
+	if now, _ := t.current(); now.Block(b.ID) == nil || now.Block(b.ID).Vector != b.Vector {
+		return nil // it was collected, rightly
+	}
 	t.lost.blocks, t.lost.first = append(t.lost.blocks, b), cmp.Or(t.lost.first, err)
 	return nil
+}
+
+// current returns the dataset and the floor as they are now, or else as the job's snapshot has them.
+func (t *task) current() (d shard.Dataset, floor logtypes.Position) {
+	d = t.snap.Dataset
+	t.worker.Reader.Peek(t.shard, func(c *shard.Catalog) { d, floor = c.Dataset(t.dataset), c.Floor })
+	return d, floor
+}
+
+// isOvertaken reports whether an input has been removed, and may have left the disks.
+// The outputs would only put its events back there until their record was judged void.
+func (t *task) isOvertaken(inputs []*shard.Block) bool {
+	now, floor := t.current()
+	return floor > t.snap.Position && slices.ContainsFunc(inputs, func(b *shard.Block) bool { return now.Block(b.ID) == nil })
 }
 
 // catchPanic turns a panic into an error, so that one block can't end every compactor that meets it.
@@ -138,13 +155,10 @@ func (n *Node) work(ctx context.Context, j job) error {
 	if err != nil {
 		return err
 	}
-	if j.slow {
-		// It may take minutes, and would keep all of the shard's garbage from being collected.
-		// If one of its own blocks is collected meanwhile, the job was void anyway.
-		snap.Release()
-	} else {
-		defer snap.Release()
-	}
+	// A job may take minutes, since merges are the last to get a busy machine's processors. All that time it
+	// would keep the blocks that a drop or an expiry has removed from being collected, and so a full disk full.
+	// If one of its own blocks is collected meanwhile, the job was void anyway.
+	snap.Release()
 	inputs := make([]*shard.Block, 0, len(j.Inputs))
 	for _, planned := range j.Inputs {
 		if b := snap.Block(planned.ID); b != nil {
@@ -186,7 +200,7 @@ func (t *task) run(ctx context.Context, j job) (err error) {
 }
 
 // erase reads only the columns that the deletes name, and rewrites only the
-// blocks in which they match. Its snapshot holds up collection, so after a while
+// blocks in which they match. Its snapshot grows stale, so after a while
 // it leaves the remaining blocks to another job.
 func (t *task) erase(ctx context.Context, blocks []*shard.Block) error {
 	restamp := shard.Restamp{Dataset: t.dataset, Stamp: t.snap.Position}
@@ -261,6 +275,10 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 	}
 	if err != nil {
 		return err
+	}
+	if t.isOvertaken(j.Inputs) {
+		t.metrics.compactions.WithLabelValues(shard.InputGone.String()).Inc()
+		return nil
 	}
 
 	record := shard.Compaction{Dataset: t.dataset, Stamp: t.snap.Position}
