@@ -65,23 +65,29 @@ func (c *Recover) Run(ctx context.Context) error {
 }
 
 // resume carries out the plan, waits for the logs that it frees, and returns the plan that is left.
+//
+// An ingest node under load builds itself again as soon as it meets a log that has gone on after a
+// loss, and so breaks off the very call that did that. The plans that follow show what was done.
 func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (client.RecoveryPlan, error) {
-	if _, err := api.Recover(ctx, allowed); err != nil {
+	_, err := api.Recover(ctx, allowed)
+	if err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
 		return client.RecoveryPlan{}, err
 	}
-	if allowed.AcceptLoss != "" {
-		fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
-	}
+	unannounced := allowed.AcceptLoss != ""
 	deadline := time.Now().Add(resumeWithin)
 	for beat.Sleep(ctx, resumePollEvery) {
 		// The operator's word is not given again: a node that has started since was not shown.
 		plan, err := api.Recover(ctx, client.Recovery{Reconcile: true})
+		if unannounced && err == nil && plan.Loss != allowed.AcceptLoss {
+			unannounced = false
+			fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
+		}
 		if err == nil && onlyReconciling(plan) {
 			continue // that call has done it, and the next shows the result
 		}
 		// Logs that need vouching for a node that has started since will not resume, and are not waited for.
 		resuming := slices.ContainsFunc(plan.Waiting, func(logs client.WaitingLogs) bool { return logs.Need == client.NeedsTime || logs.Vouched })
-		if err != nil || !resuming || time.Now().After(deadline) {
+		if err == nil && !resuming || time.Now().After(deadline) {
 			return plan, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 )
@@ -34,6 +35,29 @@ func TestRecoverWaitsOnlyForLogsThatWereVouchedFor(t *testing.T) {
 	}
 	plan, err := resume(t.Context(), api, client.Recovery{Vouch: true})
 	if err != nil || countLogs(plan, client.NeedsVouching) != 1 {
+		t.Errorf("got %+v, %v", plan, err)
+	}
+}
+
+// The ingest node accepts the loss, and builds itself again before it has replied.
+func TestRecoverOutlastsTheRestartOfItsPlanner(t *testing.T) {
+	var calls atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		switch calls.Add(1) {
+		case 1, 2:
+			panic(http.ErrAbortHandler)
+		case 3:
+			_ = json.NewEncoder(w).Encode(client.RecoveryPlan{Waiting: []client.WaitingLogs{{Need: client.NeedsReconciling, Shards: []int{0}}}})
+		default:
+			_ = json.NewEncoder(w).Encode(client.RecoveryPlan{})
+		}
+	}))
+	defer server.Close()
+	api, err := client.New(client.Config{URLs: []string{server.URL}, Token: "admin", RetryFor: time.Nanosecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if plan, err := resume(t.Context(), api, client.Recovery{Vouch: true, AcceptLoss: "loss"}); err != nil || len(plan.Waiting) > 0 {
 		t.Errorf("got %+v, %v", plan, err)
 	}
 }
