@@ -131,9 +131,8 @@ func (n *node) flipBits(rng *rand.Rand, odds, bitsPerFile int) (flipped int) {
 	return flipped
 }
 
-// tamper has strace change a node's syncs, as in "delay_enter=300ms". Stop reports whether it changed any.
-func (n *node) tamper(how string) (stop func() bool, err error) {
-	const calls = "fsync,fdatasync"
+// tamper has strace change some of a node's system calls, as in "fsync" and "delay_enter=300ms". Stop reports whether it changed any.
+func (n *node) tamper(calls, how string) (stop func() bool, err error) {
 	if !n.alive() {
 		return func() bool { return false }, nil
 	}
@@ -148,7 +147,7 @@ func (n *node) tamper(how string) (stop func() bool, err error) {
 		if text, _ := os.ReadFile(trace); bytes.Contains(text, []byte("(DELAYED)")) || bytes.Contains(text, []byte("(INJECTED)")) {
 			return nil
 		}
-		return errors.New("no sync yet")
+		return errors.New("no such call yet")
 	}
 	// Attaching takes a while, and the fault should not be over before it has begun.
 	_ = until(time.Now().Add(5*time.Second), tampered)

@@ -26,6 +26,8 @@ type kind struct {
 	moves bool
 	// named marks faults that are injected only if they are asked for by name, which keeps the schedules of earlier seeds.
 	named bool
+	// late marks faults that come after the others in each round, which keeps the first round of earlier seeds.
+	late bool
 }
 
 var kinds = []kind{
@@ -56,6 +58,8 @@ var kinds = []kind{
 	{name: "full-disk", inject: (*strike).fullDisk, holds: 2, alone: true, needsRoot: true},
 	{name: "slow-disk", inject: func(s *strike) func() bool { return s.tamper("delay_enter=700ms") }, alone: true, needsRoot: true},
 	{name: "failing-disk", inject: func(s *strike) func() bool { return s.tamper("error=EIO:when=2+3") }, damages: true, needsRoot: true},
+	{name: "passing-read-errors", inject: (*strike).passingReadErrors, damages: true, needsRoot: true, alone: true, late: true},
+	{name: "removed-nodes-run-on", inject: (*strike).removedNodesRunOn, alone: true, late: true},
 	{name: "power-cut-and-vouch", inject: (*strike).powerCutWithoutALogNode, alone: true, named: true},
 	{name: "restart-beside-dead-log", inject: (*strike).restartBesideDeadLog, damages: true, named: true},
 	{name: "pause-all", inject: func(s *strike) func() bool { return s.pause(s.aim(s.nodes...)) }, holds: 2, alone: true, named: true},
@@ -362,13 +366,45 @@ func (s *strike) fullDisk() func() bool {
 func (s *strike) tamper(how string) func() bool {
 	var stops []func() bool
 	for _, n := range slices.Concat(s.sequencer(), s.aim(atMost(1, s.role("blob"))...)) {
-		stop, err := n.tamper(how)
+		stop, err := n.tamper("fsync,fdatasync", how)
 		if err != nil {
 			s.err = fmt.Errorf("start strace: %w", err)
 			continue
 		}
 		stops, n.mayExit = append(stops, stop), true
 	}
+	return func() (bit bool) {
+		for _, stop := range stops {
+			bit = stop() || bit
+		}
+		return bit
+	}
+}
+
+// passingReadErrors has one blob node miss some writes and a second lose its disk, while the reads
+// of all the others fail. So for a while the only copies of those writes are ones that can't be read.
+func (s *strike) passingReadErrors() func() bool {
+	nodes := s.aim(s.role("blob")...)
+	if len(nodes) < 3 || s.Replicas < 3 {
+		return func() bool { return false }
+	}
+	absent, wiped := nodes[0], nodes[1]
+	s.stop(syscall.SIGKILL, absent)
+	time.Sleep(s.hold)
+	s.stop(syscall.SIGKILL, wiped)
+	s.err = wiped.wipe()
+	var stops []func() bool
+	for _, n := range nodes[2:] {
+		stop, err := n.tamper("pread64", "error=EIO")
+		if err != nil {
+			s.err = fmt.Errorf("start strace: %w", err)
+			continue
+		}
+		stops = append(stops, stop)
+	}
+	time.Sleep(s.hold) // for the scrub to flag them
+	s.startAll(nodes[:2])
+	time.Sleep(s.hold)
 	return func() (bit bool) {
 		for _, stop := range stops {
 			bit = stop() || bit

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -131,6 +132,57 @@ func (s *strike) replace(roles ...string) func() bool {
 			s.adding(n), s.settling(role), s.draining(old), s.emptying(old), s.removing(old), s.retiring(old))
 	}
 	return func() bool { return s.err == nil }
+}
+
+// removedNodesRunOn pauses an ingest node and a compactor while two blob nodes, which is a majority of
+// some blobs' homes, are replaced. Both go on running, and one starts again on an empty folder. They are
+// switched off only after the writers have woken with their old list, and must hold nothing by then.
+func (s *strike) removedNodesRunOn() func() bool {
+	olds := s.aim(atMost(2, s.role("blob"))...)
+	if len(olds) < 2 {
+		return func() bool { return false }
+	}
+	sleepers := s.role("compactor")[:1]
+	for _, n := range slices.Backward(s.nodes) {
+		if n.Role == "ingest" && n.inRole > 0 { // the operator's calls go to the first
+			sleepers = append(sleepers, n)
+			break
+		}
+	}
+	wake := s.pause(s.aim(sleepers...))
+	var steps []step
+	for _, old := range olds {
+		n, err := s.successor(old)
+		if err != nil {
+			s.err = err
+			return wake
+		}
+		steps = append(steps, s.adding(n), s.draining(old), s.emptying(old), s.removing(old))
+	}
+	steps = append(steps, func() error {
+		s.stop(syscall.SIGKILL, olds[0])
+		defer s.start(olds[0])
+		return olds[0].wipe()
+	})
+	s.begin(len(steps), steps...)
+	for _, old := range olds {
+		s.unfinished = append(s.unfinished, s.holdingNothing(old), s.retiring(old))
+	}
+	return func() bool {
+		bit := wake()
+		time.Sleep(s.hold)
+		return bit
+	}
+}
+
+func (s *strike) holdingNothing(n *node) step {
+	return func() error {
+		status, err := s.status(n.Member)
+		if d := status.Detail; d.InSync == nil || d.Objects > 0 {
+			return errors.Join(fmt.Errorf("%s was removed, and is not known to be empty", n.Name), err)
+		}
+		return nil
+	}
 }
 
 // replaceDead loses a storage node for good, with no warning. The next fault comes before or after it is removed.

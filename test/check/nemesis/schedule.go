@@ -89,7 +89,7 @@ func (c *Cluster) Run(s Schedule) error {
 	rng, end := rand.New(rand.NewPCG(uint64(s.Seed), 0)), time.Now().Add(s.Length)
 	extraEpisodes := 0
 	for round := 0; ; round++ {
-		for _, i := range rng.Perm(len(chosen)) {
+		for _, i := range order(rng, chosen) {
 			if round > 0 && time.Now().After(end) {
 				if s.Enough() || extraEpisodes == maxExtraEpisodes {
 					return nil
@@ -106,6 +106,23 @@ func (c *Cluster) Run(s Schedule) error {
 			}
 		}
 	}
+}
+
+// order returns the indexes of one round's kinds.
+func order(rng *rand.Rand, chosen []kind) []int {
+	var early, late []int
+	for i, k := range chosen {
+		if k.late {
+			late = append(late, i)
+		} else {
+			early = append(early, i)
+		}
+	}
+	var shuffled []int
+	for _, i := range rng.Perm(len(early)) {
+		shuffled = append(shuffled, early[i])
+	}
+	return append(shuffled, late...)
 }
 
 // onTopOf returns the kinds that may be added to a first. With one of a log's three replicas dead for good,

@@ -125,12 +125,12 @@ func (t *Topology) call(m Member, method, path string, body []byte) ([]byte, err
 type status struct {
 	Ready  bool
 	Detail struct {
-		Sequencers, Waiting, Leaderless, Moving, Damaged int
-		Short                                            int   `json:"short_of_copies"`
-		InSync                                           *bool `json:"in_sync"`
-		Drained                                          bool  // of a blob node
-		Replicas                                         *int  // of a log node
-		DiskFull                                         bool  `json:"disk_full"`
+		Objects, Sequencers, Waiting, Leaderless, Moving, Damaged int
+		Short                                                     int   `json:"short_of_copies"`
+		InSync                                                    *bool `json:"in_sync"`
+		Drained                                                   bool  // of a blob node
+		Replicas                                                  *int  // of a log node
+		DiskFull                                                  bool  `json:"disk_full"`
 	}
 }
 
