@@ -21,6 +21,10 @@ const startupCheck = 2 * time.Second
 // slack within two weeks for the time that the reads themselves take.
 const longestPass = 12 * 24 * time.Hour
 
+// pausesPerUncachedPass times Pace.ScrubEvery is the time between passes that read past the page cache. Copies
+// that stay in memory, as all do on a small node, would otherwise rot unseen until every host had restarted.
+const pausesPerUncachedPass = 30
+
 // cursorFile has the name of the last copy scrubbed, so that a node which restarts more often
 // than a pass takes still gets through. If it is lost or damaged, a pass begins elsewhere.
 const cursorFile = "SCRUB"
@@ -83,6 +87,7 @@ func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 	limit, checkUntil, savedAt := currentLimit(), time.Now().Add(startupCheck), time.Now()
 	after := loadCursor(s.cfg.Dir)
 	saved := after != ""
+	uncached, uncachedAt := false, time.Now()
 	for {
 		page := nextToScrub(s.volume, after)
 		for _, e := range page {
@@ -92,6 +97,9 @@ func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 			}
 			if ctx.Err() != nil {
 				return
+			}
+			if uncached {
+				s.volume.Uncache(e.Name)
 			}
 			s.volume.Verify(e.Name)
 			s.metrics.scrubbedBytes.Add(float64(e.Size))
@@ -113,6 +121,10 @@ func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 				return
 			}
 			limit, savedAt = currentLimit(), time.Now()
+			uncached = time.Since(uncachedAt) >= pausesPerUncachedPass*s.pace.ScrubEvery
+			if uncached {
+				uncachedAt = time.Now()
+			}
 		}
 	}
 }

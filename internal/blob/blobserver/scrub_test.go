@@ -95,3 +95,33 @@ func TestTheScrubGetsThroughANodeThatRestarts(t *testing.T) {
 		}
 	})
 }
+
+// rottingDir is a disk whose damage shows only once a file has left the page cache.
+type rottingDir struct{ *disk.Fake }
+
+type rottingFile struct {
+	disk.File
+	rot func()
+}
+
+func (d rottingDir) Open(name string) (disk.File, error) {
+	f, err := d.Fake.Open(name)
+	return rottingFile{f, func() { d.FlipBit(name, 8*100) }}, err
+}
+
+func (f rottingFile) Uncache(_, _ int64) { f.rot() }
+
+func TestTheScrubReadsPastThePageCache(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := must(New(Config{Name: "a", Dir: rottingDir{emptyDisk()}, Members: []blob.Member{{Name: "a", Addr: "a"}}, Replicas: 1}, quiet, nil))
+		if err := s.volume.Put("a", checksum.Seal("a", make([]byte, 1000))); err != nil {
+			t.Fatal(err)
+		}
+		ctx, stop := context.WithTimeout(t.Context(), 24*time.Hour)
+		defer stop()
+		s.scrub(ctx, make(chan struct{}))
+		if s.volume.DamageFound() == 0 {
+			t.Error("the damage was not found in a day")
+		}
+	})
+}

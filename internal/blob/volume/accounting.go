@@ -47,6 +47,8 @@ type segment struct {
 	// unaccounted is set if the file may hold bytes that we cannot account for, and
 	// so could not erase. Such a segment is rewritten.
 	unaccounted bool
+	// found is set if an earlier process wrote it.
+	found bool
 
 	// hollowedAt, which Volume.upkeepMu guards, is liveBytes when the rest was last freed in place.
 	hollowedAt int64

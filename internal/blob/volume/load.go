@@ -166,7 +166,7 @@ func (v *Volume) loadSegment(id fileID) error {
 		return err
 	}
 	defer f.Close()
-	seg := &segment{id: id}
+	seg := &segment{id: id, found: true}
 	seg.size, err = f.Size()
 	if err != nil {
 		return err
@@ -212,12 +212,12 @@ func (v *Volume) loadSegment(id fileID) error {
 func (v *Volume) adopt(rec record) {
 	other, twice := v.index.get(rec.name)
 	switch {
-	case v.deleted.has(rec.name), v.serving && twice && !other.damaged:
+	case v.deleted.has(rec.name), twice && !other.damaged && v.isOwnWrite(other):
 		// Its file was read late, and the object has been deleted or fetched again meanwhile.
 		v.markDead(rec.name, rec.at)
 		return
-	case twice && !v.serving:
-		// No call is being served yet, so I/O under the lock holds up only Open.
+	case twice:
+		// This is I/O under the lock, but it is rare, and mostly before any call is served.
 		// The second may be a hole already, so a read of the first that merely fails proves nothing.
 		err := v.check(rec.name, other)
 		if err == nil || !errors.Is(err, errChecksum) && errors.Is(v.check(rec.name, rec.at), errChecksum) {
@@ -235,6 +235,12 @@ func (v *Volume) check(name string, at location) error {
 		r.Release()
 	}
 	return err
+}
+
+// isOwnWrite reports whether a record can be trusted without reading it: a segment that this process wrote has no live hole.
+func (v *Volume) isOwnWrite(at location) bool {
+	seg := v.segments[at.file]
+	return v.serving && (at.large || seg != nil && !seg.found)
 }
 
 // readSidecar returns what can be read of a file that may not exist.

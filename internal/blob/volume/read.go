@@ -167,6 +167,19 @@ func (v *Volume) Verify(name string) {
 	}
 }
 
+// Uncache has the next read of a copy go to the disk. It drops the neighbours too, since memory is given up in large pieces.
+func (v *Volume) Uncache(name string) {
+	const margin = 4 << 20
+	at, _, ok := v.locate(name)
+	if !ok {
+		return
+	}
+	if f, err := v.cfg.Dir.Open(at.fileName()); err == nil {
+		f.Uncache(max(int64(at.offset)-margin, 0), recordBytes(name, at.size)+2*margin)
+		f.Close()
+	}
+}
+
 func (v *Volume) clearFlag(name string, at location) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

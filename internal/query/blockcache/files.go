@@ -23,6 +23,10 @@ const (
 	// maxWrites bounds the columns that wait to be written. More are not cached.
 	maxWrites = 8
 	pageBytes = 4096
+	// maxStuck is how many files may await another try before nothing more is cached.
+	maxStuck = 1024
+	// removeAgainAfter is the pause after a file could not be removed.
+	removeAgainAfter = 5 * time.Second
 )
 
 // file is a column's bytes on disk, and nothing else. Its name and checksum are
@@ -74,19 +78,32 @@ func (d *files) close() {
 func (d *files) run() {
 	defer close(d.stopped)
 	// What an earlier process left may hold rows that were deleted since.
-	old, err := d.dir.List()
-	if err != nil {
-		d.logger.Warn("cannot list the cache folder", "error", err)
+	// Nothing is cached until that is gone, since the names are used again.
+	for {
+		old, err := d.dir.List()
+		if err != nil {
+			d.logger.Warn("cannot list the cache folder", "error", err)
+		} else if len(d.remove(old)) == 0 {
+			break
+		}
+		select {
+		case <-d.stop:
+			return
+		case <-time.After(removeAgainAfter):
+		}
 	}
-	d.remove(old)
+	var stuck []string
+	var again <-chan time.Time
 	for serial := uint64(0); ; serial++ {
 		select {
 		case <-d.stop:
 			return
 		case <-d.wake:
+		case <-again:
+			stuck, again = d.remove(stuck), nil
 		case w := <-d.writes:
 			f := file{strconv.FormatUint(serial, 36) + ".column", len(w.data), xxh3.Hash(w.data)}
-			if !d.hasRoom() || d.create(f.name, w.data) != nil || !w.index(f) {
+			if len(stuck) > maxStuck || !d.hasRoom() || d.create(f.name, w.data) != nil || !w.index(f) {
 				d.discard(f)
 			}
 		}
@@ -94,7 +111,10 @@ func (d *files) run() {
 		doomed := d.doomed
 		d.doomed = nil
 		d.mu.Unlock()
-		d.remove(doomed)
+		stuck = append(stuck, d.remove(doomed)...)
+		if len(stuck) > 0 && again == nil {
+			again = time.After(removeAgainAfter)
+		}
 	}
 }
 
@@ -107,12 +127,17 @@ func (d *files) create(name string, data []byte) error {
 	return errors.Join(err, f.Close())
 }
 
-func (d *files) remove(names []string) {
+// remove returns the files that are still there. They may hold deleted rows, so they must not be forgotten.
+func (d *files) remove(names []string) (stuck []string) {
 	for _, name := range names {
 		if err := d.dir.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			d.logger.Warn("cannot remove a cache file", "file", name, "error", err)
+			if len(stuck) == 0 {
+				d.logger.Warn("cannot remove a cache file", "file", name, "error", err)
+			}
+			stuck = append(stuck, name)
 		}
 	}
+	return stuck
 }
 
 func (d *files) write(data []byte, index func(file) bool) {
