@@ -247,6 +247,7 @@ func (s *selection) selectList() {
 		if fields := target.Val.GetColumnRef().GetFields(); fields != nil && fields[len(fields)-1].GetAStar() != nil {
 			s.targets = append(s.targets, s.star(fields[:len(fields)-1])...)
 			s.checkWidth(s.targets)
+			s.checkNames(s.targets)
 			continue
 		}
 		bound := s.clause("the select list").expr(target.Val)
@@ -259,6 +260,20 @@ func (b *binder) checkWidth(columns []entry) {
 	b.spend(len(columns) / 16)
 	if len(columns) > maxVariables {
 		refuse("a subquery or a join may have at most %d columns", maxVariables)
+	}
+}
+
+// maxNameBytes allows the names of all the fields that a dataset may have by default.
+const maxNameBytes = 4 << 20
+
+// checkNames bounds the names of a result's columns. Each * shares a long one, and the reply spells them all out.
+func (b *binder) checkNames(columns []entry) {
+	bytes := 0
+	for _, c := range columns {
+		bytes += len(c.name)
+	}
+	if bytes > maxNameBytes {
+		refuse("the names of a query's columns may come to %d MiB at most", maxNameBytes>>20)
 	}
 }
 

@@ -90,15 +90,19 @@ func (f Form) Fill(parsed *Statement) *Statement {
 
 // walk visits every node of a tree, the innermost first.
 func walk(m protoreflect.Message, visit func(protoreflect.Message)) {
+	eachChild(m, func(child protoreflect.Message) { walk(child, visit) })
+	visit(m)
+}
+
+func eachChild(m protoreflect.Message, visit func(protoreflect.Message)) {
 	m.Range(func(f protoreflect.FieldDescriptor, v protoreflect.Value) bool {
 		if f.Message() != nil && f.IsList() {
 			for i := range v.List().Len() {
-				walk(v.List().Get(i).Message(), visit)
+				visit(v.List().Get(i).Message())
 			}
 		} else if f.Message() != nil {
-			walk(v.Message(), visit)
+			visit(v.Message())
 		}
 		return true
 	})
-	visit(m)
 }

@@ -22,16 +22,7 @@ func UntilNow(text string) (string, error) {
 			withNames[cte.Ctename] = true
 		}
 	})
-	var shadowed bool
-	walk(parsed.ProtoReflect(), func(m protoreflect.Message) {
-		if cte, ok := m.Interface().(*pg.CommonTableExpr); ok {
-			walk(cte.Ctequery.ProtoReflect(), func(inner protoreflect.Message) {
-				table, ok := inner.Interface().(*pg.RangeVar)
-				shadowed = shadowed || ok && table.Relname == cte.Ctename
-			})
-		}
-	})
-	if shadowed {
+	if readsItsOwnName(parsed.ProtoReflect(), map[string]int{}) {
 		return "", errorf("a WITH query has the name of a dataset that it reads: give it another")
 	}
 	isDataset := func(node *pg.Node) bool { return node.GetRangeVar() != nil && !withNames[node.GetRangeVar().Relname] }
@@ -71,10 +62,26 @@ func UntilNow(text string) (string, error) {
 	if err != nil {
 		return "", parserError(err)
 	}
+	var pairs []string
 	for standIn, name := range s.longNames {
-		bounded = strings.NewReplacer(`"`+standIn+`"`, QuoteName(name), standIn, QuoteName(name)).Replace(bounded)
+		quoted := QuoteName(name)
+		pairs = append(pairs, `"`+standIn+`"`, quoted, standIn, quoted)
 	}
-	return bounded, nil
+	return strings.NewReplacer(pairs...).Replace(bounded), nil
+}
+
+// readsItsOwnName reports whether the name of a WITH query is used as a table inside that query.
+// within counts the names of those that m is inside.
+func readsItsOwnName(m protoreflect.Message, within map[string]int) (found bool) {
+	switch n := m.Interface().(type) {
+	case *pg.RangeVar:
+		return within[n.Relname] > 0
+	case *pg.CommonTableExpr:
+		within[n.Ctename]++
+		defer func() { within[n.Ctename]-- }()
+	}
+	eachChild(m, func(child protoreflect.Message) { found = found || readsItsOwnName(child, within) })
+	return found
 }
 
 func notAfterNow() *pg.Node {
