@@ -403,6 +403,15 @@ paths:
       responses:
         "200": {description: The plan as it stood before, content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryPlan"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/node/proof:
+    get:
+      operationId: proveNode
+      summary: Shows a caller who has the cluster file which node listens here, before it sends a token without TLS
+      security: []
+      parameters: [{name: nonce, in: query, schema: {type: string}}]
+      responses:
+        "204": {description: The proof is in the header Shardlog-Proof}
+        default: {$ref: "#/components/responses/Error"}
   /v1/node/control:
     get:
       operationId: copyControlState

@@ -44,6 +44,7 @@ func (s *server) routeNode() {
 		}
 		WriteError(w, err)
 	})
+	s.handle("GET "+proofPath, func(*http.Request) (any, error) { return serveProof(s.Cluster.Secret, s.Name), nil })
 	s.handleAdmin("GET /v1/node", func(*http.Request) (any, error) {
 		status := nodeStatus{Ready: true}
 		if err := s.health(); err != nil {
@@ -147,6 +148,12 @@ func NewNodes(config *tls.Config) *Nodes {
 	return &Nodes{client: &http.Client{Transport: transport}, tls: config}
 }
 
+// Of has n call only listeners that are the cluster's nodes, as it must if it sends a token. It returns n.
+func (n *Nodes) Of(file *cluster.File) *Nodes {
+	n.client.Transport.(*http.Transport).DialContext = DialNodes(file)
+	return n
+}
+
 // Scheme is "http" or "https".
 func (n *Nodes) Scheme() string {
 	if n.tls != nil {
@@ -192,6 +199,7 @@ func (n *Nodes) send(ctx context.Context, method string, m cluster.Member, path,
 
 // exchange returns the body of a 200 reply, cut off at maxBytes.
 func (n *Nodes) exchange(ctx context.Context, method string, m cluster.Member, path, token string, request io.Reader, maxBytes int64) ([]byte, error) {
+	ctx = context.WithValue(ctx, addresseeKey{}, m.Name)
 	req, err := http.NewRequestWithContext(ctx, method, n.Scheme()+"://"+m.HTTP+path, request)
 	if err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/launch"
@@ -134,6 +135,7 @@ func (c Connection) config(retryFor time.Duration) (client.Config, *cluster.File
 	}
 	if !c.urlIsFlag {
 		cfg.URLs, cfg.QueryURLs = file.URLsOf(cluster.Ingest), file.URLsOf(cluster.Query)
+		cfg.HTTPClient = api.ClientOf(file)
 	}
 	return cfg, file, nil
 }

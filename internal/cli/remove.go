@@ -51,7 +51,7 @@ func (c *Node) remove(ctx context.Context, admin *client.Client) error {
 		return err
 	}
 	members := append(launch.MembersOf(status), node.Member)
-	_, failures := api.NewNodes(trust).ListOnAll(ctx, members, file.AdminToken, []cluster.Node{node})
+	_, failures := api.NewNodes(trust).Of(file).ListOnAll(ctx, members, file.AdminToken, []cluster.Node{node})
 	for _, failure := range failures {
 		fmt.Fprintf(os.Stderr, "Not marked as retired on %v\n", failure)
 	}

@@ -104,7 +104,7 @@ func checkNotFounded(ctx context.Context, clusterPath string, file *cluster.File
 		trust, _ = certs.Trust(dir) // a new host may have no certificates yet, and then nobody answers
 	}
 	logNodes := slices.DeleteFunc(activeMembers(file.Nodes), func(m cluster.Member) bool { return m.Role != cluster.Log })
-	for _, survey := range api.NewNodes(trust).Survey(ctx, logNodes, file.AdminToken) {
+	for _, survey := range api.NewNodes(trust).Of(file).Survey(ctx, logNodes, file.AdminToken) {
 		if slices.ContainsFunc(survey.Replicas, func(r recovery.Replica) bool { return r.Last.Position > 0 }) {
 			return fmt.Errorf("%s already has records, so this is no new cluster, and nothing was formatted: "+
 				"start this host on empty folders, and run 'shardlog recover' if logs then wait", survey.Node)
@@ -158,7 +158,7 @@ func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 	defer sup.stop()
 	log.Info("started this host's nodes", "nodes", len(nodes), "logs", logDir)
 	if len(cfg.Joiners) > 0 {
-		j := joiner{path: path, file: file, own: nodes, nodes: api.NewNodes(identity.Peer()), log: log}
+		j := joiner{path: path, file: file, own: nodes, nodes: api.NewNodes(identity.Peer()).Of(file), log: log}
 		err = j.run(ctx)
 	}
 	if err != nil {
@@ -191,7 +191,7 @@ func serveFront(ctx context.Context, addr string, file *cluster.File, own []clus
 		return nil, fmt.Errorf("%w: choose another address with --listen", err)
 	}
 	listener = api.NewListener(listener, identity.HTTP())
-	front := proxy.New(activeMembers(file.Nodes), activeMembers(own), identity.Peer(), log)
+	front := proxy.New(activeMembers(file.Nodes), activeMembers(own), identity.Peer(), log).Of(file)
 	ctx, cancel := context.WithCancel(ctx)
 	go front.Watch(ctx)
 	server := api.NewHTTPServer(front, 0, log)

@@ -100,7 +100,7 @@ func (j *joiner) try(ctx context.Context) error {
 }
 
 func (j *joiner) admin() (*client.Client, error) {
-	cfg := client.Config{Token: j.file.AdminToken, RetryFor: joinRetry}
+	cfg := client.Config{Token: j.file.AdminToken, RetryFor: joinRetry, HTTPClient: api.ClientOf(j.file)}
 	dir := j.file.CertsDir(j.path)
 	if dir != "" {
 		cfg.CAFile = certs.CAPath(dir)

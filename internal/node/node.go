@@ -131,7 +131,7 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 	if err := n.checkSettings(); err != nil {
 		return err
 	}
-	n.api.Nodes = api.NewNodes(n.tls.Peer())
+	n.api.Nodes = api.NewNodes(n.tls.Peer()).Of(n.file)
 	n.api.Nodes.Cluster = n.file.Lineage()
 	// This comes before listening, so that nodes which start together refuse each other at once, and don't wait.
 	var histories map[logtypes.Shard]uint64

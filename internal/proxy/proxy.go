@@ -81,6 +81,12 @@ func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger
 	return p
 }
 
+// Of has p pass calls, and so tokens, only to listeners that are the cluster's nodes. It returns p.
+func (p *Proxy) Of(file *cluster.File) *Proxy {
+	p.transport.DialContext = api.DialNodes(file)
+	return p
+}
+
 // ServeHTTP answers /metrics and /readyz for the whole cluster, and passes all else on.
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if p.tokens.wereAccepted(r) {
