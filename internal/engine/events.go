@@ -8,6 +8,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine/agg"
@@ -383,7 +384,10 @@ func (e *events) finish(ctx context.Context, out *output) error {
 	// Trimming has dropped the repeats, so the offset can be taken at once.
 	kept := e.kept[min(out.offset, int64(len(e.kept))):]
 	out.offset = 0
-	places := e.layOut(kept, out)
+	places, err := e.layOut(kept, out)
+	if err != nil {
+		return err
+	}
 	star := make([]value.Value, 1+len(places))
 	for i := range kept {
 		if err := out.check(ctx, uint32(i), 0); err != nil {
@@ -410,9 +414,9 @@ func (e *events) finish(ctx context.Context, out *output) error {
 
 // layOut sets the columns of a plan with *, and returns each field's place
 // among those that * stands for.
-func (e *events) layOut(kept []event, out *output) map[string]int {
+func (e *events) layOut(kept []event, out *output) (map[string]int, error) {
 	if !e.plan.Star {
-		return nil
+		return nil, nil
 	}
 	places := map[string]int{}
 	for _, name := range out.shape.Fields {
@@ -422,6 +426,9 @@ func (e *events) layOut(kept []event, out *output) map[string]int {
 		e.decode(kept[i].data, func(name string, _ value.Value) { places[name] = 0 })
 	}
 	delete(places, sql.TimeField)
+	if err := e.plan.CheckStars(1 + len(places)); err != nil {
+		return nil, apierr.New(apierr.QueryTooLarge, "%v", err)
+	}
 	star := []ResultColumn{{sql.TimeField, value.TypeTime}}
 	for _, name := range slices.Sorted(maps.Keys(places)) {
 		places[name], star = len(star), append(star, ResultColumn{Name: name})
@@ -435,5 +442,5 @@ func (e *events) layOut(kept []event, out *output) map[string]int {
 			out.addColumn(c.Name, c.Expr.Type, c.Expr.Field())
 		}
 	}
-	return places
+	return places, nil
 }

@@ -47,3 +47,16 @@ func TestRememberedArgumentsAreCharged(t *testing.T) {
 		t.Errorf("over 10 MB of remembered values gave %v", err)
 	}
 }
+
+func TestManyStarsOverManyFieldsAreRefused(t *testing.T) {
+	var shape Shape
+	for i := range 1000 {
+		shape.Fields = append(shape.Fields, fmt.Sprint("f", i))
+	}
+	for stars, fits := range map[int]bool{2: true, 500: false} {
+		_, err := answer(t, "SELECT *"+strings.Repeat(", *", stars-1)+" FROM e", nil, shape, blockOf(t, column(1)...))
+		if (err == nil) != fits {
+			t.Errorf("%d stars: %v", stars, err)
+		}
+	}
+}

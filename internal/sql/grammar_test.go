@@ -2,6 +2,8 @@ package sql
 
 import (
 	"context"
+	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -87,5 +89,29 @@ func TestPatternsAreBoundedInGroupsAndClasses(t *testing.T) {
 		if w&TooLarge == 0 {
 			t.Errorf("%.40s was matched", text)
 		}
+	}
+}
+
+func TestBoundingByNowGoesThroughAStatementOnce(t *testing.T) {
+	list := "SELECT 1 FROM d WHERE n IN (0" + strings.Repeat(", 1", 500) + ")"
+	nested, names := list, "SELECT 1"
+	for i := range 100 {
+		nested = fmt.Sprintf("WITH a%d AS (%s) SELECT 1", i, nested)
+		names += fmt.Sprintf(", %s%d", strings.Repeat("x", 2000), i)
+	}
+	allocated := func(text string) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		if _, err := UntilNow(text); err != nil {
+			t.Fatal(err)
+		}
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if flat, deep := allocated(list), allocated(nested); deep > 6*flat {
+		t.Errorf("a list takes %d bytes, and %d inside a hundred WITHs", flat, deep)
+	}
+	if bytes := allocated(names); bytes > 50*uint64(len(names)) {
+		t.Errorf("%d bytes of long names take %d", len(names), bytes)
 	}
 }

@@ -195,3 +195,20 @@ type Error struct{ Message string }
 func (e *Error) Error() string { return e.Message }
 
 func errorf(format string, args ...any) *Error { return &Error{fmt.Sprintf(format, args...)} }
+
+// maxStarColumns bounds the columns that come of a select list with more than one *.
+const maxStarColumns = 20_000
+
+// CheckStars returns an error if the plan would have too many columns when each * stands for so many.
+func (p *Plan) CheckStars(fields int) error {
+	stars := 0
+	for _, c := range p.Columns {
+		if c.Expr == nil {
+			stars++
+		}
+	}
+	if stars > 1 && stars*fields > maxStarColumns {
+		return errorf("with * more than once, a result may have at most %d columns", maxStarColumns)
+	}
+	return nil
+}

@@ -208,6 +208,9 @@ func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) 
 			continue
 		}
 		o.schema.load()
+		if err := plan.CheckStars(len(o.schema.fields)); err != nil {
+			return nil, err
+		}
 		columns = append(columns, column{name: sql.TimeField, oid: oidOf(value.TypeTime, false)})
 		for _, f := range o.schema.fields {
 			if f.Name != sql.TimeField {
