@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/place"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -69,10 +68,7 @@ func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statemen
 		}
 		c.slot.Release()
 		answer = c.finish(table)
-		waiting, cancel := context.WithTimeout(ctx, maxMemoryWait)
-		defer cancel()
-		answer.release, err = n.outbox.Enter(waiting, budget.Tenant(tenant.ID), sizeOf(answer.Rows))
-		return err
+		return n.handOver(ctx, tenant.ID, answer, c.memory)
 	})
 	return answer, err
 }

@@ -73,3 +73,43 @@ func TestViewsKeepOnlySoManyLargePlans(t *testing.T) {
 		t.Errorf("%d views each hold a plan of megabytes", active)
 	}
 }
+
+func TestColumnsCannotRepeatALongName(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	text := "SELECT " + repeated(100, "*") + ` FROM (SELECT 1 AS "` + strings.Repeat("x", 100_000) + `") t`
+	_, err := c.nodes[0].Query(t.Context(), tenant, Request{SQL: text})
+	wantCode(t, err, apierr.BadQuery)
+}
+
+// A cursor, or a client that reads nothing, holds an answer and is charged only for its rows.
+func TestASmallAnswerKeepsNothingElseAlive(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.send(events(4000, 0))
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // for what is pooled
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	var answers []*Answer
+	for range 100 {
+		answer, err := c.nodes[0].Query(t.Context(), tenant, Request{SQL: "SELECT left(repeat('x', 900000) || g, 3) FROM generate_series(1, 1) g"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		answers = append(answers, answer)
+	}
+	for range 20 {
+		answer, err := c.nodes[0].Query(t.Context(), tenant, Request{SQL: "SELECT v::text, lpad(v::text, 100), lpad(v::text, 400) FROM d GROUP BY 1, 2, 3 LIMIT 1", NoResultCache: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		answers = append(answers, answer)
+	}
+	with := live()
+	clear(answers)
+	if held := with - live(); held > 10<<20 {
+		t.Errorf("%d answers of one short row hold %d MiB", len(answers), held>>20)
+	}
+}

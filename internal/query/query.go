@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -188,13 +189,40 @@ func (n *Node) try(ctx context.Context, whole leaf.Request, plan *sql.Plan, kind
 		if err != nil {
 			return err
 		}
-		// The rows stay charged to the execution until the outbox has taken them over.
-		waiting, cancel := context.WithTimeout(ctx, maxMemoryWait)
-		defer cancel()
-		answer.release, err = n.outbox.Enter(waiting, budget.Tenant(whole.Dataset.Tenant), sizeOf(answer.Rows))
-		return err
+		return n.handOver(ctx, whole.Dataset.Tenant, answer, e.memory)
 	})
 	return answer, err
+}
+
+// handOver moves an answer's rows from the query's account, which must still be open, to the outbox.
+//
+// Only the rows are counted from here on, but a string in them may be a slice of a table of all
+// groups, or of a much longer string, and keep that alive for as long as the client likes. So
+// rows that are only a small part of what the query held get memory of their own.
+func (n *Node) handOver(ctx context.Context, tenant TenantID, answer *Answer, memory *budget.Account) (err error) {
+	const alwaysCopied = 128 << 10
+	bytes := sizeOf(answer.Rows)
+	if bytes <= max(alwaysCopied, memory.Peak()/4) {
+		answer.Rows = withOwnMemory(answer.Rows)
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxMemoryWait)
+	defer cancel()
+	answer.release, err = n.outbox.Enter(ctx, budget.Tenant(tenant), bytes)
+	return err
+}
+
+func withOwnMemory(rows [][]value.Value) [][]value.Value {
+	values := slices.Concat(rows...)
+	for i, v := range values {
+		if v.Kind() == value.KindString {
+			values[i] = value.String(strings.Clone(v.Str()))
+		}
+	}
+	rows = slices.Clone(rows)
+	for i, row := range rows {
+		rows[i], values = values[:len(row):len(row)], values[len(row):]
+	}
+	return rows
 }
 
 func sizeOf(rows [][]value.Value) (bytes int64) {

@@ -79,6 +79,8 @@ func (s *session) sendCopy(ctx context.Context, p *portal) error {
 	f := p.statement.copy
 	s.wire.Send(&pgproto3.CopyOutResponse{ColumnFormatCodes: make([]uint16, len(p.columns))})
 	var line, field []byte
+	room := rowRoom{session: s}
+	defer room.free()
 	send := func() {
 		line = append(line[:max(len(line)-1, 0)], '\n') // in place of the last delimiter
 		s.wire.Send(&pgproto3.CopyData{Data: line})
@@ -93,6 +95,9 @@ func (s *session) sendCopy(ctx context.Context, p *portal) error {
 	}
 	for _, row := range p.rows {
 		for i, v := range row {
+			if err := room.fit(len(line)); err != nil {
+				return err
+			}
 			if v.IsNull() {
 				line = append(append(line, f.null...), f.delimiter)
 				continue

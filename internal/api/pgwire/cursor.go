@@ -57,8 +57,13 @@ func (s *session) declare(p *portal) error {
 	if s.portals[declared.Cursor] != nil {
 		return errorf(duplicatePortal, "cursor %.63q already exists", declared.Cursor)
 	}
-	c := &portal{statement: &statement{text: p.statement.text, columns: p.columns}, ran: true, result: p.result,
-		cursor: &cursor{all: p.rows, hold: declared.Hold}, bytes: entryBytes + len(p.statement.text)}
+	// The text and the names may be slices of a long script, which the cursor must not keep.
+	p.columns = slices.Clone(p.columns)
+	for i := range p.columns {
+		p.columns[i].name = strings.Clone(p.columns[i].name)
+	}
+	c := &portal{statement: &statement{text: strings.Clone(p.statement.text), columns: p.columns}, ran: true, result: p.result,
+		cursor: &cursor{all: p.rows, hold: declared.Hold}, bytes: entryBytes + len(p.statement.text) + sizeOf(p.columns)}
 	if err := s.hold(c.bytes); err != nil {
 		return err
 	}

@@ -1,8 +1,10 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"unsafe"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -43,8 +45,8 @@ type portal struct {
 	result
 	cursor *cursor // or nil
 	bytes  int
-	// rowsHeld is set once bytes includes the rows.
-	rowsHeld bool
+	// rowsHeld and columnsHeld are set once bytes includes those.
+	rowsHeld, columnsHeld bool
 }
 
 func (s *session) parse(ctx context.Context, m *pgproto3.Parse) error {
@@ -176,7 +178,7 @@ func (s *session) describe(ctx context.Context, m *pgproto3.Describe) error {
 			return err
 		}
 		if len(s.portals) > 1 {
-			if err := s.holdRows(p); err != nil {
+			if err := cmp.Or(s.holdColumns(p), s.holdRows(p)); err != nil {
 				s.dropPortal(m.Name)
 				return err
 			}
@@ -190,14 +192,31 @@ func (s *session) fix(st *statement, columns []column) error {
 	if st.columns != nil {
 		return nil
 	}
-	bytes := 0
-	for _, c := range columns {
-		bytes += len(c.name) + 24
-	}
+	bytes := sizeOf(columns)
 	if err := s.hold(bytes); err != nil {
 		return err
 	}
 	st.columns, st.bytes = columns, st.bytes+bytes
+	return nil
+}
+
+func sizeOf(columns []column) (bytes int) {
+	for _, c := range columns {
+		bytes += len(c.name) + int(unsafe.Sizeof(c))
+	}
+	return bytes
+}
+
+// holdColumns counts a portal's columns, which stay after its rows have been sent, unless they are its statement's.
+func (s *session) holdColumns(p *portal) error {
+	if p.columnsHeld || len(p.columns) == 0 || len(p.statement.columns) > 0 && &p.statement.columns[0] == &p.columns[0] {
+		return nil
+	}
+	bytes := sizeOf(p.columns)
+	if err := s.hold(bytes); err != nil {
+		return err
+	}
+	p.columnsHeld, p.bytes = true, p.bytes+bytes
 	return nil
 }
 
@@ -211,6 +230,9 @@ func (s *session) execute(ctx context.Context, m *pgproto3.Execute) error {
 		return nil
 	}
 	err = s.run(ctx, p)
+	if err == nil {
+		err = s.holdColumns(p)
+	}
 	if err == nil && m.MaxRows > 0 && int(m.MaxRows) < len(p.rows) {
 		err = s.holdRows(p)
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 const (
@@ -51,7 +53,18 @@ func (s *session) awaitMessage(ctx context.Context) (done func(), err error) {
 		}
 	}
 	_ = s.conn.SetReadDeadline(time.Now().Add(writeTimeout)) // it holds the room meanwhile
-	return func() { s.receiving(-length) }, nil
+	return func() {
+		s.dropDecoder()
+		s.receiving(-length)
+	}, nil
+}
+
+// dropDecoder follows a long message. The decoder keeps its buffer, and the last message of
+// each type, for as long as the session is idle. It has read nothing beyond the message.
+func (s *session) dropDecoder() {
+	_ = s.flush() // kept in writeErr
+	s.wire = pgproto3.NewBackend(s.reader, s.conn)
+	s.wire.SetMaxBodyLen(maxMessageBytes)
 }
 
 // receiving counts bytes of messages in progress, if the tenant has room for them.

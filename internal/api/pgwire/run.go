@@ -220,6 +220,32 @@ func (s *session) sendColumns(columns []column, f formats) {
 	s.sent(bytes)
 }
 
+// rowRoom counts the buffer of a long row against the tenant. A row is one message, so it is encoded
+// whole, and its columns may all share one long string that the answer holds once.
+type rowRoom struct {
+	session *session
+	held    int
+}
+
+func (r *rowRoom) fit(bytes int) error {
+	more := bytes - flushBytes - r.held
+	if more <= 0 {
+		return nil
+	}
+	if r.session.hold(more) != nil {
+		return errorf(limitExceeded, "a row is too long to send beside the tenant's statements and portals, which may take %d MiB: select less, or ask over HTTP",
+			r.session.server.cfg.HeldBytes>>20)
+	}
+	r.held += more
+	return nil
+}
+
+func (r *rowRoom) free() {
+	if r.held > 0 {
+		r.session.free(r.held)
+	}
+}
+
 // sendRows sends up to limit rows, or all if that is zero.
 func (s *session) sendRows(ctx context.Context, p *portal, limit int) error {
 	if p.statement.copy != nil {
@@ -230,21 +256,28 @@ func (s *session) sendRows(ctx context.Context, p *portal, limit int) error {
 		n = min(n, limit)
 	}
 	message := pgproto3.DataRow{Values: make([][]byte, len(p.columns))}
-	scratch := make([]byte, 0, 1024)
+	scratch, ends, room := make([]byte, 0, 1024), make([]int, len(p.columns)), rowRoom{session: s}
+	defer room.free()
 	for _, row := range p.rows[:n] {
 		scratch = scratch[:0]
 		for i, v := range row {
-			message.Values[i] = nil
 			if v.IsNull() {
 				continue
 			}
-			start := len(scratch)
 			var err error
 			scratch, err = s.encode(scratch, p.columns[i], p.formats.of(i), v)
-			if err != nil {
+			if err := cmp.Or(err, room.fit(len(scratch))); err != nil {
 				return err
 			}
-			message.Values[i] = scratch[start:]
+			ends[i] = len(scratch)
+		}
+		// Values are cut only now, or they would keep each smaller buffer that scratch has had.
+		start := 0
+		for i, v := range row {
+			message.Values[i] = nil
+			if !v.IsNull() {
+				message.Values[i], start = scratch[start:ends[i]], ends[i]
+			}
 		}
 		s.wire.Send(&message)
 		s.sent(len(scratch) + 4*len(row) + 7)

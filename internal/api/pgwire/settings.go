@@ -146,6 +146,7 @@ func (s *sessionSettings) set(name, to string, local bool) error {
 }
 
 func (s *sessionSettings) store(name, to string, local bool) {
+	name, to = strings.Clone(name), strings.Clone(to) // Either may be a slice of a megabyte.
 	inTransaction := s.ifCommitted != nil
 	if inTransaction || !local {
 		s.current[name] = to
