@@ -9,9 +9,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -33,6 +35,9 @@ type estate struct {
 	batches []*plainBatch
 	// deletes says what each condition matches, without the engine's help.
 	deletes map[string]func(block.Row) bool
+	// starved says that queries are short of memory, so they may be refused for that.
+	starved           bool
+	answered, refused atomic.Int64
 }
 
 type plainBatch struct {
@@ -118,14 +123,16 @@ func (e *estate) delete() {
 		instead := [][2]string{{"rare", "r1"}, {"mixed", "7"}, {"usr", "u9"}}[e.rng.IntN(3)]
 		field, text = instead[0], instead[1]
 	}
-	where, matches := fmt.Sprintf("%s = '%s'", field, text), func(r block.Row) bool { return r.Fields[field] == text }
+	// A quoted literal also equals the number that it reads as.
+	equal := func(r block.Row) bool { return fmt.Sprint(r.Fields[field]) == text }
+	where, matches := fmt.Sprintf("%s = '%s'", field, text), equal
 	switch e.rng.IntN(8) {
 	case 0:
-		where, matches = where+" AND time < "+quoted(sample.Time), func(r block.Row) bool { return r.Fields[field] == text && r.Time < sample.Time }
+		where, matches = where+" AND time < "+quoted(sample.Time), func(r block.Row) bool { return equal(r) && r.Time < sample.Time }
 	case 1:
 		where, matches = "ms > 999.5 OR "+where, func(r block.Row) bool {
 			ms, _ := r.Fields["ms"].(float64) // A whole one is read back as an integer.
-			return r.Fields[field] == text || ms > 999.5
+			return equal(r) || ms > 999.5
 		}
 	}
 	_, err := e.writer.Delete(e.Context(), e.id, writer.Deletion{Where: where})
@@ -260,11 +267,16 @@ func (e *estate) ask() {
 			n := e.nodes[e.rng.IntN(len(e.nodes))]
 			asking.Go(func() {
 				a, err := n.Query(e.Context(), tenant, Request{SQL: text, Timeout: MaxTimeout})
+				if e.starved && (apierr.Is(err, apierr.QueryTooLarge) || apierr.Is(err, apierr.OverLimit)) {
+					e.refused.Add(1)
+					return
+				}
 				if err != nil {
 					e.Errorf("%s: %v", text, err)
 					return
 				}
 				defer a.Release()
+				e.answered.Add(1)
 				if got := fmt.Sprint(a.Rows, a.Warnings); got != want {
 					e.Errorf("%s\n got %.600s\nwant %.600s", text, got, want)
 				}
@@ -301,6 +313,8 @@ func (e *estate) round() {
 
 // Pages, picked rows, repaired panes and pruned replies each have tests of their
 // own. Here they meet, at the sizes that production has. SHARDLOG_LARGE_SEED starts a long run.
+// Of each eight seeds, 2 and 3 have small caches, and 6 and 7 leave the queries short of memory too,
+// so that repairs fail halfway.
 func TestLargeBlocksGiveThePlainAnswerThroughDeletesAndRewrites(t *testing.T) {
 	seed, _ := strconv.ParseUint(os.Getenv("SHARDLOG_LARGE_SEED"), 10, 64)
 	nodes, width, batches, rounds := 3, shard.Width(2), 30, 4
@@ -313,11 +327,14 @@ func TestLargeBlocksGiveThePlainAnswerThroughDeletesAndRewrites(t *testing.T) {
 			cfg.MemoryBytes = 96 << 20 // Columns and results are then evicted all the time.
 		}
 	})
-	for _, n := range c.nodes { // Only the caches are to be short of room.
-		n.memory, n.queryMemory = budget.NewPool(1<<30), 1<<29
+	starved := seed%8 >= 6
+	if !starved {
+		for _, n := range c.nodes { // Only the caches are to be short of room.
+			n.memory, n.queryMemory = budget.NewPool(1<<30), 1<<29
+		}
 	}
 	c.must(c.resize(width))
-	e := &estate{cluster: c, rng: rand.New(rand.NewPCG(seed, 1)), shards: c.layout.ReadSet(c.id, uint32(width)), deletes: map[string]func(block.Row) bool{}}
+	e := &estate{cluster: c, starved: starved, rng: rand.New(rand.NewPCG(seed, 1)), shards: c.layout.ReadSet(c.id, uint32(width)), deletes: map[string]func(block.Row) bool{}}
 	e.users, e.began = rand.NewZipf(e.rng, 1.05, 20, 200_000), time.Now().Add(-24*time.Hour).Truncate(time.Hour).UnixNano()
 	e.clock = e.began
 	for range batches {
@@ -339,5 +356,10 @@ func TestLargeBlocksGiveThePlainAnswerThroughDeletesAndRewrites(t *testing.T) {
 	}
 	if repaired == 0 {
 		t.Error("no result was carried through a delete")
+	}
+	answered, refused := e.answered.Load(), e.refused.Load()
+	t.Logf("%d queries were answered, and %d refused", answered, refused)
+	if refused > answered {
+		t.Error("too few answers were compared")
 	}
 }
