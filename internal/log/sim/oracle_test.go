@@ -98,6 +98,9 @@ func (m *machine) Snapshot(dst []byte) []byte {
 func (m *machine) SnapshotBytes() int { return int(m.Chain % 1000) }
 
 func (m *machine) Freeze() func([]byte) []byte {
+	if m.host.onFreeze != nil {
+		m.host.onFreeze()
+	}
 	frozen := *m
 	return frozen.Snapshot
 }

@@ -114,6 +114,8 @@ type host struct {
 	cut         []bool        // by destination
 	lastArrival []time.Duration
 	lastFrame   []byte // that it sent, to anyone
+	// onFreeze, if set, is called just before a state goes to the background to be encoded.
+	onFreeze func()
 	// tap, if set, sees each frame that it sends, even over a link that is cut.
 	tap func(to *host, frame []byte)
 }
