@@ -42,11 +42,22 @@ func (r *replica) isStillRead(through logtypes.Position) bool {
 // scheduleErasure brings the node's deadline for a rewrite forward, if r needs that.
 func (r *replica) scheduleErasure() {
 	through, within := r.erasable()
-	if through == 0 {
-		return
+	if through != 0 {
+		r.node.rewriteWithin(within)
 	}
-	n := r.node
-	by := n.now + min(Ticks(within/TickInterval), n.cfg.Tuning.EraseWithin)
+}
+
+// scheduleErasureOfAll is called before a replica is dropped. Its records stay in the files,
+// and no machine will be left here to say when those of them have to go.
+func (r *replica) scheduleErasureOfAll() {
+	if eraser, ok := r.machine.(log.Eraser); ok {
+		_, within := eraser.Obsolete()
+		r.node.rewriteWithin(within)
+	}
+}
+
+func (n *Node) rewriteWithin(within time.Duration) {
+	by := max(n.now, 1) + min(Ticks(within/TickInterval), n.cfg.Tuning.EraseWithin)
 	if n.space.eraseBy == 0 || by < n.space.eraseBy {
 		n.space.eraseBy = by
 	}

@@ -92,6 +92,7 @@ func (r *replica) onRetire(m *message) {
 
 // becomeUninitialized drops the replica's copy of the log. The state says only where the log is.
 func (r *replica) becomeUninitialized(pointer state) {
+	r.scheduleErasureOfAll()
 	r.reset(pointer, nil, 0, nil)
 	r.uninitialized, r.damaged, r.recoveryState = true, true, recovering
 	r.round, r.election, r.leader, r.incoming, r.matched = nil, nil, nil, nil, 0

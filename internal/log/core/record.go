@@ -114,6 +114,9 @@ func (r *replica) writeCheckpoint(form flags, appendState func([]byte) []byte) {
 // loadCheckpoint takes the state from stateInParts, if that is set.
 func (r *replica) loadCheckpoint(ref wal.Ref, in *wire.Reader, stateInParts []byte) error {
 	f := flags(in.Byte())
+	if f&flagUninitialized != 0 { // and the last run did not get to erase what came before
+		r.scheduleErasureOfAll()
+	}
 	r.uninitialized, r.damaged = f&flagUninitialized != 0, f&flagDamaged != 0
 	r.setGivenUp(f&storedGivenUp != 0)
 	r.epoch, r.vote = epoch(in.Uvarint()), placement.NodeID(in.Uvarint())

@@ -1,0 +1,18 @@
+# L1: A replaced log node that thawed voted with its old log
+
+- Status: fixed
+- Kind: lost data
+- Test: `TestAReplacedNodeThatThawsDoesNotVoteWithItsOldLog` and `TestSeedsWithChangingMembers` in internal/log/sim
+- Cost: a node whose clock was set back across a restart may recover twice
+
+## How it showed
+
+A frozen host was replaced under its own name. The replacement acknowledged events. The first process thawed, and elected a sequencer with a third node that lacked them.
+
+## Cause
+
+A process that heard of a higher incarnation of itself took a higher one still, and stayed in good standing. That is right only if the other run came earlier, which it cannot tell.
+
+## Fix
+
+On that news the node does as at a start (`startOver`): it resigns, drops its ballots, pledges, vouch and queued messages, and every replica recovers from its peers. It does not exit, since the same news follows a clock that was set back. It logs that two processes may have one name.
