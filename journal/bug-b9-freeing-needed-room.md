@@ -1,0 +1,21 @@
+# B9: A blob node without room could not free its half-dead segments
+
+- Status: fixed
+- Kind: hang
+- Test: `TestRoomIsFreedWithoutAnyRoom` and `TestACrashWhileFreeingWithoutRoomLosesNothing` in internal/blob/volume
+- Cost: segments may have holes; the format is otherwise the same
+
+## How it showed
+
+Two thirds of the data on full disks were dropped. Each node began a rewrite that took its last byte, and stayed full.
+
+## Cause
+
+A segment was freed only by copying its live records and removing it. The earlier work began no copy that did not fit, but then a node whose reserve something else had taken freed nothing at all.
+
+## Fix
+
+Without room to copy, a node punches holes between the live records, which needs none. It then moves the rest a thirty-second of a segment at a time, and punches each step once its copies are durable.
+Erasing punches holes too, since zeros would fill them again. A record that can't be read is stepped around. After a power cut a name may have both its new record and a hole, and a read that merely fails at start no longer decides for the hole.
+
+Two limits remain. A file system without holes depends on the reserve, as before. And if the last byte is gone and no whole page of any segment is dead, there is nothing to start from.
