@@ -93,6 +93,19 @@ func (n *Node) target(shard logtypes.Shard) voters {
 	return v
 }
 
+// allTargets returns each slot's target. Ranking every node for every log would hold up
+// a large cluster's node if it were done at each Status, so that waits for the nodes to change.
+func (n *Node) allTargets() []voters {
+	wanted := slices.DeleteFunc(append(voters{n.self}, n.peers...), func(p *peer) bool { return !n.wanted(p) })
+	if n.targets == nil || !slices.Equal(wanted, n.targetsAmong) {
+		n.targets, n.targetsAmong = make([]voters, len(n.replicas)), wanted
+		for slot := range n.targets {
+			n.targets[slot] = n.target(shardAt(slot))
+		}
+	}
+	return n.targets
+}
+
 func (s *sequencer) rebalance() {
 	n := s.node
 	if !s.sealed() || s.latest.pos != s.members.pos || s.transferee != nil {

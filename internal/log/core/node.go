@@ -36,6 +36,9 @@ type Node struct {
 	peersByID map[placement.NodeID]*peer
 	// membersRead is false until SetMembers. The founders, which stand in, may be long out of date.
 	membersRead bool
+	// targets and targetsAmong are kept for allTargets.
+	targets      []voters
+	targetsAmong voters
 
 	// replicas is indexed by slot, and is nil where this node has never heard of the log.
 	replicas      []*replica

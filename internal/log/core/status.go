@@ -122,8 +122,9 @@ func (n *Node) Status() Status {
 // yet to pass through such a state. Each is reported by all its voters and by the nodes that
 // it belongs on, so none goes unseen between two sequencers, or for want of any replica.
 func (n *Node) unsettledLogs() (count int, first string) {
+	targets := n.allTargets()
 	for slot, r := range n.replicas {
-		target, why := n.target(shardAt(slot)), ""
+		target, why := targets[slot], ""
 		if r != nil && r.latest.voters.has(n.self) && !r.givenUp {
 			why = r.whyUnsettled(target)
 		} else if n.membersRead && target.has(n.self) {

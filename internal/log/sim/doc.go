@@ -5,7 +5,7 @@
 // run on fake disks and a fake network. Every apply and every reply is checked
 // as it happens. Then the faults end, and the cluster must converge.
 //
-//	SHARDLOG_SIM_SEEDS=100000 go test -timeout 0 -run Seeds ./internal/log/sim
+//	SHARDLOG_SIM_SEEDS=100000 SHARDLOG_SIM_MEMBER_SEEDS=100000 go test -timeout 0 -run Seeds ./internal/log/sim
 //	SHARDLOG_SIM_SEED=4711 go test -run Seeds ./internal/log/sim   # one run, with its story
 //	SHARDLOG_SIM_BUGS=1 go test -v -timeout 0 -run Planted ./internal/log/sim
 package sim
