@@ -6,8 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -136,7 +134,10 @@ func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work 
 		}
 		events.Grow(rows)
 	}
-	b.Content = xxh3.Hash(data)
+	if b.Keyed {
+		content := shard.ContentOf(data)
+		b.Content, b.earlierContent = content.Hash, content.Earlier
+	}
 	err = parser.Add(event.Body{Format: b.format, Data: data, Arrival: b.arrival, Reserve: work.unfold})
 	if bad, ok := errors.AsType[*event.Error](err); ok {
 		return apierr.New(apierr.BadEvent, "%w", bad)

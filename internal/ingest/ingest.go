@@ -59,6 +59,8 @@ type batch struct {
 	// the rows have counted against the tenant's rate.
 	rows    int
 	charged bool
+	// earlierContent is what Content would have been before an upgrade.
+	earlierContent uint64
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
 }
@@ -131,7 +133,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 func (n *Node) admit(ctx context.Context, b *batch) (Receipt, error) {
 	b.queueTimeout, b.received, b.hungUp = n.overload.queueTimeout(b.tenant.ID), time.Now(), ctx.Done()
 	receipt, err := n.save(ctx, b)
-	if b.Keyed && apierr.Is(err, apierr.QuotaExceeded) {
+	if b.Keyed && apierr.Is(err, apierr.QuotaExceeded) || b.rows > 0 && apierr.Is(err, apierr.KeyReused) {
 		return n.answerIfRepeat(ctx, b, err)
 	}
 	if err == nil && b.abandoned() {
@@ -141,7 +143,8 @@ func (n *Node) admit(ctx context.Context, b *batch) (Receipt, error) {
 }
 
 // answerIfRepeat returns the refusal, unless the batch was saved when the quotas
-// still allowed it. Its sender would otherwise take saved events for lost.
+// still allowed it, or by a version that hashed its content otherwise. Its sender would
+// otherwise take saved events for lost.
 func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
 	defer cancel()
@@ -159,7 +162,7 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		}
 	}
 	conflict := shard.Conflict{Clash: shard.Duplicate, Shard: first.Shard, Position: first.Position}
-	if first.Content != b.Content {
+	if first.Content != b.Content && first.Content != b.earlierContent {
 		conflict.Clash = shard.Reused
 	}
 	return answerConflict(conflict, b)

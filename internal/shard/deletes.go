@@ -96,7 +96,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 	v := m.judgeCall(&r.Call, func() Verdict { return r.apply(c) })
 	if v.Outcome == Applied {
 		key, content := r.identity()
-		mem.deletes.add(Receipt{key, content, logtypes.Shard(v.Span), c.Position, max(r.Call.WindowStart(c.Time), r.KeyTime)})
+		mem.deletes.add(Receipt{key, content.ofDelete(r.Meaning), logtypes.Shard(v.Span), c.Position, max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		if r.Origin == 0 {
 			mem.noteMeaning(key, r.Meaning)
 			m.audit(r.Dataset, r.auditEntry())
@@ -128,7 +128,7 @@ func (m *memory) forgetMeanings() {
 type AskDelete struct {
 	Dataset DatasetID
 	Key     Key
-	Content uint64
+	Content Content
 
 	// Known is set if the shard has it. Verdict is then that on a repeat of it.
 	Known   bool
@@ -144,7 +144,8 @@ func (r *Delete) Question() *AskDelete {
 func (q *AskDelete) ask(c *codec) {
 	q.Dataset.code(c)
 	c.raw(q.Key[:])
-	number(c, &q.Content)
+	number(c, &q.Content.Hash)
+	number(c, &q.Content.Earlier)
 }
 
 func (q *AskDelete) answer(m *Machine) {

@@ -200,12 +200,12 @@ func (m *memory) takeOver(r *Open, now logtypes.Time) {
 }
 
 // identity is the key and content under which a delete is remembered.
-func (r *Delete) identity() (key Key, content uint64) {
+func (r *Delete) identity() (key Key, content Content) {
 	if r.Origin == 0 {
-		return r.Key, xxh3.HashString(r.Where)
+		return r.Key, ContentOf([]byte(r.Where))
 	}
 	binary.LittleEndian.PutUint64(key[:], uint64(r.Origin))
-	return key, uint64(r.Origin)
+	return key, Content{uint64(r.Origin), uint64(r.Origin)}
 }
 
 // judgeDelete returns the verdict on a delete that is not news.
@@ -223,12 +223,12 @@ func (m *memory) judgeDelete(r *Delete, now logtypes.Time) (v Verdict, decided b
 }
 
 // recallDelete returns the verdict on a delete whose key is remembered.
-func (m *memory) recallDelete(key Key, content uint64) (v Verdict, known bool) {
+func (m *memory) recallDelete(key Key, content Content) (v Verdict, known bool) {
 	first, known := m.deletes.find(key)
 	switch {
 	case !known:
 		return Verdict{}, false
-	case first.Content != content:
+	case first.Content != content.ofDelete(m.meanings[key]):
 		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Reused}}}, true
 	}
 	return Verdict{First: first.Position, Span: uint32(first.Shard), Meaning: m.meanings[key]}, true
