@@ -27,6 +27,9 @@ func (s *Shared) Subtract(f Encoded, gone *Partial, deletes []*sql.Condition, wi
 		return Encoded{}, false
 	}
 	g.openAll()
+	if gone.env.Err != nil { // It has stopped halfway, and the rest of the rows would stay in.
+		return Encoded{}, false
+	}
 	if f.pageIndex != nil {
 		return s.subtractPaged(f, g, func(decoded Encoded) (Encoded, bool) { return s.Subtract(decoded, gone, deletes, within) })
 	}

@@ -256,7 +256,7 @@ type extreme struct {
 	best      []value.Value
 	textBytes int
 	// threshold is a float such that no number or time can be better than best unless
-	// its own nearest float, times side, is above it.
+	// its own nearest float, times side, is above it. That holds only for a value of best's type.
 	threshold []float64
 }
 
@@ -297,9 +297,9 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 	if g, sole := s.SoleGroup(groups); sole && l.Column.Floats == nil {
 		return a.addValue(g, vector.ValueOfCode(l.Column, vector.BestCode(l, a.side)))
 	}
-	side := float64(a.side)
+	side, ofTimes := float64(a.side), l.Column.Kind == block.Time
 	for i, x := range s.FloatsOf(l) {
-		if g := vector.GroupAt(groups, i); x*side > a.threshold[g] {
+		if g := vector.GroupAt(groups, i); x*side > a.threshold[g] || (a.best[g].Kind() == value.KindTime) != ofTimes {
 			a.addValue(g, vector.ValueAt(l.Column, l.First+int(l.At[i])))
 		}
 	}

@@ -38,10 +38,18 @@ type Pool struct {
 	tenants map[Tenant]int64
 	waiting []*Account // by reserved
 	waits   int64
+	hook    func() error
 }
 
 // NewPool returns a pool of size bytes.
 func NewPool(size int64) *Pool { return &Pool{size: size, tenants: map[Tenant]int64{}} }
+
+// SetHook is for tests. Each charge that would succeed gives hook's error instead. Nil removes it.
+func (p *Pool) SetHook(hook func() error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hook = hook
+}
 
 // Used returns the bytes that are charged now.
 func (p *Pool) Used() int64 {
@@ -131,6 +139,9 @@ func (a *Account) Part() *Account {
 func (a *Account) Grow(n int64) error {
 	a.pool.mu.Lock()
 	err := a.grow(n)
+	if err == nil && n > 0 && a.pool.hook != nil {
+		err = a.pool.hook()
+	}
 	large := a.peak > a.pool.size/largeShare
 	a.pool.mu.Unlock()
 	if err == nil && n > 0 && large {
