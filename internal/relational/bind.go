@@ -426,6 +426,7 @@ func (s *selection) distinct() {
 	}
 	for _, node := range list {
 		if v := s.sortVariable("DISTINCT ON", node); !slices.Contains(q.distinctOn, v) {
+			check(s.compiler.NoteKey(v.node))
 			q.distinctOn = append(q.distinctOn, v)
 		}
 	}
@@ -512,9 +513,29 @@ func (b *binder) alike(column []*pg.Node) []*pg.Node {
 			column[i] = castNode(node, declared.Kind.TypeName())
 		case isQuoted(node) && common != value.TypeAny:
 			column[i] = castNode(node, typeNames[common])
+		case isQuoted(node):
+			column[i] = b.likeFields(node, column)
 		}
 	}
 	return column
+}
+
+// likeFields returns a quoted literal as coalesce would read it beside the others, which depends on their fields' known types.
+func (b *binder) likeFields(literal *pg.Node, others []*pg.Node) *pg.Node {
+	text := literal.GetAConst().GetSval().GetSval()
+	others = slices.DeleteFunc(slices.Clone(others), func(n *pg.Node) bool { return n == nil || isQuoted(n) })
+	if len(others) == 0 || !sql.ReadsAsOtherType(text) {
+		return literal
+	}
+	typed := make([]*sql.Expr, len(others))
+	for i, node := range others {
+		typed[i] = b.typed(node)
+	}
+	known := sql.TypeOverSlots(typed, func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
+	if _, err := sql.ParseLiteral(text, known); err != nil || known != value.TypeNumber && known != value.TypeBool {
+		return literal
+	}
+	return castNode(literal, typeNames[known])
 }
 
 // asStructured casts a node to JSON, or to an array, like the given one.

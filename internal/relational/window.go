@@ -45,6 +45,12 @@ func (c clause) windowCall(call *pg.FuncCall) *pg.Node {
 	inside.name, inside.windows = "a window function", false
 	call = mapChildren(callNode(&pg.FuncCall{Funcname: call.Funcname, Args: call.Args, AggOrder: call.AggOrder, AggFilter: call.AggFilter,
 		AggStar: call.AggStar, AggDistinct: call.AggDistinct, AggWithinGroup: call.AggWithinGroup, Over: s.window(call.Over)}), inside.expr).GetFuncCall()
+	for _, key := range call.Over.PartitionClause {
+		check(c.compiler.NoteKey(key))
+	}
+	if (name == "lag" || name == "lead") && len(call.Args) == 3 && isQuoted(call.Args[2]) {
+		call.Args[2] = c.alike([]*pg.Node{call.Args[0], call.Args[2]})[1]
+	}
 	for _, offset := range []*pg.Node{call.Over.StartOffset, call.Over.EndOffset} {
 		if c.reads(offset).overlaps(c.produces(s.q.from).union(setOf(s.q.aggregates...))) {
 			refuse("a frame's offset must be the same for every row")

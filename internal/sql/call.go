@@ -202,6 +202,12 @@ func (b *builder) extreme(isGreatest bool, args []*Expr) *Expr {
 	if isGreatest {
 		name, f = "greatest", greatest
 	}
+	if i := slices.IndexFunc(args, isWallClock); i >= 0 && !b.earlier {
+		args = slices.Clone(args)
+		for j := range args {
+			args[j] = b.literalLike(args[j], args[i])
+		}
+	}
 	want := tAny
 	for _, arg := range args {
 		if arg.isStructured() {

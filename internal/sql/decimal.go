@@ -164,6 +164,10 @@ func (b *builder) beforeTruncating(x *Expr) *Expr {
 // beforeComparing does likewise if x only just misses what it is compared with.
 func (b *builder) beforeComparing(x, other *Expr) *Expr {
 	b.needDigits(x)
+	isLong := func(e *Expr) bool { return e.isConst() && math.Abs(e.Value.Float()) >= largestExact }
+	if other.Declared.Kind == Float && x.Declared.Kind != Float && mayBeNumber(x) && (isLong(x) || isLong(other)) && !b.earlier {
+		return b.call("to_double", toDouble, b.only(x, tNumber, "a comparison")) // PostgreSQL rounds the integer too.
+	}
 	if mayMissDecimal(x) {
 		return b.withCaveat(x, nearlyEqual, other)
 	}

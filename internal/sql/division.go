@@ -97,7 +97,7 @@ func (t *translator) divide(n *pg.A_Expr, left, right *Expr) *Expr {
 		return t.call("integer_division", integerDivision, left, right)
 	}
 	quotient := t.typedArithmetic(OpDiv, left, right)
-	if quotient.Type == tNumber && quotient.Value.Kind() != value.KindInt && !quotient.isNull() && t.isIntegerLiteral(n.Rexpr) {
+	if quotient.Type == tNumber && quotient.Value.Kind() != value.KindInt && !quotient.isNull() && right.isConst() && t.integerForm(n.Rexpr) != notInteger {
 		if t.quotients == nil {
 			t.quotients = map[*Expr]bool{}
 		}

@@ -41,12 +41,16 @@ func (s *Statement) noteChoice(node protoreflect.Message) {
 		}
 	}
 	isOpen := func(n *pg.Node) bool {
-		return n.GetParamRef() != nil || ReadsAsOtherType(n.GetAConst().GetSval().GetSval())
+		return n.GetParamRef() != nil || castsToOtherType(n.GetAConst().GetSval().GetSval())
 	}
 	isConstant := func(n *pg.Node) bool { return n == nil || n.GetParamRef() != nil || n.GetAConst() != nil }
 	if slices.ContainsFunc(alternatives, isOpen) && slices.ContainsFunc(alternatives, func(n *pg.Node) bool { return !isConstant(n) }) {
 		s.needsTypes = true
 	}
+}
+
+func castsToOtherType(text string) bool {
+	return !parseNumber(text).IsNull() || !parseBool(text).IsNull()
 }
 
 // noteField keeps each field that a name could stand for, with or without a qualifier.
@@ -76,7 +80,7 @@ func (t *translator) knownType(e *Expr) value.Type {
 
 // typeBranches reads the quoted literals among alternatives as the type that all the others have.
 func (t *translator) typeBranches(results []*Expr) {
-	if !slices.ContainsFunc(results, (*Expr).isAmbiguous) {
+	if !slices.ContainsFunc(results, func(e *Expr) bool { return e.quoted && castsToOtherType(e.Value.Str()) }) {
 		return
 	}
 	var types TypeSet
@@ -88,8 +92,9 @@ func (t *translator) typeBranches(results []*Expr) {
 	}
 	for _, common := range [...]value.Type{tNumber, tBool} {
 		for i, e := range results {
-			if types == TypesOf(common) {
-				results[i] = t.beside(e, common)
+			// With its type settled, it is read as a cast would: '.5' and 'yes' will do.
+			if types == TypesOf(common) && e.quoted && !casts[common].eval(e.Value, value.Null, value.Null).IsNull() {
+				results[i] = t.parseLiteral(e.Value.Str(), common)
 			}
 		}
 	}

@@ -42,12 +42,15 @@ var agreeing = []string{
 	"time > timestamptz '2027-01-03' + interval '1 day 5:30.5'", "time < timestamptz '2025-12-04' + interval '1.1 years'",
 	"extract(hour FROM n * interval '1 hour') > 24", "extract(day FROM make_interval(hours => n::int)) = 0",
 	"time::text LIKE '2027-01-04 %'", "concat(ok, '') = 't'", "price::numeric(10, 2)::text = '2.50'", "price::real::text = '0.1'",
+	"coalesce(price, '.5') = 0.5", "coalesce(ok, 'yes')", "greatest(time::date, '2027-01-04 23:00') = '2027-01-04'",
+	"big::float8 = 9007199254740993", "big = 9007199254740993::float8",
 	"n::numeric * 0.1 > 0.3", "n::float8 * 0.1 > 0.3",
 }
 
 // unanswerable conditions would select other events than in PostgreSQL.
 var unanswerable = []string{
 	"status / 100 = 4", "status / 100 IN (4, 5)", "status / 100 <> 4", "(status / 100) * 100 = 400", "status / 100 IS NOT DISTINCT FROM 4",
+	"status / (50 + 50) = 4", "status / 100::int = 4",
 	"CASE status / 100 WHEN 4 THEN true END", "big > 9007199254740992.5", "big < 1.00000000000000000001",
 	"name::char(5) = 'bob'", "name::bpchar = 'bob'", "n * 0.1 > 0.3", "(n * 0.5)::text = '18.0'", "pg_typeof(n)::text = 'bigint'",
 }
@@ -86,6 +89,8 @@ func testConditions(t *testing.T, pair *Pair) {
 		"SELECT n * interval '1 hour', count(*) FROM traps GROUP BY 1",
 		"SELECT sum(a.price / 2), count(a.price / 2) FROM traps a JOIN traps b ON a.id = b.id",
 		"WITH w AS (SELECT id, price / 2 AS half FROM traps) SELECT count(*), max(half) FROM w JOIN traps USING (id)",
+		"SELECT id, lag(n, 1, '0') OVER (ORDER BY id), lead(time, 1, '2027-01-01') OVER (ORDER BY id) FROM traps",
+		"SELECT n FROM traps UNION SELECT '5'",
 		"SELECT id, price / nullif(price / 2, 0) FROM traps",
 		"SELECT date_trunc('minute', to_timestamp(price / 2)), count(*) FROM traps GROUP BY 1",
 	} {
@@ -97,6 +102,8 @@ func testConditions(t *testing.T, pair *Pair) {
 		"SELECT DISTINCT status / 100, count(*) FROM traps GROUP BY status",
 		"SELECT status / 100, count(*) FROM traps GROUP BY 1",
 		"SELECT DISTINCT status / 100 FROM traps",
+		"SELECT DISTINCT ON (status / 100) id FROM traps ORDER BY status / 100, id",
+		"SELECT count(*) OVER (PARTITION BY status / 100) FROM traps",
 		"SELECT status / 100, count(*), rank() OVER () FROM traps GROUP BY 1",
 		"SELECT count(*) FROM (SELECT status / 100 AS class FROM traps) t WHERE class = 4",
 		"SELECT class, count(*) FROM (SELECT status / 100 AS class FROM traps ORDER BY id LIMIT 100) t GROUP BY 1",
