@@ -122,3 +122,17 @@ func TestAnExtremeOfMixedTypesIsTheSameInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAMeanWarnsAlikeAfterItsOnlyFractionIsSubtracted(t *testing.T) {
+	events := []block.Row{{Time: epoch, Fields: map[string]any{"n": int64(1<<62 + 1)}}, {Time: epoch, Fields: map[string]any{"n": 0.5}}}
+	blocks := []Block{blockOf(t, events...)}
+	d := deleteFrom(t, rand.New(rand.NewPCG(1, 1)), blocks, [][]block.Row{events}, "n = 0.5")
+	s := Share(planOf(t, "SELECT avg(n) FROM e"), nil)
+	whole, _ := scanAll(t, s, blocks).Encode()
+	left, _ := scanAll(t, s, d.after).Encode()
+	rest, ok := s.Subtract(whole, scanAll(t, s, d.taken), nil, sql.AllTime)
+	got, _ := answerOf(t, s, rest, false)
+	if want, _ := answerOf(t, s, left, false); ok && got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

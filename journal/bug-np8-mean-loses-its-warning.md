@@ -1,0 +1,18 @@
+# NP8: An `avg` from a view lost a warning that a scan gives
+
+- Status: fixed
+- Kind: wrong answer
+- Test: `TestAMeanWarnsAlikeAfterItsOnlyFractionIsSubtracted` in internal/engine
+- Cost: none
+
+## How it showed
+
+Once the only fraction was deleted, `avg` of integers past 2^53 had the same value from a view as from a scan, but not the warning that it was rounded.
+
+## Cause
+
+The warning went by whether all addends were whole, which a subtraction does not keep up for a mean.
+
+## Fix
+
+It goes by the size of the mean alone.
