@@ -53,6 +53,7 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 		// A shard that had left the read set has missed the drop's delete.
 		if r.Settings.LastDrop > d.Settings.Version && len(d.Blocks) == 0 {
 			d.Expiry = Expiry{}
+			d.forgetFields()
 		}
 		d.Settings = r.Settings
 	}

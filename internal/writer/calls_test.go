@@ -228,3 +228,50 @@ func TestAPromptRepeatWithoutAKeyIsNotUndone(t *testing.T) {
 		})
 	})
 }
+
+// NP6. The shards are looked at before each step of the growth, as a query might.
+func TestANewDatasetInheritsNoFields(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		w, ctx := newWide(t), t.Context()
+		for i := range 24 {
+			batch := shard.Batch{Key: shard.KeyOf(fmt.Sprint("old", i))}
+			block := Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}, Fields: []shard.Field{{Name: "old", Types: shard.Number}}}
+			must(w.Save(ctx, id, must(w.Route(ctx, id, batch.Key)), block))
+		}
+		must(w.Delete(ctx, id, Deletion{Where: "true"}))
+		must(0, w.Narrow(ctx, id, must(w.Configure(ctx, id, Change{Partitions: new(shard.Width(1))}))))
+		must(0, drop(ctx, w.Client))
+		w.logs.SetHook(func(hooked context.Context, c logtest.Call) error {
+			if hooked.Value(firstNodeKey{}) != nil {
+				for _, s := range w.Layout.ReadSet(id, must(w.Metadata(ctx, id)).Span) {
+					if fields := w.part(s).Fields; len(fields) > 0 {
+						t.Errorf("shard %d has %v", s, fields)
+					}
+				}
+			}
+			return nil
+		})
+		must(w.first.Configure(context.WithValue(ctx, firstNodeKey{}, true), id, Change{Partitions: new(shard.Width(4))}))
+	})
+}
+
+// NP7.
+func TestAChangeThatMustNotCreateLosesToADrop(t *testing.T) {
+	for step, stopped := 0, true; stopped; step++ {
+		simtime.Test(t, func(t *testing.T) {
+			c, logs := newClient(4)
+			w, wake := &wide{Client: c, t: t, logs: logs, first: New(c.Config)}, make(chan struct{})
+			send(t.Context(), c, "k")
+			var result chan error
+			stopped, result = w.stopAt(step, "", func(ctx context.Context, c *Client) error {
+				_, err := c.Configure(ctx, id, Change{Retention: new(time.Hour), MustExist: true})
+				return err
+			}, func() error { <-wake; return nil })
+			must(0, drop(t.Context(), c))
+			close(wake)
+			if err := <-result; must(c.Metadata(t.Context(), id)).Exists {
+				t.Errorf("at step %d it is back: %v", step, err)
+			}
+		})
+	}
+}

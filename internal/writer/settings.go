@@ -98,6 +98,9 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 				return s, err
 			}
 		}
+		if err := c.tellOfDrop(ctx, id, s, r.Width); err != nil {
+			return s, err
+		}
 		r.Settings.Version++
 		r.Call = call
 		switch err := c.stepOfCall(ctx, id, r); {
@@ -109,9 +112,30 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 	}
 }
 
+// tellOfDrop comes before a dataset grows. A shard that had left the read set before a drop
+// still has the old dataset's fields and expiry, and must lose those before any query reads it.
+func (c *Client) tellOfDrop(ctx context.Context, id shard.DatasetID, s shard.Metadata, w shard.Width) error {
+	if s.Settings.LastDrop == 0 || c.Layout.Span(w) <= s.Span {
+		return nil
+	}
+	return forEach(c.Layout.ReadSet(id, c.Layout.Span(w))[s.Span:], func(_ int, to logtypes.Shard) error {
+		_, err := c.Append(ctx, to, &shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}) // void only if it has later ones
+		return err
+	})
+}
+
 // Resize changes the width for the autoscaler. It does nothing if the settings
 // are no longer those that the decision rested on.
 func (c *Client) Resize(ctx context.Context, id shard.DatasetID, seen shard.Settings, w shard.Width) error {
+	if seen.LastDrop != 0 {
+		s, err := c.Metadata(ctx, id)
+		if err != nil || s.Settings != seen || s.Unsettled() {
+			return err
+		}
+		if err := c.tellOfDrop(ctx, id, s, w); err != nil {
+			return err
+		}
+	}
 	seen.Version++
 	if _, err := c.Append(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: seen, Width: w}); err != nil {
 		return err
