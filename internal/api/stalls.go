@@ -3,8 +3,10 @@ package api
 import (
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -43,6 +45,8 @@ type datingListener struct {
 	pulsed  time.Time
 	current *stretch
 	open    map[*datedConn]struct{}
+	// hasOld is set while some connection may be from an earlier stretch.
+	hasOld bool
 }
 
 func newDatingListener(tcp *net.TCPListener) *datingListener {
@@ -60,7 +64,8 @@ func (l *datingListener) pulse() *stretch {
 	now := time.Now()
 	if clock.Age(l.pulsed) > clock.UnnoticedStall {
 		l.current.ended.Store(new(l.pulsed))
-		l.current = new(stretch)
+		l.current, l.hasOld = new(stretch), true
+		_ = l.SetDeadline(now) // has Accept look at the queue, unless that is closed
 	}
 	l.pulsed = now
 	return l.current
@@ -68,26 +73,23 @@ func (l *datingListener) pulse() *stretch {
 
 // watch clears what has nothing waiting after a stall, so that later requests are not taken for old.
 func (l *datingListener) watch() {
-	for swept := l.pulse(); ; {
+	for {
 		select {
 		case <-beat.After(pulseEvery):
 		case <-l.closed:
 			return
 		}
 		current := l.pulse()
-		if current == swept {
-			continue
-		}
-		swept = current
-		_ = l.SetDeadline(time.Now()) // has Accept look at the queue, unless that is closed
+		var open []*datedConn
 		l.mu.Lock()
-		open := make([]*datedConn, 0, len(l.open))
-		for c := range l.open {
-			open = append(open, c)
+		if l.hasOld {
+			open, l.hasOld = slices.Collect(maps.Keys(l.open)), false
 		}
 		l.mu.Unlock()
-		for _, c := range open {
-			c.renewIfQuiet(l.pulse())
+		if left := slices.DeleteFunc(open, func(c *datedConn) bool { return c.renewIfQuiet(current) }); len(left) > 0 {
+			l.mu.Lock()
+			l.hasOld = true
+			l.mu.Unlock()
 		}
 	}
 }
@@ -111,7 +113,7 @@ func (l *datingListener) Accept() (net.Conn, error) {
 		}
 		c := &datedConn{Conn: tcp, raw: raw, listener: l, since: l.drained, quiet: true}
 		l.mu.Lock()
-		l.open[c] = struct{}{}
+		l.open[c], l.hasOld = struct{}{}, l.hasOld || c.since != l.current
 		l.mu.Unlock()
 		return c, nil
 	}
@@ -185,12 +187,14 @@ func (c *datedConn) setQuiet(quiet bool) {
 	c.quiet = quiet
 }
 
-func (c *datedConn) renewIfQuiet(current *stretch) {
+// renewIfQuiet reports whether the connection is now of the current stretch.
+func (c *datedConn) renewIfQuiet(current *stretch) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.quiet && c.waiting && isEmpty(c.Conn.(*net.TCPConn)) {
+	if c.since != current && c.quiet && c.waiting && isEmpty(c.Conn.(*net.TCPConn)) {
 		c.since = current
 	}
+	return c.since == current
 }
 
 // stalledAt returns the start of the first stall that a request on this connection may have waited through, or nil.

@@ -83,7 +83,7 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 	case !c.Unchanged:
 		v = m.change(pos, at, r)
 		if v.Code == "" {
-			m.audit(pos, at, r)
+			m.audit(pos, max(at, c.Latest), r)
 		}
 	}
 	if v.Code == apierr.Unavailable || c.Earliest == 0 && c.Key == "" {

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -117,5 +118,27 @@ func TestAWorkerFinishesADrop(t *testing.T) {
 		if left := s.wantEmptyAfter(10 * time.Second); left.Exists {
 			t.Errorf("it still exists: %+v", left)
 		}
+	})
+}
+
+// S6, for what a worker remembers. Most clocks were ahead when it first saw the dataset.
+func TestADropIsFinishedAfterTheAgreedTimeGoesBack(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newTimedShard(t)
+		s.write()
+		begun := shard.Settings{Version: 2, Requested: 1, LastDrop: 2, Dropping: true}
+		if _, err := s.Append(t.Context(), 0, &shard.Configure{Dataset: s.id, Settings: begun, Width: 1}); err != nil {
+			t.Fatal(err)
+		}
+		setRight := time.Now().Add(2 * time.Second)
+		agreed := clock.New(time.Now, func(context.Context) (logtypes.Time, error) {
+			if time.Now().Before(setRight) {
+				return logtypes.TimeOf(time.Now().Add(5 * time.Hour)), nil
+			}
+			return logtypes.TimeOf(time.Now()), nil
+		})
+		go agreed.Run(t.Context())
+		s.startWorker(Config{Clock: agreed})
+		s.wantEmptyAfter(time.Minute)
 	})
 }

@@ -225,12 +225,19 @@ func (n *Node) Run(ctx context.Context) error {
 
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
+	var last logtypes.Time
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 			now := n.client.LogTime()
+			if now < last.Add(-trailing) { // so what was noted by it would hold work up until that time
+				clear(n.homes)
+				clear(n.resting)
+				clear(n.overdue)
+			}
+			last = now
 			maps.DeleteFunc(n.resting, func(_ chore, until logtypes.Time) bool { return until < now })
 			n.mu.Lock()
 			maps.DeleteFunc(n.notBefore, func(_ chore, until time.Time) bool { return time.Until(until) < 0 })
