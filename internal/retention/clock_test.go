@@ -83,6 +83,9 @@ func TestWorkGoesOnAfterTheClockIsSetBack(t *testing.T) {
 func TestAWorkerRestsWhileStampsTrailAndThenCatchesUp(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		s, stuck := newTimedShard(t), time.Now()
+		if _, err := s.Configure(t.Context(), s.id, writer.Change{Retention: new(30 * time.Minute)}); err != nil {
+			t.Fatal(err)
+		}
 		s.write()
 		s.logs.SetClock(func() time.Time { return stuck })
 		time.Sleep(time.Hour)
