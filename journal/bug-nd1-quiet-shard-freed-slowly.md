@@ -17,7 +17,7 @@ Rounds came sooner only while the worker's last checkpoint had been refused. In 
 The guess had been [B8](bug-b8-reserve-was-given-away.md). It was wrong: the disk held live objects, not dead ones.
 
 To make it happen, run the unchanged test, and from outside pause the retention worker and fill the disk with a file once 58 MB are left. Remove the file and resume the worker when the storage nodes restart.
-Of the first 14 such runs to end, 2 failed as CI had (48 and 51 MB free), 4 passed after 108 to 120 s, 7 took 69 s and one 20 s. Without any help from outside, 5 of 24 runs took 58 to 70 s and the rest under 22 s.
+Of 17 such runs, 2 failed as CI had (48 and 51 MB free), 7 passed after 108 to 120 s, 7 took 69 s and one 20 s. Without any help from outside, 5 of 24 runs took 58 to 70 s and the rest under 22 s.
 
 ## Fix
 
