@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -288,8 +289,16 @@ func (r *run) copyBlocks(ctx context.Context) (*Result, error) {
 		for _, u := range blocks {
 			r.manifest.Blocks++
 			r.manifest.Bytes += int64(u.Bytes)
-			_, found := slices.BinarySearch(present, blockName(logtypes.Shard(s), u.Blob))
-			if !found || r.options.Verify {
+			name := blockName(logtypes.Shard(s), u.Blob)
+			_, found := slices.BinarySearch(present, name)
+			trusted := found && !r.options.Verify
+			if trusted {
+				trusted, err = r.to.reaches(ctx, name, int64(u.Bytes)+sha256.Size)
+				if err != nil {
+					return nil, err
+				}
+			}
+			if !trusted {
 				jobs = append(jobs, job{logtypes.Shard(s), u, found})
 				totalBytes += int64(u.Bytes)
 			}

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -84,4 +86,26 @@ func TestARunWhoseLeaseWasTakenDoesNotGoOn(t *testing.T) {
 			t.Error("both runs may finish a backup and prune")
 		}
 	})
+}
+
+func TestABlockThatWasCutShortIsCopiedAgain(t *testing.T) {
+	ctx, dir := t.Context(), folder(t.TempDir())
+	u := shard.Upload{Bytes: 5}
+	r := &run{
+		from: Source{Blobs: blobtest.NewStore()}, to: &Destination{dir}, manifest: &Manifest{}, blocks: [][]shard.Upload{{u}},
+		options: Options{Progress: func(int64) func(int64) { return func(int64) {} }},
+	}
+	name := blockName(0, u.Blob)
+	if err := r.to.write(ctx, name, []byte("block")); err != nil {
+		t.Fatal(err)
+	}
+	if result, err := r.copyBlocks(ctx); err != nil || result.CopiedBlocks != 0 {
+		t.Fatalf("a whole block gave %+v, %v", result, err)
+	}
+	if err := os.Truncate(dir.path(name), 5); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.copyBlocks(ctx); err == nil || !strings.Contains(err.Error(), "has gone") { // the store is empty
+		t.Errorf("the run did not go to the blob store for it: %v", err)
+	}
 }

@@ -24,6 +24,8 @@ type objects interface {
 	put(ctx context.Context, name string, data []byte) error
 	// get returns blob.ErrNotFound for an object that is not there.
 	get(ctx context.Context, name string) ([]byte, error)
+	// reaches cheaply reports whether an object has at least so many bytes.
+	reaches(ctx context.Context, name string, size int64) (bool, error)
 	// list returns, in order, every name under a prefix that ends in a slash.
 	list(ctx context.Context, prefix string) ([]string, error)
 	remove(ctx context.Context, names []string) error
@@ -125,6 +127,11 @@ func (f folder) get(_ context.Context, name string) ([]byte, error) {
 	return data, err
 }
 
+func (f folder) reaches(_ context.Context, name string, size int64) (bool, error) {
+	info, err := os.Stat(f.path(name))
+	return err == nil && info.Size() >= size, err
+}
+
 func (f folder) list(_ context.Context, prefix string) (names []string, err error) {
 	err = fs.WalkDir(os.DirFS(string(f)), strings.TrimSuffix(prefix, "/"), func(name string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
@@ -173,6 +180,9 @@ func (b bucket) get(ctx context.Context, name string) ([]byte, error) {
 	}
 	return data, err
 }
+
+// reaches takes a bucket's word, since it has an object whole or not at all, and asking would cost a call for each.
+func (bucket) reaches(context.Context, string, int64) (bool, error) { return true, nil }
 
 func (b bucket) list(ctx context.Context, prefix string) (names []string, err error) {
 	const pageNames = 1000
