@@ -2,8 +2,8 @@
 
 - Status: fixed
 - Kind: lost data
-- Test: `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim
-- Cost: W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4
+- Test: `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater
+- Cost: W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s
 
 **How it showed.** Vouching for one node, truthfully, resumed logs from a stale minority (W6), from another node's old disk (M8), or from voters that the log had left (L2).
 
@@ -13,4 +13,4 @@
 
 The word now covers every node that answers, so in M8 it is false, and the adapted reproduction still lost 100 events: the plan checked the word only against the control log, which had not changed.
 Now the nodes that store nothing remember how far they have seen every log go. If the intact disks of any waiting log stop short of that, the plan says that they are old copies, and vouches for none.
-A false word still can't be seen once every node that knew better has restarted.
+Ingest nodes note those positions on disk every 2 s, for the sake of a power cut. A false word still can't be seen if all that the disks lack is from the last seconds before one, or no node that knew better answers.

@@ -32,6 +32,9 @@ import (
 // followRest is how far behind a log a node may stay while nothing there waits for it.
 const followRest, hurriedFollowRest = time.Second, 250 * time.Millisecond
 
+// keepPositionsEvery is how far an ingest node's record of the logs' positions may be behind after a power cut.
+const keepPositionsEvery = 2 * time.Second
+
 // Format prepares a founding storage node's empty folder, once in a cluster's
 // life. Starting a node never does, so a wiped disk can't pass for a new one.
 func Format(file *cluster.File, n cluster.Node) error {
@@ -99,6 +102,9 @@ func (n *node) connectLog() {
 	if n.dir != nil && !n.self.Role.Stores() {
 		guarded := highwater.Open(client, n.dir, cfg.Cluster, n.logger)
 		n.tasks = append(n.tasks, guarded.Run)
+		if n.self.Role == cluster.Ingest { // they have seen every write that was acknowledged
+			n.tasks = append(n.tasks, func(ctx context.Context) error { return guarded.KeepPositions(ctx, keepPositionsEvery) })
+		}
 		logs, n.api.Witness = guarded, guarded
 	}
 	n.anyHistory = logs

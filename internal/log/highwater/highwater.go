@@ -7,8 +7,8 @@
 // acknowledges a write in a new history before it has recorded that history here. So a
 // client refuses replies from an earlier history, and tells the planner of a recovery.
 //
-// While it runs it also remembers how far it has seen each log go. That shows the
-// planner when disks that an operator would vouch for are old copies.
+// It also remembers how far it has seen each log go. That shows the planner
+// when disks that an operator would vouch for are old copies.
 package highwater
 
 import (
@@ -22,7 +22,11 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -36,7 +40,14 @@ const (
 type stored struct {
 	Cluster   string                    `json:"cluster"`
 	Histories map[logtypes.Shard]uint64 `json:"histories"`
+	// Positions may be behind. They are only evidence for a planner.
+	Positions map[logtypes.Shard]logtypes.Position `json:"positions,omitempty"`
+	// Sum guards the numbers: one that damage had raised would have good replicas taken for old ones.
+	// Earlier builds wrote neither it nor Positions.
+	Sum uint64 `json:"sum,omitempty"`
 }
+
+func (s stored) sum() uint64 { return xxh3.HashString(fmt.Sprint(s.Histories, s.Positions)) }
 
 // Log is a [log.Log] whose replies never go back to an earlier history.
 type Log struct {
@@ -71,6 +82,7 @@ func Open(l log.Log, dir disk.Dir, cluster log.Cluster, logger *slog.Logger) *Lo
 		history := file.Histories[logtypes.Shard(slot)-1]
 		h.seen[slot].Store(history)
 		h.saved[slot].Store(history)
+		h.reached[slot].Store(uint64(file.Positions[logtypes.Shard(slot)-1]))
 	}
 	return h
 }
@@ -82,6 +94,9 @@ func read(dir disk.Dir) (file stored, err error) {
 	}
 	defer f.Close()
 	err = json.NewDecoder(io.NewSectionReader(f, 0, maxFileBytes)).Decode(&file)
+	if err == nil && (file.Sum != 0 || file.Positions != nil) && file.Sum != file.sum() {
+		err = fmt.Errorf("%s is damaged", fileName)
+	}
 	return file, err
 }
 
@@ -126,12 +141,26 @@ func (h *Log) Run(ctx context.Context) error {
 	}
 }
 
+// KeepPositions records the positions every so often until ctx ends, so that they outlive a power cut.
+func (h *Log) KeepPositions(ctx context.Context, every time.Duration) error {
+	var kept map[logtypes.Shard]logtypes.Position
+	for beat.Sleep(ctx, every) {
+		h.saving.Lock()
+		file := stored{Cluster: h.cluster, Histories: h.Histories(), Positions: h.Positions()}
+		if !maps.Equal(file.Positions, kept) && write(h.dir, file) == nil {
+			kept = file.Positions
+		}
+		h.saving.Unlock()
+	}
+	return nil
+}
+
 // save writes the file, unless it is current. A node whose disk fails carries on: it
 // still remembers while it runs, and every other client keeps a record too.
 func (h *Log) save() {
 	h.saving.Lock()
 	defer h.saving.Unlock()
-	file := stored{h.cluster, h.Histories()}
+	file := stored{Cluster: h.cluster, Histories: h.Histories(), Positions: h.Positions()}
 	current := true
 	for shard, history := range file.Histories {
 		current = current && h.saved[shard+1].Load() == history
@@ -148,6 +177,7 @@ func (h *Log) save() {
 }
 
 func write(dir disk.Dir, file stored) error {
+	file.Sum = file.sum()
 	text, err := json.Marshal(file)
 	if err != nil {
 		return err

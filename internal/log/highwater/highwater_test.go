@@ -1,10 +1,13 @@
 package highwater
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -36,5 +39,35 @@ func TestAHistoryThatWasSeenOutlivesAPowerCut(t *testing.T) {
 	cluster.ID = "b"
 	if got := Open(givenUp, dir, cluster, logger).Histories(); len(got) > 0 {
 		t.Errorf("another cluster in the same folder starts with %v", got)
+	}
+}
+
+func TestPositionsThatWereSeenOutliveAPowerCut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, cluster := disk.NewFake(rand.New(rand.NewPCG(1, 1))), log.Cluster{ID: "a", Shards: 2}
+		logs, logger := logtest.New(logtest.NewChain), slog.New(slog.DiscardHandler)
+		before := Open(logs, dir, cluster, logger)
+		appended, err := before.Append(t.Context(), 1, []byte("acknowledged"))
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if err := errors.Join(err, before.KeepPositions(ctx, 2*time.Second)); err != nil {
+			t.Fatal(err)
+		}
+		if got := Open(logs, dir.Crash(), cluster, logger).Positions(); len(got) != 1 || got[1] != appended.Position {
+			t.Errorf("got %v, want shard 1 at %d", got, appended.Position)
+		}
+	})
+}
+
+func TestDamageRaisesNoNumber(t *testing.T) {
+	cluster, logger := log.Cluster{ID: "a", Shards: 2}, slog.New(slog.DiscardHandler)
+	dir := disk.NewFake(rand.New(rand.NewPCG(1, 1)))
+	Open(nil, dir, cluster, logger).Raise(map[logtypes.Shard]uint64{0: 2})
+	for bit := range 8 * dir.Used() {
+		damaged := dir.Clone()
+		damaged.FlipBit(fileName, bit)
+		if got := Open(nil, damaged, cluster, logger).Positions(); got[0] > logtypes.StartOfHistory(2) || got[1] > 0 {
+			t.Fatalf("with bit %d flipped, the positions are %v", bit, got)
+		}
 	}
 }
