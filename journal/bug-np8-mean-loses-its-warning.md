@@ -11,8 +11,8 @@ Once the only fraction was deleted, `avg` of integers past 2^53 had the same val
 
 ## Cause
 
-The warning went by whether all addends were whole, which a subtraction does not keep up for a mean.
+The warning went by whether all addends were whole, which a subtraction did not keep up for a mean.
 
 ## Fix
 
-It goes by the size of the mean alone.
+When a subtraction is unsure whether a fraction is left, the rows are scanned again for a mean, as they were for a sum.

@@ -98,7 +98,7 @@ var roundedDeviation = &caveat{
 	sentence:  "%s has all the digits of a float64, where PostgreSQL rounds it to four places or fewer for an integer column. Cast the argument to float8",
 }
 
-// MeanWarning returns the warning, if any, for a result of a, which is an avg.
+// MeanWarning returns the warning, if any, for a result of a, which is an avg of whole numbers.
 func (a *Agg) MeanWarning(mean value.Value) Warnings {
 	if math.Abs(mean.Float()) < 1<<53 || declaredOfMean(a.Arg.declared()).Kind == Float {
 		return 0

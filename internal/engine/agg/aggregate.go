@@ -232,7 +232,9 @@ func (a *summer) Result(g uint32, w *sql.Warnings) (value.Value, error) {
 		return value.Null, nil
 	case a.mean:
 		mean := value.Float(a.sums.Mean(g))
-		*w |= a.agg.MeanWarning(mean) // Whole can't be trusted here: SubtractFrom does not keep it for a mean.
+		if a.sums.Whole(g) {
+			*w |= a.agg.MeanWarning(mean)
+		}
 		return mean, nil
 	case a.sums.Whole(g):
 		small, large := a.sums.Int(g)

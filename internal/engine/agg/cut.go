@@ -103,7 +103,7 @@ func (a *counter) SubtractFrom(c *Cut) bool {
 func (a *summer) SubtractFrom(c *Cut) bool {
 	return c.States(exact.SkipSum, func(g uint32) (sure bool) {
 		c.Out, sure = a.sums.AppendWithout(c.Out, &c.Reader, g)
-		return sure || a.mean
+		return sure // A mean needs it too, for its warning.
 	})
 }
 
