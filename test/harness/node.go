@@ -2,6 +2,8 @@ package harness
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -127,9 +129,17 @@ func (n *Node) CopyDisk() (rollBack func()) {
 	}
 }
 
-var probes = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
 func (n *Node) get(path string) (string, error) {
+	transport := &http.Transport{DisableKeepAlives: true}
+	if n.cluster.CA != "" {
+		ca, err := os.ReadFile(n.cluster.CA)
+		if err != nil {
+			return "", err
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(ca)
+	}
+	probes := &http.Client{Timeout: 5 * time.Second, Transport: transport}
 	resp, err := probes.Get(n.HTTP + path)
 	if err != nil {
 		return "", err
