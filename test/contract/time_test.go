@@ -36,7 +36,7 @@ func (c caller) begin(method, path, body string, held int) (finish func() int) {
 
 func TestTimeAndLateTries(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--shards", "2", "--ingest", "2")
+	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--shards", "2", "--ingest", "2", "--no-restart")
 	me, ingest, query := newTenant(t, c, "acme"), c.Role("ingest"), c.Role("query")[0]
 	slow, healthy := me.at(ingest[0]), me.at(ingest[1])
 
