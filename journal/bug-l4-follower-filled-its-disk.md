@@ -17,7 +17,7 @@ A sequencer refuses records only once a majority is short of room, and fed the o
 
 `core/room.go` has the rules.
 
-- A follower that is short of room gets no entries while a majority with room can commit. If it is needed, it still refuses those that would leave no room for a rewrite.
+- A follower that is short of room gets no entries while a majority with room can commit. One that has restarted is fed until it can vote again. If it is needed, it still refuses those that would leave no room for a rewrite.
 - The sequencer tells it how far the log is trimmed. It drops that much, rewrites, and catches up by a snapshot.
 - A dead voter's room no longer counts when a sequencer decides whether to take a record.
 - A rewrite claims its room when it starts, and what arrives meanwhile adds to that. One that only just fits waits for a trim.

@@ -65,7 +65,8 @@ func (n *Node) admitBytes(bytes int) bool {
 // spares reports whether a follower is short of room, and a majority that has room is at work.
 // That majority must count toward commits, or leaving this one out would stop the log.
 func (s *sequencer) spares(f *follower) bool {
-	if f.peer.health&lowOnSpace == 0 {
+	// One that says that it is recovering can't even vote until it has caught up, so it is fed for as long as it can take that.
+	if f.peer.health&lowOnSpace == 0 || f.match > 0 && !f.counts() {
 		return false
 	}
 	working := func(p *peer) bool {

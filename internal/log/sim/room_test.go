@@ -20,6 +20,22 @@ func (s script) trimAll() {
 	s.runFor(time.Second)
 }
 
+// A replica that has restarted can't vote until it has caught up, so it must be fed although it is short of room.
+func TestAFollowerThatIsShortOfRoomRecoversFromARestart(t *testing.T) {
+	for seed := range uint64(5) {
+		playScript(t, seed, 3, 3, func(s script) {
+			s.c.dir.SetCapacity(s.tuning.HeadroomBytes / 2)
+			s.expectService(true, 3*time.Second)
+			s.stopAll(s.c)
+			s.start(s.c)
+			s.runFor(5 * time.Second)
+			if status := s.c.process.Status(); status.Waiting > 0 || !status.DiskFull {
+				s.failf("C says %+v", status)
+			}
+		})
+	}
+}
+
 // C has a small disk. Nothing is trimmed until the others hold several times as much.
 func TestAFollowerWithASmallDiskFreesItself(t *testing.T) {
 	const capacity = 64 << 10
