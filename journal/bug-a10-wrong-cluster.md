@@ -18,4 +18,4 @@ The cluster file's addresses and token replaced the others, wherever each came f
 
 A flag outranks the environment. An address and a cluster file of the same rank must name the same cluster. `--token` is always the token that is used.
 
-Other flags that were passed over are now refused: a shape for `up` that differs from the existing cluster's, `host --dir` or `--first-port` without `--join`, `plan --backup` without `--from`, and `plan --shards` or `--key-window` with it.
+Other flags that were passed over are now refused: a shape for `up` that differs from the existing cluster's, `host --dir` or `--first-port` without `--join`, `send --text` without CSV, `plan --backup` without `--from`, and `plan --shards` or `--key-window` with it.

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,9 @@ func (c *Send) Run(ctx context.Context) error {
 		return err
 	}
 	s := &sender{api: api, dataset: c.Dataset, format: c.Format, asText: c.Text}
+	if len(c.Text) > 0 && !slices.ContainsFunc(c.Files, func(name string) bool { return s.formatOf(name) == "csv" }) {
+		return errors.New("--text is for CSV: give --format csv, or a file whose name ends in .csv")
+	}
 	began := time.Now()
 	for _, name := range c.Files {
 		err = s.sendFile(ctx, name, bar)

@@ -69,6 +69,7 @@ func testWhichCluster(t *testing.T, c *harness.Cluster, me caller) {
 			t.Errorf("%q with %q: %s", try.flags, try.env, out)
 		}
 	}
+	me.shardlog(1, `{"n": 10}`, "send", "d", "--text", "n")
 	me.wantRows(totalsSQL, totals(10))
 }
 
