@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestRedirectsAreNotFollowed(t *testing.T) {
@@ -61,7 +62,7 @@ func TestCloseHandsBackWhatItGivesUpOn(t *testing.T) {
 		taken <- struct{}{}
 		<-r.Context().Done()
 	}))
-	w := c.NewWriter("d", WriterConfig{MaxEvents: 1, InFlight: 2})
+	w := c.NewWriter("d", WriterConfig{MaxEvents: 1, InFlight: 2, Linger: time.Hour})
 	for n := range 3 {
 		if err := w.Write(t.Context(), map[string]int{"n": n}); err != nil {
 			t.Fatal(err)
