@@ -15,6 +15,6 @@ The files were left "in case the fault passes", and nothing looked at them again
 
 ## Fix
 
-The volume keeps their names, and the node tries them again as often as it compares copies. Objects that were deleted or fetched meanwhile are erased from them. Until then the node is neither in sync nor drained.
+The volume keeps their names, and the node tries them again as often as it compares copies. Objects that were deleted or fetched meanwhile are erased from them. So is an `IDENTITY` that failed to read, without which nodes that all start so would stay out of sync. Until then the node is neither in sync nor drained.
 
 Removing such a file as soon as the node has caught up would repeat B2: nodes that all fail to read catch up with each other at once. So it is removed only after an hour in which every peer answered and had neither damaged copies nor unread files, and never with `--replicas 1`.

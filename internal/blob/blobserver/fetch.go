@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +19,12 @@ import (
 const (
 	// fetchWorkers is enough for small copies to share fsyncs.
 	fetchWorkers = 128
-	fetchTimeout = 2 * time.Minute
+	// A fetch may take fetchPatience, plus the time of its bytes at slowFetchBytesPerSecond.
+	fetchPatience           = 15 * time.Second
+	slowFetchBytesPerSecond = 2 << 20
+	// shunFor is how long nothing is fetched from a peer that has let a fetch time out, and served no other
+	// meanwhile. Its disk hangs, and each try would keep the names and the memory from the sound peers.
+	shunFor = 4 * fetchPatience
 )
 
 var errCannotStore = errors.New("cannot store a copy")
@@ -28,10 +35,24 @@ type fetcher struct {
 	rate   byteRate
 	memory gate
 	byName *singleflight.Group
+	// patience is fetchPatience, except in tests.
+	patience time.Duration
+	sources  *sync.Map // *source by address
+}
+
+// source is what fetches have seen of one peer.
+type source struct {
+	served atomic.Int64
+	hungAt atomic.Pointer[time.Time]
+}
+
+func (f fetcher) source(addr string) *source {
+	s, _ := f.sources.LoadOrStore(addr, new(source))
+	return s.(*source)
 }
 
 func newFetcher(bytesPerSecond int, memoryBytes int64) fetcher {
-	return fetcher{newByteRate(bytesPerSecond, 100*time.Millisecond), newGate(memoryBytes), new(singleflight.Group)}
+	return fetcher{newByteRate(bytesPerSecond, 100*time.Millisecond), newGate(memoryBytes), new(singleflight.Group), fetchPatience, new(sync.Map)}
 }
 
 // obtainAll fetches whichever of the copies this node lacks. It stops at the
@@ -82,6 +103,10 @@ func (s *Server) obtain(ctx context.Context, from string, e protocol.Entry) (ver
 }
 
 func (s *Server) fetch(ctx context.Context, from string, e protocol.Entry) (protocol.Verdict, error) {
+	source := s.fetcher.source(from)
+	if hungAt := source.hungAt.Load(); hungAt != nil && time.Since(*hungAt) < shunFor {
+		return protocol.Lacking, errors.New("its disk did not answer a moment ago")
+	}
 	if err := s.fetcher.rate.wait(ctx, e.Size); err != nil {
 		return protocol.Lacking, err
 	}
@@ -97,7 +122,15 @@ func (s *Server) fetch(ctx context.Context, from string, e protocol.Entry) (prot
 	defer done()
 
 	req := protocol.Get{Name: e.Name, Length: int64(e.Size)}
-	b, err := s.call(ctx, fetchTimeout, from, protocol.MethodGet, req.Encode())
+	served, timeout := source.served.Load(), s.fetcher.patience+time.Duration(e.Size)*time.Second/slowFetchBytesPerSecond
+	began := time.Now()
+	b, err := s.call(ctx, timeout, from, protocol.MethodGet, req.Encode())
+	wasPaused := time.Since(began) > timeout+2*time.Second // this process, and not the peer
+	if err == nil {
+		source.served.Add(1)
+	} else if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && !wasPaused && source.served.Load() == served {
+		source.hungAt.Store(new(time.Now()))
+	}
 	if errors.Is(err, blob.ErrDamaged) {
 		return protocol.Lacking, nil // the source knows now, and another peer will serve
 	}

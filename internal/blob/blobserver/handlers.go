@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
@@ -202,8 +201,8 @@ func (s *Server) handleCompare(_ context.Context, req []byte) (rpc.Reply, error)
 	stats := s.volume.Stats()
 	reply := protocol.CompareReply{Blank: s.peers.blank.Load(), Impaired: stats.Damaged+stats.Unreadable > 0}
 	reply.Refusing = stats.WriteFailed
-	reply.RoundAge = max(time.Since(*s.handedOffFrom.Load()), s.peers.roundAge())
-	if m.Hurry {
+	if m.Waiter != "" {
+		reply.RoundAge = s.peers.roundAge(m.Waiter, *s.handedOffFrom.Load())
 		s.hurry()
 	}
 	if tallies := s.volume.Tallies(); combinedDigest(tallies, &m.Groups) != m.Digest {

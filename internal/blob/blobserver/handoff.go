@@ -133,7 +133,10 @@ func (s *Server) spread(ctx context.Context, r *assignment, entries []protocol.E
 			switch verdict {
 			case protocol.Kept, protocol.Held:
 				keepers[e.Name] = append(keepers[e.Name], n)
-			case protocol.Lacking, protocol.Refused:
+			case protocol.Lacking:
+				unfit[n] = true
+				s.peers.noteMissed(r.Members[n].Name)
+			case protocol.Refused:
 				unfit[n] = true
 			default:
 				delete(keepers, e.Name)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,8 +20,6 @@ import (
 const (
 	// readyGrace is how long a starting node waits for a peer that is down.
 	readyGrace = 2 * time.Second
-	// reconnectWithin is how long after a node's start its peers may still take it to be down.
-	reconnectWithin = time.Second
 	// longVisit is how long a visit may take to settle a difference that is only routine.
 	longVisit = 2 * time.Second
 	// movingFor is how long after handing copies off a node says that it is not
@@ -79,6 +78,8 @@ type peer struct {
 	refusing bool // see protocol.CompareReply
 	// madeRound is set once it has been through all its copies since this node could take them.
 	madeRound bool
+	// missedAt is when it last failed to stand in, for any reason but its own disk.
+	missedAt time.Time
 	// began is when the latest visit did. The rest is about the last one that has ended.
 	began, lastBegan time.Time
 	lastUnder        *assignment
@@ -285,14 +286,28 @@ func (p *peers) sharers(yield func(string, *peer) bool) {
 	}
 }
 
-// roundAge is the time within which each of those has had a whole visit.
-func (p *peers) roundAge() (age time.Duration) {
+// roundAge is protocol.CompareReply.RoundAge. A round is a hand-off, and a visit to each of those peers.
+func (p *peers) roundAge(waiter string, handedOffFrom time.Time) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	began := handedOffFrom
 	for _, pe := range p.sharers {
-		age = max(age, time.Since(pe.lastBegan))
+		if pe.lastBegan.Before(began) {
+			began = pe.lastBegan
+		}
 	}
-	return age
+	if pe := p.byName[waiter]; pe == nil || !pe.missedAt.Before(began) {
+		return math.MaxInt64
+	}
+	return time.Since(began)
+}
+
+func (p *peers) noteMissed(name string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if pe := p.byName[name]; pe != nil {
+		pe.missedAt = time.Now()
+	}
 }
 
 // unsettled returns nil if the last visits found this node's groups whole on all their holders.

@@ -27,6 +27,11 @@ func (s *Server) recheck(ctx context.Context) {
 	for beat.Sleep(ctx, s.pace.CompareEvery) {
 		s.rereadDamaged(ctx, limit)
 		s.volume.LoadUnreadable(ctx)
+		if s.peers.blank.Load() { // its identity may only have failed to read
+			if formatted, _ := checkIdentity(s.cfg.Dir, s.cfg.RPC.Cluster, s.cfg.Name); formatted {
+				s.peers.blank.Store(false)
+			}
+		}
 		if s.cfg.Replicas == 1 || !s.volume.HasUnreadable() || s.volume.Stats().Damaged > 0 || !s.peers.allSound() {
 			soundRounds = 0
 		} else {

@@ -90,7 +90,10 @@ func (s *Server) reconcile(ctx context.Context, v visit) error {
 // which each does.
 func (s *Server) compare(ctx context.Context, v visit, groups *placement.Set) (map[placement.Group]int, error) {
 	tallies := s.volume.Tallies()
-	req := protocol.Compare{Groups: *groups, Digest: combinedDigest(tallies, groups), Hurry: v.awaitsRound}
+	req := protocol.Compare{Groups: *groups, Digest: combinedDigest(tallies, groups)}
+	if v.awaitsRound {
+		req.Waiter = s.cfg.Name
+	}
 	asked := time.Now()
 	b, err := s.call(ctx, callTimeout, v.member().Addr, protocol.MethodCompare, req.Encode())
 	if err != nil {
@@ -102,7 +105,7 @@ func (s *Server) compare(ctx context.Context, v visit, groups *placement.Set) (m
 	}
 	s.peers.update(v, func(pe *peer) {
 		pe.formatted, pe.impaired, pe.refusing = !reply.Blank, reply.Impaired, reply.Refusing
-		pe.madeRound = reply.RoundAge < asked.Sub(s.peers.listedAt)-reconnectWithin
+		pe.madeRound = pe.madeRound || v.awaitsRound && reply.RoundAge < asked.Sub(s.peers.listedAt)
 	})
 	gaps := map[placement.Group]int{}
 	for _, theirs := range reply.Groups {

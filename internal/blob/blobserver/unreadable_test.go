@@ -89,9 +89,6 @@ func TestFilesSkippedAtStartAreReadLater(t *testing.T) {
 	var tries [3]atomic.Int64
 	for i, n := range c.nodes {
 		n.dir.SetHook(func(op disk.Op, name string) error {
-			if name == identityFile {
-				return nil
-			}
 			if op == disk.OpRead && strings.HasSuffix(name, ".obj") {
 				tries[i].Add(1)
 			}
@@ -135,4 +132,23 @@ func TestAFileThatStaysUnreadableIsRemovedOnceReplaced(t *testing.T) {
 		t.Errorf("of %v, some are among %v", bad, left)
 	}
 	c.awaitCopies(all)
+}
+
+func TestAPeerWhoseDiskHangsDoesNotHoldUpARefill(t *testing.T) {
+	c := newCluster(t, 3, 3, testPace)
+	all := c.fill("a", 50)
+	c.awaitCopies(all)
+	wiped, hung, sound := c.nodes[0], c.nodes[1], c.nodes[2]
+	wiped.stop()
+	sound.stop()
+	gate := make(chan struct{})
+	defer close(gate)
+	hung.dir.SetHook(func(disk.Op, string) error { <-gate; return nil })
+	wiped.dir = emptyDisk()
+	c.startFrom(wiped, c.members)
+	wiped.fetcher.patience = 3 * time.Second
+	wiped.SetMembers(c.members, c.version)
+	c.await(wiped, "has given up on the hung disk", func(Status) bool { return wiped.fetcher.source(hung.name).hungAt.Load() != nil })
+	c.start(sound)
+	c.await(wiped, "refilled", func(s Status) bool { return s.Objects == len(all) && s.Why == "" })
 }

@@ -22,19 +22,19 @@ type Compare struct {
 	Groups placement.Set
 	// Digest is the caller's digests of those groups, XORed together.
 	Digest uint64
-	// Hurry asks the node to begin its next round now. See CompareReply.RoundAge.
-	Hurry bool
+	// Waiter, if set, names a caller that awaits the node's next round, which should begin now.
+	Waiter string
 }
 
 // Encode returns the message's bytes.
 func (m *Compare) Encode() []byte {
-	return append(wire.AppendBool(wire.AppendUint64(nil, m.Digest), m.Hurry), m.Groups[:]...)
+	return append(wire.AppendString(wire.AppendUint64(nil, m.Digest), m.Waiter), m.Groups[:]...)
 }
 
 // DecodeCompare is the inverse of Encode.
 func DecodeCompare(b []byte) (*Compare, error) {
 	r := wire.NewReader(b)
-	m := &Compare{Digest: r.Uint64(), Hurry: r.Bool()}
+	m := &Compare{Digest: r.Uint64(), Waiter: r.Text()}
 	copy(m.Groups[:], r.Raw(len(m.Groups)))
 	return m, r.Done()
 }
@@ -57,6 +57,7 @@ type CompareReply struct {
 	Refusing bool
 	// RoundAge is the time since it began its last whole round, in which it offered each
 	// copy to the holders that lack it, and to stand-ins for those that refuse it.
+	// It is set only for a Waiter, and is endless if an offer to that one has failed since.
 	RoundAge time.Duration
 	// Groups is empty if the combined digests are equal.
 	Groups []GroupDigest
