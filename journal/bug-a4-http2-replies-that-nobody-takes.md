@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: crash
-- Test: `TestRepliesThatNobodyTakesAreBounded` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api
+- Test: `TestRepliesThatNobodyTakesAreBounded`, `TestABodyIsNotReadAheadWhileItsTokenIsChecked`, `TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api
 - Cost: one more frame for each reply over HTTP/2
 
 ## How it showed
@@ -15,4 +15,4 @@ net/http sends a short reply after the handler has returned, so the request had 
 
 ## Fix
 
-The reply is flushed inside the handler. Replies that no tenant's share covers have a bound, past which the connection of the oldest is closed. A body that was sent ahead is dropped when the reply begins, and 128 header lines is the limit over HTTP/2 too.
+The reply is flushed inside the handler. Replies that no tenant's share covers have a bound, past which the connection of the oldest is closed. A body that was sent ahead is dropped when the reply begins, and 128 header lines is the limit over HTTP/2 too. Attacking that showed two more ways, both of which took a node past its budget: a megabyte of body on each connection while its token was checked, and streams opened faster than they could be refused. A connection is now not read on in either case until the handlers have caught up.

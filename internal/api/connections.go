@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,6 +43,8 @@ const (
 // in progress as there would be places left. One tenant gets half, and k get a (k+1)th each.
 type connections struct {
 	limit int
+	// unclaimed counts the requests in progress that count against no tenant, from before they take mu.
+	unclaimed atomic.Int64
 
 	mu   sync.Mutex
 	open map[net.Conn]*connection
@@ -113,6 +116,14 @@ func (cs *connections) awaitRoom() {
 		cs.mu.Unlock()
 		time.Sleep(roomPoll)
 		cs.mu.Lock()
+	}
+}
+
+// awaitStreams comes before each read of an HTTP/2 connection. Thousands of connections can each
+// open a hundred streams in less time than it takes to refuse them, or to close the connection.
+func (cs *connections) awaitStreams() {
+	for waited := time.Duration(0); cs.unclaimed.Load() > int64(cs.limit) && waited < roomWait; waited += roomPoll {
+		time.Sleep(roomPoll)
 	}
 }
 
@@ -196,6 +207,7 @@ type request struct {
 
 // begin counts a request as anonymous. The caller must end it.
 func (cs *connections) begin(conn net.Conn) *request {
+	cs.unclaimed.Add(1)
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	c := cs.open[conn]
@@ -231,6 +243,7 @@ func (r *request) setTenant(tenant shard.TenantID) bool {
 		r.tenant, r.counted = tenant, true
 		cs.byTenant[tenant]++
 		cs.tenantRequests++
+		cs.unclaimed.Add(-1)
 	}
 	return r.counted
 }
@@ -275,6 +288,7 @@ func (r *request) leaveTenant() {
 	cs := r.of
 	r.counted = false
 	cs.tenantRequests--
+	cs.unclaimed.Add(1)
 	cs.byTenant[r.tenant]--
 	if cs.byTenant[r.tenant] == 0 {
 		delete(cs.byTenant, r.tenant)
@@ -303,6 +317,7 @@ func (r *request) end() {
 	r.of.mu.Lock()
 	defer r.of.mu.Unlock()
 	r.leaveTenant()
+	r.of.unclaimed.Add(-1)
 	r.endReply()
 	r.count(-1)
 	r.conn.trusted = r.authenticated

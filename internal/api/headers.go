@@ -52,19 +52,61 @@ func (l headerListener) Accept() (net.Conn, error) {
 	if l.config != nil {
 		conn = tls.Server(conn, l.config)
 	}
-	return &headerConn{Conn: conn, dated: dated}, nil
+	c := &headerConn{Conn: conn, dated: dated}
+	c.started.L = &c.mu
+	return c, nil
 }
 
-// headerConn fails a read that brings one line too many of a header.
+// headerConn fails a read that brings one line too many of a header. Over HTTP/2, where
+// net/http reads on whatever the handlers do, it also holds reads back until they catch up.
 type headerConn struct {
 	net.Conn
 	dated *datedConn // nil unless it is over TCP
 
 	mu     sync.Mutex
 	header headerLines
+	// server is set once the server knows of the connection.
+	server *connections
+	// unstarted counts the HTTP/2 bodies that no handler has yet begun to read or refused,
+	// and ahead the bytes read since there have been any. started is signalled when there are none.
+	unstarted, ahead int
+	started          sync.Cond
+}
+
+// maxAheadBytes takes the place of HTTP/2's window of a megabyte, which every stranger could
+// fill while its token is checked, and that takes seconds if the control log is slow.
+const maxAheadBytes = 32 << 10
+
+// expectBody counts a body as unstarted until start is called, which it must be.
+func (c *headerConn) expectBody() (start func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unstarted++
+	return sync.OnceFunc(func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.unstarted--
+		if c.unstarted == 0 {
+			c.ahead = 0
+			c.started.Broadcast()
+		}
+	})
+}
+
+func (c *headerConn) awaitHandlers() {
+	c.mu.Lock()
+	for c.ahead > maxAheadBytes {
+		c.started.Wait()
+	}
+	server, multiplexed := c.server, c.header.http2
+	c.mu.Unlock()
+	if multiplexed && server != nil {
+		server.awaitStreams()
+	}
 }
 
 func (c *headerConn) Read(p []byte) (int, error) {
+	c.awaitHandlers()
 	n, err := c.Conn.Read(p)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
@@ -72,6 +114,9 @@ func (c *headerConn) Read(p []byte) (int, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.unstarted > 0 {
+		c.ahead += n
+	}
 	if !c.header.add(p[:n]) {
 		return 0, errTooManyHeaderLines
 	}
@@ -87,12 +132,13 @@ func (c *headerConn) CloseWrite() error {
 }
 
 // noteState is called with each change of the connection's state.
-func (c *headerConn) noteState(state http.ConnState) {
+func (c *headerConn) noteState(server *connections, state http.ConnState) {
 	if c.dated != nil && state != http.StateNew {
 		c.dated.setQuiet(state == http.StateIdle)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.server = server
 	switch {
 	case c.header.http2:
 	case state == http.StateIdle:

@@ -62,6 +62,11 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 				_ = conn.Close() // as over HTTP/1, and with it the other streams
 				return
 			}
+			start := func() {}
+			if paced, ok := conn.(*headerConn); ok && x.multiplexed && r.ContentLength != 0 {
+				start = paced.expectBody()
+				defer start()
+			}
 			x.request = open.begin(conn)
 			defer x.request.end()
 			// This is also a copy, since net/http needs its own request's Body as it was.
@@ -70,7 +75,7 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 				w.Header().Set("Connection", "close")
 			}
 			if r.ContentLength != 0 {
-				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience, opened: x.began}
+				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience, start: start, opened: x.began}
 				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
 				r.Body = x.body
 			}
@@ -82,7 +87,7 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if counted, ok := conn.(*headerConn); ok {
-				counted.noteState(state)
+				counted.noteState(open, state)
 			}
 			open.track(conn, state)
 		},
@@ -171,7 +176,8 @@ func (x *exchange) WriteHeader(status int) {
 			x.request.beginReply()
 			if x.body != nil {
 				x.body.stop()
-				_ = x.body.src.Close() // frees the megabyte that may have been sent ahead
+				_ = x.body.src.Close() // frees what was sent ahead, and drops the rest
+				x.body.start()
 			}
 		}
 		if x.body != nil && x.body.stop() != io.EOF && !x.multiplexed {
@@ -229,6 +235,8 @@ type pacedBody struct {
 	src       io.ReadCloser
 	control   *http.ResponseController
 	allowance time.Duration
+	// start lets the connection be read on: see headerConn.
+	start func()
 	// account is set if the request is a tenant's.
 	account *bodyAccount
 	// reauthorize, if set, checks the token again. A sender could otherwise hold a
@@ -248,6 +256,7 @@ type pacedBody struct {
 var errReplied = errors.New("the request was answered already")
 
 func (b *pacedBody) Read(p []byte) (int, error) {
+	b.start()
 	began := time.Now()
 	b.mu.Lock()
 	end := b.end

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 )
@@ -33,7 +34,7 @@ func (p *pipes) Close() error   { close(p.arriving); return nil }
 func (p *pipes) Addr() net.Addr { return &net.TCPAddr{} }
 
 // send opens a connection, and returns once the server has done all that it can with the bytes.
-func (p *pipes) send(data []byte) {
+func (p *pipes) send(writes ...[]byte) net.Conn {
 	near, far := net.Pipe()
 	p.open.Add(1)
 	go func() {
@@ -41,15 +42,23 @@ func (p *pipes) send(data []byte) {
 		p.open.Add(-1)
 	}()
 	p.arriving <- far
-	near.Write(data)
+	go func() {
+		for _, data := range writes {
+			near.Write(data)
+		}
+	}()
 	synctest.Wait()
+	return near
 }
 
 func serveOnPipes(t *testing.T, h http.HandlerFunc, log *slog.Logger) *pipes {
 	p := &pipes{arriving: make(chan net.Conn)}
 	server := NewHTTPServer(h, 128<<20, log)
 	go server.Serve(NewListener(p, nil))
-	t.Cleanup(func() { server.Close() })
+	t.Cleanup(func() {
+		server.Close()
+		time.Sleep(time.Minute) // for reads that are being held back
+	})
 	return p
 }
 
@@ -114,6 +123,51 @@ func TestStrangersCannotFillTheLog(t *testing.T) {
 		}
 		if logged.Len() == 0 || logged.Len() > 2*maxComplaintBytes {
 			t.Errorf("%d bytes were logged at one moment", logged.Len())
+		}
+	})
+}
+
+func TestABodyIsNotReadAheadWhileItsTokenIsChecked(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		checked, read := make(chan struct{}), make(chan int64)
+		p := serveOnPipes(t, func(_ http.ResponseWriter, r *http.Request) {
+			<-checked
+			n, _ := io.Copy(io.Discard, r.Body)
+			read <- n
+		}, slog.New(slog.DiscardHandler))
+		const data, headers, endOfStream, endOfHeaders, frames, frameBytes = 0, 1, 1, 4, 50, 16_000
+		conn := p.send(append(stalledStreams(0), frame(headers, endOfHeaders, 1, []byte("\x83\x86\x84\x01\x01x")...)...))
+		var sent atomic.Int64
+		go func() {
+			for range frames {
+				conn.Write(frame(data, 0, 1, make([]byte, frameBytes)...))
+				sent.Add(frameBytes)
+			}
+			conn.Write(frame(data, endOfStream, 1))
+		}()
+		synctest.Wait()
+		if sent.Load() > 2*maxAheadBytes {
+			t.Errorf("%d bytes were taken in", sent.Load())
+		}
+		close(checked)
+		if n := <-read; n != frames*frameBytes {
+			t.Errorf("the handler then got %d bytes", n)
+		}
+	})
+}
+
+func TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		var begun atomic.Int64
+		refuse := make(chan struct{})
+		defer close(refuse)
+		p := serveOnPipes(t, func(http.ResponseWriter, *http.Request) { begun.Add(1); <-refuse }, slog.New(slog.DiscardHandler))
+		for range 30 {
+			opening := stalledStreams(0)
+			p.send(opening, stalledStreams(maxStreams)[len(opening):])
+		}
+		if limit := int64(ConnectionLimit(128 << 20)); begun.Load() > limit+maxStreams {
+			t.Errorf("%d streams have begun, where the limit is %d", begun.Load(), limit)
 		}
 	})
 }
