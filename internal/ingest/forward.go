@@ -113,7 +113,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 
 func (b *batch) appendHead(dst []byte) []byte {
 	dst = wire.AppendString(wire.AppendUvarint(dst, b.tenant.ID), b.dataset.Name)
-	dst = append(wire.AppendVarint(dst, int64(0)), b.Key[:]...) // the zero is reserved
+	dst = append(wire.AppendBool(dst, b.prepaid), b.Key[:]...)
 	dst = wire.AppendVarint(wire.AppendVarint(dst, b.KeyTime), b.arrival)
 	dst = wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(dst, b.Date.Earliest), b.Date.Latest), b.Date.Life)
 	return append(dst, byte(b.format), byte(b.encoding))
@@ -123,7 +123,7 @@ func readHead(r *wire.Reader) *batch {
 	b := &batch{forwarded: true, fromPeer: true}
 	b.dataset = shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()}
 	b.tenant = Tenant{ID: b.dataset.Tenant}
-	r.Varint() // reserved
+	b.prepaid = r.Bool()
 	copy(b.Key[:], r.Raw(len(b.Key)))
 	b.Keyed, b.KeyTime, b.arrival = true, logtypes.Time(r.Varint()), r.Varint()
 	b.Date = logtypes.Date{Earliest: logtypes.Time(r.Varint()), Latest: logtypes.Time(r.Varint()), Life: time.Duration(r.Varint())}
@@ -155,7 +155,7 @@ func (n *Node) gather(ctx context.Context, b *batch, sent []byte) (Receipt, erro
 	if n.processors.Backlogged(b.tenant.ID) {
 		return Receipt{}, fairqueue.ErrBusy
 	}
-	if err := n.checkRates(b.tenant); err != nil {
+	if err := n.checkRates(b.tenant); err != nil && !b.prepaid {
 		return Receipt{}, err
 	}
 	b.held = n.memory.Reserve(b.tenant.ID)

@@ -61,6 +61,8 @@ type batch struct {
 	charged bool
 	// earlierContent is what Content would have been before an upgrade.
 	earlierContent uint64
+	// prepaid is Request.Prepaid.
+	prepaid bool
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
 }
@@ -92,7 +94,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	if err != nil {
 		return Receipt{}, err
 	}
-	if err := n.checkRates(t); err != nil {
+	if err := n.checkRates(t); err != nil && !r.Prepaid {
 		return Receipt{}, err
 	}
 	if !n.overload.enter(t.ID) {
@@ -105,7 +107,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		held.ExemptFromCeiling()
 	}
 	b := &batch{
-		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding,
+		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid,
 		held: held, sent: buffer{held: held},
 	}
 	defer b.sent.free()

@@ -116,6 +116,8 @@ type Request struct {
 	Interrupt func()
 	// Converted is set if Body is in memory that counts against Config.Ceiling.
 	Converted bool
+	// Prepaid is set if Prepay has charged the tenant's rates for it.
+	Prepaid bool
 }
 
 // Receipt says where a batch was saved.

@@ -46,13 +46,21 @@ func (n *Node) checkRates(t Tenant) error {
 
 // chargeRates is for a batch that has been parsed.
 func (n *Node) chargeRates(b *batch) error {
-	err := n.Take(b.tenant, quota.BatchesPerSecond, 1)
+	if b.prepaid {
+		return nil
+	}
+	return n.Prepay(b.tenant, 1, b.rows)
+}
+
+// Prepay charges the tenant's rates for several batches together, or returns a apierr.OverLimit.
+func (n *Node) Prepay(t Tenant, batches, events int) error {
+	err := n.Take(t, quota.BatchesPerSecond, batches)
 	if err != nil {
 		return err
 	}
-	err = n.Take(b.tenant, quota.EventsPerSecond, b.rows)
+	err = n.Take(t, quota.EventsPerSecond, events)
 	if err != nil {
-		n.Refund(b.tenant, quota.BatchesPerSecond, 1)
+		n.Refund(t, quota.BatchesPerSecond, batches)
 	}
 	return err
 }

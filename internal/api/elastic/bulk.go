@@ -31,6 +31,9 @@ const (
 	concurrentIndexes = 16
 	// itemBytes is about what an item takes, with its error.
 	itemBytes = 384
+	// maxActionBytes bounds an action's line, whose decoding takes many times its size.
+	// Elasticsearch allows an _id of 512 bytes.
+	maxActionBytes = 16 << 10
 )
 
 // item is one action of a request.
@@ -58,6 +61,8 @@ type request struct {
 	tenant ingest.Tenant
 	limits quota.Limits
 	key    string
+	// prepaid is set once all of its batches have been charged to the tenant's rates.
+	prepaid bool
 }
 
 // Bulk saves a request as one batch for each index. Answer an error with WriteError.
@@ -104,6 +109,9 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := b.prepay(batches); err != nil {
+		return nil, err
+	}
 	outcome.receipt, err = b.saveAll(r.Context(), batches)
 	return outcome, err
 }
@@ -117,7 +125,10 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 		if len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
-		if err := b.memory.Grow(itemBytes); err != nil {
+		if len(line) > maxActionBytes {
+			return nil, apierr.New(apierr.BadRequest, "line %d must be an action, which may be %d bytes long", number, maxActionBytes)
+		}
+		if err := b.memory.Grow(itemBytes + len(line)); err != nil {
 			return nil, err
 		}
 		it, ok := parseAction(line)
@@ -172,6 +183,20 @@ func (b *request) check(it *item) *apierr.Error {
 	return nil
 }
 
+// prepay takes a request of several batches past the tenant's rates as a whole, or not at all. Otherwise
+// the first batches of each resend, repeats though they are, could use up the rate and leave one out for ever.
+func (b *request) prepay(batches map[string][]*item) error {
+	if len(batches) < 2 {
+		return nil
+	}
+	events := 0
+	for _, items := range batches {
+		events += len(items)
+	}
+	b.prepaid = true
+	return b.in.Prepay(b.tenant, len(batches), events)
+}
+
 func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (ingest.Receipt, error) {
 	type result struct {
 		receipt ingest.Receipt
@@ -219,7 +244,7 @@ func (b *request) save(ctx context.Context, index string, items []*item) (ingest
 		if len(lines) == 0 {
 			return ingest.Receipt{}, nil
 		}
-		return b.in.Save(ctx, intake.Elasticsearch, b.tenant, index, b.key, lines)
+		return b.in.Save(ctx, intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: index, Key: b.key, Lines: lines, Prepaid: b.prepaid})
 	}
 	receipt, err := saveGood()
 	if apierr.Is(err, apierr.BadEvent) {

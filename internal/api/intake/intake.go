@@ -39,6 +39,7 @@ const (
 // Ingester saves a batch.
 type Ingester interface {
 	Ingest(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
+	Prepay(tenant ingest.Tenant, batches, events int) error
 }
 
 // Intake shares memory and processors among requests while they are converted, which is
@@ -91,15 +92,20 @@ func Key(protocol Protocol, meaning string, r *http.Request, body []byte) string
 	return fmt.Sprintf("%s-%x", protocol, h.Sum(nil))
 }
 
+// Prepay charges the tenant's rates for batches that will be saved as Prepaid.
+func (in *Intake) Prepay(tenant ingest.Tenant, batches, events int) error {
+	return in.to.Prepay(tenant, batches, events)
+}
+
 // Save saves lines of JSON as one batch. The receipt is empty if the request was saved
 // before by a version that wrote its events differently.
-func (in *Intake) Save(ctx context.Context, protocol Protocol, tenant ingest.Tenant, dataset, key string, lines []byte) (ingest.Receipt, error) {
-	receipt, err := in.to.Ingest(ctx, tenant, ingest.Request{
-		Dataset: dataset, Key: key, Format: event.NDJSON, Body: bytes.NewReader(lines), Length: int64(len(lines)), Converted: true,
+func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
+	receipt, err := in.to.Ingest(ctx, b.Tenant, ingest.Request{
+		Dataset: b.Dataset, Key: b.Key, Format: event.NDJSON, Body: bytes.NewReader(b.Lines), Length: int64(len(b.Lines)), Converted: true, Prepaid: b.Prepaid,
 	})
 	reused := apierr.Is(err, apierr.KeyReused)
 	if reused || receipt.Duplicate {
-		in.duplicates.WithLabelValues(string(protocol)).Inc()
+		in.duplicates.WithLabelValues(string(b.Protocol)).Inc()
 	}
 	if reused {
 		return ingest.Receipt{}, nil

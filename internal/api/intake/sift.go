@@ -37,13 +37,14 @@ type Batch struct {
 	Dataset, Key string
 	Lines        []byte
 	Memory       *Reservation
+	Prepaid      bool
 }
 
 // SaveSifted is Save for senders that throw a whole request away if it is refused. If only some of its
 // events are at fault, it saves the others, and for each of those the line that replace gives, if any.
 // A resend is sifted in the same way, and so is the same batch.
 func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []byte, fault *apierr.Error) []byte) (ingest.Receipt, error) {
-	receipt, refusal := in.Save(ctx, b.Protocol, b.Tenant, b.Dataset, b.Key, b.Lines)
+	receipt, refusal := in.Save(ctx, b)
 	if !apierr.Is(refusal, apierr.BadEvent) && !apierr.Is(refusal, apierr.QuotaExceeded) {
 		return receipt, refusal
 	}
@@ -78,5 +79,6 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []b
 	case good == 0 || bad == 0:
 		return ingest.Receipt{}, refusal
 	}
-	return in.Save(ctx, b.Protocol, b.Tenant, b.Dataset, b.Key, sifted)
+	b.Lines = sifted
+	return in.Save(ctx, b)
 }

@@ -47,6 +47,8 @@ func (s *sink) Ingest(_ context.Context, _ ingest.Tenant, r ingest.Request) (ing
 	return ingest.Receipt{Shard: 3, Position: 9}, s.err
 }
 
+func (*sink) Prepay(ingest.Tenant, int, int) error { return nil }
+
 func (s *sink) post(signal int, contentType, encoding string, body []byte) *httptest.ResponseRecorder {
 	s.events = ""
 	w, r := httptest.NewRecorder(), httptest.NewRequest("POST", "/", bytes.NewReader(body))
@@ -262,4 +264,14 @@ func BenchmarkConvert(b *testing.B) {
 		held.Release()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(records)), "ns/record")
+}
+
+func TestStringsInListsAreCountedBeforeTheyAreDecoded(t *testing.T) {
+	if n := countListedStrings([]byte(`{"a": "b", "c\"," : ["d", "\\", {"e": "f"}, "" ]}`)); n != 3 {
+		t.Errorf("counted %d of 3", n)
+	}
+	body := `{"resourceLogs":[{"resource":{"entityRefs":[{"idKeys":[` + strings.Repeat(`"",`, maxMessages) + `""]}]}}]}`
+	if reply := (&sink{t: t}).post(0, "application/json", "", []byte(body)); reply.Code != 413 {
+		t.Errorf("got %d", reply.Code)
+	}
 }

@@ -89,7 +89,7 @@ func decode(body []byte, f form, into proto.Message, events *flattener) (err err
 		intake.MendUTF8(body)
 		intake.MendSurrogates(body)
 		cutDeepJSON(body)
-		messages = intake.CountOutsideStrings(body, '{')
+		messages = intake.CountOutsideStrings(body, '{') + countListedStrings(body)
 	} else {
 		messages, err = survey(body, into.ProtoReflect().Descriptor(), maxNesting)
 		if err != nil {
@@ -125,6 +125,27 @@ func decode(body []byte, f form, into proto.Message, events *flattener) (err err
 		return apierr.New(apierr.BadRequest, "the body is not an OTLP request: %.200s", err.Error())
 	}
 	return nil
+}
+
+// countListedStrings counts the strings in JSON that are elements of arrays, as survey does in protobuf.
+func countListedStrings(text []byte) (n int) {
+	quoted, listed := false, false
+	var before byte // the last character outside strings that is not blank
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case quoted && c == '\\':
+			i++
+		case quoted:
+			quoted = c != '"'
+		case c > ' ':
+			if listed && c != ':' {
+				n++
+			}
+			quoted = c == '"'
+			listed, before = quoted && (before == '[' || before == ','), c
+		}
+	}
+	return n
 }
 
 var jsonDecoder = protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxJSONNesting + 1}
