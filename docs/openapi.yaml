@@ -682,6 +682,7 @@ components:
         dashboards: {$ref: "#/components/schemas/Count"}
         alert_state_bytes: {$ref: "#/components/schemas/Count"}
         stored_bytes: {$ref: "#/components/schemas/Count"}
+        partitions_used: {$ref: "#/components/schemas/Count"}
         remembered_keys: {$ref: "#/components/schemas/Count"}
         dashboard_bytes: {$ref: "#/components/schemas/Count"}
         definition_changes_per_minute: {$ref: "#/components/schemas/Count"}

@@ -282,3 +282,60 @@ func TestANodeLearnsWhatOthersHaveStored(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatDroppedDatasetsLeaveInTheShardsIsLimited(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const fitting = 5
+		l := newLimited(t, quota.Limits{quota.PartitionsUsed: fitting*testShards + 1})
+		for i := range fitting {
+			l.must(l.resize(fmt.Sprint("d", i), testShards))
+			l.must(l.next().Drop(t.Context(), acme, fmt.Sprint("d", i)))
+		}
+		if err := l.resize("more", testShards); !apierr.Is(err, apierr.QuotaExceeded) || !strings.Contains(err.Error(), "partitions_used") {
+			t.Errorf("one wide dataset too many: %v", err)
+		}
+		l.must(l.resize("d0", testShards))
+		l.wantSaved("narrow", "", "{}")
+	})
+}
+
+func TestPendingDeletesAreCountedInEveryShard(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.PendingDeletes: 3})
+		layout, name := shard.Layout{Shards: testShards}, ""
+		// Its only block is outside its home shard, which so has no delete to apply.
+		for i := 0; name == ""; i++ {
+			id := shard.DatasetID{Tenant: acme.ID, Name: fmt.Sprint("d", i)}
+			l.must(l.resize(id.Name, testShards))
+			if l.wantSaved(id.Name, "k", `{"n":-1}`).Shard != layout.Home(id) {
+				name = id.Name
+			}
+		}
+		for i := range 4 {
+			_, err := l.next().Delete(t.Context(), acme, Deletion{Dataset: name, Where: fmt.Sprint("n = ", i)})
+			if i < 3 && err != nil || i == 3 && !apierr.Is(err, apierr.OverLimit) {
+				t.Fatalf("delete %d: %v", i, err)
+			}
+		}
+	})
+}
+
+func TestLongConditionsAreLimitedByTheShardsThatKeepThem(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.DeleteConditionBytes: 1000, quota.PendingDeleteBytes: 2000 * testShards})
+		l.must(l.resize("d", testShards))
+		l.wantSaved("d", "", `{"n":-1}`)
+		remove := func(n, commentBytes int) error {
+			_, err := l.next().Delete(t.Context(), acme, Deletion{Dataset: "d", Where: fmt.Sprintf("n = %d --%s", n, strings.Repeat("x", commentBytes))})
+			return err
+		}
+		if err := remove(0, 1000); !apierr.Is(err, apierr.QuotaExceeded) {
+			t.Errorf("a condition that is too long: %v", err)
+		}
+		l.must(remove(1, 900))
+		l.must(remove(2, 900))
+		if err := remove(3, 900); !apierr.Is(err, apierr.OverLimit) {
+			t.Errorf("more than the shards may keep: %v", err)
+		}
+	})
+}

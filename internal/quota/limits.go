@@ -47,6 +47,7 @@ const (
 	AlertStateBytes
 	StoredBytes
 	RememberedKeys
+	PartitionsUsed
 
 	limitCount
 )
@@ -68,6 +69,7 @@ var table = [limitCount]struct {
 	Datasets:                   {"datasets", 500, "datasets"},
 	DatasetNames:               {"dataset_names", 10_000, "names ever given to datasets, dropped ones included"},
 	Partitions:                 {"partitions", 32_768, "partitions that lie on different shards, summed over datasets"},
+	PartitionsUsed:             {"partitions_used", 262_144, "shards that datasets have ever lain on, summed over their names"},
 	FieldNames:                 {"field_names", 10_000, "field names in one dataset"},
 	FieldBytes:                 {"field_bytes", 24 << 20, "bytes of field names that shards list"},
 	DatasetChangesPerMinute:    {"dataset_changes_per_minute", 60, "changes of a dataset's partitions, or of a partitioned dataset's settings, in a minute"},

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -176,6 +177,9 @@ func (c *Client) admit(ctx context.Context, tenant shard.TenantID, cl *claim) er
 	}
 	err := c.admitTotals(ctx, tenant, a, cl, limits, asked)
 	if err == nil {
+		err = c.admitSpread(ctx, tenant, a, cl, limits)
+	}
+	if err == nil {
 		err = c.admitNames(ctx, tenant, a, cl, limits, asked)
 	}
 	if err == nil {
@@ -257,6 +261,38 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 		}
 	}
 	return nil
+}
+
+// admitSpread bounds the entries that a tenant's datasets leave in the shards' catalogs. A shard keeps
+// one for every dataset that has lain on it, so that it can tell late records, and no directory says
+// where those are. So a sample of all the shards is read, unless there are too few names to matter.
+func (c *Client) admitSpread(ctx context.Context, tenant shard.TenantID, a *account, cl *claim, limits quota.Limits) error {
+	names := int64(len(a.survey.listed) + len(a.claims) + 1)
+	if cl.span <= 1 || names*int64(c.Layout.Shards) <= limits.Get(quota.PartitionsUsed) {
+		return nil
+	}
+	question := shard.AskHoldings{Tenant: tenant}
+	estimate := func(shards []logtypes.Shard, count func([]shard.Holding) int) int64 {
+		sample, sum := sampleOf(shards, sampledShards), 0
+		for _, q := range c.askBriefly(ctx, sample, question) {
+			sum += count(q.Holdings)
+		}
+		return int64(sum) * int64(len(shards)) / int64(len(sample))
+	}
+	id := shard.DatasetID{Tenant: tenant, Name: cl.dataset}
+	added := int64(cl.span) - estimate(c.Layout.ReadSet(id, cl.span), func(held []shard.Holding) int {
+		if slices.ContainsFunc(held, func(h shard.Holding) bool { return h.Name == cl.dataset }) {
+			return 1
+		}
+		return 0
+	})
+	if added == 0 {
+		return nil
+	}
+	// The directory has every name, and so would spoil a sample.
+	others := slices.DeleteFunc(c.Layout.ReadSet(id, c.Layout.Shards), func(s logtypes.Shard) bool { return s == c.Layout.Directory(tenant) })
+	used := int64(len(a.survey.listed)) + estimate(others, func(held []shard.Holding) int { return len(held) })
+	return cmp.Or(ctx.Err(), limits.Check(quota.PartitionsUsed, used+added))
 }
 
 // admitNames holds a dataset to its number of field names, over all of its shards.
