@@ -1,7 +1,9 @@
 package compactor
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -47,4 +49,23 @@ func TestABlockThatKeepsFailingIsReportedUntilItIsGone(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestACostlySearchStopsAndItsTenantGoesToTheSlowQueue(t *testing.T) {
+	n := &Node{logger: slog.New(slog.DiscardHandler), slow: slowQueue{tenants: map[shard.TenantID]*slowTenant{}}}
+	exceeded := func() error {
+		n.markSlow(shard.DatasetID{Tenant: 7})
+		return errCostly
+	}
+	err := withCPULimit(t.Context(), time.Millisecond, exceeded, func(ctx context.Context) error {
+		for began := threadTime(); ctx.Err() == nil && threadTime()-began < time.Second; {
+		}
+		return ctx.Err()
+	})
+	if !errors.Is(err, errCostly) || !n.isSlow(7) || n.isSlow(8) {
+		t.Fatalf("the search ended with %v, and its tenant is slow: %v", err, n.isSlow(7))
+	}
+	if !n.slow.take(7) || n.slow.take(7) {
+		t.Error("the slow queue must run one job at a time")
+	}
 }

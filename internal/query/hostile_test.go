@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 func repeated(n int, format string) string {
@@ -112,4 +114,23 @@ func TestASmallAnswerKeepsNothingElseAlive(t *testing.T) {
 	if held := with - live(); held > 10<<20 {
 		t.Errorf("%d answers of one short row hold %d MiB", len(answers), held>>20)
 	}
+}
+
+func TestTextIsChargedByItsDecodedSize(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	var rows []block.Row
+	var fields []shard.Field
+	for i := range 10 {
+		name := fmt.Sprint("f", i)
+		rows = append(rows, block.Row{Time: 1, Fields: map[string]any{name: strings.Repeat("x", 2<<20)}})
+		fields = append(fields, shard.Field{Name: name, Types: shard.String})
+	}
+	c.saveKept(rows, fields...)
+	limited := Tenant{ID: tenant.ID, Limits: quota.Limits{quota.QueryMemoryBytes: 8 << 20}}
+	ask := func(fields int) error {
+		_, err := c.nodes[0].Query(t.Context(), limited, Request{SQL: "SELECT " + repeated(fields, "max(length(f#))") + " FROM d", NoResultCache: true})
+		return err
+	}
+	wantCode(t, ask(10), apierr.QueryTooLarge)
+	c.must(ask(1))
 }
