@@ -34,6 +34,12 @@ type readRequest struct {
 }
 
 func (s *sequencer) serve(q *request) {
+	// The client has seen the log go on without this replica, after an accepted loss. An empty page
+	// would end at the client's own position, and so pass for the word of the current log that nothing is new.
+	if q.Position.History() > s.commit.pos.History() && (q.Op == protocol.OpRead || q.Op == protocol.OpFollow) {
+		s.node.reply(q, protocol.Reply{Status: protocol.StatusElsewhere})
+		return
+	}
 	switch q.Op {
 	case protocol.OpAppend:
 		s.serveAppend(q)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/log/recovery"
 )
 
@@ -313,6 +314,26 @@ func TestReplicasThatReturnAfterAnAcceptedLossAreKeptApart(t *testing.T) {
 			s.finish()
 		})
 	}
+}
+
+// A and B were only cut off, and go on serving the old history.
+func TestReplicasThatWereGivenUpConfirmNoReaderOfTheNewHistory(t *testing.T) {
+	playScript(t, 1, 3, 3, func(s script) {
+		s.writeBehindC()
+		o, answered := s.oracle(0), 0
+		for _, op := range []protocol.Op{protocol.OpRead, protocol.OpFollow} {
+			s.call(o.sequencer, o, protocol.Request{Op: op, Position: logtypes.StartOfHistory(1), MaxBytes: 100}, func(p *protocol.Reply) {
+				answered++
+				if p.Status != protocol.StatusElsewhere {
+					s.failf("got %+v", p)
+				}
+			})
+		}
+		s.runFor(time.Second)
+		if answered != 2 {
+			s.failf("a subscription waits on a log that will never reach it")
+		}
+	})
 }
 
 func TestAReplicaWithNothingGivenUpRejoins(t *testing.T) {
