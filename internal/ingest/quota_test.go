@@ -301,21 +301,22 @@ func TestWhatDroppedDatasetsLeaveInTheShardsIsLimited(t *testing.T) {
 
 func TestPendingDeletesAreCountedInEveryShard(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		l := newLimited(t, quota.Limits{quota.PendingDeletes: 3})
-		layout, name := shard.Layout{Shards: testShards}, ""
-		// Its only block is outside its home shard, which so has no delete to apply.
-		for i := 0; name == ""; i++ {
-			id := shard.DatasetID{Tenant: acme.ID, Name: fmt.Sprint("d", i)}
-			l.must(l.resize(id.Name, testShards))
-			if l.wantSaved(id.Name, "k", `{"n":-1}`).Shard != layout.Home(id) {
-				name = id.Name
-			}
+		l := newLimited(t, quota.Limits{quota.PendingDeleteBytes: 1000 * testShards})
+		home := func(name string) logtypes.Shard {
+			return shard.Layout{Shards: testShards}.Home(shard.DatasetID{Tenant: acme.ID, Name: name})
 		}
-		for i := range 4 {
-			_, err := l.next().Delete(t.Context(), acme, Deletion{Dataset: name, Where: fmt.Sprint("n = ", i)})
-			if i < 3 && err != nil || i == 3 && !apierr.Is(err, apierr.OverLimit) {
-				t.Fatalf("delete %d: %v", i, err)
-			}
+		wide := "w"
+		for home(wide) == home("narrow") {
+			wide += "w"
+		}
+		l.must(l.resize(wide, testShards))
+		l.wantSaved(wide, "", `{"n":1}`)
+		l.wantSaved("narrow", "", `{"n":1}`)
+		// This fills one of the wide dataset's shards, and leaves its home shard empty.
+		_, err := l.next().Delete(t.Context(), acme, Deletion{Dataset: "narrow", Where: "n = 2 --" + strings.Repeat("x", 1000)})
+		l.must(err)
+		if _, err := l.next().Delete(t.Context(), acme, Deletion{Dataset: wide, Where: "n = 2"}); !apierr.Is(err, apierr.OverLimit) {
+			t.Errorf("a delete that a shard has no room for: %v", err)
 		}
 	})
 }
