@@ -1,4 +1,4 @@
-# E4: One odd record made a shipper throw away its whole request
+# E4, NP2: One odd record made a shipper throw away its whole request
 
 - Status: fixed
 - Kind: lost data
