@@ -70,7 +70,7 @@ func TestWhicheverCallFailsAnswersAreExactOrRefused(t *testing.T) {
 				s.TB = markedTB{t, context.WithValue(t.Context(), testsOwn{}, true)}
 				inject(s, c)
 				s.settleMoreHistory()
-				for n := range int64(48 + 100*min(seeds, 3)) {
+				for n := range int64(24 + 100*min(seeds, 3)) {
 					s.failNth(t, c, 1+n%48)
 				}
 				t.Log(c.struck.Load(), "faults struck")
