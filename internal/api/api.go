@@ -17,7 +17,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/lanternwatch/shardlog/internal/alert"
 	"github.com/lanternwatch/shardlog/internal/api/elastic"
@@ -103,7 +102,7 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 			Buckets: []float64{.001, .005, .025, .1, .25, .5, 1, 2, 10},
 		}, []string{"route"}),
 	}
-	s.mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	s.mux.Handle("GET /metrics", &metricsPage{from: metrics})
 	s.routeNode()
 	s.routeProfiles()
 	if cfg.Writes != nil {
