@@ -71,6 +71,8 @@ type connection struct {
 	queue *list.List
 	place *list.Element
 	since time.Time
+	// idleTimer is nil until it has been idle.
+	idleTimer *time.Timer
 }
 
 // ConnectionLimit leaves half of the process's descriptors for files and peers, and
@@ -104,10 +106,28 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 			victim, _ := cs.victim() // the newcomer itself, if all others are busy
 			cs.evict(victim)
 		}
+	case http.StateIdle, http.StateActive:
+		if c := cs.open[conn]; c != nil {
+			c.setIdle(state == http.StateIdle)
+		}
 	case http.StateClosed, http.StateHijacked:
 		if c := cs.open[conn]; c != nil {
 			cs.forget(c)
 		}
+	}
+}
+
+// setIdle does the work of http.Server's IdleTimeout. Over HTTP/2 that restarts its timer when a
+// connection breaks with streams open, and the timer keeps all of the connection's memory until
+// it fires. A stranger could so leave behind thousands of connections that nothing counts.
+func (c *connection) setIdle(idle bool) {
+	switch {
+	case idle && c.idleTimer == nil:
+		c.idleTimer = time.AfterFunc(IdleTimeout, func() { c.conn.Close() })
+	case idle:
+		c.idleTimer.Reset(IdleTimeout)
+	case c.idleTimer != nil:
+		c.idleTimer.Stop()
 	}
 }
 
@@ -182,6 +202,7 @@ func (c *connection) dequeue() {
 
 func (cs *connections) forget(c *connection) {
 	c.dequeue()
+	c.setIdle(false)
 	delete(cs.open, c.conn)
 }
 

@@ -49,7 +49,7 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 	open := newConnections(ConnectionLimit(memoryBytes))
 	return &http.Server{
 		Protocols: &protocols,
-		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 64 << 10, WriteByteTimeout: patience},
+		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: patience},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			conn := r.Context().Value(connKey{}).(net.Conn)
 			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), multiplexed: r.ProtoMajor > 1, began: time.Now(), held: heldFor(r)}
@@ -92,7 +92,6 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 			open.track(conn, state)
 		},
 		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          stdlog.New(&complaints{log: log, rate: rate.Sometimes{Interval: time.Second}}, "", 0),
 	}

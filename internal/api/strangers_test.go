@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -168,6 +169,51 @@ func TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused(t *testing.T) {
 		}
 		if limit := int64(ConnectionLimit(128 << 20)); begun.Load() > limit+maxStreams {
 			t.Errorf("%d streams have begun, where the limit is %d", begun.Load(), limit)
+		}
+	})
+}
+
+func TestABrokenConnectionLeavesNoMemoryBehind(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		live := func() int64 {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.GC() // for what is pooled
+			runtime.ReadMemStats(&stats)
+			return int64(stats.HeapAlloc)
+		}
+		p := serveOnPipes(t, http.NotFound, slog.New(slog.DiscardHandler))
+		const connections, unknownKind, frameBytes = 500, 99, 16_000
+		data := append(stalledStreams(1), frame(unknownKind, 0, 0, make([]byte, frameBytes)...)...)
+		before := live()
+		for range connections {
+			p.send(data).Close()
+		}
+		synctest.Wait()
+		if each := (live() - before) / connections; each > frameBytes*3/4 {
+			t.Errorf("each has left %d bytes", each)
+		}
+	})
+}
+
+func TestIdleConnectionsAreClosed(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		p := serveOnPipes(t, func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/slow" {
+				time.Sleep(2 * IdleTimeout)
+			}
+		}, slog.New(slog.DiscardHandler))
+		p.send(stalledStreams(1))
+		p.send([]byte("GET / HTTP/1.1\r\nHost: x\r\n\r\n"))
+		p.send([]byte("GET / HTTP/1.1\r\nHost: x\r\n\r\nGET /slow HTTP/1.1\r\nHost: x\r\n\r\n"))
+		for _, step := range []struct {
+			wait time.Duration
+			open int32
+		}{{IdleTimeout - time.Second, 3}, {2 * time.Second, 1}, {2 * IdleTimeout, 0}} {
+			time.Sleep(step.wait)
+			if open := p.open.Load(); open != step.open {
+				t.Errorf("%d are open, and not %d", open, step.open)
+			}
 		}
 	})
 }
