@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: lost data
 - Test: `TestAReplacedNodeThatThawsDoesNotVoteWithItsOldLog` and `TestSeedsWithChangingMembers` in internal/log/sim
-- Cost: a node whose clock was set back across a restart may recover twice
+- Cost: one more round trip when a log node starts, and 8 bytes for each node in each frame
 
 ## How it showed
 
@@ -16,3 +16,5 @@ A process that heard of a higher incarnation of itself took a higher one still, 
 ## Fix
 
 On that news the node does as at a start (`startOver`): it resigns, drops its ballots, pledges, vouch and queued messages, and every replica recovers from its peers. It does not exit, since the same news follows a clock that was set back. It logs that two processes may have one name.
+
+That was not enough. After 18,000 seeds the simulator restarted every node while the old process was frozen, and gave the replacement a clock that was behind. The thawed process then had the higher incarnation, and passed for the later run. So a peer that knows of one run now believes another only once that has outbid it, and until then answers with a higher incarnation still (`hearOfRun`, `TestAReplacedNodeThatThawsIsNotTakenForTheLaterRun`).

@@ -129,6 +129,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n.self.incarnation = incarnation(max(cfg.Clock(), 1)) + n.incarnationSalt()
+	n.self.lineage.process = uint32(n.self.incarnation)
 	replay := &replayer{node: n, broken: make([]bool, len(n.replicas)), chunks: map[wal.Ref]struct{}{}, stateParts: map[int][]byte{}}
 	n.wal, err = wal.Open(cfg.walOptions(), replay)
 	if err != nil {

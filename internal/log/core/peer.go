@@ -15,6 +15,10 @@ import (
 // one, or takes a higher one as soon as any peer tells it of its predecessor.
 type incarnation uint64
 
+// A lineage says which process an incarnation stands for, and which other it was taken to outbid, if any.
+// A process is named by the low half of its first incarnation.
+type lineage struct{ process, outbid uint32 }
+
 // health is what a node says of itself.
 type health uint8
 
@@ -57,6 +61,7 @@ type peer struct {
 	takesReplicas  bool
 
 	incarnation incarnation
+	lineage     lineage
 	reading     reading // of its clock
 	// steady is its steady clock in its last frame. The next frame to it echoes that.
 	steady time.Duration
@@ -169,13 +174,36 @@ func (n *Node) learnIncarnation(p *peer, inc incarnation) {
 	n.each(func(r *replica) { r.onRestart(p) })
 }
 
-// startOver is called on hearing of a run of this node with a higher incarnation. That is usually
-// an earlier one whose clock was ahead. But this process may have been frozen or cut off, and been
-// replaced under its own name by one that has voted and acknowledged since. This disk and this
-// memory are then an old copy like any other, so the node trusts them no more than at a start.
+// hearOfRun takes an entry of a frame's list of incarnations.
+//
+// A higher incarnation need not be a later run. If all nodes have restarted while a process was frozen,
+// its replacement has not heard of it, and may have a lower one from a clock that is behind. So a process
+// takes the place of the one that this node knows only once it has outbid that very one. Until then
+// this node bids higher on the known one's behalf, which voids all that the other says, and has it start over.
+func (n *Node) hearOfRun(about *peer, inc incarnation, heard lineage) {
+	switch known := &about.lineage; {
+	case inc <= about.incarnation:
+	case about == n.self && heard.process == known.process:
+		known.outbid = heard.outbid
+	case about == n.self:
+		known.outbid = heard.process
+	case about.incarnation == 0 || heard.process == known.process || heard.outbid == known.process:
+		*known = heard
+	default:
+		inc, known.outbid = inc+1, heard.process
+	}
+	n.learnIncarnation(about, inc)
+}
+
+// startOver is called on hearing of another run of this node. That is usually an earlier one, just
+// after a start. But this process may have been frozen or cut off, and been replaced under its own
+// name by one that has voted and acknowledged since. This disk and this memory are then an old
+// copy like any other, so the node trusts them no more than at a start.
 func (n *Node) startOver() {
-	n.cfg.Logger.Warn("peers know of another run of this node, so it recovers as at a start; " +
-		"if this repeats, two processes have one name, and the older must be stopped")
+	if slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && r.recoveryState == recovered }) {
+		n.cfg.Logger.Warn("peers know of another run of this node, so it recovers as at a start; " +
+			"if this repeats, two processes have one name, and the older must be stopped")
+	}
 	n.vouched, n.answering = false, nil
 	n.each(func(r *replica) {
 		if r.seq != nil {
@@ -212,14 +240,15 @@ type frameHeader struct {
 	host           []byte
 	membersVersion logtypes.Position
 	takesReplicas  bool
-	// known has knownBytes for each node: its id, the last incarnation heard of, and whether it may hold logs.
+	// known has knownBytes for each node: its id, the last incarnation heard of, its lineage, and whether it may hold logs.
 	known []byte
 }
 
-const knownBytes = 17
+const knownBytes = 25
 
 func (p *peer) appendKnown(dst []byte) []byte {
-	return wire.AppendBool(wire.AppendUint64(wire.AppendUint64(dst, uint64(p.id)), uint64(p.incarnation)), p.mayHoldLogs)
+	dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(p.id)), uint64(p.incarnation))
+	return wire.AppendBool(wire.AppendUint32(wire.AppendUint32(dst, p.lineage.process), p.lineage.outbid), p.mayHoldLogs)
 }
 
 func (n *Node) appendHeader(dst []byte, to *peer) []byte {
@@ -273,7 +302,8 @@ func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 	n.memberList = n.memberList[:0]
 	for r := wire.NewReader(h.known); r.Len() > 0; {
 		about, inc := n.peer(placement.NodeID(r.Uint64())), incarnation(r.Uint64())
-		n.learnIncarnation(about, inc)
+		heard := lineage{r.Uint32(), r.Uint32()}
+		n.hearOfRun(about, inc, heard)
 		if r.Byte() != 0 {
 			n.memberList = append(n.memberList, about)
 		}

@@ -27,7 +27,7 @@ var plantedBugs = []plantedBug{
 		"heard == len(v) && undamaged", "heard > 0 && undamaged"},
 	{"catch up only to the commit point", "core/restart.go", "last := r.last()", "last := r.commit"},
 	{"count a superseded incarnation", "core/peer.go",
-		"n.learnIncarnation(about, inc)", "if about == p || about == n.self { n.learnIncarnation(about, inc) }"},
+		"n.hearOfRun(about, inc, heard)", "if about == p || about == n.self { n.hearOfRun(about, inc, heard) }"},
 	{"keep a restarted follower's acknowledgements", "core/sequencer.go",
 		"*f = follower{peer: p, ", "*f = follower{peer: p, match: f.match, flags: f.flags, "},
 	{"serve with a majority wiped", "core/restart.go", "undamaged >= v.majority()", "undamaged > 0"},

@@ -84,6 +84,31 @@ func TestAReplacedNodeThatThawsDoesNotVoteWithItsOldLog(t *testing.T) {
 	})
 }
 
+// Once all have restarted, nobody can tell the replacement that the frozen process has a higher incarnation.
+func TestAReplacedNodeThatThawsIsNotTakenForTheLaterRun(t *testing.T) {
+	someSeeds(t, "abc", func(s script) {
+		s.askAll(s.logs, 2*time.Second)
+		if s.chance(0.5) { // so that it has outbid some run, only not its replacement
+			s.stop(s.b, false)
+			s.start(s.b)
+			s.askAll(s.logs, 4*time.Second)
+		}
+		s.stop(s.a, true)
+		s.stop(s.c, true)
+		s.b.skew = -time.Hour
+		s.replaceFor(s.b, 10*time.Second, func() bool {
+			s.cutOff(s.a)
+			return true
+		})
+		s.start(s.a)
+		s.start(s.c)
+		s.askAll(s.logs, 4*time.Second)
+		s.cutOff(s.c)
+		s.askAll(s.logs, 16*time.Second)
+		s.finish()
+	})
+}
+
 // The checks are in checkVoters.
 func TestNoLogHasAMajorityOnOneHost(t *testing.T) {
 	for _, members := range []string{"ABCDE", "aBCDE"} {
