@@ -23,3 +23,4 @@ A node that was down during the loss knew of it only once it had read the new hi
 If all of those are silent too, nothing that it can reach knows better.
 
 The simulator now gives up at random under load, once or twice and also from a disk that was given up before, and brings the lost disks back among crashes and partitions.
+`SHARDLOG_SIM_GIVE_UPS` is its number of seeds. About 10,000 new ones, over several builds, found one bug: [NR12](bug-nr12-old-history-confirms-a-reader.md). 124,000 new seeds of `TestSeedsWithAWitness`, which vouches truthfully at random, lost nothing.

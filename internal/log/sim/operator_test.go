@@ -531,9 +531,10 @@ func (w *world) vouchForAll() {
 	w.vouch()
 }
 
+// A seed here takes twenty times as long as those of runSeeds, so they have their own count.
 func TestSeedsWithAcceptedLosses(t *testing.T) {
 	first := envNumber(t, "SHARDLOG_SIM_FIRST", 1)
-	count := envNumber(t, "SHARDLOG_SIM_SEEDS", 15)
+	count := envNumber(t, "SHARDLOG_SIM_GIVE_UPS", 15)
 	var story io.Writer
 	if seed := envNumber(t, "SHARDLOG_SIM_SEED", 0); seed != 0 {
 		first, count, story = seed, 1, os.Stdout
