@@ -1,7 +1,11 @@
 package notify
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -26,12 +30,34 @@ type postableAlert struct {
 	EndsAt      time.Time         `json:"endsAt"`
 }
 
-func alertmanagerBody(messages []Message, now time.Time) ([]byte, error) {
-	alerts := make([]postableAlert, len(messages))
-	for i, m := range messages {
-		alerts[i] = m.postable(now)
+// alertmanagerBody is the JSON array of some alerts, which it encodes one at a time as it is read. Each
+// repeats the rule's annotations, so the whole can be many megabytes for each target of each rule.
+type alertmanagerBody struct {
+	ctx      context.Context
+	messages []Message
+	now      time.Time
+	encoded  int // how many of the messages
+	unread   bytes.Buffer
+}
+
+func (b *alertmanagerBody) Read(p []byte) (int, error) {
+	if b.unread.Len() == 0 && b.encoded < len(b.messages) {
+		separator := byte(',')
+		if b.encoded == 0 {
+			separator = '['
+		}
+		b.unread.WriteByte(separator)
+		encoder := json.NewEncoder(&b.unread)
+		encoder.SetEscapeHTML(false)
+		if err := cmp.Or(b.ctx.Err(), encoder.Encode(b.messages[b.encoded].postable(b.now))); err != nil {
+			return 0, err
+		}
+		b.encoded++
+		if b.encoded == len(b.messages) {
+			b.unread.WriteByte(']')
+		}
 	}
-	return json.Marshal(alerts)
+	return b.unread.Read(p)
 }
 
 func (m Message) postable(now time.Time) postableAlert {
@@ -65,16 +91,24 @@ func (m Message) postable(now time.Time) postableAlert {
 
 // addAll adds the members of a JSON object under names that Alertmanager takes. A name that
 // is taken gets the prefix "exported_", as in Prometheus, so that alerts which differ only
-// in that label stay apart.
+// in that label stay apart. Past maxPrefixes it gets a number instead, or a thousand names that
+// all become "_" would grow to megabytes.
 func addAll(to map[string]string, objectJSON string) {
 	var members map[string]any
 	decoder := json.NewDecoder(strings.NewReader(objectJSON))
 	decoder.UseNumber()
 	_ = decoder.Decode(&members) // it is an object, or empty
+	const maxPrefixes = 4
+	isTaken := func(name string) bool { _, taken := to[name]; return taken }
+	number := 0
 	for _, original := range slices.Sorted(maps.Keys(members)) {
 		name := labelName(original)
-		for _, taken := to[name]; taken; _, taken = to[name] {
+		for prefixes := 0; isTaken(name) && prefixes < maxPrefixes; prefixes++ {
 			name = "exported_" + name
+		}
+		for isTaken(name) {
+			number++
+			name = fmt.Sprintf("%s_%d", labelName(original), number)
 		}
 		switch v := members[original].(type) {
 		case string:

@@ -75,18 +75,15 @@ func (c *Client) Send(ctx context.Context, to shard.Address, batch []Message, no
 	if err != nil {
 		return errors.New("the URL is not valid")
 	}
-	var body []byte
+	var body func() io.Reader
 	switch {
 	case to.Type == Alertmanager:
 		target.Path, target.RawPath = strings.TrimSuffix(target.Path, "/")+"/api/v2/alerts", ""
-		body, err = alertmanagerBody(batch, now)
+		body = func() io.Reader { return &alertmanagerBody{ctx: ctx, messages: batch, now: now} }
 	case batch[0].change.State == shard.Withdrawn:
 		return nil // Webhooks hear "known" only with an answer.
 	default:
-		body = batch[0].JSON()
-	}
-	if err != nil {
-		return err
+		body = func() io.Reader { return bytes.NewReader(batch[0].JSON()) }
 	}
 
 	tenant := batch[0].rule.ID.Tenant
@@ -103,10 +100,17 @@ func (c *Client) Send(ctx context.Context, to shard.Address, batch []Message, no
 	return c.post(ctx, target, body)
 }
 
-func (c *Client) post(ctx context.Context, target *url.URL, body []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), bytes.NewReader(body))
+func (c *Client) post(ctx context.Context, target *url.URL, body func() io.Reader) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), body())
 	if err != nil {
 		return errors.New("the URL is not valid")
+	}
+	if request.GetBody == nil { // Not every receiver takes a body of unknown length.
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(body()), nil }
+		request.ContentLength, err = io.Copy(io.Discard, body())
+		if err != nil {
+			return err
+		}
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Shardlog")
