@@ -64,8 +64,21 @@ var plantedRecoveryBugs = []plantedBug{
 		"r.restartRound()", "r.restartRound()\nif r.pledge != nil && r.pledge.holder == p {\nr.endPledge()\n}"},
 	{"release a pledge and keep it", "core/pledge.go", "r.held = nil\n\t\tr.send(", "r.send("},
 	{"keep a pledge that its giver has asked to end", "core/pledge.go", "r.held != nil && r.held.giver == from", "false"},
-	{"hold a pledge from a run that has ended", "core/peer.go", // either of the two would prevent it
-		"n.dropQueued()\n\t} else {\n\t\tn.each(func(r *replica) { r.renewPledgeRequest(p) })", "} else {"},
+	// Three rules would each prevent this one: lineages, dropping what is queued, and renewing the request.
+	{"hold a pledge from a run that has ended", "core/peer.go", "switch known := &about.lineage; {", `
+		about.lineage = heard
+		for _, p := range n.peers {
+			if about == n.self {
+				defer func(out []byte, held [2][]byte) { p.out, p.held = out, held }(p.out, p.held)
+			}
+		}
+		for _, r := range n.replicas {
+			if r != nil && r.held != nil {
+				defer func(h *heldPledge, serial uint64) { h.serial = serial }(r.held, r.held.serial)
+			}
+		}
+		switch known := new(lineage); {
+		case true:`},
 	{"acknowledge to the absent sequencer after a restart", "core/pledge.go", "r.leader != nil && r.leader != holder", "false"},
 }
 
