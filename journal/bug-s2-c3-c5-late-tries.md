@@ -20,3 +20,5 @@ Every write is dated, and void after its life. The HTTP port notices stalls, and
 
 Two things differ from the design. A connection that is idle and empty after a stall is cleared, or a busy machine would have refused first tries on kept-alive connections minutes later. And a life is at least 15 s, for the same reason.
 A try that is held up outside the cluster is NT1.
+
+The effect on throughput was not measured, since no quiet machine was to be had. A request takes a few more locks and clock readings, and no further call or fsync.

@@ -31,6 +31,7 @@ func newStallingPort(t *testing.T) *stallingPort {
 		earliest, _ := clock.ArrivalOf(r.Context()).Between()
 		fmt.Fprint(w, int(clock.Age(earliest).Hours()))
 	}), 0, slog.New(slog.DiscardHandler))
+	server.ReadHeaderTimeout = 0 // the test may be slow
 	t.Cleanup(func() { server.Close(); listener.Close() })
 	return &stallingPort{listener.(headerListener).Listener.(*datingListener), t, func() { go server.Serve(listener) }}
 }

@@ -33,7 +33,7 @@ type runCommand struct {
 	Nodes     []int         `default:"3,3,2,3,2,2" help:"Numbers of log, blob, ingest, query, compactor and retention nodes."`
 	Shards    int           `default:"12"`
 	Replicas  int           `default:"3"`
-	KeyWindow time.Duration `default:"1h" help:"It must be at least twice as long as any write can be held up."`
+	KeyWindow time.Duration `default:"1h" help:"It must be well above a client's longest wait, which is 45s, and any outage."`
 	Memory    string        `default:"1GiB" help:"The budget of each process. A small one keeps the caches turning over."`
 	Hurry     bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
 	TLS       bool          `help:"Have every port speak TLS."`

@@ -49,6 +49,10 @@ func anyTimeout(rng *rand.Rand) time.Duration {
 
 // call makes one try, notes its outcome in op, and decodes a success into reply. A *[]byte gets it as it is.
 func (d *Driver) call(op *history.Op, r request, reply any) {
+	// A sender must be done within the key window, so a repeat does not outwait a pause that is longer than that.
+	if op.Batch != nil && op.Sent != 0 && d.record.Now() > op.Sent.Add(d.cfg.KeyWindow/4) {
+		r.timeout = min(r.timeout, 4*time.Second)
+	}
 	ctx, cancel := context.WithTimeout(d.retrying, r.timeout)
 	defer cancel()
 	op.Node, op.Sent = r.node.Name, d.record.Now()
