@@ -1,10 +1,9 @@
 # NP10: A repeated PUT of a rule can be refused although its first try succeeded
 
-- Status: open
+- Status: fixed
 - Kind: docs
 - Test: `TestARepeatedPutOfARuleSucceedsAsItsFirstTryDid` in test/contract
 - Cost: none
-- Known issue: If a rule's dataset is dropped between two tries of its `PUT` under one key, the second is 404 although the rule was saved. `GET` the rule to be sure.
 
 ## How it showed
 
@@ -14,6 +13,6 @@ A rule was put under a key, its dataset was dropped, and the same `PUT` was 404.
 
 Seen only from outside. The rule's query is run before the key is looked up.
 
-## What was tried
+## The fix
 
-No fix yet.
+When the query fails, the shard is asked whether an earlier try under the key has succeeded.

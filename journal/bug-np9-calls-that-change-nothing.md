@@ -1,10 +1,9 @@
 # NP9: A tenant can grow a shard's state without limit, by calls that change nothing
 
-- Status: open
+- Status: fixed
 - Kind: crash
 - Test: `TestCallsThatChangeNothingHaveALimit` in test/contract
-- Cost: none
-- Known issue: A keyed `PUT` that changes nothing, or a `DELETE` of a dataset or rule that does not exist, is remembered for an hour under no rate or quota. A token with the `manage` scope that sends thousands a second can fill the log nodes' memory. Limit such calls at your load balancer.
+- Cost: Past `definition_changes_per_minute` on one node, calls that change nothing get 429
 
 ## How it showed
 
@@ -14,6 +13,6 @@ With `remembered_keys` at 50 and ten changes a minute allowed, 23,035 drops of d
 
 Since 37c56dc such calls are recorded, so that [a late try of them is void](../docs/time.md#calls-that-are-repeated). The rates count only calls that change something.
 
-## What was tried
+## The fix
 
-No fix yet. Charging them to a rate of the tenant would bound what an hour can hold.
+Each ingest node gives a tenant an allowance for such calls, as large as `definition_changes_per_minute` and apart from it. A shard also takes no more of them once it remembers 130,000 targets and keys.

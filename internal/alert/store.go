@@ -33,6 +33,8 @@ type Store struct {
 	Clock *agreed.Clock
 	// Charge counts a change against the tenant's rate, or refuses it. Only writes need it.
 	Charge func(control.Tenant) error
+
+	idleCalls quota.IdleCalls
 }
 
 func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q shard.Question) (logtypes.Position, error) {
@@ -62,6 +64,8 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 	record, err := next(ctx)
 	if err == nil && record != nil {
 		err = s.Charge(tenant)
+	} else if err == nil && call.Earliest != 0 && (missing != nil || call.Key != shard.Key{}) {
+		err = s.idleCalls.Take(quota.Tenant(tenant.ID), tenant.Limits)
 	}
 	if err != nil {
 		return err
@@ -116,14 +120,21 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 	if err := tenant.Limits.Check(quota.AlertRuleBytes, int64(len(stored))); err != nil {
 		return Definition{}, err
 	}
-	if err := s.Peers.try(ctx, directory, tryRequest{tenant, stored}); err != nil {
-		return Definition{}, err
-	}
-	id := shard.RuleID{Tenant: tenant.ID, Name: name}
 	call, err := s.callOn(ctx, tenant, "rule", name, stored)
 	if err != nil {
 		return Definition{}, err
 	}
+	if err := s.Peers.try(ctx, directory, tryRequest{tenant, stored}); err != nil {
+		if call.Key != (shard.Key{}) { // an earlier try may have been saved while the query still ran
+			q := shard.AskCall{Call: call}
+			if _, failure := s.ask(ctx, tenant.ID, &q); failure != nil || q.Succeeded {
+				d.Name = name
+				return d, failure
+			}
+		}
+		return Definition{}, err
+	}
+	id := shard.RuleID{Tenant: tenant.ID, Name: name}
 	err = s.write(ctx, tenant, call, nil, func(ctx context.Context) (shard.Record, error) {
 		q := shard.AskRule{ID: id}
 		seen, err := s.ask(ctx, tenant.ID, &q)

@@ -18,8 +18,8 @@ import (
 // remembers calls' idempotency keys, which tell a repeat however soon it comes.
 
 const (
-	// maxCalls bounds what calls that change nothing may add, since no quota counts those.
-	maxCalls = 1 << 17
+	// maxCalls bounds what all tenants' calls that change nothing may add. It is no multiple of forgetCallsEvery.
+	maxCalls = 130_000
 	// callKeyWindow must be at least clock.CallKeyWindow.
 	callKeyWindow = time.Hour
 	// forgetCallsEvery is for shards that have no datasets, and so no Release.
@@ -67,6 +67,22 @@ func (*NoteCall) apply(*Catalog) Verdict { return Verdict{} }
 func (r *NoteCall) code(c *codec) {
 	r.Call.code(c)
 	c.flag(&r.Missing)
+}
+
+// AskCall asks whether an earlier try under a call's key has succeeded.
+type AskCall struct {
+	Call Call
+
+	Succeeded bool
+}
+
+func (*AskCall) kind() kind       { return kindAskCall }
+func (q *AskCall) ask(c *codec)   { q.Call.code(c) }
+func (q *AskCall) reply(c *codec) { c.flag(&q.Succeeded) }
+
+func (q *AskCall) answer(m *Machine) {
+	v, known := m.recallCall(&q.Call)
+	q.Succeeded = known && v.Outcome == Applied
 }
 
 // callMemory is what is remembered of a target, or of a key.
