@@ -190,7 +190,12 @@ func (s *sender) sendBacklog() (rule *shard.Rule, sent bool, err error) {
 	}
 	for len(messages) > 0 && s.ctx.Err() == nil {
 		batch := notify.NextBatch(s.address.Type, messages)
-		if !s.deliver(batch) {
+		news := batch
+		// A target that was removed will not hear of the other alert's end.
+		if s.address.Type == notify.Alertmanager && !target.Removed {
+			news = notify.WithoutSharedEnds(q.Rule, batch)
+		}
+		if len(news) > 0 && !s.deliver(news) {
 			break
 		}
 		s.taken, messages = batch[len(batch)-1].Seq, messages[len(batch):]

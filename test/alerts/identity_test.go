@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // fakeManager tells alerts apart as an Alertmanager does: by their labels, without the empty ones.
@@ -41,42 +40,40 @@ func (m *fakeManager) ServeHTTP(_ http.ResponseWriter, request *http.Request) {
 
 func TestResolvingOneAlertLeavesAnotherFiringInAlertmanager(t *testing.T) {
 	t.Parallel()
-	isolate.ExpectFailure(t, "NP5", isolate.Limits{}, func(t *testing.T) {
-		c := harness.Start(t, "--shards", "1", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1")
-		for name, pair := range map[string][]string{
-			"empty": {`{"host": "", "n": 1}`, `{"n": 2}`},
-			"names": {`{"a.b": "x", "n": 1}`, `{"a_b": "x", "n": 2}`},
-		} {
-			manager := &fakeManager{firing: map[string]bool{}}
-			server := httptest.NewServer(manager)
-			t.Cleanup(server.Close)
-			me := newTenant(t, c, name)
-			me.send(append(pair, `{"host": "h", "a.b": "y", "a_b": "y", "n": 0}`)...)
-			me.put(client.Rule{
-				Name: "r", SQL: `SELECT host, "a.b", a_b, n FROM d WHERE n > 0`, Every: "1s",
-				Notify: []client.Target{{Type: "alertmanager", URL: server.URL}},
+	c := harness.Start(t, "--shards", "1", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1")
+	for name, pair := range map[string][]string{
+		"empty": {`{"host": "", "n": 1}`, `{"n": 2}`},
+		"names": {`{"a.b": "x", "n": 1}`, `{"a_b": "x", "n": 2}`},
+	} {
+		manager := &fakeManager{firing: map[string]bool{}}
+		server := httptest.NewServer(manager)
+		t.Cleanup(server.Close)
+		me := newTenant(t, c, name)
+		me.send(append(pair, `{"host": "h", "a.b": "y", "a_b": "y", "n": 0}`)...)
+		me.put(client.Rule{
+			Name: "r", SQL: `SELECT host, "a.b", a_b, n FROM d WHERE n > 0`, Every: "1s",
+			Notify: []client.Target{{Type: "alertmanager", URL: server.URL}},
+		})
+		awaitRule := func(what string, holds func(client.RuleStatus) bool) {
+			harness.Eventually(t, what, func() error {
+				status, err := me.Rule(t.Context(), "r")
+				if err == nil && !holds(status) {
+					err = fmt.Errorf("it is %+v", status)
+				}
+				return err
 			})
-			awaitRule := func(what string, holds func(client.RuleStatus) bool) {
-				harness.Eventually(t, what, func() error {
-					status, err := me.Rule(t.Context(), "r")
-					if err == nil && !holds(status) {
-						err = fmt.Errorf("it is %+v", status)
-					}
-					return err
-				})
-			}
-			awaitRule("the rule has seen both", func(s client.RuleStatus) bool { return len(s.Alerts) == 2 || s.Error != "" })
-			_, err := me.Delete(t.Context(), "d", "n = 2", "")
-			me.must(err)
-			awaitRule("one is left", func(s client.RuleStatus) bool {
-				return s.State == "firing" && len(s.Alerts) == 1 && len(s.Undelivered) == 0
-			})
-
-			manager.mu.Lock()
-			if len(manager.firing) != 1 {
-				t.Errorf("%s: one alert fires, but Alertmanager has %v", name, manager.firing)
-			}
-			manager.mu.Unlock()
 		}
-	})
+		awaitRule("the rule has seen both", func(s client.RuleStatus) bool { return len(s.Alerts) == 2 || s.Error != "" })
+		_, err := me.Delete(t.Context(), "d", "n = 2", "")
+		me.must(err)
+		awaitRule("one is left", func(s client.RuleStatus) bool {
+			return s.State == "firing" && len(s.Alerts) == 1 && len(s.Undelivered) == 0
+		})
+
+		manager.mu.Lock()
+		if len(manager.firing) != 1 {
+			t.Errorf("%s: one alert fires, but Alertmanager has %v", name, manager.firing)
+		}
+		manager.mu.Unlock()
+	}
 }

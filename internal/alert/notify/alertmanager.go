@@ -89,6 +89,31 @@ func (m Message) postable(now time.Time) postableAlert {
 	return a
 }
 
+// WithoutSharedEnds leaves out the end of each alert that an Alertmanager can't tell from another that fires.
+// It drops empty labels, and takes fewer names than SQL has, so several alerts may be one there. That
+// one must fire for as long as any of them does.
+func WithoutSharedEnds(rule *shard.Rule, batch []Message) []Message {
+	isEnd := func(m Message) bool { return m.change.State == shard.Resolved }
+	if !slices.ContainsFunc(batch, isEnd) {
+		return batch
+	}
+	firing := map[string][]string{} // the alerts' own labels, by identity
+	for _, m := range Active(rule, rule.Alerts, "") {
+		firing[m.identity()] = append(firing[m.identity()], m.change.Labels)
+	}
+	return slices.DeleteFunc(slices.Clone(batch), func(m Message) bool {
+		return isEnd(m) && slices.ContainsFunc(firing[m.identity()], func(labels string) bool { return labels != m.change.Labels })
+	})
+}
+
+// identity is what an Alertmanager tells alerts apart by.
+func (m Message) identity() string {
+	labels := m.postable(time.Time{}).Labels
+	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
+	text, _ := json.Marshal(labels) // they are strings
+	return string(text)
+}
+
 // addAll adds the members of a JSON object under names that Alertmanager takes. A name that
 // is taken gets the prefix "exported_", as in Prometheus, so that alerts which differ only
 // in that label stay apart. Past maxPrefixes it gets a number instead, or a thousand names that
