@@ -1,10 +1,11 @@
 # NE1: A delete does its arithmetic in float64, where PostgreSQL would keep every digit
 
-- Status: open
+- Status: partly fixed
 - Kind: wrong answer
-- Test: `TestADeleteComputesWithAllDigits` in internal/sql (expected to fail)
-- Cost: none
-- Known issue: A delete whose condition divides an integer past 2^53, or adds a fraction to one, computes in float64 and may match other events than PostgreSQL would; compare such ids directly or use `div`, and try `dry_run` first, which refuses the case.
+- Test: `TestKnownFields/lost_digits` in test/contract; `TestWhichDeletesMayLoseDigits`, and `TestADeleteComputesWithAllDigits` (expected to fail), in internal/sql
+- Cost: a new delete that divides, computes with fractions or casts to `numeric` is first run as a query. It needs a query node, and is 503 if that takes over 20 s.
+- Known issue: A delete that divides an integer past 2^53, or adds a fraction to one, is refused if the dataset has such an event, but computes in float64 for one that is saved in the moment between that check and the delete; compare such ids directly or use `div`.
+- Upgrade: A delete that divides, computes with fractions or casts to `numeric` is first run as a query, and is refused if that is.
 
 ## How it showed
 
@@ -16,4 +17,7 @@ There is one kind of fraction, float64. It shows only where a result needs more 
 
 ## Fix
 
-None yet. Refusing every delete with a `/` or a fraction would refuse `ms / 1000 > 5`, which is exact for all ordinary values. A real fix needs a decimal kind of value in every kernel.
+Refusing every delete with a `/` or a fraction would refuse `ms / 1000 > 5`, which is exact for all ordinary values. So such a delete is first run as its dry run, and refused if that is, also with `force`.
+A repeat under the key of an accepted one is not run again.
+
+What is left is an event that is saved after the dry run's positions and before the delete's, when no earlier event had such a value. To close that needs a decimal kind of value in every kernel.

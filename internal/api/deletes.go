@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -42,8 +43,25 @@ func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.Rehearse = func(ctx context.Context, meaning shard.Meaning) error {
+		return s.rehearse(ctx, grant.Tenant, d, meaning)
+	}
 	positions, err := s.Writes.Delete(r.Context(), auditedTenant(grant), d)
 	return map[string]any{"positions": positions}, err
+}
+
+// rehearsalTimeout leaves a delete time to be written afterwards.
+const rehearsalTimeout = 20 * time.Second
+
+// rehearse refuses a delete whose dry run is refused.
+func (s *server) rehearse(ctx context.Context, t control.Tenant, d ingest.Deletion, meaning shard.Meaning) error {
+	_, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(t), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout})
+	if err == nil {
+		return nil
+	}
+	failure := apierr.From(err)
+	return apierr.New(failure.Code, "a delete that divides or computes with fractions is first run as a query, which failed "+
+		"(div(x, y), a cast to float8 or a narrower range of time may avoid that): %s", failure.Message).After(failure.RetryAfter)
 }
 
 func (s *server) dryRun(ctx context.Context, t control.Tenant, d ingest.Deletion, timeoutText string) (any, error) {

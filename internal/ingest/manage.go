@@ -48,6 +48,8 @@ type Deletion struct {
 	Key string
 	// Force accepts a condition that names fields or types which the dataset has not had.
 	Force bool
+	// Rehearse is as in writer.Deletion.
+	Rehearse func(context.Context, shard.Meaning) error
 }
 
 // Delete returns the delete's position in each shard.
@@ -60,6 +62,7 @@ func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.S
 	defer cancel()
 	positions, err := n.datasets.Delete(ctx, id, writer.Deletion{
 		Where: d.Where, Key: d.Key, KeyTime: clock.KeyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
+		Rehearse: d.Rehearse,
 		Charge: func() (func(), error) {
 			return func() { n.Refund(t, quota.DeletesPerSecond, 1) }, n.Take(t, quota.DeletesPerSecond, 1)
 		},

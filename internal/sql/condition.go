@@ -3,6 +3,8 @@ package sql
 import (
 	"context"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // Condition is a delete's WHERE. It matches an event whose time is in Range
@@ -21,6 +23,9 @@ type Condition struct {
 	Named []string
 	// Uses says which types the text expects of those fields.
 	Uses []FieldUse
+	// MayLoseDigits is set if some values would make it depend on more digits than a float64 has.
+	// A query with the same condition is refused when it meets one.
+	MayLoseDigits bool
 }
 
 // Covered returns the times at which every event matches, if there are any.
@@ -89,5 +94,13 @@ func (d Dialect) parseCondition(text string, resolved map[string]string, m *Mete
 	var scan layout
 	scan.place(filter)
 	return &Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.fields),
-		Bytes: t.spent, Dialect: d, Named: t.namedFields(), Uses: t.uses}, nil
+		Bytes: t.spent, Dialect: d, Named: t.namedFields(), Uses: t.uses,
+		MayLoseDigits: t.needsDigits && filter != nil && roundsFractions(filter)}, nil
+}
+
+// roundsFractions reports whether e has arithmetic that PostgreSQL may do in numeric, rather than in bigint or double precision.
+func roundsFractions(e *Expr) bool {
+	isFraction := func(arg *Expr) bool { return arg.Value.Kind() == value.KindFloat || arg.declared().Kind == Numeric }
+	return e.fn != nil && e.fn.check != nil && e.Type != tBool || e.rounds && (e.Op == OpDiv || slices.ContainsFunc(e.Args, isFraction)) ||
+		slices.ContainsFunc(e.Args, roundsFractions)
 }

@@ -220,3 +220,16 @@ func TestADeleteComputesWithAllDigits(t *testing.T) {
 		}
 	})
 }
+
+func TestWhichDeletesMayLoseDigits(t *testing.T) {
+	for where, want := range map[string]bool{
+		"n + 0.5 > n": true, "n / 1000 > 5": true, "floor(n / m) = 5": true, "s::numeric = 5": true, "n::numeric * 0.1 > 3": true,
+		"n = 5": false, "n > 0.5": false, "n + m > 5": false, "n * 2 > m": false, "n % 7 = 0": false, "div(n, 100) = 4": false,
+		"n::float8 / 3 > 5": false, "s LIKE 'a%'": false, "s = 'a'": false, "s || 'a' = 'ba'": false, "true": false, "length(s) > 5": false,
+	} {
+		c, err := CurrentDialect.ParseCondition(where, nil)
+		if err != nil || c.MayLoseDigits != want {
+			t.Errorf("%s: got %+v, %v", where, c, err)
+		}
+	}
+}

@@ -24,6 +24,8 @@ type Checked struct {
 	// Covers is a range in which every event matches. It may be empty.
 	Covers shard.Interval
 	shards []logtypes.Shard
+	// mayLoseDigits is as in sql.Condition.
+	mayLoseDigits bool
 }
 
 // Check fixes the meaning of a delete's condition. Unless forced, it refuses one that
@@ -69,7 +71,7 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 			return Checked{}, err
 		}
 	}
-	return Checked{meaning, covers(condition), shards}, nil
+	return Checked{meaning, covers(condition), shards, condition.MayLoseDigits}, nil
 }
 
 // planning runs work in the tenant's turn, and calls its errors of SQL the sender's.

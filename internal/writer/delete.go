@@ -29,6 +29,9 @@ type Deletion struct {
 	Caller string
 	// Charge, if set, is called for a delete that is new and sound. It may refuse it, or return its own undoing.
 	Charge func() (refund func(), err error)
+	// Rehearse, if set, runs the condition of a new delete as a query, and may refuse it. It is called
+	// only for one whose arithmetic is inexact for some values, since a delete can't be refused once it meets them.
+	Rehearse func(context.Context, shard.Meaning) error
 }
 
 // Positions are where a delete is in each shard.
@@ -76,6 +79,12 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if d.Charge != nil {
 		refund, err = d.Charge()
 		if err != nil {
+			return nil, err
+		}
+	}
+	if checked.mayLoseDigits && d.Rehearse != nil {
+		if err := d.Rehearse(ctx, checked.Meaning); err != nil {
+			refund()
 			return nil, err
 		}
 	}

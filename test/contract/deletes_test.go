@@ -20,6 +20,7 @@ func TestKnownFields(t *testing.T) {
 		"mistaken_deletes": testMistakenDeletes, "forced_deletes": testForcedDeletes, "dry_runs": testDryRuns,
 		"unknown_fields": testUnknownFields, "qualified_names": testQualifiedNames, "qualified_deletes": testQualifiedDeletes,
 		"fields_stay_known": testFieldsStayKnown, "erase_within": testEraseWithin, "commands": testDeleteCommands,
+		"lost_digits": testDeletesThatWouldLoseDigits,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -104,6 +105,21 @@ func testForcedDeletes(t *testing.T, me caller) {
 	for _, never := range []string{"time < now()", "user_id IN (SELECT 1)", "random() < 2"} {
 		me.post("/v1/datasets/d/deletes", object{"where": never, "force": true}).refused(400, "bad_query")
 	}
+}
+
+func testDeletesThatWouldLoseDigits(_ *testing.T, me caller) {
+	me.send("d", `{"n": 1}`+"\n"+`{"n": 7000}`).ok()
+	first := me.remove("n / 1000 > 5", "Idempotency-Key", "k").ok()
+	me.send("d", `{"n": 1152921504606846977, "s": "0.10000000000000000001"}`).ok()
+	for _, where := range []string{"n + 0.5 <= n", "n / 2.0 > 5", "s::numeric = 0.1", "floor(n / 10) > 5"} {
+		me.post("/v1/datasets/d/deletes", object{"where": where, "force": true}).refusedNaming("digits")
+	}
+	me.wantCount(2)
+	if again := me.remove("n / 1000 > 5", "Idempotency-Key", "k").ok(); !bytes.Equal(again.body, first.body) {
+		me.t.Errorf("a repeat got %s after %s", again.body, first.body)
+	}
+	me.remove("div(n, 10) > 5").ok()
+	me.wantCount(1)
 }
 
 func testDryRuns(t *testing.T, me caller) {
