@@ -1,10 +1,9 @@
 # NP1: A repeated bulk request reports items as saved that are not
 
-- Status: open
+- Status: fixed
 - Kind: lost data
-- Test: `TestARepeatedBulkRequestSaysWhichItemsAreSaved` in test/contract
-- Cost: none
-- Known issue: If an item of a `_bulk` request was refused for `value_bytes`, and the same bytes are sent again within the key window after that limit was raised, the item gets 201 but is not saved. After the limit was lowered, a saved item gets 422. Send refused items again in a request of their own.
+- Test: `TestARepeatedBulkRequestSaysWhichItemsAreSaved` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` and `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic
+- Cost: a request that leaves events out reads each alone, and may look its key up. Its receipt holds a selection in place of a hash, and so does the message that passes a batch between ingest nodes.
 
 ## How it showed
 
@@ -12,9 +11,10 @@ With `value_bytes` at 100, a request with a long and a short document got 422 an
 
 ## The cause
 
-Seen only from outside. The batch's key is the hash of the request, but which items are in the batch depends on the limit at the time of each try.
+The batch's key is the hash of the request, but which items are in the batch depends on the limit at the time of each try.
 A repeat is taken for a duplicate, and its reply describes the batch that this try would have saved.
 
-## What was tried
+## The fix
 
-No fix yet. The shard could remember which items a batch left out, or the items that a limit refuses could each be a batch under a key of their own.
+The key is a hash of the request, so its receipt needs no second hash. A batch that leaves events out puts there the limit that it was sifted by (`intake.Selection`), and a resend is answered by that limit.
+OTLP had the same fault in its count of rejected records, and has the same fix. A request that was first saved before this change is still answered by the present limit.

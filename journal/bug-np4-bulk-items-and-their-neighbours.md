@@ -1,10 +1,9 @@
 # NP4: Plain bulk items are refused for good because of other items' fields
 
-- Status: open
+- Status: fixed
 - Kind: lost data
-- Test: `TestABulkItemIsNotRefusedForItsNeighboursFields` in test/contract
-- Cost: none
-- Known issue: If the documents for one index in a `_bulk` request have over 8,192 field names in all, or one of them would pass the quota `field_names`, all of that index's items get a final error, and a shipper drops them. Keep ids out of field names, and raise `field_names` before a dataset reaches it.
+- Test: `TestABulkItemIsNotRefusedForItsNeighboursFields` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` in internal/api/elastic
+- Cost: such an index's items are saved as several batches, with a key for each 32 items, so a query may see some before the others. They were all refused before.
 
 ## How it showed
 
@@ -12,8 +11,11 @@
 
 ## The cause
 
-Seen only from outside. An index's items are one batch, and these two limits refuse a batch as a whole. It is [E4](bug-e4-one-odd-record.md)'s class, for limits that no single event breaks.
+An index's items are one batch, and these two limits refuse a batch as a whole. It is [E4](bug-e4-one-odd-record.md)'s class, for limits that no single event breaks.
 
-## What was tried
+## The fix
 
-No fix yet. Leaving out only the items with new names would make a batch's content depend on the dataset's state, which is the cause of [NP1](bug-np1-repeated-bulk-request.md). So mend that first.
+The items are cut into parts that depend on the request alone, and that can't have too many names. Each part leaves out the items whose new names don't fit, and its receipt has a bit for each item, as in
+[NP1](bug-np1-repeated-bulk-request.md). One part goes first, under the request's own key, so that no other try can also save the request whole. See internal/api/elastic/sift.go.
+
+An OTLP or Loki request is one batch by contract, and these two limits still refuse it whole.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"unsafe"
@@ -45,6 +46,17 @@ func (b *Builder) Rows() int { return len(b.times) }
 
 // Fields counts the names that Field was given.
 func (b *Builder) Fields() int { return b.names.Len() }
+
+// Names yields those names, which are valid until Reset.
+func (b *Builder) Names() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for id := range uint32(b.Fields()) {
+			if !yield(b.names.At(id)) {
+				return
+			}
+		}
+	}
+}
 
 // Grow makes room for that many more rows. Growing by steps would hold them twice over.
 func (b *Builder) Grow(rows int) { b.times = slices.Grow(b.times, rows) }

@@ -134,7 +134,9 @@ func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work 
 		}
 		events.Grow(rows)
 	}
-	if b.Keyed {
+	if b.selection != 0 {
+		b.Content, b.earlierContent = b.selection, b.selection
+	} else if b.Keyed {
 		content := shard.ContentOf(data)
 		b.Content, b.earlierContent = content.Hash, content.Earlier
 	}

@@ -114,6 +114,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 func (b *batch) appendHead(dst []byte) []byte {
 	dst = wire.AppendString(wire.AppendUvarint(dst, b.tenant.ID), b.dataset.Name)
 	dst = append(wire.AppendBool(dst, b.prepaid), b.Key[:]...)
+	dst = wire.AppendUvarint(dst, b.selection)
 	dst = wire.AppendVarint(wire.AppendVarint(dst, b.KeyTime), b.arrival)
 	dst = wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(dst, b.Date.Earliest), b.Date.Latest), b.Date.Life)
 	return append(dst, byte(b.format), byte(b.encoding))
@@ -125,6 +126,7 @@ func readHead(r *wire.Reader) *batch {
 	b.tenant = Tenant{ID: b.dataset.Tenant}
 	b.prepaid = r.Bool()
 	copy(b.Key[:], r.Raw(len(b.Key)))
+	b.selection = r.Uvarint()
 	b.Keyed, b.KeyTime, b.arrival = true, logtypes.Time(r.Varint()), r.Varint()
 	b.Date = logtypes.Date{Earliest: logtypes.Time(r.Varint()), Latest: logtypes.Time(r.Varint()), Life: time.Duration(r.Varint())}
 	b.format, b.encoding = event.Format(r.Byte()), Encoding(r.Byte())

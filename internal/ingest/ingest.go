@@ -61,8 +61,9 @@ type batch struct {
 	charged bool
 	// earlierContent is what Content would have been before an upgrade.
 	earlierContent uint64
-	// prepaid is Request.Prepaid.
-	prepaid bool
+	// prepaid and selection are as in Request.
+	prepaid   bool
+	selection uint64
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
 }
@@ -107,7 +108,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		held.ExemptFromCeiling()
 	}
 	b := &batch{
-		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid,
+		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection,
 		held: held, sent: buffer{held: held},
 	}
 	defer b.sent.free()

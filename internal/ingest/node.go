@@ -118,6 +118,9 @@ type Request struct {
 	Converted bool
 	// Prepaid is set if Prepay has charged the tenant's rates for it.
 	Prepaid bool
+	// Selection, unless it is zero, is what the key's receipt keeps in place of a hash of Body.
+	// It is for a key that is itself a hash of what Body was selected from.
+	Selection uint64
 }
 
 // Receipt says where a batch was saved.

@@ -309,11 +309,8 @@ func (c *Client) admitNames(ctx context.Context, tenant shard.TenantID, a *accou
 			a.restSince(ctx, set.began)
 		}
 		set = &fieldSet{began: now()}
-		id := shard.DatasetID{Tenant: tenant, Name: cl.dataset}
-		metadata, err := c.Metadata(ctx, id)
-		if err == nil {
-			set.names, err = c.surveyFields(ctx, id, metadata.Span)
-		}
+		var err error
+		set.names, err = c.FieldNames(ctx, shard.DatasetID{Tenant: tenant, Name: cl.dataset})
 		if err != nil {
 			return err
 		}

@@ -154,6 +154,15 @@ func (c *Client) surveyFields(ctx context.Context, id shard.DatasetID, span uint
 	return fields, ctx.Err()
 }
 
+// FieldNames returns the names that count against a dataset's quota.FieldNames.
+func (c *Client) FieldNames(ctx context.Context, id shard.DatasetID) (map[shard.FieldHash]bool, error) {
+	metadata, err := c.Metadata(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return c.surveyFields(ctx, id, metadata.Span)
+}
+
 // sampleOf reorders the shards, and returns up to n of them.
 func sampleOf(shards []logtypes.Shard, n int) []logtypes.Shard {
 	rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })

@@ -41,6 +41,9 @@ type item struct {
 	action, index string
 	id            json.RawMessage
 	document      []byte
+	// tooLong is set if the document was refused on being read for its length. That depends
+	// on the present limit, so it stays among its index's items, which an earlier try may have saved.
+	tooLong bool
 	// refusal says why it was not saved.
 	refusal *apierr.Error
 }
@@ -97,7 +100,7 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 			return err
 		}
 		for i := range outcome.items {
-			if it := &outcome.items[i]; it.refusal == nil {
+			if it := &outcome.items[i]; it.refusal == nil || it.tooLong {
 				batches[it.index] = append(batches[it.index], it)
 			}
 		}
@@ -178,7 +181,9 @@ func (b *request) check(it *item) *apierr.Error {
 		return apierr.From(err)
 	}
 	if int64(len(it.document)) > b.limits.Get(quota.ValueBytes) {
-		return intake.CheckEvent(it.document, b.limits, new(block.Builder))
+		refusal := intake.CheckEvent(it.document, b.limits, new(block.Builder))
+		it.tooLong = refusal != nil
+		return refusal
 	}
 	return nil
 }
@@ -226,49 +231,4 @@ func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (inge
 		}
 	}
 	return receipt, err
-}
-
-// save saves one index's items, or sets their refusals. It returns only failures that may pass.
-func (b *request) save(ctx context.Context, index string, items []*item) (ingest.Receipt, error) {
-	size := 0
-	for _, it := range items {
-		size += len(it.document) + 1
-	}
-	saveGood := func() (ingest.Receipt, error) {
-		lines := make([]byte, 0, size)
-		for _, it := range items {
-			if it.refusal == nil {
-				lines = append(append(lines, it.document...), '\n')
-			}
-		}
-		if len(lines) == 0 {
-			return ingest.Receipt{}, nil
-		}
-		return b.in.Save(ctx, intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: index, Key: b.key, Lines: lines, Prepaid: b.prepaid})
-	}
-	receipt, err := saveGood()
-	if apierr.Is(err, apierr.BadEvent) {
-		// Only now is each document read alone. A resend leaves out the same ones, so it is the same batch.
-		err = b.in.Convert(ctx, b.tenant, func() error {
-			events := new(block.Builder)
-			for _, it := range items {
-				it.refusal = intake.CheckEvent(it.document, b.limits, events)
-			}
-			return nil
-		})
-		if err == nil {
-			receipt, err = saveGood()
-		}
-	}
-	if err == nil {
-		return receipt, nil
-	}
-	failure := apierr.From(err)
-	if _, passing := intake.Status(failure); passing {
-		return receipt, err
-	}
-	for _, it := range items {
-		it.refusal = cmp.Or(it.refusal, failure)
-	}
-	return ingest.Receipt{}, nil
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // maxConvertWait is how long a request may wait for a processor. Shippers give up about then.
@@ -40,6 +41,8 @@ const (
 type Ingester interface {
 	Ingest(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
 	Prepay(tenant ingest.Tenant, batches, events int) error
+	Recall(ctx context.Context, tenant ingest.Tenant, dataset, key string) (ingest.Recalled, error)
+	FieldNames(ctx context.Context, tenant ingest.Tenant, dataset string) (map[shard.FieldHash]bool, error)
 }
 
 // Intake shares memory and processors among requests while they are converted, which is
@@ -98,10 +101,11 @@ func (in *Intake) Prepay(tenant ingest.Tenant, batches, events int) error {
 }
 
 // Save saves lines of JSON as one batch. The receipt is empty if the request was saved
-// before by a version that wrote its events differently.
+// before with another Selection, or by a version that wrote its events differently.
 func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 	receipt, err := in.to.Ingest(ctx, b.Tenant, ingest.Request{
 		Dataset: b.Dataset, Key: b.Key, Format: event.NDJSON, Body: bytes.NewReader(b.Lines), Length: int64(len(b.Lines)), Converted: true, Prepaid: b.Prepaid,
+		Selection: uint64(b.Selection),
 	})
 	reused := apierr.Is(err, apierr.KeyReused)
 	if reused || receipt.Duplicate {

@@ -38,19 +38,25 @@ type Batch struct {
 	Lines        []byte
 	Memory       *Reservation
 	Prepaid      bool
+	Selection    Selection
 }
 
 // SaveSifted is Save for senders that throw a whole request away if it is refused. If only some of its
 // events are at fault, it saves the others, and for each of those the line that replace gives, if any.
-// A resend is sifted in the same way, and so is the same batch.
+// A resend is sifted by the limits of the try that was saved.
 func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []byte, fault *apierr.Error) []byte) (ingest.Receipt, error) {
 	receipt, refusal := in.Save(ctx, b)
-	if !apierr.Is(refusal, apierr.BadEvent) && !apierr.Is(refusal, apierr.QuotaExceeded) {
+	if receipt.Position != 0 || refusal != nil && !apierr.Is(refusal, apierr.BadEvent) && !apierr.Is(refusal, apierr.QuotaExceeded) {
 		return receipt, refusal
 	}
+	first, err := in.Recall(ctx, b)
+	if err != nil {
+		return ingest.Receipt{}, err
+	}
+	b.Limits = Selection(first.Content).Limits(b.Limits)
 	var sifted []byte
 	good, bad := 0, 0
-	err := in.Convert(ctx, b.Tenant, func() (err error) {
+	err = in.Convert(ctx, b.Tenant, func() (err error) {
 		scratch, counted := new(block.Builder), 0
 		for line := range bytes.Lines(b.Lines) {
 			const copies = 3 // of the one line that is being read and replaced
@@ -76,9 +82,20 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []b
 	switch {
 	case err != nil:
 		return ingest.Receipt{}, err
+	case first.Known():
+		if refusal != nil { // Save has counted any other
+			in.duplicates.WithLabelValues(string(b.Protocol)).Inc()
+		}
+		return first.Receipt, nil
 	case good == 0 || bad == 0:
 		return ingest.Receipt{}, refusal
 	}
-	b.Lines = sifted
-	return in.Save(ctx, b)
+	// A batch that a quota refused has been charged to the rates. If what it used up
+	// could refuse it now, the same would happen to every resend.
+	b.Lines, b.Selection, b.Prepaid = sifted, Within(b.Limits), Exceeds(refusal, quota.ValueBytes)
+	receipt, err = in.Save(ctx, b)
+	if err == nil && receipt.Position == 0 { // another try has just saved another selection
+		return receipt, ErrRaced
+	}
+	return receipt, err
 }

@@ -30,6 +30,7 @@ const asJSON, asProtobuf = "application/json", "application/x-protobuf"
 
 // sink fails the test if it is given what ingest would refuse.
 type sink struct {
+	intake.Ingester
 	t           testing.TB
 	events, key string
 	err         error
@@ -47,7 +48,9 @@ func (s *sink) Ingest(_ context.Context, _ ingest.Tenant, r ingest.Request) (ing
 	return ingest.Receipt{Shard: 3, Position: 9}, s.err
 }
 
-func (*sink) Prepay(ingest.Tenant, int, int) error { return nil }
+func (*sink) Recall(context.Context, ingest.Tenant, string, string) (ingest.Recalled, error) {
+	return ingest.Recalled{}, nil
+}
 
 func (s *sink) post(signal int, contentType, encoding string, body []byte) *httptest.ResponseRecorder {
 	s.events = ""

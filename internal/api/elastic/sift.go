@@ -1,0 +1,320 @@
+package elastic
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// A shipper drops each item that is refused, so an item may be refused only for its own faults, and
+// every try of a request must tell truly which items are saved. One index's items are saved in the first
+// of these ways that works:
+//
+//  1. As one batch.
+//  2. As one batch, without the items that are bad or too long.
+//  3. If they have too many field names, in parts that depend on the request alone. One part goes
+//     under the request's key, and only then the others, each under a key of its own.
+//
+// So whatever is first saved under the request's key settles the way for all tries, also for those that
+// race. Its receipt, and each part's, has an intake.Selection of the items.
+
+// concurrentParts is how many of an index's parts are saved at once.
+const concurrentParts = 8
+
+var errLeftOut = apierr.New(apierr.QuotaExceeded, "the item would have passed the tenant's limit %s or %s when this request first came",
+	quota.ValueBytes, quota.FieldNames)
+
+// index is the items for one dataset, while they are saved.
+type index struct {
+	*request
+	batch intake.Batch
+	items []*item
+	// known has the dataset's field names, once they are needed.
+	known map[shard.FieldHash]bool
+}
+
+// save saves one index's items, or sets their refusals. It returns only failures that may pass.
+func (b *request) save(ctx context.Context, name string, items []*item) (ingest.Receipt, error) {
+	x := &index{request: b, items: items,
+		batch: intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: name, Key: b.key, Prepaid: b.prepaid}}
+	receipt, err := x.saveAsAWhole(ctx)
+	return receipt, refuseIfFinal(items, err)
+}
+
+// refuseIfFinal gives the items a failure that will not pass, and returns any other.
+func refuseIfFinal(items []*item, err error) error {
+	if err == nil {
+		return nil
+	}
+	if intake.Exceeds(err, quota.ValueBytes) { // which the items were within
+		return intake.ErrRaced
+	}
+	failure := apierr.From(err)
+	if _, passing := intake.Status(failure); passing {
+		return err
+	}
+	for _, it := range items {
+		it.refusal = cmp.Or(it.refusal, failure)
+	}
+	return nil
+}
+
+func mayBeOneItemsFault(err error) bool {
+	return apierr.Is(err, apierr.BadEvent) || intake.Exceeds(err, quota.FieldNames)
+}
+
+func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err error) {
+	var refusal error
+	if !slices.ContainsFunc(x.items, func(it *item) bool { return it.tooLong }) {
+		receipt, refusal = x.send(ctx, x.key, x.items, 0)
+		if receipt.Position != 0 || refusal != nil && !mayBeOneItemsFault(refusal) {
+			return receipt, refusal
+		}
+	}
+	// The rates are charged once, or else what one way had used up could refuse the next for ever.
+	if !x.batch.Prepaid && (refusal == nil || apierr.Is(refusal, apierr.BadEvent)) {
+		if err := x.in.Prepay(x.tenant, 1, len(x.items)); err != nil {
+			return receipt, err
+		}
+	}
+	x.batch.Prepaid = true
+	if err := x.judge(ctx, x.limits); err != nil {
+		return receipt, err
+	}
+	if refusal == nil || slices.ContainsFunc(x.items, (*item).refused) {
+		receipt, refusal = x.send(ctx, x.key, x.items, intake.Within(x.limits))
+	}
+	if mayBeOneItemsFault(refusal) {
+		receipt, refusal = x.beginParts(ctx)
+	} else if receipt.Position != 0 {
+		return receipt, nil
+	}
+	if refusal != nil {
+		return receipt, refusal
+	}
+	return x.followFirst(ctx)
+}
+
+func (it *item) refused() bool { return it.refusal != nil }
+
+func linesOf(items []*item) []byte {
+	size := 0
+	for _, it := range items {
+		size += len(it.document) + 1
+	}
+	lines := make([]byte, 0, size)
+	for _, it := range items {
+		if !it.refused() {
+			lines = append(append(lines, it.document...), '\n')
+		}
+	}
+	return lines
+}
+
+// send saves the items that are not refused. The receipt is empty if there are none, or if others have the key.
+func (x *index) send(ctx context.Context, key string, items []*item, selection intake.Selection) (ingest.Receipt, error) {
+	batch := x.batch
+	batch.Key, batch.Lines, batch.Selection = key, linesOf(items), selection
+	if len(batch.Lines) == 0 {
+		return ingest.Receipt{}, nil
+	}
+	return x.in.Save(ctx, batch)
+}
+
+// recall is for items that send gave no receipt.
+func (x *index) recall(ctx context.Context, key string, items []*item) (ingest.Recalled, error) {
+	batch := x.batch
+	batch.Key = key
+	first, err := x.in.Recall(ctx, batch)
+	if err == nil && !first.Known() && slices.ContainsFunc(items, func(it *item) bool { return !it.refused() }) {
+		err = intake.ErrRaced // The key has just been forgotten.
+	}
+	return first, err
+}
+
+// judge reads each document alone.
+func (x *index) judge(ctx context.Context, limits quota.Limits) error {
+	return x.in.Convert(ctx, x.tenant, func() error {
+		scratch := new(block.Builder)
+		for _, it := range x.items {
+			it.refusal = intake.CheckEvent(it.document, limits, scratch)
+		}
+		return nil
+	})
+}
+
+// followFirst goes on in the way of whichever try was first to save something.
+func (x *index) followFirst(ctx context.Context) (ingest.Receipt, error) {
+	first, err := x.recall(ctx, x.key, x.items)
+	if err != nil || !first.Known() {
+		return ingest.Receipt{}, err
+	}
+	for _, it := range x.items {
+		it.refusal = nil
+	}
+	if first.IsOf(linesOf(x.items)) {
+		return first.Receipt, nil
+	}
+	selection := intake.Selection(first.Content)
+	if err := x.judge(ctx, selection.Limits(x.limits)); err != nil {
+		return ingest.Receipt{}, err
+	}
+	number, events, inParts := selection.Part()
+	if parts := cut(x.items); inParts && number < len(parts) {
+		return ingest.Receipt{}, x.finishParts(ctx, parts, number, events)
+	}
+	return first.Receipt, nil
+}
+
+// cut makes parts that can't have too many names, since each name has a colon after it.
+// To change it would save some items of a resend twice, and others not at all.
+func cut(items []*item) (parts [][]*item) {
+	start, names := 0, 0
+	for i, it := range items {
+		own := bytes.Count(it.document, []byte(":"))
+		if i > start && (i-start == intake.PartEvents || names+own > event.MaxBatchFields) {
+			parts, start, names = append(parts, items[start:i]), i, 0
+		}
+		names += own
+	}
+	return append(parts, items[start:])
+}
+
+// beginParts tries to save the first part that has anything to save, under the request's key.
+func (x *index) beginParts(ctx context.Context) (ingest.Receipt, error) {
+	parts := cut(x.items)
+	if len(parts) > intake.MaxParts {
+		return ingest.Receipt{}, intake.ErrTooLarge
+	}
+	if err := x.rationNames(ctx); err != nil {
+		return ingest.Receipt{}, err
+	}
+	for number, part := range parts {
+		_, err := x.sendPart(ctx, x.key, number, part)
+		if err != nil || selected(part) != 0 {
+			return ingest.Receipt{}, err
+		}
+	}
+	return ingest.Receipt{}, nil
+}
+
+// finishParts saves the other parts, given the one that is under the request's key.
+func (x *index) finishParts(ctx context.Context, parts [][]*item, first int, events uint32) error {
+	err := x.rationNames(ctx)
+	if err == nil {
+		markSaved(parts[first], events)
+		var saves errgroup.Group
+		saves.SetLimit(concurrentParts)
+		for number, part := range parts {
+			if number != first {
+				saves.Go(func() error { return refuseIfFinal(part, x.finishPart(ctx, number, part)) })
+			}
+		}
+		err = saves.Wait()
+	}
+	if err != nil { // A part is saved, so neither a 429 nor an error for every item would be true.
+		return apierr.New(apierr.Unavailable, "some of the items are saved, so send the same request again: %v", err)
+	}
+	return nil
+}
+
+func (x *index) finishPart(ctx context.Context, number int, part []*item) error {
+	key := fmt.Sprintf("%s-%d", x.key, number)
+	receipt, err := x.sendPart(ctx, key, number, part)
+	if err != nil || receipt.Position != 0 {
+		return err
+	}
+	first, err := x.recall(ctx, key, part)
+	if _, events, _ := intake.Selection(first.Content).Part(); first.Known() {
+		markSaved(part, events)
+	}
+	return err
+}
+
+func (x *index) sendPart(ctx context.Context, key string, number int, part []*item) (ingest.Receipt, error) {
+	receipt, refusal := x.send(ctx, key, part, intake.OfPart(number, selected(part)))
+	if !intake.Exceeds(refusal, quota.FieldNames) {
+		return receipt, refusal
+	}
+	// Another request has taken the room, so only the items with no new name can be saved.
+	err := x.in.Convert(ctx, x.tenant, func() error {
+		refuseNewNames(part, x.known, func(int) error { return refusal })
+		return nil
+	})
+	if err != nil {
+		return ingest.Receipt{}, err
+	}
+	return x.send(ctx, key, part, intake.OfPart(number, selected(part)))
+}
+
+func selected(part []*item) (events uint32) {
+	for i, it := range part {
+		if !it.refused() {
+			events |= 1 << i
+		}
+	}
+	return events
+}
+
+// markSaved undoes selected.
+func markSaved(part []*item, events uint32) {
+	for i, it := range part {
+		it.refusal = cmp.Or(it.refusal, errLeftOut)
+		if events&(1<<i) != 0 {
+			it.refusal = nil
+		}
+	}
+}
+
+// rationNames gives the room that the dataset has for new names to the items in their order.
+func (x *index) rationNames(ctx context.Context) (err error) {
+	x.known, err = x.in.FieldNames(ctx, x.batch)
+	if err != nil {
+		return err
+	}
+	return x.in.Convert(ctx, x.tenant, func() error {
+		refuseNewNames(x.items, maps.Clone(x.known), func(names int) error { return x.limits.Check(quota.FieldNames, int64(names)) })
+		return nil
+	})
+}
+
+// refuseNewNames refuses each item that would bring the names to a number that check refuses, and adds the others' names.
+func refuseNewNames(items []*item, names map[shard.FieldHash]bool, check func(names int) error) {
+	scratch := new(block.Builder)
+	for _, it := range items {
+		if it.refused() {
+			continue
+		}
+		scratch.Reset()
+		_ = event.Parse(scratch, event.Body{Format: event.NDJSON, Data: it.document}) // judge has read it
+		var added []shard.FieldHash
+		for name := range scratch.Names() {
+			if hash := (shard.Field{Name: string(name)}).Hash(); !names[hash] {
+				added = append(added, hash)
+			}
+		}
+		if len(added) == 0 {
+			continue
+		}
+		if err := check(len(names) + len(added)); err != nil {
+			it.refusal = apierr.From(err)
+			continue
+		}
+		for _, hash := range added {
+			names[hash] = true
+		}
+	}
+}

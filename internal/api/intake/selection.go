@@ -1,0 +1,71 @@
+package intake
+
+import (
+	"context"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Selection says which of a request's events a batch has, where that is not all of them.
+//
+// What is left out depends on the tenant's limits and on the dataset's fields, which may change before the
+// request comes again. Only the first batch under a key is saved, so a resend must be answered by that
+// batch's selection and not by its own. The key's receipt keeps the selection in place of the content's hash,
+// which it can spare since the key is itself a hash of the request. That makes this a stored format.
+type Selection uint64
+
+// A selection's highest bits tell its kind, and tell it from a hash.
+const (
+	limitTag, limitBits = 0x5e1ec7ed, 32
+	partTag, partBits   = 0x2d17, 18
+
+	// PartEvents is the most events that OfPart can choose among.
+	PartEvents = 32
+	// MaxParts bounds the number of a part.
+	MaxParts = 1 << partBits
+)
+
+// Within selects the events that CheckEvent passes under these limits.
+func Within(limits quota.Limits) Selection {
+	return limitTag<<limitBits | Selection(min(limits.Get(quota.ValueBytes), 1<<limitBits-1))
+}
+
+// Limits undoes Within. For any other selection it returns present.
+func (s Selection) Limits(present quota.Limits) quota.Limits {
+	if s>>limitBits == limitTag {
+		present[quota.ValueBytes] = int64(uint32(s))
+	}
+	return present
+}
+
+// OfPart selects, in one part of a request, the events whose bits are set.
+func OfPart(part int, events uint32) Selection {
+	return (partTag<<partBits|Selection(part))<<PartEvents | Selection(events)
+}
+
+// Part undoes OfPart.
+func (s Selection) Part() (part int, events uint32, ok bool) {
+	return int(s >> PartEvents % MaxParts), uint32(s), s>>(PartEvents+partBits) == partTag
+}
+
+// ErrRaced is for a request that can be answered rightly only when it comes again.
+var ErrRaced = apierr.New(apierr.Unavailable, "the tenant's limits changed while the request was being saved: send it again")
+
+// Exceeds reports whether err is a refusal by that limit.
+func Exceeds(err error, limit quota.Limit) bool {
+	return apierr.Is(err, apierr.QuotaExceeded) && strings.Contains(err.Error(), limit.String())
+}
+
+// Recall returns what the cluster remembers of a batch's key.
+func (in *Intake) Recall(ctx context.Context, b Batch) (ingest.Recalled, error) {
+	return in.to.Recall(ctx, b.Tenant, b.Dataset, b.Key)
+}
+
+// FieldNames returns the names that count against the quota of a batch's dataset.
+func (in *Intake) FieldNames(ctx context.Context, b Batch) (map[shard.FieldHash]bool, error) {
+	return in.to.FieldNames(ctx, b.Tenant, b.Dataset)
+}

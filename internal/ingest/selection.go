@@ -1,0 +1,51 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Recalled is what the cluster remembers of a key.
+type Recalled struct {
+	// Receipt is empty if that is nothing. It does not count the events.
+	Receipt Receipt
+	// Content is the batch's Request.Selection, or else the hash of its body.
+	Content uint64
+}
+
+// Known reports whether a batch has been saved under the key.
+func (r Recalled) Known() bool { return r.Receipt.Position != 0 }
+
+// IsOf reports whether the batch was saved with this body, and no Selection.
+func (r Recalled) IsOf(body []byte) bool {
+	content := shard.ContentOf(body)
+	return r.Content == content.Hash || r.Content == content.Earlier
+}
+
+// Recall looks a batch's key up, and changes nothing.
+func (n *Node) Recall(ctx context.Context, t Tenant, dataset, key string) (Recalled, error) {
+	id, err := identify(t, dataset, key)
+	if err != nil {
+		return Recalled{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	first, known, err := n.datasets.Receipt(ctx, id, shard.KeyOf(key))
+	if err != nil || !known {
+		return Recalled{}, classify(err)
+	}
+	return Recalled{Receipt{Shard: first.Shard, Position: first.Position, Duplicate: true}, first.Content}, nil
+}
+
+// FieldNames returns the names that count against a dataset's quota.FieldNames.
+func (n *Node) FieldNames(ctx context.Context, t Tenant, dataset string) (map[shard.FieldHash]bool, error) {
+	id, err := identify(t, dataset, "")
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	names, err := n.datasets.FieldNames(ctx, id)
+	return names, classify(err)
+}
