@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
@@ -54,7 +56,7 @@ func DialNodes(file *cluster.File) func(ctx context.Context, network, address st
 	if file.TLSDir != "" {
 		return dialer.DialContext
 	}
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
+	return redialing(func(ctx context.Context, network, address string) (net.Conn, error) {
 		name, named := ctx.Value(addresseeKey{}).(string)
 		if i := slices.IndexFunc(file.Nodes, func(n cluster.Node) bool { return n.HTTP == address && !n.Retired }); !named && i >= 0 {
 			name = file.Nodes[i].Name
@@ -68,6 +70,24 @@ func DialNodes(file *cluster.File) func(ctx context.Context, network, address st
 			return nil, &net.OpError{Op: "dial", Net: network, Addr: conn.RemoteAddr(), Err: err}
 		}
 		return conn, nil
+	})
+}
+
+var errHungUp = errors.New("is stopping, or keeps stalling")
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// redialing dials again if the node proves itself and then hangs up. It does that to a connection
+// that may have waited through a stall (see arrival.go), and would serve a new one.
+func redialing(dial dialFunc) dialFunc {
+	const maxDials, pause = 5, 20 * time.Millisecond
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		for dials := 1; ; dials++ {
+			conn, err := dial(ctx, network, address)
+			if !errors.Is(err, errHungUp) || dials == maxDials || !beat.Sleep(ctx, pause<<dials) {
+				return conn, err
+			}
+		}
 	}
 }
 
@@ -93,7 +113,7 @@ func demandProof(conn net.Conn, secret, node string) error {
 		return fmt.Errorf("what listens there is not this cluster's %s, or is an older build, so it was sent no token", node)
 	}
 	if reply.Close {
-		return fmt.Errorf("%s is stopping", node)
+		return fmt.Errorf("%s %w", node, errHungUp)
 	}
 	return conn.SetDeadline(time.Time{})
 }
