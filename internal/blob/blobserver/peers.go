@@ -312,13 +312,16 @@ func (p *peers) noteMissed(name string) {
 
 // unsettled returns nil if the last visits found this node's groups whole on all their holders.
 // Copies that are only on their way do not count, or it would flicker under any load.
-func (p *peers) unsettled() error {
+// Copies that could not be read were in no comparison, so only visits since they were regained count.
+func (p *peers) unsettled(regainedAt time.Time) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for name, pe := range p.sharers {
 		switch {
 		case pe.lastUnder != p.assignment.Load():
 			return fmt.Errorf("has yet to compare copies with %s since the members changed", name)
+		case pe.lastBegan.Before(regainedAt):
+			return fmt.Errorf("has yet to compare copies with %s since some became readable again", name)
 		case pe.lastErr != nil:
 			return fmt.Errorf("cannot compare copies with %s: %w", name, pe.lastErr)
 		case pe.lastGaps > 0:

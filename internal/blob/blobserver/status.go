@@ -75,11 +75,11 @@ func (s *Server) Status() Status {
 			status.ShortOfCopies += max(gaps[g], int(t.Damaged))
 		}
 	}
-	status.Unsafe = s.unsafe(status)
+	status.Unsafe = s.unsafe(status, stats.RegainedAt)
 	return status
 }
 
-func (s *Server) unsafe(status Status) string {
+func (s *Server) unsafe(status Status, regainedAt time.Time) string {
 	switch {
 	case status.Why != "":
 		return status.Why
@@ -92,7 +92,7 @@ func (s *Server) unsafe(status Status) string {
 	case status.Misplaced > 0:
 		return fmt.Sprintf("%d copies are yet to move to other nodes", status.Misplaced)
 	}
-	if err := s.peers.unsettled(); err != nil {
+	if err := s.peers.unsettled(regainedAt); err != nil {
 		return err.Error()
 	}
 	return ""

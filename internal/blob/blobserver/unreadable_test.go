@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -151,4 +152,77 @@ func TestAPeerWhoseDiskHangsDoesNotHoldUpARefill(t *testing.T) {
 	c.await(wiped, "has given up on the hung disk", func(Status) bool { return wiped.fetcher.source(hung.name).hungAt.Load() != nil })
 	c.start(sound)
 	c.await(wiped, "refilled", func(s Status) bool { return s.Objects == len(all) && s.Why == "" })
+}
+
+// The only copies are ones that could not be read, so no comparison has shown the others to lack them.
+func TestCopiesThatReadAgainAreNotSafeUntilPeersHaveThem(t *testing.T) {
+	for what, restart := range map[string]bool{"flagged": false, "skipped at start": true} {
+		t.Run(what, func(t *testing.T) {
+			pace := onlyWhenAsked
+			pace.ScrubEvery = time.Hour
+			c := newCluster(t, 3, 3, pace)
+			last, others := c.nodes[0], c.nodes[1:]
+			all := c.fill("a", 5)
+			c.eventually("copied", func() error {
+				last.hurry()
+				if s := last.Status(); s.Objects < len(all) {
+					return fmt.Errorf("%+v", s)
+				}
+				return nil
+			})
+			for _, n := range others {
+				n.stop()
+				n.dir = emptyDisk()
+			}
+			for _, name := range last.dataFiles() {
+				last.unopenable.Store(name, true)
+			}
+			if restart {
+				last.stop()
+				c.start(last)
+			}
+			read := func() {
+				last.volume.LoadUnreadable(t.Context())
+				for name := range all {
+					last.volume.Verify(name)
+				}
+			}
+			read()
+			for _, n := range others {
+				c.start(n)
+			}
+			c.awaitReady(c.nodes...)
+			since := time.Now()
+			c.eventually("compared", func() error { last.hurry(); return last.peers.unsettled(since) })
+
+			gate := make(chan struct{})
+			open := sync.OnceFunc(func() { close(gate) })
+			defer open()
+			for _, n := range others {
+				n.dir.SetHook(func(op disk.Op, _ string) error {
+					if op == disk.OpSync {
+						<-gate
+					}
+					return nil
+				})
+			}
+			last.unopenable.Clear()
+			read()
+			if s := last.Status(); s.Unsafe == "" {
+				t.Errorf("safe, with the only copies: %+v", s)
+			}
+			open()
+			c.eventually("safe", func() error {
+				if s := last.FreshStatus(); s.Unsafe != "" {
+					return fmt.Errorf("%+v", s)
+				}
+				return nil
+			})
+			for name := range all {
+				if copies := copiesOn(c.nodes, name); copies != 3 {
+					t.Errorf("safe, and %s has %d copies", name, copies)
+				}
+			}
+		})
+	}
 }

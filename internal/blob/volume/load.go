@@ -74,8 +74,9 @@ func (v *Volume) loadFile(name string) error {
 	_, known := v.unreadable[name]
 	if err != nil {
 		v.unreadable[name] = struct{}{}
-	} else {
+	} else if known {
 		delete(v.unreadable, name)
+		v.stats.RegainedAt = v.cfg.Now()
 	}
 	v.mu.Unlock()
 	if err != nil && !known {
@@ -196,11 +197,26 @@ func (v *Volume) loadSegment(id fileID) error {
 		// start, a node that restarts often would never erase them.
 		seg.noteDeath(v.cfg.Now().Add(-v.cfg.EraseAfter))
 	}
+	records = slices.DeleteFunc(records, func(rec record) bool { return dead[extentOf(rec.name, rec.at)] })
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	// Of two records of a name, the one that is given up is erased. If neither can be read, the other
+	// may be a hole, so the segment must wait. That is settled before anything is changed.
+	spare := map[uint32]bool{} // by offset
+	for _, rec := range records {
+		is, err := v.isSpare(rec)
+		if err != nil {
+			return err
+		}
+		if is {
+			spare[rec.at.offset] = true
+		}
+	}
 	v.segments[id] = seg
 	for _, rec := range records {
-		if !dead[extentOf(rec.name, rec.at)] {
+		if spare[rec.at.offset] {
+			v.markDead(rec.name, rec.at)
+		} else {
 			v.adopt(rec)
 		}
 	}
@@ -210,23 +226,38 @@ func (v *Volume) loadSegment(id fileID) error {
 // adopt takes in a record that Open found. A crash during a move or a repair
 // leaves two of one name, and the one that is kept must be intact.
 func (v *Volume) adopt(rec record) {
-	other, twice := v.index.get(rec.name)
-	switch {
-	case v.deleted.has(rec.name), twice && !other.damaged && v.isOwnWrite(other):
-		// Its file was read late, and the object has been deleted or fetched again meanwhile.
+	if spare, _ := v.isSpare(rec); spare {
 		v.markDead(rec.name, rec.at)
-		return
-	case twice:
-		// This is I/O under the lock, but it is rare, and mostly before any call is served.
-		// The second may be a hole already, so a read of the first that merely fails proves nothing.
-		err := v.check(rec.name, other)
-		if err == nil || !errors.Is(err, errChecksum) && errors.Is(v.check(rec.name, rec.at), errChecksum) {
-			v.markDead(rec.name, rec.at)
-			return
-		}
+	} else {
+		v.bind(rec.name, rec.at)
 	}
-	v.bind(rec.name, rec.at)
 }
+
+// isSpare reports whether a record that Open found is not needed. It fails
+// if the name has another record, and the disk shows neither.
+func (v *Volume) isSpare(rec record) (bool, error) {
+	other, twice := v.index.get(rec.name)
+	if v.deleted.has(rec.name) || twice && !other.damaged && v.isOwnWrite(other) {
+		return true, nil // its file was read late, and the object has been deleted or fetched again meanwhile
+	}
+	if !twice {
+		return false, nil
+	}
+	// This is I/O under the lock, but it is rare, and mostly before any call is served.
+	first := v.check(rec.name, other)
+	if !wasUnseen(first) {
+		return first == nil, nil
+	}
+	// The second may be a hole already, so a read of the first that merely fails proves nothing.
+	second := v.check(rec.name, rec.at)
+	if wasUnseen(second) {
+		return false, second
+	}
+	return second != nil, nil
+}
+
+// wasUnseen reports whether a read failed without showing anything about the record.
+func wasUnseen(err error) bool { return errors.Is(err, ErrDiskFailed) || outOfResources(err) }
 
 // check reads a whole record.
 func (v *Volume) check(name string, at location) error {

@@ -184,7 +184,7 @@ func (v *Volume) clearFlag(name string, at location) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if current, ok := v.index.get(name); ok && current.samePlace(at) {
-		current.damaged = false
+		current.damaged, v.stats.RegainedAt = false, v.cfg.Now()
 		v.bind(name, current)
 	}
 }

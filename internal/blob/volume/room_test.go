@@ -3,6 +3,7 @@ package volume
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -218,5 +219,43 @@ func TestAMomentOfRoomDoesNotEndAFullDisk(t *testing.T) {
 	f.upkeepAfter(steadyAfter)
 	if err := f.CheckSteadyRoom(); err != nil {
 		t.Errorf("long after: %v", err)
+	}
+}
+
+// The same power cut, and the disk fails to read either record for a while as the node starts.
+func TestAHoleIsNotPreferredWhileNeitherRecordCanBeRead(t *testing.T) {
+	f := open(t, newDisk(1))
+	name := f.fill(1, 5000)[0]
+	f.young.seal(nil)
+	hole, _, _ := f.locate(name)
+	if err := f.moveBatch([]record{{name, hole}}); err != nil {
+		t.Fatal(err)
+	}
+	f.old.seal(nil)
+	if err := f.hollow(f.segments[hole.file], nil, recordBytes(name, hole.size)); err != nil {
+		t.Fatal(err)
+	}
+	// The hole's file is taken in last, whichever is listed first.
+	dir := f.dir.Clone()
+	dir.SetHook(func(op disk.Op, file string) error {
+		if file == hole.file.name(segmentSuffix) || file == hole.file.name(tableSuffix) {
+			return failReads(op, file)
+		}
+		return nil
+	})
+	f = open(t, dir)
+	dir.SetHook(func(op disk.Op, file string) error {
+		if strings.HasSuffix(file, segmentSuffix) {
+			return failReads(op, file)
+		}
+		return nil
+	})
+	f.LoadUnreadable(t.Context())
+	dir.SetHook(nil)
+	f.LoadUnreadable(t.Context())
+	f.upkeepAfter(testEraseAfter)
+	f.mustHave(name)
+	if f.HasUnreadable() {
+		t.Errorf("%v are still unread", f.Unreadable())
 	}
 }

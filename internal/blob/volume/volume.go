@@ -35,7 +35,7 @@ type Config struct {
 	ManifestFrom int
 	// EraseAfter is how long deleted bytes may stay in a segment. The default is 5m.
 	EraseAfter time.Duration
-	// Now decides only when upkeep is due.
+	// Now decides only when upkeep is due, and dates Stats.RegainedAt.
 	Now func() time.Time
 }
 
@@ -59,6 +59,8 @@ type Stats struct {
 	Copies, Damaged int
 	// Unreadable counts the files that Volume.Unreadable names.
 	Unreadable int
+	// RegainedAt is when a damaged copy or an unreadable file last read well again.
+	RegainedAt time.Time
 	// Bytes is the data of all copies; DeadBytes is segment space not yet reclaimed.
 	Bytes, DeadBytes int64
 	// Full is set if the last write was refused for lack of room.
