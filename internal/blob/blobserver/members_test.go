@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // onlyWhenAsked leaves repair to the test, once the nodes have started.
@@ -265,3 +266,17 @@ func TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt(t *testing.T) {
 
 // deletesFile is where a volume keeps its tombstones while a peer is away.
 const deletesFile = "DELETES"
+
+// All three were forced out while they were paused, and so was a writer. It can't tell that from a control log that is out.
+func TestThreeRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey(t *testing.T) {
+	isolate.ExpectFailure(t, "NY3", isolate.Limits{}, func(t *testing.T) {
+		c := newCluster(t, 3, 3, onlyWhenAsked)
+		cfg := blobclient.Config{RPC: c.rpcConfig(), Members: c.members, Replicas: 3, IsCurrent: func(logtypes.Position) bool { return false }}
+		writer := must(blobclient.New(cfg, quiet, nil))
+		defer writer.Close()
+		heirs := c.replaceFounders()
+		if err := writer.Put(t.Context(), "a", []byte("x")); err == nil && copiesOn(heirs, "a") < 2 {
+			t.Errorf("acknowledged with %d copies on members", copiesOn(heirs, "a"))
+		}
+	})
+}
