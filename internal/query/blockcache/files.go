@@ -2,6 +2,9 @@ package blockcache
 
 import (
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -23,18 +26,34 @@ const (
 	// maxWrites bounds the columns that wait to be written. More are not cached.
 	maxWrites = 8
 	pageBytes = 4096
+	// stepBytes is how much of a file is encrypted and written at a time.
+	stepBytes = 256 << 10
 	// maxStuck is how many files may await another try before nothing more is cached.
 	maxStuck = 1024
 	// removeAgainAfter is the pause after a file could not be removed.
 	removeAgainAfter = 5 * time.Second
 )
 
-// file is a column's bytes on disk, and nothing else. Its name and checksum are
+// file is a column's bytes on disk, and nothing else. Its name, checksum and key are
 // kept only in memory, so there is no format and nothing to sync or recover.
 type file struct {
 	name   string
 	length int
 	sum    uint64
+	// key encrypts this file alone. A node that is switched off can't remove
+	// its files when their rows are deleted, so they must be of no use by then.
+	key [16]byte
+}
+
+func newFile(serial uint64, data []byte) file {
+	f := file{name: strconv.FormatUint(serial, 36) + ".column", length: len(data), sum: xxh3.Hash(data)}
+	rand.Read(f.key[:])
+	return f
+}
+
+func (f file) keyStream() cipher.Stream {
+	block, _ := aes.NewCipher(f.key[:]) // only a key of another length fails
+	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
 }
 
 func (f file) diskBytes() int { return (f.length + pageBytes - 1) / pageBytes * pageBytes }
@@ -102,8 +121,8 @@ func (d *files) run() {
 		case <-again:
 			stuck, again = d.remove(stuck), nil
 		case w := <-d.writes:
-			f := file{strconv.FormatUint(serial, 36) + ".column", len(w.data), xxh3.Hash(w.data)}
-			if len(stuck) > maxStuck || !d.hasRoom() || d.create(f.name, w.data) != nil || !w.index(f) {
+			f := newFile(serial, w.data)
+			if len(stuck) > maxStuck || !d.hasRoom() || d.create(f, w.data) != nil || !w.index(f) {
 				d.discard(f)
 			}
 		}
@@ -118,13 +137,18 @@ func (d *files) run() {
 	}
 }
 
-func (d *files) create(name string, data []byte) error {
-	f, err := d.dir.Create(name)
+func (d *files) create(f file, data []byte) error {
+	open, err := d.dir.Create(f.name)
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(data, 0)
-	return errors.Join(err, f.Close())
+	stream, buffer := f.keyStream(), make([]byte, min(len(data), stepBytes)) // queries are reading data
+	for at := 0; at < len(data) && err == nil; at += stepBytes {
+		step := buffer[:min(len(data)-at, stepBytes)]
+		stream.XORKeyStream(step, data[at:at+len(step)])
+		_, err = open.WriteAt(step, int64(at))
+	}
+	return errors.Join(err, open.Close())
 }
 
 // remove returns the files that are still there. They may hold deleted rows, so they must not be forgotten.
@@ -187,7 +211,9 @@ func (d *files) readVerified(f file) []byte {
 	}
 	defer open.Close()
 	data := make([]byte, f.length)
-	if n, _ := open.ReadAt(data, 0); n != len(data) || xxh3.Hash(data) != f.sum {
+	n, _ := open.ReadAt(data, 0)
+	f.keyStream().XORKeyStream(data, data)
+	if n != len(data) || xxh3.Hash(data) != f.sum {
 		return nil
 	}
 	return data

@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -40,4 +41,34 @@ func TestFilesThatCouldNotBeRemovedAreTriedAgain(t *testing.T) {
 		d.write([]byte("x"), func(file) bool { return false })
 		mustEmpty("a discarded file")
 	})
+}
+
+// A node that is switched off can remove nothing, however long ago the rows were deleted.
+func TestTheFilesAreOfNoUseWithoutTheirProcess(t *testing.T) {
+	dir := disk.NewFake(rand.New(rand.NewPCG(1, 2)))
+	d := openFiles(dir, slog.New(slog.DiscardHandler))
+	defer d.close()
+	const secret = "a deleted row's text"
+	column := bytes.Repeat([]byte(secret), 30_000)
+	var stored [2][]byte
+	for i := range stored {
+		written := make(chan file)
+		d.write(column, func(f file) bool { written <- f; return true })
+		f := <-written
+		if !bytes.Equal(d.readVerified(f), column) || !bytes.HasPrefix(column, []byte(secret)) {
+			t.Fatal("the column has changed")
+		}
+		open, err := dir.Open(f.name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		stored[i] = make([]byte, len(column))
+		if _, err := open.ReadAt(stored[i], 0); err != nil || bytes.Contains(stored[i], []byte(secret)) {
+			t.Errorf("the text can be read from the disk (%v)", err)
+		}
+		open.Close()
+	}
+	if bytes.Equal(stored[0], stored[1]) {
+		t.Error("two files share a key stream")
+	}
 }
