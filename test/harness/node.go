@@ -131,7 +131,7 @@ func (n *Node) CopyDisk() (rollBack func()) {
 
 func (n *Node) get(path string) (string, error) {
 	transport := &http.Transport{DisableKeepAlives: true}
-	if n.cluster.CA != "" {
+	if n.cluster != nil && n.cluster.CA != "" { // a test may probe a node that it started itself
 		ca, err := os.ReadFile(n.cluster.CA)
 		if err != nil {
 			return "", err
