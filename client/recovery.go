@@ -37,7 +37,7 @@ type RecoveryPlan struct {
 }
 
 // KeylessDataset is one that was taken from a checkpoint after an accepted loss. It has got back batches
-// that were acknowledged before Until, but not their keys, so one that is sent again may count twice.
+// that were acknowledged before Until, but not their keys, so for a key window it refuses those that may be theirs.
 type KeylessDataset struct {
 	Tenant  string    `json:"tenant"`
 	Dataset string    `json:"dataset"`

@@ -3,8 +3,7 @@
 - Status: fixed
 - Kind: lost data
 - Test: `TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint` in internal/writer, `TestOrphansAreKeptWhileAShardThatWentBackLacksABlock` in internal/retention, `TestStoredHistoryOfASalvage` in internal/shard
-- Cost: a new record (Salvage) and section, written only after a loss. Reconciling now needs the blob store, and lists each shard that lost records. Batches that a checkpoint brings back have no keys
-- Upgrade: after `recover --accept-loss`, don't send again the batches of a dataset that it names as taken from a checkpoint, up to the time that it shows.
+- Cost: a new record (Salvage) and section, written only after a loss. Reconciling now needs the blob store, and lists each shard that lost records
 
 **How it showed.** log-3 stopped with ten batches. They were merged, and the ten blocks collected. The other two log disks were lost, and the loss accepted. The dataset answered 503 for good, and the merged block was deleted as an orphan.
 
@@ -13,5 +12,5 @@
 **Fix.** Nothing is collected before a checkpoint covers it, so the blob store has a catalog that names the merged blocks. A round of reconciliation lists the shard's blobs, and if a live block is gone, takes that dataset from the last such checkpoint.
 While a shard that has gone back still lacks a block, none of its orphans is collected.
 
-A checkpoint has no keys. Taking every dataset from it would keep more events, but the runbook says to send lost batches again, and they would then count twice. So only datasets that could not otherwise be read are taken.
-If that brings batches back, `recover` names the dataset and the time, and the shard refuses unknown UUIDv7 keys from before it. Other keys have no time, and nothing that is left tells them from new ones: see NR4.
+Taking every dataset from the checkpoint would keep more events, but the runbook says to send lost batches again, and a checkpoint may lack their keys.
+So only datasets that could not otherwise be read are taken. [NR4](bug-nr4-salvaged-batches-have-no-keys.md) is about those keys.

@@ -52,8 +52,10 @@ func (c *Recover) Run(ctx context.Context) error {
 		}
 	}
 	for _, d := range plan.Keyless {
-		fmt.Printf("Dataset %s of tenant %s was taken from a checkpoint of %s, which has batches but no keys. "+
-			"DO NOT send again what was acknowledged before then: it may count twice.\n", d.Dataset, d.Tenant, d.Until.Format(time.RFC3339Nano))
+		fmt.Printf("Dataset %s of tenant %s was taken from a checkpoint of %s, which has batches without their keys. "+
+			"DO NOT send again what was acknowledged before then.\n"+
+			"  Until a key window and 5 minutes after that time, it refuses unknown keys, and shippers must wait. "+
+			"Send other batches without a key, or under a UUIDv7 made over 5 minutes after it.\n", d.Dataset, d.Tenant, d.Until.Format(time.RFC3339Nano))
 	}
 	if plan.ShortOfReplicas > 0 {
 		fmt.Printf("%d logs have fewer replicas than they should. They regain them by themselves on log nodes that start on empty folders.\n", plan.ShortOfReplicas)

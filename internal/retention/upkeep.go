@@ -63,8 +63,10 @@ func (n *Node) round(ctx context.Context, v worker.View) error {
 func (n *Node) withRoomFor(ctx context.Context, v worker.View, do func(context.Context, logtypes.Shard) error) error {
 	const bytesPerEntry, copies = 64, 4 // it grows as it is encoded, and is sent and read back
 	bytes := int64(len(v.Garbage)) * bytesPerEntry
+	var batches uint64
 	for _, d := range v.Datasets {
 		bytes += int64(1+len(d.Blocks)) * bytesPerEntry
+		batches += d.RowsIngested // at most
 		for _, f := range d.Fields {
 			bytes += int64(len(f.Name))
 		}
@@ -75,6 +77,7 @@ func (n *Node) withRoomFor(ctx context.Context, v worker.View, do func(context.C
 			bytes += int64(r.Bytes())
 		}
 	}
+	bytes += int64(min(batches, shard.MaxCheckpointKeys)) * bytesPerEntry
 	weight := min(copies*bytes, n.imageBytes)
 	err := n.images.Acquire(ctx, weight)
 	if err != nil {
@@ -102,6 +105,11 @@ func (n *Node) checkpoint(ctx context.Context, s logtypes.Shard) error {
 		if err != nil {
 			return err
 		}
+		keys := shard.AskRecentKeys{Through: image.At}
+		if _, err := shard.Ask(ctx, n.cfg.Log, s, &keys); err != nil {
+			return err
+		}
+		image.Bytes = append(image.Bytes, keys.Trailer...)
 	}
 	record := shard.Checkpoint{At: image.At, Digest: image.Digest, Records: image.Records}
 	record.Blob, err = n.client.NewBlob(ctx, s, 0)

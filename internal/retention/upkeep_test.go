@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -205,4 +206,28 @@ func (s slowStore) Delete(ctx context.Context, names []string) error {
 		}
 	}
 	return nil
+}
+
+func TestACheckpointEndsWithTheLatestKeys(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s, key := newOneShard(t, nil), shard.KeyOf("k")
+		b := writer.Block{Bytes: []byte("SLB"), Upload: shard.Upload{Rows: 1, HeaderBytes: 1}, Batches: []shard.Batch{{Key: key, Keyed: true}}}
+		if _, err := s.writer.Save(t.Context(), s.id, 0, b); err != nil {
+			t.Fatal(err)
+		}
+		defer s.startWorker()()
+		time.Sleep(2 * defaultTiming.quietRound)
+		var q shard.AskStart
+		if _, err := shard.Ask(t.Context(), s.config.Log, 0, &q); err != nil || len(q.Checkpoints) == 0 {
+			t.Fatal(q, err)
+		}
+		last := q.Checkpoints[len(q.Checkpoints)-1]
+		stored, err := s.store.Get(t.Context(), last.Blob.Name(0), 0, blob.ToEnd)
+		if err == nil {
+			_, err = shard.LoadCatalog(s.config.Layout, 0, stored, last.Digest)
+		}
+		if _, trailer := shard.SplitCheckpoint(stored); err != nil || !bytes.Contains(trailer, key[:]) {
+			t.Errorf("the trailer is %x: %v", trailer, err)
+		}
+	})
 }

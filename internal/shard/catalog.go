@@ -173,8 +173,9 @@ func (c *Catalog) Encode() ([]byte, Digest) {
 	return encoded, digestOf(encoded)
 }
 
-// LoadCatalog decodes a catalog, which must have the digest.
+// LoadCatalog decodes a catalog, which must have the digest. A checkpoint's trailer may follow it.
 func LoadCatalog(layout Layout, shard logtypes.Shard, encoded []byte, digest Digest) (*Catalog, error) {
+	encoded, _ = SplitCheckpoint(encoded)
 	if digestOf(encoded) != digest {
 		return nil, errors.New("encoded catalog does not match its digest")
 	}

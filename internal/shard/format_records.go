@@ -82,6 +82,7 @@ const (
 	kindAskStrayReceipts
 	kindAskSurvivor
 	kindAskCall
+	kindAskRecentKeys
 )
 
 func (*Data) kind() kind        { return kindData }
@@ -138,7 +139,7 @@ var blanks = func() (byKind [256]func() message) {
 		blank[Announce], blank[Searched], blank[SaveSlice], blank[AskSearch],
 		blank[EraseLabels], blank[AskAudit], blank[AskDeleteTimes],
 		blank[Suspend], blank[Reconcile], blank[Resume], blank[AskRoutes], blank[AskStrayReceipts],
-		blank[Salvage], blank[AskSurvivor],
+		blank[Salvage], blank[AskSurvivor], blank[AskRecentKeys],
 	} {
 		byKind[f().kind()] = f
 	}
@@ -271,7 +272,8 @@ func (r *Open) code(c *codec) {
 	signed(c, &r.Horizon)
 	c.flag(&r.Last)
 	c.require(r.Route.Changing())
-	c.sections(append(r.Settings.sections(), section{tagCursor, r.Cursor != 0, func(c *codec) { number(c, &r.Cursor) }}, reachedSection(&r.Reached))...)
+	cursor := section{tagCursor, r.Cursor != 0, func(c *codec) { number(c, &r.Cursor) }}
+	c.sections(append(r.Settings.sections(), cursor, reachedSection(&r.Reached), keylessSection(&r.Keyless))...)
 }
 
 func (r *Settle) code(c *codec) {

@@ -196,7 +196,7 @@ func (m *memory) sections() []section {
 			c.raw(key[:])
 			meaning.code(c)
 		})
-	}}, reachedSection(&m.reached)}
+	}}, reachedSection(&m.reached), keylessSection(&m.keyless)}
 }
 
 func compareBlobs(a, b BlobID) int {

@@ -53,8 +53,8 @@ type AskHandover struct {
 	Fenced   bool
 	Receipts []Receipt
 	Horizon  logtypes.Time
-	// Reached is as in Open.
-	Reached logtypes.Time
+	// Reached and Keyless are as in Open.
+	Reached, Keyless logtypes.Time
 	// Next is the Cursor of the following page, or zero after the last.
 	Next uint64
 }
@@ -196,7 +196,7 @@ func (q *AskHandover) answer(m *Machine) {
 	if !q.Fenced || mem == nil {
 		return
 	}
-	q.Horizon, q.Reached = mem.horizon, max(c.Time, mem.reached)
+	q.Horizon, q.Reached, q.Keyless = mem.horizon, max(c.Time, mem.reached), mem.keyless
 	q.Receipts, q.Next = mem.batches.page(q.Cursor, func(r Receipt) bool {
 		return c.layout.Owner(q.Dataset, r.Key, route.From) == c.shard && c.layout.Owner(q.Dataset, r.Key, route.To) != c.shard
 	})
@@ -221,7 +221,7 @@ func (q *AskHandover) reply(c *codec) {
 	list(c, &q.Receipts, codeReceipt)
 	signed(c, &q.Horizon)
 	number(c, &q.Next)
-	c.sections(reachedSection(&q.Reached))
+	c.sections(reachedSection(&q.Reached), keylessSection(&q.Keyless))
 }
 
 func (q *AskListed) ask(c *codec) { number(c, &q.Tenant) }

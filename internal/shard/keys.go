@@ -126,6 +126,9 @@ type memory struct {
 	// reached is the latest stamp of a shard that gave keys to this one. That may have
 	// forgotten keys by it, so it must void their late tries here too.
 	reached logtypes.Time
+	// keyless is the exception to what batches promises: the latest Kept that the receipt of a
+	// salvaged batch can have had (see salvage.go). It goes wherever the dataset's keys go.
+	keyless logtypes.Time
 
 	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it
 	// holds origins, in both Key and Content.
@@ -185,6 +188,8 @@ func (m *memory) conflicts(batches []Batch, now logtypes.Time) (out []Conflict) 
 			out = append(out, Conflict{Batch: uint32(i), Clash: Outlived})
 		case b.Keyed && outOfWindow(b.KeyTime, m.horizon, now, b.Date):
 			out = append(out, Conflict{Batch: uint32(i), Clash: Expired})
+		case b.Keyed && m.mayLackReceipt(b.KeyTime):
+			out = append(out, Conflict{Batch: uint32(i), Clash: Keyless})
 		}
 	}
 	return out
@@ -192,6 +197,7 @@ func (m *memory) conflicts(batches []Batch, now logtypes.Time) (out []Conflict) 
 
 func (m *memory) takeOver(r *Open, now logtypes.Time) {
 	m.horizon, m.reached = max(m.horizon, r.Horizon), max(m.reached, r.Reached)
+	m.keyless = max(m.keyless, r.Keyless)
 	for _, receipt := range r.Receipts {
 		// The window restarts, since this shard's clock may be ahead of the giver's.
 		receipt.Kept = max(receipt.Kept, now)

@@ -97,9 +97,9 @@ type Reconcile struct {
 	Metadata Metadata
 	// Forget names the losses whose receipts the shard is to drop.
 	Forget []Loss
-	// Receipts are added for the keys that then have none. Horizon is as in Open.
-	Receipts []Receipt
-	Horizon  logtypes.Time
+	// Receipts are added for the keys that then have none. Horizon and Keyless are as in Open.
+	Receipts         []Receipt
+	Horizon, Keyless logtypes.Time
 	// HomeLosses are those of the dataset's home shard.
 	HomeLosses []Loss
 }
@@ -140,7 +140,7 @@ func (r *Reconcile) judgeRound(m *Machine) Outcome {
 			return slices.ContainsFunc(r.Forget, func(l Loss) bool { return l.Took(receipt) })
 		})
 	}
-	mem.horizon = max(mem.horizon, r.Horizon)
+	mem.horizon, mem.keyless = max(mem.horizon, r.Horizon), max(mem.keyless, r.Keyless)
 	for _, receipt := range r.Receipts {
 		if _, known := mem.batches.find(receipt.Key); !known {
 			receipt.Kept = max(receipt.Kept, m.catalog.Time)
@@ -195,9 +195,9 @@ type AskStrayReceipts struct {
 	Cursor  uint64
 
 	// These are as in AskHandover.
-	Receipts []Receipt
-	Horizon  logtypes.Time
-	Next     uint64
+	Receipts         []Receipt
+	Horizon, Keyless logtypes.Time
+	Next             uint64
 }
 
 func isPartOfARound(q Question) bool {
@@ -216,6 +216,7 @@ func (q *AskRoutes) answer(m *Machine) {
 
 func (q *AskStrayReceipts) answer(m *Machine) {
 	c, mem := m.catalog, m.memories[q.Dataset]
+	q.Keyless = m.keyless(q.Dataset)
 	if mem == nil {
 		return
 	}
@@ -242,7 +243,7 @@ func (r *Reconcile) code(c *codec) {
 	list(c, &r.Receipts, codeReceipt)
 	signed(c, &r.Horizon)
 	c.require(!r.Metadata.Route.Changing())
-	c.sections(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses))...)
+	c.sections(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless))...)
 }
 
 func lossesSection(losses *[]Loss) section {
@@ -289,4 +290,5 @@ func (q *AskStrayReceipts) reply(c *codec) {
 	list(c, &q.Receipts, codeReceipt)
 	signed(c, &q.Horizon)
 	number(c, &q.Next)
+	c.sections(keylessSection(&q.Keyless))
 }

@@ -153,6 +153,8 @@ type Open struct {
 	Cursor uint64
 	// Reached is a stamp that the giver had reached by then.
 	Reached logtypes.Time
+	// Keyless is zero unless the giver lacks the receipts of salvaged batches: see memory.keyless.
+	Keyless logtypes.Time
 }
 
 // Settle tells the home shard that the whole read set holds a version of the

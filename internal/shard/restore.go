@@ -77,8 +77,9 @@ func reconcile(machines []*Machine, id DatasetID, holders []*Machine) {
 	receipts, horizon := heldReceipts(machines, id, holders)
 
 	concerned := map[*Machine]bool{}
+	var keyless logtypes.Time
 	for _, m := range holders {
-		concerned[m] = true
+		concerned[m], keyless = true, max(keyless, m.keyless(id))
 	}
 	for _, s := range layout.ReadSet(id, metadata.Span) {
 		concerned[machines[s]] = true
@@ -92,7 +93,7 @@ func reconcile(machines []*Machine, id DatasetID, holders []*Machine) {
 		m.catalog.commit(id, d)
 		m.catalog.Changed = max(m.catalog.Changed, 1) // also in a shard that had had no record
 		mem := m.memory(id)
-		mem.batches, mem.horizon = keyTable{}, horizon
+		mem.batches, mem.horizon, mem.keyless = keyTable{}, horizon, keyless
 	}
 	for _, r := range receipts {
 		machines[layout.Owner(id, r.Key, metadata.Route.To)].memory(id).batches.add(r)
@@ -211,7 +212,10 @@ func (m *Machine) Rewind(now logtypes.Time) {
 	}
 	for _, mem := range m.memories {
 		// Keys from before now may have been forgotten, so those that tell their age stay refused.
-		back(&mem.horizon, &mem.deleteHorizon, &mem.reached)
+		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless)
+	}
+	for i := range m.reconciliation.Salvaged {
+		back(&m.reconciliation.Salvaged[i].KeylessUntil)
 	}
 	for _, trail := range m.audits {
 		for _, entries := range [][]AuditEntry{trail.deletes, trail.others} {

@@ -11,18 +11,22 @@ import (
 // lost records named. But nothing is collected before a checkpoint covers it, so the blob store
 // has a catalog that names those. A round of reconciliation takes such a dataset from there.
 //
-// A checkpoint has no keys, so the batches that it adds can't be told from new ones if they are
-// sent again. That is why only the datasets that could not otherwise be read are salvaged.
+// A checkpoint has only the latest keys (see checkpoint_keys.go). If those don't reach back to the
+// copy, some of the batches that it adds can't be told from new ones when they are sent again.
+// Until their keys would have been forgotten anyway, all of the dataset's shards then refuse every
+// unknown key that may be one of them. That is why only the datasets that could not otherwise be
+// read are salvaged.
 
 // Salvaged says that a dataset was taken from the checkpoint at a position that the log has lost.
 type Salvaged struct {
 	Dataset DatasetID
 	At      logtypes.Position
-	// KeylessUntil is the checkpoint's time if it added batches, whose keys are unknown. Otherwise it is zero.
+	// KeylessUntil is the checkpoint's time if it added batches whose keys may be unknown. Otherwise it is zero.
 	KeylessUntil logtypes.Time
 }
 
-// Salvage carries a part of what [Catalog.Salvage] returned. The last part makes it take effect.
+// Salvage carries a part of what [Catalog.Salvage] returned, followed by the checkpoint's
+// trailer. The last part makes it take effect.
 // Only an unreconciled shard takes it, and that has no readers, so none ever replays one.
 //
 // Outcomes: Applied, Stale.
@@ -53,7 +57,8 @@ func MayBeCheckpoint(first byte) bool { return first == formatVersion }
 
 // LostCheckpoint decodes a blob if it is a checkpoint of the records that follow l.Kept, and otherwise returns nil.
 func (l Loss) LostCheckpoint(layout Layout, blob []byte) *Catalog {
-	c, err := LoadCatalog(layout, l.Shard, blob, digestOf(blob))
+	image, _ := SplitCheckpoint(blob)
+	c, err := LoadCatalog(layout, l.Shard, image, digestOf(image))
 	if err != nil || c.Position <= l.Kept || c.Position.History() != l.Kept.History() {
 		return nil
 	}
@@ -101,21 +106,40 @@ func (r *Salvage) judgeRound(m *Machine) Outcome {
 	if err != nil {
 		return Stale
 	}
+	keys := keysIn(m.salvage)
 	for _, id := range later.Datasets() {
 		if state.SalvagedAt(id) < later.Position {
-			m.adopt(id, later)
+			m.adopt(id, later, m.adoptKeys(id, keys))
 		}
 	}
 	return Applied
 }
 
+// adoptKeys adds a dataset's receipts from the records that were lost, and reports whether those are all.
+func (m *Machine) adoptKeys(id DatasetID, all map[DatasetID]recentKeys) (complete bool) {
+	keys, ok := all[id]
+	if !ok {
+		return false
+	}
+	mem, losses := m.memory(id), m.reconciliation.Losses
+	kept := losses[len(losses)-1].Kept
+	mem.horizon = max(mem.horizon, keys.horizon)
+	for _, receipt := range keys.receipts {
+		if receipt.Position > kept {
+			receipt.Kept = max(receipt.Kept, m.catalog.Time)
+			mem.batches.add(receipt)
+		}
+	}
+	return keys.after <= kept
+}
+
 // adopt replaces a dataset with a later catalog's. Its blocks get new ids, since the log may have
 // kept uncommitted records that gave out the same ones. What goes by the old ids is worked out again.
-func (m *Machine) adopt(id DatasetID, later *Catalog) {
+func (m *Machine) adopt(id DatasetID, later *Catalog, hasKeys bool) {
 	c := m.catalog
 	old, d := c.lookup(id), later.datasets[id]
 	salvaged := Salvaged{Dataset: id, At: later.Position}
-	if d.RowsIngested > old.RowsIngested {
+	if !hasKeys && len(d.Blocks) > 0 && d.RowsIngested > old.RowsIngested {
 		salvaged.KeylessUntil = later.Time
 	}
 	m.reconciliation.Salvaged = append(m.reconciliation.Salvaged, salvaged)
@@ -156,15 +180,37 @@ func (r *Reconciliation) LossesOf(id DatasetID) []Loss {
 	return losses
 }
 
-// keyless returns conflicts for the batches that a salvaged checkpoint may hold, going by their keys'
-// times. It is for batches whose keys are not remembered. Saving one could count it twice.
-func (r *Reconciliation) keyless(data *Data) (out []Conflict) {
-	var until logtypes.Time
+// KeylessUntil returns the time of the last checkpoint that gave a dataset batches without their keys, or zero.
+func (r *Reconciliation) KeylessUntil(id DatasetID) (until logtypes.Time) {
 	for _, s := range r.Salvaged {
-		if s.Dataset == data.Dataset {
+		if s.Dataset == id {
 			until = max(until, s.KeylessUntil)
 		}
 	}
+	return until
+}
+
+// keyless is what memory.keyless must become in all of a dataset's shards, by what this one knows.
+// A key's window may start after its batch was saved (see windowStart), but by no more than maxKeyLead.
+func (m *Machine) keyless(id DatasetID) (kept logtypes.Time) {
+	if until := m.reconciliation.KeylessUntil(id); until != 0 {
+		kept = until.Add(maxKeyLead)
+	}
+	if mem := m.memories[id]; mem != nil {
+		kept = max(kept, mem.keyless)
+	}
+	return kept
+}
+
+// mayLackReceipt reports whether an unknown key, within the window, may be that of a salvaged batch.
+func (m *memory) mayLackReceipt(keyTime logtypes.Time) bool {
+	return m.keyless != 0 && max(keyTime, m.horizon) <= m.keyless
+}
+
+// keyless is the part of that rule which a Salvage record brings by itself, without a Reconcile
+// record's section. Stored histories replay by it.
+func (r *Reconciliation) keyless(data *Data) (out []Conflict) {
+	until := r.KeylessUntil(data.Dataset)
 	for i, b := range data.Batches {
 		if b.Keyed && b.KeyTime != 0 && b.KeyTime <= until {
 			out = append(out, Conflict{Batch: uint32(i), Clash: Expired})
@@ -179,6 +225,10 @@ func (m *Machine) salvageSection() section {
 		list(c, &r.Salvaged, codeSalvaged)
 		c.bytes(&m.salvage)
 	}}
+}
+
+func keylessSection(t *logtypes.Time) section {
+	return section{tagKeyless, *t != 0, func(c *codec) { signed(c, t) }}
 }
 
 func codeSalvaged(c *codec, s *Salvaged) {

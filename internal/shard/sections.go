@@ -50,6 +50,7 @@ const (
 	tagDates
 	tagDrop
 	tagReached
+	tagKeyless
 )
 
 // sections codes those that are present, each behind its tag. They must be listed

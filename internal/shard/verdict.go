@@ -66,6 +66,8 @@ const (
 	Expired
 	// Outlived: the batch is past its life, so the key of an earlier try may have been forgotten.
 	Outlived
+	// Keyless: the batch may be one that a checkpoint has brought back without its key.
+	Keyless
 )
 
 // Conflict is the verdict on one batch's key.

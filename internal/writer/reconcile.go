@@ -146,10 +146,12 @@ func (d *spreadDataset) add(layout shard.Layout, at logtypes.Shard, part shard.P
 	}
 }
 
-// needsMending reports whether a dataset has had more than one shard, one of which has lost records.
+// needsMending reports whether one of a dataset's shards has lost records, and the dataset has had
+// others too, or has batches there without their keys.
 func (r *reconciler) needsMending(d *spreadDataset) bool {
-	unreconciled := func(s logtypes.Shard) bool { return r.shards[s].Unreconciled }
-	return d.extent > 1 && slices.ContainsFunc(r.Layout.ReadSet(d.id, d.extent), unreconciled)
+	return slices.ContainsFunc(r.Layout.ReadSet(d.id, d.extent), func(s logtypes.Shard) bool {
+		return r.shards[s].Unreconciled && (d.extent > 1 || r.shards[s].KeylessUntil(d.id) != 0)
+	})
 }
 
 // settled returns the metadata that all of the dataset's shards are to have.
@@ -178,10 +180,10 @@ func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 	if err != nil {
 		return err
 	}
-	var horizon logtypes.Time
+	var horizon, keyless logtypes.Time
 	forget, arriving := map[logtypes.Shard][]shard.Loss{}, map[logtypes.Shard][]shard.Receipt{}
 	for i, holder := range shards {
-		horizon = max(horizon, strays[i].Horizon)
+		horizon, keyless = max(horizon, strays[i].Horizon), max(keyless, strays[i].Keyless)
 		for _, receipt := range strays[i].Receipts {
 			loss, lost := r.lossOf(d.id, receipt)
 			owner := r.Layout.Owner(d.id, receipt.Key, metadata.Route.To)
@@ -194,7 +196,7 @@ func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 		}
 	}
 	return forEach(shards, func(_ int, s logtypes.Shard) error {
-		record := shard.Reconcile{Round: r.round, Dataset: d.id, Metadata: metadata, Forget: forget[s], Horizon: horizon}
+		record := shard.Reconcile{Round: r.round, Dataset: d.id, Metadata: metadata, Forget: forget[s], Horizon: horizon, Keyless: keyless}
 		record.HomeLosses = r.shards[shards[0]].Losses
 		for rest := arriving[s]; ; record.Forget = nil {
 			count := min(len(rest), receiptsPerRecord)
@@ -211,7 +213,7 @@ func (r *reconciler) strayReceipts(ctx context.Context, s logtypes.Shard, id sha
 	for cursor := uint64(0); ; {
 		q := shard.AskStrayReceipts{Dataset: id, Width: w, Cursor: cursor}
 		_, err := shard.Ask(ctx, r.Log, s, &q)
-		all.Receipts, all.Horizon = append(all.Receipts, q.Receipts...), q.Horizon
+		all.Receipts, all.Horizon, all.Keyless = append(all.Receipts, q.Receipts...), q.Horizon, q.Keyless
 		if err != nil || q.Next == 0 {
 			return all, err
 		}

@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // visibleBatches counts the blocks that a query would read.
@@ -118,23 +118,30 @@ func TestACopyOfALostDeleteRemovesNothing(t *testing.T) {
 
 // loseAMerge saves ten batches, which the log keeps. The records that it then loses save some more, merge
 // them all, write a checkpoint and collect an input. It returns the receipts that are kept, and the merged block.
-func loseAMerge(t *testing.T, c *Client, logs *logtest.Log, lostBatches int) (first map[int]receipt, merged shard.Upload) {
-	ctx, first := t.Context(), map[int]receipt{}
+func loseAMerge(t *testing.T, c *Client, logs *logtest.Log, lostBatches int, withKeys bool) (first map[int]receipt, merged shard.Upload) {
+	ctx, first, home := t.Context(), map[int]receipt{}, c.Layout.Home(id)
 	sendAll(t, c, 10, first)
-	kept := must(logs.Committed(ctx, 0))
-	sendAll(t, c, 10+lostBatches, maps.Clone(first))
+	kept := must(logs.Committed(ctx, home))
+	sendAll(t, c, 10+lostBatches, first)
 
-	merged = shard.Upload{Blob: must(c.NewBlob(ctx, 0, 0)), Rows: uint32(10 + lostBatches), Level: 1}
-	before := must(c.takeStock(ctx, 0)).catalog
+	merged = shard.Upload{Blob: must(c.NewBlob(ctx, home, 0)), Rows: uint32(10 + lostBatches), Level: 1}
+	before := must(c.takeStock(ctx, home)).catalog
 	merge := shard.Compaction{Dataset: id, Stamp: before.Position, Outputs: []shard.Upload{merged}}
 	for _, b := range before.Dataset(id).Blocks {
 		merge.Inputs = append(merge.Inputs, b.ID)
 	}
-	must(c.Append(ctx, 0, &merge))
-	checkpoint, _ := must(c.takeStock(ctx, 0)).catalog.Encode()
+	must(c.Append(ctx, home, &merge))
+	later := must(c.takeStock(ctx, home)).catalog
+	checkpoint, _ := later.Encode()
+	send(ctx, c, "after the checkpoint")
+	if withKeys {
+		keys := shard.AskRecentKeys{Through: later.Position}
+		must(shard.Ask(ctx, logs, home, &keys))
+		checkpoint = append(checkpoint, keys.Trailer...)
+	}
 	err := cmp.Or(
-		c.Blobs.Put(ctx, merged.Blob.Name(0), []byte("SLB")), c.Blobs.Put(ctx, must(c.NewBlob(ctx, 0, 0)).Name(0), checkpoint),
-		c.Blobs.Delete(ctx, []string{before.Dataset(id).Blocks[0].Blob.Name(0)}), logs.Lose(0, kept), c.Reconcile(ctx))
+		c.Blobs.Put(ctx, merged.Blob.Name(home), []byte("SLB")), c.Blobs.Put(ctx, must(c.NewBlob(ctx, home, 0)).Name(home), checkpoint),
+		c.Blobs.Delete(ctx, []string{before.Dataset(id).Blocks[0].Blob.Name(home)}), logs.Lose(home, kept), c.Reconcile(ctx))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -145,7 +152,7 @@ func TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint(t *testing.T) {
 	for _, lostBatches := range []int{0, 3} {
 		ctx := t.Context()
 		c, logs := newClient(1)
-		first, merged := loseAMerge(t, c, logs, lostBatches)
+		first, merged := loseAMerge(t, c, logs, lostBatches, false)
 		st := must(c.takeStock(ctx, 0))
 		if blocks := st.catalog.Dataset(id).Blocks; len(blocks) != 1 || blocks[0].Upload != merged || len(st.gone) > 0 {
 			t.Fatalf("the dataset has %d blocks, and not just the merged one", len(blocks))
@@ -161,12 +168,93 @@ func TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint(t *testing.T) {
 }
 
 func TestASalvagedBatchThatIsSentAgainCountsOnce(t *testing.T) {
-	isolate.ExpectFailure(t, "NR4", isolate.Limits{}, func(t *testing.T) {
-		c, logs := newClient(1)
-		first, _ := loseAMerge(t, c, logs, 3)
-		sendAll(t, New(c.Config), 13, first)
-		if got := visibleBatches(t.Context(), c); got != 1 {
-			t.Errorf("%d batches were saved again", got-1)
+	for _, tc := range []struct {
+		lostBatches int
+		width       shard.Width
+	}{{3, 1}, {3, 4}, {shard.MaxCheckpointKeys, 1}} {
+		ctx := t.Context()
+		c, logs := newClient(4)
+		first, _ := loseAMerge(t, c, logs, tc.lostBatches, true)
+		must(c.Configure(ctx, id, Change{Partitions: &tc.width}))
+		sendAll(t, New(c.Config), 10+tc.lostBatches+5, first)
+		if _, refused := send(ctx, c, "after the checkpoint"); refused || len(must(c.Keyless(ctx))) > 0 {
+			t.Errorf("%+v: a batch that is lost can't be sent again", tc)
 		}
-	})
+		if got := visibleBatches(ctx, c); got != 1+5+1 {
+			t.Errorf("%+v: there are %d blocks", tc, got)
+		}
+	}
+}
+
+func TestASalvageKnowsThatACheckpointHasTooFewKeys(t *testing.T) {
+	c, logs := newClient(1)
+	loseAMerge(t, c, logs, shard.MaxCheckpointKeys+1, true)
+	if _, refused := send(t.Context(), c, "10"); !refused || len(must(c.Keyless(t.Context()))) != 1 {
+		t.Error("the batch whose key the checkpoint had no room for counts twice")
+	}
+}
+
+// The checkpoint brings back batches 10 to 12, without their keys.
+func TestKeysThatASalvagedBatchMayHaveHadAreRefused(t *testing.T) {
+	for _, width := range []shard.Width{1, 4} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx := t.Context()
+			c, logs := newClient(4)
+			first, _ := loseAMerge(t, c, logs, 3, false)
+			salvaged := logtypes.TimeOf(time.Now())
+			must(c.Configure(ctx, id, Change{Partitions: &width}))
+			isSaved := func(b shard.Batch) bool {
+				block := Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{b}}
+				saved := must(c.Save(ctx, id, must(c.Route(ctx, id, b.Key)), block))
+				if len(saved.Conflicts) > 0 && saved.Conflicts[0].Clash == shard.Duplicate {
+					t.Errorf("%+v is called a duplicate, which nobody can know", b)
+				}
+				return saved.Position != 0
+			}
+			sendAll(t, c, 10, first)
+
+			// A sender's clock may be ahead, so a UUIDv7 key can be later than the checkpoint.
+			for _, wait := range []time.Duration{0, time.Hour} {
+				time.Sleep(wait)
+				for _, keyTime := range []logtypes.Time{0, salvaged, salvaged.Add(4 * time.Minute)} {
+					for _, key := range []string{"10", "11", "12"} {
+						if isSaved(shard.Batch{Key: shard.KeyOf(key), Keyed: true, KeyTime: keyTime}) {
+							t.Fatalf("at width %d, batch %s was saved again after %v, with a key's time of %v", width, key, wait, keyTime)
+						}
+					}
+				}
+			}
+			if !isSaved(shard.Batch{}) || !isSaved(shard.Batch{Key: shard.KeyOf("later"), Keyed: true, KeyTime: logtypes.TimeOf(time.Now())}) {
+				t.Error("a batch without a key, or with a later UUIDv7, is refused")
+			}
+			time.Sleep(6 * time.Minute)
+			if !isSaved(shard.Batch{Key: shard.KeyOf("new"), Keyed: true}) {
+				t.Error("the refusal outlasts the key window")
+			}
+		})
+	}
+}
+
+func TestABackupKeepsTheRefusalOfSalvagedKeys(t *testing.T) {
+	ctx := t.Context()
+	c, logs := newClient(4)
+	loseAMerge(t, c, logs, 3, false)
+	var machines []*shard.Machine
+	for s := range logtypes.Shard(4) {
+		var q shard.AskSnapshot
+		must(shard.Ask(ctx, logs, s, &q))
+		machines = append(machines, shard.NewMachine(c.Layout, s))
+		if err := machines[s].Restore(q.Snapshot); err != nil {
+			t.Fatal(err)
+		}
+	}
+	start, home := shard.StartHistory(machines), c.Layout.Home(id)
+	resent := &shard.Data{
+		Dataset: id, Batches: []shard.Batch{{Key: shard.KeyOf("10"), Keyed: true}},
+		Block: shard.Upload{Blob: must(c.NewBlob(ctx, home, 0)), Rows: 1}, KeyWindow: time.Hour,
+	}
+	verdict := must(shard.DecodeVerdict(must(machines[home].Apply(start+1, logtypes.TimeOf(time.Now()), shard.Encode(resent)))))
+	if verdict.Outcome != shard.KeyConflict {
+		t.Errorf("the restored cluster's verdict is %+v", verdict)
+	}
 }

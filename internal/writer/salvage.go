@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,11 +39,14 @@ func (r *reconciler) salvageShard(ctx context.Context, loss shard.Loss) error {
 	if err != nil || len(survivor.gone) == 0 {
 		return err
 	}
-	later, err := r.lastCheckpoint(ctx, loss, survivor)
+	later, trailer, err := r.lastCheckpoint(ctx, loss, survivor)
 	if err != nil || later == nil {
 		return err
 	}
 	rest, digest := survivor.catalog.Salvage(later, survivor.gone)
+	if len(rest) > 0 {
+		rest = append(rest, trailer...)
+	}
 	for offset := 0; len(rest) > 0; {
 		size := min(len(rest), salvagePartBytes)
 		record := shard.Salvage{Round: r.round, Offset: uint64(offset), Part: rest[:size]}
@@ -105,8 +109,8 @@ func (c *Client) LacksBlocks(ctx context.Context, s logtypes.Shard) (bool, error
 	return len(st.gone) > 0, err
 }
 
-// lastCheckpoint returns the latest that the lost records wrote, or nil. Its name does not tell it from a block.
-func (c *Client) lastCheckpoint(ctx context.Context, loss shard.Loss, st stock) (last *shard.Catalog, err error) {
+// lastCheckpoint returns the latest that the lost records wrote, or nil, and its trailer. Its name does not tell it from a block.
+func (c *Client) lastCheckpoint(ctx context.Context, loss shard.Loss, st stock) (last *shard.Catalog, trailer []byte, err error) {
 	oldest := st.catalog.OpenEra
 	for _, b := range slices.Backward(st.others) {
 		if b.Era < oldest {
@@ -120,13 +124,16 @@ func (c *Client) lastCheckpoint(ctx context.Context, loss shard.Loss, st stock) 
 			continue
 		}
 		if err != nil {
-			return nil, fmt.Errorf("looking for a checkpoint of shard %d: %w", loss.Shard, err)
+			return nil, nil, fmt.Errorf("looking for a checkpoint of shard %d: %w", loss.Shard, err)
 		}
 		if found := loss.LostCheckpoint(c.Layout, data); found != nil && (last == nil || found.Position > last.Position) {
 			last, oldest = found, b.Era
+			_, trailer = shard.SplitCheckpoint(data)
+			// Its stamp may have trailed the agreed time, which its name and its batches' keys went by.
+			last.Time = max(last.Time, logtypes.Time(b.Era)*logtypes.Time(time.Second))
 		}
 	}
-	return last, nil
+	return last, trailer, nil
 }
 
 // Keyless returns the datasets that the shards' latest losses have left with batches whose keys

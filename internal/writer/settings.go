@@ -231,7 +231,9 @@ func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes
 			if err != nil || !last && len(needed) == 0 && i > 0 {
 				return err
 			}
-			result, err := c.Append(ctx, taker, &shard.Open{Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Reached: q.Reached, Last: last, Cursor: cursor})
+			result, err := c.Append(ctx, taker, &shard.Open{
+				Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Reached: q.Reached, Keyless: q.Keyless, Last: last, Cursor: cursor,
+			})
 			if err == nil && result.Outcome != shard.Applied {
 				err = errOvertaken
 			}

@@ -28,6 +28,13 @@ func TestAnOTLPRequestKeepsItsKey(t *testing.T) {
 	}
 }
 
+// A dataset refuses keys for a while after a salvage. A shipper can't choose another, and must not drop its events.
+func TestAShipperRetriesARefusedKey(t *testing.T) {
+	if status, passing := Status(apierr.New(apierr.KeyExpired, "")); status != 503 || !passing {
+		t.Errorf("the status is %d", status)
+	}
+}
+
 func TestDecompress(t *testing.T) {
 	text := bytes.Repeat([]byte("a"), 1<<20)
 	var framed, deflated bytes.Buffer

@@ -59,7 +59,7 @@ func (c *client) Send(frame []byte) {
 
 func (k *call) check(p *protocol.Reply) {
 	o := k.oracle
-	if p.Position.History() < o.history && p.Status != protocol.StatusRefused {
+	if o.w.oldHistoriesRun && p.Position.History() < o.history && p.Status != protocol.StatusRefused {
 		return // as package highwater has clients do
 	}
 	switch p.Status {

@@ -471,7 +471,7 @@ func (w *world) lacksADisk() bool {
 // return among other faults. No position may hold two records, and what is acknowledged after a loss must last until the next.
 func (w *world) giveUpAtRandom() {
 	w.build()
-	w.witnessed = true
+	w.witnessed, w.oldHistoriesRun = true, true
 	w.callNow()
 	w.faultNow()
 	w.runFor(2*time.Second + w.upTo(8*time.Second))

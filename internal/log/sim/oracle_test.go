@@ -42,7 +42,7 @@ type oracle struct {
 
 // at returns the oracle of the history that a position belongs to.
 func (o *oracle) at(pos logtypes.Position) *oracle {
-	for o.former != nil && !o.restarting && o.history != pos.History() {
+	for o.w.oldHistoriesRun && o.former != nil && !o.restarting && o.history != pos.History() {
 		o = o.former
 	}
 	return o

@@ -71,6 +71,9 @@ type world struct {
 	witnessed bool
 	healed    bool
 	huntUntil time.Duration
+	// oldHistoriesRun lets disks that were given up return cut off from the rest, where they may serve their
+	// own history, which clients ignore. In any other world, a reply or a record from one is a violation.
+	oldHistoriesRun bool
 	// calmUntil holds back new faults while a long one plays out.
 	calmUntil time.Duration
 	// overwhelmed means that a majority's disks may be gone, so the logs may refuse for good.

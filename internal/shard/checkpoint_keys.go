@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// A stored checkpoint ends with the receipts of the shard's latest batches. Readers skip them.
+// They are for a salvage (see salvage.go), after which those batches will be sent again.
+
+// MaxCheckpointKeys bounds that trailer to about 300 KB. The keys of a whole window
+// can be hundreds of megabytes, and a busy shard has a checkpoint every few seconds.
+const MaxCheckpointKeys = 8192
+
+// recentKeys has the receipts of all of a dataset's batches that this shard saved
+// above the position after, other than those that it had forgotten by horizon.
+type recentKeys struct {
+	after    logtypes.Position
+	horizon  logtypes.Time
+	receipts []Receipt
+}
+
+// AskRecentKeys asks for the trailer of the checkpoint at Through.
+type AskRecentKeys struct {
+	Through logtypes.Position
+
+	Trailer []byte
+}
+
+func (*AskRecentKeys) kind() kind       { return kindAskRecentKeys }
+func (q *AskRecentKeys) ask(c *codec)   { number(c, &q.Through) }
+func (q *AskRecentKeys) reply(c *codec) { c.bytes(&q.Trailer) }
+
+func (q *AskRecentKeys) answer(m *Machine) {
+	c := m.catalog
+	ids := slices.DeleteFunc(c.Datasets(), func(id DatasetID) bool {
+		mem := m.memories[id]
+		return len(c.datasets[id].Blocks) == 0 || mem == nil || mem.mayLackReceipt(0)
+	})
+	if len(ids) == 0 || q.Through.History() != c.Position.History() {
+		return
+	}
+	// The quiet datasets come first, and leave the rest of their shares to the busy ones.
+	slices.SortStableFunc(ids, func(a, b DatasetID) int {
+		return cmp.Compare(len(m.memories[a].batches.receipts), len(m.memories[b].batches.receipts))
+	})
+	all, room := map[DatasetID]recentKeys{}, MaxCheckpointKeys
+	for i, id := range ids {
+		all[id] = m.memories[id].recentKeys(c.shard, q.Through, room/(len(ids)-i))
+		room -= len(all[id].receipts)
+	}
+	body := encode(nil, func(c *codec) { codeRecentKeys(c, &all) })
+	digest := digestOf(body)
+	q.Trailer = append(binary.LittleEndian.AppendUint32(body, uint32(len(body))), digest[:]...)
+}
+
+// recentKeys looks at every receipt, since handovers and restores leave them out of the order of positions.
+func (m *memory) recentKeys(saver logtypes.Shard, through logtypes.Position, most int) recentKeys {
+	keys := recentKeys{horizon: m.horizon}
+	for i := len(m.batches.receipts) - 1; i >= 0; i-- {
+		switch r := &m.batches.receipts[i]; {
+		case r.Shard != saver || r.Position > through:
+		case len(keys.receipts) < most:
+			keys.receipts = append(keys.receipts, *r)
+		default:
+			keys.after = max(keys.after, r.Position)
+		}
+	}
+	slices.Reverse(keys.receipts)
+	return keys
+}
+
+func codeRecentKeys(c *codec, all *map[DatasetID]recentKeys) {
+	table(c, all, DatasetID.compare, func(c *codec, id *DatasetID, keys *recentKeys) {
+		id.code(c)
+		number(c, &keys.after)
+		signed(c, &keys.horizon)
+		list(c, &keys.receipts, codeReceipt)
+	})
+}
+
+// trailerEnd is the size of what follows a trailer's body: its length and its digest.
+const trailerEnd = 4 + len(Digest{})
+
+// SplitCheckpoint returns a stored checkpoint's catalog, and its trailer if it has one.
+func SplitCheckpoint(blob []byte) (image, trailer []byte) {
+	end := len(blob) - trailerEnd
+	if end < 0 {
+		return blob, nil
+	}
+	start := end - int(binary.LittleEndian.Uint32(blob[end:]))
+	if start < 0 || digestOf(blob[start:end]) != Digest(blob[end+4:]) {
+		return blob, nil
+	}
+	return blob[:start], blob[start:]
+}
+
+// keysIn returns what a checkpoint's trailer has, or nil.
+func keysIn(blob []byte) (all map[DatasetID]recentKeys) {
+	_, trailer := SplitCheckpoint(blob)
+	if trailer == nil || decode(trailer[:len(trailer)-trailerEnd], func(c *codec) { codeRecentKeys(c, &all) }) != nil {
+		return nil
+	}
+	return all
+}
