@@ -22,4 +22,4 @@ so a restore that fails has never served. The price is that it fills one machine
 **Onto several hosts,** each host works the same states out of the same backup, and keeps its own part. The other way, to restore on one machine and copy the folders out, needs one disk as large as all of them.
 The danger is two hosts that restore different backups, whose logs would then disagree from their first position, so the cluster file names the backup.
 
-**Not done.** A snapshot is one reply from a log node, which serves nothing else meanwhile, and may be 272 MiB at most.
+**Not done.** A snapshot is one reply from a log node, so a very large one [leaves out its oldest keys](bug-nz1-large-shards-had-no-backup.md).

@@ -216,8 +216,8 @@ func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
 	case shard.Outlived:
 		return Receipt{}, clock.ErrLate
 	case shard.Keyless:
-		return Receipt{}, apierr.New(apierr.KeyExpired, "this dataset was recovered from a checkpoint, which had batches without their keys, and this may be one of them: "+
-			"if you know that it is not, send it without a key, or under a UUIDv7 made over 5 minutes after the time that 'shardlog recover' showed")
+		return Receipt{}, apierr.New(apierr.KeyExpired, "this dataset was recovered from a checkpoint or a backup that had batches without their keys, and this may be one of them: "+
+			"if you know that it is not, send it without a key, or under a UUIDv7 made over 5 minutes after that copy was")
 	case shard.Reused:
 		return Receipt{}, apierr.New(apierr.KeyReused, "this key was used for a batch with other content")
 	}

@@ -20,9 +20,11 @@ func immutableList[T any](c *codec, p *[]T, each func(*codec, *T)) {
 	*c.deferred = append(*c.deferred, deferredList{len(c.out), func(c *codec) { list(c, &items, each) }})
 }
 
+// perReceipt and perBlock are about the bytes that each takes in a snapshot.
+const perReceipt, perBlock = 44, 56
+
 // SnapshotBytes estimates the size of a snapshot, without reading the long lists.
 func (m *Machine) SnapshotBytes() (bytes int) {
-	const perReceipt, perBlock = 44, 56
 	for _, mem := range m.memories {
 		bytes += perReceipt * (len(mem.batches.receipts) + len(mem.deletes.receipts))
 	}
@@ -56,6 +58,6 @@ func (m *Machine) inspectLater(question []byte, largeBytes int) func() []byte {
 	if !isForSnapshot || m.reconciliation.Unreconciled || m.SnapshotBytes() < largeBytes {
 		return nil
 	}
-	appendSnapshot := m.Freeze()
+	appendSnapshot := m.abridged(maxBackupBytes).Freeze()
 	return func() []byte { return encode(nil, (&AskSnapshot{Snapshot: appendSnapshot(nil)}).reply) }
 }

@@ -126,8 +126,8 @@ type memory struct {
 	// reached is the latest stamp of a shard that gave keys to this one. That may have
 	// forgotten keys by it, so it must void their late tries here too.
 	reached logtypes.Time
-	// keyless is the exception to what batches promises: the latest Kept that the receipt of a
-	// salvaged batch can have had (see salvage.go). It goes wherever the dataset's keys go.
+	// keyless is the exception to what batches promises: the latest Kept that a receipt can have had
+	// which a salvage or a backup did without. It goes wherever the dataset's keys go.
 	keyless logtypes.Time
 
 	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it

@@ -153,7 +153,7 @@ type Open struct {
 	Cursor uint64
 	// Reached is a stamp that the giver had reached by then.
 	Reached logtypes.Time
-	// Keyless is zero unless the giver lacks the receipts of salvaged batches: see memory.keyless.
+	// Keyless is zero unless the giver lacks some receipts: see memory.keyless.
 	Keyless logtypes.Time
 }
 

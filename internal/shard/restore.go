@@ -15,8 +15,35 @@ type AskSnapshot struct{ Snapshot []byte }
 
 func (*AskSnapshot) kind() kind          { return kindAskSnapshot }
 func (*AskSnapshot) ask(*codec)          {}
-func (q *AskSnapshot) answer(m *Machine) { q.Snapshot = m.Snapshot(nil) }
+func (q *AskSnapshot) answer(m *Machine) { q.Snapshot = m.abridged(maxBackupBytes).Snapshot(nil) }
 func (q *AskSnapshot) reply(c *codec)    { c.bytes(&q.Snapshot) }
+
+// maxBackupBytes leaves room, within one reply and one blob, for what SnapshotBytes does not count.
+const maxBackupBytes = 224 << 20
+
+// abridged returns a state that is only for encoding, without as many of the oldest receipts as it
+// takes to fit. A cluster that is restored from it within the key window refuses the keys that those
+// may have had, as after a salvage. They are taken from the datasets with the most, to spare the rest.
+func (m *Machine) abridged(maxBytes int) *Machine {
+	excess := (m.SnapshotBytes() - maxBytes + perReceipt - 1) / perReceipt
+	if excess <= 0 {
+		return m
+	}
+	short := *m
+	short.memories = maps.Clone(m.memories)
+	for _, id := range slices.SortedFunc(maps.Keys(m.memories), func(a, b DatasetID) int {
+		return cmp.Or(cmp.Compare(len(m.memories[b].batches.receipts), len(m.memories[a].batches.receipts)), a.compare(b))
+	}) {
+		mem := *m.memories[id]
+		count := min(excess, len(mem.batches.receipts))
+		for _, r := range mem.batches.receipts[:count] {
+			mem.keyless = max(mem.keyless, r.Kept)
+		}
+		mem.batches = keyTable{first: mem.batches.first + uint64(count), receipts: mem.batches.receipts[count:]}
+		short.memories[id], excess = &mem, excess-count
+	}
+	return &short
+}
 
 // Position returns the position and the time of the last record.
 func (m *Machine) Position() (logtypes.Position, logtypes.Time) {

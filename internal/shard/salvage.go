@@ -202,7 +202,7 @@ func (m *Machine) keyless(id DatasetID) (kept logtypes.Time) {
 	return kept
 }
 
-// mayLackReceipt reports whether an unknown key, within the window, may be that of a salvaged batch.
+// mayLackReceipt reports whether an unknown key, within the window, may be that of a batch that is here.
 func (m *memory) mayLackReceipt(keyTime logtypes.Time) bool {
 	return m.keyless != 0 && max(keyTime, m.horizon) <= m.keyless
 }

@@ -66,7 +66,7 @@ const (
 	Expired
 	// Outlived: the batch is past its life, so the key of an earlier try may have been forgotten.
 	Outlived
-	// Keyless: the batch may be one that a checkpoint has brought back without its key.
+	// Keyless: the batch may be one that a checkpoint or a backup has brought back without its key.
 	Keyless
 )
 
