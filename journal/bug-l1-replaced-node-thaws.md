@@ -18,3 +18,5 @@ A process that heard of a higher incarnation of itself took a higher one still, 
 On that news the node does as at a start (`startOver`): it resigns, drops its ballots, pledges, vouch and queued messages, and every replica recovers from its peers. It does not exit, since the same news follows a clock that was set back. It logs that two processes may have one name.
 
 That was not enough. After 18,000 seeds the simulator restarted every node while the old process was frozen, and gave the replacement a clock that was behind. The thawed process then had the higher incarnation, and passed for the later run. So a peer that knows of one run now believes another only once that has outbid it, and until then answers with a higher incarnation still (`hearOfRun`, `TestAReplacedNodeThatThawsIsNotTakenForTheLaterRun`).
+
+With both fixes, 67,000 new seeds of those worlds passed, from 2,000,000.
