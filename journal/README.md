@@ -3,6 +3,8 @@
 One page for each design decision: the problem, the options with their figures, what failed, and the wrong guesses. A page tells of the code as it was then, and its figures are of the commits that it names.
 [The docs](../docs/README.md) say what is true now. Two commits recur: 2631253, "the baseline", and bc6673b, the last before views, alert rules and composite statements were begun.
 
+**[The bugs](bugs.md)** have an index of their own, and a page each. The commits between bc6673b and 8f3940e were folded into the latter, so their hashes name a run but can't be checked out.
+
 ## Repeating queries
 
 These are one story, oldest first.

@@ -9,4 +9,4 @@
 
 **Cause.** Readiness meant only that a node had started.
 
-**Fix.** A node whose calls to the blob store fail is [degraded](degraded-nodes.md). So is an ingest or query node that has not heard from the control log for 15 s, and can reach no shard's log either. The control log alone would be the wrong test, since nodes serve on without it, and a load balancer would then drop them all. The other half of this bug, a blob node that its peers can't reach, is part of B3 and F1.
+**Fix.** A node whose calls to the blob store fail is [degraded](degraded-nodes.md). So is an ingest or query node that has not heard from the control log for 15 s, and can reach no shard's log either. The control log alone would be the wrong test, since nodes serve on without it, and a load balancer would then drop them all. The other half of this bug, a blob node that its peers can't reach, is part of B3.

@@ -1,0 +1,169 @@
+# The bugs
+
+Every bug that was known at bc6673b or has been found since, by kind, worst first. Each has a page: how it showed, its cause, and the fix or what was tried. Ids that begin with N were found during the work on the others.
+The commit is the one that added the page, which is the fix itself or follows it shortly. A page says so if the fix had already come with 8f3940e. Costs are from reading the code, unless the page gives a figure.
+O6 and O8 have no page: they are clear refusals under too much load, and break no promise.
+
+## Open
+
+| Id | Bug | Kind | Status | Commit | Test | Cost |
+| --- | --- | --- | --- | --- | --- | --- |
+| [K3](bug-k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | partly fixed | 696b331 | `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard; expected to fail: `TestStampsNeverFollowAMajorityThatStaysWrong` in internal/log/sim | After all log nodes' machines were restarted together, expiry can be late for as long as they were off or idle, and for 10 minutes at most |
+| [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | lost data | open | 696b331 | expected to fail: `TestAPromptRepeatWithoutAKeyIsNotUndone` in internal/writer | none |
+| [NY3](bug-ny3-three-silent-nodes-forced-out.md) | Three blob nodes that were all forced out while silent can acknowledge a writer as old as they are | lost data | open | fb71b7e | `TestThreeRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey` in internal/blob/blobserver is expected to fail | none |
+| [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | open | 3920a57 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept` in internal/retention (expected to fail) | none |
+| [NE1](bug-ne1-decimals-in-deletes.md) | A delete does its arithmetic in float64, where PostgreSQL would keep every digit | wrong answer | partly fixed | 18aeb36 | `TestKnownFields/lost_digits` in test/contract; `TestWhichDeletesMayLoseDigits`, and `TestADeleteComputesWithAllDigits` (expected to fail), in internal/sql | a new delete that divides, computes with fractions or casts to `numeric` is first run as a query. It needs a query node, and is 503 if that takes over 20 s. |
+| [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
+| [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | open | cfd4260 | `TestTheLargestBatchFitsBesideAllConnections` in internal/node, expected to fail | none |
+| [NB3](bug-nb3-deleted-blob-comes-back.md) | A deleted blob came back when a node that had missed the delete returned | false comfort | partly fixed | f8dc2d3 | `TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt` in internal/blob/blobserver, `TestHeldDeletesOutlastTimeAndRestarts` in internal/blob/volume; `TestHeldDeletesHaveNoBound` there is expected to fail | a new file `DELETES` of up to 16 MiB in a blob node's folder while a peer is away |
+| [ND5](bug-nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | partly fixed | 09fb5dd | `TestWritesWaitLongerThanReadsForASilentNode` in internal/proxy | a write that waits on a paused ingest node gets its 503 after 8 s, not 3 |
+
+## Closed
+
+| Id | Bug | Kind | Status | Commit | Test | Cost |
+| --- | --- | --- | --- | --- | --- | --- |
+| [A5](bug-a5-one-node-counts-as-two.md) | One blob node counted as two copies when a dead host's address led to it | lost data | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestPeersAreDialledByName` in internal/node, `TestANodeDoesNotAnswerForAnother` in internal/api | the protocol is `shardlog-rpc/4` |
+| [A7, NR1](bug-a7-copy-destroys-the-original.md) | `up` on a copy of a cluster's folder destroyed the original's blobs, and a copy's backup replaced the original's | lost data | fixed | 251f4a5 | `TestACopyOfAFolderCannotReachTheOriginalsBlobs` in internal/launch, `TestACopyOfAClusterDoesNotReplaceItsBackups` in internal/backup | one flag after a move; `DIR/folder.json`; the field `copy` in a copy's cluster file, which earlier builds refuse |
+| [A10](bug-a10-wrong-cluster.md) | A command went to another cluster than its flags named | lost data | fixed | 8f4d8b4 | `TestAPI/which_cluster` and `TestUpRefusesWhatItWouldIgnore` in test/contract | none |
+| [A11](bug-a11-up-deletes-a-cluster-file.md) | `up` deleted a cluster file that `plan` had written in its folder | lost data | fixed | 8f4d8b4 | `TestUpRefusesWhatItWouldIgnore` in test/contract | none |
+| [B1, M3, B4](bug-b1-m3-b4-old-lists-of-blob-nodes.md) | Writers and blob nodes acted on old lists of members, and data ended on removed nodes alone | lost data | fixed | 5ea5f5b | `TestAWriterWithAnOldListSavesOnMembers`, `TestNodesThatHaveNotReadTheListTakeNothing`, `TestNothingIsHandedOffByTheFoundingList`, `TestNoCopyIsDroppedByAnOldList`, `TestTwoRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey`, `TestADrainedNodeStaysDrained` and `TestRemovedNodesHandOnWhatTheyTookBeforeTheyHeard` in internal/blob/blobserver | a blob node that starts while the control log is out takes no puts and repairs nothing until it is back; once that log has been out for 10 s, a put needs three nodes to answer instead of two; one more round trip for a writer that has not heard of a change of members; a version in every put, delete and offer |
+| [B2](bug-b2-passing-read-errors.md) | Passing read errors made nodes delete every intact copy | lost data | fixed | 073efeb | `TestPassingReadErrorsCostNoCopy` in internal/blob/blobserver | a damaged copy of a deleted object stays until the search for orphans finds it; one verdict fewer on the wire |
+| [B3](bug-b3-copies-on-stand-ins.md) | Copies on stand-ins were never rebuilt, and `status` did not wait for repair | lost data | fixed | 5ea5f5b | `TestCopiesOnStandInsAreRebuiltBeforeANodeIsReady` and `TestTheNextStepIsUnsafeUntilCopiesAreRebuilt` in internal/blob/blobserver | while a node is full, others hold the copies that it refuses, and a starting node is ready a second or two later; `status` fails until repair and hand-off are done, and a blob node with such news takes up to 0.75 s to report it |
+| [B5](bug-b5-copies-that-cannot-be-opened.md) | A copy whose file could not be opened was never noticed or repaired | lost data | fixed | 073efeb | `TestCopiesThatCannotBeOpenedAreReplaced` in internal/blob/blobserver | none |
+| [B12](bug-b12-survivor-names-collected-blocks.md) | After an accepted loss, events that the survivor did hold were unreadable, and their last copy was then collected | lost data | fixed | f2af2a1 | `TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint` in internal/writer, `TestOrphansAreKeptWhileAShardThatWentBackLacksABlock` in internal/retention, `TestStoredHistoryOfASalvage` in internal/shard | a new record (Salvage) and section, written only after a loss. Reconciling now needs the blob store, and lists each shard that lost records |
+| [B16](bug-b16-scrub-starts-over.md) | The scrub started over at each restart | lost data | fixed | 073efeb | `TestTheScrubGetsThroughANodeThatRestarts` in internal/blob/blobserver | one small unsynced write every 10 s during a pass |
+| [E1, S4, A8, C2](bug-e1-s4-a8-c2-first-try-after-its-repeat.md) | The first try of a drop, a PUT or a delete struck after its repeat | lost data | fixed | 696b331 | `TestAFirstTryNeverStrikesAfterItsRepeat` in internal/writer, `TestALateFirstTryUndoesNoLaterCall` in internal/control, `TestALateDeleteSparesALaterDefinition` in internal/alert, `TestTimeAndLateTries` in test/contract | A call that changes nothing now writes a record. A call that a later one on the same thing overtakes gets 503. Commands that change things are refused on a machine whose clock is over an hour slow, as batches were. New fields in shard and control records |
+| [E2](bug-e2-drop-ignores-its-where.md) | A drop that was given a condition erased the whole dataset | lost data | fixed | 8f4d8b4 | `TestAPI/unasked` in test/contract | none |
+| [E3](bug-e3-revoking-dot-dot.md) | Revoking the token `..` dropped the tenant | lost data | fixed | 8f4d8b4 | `TestRedirectsAreNotFollowed` and `TestNamesCannotLeaveTheirPath` in client, `TestAPI/unasked` in test/contract | none |
+| [E4, NP2](bug-e4-one-odd-record.md) | One odd record made a shipper throw away its whole request | lost data | fixed | 9e55f2b | `TestOneOddRecordCostsOnlyItself` and `TestNoAttributeIsDropped` in internal/api/otlp, `TestAPI/loki` in test/contract | none |
+| [E8](bug-e8-close-hands-nothing-back.md) | `Writer.Close` that ran out of time handed back none of its batches | lost data | fixed | 8f4d8b4 | `TestCloseHandsBackWhatItGivesUpOn` in client | none |
+| [E10, E13](bug-e10-e13-statuses-through-up.md) | Through `up`, a passing failure reached shippers as one that they do not retry | lost data | fixed | 9e55f2b | `TestABrokenBodyGetsAStatusThatShippersRetry` and `TestARefusalIsPassedOnWholeOrAsOneThatIsRetried` in internal/proxy | none |
+| [L1](bug-l1-replaced-node-thaws.md) | A replaced log node that thawed voted with its old log | lost data | fixed | c77b942 | `TestAReplacedNodeThatThawsDoesNotVoteWithItsOldLog` and `TestSeedsWithChangingMembers` in internal/log/sim | one more round trip when a log node starts, and 8 bytes for each node in each frame |
+| [L3](bug-l3-old-clock-readings.md) | An old reading of a wrong clock made a majority with the next one, and events expired | lost data | fixed | 696b331 | `TestAnOldReadingOfAWrongClockMakesNoMajority` and `TestSeedsAgreeOnTheRightTimeOrNone` in internal/log/sim | Three more numbers in the header of each frame between log nodes |
+| [L6](bug-l6-zeroed-log-files.md) | Zeroed log files were removed without a word | lost data | fixed | c77b942 | `TestEmptiedNewestFilesAreDamageUnlessACrashCouldLeaveThem` in internal/log/wal | none |
+| [L8](bug-l8-move-undone-by-a-power-cut.md) | A voter was removed before the sequencer had synced the move | lost data | fixed | c77b942 | `TestAMoveThatTheSequencerHasNotSyncedIsNotUndone` and `TestSeedsWithChangingMembers` in internal/log/sim | a removal waits for the sequencer's own fsync |
+| [L10](bug-l10-scrub-reads-the-cache.md) | The log's scrubber reread the page cache | lost data | fixed | c77b942 | `TestScrubsAndStartsReadTheDeviceAndNotTheCache` in internal/log/wal | a scrub and a start read from the device |
+| [L12](bug-l12-huge-checkpoint.md) | A checkpoint of 4 GiB was written without an error, and could not be read | lost data | fixed | c77b942 | `TestAHugeStateIsNeverOneRecord` in internal/log/core, `TestARecordTooLargeToReadBackFailsItsBatchAndDropsNothing` in internal/log/wal | none |
+| [M1](bug-m1-majority-on-one-host.md) | While a host was down, logs put their majority on one other host | lost data | fixed | c77b942 | `TestNoLogHasAMajorityOnOneHost` in internal/log/sim, `TestReplicasNeverShareAHost` in internal/log/placement, and a check at every step of the simulator | with as many hosts as replicas, a dead host's replicas are not rebuilt until it is back or replaced, and a drain waits for that too |
+| [M5, L11, L7](bug-m5-l11-l7-old-lists-of-log-nodes.md) | Log nodes acted on an old or assumed list of members | lost data | fixed | c77b942 | `TestAnOldListMovesNoLogToARemovedNode`, `TestLogsDoNotMoveBackToRemovedFounders`, `TestAJoinedNodeOnAnEmptyDiskIsNotReadyWithoutTheList` and `TestSeedsWithChangingMembers` in internal/log/sim | a log node that starts while the control log is out serves its logs, but is not ready and moves none; two more fields in each frame |
+| [M7, X1, NR2, NR3](bug-m7-records-from-a-lost-history.md) | What was planned before an accepted loss took effect after it | lost data | fixed | f2af2a1 | `TestARecordMadeBeforeAnAcceptedLossIsRefusedAfterIt` in internal/log/logserver, `TestACopyOfALostDeleteRemovesNothing` in internal/writer, `TestAcceptedLoss` in test/scenario | an append carries a position; a trim costs one more round trip; one new section, written only after a loss |
+| [NB2](bug-nb2-remove-of-a-silent-node.md) | `node remove` could take away the last copies, or a node whose drain had been cancelled | lost data | fixed | 5ea5f5b | `TestWhenAStorageNodeMayBeRemoved` in internal/api, and `TestARemovalIsVoidIfTheDrainWasCancelled` in internal/control | removing a silent node takes three missed probes, and needs `--force` while another host is silent |
+| [NB4](bug-nb4-blob-scrub-reads-the-page-cache.md) | The scrub of blobs read only the page cache | lost data | fixed | 5a603e6 | `TestTheScrubReadsPastThePageCache` in internal/blob/blobserver | every 5 hours, a pass drops the copies that it checks from the page cache |
+| [NP1](bug-np1-repeated-bulk-request.md) | A repeated bulk request reports items as saved that are not | lost data | fixed | b7e3f8d | `TestARepeatedBulkRequestSaysWhichItemsAreSaved` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` and `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | a request that leaves events out reads each alone, and may look its key up. Its receipt holds a selection in place of a hash, and so does the message that passes a batch between ingest nodes. |
+| [NP4](bug-np4-bulk-items-and-their-neighbours.md) | Plain bulk items are refused for good because of other items' fields | lost data | fixed | b7e3f8d | `TestABulkItemIsNotRefusedForItsNeighboursFields` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` in internal/api/elastic | such an index's items are saved as several batches, with a key for each 32 items, so a query may see some before the others. They were all refused before. |
+| [NR7](bug-nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed | f2860ea | `TestInitRefusesAReplacedDiskThoughNoNodeAnswers` in internal/launch, `TestInitRefusesToReplaceLostDisks` and `TestInitWhileEveryLogNodeIsDownLosesNothing` in test/scenario | a small file beside the cluster file |
+| [NR9](bug-nr9-two-backups-at-once.md) | With clocks that differ, two backups ran in one place at once, and one pruned what the other needed | lost data | fixed | 053a634 | `TestARunWhoseLeaseWasTakenDoesNotGoOn` in internal/backup | one small read at each renewal, and before each batch of removals |
+| [NY1](bug-ny1-status-before-regained-copies-spread.md) | `status` succeeded the moment that the only copies became readable again | lost data | fixed | 8326f9e | `TestCopiesThatReadAgainAreNotSafeUntilPeersHaveThem` in internal/blob/blobserver | after read errors have passed, `status` waits for one more comparison with each peer |
+| [NY2](bug-ny2-hole-kept-for-a-moved-record.md) | After a crash on a full disk, passing read errors could make a blob node keep a hole and erase the intact record | lost data | fixed | 8326f9e | `TestAHoleIsNotPreferredWhileNeitherRecordCanBeRead` in internal/blob/volume | none |
+| [S9](bug-s9-other-content-passes-as-a-repeat.md) | Other content under a used key could pass as a repeat | lost data | fixed | 92c75ac | `TestChosenContentDoesNotPassAsARepeat` in internal/ingest; the stored clusters in test/stored show that old keys are still known | SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. |
+| [W2, W3](bug-w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
+| [W6, M8, L2](bug-w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
+| [A15](bug-a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
+| [E9](bug-e9-login-settings.md) | A time zone or an isolation level given at login was neither refused nor honoured | wrong answer | fixed | 18aeb36 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire | none |
+| [E11](bug-e11-prepared-numbers-as-text.md) | A statement prepared before a field's first event sent its numbers as text | wrong answer | fixed | 18aeb36 | `TestPostgres/text_for_want_of_a_type` in test/postgres | A prepared statement over a field of mixed types is planned twice when its rows are all of one type. |
+| [E12](bug-e12-client-escapes-arrays.md) | The Go client's `Write` changed the strings inside arrays | wrong answer | fixed | 8f4d8b4 | `TestWriteAddsNoEscapes` in client | none |
+| [M2, X2, M6, S14, L5, NR6](bug-m2-readers-keep-a-lost-history.md) | After an accepted loss, nodes went on from the history that was given up | wrong answer | fixed | 8b1ad55 | `TestAcceptedLoss`, `TestAcceptedLossOfAHomeShardAcrossAWidening` and `TestAcceptedLossKeepsWhatRunningNodesKnow` in test/scenario; `TestReplicasThatReturnAfterAnAcceptedLossAreKeptApart` and `TestSeedsWithAcceptedLosses` in internal/log/sim | cold caches after a loss, and calls get 503 for a moment while each node builds itself again. A node that stores nothing starts up to 0.5 s later if a peer is silent |
+| [NP5](bug-np5-alertmanager-merges-alerts.md) | Two alerts reach an Alertmanager as one, so resolving one silences the other | wrong answer | fixed | b7e3f8d | `TestResolvingOneAlertLeavesAnotherFiringInAlertmanager` in test/alerts | none |
+| [NP8](bug-np8-mean-loses-its-warning.md) | An `avg` from a view lost a warning that a scan gives | wrong answer | fixed | 96abd1c | `TestAMeanWarnsAlikeAfterItsOnlyFractionIsSubtracted` in internal/engine | none |
+| [NR4](bug-nr4-salvaged-batches-have-no-keys.md) | A batch that a checkpoint brought back after an accepted loss counted twice if it was sent again | wrong answer | fixed | 8b1ad55 | `TestASalvagedBatchThatIsSentAgainCountsOnce`, `TestASalvageKnowsThatACheckpointHasTooFewKeys`, `TestKeysThatASalvagedBatchMayHaveHadAreRefused` and `TestABackupKeepsTheRefusalOfSalvagedKeys` in internal/writer, `TestACheckpointEndsWithTheLatestKeys` in internal/retention | each checkpoint takes one more question, which reads through the shard's receipts, and is up to about 300 KB larger. A new section (27). A dataset that gets back more batches than the checkpoint has keys for refuses unknown keys for up to a key window and 5 minutes |
+| [NR8](bug-nr8-evidence-from-another-cluster.md) | A restored cluster's nodes could take their control state from the original's | wrong answer | fixed | 8b1ad55 | `TestANodeTakesNoEvidenceFromAnotherClusters` in internal/api | one header on calls between nodes |
+| [NR12](bug-nr12-old-history-confirms-a-reader.md) | A replica that had been given up told readers of the new history that nothing was new | wrong answer | fixed | 04dd8e7 | `TestReplicasThatWereGivenUpConfirmNoReaderOfTheNewHistory` in internal/log/sim | none |
+| [Q5](bug-q5-deleted-rows-stay-in-a-cached-result.md) | A refused charge of memory left deleted rows in a cached result | wrong answer | fixed | 4925200 | `TestARefusedChargeGivesAnErrorOrTheExactResult` in internal/engine, `TestWhicheverCallFailsAnswersAreExactOrRefused` in internal/query | none |
+| [Q6](bug-q6-min-of-times-and-numbers.md) | `min` of times and numbers depended on the order of blocks | wrong answer | fixed | 4925200 | `TestAnExtremeOfMixedTypesIsTheSameInAnyOrder` in internal/engine | One more comparison for each value in `min` and `max`. |
+| [S1](bug-s1-keys-forgotten-early.md) | Keys that were a second old were forgotten when the stamp caught up | wrong answer | fixed | 696b331 | `TestKeysLastTheirWindowHoweverFarStampsTrail` in internal/ingest, `TestStoredHistoryOfLateTries` in internal/shard | Keys other than UUIDv7 are kept for 4 minutes longer, about 7% more memory. Each batch's record grows by about 24 bytes |
+| [S2, C3, C5](bug-s2-c3-c5-late-tries.md) | A node that woke after the key window saved old tries again | wrong answer | fixed | 696b331 | `TestALateTryNeverCountsAgain` in internal/ingest, `TestWhatWaitedToBeAcceptedIsDatedBeforeTheStall` and `TestOnlyConnectionsWithARequestUnderWayStayOld` in internal/api, `TestAProxyPassesOnHowLongARequestHasWaited` in internal/proxy | A write that is held up for 2 minutes gets 503, as does an upload that goes on for that long after a stall. After a stall of a second, connections in use are closed. New sections in shard records |
+| [S3, C1](bug-s3-c1-own-clock.md) | Times of arrival and now() came from the node's own clock | wrong answer | fixed | 696b331 | `TestEventsArriveAtTheAgreedTime` in internal/ingest, `TestTheTimeIsRightOrUnknownHoweverSlowTheLogIs` in internal/clock, `TestTimeAndLateTries` in test/contract | Each node asks the log for the time once a second. With one log clock wrong and another log node down, a node that restarts refuses, and the others do after an hour |
+| [S7, S12, S8, NP6, NP7](bug-s7-s12-s8-drops.md) | A drop was left half done, was undone, or left its expiry and fields behind | wrong answer | fixed | 696b331 | `TestADropThatIsCutOffIsWholeOrNothing`, `TestAutoscalingDoesNotBringADroppedDatasetBack`, `TestAChangeThatMustNotCreateLosesToADrop`, `TestANewDatasetInheritsNoFields` and `TestANewDatasetInheritsNoExpiry` in internal/writer, `TestAWorkerFinishesADrop` in internal/retention | A new section in shard records |
+| [W1](bug-w1-long-values-in-deletes.md) | A delete's pattern gave up on long values | wrong answer | fixed | 9418ea5 | `TestADeleteIsExactHoweverLongTheValue` in internal/sql, `TestNoWrongZeros` in test/contract | none |
+| [W4, W5, E5, E6, Q8](bug-w4-w5-e5-e6-sql-differs.md) | SQL gave other rows than PostgreSQL, also in deletes | wrong answer | fixed | 18aeb36 | `TestAgainstPostgreSQL` (conditions, known cases, generated deletes) in test/reference, `TestPostgres/dates_as_parameters` in test/postgres, `TestStoredDeletesKeepTheirMeaning` in internal/sql | A new SQL dialect. Some statements that ran with a warning are 400. Saved slices are made again, since fingerprints now hold the dialect. `coalesce(field, '0')` asks every shard for the field's type, and `round(avg(x))` has a second aggregate. |
+| [W8](bug-w8-timestamp-fields.md) | Events with `@timestamp` got their time of arrival | wrong answer | fixed | 9418ea5 | `TestTimestampFieldsStandInForTime` and `TestArrowTimestampFieldsStandInForTime` in internal/event | none |
+| [A2, A3, NR5](bug-a2-control-log-goes-back.md) | After an accepted loss, tenant ids were used again, running nodes ignored the control log, and revocations were undone | security | fixed | 8b1ad55 | `TestAcceptedLoss` and `TestAcceptedLossKeepsWhatRunningNodesKnow` in test/scenario, `TestTheListOfMembersIsNewerThanAnyThatWasLost` in internal/control | none |
+| [A9](bug-a9-strangers-fill-the-log.md) | A stranger filled the data disk with log lines | security | fixed | 6db47e4 | `TestStrangersCannotFillTheLog` in internal/api, `TestALogIsRotatedWhileItsNodeWrites` in internal/launch | the HTTP server logs one complaint a second at most |
+| [A17, L13](bug-a17-l13-stale-views.md) | A view of the control log could go stale for good, and keep a revoked token good | security | fixed | c77b942 | `TestARevocationReachesAViewWhoseSubscriptionIsSilent` in internal/control, `TestAnIdleSequencerFindsOutThatItsLogHasMoved` in internal/log/sim, `TestStatusDoesNotCallANodeWithAStaleViewReady` in internal/api | each node reads the control log's end once a second, and each idle sequencer confirms its epoch once a minute |
+| [A19](bug-a19-token-checked-too-early.md) | A revoked token could act minutes later, through a request that it held open | security | fixed | 696b331 | `TestTimeAndLateTries` in test/contract | One more lookup for each request with a body |
+| [E7](bug-e7-not-found-taken-for-success.md) | A revocation or a drop that did nothing exited 0 | security | fixed | 696b331 | `TestNotFoundIsNeverSuccessAndEveryTryHasOneKey` in client, `TestARepeatIsToldWhatItsFirstTryDid` in internal/control | none |
+| [NA1](bug-na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | fixed | 728235c | `TestOnlyTheNodeThatWasMeantIsSentAToken` in internal/api | without TLS, one more round trip for each new HTTP connection between the parts of a cluster |
+| [S5](bug-s5-conditions-on-log-disks.md) | A delete's condition stayed in the log nodes' files | security | fixed | c77b942 | `TestErasure` in test/contract, `TestARetiredReplicasRecordsLeaveTheFiles` in internal/log/core | a log node rewrites its files within the hour after a replica has moved away |
+| [A1](bug-a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted |
+| [A4](bug-a4-http2-replies-that-nobody-takes.md) | A stranger killed any node with 2.5 MB of HTTP/2 | crash | fixed | 6db47e4 | `TestRepliesThatNobodyTakesAreBounded`, `TestABodyIsNotReadAheadWhileItsTokenIsChecked`, `TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api | one more frame for each reply over HTTP/2 |
+| [A12](bug-a12-patterns-with-many-groups.md) | One match of a pattern with many groups took 500 MB and could not be stopped | crash | fixed | 8fd5e1e | `TestPatternsAreBoundedInGroupsAndClasses` in internal/sql | a pattern whose steps times used groups pass 262,144, or with over 512 large classes, is refused |
+| [A13](bug-a13-unfinished-query-bodies.md) | One tenant's unfinished query bodies killed a query node | crash | fixed | 700f8be | `TestUnfinishedBodiesCountAgainstTheirTenant` in internal/api | none |
+| [B14](bug-b14-reads-pass-the-budget.md) | Ordinary queries took a blob node past twice its memory budget | crash | fixed | 0bf449f | `TestReadsKeepToTheMemoryBudget` in internal/blob/blobserver | on a small budget, reads above 64 KiB wait for each other |
+| [NA2](bug-na2-stars-multiply-columns.md) | A select list of many * killed a query node | crash | fixed | ea93d33 | `TestManyStarsOverManyFieldsAreRefused` in internal/engine, `TestColumnsCannotRepeatALongName` in internal/query, `TestManyStarsAreNotDescribed` in internal/api/pgwire | with more than one *, a result may have 20,000 columns, whose names may take 4 MiB |
+| [NA3](bug-na3-postgres-sessions-hold-uncounted-memory.md) | A tenant's PostgreSQL sessions held memory that nothing counted | crash | fixed | c68ec65 | `TestWhatASessionHoldsIsCounted` and `TestIdleSessionsKeepNoLongMessages` in internal/api/pgwire, `TestASmallAnswerKeepsNothingElseAlive` in internal/query | small answers are copied once; over the PostgreSQL port one row may take no more than the tenant's held bytes, a sixteenth of the budget up to 64 MiB |
+| [NA5](bug-na5-shippers-requests-decode-uncounted.md) | One bulk or OTLP request took an ingest node past its memory | crash | fixed | feef114 | `TestALongActionIsNotDecoded` in internal/api/elastic, `TestStringsInListsAreCountedBeforeTheyAreDecoded` in internal/api/otlp | the action line of a bulk request may be 16 KiB |
+| [NA6](bug-na6-largest-bodies-pass-the-budget.md) | The largest bodies passed a small budget, and OTLP and batches were counted apart | crash | fixed | 4ed0e53 | `TestLargestBodyOnSmallNode` in internal/ingest, `TestTwoBudgetsDoNotEachAdmitAHugeRequest` in internal/ingest/memory | a node with a small budget refuses a body that it has no room for |
+| [NA7](bug-na7-scrapes-at-once.md) | A stranger's scrapes of /metrics took a quarter of a node's memory and all its processors | crash | fixed | 495a841 | `TestScrapesAtOnceShareAGatheringThatIsNoOlderThanThey` in internal/api | a node's /metrics is always in the text format |
+| [NA8](bug-na8-broken-http2-connections-stay-in-memory.md) | A stranger's broken HTTP/2 connections stayed in memory for three minutes | crash | fixed | a2f6ef8 | `TestABrokenConnectionLeavesNoMemoryBehind` in internal/api | an idle HTTP/2 connection is closed without a GOAWAY |
+| [NA10](bug-na10-alertmanager-bodies-multiply.md) | One rule's call to an Alertmanager could take gigabytes | crash | fixed | 120e7ff | `TestAnAlertmanagersBodyIsNeverHeldWholeAndItsNamesStayShort` in internal/alert/notify | such a body is encoded twice, the first time for its length |
+| [NP9](bug-np9-calls-that-change-nothing.md) | A tenant can grow a shard's state without limit, by calls that change nothing | crash | fixed | b7e3f8d | `TestCallsThatChangeNothingHaveALimit` in test/contract | Past `definition_changes_per_minute` on one node, calls that change nothing get 429 |
+| [Q1](bug-q1-results-built-before-they-are-charged.md) | One short query took a node to four times its memory | crash | fixed | 472e922 | `TestResultsAreChargedAsTheyAreBuilt` and `TestRememberedArgumentsAreCharged` in internal/engine | none |
+| [Q2](bug-q2-answer-grows-sixfold-as-json.md) | An answer was encoded whole, at six times its size, outside any budget | crash | fixed | e6b2db7 | `TestALongAnswerIsNeverEncodedWhole` in internal/api | an answer over 256 KiB has no Content-Length |
+| [Q3](bug-q3-one-query-fills-many-dictionaries.md) | One count(DISTINCT) over many fields filled a dictionary for each | crash | fixed | 472e922 | `TestDictionariesThatFillTogetherKeepToTheBudget` in internal/query/scan | none |
+| [Q4](bug-q4-scratch-of-concurrent-scans.md) | Ordinary queries at once took a node to six times its memory, in scratch tables | crash | fixed | 472e922 | `TestAllScansShareOneBoundOnTheirTables` and `TestALongJunctionReusesItsBuffers` in internal/engine/vector | scans that find the shared room taken evaluate each row, which is slower |
+| [Q7](bug-q7-remembered-plans.md) | Remembered queries kept their plans, charged as 4 KiB each | crash | fixed | 4ed0e53 | `TestViewsKeepOnlySoManyLargePlans` in internal/query | none |
+| [S10](bug-s10-pending-deletes-outside-the-home-shard.md) | Only the home shard bounded its pending deletes | crash | fixed | 25abcf0 | `TestPendingDeletesAreCountedInEveryShard` in internal/ingest | none |
+| [S13](bug-s13-dropped-datasets-stay-in-the-shards.md) | Dropped datasets stayed in every shard that they had touched, without bound | crash | fixed | 25abcf0 | `TestWhatDroppedDatasetsLeaveInTheShardsIsLimited` in internal/ingest | a new quota; where a tenant has enough names to reach it, widening a dataset first reads up to 256 shards |
+| [T3](bug-t3-planning-outside-the-budget.md) | Costly constants were worked out outside the scheduler and the budget | crash | fixed | 4ed0e53 | `TestPlanningIsCharged` in internal/sql | none |
+| [T4](bug-t4-blocks-that-decode-to-gigabytes.md) | A block that decoded to 3.6 GB killed query nodes and compactors | crash | fixed | 4ed0e53 | `TestTextIsChargedByItsDecodedSize` in internal/query, `TestRunsGoByDecodedTextAndByFields` in internal/compactor/plan | none |
+| [T6](bug-t6-flipping-partitions.md) | Flipping partitions appended every remembered key again | crash | fixed | 4ed0e53 | `TestChangingBackAndForthWritesEachKeyOnce` and `TestChangesOfPartitionsAreLimited` in internal/ingest | none |
+| [T7](bug-t7-long-deletes-on-many-partitions.md) | Ten long deletes on 64 partitions wrote 3.7 GB | crash | fixed | 25abcf0 | `TestLongConditionsAreLimitedByTheShardsThatKeepThem` in internal/ingest | none |
+| [A6](bug-a6-addresses-of-joined-nodes.md) | Changing addresses stranded every node that had joined | hang | fixed | c77b942 | `TestTheFileDecidesTheAddressOfANodeThatJoined` in internal/control | none |
+| [B6](bug-b6-paused-writer-blocks-puts.md) | One writer that was paused in mid-upload made every blob node refuse all others | hang | fixed | 2b3df14 | `TestAPausedWriterHoldsUpNoOther` and `TestAPausedReaderGivesItsRepliesUp` in internal/rpc | a caller that stalls for 10 s in mid-request or mid-reply loses its connection, and its calls fail; requests may hold an eighth more memory |
+| [B7](bug-b7-full-log-was-never-trimmed.md) | Log disks that had filled with records were never trimmed again | hang | fixed | 09fb5dd | `TestALogIsFreedAfterAnotherProgramTookTheLastByte` in internal/log/logserver, `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | none |
+| [B8](bug-b8-reserve-was-given-away.md) | A full blob node gave its reserve to new writes once its objects had died | hang | fixed | 09fb5dd | `TestTheReserveOutlastsTheObjects` in internal/blob/volume | none |
+| [B9](bug-b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | fixed | 09fb5dd | `TestRoomIsFreedWithoutAnyRoom` and `TestACrashWhileFreeingWithoutRoomLosesNothing` in internal/blob/volume | segments may have holes; the format is otherwise the same |
+| [B10](bug-b10-others-took-the-logs-room.md) | Whatever shared a log node's disk could take the room that freeing needs | hang | fixed | 09fb5dd | `TestALogIsFreedAfterAnotherProgramTookTheLastByte` in internal/log/logserver | each log node holds 5 MiB of its disk, plus the size of its state |
+| [B15](bug-b15-large-drop-never-collected.md) | On a slow blob store a large drop was never collected, and blocked all later collection in its shard | hang | fixed | 12c858b | `TestALargeDropIsCollectedFromASlowStore` in internal/retention | blobs are deleted 1,000 at a time instead of 4,096 |
+| [B18](bug-b18-large-puts-took-the-reserve.md) | Large puts that arrived together took the whole reserve | hang | fixed | 09fb5dd | `TestLargePutsAtOnceLeaveTheReserve` and `TestALargePutYieldsToANeighbourThatTookTheRoom` in internal/blob/volume | one `fallocate` for each large object, under a lock (a file system without it has the object's size written twice); not measured |
+| [K1](bug-k1-erasure-stops-merging.md) | Once erasure fell behind the deletes, small blocks were never merged again | hang | fixed | 868acd1 | `TestABacklogOfErasureDoesNotStopMerges` in internal/compactor/plan, and the checker's `recovers` | none |
+| [K4](bug-k4-replay-past-a-checkpoint.md) | A query node replayed two million records although a checkpoint past all of them had been written | hang | fixed | ef79934 | `TestAReaderThatIsFarBehindTakesALaterCheckpoint` and `TestACheckpointThatIsSlowToLoadIsLoadedInTheEnd` in internal/replay | one question a second while a query waits for a reader that is 100,000 positions behind |
+| [L4](bug-l4-follower-filled-its-disk.md) | A follower with a smaller disk filled it, and could never free it | hang | fixed | 09fb5dd | `TestAFollowerWithASmallDiskFreesItself` in internal/log/sim | a new message between log nodes; while one node is short of room its logs have one current replica fewer, and `status` fails |
+| [L9](bug-l9-slow-snapshots.md) | A slow snapshot deposed each sequencer in turn | hang | fixed | c77b942 | `TestALargeStateIsEncodedForOthersWhileTheNodeGoesOn` in internal/log/core, `TestABackupsAnswerCanBeBuiltLater` in internal/shard | none |
+| [NA4](bug-na4-until-now-is-quadratic.md) | A query with until_now went on for minutes after its timeout | hang | fixed | ea93d33 | `TestBoundingByNowGoesThroughAStatementOnce` in internal/sql | none |
+| [NB6](bug-nb6-hung-peer-stops-a-refill.md) | A peer whose disk hung all but stopped a blob node's refill | hang | fixed | a613663 | `TestAPeerWhoseDiskHangsDoesNotHoldUpARefill` in internal/blob/blobserver | repair gives a fetch 15 s plus half a second for each MiB, instead of 2 minutes, and leaves a peer that served nothing in that time alone for a minute |
+| [ND1](bug-nd1-quiet-shard-freed-slowly.md) | A quiet shard took up to three minutes to free a whole dataset | hang | fixed | 09fb5dd | `TestAQuietShardFreesItsBulkWithinAMinute` in internal/retention, `TestAMomentOfRoomDoesNotEndAFullDisk` in internal/blob/volume | up to three extra rounds of upkeep for each MiB that a quiet shard removes; a blob node stays degraded for 10 s after its disk was full |
+| [ND2](bug-nd2-slow-merge-held-removed-blocks.md) | A slow merge kept a removed dataset on full disks | hang | fixed | 09fb5dd | `TestASlowJobHoldsUpNoCollection` in internal/compactor | none |
+| [ND3](bug-nd3-refused-puts-left-copies.md) | Puts that a full store refused left copies that filled it again | hang | fixed | 09fb5dd | `TestRefusedPutsLeaveNoCopies` in internal/retention | one delete for each put that a full store refuses |
+| [NL1](bug-nl1-half-the-voters-lost-in-a-move.md) | A log that lost two of four voters in the middle of a move waited for an operator | hang | fixed | c77b942 | `TestNoLogHasAMajorityOnOneHost` in internal/log/sim | none |
+| [NP3](bug-np3-bulk-request-never-passes-the-rate.md) | A bulk request for several datasets was 503 for ever, though all of it was saved | hang | fixed | feef114 | `TestARequestForManyIndexesPassesTheRatesAsAWhole` in internal/api/elastic | a flag in the message that passes a batch between ingest nodes |
+| [NR10](bug-nr10-recover-fails-under-load.md) | Under load, `recover --accept-loss` failed halfway, and left the shards refusing | hang | fixed | 62e1f6f | `TestRecoverOutlastsTheRestartOfItsPlanner` in internal/cli | none |
+| [NX1](bug-nx1-sifted-request-never-passes-the-rate.md) | An OTLP or Loki request with one long value was 429 for ever | hang | fixed | cdc6b87 | `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | none |
+| [NZ1](bug-nz1-large-shards-had-no-backup.md) | A cluster could not be backed up while one shard remembered over 6 million keys | hang | fixed | 3385d3d | `TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem` and `TestTheSnapshotForABackupFitsInOneBlob` in internal/shard | a backup has at most about 5 million keys for each shard. A dataset that lost some to that refuses unknown keys for the rest of their window, if it is restored so soon |
+| [O1](bug-o1-full-disks-were-not-freed.md) | Dropping data did not free full disks | hang | fixed | 09fb5dd | `TestAStoreThatTakesNothingIsFreed` in internal/retention, `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | none beyond [the earlier work](full-disks.md) |
+| [O2, O3, O4, O5, A18](bug-o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed | 8b1ad55 | `TestALogNodeRestartsWhileAnotherIsDead`, `TestOneCommandResumesEveryLogAfterAPowerCut`, `TestNodesStartWhileTheControlLogIsDown` and `TestAcceptedLoss` in test/scenario; `TestStatusGoesByTheFileUntilTheControlLogIsRead` in internal/api | O3 still needs one command |
+| [O7](bug-o7-growth-under-load.md) | Growing to 8,192 partitions under fifty times the load never finished, and answers missed the 5 s of freshness | hang | fixed | 868acd1 | `TestGrowthKeepsAnswersFresh` in test/scenario, with `SHARDLOG_FULL=1`, and `TestALongHandoverFinishes` in internal/writer | see S11 |
+| [P1](bug-p1-sick-gatherer.md) | An ingest node that could not reach the storage nodes made its shards unwritable through every ingest node | hang | fixed | 05ab031 | `TestARetryPassesOverGatherersThatCannotSave` in internal/ingest | for 30 s after a failed forward, small batches share fewer blocks |
+| [P5](bug-p5-sick-retention-worker.md) | A retention worker that could not reach the blob store kept its stand-bys from ever stepping in | hang | fixed | ce1c2e1 | `TestAStandbyStepsInForAWorkerThatCannotReachTheStore` in internal/retention | none. While the first worker is sick, rounds come every 30 s and not every 10 |
+| [P6](bug-p6-sequencer-out-of-reach.md) | A log node that only its peers could reach kept logs that nobody could use | hang | fixed | c77b942 | `TestALogNodeThatOnlyItsPeersCanReachIsUsedThroughThem` in internal/log/logserver | one more service between clients and log nodes |
+| [S6, C4, B17](bug-s6-c4-b17-workers-clocks.md) | Background work stopped, or orphans stayed, after a clock was wrong or stamps trailed | hang | fixed | 696b331 | `TestWorkGoesOnAfterTheClockIsSetBack` and `TestAWorkerRestsWhileStampsTrailAndThenCatchesUp` in internal/retention, `TestBlobsAreNotNamedByAWallClockThatJumps` in internal/writer | A shard with work ahead is looked at every 30 s |
+| [S11](bug-s11-handover-starts-over.md) | A repartition could go on for ever, since every waiting ingest node began it again from the first page | hang | fixed | b9c0454 | `TestALongHandoverFinishes` in internal/writer | a new section in the Open record, and one more question for each shard that gives up keys. Whoever takes over a stalled handover first waits 1 to 2 s |
+| [T1](bug-t1-costly-rows-outlive-their-timeout.md) | Costly expressions over one value outlived their timeout and stopped all queries | hang | fixed | 4ed0e53 | `TestOneRowCanBeCancelled` and `TestOneRowCannotPileUpStrings` in internal/sql | none |
+| [T2](bug-t2-costly-deletes-stop-compaction.md) | Costly deletes stopped all compaction | hang | fixed | 4ed0e53 | `TestWhichConditionsANewDeleteMayHave` in internal/sql, `TestACostlySearchStopsAndItsTenantGoesToTheSlowQueue` in internal/compactor | none |
+| [T5](bug-t5-field-names-fill-a-shard.md) | One tenant's field names made a shard's state too large to checkpoint | hang | fixed | 4ed0e53 | `TestFieldNamesAreCountedOverAllShards` and `TestFieldBytesAreCountedOverAllDatasets` in internal/ingest | none |
+| [T8](bug-t8-too-many-datasets.md) | 200,000 datasets kept the workers busy for ever | hang | fixed | 4ed0e53 | `TestDatasetsAreCountedOverAllNodes` in internal/ingest | none |
+| [T9](bug-t9-idle-bodies-of-strangers.md) | Strangers' idle bodies held up honest writes | hang | fixed | 4ed0e53 | `TestRequestsWithoutATokenHoldNothing` in internal/api | none |
+| [T10](bug-t10-unmergeable-blocks.md) | Blocks with too many field names to merge were rewritten for ever | hang | fixed | 4ed0e53 | `TestFullBlocksAreNotMergedAgain` in internal/compactor/plan | none |
+| [X3](bug-x3-lost-block-stops-erasure.md) | One unreadable block kept other blocks' deleted events on disk, and in the end had every delete refused | hang | fixed | a95d8ab | `TestLostBlocksHoldUpNoOthers` in internal/compactor | deletes by time may take a dataset to twice its limit of pending deletes |
+| [X4](bug-x4-large-checkpoint-retried-for-ever.md) | A checkpoint that was once too large was tried again for ever | hang | fixed | 09fb5dd | `TestAShardIsCollectedOnceItsStateHasShrunk` in internal/retention | none |
+| [A14](bug-a14-commands-do-not-fail-over.md) | `status` and other commands did not fail over from a silent node | false comfort | fixed | 9aef578 | `TestACallFailsOverFromASilentAddress` in client | a command may take 15 s for each silent address |
+| [B11](bug-b11-removed-cache-files-stay-open.md) | A query node kept removed cache files open, so deleted events stayed on its disk | false comfort | fixed | 20f4e29 | `TestARemovedFileIsClosedThoughItsFolderIsNeverSynced` in internal/disk | none |
+| [B13](bug-b13-files-skipped-at-start.md) | Files that could not be read at start were forgotten, with the deleted events in them | false comfort | fixed | 073efeb | `TestFilesSkippedAtStartAreReadLater` and `TestAFileThatStaysUnreadableIsRemovedOnceReplaced` in internal/blob/blobserver | one flag in the reply to a comparison |
+| [F1](bug-f1-status-green-with-a-broken-store.md) | `status` called every node ready with wrong S3 credentials, with full disks, and with blocks missing | false comfort | fixed |  | `TestStatusTellsTheTruthOfTheBlobStore` and `TestStatusShowsWrongCredentialsForARealS3Server` in test/contract, and `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | a probe of S3 every 15 s from each node, and a listing of each shard's blobs every 20 s |
+| [F2, F3](bug-f2-f3-metrics.md) | Counters of bad outcomes did not exist until they first counted, and `up`'s `/metrics` alternated between nodes | false comfort | fixed | 868acd1 | `TestMetricsAreWholeFromTheStart` in test/contract | none |
+| [M4](bug-m4-status-while-logs-are-short.md) | `status` succeeded while logs were a replica short | false comfort | fixed | c77b942 | `TestLogsAreUnsafeUntilARemovedVoterIsReplaced` and `TestTransfersOfLeadershipAreNotCalledUnsafe` in internal/log/sim, `TestStatusTakesAStorageNodesWordOnlyByTheCurrentList` in internal/api | operators wait for repair and for moves |
+| [NB1](bug-nb1-erasure-counted-afresh.md) | A blob node that restarted every few minutes never erased deleted bytes | false comfort | fixed | 073efeb | `TestErasureIsNotPutOffByRestarts` in internal/blob/volume | after a crash, the segments that were open are rewritten at once |
+| [NB5](bug-nb5-cache-files-that-fail-to-go.md) | A query node forgot cache files that it had failed to remove | false comfort | fixed | 5a603e6 | `TestFilesThatCouldNotBeRemovedAreTriedAgain` in internal/query/blockcache | nothing is cached on disk until an earlier process's files are gone |
+| [NR11](bug-nr11-backup-over-a-short-block.md) | A backup succeeded over a block that had been cut short, and could not be restored | false comfort | fixed | b67438b | `TestABlockThatWasCutShortIsCopiedAgain` in internal/backup | one `stat` for each block in a folder |
+| [NY4](bug-ny4-disk-cache-of-a-stopped-query-node.md) | A query node that was switched off kept deleted events in its disk cache | false comfort | fixed | 7a78ac8 | `TestTheFilesAreOfNoUseWithoutTheirProcess` in internal/query/blockcache | one pass of AES over each column that is written to the disk cache or read from it; a search of the files no longer shows whether the cache has dropped a column, so tests of that must go by the files' names |
+| [P2](bug-p2-status-green-in-an-outage.md) | `status` and `/readyz` were green while no batch could be saved | false comfort | fixed | 868acd1 | `TestANodeThatReachesNoLogIsDegraded` in internal/node, and `TestStatusTellsTheTruthOfTheBlobStore` in test/contract | none while the control log answers. Otherwise eight small questions a second from each ingest and query node |
+| [K2](bug-k2-readiness-flickered.md) | Log nodes were not ready for an instant during a routine handover | test | fixed | 09fb5dd | `TestReadinessOutlastsAnElectionAndNoMore` in internal/log/logserver | none |
+| [K5, F6](bug-k5-tests-took-each-others-ports.md) | One test could take the port of another's dead node | test | fixed | 09fb5dd | `TestClaimedAddressesAreKeptFromOtherClusters` in internal/launch | none |
+| [K7, the log's five](bug-k7-log-fixes-without-tests.md) | Fixed bugs could be put back, and the tests passed | test | fixed | c77b942 | `TestARetirementIsObeyedUnlessALaterAttemptHasBegun`, `TestANodeNoticesThatItsOldestFileIsGone` and `TestASnapshotGoesOverEntriesThatAFollowerWithGapsMatches` in internal/log/core, `TestASoleVoterNeverLeadsOneEpochTwice` in internal/log/sim | none |
+| [ND4](bug-nd4-hedges-failed-tests.md) | Tests that must know which query node serves a shard failed when it was hedged | test | fixed | 09fb5dd | `TestAStatementStartsAgainIfItsHolderDies`, `TestANextOwnerIsWarmWhenItTakesOver` and `TestAStandbyBuildsAllViewsOnceAQueryComesToIt` in internal/query | none |
+| [ND6](bug-nd6-stalled-node-taken-for-stopping.md) | A node that had just stalled was taken for one that is stopping | test | fixed | 0ea9633 | `TestANodeThatHangsUpAfterAStallIsDialedAgain` in internal/api | a node that really is stopping is given up on 0.6 s later at most |
+| [W7](bug-w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
+| [A16](bug-a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
+| [F4, F5](bug-f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |
+| [NP10](bug-np10-repeated-put-of-a-rule.md) | A repeated PUT of a rule can be refused although its first try succeeded | docs | fixed | b7e3f8d | `TestARepeatedPutOfARuleSucceedsAsItsFirstTryDid` in test/contract | none |
+| [OTLP, admitted](bug-otlp-same-bytes.md) | Requests with the same bytes count once, and records that are batched again count twice | docs | not a bug | 9e55f2b | `TestAKeyGoesByTheDecompressedBytes` in internal/api/otlp | none |
