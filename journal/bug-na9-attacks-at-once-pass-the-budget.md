@@ -1,9 +1,9 @@
 # NA9: Several attacks at once take a node somewhat past its memory budget
 
-- Status: open
+- Status: partly fixed
 - Kind: crash
-- Test: `TestTheLargestBatchFitsBesideAllConnections` in internal/node, expected to fail
-- Cost: none
+- Test: `TestStrangersGiveWayToALargeRequest` in internal/api, and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/node, expected to fail
+- Cost: When an ingest node is nearly full, connections without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer
 - Known issue: Bodies near 64 MiB together with thousands of hostile connections can take a node to about one and a half times `--memory` for a moment, so leave that much room in a container's limit.
 
 ## How it showed
@@ -16,4 +16,8 @@ An ingest node lets one request take all but an eighth of its budget, so that th
 
 ## Fix
 
-What had no bound at all was mended ([A4](bug-a4-http2-replies-that-nobody-takes.md), [NA5](bug-na5-shippers-requests-decode-uncounted.md), [NA7](bug-na7-scrapes-at-once.md), [NA8](bug-na8-broken-http2-connections-stay-in-memory.md)), which brought the combined attack down from 932 MiB. The rest was not tried, for lack of time. Lowering the largest request would refuse bodies that the API allows. Connections would have to count against the same ceiling, and be shed when a large request needs the room.
+What had no bound at all was mended ([A4](bug-a4-http2-replies-that-nobody-takes.md), [NA5](bug-na5-shippers-requests-decode-uncounted.md), [NA7](bug-na7-scrapes-at-once.md), [NA8](bug-na8-broken-http2-connections-stay-in-memory.md)), which brought the combined attack down from 932 MiB.
+
+An ingest node now also closes strangers' connections when requests need their memory. Three tenants sending bodies of 63 MiB, beside a flood of HTTP/2 connections, took it to 433 MiB, against 471 before, in one run each. Neither run passed the budget, so they don't show that the peak of 725 is gone.
+
+Connections with a tenant's request in progress are not closed, and nothing bounds garbage when the collector is short of processors. Lowering the largest request would refuse bodies that the API allows.

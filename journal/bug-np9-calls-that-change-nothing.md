@@ -2,8 +2,9 @@
 
 - Status: fixed
 - Kind: crash
-- Test: `TestCallsThatChangeNothingHaveALimit` in test/contract
-- Cost: Past `definition_changes_per_minute` on one node, calls that change nothing get 429
+- Test: `TestCallsThatChangeNothingHaveALimit` in test/contract and internal/ingest, `TestACallThatChangesNothingIsCharged` in internal/alert, `TestNoFloodKeepsACallFromBeingRemembered` in internal/shard
+- Cost: Calls on datasets, rules and dashboards get 429 past `definition_changes_per_minute`, whether or not they change anything
+- Upgrade: `definition_changes_per_minute` (6,000) now also counts each `PUT` and `DELETE` of a dataset, and calls that change nothing
 
 ## How it showed
 
@@ -15,4 +16,11 @@ Since 37c56dc such calls are recorded, so that [a late try of them is void](../d
 
 ## The fix
 
-Each ingest node gives a tenant an allowance for such calls, as large as `definition_changes_per_minute` and apart from it. A shard also takes no more of them once it remembers 130,000 targets and keys.
+Every `PUT` or `DELETE` of a dataset, a rule or a dashboard counts against `definition_changes_per_minute`. By default a tenant can so add about 366,000 keys, or 26 MB, in the hour for which they are kept.
+
+A first fix gave calls that change nothing an allowance on each node, and kept a bound of 130,000 entries for each shard. That left two holes:
+
+- Keyed changes to a narrow dataset are remembered too, and had no rate at all.
+- One tenant could reach the shard's bound within its allowance. Other tenants' drops that found nothing were then answered but not remembered, so a late first try could have dropped a dataset made since.
+
+So the bound is gone. The sweep of old entries also ran only at an exact multiple of 1,024, which calls that add two entries can step over.

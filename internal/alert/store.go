@@ -31,10 +31,8 @@ type Store struct {
 	Peers  *Peers
 	// Clock, if set, dates changes, so that one which was held up can't undo a later one.
 	Clock *agreed.Clock
-	// Charge counts a change against the tenant's rate, or refuses it. Only writes need it.
+	// Charge counts a call against the tenant's rate, or refuses it. Only writes need it.
 	Charge func(control.Tenant) error
-
-	idleCalls quota.IdleCalls
 }
 
 func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q shard.Question) (logtypes.Position, error) {
@@ -62,10 +60,8 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 		return apierr.New(apierr.Unavailable, "the change may not have been saved, so send it again: %v", err)
 	}
 	record, err := next(ctx)
-	if err == nil && record != nil {
-		err = s.Charge(tenant)
-	} else if err == nil && call.Earliest != 0 && (missing != nil || call.Key != shard.Key{}) {
-		err = s.idleCalls.Take(quota.Tenant(tenant.ID), tenant.Limits)
+	if err == nil {
+		err = s.Charge(tenant) // also if there is nothing to change, since the call is remembered
 	}
 	if err != nil {
 		return err

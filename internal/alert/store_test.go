@@ -44,3 +44,16 @@ func TestALateDeleteSparesALaterDefinition(t *testing.T) {
 		})
 	}
 }
+
+func TestACallThatChangesNothingIsCharged(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		layout := shard.Layout{Shards: 1}
+		s := Store{
+			Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+			Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return apierr.New(apierr.OverLimit, "too many") },
+		}
+		if err := s.DeleteDashboard(t.Context(), control.Tenant{ID: 1}, "none"); !apierr.Is(err, apierr.OverLimit) {
+			t.Errorf("past the tenant's rate: %v", err)
+		}
+	})
+}

@@ -24,16 +24,18 @@ func (s *server) routeAlertWrites() {
 	s.handleTenant("DELETE /v1/alerts/{rule}", control.ScopeManage, func(r *http.Request, t control.Tenant) (any, error) {
 		return done{}, s.Alerts.DeleteRule(r.Context(), t, r.PathValue("rule"))
 	})
-	s.handleTenant("PUT /v1/dashboards/{name}", control.ScopeManage, func(r *http.Request, t control.Tenant) (any, error) {
-		document, err := ReadSmall(r.Body)
-		if err != nil {
-			return nil, err
-		}
-		return done{}, s.Alerts.PutDashboard(r.Context(), t, r.PathValue("name"), document)
-	})
+	s.handleTenant("PUT /v1/dashboards/{name}", control.ScopeManage, s.putDashboard)
 	s.handleTenant("DELETE /v1/dashboards/{name}", control.ScopeManage, func(r *http.Request, t control.Tenant) (any, error) {
 		return done{}, s.Alerts.DeleteDashboard(r.Context(), t, r.PathValue("name"))
 	})
+}
+
+func (s *server) putDashboard(r *http.Request, t control.Tenant) (any, error) {
+	document, err := readCharged(r)
+	if err != nil {
+		return nil, err
+	}
+	return done{}, s.Alerts.PutDashboard(r.Context(), t, r.PathValue("name"), document)
 }
 
 func (s *server) routeAlertReads() {

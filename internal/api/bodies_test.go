@@ -6,9 +6,12 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/alert"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -42,4 +45,36 @@ func TestUnfinishedBodiesCountAgainstTheirTenant(t *testing.T) {
 			t.Errorf("another tenant's: %v", err)
 		}
 	})
+}
+
+func TestADashboardsBodyCountsAgainstItsTenant(t *testing.T) {
+	bodies := &smallBodies{memoryBytes: 512 << 20}
+	if err := bodies.add(1, bodyUse{bytes: 512 << 20 / bodyShare}); err != nil {
+		t.Fatal(err)
+	}
+	_, err := new(server).putDashboard(requestOf(bodies, strings.Repeat(" ", MaxSmallBytes+1)), control.Tenant{ID: 1})
+	if !apierr.Is(err, apierr.OverLimit) {
+		t.Errorf("with the tenant's share taken: %v", err)
+	}
+}
+
+func TestShortValuesAreCountedBeforeTheyAreDecoded(t *testing.T) {
+	bodies := &smallBodies{memoryBytes: 512 << 20}
+	var rule alert.Definition
+	err := readJSON(requestOf(bodies, `{"sql": "\\", "notify": [`+strings.Repeat("{},", 100_000)+"{}]}"), &rule)
+	if !apierr.Is(err, apierr.BadRequest) || len(rule.Notify) > 0 {
+		t.Errorf("%d targets were decoded: %v", len(rule.Notify), err)
+	}
+	err = readJSON(requestOf(bodies, `{"sql": "\"`+strings.Repeat("1,", 100_000)+`"}`), &rule)
+	if err != nil {
+		t.Errorf("commas in a string: %v", err)
+	}
+}
+
+// requestOf returns a request of tenant 1.
+func requestOf(bodies *smallBodies, text string) *http.Request {
+	return &http.Request{Body: &pacedBody{
+		src: io.NopCloser(strings.NewReader(text)), control: http.NewResponseController(nil), allowance: time.Hour, start: func() {},
+		account: &bodyAccount{of: bodies, tenant: 1},
+	}}
 }

@@ -43,6 +43,8 @@ const (
 // in progress as there would be places left. One tenant gets half, and k get a (k+1)th each.
 type connections struct {
 	limit int
+	// spareBytes, if set, is the memory that requests leave to connections just now.
+	spareBytes func() int64
 	// unclaimed counts the requests in progress that count against no tenant, from before they take mu.
 	unclaimed atomic.Int64
 
@@ -98,6 +100,7 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	defer cs.mu.Unlock()
 	switch state {
 	case http.StateNew:
+		cs.shedStrangers()
 		cs.awaitRoom()
 		c := &connection{conn: conn}
 		cs.open[conn] = c
@@ -137,6 +140,31 @@ func (cs *connections) awaitRoom() {
 		time.Sleep(roomPoll)
 		cs.mu.Lock()
 	}
+}
+
+// shedStrangers evicts anonymous connections while requests need their memory. The limit alone
+// would not do, since the largest request may take nearly all of a node's budget. Each has had its
+// time to show a token, and the newest stay, so that this shuts no real client out.
+func (cs *connections) shedStrangers() {
+	for began := time.Now(); cs.spareBytes != nil && cs.anonymous.Len() > minConnections && int64(len(cs.open))*connectionBytes > cs.spareBytes(); {
+		switch oldest := oldestOf(&cs.anonymous); {
+		case time.Since(oldest.since) >= roomWait:
+			cs.evict(oldest)
+		case time.Since(began) >= roomWait:
+			return
+		default:
+			cs.mu.Unlock()
+			time.Sleep(roomPoll)
+			cs.mu.Lock()
+		}
+	}
+}
+
+// makeRoom is for a request that has been granted much memory, and is about to take it.
+func (cs *connections) makeRoom() {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.shedStrangers()
 }
 
 // awaitStreams comes before each read of an HTTP/2 connection. Thousands of connections can each

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -143,4 +144,35 @@ func TestATenantLeavesPlacesForOthers(t *testing.T) {
 	if len(cs.byTenant) != 0 || admitted(3) != 6 {
 		t.Error("requests that have ended still count")
 	}
+}
+
+func TestStrangersGiveWayToALargeRequest(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const budget, largest = 512 << 20, 448 << 20
+		ceiling := memory.NewCeiling(largest)
+		cs := connectionsBeside(ceiling, budget)
+		connect := func(n int) (last net.Conn) {
+			for range n {
+				last, _ = net.Pipe()
+				cs.track(last, http.StateNew)
+			}
+			return last
+		}
+		client := connect(1)
+		cs.begin(client).setAuthenticated(true)
+		connect(cs.limit - 1)
+		if len(cs.open) != cs.limit {
+			t.Fatalf("with memory to spare, %d of %d connections are open", len(cs.open), cs.limit)
+		}
+		held := memory.NewBudget(memory.Limits{Total: largest, Ceiling: ceiling}).Reserve(1)
+		if err := held.Grow(largest); err != nil {
+			t.Fatal(err)
+		}
+		for _, more := range []int{0, cs.limit} {
+			connect(more)
+			if len(cs.open) > minConnections+2 || cs.open[client] == nil {
+				t.Errorf("after %d more, %d connections are open, and the client's is %v", more, len(cs.open), cs.open[client])
+			}
+		}
+	})
 }

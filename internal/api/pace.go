@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -42,11 +43,29 @@ const (
 // NewHTTPServer returns a server on which no client can hold a connection by being slow,
 // nor open them without bound. memoryBytes is the process's budget, or zero if it has none.
 func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Server {
+	return newHTTPServer(h, newConnections(ConnectionLimit(memoryBytes)), log)
+}
+
+// NewHTTPServerBeside is NewHTTPServer for a node whose requests are charged to a ceiling,
+// which must not be in use yet. Strangers' connections give way to those.
+func NewHTTPServerBeside(ceiling *memory.Ceiling, h http.Handler, memoryBytes int64, log *slog.Logger) *http.Server {
+	return newHTTPServer(h, connectionsBeside(ceiling, memoryBytes), log)
+}
+
+func connectionsBeside(ceiling *memory.Ceiling, memoryBytes int64) *connections {
+	open := newConnections(ConnectionLimit(memoryBytes))
+	if ceiling != nil {
+		open.spareBytes = func() int64 { return memoryBytes - restingBytes - ceiling.InUse() }
+		ceiling.MakeRoom = open.makeRoom
+	}
+	return open
+}
+
+func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Server {
 	var protocols http.Protocols // HTTP/2 is for gRPC
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	open := newConnections(ConnectionLimit(memoryBytes))
 	return &http.Server{
 		Protocols: &protocols,
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: patience},

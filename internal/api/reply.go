@@ -145,19 +145,46 @@ func ReadSmall(body io.Reader) ([]byte, error) {
 	return data, err
 }
 
+// readCharged is ReadSmall for a request's body, which counts against its tenant if it has one.
+func readCharged(r *http.Request) ([]byte, error) {
+	if body, ok := r.Body.(*pacedBody); ok && body.account != nil {
+		return body.account.read(body)
+	}
+	return ReadSmall(r.Body)
+}
+
+// maxTenantValues bounds the members and elements in a tenant's JSON body. Each can take
+// dozens of times its two bytes once it is decoded, and only the bytes are charged.
+const maxTenantValues = 8192
+
+// countCommas counts those of a JSON text that are outside its strings.
+func countCommas(text []byte) (commas int) {
+	inString := false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\' && inString:
+			i++
+		case c == '"':
+			inString = !inString
+		case c == ',' && !inString:
+			commas++
+		}
+	}
+	return commas
+}
+
 // readJSON takes an empty body for {}. It refuses unknown fields, so that a
 // misspelt setting is never acknowledged as being in force.
 func readJSON(r *http.Request, into any) error {
 	if enc := r.Header.Get("Content-Encoding"); enc != "" && enc != "identity" {
 		return apierr.New(apierr.UnsupportedMediaType, "only events may be compressed")
 	}
-	read := ReadSmall
-	if body, ok := r.Body.(*pacedBody); ok && body.account != nil {
-		read = body.account.read
-	}
-	data, err := read(r.Body)
+	data, err := readCharged(r)
 	if err != nil || len(bytes.TrimSpace(data)) == 0 {
 		return err
+	}
+	if body, ok := r.Body.(*pacedBody); ok && body.account != nil && countCommas(data) >= maxTenantValues {
+		return apierr.New(apierr.BadRequest, "the body may have %d values at most", maxTenantValues)
 	}
 	if !utf8.Valid(data) { // encoding/json would quietly change the text
 		return apierr.New(apierr.BadRequest, "the body is not UTF-8")

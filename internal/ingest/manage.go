@@ -29,6 +29,16 @@ func identify(t Tenant, name, key string) (shard.DatasetID, error) {
 	return shard.DatasetID{Tenant: t.ID, Name: name}, nil
 }
 
+// admitCall is identify for a call that sets or drops a dataset. Its shard remembers it for
+// an hour, even if it changes nothing, so each one counts against a rate.
+func (n *Node) admitCall(t Tenant, name string) (shard.DatasetID, error) {
+	id, err := identify(t, name, "")
+	if err != nil {
+		return id, err
+	}
+	return id, n.Take(t, quota.DefinitionChangesPerMinute, 1)
+}
+
 // classify calls any failure that is not the sender's an unknown outcome.
 func classify(err error) error {
 	if err == nil {
@@ -84,7 +94,7 @@ func (n *Node) CheckDelete(ctx context.Context, t Tenant, d Deletion) (shard.Mea
 
 // Configure creates a dataset if need be, and returns once the change is in force.
 func (n *Node) Configure(ctx context.Context, t Tenant, name string, change writer.Change) (shard.Metadata, error) {
-	id, err := identify(t, name, "")
+	id, err := n.admitCall(t, name)
 	if err != nil {
 		return shard.Metadata{}, err
 	}
@@ -97,7 +107,7 @@ func (n *Node) Configure(ctx context.Context, t Tenant, name string, change writ
 
 // Drop deletes a dataset's events and settings.
 func (n *Node) Drop(ctx context.Context, t Tenant, name string) error {
-	id, err := identify(t, name, "")
+	id, err := n.admitCall(t, name)
 	if err != nil {
 		return err
 	}

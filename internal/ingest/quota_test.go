@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -9,11 +10,14 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // limited is two nodes whose tenants all have the same limits.
@@ -338,5 +342,78 @@ func TestLongConditionsAreLimitedByTheShardsThatKeepThem(t *testing.T) {
 		if err := remove(3, 900); !apierr.Is(err, apierr.OverLimit) {
 			t.Errorf("more than the shards may keep: %v", err)
 		}
+	})
+}
+
+func TestCallsThatChangeNothingHaveALimit(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.DefinitionChangesPerMinute: 10})
+		n := l.nodes[0]
+		for name, call := range map[string]func() error{
+			"drops": func() error { return n.Drop(t.Context(), acme, "none") },
+			"puts": func() error {
+				_, err := n.Configure(t.Context(), acme, "d", writer.Change{})
+				return err
+			},
+		} {
+			time.Sleep(2 * time.Minute)
+			taken := 0
+			for taken < 100 && !apierr.Is(call(), apierr.OverLimit) {
+				taken++
+			}
+			if taken < 10 || taken > 11 {
+				t.Errorf("%d %s were taken", taken, name)
+			}
+		}
+	})
+}
+
+// fullButSilent brings a tenant to its limit of datasets through one node. It then silences
+// the directory, and returns the name of a dataset that could be made without that shard.
+func fullButSilent(t *testing.T) (l *limited, name string) {
+	l = newLimited(t, quota.Limits{quota.Datasets: 3})
+	layout := shard.Layout{Shards: testShards}
+	var names []string
+	for i := 0; len(names) < 4; i++ {
+		id := shard.DatasetID{Tenant: acme.ID, Name: fmt.Sprint("d", i)}
+		if layout.Home(id) != layout.Directory(acme.ID) {
+			names = append(names, id.Name)
+		}
+	}
+	for _, name := range names[:3] {
+		_, err := l.nodes[0].Configure(t.Context(), acme, name, writer.Change{})
+		l.must(err)
+	}
+	_, err := l.nodes[0].Configure(t.Context(), acme, names[3], writer.Change{})
+	if !apierr.Is(err, apierr.QuotaExceeded) {
+		t.Fatalf("one dataset too many: %v", err)
+	}
+	back := time.Now().Add(1500 * time.Millisecond)
+	l.log.SetHook(func(ctx context.Context, call logtest.Call) error {
+		if call.Shard == layout.Directory(acme.ID) && !beat.Sleep(ctx, time.Until(back)) {
+			return ctx.Err()
+		}
+		return nil
+	})
+	return l, names[3]
+}
+
+func TestASilentShardCountsAsItLastDid(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l, name := fullButSilent(t)
+		if _, err := l.nodes[0].Configure(t.Context(), acme, name, writer.Change{}); !apierr.Is(err, apierr.QuotaExceeded) {
+			t.Errorf("one dataset too many: %v", err)
+		}
+	})
+}
+
+func TestASilentShardCountsOnANodeThatHasNotReadIt(t *testing.T) {
+	isolate.ExpectFailure(t, "NV4", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			l, name := fullButSilent(t)
+			if _, err := l.nodes[1].Configure(t.Context(), acme, name, writer.Change{}); err == nil {
+				t.Error("one dataset too many was made")
+			}
+		})
 	})
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/flight"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
 )
 
@@ -86,6 +87,8 @@ type node struct {
 	problems []func() error
 	watchers control.Watchers
 	closers  []func()
+	// ceiling counts an ingest node's requests, and is otherwise nil.
+	ceiling *memory.Ceiling
 }
 
 // Run runs a node until ctx ends or a part of it fails.
@@ -260,7 +263,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	n.view.BorrowFrom(!n.self.Role.Stores(), func(ctx context.Context, after logtypes.Position) []control.Copy {
 		return n.api.Nodes.ControlCopies(ctx, n.lenders(), n.file.AdminToken, after)
 	})
-	server := api.NewHTTPServer(api.NewHandler(n.api, n.logger, n.metrics), n.memory, n.logger)
+	server := api.NewHTTPServerBeside(n.ceiling, api.NewHandler(n.api, n.logger, n.metrics), n.memory, n.logger)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

@@ -64,10 +64,11 @@ func (n *node) beIngest() error {
 	}
 	n.spareCollections()
 	batchBytes := n.largestBatchBytes()
+	n.ceiling = memory.NewCeiling(batchBytes)
 	cfg := ingest.Config{
 		Name: n.self.Name, Members: ingestMembers.founders(n.file),
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),
-		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: memory.NewCeiling(batchBytes),
+		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
 		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
 	}
 	if n.file.Hurry {

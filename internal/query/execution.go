@@ -68,6 +68,7 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		return do(&execution{node: n, req: req, plan: plan, cpu: cpu, memory: memory})
 	}
 	memory := n.memory.Open(budget.Tenant(req.Dataset.Tenant), req.MemoryBytes)
+	memory.LeaveRoomFor(plannedBytes(ctx).Load())
 	for left := maxMemoryWait; ; {
 		err = once(memory)
 		if !errors.Is(err, budget.ErrBusy) || left <= 0 {
@@ -75,7 +76,8 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		}
 		start := time.Now()
 		waiting, cancel := context.WithTimeout(ctx, left)
-		memory, err = memory.Reopen(waiting)
+		// A composite statement plans as it goes.
+		memory, err = memory.Reopen(waiting, plannedBytes(ctx).Load())
 		cancel()
 		if err != nil {
 			return err

@@ -1,6 +1,8 @@
 package query
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -9,6 +11,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -133,4 +137,38 @@ func TestTextIsChargedByItsDecodedSize(t *testing.T) {
 	}
 	wantCode(t, ask(10), apierr.QueryTooLarge)
 	c.must(ask(1))
+}
+
+func TestAQueryDoesNotWaitForTheMemoryOfItsOwnPlan(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	n := c.nodes[0]
+	ctx, cancel := context.WithCancel(countingPlans(t.Context()))
+	defer cancel()
+	c.must((&planning{Context: ctx, node: n, tenant: tenant.ID}).reserve(n.queryMemory / 2))
+	request := leaf.Request{Dataset: c.id, MemoryBytes: n.queryMemory}
+	needing := func(bytes int64) error {
+		return n.attempt(ctx, request, nil, func(e *execution) error { return e.memory.Grow(bytes) })
+	}
+	if err := needing(n.queryMemory * 9 / 10); !errors.Is(err, budget.ErrTooLarge) {
+		t.Errorf("with no room beside the plan: %v", err)
+	}
+	c.must(needing(n.queryMemory * 6 / 10))
+}
+
+func TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare(t *testing.T) {
+	s := newStage(t, 1, func(cfg *Config) { cfg.MemoryBytes = 128 << 20 })
+	list := make([]event, 50_000)
+	for i := range list {
+		list[i] = event{s.clock.Load() - 200*second, int64(i), int64(i)}
+	}
+	s.send(list)
+	n := s.nodes[0]
+	scans := n.memory.Open(budget.Tenant(tenant.ID), 0)
+	defer scans.Close()
+	s.must(scans.Grow(n.queryMemory * 9 / 8))
+	const text = "SELECT v, count(*), sum(k) FROM d WHERE time > now() - interval '5 minutes' GROUP BY 1 ORDER BY 3 DESC LIMIT 1"
+	s.within(2*time.Minute, "a view was read", func() bool {
+		_, _ = s.try(Request{SQL: text, Timeout: 10 * time.Second}) // which may itself find no memory
+		return s.count(views.Served) > 0
+	})
 }

@@ -102,7 +102,7 @@ func (n *Node) handle(ctx context.Context, body []byte, serve func(context.Conte
 }
 
 func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx) // which returns the plan's memory
+	ctx, cancel := context.WithCancel(countingPlans(ctx)) // which returns the plan's memory
 	defer cancel()
 	req, err := leaf.DecodeRequest(body)
 	if err != nil {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
@@ -93,5 +94,21 @@ func (p *planning) reserve(bytes int64) error {
 		context.AfterFunc(p.Context, p.memory.Close)
 	}
 	bytes, p.uncharged = p.uncharged, 0
+	plannedBytes(p.Context).Add(bytes)
 	return p.memory.Grow(bytes)
+}
+
+type plannedKey struct{}
+
+// countingPlans returns a request's context, under which plannedBytes counts.
+func countingPlans(ctx context.Context) context.Context {
+	return context.WithValue(ctx, plannedKey{}, new(atomic.Int64))
+}
+
+// plannedBytes is the memory that ctx's request keeps for its statements and plans.
+func plannedBytes(ctx context.Context) *atomic.Int64 {
+	if bytes, ok := ctx.Value(plannedKey{}).(*atomic.Int64); ok {
+		return bytes
+	}
+	return new(atomic.Int64)
 }

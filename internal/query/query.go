@@ -69,7 +69,7 @@ func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, 
 		return apierr.New(apierr.BadRequest, "the timeout is negative")
 	}
 	timeout = min(cmp.Or(timeout, DefaultTimeout), MaxTimeout)
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
+	ctx, cancel := context.WithTimeoutCause(countingPlans(ctx), timeout, errTimeout)
 	defer cancel()
 	id := sched.Tenant(tenant.ID)
 	err := n.gate.Enter(ctx, id, int(tenant.Limits.Get(quota.ConcurrentQueries)))

@@ -84,7 +84,7 @@ var table = [limitCount]struct {
 	AlertEvaluationsPerMinute:  {"alert_evaluations_per_minute", 120_000, "evaluations of alert rules in a minute, summed over rules"},
 	Dashboards:                 {"dashboards", 500, "dashboards"},
 	DashboardBytes:             {"dashboard_bytes", 128 << 10, "bytes in one dashboard"},
-	DefinitionChangesPerMinute: {"definition_changes_per_minute", 6000, "changes of alert rules and dashboards in a minute"},
+	DefinitionChangesPerMinute: {"definition_changes_per_minute", 6000, "calls that set or remove a dataset, an alert rule or a dashboard in a minute"},
 	AlertStateBytes:            {"alert_state_bytes", 256 << 20, "bytes of alert rules with their alerts, history and undelivered changes"},
 	StoredBytes:                {"stored_bytes", 1 << 50, "bytes in one copy of the stored blocks"},
 	RememberedKeys:             {"remembered_keys", 400_000_000, "idempotency keys of batches within the key window"},

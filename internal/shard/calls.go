@@ -16,10 +16,11 @@ import (
 // and after whatever the caller did next. So a shard remembers when the last call on each target
 // arrived, also one that changed nothing, and voids a try from well before that. It also
 // remembers calls' idempotency keys, which tell a repeat however soon it comes.
+//
+// Only the tenants' rates bound this memory. A bound for the whole shard would let one tenant
+// fill it, and so leave the others' calls unremembered.
 
 const (
-	// maxCalls bounds what all tenants' calls that change nothing may add. It is no multiple of forgetCallsEvery.
-	maxCalls = 130_000
 	// callKeyWindow must be at least clock.CallKeyWindow.
 	callKeyWindow = time.Hour
 	// forgetCallsEvery is for shards that have no datasets, and so no Release.
@@ -128,17 +129,11 @@ func (m *Machine) noteCall(r *NoteCall) Verdict {
 	if known {
 		return v
 	}
-	position, call := m.catalog.Position, r.Call
+	position := m.catalog.Position
 	if r.Missing {
 		position, v = 0, void(NoDataset)
 	}
-	if len(m.calls) >= maxCalls {
-		call.Key = Key{}
-		if r.Missing {
-			return v
-		}
-	}
-	m.rememberCall(&call, position)
+	m.rememberCall(&r.Call, position)
 	return v
 }
 
@@ -146,15 +141,17 @@ func (m *Machine) rememberCall(call *Call, position logtypes.Position) {
 	if call.Earliest == 0 {
 		return
 	}
-	if len(m.calls)%forgetCallsEvery == 0 {
-		m.forgetCalls()
-	}
+	before := len(m.calls)
 	// Every try that this call overtakes is late by the time that it is forgotten.
 	arrived := call.After(m.calls[call.Target].arrived)
 	put(&m.calls, call.Target, callMemory{until: arrived.Add(call.Life), arrived: arrived})
 	if call.Key != (Key{}) {
 		until := call.WindowStart(m.catalog.Time).Add(call.KeyWindow)
 		m.calls[call.Key] = callMemory{until: until, content: call.Content, position: position}
+	}
+	// A call can add two entries, and so step over a multiple.
+	if len(m.calls)/forgetCallsEvery > before/forgetCallsEvery {
+		m.forgetCalls()
 	}
 }
 

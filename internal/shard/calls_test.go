@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -79,5 +80,29 @@ func TestACallFromTheFutureKeepsNoOthersOut(t *testing.T) {
 	for i, ago := range []time.Duration{-1000 * time.Hour, 0, 0} {
 		call := NewCall(h.dated(ago), id.Tenant, "dataset", id.Name, "", "")
 		h.add(h.layout.Home(id), Applied, &Configure{Dataset: id, Settings: Settings{Version: uint64(i + 1), Requested: 1}, Width: 1, Call: call})
+	}
+}
+
+func TestNoFloodKeepsACallFromBeingRemembered(t *testing.T) {
+	m := NewMachine(Layout{Shards: 1}, 0)
+	note := func(tenant TenantID, n int, content string) Outcome {
+		date := logtypes.Date{Earliest: m.catalog.Time, Latest: m.catalog.Time, Life: time.Minute}
+		return m.noteCall(&NoteCall{Call: NewCall(date, tenant, "dataset", fmt.Sprint("d", n), "k", content), Missing: true}).Outcome
+	}
+	m.catalog.Time = logtypes.Time(0).Add(time.Hour)
+	for n := range 1<<16 + 1 {
+		note(1, n, "drop")
+	}
+	note(2, 0, "drop")
+	if note(2, 0, "other") != KeyConflict {
+		t.Error("another tenant's call was not remembered")
+	}
+	m.calls[Key{1}] = callMemory{} // an odd number, which pairs must not carry past every sweep
+	m.catalog.Time = m.catalog.Time.Add(2 * callKeyWindow)
+	for n := range forgetCallsEvery {
+		note(3, n, "drop")
+	}
+	if len(m.calls) > 2*forgetCallsEvery {
+		t.Errorf("%d entries are kept", len(m.calls))
 	}
 }

@@ -198,7 +198,9 @@ func (a *account) restSince(ctx context.Context, surveyBegan moment) {
 }
 
 func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *account, cl *claim, limits quota.Limits, asked moment) error {
+	var last holdings
 	if old := a.survey; old != nil {
+		last = old.held
 		if old.began.after(asked) {
 			return c.checkTotals(a, cl, limits, 1)
 		}
@@ -208,7 +210,7 @@ func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *acco
 		}
 		a.restSince(ctx, old.began)
 	}
-	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant})
+	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant}, last)
 	if err != nil {
 		return err
 	}

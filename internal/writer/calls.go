@@ -6,7 +6,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/clock"
-	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -29,11 +28,6 @@ func (c *Client) noteCall(ctx context.Context, id shard.DatasetID, call shard.Ca
 	}
 	if call == (shard.Call{}) {
 		return nil
-	}
-	if c.Limits != nil && (missing || call.Key != shard.Key{}) {
-		if err := c.idleCalls.Take(quota.Tenant(id.Tenant), c.Limits(id.Tenant)); err != nil {
-			return err
-		}
 	}
 	return c.stepOfCall(ctx, id, &shard.NoteCall{Call: call, Missing: missing})
 }

@@ -50,7 +50,6 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	Config
-	idleCalls quota.IdleCalls
 	lastStamp atomic.Pointer[seenStamp]
 
 	mu       sync.Mutex

@@ -19,7 +19,7 @@ const (
 	// It scales up what it finds there.
 	sampledShards = 128
 	// surveyStep bounds each round of a survey for quotas. A shard that takes longer
-	// counts as empty, since its outage must not stop writes to the others.
+	// counts as it did in the last survey, or else as empty, since its outage must not stop writes to the others.
 	surveyStep = time.Second
 )
 
@@ -31,7 +31,12 @@ type survey struct {
 	spans  map[string]uint32
 
 	fieldBytes, blockBytes, keys, events int64
+
+	// held is what each shard of a survey for quotas was taken to hold.
+	held holdings
 }
+
+type holdings map[logtypes.Shard][]shard.Holding
 
 // Usage is what a tenant keeps.
 type Usage struct {
@@ -60,7 +65,7 @@ func (c *Client) Usage(ctx context.Context, tenant shard.TenantID) (Usage, error
 }
 
 func newSurvey() *survey {
-	return &survey{began: now(), listed: map[string]bool{}, spans: map[string]uint32{}}
+	return &survey{began: now(), listed: map[string]bool{}, spans: map[string]uint32{}, held: holdings{}}
 }
 
 // add counts answers, each of which stands for weight shards.
@@ -86,7 +91,7 @@ func (s *survey) add(answers []shard.AskHoldings, weight float64) {
 	s.keys += scaled(keys)
 }
 
-// askHoldings puts one question to each shard. The answer of one that fails is empty.
+// askHoldings puts one question to each shard. The answer of one that fails is empty, and names no tenant.
 func (c *Client) askHoldings(ctx context.Context, shards []logtypes.Shard, question shard.AskHoldings) ([]shard.AskHoldings, error) {
 	answers := make([]shard.AskHoldings, len(shards))
 	err := forEach(shards, func(i int, s logtypes.Shard) error {
@@ -109,8 +114,8 @@ func (c *Client) askBriefly(ctx context.Context, shards []logtypes.Shard, questi
 }
 
 // surveyTenant reads the directory, then the homes of the names there, and then a
-// sample of the other shards that those datasets lie on.
-func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings) (*survey, error) {
+// sample of the other shards that those datasets lie on. last is the previous survey's held, or nil.
+func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings, last holdings) (*survey, error) {
 	s, tenant := newSurvey(), question.Tenant
 	seen := map[logtypes.Shard]bool{}
 	var next []logtypes.Shard
@@ -122,7 +127,14 @@ func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings) (
 	}
 	read := func(most int) {
 		sample := sampleOf(next, most)
-		s.add(c.askBriefly(ctx, sample, question), float64(len(next))/float64(max(len(sample), 1)))
+		answers := c.askBriefly(ctx, sample, question)
+		for i, at := range sample {
+			if answers[i].Tenant != tenant {
+				answers[i].Holdings = last[at]
+			}
+			s.held[at] = answers[i].Holdings
+		}
+		s.add(answers, float64(len(next))/float64(max(len(sample), 1)))
 		next = nil
 	}
 

@@ -63,6 +63,8 @@ func checkVolume(limits quota.Limits, total, adding volume) error {
 type volumeAccount struct {
 	// surveying is a mutex that a caller can give up on. It is held for a whole survey.
 	surveying chan struct{}
+	// held is the last survey's, and is guarded by surveying.
+	held holdings
 
 	mu sync.Mutex
 	// surveyed was found by a survey that began at began, under those limits. began is zero until there is one.
@@ -150,10 +152,11 @@ func (c *Client) surveyVolume(ctx context.Context, tenant shard.TenantID, a *vol
 	a.mu.Lock()
 	shown := a.saved
 	a.mu.Unlock()
-	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant, WithBlocks: true, KeysSince: c.LogTime().Add(-c.KeyWindow)})
+	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant, WithBlocks: true, KeysSince: c.LogTime().Add(-c.KeyWindow)}, a.held)
 	if err != nil {
 		return err
 	}
+	a.held = s.held
 	limits := volumeLimits(c.Limits(tenant))
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -48,6 +48,9 @@ type Limits struct {
 
 // Ceiling keeps budgets that each admit one huge request from doing so at the same time.
 type Ceiling struct {
+	// MakeRoom, if set, frees memory that no budget counts. It is called before a large allocation.
+	MakeRoom func()
+
 	requestBytes, bytes int64
 	used                atomic.Int64
 }
@@ -56,6 +59,9 @@ type Ceiling struct {
 func NewCeiling(requestBytes int64) *Ceiling {
 	return &Ceiling{requestBytes: requestBytes, bytes: requestBytes + requestBytes/8}
 }
+
+// InUse returns the bytes that all budgets under the ceiling hold.
+func (c *Ceiling) InUse() int64 { return c.used.Load() }
 
 // RequestBytes is the most that a budget may allow one request.
 func (c *Ceiling) RequestBytes() int { return int(c.requestBytes) }
@@ -135,6 +141,9 @@ func (r *Reservation) Bytes() int { return r.bytes }
 func (r *Reservation) Grow(bytes int) error {
 	err := r.charge(bytes)
 	if err == nil && bytes > largeBytes {
+		if c := r.budget.limits.Ceiling; c != nil && c.MakeRoom != nil {
+			c.MakeRoom()
+		}
 		pressure.MakeRoom(int64(bytes))
 	}
 	return err

@@ -31,7 +31,7 @@ const (
 )
 
 // A step makes a set's next state from its current one. It runs as a job of the
-// dataset's tenant, and so shares the processors and memory as a query does.
+// dataset's tenant, and so shares the processors as a query does, and memory as upkeep.
 type step struct {
 	*maintainer
 	from    *state // nil before the first advance
@@ -66,7 +66,7 @@ func (s *step) begin(ctx context.Context) {
 	tenant := s.set.dataset.Tenant
 	s.ctx, s.job = ctx, &scan.Job{
 		Dataset: s.set.dataset, ReadTimeout: readTimeout,
-		CPU: s.cfg.CPU.BeginUpkeep(sched.Tenant(tenant)), Memory: s.cfg.Memory.Open(budget.Tenant(tenant), s.cfg.StepBytes),
+		CPU: s.cfg.CPU.BeginUpkeep(sched.Tenant(tenant)), Memory: s.cfg.Memory.OpenUpkeep(budget.Tenant(tenant), s.cfg.StepBytes),
 	}
 	if s.cfg.Contended() {
 		s.job.ReadTimeout = contendedReadTimeout
@@ -186,7 +186,7 @@ const maxTasksTime = 30 * time.Second
 // run gives the task the limited context, whose end is the view's fault unless ctx has ended too.
 func (s *step) run(ctx, limited context.Context, task viewTask) error {
 	// Each has an account of its own, so that only the view that is too large fails.
-	memory := s.cfg.Memory.Open(budget.Tenant(s.set.dataset.Tenant), s.cfg.StepBytes)
+	memory := s.cfg.Memory.OpenUpkeep(budget.Tenant(s.set.dataset.Tenant), s.cfg.StepBytes)
 	defer memory.Close()
 	sum := s.next.views[task.view].shared.NewPartial(memory)
 	defer sum.Release()

@@ -29,12 +29,13 @@ type Tenant uint64
 
 // Pool is the memory that all queries on a node share. A quarter of it is kept
 // for small queries, so that large ones can hold up only each other, and one
-// tenant's large queries get half of it at most.
+// tenant's large queries get half of it at most. Upkeep can go beyond both: see OpenUpkeep.
 type Pool struct {
 	size int64
 
 	mu      sync.Mutex
 	used    int64
+	upkeep  int64 // the part of used that is charged to upkeep
 	tenants map[Tenant]int64
 	waiting []*Account // by reserved
 	waits   int64
@@ -73,6 +74,9 @@ type Account struct {
 	pool   *Pool
 	tenant Tenant
 	limit  int64
+	// share is the most that the tenant's accounts may hold together, for this one to grow large.
+	share  int64
+	upkeep bool
 	// whole is set if this is a Part of another account, which is charged in the pool's place.
 	whole *Account
 
@@ -89,18 +93,32 @@ func (p *Pool) Open(tenant Tenant, limit int64) *Account {
 	if limit <= 0 || limit > p.Largest() {
 		limit = p.Largest()
 	}
-	return &Account{pool: p, tenant: tenant, limit: limit}
+	return &Account{pool: p, tenant: tenant, limit: limit, share: min(max(p.size/2, limit+p.size/16), p.Largest())}
 }
+
+// OpenUpkeep is Open for work that spares queries their scans. While it fails they go on
+// scanning, and could so keep its memory from it for ever. So all upkeep together may have a
+// quarter of the pool whatever its tenants hold, as long as an eighth is left for small queries.
+func (p *Pool) OpenUpkeep(tenant Tenant, limit int64) *Account {
+	a := p.Open(tenant, limit)
+	a.upkeep = true
+	return a
+}
+
+// LeaveRoomFor lowers the limit to what can be had while the same query keeps so many bytes
+// in other accounts, or it would wait for itself. Nothing else may be using the account.
+func (a *Account) LeaveRoomFor(bytes int64) { a.limit = max(min(a.limit, a.share-bytes), 1) }
 
 // Reopen is for a query that met ErrBusy. It closes the account, and waits for
 // one in which twice as much is sure to be had. The smallest requests go first.
-// If ctx ends first, the error is ErrBusy.
-func (a *Account) Reopen(ctx context.Context) (*Account, error) {
+// If ctx ends first, the error is ErrBusy. kept is as for LeaveRoomFor.
+func (a *Account) Reopen(ctx context.Context, kept int64) (*Account, error) {
 	a.Close()
 	p := a.pool
-	next := &Account{pool: p, tenant: a.tenant, limit: a.limit, granted: make(chan struct{})}
+	next := &Account{pool: p, tenant: a.tenant, limit: a.limit, share: a.share, granted: make(chan struct{})}
+	next.LeaveRoomFor(kept)
 	p.mu.Lock()
-	next.reserved = min(2*a.peak, a.limit)
+	next.reserved = min(2*a.peak, next.limit)
 	p.waits++
 	at := len(p.waiting)
 	for at > 0 && p.waiting[at-1].reserved > next.reserved {
@@ -174,16 +192,22 @@ func (a *Account) grow(n int64) error {
 // fits reports whether the account may be charged for that much in all.
 func (a *Account) fits(bytes int64) bool {
 	p, more := a.pool, bytes-a.charged
-	if bytes <= p.size/128 {
+	switch {
+	case bytes <= p.size/128:
 		return p.used+more <= p.size
+	case a.upkeep && p.upkeep+more <= p.size/4 && p.used+more <= p.size-p.size/8:
+		return true
 	}
-	return p.used+more <= p.Largest() && p.tenants[a.tenant]+more <= max(p.size/2, a.limit+p.size/16)
+	return p.used+more <= p.Largest() && p.tenants[a.tenant]+more <= a.share
 }
 
 func (a *Account) charge(bytes int64) {
 	p, more := a.pool, bytes-a.charged
 	a.charged = bytes
 	p.used += more
+	if a.upkeep {
+		p.upkeep += more
+	}
 	p.tenants[a.tenant] += more
 	if p.tenants[a.tenant] == 0 {
 		delete(p.tenants, a.tenant)

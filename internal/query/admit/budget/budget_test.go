@@ -37,11 +37,11 @@ func TestAQueryThatFindsThePoolFullQueues(t *testing.T) {
 	}
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := second.Reopen(ended); err != ErrBusy || p.Used() != 7000 {
+	if _, err := second.Reopen(ended, 0); err != ErrBusy || p.Used() != 7000 {
 		t.Fatalf("with no room: %v, and %d bytes in use", err, p.Used())
 	}
 	go first.Close()
-	again, err := second.Reopen(t.Context())
+	again, err := second.Reopen(t.Context(), 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,5 +52,16 @@ func TestAQueryThatFindsThePoolFullQueues(t *testing.T) {
 	other.Close()
 	if p.Used() != 0 {
 		t.Errorf("%d bytes leaked", p.Used())
+	}
+}
+
+func TestUpkeepHasRoomBesideItsTenantsQueries(t *testing.T) {
+	p := NewPool(12800)
+	scan, step, second := p.Open(1, 6400), p.OpenUpkeep(1, 3200), p.OpenUpkeep(1, 3200)
+	if scan.Grow(6400) != nil || step.Grow(3200) != nil {
+		t.Fatal("a scan kept upkeep out")
+	}
+	if second.Grow(101) != ErrBusy || p.Open(2, 0).Grow(100) != nil {
+		t.Error("upkeep got more than its quarter, or kept a small query out")
 	}
 }
