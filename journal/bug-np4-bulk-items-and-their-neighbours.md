@@ -18,4 +18,5 @@ An index's items are one batch, and these two limits refuse a batch as a whole. 
 The items are cut into parts that depend on the request alone, and that can't have too many names. Each part leaves out the items whose new names don't fit, and its receipt has a bit for each item, as in
 [NP1](bug-np1-repeated-bulk-request.md). One part goes first, under the request's own key, so that no other try can also save the request whole. See internal/api/elastic/sift.go.
 
-An OTLP or Loki request is one batch by contract, and these two limits still refuse it whole.
+An OTLP or Loki request stays one batch. The record that would bring it past 8,192 names is now left out and counted, or for Loki kept with its fields in `shardlog.rest`.
+Past the quota `field_names` such a request is still refused whole, with 422, as the contract has it for quotas.

@@ -149,6 +149,17 @@ func testLokiPush(t *testing.T, c *harness.Cluster, me caller) {
 	me.wantRows(`SELECT count(*), count(job), count(shardlog.error), count(shardlog.rest), max(length(body)), count(labels.time_2) FROM odd`,
 		`[[8,8,6,5,2097152,8]]`)
 
+	var wide []string
+	for i := range 9 { // More names than a batch may have.
+		var names []string
+		for j := range 1000 {
+			names = append(names, fmt.Sprintf(`"f%d_%d": "v"`, i, j))
+		}
+		wide = append(wide, `["1", "wide", {`+strings.Join(names, ",")+`}]`)
+	}
+	push(204, client.JSON, `{"streams": [{"stream": {"job": "j"}, "values": [`+strings.Join(wide, ",")+`, ["1", "plain"]]}]}`, "Shardlog-Dataset", "wide")
+	me.wantRows(`SELECT count(*), count(job), count(shardlog.error), count(shardlog.rest) FROM wide`, `[[10,9,1,1]]`)
+
 	// Each entry repeats its stream's labels, so a small request can stand for any amount.
 	bomb := `{"streams": [{"stream": {"a": "` + strings.Repeat("x", 1<<20) + `"}, "values": [` + strings.Repeat(`["1",""],`, 1000) + `["1",""]]}]}`
 	for _, via := range []caller{me.at(c.Node("ingest-1")), me} {

@@ -300,12 +300,7 @@ func refuseNewNames(items []*item, names map[shard.FieldHash]bool, check func(na
 		}
 		scratch.Reset()
 		_ = event.Parse(scratch, event.Body{Format: event.NDJSON, Data: it.document}) // judge has read it
-		var added []shard.FieldHash
-		for name := range scratch.Names() {
-			if hash := (shard.Field{Name: string(name)}).Hash(); !names[hash] {
-				added = append(added, hash)
-			}
-		}
+		added := intake.NewNames(scratch, names)
 		if len(added) == 0 {
 			continue
 		}

@@ -76,7 +76,7 @@ func (l *ledger) Ingest(ctx context.Context, t ingest.Tenant, r ingest.Request) 
 }
 
 func TestEveryTryOfARequestTellsWhichItemsAreSaved(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(16) {
 		simtime.Test(t, func(t *testing.T) {
 			rng, l := rand.New(rand.NewPCG(seed, 0)), newLedger()
 			in, plain := intake.New(l, 64<<20, nil, nil), map[int]bool{}

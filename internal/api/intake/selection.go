@@ -29,7 +29,7 @@ const (
 	MaxParts = 1 << partBits
 )
 
-// Within selects the events that CheckEvent passes under these limits.
+// Within selects the events that pass a sifting under these limits.
 func Within(limits quota.Limits) Selection {
 	return limitTag<<limitBits | Selection(min(limits.Get(quota.ValueBytes), 1<<limitBits-1))
 }

@@ -10,11 +10,16 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // CheckEvent reads one event as a batch of its own, and returns what is wrong with it, or nil.
 func CheckEvent(line []byte, limits quota.Limits, scratch *block.Builder) *apierr.Error {
 	defer scratch.Reset()
+	return readEvent(line, limits, scratch)
+}
+
+func readEvent(line []byte, limits quota.Limits, scratch *block.Builder) *apierr.Error {
 	err := event.Parse(scratch, event.Body{Format: event.NDJSON, Data: line})
 	if bad, ok := errors.AsType[*event.Error](err); ok {
 		return apierr.New(apierr.BadEvent, "%s", bad.Reason)
@@ -27,6 +32,44 @@ func CheckEvent(line []byte, limits quota.Limits, scratch *block.Builder) *apier
 		return apierr.From(err)
 	}
 	return nil
+}
+
+// ErrTooManyNames is the fault of an event whose new field names don't fit beside those of the events before it.
+var ErrTooManyNames = apierr.New(apierr.BadEvent, "its fields would bring the request past %d distinct names", event.MaxBatchFields)
+
+// SpareNames is how many names the replacements for ErrTooManyNames may have between them.
+const SpareNames = 3
+
+// sifter checks a request's events in their order.
+type sifter struct {
+	limits  quota.Limits
+	scratch block.Builder
+	names   map[shard.FieldHash]bool // of the events that it has passed
+}
+
+func (s *sifter) check(line []byte) *apierr.Error {
+	defer s.scratch.Reset()
+	if fault := readEvent(line, s.limits, &s.scratch); fault != nil {
+		return fault
+	}
+	added := NewNames(&s.scratch, s.names)
+	if len(s.names)+len(added) > event.MaxBatchFields-SpareNames {
+		return ErrTooManyNames
+	}
+	for _, name := range added {
+		s.names[name] = true
+	}
+	return nil
+}
+
+// NewNames returns the events' field names that are not known.
+func NewNames(events *block.Builder, known map[shard.FieldHash]bool) (added []shard.FieldHash) {
+	for name := range events.Names() {
+		if hash := (shard.Field{Name: string(name)}).Hash(); !known[hash] {
+			added = append(added, hash)
+		}
+	}
+	return added
 }
 
 // Batch is a converted request.
@@ -57,7 +100,7 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []b
 	var sifted []byte
 	good, bad := 0, 0
 	err = in.Convert(ctx, b.Tenant, func() (err error) {
-		scratch, counted := new(block.Builder), 0
+		sift, counted := &sifter{limits: b.Limits, names: map[shard.FieldHash]bool{}}, 0
 		for line := range bytes.Lines(b.Lines) {
 			const copies = 3 // of the one line that is being read and replaced
 			err = b.Memory.Grow(max(0, copies*len(line)-counted))
@@ -65,11 +108,15 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []b
 				return err
 			}
 			counted = max(counted, copies*len(line))
-			if fault := CheckEvent(line, b.Limits, scratch); fault == nil {
+			if fault := sift.check(line); fault == nil {
 				good++
 			} else {
 				bad++
-				line = replace(line, fault)
+				original := line
+				line = replace(original, fault)
+				if line != nil && fault != ErrTooManyNames && sift.check(line) == ErrTooManyNames {
+					line = replace(original, ErrTooManyNames)
+				}
 			}
 			sifted, err = b.Memory.Extend(sifted, len(line))
 			if err != nil {

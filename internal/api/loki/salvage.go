@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -40,7 +41,7 @@ func salvage(line []byte, fault *apierr.Error, valueBytes int) []byte {
 			at, err := time.Parse(time.RFC3339Nano, text)
 			fits = err == nil && at.Unix() >= 0 && at.Unix() < endOfTime
 		default:
-			fits = fits && len(name) <= maxNameBytes && kept < event.MaxEventFields/2 && name != errorField && name != restField
+			fits = fits && fault != intake.ErrTooManyNames && len(name) <= maxNameBytes && kept < event.MaxEventFields/2 && name != errorField && name != restField
 		}
 		if fits {
 			add(name, text)
