@@ -20,6 +20,11 @@ func compareRows(keys []sql.SortKey, a, b []value.Value) int {
 			continue
 		}
 		if i < len(keys) {
+			if a[i].Kind() == value.KindInterval {
+				if order, ok := value.Compare(a[i], b[i]); ok && order == 0 {
+					continue // '1 month' ties with '30 days', and so the next key decides.
+				}
+			}
 			// Order puts NULL last.
 			reverse := keys[i].Desc
 			if a[i].IsNull() || b[i].IsNull() {

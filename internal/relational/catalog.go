@@ -151,6 +151,9 @@ func (c clause) catalogExpr(node *pg.Node) *pg.Node {
 	if lastName(cast.TypeName.Names) == "oid" && arg.GetParamRef() != nil {
 		c.oidParams = append(c.oidParams, int(arg.GetParamRef().Number))
 	}
+	if lastName(cast.TypeName.Names) == "char" && !c.readsOnlyCatalog() {
+		refuse(`a cast to "char" is supported only over the catalog: use left(x, 1)`)
+	}
 	if name == "" {
 		plain := castNode(arg, plainTypes[lastName(cast.TypeName.Names)])
 		plain.GetTypeCast().TypeName.ArrayBounds = cast.TypeName.ArrayBounds

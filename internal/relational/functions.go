@@ -138,6 +138,11 @@ func generateSeries(b *binder, name string, args []*pg.Node) *setCall {
 	if ofTimes {
 		types = []value.Type{value.TypeTime, value.TypeTime, value.TypeInterval}
 	}
+	for i := range 2 {
+		if args[i].GetAConst().GetSval() != nil && b.typed(args[1-i]).Declared.Kind == sql.Timestamp {
+			args[i] = castNode(args[i], "timestamp") // which drops its offset
+		}
+	}
 	for i, arg := range args {
 		b.infer(arg, types[i])
 		// PostgreSQL has no series of dates, and takes them for timestamptz.

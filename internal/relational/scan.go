@@ -63,6 +63,10 @@ func (p *planner) isConstant(sub *subquery) bool {
 	case pg.SubLinkType_EXPR_SUBLINK, pg.SubLinkType_EXISTS_SUBLINK:
 		return true
 	case pg.SubLinkType_ANY_SUBLINK, pg.SubLinkType_ALL_SUBLINK:
+		// In a scan the values are plain times, and a literal would not be read as a date or a timestamp beside them.
+		if test := sub.link.GetTestexpr(); (test.GetAConst() != nil || test.GetParamRef() != nil) && sub.query.columns[0].out.slot.Type == value.TypeTime {
+			return false
+		}
 		return sub.isMembership() && len(sub.query.columns) == 1 && !isStructured(sub.query.columns[0].out.slot) && !p.large[sub.link]
 	}
 	return false

@@ -121,6 +121,8 @@ func (t *translator) scalar(name string, args []*Expr) *Expr {
 		return t.typedArithmetic(OpMod, args[0], args[1])
 	case (name == "substring" || name == "substr" && t.original) && n == 2 && args[1].Type == tString:
 		return t.firstMatch(args[0], args[1])
+	case name == "substring" && n == 3 && args[1].quoted && args[2].quoted && !t.earlier:
+		t.fail("with two quoted arguments, substring takes a pattern of SIMILAR TO and its escape: for a start and a length, use substr")
 	case name == "substring":
 		return t.scalar("substr", args)
 	case name == "regexp_like" && (n == 2 || n == 3):

@@ -131,6 +131,9 @@ func (b *builder) castTo(e *Expr, name string, to value.Type) *Expr {
 	if e.isJSON() && to == tNumber {
 		e = b.declare(b.call("to_number", jsonToNumber, e), numeric(ScaleUnknown))
 	}
+	if name == "uuid" || name == "time" {
+		b.expectTypes(e, TypesOf(tString))
+	}
 	switch {
 	case name == "json":
 		return b.castToJSON(e, JSON)
@@ -172,6 +175,9 @@ func init() {
 }
 
 func (b *builder) converted(e *Expr, name string, to value.Type) *Expr {
+	if to == tTime || to == tInterval {
+		b.expectTypes(e, TypesOf(tString))
+	}
 	switch {
 	case name == "int2" || name == "int4" || name == "int8":
 		// toInteger takes a half to the even neighbour, as PostgreSQL does for floats.

@@ -113,6 +113,12 @@ func roundedToWhole(a, b, quotient value.Value) bool {
 	return quotient.Float() == math.Trunc(quotient.Float()) && arithmetic(OpMod, a, b) != value.Int(0)
 }
 
+// outgrewInteger reports whether e, a numeric, had to round the sum, difference or product v of two integers.
+func (e *Expr) outgrewInteger(a, b, v value.Value) bool {
+	return v.Kind() == value.KindFloat && a.Kind() == value.KindInt && b.Kind() == value.KindInt && e.Op < OpDiv &&
+		(e.Declared.Kind == Numeric || e.Declared.Kind == NumericOrFloat)
+}
+
 // scaleOfText is for a field that is cast to numeric and then to text, beside that field.
 var scaleOfText = &caveat{
 	name: "maybe_scale",

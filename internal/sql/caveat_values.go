@@ -23,6 +23,9 @@ var otherInterval = &caveat{
 		"Use extract(epoch FROM ...) or justify_hours",
 }
 
+// otherIntervals is for an array of them.
+var otherIntervals = &caveat{name: "maybe_same_intervals", applies: anyValue, sentence: otherInterval.sentence}
+
 var otherJSON = &caveat{
 	name:     "maybe_same_json",
 	applies:  func(v, _ value.Value) bool { return jsontext.Reduced(v.Str()) != v.Str() },
@@ -34,6 +37,8 @@ func (b *builder) beforeGrouping(e *Expr) *Expr {
 	switch {
 	case e.isConst() || e.Declared.Kind == TimeOfDay:
 		return e
+	case e.Declared.ElementType == tInterval:
+		return b.withCaveat(e, otherIntervals)
 	case e.isStructured():
 		return b.withCaveat(e, otherJSON)
 	case e.Type == tInterval || e.Type == tAny && e.temporal:
@@ -46,6 +51,8 @@ func (b *builder) beforeGrouping(e *Expr) *Expr {
 func (b *builder) canonical(e *Expr) *Expr {
 	switch {
 	case e.isConst() || e.Declared.Kind == TimeOfDay:
+	case e.Declared.ElementType == tInterval:
+		return b.withCaveat(e, otherIntervals)
 	case e.isStructured():
 		return b.call("reduced_json", reducedJSON, e)
 	case e.Type == tInterval || e.Type == tAny && e.temporal:

@@ -150,3 +150,11 @@ func (b *builder) literalLike(e, other *Expr) *Expr {
 	}
 	return e
 }
+
+// literalLikeTimestamp is literalLike for the places where a literal beside a date is an instant.
+func (b *builder) literalLikeTimestamp(e, other *Expr) *Expr {
+	if other.Declared.Kind != Timestamp {
+		return e
+	}
+	return b.literalLike(e, other)
+}

@@ -15,6 +15,9 @@ func (b *builder) typedArithmetic(op Op, left, right *Expr) *Expr {
 	if b.original {
 		return b.arithmetic(op, left, right)
 	}
+	if op == OpSub && !b.earlier {
+		left, right = b.literalLikeTimestamp(left, right), b.literalLikeTimestamp(right, left)
+	}
 	temporal := cmp.Or(b.dateArithmetic(op, left, right), b.intervalArithmetic(op, left, right))
 	if temporal != nil {
 		return temporal

@@ -119,7 +119,7 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 		return value.Null // by definition, so without a warning
 	default:
 		if v := e.fit(arithmetic(e.Op, a, b)); !v.IsNull() {
-			*w |= roundedDecimal.when(e.Op == OpDiv && roundedToWhole(a, b, v))
+			*w |= roundedDecimal.when(e.Op == OpDiv && roundedToWhole(a, b, v) || e.outgrewInteger(a, b, v))
 			return v
 		}
 	}

@@ -184,7 +184,11 @@ func (b *builder) dateBin(name string, args []*Expr, defaultOrigin int64) *Expr 
 	}
 	width, origin := b.coerce(args[0], tInterval, name), b.constant(value.Time(defaultOrigin))
 	if len(args) > 2 {
-		origin = b.usable(b.coerce(args[2], tTime, name))
+		origin = args[2]
+		if !b.earlier {
+			origin = b.literalLikeTimestamp(origin, args[1])
+		}
+		origin = b.usable(b.coerce(origin, tTime, name))
 	}
 	switch {
 	case !width.isConst() || !origin.isConst():

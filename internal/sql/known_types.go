@@ -22,7 +22,7 @@ const typeQuestion = "\x00type of "
 // Resolve it to "number" or "boolean" if the field has had that type and no other, and otherwise not at all.
 func AsksType(name string) bool { return strings.HasPrefix(name, typeQuestion) }
 
-var choiceKeyword = regexp.MustCompile(`(?i)coalesce|case|greatest|least|array`)
+var choiceKeyword = regexp.MustCompile(`(?i)coalesce|case|greatest|least|array|nullif`)
 
 // noteChoice keeps the fields in a choice among alternatives, if the type of one of those is open.
 func (s *Statement) noteChoice(node protoreflect.Message) {
@@ -34,6 +34,10 @@ func (s *Statement) noteChoice(node protoreflect.Message) {
 		alternatives = n.Args
 	case *pg.A_ArrayExpr:
 		alternatives = n.Elements
+	case *pg.A_Expr:
+		if n.Kind == pg.A_Expr_Kind_AEXPR_NULLIF && n.Lexpr.GetAConst() != nil { // Only the first is ever the result.
+			alternatives = []*pg.Node{n.Lexpr, n.Rexpr}
+		}
 	case *pg.CaseExpr:
 		alternatives = append(alternatives, n.Defresult)
 		for _, arm := range n.Args {

@@ -314,7 +314,11 @@ func (t *translator) infix(n *pg.A_Expr) *Expr {
 		if right.Value != value.Int(0) { // nullif(x / 1000, 0) only guards a divisor.
 			t.refuseQuotients(left)
 		}
-		return t.choose([]*Expr{t.compareAsWritten(OpEq, left, right)}, []*Expr{t.null(tAny), left})
+		result := []*Expr{left, right}
+		if left.quoted && !t.earlier {
+			t.typeBranches(result)
+		}
+		return t.choose([]*Expr{t.compareAsWritten(OpEq, left, right)}, []*Expr{t.null(tAny), result[0]})
 	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
 		ends := t.exprs(n.Rexpr.GetList().GetItems())
 		between := t.logic(OpAnd, t.compare(OpGe, left, ends[0]), t.compare(OpLe, left, ends[1]))

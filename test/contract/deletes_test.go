@@ -75,6 +75,11 @@ func testMistakenDeletes(_ *testing.T, me caller) {
 		`("userName" > 7) IS NOT TRUE`:        "string",
 		`user_id IS DISTINCT FROM "userName"`: "userName",
 		"(user_id LIKE '7%') IS NULL":         "number",
+		"user_id::date IS NULL":               "number",
+		"user_id::timestamptz < '2027-01-01'": "number",
+		"user_id::time IS NULL":               "number",
+		"user_id::interval IS NULL":           "number",
+		"user_id::uuid IS NULL":               "number",
 		"ok IN (1, 2)":                        "boolean",
 	} {
 		me.remove(where, "Idempotency-Key", "k").refusedNaming(hint)
@@ -111,7 +116,7 @@ func testDeletesThatWouldLoseDigits(_ *testing.T, me caller) {
 	me.send("d", `{"n": 1}`+"\n"+`{"n": 7000}`).ok()
 	first := me.remove("n / 1000 > 5", "Idempotency-Key", "k").ok()
 	me.send("d", `{"n": 1152921504606846977, "s": "0.10000000000000000001"}`).ok()
-	for _, where := range []string{"n + 0.5 <= n", "n / 2.0 > 5", "s::numeric = 0.1", "floor(n / 10) > 5"} {
+	for _, where := range []string{"n + 0.5 <= n", "n / 2.0 > 5", "s::numeric = 0.1", "floor(n / 10) > 5", "n::numeric * n - 1 < n::numeric * n"} {
 		me.post("/v1/datasets/d/deletes", object{"where": where, "force": true}).refusedNaming("digits")
 	}
 	me.wantCount(2)

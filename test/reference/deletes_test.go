@@ -45,6 +45,8 @@ var agreeing = []string{
 	"coalesce(price, '.5') = 0.5", "coalesce(ok, 'yes')", "greatest(time::date, '2027-01-04 23:00') = '2027-01-04'",
 	"big::float8 = 9007199254740993", "big = 9007199254740993::float8",
 	"n::numeric * 0.1 > 0.3", "n::float8 * 0.1 > 0.3",
+	"time::timestamp - '2027-01-04 02:00+03' > interval '0'", "'2027-01-04 02:00+03' - time::timestamp > interval '0'",
+	"date_bin('1 day', time::timestamp, '2027-01-01 02:00+03') = '2027-01-04 02:00'",
 }
 
 // unanswerable conditions would select other events than in PostgreSQL.
@@ -53,6 +55,7 @@ var unanswerable = []string{
 	"status / (50 + 50) = 4", "status / 100::int = 4",
 	"CASE status / 100 WHEN 4 THEN true END", "big > 9007199254740992.5", "big < 1.00000000000000000001",
 	"name::char(5) = 'bob'", "name::bpchar = 'bob'", "n * 0.1 > 0.3", "(n * 0.5)::text = '18.0'", "pg_typeof(n)::text = 'bigint'",
+	"substring(name FROM '2' FOR '3') IS NULL",
 }
 
 func testConditions(t *testing.T, pair *Pair) {
@@ -91,12 +94,20 @@ func testConditions(t *testing.T, pair *Pair) {
 		"WITH w AS (SELECT id, price / 2 AS half FROM traps) SELECT count(*), max(half) FROM w JOIN traps USING (id)",
 		"SELECT id, lag(n, 1, '0') OVER (ORDER BY id), lead(time, 1, '2027-01-01') OVER (ORDER BY id) FROM traps",
 		"SELECT n FROM traps UNION SELECT '5'",
+		"SELECT id, nullif('3', n) FROM traps",
+		"SELECT id FROM traps ORDER BY " + span + ", id LIMIT 2",
+		"SELECT id, count(*) FROM traps GROUP BY id ORDER BY max(" + span + "), id LIMIT 2",
+		"SELECT count(*) FROM traps WHERE '2027-01-04 10:00' IN (SELECT time::date FROM traps)",
+		"SELECT count(*) FROM generate_series('2027-01-01'::timestamp, '2027-01-04 01:00+03', '1 day')",
 		"SELECT id, price / nullif(price / 2, 0) FROM traps",
 		"SELECT date_trunc('minute', to_timestamp(price / 2)), count(*) FROM traps GROUP BY 1",
 	} {
 		pair.MustAgree(t, sql)
 	}
 	for _, sql := range []string{
+		"SELECT id FROM traps WHERE big::numeric * big > big::numeric * big - 1",
+		`SELECT name::"char" FROM traps`,
+		"SELECT count(*) FROM traps GROUP BY ARRAY[" + span + "]",
 		"SELECT id FROM traps WHERE big IN (-9223372036854775809, 1)",
 		"SELECT DISTINCT status / 100, count(*) OVER () FROM traps",
 		"SELECT DISTINCT status / 100, count(*) FROM traps GROUP BY status",
