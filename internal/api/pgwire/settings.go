@@ -33,7 +33,7 @@ var settings = []setting{
 	{name: "server_version_num", value: catalog.ServerVersionNumber},
 	{name: "server_encoding", value: "UTF8", reported: true},
 	{name: "client_encoding", value: "UTF8", reported: true, accepts: "utf-?8|unicode|sql_ascii"},
-	{name: "DateStyle", value: "ISO, MDY", reported: true, accepts: "iso.*"},
+	{name: "DateStyle", value: "ISO, MDY", reported: true, accepts: `iso(\s*,\s*(mdy|us|noneuro(pean)?))?`},
 	{name: "IntervalStyle", value: "postgres", reported: true, accepts: "postgres"},
 	{name: "TimeZone", value: "UTC", reported: true, accepts: `(etc/)?(utc|gmt|uct|universal|zulu)|z|(utc|gmt)?[+-]?00?(:00)?`},
 	{name: "integer_datetimes", value: "on", reported: true},
@@ -194,7 +194,7 @@ func (s *session) ProcessID() int64 { return int64(s.id) }
 
 var (
 	// decisiveSetting matches those that a client counts on for the meaning of its answers.
-	decisiveSetting = lazily(`(?i)^(timezone|(default_)?transaction_isolation|statement_timeout|role|shardlog\..*)$`)
+	decisiveSetting = lazily(`(?i)^(timezone|datestyle|(default_)?transaction_isolation|statement_timeout|role|shardlog\..*)$`)
 	// optionWord is one of the words of a login's options, in which a backslash escapes a space.
 	optionWord = lazily(`(?s)(?:\\.|[^\s\\])+`)
 	escaped    = lazily(`(?s)\\(.)`)
