@@ -4,7 +4,7 @@
 - Kind: lost data
 - Test: expected to fail: `TestAPromptRepeatWithoutAKeyIsNotUndone` in internal/writer
 - Cost: none
-- Known issue: A drop, a `PUT` or a delete that has no `Idempotency-Key`, and is repeated within 2 s, can be done again by a paused node up to 2 minutes later. Send a key, as the Go client and the commands do.
+- Known issue: A drop, a `PUT` or a delete that has no `Idempotency-Key`, and is repeated within 2 s, can be done again by a paused node up to 2 minutes later. Send a key, as the Go client and the commands do. A key does not cover a delete whose repeat within those 2 s was refused with 400 or 404.
 
 ## How it showed
 

@@ -36,7 +36,7 @@ type Call struct {
 	Key       Key
 	Content   uint64
 	KeyWindow time.Duration
-	// Independent calls, which are deletes with keys of their own, are overtaken by none.
+	// Independent calls, which are deletes with keys of their own, are overtaken by no other delete.
 	Independent bool
 }
 
@@ -51,6 +51,30 @@ func NewCall(date logtypes.Date, tenant TenantID, kind, name, key, content strin
 		call.Key, call.Content, call.KeyWindow = KeyOf(target+key), xxh3.HashString(content), callKeyWindow
 	}
 	return call
+}
+
+// DropCall is the call of a drop's own delete, in every shard.
+func DropCall(date logtypes.Date, id DatasetID) Call {
+	call := NewCall(date, id.Tenant, "drop", id.Name, "", "")
+	call.Independent = true
+	return call
+}
+
+// RefusedCall is the call to note when a delete is refused. One with a key
+// overtakes only the earlier tries under that key, which stays free for later ones.
+func (r *Delete) RefusedCall() Call {
+	call := r.Call
+	if call.Independent {
+		call.Target = KeyOf(string(call.Target[:]) + string(r.Key[:]))
+	}
+	return call
+}
+
+// isSuperseded reports whether a delete was held up until a repeat of it had been refused, or
+// its dataset had been dropped. Whatever it would find now came after that.
+func (m *Machine) isSuperseded(r *Delete) bool {
+	overtakenAt := func(target Key) bool { return r.Call.IsOvertaken(m.calls[target].arrived, m.catalog.Time) }
+	return r.DropVersion == 0 && (overtakenAt(r.RefusedCall().Target) || overtakenAt(DropCall(r.Call.Date, r.Dataset).Target))
 }
 
 // NoteCall has a shard remember a call that found nothing to change.

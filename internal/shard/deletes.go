@@ -93,6 +93,9 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if v, decided := mem.judgeDelete(r, c.Time); decided {
 		return v
 	}
+	if m.isSuperseded(r) {
+		return void(Late)
+	}
 	v := m.judgeCall(&r.Call, func() Verdict { return r.apply(c) })
 	if v.Outcome == Applied {
 		key, content := r.identity()

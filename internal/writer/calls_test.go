@@ -137,6 +137,75 @@ func TestALateDropSparesADatasetThatItsRepeatDidNotFind(t *testing.T) {
 	})
 }
 
+// NU1. The repeat is refused for what the dataset lacks, and the first try wakes once it has that.
+func TestAFirstTryNeverStrikesAfterItsRepeatWasRefused(t *testing.T) {
+	deletion := func(ctx context.Context, c *Client, key string) error {
+		_, err := c.Delete(ctx, id, Deletion{Where: "u IS NULL", Key: key})
+		return err
+	}
+	for _, tt := range []struct {
+		name   string
+		exists bool
+		call   func(context.Context, *Client, string) error
+		want   apierr.Code
+	}{
+		{"a delete from no dataset", false, deletion, apierr.NotFound},
+		{"a delete by an unknown field", true, deletion, apierr.BadQuery},
+		{"a put that must not create", false, func(ctx context.Context, c *Client, _ string) error {
+			_, err := c.Configure(ctx, id, Change{Retention: new(time.Hour), MustExist: true})
+			return err
+		}, apierr.NotFound},
+	} {
+		for _, key := range []string{"", "key"} {
+			simtime.Test(t, func(t *testing.T) {
+				c, logs := newClient(4)
+				c.Clock = clocktest.Run(t, 0)
+				w, ctx := &wide{Client: c, t: t, logs: logs}, t.Context()
+				if tt.exists {
+					send(ctx, c, "old")
+				}
+				late := clocktest.Arrive(ctx, key)
+				time.Sleep(2 * time.Second)
+				if err := tt.call(clocktest.Arrive(ctx, key), c, key); !apierr.Is(err, tt.want) {
+					t.Fatalf("the repeat of %s with key %q: %v", tt.name, key, err)
+				}
+				batch := shard.Batch{Key: shard.KeyOf("new")}
+				block := Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}, Fields: []shard.Field{{Name: "u", Types: shard.Number}}}
+				must(c.Save(ctx, id, must(c.Route(ctx, id, batch.Key)), block))
+				err := tt.call(late, c, key)
+				if d := w.part(c.Layout.Home(id)); err == nil || len(d.Deletes) > 0 || d.Settings.Retention != 0 {
+					t.Errorf("%s with key %q struck: %v", tt.name, key, err)
+				}
+				// A refusal uses up no delete's key.
+				must(0, deletion(clocktest.Arrive(ctx, key), c, key))
+			})
+		}
+	}
+}
+
+// NU1. A delete is paused at each of its steps, also between the home shard and the others.
+func TestALateDeleteSparesTheNextDatasetOfItsName(t *testing.T) {
+	for _, key := range []string{"", "key"} {
+		for step, stopped := 0, true; stopped; step++ {
+			simtime.Test(t, func(t *testing.T) {
+				w, wake := newWide(t), make(chan struct{})
+				var result chan error
+				stopped, result = w.stopAt(step, key, func(ctx context.Context, c *Client) error {
+					_, err := c.Delete(ctx, id, Deletion{Where: "true", Key: key})
+					return err
+				}, func() error { <-wake; return nil })
+				time.Sleep(2 * time.Second)
+				must(0, drop(t.Context(), w.Client))
+				w.fill(0)
+				close(wake)
+				if err := <-result; w.blocks() != 24 {
+					t.Errorf("with key %q it woke at step %d, and left %d of 24 blocks: %v", key, step, w.blocks(), err)
+				}
+			})
+		}
+	}
+}
+
 // S7.
 func TestADropThatIsCutOffIsWholeOrNothing(t *testing.T) {
 	for step, stopped := 0, true; stopped; step++ {

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // Deletion is a request to delete.
@@ -59,6 +60,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 		}
 		return c.finishDelete(ctx, record, home, err)
 	}
+	refused = c.noteRefusal(ctx, &record, refused)
 	if d.Key != "" {
 		// Another try under this key may have been accepted meanwhile.
 		if first, known, _ := c.recall(ctx, c.Layout.Home(id), &record); known {
@@ -66,6 +68,18 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 		}
 	}
 	return nil, refused
+}
+
+// noteRefusal has the home shard remember a delete that is refused for what the dataset lacks, or
+// an earlier try of it would strike once the dataset has that. It returns the error for the caller.
+func (c *Client) noteRefusal(ctx context.Context, record *shard.Delete, refusal error) error {
+	if _, inItself := errors.AsType[*sql.Error](refusal); inItself || !apierr.Is(refusal, apierr.NotFound) && !apierr.Is(refusal, apierr.BadQuery) {
+		return refusal
+	}
+	if err := c.noteCall(ctx, record.Dataset, record.RefusedCall(), true); err != nil && !apierr.Is(err, apierr.NotFound) {
+		return err
+	}
+	return refusal
 }
 
 // admitDelete completes the record of a new delete, or says why it must not be written.
@@ -266,10 +280,9 @@ func (c *Client) finishDrop(ctx context.Context, id shard.DatasetID, s shard.Met
 		DropVersion: s.Settings.Version, Caller: s.Settings.DroppedBy,
 		Key: shard.KeyOf(fmt.Sprint("\x00drop ", s.Settings.Version)), // no header can hold that key
 	}
-	if c.Clock != nil { // only for the audit trail, by which rules' histories are erased
+	if c.Clock != nil { // for the audit trail, by which rules' histories are erased, and to void late deletes
 		now := c.LogTime()
-		all.Call = shard.NewCall(logtypes.Date{Earliest: now, Latest: now, Life: clock.MaxLife}, id.Tenant, "drop", id.Name, "", "")
-		all.Call.Independent = true
+		all.Call = shard.DropCall(logtypes.Date{Earliest: now, Latest: now, Life: clock.MaxLife}, id)
 	}
 	home, err := c.Append(ctx, c.Layout.Home(id), &all)
 	if _, err := c.finishDelete(ctx, all, home, err); err != nil {

@@ -79,7 +79,7 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 			return s, err
 		}
 		if ch.MustExist && !s.Exists {
-			return s, notFound(id)
+			return s, c.noteCall(ctx, id, call, true)
 		}
 		r := ch.recordFor(id, s)
 		if s.Exists && r.Settings == s.Settings && r.Width == s.Route.To {
