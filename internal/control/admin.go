@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
@@ -49,6 +50,10 @@ func (a *Admin) PutTenant(ctx context.Context, name string, limits quota.Change)
 		return Tenant{}, err
 	}
 	tenant, ok := a.view.Tenant(name)
+	if !ok && clock.ArrivalOf(ctx).Key != "" {
+		// The call came before the drop. Asking for a repeat would be in vain, since under its key that changes nothing.
+		return Tenant{Name: name, Limits: limits.ApplyTo(tenant.Limits)}, nil
+	}
 	if !ok {
 		return Tenant{}, apierr.New(apierr.Unavailable, "tenant %q was dropped meanwhile", name)
 	}

@@ -79,6 +79,18 @@ func TestARepeatIsToldWhatItsFirstTryDid(t *testing.T) {
 	})
 }
 
+// NU2.
+func TestARepeatedPutOfATenantSucceedsAfterItsDrop(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		ctx, a := t.Context(), datingAdmin(t, newLog(), 0)
+		for _, dropped := range []apierr.Code{"", apierr.NotFound} {
+			_, err := a.PutTenant(clocktest.Arrive(ctx, "1"), "acme", quota.Change{})
+			wantCode(t, err, "")
+			wantCode(t, a.DropTenant(ctx, "acme"), dropped)
+		}
+	})
+}
+
 func TestATokenLastsItsTimeHoweverFarStampsTrail(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		l := newLog()
