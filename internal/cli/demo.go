@@ -23,6 +23,7 @@ const (
 	demoDashboardName = "shop"
 	demoTick          = 200 * time.Millisecond
 	demoPast          = 15 * time.Minute
+	demoLag           = 30 * time.Second
 	demoLatest        = `SELECT max(time) FROM requests WHERE time > now() - interval '15 minutes' AND time <= now()`
 	demoQuery         = `SELECT service, count(*) AS requests, count(*) FILTER (WHERE status >= 500) AS errors,
            percentile_disc(0.99) WITHIN GROUP (ORDER BY duration_ms) AS p99_ms
@@ -88,10 +89,23 @@ func Demo(ctx context.Context, m launch.Manifest, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	err = catchUpAndSave(ctx, &fed, catchUp, requests.Flush)
+	if err != nil {
+		return err
+	}
 	shop.prolong(time.Now())
 	invite(out, m, token)
 	for err == nil && beat.Sleep(ctx, demoTick) {
 		err = catchUp()
+	}
+	return err
+}
+
+// catchUpAndSave returns once the saved events are recent. Making up the past can take
+// a slow machine longer than the minute that the suggested query looks back.
+func catchUpAndSave(ctx context.Context, fed *time.Time, catchUp func() error, flush func(context.Context) error) (err error) {
+	for err == nil && time.Since(*fed) > demoLag {
+		err = errors.Join(catchUp(), flush(ctx))
 	}
 	return err
 }
