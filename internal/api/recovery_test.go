@@ -3,15 +3,19 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -35,6 +39,36 @@ func TestStatusGoesByTheFileUntilTheControlLogIsRead(t *testing.T) {
 	text, _ := json.Marshal(reply)
 	if err != nil || strings.Contains(string(text), "log-1") || !strings.Contains(string(text), "log-4") {
 		t.Errorf("got %s, %v", text, err)
+	}
+}
+
+func TestAnOperatorsWordThatWasHeldUpIsRefused(t *testing.T) {
+	file := &cluster.File{}
+	s := &server{Config: Config{Cluster: file, View: unreadView(file), Nodes: NewNodes(nil), Witness: witness{}}}
+	for _, tt := range []struct {
+		body string
+		// ages are the request's at each look, as if the node were paused in between.
+		ages []time.Duration
+		late bool
+	}{
+		{`{"vouch": true}`, []time.Duration{4 * time.Second, 0}, true},
+		{`{"accept_loss": "x"}`, []time.Duration{4 * time.Second, 0}, true},
+		{`{"vouch": true}`, []time.Duration{0, time.Minute}, true},
+		{`{"vouch": true}`, []time.Duration{2 * time.Second, 3 * recoveryTimeout}, false},
+		{`{}`, []time.Duration{time.Hour, time.Hour}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ages := tt.ages
+			ctx := clock.WithArrival(t.Context(), clock.Arrival{Between: func() (time.Time, time.Time) {
+				arrived := time.Now().Add(-ages[0])
+				ages = ages[1:]
+				return arrived, arrived
+			}})
+			_, err := s.recoverLogs(httptest.NewRequestWithContext(ctx, "POST", "/", strings.NewReader(tt.body)))
+			if errors.Is(err, clock.ErrLate) != tt.late {
+				t.Errorf("%s at the ages %v: %v", tt.body, tt.ages, err)
+			}
+		})
 	}
 }
 

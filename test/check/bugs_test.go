@@ -37,7 +37,8 @@ var plantedBugs = []plantedBug{
 	{history.Once, "keys stay behind when a dataset is repartitioned", "shard/keys.go",
 		"m.batches.add(receipt)", "_ = receipt", kills},
 	{history.Once, "a key that tells its age is taken for new once it is forgotten", "shard/keys.go",
-		"case b.Keyed && outOfWindow(b.KeyTime, m.horizon, now, b.Date):", "case false:", "--faults=kill-sequencer --hold=1s --duration=30s --key-window=12s"},
+		"case b.Keyed && outOfWindow(b.KeyTime, m.horizon, now, b.Date):", "case false:",
+		"--faults=kill-sequencer --hold=1s --duration=90s --key-window=12s"}, // most keys stay for two lives of a request beyond the window
 	{history.Whole, "a scan skips a block's first millisecond", "query/scan/scan.go",
 		"return window.Intersect(Times(b))", "return window.Intersect(sql.Range{Min: int64(b.MinTime) + 1, Max: int64(b.MaxTime)})", kills},
 	{history.Exact, "a pane is used though the window only crosses it", "query/views/pane.go",

@@ -116,6 +116,7 @@ func (d *Driver) drop(rng *rand.Rand, l *lane) {
 // resend repeats a request that was acknowledged, a moment ago or long ago.
 func (d *Driver) resend(rng *rand.Rand, l *lane) {
 	if op, ok := d.anySaved(rng, l); ok && (d.remembers(op) || op.Batch != nil && op.Batch.Aged) {
+		op.Sent = 0 // no further try follows, so this one may outwait any pause
 		d.try(rng, l, op)
 	}
 }

@@ -70,6 +70,8 @@ type Op struct {
 	Code       string `json:",omitzero"`
 	Message    string `json:",omitzero"`
 	RetryAfter bool   `json:",omitzero"`
+	// Skewed says that the reply's Date header showed the machine's clock to be wrong, which nothing else in it may.
+	Skewed bool `json:",omitzero"`
 	// Expect is the error code that the request was built to get.
 	Expect string `json:",omitzero"`
 

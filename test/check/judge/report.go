@@ -28,15 +28,16 @@ var mustHappen = []string{"compactions_total", "checkpoints_total", "log_trimmed
 type episode struct {
 	*history.Op
 	failed int
+	// skewed says that a reply showed its machine's clock to be wrong.
+	skewed bool
 	// stall is the longest that a dataset went without a saved batch, or without a complete answer.
 	stall time.Duration
 	// recovery runs from the healing until every dataset had had both.
 	recovery time.Duration
 }
 
-// bit takes the injector's word for a wrong clock, which clients must see no sign of.
 func (e episode) bit() bool {
-	return e.Fault.Bit || e.Fault.Outside && (e.failed > 0 || strings.Contains(e.Fault.Kind, "clock"))
+	return e.Fault.Bit || e.Fault.Outside && (e.failed > 0 || e.skewed && strings.Contains(e.Fault.Kind, "clock"))
 }
 
 func served(op *history.Op) bool {
@@ -72,6 +73,7 @@ func (v *Verdict) episodes() (all []episode) {
 			if troubled(op) {
 				e.failed++
 			}
+			e.skewed = e.skewed || op.Skewed
 		}
 		for _, ops := range streams {
 			last := f.Sent
