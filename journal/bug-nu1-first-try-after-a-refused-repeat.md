@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: lost data
 - Test: `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestALateDeleteSparesTheNextDatasetOfItsName` in internal/writer
-- Cost: A delete that is refused for a missing dataset or field, and a `PUT` with `"create": false` that finds nothing, now write one small record, and count against the allowance of calls that change nothing
+- Cost: A delete that is refused for a missing dataset or field, and a `PUT` with `"create": false` that finds nothing, now write one small record, and count against `definition_changes_per_minute`
 
 ## How it showed
 

@@ -76,6 +76,7 @@ func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.S
 		Charge: func() (func(), error) {
 			return func() { n.Refund(t, quota.DeletesPerSecond, 1) }, n.Take(t, quota.DeletesPerSecond, 1)
 		},
+		ChargeRefusal: func() error { return n.Take(t, quota.DefinitionChangesPerMinute, 1) },
 	})
 	return positions, classify(err)
 }

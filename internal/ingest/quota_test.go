@@ -351,6 +351,10 @@ func TestCallsThatChangeNothingHaveALimit(t *testing.T) {
 		n := l.nodes[0]
 		for name, call := range map[string]func() error{
 			"drops": func() error { return n.Drop(t.Context(), acme, "none") },
+			"deletes": func() error {
+				_, err := n.Delete(t.Context(), acme, Deletion{Dataset: "none", Where: "true"})
+				return err
+			},
 			"puts": func() error {
 				_, err := n.Configure(t.Context(), acme, "d", writer.Change{})
 				return err

@@ -30,6 +30,8 @@ type Deletion struct {
 	Caller string
 	// Charge, if set, is called for a delete that is new and sound. It may refuse it, or return its own undoing.
 	Charge func() (refund func(), err error)
+	// ChargeRefusal, if set, is called before a refusal is remembered. Its error is returned in the refusal's place.
+	ChargeRefusal func() error
 	// Rehearse, if set, runs the condition of a new delete as a query, and may refuse it. It is called
 	// only for one whose arithmetic is inexact for some values, since a delete can't be refused once it meets them.
 	Rehearse func(context.Context, shard.Meaning) error
@@ -60,7 +62,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 		}
 		return c.finishDelete(ctx, record, home, err)
 	}
-	refused = c.noteRefusal(ctx, &record, refused)
+	refused = c.noteRefusal(ctx, d, &record, refused)
 	if d.Key != "" {
 		// Another try under this key may have been accepted meanwhile.
 		if first, known, _ := c.recall(ctx, c.Layout.Home(id), &record); known {
@@ -72,9 +74,14 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 
 // noteRefusal has the home shard remember a delete that is refused for what the dataset lacks, or
 // an earlier try of it would strike once the dataset has that. It returns the error for the caller.
-func (c *Client) noteRefusal(ctx context.Context, record *shard.Delete, refusal error) error {
+func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Delete, refusal error) error {
 	if _, inItself := errors.AsType[*sql.Error](refusal); inItself || !apierr.Is(refusal, apierr.NotFound) && !apierr.Is(refusal, apierr.BadQuery) {
 		return refusal
+	}
+	if d.ChargeRefusal != nil {
+		if err := d.ChargeRefusal(); err != nil {
+			return err
+		}
 	}
 	if err := c.noteCall(ctx, record.Dataset, record.RefusedCall(), true); err != nil && !apierr.Is(err, apierr.NotFound) {
 		return err
