@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: crash
 - Test: `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql
-- Cost: none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted
+- Cost: none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted; a statement such as `SELECT n AS update, k AS set, (n+1)` is refused until those names are quoted
 
 ## How it showed
 

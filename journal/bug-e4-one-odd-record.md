@@ -20,3 +20,7 @@ OTLP cuts off what is too deep and rejects that record, mends surrogates, reads 
 Loki's reply can't say that an entry was left out, so an odd entry is kept, with the reason in `shardlog.error`. Elasticsearch's bulk API already failed such items alone. A name that is taken twice gets a number.
 
 A request that would pass a dataset's quota of field names is still refused whole, with 422, as the contract says.
+
+## Still refused whole
+
+An OTLP or Loki request that would pass the quota `field_names`, and an OTLP request with a resource that can't be read or a `null` record. Each gets a clear error, and nothing of it is saved.

@@ -20,3 +20,8 @@ In one history a drop reaches a node that then pauses. Within a second it is rep
 With clocks that differ by that second, the records and their dates are the same. The first must spare the new events, and the second must take them.
 
 Refusing whenever the order is unknown would refuse every change that follows another within 2 s. A key closes the gap, and so does waiting before the repeat.
+
+## Suspected from reading, and not shown
+
+- A try without a key that is paused for over two minutes, while stamps trail the time, may escape `IsOvertaken`.
+- A keyed delete that was left half done, and is repeated after its dataset was dropped and filled again, deletes matching new events in the shards that it had not reached.
