@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: hang
-- Test: `TestALargeStateIsEncodedForOthersWhileTheNodeGoesOn` in internal/log/core, `TestABackupsAnswerCanBeBuiltLater` in internal/shard
+- Test: `TestALargeStateIsEncodedForOthersWhileTheNodeGoesOn` in internal/log/core, `TestABackupsAnswerCanBeBuiltLater` in internal/shard, `TestALargeControlStateCanBeEncodedWhileItChanges` in internal/control
 - Cost: none
 
 ## How it showed
@@ -15,4 +15,6 @@ The snapshot was encoded under the node's one lock, which also stops heartbeats.
 
 ## Fix
 
-Version 0.1.0 already froze a large shard's state and encoded it in the background for a peer. A backup's snapshot was still built under the lock, with the same effect, and is now built in the background too, two at a time. The control log's machine cannot be frozen, but it holds no keys or blocks, and stays small.
+Version 0.1.0 already froze a large shard's state and encoded it in the background for a peer. A backup's snapshot was still built under the lock, with the same effect, and is now built in the background too, two at a time.
+
+The control log's state grows with tenants and tokens, and was still encoded under the lock: for a peer, for a rewrite, and for each node that starts. It is now frozen too. Only the copying of its maps is left under the lock.

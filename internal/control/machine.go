@@ -3,7 +3,6 @@ package control
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -26,6 +25,8 @@ type Machine struct {
 	state
 	// packed caches the compressed snapshot, which every node asks for as it starts.
 	packed []byte
+	// packLater does the same for a large state, in the background.
+	packLater func() []byte
 	// tokenCounts is by tenant. Every node applies every record, so adding a
 	// token must not look at all the others.
 	tokenCounts map[string]int
@@ -74,7 +75,7 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, data []byte) ([
 		return encode(refuse(apierr.Unavailable, "the request took so long that its outcome is unknown: send it again")), nil
 	}
 	v := m.judgeCall(pos, at, r)
-	m.packed = nil
+	m.packed, m.packLater = nil, nil
 	m.Recent = append(m.Recent, request{ID: r.Request, Position: pos, Verdict: v})
 	if len(m.Recent) > rememberedRequests {
 		m.Forgotten, m.Recent = m.Recent[0].Position, m.Recent[1:]
@@ -155,14 +156,19 @@ func (s *state) tokensOf(tenant string) []Token {
 // Inspect implements log.Machine. The answer to any question is the snapshot, compressed.
 func (m *Machine) Inspect([]byte) ([]byte, error) {
 	if m.packed == nil {
-		var packed bytes.Buffer
-		w, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
-		if _, err := w.Write(encode(m.state)); cmp.Or(err, w.Close()) != nil {
-			return nil, errors.New("cannot compress the control state")
-		}
-		m.packed = packed.Bytes()
+		m.packed = pack(encode(m.state))
 	}
 	return slices.Clone(m.packed), nil
+}
+
+func pack(snapshot []byte) []byte {
+	var packed bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // the level is valid
+	_, err := w.Write(snapshot)
+	if err := cmp.Or(err, w.Close()); err != nil {
+		panic(err) // a buffer takes every write
+	}
+	return packed.Bytes()
 }
 
 func unpack(packed []byte) ([]byte, error) {
@@ -175,7 +181,9 @@ func unpack(packed []byte) ([]byte, error) {
 
 // NoteLoss implements log.Reconciler. Storage nodes refuse a list of members that is older than
 // theirs, and theirs may be from the lost records. So the list that is left gets a later version.
-func (m *Machine) NoteLoss(_, resumed logtypes.Position) { m.MembersVersion, m.packed = resumed, nil }
+func (m *Machine) NoteLoss(_, resumed logtypes.Position) {
+	m.MembersVersion, m.packed, m.packLater = resumed, nil, nil
+}
 
 // AwaitsReconciliation implements log.Reconciler.
 func (*Machine) AwaitsReconciliation() bool { return false }

@@ -1,0 +1,40 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Tenants and their tokens have no bound in all, and a million tokens take seconds to encode. A log
+// node that is silent for that long is deposed. So a large state is copied, and encoded in the background.
+
+// largeStateBytes is the size from which an answer to Inspect is built in the background.
+const largeStateBytes = 1 << 20
+
+// SnapshotBytes implements log.Freezer. It goes by the typical size of each kind of item.
+func (m *Machine) SnapshotBytes() int {
+	return 180*len(m.Tokens) + 120*(len(m.Audit)+len(m.Members)) + 80*(len(m.Tenants)+len(m.Calls)+len(m.Recent)) + 16*len(m.Dropped)
+}
+
+// Freeze implements log.Freezer. Items are replaced and never changed, as are Loads
+// and Overrides, so it is enough to copy the other maps and lists.
+func (m *Machine) Freeze() func(dst []byte) []byte {
+	s := m.state
+	s.Members, s.Tenants, s.Dropped, s.Tokens = maps.Clone(s.Members), maps.Clone(s.Tenants), maps.Clone(s.Dropped), maps.Clone(s.Tokens)
+	s.Busy, s.Calls, s.Recent, s.Audit = maps.Clone(s.Busy), maps.Clone(s.Calls), slices.Clone(s.Recent), slices.Clone(s.Audit)
+	return func(dst []byte) []byte { return append(dst, encode(s)...) }
+}
+
+// InspectLater implements log.SlowInspector. Nodes that start together share one encoding.
+func (m *Machine) InspectLater([]byte) func() []byte {
+	if m.SnapshotBytes() < largeStateBytes {
+		return nil
+	}
+	if m.packLater == nil {
+		frozen := m.Freeze()
+		m.packLater = sync.OnceValue(func() []byte { return pack(frozen(nil)) })
+	}
+	packed := m.packLater
+	return func() []byte { return slices.Clone(packed()) }
+}
