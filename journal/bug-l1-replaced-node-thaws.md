@@ -2,8 +2,8 @@
 
 - Status: fixed
 - Kind: lost data
-- Test: `TestAReplacedNodeThatThawsDoesNotVoteWithItsOldLog` and `TestSeedsWithChangingMembers` in internal/log/sim
-- Cost: one more round trip when a log node starts, and 8 bytes for each node in each frame
+- Test: `TestAReplacedNodeThatThawsDoesNotVoteWithItsOldLog`, `TestTwoProcessesOfOneNameThatAreFrozenInTurnLoseNothing` and `TestSeedsWithChangingMembers` in internal/log/sim
+- Cost: one more round trip when a log node starts, and 9 bytes for each node in each frame. A node that missed the restarts of two others may have one of them recover once more
 
 ## How it showed
 
@@ -20,3 +20,5 @@ On that news the node does as at a start (`startOver`): it resigns, drops its ba
 That was not enough. After 18,000 seeds the simulator restarted every node while the old process was frozen, and gave the replacement a clock that was behind. The thawed process then had the higher incarnation, and passed for the later run. So a peer that knows of one run now believes another only once that has outbid it, and until then answers with a higher incarnation still (`hearOfRun`, `TestAReplacedNodeThatThawsIsNotTakenForTheLaterRun`).
 
 With both fixes, 67,000 new seeds of those worlds passed, from 2,000,000.
+
+A review then showed a third way, with both processes alive. The replacement outbid the first process and froze. The other nodes restarted, the first process thawed, and they committed with it. When the replacement thawed, its old bid still named that process, so it was believed, and committed records were replaced. Now a bid counts only if it was made in the knowledge of the receiver's run, or answers the receiver's own bid. The second rule keeps nodes that restart together from doubting each other for ever.

@@ -49,7 +49,8 @@ type Node struct {
 	unsynced      []unsyncedTail
 	soleCampaigns []soleCampaign
 	rounds        uint64
-	heardOf       int // the slots that lacksLogs has passed
+	frames        uint64 // received, by which news of runs is put in order
+	heardOf       int    // the slots that lacksLogs has passed
 	learners      int
 
 	talking []*Session // with replies to send

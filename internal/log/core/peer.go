@@ -17,7 +17,12 @@ type incarnation uint64
 
 // A lineage says which process an incarnation stands for, and which other it was taken to outbid, if any.
 // A process is named by the low half of its first incarnation.
-type lineage struct{ process, outbid uint32 }
+type lineage struct {
+	process, outbid uint32
+	// since is the value of Node.frames at which this node made the bid or heard of it.
+	// It is zero if the bid may be older than this node's run.
+	since uint64
+}
 
 // health is what a node says of itself.
 type health uint8
@@ -62,7 +67,11 @@ type peer struct {
 
 	incarnation incarnation
 	lineage     lineage
-	reading     reading // of its clock
+	// runSince is the value of Node.frames at which its process became known.
+	runSince uint64
+	// doubted is the last process that this node has itself bid against under the peer's name.
+	doubted uint32
+	reading reading // of its clock
 	// steady is its steady clock in its last frame. The next frame to it echoes that.
 	steady time.Duration
 	health health
@@ -180,17 +189,25 @@ func (n *Node) learnIncarnation(p *peer, inc incarnation) {
 // its replacement has not heard of it, and may have a lower one from a clock that is behind. So a process
 // takes the place of the one that this node knows only once it has outbid that very one. Until then
 // this node bids higher on the known one's behalf, which voids all that the other says, and has it start over.
+//
+// A bid that is older than this node's run proves nothing either. Its maker may have been frozen in its
+// turn, while the nodes that knew of the bid restarted and went on with the process that it had outbid.
+// So a bid counts only if it was made in the knowledge of this run, or in answer to this node's own.
 func (n *Node) hearOfRun(about *peer, inc incarnation, heard lineage) {
 	switch known := &about.lineage; {
 	case inc <= about.incarnation:
 	case about == n.self && heard.process == known.process:
-		known.outbid = heard.outbid
+		known.outbid, known.since = heard.outbid, n.frames
 	case about == n.self:
-		known.outbid = heard.process
-	case about.incarnation == 0 || heard.process == known.process || heard.outbid == known.process:
+		known.outbid, known.since = heard.process, n.frames
+	case about.incarnation == 0:
+		*known, about.runSince = heard, n.frames
+	case heard.process == known.process:
 		*known = heard
+	case heard.outbid == known.process && (heard.since != 0 || heard.process == about.doubted):
+		*known, about.runSince = lineage{heard.process, heard.outbid, n.frames}, n.frames
 	default:
-		inc, known.outbid = inc+1, heard.process
+		inc, known.outbid, known.since, about.doubted = inc+1, heard.process, n.frames, heard.process
 	}
 	n.learnIncarnation(about, inc)
 }
@@ -240,15 +257,19 @@ type frameHeader struct {
 	host           []byte
 	membersVersion logtypes.Position
 	takesReplicas  bool
-	// known has knownBytes for each node: its id, the last incarnation heard of, its lineage, and whether it may hold logs.
+	// receiver is the process that the sender takes the receiver for.
+	receiver uint32
+	// known has knownBytes for each node: its id, the last incarnation heard of, its lineage, whether
+	// the sender knew of the receiver's process by the time of that bid, and whether it may hold logs.
 	known []byte
 }
 
-const knownBytes = 25
+const knownBytes = 26
 
-func (p *peer) appendKnown(dst []byte) []byte {
+func (p *peer) appendKnown(dst []byte, to *peer) []byte {
 	dst = wire.AppendUint64(wire.AppendUint64(dst, uint64(p.id)), uint64(p.incarnation))
-	return wire.AppendBool(wire.AppendUint32(wire.AppendUint32(dst, p.lineage.process), p.lineage.outbid), p.mayHoldLogs)
+	dst = wire.AppendUint32(wire.AppendUint32(dst, p.lineage.process), p.lineage.outbid)
+	return wire.AppendBool(wire.AppendBool(dst, p.lineage.since >= to.runSince), p.mayHoldLogs)
 }
 
 func (n *Node) appendHeader(dst []byte, to *peer) []byte {
@@ -258,10 +279,10 @@ func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 	dst = wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(dst, n.clocks.believed), n.clocks.steady), to.steady)
 	dst = wire.AppendVarint(wire.AppendVarint(dst, n.self.delay/time.Millisecond), to.inbound/time.Millisecond)
 	dst = wire.AppendBool(wire.AppendUvarint(wire.AppendString(dst, n.self.host), n.self.membersVersion), n.takesReplicas())
-	dst = wire.AppendUvarint(dst, 1+len(n.peers))
-	dst = n.self.appendKnown(dst)
+	dst = wire.AppendUvarint(wire.AppendUint32(dst, to.lineage.process), 1+len(n.peers))
+	dst = n.self.appendKnown(dst, to)
 	for _, p := range n.peers {
-		dst = p.appendKnown(dst)
+		dst = p.appendKnown(dst, to)
 	}
 	return dst
 }
@@ -275,6 +296,7 @@ func (n *Node) Receive(from placement.NodeID, frame []byte) error {
 	h.delay = time.Duration(r.Varint()) * time.Millisecond
 	h.inbound = time.Duration(r.Varint()) * time.Millisecond
 	h.host, h.membersVersion, h.takesReplicas = r.Bytes(), logtypes.Position(r.Uvarint()), r.Bool()
+	h.receiver = r.Uint32()
 	h.known = r.Raw(knownBytes * r.Count(knownBytes))
 	n.messages = n.messages[:0]
 	for r.Len() > 0 {
@@ -299,10 +321,14 @@ func (n *Node) Receive(from placement.NodeID, frame []byte) error {
 // acceptHeader reports whether the frame passed between the current runs of both nodes.
 func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 	var sender, receiver incarnation
+	n.frames++
 	n.memberList = n.memberList[:0]
 	for r := wire.NewReader(h.known); r.Len() > 0; {
 		about, inc := n.peer(placement.NodeID(r.Uint64())), incarnation(r.Uint64())
-		heard := lineage{r.Uint32(), r.Uint32()}
+		heard := lineage{process: r.Uint32(), outbid: r.Uint32()}
+		if r.Byte() != 0 && h.receiver == n.self.lineage.process {
+			heard.since = n.frames
+		}
 		n.hearOfRun(about, inc, heard)
 		if r.Byte() != 0 {
 			n.memberList = append(n.memberList, about)
