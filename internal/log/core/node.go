@@ -144,6 +144,7 @@ func Open(cfg Config) (*Node, error) {
 	n.readClocks()
 	n.each(func(r *replica) {
 		replay.checkChunks(r)
+		r.lastAtStart = r.last()
 		n.clocks.believe(r.commitTime)
 		if len(r.tail) > 0 {
 			n.clocks.believe(r.tail[len(r.tail)-1].time)

@@ -222,14 +222,16 @@ func (n *Node) startOver() {
 			"if this repeats, two processes have one name, and the older must be stopped")
 	}
 	n.vouched, n.answering = false, nil
-	n.each(func(r *replica) {
-		if r.seq != nil {
-			r.seq.resign()
-		}
-		r.recoveryState, r.election, r.leader, r.tries = recovering, nil, nil, 0
-		r.pledge, r.held = nil, nil
-		r.wake(0)
-	})
+	n.each((*replica).startOver)
+}
+
+func (r *replica) startOver() {
+	if r.seq != nil {
+		r.seq.resign()
+	}
+	r.recoveryState, r.election, r.leader, r.tries = recovering, nil, nil, 0
+	r.pledge, r.held = nil, nil
+	r.wake(0)
 }
 
 // dropQueued keeps the promises of one incarnation from going out under the next.

@@ -75,7 +75,7 @@ func (r *replica) reviewPledges() {
 	n := r.node
 	if h := r.held; h != nil && (!r.mayUsePledges() || h.members != r.members.pos || h.absent.alive) {
 		r.held = nil
-		r.send(h.giver, message{kind: msgRelease, serial: h.token})
+		r.send(h.giver, r.releaseOf(h.token))
 	}
 	if r.held == nil && r.mayUsePledges() {
 		voters := r.members.voters
@@ -156,12 +156,29 @@ func (r *replica) onStillBound(from *peer, m *message) {
 	if r.held != nil && r.held.giver == from {
 		r.held = nil
 	}
-	r.send(from, message{kind: msgRelease, serial: m.serial})
+	r.send(from, r.releaseOf(m.serial))
 }
 
+// releaseOf tells the giver how far this replica's log went when its process started, if it still does.
+func (r *replica) releaseOf(token uint64) message {
+	last := r.lastAtStart
+	if r.last().before(last) {
+		last = r.last()
+	}
+	return message{kind: msgRelease, serial: token, lastEpoch: last.epoch, pos: last.pos}
+}
+
+// onRelease frees the replica. This process may have been frozen and replaced meanwhile, by one that
+// recovered by the pledge, so that the holder alone heard of it. A holder that has restarted since
+// cannot say so. But it started with all that the replacement acknowledged, so a replica that has less recovers anew.
 func (r *replica) onRelease(from *peer, m *message) {
-	if r.pledge != nil && r.pledge.holder == from && r.pledge.token == m.serial {
-		r.endPledge()
+	if r.pledge == nil || r.pledge.holder != from || r.pledge.token != m.serial {
+		return
+	}
+	r.endPledge()
+	if r.last().before(m.last()) && (r.recoveryState == recovered || r.recoveryState == catchingUp && r.catchUpTarget.before(m.last())) {
+		r.restartRound()
+		r.startOver()
 	}
 }
 

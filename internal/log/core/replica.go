@@ -118,6 +118,8 @@ type replica struct {
 	held          *heldPledge
 	// pledgedLast is where an earlier run's log ended, if a pledge has told this one.
 	pledgedLast entryID
+	// lastAtStart is the last entry that this process found on its disk.
+	lastAtStart entryID
 
 	// A replica is the sequencer, or campaigns to be, or follows one (its leader), or none of these.
 	seq       *sequencer

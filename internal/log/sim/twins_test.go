@@ -69,3 +69,23 @@ func freezeInTurn(s script) {
 
 	swapFor(time.Hour)
 }
+
+// With C away, B's replacement recovers by B's pledge, so A alone ever hears of it. A then restarts, and
+// releases the thawed process from that pledge without telling it what the replacement acknowledged.
+func TestAThawedProcessIsNotReleasedFromAPledgeWithItsOldLog(t *testing.T) {
+	someSeeds(t, "abc", func(s script) {
+		s.askAll(s.logs, 2*time.Second)
+		s.cutOff(s.c)
+		s.askAll(s.logs, 10*time.Second)
+		s.replaceFor(s.b, 10*time.Second, func() bool {
+			s.stop(s.a, true)
+			return true
+		})
+		s.askAll(s.logs, 11*time.Second)
+		s.mendNetwork()
+		s.a.cut[s.c.index], s.c.cut[s.a.index] = true, true
+		s.start(s.a)
+		s.askAll(s.logs, 10*time.Second)
+		s.finish()
+	})
+}
