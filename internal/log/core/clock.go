@@ -143,13 +143,21 @@ func (n *Node) witnessedTime() logtypes.Time {
 	const triesPerTick = 64
 	for range min(triesPerTick, len(n.replicas)) {
 		if r := n.replicas[n.clocks.witness]; r != nil && r.latest.voters.has(n.self) {
-			if reached := n.reachedBy(r.latest.voters); reached != 0 {
+			if reached := n.reachedBy(r.latest.voters); reached != 0 && n.clocks.mayGoBy(reached, r.latest.voters) {
 				return reached
 			}
 		}
 		n.clocks.witness = (n.clocks.witness + 1) % len(n.replicas)
 	}
 	return 0
+}
+
+// mayGoBy keeps a new cluster from taking its first time from one slow clock, while a voter is not
+// yet heard. The right time would then be doubted as a leap, and stamps would trail for longestDoubt.
+func (c *clocks) mayGoBy(reached logtypes.Time, v voters) bool {
+	fresh := func(p *peer) bool { return c.isFresh(p.reading) }
+	near := func(p *peer) bool { return fresh(p) && time.Duration(p.reading.clock-reached).Abs() <= maxStep }
+	return c.believed != 0 || v.count(fresh) == len(v) || v.count(near) >= v.majority()
 }
 
 // agreedTime returns what a majority of the voters' clocks show, or else why that is unknown.
