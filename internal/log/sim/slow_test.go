@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log/core"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // reportDelays has every running node report a delay at each interval, for good.
@@ -86,6 +87,37 @@ func testSlowNode(t *testing.T, diskLag, networkLag time.Duration) {
 		})
 		if err != nil {
 			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// Every fsync takes seconds, as on a disk that others have swamped. That may cost time, but not all service.
+func TestLogsElectASequencerOnVerySlowDisks(t *testing.T) {
+	isolate.ExpectFailure(t, "NP11", isolate.Limits{}, testVerySlowDisks)
+}
+
+func testVerySlowDisks(t *testing.T) {
+	for _, hurry := range []bool{false, true} {
+		for seed := range uint64(3) {
+			w := &world{rng: rand.New(rand.NewPCG(seed, 0)), tuning: core.DefaultTuning(hurry)}
+			w.cluster.Shards, w.cluster.Replicas, w.weather = 12, 3, weather{latency: ms, diskLatency: 2 * ms}
+			err := w.catch(func() {
+				w.populate(3, 3)
+				for _, h := range w.hosts {
+					h.diskLag = 3 * time.Second
+					w.boot(h)
+				}
+				s := script{world: w}
+				s.runFor(2 * time.Minute)
+				for _, h := range w.hosts {
+					if n := h.process.Status().Leaderless; n > 0 {
+						w.failf("%s has %d logs without a sequencer after two minutes", h.name, n)
+					}
+				}
+			})
+			if err != nil {
+				t.Errorf("seed %d, hurry %v: %v", seed, hurry, err)
+			}
 		}
 	}
 }
