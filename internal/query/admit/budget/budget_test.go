@@ -3,6 +3,8 @@ package budget
 import (
 	"context"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
@@ -64,4 +66,23 @@ func TestUpkeepHasRoomBesideItsTenantsQueries(t *testing.T) {
 	if second.Grow(101) != ErrBusy || p.Open(2, 0).Grow(100) != nil {
 		t.Error("upkeep got more than its quarter, or kept a small query out")
 	}
+}
+
+// While steps fail, queries go on scanning. So scans, whoever's they are, must not be able to keep all memory from steps.
+func TestUpkeepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
+	isolate.ExpectFailure(t, "NV5", isolate.Limits{}, func(t *testing.T) {
+		p := NewPool(12800)
+		for tenant := range Tenant(4) {
+			for _, size := range []int64{1000, 100} {
+				for range 8 {
+					if scan := p.Open(tenant, 0); scan.Grow(size) != nil {
+						scan.Close()
+					}
+				}
+			}
+		}
+		if err := p.OpenUpkeep(1, 3200).Grow(1000); err != nil {
+			t.Errorf("scans hold %d of 12800 bytes, and a step gets: %v", p.Used(), err)
+		}
+	})
 }
