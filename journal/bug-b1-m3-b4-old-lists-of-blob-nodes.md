@@ -24,6 +24,6 @@ Every process starts from the founders, and a blob node stored whatever it was s
 2. A draining node that is empty takes nothing more, and says `drained` only with no put in progress. It stands in for nobody.
 3. The list has a version, which goes with every put, delete and offer. This covers a node that was removed while silent: its peers refuse the writer, who takes their list and aims again, and they do not say `Kept` to an offer made by an older list.
 4. A removed node hands on what it holds, so a put that it took before it heard is not stranded.
-5. That left two nodes that were removed while both were silent, and that wake cut off together with a writer as old as they are. Such a removal now takes `--force` (NB2), which returns only after 10 s. A writer whose list the control log has not confirmed within 10 s needs an answer from one node more than a majority. Refusing all its puts would be simpler, but would stop ingest whenever the control log is out. Forcing out three silent nodes, or the only one with `--replicas 1`, gives up data by itself, and is not covered (NY3).
+5. That left two nodes that were removed while both were silent, and that wake cut off together with a writer as old as they are. Such a removal now takes `--force` (NB2), which returns only after 10 s. A writer whose list the control log has not confirmed within 10 s needs an answer from one node more than a majority. Refusing all its puts would be simpler, but would stop ingest whenever the control log is out. Forcing out three silent nodes, or the only one with `--replicas 1`, gives up data by itself, and what is written afterwards is the subject of NY3.
 
 `TestReadyIsNotWonOnTheFoundingList` used to wait for the node to be ready on the founders. It now requires that it is not, and its other checks are unchanged.

@@ -55,8 +55,9 @@ type Config struct {
 	Detail func() any
 	// Witness is set on the nodes that store nothing.
 	Witness Witness
-	// Reconciler is set on ingest nodes.
+	// Reconciler and Shards are set on ingest nodes.
 	Reconciler Reconciler
+	Shards     ListRequirer
 	// LogNode is set on log nodes, Writes on ingest nodes and Reads on query nodes.
 	LogNode LogNode
 	Writes  Writes

@@ -25,6 +25,8 @@ const (
 	silentAfter = 3
 	// hearWithin is how long the other nodes are given to hear of a removal before it is reported.
 	hearWithin = 5 * time.Second
+	// fenceWithin is how long the shards are given to learn of a forced removal. It is below a client's default wait for one try.
+	fenceWithin = 12 * time.Second
 )
 
 func (s *server) removeNode(r *http.Request) (any, error) {
@@ -45,7 +47,13 @@ func (s *server) removeNode(r *http.Request) (any, error) {
 		if err := s.View.Sync(ctx); err != nil {
 			return nil, err
 		}
-		return done{}, removal{leaver: list.Members[i], ask: s.askStorage}.outwaitWriters(ctx, s.View.MemberList().Version)
+		forced, version := removal{leaver: list.Members[i], ask: s.askStorage}, s.View.MemberList().Version
+		var steps errgroup.Group
+		steps.Go(func() error { return forced.outwaitWriters(ctx, version) })
+		if s.Cluster.BlobStore == "" { // writers to S3 have no list
+			steps.Go(func() error { return forced.fenceWriters(ctx, s.Shards, version) })
+		}
+		return done{}, steps.Wait()
 	}
 	if i < 0 || !list.Members[i].Role.Stores() || list.Members[i].Status == control.Removed {
 		return done{}, s.admin.Retire(ctx, name, control.Removed)
@@ -160,6 +168,26 @@ func (r removal) outwaitWriters(ctx context.Context, removedAt logtypes.Position
 		if !beat.Sleep(ctx, drainPollEvery) {
 			return ctx.Err()
 		}
+	}
+	return nil
+}
+
+// ListRequirer has every shard refuse blobs that were put by a list of members from before a version.
+type ListRequirer interface {
+	RequireList(ctx context.Context, version logtypes.Position) error
+}
+
+// fenceWriters follows a forced removal. If all the nodes that a writer uses are forced out, none is left to
+// tell it so, and only the shards can stop it (see shard/bloblist.go). It goes on if the caller hangs up.
+func (r removal) fenceWriters(ctx context.Context, shards ListRequirer, removedAt logtypes.Position) error {
+	if r.leaver.Role != cluster.Blob {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fenceWithin)
+	defer cancel()
+	if err := shards.RequireList(ctx, removedAt); err != nil {
+		return apierr.New(apierr.Unavailable, "%s is removed, but some shard has not been told, and may yet accept data that is saved there: "+
+			"force its removal again once every log serves (%v)", r.leaver.Name, err)
 	}
 	return nil
 }

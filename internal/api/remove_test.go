@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 )
@@ -53,6 +54,25 @@ func TestWhenAStorageNodeMayBeRemoved(t *testing.T) {
 			})
 		})
 	}
+}
+
+// silentShard takes no record.
+type silentShard struct{}
+
+func (silentShard) RequireList(ctx context.Context, _ logtypes.Position) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestForcingABlobNodeOutFailsUntilEveryShardIsTold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for role, fails := range map[cluster.Role]bool{cluster.Blob: true, cluster.Log: false} {
+			r := removal{leaver: control.Member{Member: cluster.Member{Role: role}}}
+			if err := r.fenceWriters(t.Context(), silentShard{}, 7); apierr.Is(err, apierr.Unavailable) != fails {
+				t.Errorf("for a %s node, got %v", role, err)
+			}
+		}
+	})
 }
 
 func TestForcingASilentBlobNodeOutOutwaitsWriters(t *testing.T) {

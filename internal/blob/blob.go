@@ -46,6 +46,20 @@ type Locator interface {
 	HostsOf(name string) []string
 }
 
+// Listed is a Store that places copies by a list of members, which may be out of date.
+type Listed interface {
+	// ListVersion never falls. A Put that begins after the call goes by that version or a later one.
+	ListVersion() logtypes.Position
+}
+
+// ListVersionOf returns zero for a store that is not Listed. A store that wraps another must pass it on.
+func ListVersionOf(s Store) logtypes.Position {
+	if listed, ok := s.(Listed); ok {
+		return listed.ListVersion()
+	}
+	return 0
+}
+
 type leaveByKey struct{}
 
 // LeaveBy lets a Put under the returned context wait until t, so that it can share

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
@@ -281,7 +282,7 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 		return nil
 	}
 
-	record := shard.Compaction{Dataset: t.dataset, Stamp: t.snap.Position}
+	record := shard.Compaction{Dataset: t.dataset, Stamp: t.snap.Position, ListVersion: t.client.ListVersion()}
 	for _, b := range j.Inputs {
 		record.Inputs = append(record.Inputs, b.ID)
 	}
@@ -419,6 +420,9 @@ func (t *task) commit(ctx context.Context, record *shard.Compaction) error {
 	t.metrics.wasted.Add(rows)
 	if verdict.Outcome.Abandoned() && len(blobs) > 0 {
 		t.client.Discard(ctx, t.shard, blobs...)
+	}
+	if verdict.Outcome == shard.OldList {
+		return writer.ErrOldList // or the job would be done again at once, and in vain
 	}
 	return nil
 }

@@ -33,7 +33,7 @@ func newMetrics(reg prometheus.Registerer) metrics {
 		debt: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shardlog_compaction_debt_blocks", Help: "Blocks whose compaction is due and has not begun."}),
 	}
-	for _, outcome := range []string{committed, "error", shard.InputGone.String(), shard.DeleteForgotten.String(), shard.EraClosed.String(), shard.Stale.String()} {
+	for _, outcome := range []string{committed, "error", shard.InputGone.String(), shard.DeleteForgotten.String(), shard.EraClosed.String(), shard.Stale.String(), shard.OldList.String()} {
 		m.compactions.WithLabelValues(outcome)
 	}
 	return m

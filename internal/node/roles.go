@@ -94,7 +94,8 @@ func (n *node) beIngest() error {
 	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, dryRuns.SetMembers)
 	n.api.DryRuns = dryRuns
-	n.api.Reconciler = writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout()})
+	shards := writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout()})
+	n.api.Reconciler, n.api.Shards = shards, shards
 	n.api.Alerts = n.alertStore(queryNodes)
 	n.api.Alerts.Charge = func(t control.Tenant) error {
 		return role.Take(ingest.Tenant{ID: t.ID}, quota.DefinitionChangesPerMinute, 1)

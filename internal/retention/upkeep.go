@@ -111,7 +111,7 @@ func (n *Node) checkpoint(ctx context.Context, s logtypes.Shard) error {
 		}
 		image.Bytes = append(image.Bytes, keys.Trailer...)
 	}
-	record := shard.Checkpoint{At: image.At, Digest: image.Digest, Records: image.Records}
+	record := shard.Checkpoint{At: image.At, Digest: image.Digest, Records: image.Records, ListVersion: n.client.ListVersion()}
 	record.Blob, err = n.client.NewBlob(ctx, s, 0)
 	if err != nil {
 		return err

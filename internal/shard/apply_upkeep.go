@@ -14,7 +14,9 @@ func (r *Checkpoint) apply(c *Catalog) Verdict {
 	if n := len(c.Checkpoints); n > 0 && r.At <= c.Checkpoints[n-1].At {
 		return void(Stale)
 	}
-	c.Checkpoints = append(c.Checkpoints, *r)
+	kept := *r
+	kept.ListVersion = 0
+	c.Checkpoints = append(c.Checkpoints, kept)
 	return Verdict{}
 }
 

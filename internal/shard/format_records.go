@@ -57,6 +57,7 @@ const (
 	kindSaveSlice
 	kindSalvage
 	kindNoteCall
+	kindRequireList
 )
 
 const (
@@ -139,7 +140,7 @@ var blanks = func() (byKind [256]func() message) {
 		blank[Announce], blank[Searched], blank[SaveSlice], blank[AskSearch],
 		blank[EraseLabels], blank[AskAudit], blank[AskDeleteTimes],
 		blank[Suspend], blank[Reconcile], blank[Resume], blank[AskRoutes], blank[AskStrayReceipts],
-		blank[Salvage], blank[AskSurvivor], blank[AskRecentKeys],
+		blank[Salvage], blank[AskSurvivor], blank[AskRecentKeys], blank[RequireList],
 	} {
 		byKind[f().kind()] = f
 	}
@@ -198,7 +199,7 @@ func (r *Data) code(c *codec) {
 		for i := range r.Batches {
 			codeDate(c, &r.Batches[i].Date)
 		}
-	}})
+	}}, listSection(&r.ListVersion))
 }
 
 func distinctKeys(batches []Batch) bool {
@@ -217,6 +218,7 @@ func (r *Compaction) code(c *codec) {
 	number(c, &r.Stamp)
 	codeAscending(c, &r.Inputs)
 	list(c, &r.Outputs, codeUpload)
+	c.sections(listSection(&r.ListVersion))
 }
 
 func (r *Restamp) code(c *codec) {
@@ -310,7 +312,10 @@ func (r *Reexpire) code(c *codec) {
 	c.sections(flagSection(tagKeepFields, &r.KeepFields))
 }
 
-func (r *Checkpoint) code(c *codec) { codeCheckpoint(c, r) }
+func (r *Checkpoint) code(c *codec) {
+	codeCheckpoint(c, r)
+	c.sections(listSection(&r.ListVersion))
+}
 
 func (r *Pin) code(c *codec) {
 	c.text(&r.Reader)

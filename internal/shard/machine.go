@@ -25,6 +25,8 @@ type Machine struct {
 	audits map[DatasetID]*auditTrail
 	// calls is by the hash of a target or of an idempotency key: see calls.go.
 	calls map[Key]callMemory
+	// requiredList is the highest Version of any RequireList.
+	requiredList logtypes.Position
 
 	reconciliation Reconciliation
 	// salvage has the parts that this round's Salvage records have brought.
@@ -100,8 +102,13 @@ func (m *Machine) judge(record Record) Verdict {
 	if m.AwaitsReconciliation() && changesWhatARoundReads(record) {
 		return void(Suspended)
 	}
+	if m.wasPutByAnOldList(record) {
+		return void(OldList)
+	}
 	c := m.catalog
 	switch r := record.(type) {
+	case *RequireList:
+		m.requiredList = max(m.requiredList, r.Version)
 	case *Data:
 		return m.data(r)
 	case *Delete:

@@ -10,6 +10,8 @@ func (*Machine) Purpose(record []byte) logtypes.Purpose {
 	switch kind(record[1]) {
 	case kindMark, kindCheckpoint, kindPin, kindPostpone, kindEvict, kindRelease, kindCollected, kindSuspend, kindSalvage, kindReconcile, kindResume:
 		return logtypes.Reclaims
+	case kindRequireList: // a blob node must be replaceable on full disks too
+		return logtypes.Reclaims
 	case kindDelete, kindHasten, kindExpire, kindReexpire, kindDrop, kindEnlist, kindPurge, kindPurgeTenant:
 		return logtypes.Removes
 	case kindConfigure, kindNoteCall, kindAdopt, kindOpen, kindSettle, kindNarrow: // the steps of a change of retention

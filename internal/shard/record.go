@@ -31,7 +31,7 @@ type Batch struct {
 // Data adds one fresh block, which holds all the events of its batches. No two
 // of them may share a key. It counts for all of them or for none.
 //
-// Outcomes: Applied, WrongShard, StaleFields, KeyConflict, EraClosed.
+// Outcomes: Applied, WrongShard, StaleFields, KeyConflict, EraClosed, OldList.
 type Data struct {
 	Dataset   DatasetID
 	Batches   []Batch
@@ -42,11 +42,13 @@ type Data struct {
 	// that same FieldsSince have listed may be left out. With zero, none may.
 	Fields      []Field
 	FieldsSince logtypes.Position
+	// ListVersion is at most that of the list of blob nodes by which the block was put: see bloblist.go.
+	ListVersion logtypes.Position
 }
 
 // Compaction swaps blocks for others that hold the same visible rows.
 //
-// Outcomes: Applied, InputGone, DeleteForgotten, EraClosed.
+// Outcomes: Applied, InputGone, DeleteForgotten, EraClosed, OldList.
 type Compaction struct {
 	Dataset DatasetID
 	// Stamp is the position at which the inputs were live, and up to which
@@ -54,6 +56,8 @@ type Compaction struct {
 	Stamp   logtypes.Position
 	Inputs  []BlockID // ascending
 	Outputs []Upload
+	// ListVersion is as in Data.
+	ListVersion logtypes.Position
 }
 
 // Restamp says that no delete up to Stamp hides any row of these blocks, which
@@ -194,13 +198,15 @@ type Mark struct{}
 
 // Checkpoint names a blob that holds the catalog at a Mark, and was read back.
 //
-// Outcomes: Applied, Stale, WrongDigest, EraClosed.
+// Outcomes: Applied, Stale, WrongDigest, EraClosed, OldList.
 type Checkpoint struct {
 	At     logtypes.Position
 	Blob   BlobID
 	Digest Digest
 	// Records is the catalog's count at the mark. It only paces checkpoints.
 	Records uint64
+	// ListVersion is as in Data. The catalog does not keep it.
+	ListVersion logtypes.Position
 }
 
 // Pin holds trimming and collection at or below a position, for a reader that

@@ -206,6 +206,7 @@ func (m *Machine) startAt(start logtypes.Position) {
 		}
 	}
 	m.uploads, m.marks = nil, nil
+	m.requiredList = 0 // the new cluster numbers its lists afresh
 	m.reconciliation, m.salvage = Reconciliation{}, nil
 }
 

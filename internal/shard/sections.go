@@ -51,6 +51,7 @@ const (
 	tagDrop
 	tagReached
 	tagKeyless
+	tagListVersion
 )
 
 // sections codes those that are present, each behind its tag. They must be listed

@@ -39,12 +39,14 @@ const (
 	Suspended
 	// Late: the request has outlived its life, or a later call has overtaken it. Its sender may send it again.
 	Late
+	// OldList: the blobs were put by a list of blob nodes from before a forced removal. Put them again by a later one.
+	OldList
 	outcomes
 )
 
 var outcomeNames = [outcomes]string{
 	"applied", "stale", "busy", "no_dataset", "wrong_shard", "stale_fields", "key_conflict",
-	"era_closed", "input_gone", "delete_forgotten", "wrong_digest", "over_quota", "suspended", "late",
+	"era_closed", "input_gone", "delete_forgotten", "wrong_digest", "over_quota", "suspended", "late", "old_list",
 }
 
 func (o Outcome) String() string { return outcomeNames[o] }

@@ -241,6 +241,12 @@ func (r *reconciler) resume(ctx context.Context) error {
 			intact = append(intact, s)
 		}
 	}
+	// A RequireList may have been among the lost records.
+	if version := r.ListVersion(); version > 0 {
+		if err := r.stepAll(ctx, unreconciled, &shard.RequireList{Version: version}); err != nil {
+			return err
+		}
+	}
 	if err := r.stepAll(ctx, intact, &shard.Resume{Round: r.round}); err != nil {
 		return err
 	}

@@ -44,6 +44,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow}
 	record.Block.Bytes = uint32(len(b.Bytes))
 	admitted := false
+	var outcome shard.Outcome
 	for range maxUploads {
 		record.Fields, record.FieldsSince = k.unlisted(to, b.Fields)
 		if !admitted && (len(record.Fields) > 0 || record.FieldsSince == 0) {
@@ -58,6 +59,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		if err != nil {
 			return Saved{}, err
 		}
+		record.ListVersion = c.ListVersion()
 		if err := c.Blobs.Put(ctx, record.Block.Blob.Name(to), b.Bytes); err != nil {
 			c.DiscardRefused(ctx, to, err, record.Block.Blob)
 			return Saved{}, fmt.Errorf("storing a block: %w", err)
@@ -69,7 +71,8 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		if result.Outcome.Abandoned() {
 			c.Discard(ctx, to, record.Block.Blob)
 		}
-		switch result.Outcome {
+		outcome = result.Outcome
+		switch outcome {
 		case shard.Applied:
 			k.noteListed(to, record.Fields, result.FieldsSince)
 			return Saved{Position: result.Position}, nil
@@ -80,6 +83,8 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			return Saved{}, nil
 		case shard.StaleFields:
 			k.noteListed(to, nil, 0)
+		case shard.OldList:
+			c.awaitLaterList(ctx, record.ListVersion)
 		case shard.EraClosed:
 			if result.Resent {
 				return Saved{}, errors.New("the log answered too late to say whether the block was saved")
@@ -87,6 +92,9 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		default:
 			return Saved{}, fmt.Errorf("shard %d judged a block %v", to, result.Outcome)
 		}
+	}
+	if outcome == shard.OldList {
+		return Saved{}, ErrOldList
 	}
 	return Saved{}, errors.New("uploads are too slow to be committed")
 }

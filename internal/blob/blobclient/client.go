@@ -134,6 +134,9 @@ func (c *Client) SetMembers(members []blob.Member, version logtypes.Position) {
 	}
 }
 
+// ListVersion implements blob.Listed.
+func (c *Client) ListVersion() logtypes.Position { return c.view.Load().version }
+
 // listTries bounds how often a put or a delete is aimed again because the members have changed.
 const listTries = 4
 

@@ -202,6 +202,7 @@ func (p *put) durable() bool {
 // removed while they were silent do not know it, and if they wake cut off together with a writer as
 // old as they are, they make a majority. So unless the control log has lately confirmed the list, one
 // node more must have found nothing wrong with it. A forced removal waits until that confirmation has run out.
+// If all of them were removed, only the shard's log can tell: see shard/bloblist.go.
 func (p *put) onMembers() bool {
 	isCurrent := p.client.cfg.IsCurrent
 	return isCurrent == nil || p.stored+p.refusedFull >= min(p.view.Majority()+1, p.view.Replicas) || isCurrent(p.view.version)

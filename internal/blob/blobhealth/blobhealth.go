@@ -79,6 +79,9 @@ func (m *Monitor) Advise(s logtypes.Shard) uint16 {
 	return uint16(time.Now().UnixNano() & 0xfff)
 }
 
+// ListVersion implements blob.Listed.
+func (m *Monitor) ListVersion() logtypes.Position { return blob.ListVersionOf(m.Store) }
+
 // HostsOf implements blob.Locator. A store that is not one has no host.
 func (m *Monitor) HostsOf(name string) []string {
 	locator, ok := m.Store.(blob.Locator)

@@ -12,10 +12,14 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
+	"github.com/lanternwatch/shardlog/internal/blob/blobhealth"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/test/isolate"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // onlyWhenAsked leaves repair to the test, once the nodes have started.
@@ -267,16 +271,42 @@ func TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt(t *testing.T) {
 // deletesFile is where a volume keeps its tombstones while a peer is away.
 const deletesFile = "DELETES"
 
-// All three were forced out while they were paused, and so was a writer. It can't tell that from a control log that is out.
+// All three were forced out while they were paused, and so was a writer. Neither it nor they can tell
+// that from a control log that is out, so the put succeeds, and it is the shard that must refuse the batch.
 func TestThreeRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey(t *testing.T) {
-	isolate.ExpectFailure(t, "NY3", isolate.Limits{}, func(t *testing.T) {
-		c := newCluster(t, 3, 3, onlyWhenAsked)
-		cfg := blobclient.Config{RPC: c.rpcConfig(), Members: c.members, Replicas: 3, IsCurrent: func(logtypes.Position) bool { return false }}
-		writer := must(blobclient.New(cfg, quiet, nil))
-		defer writer.Close()
-		heirs := c.replaceFounders()
-		if err := writer.Put(t.Context(), "a", []byte("x")); err == nil && copiesOn(heirs, "a") < 2 {
-			t.Errorf("acknowledged with %d copies on members", copiesOn(heirs, "a"))
-		}
-	})
+	c := newCluster(t, 3, 3, onlyWhenAsked)
+	cfg := blobclient.Config{RPC: c.rpcConfig(), Members: c.members, Replicas: 3, IsCurrent: func(logtypes.Position) bool { return false }}
+	store := must(blobclient.New(cfg, quiet, nil))
+	defer store.Close()
+	layout, id := shard.Layout{Shards: 1}, shard.DatasetID{Tenant: 1, Name: "d"}
+	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+	stale := writer.New(writer.Config{Log: logs, Blobs: blobhealth.New(store, blobhealth.Config{}), Layout: layout, KeyWindow: time.Hour})
+	save := func() error {
+		_, err := stale.Save(t.Context(), id, 0, writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: make([]shard.Batch, 1)})
+		return err
+	}
+	blocks := func() []*shard.Block {
+		var q shard.AskCatalog
+		must(shard.Ask(t.Context(), logs, 0, &q))
+		return must(shard.LoadCatalog(layout, 0, q.Encoded, q.Digest)).Dataset(id).Blocks
+	}
+	if err := save(); err != nil {
+		t.Fatalf("with only the control log out: %v", err)
+	}
+
+	heirs := c.replaceFounders()
+	if err := writer.New(writer.Config{Log: logs, Layout: layout}).RequireList(t.Context(), c.version); err != nil {
+		t.Fatal(err)
+	}
+	if err := save(); !errors.Is(err, blob.ErrUnavailable) || len(blocks()) != 1 {
+		t.Fatalf("with no copy on a member, got %v, and the shard has %d blocks", err, len(blocks()))
+	}
+
+	store.SetMembers(c.members, c.version)
+	if err := save(); err != nil {
+		t.Fatalf("once the writer has heard: %v", err)
+	}
+	if copies := copiesOn(heirs, blocks()[1].Blob.Name(0)); copies < 2 {
+		t.Errorf("acknowledged with %d copies on members", copies)
+	}
 }

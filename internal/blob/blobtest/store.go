@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 )
 
@@ -34,6 +35,7 @@ type Store struct {
 	mu            sync.Mutex
 	objects       map[string][]byte
 	before, after Hook
+	listVersion   logtypes.Position
 }
 
 var _ blob.Store = (*Store)(nil)
@@ -53,6 +55,20 @@ func (s *Store) SetAfterHook(h Hook) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.after = h
+}
+
+// SetListVersion makes the store one that has heard of a change of members.
+func (s *Store) SetListVersion(version logtypes.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.listVersion = version
+}
+
+// ListVersion implements blob.Listed.
+func (s *Store) ListVersion() logtypes.Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listVersion
 }
 
 // Names returns every name in order, without running hooks.
