@@ -1,15 +1,37 @@
 # NZ2: Blocks that only given-up records name are collected, although the node that has those records may return
 
-- Status: open
+- Status: partly fixed
 - Kind: lost data
-- Test: `TestBlocksThatOnlyGivenUpRecordsNameAreKept` in internal/retention (expected to fail)
-- Cost: none
-- Known issue: about a quarter of an hour after `recover --accept-loss`, the blocks of the events that were given up are deleted, so a log node that returns later can't bring them back: copy the blob nodes' folders, or the bucket, first if you hope to salvage them.
+- Test: `TestBlocksThatOnlyGivenUpRecordsNameAreKept` and `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention, `TestStoredHistoryOfSparing` in internal/shard; `TestGivenUpBlocksOutlastADeleteOfOtherEvents` in internal/retention is expected to fail
+- Cost: a new kind of shard record, which a recovery appends to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s
+- Known issue: After `recover --accept-loss`, the blocks of the events that were given up are kept for 3.5 days at most (half of the cluster's shortest `erase_within`), and only until any delete is erased, any dataset or tenant is dropped, or the cluster's shortest retention reaches them; if you hope to salvage them, copy the blob nodes' folders, or the bucket, first.
 
-**How it shows.** A log node that returns after an accepted loss keeps the records that were given up, but the blocks that they name are gone. Only data whose loss the operator has accepted by name is affected, and no answer is wrong.
+## How it showed
 
-**Cause.** To the log that went on, those blocks are orphans like any others.
+A log node that returns after an accepted loss keeps the records that were given up, but the blocks that they name were gone after a quarter of an hour. Only data whose loss the operator has accepted by name is affected, and no answer is wrong.
 
-**Why it is not fixed.** The blocks are easy to tell, by their eras, so the search could spare them. But they also hold copies of rows that the survivor has, since the lost records merged those, and no compactor knows of them.
-A delete that is acknowledged after the recovery would then never be erased from the disks, nor would a dropped tenant or expired events. That breaks a promise about later work for the sake of data that was given up, and that no command can yet bring back.
-A fix needs a place where such blocks wait under the erasure rules, and a command that takes events from them.
+## Cause
+
+To the log that went on, those blocks are orphans like any others.
+
+## Fix
+
+A recovery appends `Spare` to every shard. One that lost records notes the eras that they could have named: from its lowest open era to a minute after the recovery. The search for orphans passes over those blobs until one of these is true:
+
+| In any shard | Then |
+| --- | --- |
+| A delete is retired, which is just before its rows are collected, or was awaiting collection at the recovery. A drop of a dataset is such a delete | All go |
+| A tenant is purged, or the control log says that one was dropped since those eras began | All go |
+| A retention reaches a block's oldest event | That block goes. While any dataset has a retention, so does every blob that is not a block |
+| Half of the shortest `erase_within` has passed since the recovery, or 3.5 days | All go |
+
+While it spares anything, the worker checks these every 30 s and searches at once if need be, so an erasure does not wait for the usual 10 minutes. A worker that has just started does wait for its first search.
+A shard that does not answer does not end the sparing, and does not keep the others from ending it.
+
+## What is left, and why
+
+**Keeping the blocks for good conflicts with promises 26 and 75.** Let a lost compaction merge event A, which only lost records had, with event B, which the survivor has too. Its output is A's only copy. Now B is deleted.
+Those promises want B's bytes off every disk within `erase_within`, and a blob is immutable, so that block must go. A can outlast that only if the block is rewritten without B, which needs the delete's condition applied to a block of no known dataset, and a place for the result. That is a salvage command, which does not exist.
+
+**Erasures elsewhere end the sparing too, which is more than the promises need.** A block does not name its dataset. The records that did are the lost ones, and they may also have created a dataset or spread one to the shard, so that its later deletes never come there.
+Ending the sparing only on an erasure in the same shard would therefore leave deleted events on the disks. The expected failure shows this part. To narrow it, blocks or their names would have to say whose they are.

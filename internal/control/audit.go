@@ -14,6 +14,8 @@ import (
 // Replicas must agree on it, so it is part of the stored format.
 const maxAuditEntries = 2000
 
+const dropTenantAction = "drop_tenant"
+
 // AuditEntry is one change that the admin made. The record that makes the change
 // also adds the entry, so neither exists without the other.
 type AuditEntry struct {
@@ -45,7 +47,7 @@ func noteOf(r record) auditNote {
 		}
 		return auditNote{"put_tenant", strings.Join(set, " ")}
 	case opDropTenant:
-		return auditNote{Action: "drop_tenant"}
+		return auditNote{Action: dropTenantAction}
 	case opAddToken:
 		detail := fmt.Sprintf("id=%s scopes=%v", r.TokenID, r.Scopes)
 		if r.TokenName != "" {
@@ -82,4 +84,20 @@ func (v *View) Audit() (entries []AuditEntry, dropped int64) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return slices.Clone(v.machine.Audit), v.machine.AuditDropped
+}
+
+// LastDrop returns a time after which no tenant has been dropped, as far as the view knows. It is zero if none ever was.
+func (v *View) LastDrop() logtypes.Time {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	entries := v.machine.Audit
+	for _, e := range slices.Backward(entries) {
+		if e.Action == dropTenantAction {
+			return e.Time
+		}
+	}
+	if len(v.machine.Dropped) > 0 && len(entries) > 0 {
+		return entries[0].Time // its entry has left the audit log
+	}
+	return 0
 }

@@ -55,6 +55,7 @@ type timing struct {
 	// expireShare, if set, makes that at least this fraction of the retention.
 	expireShare time.Duration
 	orphans     time.Duration // between searches for orphans
+	sparing     time.Duration // between checks that the orphans of an accepted loss may still be spared
 	audit       time.Duration // between audits of one shard's blocks
 	auditRest   time.Duration // before each page that an audit lists
 	shrink      time.Duration // how long load must stay low before a dataset shrinks
@@ -64,12 +65,12 @@ var (
 	defaultTiming = timing{
 		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, grace: 5 * time.Minute,
 		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, shrink: 30 * time.Minute,
-		audit: 20 * time.Second, auditRest: 250 * time.Millisecond,
+		audit: 20 * time.Second, auditRest: 250 * time.Millisecond, sparing: 30 * time.Second,
 	}
 	hurryTiming = timing{
 		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, grace: 8 * time.Second,
 		expire: time.Second, orphans: 3 * time.Second, shrink: 20 * time.Second,
-		audit: 3 * time.Second, auditRest: 20 * time.Millisecond,
+		audit: 3 * time.Second, auditRest: 20 * time.Millisecond, sparing: time.Second,
 	}
 )
 
@@ -88,7 +89,9 @@ type Config struct {
 	// Dropped reports whether a tenant is known for certain to have been dropped.
 	// Its data is then destroyed. Call TenantsChanged when the answers change.
 	Dropped func(shard.TenantID) bool
-	Now     func() time.Time
+	// LastDrop, if set, returns a time after which no tenant has been dropped.
+	LastDrop func() logtypes.Time
+	Now      func() time.Time
 	// Clock, if set, paces the work. Without it the last stamp does.
 	Clock *clock.Clock
 }
@@ -108,6 +111,7 @@ type Node struct {
 	images     *semaphore.Weighted
 	imageBytes int64
 	missing    missingBlocks
+	sparing    sparing
 
 	checkpoints, collected, orphans, evictions, expiries prometheus.Counter
 	resizes                                              *prometheus.CounterVec

@@ -13,7 +13,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // No checkpoint is left to say that the orphan was merged from the block that has gone.
@@ -30,6 +29,7 @@ func TestOrphansAreKeptWhileAShardThatWentBackLacksABlock(t *testing.T) {
 	err := cmp.Or(
 		write(&shard.Data{Dataset: id, Batches: []shard.Batch{{}}, Block: shard.Upload{Blob: gone, Rows: 1}, KeyWindow: time.Hour}),
 		store.Put(ctx, orphan.Name(0), []byte("SLB")), logs.Lose(0, 1<<20), n.client.Reconcile(ctx), write(&shard.Release{}),
+		write(&shard.Purge{Dataset: shard.DatasetID{Tenant: 2}}), // or it would be spared anyway
 		n.collectOrphans(ctx, 0, []shard.BlobID{orphan}))
 	if err != nil || len(store.Names()) != 1 {
 		t.Fatalf("the store has %v: %v", store.Names(), err)
@@ -43,24 +43,22 @@ func TestOrphansAreKeptWhileAShardThatWentBackLacksABlock(t *testing.T) {
 	}
 }
 
-// The node that has the lost record may return, and keeps it, but the block is gone by then.
+// The node that has the lost record may return, and keeps it. That is of no use without the block.
 func TestBlocksThatOnlyGivenUpRecordsNameAreKept(t *testing.T) {
-	isolate.ExpectFailure(t, "NZ2", isolate.Limits{}, func(t *testing.T) {
-		ctx, layout, store := t.Context(), shard.Layout{Shards: 1}, blobtest.NewStore()
-		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
-		n := New(Config{Name: "retention-1", Log: logs, Blobs: store, Layout: layout}, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
-		defer n.worker.Reader.Close()
-		write := func(r shard.Record) error {
-			_, err := n.client.Append(ctx, 0, r)
-			return err
-		}
-		id, block := shard.DatasetID{Tenant: 1, Name: "d"}, shard.BlobID{Era: 1}
-		err := cmp.Or(
-			write(&shard.Mark{}), store.Put(ctx, block.Name(0), []byte("SLB")),
-			write(&shard.Data{Dataset: id, Batches: []shard.Batch{{}}, Block: shard.Upload{Blob: block, Rows: 1}, KeyWindow: time.Hour}),
-			logs.Lose(0, 1), n.client.Reconcile(ctx), write(&shard.Release{}), n.collectOrphans(ctx, 0, []shard.BlobID{block}))
-		if err != nil || len(store.Names()) != 1 {
-			t.Errorf("the store has %v: %v", store.Names(), err)
-		}
-	})
+	ctx, layout, store := t.Context(), shard.Layout{Shards: 1}, blobtest.NewStore()
+	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+	n := New(Config{Name: "retention-1", Log: logs, Blobs: store, Layout: layout}, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	defer n.worker.Reader.Close()
+	write := func(r shard.Record) error {
+		_, err := n.client.Append(ctx, 0, r)
+		return err
+	}
+	id, block := shard.DatasetID{Tenant: 1, Name: "d"}, shard.BlobID{Era: 1}
+	err := cmp.Or(
+		write(&shard.Mark{}), store.Put(ctx, block.Name(0), []byte("SLB")),
+		write(&shard.Data{Dataset: id, Batches: []shard.Batch{{}}, Block: shard.Upload{Blob: block, Rows: 1}, KeyWindow: time.Hour}),
+		logs.Lose(0, 1), n.client.Reconcile(ctx), write(&shard.Release{}), n.collectOrphans(ctx, 0, []shard.BlobID{block}))
+	if err != nil || len(store.Names()) != 1 {
+		t.Errorf("the store has %v: %v", store.Names(), err)
+	}
 }

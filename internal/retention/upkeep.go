@@ -220,7 +220,7 @@ func (n *Node) delete(ctx context.Context, s logtypes.Shard, blobs []shard.BlobI
 // searchForOrphans finds uploads that never committed, and copies that an old
 // disk brought back. It falls to the workers of shard 0.
 func (n *Node) searchForOrphans(ctx context.Context) {
-	for round := 1; beat.Sleep(ctx, n.timing.orphans); round++ {
+	for round := 1; n.awaitSearch(ctx); round++ {
 		if place, mine := n.worker.Place(0); !mine || round%(1+2*place) != 0 {
 			continue
 		}
@@ -267,10 +267,12 @@ func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []sha
 	}
 	// A log that has gone back names none of the blocks into which its lost records merged its own.
 	// If those are gone, and no checkpoint could be found to say so, an orphan has their events' last copy.
+	var undecided error
 	if len(q.Orphans) > 0 && at.History() > 0 {
 		if lacks, err := n.client.LacksBlocks(ctx, s); lacks || err != nil {
 			return err
 		}
+		q.Orphans, undecided = n.withoutSpared(ctx, s, q.Orphans)
 	}
 	if err := n.delete(ctx, s, q.Orphans); err != nil {
 		return err
@@ -279,7 +281,7 @@ func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []sha
 	if slices.ContainsFunc(blobs, func(b shard.BlobID) bool { return b.Era >= q.OpenEra }) {
 		// The shard is idle. Close the era, and the next search can tell.
 		_, err := n.client.Append(ctx, s, &shard.Release{Grace: n.timing.grace})
-		return err
+		return errors.Join(undecided, err)
 	}
-	return nil
+	return undecided
 }

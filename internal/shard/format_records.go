@@ -58,6 +58,7 @@ const (
 	kindSalvage
 	kindNoteCall
 	kindRequireList
+	kindSpare
 )
 
 const (
@@ -84,6 +85,7 @@ const (
 	kindAskSurvivor
 	kindAskCall
 	kindAskRecentKeys
+	kindAskSpared
 )
 
 func (*Data) kind() kind        { return kindData }
@@ -140,7 +142,7 @@ var blanks = func() (byKind [256]func() message) {
 		blank[Announce], blank[Searched], blank[SaveSlice], blank[AskSearch],
 		blank[EraseLabels], blank[AskAudit], blank[AskDeleteTimes],
 		blank[Suspend], blank[Reconcile], blank[Resume], blank[AskRoutes], blank[AskStrayReceipts],
-		blank[Salvage], blank[AskSurvivor], blank[AskRecentKeys], blank[RequireList],
+		blank[Salvage], blank[AskSurvivor], blank[AskRecentKeys], blank[RequireList], blank[Spare], blank[AskSpared],
 	} {
 		byKind[f().kind()] = f
 	}

@@ -29,6 +29,7 @@ type Machine struct {
 	requiredList logtypes.Position
 
 	reconciliation Reconciliation
+	sparing        sparing
 	// salvage has the parts that this round's Salvage records have brought.
 	salvage []byte
 }
@@ -133,7 +134,10 @@ func (m *Machine) judge(record Record) Verdict {
 		if m.wasLost(r.Slice.Position) {
 			return void(Stale)
 		}
+	case *Spare:
+		m.spare(r)
 	case *Purge:
+		m.sparing.erased = m.sparing.Since != 0
 		delete(m.memories, r.Dataset)
 		delete(m.audits, r.Dataset)
 		m.reconciliation.Salvaged = without(m.reconciliation.Salvaged, func(s Salvaged) bool { return s.Dataset == r.Dataset })

@@ -8,7 +8,7 @@ func (*Machine) Purpose(record []byte) logtypes.Purpose {
 		return logtypes.Adds
 	}
 	switch kind(record[1]) {
-	case kindMark, kindCheckpoint, kindPin, kindPostpone, kindEvict, kindRelease, kindCollected, kindSuspend, kindSalvage, kindReconcile, kindResume:
+	case kindMark, kindCheckpoint, kindPin, kindPostpone, kindEvict, kindRelease, kindCollected, kindSuspend, kindSalvage, kindReconcile, kindSpare, kindResume:
 		return logtypes.Reclaims
 	case kindRequireList: // a blob node must be replaceable on full disks too
 		return logtypes.Reclaims

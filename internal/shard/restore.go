@@ -207,7 +207,7 @@ func (m *Machine) startAt(start logtypes.Position) {
 	}
 	m.uploads, m.marks = nil, nil
 	m.requiredList = 0 // the new cluster numbers its lists afresh
-	m.reconciliation, m.salvage = Reconciliation{}, nil
+	m.reconciliation, m.sparing, m.salvage = Reconciliation{}, sparing{}, nil
 }
 
 // Rewind takes a snapshot whose stamps followed clocks that were ahead back to the true time, before

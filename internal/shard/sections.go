@@ -52,6 +52,7 @@ const (
 	tagReached
 	tagKeyless
 	tagListVersion
+	tagSparing
 )
 
 // sections codes those that are present, each behind its tag. They must be listed

@@ -241,6 +241,13 @@ func (r *reconciler) resume(ctx context.Context) error {
 			intact = append(intact, s)
 		}
 	}
+	if len(unreconciled) > 0 {
+		spare := shard.Spare{Now: r.LogTime()}
+		err := forEach(r.shards, func(s int, _ shard.AskRoutes) error { return r.step(ctx, logtypes.Shard(s), &spare) })
+		if err != nil {
+			return err
+		}
+	}
 	// A RequireList may have been among the lost records.
 	if version := r.ListVersion(); version > 0 {
 		if err := r.stepAll(ctx, unreconciled, &shard.RequireList{Version: version}); err != nil {

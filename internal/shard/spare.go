@@ -1,0 +1,142 @@
+package shard
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// After an accepted loss, the blobs that only the lost records name are orphans, and yet may be the only
+// copy of acknowledged events. The search for orphans spares them for a while, so that they can be salvaged.
+//
+// They can't be kept past an erasure, though. No compactor knows of them, so they are never rewritten, and
+// they hold copies of rows that are still live. Nor does a block say whose it is: the lost records may have
+// created any dataset, or spread any to this shard. So an erasure in any shard ends the sparing in all, and
+// each keeps here what a retention worker needs to tell. That worker decides (see retention/spare.go).
+
+const (
+	// LongestSparing bounds how long after a recovery its orphans are spared.
+	LongestSparing = DefaultEraseWithin / 2
+	// namedAhead covers blobs whose names were chosen for a moment a little later than their upload.
+	namedAhead = time.Minute
+)
+
+// Spare goes to every shard before a round of reconciliation ends.
+//
+// Outcomes: Applied.
+type Spare struct {
+	// Now is the agreed time. Blobs are named by that, and stamps may trail it.
+	Now logtypes.Time
+}
+
+// Spared is the blobs of one shard that its lost records may have named.
+type Spared struct {
+	// Since is the time of the recovery, or zero if there has been none.
+	Since logtypes.Time
+	// Their eras are at least From, and below To. Both are zero in a shard that lost nothing.
+	From, To Era
+}
+
+// Has reports whether the blob is among them.
+func (s Spared) Has(b BlobID) bool { return s.From <= b.Era && b.Era < s.To }
+
+// sparing is a shard's part in this.
+type sparing struct {
+	Spared
+	// retirements is what Catalog.retirements was at Since.
+	retirements uint64
+	// erased is set by an erasure that retirements would not show.
+	erased bool
+}
+
+// retirements changes whenever a delete is retired, which is the last moment before its rows are collected. A drop is a delete too.
+func (c *Catalog) retirements() (sum uint64) {
+	for _, d := range c.datasets {
+		sum += uint64(d.forgotten)
+	}
+	return sum
+}
+
+// spare adds to what an earlier recovery spares, if that may still hold. It must not forget an erasure
+// since then, as those blobs may yet be there.
+func (m *Machine) spare(r *Spare) {
+	c, s := m.catalog, &m.sparing
+	if s.Since == 0 || r.Now > s.Since.Add(LongestSparing) {
+		*s = sparing{Spared: Spared{Since: r.Now}, retirements: c.retirements()}
+		for _, d := range c.datasets {
+			s.erased = s.erased || len(d.Retired) > 0
+		}
+	}
+	if m.reconciliation.Unreconciled {
+		if s.To == 0 {
+			s.From = c.OpenEra // a lost record could add no blob of an era that was closed before it
+		}
+		s.From, s.To = min(s.From, c.OpenEra), max(s.To, EraOf(r.Now.Add(namedAhead)))
+	}
+}
+
+// AskSpared asks which of a shard's orphans are spared, and what in the shard limits the sparing in all.
+type AskSpared struct {
+	Spared
+	Erasures
+}
+
+// Erasures is what must be erased, in one shard or in several.
+type Erasures struct {
+	// Begun is set if the erasure of a delete, a dataset or a tenant has gone ahead since the recovery.
+	Begun bool
+	// EraseWithin and Retention are the shortest of any dataset, or zero if there is none.
+	EraseWithin, Retention time.Duration
+	// ExpiredBefore is the latest limit of any expiry.
+	ExpiredBefore logtypes.Time
+}
+
+// Add makes e cover what o does too.
+func (e *Erasures) Add(o Erasures) {
+	shorter := func(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+	e.Begun, e.ExpiredBefore = e.Begun || o.Begun, max(e.ExpiredBefore, o.ExpiredBefore)
+	e.EraseWithin, e.Retention = shorter(e.EraseWithin, o.EraseWithin), shorter(e.Retention, o.Retention)
+}
+
+func (q *AskSpared) answer(m *Machine) {
+	c, s := m.catalog, &m.sparing
+	q.Spared = s.Spared
+	// A shard that has no record of the recovery can't vouch that nothing was erased.
+	q.Begun = s.Since == 0 || s.erased || s.retirements != c.retirements()
+	for _, d := range c.datasets {
+		q.Add(Erasures{EraseWithin: d.Settings.ErasureBound(), Retention: d.Settings.Retention, ExpiredBefore: d.Expiry.Before})
+	}
+}
+
+func (*Spare) kind() kind             { return kindSpare }
+func (*Spare) apply(*Catalog) Verdict { return Verdict{} }
+func (*AskSpared) kind() kind         { return kindAskSpared }
+func (*AskSpared) ask(*codec)         {}
+
+func (r *Spare) code(c *codec) {
+	signed(c, &r.Now)
+	c.require(r.Now > 0)
+}
+
+func (s *Spared) code(c *codec) {
+	signed(c, &s.Since)
+	number(c, &s.From)
+	number(c, &s.To)
+}
+
+func (s *sparing) section() section {
+	return section{tagSparing, s.Since != 0, func(c *codec) {
+		s.Spared.code(c)
+		number(c, &s.retirements)
+		c.flag(&s.erased)
+	}}
+}
+
+func (q *AskSpared) reply(c *codec) {
+	q.Spared.code(c)
+	c.flag(&q.Begun)
+	signed(c, &q.EraseWithin)
+	signed(c, &q.Retention)
+	signed(c, &q.ExpiredBefore)
+}

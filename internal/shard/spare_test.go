@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/test/fixture"
+)
+
+// This history has three recoveries: the second while the first may still spare blobs, and the third long after.
+func TestStoredHistoryOfSparing(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home, round := h.layout.Home(id), uint64(0)
+	ask := func() (q AskSpared) {
+		q.answer(h.machines[home])
+		return q
+	}
+	lose := func() AskSpared {
+		round++
+		h.machines[home].NoteLoss(h.last, logtypes.StartOfHistory(round))
+		h.last = logtypes.StartOfHistory(round)
+		h.add(home, Applied, &Suspend{Round: round})
+		h.add(home, Applied, &Spare{Now: h.now})
+		h.add(home, Applied, &Resume{Round: round})
+		return ask()
+	}
+	data := func(n byte) {
+		h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{Key: keyIn(0)}}, Block: h.upload(n, 0, 0), KeyWindow: window})
+	}
+	data(1)
+	h.add(home, Applied, &Release{})
+	open := EraOf(h.now)
+	h.add(home, Applied, &Delete{Dataset: id, Where: "a = 1", Key: KeyOf("k"), KeyWindow: window, Meaning: Meaning{Dialect: 1}})
+	first := lose()
+	if first.Begun || first.Has(BlobID{Era: open - 1}) || !first.Has(BlobID{Era: open}) || !first.Has(BlobID{Era: EraOf(h.now)}) {
+		t.Errorf("while a delete is only pending: %+v", first)
+	}
+	h.add(home, Applied, &Restamp{Dataset: id, Stamp: h.last, Blocks: []BlockID{1}})
+	h.add(home, Applied, &Release{})
+	h.now = h.now.Add(time.Hour)
+	if second := lose(); !second.Begun || second.Since != first.Since || second.From != first.From || second.To <= first.To {
+		t.Errorf("after that delete was retired, and another loss: %+v", second)
+	}
+	h.add(home, Applied, &Purge{Dataset: id})
+	h.pinState("sparing", home)
+	h.now = h.now.Add(LongestSparing)
+	if third := lose(); third.Begun || third.From <= first.From {
+		t.Errorf("long afterwards: %+v", third)
+	}
+	fixture.Lines(t, "sparing.history", h.lines)
+}
