@@ -85,6 +85,9 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 			return err
 		case verdict.Outcome == shard.NoDataset:
 			return missing
+		case verdict.Outcome == shard.Late && shard.CallOf(record).Seen == 0 && s.Clock.IsAlive(call.Date):
+			shard.CallOf(record).Seen = appended.Position // what overtook it may be misdated
+			continue
 		case verdict.Outcome == shard.Late:
 			return agreed.ErrLate
 		case verdict.Outcome == shard.KeyConflict:

@@ -45,6 +45,24 @@ func TestALateDeleteSparesALaterDefinition(t *testing.T) {
 	}
 }
 
+func TestACallThatWasDatedFarAheadKeepsNoDefinitionOut(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+		s := Store{
+			Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+			Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
+		}
+		ahead := logtypes.TimeOf(time.Now().AddDate(1, 0, 0))
+		call := shard.NewCall(logtypes.Date{Earliest: ahead, Latest: ahead, Life: time.Minute}, tenant.ID, "dashboard", "d", "", "")
+		if _, err := s.Log.Append(ctx, 0, shard.Encode(&shard.NoteCall{Call: call})); err != nil {
+			t.Fatal(err)
+		}
+		if err := s.PutDashboard(ctx, tenant, "d", []byte("{}")); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestACallThatChangesNothingIsCharged(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		layout := shard.Layout{Shards: 1}

@@ -89,6 +89,34 @@ func (c *Clock) DateOfCall(ctx context.Context, life time.Duration) (logtypes.Da
 	return date, err
 }
 
+// IsAlive reports whether the request of that date is surely still within its life.
+func (c *Clock) IsAlive(d logtypes.Date) bool {
+	if c == nil {
+		return false
+	}
+	now, known := c.Known()
+	return known && !d.IsLate(now)
+}
+
+// Outwait is for a call that must overtake every try that arrived before it, however shortly. It waits
+// until their order is beyond doubt, and returns a context whose request counts as arriving until then.
+// A nil Clock does not wait.
+func (c *Clock) Outwait(ctx context.Context) (context.Context, error) {
+	if c == nil {
+		return ctx, nil
+	}
+	a := ArrivalOf(ctx)
+	earliest, latest := a.Between()
+	latest = latest.Add(logtypes.RepeatAfter)
+	select {
+	case <-time.After(time.Until(latest)):
+	case <-ctx.Done():
+		return ctx, apierr.New(apierr.Unavailable, "the call was given up before it took effect: %w", ctx.Err())
+	}
+	a.Between = func() (time.Time, time.Time) { return earliest, latest }
+	return WithArrival(ctx, a), nil
+}
+
 // KeyTime is the time in a UUIDv7, or zero for any other key. Only the form with
 // dashes counts, since one random hex key in 64 would pass for the bare form.
 func KeyTime(key string) logtypes.Time {

@@ -61,9 +61,14 @@ func (a *Admin) PutTenant(ctx context.Context, name string, limits quota.Change)
 }
 
 // DropTenant revokes a tenant's tokens and gives up its data, which retention workers then erase.
-func (a *Admin) DropTenant(ctx context.Context, name string) error {
+func (a *Admin) DropTenant(ctx context.Context, name string) (err error) {
 	if err := checkTenantName(name); err != nil {
 		return err
+	}
+	if clock.ArrivalOf(ctx).Key == "" {
+		if ctx, err = a.view.Clock.Outwait(ctx); err != nil {
+			return err
+		}
 	}
 	return a.submit(ctx, record{Op: opDropTenant, Tenant: name})
 }
@@ -183,12 +188,12 @@ func (a *Admin) setMember(ctx context.Context, name string, asOf *logtypes.Posit
 func (a *Admin) submit(ctx context.Context, r record) error {
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
 	defer cancel()
-	if err := a.date(ctx, &r); err != nil {
-		return err
-	}
 	after, err := a.view.log.Committed(ctx, logtypes.Control)
 	if err != nil {
 		return apierr.New(apierr.Unavailable, "cannot reach the control log: %v", err)
+	}
+	if err := a.date(ctx, &r); err != nil {
+		return err
 	}
 	r.Version, r.Request, r.After = formatVersion, rand.Text(), after
 	r.Audit = noteOf(r)

@@ -30,8 +30,10 @@ type call struct {
 type callMemory struct {
 	Until   logtypes.Time `json:"until"`
 	Arrived logtypes.Time `json:"arrived,omitempty"`
-	Content string        `json:"content,omitempty"`
-	Verdict verdict       `json:"verdict,omitzero"`
+	// Position is that of the record that set Arrived.
+	Position logtypes.Position `json:"position,omitempty"`
+	Content  string            `json:"content,omitempty"`
+	Verdict  verdict           `json:"verdict,omitzero"`
 }
 
 // target is empty for tokens: neither making nor revoking one can undo a later call.
@@ -73,12 +75,16 @@ func (a *Admin) date(ctx context.Context, r *record) (err error) {
 func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (v verdict) {
 	c, target := r.Call, r.target()
 	first, known := m.Calls[c.Key]
+	last := m.Calls[target]
+	if last.Position <= r.After && c.Precedes(last.Arrived) { // a call is dated, and so alive, after After was read
+		last = callMemory{}
+	}
 	switch {
 	case known && first.Content != c.Content:
 		return refuse(apierr.KeyReused, "this key was used for another change")
 	case known:
 		return first.Verdict
-	case c.IsLate(at) || c.IsOvertaken(m.Calls[target].Arrived, at):
+	case c.IsLate(at) || c.IsOvertaken(last.Arrived):
 		return refuse(clock.ErrLate.Code, "%s", clock.ErrLate.Message)
 	case !c.Unchanged:
 		v = m.change(pos, at, r)
@@ -96,9 +102,8 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 	if m.Calls == nil {
 		m.Calls = map[string]callMemory{}
 	}
-	if c.Earliest != 0 {
-		arrived := c.After(m.Calls[target].Arrived)
-		m.Calls[target] = callMemory{Until: arrived.Add(c.Life), Arrived: arrived}
+	if c.Earliest != 0 && c.Latest > last.Arrived {
+		m.Calls[target] = callMemory{Until: c.Latest.Add(c.Life), Arrived: c.Latest, Position: pos}
 	}
 	if c.Key != "" {
 		m.Calls[c.Key] = callMemory{Until: max(c.WindowStart(at), c.Latest).Add(clock.CallKeyWindow), Content: c.Content, Verdict: v}

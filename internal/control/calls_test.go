@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -57,6 +58,29 @@ func TestALateFirstTryUndoesNoLaterCall(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// NT2 and NW1. The stamps stand still, and the first try is paused on its way to the log.
+func TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate(t *testing.T) {
+	for _, gap := range []time.Duration{0, 5 * time.Minute} {
+		simtime.Test(t, func(t *testing.T) {
+			l, stamp := newLog(), time.Now()
+			l.SetClock(func() time.Time { return stamp })
+			ctx, a := t.Context(), datingAdmin(t, l, 0)
+			_, _ = a.PutTenant(ctx, "acme", quota.Change{})
+			after, _ := l.Committed(ctx, logtypes.Control)
+			first := record{Version: formatVersion, Request: "first", After: after, Op: opDropTenant, Tenant: "acme"}
+			wantCode(t, a.date(ctx, &first), "")
+			time.Sleep(gap)
+			wantCode(t, a.DropTenant(ctx, "acme"), "")
+			_, _ = a.PutTenant(ctx, "acme", quota.Change{})
+			_, _ = l.Append(ctx, logtypes.Control, encode(first))
+			wantCode(t, a.view.Sync(ctx), "")
+			if len(a.view.Tenants()) != 1 {
+				t.Errorf("with a repeat after %v, the first try dropped the new tenant", gap)
+			}
+		})
 	}
 }
 

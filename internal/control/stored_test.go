@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -55,4 +56,36 @@ func TestStoredTokenWithANameAndAnExpiry(t *testing.T) {
 		}
 	}
 	fixture.Lines(t, "named-token.snapshot", []string{string(m.Snapshot(nil))})
+}
+
+// The records are dated around their stamp, with a life of 2 minutes.
+func TestStoredCalls(t *testing.T) {
+	const date = `"earliest":1799999999000000000,"latest":1800000000000000000,"life":120000000000`
+	m := NewMachine()
+	var lines []string
+	for i, step := range []struct{ record, refusal string }{
+		{`"after":0,"op":"put_tenant","tenant":"acme","call":{` + date + `,"key":"k","content":"c"}`, ""},
+		{`"after":1,"op":"put_tenant","tenant":"acme","call":{` + date + `,"key":"k","content":"other"}`, "key_reused"},
+		{`"after":2,"op":"drop_tenant","tenant":"acme","call":{"earliest":1799999990000000000,"latest":1799999991000000000,"life":120000000000}`, "unavailable"},
+		{`"after":3,"op":"drop_tenant","tenant":"none","call":{` + date + `,"key":"l","content":"c"}`, "not_found"},
+		{`"after":4,"op":"set_member","member":{"name":"query-3","role":"query","status":"active"},"call":{` + date + `,"unchanged":true}`, ""},
+		{`"after":5,"op":"add_token","tenant":"acme","token_id":"t","token_hash":"h","scopes":["query"],"token_lifetime":60000000000,"call":{"earliest":0,"latest":1800000500000000000,"life":0}`, ""},
+		// An arrival that is years ahead overtakes only the calls that were not alive after it was recorded.
+		{`"after":6,"op":"put_tenant","tenant":"acme","call":{"earliest":1900000000000000000,"latest":1900000000000000000,"life":120000000000}`, ""},
+		{`"after":6,"op":"put_tenant","tenant":"acme","call":{` + date + `}`, "unavailable"},
+		{`"after":7,"op":"put_tenant","tenant":"acme","call":{` + date + `}`, ""},
+	} {
+		record := fmt.Sprintf(`{"version":1,"request":"%d",%s}`, i, step.record)
+		stored, err := m.Apply(logtypes.Position(i+1), logtypes.Time(1.8e18), []byte(record))
+		var v verdict
+		if err = errors.Join(err, decodeStrictly(stored, &v)); err != nil || string(v.Code) != step.refusal {
+			t.Fatalf("%s: %s, %v", record, stored, err)
+		}
+		lines = append(lines, string(stored))
+	}
+	snapshot, restored := m.Snapshot(nil), NewMachine()
+	fixture.Lines(t, "calls.history", append(lines, string(snapshot)))
+	if err := restored.Restore(snapshot); err != nil || string(restored.Snapshot(nil)) != string(snapshot) {
+		t.Errorf("the snapshot reads back as %s, %v", restored.Snapshot(nil), err)
+	}
 }

@@ -38,6 +38,25 @@ type Call struct {
 	KeyWindow time.Duration
 	// Independent calls, which are deletes with keys of their own, are overtaken by no other delete.
 	Independent bool
+	// Seen, unless zero, is a position that the shard had reached while this try was alive: see Date.Precedes.
+	Seen logtypes.Position
+}
+
+// CallOf returns a record's call, or nil.
+func CallOf(record Record) *Call {
+	switch r := record.(type) {
+	case *Configure:
+		return &r.Call
+	case *Delete:
+		return &r.Call
+	case *NoteCall:
+		return &r.Call
+	case *PutRule:
+		return &r.Call
+	case *PutDashboard:
+		return &r.Call
+	}
+	return nil
 }
 
 // NewCall returns a call on the tenant's thing of some kind and name. key may be empty, and content says what is asked for.
@@ -73,13 +92,43 @@ func (r *Delete) RefusedCall() Call {
 // isSuperseded reports whether a delete was held up until a repeat of it had been refused, or
 // its dataset had been dropped. Whatever it would find now came after that.
 func (m *Machine) isSuperseded(r *Delete) bool {
-	overtakenAt := func(target Key) bool { return r.Call.IsOvertaken(m.calls[target].arrived, m.catalog.Time) }
+	overtakenAt := func(target Key) bool { return r.Call.IsOvertaken(m.lastCall(&r.Call, target).arrived) }
 	return r.DropVersion == 0 && (overtakenAt(r.RefusedCall().Target) || overtakenAt(DropCall(r.Call.Date, r.Dataset).Target))
+}
+
+// mayBeRepeated reports whether a delete without a key may have come before another with its condition, and
+// would take events that the other left. It may as well have come just after, so its sender must send it again.
+func (m *Machine) mayBeRepeated(r *Delete) bool {
+	if r.Call.Earliest == 0 || r.Call.Independent {
+		return false
+	}
+	last := m.lastCall(&r.Call, r.keylessTarget())
+	return last.arrived > r.Call.Earliest && last.content != m.growth(r.Dataset)
+}
+
+func (m *Machine) rememberKeyless(r *Delete) {
+	if r.Call.Earliest == 0 || r.Call.Independent {
+		return
+	}
+	target := r.keylessTarget()
+	m.rememberArrival(&r.Call, target)
+	last := m.calls[target]
+	last.content = m.growth(r.Dataset)
+	m.calls[target] = last
+}
+
+func (r *Delete) keylessTarget() Key { return KeyOf(string(r.Call.Target[:]) + "keyless") }
+
+// growth rises whenever this shard takes events of a dataset, or the dataset may have spread to other shards.
+func (m *Machine) growth(id DatasetID) uint64 {
+	d := m.catalog.lookup(id)
+	return d.RowsIngested + d.Route.Change
 }
 
 // NoteCall has a shard remember a call that found nothing to change.
 //
-// Outcomes: Applied, with First if an earlier try under its key succeeded; NoDataset; KeyConflict.
+// Outcomes: Applied, with First if an earlier try under its key succeeded; NoDataset; KeyConflict;
+// Late, if the last arrival on its target may be misdated.
 type NoteCall struct {
 	Call Call
 	// Missing says that there was nothing to drop or delete. The outcome is then NoDataset.
@@ -92,6 +141,7 @@ func (*NoteCall) apply(*Catalog) Verdict { return Verdict{} }
 func (r *NoteCall) code(c *codec) {
 	r.Call.code(c)
 	c.flag(&r.Missing)
+	c.sections(r.Call.seenSection())
 }
 
 // AskCall asks whether an earlier try under a call's key has succeeded.
@@ -113,7 +163,9 @@ func (q *AskCall) answer(m *Machine) {
 // callMemory is what is remembered of a target, or of a key.
 type callMemory struct {
 	until logtypes.Time
-	// arrived is a target's. The rest is a key's, with no position if its call was Missing.
+	// A target has arrived, and the position that set it unless the stamp had reached it. That of
+	// deletes without keys also has, in content, the dataset's growth at the last of them.
+	// A key has content, and a position unless its call was Missing.
 	arrived  logtypes.Time
 	content  uint64
 	position logtypes.Position
@@ -124,8 +176,7 @@ func (m *Machine) judgeCall(call *Call, judge func() Verdict) Verdict {
 	if v, known := m.recallCall(call); known {
 		return v
 	}
-	stamp := m.catalog.Time
-	if call.IsLate(stamp) || !call.Independent && call.IsOvertaken(m.calls[call.Target].arrived, stamp) {
+	if call.IsLate(m.catalog.Time) || !call.Independent && call.IsOvertaken(m.lastCall(call, call.Target).arrived) {
 		return void(Late)
 	}
 	v := judge()
@@ -133,6 +184,15 @@ func (m *Machine) judgeCall(call *Call, judge func() Verdict) Verdict {
 		m.rememberCall(call, m.catalog.Position)
 	}
 	return v
+}
+
+// lastCall returns what is remembered of a target, unless the call proves that to be misdated.
+func (m *Machine) lastCall(call *Call, target Key) callMemory {
+	last := m.calls[target]
+	if call.Seen != 0 && last.position <= call.Seen && call.Precedes(last.arrived) {
+		return callMemory{}
+	}
+	return last
 }
 
 func (m *Machine) recallCall(call *Call) (v Verdict, known bool) {
@@ -153,6 +213,9 @@ func (m *Machine) noteCall(r *NoteCall) Verdict {
 	if known {
 		return v
 	}
+	if r.Call.Precedes(m.lastCall(&r.Call, r.Call.Target).arrived) {
+		return void(Late) // this arrival would be lost along with that one
+	}
 	position := m.catalog.Position
 	if r.Missing {
 		position, v = 0, void(NoDataset)
@@ -165,18 +228,30 @@ func (m *Machine) rememberCall(call *Call, position logtypes.Position) {
 	if call.Earliest == 0 {
 		return
 	}
-	before := len(m.calls)
-	// Every try that this call overtakes is late by the time that it is forgotten.
-	arrived := call.After(m.calls[call.Target].arrived)
-	put(&m.calls, call.Target, callMemory{until: arrived.Add(call.Life), arrived: arrived})
+	m.rememberArrival(call, call.Target)
 	if call.Key != (Key{}) {
 		until := call.WindowStart(m.catalog.Time).Add(call.KeyWindow)
-		m.calls[call.Key] = callMemory{until: until, content: call.Content, position: position}
+		m.putCall(call.Key, callMemory{until: until, content: call.Content, position: position})
 	}
-	// A call can add two entries, and so step over a multiple.
-	if len(m.calls)/forgetCallsEvery > before/forgetCallsEvery {
+}
+
+func (m *Machine) rememberArrival(call *Call, target Key) {
+	if call.Latest <= m.lastCall(call, target).arrived {
+		return
+	}
+	// Every try that this call overtakes is late by the time that it is forgotten.
+	last := callMemory{until: call.Latest.Add(call.Life), arrived: call.Latest}
+	if last.arrived > m.catalog.Time {
+		last.position = m.catalog.Position
+	}
+	m.putCall(target, last)
+}
+
+func (m *Machine) putCall(key Key, call callMemory) {
+	if _, known := m.calls[key]; !known && (len(m.calls)+1)%forgetCallsEvery == 0 {
 		m.forgetCalls()
 	}
+	put(&m.calls, key, call)
 }
 
 func (m *Machine) forgetCalls() {
@@ -199,6 +274,10 @@ func (call *Call) code(c *codec) {
 }
 
 func (call *Call) section() section { return section{tagCall, call.Earliest != 0, call.code} }
+
+func (call *Call) seenSection() section {
+	return section{tagSeen, call.Seen != 0, func(c *codec) { number(c, &call.Seen) }}
+}
 
 func (m *Machine) callsSection() section {
 	return section{tagCall, len(m.calls) > 0, func(c *codec) {

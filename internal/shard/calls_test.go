@@ -58,6 +58,50 @@ func TestStoredHistoryOfLateTries(t *testing.T) {
 	fixture.Lines(t, "late.history", h.lines)
 }
 
+// This history has calls that get past a misdated arrival, deletes without keys, and copies of a delete after a drop.
+func TestStoredHistoryOfOvertakenCalls(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home, second := h.layout.Home(id), h.layout.Partition(id, 1)
+	for kind, record := range []func(Call) Record{
+		func(call Call) Record { return &NoteCall{Call: call} },
+		func(call Call) Record {
+			return &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1}, Width: 1, Call: call}
+		},
+		func(call Call) Record {
+			return &Delete{Dataset: id, Where: "true", Key: KeyOf("k"), KeyWindow: window, Call: call}
+		},
+		func(call Call) Record {
+			return &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}", Call: call}
+		},
+		func(call Call) Record {
+			return &PutRule{Rule: RuleID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}", Call: call}
+		},
+	} {
+		h.add(home, Applied, &NoteCall{Call: NewCall(h.dated(-time.Hour), 7, fmt.Sprint(kind), "", "", "")})
+		call := NewCall(h.dated(0), 7, fmt.Sprint(kind), "", "", "")
+		call.Seen = h.last - 1
+		h.add(home, Late, record(call))
+		call.Seen = h.last
+		h.add(home, Applied, record(call))
+	}
+
+	call := NewCall(h.dated(-time.Minute), 7, "delete", "n = 1", "", "")
+	keyless := func(try string) *Delete {
+		return &Delete{Dataset: id, Where: "n = 1", Key: KeyOf(try), KeyWindow: window, Call: call}
+	}
+	h.add(home, Applied, keyless("a"))
+	h.add(home, Applied, keyless("b"))
+	h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{Key: keyIn(0)}}, Block: h.upload(1, 0, 0), KeyWindow: window})
+	h.add(home, Late, keyless("c"))
+	h.pinState("overtaken", home)
+
+	h.add(second, Applied, &Adopt{Dataset: id, Settings: Settings{Version: 5, Requested: 2, LastDrop: 3}, Route: Route{Change: 1, From: 2, To: 2}})
+	h.add(second, NoDataset, &Delete{Dataset: id, Where: "true", Origin: 1, KeyWindow: window, LastDrop: 2})
+	h.add(second, Applied, &Delete{Dataset: id, Where: "true", Origin: 2, KeyWindow: window, LastDrop: 3})
+	fixture.Lines(t, "overtaken.history", h.lines)
+}
+
 func TestAKeyFromTheFutureHoldsUpNoOthers(t *testing.T) {
 	h := newStoredHistory(t)
 	id := DatasetID{Tenant: 7, Name: "requests"}
@@ -79,7 +123,12 @@ func TestACallFromTheFutureKeepsNoOthersOut(t *testing.T) {
 	id := DatasetID{Tenant: 7, Name: "requests"}
 	for i, ago := range []time.Duration{-1000 * time.Hour, 0, 0} {
 		call := NewCall(h.dated(ago), id.Tenant, "dataset", id.Name, "", "")
-		h.add(h.layout.Home(id), Applied, &Configure{Dataset: id, Settings: Settings{Version: uint64(i + 1), Requested: 1}, Width: 1, Call: call})
+		r := &Configure{Dataset: id, Settings: Settings{Version: uint64(i + 1), Requested: 1}, Width: 1, Call: call}
+		if i == 1 { // until its sender has shown that it is alive, it may as well have been held up for 1000 hours
+			h.add(h.layout.Home(id), Late, r)
+			r.Call.Seen = h.last
+		}
+		h.add(h.layout.Home(id), Applied, r)
 	}
 }
 

@@ -62,6 +62,8 @@ func (r *Delete) apply(c *Catalog) Verdict {
 		return void(Stale) // that drop is over
 	case first && !d.Exists:
 		return void(NoDataset)
+	case !first && r.DropVersion == 0 && r.LastDrop < d.Settings.LastDrop:
+		return void(NoDataset)
 	case first && r.Meaning.Dialect == 0 && len(d.Deletes) >= maxOriginalDeletes && r.Covers != Always:
 		// Only the home shard may say no: the others must finish what it began.
 		return void(Busy)
@@ -93,11 +95,12 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if v, decided := mem.judgeDelete(r, c.Time); decided {
 		return v
 	}
-	if m.isSuperseded(r) {
+	if m.isSuperseded(r) || m.mayBeRepeated(r) {
 		return void(Late)
 	}
 	v := m.judgeCall(&r.Call, func() Verdict { return r.apply(c) })
 	if v.Outcome == Applied {
+		m.rememberKeyless(r)
 		key, content := r.identity()
 		mem.deletes.add(Receipt{key, content.ofDelete(r.Meaning), logtypes.Shard(v.Span), c.Position, max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		if r.Origin == 0 {

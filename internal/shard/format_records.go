@@ -238,7 +238,8 @@ func (r *Delete) code(c *codec) {
 	signed(c, &r.KeyWindow)
 	number(c, &r.Origin)
 	c.sections(flagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller), r.Call.section(),
-		section{tagDrop, r.DropVersion != 0, func(c *codec) { number(c, &r.DropVersion) }})
+		section{tagDrop, r.DropVersion != 0, func(c *codec) { number(c, &r.DropVersion) }},
+		r.Call.seenSection(), section{tagLastDrop, r.LastDrop != 0, func(c *codec) { number(c, &r.LastDrop) }})
 }
 
 func (m *Meaning) section() section { return section{tagMeaning, m.Dialect != 0, m.code} }
@@ -255,7 +256,7 @@ func (r *Configure) code(c *codec) {
 	r.Dataset.code(c)
 	r.Settings.code(c)
 	r.Width.code(c)
-	c.sections(byTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section()))...)
+	c.sections(byTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection()))...)
 }
 
 func (r *Adopt) code(c *codec) {

@@ -89,6 +89,9 @@ type Delete struct {
 	Call   Call
 	// DropVersion is set in the delete of a drop, to the version of the settings that began it.
 	DropVersion uint64
+	// LastDrop is set in the copies of any other delete, to Settings.LastDrop of the dataset that it was
+	// accepted for. A shard that knows of a later drop leaves the job to that, and says NoDataset.
+	LastDrop uint64
 }
 
 // Expire applies retention. It carries neither a time nor a period: both come

@@ -53,6 +53,8 @@ const (
 	tagKeyless
 	tagListVersion
 	tagSparing
+	tagSeen
+	tagLastDrop
 )
 
 // sections codes those that are present, each behind its tag. They must be listed

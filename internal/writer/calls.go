@@ -20,6 +20,31 @@ func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string)
 	return shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content), err
 }
 
+// outwait makes a call overtake all tries that arrived before it: see clock.Outwait.
+func (c *Client) outwait(ctx context.Context, call *shard.Call) error {
+	ctx, err := c.Clock.Outwait(ctx)
+	if err != nil {
+		return err
+	}
+	date, err := c.Date(ctx)
+	call.Latest = max(call.Latest, date.Latest)
+	return err
+}
+
+// appendCall is Append for a record that has a Call, which it may change. A try that is overtaken
+// while it is alive goes once more and says so, since what overtook it may be misdated.
+func (c *Client) appendCall(ctx context.Context, to logtypes.Shard, r shard.Record) (Result, error) {
+	first, err := c.Append(ctx, to, r)
+	call := shard.CallOf(r)
+	if err != nil || first.Outcome != shard.Late || !c.Clock.IsAlive(call.Date) {
+		return first, err
+	}
+	call.Seen = first.Position
+	result, err := c.Append(ctx, to, r)
+	result.Resent = result.Resent || first.Resent
+	return result, err
+}
+
 // noteCall has the home shard remember a call that found nothing to change, so that an
 // earlier try of it will change nothing either. missing says that there was no dataset.
 func (c *Client) noteCall(ctx context.Context, id shard.DatasetID, call shard.Call, missing bool) error {
@@ -34,7 +59,7 @@ func (c *Client) noteCall(ctx context.Context, id shard.DatasetID, call shard.Ca
 
 // stepOfCall is step for a record that has a Call. If an earlier try has made that call, it succeeds and changes nothing.
 func (c *Client) stepOfCall(ctx context.Context, id shard.DatasetID, r shard.Record) error {
-	result, err := c.Append(ctx, c.Layout.Home(id), r)
+	result, err := c.appendCall(ctx, c.Layout.Home(id), r)
 	switch {
 	case err != nil || result.Outcome == shard.Applied:
 		return err

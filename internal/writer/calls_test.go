@@ -3,6 +3,7 @@ package writer
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -72,6 +74,10 @@ func (w *wide) stopAt(n int, key string, call func(context.Context, *Client) err
 	ctx := context.WithValue(clocktest.Arrive(w.t.Context(), key), firstNodeKey{}, true)
 	go func() { result <- call(ctx, w.first) }()
 	synctest.Wait()
+	if int(steps.Load()) <= n && len(result) == 0 { // it is waiting for the order of calls to be beyond doubt
+		time.Sleep(logtypes.RepeatAfter)
+		synctest.Wait()
+	}
 	return int(steps.Load()) > n, result
 }
 
@@ -156,7 +162,11 @@ func TestAFirstTryNeverStrikesAfterItsRepeatWasRefused(t *testing.T) {
 			return err
 		}, apierr.NotFound},
 	} {
-		for _, key := range []string{"", "key"} {
+		for _, try := range []struct {
+			key string
+			gap time.Duration
+		}{{"", 2 * time.Second}, {"key", 2 * time.Second}, {"", 0}, {"key", 0}} { // NT2 is those with no gap
+			key := try.key
 			simtime.Test(t, func(t *testing.T) {
 				c, logs := newClient(4)
 				c.Clock = clocktest.Run(t, 0)
@@ -165,7 +175,7 @@ func TestAFirstTryNeverStrikesAfterItsRepeatWasRefused(t *testing.T) {
 					send(ctx, c, "old")
 				}
 				late := clocktest.Arrive(ctx, key)
-				time.Sleep(2 * time.Second)
+				time.Sleep(try.gap)
 				if err := tt.call(clocktest.Arrive(ctx, key), c, key); !apierr.Is(err, tt.want) {
 					t.Fatalf("the repeat of %s with key %q: %v", tt.name, key, err)
 				}
@@ -283,19 +293,199 @@ func TestACallIsRefusedOnceItsAgedKeyMayBeForgotten(t *testing.T) {
 	})
 }
 
-// A repeat without a key that comes at once can't be told from another caller's concurrent call.
+func deleteAll(ctx context.Context, c *Client) error {
+	_, err := c.Delete(ctx, id, Deletion{Where: "true", Key: clock.ArrivalOf(ctx).Key})
+	return err
+}
+
+func keepForAnHour(ctx context.Context, c *Client) error {
+	_, err := c.Configure(ctx, id, Change{Retention: new(time.Hour)})
+	return err
+}
+
+var destructiveCalls = map[string]func(context.Context, *Client) error{"drop": drop, "delete": deleteAll, "put": keepForAnHour}
+
+// wantSpared fails the test if the first try, once it has woken, takes events or sets a retention.
+func (w *wide) wantSpared(what string, wake chan struct{}, result chan error) {
+	w.t.Helper()
+	before := w.blocks()
+	close(wake)
+	err := <-result
+	if s := must(w.Settle(w.t.Context(), id)); w.blocks() != before || s.Settings.Retention != 0 {
+		w.t.Errorf("%s left %d of %d blocks, and a retention of %v: %v", what, w.blocks(), before, s.Settings.Retention, err)
+	}
+}
+
+// NT2. The repeat comes in the same instant as the first try, which is paused at each of its steps.
 func TestAPromptRepeatWithoutAKeyIsNotUndone(t *testing.T) {
+	for name, call := range destructiveCalls {
+		for _, thenDrop := range []bool{false, true} {
+			for step, stopped := 0, true; stopped; step++ {
+				simtime.Test(t, func(t *testing.T) {
+					w, wake := newWide(t), make(chan struct{})
+					var result chan error
+					stopped, result = w.stopAt(step, "", call, func() error { <-wake; return nil })
+					if err := call(t.Context(), w.Client); err != nil && !apierr.Is(err, apierr.NotFound) {
+						t.Fatal(err)
+					}
+					if thenDrop {
+						_ = drop(clocktest.Arrive(t.Context(), "key"), w.Client) // there may be nothing to drop
+					}
+					w.fill(0)
+					w.wantSpared(fmt.Sprintf("a %s that woke at step %d", name, step), wake, result)
+				})
+			}
+		}
+	}
+}
+
+// What NT2's fix costs a caller that sends one delete again and again.
+func TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		w, began := newWide(t), time.Now()
+		for range 3 {
+			must(0, deleteAll(t.Context(), w.Client))
+		}
+		w.fill(24 * time.Hour)
+		must(w.Delete(t.Context(), id, Deletion{Where: "false"}))
+		if err := deleteAll(t.Context(), w.Client); !apierr.Is(err, apierr.Unavailable) || time.Since(began) > 0 {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		time.Sleep(time.Second)
+		if err := deleteAll(t.Context(), w.Client); err != nil || w.blocks() != 0 {
+			t.Errorf("%d blocks are left: %v", w.blocks(), err)
+		}
+	})
+}
+
+// Calls that take no events neither wait nor are refused, so their order within a second is unknown.
+func TestAPromptRepeatDoesNotUndoLaterSettings(t *testing.T) {
 	isolate.ExpectFailure(t, "NT2", isolate.Limits{}, func(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
 			w, late := newWide(t), clocktest.Arrive(t.Context(), "")
-			must(0, drop(t.Context(), w.Client))
-			w.fill(0)
+			narrow := Change{Partitions: new(shard.Width(2))}
+			must(w.Configure(t.Context(), id, narrow))
+			must(w.Configure(t.Context(), id, Change{Partitions: new(shard.Width(4))}))
 			time.Sleep(10 * time.Second)
-			if err := drop(late, w.Client); w.blocks() != 24 {
-				t.Errorf("the first try has left %d of 24 blocks: %v", w.blocks(), err)
+			if s, err := w.Configure(late, id, narrow); err == nil {
+				t.Errorf("the first try has left %d partitions", s.Route.To)
 			}
 		})
 	})
+}
+
+// NW1. The stamps stand still, so no try is ever late by them.
+func TestAFirstTryIsOvertakenHoweverFarStampsTrail(t *testing.T) {
+	for name, call := range destructiveCalls {
+		for step, stopped := 0, true; stopped; step++ {
+			simtime.Test(t, func(t *testing.T) {
+				w, wake, stamp := newWide(t), make(chan struct{}), time.Now()
+				w.logs.SetClock(func() time.Time { return stamp })
+				var result chan error
+				stopped, result = w.stopAt(step, "", call, func() error { <-wake; return nil })
+				time.Sleep(5 * time.Minute)
+				if err := call(t.Context(), w.Client); err != nil && !apierr.Is(err, apierr.NotFound) {
+					t.Fatal(err)
+				}
+				w.fill(0)
+				w.wantSpared(fmt.Sprintf("a %s that woke at step %d", name, step), wake, result)
+			})
+		}
+	}
+}
+
+// NW1. A call that changes nothing is never refused for its age, and used to put the last arrival back.
+func TestAnOldCallThatChangesNothingLetsNoFirstTryIn(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		w, wake := newWide(t), make(chan struct{})
+		_, result := w.stopAt(0, "", func(ctx context.Context, c *Client) error {
+			_, err := c.Configure(ctx, id, Change{})
+			return err
+		}, func() error { <-wake; return nil })
+		time.Sleep(5 * time.Minute)
+		late := clocktest.Arrive(t.Context(), "")
+		time.Sleep(5 * time.Second)
+		must(0, drop(t.Context(), w.Client))
+		w.fill(0)
+		close(wake)
+		<-result
+		if err := drop(late, w.Client); w.blocks() != 24 {
+			t.Errorf("the first try has left %d of 24 blocks: %v", w.blocks(), err)
+		}
+	})
+}
+
+func TestCallsThatWereDatedFarAheadKeepNoOthersOut(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		w, ctx := newWide(t), t.Context()
+		ahead := logtypes.TimeOf(time.Now().AddDate(1, 0, 0))
+		date := logtypes.Date{Earliest: ahead, Latest: ahead, Life: clock.MaxLife}
+		for s := range logtypes.Shard(4) {
+			for kind, name := range map[string]string{"dataset": id.Name, "drop": id.Name, "delete": id.Name + " true"} {
+				must(w.Append(ctx, s, &shard.NoteCall{Call: shard.NewCall(date, id.Tenant, kind, name, "", "")}))
+			}
+		}
+		must(w.Configure(ctx, id, Change{}))
+		for _, name := range []string{"put", "delete", "drop"} {
+			if err := destructiveCalls[name](ctx, w.Client); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	})
+}
+
+// NW2. A delete is cut off, or paused, at each of its steps. Its repeat comes after the dataset has been filled anew.
+func TestAHalfDoneDeleteSparesTheNextDatasetOfItsName(t *testing.T) {
+	for _, narrowed := range []bool{false, true} {
+		for _, paused := range []bool{false, true} {
+			for step, stopped := 0, true; stopped; step++ {
+				simtime.Test(t, func(t *testing.T) {
+					w, ctx, wake := newWide(t), t.Context(), make(chan struct{})
+					must(0, drop(ctx, w.Client)) // an earlier drop must not count
+					w.fill(0)
+					if narrowed { // the other shards leave before the drop, and so miss its delete
+						must(0, deleteAll(clocktest.Arrive(ctx, "other"), w.Client))
+					}
+					var result chan error
+					stopped, result = w.stopAt(step, "key", deleteAll, func() error {
+						if !paused {
+							return log.ErrUnavailable
+						}
+						<-wake
+						return nil
+					})
+					_, begun, _ := w.recall(ctx, w.Layout.Home(id), &shard.Delete{Dataset: id, Where: "true", Key: shard.KeyOf("key")})
+					if narrowed {
+						must(0, w.Narrow(ctx, id, must(w.Configure(ctx, id, Change{Partitions: new(shard.Width(1))}))))
+					}
+					must(0, drop(clocktest.Arrive(ctx, "drop"), w.Client))
+					w.fill(0)
+					positions := must(w.Delete(ctx, id, Deletion{Where: "true", Key: "key"}))
+					if begun && w.blocks() != 24 || !begun && w.blocks() != 0 {
+						t.Errorf("the repeat of a delete that stopped at step %d left %d of 24 blocks", step, w.blocks())
+					}
+					w.wantSpared(fmt.Sprint("a delete that woke at step ", step), wake, result)
+					if again := must(w.Delete(ctx, id, Deletion{Where: "true", Key: "key"})); !maps.Equal(again, positions) {
+						t.Errorf("at step %d a repeat got %v after %v", step, again, positions)
+					}
+				})
+			}
+		}
+	}
+}
+
+// A delete that leaves its job to a drop must not be acknowledged before that has done it.
+func TestADeleteIsWholeBesideAHalfDoneDrop(t *testing.T) {
+	for step, stopped := 0, true; stopped; step++ {
+		simtime.Test(t, func(t *testing.T) {
+			w := newWide(t)
+			must(w.Configure(t.Context(), id, Change{Retention: new(time.Duration(0))}))
+			stopped, _ = w.stopAt(step, "key", drop, func() error { return log.ErrUnavailable })
+			if err := deleteAll(t.Context(), w.Client); err != nil && !apierr.Is(err, apierr.NotFound) || w.blocks() != 0 {
+				t.Errorf("at step %d it left %d blocks: %v", step, w.blocks(), err)
+			}
+		})
+	}
 }
 
 // NP6. The shards are looked at before each step of the growth, as a query might.

@@ -56,7 +56,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 	}
 	refund, refused := c.admitDelete(ctx, d, &record)
 	if refused == nil {
-		home, err := c.Append(ctx, c.Layout.Home(id), &record)
+		home, err := c.appendCall(ctx, c.Layout.Home(id), &record)
 		if err == nil && (home.Outcome != shard.Applied || home.First != 0 && !home.Resent) {
 			refund()
 		}
@@ -83,7 +83,11 @@ func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Dele
 			return err
 		}
 	}
-	if err := c.noteCall(ctx, record.Dataset, record.RefusedCall(), true); err != nil && !apierr.Is(err, apierr.NotFound) {
+	call := record.RefusedCall()
+	if err := c.outwait(ctx, &call); err != nil { // its key stays free, so only its arrival tells a repeat
+		return err
+	}
+	if err := c.noteCall(ctx, record.Dataset, call, true); err != nil && !apierr.Is(err, apierr.NotFound) {
 		return err
 	}
 	return refusal
@@ -135,9 +139,14 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 	if home.Outcome != shard.Applied {
 		return nil, refusal(record.Dataset, home)
 	}
-	record.Origin, record.Caller = home.Position, ""
 	repeat := home.First != 0
 	shards := c.Layout.ReadSet(record.Dataset, home.Span)
+	if len(shards) > 1 && record.DropVersion == 0 {
+		if record.LastDrop, err = c.dropBefore(ctx, &record, home); err != nil {
+			return nil, err
+		}
+	}
+	record.Origin, record.Caller, record.Call.Seen = home.Position, "", 0
 	if repeat && len(shards) > 1 && !record.ForgetFields {
 		// Every shard must get the first try's meaning, whatever fields have appeared since.
 		condition, err := parse(record.Where, home.Meaning)
@@ -149,27 +158,64 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 	positions := make([]logtypes.Position, len(shards))
 	positions[0] = home.Position
 	err = forEach(shards[1:], func(i int, to logtypes.Shard) (err error) {
-		positions[i+1], err = c.copyDelete(ctx, to, &record, repeat)
+		positions[i+1], err = c.copyDelete(ctx, to, record, repeat)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	if slices.Contains(positions, 0) {
+		// The drop takes all that this delete would have, but only once it is finished.
+		s, err := c.Settle(ctx, record.Dataset)
+		if err != nil {
+			return nil, err
+		}
+		if s.Settings.LastDrop <= record.LastDrop {
+			return nil, apierr.New(apierr.Unavailable, "the dataset's shards differ on whether it was dropped: send the delete again")
+		}
+	}
 	byShard := make(Positions, len(shards))
 	for i, s := range shards {
-		byShard[s] = positions[i]
+		if positions[i] != 0 {
+			byShard[s] = positions[i]
+		}
 	}
 	return byShard, nil
 }
 
-func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record *shard.Delete, repeat bool) (logtypes.Position, error) {
+// dropBefore returns the LastDrop for the copies of a delete that the home shard has. If the dataset
+// has been dropped since, that is zero, so that no copy reaches the next dataset of that name.
+func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Result) (uint64, error) {
+	s, err := c.Metadata(ctx, record.Dataset)
+	if err != nil || s.Settings.LastDrop == 0 {
+		return 0, err
+	}
+	at := c.Layout.Home(record.Dataset)
+	drop, known, err := c.recall(ctx, at, deleteOfDrop(record.Dataset, s.Settings.LastDrop))
+	if err != nil || known && drop.Position > home.Position || !known && s.Settings.Dropping {
+		return 0, err
+	}
+	if !known && home.First != 0 {
+		// Deletes are forgotten in order, so the drop came first if this one is still known.
+		if again, _, err := c.recall(ctx, at, record); again.Position != home.Position {
+			return 0, cmp.Or[error](err, clock.ErrLate)
+		}
+	}
+	return s.Settings.LastDrop, nil
+}
+
+// copyDelete returns no position if the shard knows of a later drop.
+func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard.Delete, repeat bool) (logtypes.Position, error) {
 	if repeat {
-		first, known, err := c.recall(ctx, to, record)
+		first, known, err := c.recall(ctx, to, &record)
 		if known || err != nil {
 			return first.Position, err
 		}
 	}
-	result, err := c.Append(ctx, to, record)
+	result, err := c.appendCall(ctx, to, &record)
+	if err == nil && result.Outcome == shard.NoDataset {
+		return 0, nil
+	}
 	if err == nil && result.Outcome == shard.Late {
 		return 0, clock.ErrLate
 	}
@@ -255,6 +301,10 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 		return err
 	}
 	s, err := c.Metadata(ctx, id)
+	// Without a key this may be a repeat. And a drop ends a retention, as a change in Configure may.
+	if err == nil && (call.Key == shard.Key{} || s.Settings.Retention != 0) {
+		err = c.outwait(ctx, &call)
+	}
 	for existed := s.Exists; err == nil || errors.Is(err, errOvertaken); {
 		// A drop that is under way may have passed events that this one must take.
 		s, err = c.Settle(ctx, id)
@@ -282,11 +332,8 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 // finishDrop is for a settled dataset that is being dropped. All who help write the same delete,
 // so each shard takes it once, and none takes it after the settings' version has moved on.
 func (c *Client) finishDrop(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
-	all := shard.Delete{
-		Dataset: id, Where: "true", Covers: shard.Always, KeyWindow: c.KeyWindow, ForgetFields: true,
-		DropVersion: s.Settings.Version, Caller: s.Settings.DroppedBy,
-		Key: shard.KeyOf(fmt.Sprint("\x00drop ", s.Settings.Version)), // no header can hold that key
-	}
+	all := *deleteOfDrop(id, s.Settings.Version)
+	all.KeyWindow, all.Caller = c.KeyWindow, s.Settings.DroppedBy
 	if c.Clock != nil { // for the audit trail, by which rules' histories are erased, and to void late deletes
 		now := c.LogTime()
 		all.Call = shard.DropCall(logtypes.Date{Earliest: now, Latest: now, Life: clock.MaxLife}, id)
@@ -299,4 +346,11 @@ func (c *Client) finishDrop(ctx context.Context, id shard.DatasetID, s shard.Met
 		return apierr.New(apierr.Unavailable, "a drop of the dataset is unfinished: %v", err)
 	}
 	return c.step(ctx, c.Layout.Home(id), &shard.Drop{Dataset: id, Version: s.Settings.Version})
+}
+
+func deleteOfDrop(id shard.DatasetID, version uint64) *shard.Delete {
+	return &shard.Delete{
+		Dataset: id, Where: "true", Covers: shard.Always, ForgetFields: true, DropVersion: version,
+		Key: shard.KeyOf(fmt.Sprint("\x00drop ", version)), // no header can hold that key
+	}
 }

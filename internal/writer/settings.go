@@ -73,15 +73,23 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 	if err != nil {
 		return shard.Metadata{}, err
 	}
-	for metered := true; ; {
+	for metered, waited := true, false; ; {
 		s, err := c.Settle(ctx, id)
 		if err != nil {
 			return s, err
 		}
-		if ch.MustExist && !s.Exists {
+		r, missing := ch.recordFor(id, s), ch.MustExist && !s.Exists
+		// A first try that set a retention, and had no key, would expire what is to be kept from here on.
+		if !waited && (keepsLonger(s.Settings, r.Settings) || missing && r.Settings.Retention != 0 && call.Key == shard.Key{}) {
+			if err := c.outwait(ctx, &call); err != nil {
+				return s, err
+			}
+			waited = true
+			continue
+		}
+		if missing {
 			return s, c.noteCall(ctx, id, call, true)
 		}
-		r := ch.recordFor(id, s)
 		if s.Exists && r.Settings == s.Settings && r.Width == s.Route.To {
 			return s, c.noteCall(ctx, id, call, false)
 		}
@@ -110,6 +118,10 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 			return s, err
 		}
 	}
+}
+
+func keepsLonger(before, after shard.Settings) bool {
+	return before.Retention != 0 && (after.Retention == 0 || after.Retention > before.Retention)
 }
 
 // tellOfDrop comes before a dataset grows. A shard that had left the read set before a drop

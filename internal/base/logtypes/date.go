@@ -14,9 +14,9 @@ type Date struct {
 }
 
 const (
-	// repeatAfter is how much later than a try's Earliest another call must have arrived to be a
+	// RepeatAfter is how much later than a try's Earliest another call must have arrived to be a
 	// possible repeat. Calls that are closer are concurrent, and may take effect in either order.
-	repeatAfter = 2 * time.Second
+	RepeatAfter = 2 * time.Second
 	// agreedError allows for the error in two nodes' agreed time.
 	agreedError = 4 * time.Second
 )
@@ -36,17 +36,12 @@ func (d Date) WindowStart(stamp Time) Time {
 	return max(stamp, d.Earliest.Add(2*d.Life+agreedError))
 }
 
-// IsOvertaken reports whether a call that arrived at other may be this one's repeat, or have
-// followed that. An arrival after this one's life and the stamp was dated by clocks that were
-// wrong, and must not keep all calls out until that time comes.
-func (d Date) IsOvertaken(other, stamp Time) bool {
-	return d.Earliest != 0 && other > d.Earliest.Add(repeatAfter) && other <= max(stamp, d.Latest).Add(d.Life)
+// IsOvertaken reports whether a call that arrived at other may be this one's repeat, or have followed that.
+func (d Date) IsOvertaken(other Time) bool {
+	return d.Earliest != 0 && other > d.Earliest.Add(RepeatAfter)
 }
 
-// After returns the arrival to remember once this call has taken effect, given the one remembered so far.
-func (d Date) After(other Time) Time {
-	if other > d.Latest.Add(d.Life) {
-		return d.Latest
-	}
-	return max(other, d.Latest)
-}
+// Precedes reports whether other comes after this request's life. An arrival that does so, and was
+// recorded while the request was alive, was dated by clocks that were wrong. It must not keep all calls
+// out until that time comes. Only the sender can tell that its request was alive, since stamps may trail.
+func (d Date) Precedes(other Time) bool { return other > d.Latest.Add(d.Life+agreedError) }

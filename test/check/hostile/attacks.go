@@ -289,7 +289,7 @@ func manyDatasets(ctx context.Context, t *tenant) {
 		}
 		t.send(ctx, dataset, []byte(`{"n":1}`))
 		if i%3 == 0 {
-			t.call(ctx, "DELETE", pick(t.Ingest)+"/v1/datasets/"+dataset, nil, nil)
+			t.call(ctx, "DELETE", pick(t.Ingest)+"/v1/datasets/"+dataset, nil, nil, "Idempotency-Key", dataset) // without one it would wait
 		}
 	})
 }
