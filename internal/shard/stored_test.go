@@ -473,3 +473,32 @@ func TestASliceFromPositionsThatWereGivenUpIsVoid(t *testing.T) {
 		}})
 	}
 }
+
+// This history has receipts by SHA-256, a page of a handover that says which keys are missing, and a checkpoint's trailer.
+func TestStoredHistoryOfReceipts(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home, second := h.layout.Home(id), h.layout.Partition(id, 1)
+	content := ContentOf([]byte(`{"n":1}`))
+	h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{Key: keyIn(0), Keyed: true, Content: content.Hash}}, Block: h.upload(1, 0, 0), KeyWindow: window})
+	h.add(home, Applied, &Delete{Dataset: id, Where: "n = 1", Key: KeyOf("k"), KeyWindow: window, Meaning: Meaning{Dialect: 2}})
+	h.add(home, Applied, &Mark{})
+	h.pinState("receipts", home)
+
+	q := AskRecentKeys{Through: h.last}
+	q.answer(h.machines[home])
+	image, _ := h.machines[home].catalog.Encode()
+	stored := fixture.File(t, "receipts.checkpoint-with-keys", func() []byte { return slices.Concat(image, q.Trailer) })
+	catalog, _ := SplitCheckpoint(stored)
+	if keys := keysIn(stored)[id].receipts; !bytes.Equal(catalog, image) || !slices.Equal(keys, h.machines[home].memories[id].batches.receipts) {
+		t.Errorf("the stored checkpoint has a catalog of %d bytes, and the keys %+v", len(catalog), keys)
+	}
+
+	adopt := Adopt{Dataset: id, Settings: Settings{Version: 1, Requested: 2}, Route: Route{Change: 1, From: 1, To: 2}}
+	h.add(second, Applied, &Open{Adopt: adopt, Giver: home, Cursor: 9, Keyless: h.now, Last: true})
+	h.add(second, Applied, &Mark{})
+	h.pinState("keyless", second)
+	h.add(home, Applied, &Suspend{Round: 1})
+	h.add(home, Applied, &Reconcile{Round: 1, Dataset: id, Metadata: h.machines[home].catalog.Dataset(id).Metadata, Keyless: h.now})
+	fixture.Lines(t, "receipts.history", h.lines)
+}

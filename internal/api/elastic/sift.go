@@ -231,8 +231,10 @@ func (x *index) finishParts(ctx context.Context, parts [][]*item, first int, eve
 	return nil
 }
 
+func partKey(requestKey string, number int) string { return fmt.Sprintf("%s-%d", requestKey, number) }
+
 func (x *index) finishPart(ctx context.Context, number int, part []*item) error {
-	key := fmt.Sprintf("%s-%d", x.key, number)
+	key := partKey(x.key, number)
 	receipt, err := x.sendPart(ctx, key, number, part)
 	if err != nil || receipt.Position != 0 {
 		return err

@@ -60,3 +60,19 @@ func TestStoredVolumeOfVersion1(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredDeletesThatAPeerMissed(t *testing.T) {
+	v := openFolder(t, stored.Dir(t, "deletes", func(path string) {
+		v := openFolder(t, path)
+		defer v.Close()
+		v.HoldDeletes(true)
+		v.Delete([]string{"o/deleted"})
+		if err := v.Upkeep(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}))
+	defer v.Close()
+	if !v.deleted.has("o/deleted") || v.deleted.has("o/other") {
+		t.Error("the stored deletes are misread")
+	}
+}

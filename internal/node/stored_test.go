@@ -1,0 +1,16 @@
+package node
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/test/fixture"
+)
+
+// A storage node compares this text with what it would write, so another wording would keep it from starting.
+func TestStoredSettings(t *testing.T) {
+	file := cluster.File{Shards: 8, Replicas: 3, KeyWindow: cluster.Duration(time.Hour)}
+	fixture.Lines(t, settingsFile, strings.Split(strings.TrimSuffix(string(encodeSettings([]byte(file.FixedSettings()))), "\n"), "\n"))
+}
