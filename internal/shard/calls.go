@@ -106,15 +106,30 @@ func (m *Machine) mayBeRepeated(r *Delete) bool {
 	return last.arrived > r.Call.Earliest && last.content != m.growth(r.Dataset)
 }
 
-func (m *Machine) rememberKeyless(r *Delete) {
+// rememberKeyless follows a delete that has taken effect, and returns the span that it must reach.
+func (m *Machine) rememberKeyless(r *Delete, span uint32) uint32 {
 	if r.Call.Earliest == 0 || r.Call.Independent {
-		return
+		return span
 	}
 	target := r.keylessTarget()
 	m.rememberArrival(&r.Call, target)
 	last := m.calls[target]
 	last.content = m.growth(r.Dataset)
 	m.calls[target] = last
+	if r.Origin != 0 {
+		return span
+	}
+	// An earlier try may yet reach shards that have left the dataset since. They may
+	// join it again, so this one must go there too, and overtake it.
+	target = KeyOf(string(target[:]) + "span")
+	widest := m.calls[target]
+	if widest.until >= m.catalog.Time && widest.content > uint64(span) {
+		return uint32(widest.content)
+	}
+	if span > 1 {
+		m.putCall(target, callMemory{until: max(widest.until, last.until), content: uint64(span)})
+	}
+	return span
 }
 
 func (r *Delete) keylessTarget() Key { return KeyOf(string(r.Call.Target[:]) + "keyless") }
@@ -164,7 +179,8 @@ func (q *AskCall) answer(m *Machine) {
 type callMemory struct {
 	until logtypes.Time
 	// A target has arrived, and the position that set it unless the stamp had reached it. That of
-	// deletes without keys also has, in content, the dataset's growth at the last of them.
+	// deletes without keys also has, in content, the dataset's growth at the last of them, and a second
+	// entry has their widest span there.
 	// A key has content, and a position unless its call was Missing.
 	arrived  logtypes.Time
 	content  uint64

@@ -90,6 +90,7 @@ func TestStoredHistoryOfOvertakenCalls(t *testing.T) {
 	keyless := func(try string) *Delete {
 		return &Delete{Dataset: id, Where: "n = 1", Key: KeyOf(try), KeyWindow: window, Call: call}
 	}
+	h.add(home, Applied, &Configure{Dataset: id, Settings: Settings{Version: 2, Requested: 2}, Width: 2})
 	h.add(home, Applied, keyless("a"))
 	h.add(home, Applied, keyless("b"))
 	h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{Key: keyIn(0)}}, Block: h.upload(1, 0, 0), KeyWindow: window})

@@ -100,7 +100,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 	}
 	v := m.judgeCall(&r.Call, func() Verdict { return r.apply(c) })
 	if v.Outcome == Applied {
-		m.rememberKeyless(r)
+		v.Span = m.rememberKeyless(r, v.Span)
 		key, content := r.identity()
 		mem.deletes.add(Receipt{key, content.ofDelete(r.Meaning), logtypes.Shard(v.Span), c.Position, max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		if r.Origin == 0 {

@@ -57,6 +57,18 @@ func (c *Client) noteCall(ctx context.Context, id shard.DatasetID, call shard.Ca
 	return c.stepOfCall(ctx, id, &shard.NoteCall{Call: call, Missing: missing})
 }
 
+// unlessMade returns a call's refusal, unless an earlier try under its key has succeeded.
+func (c *Client) unlessMade(ctx context.Context, id shard.DatasetID, call shard.Call, refusal error) error {
+	if call.Key == (shard.Key{}) {
+		return refusal
+	}
+	q := shard.AskCall{Call: call}
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil || q.Succeeded {
+		return err
+	}
+	return refusal
+}
+
 // stepOfCall is step for a record that has a Call. If an earlier try has made that call, it succeeds and changes nothing.
 func (c *Client) stepOfCall(ctx context.Context, id shard.DatasetID, r shard.Record) error {
 	result, err := c.appendCall(ctx, c.Layout.Home(id), r)

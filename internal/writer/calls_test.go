@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -472,6 +473,42 @@ func TestAHalfDoneDeleteSparesTheNextDatasetOfItsName(t *testing.T) {
 			}
 		}
 	}
+}
+
+// NW3. Shards leave the dataset between a first try and its repeat, and join it again before the first try wakes.
+func TestARepeatWithoutAKeyReachesEveryShardOfItsFirstTry(t *testing.T) {
+	for step, stopped := 0, true; stopped; step++ {
+		simtime.Test(t, func(t *testing.T) {
+			w, ctx, wake := newWide(t), t.Context(), make(chan struct{})
+			must(0, deleteAll(clocktest.Arrive(ctx, "other"), w.Client))
+			var result chan error
+			stopped, result = w.stopAt(step, "", deleteAll, func() error { <-wake; return nil })
+			time.Sleep(10 * time.Second)
+			must(0, w.Narrow(ctx, id, must(w.Configure(ctx, id, Change{Partitions: new(shard.Width(1))}))))
+			must(0, deleteAll(ctx, w.Client))
+			w.fill(0)
+			w.wantSpared(fmt.Sprint("a delete that woke at step ", step), wake, result)
+		})
+	}
+}
+
+// NW4.
+func TestARepeatedPutIsNotRefusedByAQuota(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c, _ := newClient(4)
+		c.Clock = clocktest.Run(t, 0)
+		c.Limits = func(shard.TenantID) (limits quota.Limits) { limits[quota.Datasets] = 1; return limits }
+		put := func(key string) error {
+			_, err := c.Configure(clocktest.Arrive(t.Context(), key), id, Change{})
+			return err
+		}
+		must(0, put("key"))
+		must(0, drop(t.Context(), c))
+		must(c.Configure(t.Context(), shard.DatasetID{Tenant: id.Tenant, Name: "other"}, Change{}))
+		if repeat, other := put("key"), put("other"); repeat != nil || !apierr.Is(other, apierr.QuotaExceeded) || must(c.Metadata(t.Context(), id)).Exists {
+			t.Errorf("the repeat got %v, and another call %v", repeat, other)
+		}
+	})
 }
 
 // A delete that leaves its job to a drop must not be acknowledged before that has done it.
