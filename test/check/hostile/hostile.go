@@ -248,7 +248,9 @@ func (t *tenant) query(ctx context.Context, sql string) bool {
 }
 
 func (t *tenant) delete(ctx context.Context, dataset, where string) bool {
-	return t.call(ctx, "POST", pick(t.Ingest)+"/v1/datasets/"+dataset+"/deletes", map[string]any{"where": where, "force": true}, nil)
+	// Without keys, a flood of one condition would mostly be refused.
+	return t.call(ctx, "POST", pick(t.Ingest)+"/v1/datasets/"+dataset+"/deletes", map[string]any{"where": where, "force": true}, nil,
+		"Idempotency-Key", fmt.Sprint(rand.Uint64()))
 }
 
 func (t *tenant) configure(ctx context.Context, dataset string, partitions int) bool {
