@@ -66,7 +66,8 @@ func (a *Admin) DropTenant(ctx context.Context, name string) (err error) {
 		return err
 	}
 	if clock.ArrivalOf(ctx).Key == "" {
-		if ctx, err = a.view.Clock.Outwait(ctx); err != nil {
+		ctx, err = a.view.Clock.Outwait(ctx)
+		if err != nil {
 			return err
 		}
 	}

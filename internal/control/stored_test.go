@@ -78,7 +78,8 @@ func TestStoredCalls(t *testing.T) {
 		record := fmt.Sprintf(`{"version":1,"request":"%d",%s}`, i, step.record)
 		stored, err := m.Apply(logtypes.Position(i+1), logtypes.Time(1.8e18), []byte(record))
 		var v verdict
-		if err = errors.Join(err, decodeStrictly(stored, &v)); err != nil || string(v.Code) != step.refusal {
+		err = errors.Join(err, decodeStrictly(stored, &v))
+		if err != nil || string(v.Code) != step.refusal {
 			t.Fatalf("%s: %s, %v", record, stored, err)
 		}
 		lines = append(lines, string(stored))

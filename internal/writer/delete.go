@@ -142,7 +142,8 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 	repeat := home.First != 0
 	shards := c.Layout.ReadSet(record.Dataset, home.Span)
 	if len(shards) > 1 && record.DropVersion == 0 {
-		if record.LastDrop, err = c.dropBefore(ctx, &record, home); err != nil {
+		record.LastDrop, err = c.dropBefore(ctx, &record, home)
+		if err != nil {
 			return nil, err
 		}
 	}
