@@ -56,7 +56,8 @@ func (r *replica) startPreVote() {
 
 func (r *replica) campaign() {
 	r.raiseEpoch(r.epoch + 1)
-	r.vote, r.election = r.node.self.id, &election{}
+	r.castVote(r.node.self)
+	r.election = &election{}
 	r.writeVote()
 	r.snooze(r.backoff() + staggerBy) // two fsyncs are on the way
 	r.sendToVoters(message{kind: msgRequestVote})
@@ -132,7 +133,7 @@ func (r *replica) onRequestVote(from *peer, m *message) {
 	if r.vote != 0 && r.vote != from.id || !r.wouldVoteFor(m.last()) {
 		return
 	}
-	r.vote = from.id
+	r.castVote(from)
 	r.writeVote()
 	r.snooze(r.backoff() + staggerBy + r.campaignDelay())
 	r.sendSynced(from, message{kind: msgVote, flags: flagYes})

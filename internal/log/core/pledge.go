@@ -44,7 +44,8 @@ type heldPledge struct {
 	giver, absent *peer
 	serial        uint64
 	members       logtypes.Position
-	// given is set once the giver is bound. Its epoch and last entry are as of then.
+	// given is set once the giver is bound. Its last entry is as of then. The epoch is the highest
+	// that either had reached by then, or in which the holder has voted since.
 	given bool
 	token uint64
 	epoch epoch
@@ -137,7 +138,15 @@ func (r *replica) onPledge(from *peer, m *message) {
 	}
 	h.token = wire.NewReader(m.body).Uint64()
 	if !h.given {
-		h.given, h.epoch, h.last = true, m.epoch, m.last()
+		h.given, h.epoch, h.last = true, max(m.epoch, r.epoch), m.last()
+	}
+}
+
+// castVote votes in the present epoch.
+func (r *replica) castVote(candidate *peer) {
+	r.vote = candidate.id
+	if r.held != nil {
+		r.held.epoch = r.epoch
 	}
 }
 
@@ -239,11 +248,19 @@ func (r *replica) lacksPledged() bool {
 	return r.recoveryState != recovered && r.last().before(r.pledgedLast)
 }
 
+// outlived reports whether this disk shows that the pledge in a report has ended. Its holder may have been
+// frozen, and replaced by a process that released it. While a pledge stands, nobody is elected
+// without that very holder's vote, so an entry of a later epoch than its last vote refutes it.
+func (r *replica) outlived(rep report) bool {
+	return r.last().epoch > max(rep.pledge.epoch, rep.last.epoch)
+}
+
 // withPledge returns the round with a pledge in place of the absent voter's report, or nil if it has none to use.
-func (o *round) withPledge(requiredVoters voters) *round {
+func (r *replica) withPledge(requiredVoters voters) *round {
+	o := r.round
 	for _, rep := range o.reports {
 		h := rep.pledge
-		if h == nil || rep.flags&flagRecovered == 0 || h.absent.alive || o.from(h.absent) != nil {
+		if h == nil || rep.flags&flagRecovered == 0 || h.absent.alive || o.from(h.absent) != nil || r.outlived(rep) {
 			continue
 		}
 		if rep.latest.pos == rep.members.pos && slices.Equal(rep.members.voters, requiredVoters) {

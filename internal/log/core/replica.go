@@ -280,6 +280,10 @@ func (r *replica) onRestart(p *peer) {
 	if r.election != nil {
 		r.election.strike(p)
 	}
+	// The holder's earlier process may only be frozen. The next epoch's first entry refutes its pledge: see outlived.
+	if r.seq != nil && r.pledge != nil && r.pledge.holder == p {
+		r.seq.resign()
+	}
 	if r.seq != nil {
 		r.seq.onRestart(p)
 	}

@@ -319,7 +319,7 @@ func (r *replica) concludeRound() {
 	o, self := r.round, r.node.self
 	requiredVoters := o.requiredVoters()
 	if !r.roundIsComplete(requiredVoters) {
-		o = o.withPledge(requiredVoters)
+		o = r.withPledge(requiredVoters)
 	}
 	if o == nil || r.recoveryState != recovered && r.awaitsFounders(o, requiredVoters) {
 		return
