@@ -22,8 +22,8 @@ func UntilNow(text string) (string, error) {
 			withNames[cte.Ctename] = true
 		}
 	})
-	if readsItsOwnName(parsed.ProtoReflect(), map[string]int{}) {
-		return "", errorf("a WITH query has the name of a dataset that it reads: give it another")
+	if readsDatasetAmong(withNames, parsed.ProtoReflect(), map[string]int{}) {
+		return "", errorf("a WITH query has the name of a dataset that the statement reads: give it another")
 	}
 	isDataset := func(node *pg.Node) bool { return node.GetRangeVar() != nil && !withNames[node.GetRangeVar().Relname] }
 	// Beside other relations a dataset becomes a subquery, since a bound in WHERE would turn an outer join into an inner one.
@@ -70,17 +70,23 @@ func UntilNow(text string) (string, error) {
 	return strings.NewReplacer(pairs...).Replace(bounded), nil
 }
 
-// readsItsOwnName reports whether the name of a WITH query is used as a table inside that query.
-// within counts the names of those that m is inside.
-func readsItsOwnName(m protoreflect.Message, within map[string]int) (found bool) {
+// readsDatasetAmong reports whether one of the names is used as a table where it means no WITH query: with a
+// schema, or before, inside or outside the query of that name. visible counts the names that are in scope at m.
+func readsDatasetAmong(names map[string]bool, m protoreflect.Message, visible map[string]int) (found bool) {
 	switch n := m.Interface().(type) {
 	case *pg.RangeVar:
-		return within[n.Relname] > 0
-	case *pg.CommonTableExpr:
-		within[n.Ctename]++
-		defer func() { within[n.Ctename]-- }()
+		return names[n.Relname] && (n.Schemaname != "" || visible[n.Relname] == 0)
+	case *pg.WithClause:
+		return false // its statement has been through it
+	case *pg.SelectStmt:
+		for _, node := range n.GetWithClause().GetCtes() {
+			found = found || readsDatasetAmong(names, node.ProtoReflect(), visible)
+			name := node.GetCommonTableExpr().GetCtename()
+			visible[name]++
+			defer func() { visible[name]-- }()
+		}
 	}
-	eachChild(m, func(child protoreflect.Message) { found = found || readsItsOwnName(child, within) })
+	eachChild(m, func(child protoreflect.Message) { found = found || readsDatasetAmong(names, child, visible) })
 	return found
 }
 
