@@ -111,10 +111,11 @@ func (s *sequencer) rebalance() {
 	if !s.sealed() || s.latest.pos != s.members.pos || s.transferee != nil {
 		return
 	}
-	if n.self.health != 0 && s.transferLeadership((*peer).keepsUp) {
+	better := func(p *peer) bool { return n.self.health&^(slow|stalled) != 0 || n.outpaces(p) }
+	if n.self.health != 0 && s.transferLeadership(func(p *peer) bool { return p.keepsUp() && better(p) }) {
 		return
 	}
-	if n.self.health&^slow != 0 && s.transferLeadership(func(*peer) bool { return true }) {
+	if n.self.health&^slow != 0 && s.transferLeadership(better) {
 		return
 	}
 	if !n.hasLatestMembers() || s.moveReplicas() || n.now-s.since < n.cfg.Tuning.SteadyAfter {
@@ -122,7 +123,8 @@ func (s *sequencer) rebalance() {
 	}
 	own := placement.Score(s.shard, n.self.id)
 	s.transferLeadership(func(p *peer) bool {
-		return n.wanted(p) && (!n.wanted(n.self) || p.keepsUp() && placement.Score(s.shard, p.id) > own)
+		quick := p.keepsUp() && max(s.pace(), n.paceOf(p)) < balancePace
+		return n.wanted(p) && (!n.wanted(n.self) || quick && placement.Score(s.shard, p.id) > own)
 	})
 }
 
@@ -278,5 +280,6 @@ func (s *sequencer) completeTransfer() {
 	}
 	s.sendEntries(s.transferee, nil)
 	s.send(s.transferee.peer, message{kind: msgTimeoutNow})
+	s.noteCandidacy(s.transferee.peer, s.epoch+1)
 	s.resign()
 }

@@ -28,7 +28,7 @@ const (
 	heartbeatEvery = second / 10
 	// suspectAfter is how long a peer may leave our frames unanswered.
 	suspectAfter = second * 14 / 10
-	// stalledAfter is how long one batch may take before peers are told.
+	// stalledAfter is how long one batch may take before peers are told, unless theirs are slow too: see pace.go.
 	stalledAfter = 2 * second
 	// retryAfter is the first wait for an answer. It doubles up to maxRetryAfter.
 	retryAfter    = second / 5

@@ -41,7 +41,7 @@ func (r *replica) campaignDelay() Ticks {
 
 func (r *replica) mayCampaign() bool {
 	self := r.node.self
-	return r.recoveryState == recovered && r.halted == nil && !r.outvoted && !r.hasGaps() && self.health&stalled == 0 &&
+	return r.recoveryState == recovered && r.halted == nil && !r.outvoted && !r.hasGaps() && !r.leavesElectionsToOthers() &&
 		r.latest.voters.has(self) && r.latest.voters.majorityAlive()
 }
 
@@ -59,6 +59,7 @@ func (r *replica) campaign() {
 	r.castVote(r.node.self)
 	r.election = &election{}
 	r.writeVote()
+	r.noteCandidacy(r.node.self, r.epoch)
 	r.snooze(r.backoff() + staggerBy) // two fsyncs are on the way
 	r.sendToVoters(message{kind: msgRequestVote})
 	if r.election.tally(r.node.self, r.latest.voters) {
@@ -111,8 +112,10 @@ func (r *replica) onSearchBy(p *peer, m *message) {
 
 func (r *replica) onPreVote(from *peer, m *message) {
 	r.onSearchBy(from, m)
-	yes := !r.hasLeader() && m.epoch >= r.epoch && r.node.self.health&stalled == 0 && r.wouldVoteFor(m.last())
+	rival := r.awaitsCandidate() && from != r.candidacy.candidate
+	yes := !r.hasLeader() && m.epoch >= r.epoch && !rival && !r.leavesElectionsToOthers() && r.wouldVoteFor(m.last())
 	if yes {
+		r.notePreVote(from, m.epoch+1)
 		r.snooze(max(r.due-r.node.now, r.backoff()))
 	}
 	r.send(from, message{kind: msgPreVoteReply, serial: m.serial, flags: flagIf(yes, flagYes)})
@@ -130,6 +133,9 @@ func (r *replica) onPreVoteReply(from *peer, m *message) {
 }
 
 func (r *replica) onRequestVote(from *peer, m *message) {
+	if !r.hasLeader() && (r.vote == 0 || r.candidacy.epoch < r.epoch) { // it may win without this replica's vote
+		r.noteCandidacy(from, r.epoch)
+	}
 	if r.vote != 0 && r.vote != from.id || !r.wouldVoteFor(m.last()) {
 		return
 	}

@@ -327,6 +327,7 @@ func (n *Node) Flush() {
 func (n *Node) Synced() {
 	n.wal.Done()
 	n.space.writing = false
+	n.space.noteBatch(n.now - n.space.writingSince)
 	n.counters.Syncs++
 	ticket := n.wal.Synced()
 	for _, p := range n.peers {

@@ -75,7 +75,7 @@ type peer struct {
 	// steady is its steady clock in its last frame. The next frame to it echoes that.
 	steady time.Duration
 	health health
-	delay  time.Duration // see Node.ReportDelay
+	delay  time.Duration // see Node.ReportDelay and Node.delayOf
 	// inbound is how long its last frame took to come, and outbound how long one of ours took, by the
 	// receiver's clock less the sender's. The clocks' difference cancels in the sum, which is the round trip.
 	inbound, outbound time.Duration
@@ -230,7 +230,7 @@ func (r *replica) startOver() {
 		r.seq.resign()
 	}
 	r.recoveryState, r.election, r.leader, r.tries = recovering, nil, nil, 0
-	r.pledge, r.held = nil, nil
+	r.pledge, r.held, r.candidacy = nil, nil, candidacy{}
 	r.wake(0)
 }
 
@@ -279,7 +279,7 @@ func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 	n.readClocks()
 	dst = append(wire.AppendUint64(dst, uint64(n.clocks.wall)), byte(n.self.health))
 	dst = wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(dst, n.clocks.believed), n.clocks.steady), to.steady)
-	dst = wire.AppendVarint(wire.AppendVarint(dst, n.self.delay/time.Millisecond), to.inbound/time.Millisecond)
+	dst = wire.AppendVarint(wire.AppendVarint(dst, n.delayOf(n.self)/time.Millisecond), to.inbound/time.Millisecond)
 	dst = wire.AppendBool(wire.AppendUvarint(wire.AppendString(dst, n.self.host), n.self.membersVersion), n.takesReplicas())
 	dst = wire.AppendUvarint(wire.AppendUint32(dst, to.lineage.process), 1+len(n.peers))
 	dst = n.self.appendKnown(dst, to)

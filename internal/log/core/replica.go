@@ -124,6 +124,7 @@ type replica struct {
 	// A replica is the sequencer, or campaigns to be, or follows one (its leader), or none of these.
 	seq       *sequencer
 	election  *election
+	candidacy candidacy
 	leader    *peer
 	matched   logtypes.Position // through which its entries are known to be the leader's
 	attempt   uint64            // the leader's latest: see follower.attempt
@@ -248,7 +249,7 @@ func (r *replica) onTimer() {
 	if r.recoveryState == recovering || r.tries > 2 {
 		r.probe()
 	}
-	if !led && r.mayCampaign() {
+	if !led && r.mayCampaign() && !r.awaitsCandidate() {
 		r.startPreVote()
 	}
 }
@@ -283,6 +284,9 @@ func (r *replica) onRestart(p *peer) {
 	// The holder's earlier process may only be frozen. The next epoch's first entry refutes its pledge: see outlived.
 	if r.seq != nil && r.pledge != nil && r.pledge.holder == p {
 		r.seq.resign()
+	}
+	if r.candidacy.candidate == p {
+		r.candidacy = candidacy{}
 	}
 	if r.seq != nil {
 		r.seq.onRestart(p)

@@ -24,6 +24,7 @@ type space struct {
 	recent        int64
 	writing       bool
 	writingSince  Ticks
+	batchTime     Ticks // see noteBatch
 	rewriteWanted bool
 	// eraseBy is when a rewrite must begin for the sake of erasure, or zero.
 	eraseBy Ticks
@@ -81,7 +82,7 @@ func (n *Node) checkHealth() {
 	if s.refused > 0 {
 		h |= lowOnSpace | refusesEntries
 	}
-	if n.wal.Backlog() > maxBacklogBytes || s.writing && n.now-s.writingSince > stalledAfter {
+	if n.wal.Backlog() > maxBacklogBytes || n.batchIsOverdue() {
 		h |= stalled
 	}
 	if n.givenUp > 0 {

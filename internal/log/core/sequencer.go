@@ -50,6 +50,7 @@ func (r *replica) lead() {
 	n := r.node
 	s := &sequencer{replica: r, written: r.end(), since: n.now}
 	r.seq, r.election, r.round, r.leader, r.tries = s, nil, nil, nil, 0
+	r.candidacy = candidacy{}
 	for _, p := range r.latest.voters {
 		if p != n.self {
 			s.addFollower(p)
@@ -331,7 +332,7 @@ func (s *sequencer) onTimer() {
 		s.resign()
 		return
 	}
-	if s.transferee != nil && n.now-s.transferSince > transferTimeout {
+	if s.transferee != nil && n.now-s.transferSince > transferTimeout+batchesPerElection*s.pace() {
 		s.transferee, s.since = nil, n.now
 	}
 	waiting := s.retryReadIndex() || s.transferee != nil

@@ -70,14 +70,22 @@ func (n *Node) shortestRoundTrip() time.Duration {
 }
 
 func (n *Node) slowerThanPeers() bool {
+	median, known := n.medianPeerDelay()
+	return known && n.self.delay > slowFactor*median
+}
+
+func (n *Node) medianPeerDelay() (median time.Duration, known bool) {
 	var delays []time.Duration
 	for _, p := range n.peers {
 		if p.alive && p.listed {
 			delays = append(delays, p.delay)
 		}
 	}
+	if len(delays) == 0 {
+		return 0, false
+	}
 	slices.Sort(delays)
-	return len(delays) > 0 && n.self.delay > slowFactor*delays[len(delays)/2]
+	return delays[len(delays)/2], true
 }
 
 func (p *peer) keepsUp() bool { return p.health&slow == 0 }

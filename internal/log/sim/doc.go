@@ -8,4 +8,5 @@
 //	SHARDLOG_SIM_SEEDS=100000 SHARDLOG_SIM_MEMBER_SEEDS=100000 go test -timeout 0 -run Seeds ./internal/log/sim
 //	SHARDLOG_SIM_SEED=4711 go test -run Seeds ./internal/log/sim   # one run, with its story
 //	SHARDLOG_SIM_BUGS=1 go test -v -timeout 0 -run Planted ./internal/log/sim
+//	SHARDLOG_SIM_SWAMP_SEEDS=100 SHARDLOG_SIM_SWAMPED_WORLDS=10000 go test -timeout 0 -run "Slow|Swamp" ./internal/log/sim
 package sim

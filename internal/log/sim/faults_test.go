@@ -208,7 +208,7 @@ func (w *world) onElected(o *oracle, h *host) {
 }
 
 func (w *world) diskDelay(h *host) time.Duration {
-	return h.diskLag + max(0, h.slowUntil-w.now) + w.upTo(w.weather.diskLatency)
+	return h.diskLag + max(0, h.slowUntil-w.now) + w.upTo(w.weather.diskLatency+h.diskJitter)
 }
 
 func (w *world) slowDisk() {
@@ -420,7 +420,7 @@ func (w *world) heal() {
 	w.setMembers(members)
 	for _, h := range w.hosts {
 		h.dir.SetCapacity(math.MaxInt64)
-		h.listLateUntil = 0
+		h.listLateUntil, h.diskJitter = 0, 0
 		w.start(h)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log/core"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // reportDelays has every running node report a delay at each interval, for good.
@@ -93,10 +92,6 @@ func testSlowNode(t *testing.T, diskLag, networkLag time.Duration) {
 
 // Every fsync takes seconds, as on a disk that others have swamped. That may cost time, but not all service.
 func TestLogsElectASequencerOnVerySlowDisks(t *testing.T) {
-	isolate.ExpectFailure(t, "NP11", isolate.Limits{}, testVerySlowDisks)
-}
-
-func testVerySlowDisks(t *testing.T) {
 	for _, hurry := range []bool{false, true} {
 		for seed := range uint64(3) {
 			w := &world{rng: rand.New(rand.NewPCG(seed, 0)), tuning: core.DefaultTuning(hurry)}

@@ -113,6 +113,7 @@ type host struct {
 	pausedUntil time.Duration
 	slowUntil   time.Duration // its disk
 	diskLag     time.Duration // added to each read and write
+	diskJitter  time.Duration // the most that is added to that, at random
 	networkLag  time.Duration // added to each frame that it sends
 	cut         []bool        // by destination
 	lastArrival []time.Duration
@@ -127,7 +128,9 @@ type process struct {
 	*core.Node
 	host    *host
 	writing *wal.Batch
-	client  *client
+	// writeBegan is when it took that batch.
+	writeBegan time.Duration
+	client     *client
 	// frozenUntil is a pause during which the host may run another process.
 	frozenUntil time.Duration
 	// thawedAs is its incarnation after such a pause. While that lasts, it can't know that it is out of date.
@@ -362,7 +365,7 @@ func (p *process) scrub() bool {
 func (w *world) flush(p *process) {
 	if p.Unwritten() > 0 && w.chance(0.8) {
 		if batch := p.Write(); batch != nil {
-			p.writing = batch
+			p.writing, p.writeBegan = batch, w.now
 			w.write(p, w.diskDelay(p.host))
 		}
 	} else if p.Unwritten() > 0 && w.chance(0.5) {
