@@ -22,11 +22,14 @@ import (
 const folderName = "folder.json"
 
 // folder identifies a folder. The path alone would not do: a copy in another
-// container, or on another machine, often has the same one.
+// container, or on another machine, often has the same one. Nor would the inode, which is the
+// same at the root of every volume, nor the device, which each machine numbers alike.
 type folder struct {
 	Path   string `json:"path"`
 	Device uint64 `json:"device"`
 	Inode  uint64 `json:"inode"`
+	// Born is when the folder was made, which no copy keeps. It is zero if the file system does not say.
+	Born int64 `json:"born,omitempty"`
 }
 
 func folderAt(path string) (folder, error) {
@@ -34,13 +37,14 @@ func folderAt(path string) (folder, error) {
 	if err := syscall.Stat(path, &stat); err != nil {
 		return folder{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return folder{path, uint64(stat.Dev), stat.Ino}, nil
+	return folder{path, uint64(stat.Dev), stat.Ino, birthTime(path)}, nil
 }
 
 // is allows for a folder that was renamed, or else for a device that got another number at a
 // reboot. A snapshot of a file system keeps the inode, but has another path and another device.
 func (f folder) is(o folder) bool {
-	return f.Inode == o.Inode && (f.Device == o.Device || f.Path == o.Path)
+	bornApart := f.Born != 0 && o.Born != 0 && f.Born != o.Born
+	return f.Inode == o.Inode && !bornApart && (f.Device == o.Device || f.Path == o.Path)
 }
 
 // noteFolder records that the cluster in dir belongs there.
