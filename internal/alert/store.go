@@ -51,6 +51,18 @@ func (s *Store) callOn(ctx context.Context, tenant control.Tenant, kind, name, c
 	return shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content), err
 }
 
+// unlessMade returns a call's refusal, unless an earlier try under its key has succeeded.
+func (s *Store) unlessMade(ctx context.Context, tenant shard.TenantID, call shard.Call, refusal error) error {
+	if call.Key == (shard.Key{}) {
+		return refusal
+	}
+	q := shard.AskCall{Call: call}
+	if _, err := s.ask(ctx, tenant, &q); err != nil || q.Succeeded {
+		return err
+	}
+	return refusal
+}
+
 // write appends the record that next makes from a fresh reading, until one counts or
 // next finds nothing to do. If that is so from the start, a call that deletes returns missing.
 func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Call, missing error, next func(context.Context) (shard.Record, error)) error {
@@ -60,6 +72,9 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 		return apierr.New(apierr.Unavailable, "the change may not have been saved, so send it again: %v", err)
 	}
 	record, err := next(ctx)
+	if apierr.Is(err, apierr.QuotaExceeded) {
+		return s.unlessMade(ctx, tenant.ID, call, err)
+	}
 	if err == nil {
 		err = s.Charge(tenant) // also if there is nothing to change, since the call is remembered
 	}
@@ -124,14 +139,8 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 		return Definition{}, err
 	}
 	if err := s.Peers.try(ctx, directory, tryRequest{tenant, stored}); err != nil {
-		if call.Key != (shard.Key{}) { // an earlier try may have been saved while the query still ran
-			q := shard.AskCall{Call: call}
-			if _, failure := s.ask(ctx, tenant.ID, &q); failure != nil || q.Succeeded {
-				d.Name = name
-				return d, failure
-			}
-		}
-		return Definition{}, err
+		d.Name = name
+		return d, s.unlessMade(ctx, tenant.ID, call, err) // an earlier try may have been saved while the query still ran
 	}
 	id := shard.RuleID{Tenant: tenant.ID, Name: name}
 	err = s.write(ctx, tenant, call, nil, func(ctx context.Context) (shard.Record, error) {

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -59,6 +61,27 @@ func TestACallThatWasDatedFarAheadKeepsNoDefinitionOut(t *testing.T) {
 		}
 		if err := s.PutDashboard(ctx, tenant, "d", []byte("{}")); err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+// NW4.
+func TestARepeatedDefinitionIsNotRefusedByAQuota(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+		tenant.Limits[quota.Dashboards] = 1
+		s := Store{
+			Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+			Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
+		}
+		put := func(name, key string) error {
+			return s.PutDashboard(clocktest.Arrive(ctx, key), tenant, name, []byte("{}"))
+		}
+		if err := errors.Join(put("a", "key"), s.DeleteDashboard(ctx, tenant, "a"), put("b", "key")); err != nil {
+			t.Fatal(err)
+		}
+		if repeat, other := put("a", "key"), put("a", "other"); repeat != nil || !apierr.Is(other, apierr.QuotaExceeded) {
+			t.Errorf("the repeat got %v, and another call %v", repeat, other)
 		}
 	})
 }
