@@ -2,8 +2,9 @@
 
 - Status: fixed
 - Kind: wrong answer
-- Test: `TestResolvingOneAlertLeavesAnotherFiringInAlertmanager` in test/alerts
-- Cost: none
+- Test: `TestAlertsThatAnAlertmanagerWouldMergeStayApart` and `TestResolvingOneAlertLeavesAnotherFiringInAlertmanager` in test/alerts
+- Cost: recorded labels may have one more member, which clients don't see.
+- Upgrade: A new alert with an empty label, or with only one of two columns such as `"a.b"` and `a_b`, has the further label `shardlog_labels` in an Alertmanager.
 
 ## How it showed
 
@@ -15,5 +16,7 @@ An Alertmanager drops empty labels, and `a.b` is sent as `a_b` unless that very 
 
 ## The fix
 
-An Alertmanager is not told of an alert's end while another alert of the rule fires that it would take for the same one. So the one alert that it knows fires for as long as any of them does.
-A mapping that is one to one would change the labels that the contract gives, and that routes and silences match. Making the rule `unknown` would hold back its other alerts.
+An alert that could be taken for another gets the label `shardlog_labels`, which lists its own labels' names. The contract's labels are all still there, so routes and silences match as before, and other alerts are unchanged.
+Whether it could depends on the answer's columns, and not on which other alerts fire. That is decided when the alert appears and recorded with it, so it ends under the labels that it began with, even if the rule is replaced.
+
+Alerts from before and after a rule's columns were renamed, and those that fired before the upgrade, can still share labels. So an Alertmanager is not told of an alert's end while another fires that it would take for the same one.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -265,10 +266,10 @@ func (r *runner) eraseChanges(ctx context.Context, s *schedule, observedBy logty
 			for i, change := range set.Changes {
 				after = set.First + uint64(i)
 				if change.State == shard.Firing && set.Now > observedBy {
-					firedLater[change.Labels] = true
+					firedLater[notify.PlainLabels(change.Labels)] = true
 				}
 				ofAnAlert := change.State == shard.Firing || change.State == shard.Resolved
-				if ofAnAlert && !firedLater[change.Labels] && after > r.erasure.checked && after <= through {
+				if ofAnAlert && !firedLater[notify.PlainLabels(change.Labels)] && after > r.erasure.checked && after <= through {
 					suspects[after] = decodeLabels(change.Labels)
 				}
 			}
@@ -285,7 +286,7 @@ func (r *runner) eraseChanges(ctx context.Context, s *schedule, observedBy logty
 }
 
 func decodeLabels(text string) (labels map[string]string) {
-	_ = json.Unmarshal([]byte(text), &labels) // an evaluator encoded them
+	_ = json.Unmarshal([]byte(notify.PlainLabels(text)), &labels) // an evaluator encoded them
 	return labels
 }
 

@@ -229,7 +229,7 @@ func newReport(rule *shard.Rule, latest *wholeAnswer, unknown string) Report {
 		if report.State != stateFiring {
 			report.State = state
 		}
-		report.Alerts = append(report.Alerts, AlertReport{json.RawMessage(a.Labels), json.RawMessage(a.Values), state, a.Since.Std()})
+		report.Alerts = append(report.Alerts, AlertReport{json.RawMessage(notify.PlainLabels(a.Labels)), json.RawMessage(a.Values), state, a.Since.Std()})
 	}
 	if unknown != "" {
 		report.State = stateUnknown

@@ -311,11 +311,13 @@ func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
 		return nil, err
 	}
 	answer := &wholeAnswer{now: now, positions: sortedPositions(result.Positions), warnings: result.Warnings}
-	answer.alerts, err = Observe(r.columns(s, result), result.Rows, s.labels, int(tenant.Limits.Get(quota.AlertsPerRule)))
+	columns := r.columns(s, result)
+	answer.alerts, err = Observe(columns, result.Rows, s.labels, int(tenant.Limits.Get(quota.AlertsPerRule)))
 	result.Release()
 	if err != nil {
 		return nil, r.becomeUnknown(rule, s, err)
 	}
+	markAmbiguous(answer.alerts, rule.Alerts, columns, s.labels)
 
 	peers := r.directory.peerStatus()
 	r.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -63,6 +64,43 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 		}
 	}
 	return alerts, nil
+}
+
+// markAmbiguous gives notify.AmbiguousMark to the observed alerts that an Alertmanager could take for
+// others, and keeps them in order. One that was there before keeps the labels that were recorded, with the
+// mark or without, or it would seem to resolve and fire again.
+func markAmbiguous(observed, before []shard.Alert, columns []Column, ruleLabels map[string]string) {
+	recorded := make(map[string]string, len(before))
+	for _, a := range before {
+		recorded[notify.PlainLabels(a.Labels)] = a.Labels
+	}
+	families := map[string]int{} // how many columns each has
+	for _, name := range distinctNames(columns) {
+		if _, isFixed := ruleLabels[name]; !isFixed {
+			families[notify.NameFamily(name)]++
+		}
+	}
+	for i, a := range observed {
+		if text, known := recorded[a.Labels]; known {
+			observed[i].Labels = text
+			continue
+		}
+		labels, present, ambiguous := decodeLabels(a.Labels), map[string]int{}, false
+		for name, text := range labels {
+			if _, isFixed := ruleLabels[name]; !isFixed {
+				present[notify.NameFamily(name)]++
+				ambiguous = ambiguous || text == ""
+			}
+		}
+		for family, n := range present {
+			ambiguous = ambiguous || n < families[family]
+		}
+		if ambiguous {
+			labels[notify.AmbiguousMark] = ""
+			observed[i].Labels = encodeObject(labels)
+		}
+	}
+	slices.SortFunc(observed, func(a, b shard.Alert) int { return cmp.Compare(a.Labels, b.Labels) })
 }
 
 // distinctNames numbers the columns that repeat a name: count, count_2.

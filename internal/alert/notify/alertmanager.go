@@ -20,6 +20,8 @@ const (
 	// lease is how long an Alertmanager keeps an alert firing without hearing of it again.
 	// It is long, so that an outage of this cluster does not look like a recovery.
 	lease = 2 * time.Hour
+	// takenPrefix goes before a name that another label has already.
+	takenPrefix = "exported_"
 )
 
 // postableAlert is an item of the body of Alertmanager's POST /api/v2/alerts.
@@ -72,7 +74,11 @@ func (m Message) postable(now time.Time) postableAlert {
 	if m.set.Error != "" {
 		a.Annotations["error"] = m.set.Error
 	}
-	addAll(a.Labels, m.change.Labels)
+	labels := PlainLabels(m.change.Labels)
+	if labels != m.change.Labels {
+		a.Labels[namesLabel] = namesIn(labels)
+	}
+	addAll(a.Labels, labels)
 	addAll(a.Annotations, m.set.Annotations)
 	addAll(a.Annotations, m.change.Values)
 
@@ -90,8 +96,8 @@ func (m Message) postable(now time.Time) postableAlert {
 }
 
 // WithoutSharedEnds leaves out the end of each alert that an Alertmanager can't tell from another that fires.
-// It drops empty labels, and takes fewer names than SQL has, so several alerts may be one there. That
-// one must fire for as long as any of them does.
+// AmbiguousMark keeps the alerts of one answer apart, but not those from before and after a rule's
+// columns were renamed, nor those that an earlier build began. Such an alert must fire for as long as any of them does.
 func WithoutSharedEnds(rule *shard.Rule, batch []Message) []Message {
 	isEnd := func(m Message) bool { return m.change.State == shard.Resolved }
 	if !slices.ContainsFunc(batch, isEnd) {
@@ -129,7 +135,7 @@ func addAll(to map[string]string, objectJSON string) {
 	for _, original := range slices.Sorted(maps.Keys(members)) {
 		name := labelName(original)
 		for prefixes := 0; isTaken(name) && prefixes < maxPrefixes; prefixes++ {
-			name = "exported_" + name
+			name = takenPrefix + name
 		}
 		for isTaken(name) {
 			number++

@@ -86,7 +86,7 @@ func (m Message) JSON() []byte {
 		Erased      bool                                 `json:"erased,omitempty"`
 	}{
 		ID: m.id(), Seq: m.Seq, Tenant: m.rule.TenantName, Rule: m.rule.ID.Name, State: m.change.State.String(),
-		Labels: object(m.change.Labels), Values: object(m.change.Values), Annotations: json.RawMessage(m.set.Annotations),
+		Labels: object(PlainLabels(m.change.Labels)), Values: object(m.change.Values), Annotations: json.RawMessage(m.set.Annotations),
 		Now: m.set.Now.Std(), Error: m.set.Error,
 	}
 	if m.Erased() {

@@ -1,0 +1,47 @@
+package notify
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// An Alertmanager drops empty labels, and takes fewer names than SQL has. So {"host": ""} is {} there,
+// and {"a.b": "x"} is {"a_b": "x"}. An alert that could so be taken for another of its rule gets
+// one more label, which lists the names that it really has. Those decide how each is renamed, so
+// with them the labels that are sent tell the alert's own.
+//
+// Only the answer's columns show whether that could happen, and an alert must end under the labels that
+// it began with. So it is decided when the alert appears, and recorded with its labels.
+
+const (
+	// namesLabel is that further label.
+	namesLabel = "shardlog_labels"
+	// AmbiguousMark is the member, with an empty value, that asks for it in recorded labels. No column or label has this name.
+	AmbiguousMark = ""
+)
+
+// PlainLabels returns recorded labels as clients see them, without AmbiguousMark.
+func PlainLabels(recorded string) string {
+	if rest, isMarked := strings.CutPrefix(recorded, `{"":"",`); isMarked {
+		return "{" + rest
+	}
+	return recorded
+}
+
+// NameFamily is the same for two names that could become one label of an Alertmanager.
+func NameFamily(name string) string {
+	name = labelName(name)
+	for strings.HasPrefix(name, takenPrefix) {
+		name = name[len(takenPrefix):]
+	}
+	return name
+}
+
+func namesIn(objectJSON string) string {
+	var members map[string]json.RawMessage
+	_ = json.Unmarshal([]byte(objectJSON), &members)            // it is an object
+	names, _ := json.Marshal(slices.Sorted(maps.Keys(members))) // they are strings
+	return string(names)
+}
