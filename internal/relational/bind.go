@@ -517,7 +517,24 @@ func (b *binder) alike(column []*pg.Node) []*pg.Node {
 			column[i] = b.likeFields(node, column)
 		}
 	}
+	typed := make([]*sql.Expr, len(column))
+	for i, node := range column {
+		typed[i] = b.typed(node)
+	}
+	if kind := sql.CommonFloat(typed); kind != sql.Undeclared {
+		for i, node := range column {
+			if typed[i].Declared.Kind != kind {
+				column[i] = widenedNode(node, kind)
+			}
+		}
+	}
 	return column
+}
+
+// widenedNode converts the numbers among a node's values to a kind of float. Unlike a cast, it leaves strings alone.
+func widenedNode(node *pg.Node, kind sql.DeclaredKind) *pg.Node {
+	null := &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}}
+	return coalesceNode(node, castNode(null, kind.TypeName()))
 }
 
 // likeFields returns a quoted literal as coalesce would read it beside the others, which depends on their fields' known types.

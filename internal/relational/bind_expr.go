@@ -282,6 +282,11 @@ func (c clause) subLink(link *pg.SubLink) *pg.Node {
 		if link.OperName != nil {
 			sub.operator = lastName(link.OperName)
 		}
+		for i, test := range tests {
+			if columns[i].slot.Declared.Kind == sql.Float && sql.ComparesAsFloats(c.typed(test), columns[i].slot) && test.GetParamRef() == nil {
+				tests[i] = widenedNode(test, sql.Float) // so that it can be looked up
+			}
+		}
 		v = c.variableLike("subquery", sub.comparison(tests))
 	default:
 		v = c.newVariable("exists", c.ofType("bool"))

@@ -403,7 +403,7 @@ func isStructured(e *sql.Expr) bool { return e.Declared.Kind >= sql.JSON }
 
 // keysAgree reports whether appendKey tells when a = b, as far as JSON and arrays bear on that.
 func keysAgree(a, b *sql.Expr) bool {
-	return a.Declared == b.Declared || !isStructured(a) && !isStructured(b)
+	return a.Declared == b.Declared || !isStructured(a) && !isStructured(b) && !sql.ComparesAsFloats(a, b)
 }
 
 // keyCopies allows for the old buffer while a key grows, and for its copy in a table.

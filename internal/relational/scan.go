@@ -463,6 +463,9 @@ func (w *scanWriter) subquery(v *variable, node *pg.SubPlan) {
 		return
 	}
 	test := node.Testexpr.GetList().Items[0]
+	if sql.ComparesAsFloats(w.typed(test), sub.query.columns[0].out.slot) {
+		test = widenedNode(test, sql.Float) // The values that are written out below have lost their type.
+	}
 	if sub.kind == pg.SubLinkType_ALL_SUBLINK {
 		f.text("(NOT ")
 		defer f.text(")")

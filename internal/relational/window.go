@@ -48,8 +48,9 @@ func (c clause) windowCall(call *pg.FuncCall) *pg.Node {
 	for _, key := range call.Over.PartitionClause {
 		check(c.compiler.NoteKey(key))
 	}
-	if (name == "lag" || name == "lead") && len(call.Args) == 3 && isQuoted(call.Args[2]) {
-		call.Args[2] = c.alike([]*pg.Node{call.Args[0], call.Args[2]})[1]
+	if (name == "lag" || name == "lead") && len(call.Args) == 3 {
+		choices := c.alike([]*pg.Node{call.Args[0], call.Args[2]})
+		call.Args[0], call.Args[2] = choices[0], choices[1]
 	}
 	for _, offset := range []*pg.Node{call.Over.StartOffset, call.Over.EndOffset} {
 		if c.reads(offset).overlaps(c.produces(s.q.from).union(setOf(s.q.aggregates...))) {

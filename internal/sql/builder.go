@@ -44,7 +44,10 @@ type builder struct {
 	// expression that it accepted must leave the old behaviour under this flag.
 	original bool
 	// earlier likewise selects a dialect before DialectStrict.
-	earlier  bool
+	earlier bool
+	// beforeDecimal selects one before DialectDecimal.
+	beforeDecimal bool
+
 	inDelete bool // a delete's condition is being built
 	uses     []FieldUse
 	seenUses map[FieldUse]bool
@@ -163,6 +166,9 @@ func (b *builder) operator(e Expr) *Expr {
 		constant, aggregated = constant && arg.isConst(), aggregated || arg.aggregated
 	}
 	e.Declared = b.inferDeclared(&e)
+	if e.Op >= OpAdd && e.Op <= OpDiv && e.Declared.Kind == Float && !b.beforeDecimal {
+		e.Name = inDoubles
+	}
 	strict := e.Op >= OpNot && (e.fn == nil || !e.fn.acceptsNull)
 	if strict && slices.ContainsFunc(e.Args, (*Expr).isNull) {
 		return b.folded(&e, value.Null)
@@ -430,11 +436,17 @@ var notDistinct = &function{params: takes(tAny, tAny), result: tBool, acceptsNul
 	}}
 
 func (b *builder) in(e *Expr, list []*Expr) *Expr {
+	// PostgreSQL gives a list of constants one type.
+	isFloat := slices.ContainsFunc(list, func(item *Expr) bool { return item.isConst() && item.Declared.Kind == Float })
 	args := []*Expr{e}
 	var alternatives []*Expr
 	for _, item := range list {
 		left, right := b.comparable(e, item)
-		needsOwnTest := mayMissDecimal(e) || e.isStructured() || item.isStructured() || !b.inDelete && spellsArray(item)
+		isRounded := (isFloat || e.Declared.isFloat()) && right.isConst() && mayBeLong(right) && !b.beforeDecimal
+		if isRounded {
+			right = b.widened(right)
+		}
+		needsOwnTest := isRounded || mayMissDecimal(e) || e.isStructured() || item.isStructured() || !b.inDelete && spellsArray(item)
 		if left == e && right.isConst() && len(list) > 1 && !needsOwnTest {
 			args = append(args, right)
 		} else {
@@ -516,7 +528,7 @@ func (b *builder) timeOperand(op Op, e, other *Expr) *Expr {
 // alike reads the strings among alternative results as times, and the quoted
 // literals as intervals, if another of them is one. Other types may be mixed freely.
 func (b *builder) alike(results []*Expr) []*Expr {
-	results = b.besideArrayLiterals(b.structuredAlike(results))
+	results = b.widenedAlike(b.besideArrayLiterals(b.structuredAlike(results)))
 	i := slices.IndexFunc(results, func(e *Expr) bool { return e.Type == tTime || e.Type == tInterval })
 	if i < 0 {
 		return results

@@ -210,6 +210,7 @@ func (b *builder) extreme(isGreatest bool, args []*Expr) *Expr {
 			args[j] = b.literalLike(args[j], args[i])
 		}
 	}
+	args = b.widenedAlike(args)
 	want := tAny
 	for _, arg := range args {
 		if arg.isStructured() {

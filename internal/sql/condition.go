@@ -89,18 +89,26 @@ func (d Dialect) parseCondition(text string, resolved map[string]string, m *Mete
 	s.isCondition, s.resolved = true, resolved
 
 	defer catch(&err)
-	t := translator{statement: s, builder: builder{original: d == DialectOriginal, earlier: d < DialectStrict, inDelete: true, meter: m}}
+	t := translator{statement: s, builder: builder{original: d == DialectOriginal, earlier: d < DialectStrict,
+		beforeDecimal: d < DialectDecimal, inDelete: true, meter: m}}
 	times, filter := t.where(tree.WhereClause)
+	mayLoseDigits := t.needsDigits && filter != nil && roundsFractions(filter)
+	if filter != nil && !t.beforeDecimal {
+		filter = t.keepDigits(filter, map[*Expr]keptDigits{}).expr
+	}
 	var scan layout
 	scan.place(filter)
 	return &Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.fields),
-		Bytes: t.spent, Dialect: d, Named: t.namedFields(), Uses: t.uses,
-		MayLoseDigits: t.needsDigits && filter != nil && roundsFractions(filter)}, nil
+		Bytes: t.spent, Dialect: d, Named: t.namedFields(), Uses: t.uses, MayLoseDigits: mayLoseDigits}, nil
 }
 
 // roundsFractions reports whether e has arithmetic that PostgreSQL may do in numeric, rather than in bigint or double precision.
 func roundsFractions(e *Expr) bool {
+	return e.mayRound() || slices.ContainsFunc(e.Args, roundsFractions)
+}
+
+// mayRound is roundsFractions for e's own operator.
+func (e *Expr) mayRound() bool {
 	isFraction := func(arg *Expr) bool { return arg.Value.Kind() == value.KindFloat || arg.declared().Kind == Numeric }
-	return e.fn != nil && e.fn.check != nil && e.Type != tBool || e.rounds && (e.Op == OpDiv || slices.ContainsFunc(e.Args, isFraction)) ||
-		slices.ContainsFunc(e.Args, roundsFractions)
+	return e.fn != nil && e.fn.check != nil && e.Type != tBool || e.rounds && (e.Op == OpDiv || slices.ContainsFunc(e.Args, isFraction))
 }

@@ -47,7 +47,7 @@ func (c *costCheck) add(e *Expr) (length int) {
 		argLength := c.add(arg)
 		sum, longest = sum+argLength, max(longest, argLength)
 	}
-	if e.Op == OpCall {
+	if e.Op == OpCall && e.fn != withAllDigits {
 		c.total += c.ofCall(e) * sum
 		longest = sum
 	}

@@ -29,6 +29,8 @@ func (b *builder) typedArithmetic(op Op, left, right *Expr) *Expr {
 	switch {
 	case l.Kind == Real && r.Kind == Real:
 		return b.call("to_real", toReal, b.arithmetic(op, left, right))
+	case op == OpMod && l.Kind == Undeclared && mayBeNumber(left) && r.Kind == Numeric && r.Scale != 0 && !b.beforeDecimal:
+		return b.call("field_modulo", fieldModulo, left, b.unlessZero(right))
 	case !l.isDecimal() || !r.isDecimal() || l.Scale == 0 && r.Scale == 0:
 	case op == OpDiv && left.isCall("extract_epoch"):
 		// floor looks for this form, and computes it exactly.
@@ -179,6 +181,9 @@ func (b *builder) beforeComparing(x, other *Expr) *Expr {
 	}
 	if x.totalsDecimals() {
 		return b.withCaveat(x, nearlyEqualTotal, other)
+	}
+	if (x.Declared.isFloat() || other.Declared.isFloat()) && mayBeNumber(other) && !other.isShortConst() && !b.beforeDecimal {
+		return b.widened(x)
 	}
 	return x
 }

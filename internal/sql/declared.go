@@ -72,6 +72,9 @@ func scaleOfLiteral(text string) int {
 // isDecimal reports whether PostgreSQL computes exactly with this type.
 func (d Declared) isDecimal() bool { return d.Kind == Integer || d.Kind == Numeric }
 
+// isFloat reports whether it computes in binary floating point.
+func (d Declared) isFloat() bool { return d.Kind == Float || d.Kind == Real }
+
 // declared is e.Declared, but also tells the type of a bare constant.
 func (e *Expr) declared() Declared {
 	switch {

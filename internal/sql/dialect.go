@@ -24,9 +24,12 @@ const (
 	// DialectStrict refuses what DialectExact only warned of, and mends its differences from
 	// PostgreSQL: builder.earlier marks each.
 	DialectStrict Dialect = 2
+	// DialectDecimal keeps all the digits of a delete's arithmetic, and rounds an integer that meets
+	// a double precision, as PostgreSQL does: builder.beforeDecimal marks each difference.
+	DialectDecimal Dialect = 3
 
 	// CurrentDialect is that of queries and of new deletes.
-	CurrentDialect = DialectStrict
+	CurrentDialect = DialectDecimal
 )
 
 // ErrUnknownDialect is returned for a delete that a later version accepted. The

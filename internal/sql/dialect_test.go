@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // Each line of this file has a column for each dialect, and then a condition. A
@@ -127,7 +126,7 @@ func TestADeleteIsExactHoweverLongTheValue(t *testing.T) {
 		"s ILIKE '%" + strings.Repeat("A_", 200) + "%.COM'",
 		"length(s || s) > 2000000",
 	} {
-		for d, want := range map[Dialect]bool{DialectOriginal: false, DialectExact: true, DialectStrict: true} {
+		for d, want := range map[Dialect]bool{DialectOriginal: false, DialectExact: true, DialectStrict: true, DialectDecimal: true} {
 			c, err := d.ParseCondition(where, nil)
 			if err == nil && d == CurrentDialect {
 				err = c.CheckCost()
@@ -210,15 +209,18 @@ func TestAConditionListsTheTypesThatItExpects(t *testing.T) {
 }
 
 func TestADeleteComputesWithAllDigits(t *testing.T) {
-	isolate.ExpectFailure(t, "NE1", isolate.Limits{}, func(t *testing.T) {
-		c, err := CurrentDialect.ParseCondition("big + 0.5 > big", nil)
-		if err != nil {
-			return // A refusal would do.
+	c, err := CurrentDialect.ParseCondition("big + 0.5 > big", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if matches, _ := matchesEvent(c, event{TimeField: value.Time(testNow), "big": value.Int(1<<60 + 1)}); !matches {
+		t.Error("a half was lost")
+	}
+	for _, where := range []string{"sqrt(n / 2) > 5", "power(n / 2, 2) > 5", "to_char(n::numeric, '9') = ' 1'", "n" + strings.Repeat(" / m", 100) + " > 1"} {
+		if _, err := CurrentDialect.ParseCondition(where, nil); err == nil || !strings.Contains(err.Error(), "float8") {
+			t.Errorf("%s: got %v", abbreviate(where), err)
 		}
-		if matches, _ := matchesEvent(c, event{TimeField: value.Time(testNow), "big": value.Int(1<<60 + 1)}); !matches {
-			t.Error("a half was lost")
-		}
-	})
+	}
 }
 
 func TestWhichDeletesMayLoseDigits(t *testing.T) {

@@ -53,7 +53,11 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	case OpAdd, OpSub, OpMul, OpDiv:
 		// The commonest work per row, so it goes round the general dispatch.
 		a, b := e.Args[0].eval(row, w, m), e.Args[1].eval(row, w, m)
-		if ka, kb := a.Kind(), b.Kind(); ka == value.KindInt && kb == value.KindInt {
+		if ka, kb := a.Kind(), b.Kind(); e.Name == inDoubles && a.IsNumber() && b.IsNumber() {
+			if v := value.Float(floatArithmetic(e.Op, a.Float(), b.Float())); !v.IsNull() {
+				return v
+			}
+		} else if ka == value.KindInt && kb == value.KindInt {
 			if v := intArithmetic(e.Op, a.Int(), b.Int()); !v.IsNull() {
 				return v
 			}
@@ -64,6 +68,9 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 			}
 		}
 		return e.apply(a, b, value.Null, w, m)
+	}
+	if e.fn == withAllDigits {
+		return e.Args[0].evalWithAllDigits(row, w, m)
 	}
 	var args [3]value.Value
 	if !e.evalArgs(args[:], row, w, m) {

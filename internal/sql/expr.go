@@ -61,7 +61,7 @@ type Expr struct {
 
 	Value value.Value // OpConst
 	Slot  int         // OpSlot
-	Name  string      // OpSlot in a scan: the field. OpCall: the function.
+	Name  string      // OpSlot in a scan: the field. OpCall: the function. Arithmetic: inDoubles or nothing.
 
 	// Slots lists the slots that the whole expression reads, in ascending order.
 	Slots []int
@@ -231,6 +231,9 @@ func (e *Expr) write(out *strings.Builder) {
 		list(prefixes[e.Op]+"(", e.Args, ", ")
 	default:
 		list("(", e.Args, " "+symbols[e.Op]+" ")
+		if e.Name == inDoubles {
+			out.WriteString("::" + inDoubles)
+		}
 	}
 }
 

@@ -318,6 +318,9 @@ func (t *translator) infix(n *pg.A_Expr) *Expr {
 		if left.quoted && !t.earlier {
 			t.typeBranches(result)
 		}
+		if right.Declared.isFloat() && left.Declared.Kind != Float && !t.beforeDecimal {
+			result[0] = t.widened(result[0])
+		}
 		return t.choose([]*Expr{t.compareAsWritten(OpEq, left, right)}, []*Expr{t.null(tAny), result[0]})
 	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
 		ends := t.exprs(n.Rexpr.GetList().GetItems())

@@ -58,7 +58,7 @@ func sourceFields(fields []string, e *Expr) []string {
 	case e.Type != tAny:
 	case e.Op == OpSlot:
 		fields = append(fields, e.Name)
-	case e.Op == OpCase, e.Op == OpCoalesce, e.isCall("greatest"), e.isCall("least"):
+	case e.Op == OpCase, e.Op == OpCoalesce, e.isCall("greatest"), e.isCall("least"), e.isCall("as_double"), e.isCall("as_real"):
 		// The conditions of a CASE are of type boolean, and so add nothing.
 		for _, arg := range e.Args {
 			fields = sourceFields(fields, arg)

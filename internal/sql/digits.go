@@ -1,0 +1,408 @@
+package sql
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+)
+
+// A query whose arithmetic loses digits is refused when it meets the value. A delete is accepted
+// before it meets its events, and can't fail afterwards. So from DialectDecimal on, whatever
+// consumes such arithmetic in a delete is computed a second time, with math/big, for just the
+// events where the first time may have rounded. What can't be computed so is refused.
+//
+// All of this is part of the dialect: it decides which events a stored delete matches.
+
+const (
+	// maxExactSteps bounds the operators under one comparison, and so the size of their numbers.
+	maxExactSteps = 128
+	// maxExactScale is the most digits after its point that a string may have. With more it is out of range.
+	maxExactScale = 1100
+)
+
+// withAllDigits passes on its argument, whose value is computed by Expr.evalWithAllDigits.
+var withAllDigits = &function{params: takes(tAny), acceptsNull: true}
+
+// keptDigits is what keepDigits knows of an expression.
+type keptDigits struct {
+	expr *Expr
+	// inexact says that its value may have more digits than a value.Value holds.
+	inexact bool
+	steps   int
+}
+
+// keepDigits rewrites a delete's condition so that no rounded number decides it.
+func (b *builder) keepDigits(e *Expr, done map[*Expr]keptDigits) keptDigits {
+	if known, ok := done[e]; ok {
+		return known
+	}
+	made := *e
+	made.Args = slices.Clone(e.Args)
+	kept := keptDigits{expr: e}
+	takesInexact := false
+	for i, arg := range e.Args {
+		of := b.keepDigits(arg, done)
+		if of.expr != arg {
+			made.Args[i], kept.expr = of.expr, &made
+		}
+		takesInexact, kept.steps = takesInexact || of.inexact, kept.steps+of.steps
+	}
+	// PostgreSQL itself rounds the arguments of these to double precision.
+	takesDoubles := e.Declared.isFloat() || e.temporal
+	switch {
+	case e.isCall("to_integer") || !mayBeNumber(e) || takesDoubles:
+		if takesInexact && e.Op != OpIsNull {
+			if !takesDoubles && !e.consumesExactly() {
+				b.refuseInexact(e)
+			}
+			if kept.steps = 2*kept.steps + 1; kept.steps > maxExactSteps {
+				b.fail("a delete must keep all digits at a bounded cost, and %s has too much arithmetic for that: cast to float8", abbreviate(e.String()))
+			}
+			kept.expr = &Expr{Op: OpCall, Name: "with_all_digits", Type: e.Type, Declared: e.Declared, Args: []*Expr{kept.expr}, fn: withAllDigits}
+		}
+	case takesInexact || e.mayRound():
+		if !e.passesOnExactly() && e.exactOperator() == nil {
+			b.refuseInexact(e)
+		}
+		kept.inexact = true
+		kept.steps++
+	case e.exactOperator() != nil:
+		kept.steps++
+	}
+	done[e] = kept
+	return kept
+}
+
+// refuseInexact lets e pass if its result is only used as a double precision, as in sqrt(n / 2)::float8 > 5.
+func (b *builder) refuseInexact(e *Expr) {
+	if !b.needsDigits {
+		return
+	}
+	b.fail("a delete must be exact for any event, and for some %s would depend on more than the 15 to 17 digits of a float64: "+
+		"cast its argument to float8 or to bigint", abbreviate(e.String()))
+}
+
+// evalWithAllDigits computes e as a query would, unless that may have rounded something.
+func (e *Expr) evalWithAllDigits(row []value.Value, w *Warnings, m *Meter) value.Value {
+	var raised Warnings
+	v := e.eval(row, &raised, m)
+	if raised&roundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) {
+		v = exactRun{row, &raised, m}.consume(e)
+	}
+	*w |= raised &^ roundedDecimal
+	return v
+}
+
+// hasNoRoomForFraction reports whether v is an integer of more than the 15 digits that a float64 always keeps.
+func hasNoRoomForFraction(v value.Value) bool {
+	return v.Kind() == value.KindInt && magnitude(v.Int()) >= 1e15
+}
+
+// exactValue is a bigint or a numeric if rat is set. Otherwise it is other, where a number is a double precision.
+type exactValue struct {
+	rat   *big.Rat
+	other value.Value
+	// isNumeric is unset for a bigint, and for a quotient of those. A numeric has scale digits after its point.
+	isNumeric bool
+	scale     int
+}
+
+func placesOf(r *big.Rat) int {
+	places, _ := r.FloatPrec()
+	return places
+}
+
+func exactValueOf(v value.Value, d Declared) exactValue {
+	if v.IsNumber() && !d.isFloat() && (v.Kind() != value.KindFloat || d.isDecimal()) {
+		r := decimal(v)
+		return exactValue{rat: r, isNumeric: d.Kind == Numeric, scale: max(int(d.Scale), placesOf(r))}
+	}
+	return exactValue{other: v}
+}
+
+func (x exactValue) isNull() bool   { return x.rat == nil && x.other.IsNull() }
+func (x exactValue) isNumber() bool { return x.rat != nil || x.other.IsNumber() }
+
+// rounded returns the nearest value that an event could hold.
+func (x exactValue) rounded() value.Value {
+	switch {
+	case x.rat == nil:
+		return x.other
+	case x.rat.IsInt() && x.rat.Num().IsInt64():
+		return value.Int(x.rat.Num().Int64())
+	}
+	f, _ := x.rat.Float64()
+	return value.Float(f)
+}
+
+// compare is for two numbers. Beside a double precision, a numeric is rounded.
+func (x exactValue) compare(y exactValue) int {
+	if x.rat != nil && y.rat != nil {
+		return x.rat.Cmp(y.rat)
+	}
+	return cmp.Compare(x.rounded().Float(), y.rounded().Float())
+}
+
+// exactRun evaluates expressions over one event, with all their digits.
+type exactRun struct {
+	row []value.Value
+	w   *Warnings
+	m   *Meter
+}
+
+func (e *Expr) consumesExactly() bool {
+	return e.Op == OpIn || e.Op == OpByType || e.Op >= OpEq && e.Op <= OpGe ||
+		e.isCall("not_distinct") || e.isCall("to_integer") || e.isCall("numeric_to_text") || e.isCall("to_string")
+}
+
+// consume computes an expression whose arguments may be inexact, but whose result is not.
+func (r exactRun) consume(e *Expr) value.Value {
+	args := r.values(e.Args)
+	x := args[0]
+	if e.Op == OpByType && x.isNumber() {
+		e = e.For(tNumber)
+		copy(args[1:], r.values(e.Args[1:]))
+	}
+	switch {
+	case !x.isNumber():
+	case e.Op == OpIn:
+		result := value.Bool(false)
+		for _, member := range args[1:] {
+			if !member.isNumber() {
+				result = value.Null
+			} else if x.compare(member) == 0 {
+				return value.Bool(true)
+			}
+		}
+		return result
+	case e.Op >= OpEq && e.Op <= OpGe && args[1].isNumber():
+		return value.Bool(e.Op.holds(x.compare(args[1])))
+	case e.isCall("not_distinct") && args[1].isNumber():
+		return value.Bool(x.compare(args[1]) == 0)
+	case e.isCall("numeric_to_text") && x.rat != nil:
+		return value.String(x.rat.FloatString(max(placesOf(x.rat), int(e.Args[1].Value.Int()))))
+	case e.isCall("to_string") && x.rat != nil:
+		return value.String(x.rat.FloatString(placesOf(x.rat)))
+	}
+	return r.applyToRounded(e, args)
+}
+
+func (r exactRun) values(exprs []*Expr) []exactValue {
+	values := make([]exactValue, len(exprs))
+	for i, e := range exprs {
+		values[i] = r.value(e)
+	}
+	return values
+}
+
+// applyToRounded computes e in the usual way, from arguments that are rounded only now.
+func (r exactRun) applyToRounded(e *Expr, args []exactValue) value.Value {
+	over := *e
+	over.Args = make([]*Expr, len(args))
+	for i, arg := range args {
+		over.Args[i] = &Expr{Op: OpConst, Value: arg.rounded()}
+	}
+	return over.eval(nil, r.w, r.m)
+}
+
+func (e *Expr) passesOnExactly() bool {
+	return e.Op == OpCase || e.Op == OpCoalesce || e.isCall("greatest") || e.isCall("least") || e.isCall("to_numeric") || e.isCall("real_to_numeric")
+}
+
+func (r exactRun) value(e *Expr) exactValue {
+	switch {
+	case !mayBeNumber(e) || e.Declared.isFloat():
+	case e.isConst() && mayBeLong(e):
+		return exactValueOf(e.Value, e.Declared) // An integer past int64 is the nearest float64, as in an event.
+	case e.Op == OpCase:
+		args := e.Args
+		for len(args) > 1 && !args[0].eval(r.row, r.w, r.m).Bool() {
+			args = args[2:]
+		}
+		return r.value(args[min(1, len(args)-1)])
+	case e.Op == OpCoalesce:
+		for _, arg := range e.Args {
+			if x := r.value(arg); !x.isNull() {
+				return x
+			}
+		}
+		return exactValue{}
+	case e.isCall("greatest") || e.isCall("least"):
+		x, y := r.value(e.Args[0]), r.value(e.Args[1])
+		order := value.Order(x.rounded(), y.rounded())
+		if x.isNumber() && y.isNumber() {
+			order = x.compare(y)
+		}
+		if x.isNull() || !y.isNull() && (order < 0) == e.isCall("greatest") {
+			return y
+		}
+		return x
+	case e.isCall("to_numeric"):
+		return r.toNumeric(e, r.value(e.Args[0]))
+	case e.isCall("extract_epoch"):
+		if t := e.Args[0].eval(r.row, r.w, r.m); t.Kind() == value.KindTime {
+			return exactValue{rat: big.NewRat(t.Nanos(), value.Second), isNumeric: true, scale: scalesOfParts["epoch"]}
+		}
+		return exactValue{}
+	case e.exactOperator() != nil:
+		return r.operate(e, r.values(e.Args))
+	}
+	return exactValueOf(e.eval(r.row, r.w, r.m), e.declared())
+}
+
+func (r exactRun) toNumeric(e *Expr, x exactValue) exactValue {
+	if x.rat != nil {
+		x.isNumeric = true
+		return x
+	}
+	v := r.applyToRounded(e, []exactValue{x})
+	if x.other.Kind() != value.KindString || v.IsNull() {
+		return exactValueOf(v, e.Declared)
+	}
+	text := strings.TrimSpace(x.other.Str())
+	x = exactValue{rat: decimal(v), isNumeric: true, scale: scaleOfLiteral(text)}
+	if x.scale > maxExactScale {
+		return exactValue{}
+	}
+	if losesDigits(text, v) {
+		x.rat.SetString(text)
+	}
+	return x
+}
+
+func (r exactRun) operate(e *Expr, args []exactValue) exactValue {
+	if x, y := args[0], args[len(args)-1]; x.rat != nil && y.rat != nil {
+		result := exactValue{isNumeric: x.isNumeric || y.isNumeric || e.Op == OpCall && e.Declared.Kind == Numeric, scale: max(x.scale, y.scale)}
+		operate := e.exactOperator()
+		switch op := e.arithmeticOp(); {
+		case op == OpMul:
+			result.scale = x.scale + y.scale
+		case op == OpDiv && result.isNumeric && y.rat.Sign() != 0:
+			result.scale = min(max(result.scale, scaleOfQuotient(x.rat, y.rat)), maxExactScale)
+			operate = func(a, b *big.Rat) *big.Rat {
+				return exactToPlaces(roundRat)(a.Quo(a, b), b.SetInt64(int64(result.scale)))
+			}
+		case e.isCall("round") || e.isCall("trunc"):
+			result.scale = int(max(0, min(y.rounded().Float(), maxExactScale)))
+		case op == OpCall && !e.isCall("abs") && !e.isCall("as_number"):
+			result.scale = 0
+		}
+		result.rat = operate(x.rat, y.rat)
+		return result
+	}
+	if e.Op != OpCall && args[0].isNumber() && args[1].isNumber() {
+		return exactValue{other: value.Float(floatArithmetic(e.Op, args[0].rounded().Float(), args[1].rounded().Float()))}
+	}
+	v := r.applyToRounded(e, args)
+	if e.Declared.isDecimal() {
+		return exactValueOf(v, e.Declared)
+	}
+	return exactValue{other: v}
+}
+
+// exactFunc is given a function's first and last arguments, which it may overwrite. It returns nil for NULL.
+type exactFunc = func(a, b *big.Rat) *big.Rat
+
+// scaleOfQuotient is PostgreSQL's choice of places for 16 significant digits. It counts in base 10000.
+func scaleOfQuotient(a, b *big.Rat) int {
+	leading := func(r *big.Rat) (weight int, digit int64) {
+		base, rest := big.NewRat(10000, 1), new(big.Rat).Abs(r)
+		weight = (rest.Num().BitLen() - rest.Denom().BitLen()) * 1000 / 13288 // an estimate
+		power := new(big.Rat).SetInt(new(big.Int).Exp(base.Num(), big.NewInt(int64(max(weight, -weight))), nil))
+		if weight > 0 {
+			power.Inv(power)
+		}
+		for rest.Mul(rest, power); rest.Cmp(base) >= 0; weight++ {
+			rest.Quo(rest, base)
+		}
+		for ; rest.Sign() != 0 && rest.Num().Cmp(rest.Denom()) < 0; weight-- {
+			rest.Mul(rest, base)
+		}
+		return weight, truncRat(rest).Int64()
+	}
+	aWeight, aDigit := leading(a)
+	bWeight, bDigit := leading(b)
+	if aDigit <= bDigit {
+		aWeight--
+	}
+	return 16 - 4*(aWeight-bWeight)
+}
+
+// arithmeticOp is e.Op, but for a function that stands for an operator, that operator.
+func (e *Expr) arithmeticOp() Op {
+	if i := slices.Index(decimalNames[OpAdd:], e.Name); i >= 0 && e.Op == OpCall {
+		return OpAdd + Op(i)
+	}
+	if e.isCall("field_modulo") {
+		return OpMod
+	}
+	return e.Op
+}
+
+// exactOperator returns what e does to rational numbers, or nil if that is not known.
+func (e *Expr) exactOperator() exactFunc {
+	switch op := e.arithmeticOp(); {
+	case op >= OpAdd && op <= OpMod:
+		return exactArithmetic(op)
+	case op == OpCall:
+		return exactCalls[e.Name]
+	}
+	return nil
+}
+
+func exactArithmetic(op Op) exactFunc {
+	return func(a, b *big.Rat) *big.Rat {
+		switch {
+		case op >= OpDiv && b.Sign() == 0:
+			return nil
+		case op == OpMod:
+			return b.Mul(b, fractionOf(a.Quo(a, b)))
+		}
+		return exactly(op, a, b)
+	}
+}
+
+var exactCalls = map[string]exactFunc{
+	"as_number": func(a, _ *big.Rat) *big.Rat { return a },
+	"abs":       func(a, _ *big.Rat) *big.Rat { return a.Abs(a) },
+	"sign":      func(a, _ *big.Rat) *big.Rat { return a.SetInt64(int64(a.Sign())) },
+	"floor":     func(a, _ *big.Rat) *big.Rat { return floorRat(a) },
+	"ceil":      func(a, _ *big.Rat) *big.Rat { return a.Neg(floorRat(a.Neg(a))) },
+	"round":     exactToPlaces(roundRat),
+	"trunc":     exactToPlaces(truncRat),
+	"round_even": func(a, _ *big.Rat) *big.Rat {
+		whole := roundRat(a)
+		if whole.Bit(0) == 1 && a.Denom().Cmp(big.NewInt(2)) == 0 {
+			whole = truncRat(a)
+		}
+		return a.SetInt(whole)
+	},
+	"div":              exactWholeQuotient,
+	"integer_division": exactWholeQuotient,
+}
+
+func floorRat(a *big.Rat) *big.Rat { return a.SetInt(new(big.Int).Div(a.Num(), a.Denom())) }
+
+func exactWholeQuotient(a, b *big.Rat) *big.Rat {
+	if b.Sign() == 0 {
+		return nil
+	}
+	return a.SetInt(truncRat(a.Quo(a, b)))
+}
+
+func exactToPlaces(whole func(*big.Rat) *big.Int) exactFunc {
+	return func(a, places *big.Rat) *big.Rat {
+		if !places.IsInt() || !places.Num().IsInt64() {
+			return nil
+		}
+		n := places.Num().Int64()
+		scale := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(min(magnitude(n), maxExactScale))), nil))
+		if n < 0 {
+			scale.Inv(scale)
+		}
+		return a.SetInt(whole(a.Mul(a, scale))).Quo(a, scale)
+	}
+}
