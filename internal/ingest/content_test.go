@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // colliding returns two texts with the same XXH3.
@@ -40,4 +41,15 @@ func TestChosenContentDoesNotPassAsARepeat(t *testing.T) {
 	if got := shard.ContentOf([]byte("abc")).Hash; got != 0xeacf018fbf1678ba {
 		t.Errorf("the hash is a stored format, and has become %x", got)
 	}
+}
+
+func TestSearchedContentDoesNotPassAsARepeat(t *testing.T) {
+	isolate.ExpectFailure(t, "S9", isolate.Limits{}, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.node(Config{})
+		// The first 64 bits of their SHA-256 are the same.
+		_, err := n.Ingest(t.Context(), acme, request("k", `{"id":"6df45325f0f21dec"}`))
+		c.must(err)
+		wantCode(t, n, acme, request("k", `{"id":"39b07ea48469cb3a"}`), apierr.KeyReused)
+	})
 }
