@@ -140,6 +140,9 @@ func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *s
 	if plan.BadKey != nil && req.within == nil {
 		return nil, plan.BadKey
 	}
+	if err := plan.ZoneRefusal(relational.OtherZone(req.Session)); err != nil {
+		return nil, err
+	}
 	kind := kindOf(tenant.ID, plan, req.NoResultCache)
 	usual, _ := n.waits.Get(kind)
 	whole := leaf.Request{

@@ -97,6 +97,16 @@ type Session interface {
 	// Set changes a setting, for the rest of the transaction if local is set.
 	Set(name, to string, local bool) error
 	ProcessID() int64
+	// OtherZone names the session's time zone, unless that is UTC.
+	OtherZone() string
+}
+
+// OtherZone is Session.OtherZone for a session that may be nil.
+func OtherZone(s Session) string {
+	if s == nil {
+		return ""
+	}
+	return s.OtherZone()
 }
 
 // Request is a statement and what it runs with.
@@ -118,6 +128,9 @@ type Request struct {
 // scheduler can take the processor away there. An error is a *sql.Error, a *apierr.Error, the
 // context's, or one from the Source or the Budget.
 func Run(ctx context.Context, req Request) (*Table, error) {
+	if OtherZone(req.Session) != "" {
+		req.Kept = nil // A kept plan has been checked for no zone, nor with this run's times.
+	}
 	p := req.Kept.take(ctx, req)
 	var x *execution
 	if p != nil {
@@ -149,6 +162,7 @@ func (x *execution) plan() (p *plan, err error) {
 	b.now = b.newVariable("now()", b.ofType("timestamptz"))
 	b.compiler.ReadNowFrom(b.now.slot)
 	p.root = p.planner.query(p.query, p.query.outputs())
+	check(b.compiler.ZoneRefusal(OtherZone(x.Session)))
 	x.registers, p.planningBytes = make([]value.Value, len(b.variables)), x.used
 	x.onlyScan = p.scans == 1 && len(x.described) == 0 && len(b.datasets) == 1 && !p.mayReplan
 	return p, nil

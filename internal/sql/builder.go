@@ -58,6 +58,9 @@ type builder struct {
 	// lostDigits is set once arithmetic on constants has been rounded.
 	lostDigits   bool
 	textWarnings []string // about how the statement is written
+
+	zoneUses []zoneUse
+	zoneless bool // none are being noted
 }
 
 func (b *builder) fail(format string, args ...any) { panic(errorf(format, args...)) }
@@ -165,6 +168,7 @@ func (b *builder) operator(e Expr) *Expr {
 	for _, arg := range e.Args {
 		constant, aggregated = constant && arg.isConst(), aggregated || arg.aggregated
 	}
+	b.noteZoneOf(&e)
 	e.Declared = b.inferDeclared(&e)
 	if e.Op >= OpAdd && e.Op <= OpDiv && e.Declared.Kind == Float && !b.beforeDecimal {
 		e.Name = inDoubles
@@ -258,6 +262,9 @@ func (b *builder) parseLiteral(text string, want value.Type) *Expr {
 			return b.inZone(b.constant(value.String(zoneName)), b.asWallClock(b.constant(value.String(local)), Timestamp))
 		}
 		b.fail("%s is not a valid %s", abbreviate(literal(value.String(text))), want)
+	}
+	if want == tTime && !NamesInstant(text) {
+		b.useZone("a time without an offset", nil)
 	}
 	return b.constant(v)
 }

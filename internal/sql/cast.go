@@ -202,9 +202,12 @@ func (b *builder) converted(e *Expr, name string, to value.Type) *Expr {
 	case to == tString:
 		return b.asText(e)
 	case e.Type != to:
+		if to == tTime && !e.isNull() {
+			b.useZone("casting a string, which may have no offset, to timestamptz", nil)
+		}
 		e = b.call("to_"+to.String(), casts[to], e)
 	}
-	return b.declareAs(e, Undeclared)
+	return b.asInstant(e)
 }
 
 // modified applies what follows a type's name in brackets.

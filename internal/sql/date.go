@@ -63,6 +63,7 @@ var toTimeOfDay = converting(tInterval, always(Declared{Kind: TimeOfDay}), func(
 
 // asTimeOfDay casts e to time.
 func (b *builder) asTimeOfDay(e *Expr) *Expr {
+	b.noteLocalTimeOf(e)
 	switch {
 	case b.earlier:
 	case e.isText() && !b.inDelete: // It may have a date, an offset, or AM or PM.
@@ -109,6 +110,7 @@ var dropOffset = &function{params: takes(tAny), result: tAny, eval: func(v, _, _
 
 // asWallClock casts e to a Date or a Timestamp.
 func (b *builder) asWallClock(e *Expr, kind DeclaredKind) *Expr {
+	b.noteLocalTimeOf(e)
 	switch {
 	case e.isText() && !b.original:
 		text := b.isoTime(e.Value.Str())
@@ -116,7 +118,7 @@ func (b *builder) asWallClock(e *Expr, kind DeclaredKind) *Expr {
 		if !namesZone {
 			local = withoutOffset(text)
 		}
-		e = b.parseLiteral(local, tTime)
+		e = b.withoutSessionZone(func() *Expr { return b.parseLiteral(local, tTime) })
 	case e.Type != tTime && b.earlier:
 		e = b.call("to_time", casts[tTime], e)
 	case e.Type != tTime:

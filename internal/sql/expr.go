@@ -78,6 +78,8 @@ type Expr struct {
 	aggregated bool
 	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.
 	integerCast bool
+	// clockSpan likewise says that it is filled from intervals without days or months.
+	clockSpan bool
 	// quotient is for a RowCompiler too. It is what quotientIn found in that which fills a slot.
 	quotient *Expr
 

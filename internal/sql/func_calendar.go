@@ -20,7 +20,7 @@ func init() {
 	define("make_timestamp", 6, 6, takes(tNumber, tNumber, tNumber, tNumber, tNumber, tNumber), (*translator).makeTimestamp)
 	define("make_timestamptz", 6, 7, takes(tNumber, tNumber, tNumber, tNumber, tNumber, tNumber, tString), func(t *translator, args []*Expr) *Expr {
 		if len(args) == 6 {
-			return t.declareAs(t.makeTimestamp(args), Undeclared)
+			return t.asInstant(t.makeTimestamp(args))
 		}
 		name := args[6]
 		if name.isText() && name.Value.Str() != "" && name.Value.Str()[0] <= '9' {
@@ -32,10 +32,11 @@ func init() {
 		if len(args) == 1 {
 			return t.call("to_timestamp", timeFunctions["to_timestamp"], args...)
 		}
+		t.useZone("to_timestamp of a string", nil)
 		return t.readTime("read_timestamp", args[0], args[1], true)
 	})
 	define("to_date", 2, 2, twoStrings, func(t *translator, args []*Expr) *Expr {
-		return t.asWallClock(t.readTime("read_date", args[0], args[1], false), Date)
+		return t.withoutSessionZone(func() *Expr { return t.asWallClock(t.readTime("read_date", args[0], args[1], false), Date) })
 	})
 	timeFunctions["make_date"] = &function{params: takes(tNumber, tNumber, tNumber), result: tTime, declares: always(Declared{Kind: Date}), eval: makeDate}
 	timeFunctions["make_time"] = &function{params: takes(tNumber, tNumber, tNumber), result: tInterval, declares: always(Declared{Kind: TimeOfDay}), eval: makeTime}
@@ -208,6 +209,9 @@ func (b *builder) toChar(e, template *Expr) *Expr {
 	}
 	if e.Type == tInterval {
 		return b.intervalToChar(e, template, compiled)
+	}
+	if upper := strings.ToUpper(text); e.Declared.Kind == Date && (strings.Contains(upper, "TZ") || strings.Contains(upper, "OF")) {
+		b.useZone(localAsInstant, nil)
 	}
 	name, hasZone := "to_char", e.Declared.Kind != Timestamp
 	if !hasZone {

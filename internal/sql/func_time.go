@@ -153,9 +153,11 @@ func (b *builder) extract(part, from *Expr) *Expr {
 
 func (b *builder) dateTrunc(to, t *Expr) *Expr {
 	if !to.isConst() && t.Type != tInterval {
+		b.noteTruncation(t, 0)
 		return b.call("date_trunc_any", truncAnyUnit, t, to)
 	}
 	name := b.unitArgument("date_trunc", to)
+	b.noteTruncation(t, units[name].nanos)
 	switch u := units[name]; {
 	case t.Type == tInterval && u != unit{} && name != "week":
 		return b.call("trunc_interval", truncInterval, t, b.constant(value.Interval(int32(u.months), u.nanos)))
@@ -179,7 +181,7 @@ const (
 // dateBin takes (width, time) and perhaps an origin.
 func (b *builder) dateBin(name string, args []*Expr, defaultOrigin int64) *Expr {
 	if name == "time_bucket" && len(args) == 3 && args[2].isText() && zoneOf(args[2].Value) != nil {
-		local := b.inZone(args[2], b.declareAs(b.only(args[1], tTime, name), Undeclared))
+		local := b.inZone(args[2], b.asInstant(b.only(args[1], tTime, name)))
 		return b.inZone(args[2], b.dateBin(name, []*Expr{args[0], local}, defaultOrigin))
 	}
 	width, origin := b.coerce(args[0], tInterval, name), b.constant(value.Time(defaultOrigin))
@@ -189,6 +191,9 @@ func (b *builder) dateBin(name string, args []*Expr, defaultOrigin int64) *Expr 
 			origin = b.literalLikeTimestamp(origin, args[1])
 		}
 		origin = b.usable(b.coerce(origin, tTime, name))
+	}
+	if args[1].Declared.Kind == Date || len(args) > 2 && isWallClock(args[1]) != isWallClock(origin) {
+		b.useZone(localAsInstant, nil)
 	}
 	switch {
 	case !width.isConst() || !origin.isConst():

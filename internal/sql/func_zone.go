@@ -60,6 +60,8 @@ func (b *builder) inZone(name, t *Expr) *Expr {
 	function, convert, result := "to_local", toLocal, Timestamp
 	if t.Declared.Kind == Timestamp {
 		function, convert, result = "from_local", fromLocal, Undeclared
+	} else if t.Declared.Kind == Date {
+		b.useZone(localAsInstant, nil)
 	}
 	if !namesUTC(name) {
 		t = b.call(function, overZone(b.constantZone(name), convert), t, name)
@@ -84,7 +86,7 @@ func overZone(constant *zone.Zone, convert func(*zone.Zone, value.Value) value.V
 
 // dateTruncInZone is date_trunc(unit, t, zone).
 func (b *builder) dateTruncInZone(unit, t, name *Expr) *Expr {
-	t = b.declareAs(b.only(t, tTime, "date_trunc"), Undeclared)
+	t = b.asInstant(b.only(t, tTime, "date_trunc"))
 	width := units[b.unitArgument("date_trunc", unit)].nanos
 	if width == 0 || width >= value.Day || namesUTC(name) {
 		return b.inZone(name, b.dateTrunc(unit, b.inZone(name, t)))

@@ -126,7 +126,7 @@ func (p *planner) finish() *Plan {
 		p.warnOfText(RealWarning)
 	}
 	out.SortedFields = sortedFields(&out)
-	out.textWarnings, out.Bytes = p.textWarnings, p.spent
+	out.textWarnings, out.zoneUses, out.Bytes = p.textWarnings, p.zoneUses, p.spent
 	out.needsDigits, out.lostDigits = p.needsDigits, p.lostDigits
 
 	var l layout

@@ -81,6 +81,7 @@ type Plan struct {
 	needsDigits  bool     // roundedDecimal refuses the answer
 	lostDigits   bool     // it is refused whatever is raised
 	textWarnings []string // about how the statement is written, whatever the events
+	zoneUses     []zoneUse
 }
 
 // Fingerprint identifies a scan. It is a cryptographic hash.

@@ -37,10 +37,11 @@ func (n slotName) String() string { return string(n) }
 func (c *RowCompiler) Slot(slot int, name string, like []*Expr) *Expr {
 	// Name only has to differ from any field's, and to lead back to the slot.
 	e := &Expr{Op: OpSlot, Slot: slot, Name: strconv.Itoa(slot), source: slotName(name), Type: commonType(like), Declared: commonDeclared(like),
-		weight: nodeWeight + len(name), aggregated: true, integerCast: len(like) > 0}
+		weight: nodeWeight + len(name), aggregated: true, integerCast: len(like) > 0, clockSpan: len(like) > 0}
+	c.t.noteMixedTimes(like)
 	for _, from := range like {
 		e.temporal = e.temporal || from.temporal
-		e.integerCast = e.integerCast && from.integerCast
+		e.integerCast, e.clockSpan = e.integerCast && from.integerCast, e.clockSpan && from.isClockSpan()
 		e.quotient, e.rounds = cmp.Or(e.quotient, from.quotient), e.rounds || from.rounds
 	}
 	if c.t.nodes == nil {

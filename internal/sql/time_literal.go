@@ -50,6 +50,7 @@ func (b *builder) isoTime(text string) string {
 func (b *builder) isoDate(text string) string {
 	days, isRelative := relativeDays[strings.ToLower(text)]
 	if isRelative {
+		b.useZone("a day such as 'today'", nil)
 		return goTime(b.constantNow().Value).AddDate(0, 0, days).Format(time.DateOnly)
 	}
 	for _, layout := range dateLayouts {

@@ -145,6 +145,7 @@ func TestPostgres(t *testing.T) {
 	t.Run("dates as parameters", f.datesAsParameters)
 	t.Run("text for want of a type", f.textForWantOfAType)
 	t.Run("logins", f.logins)
+	t.Run("session zone", f.sessionZone)
 	t.Run("outage", f.outage)
 }
 
@@ -249,7 +250,7 @@ func (f fixture) textForWantOfAType(t *testing.T) {
 
 func (f fixture) session(t *testing.T) {
 	c := f.connect(t, "?TimeZone=Europe/Oslo&DateStyle=ISO&max_protocol_version=3.2")
-	c.want("UTC", "SHOW TIME ZONE")
+	c.want("Europe/Oslo", "SHOW TIME ZONE")
 	c.want("", "SET TIME ZONE 'UTC'")
 	c.want("0A000", "SET timezone = 'Europe/Oslo'")
 	c.want("0A000", "BEGIN ISOLATION LEVEL SERIALIZABLE")

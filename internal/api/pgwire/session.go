@@ -132,8 +132,7 @@ func (s *session) login(ctx context.Context) error {
 	if err != nil {
 		return classify(err)
 	}
-	zoneWarning, err := s.takeSettings(hello.Parameters)
-	if err != nil {
+	if err := s.takeSettings(hello.Parameters); err != nil {
 		return err
 	}
 	if err := s.server.admit(s); err != nil {
@@ -142,7 +141,7 @@ func (s *session) login(ctx context.Context) error {
 	s.codecs = pgtype.NewMap()
 	s.wire.SetMaxBodyLen(maxMessageBytes)
 	s.wire.Send(&pgproto3.AuthenticationOk{})
-	s.greet(zoneWarning)
+	s.greet()
 	s.wire.Send(&pgproto3.BackendKeyData{ProcessID: s.id, SecretKey: s.secret[:]})
 	return s.ready()
 }

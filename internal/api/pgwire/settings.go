@@ -35,7 +35,7 @@ var settings = []setting{
 	{name: "client_encoding", value: "UTF8", reported: true, accepts: "utf-?8|unicode|sql_ascii"},
 	{name: "DateStyle", value: "ISO, MDY", reported: true, accepts: `iso(\s*,\s*(mdy|us|noneuro(pean)?))?`},
 	{name: "IntervalStyle", value: "postgres", reported: true, accepts: "postgres"},
-	{name: "TimeZone", value: "UTC", reported: true, accepts: `(etc/)?(utc|gmt|uct|universal|zulu)|z|(utc|gmt)?[+-]?00?(:00)?`},
+	{name: "TimeZone", value: "UTC", reported: true, accepts: `(etc/)?(utc|gmt|uct|universal|zulu)|z|(utc|gmt)?[+-]?00?(:00)?`, changes: true},
 	{name: "integer_datetimes", value: "on", reported: true},
 	{name: "standard_conforming_strings", value: "on", reported: true, accepts: "on"},
 	{name: "transaction_isolation", value: "read committed", accepts: "read committed"},
@@ -136,7 +136,9 @@ func (s *sessionSettings) set(name, to string, local bool) error {
 	if !accepted || def.accepts == "" {
 		return errorf(notSupported, "%s cannot be %.63q here: it is %q", def.name, to, s.get(name))
 	}
-	if def.name != "application_name" && !isCustomSetting(name) {
+	if def.name == "TimeZone" {
+		to = def.value // It only takes other names for UTC.
+	} else if def.name != "application_name" && !isCustomSetting(name) {
 		to = strings.ToLower(to)
 	}
 	if def.changes {
@@ -189,6 +191,14 @@ func (s *session) Settings() map[string]string {
 // Set is for set_config.
 func (s *session) Set(name, to string, local bool) error { return s.settings.set(name, to, local) }
 
+// OtherZone names the session's time zone, unless that is UTC. Only a login can have chosen another.
+func (s *session) OtherZone() string {
+	if name := s.settings.current["TimeZone"]; name != "UTC" {
+		return name
+	}
+	return ""
+}
+
 // ProcessID is the number by which the client can cancel the session's statements.
 func (s *session) ProcessID() int64 { return int64(s.id) }
 
@@ -202,8 +212,9 @@ var (
 
 // takeSettings applies those of a login, and refuses it if one that a person asked for can't be met.
 // Drivers send an encoding and the like unasked, so those are no error: the client is told what holds instead.
-// JDBC, which shows itself by its DateStyle, so sends the machine's time zone. That draws the warning.
-func (s *session) takeSettings(asked map[string]string) (zoneWarning string, err error) {
+// JDBC, which shows itself by its DateStyle, so sends the machine's time zone. Such a session is let in,
+// and each statement that depends on its zone is refused.
+func (s *session) takeSettings(asked map[string]string) error {
 	if asked["application_name"] == "psql" {
 		_ = s.Set("shardlog.report_positions", "off", false)
 	}
@@ -211,9 +222,9 @@ func (s *session) takeSettings(asked map[string]string) (zoneWarning string, err
 		switch err := s.Set(name, to, false); {
 		case err == nil || !decisiveSetting().MatchString(name):
 		case name == "TimeZone" && asked["DateStyle"] != "":
-			zoneWarning = fmt.Sprintf("this session is in UTC, and not in %.63q: use AT TIME ZONE for local days", to)
+			s.settings.store(name, to[:min(len(to), maxSettingBytes)], false)
 		default:
-			return "", err
+			return err
 		}
 	}
 	for _, option := range optionWord().FindAllString(asked["options"], -1) {
@@ -222,17 +233,17 @@ func (s *session) takeSettings(asked map[string]string) (zoneWarning string, err
 		}
 		name, to, _ := strings.Cut(strings.TrimLeft(strings.TrimPrefix(escaped().ReplaceAllString(option, "$1"), "-c"), "-"), "=")
 		if err := s.Set(strings.ReplaceAll(name, "-", "_"), to, false); err != nil {
-			return "", err
+			return err
 		}
 	}
 	s.settings.initial = maps.Clone(s.settings.current)
-	return zoneWarning, nil
+	return nil
 }
 
-// greet tells the client what holds.
-func (s *session) greet(zoneWarning string) {
-	if zoneWarning != "" {
-		s.notify(warningLevel, warning, zoneWarning)
+// greet tells the client what holds. Times are always sent in UTC.
+func (s *session) greet() {
+	if name := s.OtherZone(); name != "" {
+		s.notify(warningLevel, warning, fmt.Sprintf("statements that depend on the time zone %.63q are refused: run SET TIME ZONE 'UTC', or use AT TIME ZONE", name))
 	}
 	for _, def := range settings {
 		if def.reported {

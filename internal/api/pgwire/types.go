@@ -137,6 +137,10 @@ func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) 
 	switch {
 	case data == nil:
 		return value.Null, nil
+	case s.OtherZone() != "" && (t == pgtype.DateOID || t == pgtype.TimestampOID ||
+		t == pgtype.TimestamptzOID && format == pgtype.TextFormatCode && !sql.NamesInstant(string(data))):
+		// Once it is a value, nothing tells it from a time in UTC.
+		return value.Null, sql.DependsOnZone("a time without an offset", s.OtherZone())
 	case t == pgtype.UUIDOID && format != pgtype.TextFormatCode:
 		id, err := uuid.FromBytes(data)
 		return value.String(id.String()), err
