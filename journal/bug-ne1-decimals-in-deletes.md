@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: wrong answer
 - Test: `TestAgainstPostgreSQL/deletes_of_late_events` in test/reference; `TestKnownFields/lost_digits` in test/contract; `TestWhichDeletesMayLoseDigits` and `TestADeleteComputesWithAllDigits` in internal/sql
-- Cost: a new delete that divides, computes with fractions or casts to `numeric` is first run as a query. It needs a query node, and is 503 if that takes over 20 s. Its arithmetic is done a row at a time. New deletes are in SQL dialect 3.
+- Cost: a new delete that divides, computes with fractions or casts to `numeric` is first run as a query. It needs a query node, and is 503 if that takes over 20 s. Its arithmetic is done a row at a time, and with `math/big` for events with an integer of 16 digits or more. New deletes are in SQL dialect 3.
 - Upgrade: A delete that divides, computes with fractions or casts to `numeric` is first run as a query, and is refused if that is. So is one that gives such a result to `sqrt`, `power`, `to_char` and the like: cast to `float8` first.
 
 ## How it showed

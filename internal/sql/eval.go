@@ -76,7 +76,11 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	if !e.evalArgs(args[:], row, w, m) {
 		return value.Null
 	}
-	return e.apply(args[0], args[1], args[2], w, m)
+	v := e.apply(args[0], args[1], args[2], w, m)
+	if e.Op >= OpEq && e.Op <= OpGe && (e.Args[0].rounds || e.Args[1].rounds) {
+		*w |= roundedDecimal.when(e.decidedByRounding(args[0], args[1], v, row))
+	}
+	return v
 }
 
 // evalArgs evaluates e's arguments into args, and charges for reading them. If the

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // testNow is 2027-01-04T09:00:00Z.
@@ -184,4 +185,16 @@ func BenchmarkArithmetic(b *testing.B) {
 	for b.Loop() {
 		plan.Keys[0].Eval(row, &w)
 	}
+}
+
+func TestAQueryKeepsOrRefusesDigitsThatCancel(t *testing.T) {
+	isolate.ExpectFailure(t, "NF2", isolate.Limits{}, func(t *testing.T) {
+		e := event{"a": value.Int(1<<60 + 513), "b": value.Int(1<<60 + 514), "n": value.Int(1<<52 + 2)}
+		for _, expr := range []string{"b / 1024.0 - a / 1024.0 > 0.0005", "n + 0.5 > 4503599627370498"} {
+			plan := mustBind(t, "SELECT "+expr+" FROM d")
+			if v, w := evalColumn(plan, e); !v.Bool() && plan.Refusal(w) == nil {
+				t.Errorf("%s is false, and is not refused", expr)
+			}
+		}
+	})
 }

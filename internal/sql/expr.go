@@ -76,6 +76,8 @@ type Expr struct {
 	// aggregated says that an aggregate lies below. Only such nodes compute with
 	// integers past int64; those over events round them to float64.
 	aggregated bool
+	// rounds says that it may raise roundedDecimal, where PostgreSQL would not compute in double precision.
+	rounds bool
 	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.
 	integerCast bool
 	// clockSpan likewise says that it is filled from intervals without days or months.
@@ -91,7 +93,6 @@ type Expr struct {
 	id       int  // unique within a builder
 	depth    int  // of the tree
 	weight   int  // cost of the tree, counting shared nodes each time
-	rounds   bool // may raise roundedDecimal, where PostgreSQL would not compute in double precision
 	temporal bool // may give a time or an interval
 	quoted   bool // a string constant that is a quoted literal, and so may yet take another type
 	clamped  bool // a constant time beyond int64, held at its limit: good only for comparing

@@ -62,6 +62,16 @@ func testDeletesOfLateEvents(t *testing.T, pair *Pair) {
 	}
 }
 
+// testDeletesThatCancel has conditions that the dry run lets through, so that the cluster applies them to long integers.
+func testDeletesThatCancel(t *testing.T, pair *Pair) {
+	conditions := []string{"(big + 0.5 - big)::float8 = 0.5", "id = 3 AND next / 1024.0 - big / 1024.0 > 0.0005"}
+	for i, outcome := range compareDeletes(t, pair, "cancelling", longColumns, longEvents, conditions) {
+		if outcome.Verdict != Agrees {
+			t.Errorf("a delete of %s\n\t%s", conditions[i], outcome)
+		}
+	}
+}
+
 func rowOf(fields []string, e Event) []value.Value {
 	row := make([]value.Value, len(fields))
 	for i, name := range fields {
@@ -117,6 +127,14 @@ func testIntegersBesideFloats(t *testing.T, pair *Pair) {
 		pair.MustAgree(t, statement)
 		pair.MustAgree(t, strings.ReplaceAll(statement, "FROM longs WHERE", "FROM (SELECT * FROM longs ORDER BY id LIMIT 100) t WHERE"))
 	}
+	for _, where := range []string{"id = 3 AND big / 1024.0 < next / 1024.0", "id = 5 AND big + 0.5 > big"} {
+		for _, from := range []string{"longs", "(SELECT * FROM longs ORDER BY id LIMIT 100) t"} {
+			if outcome := pair.Compare(t, Query{SQL: "SELECT id FROM " + from + " WHERE " + where}); outcome.Verdict != Refused {
+				t.Errorf("FROM %s WHERE %s\n\t%s", from, where, outcome)
+			}
+		}
+	}
+	pair.MustAgree(t, "SELECT id FROM longs WHERE id = 3 AND big / 1024.0 = (next - 1) / 1024.0")
 	// Fields have no declared type. By the contract each value keeps its own, and integers are exact.
 	for ours, theirs := range map[string]string{"coalesce(big, price)": "big", "greatest(big, price - 10)": "greatest(big, price::numeric - 10)"} {
 		q := Query{SQL: "SELECT " + ours + " FROM longs", Postgres: "SELECT " + theirs + " FROM longs"}

@@ -20,6 +20,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("conditions", func(t *testing.T) { testConditions(t, pair) })
 	pair.Load(t, "longs", longColumns, longEvents)
 	t.Run("deletes of late events", func(t *testing.T) { testDeletesOfLateEvents(t, pair) })
+	t.Run("deletes that cancel", func(t *testing.T) { testDeletesThatCancel(t, pair) })
 	t.Run("integers beside floats", func(t *testing.T) { testIntegersBesideFloats(t, pair) })
 	t.Run("generated deletes", func(t *testing.T) { testGeneratedDeletes(t, pair, random{rand.New(rand.NewPCG(*seed, 2))}) })
 	t.Run("session zones", func(t *testing.T) { testSessionZones(t, pair, random{rand.New(rand.NewPCG(*seed, 3))}) })
