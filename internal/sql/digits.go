@@ -58,7 +58,8 @@ func (b *builder) keepDigits(e *Expr, done map[*Expr]keptDigits) keptDigits {
 			if !takesDoubles && !e.consumesExactly() {
 				b.refuseInexact(e)
 			}
-			if kept.steps = 2*kept.steps + 1; kept.steps > maxExactSteps {
+			kept.steps = 2*kept.steps + 1 // It may be computed twice.
+			if kept.steps > maxExactSteps {
 				b.fail("a delete must keep all digits at a bounded cost, and %s has too much arithmetic for that: cast to float8", abbreviate(e.String()))
 			}
 			kept.expr = &Expr{Op: OpCall, Name: "with_all_digits", Type: e.Type, Declared: e.Declared, Args: []*Expr{kept.expr}, fn: withAllDigits}
