@@ -130,6 +130,10 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if err := to.write(ctx, manifestName(r.manifest.Number), append(text, '\n')); err != nil {
 		return nil, err
 	}
+	// After a pause, later runs may have pruned both this number and what this manifest names.
+	if err := lease.check(ctx); err != nil {
+		return nil, err
+	}
 	result.Removed, err = r.prune(ctx)
 	return result, err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // backUp makes a backup of a cluster whose one shard has so many records.
@@ -108,4 +109,62 @@ func TestABlockThatWasCutShortIsCopiedAgain(t *testing.T) {
 	if _, err := r.copyBlocks(ctx); err == nil || !strings.Contains(err.Error(), "has gone") { // the store is empty
 		t.Errorf("the run did not go to the blob store for it: %v", err)
 	}
+}
+
+// heldUp stands for a run that is paused just as it writes its manifest.
+type heldUp struct {
+	folder
+	meanwhile func()
+}
+
+func (h heldUp) put(ctx context.Context, name string, data []byte) error {
+	if strings.HasPrefix(name, manifestPrefix) {
+		h.meanwhile()
+	}
+	return h.folder.put(ctx, name, data)
+}
+
+func TestARunThatWasPausedReplacesNoLaterBackup(t *testing.T) {
+	for later := 1; later <= 2; later++ {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, dir, file := t.Context(), folder(t.TempDir()), cluster.File{ID: "id"}
+			to := &Destination{dir}
+			err := backUp(t, file, 10, &Destination{heldUp{dir, func() {
+				leases, _ := to.list(ctx, leasePrefix)
+				err := to.remove(ctx, leases) // as one does that finds them expired
+				for range later {
+					err = cmp.Or(err, backUp(t, file, 20, to))
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}}})
+			if err == nil {
+				t.Error("the paused run succeeded")
+			}
+			m, err := to.Manifest(ctx, 0)
+			if err == nil {
+				_, err = to.Machine(ctx, m, 0)
+			}
+			if err != nil || m.Positions[0] < 20 {
+				t.Errorf("after %d later runs, the latest backup is %+v: %v", later, m, err)
+			}
+		})
+	}
+}
+
+// backUp begins a new history each time. Here the second has run on past the first's positions.
+func TestARolledBackClusterNeverReplacesItsBackups(t *testing.T) {
+	isolate.ExpectFailure(t, "NR14", isolate.Limits{}, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			to, file := &Destination{folder(t.TempDir())}, cluster.File{ID: "id"}
+			if err := backUp(t, file, 20, to); err != nil {
+				t.Fatal(err)
+			}
+			_ = backUp(t, file, 30, to)
+			if _, err := to.Manifest(t.Context(), 1); err != nil {
+				t.Errorf("the only copy of the first history has gone: %v", err)
+			}
+		})
+	})
 }

@@ -4,6 +4,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -90,7 +91,11 @@ func (f folder) put(_ context.Context, name string, data []byte) error {
 	}
 	_, err = partial.Write(data)
 	err = errors.Join(err, partial.Sync(), partial.Close())
-	if err == nil {
+	switch {
+	case err != nil:
+	case strings.HasPrefix(name, manifestPrefix):
+		err = renameToNew(partial.Name(), path)
+	default:
 		err = cluster.Rename(partial.Name(), path)
 	}
 	if err != nil {
@@ -100,6 +105,30 @@ func (f folder) put(_ context.Context, name string, data []byte) error {
 }
 
 const partialPrefix = ".partial-"
+
+// renameToNew never replaces a file, as a bucket never replaces an object. A run that was paused
+// after its last look at its lease would otherwise put its manifest over that of the run which
+// took over, and which has pruned what the paused one's manifest names.
+func renameToNew(from, to string) error {
+	if os.Link(from, to) == nil {
+		_ = os.Remove(from) // or else pruning does
+		return syncFolder(filepath.Dir(to))
+	}
+	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, errors.New("another run has finished a backup of that number: run it again"))
+	}
+	// The file system has no hard links. A run that takes over removes from when it prunes, so
+	// this can replace its manifest only in the moment before that.
+	return cluster.Rename(from, to)
+}
+
+func syncFolder(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
 
 // makeDurably creates a folder for its owner alone, since a backup holds events and the admin token.
 func makeDurably(dir string) error {
@@ -112,11 +141,7 @@ func makeDurably(dir string) error {
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	parent, err := os.Open(filepath.Dir(dir))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
+	return syncFolder(filepath.Dir(dir))
 }
 
 func (f folder) get(_ context.Context, name string) ([]byte, error) {
@@ -156,11 +181,7 @@ func (f folder) remove(_ context.Context, names []string) error {
 		dirs[filepath.Dir(f.path(name))] = true
 	}
 	for path := range dirs {
-		dir, err := os.Open(path)
-		if err == nil {
-			err = errors.Join(dir.Sync(), dir.Close())
-		}
-		if err != nil {
+		if err := syncFolder(path); err != nil {
 			return err
 		}
 	}
