@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -96,6 +97,38 @@ func TestOneHiccupDoesNotMoveANodesWork(t *testing.T) {
 		queries.Wait()
 		if took := p.ask(t, work, work, time.Second); took != work {
 			t.Errorf("took %v", took)
+		}
+	})
+}
+
+// Bug K9. Where every node waits for a core, pings and second tries must not add to the load.
+func TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		p := newPair(t)
+		p.CoreWait = func() float64 { return 50 }
+		var pings atomic.Int64
+		pingTakes := func(d time.Duration) {
+			time.Sleep(2 * pingTimeout)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.ping = func(ctx context.Context, _ string) error {
+				pings.Add(1)
+				return sleep(ctx, d)
+			}
+		}
+		pingTakes(10 * time.Millisecond)
+		p.ask(t, 0, 3*time.Second, work)
+		if pings.Load() > 6 {
+			t.Errorf("%d pings for one request", pings.Load())
+		}
+		pingTakes(600 * time.Millisecond)
+		p.ask(t, 0, 3*time.Second, work)
+		if c := p.Counts(); c.Hedges > 0 {
+			t.Errorf("a slow node's work was done twice: %+v", c)
+		}
+		pingTakes(time.Hour)
+		if took := p.ask(t, 0, time.Hour, work); took > 2*time.Second {
+			t.Errorf("a paused node cost %v", took)
 		}
 	})
 }

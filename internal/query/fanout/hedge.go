@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// checkEvery is how often a node that owes a reply is asked if it is alive.
+	// checkEvery is Peers.checkPeriod on a node that is not starved.
 	checkEvery = 50 * time.Millisecond
 	// A node that is merely busy often keeps a try waiting for less than earlyUntil.
 	// A hedge that begins sooner is a gamble, made only with allowance to spare.
@@ -40,7 +40,8 @@ func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-ch
 		r.first <- outcome[R]{Result[R]{[]R{reply}, failed}, err}
 	}()
 
-	check := time.NewTicker(checkEvery)
+	period := g.peers.checkPeriod()
+	check := time.NewTicker(period)
 	defer check.Stop()
 	var fallback *outcome[R]  // a second try that fell short
 	var unheard time.Duration // in whole checks, so that this node's own stalls do not count
@@ -63,7 +64,7 @@ func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-ch
 			r.hedgeIfAffordable(ctx)
 		case due := <-check.C:
 			pulse := g.peers.pulse(try.Node, sched.Lateness(due))
-			unheard += checkEvery
+			unheard += period
 			if pulse == beating {
 				unheard = 0
 			}

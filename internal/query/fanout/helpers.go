@@ -35,13 +35,14 @@ func (p *Peers) Watch(ctx context.Context, node *place.Node) (watched context.Co
 	watched, stop = context.WithCancel(ctx)
 	go func() {
 		defer stop()
-		check := time.NewTicker(checkEvery)
+		period := p.checkPeriod()
+		check := time.NewTicker(period)
 		defer check.Stop()
 		// It counts whole checks, so that this node's own stalls are not held against the other.
 		for unheard := time.Duration(0); unheard < silenceLimit; {
 			select {
 			case due := <-check.C:
-				unheard += checkEvery
+				unheard += period
 				if p.pulse(node, sched.Lateness(due)) != silent {
 					unheard = 0
 				}

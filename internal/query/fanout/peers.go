@@ -19,6 +19,9 @@ const (
 	// late, that much of the silence says nothing about the other node.
 	turnsPerPing = 8
 	pingTimeout  = 5 * time.Second
+	// Above a CoreWait of starvedWait, checks are slowed in proportion, up to maxSlowdown times.
+	starvedWait = 5
+	maxSlowdown = 20
 	// retryEvery spaces the pings to a node that is down.
 	retryEvery = 500 * time.Millisecond
 	// shunFor is how long a node is avoided that cannot reach the log or the blobs,
@@ -53,6 +56,8 @@ type Peers struct {
 	Busy func() bool
 	// Patience, if set before the first query, is added to how long a node may go unheard before it seems quiet or silent.
 	Patience time.Duration
+	// CoreWait, if set before the first query, is as in pressure.Gauge.
+	CoreWait func() float64
 
 	self  place.Node
 	born  time.Time
@@ -127,6 +132,21 @@ func (p *Peers) of(n *place.Node) *health {
 	return h
 }
 
+// checkPeriod is how often a node that owes a reply is asked if it is alive.
+//
+// Where processors are short every try is slow, and so is every ping. At the usual pace the pings would
+// outnumber the requests, and nodes that are only waiting for a core would pass for silent and have
+// their work done twice. Both take more processor time, so the pace drops as the wait for a core rises.
+func (p *Peers) checkPeriod() time.Duration {
+	if p.CoreWait == nil {
+		return checkEvery
+	}
+	return time.Duration(float64(checkEvery) * min(max(p.CoreWait()/starvedWait, 1), maxSlowdown))
+}
+
+// patience is how much longer than usual a node may go unheard.
+func (p *Peers) patience() time.Duration { return p.Patience + p.checkPeriod() - checkEvery }
+
 func (h *health) pulse(patience time.Duration) pulse {
 	switch unheard := min(time.Since(h.pinged), time.Since(h.replied)) - turnsPerPing*h.late - patience; {
 	case h.down || h.pinging && unheard >= silentAfter:
@@ -148,7 +168,7 @@ func (p *Peers) suspect(n *place.Node) bool {
 	if h.down {
 		p.probe(n, h, retryEvery)
 	}
-	return h.pulse(p.Patience) == silent || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
+	return h.pulse(p.patience()) == silent || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
 }
 
 // pulse also keeps the node pinged. The caller says how late it has been run.
@@ -160,8 +180,8 @@ func (p *Peers) pulse(n *place.Node, late time.Duration) pulse {
 	defer p.mu.Unlock()
 	h := p.of(n)
 	h.late = max(h.late, late)
-	p.probe(n, h, checkEvery)
-	return h.pulse(p.Patience)
+	p.probe(n, h, p.checkPeriod())
+	return h.pulse(p.patience())
 }
 
 // probe starts a ping, unless one is under way or ended lately. p.mu is held.
@@ -230,7 +250,7 @@ func (p *Peers) hedgeWon(loser *place.Node, began time.Time, byFar bool) {
 	defer p.mu.Unlock()
 	p.allowance = min(p.allowance+triesPerHedge, maxAllowance)
 	h := p.of(loser)
-	if h.pulse(p.Patience) == quiet {
+	if h.pulse(p.patience()) == quiet {
 		h.down = true // until the ping is answered
 	}
 	// One hiccup lets all the hedges under way win. They count as one, since shunning
