@@ -105,6 +105,9 @@ func (e *execution) gather(ctx context.Context, ifWhole bool, shards []logtypes.
 	if len(asked) == 0 {
 		return nodeReplies{Missing: missing}, nil
 	}
+	if err := e.node.claimTurn(ctx, len(asked)); err != nil {
+		return nodeReplies{}, err
+	}
 	got, err := e.ask(ctx, ifWhole && len(missing) == 0, asked)
 	got.Missing = append(got.Missing, missing...)
 	return got, err

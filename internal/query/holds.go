@@ -44,8 +44,14 @@ type openHold struct {
 }
 
 // openHold returns a new hold, which is renewed until releaseHolds is called with it.
-func (n *Node) openHold(datasets ...string) leaf.Hold {
+//
+// A statement that must end within one lease needs no renewal, and gets none. Renewals go to every
+// node, so in a large fleet that has become slow they would be most of the work, and keep it slow.
+func (n *Node) openHold(ctx context.Context, datasets ...string) leaf.Hold {
 	hold := leaf.NewHold(datasets...)
+	if deadline, limited := ctx.Deadline(); limited && time.Until(deadline) <= n.leaf.HoldLease() {
+		return hold
+	}
 	n.openHolds.mu.Lock()
 	defer n.openHolds.mu.Unlock()
 	if n.openHolds.byID == nil {

@@ -176,9 +176,10 @@ type Node struct {
 	host    string
 	// These are for messages to standbys, id lookups, and scans passed to next owners.
 	telling, learning, shadowing detached
-	// releasing is for the messages that end holds.
+	// releasing is for the messages that end holds and turns.
 	releasing detached
 	openHolds openHolds
+	turns     turnKeeper
 
 	statements *memo.Map[statementKey, *sql.Statement]
 	plans      *memo.Map[statementKey, *relational.Kept]
@@ -242,7 +243,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	if err != nil {
 		logger.Warn("the tenants' processor time starts from zero", "error", err)
 	}
-	n.peers.Patience = cfg.peerPatience
+	n.peers.Patience, n.peers.CoreWait = cfg.peerPatience, cfg.CoreWait
 	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad || n.cpu.Contended() }
 	n.datasets = writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now, Clock: cfg.Clock})
 	n.cache = blockcache.New(blockcache.Config{
@@ -281,6 +282,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	cfg.Server.Handle(methodDryRun, n.handleDryRun)
 	cfg.Server.Handle(methodRelease, n.handleRelease)
 	cfg.Server.Handle(methodRenew, n.handleRenew)
+	cfg.Server.Handle(methodTurn, n.handleTurn)
 	cfg.Server.Handle(methodActivity, n.handleActivity)
 	cfg.Server.Handle(methodPing, n.handlePing)
 	return n, nil

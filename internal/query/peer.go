@@ -25,6 +25,7 @@ const (
 	methodShadow  = "query.shadow.1"
 	methodRelease = "query.release.1"
 	methodRenew   = "query.renew.1"
+	methodTurn    = "query.turn.1"
 	methodPing    = "query.ping.1"
 )
 

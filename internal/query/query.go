@@ -42,7 +42,9 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 	listed, end := n.queries.Begin(ctx, tenant.ID, req.SQL)
 	defer func() { end(err) }()
 	err = n.admit(listed, tenant, req.Timeout, func(ctx context.Context, readTimeout time.Duration) error {
-		if !req.ForAlert && n.gate.IsCutOff(sched.Tenant(tenant.ID)) {
+		if req.ForAlert {
+			ctx = withoutTurns(ctx)
+		} else if n.gate.IsCutOff(sched.Tenant(tenant.ID)) {
 			return sched.ErrBusy
 		}
 		if req.UntilNow {
@@ -75,10 +77,13 @@ func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, 
 	err := n.gate.Enter(ctx, id, int(tenant.Limits.Get(quota.ConcurrentQueries)))
 	if err == nil {
 		defer n.gate.Leave(id)
+		ctx, endTurns := n.withTurns(ctx, tenant.ID)
 		err = guard.Run(func() error { return call(ctx, min(max(timeout*2/3, minReadTimeout), maxReadTimeout)) })
-		if err != nil && timeout >= time.Second && errors.Is(ctx.Err(), context.DeadlineExceeded) && n.cpu.Contended() {
+		starved := err != nil && timeout >= time.Second && errors.Is(ctx.Err(), context.DeadlineExceeded) && n.cpu.Contended()
+		if starved {
 			n.gate.Starved(id)
 		}
+		endTurns(starved)
 	}
 	if err == nil {
 		return nil
@@ -244,7 +249,7 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 
 	var holders []*place.Node
 	if e.req.ListOnly && !e.req.Hold.IsSet() {
-		hold := e.node.openHold(e.plan.Dataset)
+		hold := e.node.openHold(ctx, e.plan.Dataset)
 		e.req.Hold = hold
 		defer func() { e.node.releaseHolds(e.req.Dataset.Tenant, hold, holders) }()
 	}
