@@ -1,14 +1,14 @@
-# NR14: A cluster that was rolled back as a whole replaces its backups once it has run on past them
+# NR14: A cluster that was rolled back as a whole replaced its backups once it had run on past them
 
-- Status: open
+- Status: fixed
 - Kind: lost data
-- Test: `TestARolledBackClusterNeverReplacesItsBackups` in internal/backup, expected to fail
-- Cost: none
-- Known issue: If every node's folder is put back to an earlier state, `backup` refuses the old place only until the logs' positions have passed the latest backup's. It then prunes that backup, which may be the only copy of what was rolled back. After such a rollback, back up to a new place.
+- Test: `TestARolledBackClusterNeverReplacesItsBackups` in internal/backup, `TestStoredNotesOfBackups` in internal/control
+- Cost: a new control record, `note_backup`, for each backup; 30 bytes of control state for each place ever backed up to; the fields `place` and `noted` in manifests, which earlier builds refuse
 
-**How it showed.** By reading the fix of NR1, and then in the test. The rollback itself is beyond the failure model.
+**How it showed.** By reading the fix of NR1, and then in the test. After every folder had been put back to an earlier state, `backup` refused its old place only until the logs' positions had passed the latest backup's.
+It then pruned that backup, which may be the only copy of what was rolled back. The rollback itself is beyond the failure model.
 
-**Cause.** A run tells one history from another only by its positions.
+**Cause.** A run told one history from another only by its positions.
 
-**What is left to try.** No fix has been tried. Each run could record its name in the control log before it writes its manifest, and the next could refuse a cluster that lacks the latest backup's name.
-That needs a new record, and a rule for a backup of a cluster whose logs are full and take no records, which must not be refused.
+**Fix.** A run notes its number in the control log just before it writes its manifest, and the next run refuses a cluster that lacks the note. A refused run notes nothing, so the refusal lasts.
+If the control log takes no record, as on full disks, the backup is finished without its note. Until the next run, only positions and the earlier notes guard that one. The same holds for a backup by an earlier build.

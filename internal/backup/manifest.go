@@ -32,6 +32,10 @@ type Manifest struct {
 	Number int `json:"number"`
 	// Run names the run's states.
 	Run string `json:"run"`
+	// Place is the name of the destination's first run that had this field, and Noted the highest
+	// number that the cluster is known to have noted for it: see checkNotBehind.
+	Place string `json:"place,omitempty"`
+	Noted int    `json:"noted,omitempty"`
 	// Began is before everything that the backup holds was read.
 	Began time.Time `json:"began"`
 	// RewindTo, if set, has a restore take stamps that are ahead back to that time.

@@ -74,7 +74,9 @@ type run struct {
 	manifest *Manifest
 	// previous is the destination's latest backup that can be read, if any.
 	previous *Manifest
-	reader   string
+	// noted is what the cluster's control log has noted for the destination.
+	noted  int
+	reader string
 	// blocks is by shard.
 	blocks [][]shard.Upload
 
@@ -120,6 +122,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if err != nil {
 		return nil, err
 	}
+	r.note(ctx)
 	if err := lease.check(ctx); err != nil {
 		return nil, err
 	}
@@ -142,7 +145,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 func (r *run) begin(ctx context.Context) error {
 	file := r.from.File
 	r.manifest = &Manifest{
-		Version: formatVersion, Number: 1, Run: r.lease.run, Began: time.Now().UTC(),
+		Version: formatVersion, Number: 1, Run: r.lease.run, Place: r.lease.run, Began: time.Now().UTC(),
 		Cluster: file.Lineage(), AdminToken: file.AdminToken, Shards: file.Shards, Replicas: file.Replicas, KeyWindow: file.KeyWindow,
 		TLS: file.TLSDir != "", BlobStore: file.BlobStore, Nodes: map[cluster.Role]int{}, Positions: make([]logtypes.Position, file.Shards),
 	}
@@ -159,6 +162,9 @@ func (r *run) begin(ctx context.Context) error {
 			return errors.New("the backups there are of another cluster, such as the one that this was restored or copied from: choose another place")
 		default:
 			r.previous = last
+			if err == nil && last.Place != "" {
+				r.manifest.Place, r.manifest.Noted = last.Place, last.Noted
+			}
 			return err
 		}
 	}
@@ -166,12 +172,13 @@ func (r *run) begin(ctx context.Context) error {
 }
 
 // checkNotBehind refuses a cluster whose logs have gone back since the previous backup. That
-// backup may have the only copy of what they lack, and pruning would remove it.
+// backup may have the only copy of what they lack, and pruning would remove it. Positions show
+// that only until the cluster has run on past them, but the lack of that backup's note shows it for good.
 func (r *run) checkNotBehind() error {
 	if r.previous == nil {
 		return nil
 	}
-	behind := r.manifest.Control < r.previous.Control
+	behind := r.manifest.Control < r.previous.Control || r.noted < r.previous.Noted
 	for s, position := range r.manifest.Positions {
 		behind = behind || s < len(r.previous.Positions) && position < r.previous.Positions[s]
 	}
@@ -179,6 +186,16 @@ func (r *run) checkNotBehind() error {
 		return fmt.Errorf("backup %d there has records that this cluster lacks, so it runs on old copies of its folders: restore that backup, or choose another place", r.previous.Number)
 	}
 	return nil
+}
+
+// note leaves the mark that the next run looks for. Logs whose disks are full take none, and that
+// is no time to refuse a backup. The next run then looks for the last mark that was taken.
+func (r *run) note(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, pinEvery)
+	defer cancel()
+	if control.NewAdmin(r.from.View, r.from.File.Replicas).NoteBackup(ctx, r.manifest.Place, r.manifest.Number) == nil {
+		r.manifest.Noted = r.manifest.Number
+	}
 }
 
 func (r *run) append(ctx context.Context, s logtypes.Shard, record shard.Record) error {
@@ -244,6 +261,10 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 		return fmt.Errorf("reading the tenants and tokens: %w", err)
 	}
 	r.manifest.Control = position
+	r.noted, err = control.NotedBackup(snapshot, r.manifest.Place)
+	if err != nil {
+		return err
+	}
 	for _, member := range r.from.View.Members() {
 		if member.Status == control.Active {
 			r.manifest.Nodes[member.Role]++

@@ -17,20 +17,33 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
-// backUp makes a backup of a cluster whose one shard has so many records.
-func backUp(t *testing.T, file cluster.File, records int, to *Destination) error {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	file.Shards = 1
-	logs := logtest.New(func(s logtypes.Shard) log.Machine {
+func newLogs() log.Log {
+	return logtest.New(func(s logtypes.Shard) log.Machine {
 		if s == logtypes.Control {
 			return control.NewMachine()
 		}
 		return shard.NewMachine(shard.Layout{Shards: 1}, s)
 	})
+}
+
+// backUp makes a backup of a cluster whose one shard has so many records, and which has noted the backups so far.
+func backUp(t *testing.T, file cluster.File, records int, to *Destination) error {
+	logs := newLogs()
+	if last, err := to.Manifest(t.Context(), 0); err == nil {
+		admin := control.NewAdmin(control.NewView(logs, nil, slog.New(slog.DiscardHandler)), 1)
+		if err := admin.NoteBackup(t.Context(), last.Place, last.Noted); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return appendAndBackUp(t, file, logs, records, to)
+}
+
+func appendAndBackUp(t *testing.T, file cluster.File, logs log.Log, records int, to *Destination) error {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	file.Shards = 1
 	for range records {
 		if _, err := logs.Append(ctx, 0, shard.Encode(&shard.Mark{})); err != nil {
 			t.Fatal(err)
@@ -153,18 +166,28 @@ func TestARunThatWasPausedReplacesNoLaterBackup(t *testing.T) {
 	}
 }
 
-// backUp begins a new history each time. Here the second has run on past the first's positions.
 func TestARolledBackClusterNeverReplacesItsBackups(t *testing.T) {
-	isolate.ExpectFailure(t, "NR14", isolate.Limits{}, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			to, file := &Destination{folder(t.TempDir())}, cluster.File{ID: "id"}
-			if err := backUp(t, file, 20, to); err != nil {
+	synctest.Test(t, func(t *testing.T) {
+		to, file, logs := &Destination{folder(t.TempDir())}, cluster.File{ID: "id"}, newLogs()
+		for range 2 {
+			if err := appendAndBackUp(t, file, logs, 10, to); err != nil {
 				t.Fatal(err)
 			}
-			_ = backUp(t, file, 30, to)
-			if _, err := to.Manifest(t.Context(), 1); err != nil {
-				t.Errorf("the only copy of the first history has gone: %v", err)
+		}
+		// It has run on past every position, and has made backups in other places.
+		rolledBack := newLogs()
+		for range 4 {
+			if err := appendAndBackUp(t, file, rolledBack, 30, &Destination{folder(t.TempDir())}); err != nil {
+				t.Fatal(err)
 			}
-		})
+		}
+		for range 3 {
+			if err := appendAndBackUp(t, file, rolledBack, 1, to); err == nil || !strings.Contains(err.Error(), "old copies") {
+				t.Errorf("the cluster that was rolled back got %v", err)
+			}
+		}
+		if _, err := to.Manifest(t.Context(), 2); err != nil {
+			t.Errorf("the only copy of the first history has gone: %v", err)
+		}
 	})
 }

@@ -14,3 +14,10 @@ func TestStoredManifestWithARewind(t *testing.T) {
 		t.Errorf("it reads as %+v, %v", m, err)
 	}
 }
+
+func TestStoredManifestWithANote(t *testing.T) {
+	var m Manifest
+	if err := json.Unmarshal([]byte(`{"version":1,"place":"A","noted":3}`), &m); err != nil || m.Place != "A" || m.Noted != 3 {
+		t.Errorf("it reads as %+v, %v", m, err)
+	}
+}

@@ -17,6 +17,19 @@ func ReadSnapshot(ctx context.Context, l log.Log) ([]byte, logtypes.Position, er
 	return snapshot, position, err
 }
 
+// NoteBackup records that a backup of that number is about to be finished in a place. A cluster
+// that lacks the note has been rolled back to before it, whatever positions it has reached since.
+func (a *Admin) NoteBackup(ctx context.Context, place string, number int) error {
+	return a.submit(ctx, record{Op: opNoteBackup, Place: place, Backup: number})
+}
+
+// NotedBackup returns the highest number that a snapshot has noted for a place, or zero.
+func NotedBackup(snapshot []byte, place string) (int, error) {
+	m := NewMachine()
+	err := m.Restore(snapshot)
+	return m.Backups[place], err
+}
+
 // ForNewCluster returns a snapshot's tenants and tokens, without what it says of the old cluster's nodes.
 func ForNewCluster(snapshot []byte) (*Machine, error) {
 	m := NewMachine()
@@ -25,6 +38,7 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	}
 	m.Members, m.MembersVersion = map[string]Member{}, 0
 	m.Loads, m.Overrides, m.Busy, m.MovesVersion = nil, nil, nil, 0
+	m.Backups = nil
 	m.CallsForgotten = 0 // the new log's stamps start afresh
 	return m, nil
 }

@@ -17,8 +17,8 @@ func (m *Machine) SnapshotBytes() int {
 	return 180*len(m.Tokens) + 120*(len(m.Audit)+len(m.Members)) + 80*(len(m.Tenants)+len(m.Calls)+len(m.Recent)) + 16*len(m.Dropped)
 }
 
-// Freeze implements log.Freezer. Items are replaced and never changed, as are Loads
-// and Overrides, so it is enough to copy the other maps and lists.
+// Freeze implements log.Freezer. Items are replaced and never changed, as are Loads,
+// Overrides and Backups, so it is enough to copy the other maps and lists.
 func (m *Machine) Freeze() func(dst []byte) []byte {
 	s := m.state
 	s.Members, s.Tenants, s.Dropped, s.Tokens = maps.Clone(s.Members), maps.Clone(s.Tenants), maps.Clone(s.Dropped), maps.Clone(s.Tokens)

@@ -27,6 +27,7 @@ const (
 	opSetLoads    op = "set_loads"
 	opSetBusy     op = "set_busy"
 	opMoveShards  op = "move_shards"
+	opNoteBackup  op = "note_backup"
 )
 
 type record struct {
@@ -54,6 +55,9 @@ type record struct {
 	Moves   Moves       `json:"moves,omitempty"`
 	// MovesSeen is the version of the overrides that Moves were planned on.
 	MovesSeen logtypes.Position `json:"moves_seen,omitempty"`
+
+	Place  string `json:"place,omitempty"`
+	Backup int    `json:"backup,omitempty"`
 
 	Call call `json:"call,omitzero"`
 
@@ -83,7 +87,7 @@ func decodeRecord(data []byte) (record, error) {
 		return r, errors.New("control record has no request id")
 	}
 	switch r.Op {
-	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opSetBusy, opMoveShards:
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opSetBusy, opMoveShards, opNoteBackup:
 		return r, nil
 	}
 	return r, fmt.Errorf("control record has unknown op %q: upgrade this node", r.Op)

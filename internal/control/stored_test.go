@@ -90,3 +90,17 @@ func TestStoredCalls(t *testing.T) {
 		t.Errorf("the snapshot reads back as %s, %v", restored.Snapshot(nil), err)
 	}
 }
+
+func TestStoredNotesOfBackups(t *testing.T) {
+	m := NewMachine()
+	for i, note := range []string{`"place":"A","backup":2`, `"place":"B","backup":1`, `"place":"A","backup":1`} {
+		record := fmt.Sprintf(`{"version":1,"request":"%d","after":0,"op":"note_backup",%s}`, i, note)
+		if _, err := m.Apply(logtypes.Position(i+1), logtypes.Time(1.8e18), []byte(record)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fixture.Lines(t, "backups.snapshot", []string{string(m.Snapshot(nil))})
+	if number, err := NotedBackup(m.Snapshot(nil), "A"); number != 2 || err != nil {
+		t.Errorf("after a late note, the latest backup is %d: %v", number, err)
+	}
+}
