@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // A swamp is a cluster in which some disks take between least and most for each fsync.
@@ -191,14 +192,24 @@ func TestABusyNodeIsDrainedOnSlowDisks(t *testing.T) {
 
 // TestSeedsWithSwampedDisks is TestSeeds with any of the disks slow for a while, to show that their pace bears on no promise.
 func TestSeedsWithSwampedDisks(t *testing.T) {
-	runWorlds(t, (*world).build, envNumber(t, "SHARDLOG_SIM_SWAMPED_WORLDS", 60), func(w *world) {
-		swamp := func(w *world) {
-			which, jitter := w.rng.Uint32()|w.rng.Uint32(), pick(w, 0, 500*ms, 2*time.Second, 5*time.Second)
-			for _, h := range w.hosts {
-				h.diskJitter = jitter * time.Duration(which>>h.index&1)
-			}
+	runWorlds(t, (*world).build, envNumber(t, "SHARDLOG_SIM_SWAMPED_WORLDS", 60), swampAtRandom)
+}
+
+func TestReplicasAreSoundSoonAfterSwampedDisks(t *testing.T) {
+	isolate.ExpectFailure(t, "NP13", isolate.Limits{}, func(t *testing.T) {
+		if _, err := simulateWorld((*world).build, 7000599, nil, swampAtRandom); err != nil {
+			t.Fatal(err)
 		}
-		w.weather.faults = append(w.weather.faults, swamp, swamp)
-		w.weather.longer, w.weather.faultGap = 20*time.Second, 2*w.weather.faultGap
 	})
+}
+
+func swampAtRandom(w *world) {
+	swamp := func(w *world) {
+		which, jitter := w.rng.Uint32()|w.rng.Uint32(), pick(w, 0, 500*ms, 2*time.Second, 5*time.Second)
+		for _, h := range w.hosts {
+			h.diskJitter = jitter * time.Duration(which>>h.index&1)
+		}
+	}
+	w.weather.faults = append(w.weather.faults, swamp, swamp)
+	w.weather.longer, w.weather.faultGap = 20*time.Second, 2*w.weather.faultGap
 }
