@@ -197,7 +197,11 @@ func (s *server) reconcile(ctx context.Context) error {
 	defer s.reconciling.Unlock()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconcileTimeout)
 	defer cancel()
-	if err := s.Reconciler.Reconcile(ctx); err != nil {
+	err := s.fenceAgain(ctx)
+	if err == nil {
+		err = s.Reconciler.Reconcile(ctx)
+	}
+	if err != nil {
 		return apierr.New(apierr.Unavailable, "the shards are not reconciled yet, so try again: %v", err)
 	}
 	return nil

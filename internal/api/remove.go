@@ -55,6 +55,12 @@ func (s *server) removeNode(r *http.Request) (any, error) {
 		}
 		return done{}, steps.Wait()
 	}
+	if i >= 0 && s.isRemovedBlobNode(list.Members[i]) {
+		// Nothing says whether it was forced out by a call that failed halfway.
+		if err := (removal{leaver: list.Members[i]}).fenceWriters(ctx, s.Shards, list.Version); err != nil {
+			return nil, err
+		}
+	}
 	if i < 0 || !list.Members[i].Role.Stores() || list.Members[i].Status == control.Removed {
 		return done{}, s.admin.Retire(ctx, name, control.Removed)
 	}
@@ -67,6 +73,22 @@ func (s *server) removeNode(r *http.Request) (any, error) {
 	}
 	removal.awaitNews(ctx)
 	return done{}, nil
+}
+
+func (s *server) isRemovedBlobNode(m control.Member) bool {
+	return m.Role == cluster.Blob && m.Status == control.Removed && s.Cluster.BlobStore == ""
+}
+
+// fenceAgain is for shards that have lost records, among which a forced removal's may have been. It reads the
+// control log first: after an outage this node may have only just started, and know no list but the founders.
+func (s *server) fenceAgain(ctx context.Context) error {
+	if err := s.View.Sync(ctx); err != nil {
+		return err
+	}
+	if list := s.View.MemberList(); slices.ContainsFunc(list.Members, s.isRemovedBlobNode) {
+		return s.Shards.RequireList(ctx, list.Version)
+	}
+	return nil
 }
 
 // storageReport is what a storage node says of itself that bears on a removal.
