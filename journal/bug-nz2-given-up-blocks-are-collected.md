@@ -21,7 +21,7 @@ A recovery appends `Spare` to every shard. One that lost records notes the eras 
 | In any shard | Then |
 | --- | --- |
 | A delete is retired, which is just before its rows are collected, or was awaiting collection at the recovery. A drop of a dataset is such a delete | All go |
-| A tenant is purged, or the control log says that one was dropped since those eras began | All go |
+| A tenant is purged, or a tenant or a dataset was dropped since those eras began, even before the recovery | All go |
 | A retention reaches a block's oldest event | That block goes. While any dataset has a retention, so does every blob that is not a block |
 | Half of the shortest `erase_within` has passed since the recovery, or 3.5 days | All go |
 

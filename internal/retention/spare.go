@@ -50,7 +50,7 @@ func (n *Node) holds(c claim, e shard.Erasures, at logtypes.Time) bool {
 		longest = min(longest, e.EraseWithin/2)
 	}
 	switch {
-	case e.Begun || at > c.recovered.Add(longest):
+	case e.Begun || e.LastDrop > c.lostFrom || at > c.recovered.Add(longest):
 		return false
 	case n.cfg.LastDrop != nil && n.cfg.LastDrop() > c.lostFrom:
 		return false // only the lost records may have known that tenant, and then no shard has anything to purge
@@ -60,11 +60,11 @@ func (n *Node) holds(c claim, e shard.Erasures, at logtypes.Time) bool {
 
 func expires(e shard.Erasures) bool { return e.Retention > 0 || e.ExpiredBefore > 0 }
 
-// surveyErasures needs every shard.
+// surveyErasures returns what the shards that answer say, and an error if some did not. They are all
+// asked at once, and none's failure cancels the rest, so that dead shards hide no erasure in live ones.
 func (n *Node) surveyErasures(ctx context.Context) (all shard.Erasures, err error) {
 	answers := make([]shard.AskSpared, n.cfg.Layout.Shards)
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(maxChores)
+	var g errgroup.Group
 	for s := range answers {
 		g.Go(func() error {
 			_, err := shard.Ask(ctx, n.cfg.Log, logtypes.Shard(s), &answers[s])
@@ -173,13 +173,19 @@ func (n *Node) oldestEvent(ctx context.Context, name string) (logtypes.Time, err
 	return logtypes.Time(header.MinTime), nil
 }
 
-// awaitSearch returns when the next search is due, or false if ctx has ended. If the last one spared
-// anything, that is as soon as its claim ends, so that an erasure need not wait for the usual period.
-func (n *Node) awaitSearch(ctx context.Context) bool {
+// beginSearch forgets what the last search has learnt.
+func (s *sparing) beginSearch() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.weakest, s.surveyed = nil, false
+}
+
+// awaitSearch waits for the period of the search, or until ctx ends. If the last search spared anything,
+// it returns true as soon as that claim ends, so that an erasure need not wait, even for a standby's turn.
+func (n *Node) awaitSearch(ctx context.Context) (urgent bool) {
 	s := &n.sparing
 	s.mu.Lock()
 	weakest := s.weakest
-	s.weakest, s.surveyed = nil, false
 	s.mu.Unlock()
 	due := time.Now().Add(n.timing.orphans)
 	for weakest != nil && time.Until(due) > n.timing.sparing && beat.Sleep(ctx, n.timing.sparing) {
@@ -190,5 +196,6 @@ func (n *Node) awaitSearch(ctx context.Context) bool {
 			return true
 		}
 	}
-	return beat.Sleep(ctx, time.Until(due))
+	beat.Sleep(ctx, time.Until(due))
+	return false
 }

@@ -220,10 +220,12 @@ func (n *Node) delete(ctx context.Context, s logtypes.Shard, blobs []shard.BlobI
 // searchForOrphans finds uploads that never committed, and copies that an old
 // disk brought back. It falls to the workers of shard 0.
 func (n *Node) searchForOrphans(ctx context.Context) {
-	for round := 1; n.awaitSearch(ctx); round++ {
-		if place, mine := n.worker.Place(0); !mine || round%(1+2*place) != 0 {
+	for round := 1; ctx.Err() == nil; round++ {
+		urgent := n.awaitSearch(ctx)
+		if place, mine := n.worker.Place(0); !urgent && (!mine || round%(1+2*place) != 0) {
 			continue
 		}
+		n.sparing.beginSearch()
 		for after, more, rest := "", true, listRest; more && beat.Sleep(ctx, rest); {
 			var err error
 			began := time.Now()

@@ -90,12 +90,15 @@ type Erasures struct {
 	EraseWithin, Retention time.Duration
 	// ExpiredBefore is the latest limit of any expiry.
 	ExpiredBefore logtypes.Time
+	// LastDrop is a time after which no dataset has been dropped. A drop from before the recovery counts too:
+	// the lost records may have been its only ones in their shard, and it has forgotten its erase_within.
+	LastDrop logtypes.Time
 }
 
 // Add makes e cover what o does too.
 func (e *Erasures) Add(o Erasures) {
 	shorter := func(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-	e.Begun, e.ExpiredBefore = e.Begun || o.Begun, max(e.ExpiredBefore, o.ExpiredBefore)
+	e.Begun, e.ExpiredBefore, e.LastDrop = e.Begun || o.Begun, max(e.ExpiredBefore, o.ExpiredBefore), max(e.LastDrop, o.LastDrop)
 	e.EraseWithin, e.Retention = shorter(e.EraseWithin, o.EraseWithin), shorter(e.Retention, o.Retention)
 }
 
@@ -107,6 +110,19 @@ func (q *AskSpared) answer(m *Machine) {
 	for _, d := range c.datasets {
 		q.Add(Erasures{EraseWithin: d.Settings.ErasureBound(), Retention: d.Settings.Retention, ExpiredBefore: d.Expiry.Before})
 	}
+	for _, trail := range m.audits {
+		q.Add(Erasures{LastDrop: trail.lastDrop()})
+	}
+}
+
+// lastDrop returns a time after which the dataset has not been dropped, or zero if it never was.
+func (t *auditTrail) lastDrop() (last logtypes.Time) {
+	for i, e := range t.others {
+		if e.Action == AuditDrop || i == 0 && len(t.others) == maxAuditedOthers { // one may have left the trail
+			last = max(last, e.Time)
+		}
+	}
+	return last
 }
 
 func (*Spare) kind() kind             { return kindSpare }
@@ -139,4 +155,5 @@ func (q *AskSpared) reply(c *codec) {
 	signed(c, &q.EraseWithin)
 	signed(c, &q.Retention)
 	signed(c, &q.ExpiredBefore)
+	signed(c, &q.LastDrop)
 }
