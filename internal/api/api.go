@@ -57,7 +57,7 @@ type Config struct {
 	Witness Witness
 	// Reconciler and Shards are set on ingest nodes.
 	Reconciler Reconciler
-	Shards     ListRequirer
+	Shards     Shards
 	// LogNode is set on log nodes, Writes on ingest nodes and Reads on query nodes.
 	LogNode LogNode
 	Writes  Writes

@@ -28,6 +28,16 @@ func (s *notingShards) RequireList(_ context.Context, version logtypes.Position)
 	return nil
 }
 
+func (s *notingShards) RequiredList(context.Context) (logtypes.Position, error) {
+	return s.required, nil
+}
+
+type silentShards struct{ Shards }
+
+func (silentShards) RequireList(ctx context.Context, version logtypes.Position) error {
+	return silentShard{}.RequireList(ctx, version)
+}
+
 func (s *notingShards) Reconcile(context.Context) error {
 	s.resumedWith = s.required
 	return nil
@@ -77,7 +87,7 @@ func TestAPlainRemovalFinishesAForcedOneThatFailedHalfway(t *testing.T) {
 	afterARemoval(t, func(t *testing.T, s *server, shards *notingShards, removedAt logtypes.Position) {
 		r := httptest.NewRequestWithContext(t.Context(), "DELETE", "/v1/cluster/nodes/a", nil)
 		r.SetPathValue("node", "a")
-		s.Shards = silentShard{}
+		s.Shards = silentShards{}
 		if _, err := s.removeNode(r); !apierr.Is(err, apierr.Unavailable) {
 			t.Errorf("while a shard can't be told, got %v", err)
 		}

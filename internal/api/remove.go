@@ -51,13 +51,13 @@ func (s *server) removeNode(r *http.Request) (any, error) {
 		var steps errgroup.Group
 		steps.Go(func() error { return forced.outwaitWriters(ctx, version) })
 		if s.Cluster.BlobStore == "" { // writers to S3 have no list
-			steps.Go(func() error { return forced.fenceWriters(ctx, s.Shards, version) })
+			steps.Go(func() error { return s.fence(ctx, forced, version) })
 		}
 		return done{}, steps.Wait()
 	}
 	if i >= 0 && s.isRemovedBlobNode(list.Members[i]) {
 		// Nothing says whether it was forced out by a call that failed halfway.
-		if err := (removal{leaver: list.Members[i]}).fenceWriters(ctx, s.Shards, list.Version); err != nil {
+		if err := s.fence(ctx, removal{leaver: list.Members[i]}, list.Version); err != nil {
 			return nil, err
 		}
 	}
@@ -197,6 +197,37 @@ func (r removal) outwaitWriters(ctx context.Context, removedAt logtypes.Position
 // ListRequirer has every shard refuse blobs that were put by a list of members from before a version.
 type ListRequirer interface {
 	RequireList(ctx context.Context, version logtypes.Position) error
+}
+
+// Shards is a writer.Client.
+type Shards interface {
+	ListRequirer
+	RequiredList(context.Context) (logtypes.Position, error)
+}
+
+// fence is fenceWriters, and sees to it that the current list meets what the shards require. It does not if the
+// control log has come back on old disks and they have not, and then they would refuse every batch for good.
+// A requirement must not fall, or a late record could undo a later removal. So the list's version is raised.
+func (s *server) fence(ctx context.Context, r removal, removedAt logtypes.Position) error {
+	if err := r.fenceWriters(ctx, s.Shards, removedAt); err != nil || r.leaver.Role != cluster.Blob {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, fenceWithin)
+	defer cancel()
+	required, err := s.Shards.RequiredList(ctx)
+	if err != nil {
+		return apierr.New(apierr.Unavailable, "%s is removed, but some shard does not say what it requires: force its removal again (%v)", r.leaver.Name, err)
+	}
+	if required <= removedAt {
+		return nil
+	}
+	if err := s.View.Sync(ctx); err != nil || required <= s.View.MemberList().Version {
+		return err // it was another removal, at the same time
+	}
+	if err := s.admin.Renumber(ctx, required); err != nil {
+		return err
+	}
+	return s.fenceAgain(ctx)
 }
 
 // fenceWriters follows a forced removal. If all the nodes that a writer uses are forced out, none is left to

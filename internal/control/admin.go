@@ -143,6 +143,11 @@ func (a *Admin) RemoveAsOf(ctx context.Context, name string, version logtypes.Po
 	return a.setMember(ctx, name, &version, a.retiring(name, Removed))
 }
 
+// Renumber gives the members, as they are, a version above one that the control log has given out and then forgotten.
+func (a *Admin) Renumber(ctx context.Context, above logtypes.Position) error {
+	return a.submit(ctx, record{Op: opRenumber, Above: above})
+}
+
 func (a *Admin) retiring(name string, status Status) func(Member, []Member) (Member, error) {
 	return func(old Member, others []Member) (Member, error) {
 		if old.Name == "" || old.Status == Removed && status != Removed {

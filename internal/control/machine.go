@@ -55,7 +55,7 @@ func (m *Machine) Check(data []byte) error {
 func (m *Machine) Purpose(data []byte) logtypes.Purpose {
 	r, _ := decodeRecord(data) // it has passed Check
 	switch r.Op {
-	case opDropTenant, opRevokeToken, opSetMember:
+	case opDropTenant, opRevokeToken, opSetMember, opRenumber:
 		return logtypes.Removes
 	}
 	return logtypes.Adds
@@ -104,7 +104,10 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		if r.MembersSeen != m.MembersVersion {
 			return refuse(apierr.Unavailable, "the members changed meanwhile: send the request again")
 		}
-		m.Members[r.Member.Name], m.MembersVersion = r.Member, pos
+		m.Members[r.Member.Name], m.MembersVersion = r.Member, max(pos, m.MembersVersion+1)
+		return verdict{}
+	case opRenumber:
+		m.MembersVersion = max(m.MembersVersion, r.Above+1)
 		return verdict{}
 	}
 	tenant, exists := m.Tenants[r.Tenant]
@@ -189,7 +192,7 @@ func unpack(packed []byte) ([]byte, error) {
 // NoteLoss implements log.Reconciler. Storage nodes refuse a list of members that is older than
 // theirs, and theirs may be from the lost records. So the list that is left gets a later version.
 func (m *Machine) NoteLoss(_, resumed logtypes.Position) {
-	m.MembersVersion, m.packed, m.packLater = resumed, nil, nil
+	m.MembersVersion, m.packed, m.packLater = max(resumed, m.MembersVersion+1), nil, nil
 }
 
 // AwaitsReconciliation implements log.Reconciler.

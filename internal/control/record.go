@@ -28,6 +28,7 @@ const (
 	opSetBusy     op = "set_busy"
 	opMoveShards  op = "move_shards"
 	opNoteBackup  op = "note_backup"
+	opRenumber    op = "renumber_members"
 )
 
 type record struct {
@@ -48,6 +49,8 @@ type record struct {
 	Member        Member        `json:"member,omitzero"`
 	// MembersSeen is the members' version that the sender's checks were made against.
 	MembersSeen logtypes.Position `json:"members_seen,omitempty"`
+	// Above is a version that the members' must exceed from here on.
+	Above logtypes.Position `json:"above,omitempty"`
 
 	Loads   place.Loads `json:"loads,omitempty"`
 	Host    string      `json:"host,omitempty"`
@@ -87,7 +90,7 @@ func decodeRecord(data []byte) (record, error) {
 		return r, errors.New("control record has no request id")
 	}
 	switch r.Op {
-	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opSetBusy, opMoveShards, opNoteBackup:
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber:
 		return r, nil
 	}
 	return r, fmt.Errorf("control record has unknown op %q: upgrade this node", r.Op)

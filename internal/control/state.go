@@ -92,7 +92,7 @@ type state struct {
 	Version int `json:"version"`
 	// Members holds the changes to the founding list, by name.
 	Members map[string]Member `json:"members"`
-	// MembersVersion is the position of the last such change.
+	// MembersVersion is the position of the last such change, or higher after Admin.Renumber. It only rises.
 	MembersVersion logtypes.Position `json:"members_version"`
 	Tenants        map[string]Tenant `json:"tenants"`
 	LastTenant     shard.TenantID    `json:"last_tenant"`

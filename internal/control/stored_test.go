@@ -104,3 +104,24 @@ func TestStoredNotesOfBackups(t *testing.T) {
 		t.Errorf("after a late note, the latest backup is %d: %v", number, err)
 	}
 }
+
+func TestStoredRenumbering(t *testing.T) {
+	m := NewMachine()
+	for i, step := range []struct {
+		record string
+		want   logtypes.Position
+	}{
+		{`"op":"renumber_members","above":100`, 101},
+		{`"op":"renumber_members","above":50`, 101},
+		{`"op":"set_member","member":{"name":"query-3","role":"query","status":"active"},"members_seen":101`, 102},
+	} {
+		_, err := m.Apply(logtypes.Position(i+1), logtypes.Time(1.8e18), fmt.Appendf(nil, `{"version":1,"request":"%d","after":0,%s}`, i, step.record))
+		if err != nil || m.MembersVersion != step.want {
+			t.Fatalf("after %s the version is %d: %v", step.record, m.MembersVersion, err)
+		}
+	}
+	m.NoteLoss(3, 64)
+	if m.MembersVersion != 103 {
+		t.Errorf("after a loss the version is %d", m.MembersVersion)
+	}
+}

@@ -425,7 +425,7 @@ type MemberList struct {
 	// Members are in the order of View.Members.
 	Members []Member
 	// Version is the position of the last change to any member, or zero if there
-	// has been none. Of two lists, the one with the higher version is the later.
+	// has been none, or higher after Admin.Renumber. Of two lists, the one with the higher version is the later.
 	Version logtypes.Position
 	// Read is false until the view has loaded the control state. Members are then
 	// only the founders, who may all have been removed long ago. A storage node

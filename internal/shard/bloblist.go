@@ -24,6 +24,14 @@ func (*RequireList) kind() kind             { return kindRequireList }
 func (r *RequireList) code(c *codec)        { number(c, &r.Version) }
 func (*RequireList) apply(*Catalog) Verdict { return Verdict{} }
 
+// AskRequiredList asks for the highest Version of any RequireList. An unreconciled shard answers it.
+type AskRequiredList struct{ Version logtypes.Position }
+
+func (*AskRequiredList) kind() kind          { return kindAskRequiredList }
+func (*AskRequiredList) ask(*codec)          {}
+func (q *AskRequiredList) answer(m *Machine) { q.Version = m.requiredList }
+func (q *AskRequiredList) reply(c *codec)    { number(c, &q.Version) }
+
 // wasPutByAnOldList reports whether a record's blobs may be on removed nodes alone.
 func (m *Machine) wasPutByAnOldList(record Record) bool {
 	switch r := record.(type) {

@@ -86,6 +86,7 @@ const (
 	kindAskCall
 	kindAskRecentKeys
 	kindAskSpared
+	kindAskRequiredList
 )
 
 func (*Data) kind() kind        { return kindData }
@@ -143,6 +144,7 @@ var blanks = func() (byKind [256]func() message) {
 		blank[EraseLabels], blank[AskAudit], blank[AskDeleteTimes],
 		blank[Suspend], blank[Reconcile], blank[Resume], blank[AskRoutes], blank[AskStrayReceipts],
 		blank[Salvage], blank[AskSurvivor], blank[AskRecentKeys], blank[RequireList], blank[Spare], blank[AskSpared],
+		blank[AskRequiredList],
 	} {
 		byKind[f().kind()] = f
 	}

@@ -132,7 +132,7 @@ func (m *Machine) Inspect(question []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.reconciliation.Unreconciled && !isPartOfARound(q) {
+	if m.reconciliation.Unreconciled && !isPartOfARound(q) && q.kind() != kindAskRequiredList {
 		return nil, ErrUnreconciled
 	}
 	q.answer(m)

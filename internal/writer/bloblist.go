@@ -3,6 +3,7 @@ package writer
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
@@ -15,7 +16,8 @@ import (
 const laterListWithin, laterListPollEvery = 1500 * time.Millisecond, 20 * time.Millisecond
 
 // ErrOldList is for a record that a shard has judged shard.OldList.
-var ErrOldList = fmt.Errorf("%w: a blob node was forced out, and this node has not heard of it: see that it can reach the control log", blob.ErrUnavailable)
+var ErrOldList = fmt.Errorf("%w: a blob node was forced out, and this node has not heard of it: see that it can reach the control log. "+
+	"If that came back on old disks, force the removal again", blob.ErrUnavailable)
 
 // ListVersion returns the ListVersion for a record whose blobs are about to be put (see shard/bloblist.go).
 // It must be read before the first put begins: afterwards it may be later than the list that a put went by.
@@ -27,6 +29,18 @@ func (c *Client) RequireList(ctx context.Context, version logtypes.Position) err
 	return forEach(make([]struct{}, c.Layout.Shards), func(s int, _ struct{}) error {
 		return c.step(ctx, logtypes.Shard(s), &shard.RequireList{Version: version})
 	})
+}
+
+// RequiredList returns the highest version that any shard requires.
+func (c *Client) RequiredList(ctx context.Context) (logtypes.Position, error) {
+	versions := make([]logtypes.Position, c.Layout.Shards)
+	err := forEach(make([]struct{}, c.Layout.Shards), func(s int, _ struct{}) error {
+		var q shard.AskRequiredList
+		_, err := shard.Ask(ctx, c.Log, logtypes.Shard(s), &q)
+		versions[s] = q.Version
+		return err
+	})
+	return slices.Max(versions), err
 }
 
 // awaitLaterList gives the store a moment to hear of a later list than the one that a shard has refused.

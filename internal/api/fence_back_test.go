@@ -1,0 +1,55 @@
+package api
+
+import (
+	"net/http/httptest"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// One shard requires a version that the control log gave out before it came back on old disks.
+func TestRepeatingAForcedRemovalEndsTheRefusalsAfterTheControlLogWentBack(t *testing.T) {
+	afterARemoval(t, func(t *testing.T, s *server, _ *notingShards, _ logtypes.Position) {
+		must := func(err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		ctx, layout, forgotten := t.Context(), shard.Layout{Shards: 2}, logtypes.StartOfHistory(9)+7
+		shards := writer.New(writer.Config{Log: logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }), Layout: layout})
+		s.Shards, s.Nodes = shards, NewNodes(nil)
+		_, err := shards.Append(ctx, 1, &shard.RequireList{Version: forgotten})
+		must(err)
+		var era shard.Era
+		judge := func(to logtypes.Shard, version logtypes.Position) shard.Outcome {
+			t.Helper()
+			era++
+			result, err := shards.Append(ctx, to, &shard.Checkpoint{At: 1, Blob: shard.BlobID{Era: era, Unique: [12]byte{1, 2, 3}}, ListVersion: version})
+			must(err)
+			return result.Outcome
+		}
+
+		r := httptest.NewRequestWithContext(ctx, "DELETE", "/v1/cluster/nodes/a", nil)
+		r.SetPathValue("node", "a")
+		_, err = s.removeNode(r)
+		must(err)
+		renumbered := s.View.MemberList().Version
+		for to := range logtypes.Shard(2) {
+			if current, old := judge(to, renumbered), judge(to, forgotten); current == shard.OldList || old != shard.OldList {
+				t.Errorf("shard %d judges the current list %v, and the forgotten one %v", to, current, old)
+			}
+		}
+
+		must(s.admin.AddMember(ctx, cluster.Member{Name: "q", Host: "b", Role: cluster.Query, RPC: "127.0.0.1:1", HTTP: "127.0.0.1:2"}))
+		must(s.View.Sync(ctx))
+		if next := s.View.MemberList().Version; next <= renumbered {
+			t.Errorf("the version went from %d to %d", renumbered, next)
+		}
+	})
+}
