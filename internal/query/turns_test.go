@@ -80,7 +80,8 @@ func TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack(t *testing.T) {
 	expect := func(when string, class turnClass, want int) (ids []uint64) {
 		t.Helper()
 		for range 100 {
-			if lastID++; keeper.apply(takeTurn, class, lastID, now) {
+			lastID++
+			if keeper.apply(takeTurn, class, lastID, now) {
 				ids = append(ids, lastID)
 			}
 		}
