@@ -10,7 +10,7 @@ type messageKind uint8
 // The messages between replicas of one log, with the fields that each uses.
 // All carry the sender's epoch.
 const (
-	// msgProbe asks for a msgReport: serial is the round, body the committed members.
+	// msgProbe asks for a msgReport: serial is the round or noRound, body the committed members.
 	msgProbe messageKind = iota + 1
 	// msgReport: serial, last, flags, and in body the committed and the latest members, and any pledge of the receiver's.
 	msgReport

@@ -249,6 +249,9 @@ func (r *replica) onTimer() {
 	if r.recoveryState == recovering || r.tries > 2 {
 		r.probe()
 	}
+	if !led && r.tries > triesBeforeWideSearch {
+		r.searchWidely()
+	}
 	if !led && r.mayCampaign() && !r.awaitsCandidate() {
 		r.startPreVote()
 	}

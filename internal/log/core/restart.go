@@ -251,6 +251,31 @@ func (r *replica) sendProbes(asked voters) {
 	}
 }
 
+const (
+	// triesBeforeWideSearch comes to a few seconds, by when an ordinary election is over.
+	triesBeforeWideSearch = 4
+	// noRound is the serial of a probe whose report is no evidence for a recovery.
+	noRound = 0
+)
+
+// searchWidely looks for the sequencer among the nodes that the round does not ask. While this node was
+// away, all the other voters that it knows of may have been replaced and switched off, and nobody
+// writes to a former voter. The sequencer answers as it does any probe, so the replica is still
+// dropped only by onRetire, and never because its voters are silent or no longer members.
+func (r *replica) searchWidely() {
+	n := r.node
+	var asked voters
+	if r.round != nil {
+		asked = r.probeTargets()
+	}
+	n.buf = r.members.append(n.buf[:0])
+	for _, p := range n.peers {
+		if p.alive && !asked.has(p) {
+			r.send(p, message{kind: msgProbe, serial: noRound, body: n.buf})
+		}
+	}
+}
+
 func (r *replica) onProbe(from *peer, m *message) {
 	n := r.node
 	in := wire.NewReader(m.body)
@@ -279,7 +304,7 @@ func (r *replica) hearOfMembers(members membership) {
 }
 
 func (r *replica) onReport(from *peer, m *message) {
-	if r.round == nil || r.round.serial != m.serial {
+	if m.serial != noRound && (r.round == nil || r.round.serial != m.serial) {
 		return
 	}
 	in := wire.NewReader(m.body)
@@ -287,7 +312,10 @@ func (r *replica) onReport(from *peer, m *message) {
 	if in.Done() != nil {
 		return
 	}
-	r.endPledgeIfMoved(rep.members)
+	r.endPledgeIfMoved(rep.members) // or it would ignore a new sequencer that wants it back
+	if m.serial == noRound {
+		return
+	}
 	if h := rep.pledge; h != nil && r.recoveryState != recovered {
 		r.bind(from, h.absent, rep.members.pos)
 		r.pledgedLast = h.last
