@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: lost data
-- Test: `TestAPledgeThatAThawedProcessStillHoldsRecoversNobody` in internal/log/sim
+- Test: `TestAPledgeThatAThawedProcessStillHoldsRecoversNobody` and `TestAPledgeIsRefutedByAnEpochThatItsHolderNeverWon` in internal/log/sim
 - Cost: while one of three log nodes is dead, the restart of another always costs its logs an election
 
 ## How it showed
@@ -15,7 +15,9 @@ NG1's fix covers a thawed process that has given a pledge, and not one that hold
 
 ## Fix
 
-While a pledge stands, nobody is elected without its holder's vote. The holder now reports the last epoch in which it voted, and a replica uses no pledge if its own disk has an entry of a later epoch. It waits for the third voter, as without a pledge.
+While a pledge stands, nobody is elected without its holder's vote. The holder now reports the last epoch in which it voted for the giver, and a replica uses no pledge if its own disk has an entry of a later epoch than both that and the holder's last entry. It waits for the third voter, as without a pledge.
+
+The first fix counted all the holder's votes. A holder that froze in a campaign that nobody had heard of then covered the very epoch that the giver went on to use with the replacement, and the records were lost as before.
 
 An idle log might have no such entry, so a sequencer resigns when the holder of its pledge restarts. The next epoch's first entry is then the evidence.
 

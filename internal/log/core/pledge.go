@@ -45,7 +45,7 @@ type heldPledge struct {
 	serial        uint64
 	members       logtypes.Position
 	// given is set once the giver is bound. Its last entry is as of then. The epoch is the highest
-	// that either had reached by then, or in which the holder has voted since.
+	// that the giver had reached by then, or in which the holder has voted for it.
 	given bool
 	token uint64
 	epoch epoch
@@ -138,14 +138,15 @@ func (r *replica) onPledge(from *peer, m *message) {
 	}
 	h.token = wire.NewReader(m.body).Uint64()
 	if !h.given {
-		h.given, h.epoch, h.last = true, max(m.epoch, r.epoch), m.last()
+		h.given, h.epoch, h.last = true, max(m.epoch, h.epoch), m.last()
 	}
 }
 
-// castVote votes in the present epoch.
+// castVote votes in the present epoch. A held pledge notes only votes for its giver. The giver may never
+// hear of an epoch in which the holder voted for another, and may use it with the holder's replacement.
 func (r *replica) castVote(candidate *peer) {
 	r.vote = candidate.id
-	if r.held != nil {
+	if r.held != nil && r.held.giver == candidate {
 		r.held.epoch = r.epoch
 	}
 }
@@ -249,8 +250,8 @@ func (r *replica) lacksPledged() bool {
 }
 
 // outlived reports whether this disk shows that the pledge in a report has ended. Its holder may have been
-// frozen, and replaced by a process that released it. While a pledge stands, nobody is elected
-// without that very holder's vote, so an entry of a later epoch than its last vote refutes it.
+// frozen, and replaced by a process that released it. While a pledge stands, the giver takes entries only from that
+// very holder, whose log then has their epoch, or orders them itself by that holder's vote. An entry of a later epoch refutes it.
 func (r *replica) outlived(rep report) bool {
 	return r.last().epoch > max(rep.pledge.epoch, rep.last.epoch)
 }
