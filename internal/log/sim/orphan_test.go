@@ -89,3 +89,17 @@ func TestAReplicaWhosePeersWereRemovedKeepsItsRecords(t *testing.T) {
 		}
 	})
 }
+
+// The wide search begins after 3 s at the earliest, and would hide it if a replica ignored its former peers' word.
+func TestOldVotersPointToTheNewOnes(t *testing.T) {
+	someSeeds(t, "abcdef", func(s script) {
+		s.moveBehindC("abcDEF")
+		s.mendNetwork()
+		s.runFor(2900 * ms)
+		for _, o := range s.logs {
+			if status := s.c.process.LogStatus(o.shard); !status.Uninitialized {
+				o.failf("has left C, which has %+v", status)
+			}
+		}
+	})
+}
