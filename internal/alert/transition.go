@@ -66,7 +66,7 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 	return alerts, nil
 }
 
-// markAmbiguous gives notify.AmbiguousMark to the observed alerts that an Alertmanager could take for
+// markAmbiguous applies notify.MarkAmbiguous to the observed alerts that an Alertmanager could take for
 // others, and keeps them in order. One that was there before keeps the labels that were recorded, with the
 // mark or without, or it would seem to resolve and fire again.
 func markAmbiguous(observed, before []shard.Alert, columns []Column, ruleLabels map[string]string) {
@@ -96,8 +96,7 @@ func markAmbiguous(observed, before []shard.Alert, columns []Column, ruleLabels 
 			ambiguous = ambiguous || n < families[family]
 		}
 		if ambiguous {
-			labels[notify.AmbiguousMark] = ""
-			observed[i].Labels = encodeObject(labels)
+			observed[i].Labels = notify.MarkAmbiguous(a.Labels)
 		}
 	}
 	slices.SortFunc(observed, func(a, b shard.Alert) int { return cmp.Compare(a.Labels, b.Labels) })

@@ -96,7 +96,7 @@ func (m Message) postable(now time.Time) postableAlert {
 }
 
 // WithoutSharedEnds leaves out the end of each alert that an Alertmanager can't tell from another that fires.
-// AmbiguousMark keeps the alerts of one answer apart, but not those from before and after a rule's
+// MarkAmbiguous keeps the alerts of one answer apart, but not those from before and after a rule's
 // columns were renamed, nor those that an earlier build began. Such an alert must fire for as long as any of them does.
 func WithoutSharedEnds(rule *shard.Rule, batch []Message) []Message {
 	isEnd := func(m Message) bool { return m.change.State == shard.Resolved }

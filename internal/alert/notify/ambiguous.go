@@ -18,13 +18,16 @@ import (
 const (
 	// namesLabel is that further label.
 	namesLabel = "shardlog_labels"
-	// AmbiguousMark is the member, with an empty value, that asks for it in recorded labels. No column or label has this name.
-	AmbiguousMark = ""
+	// ambiguousMark begins recorded labels that ask for it. A label may have any name, even "", but its value is never null.
+	ambiguousMark = `{"":null,`
 )
 
-// PlainLabels returns recorded labels as clients see them, without AmbiguousMark.
+// MarkAmbiguous returns what to record for an alert that needs that label. It must have some of its own.
+func MarkAmbiguous(labels string) string { return ambiguousMark + labels[1:] }
+
+// PlainLabels returns recorded labels as clients see them, without that mark.
 func PlainLabels(recorded string) string {
-	if rest, isMarked := strings.CutPrefix(recorded, `{"":"",`); isMarked {
+	if rest, isMarked := strings.CutPrefix(recorded, ambiguousMark); isMarked {
 		return "{" + rest
 	}
 	return recorded
