@@ -150,6 +150,9 @@ func generateSeries(b *binder, name string, args []*pg.Node) *setCall {
 			args[i] = castNode(arg, typeNames[types[i]])
 		}
 	}
+	if ofTimes {
+		b.typed(operatorNode("<", args[0], args[1])) // Comparing the bounds may depend on the session's zone.
+	}
 	current := b.variableLike(name, args[0], operatorNode("+", args[0], args[2]))
 	return &setCall{name, args, []*variable{current}, func(p *planner, args []*pg.Node) iter.Seq[struct{}] {
 		stepVar := p.variableLike("step", args[2])

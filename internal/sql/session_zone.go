@@ -95,7 +95,9 @@ func (b *builder) noteZoneOf(e *Expr) {
 }
 
 func (b *builder) noteMixedTimes(exprs []*Expr) {
-	if slices.ContainsFunc(exprs, mayBeInstant) && slices.ContainsFunc(exprs, isWallClock) {
+	// A field of strings may be a timestamptz column in PostgreSQL.
+	mayBeZoned := func(e *Expr) bool { return mayBeInstant(e) || e.Op == OpSlot && e.Type == tAny }
+	if slices.ContainsFunc(exprs, mayBeZoned) && slices.ContainsFunc(exprs, isWallClock) {
 		b.useZone(localAsInstant, nil)
 	}
 }

@@ -29,6 +29,8 @@ func (f fixture) sessionZone(t *testing.T) {
 		"count(*) OVER (ORDER BY time RANGE interval '1 day' PRECEDING)", "time IN (SELECT to_date(at, 'YYYY-MM-DD') FROM zoned)", "lag(time, 1, date '2027-01-01') OVER ()",
 		"(SELECT min(x) FROM (SELECT time AS x FROM zoned UNION SELECT date '2027-01-01') u)",
 		"(SELECT max(x) FROM generate_series(timestamptz '2027-01-01Z', '2027-06-01Z', interval '1 day') x)",
+		"(SELECT count(*) FROM generate_series(timestamp '2027-03-27', time, '1 hour') x)",
+		"(SELECT max(x) FROM (SELECT started AS x FROM zoned UNION SELECT date '2027-04-01') u)",
 	}
 	const refusal = "SET TIME ZONE 'UTC'"
 	utc, oslo := f.connect(t, ""), f.connect(t, "?TimeZone=Europe/Oslo&DateStyle=ISO")
