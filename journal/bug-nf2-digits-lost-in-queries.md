@@ -2,13 +2,13 @@
 
 - Status: partly fixed
 - Kind: wrong answer
-- Test: `TestAgainstPostgreSQL/integers_beside_floats` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` (expected to fail) in internal/sql
-- Cost: a comparison of such arithmetic whose sides are nearly equal is computed again with `math/big`.
-- Known issue: A query that divides an integer of 16 digits or more, or adds a fraction to one, rounds to float64. It is not always refused if those last digits then decide a result, as in `end_ns / 1e6 - start_ns / 1e6 > 0.0001`; subtract the integers first, or use `div`.
+- Test: `TestAgainstPostgreSQL/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` (expected to fail) in internal/sql
+- Cost: that of [NM1](bug-nm1-rounding-decides.md). A difference of quotients of such integers is computed with `math/big`, a row at a time.
+- Known issue: A query rounds each quotient to float64, so a difference of two large ones has few right digits. That is neither mended nor refused if they come from aggregates or a subquery's columns, as in `max(end_ns / 1e6) - min(start_ns / 1e6)`, nor if the integers have under 16 digits and the difference is only returned, aggregated or cast to `float8`. Subtract the integers first, or use `div`.
 
 ## How it showed
 
-For 2^60 + 513 and 2^60 + 514, `a / 1024.0 < b / 1024.0` was false. So was `n + 0.5 > n` for 2^52 + 2. Neither had a warning. Both were found while closing [NE1](bug-ne1-decimals-in-deletes.md).
+For 2^60 + 513 and 2^60 + 514, `a / 1024.0 < b / 1024.0` was false, and `b / 1024.0 - a / 1024.0` was 0. `n + 0.5 > n` was false for 2^52 + 2. None had a warning. They were found while closing [NE1](bug-ne1-decimals-in-deletes.md).
 
 ## Cause
 
@@ -16,9 +16,14 @@ Lost digits were noticed only where an integer past 2^53 gave a whole result.
 
 ## Fix
 
-When the two sides of a comparison are plain arithmetic over a long integer and come out nearly equal, it is computed again with all digits, and the query is refused if that differs.
+Whatever compares such arithmetic or cuts it to fewer places checks a bound on its error, as [NM1](bug-nm1-rounding-decides.md) tells. That needs no long integer.
+
+A sum, a difference or a remainder over an integer of 16 digits or more checks the same bound. If it is more than 2^-45 of the result, that is computed with all digits and rounded once (`Expr.mended`).
+So it is also right where it is returned or aggregated. `(end_ns - start_ns) / 1e6` needs no `math/big`.
 
 ## What is left
 
-A difference of two rounded results, a comparison with a constant for integers from 10^15 to 2^53, and sides with function calls. A delete computes these exactly, since it uses `math/big` for every event with so long an integer.
-A query could do the same, but times in microseconds and nanoseconds are all that long, so `(end_ns - start_ns) / 1e6 > 5` would pay it for each row. That was not tried. A bound on the error, carried beside each result, would be cheaper.
+A value has no room for its error, so the bound is lost where a number passes through an aggregate or a subquery's column. Refusing every near tie of those would refuse `x = max(x)`.
+
+Shorter integers are not mended. They are computed a column at a time, and a whole value may be from a `double precision` column, where PostgreSQL makes just the same error.
+A delete does keep all their digits, so after a cast to `float8` it can match other events than its dry run counted.

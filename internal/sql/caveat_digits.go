@@ -3,7 +3,6 @@ package sql
 import (
 	"math"
 	"math/big"
-	"slices"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -112,27 +111,6 @@ func roundedToWhole(a, b, quotient value.Value) bool {
 		return false
 	}
 	return quotient.Float() == math.Trunc(quotient.Float()) && arithmetic(OpMod, a, b) != value.Int(0)
-}
-
-// decidedByRounding reports whether the comparison e gave result for a and b only because
-// arithmetic on a long integer was rounded, as x / 1e6 < y / 1e6 does for times a nanosecond apart.
-func (e *Expr) decidedByRounding(a, b, result value.Value, row []value.Value) bool {
-	if !a.IsNumber() || !b.IsNumber() || a != b && !narrowlyDiffer(a, b) {
-		return false
-	}
-	isLong := hasNoRoomForFraction
-	if e.Args[1].isConst() {
-		isLong = isLongInteger // A scan compares shorter ones a column at a time, and both ways must raise the same.
-	}
-	const deepest = 6 // bounds the work
-	return slices.ContainsFunc(e.Slots, func(slot int) bool { return isLong(row[slot]) }) &&
-		isPlainArithmetic(e.Args[0], deepest) && isPlainArithmetic(e.Args[1], deepest) &&
-		exactRun{row: row, w: new(Warnings)}.consume(e) != result
-}
-
-func isPlainArithmetic(e *Expr, depth int) bool {
-	return len(e.Args) == 0 ||
-		e.Op >= OpAdd && e.Op <= OpMod && depth > 0 && isPlainArithmetic(e.Args[0], depth-1) && isPlainArithmetic(e.Args[1], depth-1)
 }
 
 // outgrewInteger reports whether e, a numeric, had to round the sum, difference or product v of two integers.

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -22,10 +23,18 @@ const (
 	regexpStepCost = 16
 )
 
+// Arithmetic with all digits costs by the event, in the same units, however short its values are.
+const (
+	maxExactCost = 1 << 19
+	// exactStepCost is that of one operator, and exactDigitCost that of each digit of its result.
+	exactStepCost, exactDigitCost = 512, 8
+)
+
 // costCheck adds up the cost of a delete's condition, and fails if that is unbounded.
 type costCheck struct {
 	builder *builder
 	total   int
+	exact   int // the cost of its arithmetic with all digits
 }
 
 // checkCost fails unless filter, which may be nil, is fit for a delete.
@@ -38,6 +47,36 @@ func (b *builder) checkCost(filter *Expr) {
 	if c.total > maxDeleteCost {
 		b.fail("the condition would cost too much over long values: use fewer functions or simpler patterns, or split it into several deletes")
 	}
+	if c.exact > maxExactCost {
+		b.fail("the condition has too much arithmetic to keep all of its digits for every event: cast to float8, or split it into several deletes")
+	}
+}
+
+// addExact adds the cost of computing e with all digits, and returns about how many it may have.
+func (c *costCheck) addExact(e *Expr) (digits int) {
+	const ofInteger = 20
+	if e.isConst() && e.Value.Kind() == value.KindFloat {
+		return ofInteger + int(math.Abs(math.Log10(math.Abs(e.Value.Float()))))
+	}
+	sum, longest := 0, ofInteger
+	for _, arg := range e.Args {
+		ofArg := c.addExact(arg)
+		sum, longest = sum+ofArg, max(longest, ofArg)
+	}
+	switch op := e.arithmeticOp(); {
+	case op >= OpAdd && op <= OpMod:
+		digits = sum
+	case (e.isCall("round") || e.isCall("trunc")) && e.Args[len(e.Args)-1].isConst():
+		digits = longest + int(min(math.Abs(e.Args[len(e.Args)-1].Value.Float()), maxExactScale))
+	case (e.isCall("round") || e.isCall("trunc")) && len(e.Args) > 1, e.isCall("to_numeric"):
+		digits = longest + maxExactScale
+	case len(e.Args) == 0:
+		return longest
+	default:
+		digits = longest
+	}
+	c.exact += exactStepCost + exactDigitCost*digits
+	return digits
 }
 
 // add adds the cost of e. It returns the length of e's value, counted in long values.
@@ -47,7 +86,9 @@ func (c *costCheck) add(e *Expr) (length int) {
 		argLength := c.add(arg)
 		sum, longest = sum+argLength, max(longest, argLength)
 	}
-	if e.Op == OpCall && e.fn != withAllDigits {
+	if e.fn == withAllDigits {
+		c.addExact(e.Args[0])
+	} else if e.Op == OpCall {
 		c.total += c.ofCall(e) * sum
 		longest = sum
 	}

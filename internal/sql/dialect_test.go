@@ -235,3 +235,21 @@ func TestWhichDeletesMayLoseDigits(t *testing.T) {
 		}
 	}
 }
+
+func TestADeleteMayNotKeepDigitsAtAnyCost(t *testing.T) {
+	tiny := "n::numeric" + strings.Repeat(" * 1.234567e-300", 60) + " > 1"
+	for where, isAccepted := range map[string]bool{
+		"(stop - start) / 1e6 > 5 AND round(100.0 * bad / total, 2) > 1.5 AND price::numeric * 1.2 > s::numeric": true,
+		tiny: false,
+		"round(n::numeric, 1100)" + strings.Repeat(" / 7", 60) + " < 1": false,
+		"n / 2.0 < 1" + strings.Repeat(" OR n / 2.0 < k", 1000):         false,
+	} {
+		c, err := CurrentDialect.ParseCondition(where, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := c.CheckCost(); (err == nil) != isAccepted {
+			t.Errorf("%s: got %v", abbreviate(where), err)
+		}
+	}
+}

@@ -50,6 +50,9 @@ func (b *builder) keepDigits(e *Expr, done map[*Expr]keptDigits) keptDigits {
 		}
 		takesInexact, kept.steps = takesInexact || of.inexact, kept.steps+of.steps
 	}
+	if takesInexact && e.decidesOnDigits() {
+		made.decides, kept.expr = true, &made
+	}
 	// PostgreSQL itself rounds the arguments of these to double precision.
 	takesDoubles := e.Declared.isFloat() || e.temporal
 	switch {
@@ -86,20 +89,23 @@ func (b *builder) refuseInexact(e *Expr) {
 		"cast its argument to float8 or to bigint", abbreviate(e.String()))
 }
 
-// evalWithAllDigits computes e as a query would, unless that may have rounded something.
+// evalWithAllDigits computes e as a query would, if e checks its own result and nothing may have been rounded.
 func (e *Expr) evalWithAllDigits(row []value.Value, w *Warnings, m *Meter) value.Value {
 	var raised Warnings
 	v := e.eval(row, &raised, m)
-	if raised&roundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) {
+	if !e.decides || raised&roundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) {
 		v = exactRun{row, &raised, m}.consume(e)
 	}
 	*w |= raised &^ roundedDecimal
 	return v
 }
 
+// LeastLongInteger has one more digit than a float64 always keeps.
+const LeastLongInteger = 1e15
+
 // hasNoRoomForFraction reports whether v is an integer of more than the 15 digits that a float64 always keeps.
 func hasNoRoomForFraction(v value.Value) bool {
-	return v.Kind() == value.KindInt && magnitude(v.Int()) >= 1e15
+	return v.Kind() == value.KindInt && magnitude(v.Int()) >= LeastLongInteger
 }
 
 // exactValue is a bigint or a numeric if rat is set. Otherwise it is other, where a number is a double precision.
@@ -202,6 +208,7 @@ func (r exactRun) values(exprs []*Expr) []exactValue {
 // applyToRounded computes e in the usual way, from arguments that are rounded only now.
 func (r exactRun) applyToRounded(e *Expr, args []exactValue) value.Value {
 	over := *e
+	over.decides, over.cancels = false, false
 	over.Args = make([]*Expr, len(args))
 	for i, arg := range args {
 		over.Args[i] = &Expr{Op: OpConst, Value: arg.rounded()}
@@ -241,6 +248,8 @@ func (r exactRun) value(e *Expr) exactValue {
 			return y
 		}
 		return x
+	case e.Op == OpCall && e.fn.caveat != nil:
+		return r.value(e.Args[0])
 	case e.isCall("to_numeric"):
 		return r.toNumeric(e, r.value(e.Args[0]))
 	case e.isCall("extract_epoch"):

@@ -47,27 +47,16 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	case OpIsNull:
 		return value.Bool(e.Args[0].eval(row, w, m).IsNull())
 	case OpIn:
-		return e.in(m.read(e.Args[0].eval(row, w, m), w), w)
+		return e.checked(e.in(m.read(e.Args[0].eval(row, w, m), w), w), row, w, m)
 	case OpByType:
-		return e.compareByType(e.Args[0].eval(row, w, m), w)
+		return e.checked(e.compareByType(e.Args[0].eval(row, w, m), w), row, w, m)
 	case OpAdd, OpSub, OpMul, OpDiv:
 		// The commonest work per row, so it goes round the general dispatch.
 		a, b := e.Args[0].eval(row, w, m), e.Args[1].eval(row, w, m)
-		if ka, kb := a.Kind(), b.Kind(); e.Name == inDoubles && a.IsNumber() && b.IsNumber() {
-			if v := value.Float(floatArithmetic(e.Op, a.Float(), b.Float())); !v.IsNull() {
-				return v
-			}
-		} else if ka == value.KindInt && kb == value.KindInt {
-			if v := intArithmetic(e.Op, a.Int(), b.Int()); !v.IsNull() {
-				return v
-			}
-		} else if (ka == value.KindFloat || ka == value.KindInt) && (kb == value.KindFloat || kb == value.KindInt) {
-			if v := value.Float(floatArithmetic(e.Op, a.Float(), b.Float())); !v.IsNull() {
-				*w |= roundedDecimal.when(v.Kind() == value.KindInt && (isLongInteger(a) || isLongInteger(b)))
-				return v
-			}
+		if e.cancels {
+			return e.mended(e.calculate(a, b, w, m), row, w, m)
 		}
-		return e.apply(a, b, value.Null, w, m)
+		return e.calculate(a, b, w, m)
 	}
 	if e.fn == withAllDigits {
 		return e.Args[0].evalWithAllDigits(row, w, m)
@@ -76,11 +65,26 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	if !e.evalArgs(args[:], row, w, m) {
 		return value.Null
 	}
-	v := e.apply(args[0], args[1], args[2], w, m)
-	if e.Op >= OpEq && e.Op <= OpGe && (e.Args[0].rounds || e.Args[1].rounds) {
-		*w |= roundedDecimal.when(e.decidedByRounding(args[0], args[1], v, row))
+	return e.checked(e.apply(args[0], args[1], args[2], w, m), row, w, m)
+}
+
+// calculate is apply for + - * and /.
+func (e *Expr) calculate(a, b value.Value, w *Warnings, m *Meter) value.Value {
+	if ka, kb := a.Kind(), b.Kind(); e.Name == inDoubles && a.IsNumber() && b.IsNumber() {
+		if v := value.Float(floatArithmetic(e.Op, a.Float(), b.Float())); !v.IsNull() {
+			return v
+		}
+	} else if ka == value.KindInt && kb == value.KindInt {
+		if v := intArithmetic(e.Op, a.Int(), b.Int()); !v.IsNull() {
+			return v
+		}
+	} else if (ka == value.KindFloat || ka == value.KindInt) && (kb == value.KindFloat || kb == value.KindInt) {
+		if v := value.Float(floatArithmetic(e.Op, a.Float(), b.Float())); !v.IsNull() {
+			*w |= roundedDecimal.when(v.Kind() == value.KindInt && (isLongInteger(a) || isLongInteger(b)))
+			return v
+		}
 	}
-	return v
+	return e.apply(a, b, value.Null, w, m)
 }
 
 // evalArgs evaluates e's arguments into args, and charges for reading them. If the

@@ -187,14 +187,23 @@ func BenchmarkArithmetic(b *testing.B) {
 	}
 }
 
-func TestAQueryKeepsOrRefusesDigitsThatCancel(t *testing.T) {
-	isolate.ExpectFailure(t, "NF2", isolate.Limits{}, func(t *testing.T) {
-		e := event{"a": value.Int(1<<60 + 513), "b": value.Int(1<<60 + 514), "n": value.Int(1<<52 + 2)}
-		for _, expr := range []string{"b / 1024.0 - a / 1024.0 > 0.0005", "n + 0.5 > 4503599627370498"} {
-			plan := mustBind(t, "SELECT "+expr+" FROM d")
-			if v, w := evalColumn(plan, e); !v.Bool() && plan.Refusal(w) == nil {
-				t.Errorf("%s is false, and is not refused", expr)
-			}
+func mustHoldOrBeRefused(t *testing.T, e event, exprs ...string) {
+	t.Helper()
+	for _, expr := range exprs {
+		plan := mustBind(t, "SELECT "+expr+" FROM d")
+		if v, w := evalColumn(plan, e); !v.Bool() && plan.Refusal(w) == nil {
+			t.Errorf("%s is false, and is not refused", expr)
 		}
+	}
+}
+
+func TestAQueryKeepsOrRefusesDigitsThatCancel(t *testing.T) {
+	e := event{"a": value.Int(1<<60 + 513), "b": value.Int(1<<60 + 514), "n": value.Int(1<<52 + 2)}
+	mustHoldOrBeRefused(t, e, "b / 1024.0 - a / 1024.0 > 0.0005", "n + 0.5 > 4503599627370498", "abs(b / 1024.0) > abs(a / 1024.0)")
+}
+
+func TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier(t *testing.T) {
+	isolate.ExpectFailure(t, "NF2", isolate.Limits{}, func(t *testing.T) {
+		mustHoldOrBeRefused(t, event{"a": value.Int(1799020800001), "b": value.Int(1799020800002)}, "(b / 1000.0 - a / 1000.0)::float8 = 0.001")
 	})
 }

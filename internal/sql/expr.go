@@ -78,6 +78,10 @@ type Expr struct {
 	aggregated bool
 	// rounds says that it may raise roundedDecimal, where PostgreSQL would not compute in double precision.
 	rounds bool
+	// fractional says that mayRound holds here or below. decides and cancels have Expr.checked look at its result.
+	fractional, decides, cancels bool
+	// steps counts its operators, until they are more than maxCheckedSteps.
+	steps uint16
 	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.
 	integerCast bool
 	// clockSpan likewise says that it is filled from intervals without days or months.

@@ -22,6 +22,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("deletes of late events", func(t *testing.T) { testDeletesOfLateEvents(t, pair) })
 	t.Run("deletes that cancel", func(t *testing.T) { testDeletesThatCancel(t, pair) })
 	t.Run("integers beside floats", func(t *testing.T) { testIntegersBesideFloats(t, pair) })
+	t.Run("rounding errors", func(t *testing.T) { testRoundingErrors(t, pair, random{rand.New(rand.NewPCG(*seed, 4))}) })
 	t.Run("generated deletes", func(t *testing.T) { testGeneratedDeletes(t, pair, random{rand.New(rand.NewPCG(*seed, 2))}) })
 	t.Run("session zones", func(t *testing.T) { testSessionZones(t, pair, random{rand.New(rand.NewPCG(*seed, 3))}) })
 	t.Run("repeated", func(t *testing.T) { testRepeated(t, pair, random{rand.New(rand.NewPCG(*seed, 1))}) })

@@ -12,7 +12,8 @@ import (
 // A formula is + - * and / over fields and constants, and can be worked out a
 // column at a time in float64, with NaN for NULL. While every number on the way
 // is below exactBelow in size, that gives just what Eval gives, and Eval raises
-// no warning. A chunk in which one is not is left to Eval.
+// no warning. A chunk in which one is not is left to Eval. So is one where a long
+// integer meets a fraction, since Eval may keep more of its digits.
 const (
 	exactBelow      = 1 << 53
 	maxFormulaDepth = 8
@@ -51,19 +52,29 @@ func (s *Scanner) ScratchFloats(level, n int) []float64 {
 
 // Formula works out a formula for the rows, if it can.
 func (s *Scanner) Formula(e *sql.Expr, rows Selection) (Located, bool) {
+	l, _, ok := s.formula(e, rows)
+	return l, ok
+}
+
+// formula also returns the most that rounding has put any result off by.
+func (s *Scanner) formula(e *sql.Expr, rows Selection) (l Located, slack float64, ok bool) {
 	if !s.Load(e.Slots) {
-		return Located{}, false
+		return Located{}, 0, false
 	}
 	for _, slot := range e.Slots {
 		if slices.ContainsFunc(s.Fields[slot].Parts(), func(c *block.Column) bool { return TypeOfColumn[c.Kind] != value.TypeNumber }) {
-			return Located{}, false
+			return Located{}, 0, false
 		}
 	}
-	floats, ok := s.term(e, rows, 0)
-	if !ok {
-		return Located{}, false
+	limit := float64(exactBelow)
+	if e.RoundsFractions() {
+		limit = sql.LeastLongInteger
 	}
-	return s.AsColumn(rows, floats), true
+	t, ok := s.term(e, rows, 0, limit)
+	if !ok {
+		return Located{}, 0, false
+	}
+	return s.AsColumn(rows, t.floats), t.slack, true
 }
 
 // AsColumn makes a Float column of one number for each row, leaving out NaNs.
@@ -78,31 +89,55 @@ func (s *Scanner) AsColumn(rows Selection, floats []float64) Located {
 	return Located{&s.computed, kept[:n], AllRows[:n], 0}
 }
 
-func (s *Scanner) term(e *sql.Expr, rows Selection, level int) (out []float64, ok bool) {
-	out = s.ScratchFloats(level, len(rows))
+// term is a part of a formula, worked out for some rows.
+type term struct {
+	floats []float64
+	// most and least are the extremes of their sizes, zero aside. None is off by more than slack.
+	most, least, slack float64
+}
+
+// term fails if a number is limit or more in size.
+func (s *Scanner) term(e *sql.Expr, rows Selection, level int, limit float64) (t term, ok bool) {
+	t = term{floats: s.ScratchFloats(level, len(rows)), least: math.Inf(1)}
+	var left, right term
 	switch e.Op {
 	case sql.OpConst:
 		x, ok := AsFloat(e.Value)
-		fill(out, x)
-		return out, ok
+		fill(t.floats, x)
+		return term{t.floats, math.Abs(x), math.Abs(x), math.Abs(x) * sql.RoundingError}, ok
 	case sql.OpSlot:
-		s.spread(out, e.Slot, rows)
+		s.spread(t.floats, e.Slot, rows)
 	default:
-		if _, ok := s.term(e.Args[0], rows, level); !ok {
-			return nil, false
+		if left, ok = s.term(e.Args[0], rows, level, limit); !ok {
+			return term{}, false
 		}
-		right, ok := s.term(e.Args[1], rows, level+1)
-		if !ok {
-			return nil, false
+		if right, ok = s.term(e.Args[1], rows, level+1, limit); !ok {
+			return term{}, false
 		}
-		combine(e.Op, out, right)
+		combine(e.Op, t.floats, right.floats)
 	}
-	for _, x := range out {
-		if math.Abs(x) >= exactBelow {
-			return nil, false
+	most, least := t.most, t.least
+	for _, x := range t.floats {
+		size := math.Abs(x)
+		if size > most {
+			most = size
+		}
+		if size < least && size != 0 {
+			least = size
 		}
 	}
-	return out, true
+	t.most, t.least, t.slack = most, least, most*sql.RoundingError
+	switch {
+	case e.Op == sql.OpMul:
+		t.slack += left.slack*(right.most+right.slack) + right.slack*left.most
+	case e.Op != sql.OpDiv:
+		t.slack += left.slack + right.slack
+	case right.least > 2*right.slack:
+		t.slack += (left.slack + right.slack*most) / (right.least - right.slack)
+	default:
+		t.slack = math.Inf(1)
+	}
+	return t, most < limit
 }
 
 func fill[T any](out []T, x T) {
@@ -165,8 +200,14 @@ type formulaComparison struct {
 }
 
 func (c *formulaComparison) Keep(s *Scanner, rows Selection) Selection {
-	if l, ok := s.Formula(c.expr.Args[0], rows); ok {
-		return s.KeepFloats(l, c.lo, c.hi, c.outside)
+	l, slack, ok := s.formula(c.expr.Args[0], rows)
+	if !ok || c.expr.RoundsFractions() && anyNear(l.Column.Floats, c.expr.Args[1].Value.Float(), slack) {
+		return c.evaluated.Keep(s, rows) // Only Eval can tell whether rounding has decided.
 	}
-	return c.evaluated.Keep(s, rows)
+	return s.KeepFloats(l, c.lo, c.hi, c.outside)
+}
+
+func anyNear(floats []float64, to, slack float64) bool {
+	reach := 2 * (slack + math.Abs(to)*sql.RoundingError)
+	return math.IsNaN(reach) || slices.ContainsFunc(floats, func(x float64) bool { return math.Abs(x-to) <= reach })
 }

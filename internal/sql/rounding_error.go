@@ -1,0 +1,250 @@
+package sql
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+)
+
+// Arithmetic over integers and numerics is done in float64, and a difference can make its
+// rounding error as large as its result. So whatever turns such a number into a decision, by
+// comparing it or cutting it to a whole one, first bounds that error. Only if the number is within
+// the bound of where the decision changes is it computed again with all digits. A query is refused if
+// that decides otherwise, and a delete takes the second result.
+
+// RoundingError is the most that one operation, or a decimal's conversion to float64, is off by, relative
+// to its result. It is over twice the truth, which leaves room for the error of computing the bounds, and for
+// PostgreSQL's own rounding of a quotient to 16 digits.
+const RoundingError = 0x1p-50
+
+// maxCheckedSteps is the most operators that a query computes again for one decision. With more, a
+// number within the bound is refused unseen. It is more than a vector's formula can have.
+const maxCheckedSteps = 300
+
+// RoundsFractions reports whether e has a quotient or a fraction, without which numbers below 2^53 need no checks.
+func (e *Expr) RoundsFractions() bool { return e.fractional }
+
+// estimate is a number and the most that it is off by. Both are NaN for NULL, and for what is not to be checked.
+type estimate struct {
+	x, slack float64
+	whole    value.Value // the number itself, if it is known to be this int64
+}
+
+var noEstimate = estimate{x: math.NaN(), slack: math.NaN()}
+
+func estimateOf(v value.Value) estimate {
+	switch {
+	case !v.IsNumber():
+		return noEstimate
+	case v.Kind() == value.KindInt:
+		return estimate{x: v.Float(), whole: v}
+	}
+	return estimate{x: v.Float(), slack: math.Abs(v.Float()) * RoundingError}
+}
+
+// offBy is slack, with the error of holding a long integer in x.
+func (a estimate) offBy() float64 {
+	if isLongInteger(a.whole) {
+		return math.Abs(a.x) * RoundingError
+	}
+	return a.slack
+}
+
+// mayBe reports whether rounding leaves open on which side of b the number is.
+func (a estimate) mayBe(b estimate) bool {
+	return a.slack+b.slack > 0 && math.Abs(a.x-b.x) <= 2*(a.offBy()+b.offBy())
+}
+
+// mayStep reports whether rounding leaves open between which multiples of step the number is.
+func (a estimate) mayStep(step float64) bool {
+	return a.slack > 0 && math.Abs(a.x-math.Round(a.x/step)*step) <= 2*a.slack
+}
+
+func (a estimate) combine(op Op, b estimate) estimate {
+	if !a.whole.IsNull() && !b.whole.IsNull() && (op != OpDiv || b.x != 0 && a.whole.Int()%b.whole.Int() == 0) {
+		if v := intArithmetic(op, a.whole.Int(), b.whole.Int()); !v.IsNull() {
+			return estimateOf(v)
+		}
+	}
+	x, ofA, ofB := floatArithmetic(op, a.x, b.x), a.offBy(), b.offBy()
+	slack := ofA + ofB
+	switch {
+	case math.IsNaN(slack):
+		return noEstimate
+	case op >= OpDiv && math.Abs(b.x) <= 2*ofB, op == OpMod && a.combine(OpDiv, b).mayStep(1):
+		return estimate{slack: math.Inf(1)}
+	case op == OpMul:
+		slack = ofA*(math.Abs(b.x)+ofB) + ofB*math.Abs(a.x)
+	case op == OpDiv:
+		slack = (ofA + ofB*math.Abs(x)) / (math.Abs(b.x) - ofB)
+	case op == OpMod:
+		slack = ofA + ofB*math.Abs(a.x/b.x)
+	}
+	if math.IsNaN(slack) || math.IsInf(x, 0) {
+		return estimate{slack: math.Inf(1)}
+	}
+	return estimate{x: x, slack: slack + math.Abs(x)*RoundingError}
+}
+
+// estimator bounds the errors of expressions over one row.
+type estimator struct {
+	row []value.Value
+	m   *Meter
+}
+
+// eval computes e again. With roundedDecimal raised, the decisions within it are not checked again too.
+func (s *estimator) eval(e *Expr) value.Value {
+	w := roundedDecimal
+	return e.eval(s.row, &w, s.m)
+}
+
+// of follows the same operators as exactRun.value.
+func (s *estimator) of(e *Expr) estimate {
+	switch {
+	case e.Op == OpConst:
+		return estimateOf(e.Value)
+	case e.Op == OpSlot:
+		return estimateOf(s.row[e.Slot])
+	case !mayBeNumber(e) || e.Declared.isFloat():
+		return estimateOf(s.eval(e))
+	case e.Op >= OpAdd && e.Op <= OpMod:
+		return s.of(e.Args[0]).combine(e.Op, s.of(e.Args[1]))
+	case e.Op == OpCase:
+		args := e.Args
+		for len(args) > 1 && !s.eval(args[0]).Bool() {
+			args = args[2:]
+		}
+		return s.of(args[min(1, len(args)-1)])
+	case e.Op == OpCoalesce:
+		for _, arg := range e.Args {
+			if !s.eval(arg).IsNull() {
+				return s.of(arg)
+			}
+		}
+		return noEstimate
+	case e.Op != OpCall:
+	case e.fn.caveat != nil, e.Name == "as_number":
+		return s.of(e.Args[0])
+	case e.arithmeticOp() != OpCall:
+		return s.of(e.Args[0]).combine(e.arithmeticOp(), s.of(e.Args[1]))
+	case e.Name == "extract_epoch":
+		if s.eval(e.Args[0]).Nanos()%1000 != 0 {
+			return noEstimate // PostgreSQL would have rounded the time itself, and by more.
+		}
+	case e.cutsDigits(): // It has checked its own result.
+	case e.passesOnExactly() || e.Name == "abs":
+		result := estimateOf(s.eval(e))
+		for _, arg := range e.Args {
+			if of := s.of(arg); of.slack > 0 {
+				result = estimate{x: result.x, slack: result.offBy() + of.slack}
+			}
+		}
+		return result
+	}
+	return estimateOf(s.eval(e))
+}
+
+// cutsDigits reports whether e is a call whose result goes in steps.
+func (e *Expr) cutsDigits() bool {
+	switch e.Name {
+	case "floor", "ceil", "round", "round_even", "trunc", "sign", "div", "to_integer":
+		return e.Op == OpCall
+	}
+	return false
+}
+
+// isInDoubt reports whether the errors of its arguments could change e's result.
+func (s *estimator) isInDoubt(e *Expr) bool {
+	a := s.of(e.Args[0])
+	switch {
+	case e.Op == OpByType:
+		return s.isNearAny(a, e.readings[tNumber].Args[1:])
+	case !e.cutsDigits():
+		return s.isNearAny(a, e.Args[1:])
+	case e.Name == "sign":
+		return a.mayBe(estimate{})
+	case e.Name == "div":
+		return a.combine(OpDiv, s.of(e.Args[1])).mayStep(1)
+	case len(e.Args) > 1 && e.Name != "to_integer":
+		a = a.combine(OpMul, estimateOf(value.Float(math.Pow(10, s.eval(e.Args[1]).Float()))))
+	}
+	return a.mayStep(0.5)
+}
+
+func (s *estimator) isNearAny(a estimate, others []*Expr) (isNear bool) {
+	s.m.Spend(len(others))
+	for _, other := range others {
+		isNear = a.mayBe(s.of(other)) || isNear
+	}
+	return isNear
+}
+
+// decidesOnDigits reports whether e compares or cuts a number that may have been rounded.
+func (e *Expr) decidesOnDigits() bool {
+	compares := e.Op >= OpEq && e.Op <= OpGe || e.Op == OpIn || e.Op == OpByType || e.isCall("not_distinct")
+	return (compares || e.cutsDigits() && !e.Declared.isFloat()) && (e.Args[0].rounds || len(e.Args) > 1 && e.Args[1].rounds)
+}
+
+// noteRounding sets what e's evaluation needs to know of its arguments. keepDigits does that for a delete.
+func (b *builder) noteRounding(e *Expr) {
+	steps := 0
+	for _, arg := range e.Args {
+		steps, e.fractional = steps+int(arg.steps), e.fractional || arg.fractional
+	}
+	if len(e.Args) > 0 {
+		e.steps = uint16(min(steps, maxCheckedSteps) + 1)
+	}
+	op := e.arithmeticOp()
+	e.cancels = !b.inDelete && e.fractional && mayBeNumber(e) && !e.Declared.isFloat() && (op == OpAdd || op == OpSub || op == OpMod)
+	e.decides = !b.inDelete && e.decidesOnDigits()
+	e.fractional = e.fractional || e.mayRound()
+}
+
+// checked returns the result that e gave. It raises roundedDecimal if e would decide otherwise with all digits.
+func (e *Expr) checked(result value.Value, row []value.Value, w *Warnings, m *Meter) value.Value {
+	if e.cancels {
+		return e.mended(result, row, w, m)
+	}
+	if !e.decides || *w&roundedDecimal != 0 || result.IsNull() || !m.Spend(nodeWork*int(e.steps)) || !(&estimator{row, m}).isInDoubt(e) {
+		return result
+	}
+	exact, isAffordable := e.exactRunOver(row, m)
+	switch {
+	case !isAffordable:
+		*w |= roundedDecimal
+	case e.cutsDigits() && e.Name != "to_integer":
+		*w |= roundedDecimal.when(exact.value(e).rounded() != new(Expr).fit(result))
+	default:
+		*w |= roundedDecimal.when(exact.consume(e) != result)
+	}
+	return result
+}
+
+// mended returns the result of a sum, a difference or a remainder. If that is little more than what
+// was rounded off an integer of 16 digits or more, it is computed again with all digits, and rounded once.
+func (e *Expr) mended(result value.Value, row []value.Value, w *Warnings, m *Meter) value.Value {
+	if !result.IsNumber() || !slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) || !m.Spend(nodeWork*int(e.steps)) {
+		return result
+	}
+	const tolerable = 32 * RoundingError
+	if isOff := (&estimator{row, m}).of(e).slack > math.Abs(result.Float())*tolerable; !isOff {
+		return result
+	}
+	exact, isAffordable := e.exactRunOver(row, m)
+	if !isAffordable {
+		*w |= roundedDecimal
+		return result
+	}
+	if v := exact.value(e).rounded(); v.IsNumber() && result.Kind() != value.KindBig {
+		return v
+	}
+	return result
+}
+
+// exactRunOver charges for computing e with all digits, whose cost grows with the square of its steps.
+func (e *Expr) exactRunOver(row []value.Value, m *Meter) (run exactRun, isAffordable bool) {
+	const stepWork = 1024
+	steps, raised := int(e.steps), roundedDecimal
+	return exactRun{row, &raised, m}, steps <= maxCheckedSteps && m.Spend(stepWork*(steps+len(e.Args))*(1+steps/8))
+}
