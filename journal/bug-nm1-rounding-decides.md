@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: wrong answer
-- Test: `TestAgainstPostgreSQL/rounding_errors` in test/reference
+- Test: `TestAgainstPostgreSQL/rounding_errors` in test/reference; `TestQuotientsOfOtherTypesShareNoResults` in internal/sql
 - Cost: a comparison of arithmetic that is done a row at a time goes over it twice, and a near tie is computed with `math/big`. A chunk of rows with a near tie, or with a quotient and a number of 16 digits, is no longer done a column at a time. A delete uses `math/big` for every event where it casts such arithmetic to a float or to text.
 - Upgrade: A query or an alert rule is refused when rounding has decided one of its comparisons, as in `n / 100.0 * 100 > 7` for 7. Divide last, or cast to `float8`.
 
@@ -21,4 +21,5 @@ A comparison, `IN`, `floor` and their like bound the error of their arguments (`
 A query is refused if it differs, since whole values don't tell whether PostgreSQL's column would be an integer or a float.
 
 A scan that works a column at a time has one bound for a chunk, and leaves the chunk to `Eval` if a row is within it. Both refuse only where the exact result differs, so how rows are stored makes no difference.
+`a / 3` and `a / 3.0` have other exact results, so a plan's fingerprint now has its operands' types, and neither is answered from the other's cache or view.
 Deletes of dialects 0 to 2 are not checked, and keep their meaning. Dialect 3 had not been released.

@@ -17,6 +17,8 @@ type layout struct {
 	// reused has the warning bit of each node that was met again. Two nodes that differ
 	// only in their declared types have one String but two bits, so Strings can't tell.
 	reused []byte
+	// operands has the declared types in arithmetic with fractions, which decide how its rounding is checked. Strings lack those too.
+	operands []byte
 }
 
 func (l *layout) warning(s site) Warnings {
@@ -65,6 +67,9 @@ func (l *layout) place(e *Expr) {
 	for _, arg := range e.Args {
 		l.place(arg)
 		e.Slots = append(e.Slots, arg.Slots...)
+		if e.fractional {
+			l.operands = append(l.operands, byte(arg.Declared.Kind), byte(arg.Declared.Scale))
+		}
 	}
 	slices.Sort(e.Slots)
 	e.Slots = slices.Clone(slices.Compact(e.Slots))
@@ -139,11 +144,11 @@ func (p *planner) finish() *Plan {
 		l.place(agg.Filter)
 		agg.Warn = l.warning(agg)
 	}
-	reusedInScan := l.reused
+	inScan := l
 	for _, e := range results {
 		l.place(*e)
 	}
-	out.Fields, out.sites, out.Fingerprint = l.fields, l.sites, fingerprint(&out, reusedInScan)
+	out.Fields, out.sites, out.Fingerprint = l.fields, l.sites, fingerprint(&out, inScan.reused, inScan.operands)
 	return &out
 }
 
@@ -177,8 +182,11 @@ func (b *builder) overRows(e *Expr, plan *Plan, over map[*Expr]*Expr) *Expr {
 	return &made
 }
 
-func fingerprint(p *Plan, reused []byte) Fingerprint {
+func fingerprint(p *Plan, reused, operands []byte) Fingerprint {
 	text := fmt.Appendf(make([]byte, 0, 512), "dialect %d grouped %t star %t reused %x\n", CurrentDialect, p.Grouped, p.Star, reused)
+	if len(operands) > 0 {
+		text = fmt.Appendf(text, "operands %x\n", operands)
+	}
 	if p.Filter != nil {
 		text = fmt.Appendln(text, "where", p.Filter)
 	}

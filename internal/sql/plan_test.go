@@ -271,3 +271,15 @@ func BenchmarkBind(b *testing.B) {
 		}
 	}
 }
+
+// Rounding is checked by the operands' types, so these may give other results or refusals.
+func TestQuotientsOfOtherTypesShareNoResults(t *testing.T) {
+	seen := map[Fingerprint]string{}
+	for _, divisor := range []string{"3", "3.0", "3.00000000"} {
+		plan := mustBind(t, "SELECT sum(b / "+divisor+" - a / "+divisor+") FROM d")
+		if other, isShared := seen[plan.Fingerprint]; isShared {
+			t.Errorf("dividing by %s has the fingerprint of dividing by %s", divisor, other)
+		}
+		seen[plan.Fingerprint] = divisor
+	}
+}

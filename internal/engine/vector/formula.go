@@ -108,10 +108,12 @@ func (s *Scanner) term(e *sql.Expr, rows Selection, level int, limit float64) (t
 	case sql.OpSlot:
 		s.spread(t.floats, e.Slot, rows)
 	default:
-		if left, ok = s.term(e.Args[0], rows, level, limit); !ok {
+		left, ok = s.term(e.Args[0], rows, level, limit)
+		if !ok {
 			return term{}, false
 		}
-		if right, ok = s.term(e.Args[1], rows, level+1, limit); !ok {
+		right, ok = s.term(e.Args[1], rows, level+1, limit)
+		if !ok {
 			return term{}, false
 		}
 		combine(e.Op, t.floats, right.floats)
