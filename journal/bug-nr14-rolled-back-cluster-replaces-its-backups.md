@@ -10,5 +10,5 @@ It then pruned that backup, which may be the only copy of what was rolled back. 
 
 **Cause.** A run told one history from another only by its positions.
 
-**Fix.** A run notes its number in the control log just before it writes its manifest, and the next run refuses a cluster that lacks the note. A refused run notes nothing, so the refusal lasts.
+**Fix.** A run notes [a new number](bug-nq1-note-of-a-failed-run.md) in the control log just before it writes its manifest, and the next run refuses a cluster that lacks the note. A refused run notes nothing, so the refusal lasts.
 If the control log takes no record, as on full disks, the backup is finished without its note. Until the next run, only positions and the earlier notes guard that one. The same holds for a backup by an earlier build.

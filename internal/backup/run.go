@@ -193,8 +193,10 @@ func (r *run) checkNotBehind() error {
 func (r *run) note(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pinEvery)
 	defer cancel()
-	if control.NewAdmin(r.from.View, r.from.File.Replicas).NoteBackup(ctx, r.manifest.Place, r.manifest.Number) == nil {
-		r.manifest.Noted = r.manifest.Number
+	// The backup's number would not do: a run that failed may have noted that, before this one's snapshots.
+	mark := r.noted + 1
+	if control.NewAdmin(r.from.View, r.from.File.Replicas).NoteBackup(ctx, r.manifest.Place, mark) == nil {
+		r.manifest.Noted = mark
 	}
 }
 

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"strings"
@@ -188,6 +189,53 @@ func TestARolledBackClusterNeverReplacesItsBackups(t *testing.T) {
 		}
 		if _, err := to.Manifest(t.Context(), 2); err != nil {
 			t.Errorf("the only copy of the first history has gone: %v", err)
+		}
+	})
+}
+
+// withoutManifests stands for a run that is killed, or finds its place full, between its note and its manifest.
+type withoutManifests struct{ folder }
+
+func (w withoutManifests) put(ctx context.Context, name string, data []byte) error {
+	if strings.HasPrefix(name, manifestPrefix) {
+		return errors.New("no space left")
+	}
+	return w.folder.put(ctx, name, data)
+}
+
+// NQ1. The cluster is rolled back to between a run that failed and the next, which had the same number.
+func TestTheNoteOfAFailedRunStandsForNoLaterBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, file, logs := folder(t.TempDir()), cluster.File{ID: "id"}, newLogs()
+		to := &Destination{dir}
+		if err := appendAndBackUp(t, file, logs, 10, to); err != nil {
+			t.Fatal(err)
+		}
+		if appendAndBackUp(t, file, logs, 10, &Destination{withoutManifests{dir}}) == nil {
+			t.Fatal("a run succeeded without its manifest")
+		}
+		old, _, err := control.ReadSnapshot(t.Context(), logs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := appendAndBackUp(t, file, logs, 10, to); err != nil {
+			t.Fatalf("the run after the one that failed: %v", err)
+		}
+		last, err := to.Manifest(t.Context(), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		noted, err := control.NotedBackup(old, last.Place)
+		rolledBack := newLogs()
+		admin := control.NewAdmin(control.NewView(rolledBack, nil, slog.New(slog.DiscardHandler)), 1)
+		for range last.Control + 1 { // so it also runs on past the control log's position
+			err = cmp.Or(err, admin.NoteBackup(t.Context(), last.Place, noted))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := appendAndBackUp(t, file, rolledBack, 100, to); err == nil || !strings.Contains(err.Error(), "old copies") {
+			t.Errorf("the cluster that was rolled back got %v", err)
 		}
 	})
 }

@@ -17,7 +17,7 @@ func ReadSnapshot(ctx context.Context, l log.Log) ([]byte, logtypes.Position, er
 	return snapshot, position, err
 }
 
-// NoteBackup records that a backup of that number is about to be finished in a place. A cluster
+// NoteBackup records that a backup is about to be finished in a place, with a number above the last. A cluster
 // that lacks the note has been rolled back to before it, whatever positions it has reached since.
 func (a *Admin) NoteBackup(ctx context.Context, place string, number int) error {
 	return a.submit(ctx, record{Op: opNoteBackup, Place: place, Backup: number})

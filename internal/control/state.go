@@ -107,7 +107,7 @@ type state struct {
 	Busy map[string]Busy `json:"busy,omitempty"`
 	// MovesVersion is the position of the last change to Overrides.
 	MovesVersion logtypes.Position `json:"moves_version,omitempty"`
-	// Backups has the number of the latest backup that was noted for each place. It is replaced, never changed.
+	// Backups has the number of the latest note of a backup for each place. It is replaced, never changed.
 	Backups map[string]int `json:"backups,omitempty"`
 	// Recent holds the latest requests, oldest first, so that a repeat gets the
 	// first verdict. Forgotten is the position of the last one to leave it.
