@@ -28,6 +28,11 @@ func (c *Client) outwait(ctx context.Context, call *shard.Call) error {
 	}
 	date, err := c.Date(ctx)
 	call.Latest = max(call.Latest, date.Latest)
+	// The key tells this call's repeat, so it may count as arriving only now, as if the network had
+	// held it up. Otherwise any call that came during the wait would overtake it, at every try.
+	if call.Key != (shard.Key{}) && c.Clock != nil {
+		call.Earliest = call.Earliest.Add(logtypes.RepeatAfter)
+	}
 	return err
 }
 

@@ -571,3 +571,33 @@ func TestAChangeThatMustNotCreateLosesToADrop(t *testing.T) {
 		})
 	}
 }
+
+// amidPuts makes each call that waits while another caller makes sure, twice a second, that the dataset exists.
+func amidPuts(t *testing.T, key string) {
+	for name, call := range map[string]func(context.Context, *Client) error{
+		"drop": drop,
+		"longer retention": func(ctx context.Context, c *Client) error {
+			_, err := c.Configure(ctx, id, Change{Retention: new(48 * time.Hour)})
+			return err
+		},
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			w, result := newWide(t), make(chan error, 1)
+			go func() { result <- call(clocktest.Arrive(t.Context(), key), w.first) }()
+			for range 6 {
+				time.Sleep(450 * time.Millisecond)
+				must(w.Configure(clocktest.Arrive(t.Context(), ""), id, Change{}))
+			}
+			if err := <-result; err != nil {
+				t.Errorf("a %s: %v", name, err)
+			}
+		})
+	}
+}
+
+// NQ2.
+func TestACallWithAKeyIsNotOvertakenWhileItWaits(t *testing.T) { amidPuts(t, "key") }
+
+func TestACallWithoutAKeyIsNotOvertakenWhileItWaits(t *testing.T) {
+	isolate.ExpectFailure(t, "NQ2", isolate.Limits{}, func(t *testing.T) { amidPuts(t, "") })
+}
