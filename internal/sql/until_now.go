@@ -27,6 +27,7 @@ func UntilNow(text string) (string, error) {
 	}
 	isDataset := func(node *pg.Node) bool { return node.GetRangeVar() != nil && !withNames[node.GetRangeVar().Relname] }
 	// Beside other relations a dataset becomes a subquery, since a bound in WHERE would turn an outer join into an inner one.
+	// So does one whose alias renames its columns, since the time may then have another name.
 	wrap := func(node *pg.Node) *pg.Node {
 		if !isDataset(node) {
 			return node
@@ -46,7 +47,7 @@ func UntilNow(text string) (string, error) {
 			n.Larg, n.Rarg = wrap(n.Larg), wrap(n.Rarg)
 		case *pg.SelectStmt:
 			switch {
-			case len(n.FromClause) != 1:
+			case len(n.FromClause) != 1 || len(n.FromClause[0].GetRangeVar().GetAlias().GetColnames()) > 0:
 				for i, node := range n.FromClause {
 					n.FromClause[i] = wrap(node)
 				}

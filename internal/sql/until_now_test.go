@@ -21,3 +21,11 @@ func TestNoDatasetEscapesTheBoundByHavingTheNameOfAWithQuery(t *testing.T) {
 		t.Errorf("got %s, %v", got, err)
 	}
 }
+
+// NQ3. The alias gives the name "time" to another column, so the bound must apply before it.
+func TestTheBoundComesBeforeColumnsAreRenamed(t *testing.T) {
+	got, err := UntilNow("SELECT count(*) FROM d x(a, time)")
+	if alias := strings.Index(got, " x("); alias < 0 || strings.Contains(got[alias:], "now()") || !strings.Contains(got, "now()") {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
