@@ -34,7 +34,7 @@ Compaction was behind too, by about three blocks a shard, but scanning took unde
 
 ## Runs
 
-All had the command above, on 8 cores and tmpfs, and all but the first had a counter of calls built in. Each is a single run. Other work took up to 2.5 of the cores in the third and some in the fourth.
+All were on 8 cores and tmpfs, and had the command above unless their row says otherwise. All but the first and the last had a counter of calls built in. Each is a single run. Other work took up to 2.5 of the cores in the third and some in the fourth.
 
 | Build | Stopped by hand after | Reads answered, at first and at last | Reads timed out, at last | Verdict |
 | --- | --: | --- | --: | --- |
@@ -43,10 +43,15 @@ All had the command above, on 8 cores and tmpfs, and all but the first had a cou
 | With 2, and turns for wide queries only, one at a time | 1.7 min | 97%, 10% | 34% | None. Pings still outnumbered reads |
 | And 3 | 2 min | 73%, 34% | 14% | None. Two narrow datasets with many queries timed out, so those got turns too |
 | All of the fix | 7 min | 73%, 24% | 2% | None. Past the first fault after 52 s. After a kill of all nodes, reads were back at their earlier level within 40 s, but the checker had not yet gone on 3 minutes later |
+| The same, on a80f101, with `--duration 1m --faults kill` | 22 min | 83%, 11 to 18% | 3% | **Failed** `fresh` three times, and never reached its audit. Reads were level from the third minute on |
+
+No run ended, so none was judged: they say nothing about whether answers were exact, nor about recovery once the load ends.
 
 ## What is left
 
-Writes have no limit across the cluster. In the last of those runs a third to a half of their tries timed out, though batches went on being saved at about the rate of before. Eight wide deletes at once can all time out where one alone would be done.
+The share of reads that is answered sinks for some minutes before it levels off. One thing that grows meanwhile is the scrub under `--hurry`, to about a core.
+
+Writes have no limit across the cluster. A third to two thirds of their tries timed out, and in the longest run acknowledgements sank from about 75 a second to 45. Eight wide deletes at once can all time out where one alone would be done.
 Ingest nodes would need turns as query nodes have them. That was not tried.
 
 The checker also falls behind at this size by itself: it asks 300 nodes for their counters one after another before it kills them, which took 2.5 minutes, and shows each revoked token to four nodes in turn while it goes on revoking one a second.
