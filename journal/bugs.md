@@ -1,7 +1,7 @@
 # The bugs
 
 Every bug that was known at bc6673b or has been found since, by kind, worst first. Each has a page: how it showed, its cause, and the fix or what was tried. Ids that begin with N were found during the work on the others.
-The commit is the one that added the page, which is the fix itself or follows it shortly. A page says so if the fix had already come with 8f3940e. Costs are from reading the code, unless the page gives a figure.
+The commit is the one that gave the page its status, which is the fix itself or follows it shortly. A page says so if the fix had already come with 8f3940e. Costs are from reading the code, unless the page gives a figure.
 O6 and O8 have no page: they are clear refusals under too much load, and break no promise.
 
 ## Open
@@ -9,13 +9,19 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
 | [K3](bug-k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | partly fixed | 696b331 | `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard; expected to fail: `TestStampsNeverFollowAMajorityThatStaysWrong` in internal/log/sim | After all log nodes' machines were restarted together, expiry can be late for as long as they were off or idle, and for 10 minutes at most |
-| [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | lost data | open | 696b331 | expected to fail: `TestAPromptRepeatWithoutAKeyIsNotUndone` in internal/writer | none |
-| [NY3](bug-ny3-three-silent-nodes-forced-out.md) | Three blob nodes that were all forced out while silent can acknowledge a writer as old as they are | lost data | open | fb71b7e | `TestThreeRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey` in internal/blob/blobserver is expected to fail | none |
-| [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | open | 3920a57 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept` in internal/retention (expected to fail) | none |
-| [NE1](bug-ne1-decimals-in-deletes.md) | A delete does its arithmetic in float64, where PostgreSQL would keep every digit | wrong answer | partly fixed | 18aeb36 | `TestKnownFields/lost_digits` in test/contract; `TestWhichDeletesMayLoseDigits`, and `TestADeleteComputesWithAllDigits` (expected to fail), in internal/sql | a new delete that divides, computes with fractions or casts to `numeric` is first run as a query. It needs a query node, and is 503 if that takes over 20 s. |
+| [NJ2](bug-nj2-ended-pledge-and-an-empty-disk.md) | A log node on an old or empty disk can recover by an ended pledge that a thawed process holds | lost data | open | 8386118 | `TestAPledgeThatAThawedProcessStillHoldsRecoversNoEmptyDisk` in internal/log/sim (expected to fail) | none |
+| [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept` and `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention, `TestStoredHistoryOfSparing` in internal/shard; `TestGivenUpBlocksOutlastADeleteOfOtherEvents` in internal/retention is expected to fail | a new kind of shard record, which a recovery appends to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s |
+| [S9](bug-s9-other-content-passes-as-a-repeat.md) | Other content under a used key could pass as a repeat | lost data | partly fixed | 4943c4a | `TestChosenContentDoesNotPassAsARepeat`, and `TestSearchedContentDoesNotPassAsARepeat` (expected to fail), in internal/ingest; the stored clusters in test/stored show that old keys are still known | SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. |
+| [NF2](bug-nf2-digits-lost-in-queries.md) | A query's arithmetic on an integer of 16 digits or more could lose digits without being refused | wrong answer | partly fixed | 7a00989 | `TestAgainstPostgreSQL/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` (expected to fail) in internal/sql | that of [NM1](bug-nm1-rounding-decides.md). A difference of quotients of such integers is computed with `math/big`, a row at a time. |
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
-| [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | open | cfd4260 | `TestTheLargestBatchFitsBesideAllConnections` in internal/node, expected to fail | none |
+| [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | partly fixed | 95a474a | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; expected to fail: `TestAPromptRepeatDoesNotUndoLaterSettings` in internal/writer | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between |
+| [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | e00c70e | `TestStrangersGiveWayToALargeRequest` in internal/api, and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/node, expected to fail | When an ingest node is nearly full, connections without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer |
+| [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout; expected to fail: `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` in internal/writer | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. |
+| [NP13](bug-np13-slow-to-be-sound.md) | One simulated cluster took 77 s to be whole again after its disks were swamped | hang | open | 75a6a72 | `TestReplicasAreSoundSoonAfterSwampedDisks` in internal/log/sim, expected to fail | none |
+| [NQ2](bug-nq2-overtaken-while-it-waits.md) | A drop or a longer retention got 503 for as long as another caller kept sending PUTs | hang | partly fixed | e841941 | `TestACallWithAKeyIsNotOvertakenWhileItWaits` in internal/writer; expected to fail: `TestACallWithoutAKeyIsNotOvertakenWhileItWaits` there | A call with a key that waits 2 s counts as arriving at the end of that wait, so calls overtake it only from 2 s later than before |
+| [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries` in internal/query/admit/budget; `TestUpkeepHasRoomBesideSeveralTenantsQueries` there is expected to fail | While views' steps use their quarter, small queries may be left an eighth of the working memory, not a quarter |
 | [NB3](bug-nb3-deleted-blob-comes-back.md) | A deleted blob came back when a node that had missed the delete returned | false comfort | partly fixed | f8dc2d3 | `TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt` in internal/blob/blobserver, `TestHeldDeletesOutlastTimeAndRestarts` in internal/blob/volume; `TestHeldDeletesHaveNoBound` there is expected to fail | a new file `DELETES` of up to 16 MiB in a blob node's folder while a peer is away |
+| [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, and `TestASilentShardCountsOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again |
 | [ND5](bug-nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | partly fixed | 09fb5dd | `TestWritesWaitLongerThanReadsForASilentNode` in internal/proxy | a write that waits on a paused ingest node gets its 503 after 8 s, not 3 |
 
 ## Closed
@@ -38,7 +44,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [E4, NP2](bug-e4-one-odd-record.md) | One odd record made a shipper throw away its whole request | lost data | fixed | 9e55f2b | `TestOneOddRecordCostsOnlyItself` and `TestNoAttributeIsDropped` in internal/api/otlp, `TestAPI/loki` in test/contract | none |
 | [E8](bug-e8-close-hands-nothing-back.md) | `Writer.Close` that ran out of time handed back none of its batches | lost data | fixed | 8f4d8b4 | `TestCloseHandsBackWhatItGivesUpOn` in client | none |
 | [E10, E13](bug-e10-e13-statuses-through-up.md) | Through `up`, a passing failure reached shippers as one that they do not retry | lost data | fixed | 9e55f2b | `TestABrokenBodyGetsAStatusThatShippersRetry` and `TestARefusalIsPassedOnWholeOrAsOneThatIsRetried` in internal/proxy | none |
-| [L1](bug-l1-replaced-node-thaws.md) | A replaced log node that thawed voted with its old log | lost data | fixed | c77b942 | `TestAReplacedNodeThatThawsDoesNotVoteWithItsOldLog` and `TestSeedsWithChangingMembers` in internal/log/sim | one more round trip when a log node starts, and 8 bytes for each node in each frame |
+| [L1](bug-l1-replaced-node-thaws.md) | A replaced log node that thawed voted with its old log | lost data | fixed | c77b942 | `TestAReplacedNodeThatThawsDoesNotVoteWithItsOldLog`, `TestTwoProcessesOfOneNameThatAreFrozenInTurnLoseNothing` and `TestSeedsWithChangingMembers` in internal/log/sim | one more round trip when a log node starts, and 9 bytes for each node in each frame. A node that missed the restarts of two others may have one of them recover once more |
 | [L3](bug-l3-old-clock-readings.md) | An old reading of a wrong clock made a majority with the next one, and events expired | lost data | fixed | 696b331 | `TestAnOldReadingOfAWrongClockMakesNoMajority` and `TestSeedsAgreeOnTheRightTimeOrNone` in internal/log/sim | Three more numbers in the header of each frame between log nodes |
 | [L6](bug-l6-zeroed-log-files.md) | Zeroed log files were removed without a word | lost data | fixed | c77b942 | `TestEmptiedNewestFilesAreDamageUnlessACrashCouldLeaveThem` in internal/log/wal | none |
 | [L8](bug-l8-move-undone-by-a-power-cut.md) | A voter was removed before the sequencer had synced the move | lost data | fixed | c77b942 | `TestAMoveThatTheSequencerHasNotSyncedIsNotUndone` and `TestSeedsWithChangingMembers` in internal/log/sim | a removal waits for the sequencer's own fsync |
@@ -49,25 +55,46 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [M7, X1, NR2, NR3](bug-m7-records-from-a-lost-history.md) | What was planned before an accepted loss took effect after it | lost data | fixed | f2af2a1 | `TestARecordMadeBeforeAnAcceptedLossIsRefusedAfterIt` in internal/log/logserver, `TestACopyOfALostDeleteRemovesNothing` in internal/writer, `TestAcceptedLoss` in test/scenario | an append carries a position; a trim costs one more round trip; one new section, written only after a loss |
 | [NB2](bug-nb2-remove-of-a-silent-node.md) | `node remove` could take away the last copies, or a node whose drain had been cancelled | lost data | fixed | 5ea5f5b | `TestWhenAStorageNodeMayBeRemoved` in internal/api, and `TestARemovalIsVoidIfTheDrainWasCancelled` in internal/control | removing a silent node takes three missed probes, and needs `--force` while another host is silent |
 | [NB4](bug-nb4-blob-scrub-reads-the-page-cache.md) | The scrub of blobs read only the page cache | lost data | fixed | 5a603e6 | `TestTheScrubReadsPastThePageCache` in internal/blob/blobserver | every 5 hours, a pass drops the copies that it checks from the page cache |
-| [NP1](bug-np1-repeated-bulk-request.md) | A repeated bulk request reports items as saved that are not | lost data | fixed | b7e3f8d | `TestARepeatedBulkRequestSaysWhichItemsAreSaved` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` and `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | a request that leaves events out reads each alone, and may look its key up. Its receipt holds a selection in place of a hash, and so does the message that passes a batch between ingest nodes. |
-| [NP4](bug-np4-bulk-items-and-their-neighbours.md) | Plain bulk items are refused for good because of other items' fields | lost data | fixed | b7e3f8d | `TestABulkItemIsNotRefusedForItsNeighboursFields` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` in internal/api/elastic | such an index's items are saved as several batches, with a key for each 32 items, so a query may see some before the others. They were all refused before. |
+| [NG1](bug-ng1-thawed-process-released-from-a-pledge.md) | A replaced log node that thawed was released from its pledge with its old log | lost data | fixed | 5bea517 | `TestAThawedProcessIsNotReleasedFromAPledgeWithItsOldLog` in internal/log/sim | a replica that is released from a pledge while it lacks entries that the holder had at its start recovers again, which needs both other voters for a round trip |
+| [NJ1](bug-nj1-thawed-process-holds-an-ended-pledge.md) | A log node recovered by a pledge that a thawed process still held, though it had ended | lost data | fixed | 8386118 | `TestAPledgeThatAThawedProcessStillHoldsRecoversNobody` and `TestAPledgeIsRefutedByAnEpochThatItsHolderNeverWon` in internal/log/sim | while one of three log nodes is dead, the restart of another always costs its logs an election |
+| [NJ4](bug-nj4-copy-at-the-root-of-a-volume.md) | A copy of a cluster's folder at the root of another volume passed for the original | lost data | fixed | a80f101 | `TestACopyAtTheRootOfAnotherVolumeIsACopy` in internal/launch | the field `born` in `DIR/folder.json` |
+| [NP1](bug-np1-repeated-bulk-request.md) | A repeated bulk request reports items as saved that are not | lost data | fixed | cdc6b87 | `TestARepeatedBulkRequestSaysWhichItemsAreSaved` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` and `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | a request that leaves events out reads each alone, and may look its key up. Its receipt holds a selection in place of a hash, and so does the message that passes a batch between ingest nodes. |
+| [NP4](bug-np4-bulk-items-and-their-neighbours.md) | Plain bulk items are refused for good because of other items' fields | lost data | fixed | cdc6b87 | `TestABulkItemIsNotRefusedForItsNeighboursFields` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` in internal/api/elastic | such an index's items are saved as several batches, with a key for each 32 items, so a query may see some before the others. They were all refused before. |
+| [NQ1](bug-nq1-note-of-a-failed-run.md) | The note of a failed backup let a rolled-back cluster replace the next one | lost data | fixed | 61fe60b | `TestTheNoteOfAFailedRunStandsForNoLaterBackup` in internal/backup | none |
 | [NR7](bug-nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed | f2860ea | `TestInitRefusesAReplacedDiskThoughNoNodeAnswers` in internal/launch, `TestInitRefusesToReplaceLostDisks` and `TestInitWhileEveryLogNodeIsDownLosesNothing` in test/scenario | a small file beside the cluster file |
 | [NR9](bug-nr9-two-backups-at-once.md) | With clocks that differ, two backups ran in one place at once, and one pruned what the other needed | lost data | fixed | 053a634 | `TestARunWhoseLeaseWasTakenDoesNotGoOn` in internal/backup | one small read at each renewal, and before each batch of removals |
+| [NR13](bug-nr13-paused-run-replaces-a-manifest.md) | A backup that was paused could put its manifest over a later run's | lost data | fixed | c853645 | `TestARunThatWasPausedReplacesNoLaterBackup` in internal/backup | one more small read in each run |
+| [NR14](bug-nr14-rolled-back-cluster-replaces-its-backups.md) | A cluster that was rolled back as a whole replaced its backups once it had run on past them | lost data | fixed | 2f77f41 | `TestARolledBackClusterNeverReplacesItsBackups` in internal/backup, `TestStoredNotesOfBackups` in internal/control | a new control record, `note_backup`, for each backup; 30 bytes of control state for each place ever backed up to; the fields `place` and `noted` in manifests, which earlier builds refuse |
+| [NU1](bug-nu1-first-try-after-a-refused-repeat.md) | A first try struck after its repeat had been refused, or its dataset dropped | lost data | fixed | e64442a | `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestALateDeleteSparesTheNextDatasetOfItsName` in internal/writer | A delete that is refused for a missing dataset or field, and a `PUT` with `"create": false` that finds nothing, now write one small record, and count against `definition_changes_per_minute` |
+| [NW1](bug-nw1-late-try-while-stamps-trail.md) | A first try that was held up for minutes struck after its repeat | lost data | fixed | 95a474a | `TestAFirstTryIsOvertakenHoweverFarStampsTrail` and `TestAnOldCallThatChangesNothingLetsNoFirstTryIn` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control | A try that is overtaken writes a second record before it gets 503. A new section in shard records, and a new field in the control state |
+| [NW2](bug-nw2-half-done-delete-outlives-a-drop.md) | The repeat of a half-done delete took events of the next dataset of that name | lost data | fixed | 95a474a | `TestAHalfDoneDeleteSparesTheNextDatasetOfItsName` and `TestADeleteIsWholeBesideAHalfDoneDrop` in internal/writer | A delete from several shards reads the home shard once more, and up to three times if the name was ever dropped. A new section in shard records |
+| [NW3](bug-nw3-repeat-misses-shards-that-left.md) | A delete's first try struck in shards that had left the dataset at its repeat | lost data | fixed | debac43 | `TestARepeatWithoutAKeyReachesEveryShardOfItsFirstTry` in internal/writer | One more entry in the home shard, for 2 minutes, for each condition that is deleted without a key |
+| [NX2](bug-nx2-casts-in-mistyped-deletes.md) | A delete that cast a number to a date erased everything, or nothing | lost data | fixed | 6a7f2b9 | `TestKnownFields/mistaken_deletes` in test/contract | none |
 | [NY1](bug-ny1-status-before-regained-copies-spread.md) | `status` succeeded the moment that the only copies became readable again | lost data | fixed | 8326f9e | `TestCopiesThatReadAgainAreNotSafeUntilPeersHaveThem` in internal/blob/blobserver | after read errors have passed, `status` waits for one more comparison with each peer |
 | [NY2](bug-ny2-hole-kept-for-a-moved-record.md) | After a crash on a full disk, passing read errors could make a blob node keep a hole and erase the intact record | lost data | fixed | 8326f9e | `TestAHoleIsNotPreferredWhileNeitherRecordCanBeRead` in internal/blob/volume | none |
-| [S9](bug-s9-other-content-passes-as-a-repeat.md) | Other content under a used key could pass as a repeat | lost data | fixed | 92c75ac | `TestChosenContentDoesNotPassAsARepeat` in internal/ingest; the stored clusters in test/stored show that old keys are still known | SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. |
+| [NY3](bug-ny3-three-silent-nodes-forced-out.md) | Three blob nodes that were all forced out while silent could acknowledge a writer as old as they were | lost data | fixed | c19f2ae | `TestThreeRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey` in internal/blob/blobserver, `TestABatchOutlivesTheForcedRemovalOfAllItsBlobNodes` in test/scenario, `TestACompactorWithAnOldListRetiresNoInput` in internal/compactor, `TestStoredHistoryOfLists` in internal/shard, and `TestABlockThatWasPutDuringAForcedRemovalIsPutAgain` and `TestAShardThatHasLostARequireListGetsItAgain` in internal/writer | a new kind of shard record, and a few bytes in each batch's, compaction's and checkpoint's record once the members have changed; forcing a blob node out appends a record to every shard, fails until all of their logs serve, and has the writes that are under way put again |
 | [W2, W3](bug-w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
 | [W6, M8, L2](bug-w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
 | [A15](bug-a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
-| [E9](bug-e9-login-settings.md) | A time zone or an isolation level given at login was neither refused nor honoured | wrong answer | fixed | 18aeb36 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire | none |
+| [E9](bug-e9-login-settings.md) | A time zone or an isolation level given at login was neither refused nor honoured | wrong answer | fixed | 18aeb36 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire; `TestPostgres/session_zone` in test/postgres; `TestAgainstPostgreSQL/session_zones` in test/reference | a JDBC session outside UTC is refused some statements that would have been right, such as those with a `date` parameter, and keeps no plans. |
 | [E11](bug-e11-prepared-numbers-as-text.md) | A statement prepared before a field's first event sent its numbers as text | wrong answer | fixed | 18aeb36 | `TestPostgres/text_for_want_of_a_type` in test/postgres | A prepared statement over a field of mixed types is planned twice when its rows are all of one type. |
 | [E12](bug-e12-client-escapes-arrays.md) | The Go client's `Write` changed the strings inside arrays | wrong answer | fixed | 8f4d8b4 | `TestWriteAddsNoEscapes` in client | none |
 | [M2, X2, M6, S14, L5, NR6](bug-m2-readers-keep-a-lost-history.md) | After an accepted loss, nodes went on from the history that was given up | wrong answer | fixed | 8b1ad55 | `TestAcceptedLoss`, `TestAcceptedLossOfAHomeShardAcrossAWidening` and `TestAcceptedLossKeepsWhatRunningNodesKnow` in test/scenario; `TestReplicasThatReturnAfterAnAcceptedLossAreKeptApart` and `TestSeedsWithAcceptedLosses` in internal/log/sim | cold caches after a loss, and calls get 503 for a moment while each node builds itself again. A node that stores nothing starts up to 0.5 s later if a peer is silent |
-| [NP5](bug-np5-alertmanager-merges-alerts.md) | Two alerts reach an Alertmanager as one, so resolving one silences the other | wrong answer | fixed | b7e3f8d | `TestResolvingOneAlertLeavesAnotherFiringInAlertmanager` in test/alerts | none |
+| [NE1](bug-ne1-decimals-in-deletes.md) | A delete does its arithmetic in float64, where PostgreSQL would keep every digit | wrong answer | fixed | f3d9d39 | `TestAgainstPostgreSQL/deletes_of_late_events` in test/reference; `TestKnownFields/lost_digits` in test/contract; `TestWhichDeletesMayLoseDigits` and `TestADeleteComputesWithAllDigits` in internal/sql | a new delete that divides, computes with fractions or casts to `numeric` is first run as a query. It needs a query node, and is 503 if that takes over 20 s. Its arithmetic is done a row at a time, and with `math/big` for events with an integer of 16 digits or more. New deletes are in SQL dialect 3. |
+| [NF1](bug-nf1-integers-beside-floats.md) | An integer past 2^53 was not rounded where it met a double precision | wrong answer | fixed | f3d9d39 | `TestAgainstPostgreSQL/integers_beside_floats` in test/reference | one more call for each row where a float is compared with a field or is one of several alternatives. `float IN (SELECT an integer)` is tested row by row where a scan can't take it. New deletes are in SQL dialect 3. |
+| [NG2](bug-ng2-first-time-from-a-slow-clock.md) | A new cluster took its first time from one slow clock | wrong answer | fixed | bfc88d2 | `TestANewClusterDoesNotTakeItsTimeFromOneSlowClock` in internal/log/sim | none |
+| [NH1](bug-nh1-date-order-is-ignored.md) | `DateStyle = ISO, DMY` was accepted and ignored | wrong answer | fixed | f458521 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire | a client that asks for DMY or YMD is refused |
+| [NJ3](bug-nj3-until-now-misses-a-dataset.md) | `until_now` left a dataset unbounded if any WITH query had its name | wrong answer | fixed | 2d0cd85 | `TestNoDatasetEscapesTheBoundByHavingTheNameOfAWithQuery` in internal/sql | with `until_now`, and in a backtest, such a statement is refused until the WITH query is renamed |
+| [NM1](bug-nm1-rounding-decides.md) | A rounding error decided comparisons of ordinary integers, in queries and deletes | wrong answer | fixed | af80366 | `TestAgainstPostgreSQL/rounding_errors` in test/reference; `TestQuotientsOfOtherTypesShareNoResults` in internal/sql | a comparison of arithmetic that is done a row at a time goes over it twice, and a near tie is computed with `math/big`. A chunk of rows with a near tie, or with a quotient and a number of 16 digits, is no longer done a column at a time. A delete uses `math/big` for every event where it casts such arithmetic to a float or to text. |
+| [NM3](bug-nm3-label-without-a-name.md) | The mark of an ambiguous alert overwrote a label without a name | wrong answer | fixed | c8e5205 | `TestALabelWithoutANameIsNotTakenForTheMark` in internal/alert | none. The first form of the mark had not been released. |
+| [NM4](bug-nm4-zones-in-series.md) | A series and a union could depend on a JDBC session's zone without being refused | wrong answer | fixed | d9d8d3d | `TestPostgres/session_zone` in test/postgres | outside UTC, a `date` or `timestamp` can't share a column of a `UNION` or `VALUES` with a field. |
+| [NP5](bug-np5-alertmanager-merges-alerts.md) | Two alerts reach an Alertmanager as one, so resolving one silences the other | wrong answer | fixed | 2afa575 | `TestAlertsThatAnAlertmanagerWouldMergeStayApart` and `TestResolvingOneAlertLeavesAnotherFiringInAlertmanager` in test/alerts | recorded labels may have one more member, which clients don't see. |
 | [NP8](bug-np8-mean-loses-its-warning.md) | An `avg` from a view lost a warning that a scan gives | wrong answer | fixed | 96abd1c | `TestAMeanWarnsAlikeAfterItsOnlyFractionIsSubtracted` in internal/engine | none |
-| [NR4](bug-nr4-salvaged-batches-have-no-keys.md) | A batch that a checkpoint brought back after an accepted loss counted twice if it was sent again | wrong answer | fixed | 8b1ad55 | `TestASalvagedBatchThatIsSentAgainCountsOnce`, `TestASalvageKnowsThatACheckpointHasTooFewKeys`, `TestKeysThatASalvagedBatchMayHaveHadAreRefused` and `TestABackupKeepsTheRefusalOfSalvagedKeys` in internal/writer, `TestACheckpointEndsWithTheLatestKeys` in internal/retention | each checkpoint takes one more question, which reads through the shard's receipts, and is up to about 300 KB larger. A new section (27). A dataset that gets back more batches than the checkpoint has keys for refuses unknown keys for up to a key window and 5 minutes |
+| [NQ3](bug-nq3-until-now-bounds-a-renamed-column.md) | `until_now` bounded the wrong column if an alias renamed columns | wrong answer | fixed | d619ec7 | `TestTheBoundComesBeforeColumnsAreRenamed` in internal/sql | none |
+| [NR4](bug-nr4-salvaged-batches-have-no-keys.md) | A batch that a checkpoint brought back after an accepted loss counted twice if it was sent again | wrong answer | fixed | e7b5767 | `TestASalvagedBatchThatIsSentAgainCountsOnce`, `TestASalvageKnowsThatACheckpointHasTooFewKeys`, `TestKeysThatASalvagedBatchMayHaveHadAreRefused` and `TestABackupKeepsTheRefusalOfSalvagedKeys` in internal/writer, `TestACheckpointEndsWithTheLatestKeys` in internal/retention | each checkpoint takes one more question, which reads through the shard's receipts, and is up to about 300 KB larger. A new section (27). A dataset that gets back more batches than the checkpoint has keys for refuses unknown keys for up to a key window and 5 minutes |
 | [NR8](bug-nr8-evidence-from-another-cluster.md) | A restored cluster's nodes could take their control state from the original's | wrong answer | fixed | 8b1ad55 | `TestANodeTakesNoEvidenceFromAnotherClusters` in internal/api | one header on calls between nodes |
 | [NR12](bug-nr12-old-history-confirms-a-reader.md) | A replica that had been given up told readers of the new history that nothing was new | wrong answer | fixed | 04dd8e7 | `TestReplicasThatWereGivenUpConfirmNoReaderOfTheNewHistory` in internal/log/sim | none |
+| [NX3](bug-nx3-more-sql-differs.md) | More SQL that silently differed from PostgreSQL's | wrong answer | fixed | 6a7f2b9 | `TestAgainstPostgreSQL/conditions` in test/reference | four more forms are refused |
 | [Q5](bug-q5-deleted-rows-stay-in-a-cached-result.md) | A refused charge of memory left deleted rows in a cached result | wrong answer | fixed | 4925200 | `TestARefusedChargeGivesAnErrorOrTheExactResult` in internal/engine, `TestWhicheverCallFailsAnswersAreExactOrRefused` in internal/query | none |
 | [Q6](bug-q6-min-of-times-and-numbers.md) | `min` of times and numbers depended on the order of blocks | wrong answer | fixed | 4925200 | `TestAnExtremeOfMixedTypesIsTheSameInAnyOrder` in internal/engine | One more comparison for each value in `min` and `max`. |
 | [S1](bug-s1-keys-forgotten-early.md) | Keys that were a second old were forgotten when the stamp caught up | wrong answer | fixed | 696b331 | `TestKeysLastTheirWindowHoweverFarStampsTrail` in internal/ingest, `TestStoredHistoryOfLateTries` in internal/shard | Keys other than UUIDv7 are kept for 4 minutes longer, about 7% more memory. Each batch's record grows by about 24 bytes |
@@ -83,8 +110,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [A19](bug-a19-token-checked-too-early.md) | A revoked token could act minutes later, through a request that it held open | security | fixed | 696b331 | `TestTimeAndLateTries` in test/contract | One more lookup for each request with a body |
 | [E7](bug-e7-not-found-taken-for-success.md) | A revocation or a drop that did nothing exited 0 | security | fixed | 696b331 | `TestNotFoundIsNeverSuccessAndEveryTryHasOneKey` in client, `TestARepeatIsToldWhatItsFirstTryDid` in internal/control | none |
 | [NA1](bug-na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | fixed | 728235c | `TestOnlyTheNodeThatWasMeantIsSentAToken` in internal/api | without TLS, one more round trip for each new HTTP connection between the parts of a cluster |
+| [NK1](bug-nk1-given-up-blocks-outlast-their-erasure.md) | Given-up blocks outlasted an erasure that should have ended their sparing | security | fixed | d9dd9fd | `TestGivenUpBlocksOfADatasetThatWasDroppedBeforeTheRecoveryAreErased`, `TestAStandbyErasesGivenUpBlocksWithoutWaitingForItsTurn` and `TestDeadShardsHideNoErasureInALiveOne` in internal/retention | a dataset that was dropped since the earliest time that a shard may have lost, even before the recovery, ends the sparing of that shard's given-up blocks; a standby retention worker also asks every shard each 30 s while it spares any |
 | [S5](bug-s5-conditions-on-log-disks.md) | A delete's condition stayed in the log nodes' files | security | fixed | c77b942 | `TestErasure` in test/contract, `TestARetiredReplicasRecordsLeaveTheFiles` in internal/log/core | a log node rewrites its files within the hour after a replica has moved away |
-| [A1](bug-a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted |
+| [A1](bug-a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted; a statement such as `SELECT n AS update, k AS set, (n+1)` is refused until those names are quoted |
 | [A4](bug-a4-http2-replies-that-nobody-takes.md) | A stranger killed any node with 2.5 MB of HTTP/2 | crash | fixed | 6db47e4 | `TestRepliesThatNobodyTakesAreBounded`, `TestABodyIsNotReadAheadWhileItsTokenIsChecked`, `TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api | one more frame for each reply over HTTP/2 |
 | [A12](bug-a12-patterns-with-many-groups.md) | One match of a pattern with many groups took 500 MB and could not be stopped | crash | fixed | 8fd5e1e | `TestPatternsAreBoundedInGroupsAndClasses` in internal/sql | a pattern whose steps times used groups pass 262,144, or with over 512 large classes, is refused |
 | [A13](bug-a13-unfinished-query-bodies.md) | One tenant's unfinished query bodies killed a query node | crash | fixed | 700f8be | `TestUnfinishedBodiesCountAgainstTheirTenant` in internal/api | none |
@@ -96,7 +124,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NA7](bug-na7-scrapes-at-once.md) | A stranger's scrapes of /metrics took a quarter of a node's memory and all its processors | crash | fixed | 495a841 | `TestScrapesAtOnceShareAGatheringThatIsNoOlderThanThey` in internal/api | a node's /metrics is always in the text format |
 | [NA8](bug-na8-broken-http2-connections-stay-in-memory.md) | A stranger's broken HTTP/2 connections stayed in memory for three minutes | crash | fixed | a2f6ef8 | `TestABrokenConnectionLeavesNoMemoryBehind` in internal/api | an idle HTTP/2 connection is closed without a GOAWAY |
 | [NA10](bug-na10-alertmanager-bodies-multiply.md) | One rule's call to an Alertmanager could take gigabytes | crash | fixed | 120e7ff | `TestAnAlertmanagersBodyIsNeverHeldWholeAndItsNamesStayShort` in internal/alert/notify | such a body is encoded twice, the first time for its length |
-| [NP9](bug-np9-calls-that-change-nothing.md) | A tenant can grow a shard's state without limit, by calls that change nothing | crash | fixed | b7e3f8d | `TestCallsThatChangeNothingHaveALimit` in test/contract | Past `definition_changes_per_minute` on one node, calls that change nothing get 429 |
+| [NP9](bug-np9-calls-that-change-nothing.md) | A tenant can grow a shard's state without limit, by calls that change nothing | crash | fixed | 5c41dee | `TestCallsThatChangeNothingHaveALimit` in test/contract and internal/ingest, `TestACallThatChangesNothingIsCharged` in internal/alert, `TestNoFloodKeepsACallFromBeingRemembered` in internal/shard | Calls on datasets, rules and dashboards get 429 past `definition_changes_per_minute`, whether or not they change anything |
+| [NV1](bug-nv1-unfinished-dashboards.md) | Unfinished dashboards filled an ingest node's memory | crash | fixed | e00c70e | `TestADashboardsBodyCountsAgainstItsTenant` in internal/api | none |
+| [NV2](bug-nv2-short-values-multiply.md) | A rule's body grew many times over as it was decoded | crash | fixed | e00c70e | `TestShortValuesAreCountedBeforeTheyAreDecoded` in internal/api | A tenant's JSON body, other than events or a dashboard, may have 8,192 values |
 | [Q1](bug-q1-results-built-before-they-are-charged.md) | One short query took a node to four times its memory | crash | fixed | 472e922 | `TestResultsAreChargedAsTheyAreBuilt` and `TestRememberedArgumentsAreCharged` in internal/engine | none |
 | [Q2](bug-q2-answer-grows-sixfold-as-json.md) | An answer was encoded whole, at six times its size, outside any budget | crash | fixed | e6b2db7 | `TestALongAnswerIsNeverEncodedWhole` in internal/api | an answer over 256 KiB has no Content-Length |
 | [Q3](bug-q3-one-query-fills-many-dictionaries.md) | One count(DISTINCT) over many fields filled a dictionary for each | crash | fixed | 472e922 | `TestDictionariesThatFillTogetherKeepToTheBudget` in internal/query/scan | none |
@@ -118,16 +148,23 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [B18](bug-b18-large-puts-took-the-reserve.md) | Large puts that arrived together took the whole reserve | hang | fixed | 09fb5dd | `TestLargePutsAtOnceLeaveTheReserve` and `TestALargePutYieldsToANeighbourThatTookTheRoom` in internal/blob/volume | one `fallocate` for each large object, under a lock (a file system without it has the object's size written twice); not measured |
 | [K1](bug-k1-erasure-stops-merging.md) | Once erasure fell behind the deletes, small blocks were never merged again | hang | fixed | 868acd1 | `TestABacklogOfErasureDoesNotStopMerges` in internal/compactor/plan, and the checker's `recovers` | none |
 | [K4](bug-k4-replay-past-a-checkpoint.md) | A query node replayed two million records although a checkpoint past all of them had been written | hang | fixed | ef79934 | `TestAReaderThatIsFarBehindTakesALaterCheckpoint` and `TestACheckpointThatIsSlowToLoadIsLoadedInTheEnd` in internal/replay | one question a second while a query waits for a reader that is 100,000 positions behind |
+| [K6](bug-k6-heap-at-the-limit.md) | A query node with a small budget spent half its time collecting garbage | hang | fixed | 510b2b9 | `TestCachesMakeRoomForWhateverElseIsLive` in internal/pressure, `TestANodeThatIsShortOfMemoryKeepsOnlyViewsThatPay` in internal/query | a node that is short of memory keeps smaller caches and fewer views |
 | [L4](bug-l4-follower-filled-its-disk.md) | A follower with a smaller disk filled it, and could never free it | hang | fixed | 09fb5dd | `TestAFollowerWithASmallDiskFreesItself` in internal/log/sim | a new message between log nodes; while one node is short of room its logs have one current replica fewer, and `status` fails |
-| [L9](bug-l9-slow-snapshots.md) | A slow snapshot deposed each sequencer in turn | hang | fixed | c77b942 | `TestALargeStateIsEncodedForOthersWhileTheNodeGoesOn` in internal/log/core, `TestABackupsAnswerCanBeBuiltLater` in internal/shard | none |
+| [L9](bug-l9-slow-snapshots.md) | A slow snapshot deposed each sequencer in turn | hang | fixed | c77b942 | `TestALargeStateIsEncodedForOthersWhileTheNodeGoesOn` in internal/log/core, `TestABackupsAnswerCanBeBuiltLater` in internal/shard, `TestALargeControlStateCanBeEncodedWhileItChanges` in internal/control | none |
 | [NA4](bug-na4-until-now-is-quadratic.md) | A query with until_now went on for minutes after its timeout | hang | fixed | ea93d33 | `TestBoundingByNowGoesThroughAStatementOnce` in internal/sql | none |
 | [NB6](bug-nb6-hung-peer-stops-a-refill.md) | A peer whose disk hung all but stopped a blob node's refill | hang | fixed | a613663 | `TestAPeerWhoseDiskHangsDoesNotHoldUpARefill` in internal/blob/blobserver | repair gives a fetch 15 s plus half a second for each MiB, instead of 2 minutes, and leaves a peer that served nothing in that time alone for a minute |
 | [ND1](bug-nd1-quiet-shard-freed-slowly.md) | A quiet shard took up to three minutes to free a whole dataset | hang | fixed | 09fb5dd | `TestAQuietShardFreesItsBulkWithinAMinute` in internal/retention, `TestAMomentOfRoomDoesNotEndAFullDisk` in internal/blob/volume | up to three extra rounds of upkeep for each MiB that a quiet shard removes; a blob node stays degraded for 10 s after its disk was full |
 | [ND2](bug-nd2-slow-merge-held-removed-blocks.md) | A slow merge kept a removed dataset on full disks | hang | fixed | 09fb5dd | `TestASlowJobHoldsUpNoCollection` in internal/compactor | none |
 | [ND3](bug-nd3-refused-puts-left-copies.md) | Puts that a full store refused left copies that filled it again | hang | fixed | 09fb5dd | `TestRefusedPutsLeaveNoCopies` in internal/retention | one delete for each put that a full store refuses |
+| [NK3](bug-nk3-batches-refused-after-the-control-log-went-back.md) | Every batch was refused for good once the control log had gone back behind a forced removal | hang | fixed | 718c3a8 | `TestRepeatingAForcedRemovalEndsTheRefusalsAfterTheControlLogWentBack` in internal/api, `TestStoredRenumbering` in internal/control | a new kind of control record, written only in this case; forcing a blob node out also asks every shard a question |
 | [NL1](bug-nl1-half-the-voters-lost-in-a-move.md) | A log that lost two of four voters in the middle of a move waited for an operator | hang | fixed | c77b942 | `TestNoLogHasAMajorityOnOneHost` in internal/log/sim | none |
+| [NM2](bug-nm2-cost-of-digits.md) | A delete's exact arithmetic could cost a fifth of a second for each event | hang | fixed | af80366 | `TestADeleteMayNotKeepDigitsAtAnyCost` in internal/sql | a new delete with some hundreds of operators over fractions, or dozens over very long numbers, is refused. |
 | [NP3](bug-np3-bulk-request-never-passes-the-rate.md) | A bulk request for several datasets was 503 for ever, though all of it was saved | hang | fixed | feef114 | `TestARequestForManyIndexesPassesTheRatesAsAWhole` in internal/api/elastic | a flag in the message that passes a batch between ingest nodes |
+| [NP11](bug-np11-no-sequencer-on-very-slow-disks.md) | Logs stay without a sequencer while every fsync takes seconds | hang | fixed | c4440ab | `TestLogsElectASequencerOnVerySlowDisks`, and those in internal/log/sim/pace_test.go | While a majority's fsyncs take over 200 ms, a split or lost vote is retried after four of them (2 minutes at most), and not within 3 s. From 1 s, sequencers are not spread evenly again until the disks are quick. When all disks hang, appends wait for up to 30 s before they are turned away, and not 2 s. No format changes. |
+| [NP12](bug-np12-log-node-misses-the-replacement-of-its-peers.md) | A log node that was away while all its peers were replaced never became ready | hang | fixed | dcafecf | `TestANodeThatMissedTheReplacementOfAllItsPeersFindsItsLogs` and `TestAReplicaWhosePeersWereRemovedKeepsItsRecords` in internal/log/sim | A replica that has had no sequencer for a few seconds sends one small message to each live log node every 3 to 4.5 s. No format changes. |
 | [NR10](bug-nr10-recover-fails-under-load.md) | Under load, `recover --accept-loss` failed halfway, and left the shards refusing | hang | fixed | 62e1f6f | `TestRecoverOutlastsTheRestartOfItsPlanner` in internal/cli | none |
+| [NU2](bug-nu2-repeated-put-of-a-dropped-tenant.md) | A repeated PUT of a tenant that had been dropped since got 503 for an hour | hang | fixed | 9ce6972 | `TestARepeatedPutOfATenantSucceedsAfterItsDrop` in internal/control | none |
+| [NV3](bug-nv3-query-waits-for-its-own-plan.md) | A statement with a large plan waited for memory that it held itself | hang | fixed | e00c70e | `TestAQueryDoesNotWaitForTheMemoryOfItsOwnPlan` in internal/query | none |
 | [NX1](bug-nx1-sifted-request-never-passes-the-rate.md) | An OTLP or Loki request with one long value was 429 for ever | hang | fixed | cdc6b87 | `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | none |
 | [NZ1](bug-nz1-large-shards-had-no-backup.md) | A cluster could not be backed up while one shard remembered over 6 million keys | hang | fixed | 3385d3d | `TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem` and `TestTheSnapshotForABackupFitsInOneBlob` in internal/shard | a backup has at most about 5 million keys for each shard. A dataset that lost some to that refuses unknown keys for the rest of their window, if it is restored so soon |
 | [O1](bug-o1-full-disks-were-not-freed.md) | Dropping data did not free full disks | hang | fixed | 09fb5dd | `TestAStoreThatTakesNothingIsFreed` in internal/retention, `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | none beyond [the earlier work](full-disks.md) |
@@ -149,11 +186,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [A14](bug-a14-commands-do-not-fail-over.md) | `status` and other commands did not fail over from a silent node | false comfort | fixed | 9aef578 | `TestACallFailsOverFromASilentAddress` in client | a command may take 15 s for each silent address |
 | [B11](bug-b11-removed-cache-files-stay-open.md) | A query node kept removed cache files open, so deleted events stayed on its disk | false comfort | fixed | 20f4e29 | `TestARemovedFileIsClosedThoughItsFolderIsNeverSynced` in internal/disk | none |
 | [B13](bug-b13-files-skipped-at-start.md) | Files that could not be read at start were forgotten, with the deleted events in them | false comfort | fixed | 073efeb | `TestFilesSkippedAtStartAreReadLater` and `TestAFileThatStaysUnreadableIsRemovedOnceReplaced` in internal/blob/blobserver | one flag in the reply to a comparison |
-| [F1](bug-f1-status-green-with-a-broken-store.md) | `status` called every node ready with wrong S3 credentials, with full disks, and with blocks missing | false comfort | fixed |  | `TestStatusTellsTheTruthOfTheBlobStore` and `TestStatusShowsWrongCredentialsForARealS3Server` in test/contract, and `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | a probe of S3 every 15 s from each node, and a listing of each shard's blobs every 20 s |
+| [F1](bug-f1-status-green-with-a-broken-store.md) | `status` called every node ready with wrong S3 credentials, with full disks, and with blocks missing | false comfort | fixed | 00b3f82 | `TestStatusTellsTheTruthOfTheBlobStore` and `TestStatusShowsWrongCredentialsForARealS3Server` in test/contract, and `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | a probe of S3 every 15 s from each node, and a listing of each shard's blobs every 20 s |
 | [F2, F3](bug-f2-f3-metrics.md) | Counters of bad outcomes did not exist until they first counted, and `up`'s `/metrics` alternated between nodes | false comfort | fixed | 868acd1 | `TestMetricsAreWholeFromTheStart` in test/contract | none |
 | [M4](bug-m4-status-while-logs-are-short.md) | `status` succeeded while logs were a replica short | false comfort | fixed | c77b942 | `TestLogsAreUnsafeUntilARemovedVoterIsReplaced` and `TestTransfersOfLeadershipAreNotCalledUnsafe` in internal/log/sim, `TestStatusTakesAStorageNodesWordOnlyByTheCurrentList` in internal/api | operators wait for repair and for moves |
 | [NB1](bug-nb1-erasure-counted-afresh.md) | A blob node that restarted every few minutes never erased deleted bytes | false comfort | fixed | 073efeb | `TestErasureIsNotPutOffByRestarts` in internal/blob/volume | after a crash, the segments that were open are rewritten at once |
 | [NB5](bug-nb5-cache-files-that-fail-to-go.md) | A query node forgot cache files that it had failed to remove | false comfort | fixed | 5a603e6 | `TestFilesThatCouldNotBeRemovedAreTriedAgain` in internal/query/blockcache | nothing is cached on disk until an earlier process's files are gone |
+| [NK2](bug-nk2-shards-left-without-the-required-list.md) | A recovery or a removal could succeed although shards still took blobs by an old list | false comfort | fixed | 380081f | `TestANodeThatHasJustStartedRestoresALostRequireList` and `TestAPlainRemovalFinishesAForcedOneThatFailedHalfway` in internal/api | reconciling waits until its ingest node has read the control log, and appends a record to every shard if a blob node was ever removed; repeating the removal of a blob node does the latter too, and so needs every shard |
 | [NR11](bug-nr11-backup-over-a-short-block.md) | A backup succeeded over a block that had been cut short, and could not be restored | false comfort | fixed | b67438b | `TestABlockThatWasCutShortIsCopiedAgain` in internal/backup | one `stat` for each block in a folder |
 | [NY4](bug-ny4-disk-cache-of-a-stopped-query-node.md) | A query node that was switched off kept deleted events in its disk cache | false comfort | fixed | 7a78ac8 | `TestTheFilesAreOfNoUseWithoutTheirProcess` in internal/query/blockcache | one pass of AES over each column that is written to the disk cache or read from it; a search of the files no longer shows whether the cache has dropped a column, so tests of that must go by the files' names |
 | [P2](bug-p2-status-green-in-an-outage.md) | `status` and `/readyz` were green while no batch could be saved | false comfort | fixed | 868acd1 | `TestANodeThatReachesNoLogIsDegraded` in internal/node, and `TestStatusTellsTheTruthOfTheBlobStore` in test/contract | none while the control log answers. Otherwise eight small questions a second from each ingest and query node |
@@ -162,8 +200,10 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [K7, the log's five](bug-k7-log-fixes-without-tests.md) | Fixed bugs could be put back, and the tests passed | test | fixed | c77b942 | `TestARetirementIsObeyedUnlessALaterAttemptHasBegun`, `TestANodeNoticesThatItsOldestFileIsGone` and `TestASnapshotGoesOverEntriesThatAFollowerWithGapsMatches` in internal/log/core, `TestASoleVoterNeverLeadsOneEpochTwice` in internal/log/sim | none |
 | [ND4](bug-nd4-hedges-failed-tests.md) | Tests that must know which query node serves a shard failed when it was hedged | test | fixed | 09fb5dd | `TestAStatementStartsAgainIfItsHolderDies`, `TestANextOwnerIsWarmWhenItTakesOver` and `TestAStandbyBuildsAllViewsOnceAQueryComesToIt` in internal/query | none |
 | [ND6](bug-nd6-stalled-node-taken-for-stopping.md) | A node that had just stalled was taken for one that is stopping | test | fixed | 0ea9633 | `TestANodeThatHangsUpAfterAStallIsDialedAgain` in internal/api | a node that really is stopping is given up on 0.6 s later at most |
+| [NU3](bug-nu3-demo-suggests-a-query-too-soon.md) | On a slow machine the demo suggested a query that had no rows yet | test | fixed | 4e3901a | `TestTheDemoHasRecentEventsBeforeItSuggestsAQuery` in internal/cli | none |
 | [W7](bug-w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
 | [A16](bug-a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
 | [F4, F5](bug-f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |
-| [NP10](bug-np10-repeated-put-of-a-rule.md) | A repeated PUT of a rule can be refused although its first try succeeded | docs | fixed | b7e3f8d | `TestARepeatedPutOfARuleSucceedsAsItsFirstTryDid` in test/contract | none |
+| [NP10](bug-np10-repeated-put-of-a-rule.md) | A repeated PUT of a rule can be refused although its first try succeeded | docs | fixed | 5c41dee | `TestARepeatedPutOfARuleSucceedsAsItsFirstTryDid` in test/contract | none |
+| [NW4](bug-nw4-repeated-put-meets-a-quota.md) | A repeated PUT could be refused although its first try had succeeded | docs | fixed | debac43 | `TestARepeatedPutIsNotRefusedByAQuota` in internal/writer, `TestARepeatedDefinitionIsNotRefusedByAQuota` in internal/alert | none |
 | [OTLP, admitted](bug-otlp-same-bytes.md) | Requests with the same bytes count once, and records that are batched again count twice | docs | not a bug | 9e55f2b | `TestAKeyGoesByTheDecompressedBytes` in internal/api/otlp | none |
