@@ -7,6 +7,12 @@ groups:
         expr: sum(increase(shardlog_query_requests_total{outcome=~"shards_unavailable|partial"}[2m])) > 0
         labels: {severity: page}
         annotations: {summary: "Queries cannot read some shards. Run shardlog status."}
+      # A node that cannot verify tokens turns calls away before they count as queries or batches.
+      - alert: ShardlogCallsUnavailable
+        expr: sum(rate(shardlog_http_requests_total{code="unavailable"}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Calls are being refused as unavailable. Run shardlog status."}
       - alert: ShardlogEventsNotSaved
         expr: sum(rate(shardlog_ingest_batches_total{outcome="unavailable"}[1m])) > 0
         for: 2m

@@ -3,6 +3,13 @@
 rule_files: [rules.yml]
 tests:
   - interval: 30s
+    input_series: [{series: 'shardlog_http_requests_total{route="POST /v1/query",code="unavailable"}', values: 0x10 1+5x40}]
+    alert_rule_test:
+      - {alertname: ShardlogCallsUnavailable, eval_time: 6m}
+      - alertname: ShardlogCallsUnavailable
+        eval_time: 12m
+        exp_alerts: [{exp_labels: {severity: page}, exp_annotations: {summary: "Calls are being refused as unavailable. Run shardlog status."}}]
+  - interval: 30s
     input_series: [{series: 'shardlog_query_requests_total{outcome="shards_unavailable"}', values: 0x10 3x40}]
     alert_rule_test:
       - {alertname: ShardlogShardsUnavailable, eval_time: 4m}

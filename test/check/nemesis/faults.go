@@ -354,8 +354,23 @@ func (s *strike) fullDisk() func() bool {
 			}
 		}
 	}
+	saysFull := func(n *node) bool { status, _ := s.status(n.Member); return status.Detail.DiskFull }
+	// A second fault may have the nodes down by the time that this one is healed, so they are asked throughout.
+	healing, said := make(chan struct{}), make(chan bool)
+	go func() {
+		for !slices.ContainsFunc(nodes, saysFull) {
+			select {
+			case <-healing:
+				said <- slices.ContainsFunc(nodes, saysFull)
+				return
+			case <-time.After(250 * time.Millisecond):
+			}
+		}
+		said <- true
+	}()
 	return func() bool {
-		bit := slices.ContainsFunc(nodes, func(n *node) bool { status, _ := s.status(n.Member); return status.Detail.DiskFull || n.isFull() })
+		close(healing)
+		bit := <-said || slices.ContainsFunc(nodes, (*node).isFull)
 		for _, free := range frees {
 			s.err = errors.Join(s.err, free())
 		}
