@@ -21,7 +21,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NQ2](bug-nq2-overtaken-while-it-waits.md) | A drop or a longer retention got 503 for as long as another caller kept sending PUTs | hang | partly fixed | e841941 | `TestACallWithAKeyIsNotOvertakenWhileItWaits` in internal/writer; expected to fail: `TestACallWithoutAKeyIsNotOvertakenWhileItWaits` there | A call with a key that waits 2 s counts as arriving at the end of that wait, so calls overtake it only from 2 s later than before |
 | [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries` in internal/query/admit/budget; `TestUpkeepHasRoomBesideSeveralTenantsQueries` there is expected to fail | While views' steps use their quarter, small queries may be left an eighth of the working memory, not a quarter |
 | [NB3](bug-nb3-deleted-blob-comes-back.md) | A deleted blob came back when a node that had missed the delete returned | false comfort | partly fixed | f8dc2d3 | `TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt` in internal/blob/blobserver, `TestHeldDeletesOutlastTimeAndRestarts` in internal/blob/volume; `TestHeldDeletesHaveNoBound` there is expected to fail | a new file `DELETES` of up to 16 MiB in a blob node's folder while a peer is away |
+| [NP15](bug-np15-status-lags-a-new-partition.md) | `status` succeeds for some seconds after a blob node has been cut off from its peers | false comfort | open | 6b1bd39 | `TestStatusSeesAPeerThatHasJustFallenSilent` in internal/blob/blobserver, expected to fail | none |
 | [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, and `TestASilentShardCountsOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again |
+| [K8](bug-k8-checker-under-race-on-four-cores.md) | `TestPromises` fails under `-race` on four cores | test | open | 6b1bd39 | `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on all its cores | none |
 | [ND5](bug-nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | partly fixed | 09fb5dd | `TestWritesWaitLongerThanReadsForASilentNode` in internal/proxy | a write that waits on a paused ingest node gets its 503 after 8 s, not 3 |
 
 ## Closed
@@ -192,6 +194,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NB1](bug-nb1-erasure-counted-afresh.md) | A blob node that restarted every few minutes never erased deleted bytes | false comfort | fixed | 073efeb | `TestErasureIsNotPutOffByRestarts` in internal/blob/volume | after a crash, the segments that were open are rewritten at once |
 | [NB5](bug-nb5-cache-files-that-fail-to-go.md) | A query node forgot cache files that it had failed to remove | false comfort | fixed | 5a603e6 | `TestFilesThatCouldNotBeRemovedAreTriedAgain` in internal/query/blockcache | nothing is cached on disk until an earlier process's files are gone |
 | [NK2](bug-nk2-shards-left-without-the-required-list.md) | A recovery or a removal could succeed although shards still took blobs by an old list | false comfort | fixed | 380081f | `TestANodeThatHasJustStartedRestoresALostRequireList` and `TestAPlainRemovalFinishesAForcedOneThatFailedHalfway` in internal/api | reconciling waits until its ingest node has read the control log, and appends a record to every shard if a blob node was ever removed; repeating the removal of a blob node does the latter too, and so needs every shard |
+| [NP14](bug-np14-no-page-for-unverified-tokens.md) | No alert fired for queries that a node refused because it could not verify tokens | false comfort | fixed | 6b1bd39 | the case of `ShardlogCallsUnavailable` in deploy/prometheus/rules_test.yml, which test/deploy runs | one more alerting rule |
 | [NR11](bug-nr11-backup-over-a-short-block.md) | A backup succeeded over a block that had been cut short, and could not be restored | false comfort | fixed | b67438b | `TestABlockThatWasCutShortIsCopiedAgain` in internal/backup | one `stat` for each block in a folder |
 | [NY4](bug-ny4-disk-cache-of-a-stopped-query-node.md) | A query node that was switched off kept deleted events in its disk cache | false comfort | fixed | 7a78ac8 | `TestTheFilesAreOfNoUseWithoutTheirProcess` in internal/query/blockcache | one pass of AES over each column that is written to the disk cache or read from it; a search of the files no longer shows whether the cache has dropped a column, so tests of that must go by the files' names |
 | [P2](bug-p2-status-green-in-an-outage.md) | `status` and `/readyz` were green while no batch could be saved | false comfort | fixed | 868acd1 | `TestANodeThatReachesNoLogIsDegraded` in internal/node, and `TestStatusTellsTheTruthOfTheBlobStore` in test/contract | none while the control log answers. Otherwise eight small questions a second from each ingest and query node |
@@ -200,6 +203,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [K7, the log's five](bug-k7-log-fixes-without-tests.md) | Fixed bugs could be put back, and the tests passed | test | fixed | c77b942 | `TestARetirementIsObeyedUnlessALaterAttemptHasBegun`, `TestANodeNoticesThatItsOldestFileIsGone` and `TestASnapshotGoesOverEntriesThatAFollowerWithGapsMatches` in internal/log/core, `TestASoleVoterNeverLeadsOneEpochTwice` in internal/log/sim | none |
 | [ND4](bug-nd4-hedges-failed-tests.md) | Tests that must know which query node serves a shard failed when it was hedged | test | fixed | 09fb5dd | `TestAStatementStartsAgainIfItsHolderDies`, `TestANextOwnerIsWarmWhenItTakesOver` and `TestAStandbyBuildsAllViewsOnceAQueryComesToIt` in internal/query | none |
 | [ND6](bug-nd6-stalled-node-taken-for-stopping.md) | A node that had just stalled was taken for one that is stopping | test | fixed | 0ea9633 | `TestANodeThatHangsUpAfterAStallIsDialedAgain` in internal/api | a node that really is stopping is given up on 0.6 s later at most |
+| [NP16](bug-np16-checker-misses-a-full-disk.md) | The checker could fail a sound run because it missed that a disk had been full | test | fixed | 6b1bd39 | `go run ./test/check --seed 107002 --also all --doom log-majority-silent-or-lost` | none |
 | [NU3](bug-nu3-demo-suggests-a-query-too-soon.md) | On a slow machine the demo suggested a query that had no rows yet | test | fixed | 4e3901a | `TestTheDemoHasRecentEventsBeforeItSuggestsAQuery` in internal/cli | none |
 | [W7](bug-w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
 | [A16](bug-a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
