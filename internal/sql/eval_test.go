@@ -207,3 +207,9 @@ func TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier(t *testing.T) {
 		mustHoldOrBeRefused(t, event{"a": value.Int(1799020800001), "b": value.Int(1799020800002)}, "(b / 1000.0 - a / 1000.0)::float8 = 0.001")
 	})
 }
+
+func TestRoundingDecidesNoComparisonWithADouble(t *testing.T) {
+	isolate.ExpectFailure(t, "NL2", isolate.Limits{}, func(t *testing.T) {
+		mustHoldOrBeRefused(t, event{"n": value.Int(14), "k": value.Int(14)}, "n / 100.0 * 100 = floor(k)", "k::float8 >= n / 100.0 * 100")
+	})
+}
