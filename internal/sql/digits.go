@@ -222,6 +222,8 @@ func (e *Expr) passesOnExactly() bool {
 
 func (r exactRun) value(e *Expr) exactValue {
 	switch {
+	case e.widensRounded():
+		return exactValue{other: r.applyToRounded(e, r.values(e.Args))}
 	case !mayBeNumber(e) || e.Declared.isFloat():
 	case e.isConst() && mayBeLong(e):
 		return exactValueOf(e.Value, e.Declared) // An integer past int64 is the nearest float64, as in an event.

@@ -209,8 +209,12 @@ func TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier(t *testing.T) {
 }
 
 func TestRoundingDecidesNoComparisonWithADouble(t *testing.T) {
+	mustHoldOrBeRefused(t, event{"n": value.Int(14), "k": value.Int(14)}, "n / 100.0 * 100 = floor(k)", "k::float8 >= n / 100.0 * 100")
+}
+
+func TestRoundingDecidesNoArithmeticWithADouble(t *testing.T) {
 	isolate.ExpectFailure(t, "NL2", isolate.Limits{}, func(t *testing.T) {
-		mustHoldOrBeRefused(t, event{"n": value.Int(14), "k": value.Int(14)}, "n / 100.0 * 100 = floor(k)", "k::float8 >= n / 100.0 * 100")
+		mustHoldOrBeRefused(t, event{"n": value.Int(14), "k": value.Int(14)}, "n / 100.0 * 100 - floor(k) = k - n")
 	})
 }
 

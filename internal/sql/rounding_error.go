@@ -106,6 +106,9 @@ func (s *estimator) of(e *Expr) estimate {
 		return estimateOf(e.Value)
 	case e.Op == OpSlot:
 		return estimateOf(s.row[e.Slot])
+	case e.widensRounded():
+		of := s.of(e.Args[0])
+		return estimate{x: of.x, slack: of.offBy()}
 	case !mayBeNumber(e) || e.Declared.isFloat():
 		return estimateOf(s.eval(e))
 	case e.Op >= OpAdd && e.Op <= OpMod:
@@ -183,7 +186,14 @@ func (s *estimator) isNearAny(a estimate, others []*Expr) (isNear bool) {
 // decidesOnDigits reports whether e compares or cuts a number that may have been rounded.
 func (e *Expr) decidesOnDigits() bool {
 	compares := e.Op >= OpEq && e.Op <= OpGe || e.Op == OpIn || e.Op == OpByType || e.isCall("not_distinct")
-	return (compares || e.cutsDigits() && !e.Declared.isFloat()) && (e.Args[0].rounds || len(e.Args) > 1 && e.Args[1].rounds)
+	return (compares || e.cutsDigits() && !e.Declared.isFloat()) && (e.Args[0].rounds || len(e.Args) > 1 && e.Args[1].rounds) ||
+		compares && slices.ContainsFunc(e.Args, (*Expr).widensRounded)
+}
+
+// widensRounded reports whether e converts arithmetic with fractions to meet a double precision. PostgreSQL
+// does that only after it has computed with all digits. A delete has withAllDigits around such a conversion.
+func (e *Expr) widensRounded() bool {
+	return e.isCall("as_double") && e.Args[0].rounds && e.Args[0].fractional
 }
 
 // noteRounding sets what e's evaluation needs to know of its arguments. keepDigits does that for a delete.
