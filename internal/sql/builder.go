@@ -116,6 +116,7 @@ func (b *builder) intern(e Expr) *Expr {
 	}
 	e.rounds = (e.rounds || e.Op >= OpAdd && e.Op <= OpDiv && e.Type == tNumber || e.fn != nil && e.fn.check != nil && e.Type == tNumber) &&
 		e.Declared.Kind != Float
+	e.rounds = e.rounds || e.isRemainderOfFractions() && !b.beforeDecimal
 	b.noteRounding(&e)
 	e.temporal = e.temporal || e.Type == tTime || e.Type == tInterval
 	if e.depth > maxDepth {

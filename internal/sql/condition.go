@@ -110,5 +110,10 @@ func roundsFractions(e *Expr) bool {
 // mayRound is roundsFractions for e's own operator.
 func (e *Expr) mayRound() bool {
 	isFraction := func(arg *Expr) bool { return arg.Value.Kind() == value.KindFloat || arg.declared().Kind == Numeric }
-	return e.fn != nil && e.fn.check != nil && e.Type != tBool || e.rounds && (e.Op == OpDiv || slices.ContainsFunc(e.Args, isFraction))
+	return e.fn != nil && e.fn.check != nil && e.Type != tBool || e.rounds && (e.Op == OpDiv || e.isRemainderOfFractions() || slices.ContainsFunc(e.Args, isFraction))
+}
+
+// isRemainderOfFractions reports whether e is computed in float64, where PostgreSQL's % would take numerics.
+func (e *Expr) isRemainderOfFractions() bool {
+	return e.Op == OpMod && e.Declared.Kind == NumericOrFloat
 }

@@ -219,15 +219,13 @@ func TestRoundingDecidesNoArithmeticWithADouble(t *testing.T) {
 }
 
 func TestRoundingDecidesNoRemainder(t *testing.T) {
-	isolate.ExpectFailure(t, "NL3", isolate.Limits{}, func(t *testing.T) {
-		e := event{TimeField: value.Time(testNow), "n": value.Int(10)}
-		for _, where := range []string{"n % coalesce(step, 0.1) = 0", "n % least(n, 0.1) < 0.05", "trunc(10.1 % n, 1) > 0"} {
-			mustHoldOrBeRefused(t, e, where)
-			if c, err := CurrentDialect.ParseCondition(where, nil); err == nil {
-				if matches, _ := matchesEvent(c, e); !matches {
-					t.Errorf("a delete of %s is accepted, and does not match", where)
-				}
+	e := event{TimeField: value.Time(testNow), "n": value.Int(10)}
+	for _, where := range []string{"n % coalesce(step, 0.1) = 0", "n % least(n, 0.1) < 0.05", "trunc(10.1 % n, 1) > 0"} {
+		mustHoldOrBeRefused(t, e, where)
+		if c, err := CurrentDialect.ParseCondition(where, nil); err == nil {
+			if matches, _ := matchesEvent(c, e); !matches {
+				t.Errorf("a delete of %s is accepted, and does not match", where)
 			}
 		}
-	})
+	}
 }
