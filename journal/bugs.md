@@ -10,9 +10,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | --- | --- | --- | --- | --- | --- | --- |
 | [K3](bug-k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | partly fixed | 696b331 | `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard; expected to fail: `TestStampsNeverFollowAMajorityThatStaysWrong` in internal/log/sim | After all log nodes' machines were restarted together, expiry can be late for as long as they were off or idle, and for 10 minutes at most |
 | [NJ2](bug-nj2-ended-pledge-and-an-empty-disk.md) | A log node on an old or empty disk can recover by an ended pledge that a thawed process holds | lost data | open | 8386118 | `TestAPledgeThatAThawedProcessStillHoldsRecoversNoEmptyDisk` in internal/log/sim (expected to fail) | none |
+| [NL1](bug-nl1-copied-backup-place.md) | A backup in a copy of a place lets a rolled-back cluster replace the original's | lost data | open | f938def | `TestABackupInACopyOfAPlaceStandsForNoneInTheOriginal` in internal/backup (expected to fail) | none |
 | [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept` and `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention, `TestStoredHistoryOfSparing` in internal/shard; `TestGivenUpBlocksOutlastADeleteOfOtherEvents` in internal/retention is expected to fail | a new kind of shard record, which a recovery appends to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s |
 | [S9](bug-s9-other-content-passes-as-a-repeat.md) | Other content under a used key could pass as a repeat | lost data | partly fixed | 4943c4a | `TestChosenContentDoesNotPassAsARepeat`, and `TestSearchedContentDoesNotPassAsARepeat` (expected to fail), in internal/ingest; the stored clusters in test/stored show that old keys are still known | SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. |
 | [NF2](bug-nf2-digits-lost-in-queries.md) | A query's arithmetic on an integer of 16 digits or more could lose digits without being refused | wrong answer | partly fixed | 7a00989 | `TestAgainstPostgreSQL/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` (expected to fail) in internal/sql | that of [NM1](bug-nm1-rounding-decides.md). A difference of quotients of such integers is computed with `math/big`, a row at a time. |
+| [NL2](bug-nl2-rounding-beside-a-double.md) | A rounding error decides a query's comparison with a double precision | wrong answer | partly fixed | 40f7bfa | `TestRoundingDecidesNoComparisonWithADouble` and `TestRoundingDecidesNoArithmeticWithADouble` (expected to fail) in internal/sql | that of [NM1](bug-nm1-rounding-decides.md), for these comparisons too |
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
 | [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | partly fixed | 95a474a | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; expected to fail: `TestAPromptRepeatDoesNotUndoLaterSettings` in internal/writer | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between |
 | [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | e00c70e | `TestStrangersGiveWayToALargeRequest` in internal/api, and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/node, expected to fail | When an ingest node is nearly full, connections without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer |
@@ -87,6 +89,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NG2](bug-ng2-first-time-from-a-slow-clock.md) | A new cluster took its first time from one slow clock | wrong answer | fixed | bfc88d2 | `TestANewClusterDoesNotTakeItsTimeFromOneSlowClock` in internal/log/sim | none |
 | [NH1](bug-nh1-date-order-is-ignored.md) | `DateStyle = ISO, DMY` was accepted and ignored | wrong answer | fixed | f458521 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire | a client that asks for DMY or YMD is refused |
 | [NJ3](bug-nj3-until-now-misses-a-dataset.md) | `until_now` left a dataset unbounded if any WITH query had its name | wrong answer | fixed | 2d0cd85 | `TestNoDatasetEscapesTheBoundByHavingTheNameOfAWithQuery` in internal/sql | with `until_now`, and in a backtest, such a statement is refused until the WITH query is renamed |
+| [NL3](bug-nl3-rounding-in-a-remainder.md) | A rounding error decided a remainder of a field and a fraction, in queries and deletes | wrong answer | fixed | a7e5e91 | `TestRoundingDecidesNoRemainder` in internal/sql | that of [NM1](bug-nm1-rounding-decides.md), for such remainders too. Deletes of dialects 0 to 2 keep their meaning. |
 | [NM1](bug-nm1-rounding-decides.md) | A rounding error decided comparisons of ordinary integers, in queries and deletes | wrong answer | fixed | af80366 | `TestAgainstPostgreSQL/rounding_errors` in test/reference; `TestQuotientsOfOtherTypesShareNoResults` in internal/sql | a comparison of arithmetic that is done a row at a time goes over it twice, and a near tie is computed with `math/big`. A chunk of rows with a near tie, or with a quotient and a number of 16 digits, is no longer done a column at a time. A delete uses `math/big` for every event where it casts such arithmetic to a float or to text. |
 | [NM3](bug-nm3-label-without-a-name.md) | The mark of an ambiguous alert overwrote a label without a name | wrong answer | fixed | c8e5205 | `TestALabelWithoutANameIsNotTakenForTheMark` in internal/alert | none. The first form of the mark had not been released. |
 | [NM4](bug-nm4-zones-in-series.md) | A series and a union could depend on a JDBC session's zone without being refused | wrong answer | fixed | d9d8d3d | `TestPostgres/session_zone` in test/postgres | outside UTC, a `date` or `timestamp` can't share a column of a `UNION` or `VALUES` with a field. |
