@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -19,7 +20,8 @@ const forgetCallsEvery = time.Minute
 // call is one try of an admin's request. The records of nodes themselves have none.
 type call struct {
 	logtypes.Date
-	// Key is a hash of the idempotency key, and Content one of what is asked for.
+	// Key is a hash of the idempotency key, and Content the SHA-256 of what is asked for, in hexadecimal.
+	// Earlier builds kept only the first 16 digits of that, and their keys are compared by those.
 	Key     string `json:"key,omitempty"`
 	Content string `json:"content,omitempty"`
 	// Unchanged says that the member is as the call wants it already.
@@ -66,7 +68,7 @@ func (a *Admin) date(ctx context.Context, r *record) (err error) {
 	// A new token's secret is not kept, so a repeat could not be told it.
 	if key := clock.ArrivalOf(ctx).Key; key != "" && r.Op != opAddToken {
 		asked := record{Op: r.Op, Tenant: r.Tenant, Limits: r.Limits, TokenID: r.TokenID, Member: r.Member}
-		r.Call.Key, r.Call.Content = hashToken(r.target() + r.TokenID + " " + key)[:32], hashToken(string(encode(asked)))[:16]
+		r.Call.Key, r.Call.Content = hashToken(r.target() + r.TokenID + " " + key)[:32], hashToken(string(encode(asked)))
 	}
 	return err
 }
@@ -80,7 +82,7 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 		last = callMemory{}
 	}
 	switch {
-	case known && first.Content != c.Content:
+	case known && !strings.HasPrefix(c.Content, first.Content):
 		return refuse(apierr.KeyReused, "this key was used for another change")
 	case known:
 		return first.Verdict

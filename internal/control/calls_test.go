@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,6 +128,31 @@ func TestATokenLastsItsTimeHoweverFarStampsTrail(t *testing.T) {
 			time.Sleep(59 * time.Second)
 			_, refusal := a.view.Authenticate(ctx, token)
 			wantCode(t, refusal, code)
+		}
+	})
+}
+
+// S9.
+func TestAKeysContentIsComparedByItsWholeHash(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		a := datingAdmin(t, newLog(), 0)
+		for key, isEarlier := range map[string]bool{"old": true, "new": false} {
+			r := record{Op: opDropTenant, Tenant: "acme"}
+			wantCode(t, a.date(clocktest.Arrive(t.Context(), key), &r), "")
+			first, other := r, r
+			other.Call.Content = r.Call.Content[:16] + strings.Repeat("0", len(r.Call.Content)-16)
+			want := apierr.KeyReused
+			if isEarlier {
+				first.Call.Content, want = r.Call.Content[:16], apierr.NotFound
+			}
+			m := NewMachine()
+			m.judgeCall(1, r.Call.Latest, first)
+			if v := m.judgeCall(2, r.Call.Latest, r); v.Code != apierr.NotFound {
+				t.Errorf("the repeat of the %s call got %+v", key, v)
+			}
+			if v := m.judgeCall(3, r.Call.Latest, other); v.Code != want {
+				t.Errorf("after the %s call, content with the same first 64 bits got %+v", key, v)
+			}
 		}
 	})
 }

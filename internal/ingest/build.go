@@ -135,11 +135,11 @@ func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work 
 		events.Grow(rows)
 	}
 	if b.selection != 0 {
-		b.Content, b.earlierContent = b.selection, b.selection
+		b.hashes = shard.Content{Hash: b.selection, Tail: shard.SelectionTail, Earlier: b.selection}
 	} else if b.Keyed {
-		content := shard.ContentOf(data)
-		b.Content, b.earlierContent = content.Hash, content.Earlier
+		b.hashes = shard.ContentOf(data)
 	}
+	b.Content, b.Tail = b.hashes.Hash, b.hashes.Tail
 	err = parser.Add(event.Body{Format: b.format, Data: data, Arrival: b.arrival, Reserve: work.unfold})
 	if bad, ok := errors.AsType[*event.Error](err); ok {
 		return apierr.New(apierr.BadEvent, "%w", bad)

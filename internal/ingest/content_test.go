@@ -3,10 +3,11 @@ package ingest
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // colliding returns two texts with the same XXH3.
@@ -38,18 +39,66 @@ func TestChosenContentDoesNotPassAsARepeat(t *testing.T) {
 	if _, err := n.Delete(t.Context(), acme, Deletion{Dataset: "logs", Where: other, Key: "k"}); !apierr.Is(err, apierr.KeyReused) {
 		t.Errorf("another condition got %v", err)
 	}
+	q := (&shard.Delete{Dataset: shard.DatasetID{Tenant: acme.ID, Name: "logs"}, Where: one, Key: shard.KeyOf("k")}).Question()
+	q.Content.Tail[0]++
+	if _, err := shard.Ask(t.Context(), c.log, n.datasets.Layout.Home(q.Dataset), q); err != nil || q.Verdict.Outcome != shard.KeyConflict {
+		t.Errorf("a condition with the same first 64 bits got %+v, %v", q.Verdict, err)
+	}
 	if got := shard.ContentOf([]byte("abc")).Hash; got != 0xeacf018fbf1678ba {
 		t.Errorf("the hash is a stored format, and has become %x", got)
 	}
 }
 
+// S9. The first 64 bits of these bodies' SHA-256 are the same.
 func TestSearchedContentDoesNotPassAsARepeat(t *testing.T) {
-	isolate.ExpectFailure(t, "S9", isolate.Limits{}, func(t *testing.T) {
-		c := newCluster(t)
-		n := c.node(Config{})
-		// The first 64 bits of their SHA-256 are the same.
-		_, err := n.Ingest(t.Context(), acme, request("k", `{"id":"6df45325f0f21dec"}`))
-		c.must(err)
-		wantCode(t, n, acme, request("k", `{"id":"39b07ea48469cb3a"}`), apierr.KeyReused)
-	})
+	c := newCluster(t)
+	n := c.node(Config{})
+	_, err := n.Ingest(t.Context(), acme, request("k", `{"id":"6df45325f0f21dec"}`))
+	c.must(err)
+	wantCode(t, n, acme, request("k", `{"id":"39b07ea48469cb3a"}`), apierr.KeyReused)
+	first, err := n.Recall(t.Context(), acme, "logs", "k")
+	c.must(err)
+	if !first.IsOf([]byte(`{"id":"6df45325f0f21dec"}`)) || first.IsOf([]byte(`{"id":"39b07ea48469cb3a"}`)) || first.Selection() != 0 {
+		t.Errorf("the receipt is %+v", first)
+	}
+}
+
+// S9. Only an earlier build's receipt is compared by 64 bits.
+func TestAResendAcrossAnUpgradeIsADuplicate(t *testing.T) {
+	const body = `{"id":"a"}`
+	content := shard.ContentOf([]byte(body))
+	for name, saved := range map[string]struct {
+		hash      uint64
+		tail      shard.Tail
+		selection uint64
+		duplicate bool
+	}{
+		"XXH3":                      {hash: content.Earlier, duplicate: true},
+		"short SHA-256":             {hash: content.Hash, duplicate: true},
+		"old selection":             {hash: 7, selection: 7, duplicate: true},
+		"new selection":             {hash: 7, tail: shard.SelectionTail, selection: 7, duplicate: true},
+		"other old content":         {hash: 7},
+		"an XXH3 aimed at a hash":   {hash: content.Earlier, tail: shard.Tail{2}},
+		"a hash like the selection": {hash: 7, tail: shard.Tail{2}, selection: 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			n, id := c.node(Config{}), shard.DatasetID{Tenant: acme.ID, Name: "logs"}
+			c.send(n, one("first"))
+			to, err := n.datasets.Route(t.Context(), id, shard.KeyOf("k"))
+			c.must(err)
+			first, err := n.datasets.Append(t.Context(), to, &shard.Data{
+				Dataset: id, Batches: []shard.Batch{{Key: shard.KeyOf("k"), Keyed: true, Content: saved.hash, Tail: saved.tail}},
+				Block: shard.Upload{Blob: shard.BlobID{Era: shard.EraOf(logtypes.TimeOf(time.Now()))}, Rows: 1}, KeyWindow: time.Hour,
+			})
+			c.must(err)
+			again := request("k", body)
+			again.Selection = saved.selection
+			if !saved.duplicate {
+				wantCode(t, n, acme, again, apierr.KeyReused)
+			} else if receipt, err := n.Ingest(t.Context(), acme, again); err != nil || !receipt.Duplicate || receipt.Position != first.Position {
+				t.Errorf("got %+v, %v", receipt, err)
+			}
+		})
+	}
 }

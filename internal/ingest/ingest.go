@@ -59,8 +59,8 @@ type batch struct {
 	// the rows have counted against the tenant's rate.
 	rows    int
 	charged bool
-	// earlierContent is what Content would have been before an upgrade.
-	earlierContent uint64
+	// hashes has Content and Tail, and also what they would have been before an upgrade.
+	hashes shard.Content
 	// prepaid and selection are as in Request.
 	prepaid   bool
 	selection uint64
@@ -165,7 +165,7 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		}
 	}
 	conflict := shard.Conflict{Clash: shard.Duplicate, Shard: first.Shard, Position: first.Position}
-	if first.Content != b.Content && first.Content != b.earlierContent {
+	if !b.hashes.Matches(first.Content, first.Tail) {
 		conflict.Clash = shard.Reused
 	}
 	return answerConflict(conflict, b)

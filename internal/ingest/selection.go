@@ -10,8 +10,9 @@ import (
 type Recalled struct {
 	// Receipt is empty if that is nothing. It does not count the events.
 	Receipt Receipt
-	// Content is the batch's Request.Selection, or else the hash of its body.
-	Content uint64
+	// content and tail are as in shard.Receipt.
+	content uint64
+	tail    shard.Tail
 }
 
 // Known reports whether a batch has been saved under the key.
@@ -19,8 +20,16 @@ func (r Recalled) Known() bool { return r.Receipt.Position != 0 }
 
 // IsOf reports whether the batch was saved with this body, and no Selection.
 func (r Recalled) IsOf(body []byte) bool {
-	content := shard.ContentOf(body)
-	return r.Content == content.Hash || r.Content == content.Earlier
+	return shard.ContentOf(body).Matches(r.content, r.tail)
+}
+
+// Selection returns the batch's Request.Selection. An earlier build's receipt does not say whether
+// the batch had one, so for that it may be a hash of the body.
+func (r Recalled) Selection() uint64 {
+	if r.tail.IsZero() || r.tail == shard.SelectionTail {
+		return r.content
+	}
+	return 0
 }
 
 // Recall looks a batch's key up, and changes nothing.
@@ -35,7 +44,7 @@ func (n *Node) Recall(ctx context.Context, t Tenant, dataset, key string) (Recal
 	if err != nil || !known {
 		return Recalled{}, classify(err)
 	}
-	return Recalled{Receipt{Shard: first.Shard, Position: first.Position, Duplicate: true}, first.Content}, nil
+	return Recalled{Receipt{Shard: first.Shard, Position: first.Position, Duplicate: true}, first.Content, first.Tail}, nil
 }
 
 // FieldNames returns the names that count against a dataset's quota.FieldNames.

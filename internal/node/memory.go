@@ -103,7 +103,7 @@ func (n *node) largestBatchBytes() int64 {
 // holds its field names and its deletes, and its log's replicas hold its keys. So small budgets
 // lower those defaults. This node's budget stands for the others'.
 func (n *node) limitsWithinBudget() func(shard.TenantID) quota.Limits {
-	const bytesPerKey = 100
+	const bytesPerKey = 130
 	logNodes := 0
 	for _, other := range n.file.Nodes {
 		if other.Role == cluster.Log && !other.Retired {

@@ -59,7 +59,7 @@ func TestTheSnapshotForABackupFitsInOneBlob(t *testing.T) {
 	const blobBytes = 256 << 20
 	m, receipts := NewMachine(Layout{Shards: 1}, 0), make([]Receipt, 100_000)
 	for i := range receipts {
-		receipts[i] = Receipt{Content: math.MaxUint64, Shard: 1000, Position: logtypes.StartOfHistory(1000), Kept: math.MaxInt64 / 4}
+		receipts[i] = Receipt{Content: math.MaxUint64, Tail: Tail{1}, Shard: 1000, Position: logtypes.StartOfHistory(1000), Kept: math.MaxInt64 / 4}
 	}
 	for tenant := range TenantID(70) {
 		m.memory(DatasetID{Tenant: tenant, Name: "d"}).batches.receipts = receipts

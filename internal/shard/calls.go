@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"time"
@@ -32,8 +33,10 @@ type Call struct {
 	logtypes.Date
 	// Target names what the call is about.
 	Target Key
-	// Key, unless zero, is the idempotency key. It is remembered for KeyWindow, with Content.
+	// Key, unless zero, is the idempotency key. It is remembered for KeyWindow, with Hash, the SHA-256 of
+	// what is asked for. Content is its XXH3, for the keys of earlier builds, which have nothing else.
 	Key       Key
+	Hash      callHash
 	Content   uint64
 	KeyWindow time.Duration
 	// Independent calls, which are deletes with keys of their own, are overtaken by no other delete.
@@ -41,6 +44,8 @@ type Call struct {
 	// Seen, unless zero, is a position that the shard had reached while this try was alive: see Date.Precedes.
 	Seen logtypes.Position
 }
+
+type callHash = [sha256.Size]byte
 
 // CallOf returns a record's call, or nil.
 func CallOf(record Record) *Call {
@@ -68,6 +73,7 @@ func NewCall(date logtypes.Date, tenant TenantID, kind, name, key, content strin
 	call := Call{Date: date, Target: KeyOf(target)}
 	if key != "" {
 		call.Key, call.Content, call.KeyWindow = KeyOf(target+key), xxh3.HashString(content), callKeyWindow
+		call.Hash = sha256.Sum256([]byte(content))
 	}
 	return call
 }
@@ -156,7 +162,7 @@ func (*NoteCall) apply(*Catalog) Verdict { return Verdict{} }
 func (r *NoteCall) code(c *codec) {
 	r.Call.code(c)
 	c.flag(&r.Missing)
-	c.sections(r.Call.seenSection())
+	c.sections(r.Call.seenSection(), r.Call.hashSection())
 }
 
 // AskCall asks whether an earlier try under a call's key has succeeded.
@@ -167,8 +173,12 @@ type AskCall struct {
 }
 
 func (*AskCall) kind() kind       { return kindAskCall }
-func (q *AskCall) ask(c *codec)   { q.Call.code(c) }
 func (q *AskCall) reply(c *codec) { c.flag(&q.Succeeded) }
+
+func (q *AskCall) ask(c *codec) {
+	q.Call.code(c)
+	c.raw(q.Call.Hash[:])
+}
 
 func (q *AskCall) answer(m *Machine) {
 	v, known := m.recallCall(&q.Call)
@@ -181,10 +191,11 @@ type callMemory struct {
 	// A target has arrived, and the position that set it unless the stamp had reached it. That of
 	// deletes without keys also has, in content, the dataset's growth at the last of them, and a second
 	// entry has their widest span there.
-	// A key has content, and a position unless its call was Missing.
+	// A key has content, a hash unless an earlier build made its call, and a position unless that was Missing.
 	arrived  logtypes.Time
 	content  uint64
 	position logtypes.Position
+	hash     callHash
 }
 
 // judgeCall gives judge's verdict, unless the call is a repeat or comes too late.
@@ -216,7 +227,7 @@ func (m *Machine) recallCall(call *Call) (v Verdict, known bool) {
 	switch {
 	case !known:
 		return Verdict{}, false
-	case first.content != call.Content:
+	case first.content != call.Content || first.hash != callHash{} && first.hash != call.Hash:
 		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Reused}}}, true
 	case first.position == 0:
 		return void(NoDataset), true
@@ -247,7 +258,7 @@ func (m *Machine) rememberCall(call *Call, position logtypes.Position) {
 	m.rememberArrival(call, call.Target)
 	if call.Key != (Key{}) {
 		until := call.WindowStart(m.catalog.Time).Add(call.KeyWindow)
-		m.putCall(call.Key, callMemory{until: until, content: call.Content, position: position})
+		m.putCall(call.Key, callMemory{until: until, content: call.Content, hash: call.Hash, position: position})
 	}
 }
 
@@ -303,6 +314,32 @@ func (m *Machine) callsSection() section {
 			signed(c, &call.arrived)
 			number(c, &call.content)
 			number(c, &call.position)
+		})
+	}}
+}
+
+func (call *Call) hashSection() section {
+	return section{tagWholeHash, call.Hash != callHash{}, func(c *codec) { c.raw(call.Hash[:]) }}
+}
+
+// callHashesSection completes the entries that callsSection, whose tag is lower, has.
+func (m *Machine) callHashesSection() section {
+	var hashes map[Key]callHash
+	for key, call := range m.calls {
+		if call.hash != (callHash{}) {
+			put(&hashes, key, call.hash)
+		}
+	}
+	return section{tagWholeHash, len(hashes) > 0, func(c *codec) {
+		table(c, &hashes, func(a, b Key) int { return bytes.Compare(a[:], b[:]) }, func(c *codec, key *Key, hash *callHash) {
+			c.raw(key[:])
+			c.raw(hash[:])
+			call, known := m.calls[*key]
+			c.require(known)
+			if c.decoding && known {
+				call.hash = *hash
+				m.calls[*key] = call
+			}
 		})
 	}}
 }

@@ -20,7 +20,9 @@ func TestStoredHistoryOfLateTries(t *testing.T) {
 	id := DatasetID{Tenant: 7, Name: "requests"}
 	home, second := h.layout.Home(id), h.layout.Partition(id, 1)
 	call := func(ago time.Duration, key, content string) Call {
-		return NewCall(h.dated(ago), id.Tenant, "dataset", id.Name, key, content)
+		call := NewCall(h.dated(ago), id.Tenant, "dataset", id.Name, key, content)
+		call.Hash = callHash{} // as the build of this history made it
+		return call
 	}
 	data := func(n byte, key Key, ago time.Duration) *Data {
 		return &Data{Dataset: id, Batches: []Batch{{Key: key, Keyed: true, Date: h.dated(ago)}}, Block: h.upload(n, 0, 0), KeyWindow: window}

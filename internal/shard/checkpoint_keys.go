@@ -11,7 +11,7 @@ import (
 // A stored checkpoint ends with the receipts of the shard's latest batches. Readers skip them.
 // They are for a salvage (see salvage.go), after which those batches will be sent again.
 
-// MaxCheckpointKeys bounds that trailer to about 300 KB. The keys of a whole window
+// MaxCheckpointKeys bounds that trailer to about 550 KB. The keys of a whole window
 // can be hundreds of megabytes, and a busy shard has a checkpoint every few seconds.
 const MaxCheckpointKeys = 8192
 

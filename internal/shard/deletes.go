@@ -102,7 +102,8 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if v.Outcome == Applied {
 		v.Span = m.rememberKeyless(r, v.Span)
 		key, content := r.identity()
-		mem.deletes.add(Receipt{key, content.ofDelete(r.Meaning), logtypes.Shard(v.Span), c.Position, max(r.Call.WindowStart(c.Time), r.KeyTime)})
+		hash, tail := content.ofDelete(r.Meaning, r.WholeHash)
+		mem.deletes.add(Receipt{key, hash, tail, logtypes.Shard(v.Span), c.Position, max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		if r.Origin == 0 {
 			mem.noteMeaning(key, r.Meaning)
 			m.audit(r.Dataset, r.auditEntry())
@@ -151,6 +152,7 @@ func (q *AskDelete) ask(c *codec) {
 	q.Dataset.code(c)
 	c.raw(q.Key[:])
 	number(c, &q.Content.Hash)
+	c.raw(q.Content.Tail[:])
 	number(c, &q.Content.Earlier)
 }
 

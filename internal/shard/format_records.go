@@ -199,11 +199,16 @@ func (r *Data) code(c *codec) {
 	number(c, &r.FieldsSince)
 	c.require(len(r.Batches) > 0 && r.KeyWindow > 0 && distinctKeys(r.Batches))
 	dated := slices.ContainsFunc(r.Batches, func(b Batch) bool { return b.Date.Earliest != 0 })
+	tailed := slices.ContainsFunc(r.Batches, func(b Batch) bool { return !b.Tail.IsZero() })
 	c.sections(section{tagDates, dated, func(c *codec) {
 		for i := range r.Batches {
 			codeDate(c, &r.Batches[i].Date)
 		}
-	}}, listSection(&r.ListVersion))
+	}}, listSection(&r.ListVersion), section{tagWholeHash, tailed, func(c *codec) {
+		for i := range r.Batches {
+			c.raw(r.Batches[i].Tail[:])
+		}
+	}})
 }
 
 func distinctKeys(batches []Batch) bool {
@@ -241,7 +246,8 @@ func (r *Delete) code(c *codec) {
 	number(c, &r.Origin)
 	c.sections(flagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller), r.Call.section(),
 		section{tagDrop, r.DropVersion != 0, func(c *codec) { number(c, &r.DropVersion) }},
-		r.Call.seenSection(), section{tagLastDrop, r.LastDrop != 0, func(c *codec) { number(c, &r.LastDrop) }})
+		r.Call.seenSection(), section{tagLastDrop, r.LastDrop != 0, func(c *codec) { number(c, &r.LastDrop) }},
+		flagSection(tagWholeHash, &r.WholeHash))
 }
 
 func (m *Meaning) section() section { return section{tagMeaning, m.Dialect != 0, m.code} }
@@ -258,7 +264,7 @@ func (r *Configure) code(c *codec) {
 	r.Dataset.code(c)
 	r.Settings.code(c)
 	r.Width.code(c)
-	c.sections(byTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection()))...)
+	c.sections(byTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection(), r.Call.hashSection()))...)
 }
 
 func (r *Adopt) code(c *codec) {
@@ -405,12 +411,28 @@ func codeCheckpoint(c *codec, p *Checkpoint) {
 	number(c, &p.Records)
 }
 
+// hasTail is set in a receipt's shard number if a Tail ends the receipt. Receipts with and without
+// one share lists, and an earlier build refuses a shard number of more than 32 bits.
+const hasTail = 1 << 32
+
 func codeReceipt(c *codec, r *Receipt) {
 	c.raw(r.Key[:])
 	number(c, &r.Content)
-	number(c, &r.Shard)
+	shard := uint64(r.Shard)
+	if !r.Tail.IsZero() {
+		shard |= hasTail
+	}
+	number(c, &shard)
+	if c.decoding {
+		c.require(shard < 2*hasTail)
+		r.Shard, r.Tail = logtypes.Shard(shard%hasTail), Tail{}
+	}
 	number(c, &r.Position)
 	signed(c, &r.Kept)
+	if shard >= hasTail {
+		c.raw(r.Tail[:])
+		c.require(!r.Tail.IsZero())
+	}
 }
 
 func codeFields(c *codec, fields *[]Field) {

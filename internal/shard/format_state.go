@@ -186,7 +186,7 @@ func (m *Machine) code(c *codec) {
 	list(c, &m.marks, codeCheckpoint)
 	all := append(m.catalog.sections(), perDataset(tagMemories, m.memories, (*memory).sections))
 	all = append(all, section{tagTenants, len(m.tenants) > 0, m.codeTenants}, section{tagAudits, len(m.audits) > 0, m.codeAudits})
-	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses), m.callsSection(), listSection(&m.requiredList), m.sparing.section())
+	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses), m.callsSection(), m.callHashesSection(), listSection(&m.requiredList), m.sparing.section())
 	c.sections(byTag(all)...)
 }
 

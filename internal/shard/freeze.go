@@ -21,7 +21,7 @@ func immutableList[T any](c *codec, p *[]T, each func(*codec, *T)) {
 }
 
 // perReceipt and perBlock are about the bytes that each takes in a snapshot.
-const perReceipt, perBlock = 44, 56
+const perReceipt, perBlock = 72, 56
 
 // SnapshotBytes estimates the size of a snapshot, without reading the long lists.
 func (m *Machine) SnapshotBytes() (bytes int) {

@@ -1,9 +1,8 @@
 package shard
 
 import (
+	"bytes"
 	"sort"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
@@ -23,10 +22,14 @@ const fieldOverheadBytes = 24
 func (f Field) Bytes() int64 { return int64(len(f.Name)) + fieldOverheadBytes }
 
 // FieldHash stands for a field's name where names are only counted.
-type FieldHash uint64
+// Names with one hash would count as one against a quota, so it is a cryptographic one.
+type FieldHash Key
 
 // Hash returns the hash of the field's name.
-func (f Field) Hash() FieldHash { return FieldHash(xxh3.HashString(f.Name)) }
+func (f Field) Hash() FieldHash { return FieldHash(KeyOf(f.Name)) }
+
+// Compare orders hashes.
+func (h FieldHash) Compare(o FieldHash) int { return bytes.Compare(h[:], o[:]) }
 
 // Holding is what one shard keeps for one dataset.
 type Holding struct {
@@ -102,7 +105,7 @@ func (q *AskHoldings) reply(c *codec) {
 		number(c, &h.RowsIngested)
 		signed(c, &h.Keys)
 	})
-	list(c, &q.Fields, number[FieldHash])
+	list(c, &q.Fields, func(c *codec, f *FieldHash) { c.raw(f[:]) })
 }
 
 // AskReceipt asks whether a shard remembers a batch's key.

@@ -34,10 +34,13 @@ type KeyDigest uint64
 
 // hash is that of a table's nth receipt.
 func (r *Receipt) hash(n uint64) uint64 {
-	var room [len(Key{}) + 5*8]byte
+	var room [len(Key{}) + 5*8 + len(Tail{})]byte
 	b := append(room[:0], r.Key[:]...)
 	for _, v := range [...]uint64{n, r.Content, uint64(r.Shard), uint64(r.Position), uint64(r.Kept)} {
 		b = binary.LittleEndian.AppendUint64(b, v)
+	}
+	if !r.Tail.IsZero() {
+		b = append(b, r.Tail[:]...)
 	}
 	return xxh3.Hash(b)
 }
@@ -180,7 +183,7 @@ func (m *memory) conflicts(batches []Batch, now logtypes.Time) (out []Conflict) 
 	for i, b := range batches {
 		r, known := m.batches.find(b.Key)
 		switch known := known && b.Keyed; {
-		case known && r.Content == b.Content:
+		case known && r.Content == b.Content && r.Tail == b.Tail:
 			out = append(out, Conflict{uint32(i), Duplicate, r.Shard, r.Position})
 		case known:
 			out = append(out, Conflict{Batch: uint32(i), Clash: Reused})
@@ -211,7 +214,7 @@ func (r *Delete) identity() (key Key, content Content) {
 		return r.Key, ContentOf([]byte(r.Where))
 	}
 	binary.LittleEndian.PutUint64(key[:], uint64(r.Origin))
-	return key, Content{uint64(r.Origin), uint64(r.Origin)}
+	return key, Content{Hash: uint64(r.Origin), Earlier: uint64(r.Origin)}
 }
 
 // judgeDelete returns the verdict on a delete that is not news.
@@ -231,10 +234,11 @@ func (m *memory) judgeDelete(r *Delete, now logtypes.Time) (v Verdict, decided b
 // recallDelete returns the verdict on a delete whose key is remembered.
 func (m *memory) recallDelete(key Key, content Content) (v Verdict, known bool) {
 	first, known := m.deletes.find(key)
+	hash, tail := content.ofDelete(m.meanings[key], !first.Tail.IsZero())
 	switch {
 	case !known:
 		return Verdict{}, false
-	case first.Content != content.ofDelete(m.meanings[key]):
+	case first.Content != hash || first.Tail != tail:
 		return Verdict{Outcome: KeyConflict, Conflicts: []Conflict{{Clash: Reused}}}, true
 	}
 	return Verdict{First: first.Position, Span: uint32(first.Shard), Meaning: m.meanings[key]}, true

@@ -188,7 +188,7 @@ func (m *Machine) data(r *Data) Verdict {
 	}
 	for _, b := range r.Batches {
 		if b.Keyed {
-			mem.batches.add(Receipt{b.Key, b.Content, c.shard, c.Position, b.windowStart(c.Time)})
+			mem.batches.add(Receipt{b.Key, b.Content, b.Tail, c.shard, c.Position, b.windowStart(c.Time)})
 		}
 	}
 	return r.apply(c)

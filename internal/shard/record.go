@@ -23,8 +23,9 @@ type Batch struct {
 	Keyed bool
 	// KeyTime is the age that a UUIDv7 key tells (at least 1), or zero.
 	KeyTime logtypes.Time
-	// Content is a hash of the decompressed body.
+	// Content and Tail are the hash of the decompressed body: see content.go.
 	Content uint64
+	Tail    Tail
 	Date    logtypes.Date
 }
 
@@ -92,6 +93,8 @@ type Delete struct {
 	// LastDrop is set in the copies of any other delete, to Settings.LastDrop of the dataset that it was
 	// accepted for. A shard that knows of a later drop leaves the job to that, and says NoDataset.
 	LastDrop uint64
+	// WholeHash has the receipt keep the whole hash of Where. Only earlier builds left it out of a caller's delete.
+	WholeHash bool
 }
 
 // Expire applies retention. It carries neither a time nor a period: both come
@@ -238,6 +241,7 @@ type Collected struct{ Through logtypes.Position }
 type Receipt struct {
 	Key      Key
 	Content  uint64
+	Tail     Tail
 	Shard    logtypes.Shard
 	Position logtypes.Position
 	// Kept is the time from which the key window runs.

@@ -55,6 +55,7 @@ const (
 	tagSparing
 	tagSeen
 	tagLastDrop
+	tagWholeHash
 )
 
 // sections codes those that are present, each behind its tag. They must be listed

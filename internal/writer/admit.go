@@ -127,9 +127,9 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 		cl.shardBytes += h.FieldBytes
 		cl.creates = cl.creates && (h.Name != id.Name || !h.Exists)
 	}
-	slices.Sort(q.Fields)
+	slices.SortFunc(q.Fields, shard.FieldHash.Compare)
 	for _, f := range fields {
-		_, listed := slices.BinarySearch(q.Fields, f.Hash())
+		_, listed := slices.BinarySearchFunc(q.Fields, f.Hash(), shard.FieldHash.Compare)
 		if !listed {
 			cl.fields = append(cl.fields, f.Hash())
 			cl.fieldBytes += f.Bytes()

@@ -42,7 +42,7 @@ type Positions = map[logtypes.Shard]logtypes.Position
 
 // Delete returns the delete's position in each shard, once all of them have it.
 func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Positions, error) {
-	record := shard.Delete{Dataset: id, Where: d.Where, Key: shard.KeyOf(d.Key), KeyTime: d.KeyTime, KeyWindow: c.KeyWindow, Caller: d.Caller}
+	record := shard.Delete{Dataset: id, Where: d.Where, Key: shard.KeyOf(d.Key), KeyTime: d.KeyTime, KeyWindow: c.KeyWindow, Caller: d.Caller, WholeHash: true}
 	date, err := c.Date(ctx)
 	if err != nil {
 		return nil, err

@@ -168,7 +168,7 @@ func (x *index) followFirst(ctx context.Context) (ingest.Receipt, error) {
 	if first.IsOf(linesOf(x.items)) {
 		return first.Receipt, nil
 	}
-	selection := intake.Selection(first.Content)
+	selection := intake.Selection(first.Selection())
 	if err := x.judge(ctx, selection.Limits(x.limits)); err != nil {
 		return ingest.Receipt{}, err
 	}
@@ -240,7 +240,7 @@ func (x *index) finishPart(ctx context.Context, number int, part []*item) error 
 		return err
 	}
 	first, err := x.recall(ctx, key, part)
-	if _, events, _ := intake.Selection(first.Content).Part(); first.Known() {
+	if _, events, _ := intake.Selection(first.Selection()).Part(); first.Known() {
 		markSaved(part, events)
 	}
 	return err

@@ -82,12 +82,24 @@ type Batch struct {
 	Memory       *Reservation
 	Prepaid      bool
 	Selection    Selection
+	// EarlierKey, if set, is the key that earlier builds gave the request. SaveSifted looks it up, and saves nothing under it.
+	EarlierKey string
 }
 
 // SaveSifted is Save for senders that throw a whole request away if it is refused. If only some of its
 // events are at fault, it saves the others, and for each of those the line that replace gives, if any.
 // A resend is sifted by the limits of the try that was saved.
 func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []byte, fault *apierr.Error) []byte) (ingest.Receipt, error) {
+	if b.EarlierKey != "" {
+		first, err := in.to.Recall(ctx, b.Tenant, b.Dataset, b.EarlierKey)
+		if err != nil {
+			return ingest.Receipt{}, err
+		}
+		if first.Known() {
+			in.duplicates.WithLabelValues(string(b.Protocol)).Inc()
+			return first.Receipt, nil
+		}
+	}
 	receipt, refusal := in.Save(ctx, b)
 	if receipt.Position != 0 || refusal != nil && !apierr.Is(refusal, apierr.BadEvent) && !apierr.Is(refusal, apierr.QuotaExceeded) {
 		return receipt, refusal
@@ -96,7 +108,7 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []b
 	if err != nil {
 		return ingest.Receipt{}, err
 	}
-	b.Limits = Selection(first.Content).Limits(b.Limits)
+	b.Limits = Selection(first.Selection()).Limits(b.Limits)
 	var sifted []byte
 	good, bad := 0, 0
 	err = in.Convert(ctx, b.Tenant, func() (err error) {

@@ -27,7 +27,7 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 	if err != nil {
 		return nil, err
 	}
-	var key string
+	var key, earlierKey string
 	events := &eventWriter{memory: memory}
 	err = in.Convert(r.Context(), tenant, func() error {
 		// As in Loki, whatever is not JSON is protobuf in snappy, whether or not a header says so.
@@ -44,7 +44,12 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 			key = intake.Key(intake.Loki, "", r, body)
 			return readJSON(body, events)
 		}
-		key = intake.Key(intake.Loki, "streams", r, digestStreams(body))
+		digest, err := digestStreams(body, memory)
+		if err != nil {
+			return err
+		}
+		key = intake.Key(intake.Loki, "sorted streams", r, digest)
+		earlierKey = intake.Key(intake.Loki, "streams", r, sumStreams(body))
 		return readProtobuf(body, events)
 	})
 	if err != nil {
@@ -55,7 +60,7 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 	if len(events.out) > 0 {
 		receipt, err = in.SaveSifted(r.Context(), intake.Batch{
 			Protocol: intake.Loki, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), "logs"),
-			Key: key, Lines: events.out, Memory: memory,
+			Key: key, EarlierKey: earlierKey, Lines: events.out, Memory: memory,
 		}, func(line []byte, fault *apierr.Error) []byte {
 			return salvage(line, fault, int(limits.Get(quota.ValueBytes)))
 		})
