@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: wrong answer
-- Test: `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; expected to fail: `TestAPromptRepeatDoesNotUndoLaterSettings` in internal/writer
-- Cost: These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between
-- Known issue: If a change of settings, limits, a member, a rule or a dashboard has no `Idempotency-Key`, and both its repeat and another change of the same thing follow within 2 s, a paused node can undo that other change up to 2 minutes later. No events are lost by it. Send a key, as the Go client and the commands do.
+- Test: `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; expected to fail: `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` in internal/writer
+- Cost: These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. Each call is remembered in one more entry, for 2 minutes. New fields in shard and control records
+- Known issue: If a change of settings, limits, a member, a rule or a dashboard has no `Idempotency-Key`, and its sender has both repeated it on another node and changed the same thing again within a second, a node that was paused for less than that second can undo the other change. No events are lost by it. Send a key, as the Go client and the commands do, or wait a second before repeating a call.
 - Upgrade: A drop without an `Idempotency-Key` takes 2 s, as does lengthening a retention, and a delete's refusal for a missing dataset or field.
 
 ## How it showed
@@ -28,7 +28,18 @@ There are two ways out: delay the repeat, so that the second history can't happe
 
 The margin is that of C2's fix. It holds while an unnoticed stall and the difference between two nodes' agreed times add up to less than a second.
 
+## The other calls
+
+Neither way suits changes of settings, limits, members, rules and dashboards. Waiting would make 1,000 rules take over half an hour to define, and refusing would answer 503 to every script that sets something, changes it and sets it back.
+
+But that script's third call is new, and a first try has been held up. So the log remembers the last call of each content, and a try that would change something yields to such a twin (`logtypes.Outset`):
+
+- if the twin was recorded after the try first heard from the log. Positions tell that, however short the pause and whatever the clocks say;
+- or if the try was over a second old by then, and the twin may have arrived after it.
+
+Refusing every held-up try that any call may have followed would need no new format. It would also refuse a script's next call whenever a log is slow for a second.
+
 ## What is left
 
-Either way would work for the other calls too, and was not taken. Waiting would make 1,000 rules take over half an hour to define, and miss the 30 changes of `partitions` a minute that the quotas allow.
-Refusing would answer 503 in a healthy cluster to every script that sets something, changes it and sets it back.
+A try that is held for under a second before it first hears from the log, while its repeat and a later change are both answered. Its node sees just what it sees of the script's third call: a new request, with a twin and another change shortly before it.
+So one of the two histories must pay. Either the script's third call is refused, or its second waits until 2 s after the first, and so overtakes every try of that. The wait would close this for good, at 2 s for each change that follows a call without a key on the same thing. It was not built.

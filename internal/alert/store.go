@@ -40,15 +40,28 @@ func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q shard.Question
 	defer cancel()
 	position, err := shard.Ask(ctx, s.Log, s.Layout.Directory(tenant), q)
 	if err != nil {
-		return 0, apierr.New(apierr.Unavailable, "cannot read the tenant's rules and dashboards: %v", err)
+		return 0, unreadable(err)
 	}
 	return position, nil
+}
+
+func unreadable(err error) error {
+	return apierr.New(apierr.Unavailable, "cannot read the tenant's rules and dashboards: %v", err)
 }
 
 // callOn describes ctx's request, which gives a rule or a dashboard some content, or deletes it.
 func (s *Store) callOn(ctx context.Context, tenant control.Tenant, kind, name, content string) (shard.Call, error) {
 	date, err := s.Clock.DateOfCall(ctx, agreed.MaxLife)
-	return shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content), err
+	if err != nil {
+		return shard.Call{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	outset, err := agreed.OutsetOf(ctx, date, func() (logtypes.Position, error) { return s.Log.Committed(ctx, s.Layout.Directory(tenant.ID)) })
+	if err != nil {
+		return shard.Call{}, unreadable(err)
+	}
+	return shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content).WithTwins(content, outset), nil
 }
 
 // unlessMade returns a call's refusal, unless an earlier try under its key has succeeded.

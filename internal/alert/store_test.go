@@ -47,6 +47,30 @@ func TestALateDeleteSparesALaterDefinition(t *testing.T) {
 	}
 }
 
+// NT2. The repeat and a later call come in the instant that the first try arrived.
+func TestAPromptRepeatWithoutAKeySparesALaterDefinition(t *testing.T) {
+	for _, first := range []string{"", `{"a":1}`} { // an empty one deletes
+		simtime.Test(t, func(t *testing.T) {
+			ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+			s := Store{
+				Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+				Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
+			}
+			late := clocktest.Arrive(ctx, "")
+			for _, document := range []string{"{}", first, "{}"} {
+				if err := s.setDashboard(ctx, tenant, "d", document, nil); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(10 * time.Second)
+			refusal := s.setDashboard(late, tenant, "d", first, nil)
+			if document, err := s.Dashboard(ctx, tenant, "d"); string(document) != "{}" || !apierr.Is(refusal, apierr.Unavailable) {
+				t.Errorf("the first try got %v, and left %s, %v", refusal, document, err)
+			}
+		})
+	}
+}
+
 func TestACallThatWasDatedFarAheadKeepsNoDefinitionOut(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}

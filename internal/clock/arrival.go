@@ -89,6 +89,18 @@ func (c *Clock) DateOfCall(ctx context.Context, life time.Duration) (logtypes.Da
 	return date, err
 }
 
+// OutsetOf returns the outset of ctx's request, which has that date, or zero if it has a key or no date.
+// It must come before the request reads the state that it will change. committed is as in log.Log.
+func OutsetOf(ctx context.Context, date logtypes.Date, committed func() (logtypes.Position, error)) (logtypes.Outset, error) {
+	a := ArrivalOf(ctx)
+	if a.Key != "" || date.Earliest == 0 {
+		return logtypes.Outset{}, nil
+	}
+	reached, err := committed()
+	earliest, _ := a.Between()
+	return logtypes.Outset{Reached: reached, Earliest: date.Earliest, HeldUp: Age(earliest) > UnnoticedStall}, err
+}
+
 // IsAlive reports whether the request of that date is surely still within its life.
 func (c *Clock) IsAlive(d logtypes.Date) bool {
 	if c == nil {

@@ -61,15 +61,9 @@ func (a *Admin) PutTenant(ctx context.Context, name string, limits quota.Change)
 }
 
 // DropTenant revokes a tenant's tokens and gives up its data, which retention workers then erase.
-func (a *Admin) DropTenant(ctx context.Context, name string) (err error) {
+func (a *Admin) DropTenant(ctx context.Context, name string) error {
 	if err := checkTenantName(name); err != nil {
 		return err
-	}
-	if clock.ArrivalOf(ctx).Key == "" {
-		ctx, err = a.view.Clock.Outwait(ctx)
-		if err != nil {
-			return err
-		}
 	}
 	return a.submit(ctx, record{Op: opDropTenant, Tenant: name})
 }
@@ -192,16 +186,25 @@ func (a *Admin) setMember(ctx context.Context, name string, asOf *logtypes.Posit
 }
 
 func (a *Admin) submit(ctx context.Context, r record) error {
-	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
+	timeout, waits := appendTimeout, r.Op == opDropTenant && clock.ArrivalOf(ctx).Key == "" && a.view.Clock != nil
+	if waits {
+		timeout += logtypes.RepeatAfter
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	after, err := a.view.log.Committed(ctx, logtypes.Control)
 	if err != nil {
-		return apierr.New(apierr.Unavailable, "cannot reach the control log: %v", err)
+		return unreachable(err)
 	}
+	r.Version, r.Request, r.After = formatVersion, rand.Text(), after
 	if err := a.date(ctx, &r); err != nil {
 		return err
 	}
-	r.Version, r.Request, r.After = formatVersion, rand.Text(), after
+	if waits {
+		if err := a.outwait(ctx, &r); err != nil {
+			return err
+		}
+	}
 	r.Audit = noteOf(r)
 	appended, err := a.view.log.Append(ctx, logtypes.Control, encode(r))
 	if err != nil {
@@ -216,6 +219,10 @@ func (a *Admin) submit(ctx context.Context, r record) error {
 		return apierr.New(v.Code, "%s", v.Message)
 	}
 	return nil
+}
+
+func unreachable(err error) error {
+	return apierr.New(apierr.Unavailable, "cannot reach the control log: %v", err)
 }
 
 // trim is the job of whoever makes the log grow. It needs no pins, since a view

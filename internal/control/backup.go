@@ -40,5 +40,9 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	m.Loads, m.Overrides, m.Busy, m.MovesVersion = nil, nil, nil, 0
 	m.Backups = nil
 	m.CallsForgotten = 0 // the new log's stamps start afresh
+	for name, c := range m.Calls {
+		c.Position = 0 // and so may its positions
+		m.Calls[name] = c
+	}
 	return m, nil
 }

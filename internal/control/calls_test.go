@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -12,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
@@ -83,6 +85,96 @@ func TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+// NT2. The repeat and a later call come in the instant that the first try arrived. That is paused for long
+// before it reads anything, or for a moment on its way to the log. A script that makes the same calls succeeds.
+func TestAPromptRepeatWithoutAKeyUndoesNoLaterCall(t *testing.T) {
+	type adminCall = func(context.Context, *Admin) error
+	limit := func(n int64) adminCall {
+		return func(ctx context.Context, a *Admin) error {
+			_, err := a.PutTenant(ctx, "acme", quota.Change{quota.Datasets: n})
+			return err
+		}
+	}
+	add := func(ctx context.Context, a *Admin) error { return a.AddMember(ctx, logNode("d")) }
+	drain := func(ctx context.Context, a *Admin) error { return a.Retire(ctx, "d", Draining) }
+	type firstTry struct{}
+	for i, pair := range [][2]adminCall{{limit(1), limit(2)}, {drain, add}, {add, drain}} {
+		for pausedAt, pause := range map[string]time.Duration{"Committed": 2 * time.Second, "Append": 0} {
+			simtime.Test(t, func(t *testing.T) {
+				l, wake, result := newLog(), make(chan struct{}), make(chan error)
+				ctx, a, call, undo := t.Context(), datingAdmin(t, l, 0), pair[0], pair[1]
+				wantCode(t, add(ctx, a), "")
+				wantCode(t, undo(ctx, a), "")
+				l.SetHook(func(ctx context.Context, c logtest.Call) error {
+					if ctx.Value(firstTry{}) != nil && c.Method == pausedAt && !c.Done {
+						<-wake
+					}
+					return nil
+				})
+				late := context.WithValue(clocktest.Arrive(ctx, ""), firstTry{}, true)
+				go func() {
+					time.Sleep(pause)
+					result <- call(late, a)
+				}()
+				synctest.Wait()
+				for range 2 {
+					wantCode(t, call(ctx, a), "")
+					wantCode(t, undo(ctx, a), "")
+				}
+				close(wake)
+				if err := <-result; !apierr.Is(err, apierr.Unavailable) {
+					t.Errorf("call %d, paused before %s, got %v", i, pausedAt, err)
+				}
+			})
+		}
+	}
+}
+
+func TestACallWhoseTwinHasDoneItsJobSucceeds(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		a, late := datingAdmin(t, newLog(), 0), clocktest.Arrive(t.Context(), "")
+		for _, ctx := range []context.Context{t.Context(), late} {
+			_, err := a.PutTenant(ctx, "acme", quota.Change{quota.Datasets: 1})
+			wantCode(t, err, "")
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
+// NQ2. Another caller makes sure, twice a second, that the tenant exists.
+func TestADropOfATenantIsNotOvertakenWhileItWaits(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		ctx, a, result := t.Context(), datingAdmin(t, newLog(), 0), make(chan error, 1)
+		for i := range 6 {
+			_, err := a.PutTenant(ctx, "acme", quota.Change{})
+			wantCode(t, err, "")
+			if i == 0 {
+				go func() { result <- a.DropTenant(clocktest.Arrive(ctx, ""), "acme") }()
+			}
+			time.Sleep(450 * time.Millisecond)
+		}
+		wantCode(t, <-result, "")
+	})
+}
+
+func TestARestoredClusterTakesNoOldCallForARepeat(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		ctx, l := t.Context(), newLog()
+		a := datingAdmin(t, l, 0)
+		for _, n := range []int64{1, 2} {
+			_, err := a.PutTenant(ctx, "acme", quota.Change{quota.Datasets: n})
+			wantCode(t, err, "")
+		}
+		snapshot, _, err := ReadSnapshot(ctx, l)
+		wantCode(t, err, "")
+		m, err := ForNewCluster(snapshot)
+		wantCode(t, err, "")
+		a = datingAdmin(t, logtest.New(func(logtypes.Shard) log.Machine { return m }), 0)
+		_, err = a.PutTenant(ctx, "acme", quota.Change{quota.Datasets: 1})
+		wantCode(t, err, "")
+	})
 }
 
 // E7.

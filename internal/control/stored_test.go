@@ -125,3 +125,26 @@ func TestStoredRenumbering(t *testing.T) {
 		t.Errorf("after a loss the version is %d", m.MembersVersion)
 	}
 }
+
+func TestStoredTwins(t *testing.T) {
+	const date = `"earliest":1799999999000000000,"latest":1800000000000000000,"life":120000000000`
+	m := NewMachine()
+	for i, step := range []struct{ op, outset, refusal string }{
+		{"put", `"reached":0`, ""},
+		{"put", `"reached":0`, ""}, // it changes nothing
+		{"drop", `"reached":2`, ""},
+		{"put", `"reached":1`, "unavailable"},
+		{"put", `"reached":3,"held_up":true`, "unavailable"},
+		{"put", `"reached":3`, ""},
+	} {
+		record := fmt.Sprintf(`{"version":1,"request":"%d","after":%[1]d,"op":"%s_tenant","tenant":"acme","call":{%s,"twins":%[2]q,"outset":{"earliest":1799999999000000000,%[4]s}}}`,
+			i, step.op, date, step.outset)
+		stored, err := m.Apply(logtypes.Position(i+1), logtypes.Time(1.8e18), []byte(record))
+		var v verdict
+		err = errors.Join(err, decodeStrictly(stored, &v))
+		if err != nil || string(v.Code) != step.refusal {
+			t.Fatalf("%s: %s, %v", record, stored, err)
+		}
+	}
+	fixture.Lines(t, "twins.snapshot", []string{string(m.Snapshot(nil))})
+}

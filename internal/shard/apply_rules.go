@@ -112,6 +112,9 @@ func (r *PutRule) judge(m *Machine) Outcome {
 	if rule.Defined > r.Seen || rule.Definition == r.Definition {
 		return Stale
 	}
+	if m.yieldsToTwin(&r.Call) {
+		return Late
+	}
 	m.update(t, rule, func() {
 		rule.TenantName, rule.Definition, rule.Load = r.TenantName, r.Definition, r.Load
 		rule.Defined, rule.DefinedAt, rule.Version = c.Position, c.Time, c.Position
@@ -277,6 +280,9 @@ func (r *PutDashboard) judge(m *Machine) Outcome {
 	}
 	if old.Defined > r.Seen || old.Document == r.Document {
 		return Stale
+	}
+	if m.yieldsToTwin(&r.Call) {
+		return Late
 	}
 	if r.Document == "" {
 		delete(t.dashboards, r.Name)

@@ -83,7 +83,12 @@ func (r *Delete) auditEntry() AuditEntry {
 }
 
 func (m *Machine) configure(r *Configure) Verdict {
-	v := m.judgeCall(&r.Call, func() Verdict { return r.apply(m.catalog) })
+	v := m.judgeCall(&r.Call, func() Verdict {
+		if r.Settings.Version == m.catalog.lookup(r.Dataset).Settings.Version+1 && m.yieldsToTwin(&r.Call) {
+			return void(Late)
+		}
+		return r.apply(m.catalog)
+	})
 	if v.changedState() {
 		m.audit(r.Dataset, AuditEntry{Time: r.Call.Latest, Action: AuditConfigure, Caller: r.Caller, Settings: r.Settings, Width: r.Width})
 	}

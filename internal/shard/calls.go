@@ -16,7 +16,8 @@ import (
 // that it is meant for. If a paused node held its first try, that would strike after the repeat,
 // and after whatever the caller did next. So a shard remembers when the last call on each target
 // arrived, also one that changed nothing, and voids a try from well before that. It also
-// remembers calls' idempotency keys, which tell a repeat however soon it comes.
+// remembers calls' idempotency keys, which tell a repeat however soon it comes. For tries without
+// a key it remembers the last call of each content, their twin: see logtypes.Outset.
 //
 // Only the tenants' rates bound this memory. A bound for the whole shard would let one tenant
 // fill it, and so leave the others' calls unremembered.
@@ -43,6 +44,9 @@ type Call struct {
 	Independent bool
 	// Seen, unless zero, is a position that the shard had reached while this try was alive: see Date.Precedes.
 	Seen logtypes.Position
+	// Twins, unless zero, names the calls that ask the same of Target. A try without a key has an Outset too.
+	Twins  Key
+	Outset logtypes.Outset
 }
 
 type callHash = [sha256.Size]byte
@@ -74,6 +78,14 @@ func NewCall(date logtypes.Date, tenant TenantID, kind, name, key, content strin
 	if key != "" {
 		call.Key, call.Content, call.KeyWindow = KeyOf(target+key), xxh3.HashString(content), callKeyWindow
 		call.Hash = sha256.Sum256([]byte(content))
+	}
+	return call
+}
+
+// WithTwins returns a call that is remembered by its content too, and is judged by its outset.
+func (call Call) WithTwins(content string, outset logtypes.Outset) Call {
+	if call.Earliest != 0 {
+		call.Twins, call.Outset = KeyOf(string(call.Target[:])+"twins "+content), outset
 	}
 	return call
 }
@@ -162,7 +174,7 @@ func (*NoteCall) apply(*Catalog) Verdict { return Verdict{} }
 func (r *NoteCall) code(c *codec) {
 	r.Call.code(c)
 	c.flag(&r.Missing)
-	c.sections(r.Call.seenSection(), r.Call.hashSection())
+	c.sections(r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection())
 }
 
 // AskCall asks whether an earlier try under a call's key has succeeded.
@@ -191,6 +203,7 @@ type callMemory struct {
 	// A target has arrived, and the position that set it unless the stamp had reached it. That of
 	// deletes without keys also has, in content, the dataset's growth at the last of them, and a second
 	// entry has their widest span there.
+	// Twins have the latest arrival among them, and the position of the last.
 	// A key has content, a hash unless an earlier build made its call, and a position unless that was Missing.
 	arrived  logtypes.Time
 	content  uint64
@@ -211,6 +224,12 @@ func (m *Machine) judgeCall(call *Call, judge func() Verdict) Verdict {
 		m.rememberCall(call, m.catalog.Position)
 	}
 	return v
+}
+
+// yieldsToTwin is for a record that would take effect. One that is stale must be told so
+// instead, since its sender will look again, and may find that a twin has done its job.
+func (m *Machine) yieldsToTwin(call *Call) bool {
+	return call.Outset.Yields(m.calls[call.Twins].position, m.lastCall(call, call.Twins).arrived, m.lastCall(call, call.Target).arrived)
 }
 
 // lastCall returns what is remembered of a target, unless the call proves that to be misdated.
@@ -256,6 +275,11 @@ func (m *Machine) rememberCall(call *Call, position logtypes.Position) {
 		return
 	}
 	m.rememberArrival(call, call.Target)
+	if call.Twins != (Key{}) {
+		// A try that waits lives that much longer.
+		arrived := max(call.Latest, m.lastCall(call, call.Twins).arrived)
+		m.putCall(call.Twins, callMemory{until: arrived.Add(call.Life + logtypes.RepeatAfter), arrived: arrived, position: m.catalog.Position})
+	}
 	if call.Key != (Key{}) {
 		until := call.WindowStart(m.catalog.Time).Add(call.KeyWindow)
 		m.putCall(call.Key, callMemory{until: until, content: call.Content, hash: call.Hash, position: position})
@@ -304,6 +328,15 @@ func (call *Call) section() section { return section{tagCall, call.Earliest != 0
 
 func (call *Call) seenSection() section {
 	return section{tagSeen, call.Seen != 0, func(c *codec) { number(c, &call.Seen) }}
+}
+
+func (call *Call) twinsSection() section {
+	return section{tagTwins, call.Twins != Key{}, func(c *codec) {
+		c.raw(call.Twins[:])
+		number(c, &call.Outset.Reached)
+		signed(c, &call.Outset.Earliest)
+		c.flag(&call.Outset.HeldUp)
+	}}
 }
 
 func (m *Machine) callsSection() section {

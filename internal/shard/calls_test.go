@@ -105,6 +105,37 @@ func TestStoredHistoryOfOvertakenCalls(t *testing.T) {
 	fixture.Lines(t, "overtaken.history", h.lines)
 }
 
+// This history has tries without keys that yield to their twins, and one that sets a thing back.
+func TestStoredHistoryOfTwins(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	h.add(home, Applied, &Mark{})
+	for kind, record := range []func(Call) Record{
+		func(call Call) Record {
+			return &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1}, Width: 1, Call: call}
+		},
+		func(call Call) Record {
+			return &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}", Call: call}
+		},
+		func(call Call) Record {
+			return &PutRule{Rule: RuleID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}", Call: call}
+		},
+	} {
+		date, before := h.dated(-time.Minute), h.last
+		call := func(reached logtypes.Position, heldUp bool) Call {
+			outset := logtypes.Outset{Reached: reached, Earliest: date.Earliest, HeldUp: heldUp}
+			return NewCall(date, 7, fmt.Sprint(kind), "", "", "").WithTwins("x", outset)
+		}
+		h.add(home, Applied, &NoteCall{Call: call(before, false)})
+		h.add(home, Late, record(call(before, false)))
+		h.add(home, Late, record(call(h.last, true)))
+		h.add(home, Applied, record(call(h.last, false)))
+	}
+	h.pinState("twins", home)
+	fixture.Lines(t, "twins.history", h.lines)
+}
+
 func TestAKeyFromTheFutureHoldsUpNoOthers(t *testing.T) {
 	h := newStoredHistory(t)
 	id := DatasetID{Tenant: 7, Name: "requests"}

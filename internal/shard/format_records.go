@@ -264,7 +264,7 @@ func (r *Configure) code(c *codec) {
 	r.Dataset.code(c)
 	r.Settings.code(c)
 	r.Width.code(c)
-	c.sections(byTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection(), r.Call.hashSection()))...)
+	c.sections(byTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection()))...)
 }
 
 func (r *Adopt) code(c *codec) {

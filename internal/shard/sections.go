@@ -56,6 +56,7 @@ const (
 	tagSeen
 	tagLastDrop
 	tagWholeHash
+	tagTwins
 )
 
 // sections codes those that are present, each behind its tag. They must be listed

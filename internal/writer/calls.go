@@ -17,7 +17,11 @@ func (c *Client) Date(ctx context.Context) (logtypes.Date, error) {
 // callOn describes ctx's request, which changes a dataset's settings or drops it.
 func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string) (shard.Call, error) {
 	date, err := c.Clock.DateOfCall(ctx, clock.LifeFor(c.KeyWindow))
-	return shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content), err
+	if err != nil {
+		return shard.Call{}, err
+	}
+	outset, err := clock.OutsetOf(ctx, date, func() (logtypes.Position, error) { return c.Log.Committed(ctx, c.Layout.Home(id)) })
+	return shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content).WithTwins(content, outset), err
 }
 
 // outwait makes a call overtake all tries that arrived before it: see clock.Outwait.
@@ -28,9 +32,9 @@ func (c *Client) outwait(ctx context.Context, call *shard.Call) error {
 	}
 	date, err := c.Date(ctx)
 	call.Latest = max(call.Latest, date.Latest)
-	// The key tells this call's repeat, so it may count as arriving only now, as if the network had
-	// held it up. Otherwise any call that came during the wait would overtake it, at every try.
-	if call.Key != (shard.Key{}) && c.Clock != nil {
+	// Its key or its outset tells this call's repeat, so it may count as arriving only now, as if the network
+	// had held it up. Otherwise any call that came during the wait would overtake it, at every try.
+	if call.Key != (shard.Key{}) || call.Outset != (logtypes.Outset{}) {
 		call.Earliest = call.Earliest.Add(logtypes.RepeatAfter)
 	}
 	return err

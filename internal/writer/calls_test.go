@@ -359,20 +359,101 @@ func TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters(t *testing.T) {
 	})
 }
 
-// Calls that take no events neither wait nor are refused, so their order within a second is unknown.
+func resize(ctx context.Context, c *Client, to shard.Width) error {
+	_, err := c.Configure(ctx, id, Change{Partitions: &to})
+	return err
+}
+
+// wantWidth fails the test unless the dataset has 4 partitions.
+func (w *wide) wantWidth(what string, err error) {
+	w.t.Helper()
+	if s := must(w.Settle(w.t.Context(), id)); s.Route.To != 4 {
+		w.t.Errorf("%s has left %d partitions: %v", what, s.Route.To, err)
+	}
+}
+
+// NT2. The first try waits in a socket. Its repeat and a later change come in the instant that it arrived.
 func TestAPromptRepeatDoesNotUndoLaterSettings(t *testing.T) {
+	for _, pause := range []time.Duration{clock.UnnoticedStall + 1, 10 * time.Second} {
+		simtime.Test(t, func(t *testing.T) { undoAfter(t, pause) })
+	}
+}
+
+// A try that was held for so short a time looks just like the third call of TestSettingsAreSetBackAtOnce.
+func TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings(t *testing.T) {
 	isolate.ExpectFailure(t, "NT2", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) { undoAfter(t, clock.UnnoticedStall/2) })
+	})
+}
+
+func undoAfter(t *testing.T, pause time.Duration) {
+	w, late := newWide(t), clocktest.Arrive(t.Context(), "")
+	must(0, resize(t.Context(), w.Client, 2))
+	must(0, resize(t.Context(), w.Client, 4))
+	time.Sleep(pause)
+	err := resize(late, w.first, 2)
+	w.wantWidth("the first try", err)
+	if !apierr.Is(err, apierr.Unavailable) {
+		t.Errorf("the first try got %v", err)
+	}
+}
+
+// NT2. The first try is paused at each of its steps. Once it has heard from the log, the shortest pause is told.
+func TestAPausedFirstTryUndoesNoSettings(t *testing.T) {
+	for _, repeatKey := range []string{"", "key"} {
+		for _, repeatFinds := range []shard.Width{4, 2} {
+			for step, stopped := 0, true; stopped; step++ {
+				simtime.Test(t, func(t *testing.T) {
+					w, ctx, wake := newWide(t), t.Context(), make(chan struct{})
+					var result chan error
+					stopped, result = w.stopAt(step, "", func(ctx context.Context, c *Client) error { return resize(ctx, c, 2) },
+						func() error { <-wake; return nil })
+					must(w.Configure(ctx, id, Change{Partitions: &repeatFinds, Autoscale: new(false)}))
+					must(0, resize(clocktest.Arrive(ctx, repeatKey), w.Client, 2))
+					must(0, resize(ctx, w.Client, 4))
+					if step == 0 {
+						time.Sleep(2 * clock.UnnoticedStall)
+					}
+					close(wake)
+					w.wantWidth(fmt.Sprint("a first try that woke at step ", step), <-result)
+				})
+			}
+		}
+	}
+}
+
+// What NT2's fix must not cost.
+func TestSettingsAreSetBackAtOnce(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		w, began := newWide(t), time.Now()
+		for range 10 {
+			must(0, resize(t.Context(), w.Client, 2))
+			must(0, resize(t.Context(), w.Client, 4))
+		}
+		if time.Since(began) > 0 {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		// Nor is a call refused just for being held up.
+		late := clocktest.Arrive(t.Context(), "")
+		time.Sleep(10 * time.Second)
+		must(0, resize(late, w.Client, 8))
+	})
+}
+
+func TestCallersThatWantTheSameSettingsAllSucceed(t *testing.T) {
+	for step, stopped := 0, true; stopped; step++ {
 		simtime.Test(t, func(t *testing.T) {
-			w, late := newWide(t), clocktest.Arrive(t.Context(), "")
-			narrow := Change{Partitions: new(shard.Width(2))}
-			must(w.Configure(t.Context(), id, narrow))
-			must(w.Configure(t.Context(), id, Change{Partitions: new(shard.Width(4))}))
-			time.Sleep(10 * time.Second)
-			if s, err := w.Configure(late, id, narrow); err == nil {
-				t.Errorf("the first try has left %d partitions", s.Route.To)
+			w, wake := newWide(t), make(chan struct{})
+			var result chan error
+			stopped, result = w.stopAt(step, "", func(ctx context.Context, c *Client) error { return resize(ctx, c, 2) },
+				func() error { <-wake; return nil })
+			must(0, resize(t.Context(), w.Client, 2))
+			close(wake)
+			if err := <-result; err != nil {
+				t.Errorf("at step %d: %v", step, err)
 			}
 		})
-	})
+	}
 }
 
 // NW1. The stamps stand still, so no try is ever late by them.
@@ -598,6 +679,48 @@ func amidPuts(t *testing.T, key string) {
 // NQ2.
 func TestACallWithAKeyIsNotOvertakenWhileItWaits(t *testing.T) { amidPuts(t, "key") }
 
-func TestACallWithoutAKeyIsNotOvertakenWhileItWaits(t *testing.T) {
-	isolate.ExpectFailure(t, "NQ2", isolate.Limits{}, func(t *testing.T) { amidPuts(t, "") })
+func TestACallWithoutAKeyIsNotOvertakenWhileItWaits(t *testing.T) { amidPuts(t, "") }
+
+// NQ2's fix lets a waiting call pass others. It must not pass its repeat, even one that has a key and so does not wait.
+func TestAWaitingDropYieldsToItsRepeat(t *testing.T) {
+	for _, key := range []string{"", "key"} {
+		for gap := time.Duration(0); gap < 4*time.Second; gap += 300 * time.Millisecond {
+			for step, stopped := 0, true; stopped; step++ {
+				simtime.Test(t, func(t *testing.T) {
+					w, wake := newWide(t), make(chan struct{})
+					w.fill(0)
+					var result chan error
+					stopped, result = w.stopAt(step, "", drop, func() error { <-wake; return nil })
+					time.Sleep(gap)
+					if err := drop(clocktest.Arrive(t.Context(), key), w.Client); err != nil && !apierr.Is(err, apierr.NotFound) {
+						t.Fatal(err)
+					}
+					w.fill(0)
+					time.Sleep(2 * clock.UnnoticedStall)
+					w.wantSpared(fmt.Sprintf("a drop that woke at step %d, after a repeat with key %q at %v,", step, key, gap), wake, result)
+				})
+				stopped = stopped && step < 4 // by then it has begun
+			}
+		}
+	}
+}
+
+// A first try that was held up unnoticed finds that it must wait. That must not take it past a longer retention.
+func TestAWaitDoesNotHideARepeatThatCameBeforeIt(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		keep := func(ctx context.Context, c *Client, hours time.Duration) error {
+			_, err := c.Configure(ctx, id, Change{Retention: new(hours * time.Hour)})
+			return err
+		}
+		w, ctx, later := newWide(t), t.Context(), make(chan error)
+		must(0, keep(ctx, w.Client, 2))
+		must(0, keep(ctx, w.Client, 1))
+		go func() { later <- keep(ctx, w.Client, 48) }()
+		time.Sleep(clock.UnnoticedStall * 9 / 10)
+		err := keep(ctx, w.first, 2)
+		must(0, <-later)
+		if must(w.Metadata(ctx, id)).Settings.Retention != 48*time.Hour {
+			t.Errorf("the first try has shortened the retention: %v", err)
+		}
+	})
 }

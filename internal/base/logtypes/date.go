@@ -45,3 +45,32 @@ func (d Date) IsOvertaken(other Time) bool {
 // recorded while the request was alive, was dated by clocks that were wrong. It must not keep all calls
 // out until that time comes. Only the sender can tell that its request was alive, since stamps may trail.
 func (d Date) Precedes(other Time) bool { return other > d.Latest.Add(d.Life+agreedError) }
+
+// Outset is what the node of a try without a key knew when it first heard from the log. It tells
+// which of the try's twins, the calls that ask the same of the same thing, may be its repeat.
+// The zero Outset takes no twin for that.
+type Outset struct {
+	// Reached is a position at or above that of every call that was answered before the try arrived.
+	Reached Position `json:"reached"`
+	// Earliest is that of the try's Date, before any wait moved it.
+	Earliest Time `json:"earliest"`
+	// HeldUp says that the try was no longer new by then, so a repeat may lie below Reached.
+	HeldUp bool `json:"held_up,omitempty"`
+}
+
+// Yields reports whether a try must not change anything, since a twin may be its repeat. Once that
+// has been answered, whatever is left to change is the work of a later call. The last twin has the
+// given position and arrival, and the last call of any content on the same thing arrived at other.
+func (o Outset) Yields(position Position, arrived, other Time) bool {
+	switch {
+	case o.Earliest == 0:
+		return false
+	case position > o.Reached: // it was answered after this try had arrived, whatever the clocks say
+		return true
+	case arrived <= o.Earliest:
+		return false
+	}
+	// The twin may have come just before this try, from a caller that sets something, changes it and
+	// sets it back. That is let through, but it gets no allowance for a wait.
+	return o.HeldUp || other > o.Earliest.Add(RepeatAfter)
+}
