@@ -24,7 +24,9 @@ type attack struct {
 var attacks = []attack{
 	{"costly-rows", "200", costlyRows},
 	{"costly-deletes", "200", costlyDeletes},
+	{"costly-deletes-keyless", "200", keyless(costlyDeletes)},
 	{"costly-constants", "", costlyConstants},
+	{"costly-constants-keyless", "", keyless(costlyConstants)},
 	{"long-texts", "", longTexts},
 	{"built-strings", "422 query_too_large", builtStrings},
 	{"built-strings-cancelled", "422 query_too_large", cancelledBuiltStrings},
@@ -38,9 +40,20 @@ var attacks = []attack{
 	{"unmergeable-blocks", "200", unmergeableBlocks},
 	{"partition-flips", "200", partitionFlips},
 	{"long-deletes", "422 quota_exceeded", longDeletes},
+	{"long-deletes-keyless", "422 quota_exceeded", keyless(longDeletes)},
 	{"many-datasets", "200", manyDatasets},
+	{"many-datasets-keyless", "200", keyless(manyDatasets)},
 	{"strangers", "", strangers},
 	{"slow-bodies", "", slowBodies},
+}
+
+// keyless has an attack send its deletes and drops without keys. More of them are then refused or
+// wait, so it gets less done, but it holds requests open and has shards remember other things.
+func keyless(run func(context.Context, *tenant)) func(context.Context, *tenant) {
+	return func(ctx context.Context, t *tenant) {
+		t.keyless = true
+		run(ctx, t)
+	}
 }
 
 const mib = 1 << 20
@@ -289,7 +302,7 @@ func manyDatasets(ctx context.Context, t *tenant) {
 		}
 		t.send(ctx, dataset, []byte(`{"n":1}`))
 		if i%3 == 0 {
-			t.call(ctx, "DELETE", pick(t.Ingest)+"/v1/datasets/"+dataset, nil, nil, "Idempotency-Key", dataset) // without one it would wait
+			t.call(ctx, "DELETE", pick(t.Ingest)+"/v1/datasets/"+dataset, nil, nil, t.newKey()...)
 		}
 	})
 }

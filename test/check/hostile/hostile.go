@@ -169,6 +169,7 @@ type tenant struct {
 	Target
 	name, token string
 	http        *http.Client
+	keyless     bool
 
 	mu      sync.Mutex
 	replies map[string]int
@@ -248,9 +249,15 @@ func (t *tenant) query(ctx context.Context, sql string) bool {
 }
 
 func (t *tenant) delete(ctx context.Context, dataset, where string) bool {
-	// Without keys, a flood of one condition would mostly be refused.
-	return t.call(ctx, "POST", pick(t.Ingest)+"/v1/datasets/"+dataset+"/deletes", map[string]any{"where": where, "force": true}, nil,
-		"Idempotency-Key", fmt.Sprint(rand.Uint64()))
+	return t.call(ctx, "POST", pick(t.Ingest)+"/v1/datasets/"+dataset+"/deletes", map[string]any{"where": where, "force": true}, nil, t.newKey()...)
+}
+
+// newKey returns the header for a delete or a drop, if the attack sends one.
+func (t *tenant) newKey() []string {
+	if t.keyless {
+		return nil
+	}
+	return []string{"Idempotency-Key", fmt.Sprint(rand.Uint64())}
 }
 
 func (t *tenant) configure(ctx context.Context, dataset string, partitions int) bool {
