@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -412,11 +413,80 @@ func TestASilentShardCountsAsItLastDid(t *testing.T) {
 }
 
 func TestASilentShardCountsOnANodeThatHasNotReadIt(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l, name := fullButSilent(t)
+		if _, err := l.nodes[1].Configure(t.Context(), acme, name, writer.Change{}); !apierr.Is(err, apierr.QuotaExceeded) {
+			t.Errorf("one dataset too many: %v", err)
+		}
+	})
+}
+
+// besideASilentHome has the first node fill a dataset of two partitions, whose home then never answers.
+// It returns the name of another dataset, which lies on other shards.
+func besideASilentHome(t *testing.T, limits quota.Limits, fill func(l *limited, name string)) (l *limited, other string) {
+	l = newLimited(t, limits)
+	layout := shard.Layout{Shards: testShards}
+	named := func(avoid logtypes.Shard) shard.DatasetID {
+		for i := 0; ; i++ {
+			id := shard.DatasetID{Tenant: acme.ID, Name: fmt.Sprint("d", i)}
+			if !slices.Contains(layout.ReadSet(id, 2), avoid) {
+				return id
+			}
+		}
+	}
+	first := named(layout.Directory(acme.ID))
+	fill(l, first.Name)
+	l.log.SetHook(func(ctx context.Context, call logtest.Call) error {
+		if call.Shard == layout.Home(first) {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	})
+	return l, named(layout.Home(first)).Name
+}
+
+// NV4. A request waits for a silent shard only if that might hold enough to put it over a limit.
+func TestASilentHomeCountsAsTheMostThatItCanHold(t *testing.T) {
+	for _, tt := range []struct {
+		limits quota.Limits
+		want   apierr.Code
+	}{
+		{quota.Limits{}, ""},
+		{quota.Limits{quota.Datasets: 2}, ""},
+		{quota.Limits{quota.Datasets: 1}, apierr.Unavailable},
+		{quota.Limits{quota.Partitions: testShards + 2}, ""},
+		{quota.Limits{quota.Partitions: 3}, apierr.Unavailable},
+		{quota.Limits{quota.PartitionsUsed: 4}, apierr.Unavailable},
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			two := writer.Change{Partitions: new(shard.Width(2))}
+			l, name := besideASilentHome(t, tt.limits, func(l *limited, name string) {
+				_, err := l.nodes[0].Configure(t.Context(), acme, name, two)
+				l.must(err)
+			})
+			if _, err := l.nodes[1].Configure(t.Context(), acme, name, two); (err != nil || tt.want != "") && !apierr.Is(err, tt.want) {
+				t.Errorf("under %v: %v, want %q", tt.limits, err, tt.want)
+			}
+		})
+	}
+}
+
+func TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt(t *testing.T) {
 	isolate.ExpectFailure(t, "NV4", isolate.Limits{}, func(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
-			l, name := fullButSilent(t)
-			if _, err := l.nodes[1].Configure(t.Context(), acme, name, writer.Change{}); err == nil {
-				t.Error("one dataset too many was made")
+			r := request("", `{"n":1}`)
+			l, other := besideASilentHome(t, quota.Limits{}, func(l *limited, name string) {
+				r.Dataset = name
+				_, err := l.nodes[0].Ingest(t.Context(), acme, r)
+				l.must(err)
+				usage, err := l.nodes[0].datasets.Usage(t.Context(), acme.ID)
+				l.must(err)
+				l.limits[quota.StoredBytes] = usage.Bytes * 3 / 2
+			})
+			r = request("", `{"n":1}`)
+			r.Dataset = other
+			if _, err := l.nodes[1].Ingest(t.Context(), acme, r); err == nil {
+				t.Error("a batch past stored_bytes was saved")
 			}
 		})
 	})

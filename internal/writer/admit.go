@@ -3,6 +3,7 @@ package writer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -30,11 +31,15 @@ const (
 	maxClaims = 2048
 	// restAfterRefusal keeps a tenant at its limit from having the shards surveyed without pause.
 	restAfterRefusal = 200 * time.Millisecond
+	// unsureFor is how long a check waits for silent shards that may put its tenant over a limit.
+	unsureFor = 10 * time.Second
 	// The limit on field bytes over all shards grows with each shardsPerFieldLimit of the cluster.
 	shardsPerFieldLimit = 128
 	// cheapSpan is the most shards that a change may touch without counting against a rate.
 	cheapSpan = 64
 )
+
+var errUnsure = apierr.New(apierr.Unavailable, "a shard is silent, and what it holds may put the tenant over its limit on datasets or partitions: try again")
 
 // claim is what one request is about to add to the catalogs.
 type claim struct {
@@ -168,6 +173,16 @@ func (c *Client) admit(ctx context.Context, tenant shard.TenantID, cl *claim) er
 	if c.Limits == nil {
 		return nil
 	}
+	for began := time.Now(); ; {
+		err := c.admitOnce(ctx, tenant, cl)
+		// The account is unlocked between tries, so that the tenant's other claims get their turn.
+		if !errors.Is(err, errUnsure) || time.Since(began) > unsureFor || !beat.Sleep(ctx, restAfterRefusal) {
+			return err
+		}
+	}
+}
+
+func (c *Client) admitOnce(ctx context.Context, tenant shard.TenantID, cl *claim) error {
 	asked, a, limits := now(), c.account(tenant), c.Limits(tenant)
 	select {
 	case a.lock <- struct{}{}:
@@ -222,6 +237,7 @@ func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *acco
 
 // checkTotals adds the claims, each taken weight times, to the survey. It checks only
 // the limits that cl adds to, so a tenant over one limit can still work under the others.
+// It returns errUnsure if the claim fits, but would not if silent shards held the most that they can.
 func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight int64) error {
 	s, spans := a.survey, map[string]uint32{}
 	var fieldBytes, shardBytes int64
@@ -245,15 +261,17 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 			newNames++
 		}
 	}
+	datasets, partitions := int64(len(s.spans))+weight*newDatasets, surveyedShards+weight*newShards
+	takesShards := cl.creates || cl.span > 1
 	clusterSize := max(int64(c.Layout.Shards)/shardsPerFieldLimit, 1)
 	for _, total := range []struct {
 		adds   bool
 		limit  quota.Limit
 		amount int64
 	}{
-		{cl.creates, quota.Datasets, int64(len(s.spans)) + weight*newDatasets},
+		{cl.creates, quota.Datasets, datasets},
 		{cl.creates && !s.listed[cl.dataset], quota.DatasetNames, int64(len(s.listed)) + weight*newNames},
-		{cl.creates || cl.span > 1, quota.Partitions, surveyedShards + weight*newShards},
+		{takesShards, quota.Partitions, partitions},
 		{cl.fieldBytes > 0, quota.FieldBytes, cl.shardBytes + shardBytes},
 		{cl.fieldBytes > 0, quota.FieldBytes, (s.fieldBytes + weight*fieldBytes) / clusterSize},
 	} {
@@ -261,6 +279,16 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 		if total.adds && err != nil {
 			return err
 		}
+	}
+	for _, name := range s.unsure {
+		counted := max(s.spans[name], spans[name])
+		if counted == 0 {
+			datasets++
+		}
+		partitions += int64(c.Layout.Shards - counted)
+	}
+	if cl.creates && datasets > limits.Get(quota.Datasets) || takesShards && (s.unlisted || partitions > limits.Get(quota.Partitions)) {
+		return errUnsure
 	}
 	return nil
 }
@@ -274,27 +302,40 @@ func (c *Client) admitSpread(ctx context.Context, tenant shard.TenantID, a *acco
 		return nil
 	}
 	question := shard.AskHoldings{Tenant: tenant}
-	estimate := func(shards []logtypes.Shard, count func([]shard.Holding) int) int64 {
-		sample, sum := sampleOf(shards, sampledShards), 0
+	// estimate also returns how many of the shards are silent.
+	estimate := func(shards []logtypes.Shard, count func([]shard.Holding) int) (total, silent int64) {
+		sample := sampleOf(shards, sampledShards)
 		for _, q := range c.askBriefly(ctx, sample, question) {
-			sum += count(q.Holdings)
+			total += int64(count(q.Holdings))
+			if q.Tenant != tenant {
+				silent++
+			}
 		}
-		return int64(sum) * int64(len(shards)) / int64(len(sample))
+		return total * int64(len(shards)) / int64(len(sample)), silent * int64(len(shards)) / int64(len(sample))
 	}
 	id := shard.DatasetID{Tenant: tenant, Name: cl.dataset}
-	added := int64(cl.span) - estimate(c.Layout.ReadSet(id, cl.span), func(held []shard.Holding) int {
+	kept, perhapsKept := estimate(c.Layout.ReadSet(id, cl.span), func(held []shard.Holding) int {
 		if slices.ContainsFunc(held, func(h shard.Holding) bool { return h.Name == cl.dataset }) {
 			return 1
 		}
 		return 0
 	})
+	added := int64(cl.span) - kept
 	if added == 0 {
 		return nil
 	}
 	// The directory has every name, and so would spoil a sample.
 	others := slices.DeleteFunc(c.Layout.ReadSet(id, c.Layout.Shards), func(s logtypes.Shard) bool { return s == c.Layout.Directory(tenant) })
-	used := int64(len(a.survey.listed)) + estimate(others, func(held []shard.Holding) int { return len(held) })
-	return cmp.Or(ctx.Err(), limits.Check(quota.PartitionsUsed, used+added))
+	used, silent := estimate(others, func(held []shard.Holding) int { return len(held) })
+	used += int64(len(a.survey.listed))
+	err := cmp.Or(ctx.Err(), limits.Check(quota.PartitionsUsed, used+added-perhapsKept))
+	switch {
+	case added <= perhapsKept && apierr.Is(err, apierr.QuotaExceeded): // it may only be growing back, which is free
+		return errUnsure
+	case err == nil && used+added+silent*names > limits.Get(quota.PartitionsUsed):
+		return errUnsure
+	}
+	return err
 }
 
 // admitNames holds a dataset to its number of field names, over all of its shards.

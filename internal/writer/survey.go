@@ -20,6 +20,7 @@ const (
 	sampledShards = 128
 	// surveyStep bounds each round of a survey for quotas. A shard that takes longer
 	// counts as it did in the last survey, or else as empty, since its outage must not stop writes to the others.
+	// Where there is a bound on what it can hold, checkTotals and admitSpread go by that too.
 	surveyStep = time.Second
 )
 
@@ -34,6 +35,9 @@ type survey struct {
 
 	// held is what each shard of a survey for quotas was taken to hold.
 	held holdings
+	// unlisted says that the directory was silent. unsure has the names whose homes were.
+	unlisted bool
+	unsure   []string
 }
 
 type holdings map[logtypes.Shard][]shard.Holding
@@ -117,7 +121,7 @@ func (c *Client) askBriefly(ctx context.Context, shards []logtypes.Shard, questi
 // sample of the other shards that those datasets lie on. last is the previous survey's held, or nil.
 func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings, last holdings) (*survey, error) {
 	s, tenant := newSurvey(), question.Tenant
-	seen := map[logtypes.Shard]bool{}
+	seen, silent := map[logtypes.Shard]bool{}, map[logtypes.Shard]bool{}
 	var next []logtypes.Shard
 	want := func(at logtypes.Shard) {
 		if !seen[at] {
@@ -130,7 +134,7 @@ func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings, l
 		answers := c.askBriefly(ctx, sample, question)
 		for i, at := range sample {
 			if answers[i].Tenant != tenant {
-				answers[i].Holdings = last[at]
+				answers[i].Holdings, silent[at] = last[at], true
 			}
 			s.held[at] = answers[i].Holdings
 		}
@@ -144,6 +148,12 @@ func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings, l
 		want(c.Layout.Home(shard.DatasetID{Tenant: tenant, Name: name}))
 	}
 	read(len(next))
+	s.unlisted = silent[c.Layout.Directory(tenant)]
+	for name := range s.listed {
+		if silent[c.Layout.Home(shard.DatasetID{Tenant: tenant, Name: name})] {
+			s.unsure = append(s.unsure, name)
+		}
+	}
 	for name, span := range s.spans {
 		for _, at := range c.Layout.ReadSet(shard.DatasetID{Tenant: tenant, Name: name}, span) {
 			want(at)
