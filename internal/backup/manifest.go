@@ -36,6 +36,8 @@ type Manifest struct {
 	// number that the cluster is known to have noted for it: see checkNotBehind.
 	Place string `json:"place,omitempty"`
 	Noted int    `json:"noted,omitempty"`
+	// NotedRun is the latest run here whose name the cluster is known to have noted: this one, unless its note failed.
+	NotedRun string `json:"noted_run,omitempty"`
 	// Began is before everything that the backup holds was read.
 	Began time.Time `json:"began"`
 	// RewindTo, if set, has a restore take stamps that are ahead back to that time.

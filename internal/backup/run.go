@@ -74,9 +74,10 @@ type run struct {
 	manifest *Manifest
 	// previous is the destination's latest backup that can be read, if any.
 	previous *Manifest
-	// noted is what the cluster's control log has noted for the destination.
-	noted  int
-	reader string
+	// noted and notedRuns are what the cluster's control log has noted for the destination.
+	noted     int
+	notedRuns []string
+	reader    string
 	// blocks is by shard.
 	blocks [][]shard.Upload
 
@@ -163,7 +164,7 @@ func (r *run) begin(ctx context.Context) error {
 		default:
 			r.previous = last
 			if err == nil && last.Place != "" {
-				r.manifest.Place, r.manifest.Noted = last.Place, last.Noted
+				r.manifest.Place, r.manifest.Noted, r.manifest.NotedRun = last.Place, last.Noted, last.NotedRun
 			}
 			return err
 		}
@@ -174,6 +175,7 @@ func (r *run) begin(ctx context.Context) error {
 // checkNotBehind refuses a cluster whose logs have gone back since the previous backup. That
 // backup may have the only copy of what they lack, and pruning would remove it. Positions show
 // that only until the cluster has run on past them, but the lack of that backup's note shows it for good.
+// The note is told by its run's name, since runs in a copy of the place raise the same number.
 func (r *run) checkNotBehind() error {
 	if r.previous == nil {
 		return nil
@@ -182,7 +184,12 @@ func (r *run) checkNotBehind() error {
 	for s, position := range r.manifest.Positions {
 		behind = behind || s < len(r.previous.Positions) && position < r.previous.Positions[s]
 	}
-	if behind {
+	unnoted := r.previous.NotedRun != "" && !slices.Contains(r.notedRuns, r.previous.NotedRun)
+	if unnoted && !behind && len(r.notedRuns) >= control.RememberedBackupRuns {
+		return fmt.Errorf("backup %d there is not among the last %d runs that this cluster made in this place and its copies, "+
+			"so it may have records that the cluster lacks: choose another place", r.previous.Number, len(r.notedRuns))
+	}
+	if behind || unnoted {
 		return fmt.Errorf("backup %d there has records that this cluster lacks, so it runs on old copies of its folders: restore that backup, or choose another place", r.previous.Number)
 	}
 	return nil
@@ -194,9 +201,9 @@ func (r *run) note(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, pinEvery)
 	defer cancel()
 	// The backup's number would not do: a run that failed may have noted that, before this one's snapshots.
-	mark := r.noted + 1
-	if control.NewAdmin(r.from.View, r.from.File.Replicas).NoteBackup(ctx, r.manifest.Place, mark) == nil {
-		r.manifest.Noted = mark
+	note := control.BackupNote{Place: r.manifest.Place, Number: r.noted + 1, Run: r.manifest.Run, Follows: r.manifest.NotedRun}
+	if control.NewAdmin(r.from.View, r.from.File.Replicas).NoteBackup(ctx, note) == nil {
+		r.manifest.Noted, r.manifest.NotedRun = note.Number, note.Run
 	}
 }
 
@@ -263,7 +270,7 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 		return fmt.Errorf("reading the tenants and tokens: %w", err)
 	}
 	r.manifest.Control = position
-	r.noted, err = control.NotedBackup(snapshot, r.manifest.Place)
+	r.noted, r.notedRuns, err = control.NotedBackups(snapshot, r.manifest.Place)
 	if err != nil {
 		return err
 	}

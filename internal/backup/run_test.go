@@ -29,12 +29,16 @@ func newLogs() log.Log {
 	})
 }
 
+func noteOf(m *Manifest) control.BackupNote {
+	return control.BackupNote{Place: m.Place, Number: m.Noted, Run: m.NotedRun}
+}
+
 // backUp makes a backup of a cluster whose one shard has so many records, and which has noted the backups so far.
 func backUp(t *testing.T, file cluster.File, records int, to *Destination) error {
 	logs := newLogs()
 	if last, err := to.Manifest(t.Context(), 0); err == nil {
 		admin := control.NewAdmin(control.NewView(logs, nil, slog.New(slog.DiscardHandler)), 1)
-		if err := admin.NoteBackup(t.Context(), last.Place, last.Noted); err != nil {
+		if err := admin.NoteBackup(t.Context(), noteOf(last)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -225,11 +229,11 @@ func TestTheNoteOfAFailedRunStandsForNoLaterBackup(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		noted, err := control.NotedBackup(old, last.Place)
+		noted, runs, err := control.NotedBackups(old, last.Place)
 		rolledBack := newLogs()
 		admin := control.NewAdmin(control.NewView(rolledBack, nil, slog.New(slog.DiscardHandler)), 1)
-		for range last.Control + 1 { // so it also runs on past the control log's position
-			err = cmp.Or(err, admin.NoteBackup(t.Context(), last.Place, noted))
+		for i := range int(last.Control) + 1 { // so it also runs on past the control log's position
+			err = cmp.Or(err, admin.NoteBackup(t.Context(), control.BackupNote{Place: last.Place, Number: noted, Run: runs[i%len(runs)]}))
 		}
 		if err != nil {
 			t.Fatal(err)

@@ -21,3 +21,10 @@ func TestStoredManifestWithANote(t *testing.T) {
 		t.Errorf("it reads as %+v, %v", m, err)
 	}
 }
+
+func TestStoredManifestWithANotedRun(t *testing.T) {
+	var m Manifest
+	if err := json.Unmarshal([]byte(`{"version":1,"place":"A","noted":3,"noted_run":"B"}`), &m); err != nil || m.NotedRun != "B" {
+		t.Errorf("it reads as %+v, %v", m, err)
+	}
+}

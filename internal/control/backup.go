@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -17,17 +19,52 @@ func ReadSnapshot(ctx context.Context, l log.Log) ([]byte, logtypes.Position, er
 	return snapshot, position, err
 }
 
-// NoteBackup records that a backup is about to be finished in a place, with a number above the last. A cluster
-// that lacks the note has been rolled back to before it, whatever positions it has reached since.
-func (a *Admin) NoteBackup(ctx context.Context, place string, number int) error {
-	return a.submit(ctx, record{Op: opNoteBackup, Place: place, Backup: number})
+// RememberedBackupRuns is how many runs' names are kept for each place. The latest would not be enough: copies
+// of a place have its name, and nothing says which run each of them ends with.
+const RememberedBackupRuns = 1024
+
+// BackupNote says that a backup is about to be finished in a place. A cluster that lacks
+// the note has been rolled back to before it, whatever positions it has reached since.
+type BackupNote struct {
+	Place string
+	// Number is above the place's last. Only the backups of earlier builds need it, since they noted no Run.
+	Number int
+	// Run is the run's name. Follows, if set, is the one that the place ends with until this run
+	// is finished. It counts as new again, so that no number of failed runs pushes it out.
+	Run, Follows string
 }
 
-// NotedBackup returns the highest number that a snapshot has noted for a place, or zero.
-func NotedBackup(snapshot []byte, place string) (int, error) {
+// NoteBackup records a note.
+func (a *Admin) NoteBackup(ctx context.Context, n BackupNote) error {
+	return a.submit(ctx, record{Op: opNoteBackup, Place: n.Place, Backup: n.Number, Run: n.Run, Follows: n.Follows})
+}
+
+func (m *Machine) noteBackup(r record) {
+	// The copy of a paused run's record may come after a later run's.
+	backups := map[string]int{}
+	maps.Copy(backups, m.Backups)
+	backups[r.Place] = max(backups[r.Place], r.Backup)
+	m.Backups = backups
+	if r.Run == "" {
+		return
+	}
+	runs := slices.Clone(m.BackupRuns[r.Place])
+	// A run that is not here must not be added on another's word: the cluster may have been rolled back since that looked.
+	if i := slices.Index(runs, r.Follows); i >= 0 {
+		runs = append(slices.Delete(runs, i, i+1), r.Follows)
+	}
+	runs = append(runs, r.Run)
+	all := map[string][]string{}
+	maps.Copy(all, m.BackupRuns)
+	all[r.Place] = runs[max(0, len(runs)-RememberedBackupRuns):]
+	m.BackupRuns = all
+}
+
+// NotedBackups returns the highest number that a snapshot has noted for a place, or zero, and the runs that it remembers there.
+func NotedBackups(snapshot []byte, place string) (number int, runs []string, err error) {
 	m := NewMachine()
-	err := m.Restore(snapshot)
-	return m.Backups[place], err
+	err = m.Restore(snapshot)
+	return m.Backups[place], m.BackupRuns[place], err
 }
 
 // ForNewCluster returns a snapshot's tenants and tokens, without what it says of the old cluster's nodes.
@@ -38,7 +75,7 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	}
 	m.Members, m.MembersVersion = map[string]Member{}, 0
 	m.Loads, m.Overrides, m.Busy, m.MovesVersion = nil, nil, nil, 0
-	m.Backups = nil
+	m.Backups, m.BackupRuns = nil, nil
 	m.CallsForgotten = 0 // the new log's stamps start afresh
 	for name, c := range m.Calls {
 		c.Position = 0 // and so may its positions

@@ -18,7 +18,7 @@ func (m *Machine) SnapshotBytes() int {
 }
 
 // Freeze implements log.Freezer. Items are replaced and never changed, as are Loads,
-// Overrides and Backups, so it is enough to copy the other maps and lists.
+// Overrides, Backups and BackupRuns, so it is enough to copy the other maps and lists.
 func (m *Machine) Freeze() func(dst []byte) []byte {
 	s := m.state
 	s.Members, s.Tenants, s.Dropped, s.Tokens = maps.Clone(s.Members), maps.Clone(s.Tenants), maps.Clone(s.Dropped), maps.Clone(s.Tokens)

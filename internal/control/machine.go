@@ -92,11 +92,7 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		m.setBusy(r.Host, Busy{r.Percent, at})
 		return verdict{}
 	case opNoteBackup:
-		// The copy of a paused run's record may come after a later run's.
-		backups := map[string]int{}
-		maps.Copy(backups, m.Backups)
-		backups[r.Place] = max(backups[r.Place], r.Backup)
-		m.Backups = backups
+		m.noteBackup(r)
 		return verdict{}
 	case opMoveShards:
 		return m.move(pos, r)

@@ -59,8 +59,10 @@ type record struct {
 	// MovesSeen is the version of the overrides that Moves were planned on.
 	MovesSeen logtypes.Position `json:"moves_seen,omitempty"`
 
-	Place  string `json:"place,omitempty"`
-	Backup int    `json:"backup,omitempty"`
+	Place   string `json:"place,omitempty"`
+	Backup  int    `json:"backup,omitempty"`
+	Run     string `json:"run,omitempty"`
+	Follows string `json:"follows,omitempty"`
 
 	Call call `json:"call,omitzero"`
 

@@ -109,6 +109,8 @@ type state struct {
 	MovesVersion logtypes.Position `json:"moves_version,omitempty"`
 	// Backups has the number of the latest note of a backup for each place. It is replaced, never changed.
 	Backups map[string]int `json:"backups,omitempty"`
+	// BackupRuns has the names of each place's latest runs, oldest first. It too is replaced, and so are its lists.
+	BackupRuns map[string][]string `json:"backup_runs,omitempty"`
 	// Recent holds the latest requests, oldest first, so that a repeat gets the
 	// first verdict. Forgotten is the position of the last one to leave it.
 	Recent    []request         `json:"recent"`

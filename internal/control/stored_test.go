@@ -100,8 +100,22 @@ func TestStoredNotesOfBackups(t *testing.T) {
 		}
 	}
 	fixture.Lines(t, "backups.snapshot", []string{string(m.Snapshot(nil))})
-	if number, err := NotedBackup(m.Snapshot(nil), "A"); number != 2 || err != nil {
+	if number, _, err := NotedBackups(m.Snapshot(nil), "A"); number != 2 || err != nil {
 		t.Errorf("after a late note, the latest backup is %d: %v", number, err)
+	}
+}
+
+func TestStoredNotesOfRuns(t *testing.T) {
+	m := NewMachine()
+	for i, note := range []string{`"run":"A"`, `"run":"B","follows":"A"`, `"run":"C","follows":"A"`, `"run":"D","follows":"unknown"`} {
+		record := fmt.Sprintf(`{"version":1,"request":"%d","after":0,"op":"note_backup","place":"A","backup":%[1]d,%s}`, i+1, note)
+		if _, err := m.Apply(logtypes.Position(i+1), logtypes.Time(1.8e18), []byte(record)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fixture.Lines(t, "backup-runs.snapshot", []string{string(m.Snapshot(nil))})
+	if _, runs, err := NotedBackups(m.Snapshot(nil), "A"); fmt.Sprint(runs) != "[B A C D]" || err != nil {
+		t.Errorf("the runs are %v: %v", runs, err)
 	}
 }
 
