@@ -65,8 +65,8 @@ func TestAPlaceAndItsCopyAreUsedInTurnUntilOneIsForgotten(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		// These leave the original's last run as the oldest that is remembered.
-		for i := range control.RememberedBackupRuns - 2 {
+		// These and two of the copy's leave the original's last run as the oldest that is remembered.
+		for i := range control.RememberedBackupRuns - 3 {
 			err = cmp.Or(err, adminOf(logs).NoteBackup(t.Context(), control.BackupNote{Place: last.Place, Run: fmt.Sprint(i)}))
 		}
 		for range 2 {
