@@ -1,13 +1,17 @@
-# NP15: `status` succeeds for some seconds after a blob node has been cut off from its peers
+# NP15: `status` succeeded for some seconds after a blob node had been cut off from its peers
 
-- Status: open
+- Status: fixed
 - Kind: false comfort
-- Test: `TestStatusSeesAPeerThatHasJustFallenSilent` in internal/blob/blobserver, expected to fail
-- Cost: none
-- Known issue: If other hosts can no longer call a blob node that `status` itself still reaches, `status` goes on succeeding for up to about 13 s. Before you take a node away, have it succeed twice, 15 s apart.
+- Test: `TestStatusSeesAPeerThatHasJustFallenSilent` in internal/blob/blobserver, `TestStatusWaitsForABlobNodesSlowPeer` in internal/api
+- Cost: For each `status`, every blob node makes one small call to each peer that shares its groups. While one is silent, `status` takes up to about 4.5 s longer
 
 **How it showed.** On an idle cluster, `status` succeeded for 6.3 to 12.6 s after the partition, in six tries on 31bda0f. The outside check allows 12 s, and failed row 56.
 
-**Cause.** A blob node knows of a peer what its last call to it showed, and an idle one calls only to compare. It looks again before it says that a step is unsafe, but not before it says that one is safe.
+**Cause.** A blob node knows of a peer what its last call to it showed, and an idle one calls only to compare. It looked again before it said that a step is unsafe, but not before it said that one is safe.
 
-**What was tried.** No fix yet. Calling every peer for each `status` would shorten the lag to that call's timeout. It must not make `status` flicker on a busy machine (K2).
+**Fix.** A node that is asked for its status pings its peers, and calls a step safe only if each has answered since it was asked.
+
+It can wait for only 750 ms, since its own answer is due within 2 s, and that alone would make `status` flicker on a busy machine (K2). So it names such peers as `silent`, and the query node asks it again, up to six times in all,
+as long as nothing else is wrong. An answer to an earlier ping counts for the current round. A peer so has about 4 s, which is twice what it has to answer for itself.
+
+**Checked.** `rig_ops.py status`, unchanged, holds in rows 56 and 57.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -199,11 +200,33 @@ func (s *server) clusterStatus(r *http.Request) (any, error) {
 			reply.Nodes = append(reply.Nodes, memberStatus{Member: m})
 		}
 	}
-	forEachNode(r.Context(), len(reply.Nodes), func(ctx context.Context, i int) {
-		n := &reply.Nodes[i]
-		n.ask(ctx, list.Version, func() ([]byte, error) {
-			return s.Nodes.call(ctx, http.MethodGet, n.Member.Member, "/v1/node", s.Cluster.AdminToken)
-		})
+	askAll(r.Context(), reply.Nodes, list.Version, func(ctx context.Context, m cluster.Member) ([]byte, error) {
+		return s.Nodes.call(ctx, http.MethodGet, m, "/v1/node", s.Cluster.AdminToken)
 	})
 	return reply, nil
+}
+
+// slowPeerRounds is how often a blob node is asked while it waits for a peer's answer. Each time it
+// waits for under a second, so in all a peer has twice as long as it has to answer for itself.
+const slowPeerRounds = 6
+
+// askAll fills in what each node says. A blob node's peer that has not answered it may only be
+// slow, so while the verdict hangs on that, the node is asked again.
+func askAll(ctx context.Context, nodes []memberStatus, version logtypes.Position, get func(context.Context, cluster.Member) ([]byte, error)) {
+	for round := range slowPeerRounds {
+		forEachNode(ctx, len(nodes), func(ctx context.Context, i int) {
+			if n := &nodes[i]; round == 0 || n.awaitsPeer() {
+				n.ask(ctx, version, func() ([]byte, error) { return get(ctx, n.Member.Member) })
+			}
+		})
+		fails := func(n memberStatus) bool { return !n.Ready || n.Unsafe != "" && !n.awaitsPeer() }
+		if slices.ContainsFunc(nodes, fails) || !slices.ContainsFunc(nodes, memberStatus.awaitsPeer) {
+			return
+		}
+	}
+}
+
+func (n memberStatus) awaitsPeer() bool {
+	detail, _ := n.Detail.(map[string]any)
+	return detail["silent"] != nil
 }

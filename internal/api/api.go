@@ -188,6 +188,9 @@ func (s *server) handleTenant(route string, scope control.Scope, call func(*http
 func (s *server) handleGrant(route string, scope control.Scope, call func(*http.Request, control.Grant) (any, error)) {
 	s.handle(route, func(r *http.Request) (any, error) {
 		grant, err := s.authorize(r, scope)
+		if route == queryRoute && unverified(r.Context(), err) {
+			s.Reads.CountUnverified()
+		}
 		if err != nil {
 			return nil, err
 		}

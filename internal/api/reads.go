@@ -23,10 +23,20 @@ type Reads interface {
 	Cancel(ctx context.Context, tenant query.Tenant, id string) error
 	Usage(context.Context, query.Tenant) (query.Usage, error)
 	Unerased(ctx context.Context, tenant query.Tenant, dataset string) ([]shard.Predicate, error)
+	// CountUnverified counts a query that was refused because its token could not be checked.
+	CountUnverified()
+}
+
+const queryRoute = "POST /v1/query"
+
+// unverified reports whether a token's check failed for want of the control log, and not
+// because the token is wrong, or because the caller hung up, as any stranger can.
+func unverified(ctx context.Context, err error) bool {
+	return err != nil && apierr.From(err).Code == apierr.Unavailable && ctx.Err() != context.Canceled
 }
 
 func (s *server) routeReads() {
-	s.handleTenant("POST /v1/query", control.ScopeQuery, s.query)
+	s.handleTenant(queryRoute, control.ScopeQuery, s.query)
 	s.handleTenant("POST "+exportPath, control.ScopeQuery, s.export)
 	s.handleTenant("GET /v1/datasets/{dataset}", control.ScopeQuery, s.describe)
 	s.handleTenant("GET /v1/datasets/{dataset}/deletes", control.ScopeManage, s.listDeletes)

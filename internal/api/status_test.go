@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -36,6 +37,34 @@ func TestStatusTakesAStorageNodesWordOnlyByTheCurrentList(t *testing.T) {
 				t.Errorf("%v: %+v", c.details, n)
 			}
 		})
+	}
+}
+
+func TestStatusWaitsForABlobNodesSlowPeer(t *testing.T) {
+	for _, c := range []struct {
+		silentFor, wantAsked int
+		otherReady, wantSafe bool
+	}{
+		{0, 1, true, true},
+		{slowPeerRounds - 1, slowPeerRounds, true, true},
+		{100, slowPeerRounds, true, false},
+		{100, 1, false, false},
+	} {
+		nodes, asked := make([]memberStatus, 2), 0
+		nodes[0].Name = "blob-1"
+		askAll(t.Context(), nodes, 7, func(_ context.Context, m cluster.Member) ([]byte, error) {
+			if m.Name != "blob-1" {
+				return fmt.Appendf(nil, `{"ready": %t}`, c.otherReady), nil
+			}
+			asked++
+			if asked <= c.silentFor {
+				return []byte(`{"ready": true, "detail": {"unsafe": "has no answer from blob-2", "silent": ["blob-2"]}}`), nil
+			}
+			return []byte(`{"ready": true, "detail": {}}`), nil
+		})
+		if asked != c.wantAsked || (nodes[0].Unsafe == "") != c.wantSafe {
+			t.Errorf("%+v: asked %d times, and got %+v", c, asked, nodes[0])
+		}
 	}
 }
 

@@ -138,3 +138,9 @@ func (m *metrics) observe(client context.Context, a *Answer, err error, took tim
 		m.blocksCached.Add(float64(a.Stats.BlocksCached))
 	}
 }
+
+// CountUnverified counts a query that never got here, because the control log, which has the tokens,
+// could not be read. That has the same cause and cure as any other log that can't, and so the same outcome.
+func (n *Node) CountUnverified() {
+	n.metrics.queries.WithLabelValues(string(apierr.ShardsUnavailable)).Inc()
+}

@@ -58,6 +58,8 @@ type Config struct {
 	// Authorize returns an error unless the token may query as the user. It is
 	// called for every statement.
 	Authorize func(ctx context.Context, user, token string) (query.Tenant, error)
+	// Unverified, if set, is told of each login or statement that is refused because Authorize could not tell.
+	Unverified func()
 	// Plan, if set, runs the parsing or planning of a text under the tenant's share of the node.
 	Plan func(ctx context.Context, tenant query.Tenant, text string, work func(*sql.Meter) error) error
 	// HeldBytes, if set, lowers the bound on a tenant's prepared statements and half-read results.

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/query"
 )
 
@@ -128,7 +129,7 @@ func (s *session) login(ctx context.Context) error {
 		return errorf(protocolViolation, "expected a password")
 	}
 	s.user, s.token = hello.Parameters["user"], password.Password
-	s.tenant, err = s.server.cfg.Authorize(ctx, s.user, s.token)
+	s.tenant, err = s.authorize(ctx)
 	if err != nil {
 		return classify(err)
 	}
@@ -160,6 +161,16 @@ func (s *session) watchToken(ctx context.Context, hangUp func()) {
 			hangUp()
 		}
 	}
+}
+
+// authorize checks the token for a login or a statement.
+func (s *session) authorize(ctx context.Context) (query.Tenant, error) {
+	cfg := &s.server.cfg
+	tenant, err := cfg.Authorize(ctx, s.user, s.token)
+	if err != nil && apierr.From(err).Code == apierr.Unavailable && ctx.Err() != context.Canceled && cfg.Unverified != nil {
+		cfg.Unverified()
+	}
+	return tenant, err
 }
 
 // converse returns a *stateError if the client should be told why it ended.
@@ -218,7 +229,7 @@ func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) 
 	ctx, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)
 	s.interrupt.Store(&interrupt)
-	tenant, err := s.server.cfg.Authorize(ctx, s.user, s.token)
+	tenant, err := s.authorize(ctx)
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,7 @@ type peer struct {
 	impaired  bool      // see protocol.CompareReply
 	awaySince time.Time // zero while it answers
 	backAt    time.Time // when it last began to answer
+	heardAt   time.Time // when it last answered a ping
 	lost      bool
 	lastErr   error
 	// gaps counts, by group, the objects that one of us has and the other lacks.
@@ -308,6 +309,26 @@ func (p *peers) noteMissed(name string) {
 	if pe := p.byName[name]; pe != nil {
 		pe.missedAt = time.Now()
 	}
+}
+
+func (p *peers) noteHeard(name string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if pe := p.byName[name]; pe != nil {
+		pe.heardAt = time.Now()
+	}
+}
+
+// silentSince returns those of the named peers that have answered no ping since then.
+func (p *peers) silentSince(then time.Time, names []string) (silent []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, name := range names {
+		if pe := p.byName[name]; pe != nil && pe.heardAt.Before(then) {
+			silent = append(silent, name)
+		}
+	}
+	return silent
 }
 
 // unsettled returns nil if the last visits found this node's groups whole on all their holders.

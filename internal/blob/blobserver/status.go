@@ -1,6 +1,7 @@
 package blobserver
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 )
 
 // Status is a node's view of itself, for operators.
@@ -42,6 +44,9 @@ type Status struct {
 	Unsafe string `json:"unsafe,omitempty"`
 	// Unreachable names the peers that did not answer when last called.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// Silent is set by FreshStatus if all that makes a step unsafe is that these peers did not answer
+	// it in time. They may only be slow, so ask again before telling an operator.
+	Silent []string `json:"silent,omitempty"`
 }
 
 // Status reports the node's state.
@@ -98,21 +103,59 @@ func (s *Server) unsafe(status Status, regainedAt time.Time) string {
 	return ""
 }
 
-// secondLook is how long FreshStatus waits for better news. It is well within a probe's timeout.
-const secondLook = 750 * time.Millisecond
+const (
+	// secondLook is how long FreshStatus waits for news. It is well within a probe's timeout.
+	secondLook = 750 * time.Millisecond
+	// pingTimeout is longer, since a slow peer's answer to one FreshStatus counts for the next.
+	pingTimeout = 5 * time.Second
+	pingPoll    = 5 * time.Millisecond
+)
 
 // FreshStatus is Status for someone who is waiting to take the next step. What a node knows of its
-// peers is as old as its last comparison, so before it says that a step is unsafe, it looks again.
+// peers is as old as its last comparison. So before it says that a step is unsafe, it looks again,
+// and it says that one is safe only if every peer that shares its groups has answered meanwhile.
 func (s *Server) FreshStatus() Status {
-	status := s.Status()
-	if status.Unsafe == "" || status.Why != "" {
+	status, began := s.Status(), time.Now()
+	if status.Why != "" {
 		return status
 	}
-	s.hurry()
-	for deadline := time.Now().Add(secondLook); status.Unsafe != "" && time.Now().Before(deadline); status = s.Status() {
+	pinged := s.pingSharers()
+	if status.Unsafe != "" {
+		s.hurry()
+	}
+	for ; status.Unsafe != "" && time.Since(began) < secondLook; status = s.Status() {
 		time.Sleep(repairTick / 2)
 	}
+	for status.Unsafe == "" {
+		silent := s.peers.silentSince(began, pinged)
+		if len(silent) == 0 {
+			break
+		}
+		if time.Since(began) >= secondLook {
+			status.Silent, status.Unsafe = silent, "has no answer from "+strings.Join(silent, ", ")
+			break
+		}
+		time.Sleep(pingPoll)
+	}
 	return status
+}
+
+// pingSharers calls the peers that hold some of this node's groups, and returns their names at once.
+// It does not compare copies, which under load would take longer than anyone waits for a status.
+func (s *Server) pingSharers() (names []string) {
+	r := s.peers.assignment.Load()
+	for i, member := range r.Members {
+		if member.Name == s.cfg.Name || r.shared[i].Empty() {
+			continue
+		}
+		names = append(names, member.Name)
+		go func() {
+			if _, err := s.call(context.Background(), pingTimeout, member.Addr, protocol.MethodMembers, nil); err == nil {
+				s.peers.noteHeard(member.Name)
+			}
+		}()
+	}
+	return names
 }
 
 type metrics struct {
