@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: lost data
-- Test: `TestBlocksThatOnlyGivenUpRecordsNameAreKept` and `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention, `TestStoredHistoryOfSparing` in internal/shard; `TestGivenUpBlocksOutlastADeleteOfOtherEvents` in internal/retention is expected to fail
+- Test: `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` and `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem` in internal/retention, `TestStoredHistoryOfSparing` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard; `TestGivenUpBlocksOutlastADeleteOfOtherEvents` in internal/retention is expected to fail
 - Cost: a new kind of shard record, which a recovery appends to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s
-- Known issue: After `recover --accept-loss`, the blocks of the events that were given up are kept for 3.5 days at most (half of the cluster's shortest `erase_within`), and only until any delete is erased, any dataset or tenant is dropped, or the cluster's shortest retention reaches them; if you hope to salvage them, copy the blob nodes' folders, or the bucket, first.
+- Known issue: After `recover --accept-loss`, the blocks of the events that were given up are kept for 3.5 days at most (half of the cluster's shortest `erase_within`), and only until a tenant is dropped, or a delete, drop or retention erases events of a dataset that they might hold, which is any that has had several partitions or whose shard has lost records; if you hope to salvage them, copy the blob nodes' folders, or the bucket, first.
 
 ## How it showed
 
@@ -25,6 +25,9 @@ A recovery appends `Spare` to every shard. One that lost records notes the eras 
 | A retention reaches a block's oldest event | That block goes. While any dataset has a retention, so does every blob that is not a block |
 | Half of the shortest `erase_within` has passed since the recovery, or 3.5 days | All go |
 
+A dataset is left out of that table if its route has never changed and its home has never lost a record. Nothing of it can then have been in any other shard.
+Its deletes still count if they were awaiting collection at the recovery, or if a dataset that does count has ever retired a delete in the same shard, since a shard keeps one sum for all.
+
 While it spares anything, the worker checks these every 30 s and searches at once if need be, so an erasure does not wait for the usual 10 minutes. A worker that has just started does wait for its first search.
 A shard that does not answer does not end the sparing, and does not keep the others from ending it.
 
@@ -33,5 +36,13 @@ A shard that does not answer does not end the sparing, and does not keep the oth
 **Keeping the blocks for good conflicts with promises 26 and 75.** Let a lost compaction merge event A, which only lost records had, with event B, which the survivor has too. Its output is A's only copy. Now B is deleted.
 Those promises want B's bytes off every disk within `erase_within`, and a blob is immutable, so that block must go. A can outlast that only if the block is rewritten without B, which needs the delete's condition applied to a block of no known dataset, and a place for the result. That is a salvage command, which does not exist.
 
-**Erasures elsewhere end the sparing too, which is more than the promises need.** A block does not name its dataset. The records that did are the lost ones, and they may also have created a dataset or spread one to the shard, so that its later deletes never come there.
-Ending the sparing only on an erasure in the same shard would therefore leave deleted events on the disks. The expected failure shows this part. To narrow it, blocks or their names would have to say whose they are.
+**An erasure in a dataset that may be among them ends the sparing, even if they have none of its rows.** That is more than the promises need, and the expected failure shows it.
+A block does not name its dataset. The records that did are the lost ones, and they may also have created a dataset or spread one to the shard, so that its later deletes never come there.
+These ways to narrow it were looked at:
+
+| Way | Outcome |
+| --- | --- |
+| Leave out the datasets that can't be there | Done, as above. For one that has been wider, no shard keeps how wide it has ever been |
+| Let no delete end the sparing, since that ends at half of `erase_within` anyway | Tried: the expected failure passes, and the tests that the blocks go with a delete fail. The delete would leave `GET …/deletes`, which says that it is erased, while its rows may stay for days. To keep it listed would hold its place in `pending_deletes` meanwhile, and so refuse new deletes |
+| Search the spared blocks for each delete's rows, and keep those with none | Not built. A block whose copies are all away during the search is found later, when the condition's text has had to be erased. So the log would have to list each block that was cleared, and a retention worker would have to run tenants' conditions |
+| Put a hash of the dataset in each block's name | Not built. It helps only with blocks written from then on, and not with a delete of other events in the same dataset |

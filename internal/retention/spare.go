@@ -18,7 +18,7 @@ import (
 )
 
 // The orphans that an accepted loss leaves are spared until something in them may have to be erased.
-// Whose events they hold is not known, so every dataset's rules count: see shard/spare.go.
+// Whose events they hold is not known, so the rules of every dataset that may be among them count: see shard/spare.go.
 
 const (
 	headersAtOnce = 16

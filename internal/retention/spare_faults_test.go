@@ -19,7 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// beforeALoss is a dataset with one block in its home, before any worker runs.
+// beforeALoss is a dataset on two shards with one block in its home, before any worker runs.
 func beforeALoss(t *testing.T, shards uint32) (*afterALoss, *logtest.Log) {
 	layout := shard.Layout{Shards: shards}
 	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
@@ -28,6 +28,7 @@ func beforeALoss(t *testing.T, shards uint32) (*afterALoss, *logtest.Log) {
 	a.writer = writer.New(writer.Config{Log: logs, Blobs: a.store, Layout: layout, KeyWindow: time.Hour})
 	_, kept := a.upload(a.home, 0)
 	a.append(a.home, &shard.Data{Dataset: a.id, Batches: []shard.Batch{{}}, Block: kept, KeyWindow: time.Hour})
+	a.resize(2)
 	return a, logs
 }
 

@@ -36,7 +36,10 @@ type afterALoss struct {
 	young, old string
 }
 
-func testAfterALoss(t *testing.T, test func(*afterALoss)) {
+// testAfterALoss has a dataset that lies on both shards.
+func testAfterALoss(t *testing.T, test func(*afterALoss)) { testAfterALossBeside(t, 2, test) }
+
+func testAfterALossBeside(t *testing.T, width shard.Width, test func(*afterALoss)) {
 	simtime.Test(t, func(t *testing.T) {
 		layout := shard.Layout{Shards: 2}
 		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
@@ -45,6 +48,7 @@ func testAfterALoss(t *testing.T, test func(*afterALoss)) {
 		a.writer = writer.New(writer.Config{Log: logs, Blobs: a.store, Layout: layout, KeyWindow: time.Hour})
 		_, kept := a.upload(a.home, 0)
 		a.append(a.home, &shard.Data{Dataset: a.id, Batches: []shard.Batch{{}}, Block: kept, KeyWindow: time.Hour})
+		a.resize(width)
 		earlier, _ := a.upload(a.lost, 0)
 		time.Sleep(time.Minute)
 		last := a.append(a.lost, &shard.Release{})
@@ -115,9 +119,25 @@ func (a *afterALoss) expectSoon(gone ...string) {
 }
 
 func (a *afterALoss) configure(retention, eraseWithin time.Duration) {
+	now, err := a.writer.Metadata(a.Context(), a.id)
+	a.must(err)
 	settings := shard.DefaultSettings
-	settings.Version, settings.Retention, settings.EraseWithin = 1, retention, eraseWithin
-	a.append(a.home, &shard.Configure{Dataset: a.id, Settings: settings, Width: 1})
+	settings.Version, settings.Retention, settings.EraseWithin = now.Settings.Version+1, retention, eraseWithin
+	a.append(a.home, &shard.Configure{Dataset: a.id, Settings: settings, Width: now.Route.To})
+}
+
+func (a *afterALoss) resize(width shard.Width) {
+	now, err := a.writer.Metadata(a.Context(), a.id)
+	a.must(err)
+	now.Settings.Version, now.Settings.Autoscale, now.Settings.Requested = now.Settings.Version+1, false, width
+	a.append(a.home, &shard.Configure{Dataset: a.id, Settings: now.Settings, Width: width})
+	_, err = a.writer.Settle(a.Context(), a.id)
+	a.must(err)
+}
+
+// eraseADelete has a delete that matches nothing retired.
+func (a *afterALoss) eraseADelete() {
+	a.append(a.home, &shard.Restamp{Dataset: a.id, Stamp: a.delete(shard.Interval{}), Blocks: []shard.BlockID{1}})
 }
 
 func (a *afterALoss) delete(covers shard.Interval) logtypes.Position {
@@ -169,11 +189,29 @@ func TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem(t *testing.T) {
 	}
 }
 
-// A block is erased whole or not at all, and nothing says that these are not of the dataset with the delete.
+// NZ2. The dataset has never left its home, which has lost nothing.
+func TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem(t *testing.T) {
+	for what, erase := range map[string]func(*afterALoss){
+		"a delete":             (*afterALoss).eraseADelete,
+		"a drop":               func(a *afterALoss) { a.must(a.writer.Drop(a.Context(), a.id, "token")) },
+		"retention":            func(a *afterALoss) { a.configure(time.Minute, 0) },
+		"a short erase_within": func(a *afterALoss) { a.configure(0, shard.MinEraseWithin) },
+	} {
+		t.Run(what, func(t *testing.T) {
+			testAfterALossBeside(t, 1, func(a *afterALoss) {
+				erase(a)
+				time.Sleep(30 * time.Minute)
+				a.expect(true, a.young, a.old)
+			})
+		})
+	}
+}
+
+// A block is erased whole or not at all, and nothing says that these are not of the dataset with the delete, or have none of its rows.
 func TestGivenUpBlocksOutlastADeleteOfOtherEvents(t *testing.T) {
 	isolate.ExpectFailure(t, "NZ2", isolate.Limits{}, func(t *testing.T) {
 		testAfterALoss(t, func(a *afterALoss) {
-			a.append(a.home, &shard.Restamp{Dataset: a.id, Stamp: a.delete(shard.Interval{}), Blocks: []shard.BlockID{1}})
+			a.eraseADelete()
 			time.Sleep(time.Hour)
 			a.expect(true, a.young, a.old)
 		})

@@ -14,6 +14,7 @@ import (
 // they hold copies of rows that are still live. Nor does a block say whose it is: the lost records may have
 // created any dataset, or spread any to this shard. So an erasure in any shard ends the sparing in all, and
 // each keeps here what a retention worker needs to tell. That worker decides (see retention/spare.go).
+// The exception is a dataset that is known never to have been in a shard that lost records: see isClearOfLosses.
 
 const (
 	// LongestSparing bounds how long after a recovery its orphans are spared.
@@ -106,13 +107,28 @@ func (q *AskSpared) answer(m *Machine) {
 	c, s := m.catalog, &m.sparing
 	q.Spared = s.Spared
 	// A shard that has no record of the recovery can't vouch that nothing was erased.
-	q.Begun = s.Since == 0 || s.erased || s.retirements != c.retirements()
-	for _, d := range c.datasets {
-		q.Add(Erasures{EraseWithin: d.Settings.ErasureBound(), Retention: d.Settings.Retention, ExpiredBefore: d.Expiry.Before})
+	q.Begun = s.Since == 0 || s.erased
+	retired := s.retirements != c.retirements() // in any dataset that has ever retired a delete
+	for id, d := range c.datasets {
+		if !m.isClearOfLosses(id) {
+			q.Add(Erasures{
+				Begun:       retired && d.forgotten != 0,
+				EraseWithin: d.Settings.ErasureBound(), Retention: d.Settings.Retention, ExpiredBefore: d.Expiry.Before,
+			})
+		}
 	}
-	for _, trail := range m.audits {
-		q.Add(Erasures{LastDrop: trail.lastDrop()})
+	for id, trail := range m.audits {
+		if !m.isClearOfLosses(id) {
+			q.Add(Erasures{LastDrop: trail.lastDrop()})
+		}
 	}
+}
+
+// isClearOfLosses reports whether no lost record, in any shard, can have been of the dataset. Nothing
+// of a dataset goes to another shard until its home has changed its route, and the count of those
+// changes outlasts a drop. So a home that has never lost a record knows if there has been none.
+func (m *Machine) isClearOfLosses(id DatasetID) bool {
+	return len(m.reconciliation.Losses) == 0 && m.catalog.isHome(id) && m.catalog.lookup(id).Route.Change == 0
 }
 
 // lastDrop returns a time after which the dataset has not been dropped, or zero if it never was.

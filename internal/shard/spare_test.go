@@ -51,3 +51,43 @@ func TestStoredHistoryOfSparing(t *testing.T) {
 	}
 	fixture.Lines(t, "sparing.history", h.lines)
 }
+
+// NZ2.
+func TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks(t *testing.T) {
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	for _, what := range []string{"intact", "lost records", "was wider", "is not the home", "has a wider neighbour"} {
+		h := newStoredHistory(t)
+		at, erased := h.layout.Home(id), id
+		h.add(at, Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1}, Width: 1})
+		origin := logtypes.Position(0)
+		switch what {
+		case "lost records":
+			h.machines[at].NoteLoss(h.last, logtypes.StartOfHistory(1))
+			h.last = logtypes.StartOfHistory(1)
+			h.add(at, Applied, &Suspend{Round: 1})
+			h.add(at, Applied, &Resume{Round: 1})
+		case "was wider":
+			for i, width := range []Width{2, 1} {
+				h.add(at, Applied, &Configure{Dataset: id, Settings: Settings{Version: uint64(i + 2), Requested: 1}, Width: width})
+				h.add(at, Applied, &Settle{Dataset: id, Version: uint64(i + 2)})
+			}
+			h.add(at, Applied, &Narrow{Dataset: id, Change: 2, Span: 1})
+			h.add(at, Applied, &Drop{Dataset: id, Version: 3})
+			h.add(at, Applied, &Configure{Dataset: id, Settings: Settings{Version: 4, Requested: 1}, Width: 1})
+		case "is not the home":
+			at, origin = h.layout.Partition(id, 1), 1
+		case "has a wider neighbour":
+			for erased.Tenant++; h.layout.Home(erased) != at; {
+				erased.Tenant++
+			}
+			h.add(at, Applied, &Configure{Dataset: erased, Settings: Settings{Version: 1, Requested: 2}, Width: 2})
+		}
+		h.add(at, Applied, &Spare{Now: h.now})
+		h.add(at, Applied, &Delete{Dataset: erased, Where: "a = 1", Origin: origin, KeyWindow: window, Meaning: Meaning{Dialect: 1}})
+		var q AskSpared
+		q.answer(h.machines[at])
+		if q.Begun != (what != "intact") {
+			t.Errorf("%s: the shard says %+v", what, q.Erasures)
+		}
+	}
+}
