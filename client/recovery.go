@@ -75,7 +75,7 @@ type WaitingLogs struct {
 // Recovery is what an operator allows. The zero value changes nothing.
 type Recovery struct {
 	// Vouch is the operator's word that no log node that answers was restored from an old copy,
-	// and that those that are silent are stopped.
+	// and that those that are silent are stopped, as is any process that was replaced under its own name.
 	Vouch bool `json:"vouch,omitempty"`
 	// AcceptLoss is the Loss of a plan. It is refused if the loss is another by now.
 	AcceptLoss string `json:"accept_loss,omitempty"`

@@ -88,7 +88,7 @@ These are one story, oldest first.
 | [The write-ahead log](log-storage.md) | One for all of a node's logs, rewritten in passes. | Stands. |
 | [Slow log nodes](log-slow-nodes.md) | Cold reads and large snapshots run beside the node. Sequencers and clients leave a node that is much slower than its peers. | Stands. |
 | [Old disks](log-old-disks.md) | Treat every start as a possible rollback. | Stands, extended by the next two pages. |
-| [Pledges](log-pledges.md) | A promise between two replicas lets one restart while the third is dead. | Stands. |
+| [Pledges](log-pledges.md) | A promise between two replicas lets one restart while the third is dead. | Stands. Since [NJ2](bug-nj2-ended-pledge-and-an-empty-disk.md), an empty or old disk takes one command. |
 | [Recovery by an operator](log-operator-recovery.md) | `shardlog recover` parts vouching from accepting a loss. | Stands. It replaced `node vouch`. |
 | [The control log](control-log.md) | Check tokens against a local copy, and make late repeats harmless. | Stands, extended by the next page. |
 | [The control log down](control-log-down.md) | A starting node takes the latest control state from running ones. | Stands. |

@@ -21,4 +21,4 @@ The first fix counted all the holder's votes. A holder that froze in a campaign 
 
 An idle log might have no such entry, so a sequencer resigns when the holder of its pledge restarts. The next epoch's first entry is then the evidence.
 
-A disk without that evidence is [NJ2](bug-nj2-ended-pledge-and-an-empty-disk.md).
+A disk without that evidence was [NJ2](bug-nj2-ended-pledge-and-an-empty-disk.md), whose fix covers this history too. The rule here still guards against an operator's false word.

@@ -1,21 +1,37 @@
-# NJ2: A log node on an old or empty disk can recover by an ended pledge that a thawed process holds
+# NJ2: A log node recovered by an ended pledge that a thawed process held
 
-- Status: open
+- Status: fixed
 - Kind: lost data
-- Test: `TestAPledgeThatAThawedProcessStillHoldsRecoversNoEmptyDisk` in internal/log/sim (expected to fail)
-- Cost: none
-- Known issue: A log node is frozen or cut off while a second is away, and is replaced under its own name. If its first process comes back later, just as the third node starts on an old or empty disk and neither of them reaches the second node or the replacement, those two go on without what was committed since. The third node's own disk prevents that, unless it went down within moments of the replacement's start. Make sure that a replaced log node's process can never run again, or give the replacement a new name.
+- Test: `TestAPledgeThatAThawedProcessStillHoldsRecoversNoEmptyDisk`, `TestAPledgeThatAThawedProcessStillHoldsRecoversNoDiskFromBeforeIt`, `TestAPledgeThatAThawedProcessStillHoldsDoesNotOutliveTheGiversReport` and `TestSeedsWithAReplacedHolder` in internal/log/sim
+- Cost: while one of three log nodes is dead, a second that starts on an empty or damaged disk, or on a copy from before the death, waits for `shardlog recover --vouch`, which loses nothing. It used to resume by itself. A restart on its own disk still does. Giving or ending a pledge takes one fsync, shared by all logs, and a vote record is 12 bytes longer meanwhile
+- Upgrade: a log node that is upgraded while another is dead waits for `shardlog recover --vouch`, since the earlier build did not store its pledges
 
 ## How it showed
 
-It is the history of [NJ1](bug-nj1-thawed-process-holds-an-ended-pledge.md), with C's disk emptied before it starts. A disk that has no entry from after the replacement started does as well.
+A was away, so B held C's pledge. B froze, and was replaced under its own name. A returned, and committed with the replacement. Then B's first process thawed, and C started, and reached only that. C recovered by the pledge, and the two went on without the committed records.
+
+[NJ1](bug-nj1-thawed-process-holds-an-ended-pledge.md)'s fix needed an entry on C's disk from after the replacement had started. An empty or old disk has none. Nor has C's own, if C went down just after it had answered the replacement. That last history loses no disk but B's, so it is inside the failure model.
 
 ## Cause
 
-No node in reach knows of the replacement. Two of the three replicas are old copies, and one of them does not know that it is.
+Only C can know that the holder of its pledge has been replaced, and it took the absence of that knowledge for proof.
 
-## Why it is not fixed
+## Fix
 
-B's first process and C see exactly what they would see in the case that pledges are for: A is dead, B has lost touch with C for a while, and C returns on an empty disk. No rule can resume the log in that history and wait in this one.
+C now needs evidence. Its disk names the holder's process, from before it pledges. A replacement can't recover without C's report, and C syncs the removal of the name before it reports to any other process of B's. C relies on a pledge only if an undamaged disk names the very process that offers it (`mayRelyOn`).
 
-A holder could drop its pledges when it finds that it was frozen, but one that was cut off finds nothing. Using no pledge on an empty disk leaves old disks, which can't tell that they are old. Only giving up pledges closes it, and then every restart while one log node is dead stops the logs until an operator comes.
+Any other disk waits for the third node, or for `shardlog recover --vouch`. The operator's word now includes that no replaced process can run again. With it the pledge is used as before, so nothing is given up.
+
+## Why an empty disk needs the command
+
+1. A dies. C pledges to B. C's disk is lost, and C starts on an empty one.
+2. A is cut off. C pledges to B. B freezes and is replaced, A returns, and records are committed. C's disk is lost, and C starts on an empty one. B's first process thaws, and the two reach nobody else.
+
+B's memory and C's disk are the same in both, and a cut looks like a freeze from inside, so no clock helps. The first could resume, and the second must wait. Making the replacement wait until A is back does not help, since A is back in the second. The only other way out is never to replace a node that may hold a pledge without an operator, and since pledges are mutual, C's new disk in the first is such a replacement.
+
+## What is left
+
+1. A dies. C pledges to B. C restarts on its own disk.
+2. A is cut off. C pledges to B, and C's disk is copied. B freezes and is replaced, A returns, and records are committed. C starts on the copy, B's first process thaws, and the two reach nobody else.
+
+These are the same to B and C too, and the first must cost only time. In the second, two of the three replicas have gone back to a moment at which they were the log's working majority: B with its memory, and C by its disk. That is "a majority rolled back together", which the failure model says can't be detected. With either of them current, nothing is lost.

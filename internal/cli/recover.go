@@ -25,7 +25,7 @@ const (
 // Recover is `shardlog recover`.
 type Recover struct {
 	Connection
-	Vouch      bool `help:"Give your word that no log node that answers was restored from a backup or a snapshot, or left behind by --accept-loss, and that the silent ones are stopped. Resumes the logs that then lose nothing."`
+	Vouch      bool `help:"Give your word that no log node that answers was restored from a backup or a snapshot, or left behind by --accept-loss, and that the silent ones are stopped, as is any process that was replaced under its own name. Resumes the logs that then lose nothing."`
 	AcceptLoss bool `help:"Also resume the logs that may lose acknowledged writes, from the latest copy that is left. First make sure that the silent nodes are stopped."`
 }
 
@@ -202,6 +202,9 @@ func describeReplicas(logs client.WaitingLogs) string {
 func describeNeed(logs client.WaitingLogs) string {
 	switch logs.Need {
 	case client.NeedsVouching:
+		if len(logs.Intact) == 1 && len(logs.Empty)+len(logs.Damaged) > 0 {
+			return logs.Intact[0] + " has every acknowledged write. Going on loses nothing, unless it is a process that was frozen or cut off, and replaced under its own name."
+		}
 		return "A majority is intact. Going on loses nothing, unless one of those disks was restored from an older copy."
 	case client.NeedsLoss:
 		since := "at any time"

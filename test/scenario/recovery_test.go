@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -124,16 +125,32 @@ func TestALogNodeRestartsWhileAnotherIsDead(t *testing.T) {
 	l.Node("log-1").Kill()
 	for _, step := range []struct {
 		node string
-		disk func()
-	}{{"log-2", func() {}}, {"log-3", func() {}}, {"log-2", rollBack}, {"log-3", l.Node("log-3").Wipe}} {
+		lose func() // its disk, which then takes one command
+	}{{"log-2", nil}, {"log-3", nil}, {"log-2", rollBack}, {"log-2", nil}, {"log-3", l.Node("log-3").Wipe}, {"log-3", nil}} {
 		l.Node("log-2").AwaitReady()
 		l.Node("log-3").AwaitReady()
 		harness.Eventually(t, "the other holds its pledges", func() error {
 			return above(l.Metric("shardlog_log_held_pledges"), 2*17-1)
 		})
 		l.Node(step.node).Kill()
-		step.disk()
+		if step.lose != nil {
+			step.lose()
+		}
 		l.Node(step.node).Start()
+		if step.lose != nil {
+			harness.Eventually(t, "every log waits for the operator's word alone", func() error {
+				if why := fmt.Sprint(l.Node(step.node).Ready()); !strings.Contains(why, "is on an empty, damaged or old disk") {
+					return fmt.Errorf("%s says %s", step.node, why)
+				}
+				plan, err := l.Admin().Recover(t.Context(), client.Recovery{})
+				needsMore := func(logs client.WaitingLogs) bool { return logs.Need != client.NeedsVouching }
+				if err == nil && (len(plan.Waiting) == 0 || slices.ContainsFunc(plan.Waiting, needsMore)) {
+					err = fmt.Errorf("the plan has %+v", plan.Waiting)
+				}
+				return err
+			})
+			l.operate(true, "recover --vouch", "loses nothing", "Every log serves")
+		}
 		began := time.Now()
 		l.ask(l.client)
 		l.send(10, time.Now)

@@ -44,7 +44,7 @@ func (r *replica) writeFrozenPart() (done bool) {
 	f := r.frozen
 	if rest := f.encoded[f.written:]; len(rest) > 0 {
 		part := rest[:min(len(rest), max(minStatePartBytes, r.node.cfg.Tuning.ChunkBytes/4))]
-		r.write(recordStatePart, func(dst []byte) []byte { return append(wire.AppendUvarint(dst, f.written), part...) })
+		r.node.writeInert(r.shard, recordStatePart, func(dst []byte) []byte { return append(wire.AppendUvarint(dst, f.written), part...) })
 		f.written += len(part)
 		return false
 	}

@@ -253,6 +253,7 @@ func (n *Node) Tick() {
 	n.tickTimers()
 	n.tickSweep()
 	n.tickSpace()
+	n.remeasure()
 	n.dropUnclaimedChunks()
 }
 
@@ -326,7 +327,7 @@ func (n *Node) Flush() {
 // Synced reports that the last batch from Write is durable.
 func (n *Node) Synced() {
 	n.wal.Done()
-	n.space.writing = false
+	n.space.writing, n.space.idleSince = false, n.now
 	n.space.noteBatch(n.now - n.space.writingSince)
 	n.counters.Syncs++
 	ticket := n.wal.Synced()

@@ -44,6 +44,7 @@ func (n *Node) Survey() recovery.Survey {
 			Shard: r.shard, State: r.surveyState(), Epoch: uint64(r.epoch), Last: r.last().surveyed(), LastTime: lastTime,
 			Committed: r.members.surveyed(), Latest: r.latest.surveyed(),
 			Sequencer: r.seq != nil, Serving: r.seq != nil && r.seq.serving(), PledgedTo: pledgedTo,
+			Covered:              r.recoveryState != recovered && r.pledge != nil && r.pledge.covered,
 			AwaitsReconciliation: r.awaitsReconciliation(),
 		})
 	})
@@ -115,8 +116,8 @@ func (n *Node) Recover(orders recovery.Orders) error {
 	return firstErr
 }
 
-// vouch takes an operator's word that this disk is not an old copy, and that the
-// nodes which did not answer the survey were stopped, and so hold no pledges.
+// vouch takes an operator's word that this disk is not an old copy, that no process which was replaced can run
+// again, and that the nodes which did not answer the survey were stopped, and so hold no pledges.
 func (n *Node) vouch(orders recovery.Orders) {
 	n.cfg.Logger.Warn("an operator has vouched that this disk is not an old copy")
 	n.vouched, n.answering = true, nil
@@ -184,7 +185,7 @@ func (r *replica) leaveGeneration(e epoch) {
 	r.epoch, r.vote, r.recoveryState = epoch(recovery.FirstEpoch(e.generation())), 0, recovering
 	r.round, r.election, r.leader, r.incoming = nil, nil, nil, nil
 	r.matched, r.attempt, r.agreement, r.tries = 0, 0, 0, 0
-	r.pledge, r.held, r.pledgedLast = nil, nil, entryID{}
+	r.pledge, r.held, r.pledgedLast, r.pledgedTo = nil, nil, entryID{}, run{}
 }
 
 func (r *replica) giveUp() {

@@ -3,6 +3,9 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // An election takes two fsyncs in a row, and each may wait behind another. With fixed timers, disks
@@ -22,6 +25,8 @@ const (
 	batchesPerElection = 4
 	// balancePace is the pace from which an even spread of sequencers is not worth an election.
 	balancePace = second
+	// remeasureAfter is how long a disk whose last batch was slow may be idle before it is tried again.
+	remeasureAfter = 5 * second
 )
 
 // noteBatch takes the time that a batch took. A long one is remembered over the next few, since
@@ -31,6 +36,17 @@ func (s *space) noteBatch(took Ticks) {
 		s.batchTime = 0
 	} else {
 		s.batchTime = min(max(took, s.batchTime*3/4), maxPace)
+	}
+}
+
+// remeasure gives an idle disk the chance to show that it is fast again. Until it has, an election
+// or a transfer that loses one message would be waited for at the old pace, which may be minutes.
+func (n *Node) remeasure() {
+	s := &n.space
+	if s.batchTime > 0 && !s.writing && !n.wal.HasWork() && n.now-s.idleSince >= remeasureAfter {
+		n.writeInert(logtypes.Control, recordChunk, func(dst []byte) []byte {
+			return appendEntries(wire.AppendUvarint(wire.AppendUvarint(dst, 0), 0), nil)
+		})
 	}
 }
 

@@ -24,6 +24,14 @@ type lineage struct {
 	since uint64
 }
 
+// A run is one process of a node.
+type run struct {
+	node    placement.NodeID
+	process uint32
+}
+
+func (p *peer) run() run { return run{p.id, p.lineage.process} }
+
 // health is what a node says of itself.
 type health uint8
 

@@ -27,6 +27,10 @@ import (
 //   - B is otherwise freed only by a committed change of voters, which took A's part.
 //     News that A has restarted is not enough: it may be a late frame from an earlier run.
 //
+// All that holds for one process of A. But A may be frozen and replaced, its replacement may release B,
+// and the first process may then thaw with a pledge that has ended. Only B can have heard of both.
+// So B's disk names the process that holds its pledge, and B relies on no other: see mayRelyOn.
+//
 // Timers decide only when a pledge is asked for. docs/log.md has the whole argument.
 
 // A pledge is what binds a replica to form majorities only with the holder.
@@ -37,6 +41,10 @@ type pledge struct {
 	members logtypes.Position // of the voters that it is for
 	// number counts this run's pledges, so that an operator voids only those that were surveyed.
 	number uint64
+	// heldBy is the holder's process, until another has been heard of.
+	heldBy run
+	// covered means that the holder's last report offered the pledge, and had all that it names.
+	covered bool
 }
 
 // A heldPledge is one that a replica has asked for. It is never written to disk.
@@ -112,6 +120,7 @@ func (r *replica) onRequestPledge(from *peer, m *message) {
 		return
 	}
 	r.bind(from, absent, m.pos)
+	r.storePledge()
 	if r.seq != nil { // or a crash could leave a catch-up target that no log reaches
 		r.seq.writeTail()
 	}
@@ -124,11 +133,44 @@ func (r *replica) onRequestPledge(from *peer, m *message) {
 func (r *replica) bind(holder, absent *peer, members logtypes.Position) {
 	n := r.node
 	n.pledges++
-	r.pledge = &pledge{holder: holder, absent: absent, members: members, token: n.cfg.Rand.Uint64(), number: n.pledges}
+	r.pledge = &pledge{holder: holder, absent: absent, members: members, token: n.cfg.Rand.Uint64(), number: n.pledges, heldBy: holder.run()}
 	// Entries that came from another sequencer before this run was bound must not be acknowledged now.
 	if r.leader != nil && r.leader != holder {
 		r.forgetLeader(r.leader)
 	}
+}
+
+// storePledge has the disk name the process that holds the pledge, or none. Only a replica that has
+// recovered may name one: it would otherwise be taking a thawed process's word for its own disk's.
+func (r *replica) storePledge() {
+	var holder run
+	if r.pledge != nil && r.recoveryState == recovered {
+		holder = r.pledge.heldBy
+	}
+	if r.pledgedTo != holder {
+		r.pledgedTo = holder
+		r.writeVote()
+	}
+}
+
+// disownReplacedHolder comes before each report. While the pledge stands, no other process of the holder's can
+// recover without this replica's report, and the report waits until the disk no longer names the first one.
+func (r *replica) disownReplacedHolder(asker *peer) {
+	if r.pledge != nil && r.pledge.holder == asker && r.pledge.heldBy != asker.run() {
+		r.pledge.heldBy = run{}
+	}
+	if r.pledgedTo.node == asker.id && r.pledgedTo != asker.run() {
+		r.pledgedTo = run{}
+		r.writeVote()
+	}
+}
+
+// mayRelyOn reports whether p's word that it holds a pledge is known not to come from a process that was
+// replaced. The replica's own disk shows that by naming it. An empty disk, a damaged one, or a copy from before
+// the pledge shows nothing, and it takes an operator's word. A copy from while the pledge stood passes for
+// the replica's own. If p is out of date too, that is a majority rolled back together, which no rule can detect.
+func (r *replica) mayRelyOn(p *peer) bool {
+	return r.pledgedTo == p.run() && !r.damaged || r.node.vouched && r.node.answering.has(p)
 }
 
 func (r *replica) onPledge(from *peer, m *message) {
@@ -200,6 +242,7 @@ func (r *replica) endPledgeIfMoved(committed membership) {
 
 func (r *replica) endPledge() {
 	r.pledge, r.tries = nil, 0
+	r.storePledge()
 	r.wake(retryAfter)
 }
 
@@ -249,7 +292,7 @@ func (r *replica) lacksPledged() bool {
 	return r.recoveryState != recovered && r.last().before(r.pledgedLast)
 }
 
-// outlived reports whether this disk shows that the pledge in a report has ended. Its holder may have been
+// outlived reports whether this disk shows that the pledge in a report has ended, whatever an operator says. Its holder may have been
 // frozen, and replaced by a process that released it. While a pledge stands, the giver takes entries only from that
 // very holder, whose log then has their epoch, or orders them itself by that holder's vote. An entry of a later epoch refutes it.
 func (r *replica) outlived(rep report) bool {
@@ -261,7 +304,7 @@ func (r *replica) withPledge(requiredVoters voters) *round {
 	o := r.round
 	for _, rep := range o.reports {
 		h := rep.pledge
-		if h == nil || rep.flags&flagRecovered == 0 || h.absent.alive || o.from(h.absent) != nil || r.outlived(rep) {
+		if h == nil || rep.flags&flagRecovered == 0 || h.absent.alive || o.from(h.absent) != nil || !r.mayRelyOn(rep.from) || r.outlived(rep) {
 			continue
 		}
 		if rep.latest.pos == rep.members.pos && slices.Equal(rep.members.voters, requiredVoters) {

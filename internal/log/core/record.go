@@ -20,7 +20,7 @@ type recordKind uint8
 const (
 	// recordCheckpoint holds a whole replica, and makes its earlier records garbage.
 	recordCheckpoint recordKind = iota + 1
-	// recordVote holds the epoch, the vote and the commit point.
+	// recordVote holds the epoch, the vote, the commit point and pledgedTo.
 	recordVote
 	// recordEntries holds entries for the tail, and the commit point.
 	recordEntries
@@ -32,10 +32,16 @@ const (
 	recordStatePart
 )
 
+// write appends a record that the replica's votes, acknowledgements and reports must wait for.
 func (r *replica) write(kind recordKind, encode func([]byte) []byte) wal.Ref {
-	n := r.node
-	ref := n.wal.Append(r.shard, func(dst []byte) []byte { return encode(append(dst, byte(kind))) })
-	r.ticket = n.wal.Ticket()
+	r.ticket = r.node.wal.Ticket()
+	return r.node.writeInert(r.shard, kind, encode)
+}
+
+// writeInert appends a record that means nothing until a checkpoint names it, so nothing waits for it. A rewrite
+// puts such records in every batch, and the replica that it copies would otherwise never be durable meanwhile.
+func (n *Node) writeInert(shard logtypes.Shard, kind recordKind, encode func([]byte) []byte) wal.Ref {
+	ref := n.wal.Append(shard, func(dst []byte) []byte { return encode(append(dst, byte(kind))) })
 	n.space.wrote(ref.Bytes)
 	return ref
 }
@@ -47,7 +53,11 @@ func (r *replica) writeVote() {
 	}
 	r.write(recordVote, func(dst []byte) []byte {
 		dst = wire.AppendUvarint(wire.AppendUvarint(dst, r.epoch), r.vote)
-		return wire.AppendUvarint(dst, r.commit.pos)
+		dst = wire.AppendUvarint(dst, r.commit.pos)
+		if r.pledgedTo != (run{}) {
+			dst = wire.AppendUint32(wire.AppendUint64(dst, uint64(r.pledgedTo.node)), r.pledgedTo.process)
+		}
+		return dst
 	})
 }
 
@@ -109,6 +119,9 @@ func (r *replica) writeCheckpoint(form flags, appendState func([]byte) []byte) {
 		return appendState(dst)
 	})
 	r.stateBytes = ref.Bytes - tailBytes
+	if r.pledgedTo != (run{}) && !r.uninitialized { // in the same batch, so no crash comes between them
+		r.writeVote()
+	}
 }
 
 // loadCheckpoint takes the state from stateInParts, if that is set.
@@ -120,6 +133,7 @@ func (r *replica) loadCheckpoint(ref wal.Ref, in *wire.Reader, stateInParts []by
 	r.uninitialized, r.damaged = f&flagUninitialized != 0, f&flagDamaged != 0
 	r.setGivenUp(f&storedGivenUp != 0)
 	r.epoch, r.vote = epoch(in.Uvarint()), placement.NodeID(in.Uvarint())
+	r.pledgedTo = run{}
 	chunks := make([]chunk, in.Count(5))
 	for i := range chunks {
 		chunks[i] = chunk{
@@ -251,6 +265,10 @@ func (r *replica) replay(kind recordKind, ref wal.Ref, in *wire.Reader) error {
 	switch kind {
 	case recordVote:
 		r.epoch, r.vote, commit = epoch(in.Uvarint()), placement.NodeID(in.Uvarint()), logtypes.Position(in.Uvarint())
+		r.pledgedTo = run{}
+		if in.Len() > 0 {
+			r.pledgedTo = run{placement.NodeID(in.Uint64()), in.Uint32()}
+		}
 	case recordEntries:
 		var after logtypes.Position
 		after, commit = readChunkHead(in)

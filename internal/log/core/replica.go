@@ -99,6 +99,8 @@ type replica struct {
 	damaged bool
 	// givenUp means that it may hold records that a later generation lacks. It keeps them, and does nothing else.
 	givenUp bool
+	// pledgedTo is the one process whose word on a pledge this disk will take, if any: see mayRelyOn.
+	pledgedTo run
 
 	latest     membership // as of the last entry, and the one that counts
 	ticket     wal.Ticket // of its last record

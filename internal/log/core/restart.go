@@ -284,6 +284,7 @@ func (r *replica) onProbe(from *peer, m *message) {
 		return
 	}
 	r.hearOfMembers(members)
+	r.disownReplacedHolder(from)
 	r.onSearchBy(from, m)
 	if r.seq != nil {
 		r.seq.writeTail()
@@ -319,6 +320,9 @@ func (r *replica) onReport(from *peer, m *message) {
 	if h := rep.pledge; h != nil && r.recoveryState != recovered {
 		r.bind(from, h.absent, rep.members.pos)
 		r.pledgedLast = h.last
+		r.pledge.covered = rep.flags&flagRecovered != 0 && rep.latest.pos == rep.members.pos && !rep.last.before(h.last)
+	} else if r.pledge != nil && r.pledge.holder == from {
+		r.pledge.covered = false
 	}
 	asked := r.probeTargets()
 	r.hearOfMembers(rep.members)
@@ -346,10 +350,12 @@ func (r *replica) roundIsComplete(requiredVoters voters) bool {
 func (r *replica) concludeRound() {
 	o, self := r.round, r.node.self
 	requiredVoters := o.requiredVoters()
-	if !r.roundIsComplete(requiredVoters) {
-		o = r.withPledge(requiredVoters)
+	if pledged := r.withPledge(requiredVoters); pledged != nil {
+		o = pledged
+	} else if !r.roundIsComplete(requiredVoters) {
+		return
 	}
-	if o == nil || r.recoveryState != recovered && r.awaitsFounders(o, requiredVoters) {
+	if r.recoveryState != recovered && r.awaitsFounders(o, requiredVoters) {
 		return
 	}
 	r.round = nil
@@ -383,6 +389,7 @@ func (r *replica) checkCaughtUp() bool {
 		r.damaged = false
 		r.checkpoint()
 	}
+	r.storePledge()
 	r.reviewPledges()
 	return true
 }

@@ -24,6 +24,7 @@ type space struct {
 	recent        int64
 	writing       bool
 	writingSince  Ticks
+	idleSince     Ticks
 	batchTime     Ticks // see noteBatch
 	rewriteWanted bool
 	// eraseBy is when a rewrite must begin for the sake of erasure, or zero.
@@ -270,7 +271,7 @@ func (r *replica) moveChunk(keepFrom wal.Segment) (done bool, err error) {
 func (r *replica) copyChunk(c *chunk) error {
 	body, err := r.node.readChunk(c.ref)
 	if err == nil {
-		c.ref = r.write(recordChunk, func(dst []byte) []byte { return append(dst, body[1:]...) })
+		c.ref = r.node.writeInert(r.shard, recordChunk, func(dst []byte) []byte { return append(dst, body[1:]...) })
 	}
 	return err
 }

@@ -153,9 +153,10 @@ func (r *replica) install(st state, chunks []chunk) {
 	r.reset(st, chunks, st.commit.pos, tail)
 	r.uninitialized = false
 	r.release(r.trimmed)
-	// A damaged replica that reaches its catch-up target writes the checkpoint itself.
-	if wasDamaged := r.damaged; !r.checkCaughtUp() || !wasDamaged {
+	// No record may come before the checkpoint. A damaged replica that reaches its catch-up target writes that itself.
+	if !r.damaged || !r.checkCaughtUp() {
 		r.checkpoint()
+		r.checkCaughtUp()
 	}
 	r.tries = 0
 	r.wake(0)

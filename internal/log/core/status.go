@@ -208,6 +208,10 @@ func (r *replica) whyWaiting() string {
 	if r.heldUpByPledge() {
 		return fmt.Sprintf("has pledged not to go on without %s, which may be only cut off: bring that back; %s it", r.pledge.holder.describe(), recoverAdvice)
 	}
+	if p := r.pledge; p != nil && p.covered && r.recoveryState == recovering && !p.absent.alive && !r.mayRelyOn(p.holder) {
+		return fmt.Sprintf("is on an empty, damaged or old disk, and cannot tell whether %s is current until it hears from %s: "+
+			"bring that back; %s it", p.holder.describe(), p.absent.describe(), recoverAdvice)
+	}
 	if r.pledge != nil && !r.hasLeader() && r.lacksPledged() {
 		return fmt.Sprintf("is catching up, and may need records that only %s has: if this lasts, bring that back; %s it", r.pledge.absent.describe(), recoverAdvice)
 	}

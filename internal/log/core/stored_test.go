@@ -65,3 +65,27 @@ func TestStoredStateInParts(t *testing.T) {
 		t.Errorf("log 0 has lost its state: %+v", state)
 	}
 }
+
+// Log 0 names the holder of a pledge after a checkpoint, and log 1 has ceased to.
+func TestStoredPledge(t *testing.T) {
+	a, holder := newAlone(t, logtest.NewChain), run{node: 0x0102030405060709, process: 0x0a0b0c0d}
+	a.useFolder(fixture.Dir(t, "pledge", func(path string) {
+		a.useFolder(path)
+		a.must(Format(a.cfg))
+		a.restart()
+		for _, r := range a.replicas[1:3] {
+			r.pledgedTo = holder
+			r.checkpoint()
+		}
+		a.replicas[2].storePledge()
+		a.run(1)
+		a.must(a.Close())
+	}))
+	n, err := Open(a.cfg)
+	a.must(err)
+	defer n.Close()
+
+	if first, second := n.replicas[1].pledgedTo, n.replicas[2].pledgedTo; first != holder || second != (run{}) {
+		t.Errorf("the logs name %+v and %+v", first, second)
+	}
+}

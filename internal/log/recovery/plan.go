@@ -17,7 +17,8 @@ const (
 	// NeedsTime is a log with a majority of current replicas. It is about to elect a sequencer.
 	NeedsTime Need = "time"
 	// NeedsVouching is a log with a majority of intact replicas. Every acknowledged
-	// record is on one of them, unless a disk was restored from an old copy.
+	// record is on one of them, unless a disk was restored from an old copy. It may also be a log
+	// whose one current replica holds the pledge of another, and so has every acknowledged record.
 	NeedsVouching Need = "vouching"
 	// NeedsLoss is a log without such a majority: the replicas that are silent,
 	// empty or damaged may have acknowledged records that the rest never had.
@@ -256,6 +257,13 @@ func (v *logView) mayBeFormattedAgain(r nodeReplica, answered map[string]bool) b
 	return v.source.Last.Epoch > 0 || slices.ContainsFunc(v.voters, func(name string) bool { return !answered[name] })
 }
 
+// covered reports whether a voter needs only an operator's word to recover by its pledge, whatever is on its disk.
+func (v *logView) covered(r nodeReplica) bool {
+	holds := func(h nodeReplica) bool { return h.node == r.PledgedTo && h.State == Current && v.intact(h) }
+	return r.Covered && len(v.voters) == 3 && slices.Contains(v.voters, r.node) && slices.Contains(v.voters, r.PledgedTo) &&
+		slices.ContainsFunc(v.replicas, holds)
+}
+
 // judge returns the log's group, which has no Need if the log serves.
 func (v *logView) judge(answered map[string]bool, mayVouch bool) Group {
 	var g Group
@@ -281,6 +289,7 @@ func (v *logView) judge(answered map[string]bool, mayVouch bool) Group {
 	}
 	majority := len(v.voters)/2 + 1
 	sequencer := slices.IndexFunc(v.replicas, func(r nodeReplica) bool { return r.Serving && v.intact(r) })
+	covered := slices.IndexFunc(v.replicas, v.covered)
 	switch {
 	case sequencer >= 0 && !v.superseded():
 		if v.replicas[sequencer].AwaitsReconciliation {
@@ -290,6 +299,8 @@ func (v *logView) judge(answered map[string]bool, mayVouch bool) Group {
 		g.Need = NeedsTime
 	case len(g.Intact) >= majority && mayVouch:
 		g.Need, g.Vouched = NeedsVouching, vouched >= majority
+	case covered >= 0 && mayVouch:
+		g.Need, g.Vouched = NeedsVouching, v.replicas[covered].vouched
 	case v.source.Replica != nil:
 		g.Need, g.Source = NeedsLoss, v.source.node
 		if v.source.LastTime != 0 {

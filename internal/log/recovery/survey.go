@@ -73,6 +73,8 @@ type Replica struct {
 	Serving   bool `json:"serving,omitempty"`
 	// PledgedTo names the node without which it will form no majority, if any.
 	PledgedTo string `json:"pledged_to,omitempty"`
+	// Covered means that it has not recovered, and that PledgedTo holds its pledge and all that it can have acknowledged.
+	Covered bool `json:"covered,omitempty"`
 	// AwaitsReconciliation is as in log.Reconciler.
 	AwaitsReconciliation bool `json:"awaits_reconciliation,omitempty"`
 }

@@ -64,6 +64,8 @@ var plantedRecoveryBugs = []plantedBug{
 		"r.restartRound()", "r.restartRound()\nif r.pledge != nil && r.pledge.holder == p {\nr.endPledge()\n}"},
 	{"release a pledge and keep it", "core/pledge.go", "r.held = nil\n\t\tr.send(", "r.send("},
 	{"keep a pledge that its giver has asked to end", "core/pledge.go", "r.held != nil && r.held.giver == from", "false"},
+	{"rely on a holder that the disk does not name", "core/pledge.go", " || !r.mayRelyOn(rep.from)", ""},
+	{"go on naming a holder that has been replaced", "core/restart.go", "r.disownReplacedHolder(from)", ""},
 	// Three rules would each prevent this one: lineages, dropping what is queued, and renewing the request.
 	{"hold a pledge from a run that has ended", "core/peer.go", "switch known := &about.lineage; {", `
 		about.lineage = heard

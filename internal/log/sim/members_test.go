@@ -16,7 +16,7 @@ import (
 // nodes keep running. Lost disks are counted for each log, and not for the cluster.
 
 func TestSeedsWithChangingMembers(t *testing.T) {
-	runWorlds(t, (*world).buildChanging, envNumber(t, "SHARDLOG_SIM_MEMBER_SEEDS", 60))
+	runWorlds(t, (*world).buildChanging, envNumber(t, "SHARDLOG_SIM_MEMBER_SEEDS", 240))
 }
 
 func (w *world) buildChanging() {

@@ -2,13 +2,13 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // A swamp is a cluster in which some disks take between least and most for each fsync.
@@ -196,9 +196,65 @@ func TestSeedsWithSwampedDisks(t *testing.T) {
 }
 
 func TestReplicasAreSoundSoonAfterSwampedDisks(t *testing.T) {
-	isolate.ExpectFailure(t, "NP13", isolate.Limits{}, func(t *testing.T) {
-		if _, err := simulateWorld((*world).build, 7000599, nil, swampAtRandom); err != nil {
-			t.Fatal(err)
+	if _, err := simulateWorld((*world).build, 7000599, nil, swampAtRandom); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// That seed's cause, which a change to the protocol can't reshuffle: every batch of a long rewrite has a copied chunk.
+func TestAReplicaStaysSoundWhileItsChunksAreCopied(t *testing.T) {
+	someSeeds(t, "abc", func(s script) {
+		s.tuning.ChunkBytes, s.tuning.CacheBytes = 1, 500
+		for _, h := range s.hosts {
+			s.restartOn(h, h.dir)
+			s.runFor(2 * time.Second)
+		}
+		s.askAll(s.logs, time.Minute)
+		s.runFor(30 * time.Second)
+
+		p := s.a.process
+		s.a.diskLag = 50 * ms
+		p.OnDamage(p.Extents()[len(p.Extents())-1])
+		var unsound, rewriting time.Duration
+		for ; p.Status().Rewriting; s.runFor(10 * ms) {
+			rewriting += 10 * ms
+			if !p.LogStatus(0).Sound {
+				unsound += 10 * ms
+			}
+		}
+		if rewriting < 3*time.Second || unsound > 500*ms { // for its checkpoint
+			s.failf("an idle replica was not sound for %v of a rewrite of %v", unsound, rewriting)
+		}
+	})
+}
+
+// The disks were slow for their last batch, and have been fast and idle since. Then a campaign's requests are lost.
+func TestAnIdleNodeDoesNotKeepThePaceOfADiskThatIsFastAgain(t *testing.T) {
+	someSeeds(t, "abc", func(s script) {
+		s.runFor(10 * time.Second)
+		o := s.oracle(0)
+		for _, h := range s.hosts {
+			h.diskLag = 20 * time.Second
+		}
+		s.call(o.sequencer, o, protocol.Request{Op: protocol.OpAppend}, nil)
+		s.runFor(5 * time.Minute)
+		for _, h := range s.hosts {
+			h.diskLag = 0
+		}
+		s.runFor(30 * time.Second)
+
+		epoch := o.epoch
+		s.die(o.sequencer, false)
+		campaigns := func(h *host) bool { return h.process != nil && h.process.LogStatus(o.shard).Epoch > epoch }
+		for !slices.ContainsFunc(s.hosts, campaigns) {
+			s.runFor(ms / 10)
+		}
+		s.weather.loss = 1
+		s.runFor(100 * ms)
+		s.weather.loss = 0
+		s.runFor(3 * time.Second) // without an append to another log, which would show the disks' pace
+		if o.epoch == epoch {
+			s.failf("the log has no sequencer 3 s after a campaign's requests were lost")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -25,6 +26,11 @@ func (w *world) restartBesideAnAbsentNode() {
 		func() { w.cutOff(absent) },
 		func() { w.cutOff(w.anyHost()) },
 		w.rollBack, w.rollBack, w.wipe, w.cutOneWay,
+		func() { // only a copy from while a pledge stood recovers by it unaided
+			h := w.anyHost()
+			backup := h.dir.Clone()
+			w.unlessHealed(w.upTo(time.Second), func() { w.restore(h, backup) })
+		},
 	}
 	at := w.upTo(2 * time.Second)
 	w.unlessHealed(at, func() {
@@ -88,13 +94,34 @@ func (s script) restartOn(h *host, dir *disk.Fake) {
 	s.start(h)
 }
 
-func TestANodeRestartsWhileAnotherIsDead(t *testing.T) {
-	disks := map[string]func(s script, h *host, old *disk.Fake) *disk.Fake{
-		"own":   func(_ script, h *host, _ *disk.Fake) *disk.Fake { return h.dir.Crash() },
-		"old":   func(_ script, _ *host, old *disk.Fake) *disk.Fake { return old },
-		"empty": func(s script, _ *host, _ *disk.Fake) *disk.Fake { return s.emptyDisk() },
+// insist vouches for the running nodes, whatever a plan would say.
+func (s script) insist() {
+	running := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h.process == nil })
+	orders := recovery.Orders{Vouch: true}
+	for _, h := range running {
+		orders.Answering = append(orders.Answering, h.name)
 	}
-	for name, choose := range disks {
+	for _, h := range running {
+		orders.Incarnation = h.process.Survey().Incarnation
+		s.must(h.process.Recover(orders))
+	}
+}
+
+// loseDisk restarts h on a copy from before its pledge, or else on an empty disk, which
+// an operator then has it recover by any pledge that is held.
+func (s script) loseDisk(h *host, old *disk.Fake) {
+	if s.chance(0.5) {
+		s.restartOn(h, old)
+		return
+	}
+	s.restartOn(h, s.emptyDisk())
+	s.runFor(time.Second)
+	s.insist()
+}
+
+// A disk that does not name the holder of the pledge takes one command, which loses nothing.
+func TestANodeRestartsWhileAnotherIsDead(t *testing.T) {
+	for _, name := range []string{"own", "rewritten", "copied since the pledge", "old", "empty"} {
 		t.Run(name+" disk", func(t *testing.T) {
 			inEveryRole(t, func(s script) {
 				old := map[*host]*disk.Fake{s.a: s.a.dir.Clone(), s.b: s.b.dir.Clone()}
@@ -105,14 +132,49 @@ func TestANodeRestartsWhileAnotherIsDead(t *testing.T) {
 						s.runFor(time.Duration(s.tuning.GoneAfter)*core.TickInterval + 3*time.Second)
 					}
 					s.expectService(true, 3*time.Second)
-					s.stop(h, false)
-					s.restartOn(h, choose(s, h, old[h].Clone()))
+					var dir *disk.Fake
+					switch name {
+					case "rewritten":
+						extents := h.process.Extents()
+						h.process.OnDamage(extents[len(extents)-1])
+						s.runFor(5 * time.Second)
+					case "copied since the pledge":
+						dir = h.dir.Clone()
+						s.expectService(true, time.Second)
+					case "old":
+						dir = old[h].Clone()
+					case "empty":
+						dir = s.emptyDisk()
+					}
+					s.stop(h, true)
+					s.restartOn(h, cmp.Or(dir, h.dir))
+					if name == "old" || name == "empty" {
+						s.runFor(2 * time.Second)
+						s.expectService(false, 5*time.Second)
+						s.expectNeed(recovery.NeedsVouching)
+						s.vouch()
+					}
 					s.expectService(true, 5*time.Second)
 				}
 				s.finish()
 			})
 		})
 	}
+}
+
+// A keeps the pledge, and does not ask for it again. B's new disk must come to name A all the same.
+func TestAPledgeIsStoredAgainOnANewDisk(t *testing.T) {
+	inEveryRole(t, func(s script) {
+		s.die(s.c, true)
+		s.expectService(true, 3*time.Second)
+		s.restartOn(s.b, s.emptyDisk())
+		s.runFor(5 * time.Second)
+		s.vouch()
+		s.expectService(true, 5*time.Second)
+		s.restartOn(s.b, s.b.dir)
+		s.expectService(true, 5*time.Second)
+		s.finish()
+	})
 }
 
 // B keeps its pledge through runs that never get to give one.
@@ -144,7 +206,7 @@ func TestAPledgeCoversWhatCameBeforeIt(t *testing.T) {
 		s.a.slowUntil = s.now + 500*ms
 		s.die(s.c, true)
 		s.runFor(s.upTo(time.Second)) // often long enough to pledge, but not for A to catch up
-		s.restartOn(s.b, old)
+		s.loseDisk(s.b, old)
 		s.askAll(s.logs, 10*time.Second)
 		s.finish()
 	})
@@ -232,7 +294,7 @@ func restartBesideTheAbsentSequencer(t *testing.T, mayAskForRelease bool) {
 		s.runFor(500 * ms)
 		s.b.tap = nil
 		s.die(s.c, true)
-		s.restartOn(s.b, old)
+		s.loseDisk(s.b, old)
 		s.askAll(s.logs, 5*time.Second)
 		s.finish()
 	})
@@ -338,7 +400,7 @@ func TestAPledgeFromARunThatHasEndedIsNotHeld(t *testing.T) {
 		s.deliver(s.b, s.a, answer)
 		s.commitWithoutA()
 		s.die(s.c, true)
-		s.restartOn(s.b, old)
+		s.loseDisk(s.b, old)
 		s.askAll(s.logs, 10*time.Second)
 		s.finish()
 	})

@@ -2,11 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/core"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // thawWithAPledge freezes and replaces the holder of a pledge while the third voter is away. That one returns,
@@ -88,11 +89,101 @@ func TestAPledgeIsRefutedByAnEpochThatItsHolderNeverWon(t *testing.T) {
 	}
 }
 
-// Only the giver's own disk can refute the pledge.
 func TestAPledgeThatAThawedProcessStillHoldsRecoversNoEmptyDisk(t *testing.T) {
-	isolate.ExpectFailure(t, "NJ2", isolate.Limits{}, func(t *testing.T) {
+	someSeeds(t, "abc", func(s script) {
+		thawWithAPledge(s, s.a, s.b, s.c, func(d time.Duration) { s.askAll(s.logs, d) }, func() { s.c.dir = s.emptyDisk() })
+	})
+}
+
+func TestAPledgeThatAThawedProcessStillHoldsRecoversNoDiskFromBeforeIt(t *testing.T) {
+	someSeeds(t, "abc", func(s script) {
+		s.askAll(s.logs, time.Second)
+		old := s.c.dir.Clone()
+		thawWithAPledge(s, s.a, s.b, s.c, func(d time.Duration) { s.askAll(s.logs, d) }, func() { s.c.dir = old })
+	})
+}
+
+// The giver goes down as soon as the replacement has its report, so its disk has no entry from after that.
+// No disk but the replaced node's is lost.
+func TestAPledgeThatAThawedProcessStillHoldsDoesNotOutliveTheGiversReport(t *testing.T) {
+	for delay := time.Duration(0); delay < 400*ms; delay += 25 * ms {
 		someSeeds(t, "abc", func(s script) {
-			thawWithAPledge(s, s.a, s.b, s.c, func(d time.Duration) { s.askAll(s.logs, d) }, func() { s.c.dir = s.emptyDisk() })
+			s.askAll(s.logs, 5*time.Second)
+			s.runFor(time.Second)
+			holder := s.oracle(0).sequencer
+			absent, giver := s.hosts[(holder.index+1)%3], s.hosts[(holder.index+2)%3]
+			s.cutOff(absent)
+			s.runFor(10 * time.Second) // idle, so that the absent one has all that the replacement must catch up with
+			copied := holder.dir.Clone()
+			s.replaceFor(holder, 10*time.Second, func() bool {
+				s.cutOff(absent)
+				return true
+			})
+			s.restartOn(holder, copied)
+			s.mendNetwork()
+			s.runFor(delay)
+			s.stop(giver, true)
+			s.askAll(s.logs, 11*time.Second)
+			s.start(giver)
+			s.askAll(s.logs, 10*time.Second)
+			s.finish()
+		})
+	}
+}
+
+func TestAPlanDoesNotVouchForAThawedHolderThatLacksWhatAClientHasSeen(t *testing.T) {
+	someSeeds(t, "abc", func(s script) {
+		s.witnessed = true
+		thawWithAPledge(s, s.a, s.b, s.c, func(d time.Duration) { s.askAll(s.logs, d) }, func() {
+			s.stop(s.a, false)
+			s.c.dir = s.emptyDisk()
+			s.after(7*time.Second, func() {
+				if plan := s.plan(); !plan.Outdated || len(plan.Orders(true, false)) > 0 {
+					s.failf("the plan would vouch: %+v", plan.Waiting)
+				}
+			})
 		})
 	})
+}
+
+// replaceBesideAnAbsentNode replaces a frozen process while pledges may stand. The others keep their disks, and restart at any moment.
+func (w *world) replaceBesideAnAbsentNode() {
+	order := w.rng.Perm(len(w.hosts))
+	absent, holder, giver := w.hosts[order[0]], w.hosts[order[1]], w.hosts[order[2]]
+	w.cutOff(absent)
+	lead, frozen := w.upTo(time.Second), w.upTo(4*time.Second)
+	w.calmUntil = w.now + lead + frozen + 2*time.Second
+	w.unlessHealed(lead, func() {
+		if holder.process == nil || !w.mayLoseForEachLog(holder) {
+			return
+		}
+		copied := holder.dir.Clone()
+		w.replaceFor(holder, frozen, func() bool {
+			if w.healed || !w.mayLoseForEachLog(holder) {
+				return false
+			}
+			w.cutOff(pick(w, absent, absent, giver))
+			w.restart(pick(w, giver, giver, absent), true)
+			return true
+		})
+		if w.chance(0.7) {
+			script{world: w}.restartOn(holder, copied)
+		}
+		w.unlessHealed(w.upTo(pick(w, 0, frozen)), w.mendNetwork)
+		w.unlessHealed(w.upTo(pick(w, 300*ms, frozen)), func() {
+			w.stop(giver, true)
+			w.after(w.upTo(2*frozen), func() { w.start(giver) })
+		})
+	})
+}
+
+func TestSeedsWithAReplacedHolder(t *testing.T) {
+	runWorlds(t, func(w *world) {
+		w.cluster = log.Cluster{Shards: 1, Replicas: 3}
+		w.drawTuning()
+		w.drawWeather()
+		w.weather.mayOverwhelm, w.weather.longer = false, 10*time.Second
+		w.weather.faults = append(w.weather.faults, slices.Repeat([]func(*world){(*world).replaceBesideAnAbsentNode}, len(w.weather.faults))...)
+		w.open(3, pick(w, 0, 0, 1))
+	}, envNumber(t, "SHARDLOG_SIM_REPLACEMENTS", 200))
 }

@@ -320,9 +320,14 @@ func (s *strike) restartBesideDeadLog() func() bool {
 	s.stop(syscall.SIGKILL, dead)
 	time.Sleep(15 * time.Second)
 	s.stop(oneOf(s.rng, syscall.SIGKILL, syscall.SIGTERM), restarted)
-	spoil := oneOf(s.rng, func() error { return nil }, restarted.rollBack, restarted.wipe)
-	s.err = errors.Join(s.err, spoil())
+	spoil := oneOf(s.rng, nil, restarted.rollBack, restarted.wipe)
+	if spoil != nil {
+		s.err = errors.Join(s.err, spoil())
+	}
 	s.start(restarted)
+	if spoil != nil { // such a disk does not name the holder of its pledges
+		s.err = errors.Join(s.err, until(time.Now().Add(stepPatience), s.vouching))
+	}
 	s.err = errors.Join(s.err, s.clients.AwaitService())
 	return func() bool {
 		s.start(dead)
