@@ -302,6 +302,11 @@ func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 	if err := machine.Restore(q.Snapshot); err != nil {
 		return err
 	}
+	// A log skips to a new history after an accepted loss, so its position does not show what it lacks.
+	if p := r.previous; p != nil && int(s) < len(p.Positions) && machine.GaveUp(p.Positions[s]) {
+		return fmt.Errorf("backup %d there has records of shard %d that 'recover --accept-loss' gave up, and may be their only copy: "+
+			"restore that backup, or choose another place", p.Number, s)
+	}
 	r.setPin(s, position)
 	r.manifest.Positions[s], r.blocks[s] = position, machine.LiveBlocks()
 	return r.to.write(ctx, r.manifest.stateName(s), q.Snapshot)

@@ -243,3 +243,42 @@ func TestTheNoteOfAFailedRunStandsForNoLaterBackup(t *testing.T) {
 		}
 	})
 }
+
+// CK4. The control log has lost nothing, so it has the backup's note.
+func TestABackupOfRecordsThatWereGivenUpIsNotPruned(t *testing.T) {
+	for _, heldByTheBackup := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, to, file, logs := t.Context(), &Destination{folder(t.TempDir())}, cluster.File{ID: "id"}, newLogs()
+			err := appendAndBackUp(t, file, logs, 10, to)
+			first, unread := to.Manifest(ctx, 1)
+			if err := cmp.Or(err, unread); err != nil {
+				t.Fatal(err)
+			}
+			kept := first.Positions[0]
+			if heldByTheBackup {
+				kept--
+			}
+			if err := logs.(*logtest.Log).Lose(0, kept); err != nil {
+				t.Fatal(err)
+			}
+			for _, r := range []shard.Record{&shard.Suspend{Round: 1}, &shard.Resume{Round: 1}} {
+				if _, err := logs.Append(ctx, 0, shard.Encode(r)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			another := &Destination{folder(t.TempDir())}
+			for range 2 {
+				err := appendAndBackUp(t, file, logs, 1, to)
+				if heldByTheBackup != (err != nil) || err != nil && !strings.Contains(err.Error(), "gave up") {
+					t.Errorf("after a loss above %d, the place of a backup at %d got %v", kept, first.Positions[0], err)
+				}
+				if err := appendAndBackUp(t, file, logs, 1, another); err != nil {
+					t.Errorf("another place got %v", err)
+				}
+			}
+			if _, err := to.Machine(ctx, first, 0); heldByTheBackup && err != nil {
+				t.Errorf("the only copy of what was given up has gone: %v", err)
+			}
+		})
+	}
+}

@@ -45,6 +45,9 @@ func (m *Machine) abridged(maxBytes int) *Machine {
 	return &short
 }
 
+// GaveUp reports whether the record at a position went in an accepted loss.
+func (m *Machine) GaveUp(at logtypes.Position) bool { return m.wasLost(at) }
+
 // Position returns the position and the time of the last record.
 func (m *Machine) Position() (logtypes.Position, logtypes.Time) {
 	return m.catalog.Position, m.catalog.Time
