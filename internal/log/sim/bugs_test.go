@@ -115,7 +115,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if os.Getenv("SHARDLOG_SIM_BUGS") == "" {
 		t.Skip("builds the simulator once for each bug; set SHARDLOG_SIM_BUGS=1")
 	}
-	expectCaught(t, plantedBugs, "^(TestSeeds|TestOldVoters.*|TestASnapshotArrives.*|TestAVoterStays.*|.*Verdicts.*)$")
+	expectCaught(t, plantedBugs, "^(TestSeeds|TestOldVoters.*|TestASnapshotArrives.*|TestAVoterStays.*|TestAnEarlierEpochs.*|.*Verdicts.*)$")
 	expectCaught(t, plantedRecoveryBugs, "^(TestSeeds|TestVouchingForA.*|TestDisksThat.*|TestOrders.*|TestReplicasThatReturn.*|TestAPledge.*|TestARestartedNode.*)$")
 	expectCaught(t, plantedMemberBugs, "^TestSeedsWithChangingMembers$")
 	expectCaught(t, plantedScriptedMemberBugs, "^(TestAnOldList.*|TestLogsDoNotMoveBack.*)$")
