@@ -88,14 +88,26 @@ func nodesOf(t *nemesis.Topology) (nodes drive.Nodes) {
 // finish checks a cluster whose faults are over, and stops its clients.
 func finish(d *drive.Driver, stop func(time.Duration) bool, record *history.Recorder) {
 	d.CheckHealthy()
-	if !stop(drive.Patience) {
-		record.Lapse(history.Recovers, "some keyed requests were never acknowledged")
-		return
+	if settle(d, stop, record) {
+		d.Audit()
+		d.CheckExpiry()
+		time.Sleep(3 * time.Second) // for the last blocks to be compacted
+		d.Audit()
 	}
-	d.Audit()
-	d.CheckExpiry()
-	time.Sleep(3 * time.Second) // for the last blocks to be compacted
-	d.Audit()
+}
+
+// settle stops the clients, and reports whether all their keyed requests were acknowledged. If that was late the run fails, but its answers can be judged.
+func settle(d *drive.Driver, stop func(time.Duration) bool, record *history.Recorder) bool {
+	began := time.Now()
+	inTime := stop(drive.Patience)
+	took := time.Since(began).Round(time.Second)
+	fmt.Println(record.Now(), "the clients took", took, "to stop")
+	if d.GaveUp() {
+		record.Lapse(history.Recovers, "some keyed requests were never acknowledged")
+	} else if !inTime {
+		record.Lapse(history.Recovers, "the last keyed request was acknowledged only %v after the load had ended", took)
+	}
+	return !d.GaveUp()
 }
 
 type driveCommand struct {

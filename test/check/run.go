@@ -143,7 +143,12 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		Enough: func() bool { return d.HasEnough(judge.LeastPerDataset) },
 	})
 	stopBackups()
-	if err != nil {
+	if errors.Is(err, nemesis.ErrStuck) {
+		// The run has failed. What is left to learn is whether the cluster serves without load, and whether its answers were exact.
+		if settle(d, stop, record) {
+			d.Audit()
+		}
+	} else if err != nil {
 		stop(0)
 	} else {
 		if c.Hurry {

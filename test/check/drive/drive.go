@@ -60,6 +60,8 @@ type Driver struct {
 	retrying context.Context
 	giveUp   context.CancelFunc
 	pending  sync.WaitGroup
+	// persisted counts those that were acknowledged.
+	persisted atomic.Int64
 }
 
 // A lane is the clients' side of one dataset.
@@ -186,8 +188,9 @@ func (d *Driver) writers(l *lane) []client {
 }
 
 // Start runs the clients, or only those that read, until stop is called.
-// Stop waits up to its limit for every keyed request to be acknowledged.
-func (d *Driver) Start(withWriters bool) (stop func(limit time.Duration) (settled bool)) {
+// Stop reports whether every keyed request was acknowledged within its limit. If not, it goes on waiting for as long as
+// each such span sees another acknowledged, since answers can be judged only once it is known where the requests went.
+func (d *Driver) Start(withWriters bool) (stop func(limit time.Duration) (inTime bool)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	d.retrying, d.giveUp = context.WithCancel(context.Background())
 	for _, l := range d.lanes {
@@ -207,11 +210,33 @@ func (d *Driver) Start(withWriters bool) (stop func(limit time.Duration) (settle
 	d.pager.start(ctx, withWriters)
 	return func(limit time.Duration) bool {
 		cancel()
-		late := time.AfterFunc(limit, d.giveUp)
-		d.pending.Wait()
-		return late.Stop()
+		return d.settle(limit)
 	}
 }
+
+func (d *Driver) settle(limit time.Duration) (inTime bool) {
+	done := make(chan struct{})
+	go func() {
+		d.pending.Wait()
+		close(done)
+	}()
+	for inTime = true; ; inTime = false {
+		before := d.persisted.Load()
+		select {
+		case <-done:
+			return inTime
+		case <-time.After(limit):
+		}
+		if d.persisted.Load() == before {
+			d.giveUp()
+			<-done
+			return false
+		}
+	}
+}
+
+// GaveUp reports whether the clients were stopped with keyed requests that were never acknowledged. They make no more calls then.
+func (d *Driver) GaveUp() bool { return d.retrying.Err() != nil }
 
 func (d *Driver) pace(ctx context.Context, rng *rand.Rand, l *lane, c client) {
 	slots := make(chan struct{}, c.limit)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/test/check/history"
@@ -125,11 +126,26 @@ func (d *Driver) CheckRevoked(all bool) {
 		}
 		return op.Status == http.StatusUnauthorized
 	}
+	nodes := d.nodes.Load()
+	showingsAtOnce := max(1, (len(nodes.Query)+len(nodes.Ingest))/4)
+	// A token is revoked each second meanwhile, so with slow nodes, one call after another would never catch up.
+	var showing sync.WaitGroup
+	var failed atomic.Bool
+	slots := make(chan struct{}, showingsAtOnce)
+	start := func(r revocation, node Node, show func(Node, *lane, string) *history.Op) {
+		slots <- struct{}{}
+		showing.Go(func() {
+			if !failed.Load() && !refused(r, node, show) {
+				failed.Store(true)
+			}
+			<-slots
+		})
+	}
 	for _, r := range tokens {
 		for range 2 {
-			if !refused(r, d.queryNode(rng), d.useToken) || !refused(r, d.ingestNode(rng), d.knock) {
-				return
-			}
+			start(r, d.queryNode(rng), d.useToken)
+			start(r, d.ingestNode(rng), d.knock)
 		}
 	}
+	showing.Wait()
 }

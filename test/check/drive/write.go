@@ -145,6 +145,7 @@ func (d *Driver) persist(rng *rand.Rand, l *lane, op history.Op) bool {
 		}
 		time.Sleep(between(rng, pause))
 	}
+	d.persisted.Add(1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.saved = append(l.saved, op)

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -133,11 +134,13 @@ func (c *Cluster) start(n *node) {
 
 // stop signals nodes, all at once, and waits for them to end. It reports whether any was running.
 func (c *Cluster) stop(signal syscall.Signal, nodes ...*node) (any bool) {
+	var running []Member
 	for _, n := range nodes {
-		if n.alive() && !n.paused {
-			c.Count(c.counters, n.Name)
+		if n.alive() && !n.paused && slices.Contains(c.nodes, n) {
+			running = append(running, n.Member)
 		}
 	}
+	c.count(c.counters, running)
 	for _, n := range nodes {
 		if n.alive() {
 			any = true

@@ -58,7 +58,7 @@ func (c *Cluster) awaitScrub(deadline time.Time) error {
 	var first sync.Map
 	began := time.Now()
 	return awaitEach(deadline, blobs, func() {}, func(m Member) error {
-		passes, ok := c.metrics(m)["blob_scrub_passes_total"]
+		passes, ok := c.metrics(m, replyPatience)["blob_scrub_passes_total"]
 		if !ok {
 			return fmt.Errorf("%s gives no metrics", m.Name)
 		}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -102,13 +103,20 @@ func (t *Topology) URL(m Member) string {
 
 func (t *Topology) get(m Member, path string) ([]byte, error) { return t.call(m, "GET", path, nil) }
 
+// replyPatience is how long a node may take over one of the operator's calls.
+const replyPatience = 5 * time.Second
+
 func (t *Topology) call(m Member, method, path string, body []byte) ([]byte, error) {
+	return t.callWithin(replyPatience, m, method, path, body)
+}
+
+func (t *Topology) callWithin(limit time.Duration, m Member, method, path string, body []byte) ([]byte, error) {
 	req, err := http.NewRequest(method, t.URL(m)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	req.Header.Set("Authorization", "Bearer "+t.AdminToken)
-	probe := http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: t.Trust}}
+	probe := http.Client{Timeout: limit, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: t.Trust}}
 	resp, err := probe.Do(req)
 	if err != nil {
 		return nil, err
@@ -148,8 +156,8 @@ func (t *Topology) status(m Member) (s status, err error) {
 
 // metrics returns a node's series, less the prefix, each summed over its labels.
 // A series with one label is also there as "name:value". Of compactions it counts those that were committed.
-func (t *Topology) metrics(m Member) map[string]float64 {
-	text, _ := t.get(m, "/metrics") // a node that is down has none
+func (t *Topology) metrics(m Member, limit time.Duration) map[string]float64 {
+	text, _ := t.callWithin(limit, m, "GET", "/metrics", nil) // a node that is down has none
 	sums := map[string]float64{}
 	for line := range strings.Lines(string(text)) {
 		line, ok := strings.CutPrefix(line, "shardlog_")
@@ -174,14 +182,24 @@ var counted = []string{
 	"shards_moved_total", "query_dictionary_compactions_total", "query_passes_total", "query_spread_chunks_total", "query_restarts_total",
 }
 
-// Count adds to sums how much background work the nodes, or those named, have done since they started.
-func (t *Topology) Count(sums map[string]float64, only ...string) {
-	for _, m := range t.Nodes {
-		if len(only) == 0 || slices.Contains(only, m.Name) {
-			for series, value := range t.metrics(m) {
-				if name, _, _ := strings.Cut(series, ":"); slices.Contains(counted, name) {
-					sums[series] += value
-				}
+// countPatience is how long a node may take to give its counters. They are lost with it, and one of them reports wrong answers.
+const countPatience = 30 * time.Second
+
+// Count adds to sums how much background work the nodes have done since they started.
+func (t *Topology) Count(sums map[string]float64) { t.count(sums, t.Nodes) }
+
+// count asks the nodes side by side. One after another, 300 starved ones took minutes.
+func (t *Topology) count(sums map[string]float64, nodes []Member) {
+	each := make([]map[string]float64, len(nodes))
+	var asking sync.WaitGroup
+	for i, m := range nodes {
+		asking.Go(func() { each[i] = t.metrics(m, countPatience) })
+	}
+	asking.Wait()
+	for _, metrics := range each {
+		for series, value := range metrics {
+			if name, _, _ := strings.Cut(series, ":"); slices.Contains(counted, name) {
+				sums[series] += value
 			}
 		}
 	}
