@@ -216,6 +216,8 @@ func (c clients) AwaitService() error {
 	return err
 }
 
+func (c clients) AwaitServiceDuringFault() error { return c.Driver.AwaitService() }
+
 // doom goes beyond the failure model. At first clients only read, since a write
 // that is never acknowledged leaves some answers after it undecided.
 func (c *runCommand) doom(cluster *nemesis.Cluster, d *drive.Driver, record *history.Recorder) error {

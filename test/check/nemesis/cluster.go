@@ -101,6 +101,15 @@ func (n *node) alive() bool {
 	}
 }
 
+// isStopped asks the kernel whether the node is paused.
+func (n *node) isStopped() bool {
+	if !n.alive() {
+		return false
+	}
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.process.Pid)) // it may have ended since
+	return bytes.Contains(status, []byte("State:\tT"))
+}
+
 // start runs a node unless it is running. One that can't be started shows as one that never gets ready.
 func (c *Cluster) start(n *node) {
 	if n.alive() {

@@ -55,11 +55,13 @@ var kinds = []kind{
 	{name: "empty-disk", inject: func(s *strike) func() bool { return s.damage((*node).wipe) }, damages: true},
 	{name: "old-disk", inject: (*strike).oldDisk, damages: true},
 	{name: "flipped-bits", inject: (*strike).flipBits, damages: true},
-	{name: "full-disk", inject: (*strike).fullDisk, holds: 2, alone: true, needsRoot: true},
+	{name: "full-disk", inject: func(s *strike) func() bool { return s.fullDisk((*node).fill) }, holds: 2, alone: true, needsRoot: true},
 	{name: "slow-disk", inject: func(s *strike) func() bool { return s.tamper("delay_enter=700ms") }, alone: true, needsRoot: true},
 	{name: "failing-disk", inject: func(s *strike) func() bool { return s.tamper("error=EIO:when=2+3") }, damages: true, needsRoot: true},
 	{name: "passing-read-errors", inject: (*strike).passingReadErrors, damages: true, needsRoot: true, alone: true, late: true},
 	{name: "removed-nodes-run-on", inject: (*strike).removedNodesRunOn, alone: true, late: true},
+	{name: "pause-across-changes", inject: (*strike).pauseAcrossChanges, alone: true, late: true},
+	{name: "lose-host", inject: (*strike).loseHost, damages: true, alone: true, late: true},
 	{name: "power-cut-and-vouch", inject: (*strike).powerCutWithoutALogNode, alone: true, named: true},
 	{name: "restart-beside-dead-log", inject: (*strike).restartBesideDeadLog, damages: true, named: true},
 	{name: "pause-all", inject: func(s *strike) func() bool { return s.pause(s.aim(s.nodes...)) }, holds: 2, alone: true, named: true},
@@ -347,12 +349,12 @@ func (s *strike) flipBits() func() bool {
 	return func() bool { return heal() && flipped > 0 }
 }
 
-func (s *strike) fullDisk() func() bool {
+func (s *strike) fullDisk(fill func(*node) (free func() error, err error)) func() bool {
 	var nodes []*node
 	var frees []func() error
 	for _, n := range s.nodes {
 		if n.mounted && (n.inRole == 0 || s.rng.IntN(2) == 0) {
-			free, err := n.fill()
+			free, err := fill(n)
 			s.err = errors.Join(s.err, err)
 			if err == nil {
 				nodes, frees, n.mayExit = append(nodes, s.aim(n)...), append(frees, free), true

@@ -3,6 +3,7 @@
 package nemesis
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -96,13 +97,19 @@ func (s *strike) retiring(n *node) step {
 }
 
 // successor starts a new node on an empty folder, to take an old one's place.
-func (s *strike) successor(old *node) (*node, error) {
-	n, err := s.newNode(old.Role, old.inRole, true)
-	err = errors.Join(err, s.writeFiles())
+func (s *strike) successor(old *node) (*node, error) { return s.newcomer(s.aim(old)[0], "") }
+
+// newcomer starts a new node of another's role, on a given host or else on one of its own.
+func (s *strike) newcomer(like *node, host string) (*node, error) {
+	n, err := s.newNode(like.Role, like.inRole, true)
 	if err != nil {
 		return nil, err
 	}
-	s.admit(s.aim(old, n)[1])
+	n.Host = cmp.Or(host, n.Host)
+	if err := s.writeFiles(); err != nil {
+		return nil, err
+	}
+	s.admit(s.aim(n)[0])
 	s.start(n)
 	s.clients.Follow(&s.Topology)
 	return n, nil
@@ -142,14 +149,7 @@ func (s *strike) removedNodesRunOn() func() bool {
 	if len(olds) < 2 {
 		return func() bool { return false }
 	}
-	sleepers := s.role("compactor")[:1]
-	for _, n := range slices.Backward(s.nodes) {
-		if n.Role == "ingest" && n.inRole > 0 { // the operator's calls go to the first
-			sleepers = append(sleepers, n)
-			break
-		}
-	}
-	wake := s.pause(s.aim(sleepers...))
+	wake := s.pause(s.aim(slices.Concat(s.role("compactor")[:1], s.spare("ingest"))...))
 	var steps []step
 	for _, old := range olds {
 		n, err := s.successor(old)
@@ -175,6 +175,12 @@ func (s *strike) removedNodesRunOn() func() bool {
 	}
 }
 
+// spare returns the last of a role's nodes, unless that is its only one. The operator's calls go to the first ingest node.
+func (s *strike) spare(role string) []*node {
+	nodes := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.Role != role })
+	return nodes[max(1, len(nodes)-1):]
+}
+
 func (s *strike) holdingNothing(n *node) step {
 	return func() error {
 		status, err := s.status(n.Member)
@@ -196,3 +202,113 @@ func (s *strike) replaceDead(role string) func() bool {
 	}
 	return func() bool { return s.err == nil }
 }
+
+// leaving has the steps by which a running node goes for good.
+func (s *strike) leaving(n *node) []step {
+	return []step{s.draining(n), s.emptying(n), s.removing(n), s.retiring(n)}
+}
+
+// holdingData waits until a storage node has replicas or copies.
+func (s *strike) holdingData(n *node) step {
+	return func() error {
+		status, err := s.status(n.Member)
+		if d := status.Detail; d.Objects == 0 && (d.Replicas == nil || *d.Replicas == 0) {
+			return errors.Join(fmt.Errorf("%s holds nothing", n.Name), err)
+		}
+		return nil
+	}
+}
+
+// pauseAcrossChanges has a log node sleep, with an ingest and a query node, while two other log nodes are replaced
+// one after the other. Of three, that leaves none that it knew. Half of the time it is removed too before it wakes.
+// Otherwise it must become whole again. It wakes before any second fault, which could be a kill that makes it forget.
+//
+// The fault took effect if the node had replicas, both changes were finished, and it was still stopped after them.
+func (s *strike) pauseAcrossChanges() func() bool {
+	logs := s.role("log")
+	if len(logs) < 3 || s.Replicas < 3 {
+		return func() bool { return false }
+	}
+	sleeper, hadReplicas := logs[0], until(time.Now().Add(stepPatience), s.holdingData(logs[0])) == nil
+	wake := s.pause(s.aim(slices.Concat(logs[:1], s.spare("ingest"), s.spare("query"))...))
+	var steps []step
+	for _, old := range logs[:3] {
+		n, err := s.successor(old)
+		if err != nil {
+			s.err = err
+			return wake
+		}
+		steps = append(steps, s.adding(n))
+		if old != sleeper {
+			steps = append(steps, s.leaving(old)...)
+		}
+	}
+	removed := s.rng.IntN(2) == 0
+	if removed {
+		steps = append(steps, s.removing(sleeper))
+	}
+	s.begin(len(steps), steps...)
+	bit := hadReplicas && len(s.unfinished) == 0 && sleeper.isStopped()
+	wake()
+	if removed {
+		s.unfinished = append(s.unfinished, s.retiring(sleeper))
+	} else {
+		s.unfinished = slices.Concat(s.unfinished, []step{s.settling("log")}, s.leaving(sleeper))
+	}
+	return func() bool { return bit }
+}
+
+// loseHost loses a host with all its disks at once: a node of each role, and a second log node and blob node.
+// Those join it first, and two more join another host, where the cluster could be tempted to put a second copy meanwhile.
+// Clients must be served without the host. It returns empty, and the nodes that joined leave again.
+//
+// The fault took effect if each of the host's storage nodes held data, and was running, when it was lost.
+func (s *strike) loseHost() func() bool {
+	if s.Replicas < 3 {
+		return func() bool { return false }
+	}
+	var lost, joined []*node
+	var steps []step
+	for _, role := range []string{"log", "blob"} {
+		for i, neighbour := range atMost(2, s.role(role)) {
+			n, err := s.newcomer(neighbour, neighbour.Host)
+			if err != nil {
+				s.err = err
+				return func() bool { return false }
+			}
+			joined, steps = append(joined, n), append(steps, s.adding(n))
+			if i == 0 {
+				lost = append(lost, s.aim(neighbour)[0], n)
+			}
+		}
+	}
+	for _, n := range lost {
+		steps = append(steps, s.holdingData(n))
+	}
+	steps = append(steps, s.settling("log"), s.settling("blob"))
+	s.begin(len(steps), steps...)
+	if len(s.unfinished) > 0 {
+		return func() bool { return false } // with copies still missing, the loss would be beyond the failure model
+	}
+	for _, role := range Roles[2:] {
+		lost = append(lost, s.aim(s.spare(role)...)...)
+	}
+	bit := !slices.ContainsFunc(lost, func(n *node) bool { return !n.alive() })
+	s.stop(syscall.SIGKILL, lost...)
+	for _, n := range lost {
+		s.err = errors.Join(s.err, n.wipe())
+	}
+	time.Sleep(hostGivenUp)
+	s.err = errors.Join(s.err, s.clients.AwaitServiceDuringFault())
+	s.unfinished = []step{s.settling("log"), s.settling("blob")}
+	for _, n := range joined {
+		s.unfinished = append(s.unfinished, s.leaving(n)...)
+	}
+	return func() bool {
+		s.startAll(lost)
+		return bit
+	}
+}
+
+// hostGivenUp is longer than nodes with --hurry take to give a silent peer up, and to look for another place for its copies.
+const hostGivenUp = 12 * time.Second

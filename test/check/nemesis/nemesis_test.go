@@ -120,3 +120,49 @@ func TestACallerIsToldByItsSocket(t *testing.T) {
 		t.Errorf("node 7 was taken for %d", got)
 	}
 }
+
+// NP16: a second fault may have the nodes down by the time that a full disk is healed.
+func TestAFullDiskCountsIfANodeSaidSoAtAnyTime(t *testing.T) {
+	for _, full := range []bool{true, false} {
+		var asked atomic.Int64
+		var down atomic.Bool
+		c := fakeCluster(t, 1, func(w http.ResponseWriter, _ *http.Request) {
+			if down.Load() {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			// It takes a node a while to notice.
+			fmt.Fprintf(w, `{"ready":true,"detail":{"disk_full":%v}}`, asked.Add(1) > 1 && full)
+		})
+		c.nodes[0].mounted = true
+		heal := (&strike{Cluster: c}).fullDisk(func(*node) (func() error, error) { return func() error { return nil }, nil })
+		for deadline := time.Now().Add(20 * time.Second); asked.Load() < 2 && time.Now().Before(deadline); {
+			time.Sleep(pollEvery)
+		}
+		down.Store(true)
+		if bit := heal(); bit != full {
+			t.Errorf("the node said that its disk was full: %v; the fault took effect: %v", full, bit)
+		}
+	}
+}
+
+func TestCountersAreAskedForSideBySide(t *testing.T) {
+	const size = 20
+	var asked atomic.Int64
+	all := make(chan struct{})
+	c := fakeCluster(t, size, func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) == size {
+			close(all)
+		}
+		select {
+		case <-all:
+			fmt.Fprintln(w, "shardlog_checkpoints_total 1")
+		case <-r.Context().Done():
+		}
+	})
+	sums := map[string]float64{}
+	c.Count(sums)
+	if got := sums["checkpoints_total"]; got != size {
+		t.Errorf("%v of %d nodes were counted", got, size)
+	}
+}

@@ -38,6 +38,8 @@ type Schedule struct {
 type Clients interface {
 	// AwaitService returns once clients are served again.
 	AwaitService() error
+	// AwaitServiceDuringFault is the same, but expects nothing of any one node.
+	AwaitServiceDuringFault() error
 	// Flood asks more of the query nodes than they can serve. Stop reports whether they refused any of it.
 	Flood(seed uint64) (stop func() bool)
 	// Follow tells the clients which nodes there are now.
