@@ -44,6 +44,7 @@ func TestAPausedWriterHoldsUpNoOther(t *testing.T) {
 			return h.code
 		}
 		beginCall(t, pipeCaller(t, s), "put", 100, 2*limit)
+		synctest.Wait() // the server has read the frame, but may not have counted it yet
 		if small, large := put(100<<10), put(limit); small != 0 || large != CodeBusy {
 			t.Errorf("during the upload, a small request got code %d and a large one %d", small, large)
 		}
