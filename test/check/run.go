@@ -31,6 +31,7 @@ type runCommand struct {
 	Rest      time.Duration `help:"How long to leave the cluster alone before each fault, so that its caches fill."`
 	Doom      string        `help:"End with a fault beyond the failure model: ${dooms}."`
 	Nodes     []int         `default:"3,3,2,3,2,2" help:"Numbers of log, blob, ingest, query, compactor and retention nodes."`
+	Alike     bool          `help:"In a large cluster too, put a proxy on every link and run all nodes at one priority."`
 	Shards    int           `default:"12"`
 	Replicas  int           `default:"3"`
 	KeyWindow time.Duration `default:"1h" help:"It must be well above a client's longest wait, which is 45s, and any outage."`
@@ -112,7 +113,7 @@ func (c *runCommand) Run() (err error) {
 func (c *runCommand) exercise(record *history.Recorder) error {
 	cluster, err := nemesis.Start(nemesis.Config{
 		Binary: c.Binary, Dir: c.Dir, Nodes: [len(nemesis.Roles)]int(c.Nodes), Shards: c.Shards, Replicas: c.Replicas,
-		BlobStore: c.BlobStore, BlobFiles: c.BlobFiles,
+		BlobStore: c.BlobStore, BlobFiles: c.BlobFiles, Alike: c.Alike,
 		KeyWindow: c.KeyWindow, Memory: c.Memory, Hurry: c.Hurry, TLS: c.TLS, PartitionRate: float64(c.Rate / 20), Mounts: os.Getenv(isolated) != "",
 	})
 	if err != nil {

@@ -42,6 +42,8 @@ type Config struct {
 	BlobStore, BlobFiles string
 	// Mounts allows small file systems to be mounted. The caller should have a mount namespace of its own.
 	Mounts bool
+	// Alike treats a large cluster as a small one: every link has a proxy, and no node gives way to another.
+	Alike bool
 }
 
 // A Cluster is running processes. Its methods are for one goroutine.
@@ -64,6 +66,7 @@ type node struct {
 	Member
 	number, inRole int
 	mounted        bool
+	hasProxies     bool
 	offset         time.Duration // of its clock
 	mayExit        bool          // its disk is failing, so it may give up
 	paused         bool

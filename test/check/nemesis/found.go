@@ -84,7 +84,7 @@ func (c *Cluster) newNode(role string, inRole int, joins bool) (*node, error) {
 		}
 	}
 	name := fmt.Sprint(role, "-", serial)
-	n := &node{number: len(c.all), inRole: inRole, Member: Member{
+	n := &node{number: len(c.all), inRole: inRole, hasProxies: c.cfg.Alike || inRole < proxiedPerRole, Member: Member{
 		Name: name, Role: role, Host: name, HTTP: c.freeAddress(), Dir: filepath.Join(c.cfg.Dir, name), Joins: joins,
 	}}
 	if role == "query" {
@@ -111,7 +111,7 @@ func (c *Cluster) dismiss(n *node) {
 	}
 }
 
-func (n *node) proxied() bool { return n.inRole < proxiedPerRole }
+func (n *node) proxied() bool { return n.hasProxies }
 func (n *node) stores() bool  { return n.Role == "log" || n.Role == "blob" }
 func (n *node) hasDisk() bool { return n.stores() || n.Role == "query" }
 
@@ -136,7 +136,7 @@ func (c *Cluster) crowded() bool {
 	for _, count := range c.cfg.Nodes {
 		size += count
 	}
-	return size > crowd
+	return size > crowd && !c.cfg.Alike
 }
 
 // writeFiles gives each node its own copy of the cluster file. Those that are running don't read it again.
