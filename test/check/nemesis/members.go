@@ -41,6 +41,10 @@ func (s *strike) begin(first int, steps ...step) {
 
 // admin makes a call about a node, on the first ingest node that takes it.
 func (s *strike) admin(method string, n *node, suffix string) (err error) {
+	limit := replyPatience
+	if method == "DELETE" && n.paused {
+		limit = 30 * time.Second // the ingest node first waits for a word from it
+	}
 	for _, ingest := range s.nodes {
 		if ingest.Role != "ingest" {
 			continue
@@ -49,7 +53,7 @@ func (s *strike) admin(method string, n *node, suffix string) (err error) {
 		if m := s.seenBy(ingest, n); method == "PUT" {
 			body, _ = json.Marshal(map[string]string{"role": m.Role, "host": m.Host, "http": m.HTTP, "rpc": m.RPC, "postgres": m.Postgres}) // strings never fail
 		}
-		_, err = s.call(ingest.Member, method, "/v1/cluster/nodes/"+n.Name+suffix, body)
+		_, err = s.callWithin(limit, ingest.Member, method, "/v1/cluster/nodes/"+n.Name+suffix, body)
 		if err == nil {
 			break
 		}

@@ -101,13 +101,11 @@ func (t *Topology) URL(m Member) string {
 	return "http://" + m.HTTP
 }
 
-func (t *Topology) get(m Member, path string) ([]byte, error) { return t.call(m, "GET", path, nil) }
-
 // replyPatience is how long a node may take over one of the operator's calls.
 const replyPatience = 5 * time.Second
 
-func (t *Topology) call(m Member, method, path string, body []byte) ([]byte, error) {
-	return t.callWithin(replyPatience, m, method, path, body)
+func (t *Topology) get(m Member, path string) ([]byte, error) {
+	return t.callWithin(replyPatience, m, "GET", path, nil)
 }
 
 func (t *Topology) callWithin(limit time.Duration, m Member, method, path string, body []byte) ([]byte, error) {
