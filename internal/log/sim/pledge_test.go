@@ -212,6 +212,22 @@ func TestAPledgeCoversWhatCameBeforeIt(t *testing.T) {
 	})
 }
 
+// A has released B, which then commits with C. The pledge must not be offered again, even to an operator.
+func TestAPledgeThatWasReleasedIsNotOffered(t *testing.T) {
+	inEveryRole(t, func(s script) {
+		s.split(func(h *host) bool { return h == s.c })
+		s.askAll(s.logs, 12*time.Second)
+		old := s.b.dir.Clone()
+		s.a.cut[s.c.index], s.c.cut[s.a.index] = false, false // so that only A hears from C
+		s.askAll(s.logs, 3*time.Second)
+		s.commitWithoutA()
+		s.die(s.c, true)
+		s.loseDisk(s.b, old)
+		s.askAll(s.logs, 5*time.Second)
+		s.finish()
+	})
+}
+
 // C returns just as A is cut off, so nothing releases B. Were B to go on with C, A's pledge would be false.
 func TestAPledgeIsKeptWhenTheAbsentNodeReturns(t *testing.T) {
 	for name, restarts := range map[string]bool{"by the run that gave it": false, "by a later run": true} {
