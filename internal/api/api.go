@@ -195,7 +195,7 @@ func (s *server) handleGrant(route string, scope control.Scope, call func(*http.
 			return nil, err
 		}
 		if body, ok := r.Body.(*pacedBody); ok {
-			body.account = &bodyAccount{of: &s.bodies, tenant: grant.Tenant.ID}
+			body.account = &bodyAccount{of: &s.bodies, tenant: grant.Tenant.ID, ceiling: ceilingOf(r)}
 			defer body.account.close()
 		}
 		if err := refuseUnasked(r); err != nil {

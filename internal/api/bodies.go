@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -56,6 +57,7 @@ func (s *smallBodies) add(tenant shard.TenantID, more bodyUse) error {
 type bodyAccount struct {
 	of      *smallBodies
 	tenant  shard.TenantID
+	ceiling *memory.Ceiling // may be nil
 	charged int
 }
 
@@ -72,6 +74,7 @@ func (a *bodyAccount) read(body io.Reader) ([]byte, error) {
 func (a *bodyAccount) close() {
 	if a.charged > 0 {
 		_ = a.of.add(a.tenant, bodyUse{bytes: -a.charged}) // less never passes a limit
+		a.ceiling.Return(a.charged)
 	}
 }
 
@@ -86,8 +89,12 @@ func (r *chargedReader) Read(p []byte) (int, error) {
 	r.bytes += n
 	a := r.account
 	if more := r.bytes - freeBodyBytes - a.charged; more > 0 {
+		if !a.ceiling.Take(more, a.charged) {
+			return 0, memory.ErrExhausted
+		}
 		refusal := a.of.add(a.tenant, bodyUse{bytes: more})
 		if refusal != nil {
+			a.ceiling.Return(more)
 			return 0, refusal
 		}
 		a.charged += more

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -17,6 +18,8 @@ const (
 	maxConnections = 10_000
 	// connectionBytes is about what one takes in buffers and stacks.
 	connectionBytes = 40 << 10
+	// KeptConnectionBytes is what the connections take that an ingest node keeps however short of memory it is.
+	KeptConnectionBytes = minConnections * connectionBytes
 	// restingBytes is what a process takes of its budget before it does any work.
 	restingBytes = 64 << 20
 	// A connection that has been idle for less than minIdle is probably about to be used.
@@ -43,7 +46,9 @@ const (
 // in progress as there would be places left. One tenant gets half, and k get a (k+1)th each.
 type connections struct {
 	limit int
-	// spareBytes, if set, is the memory that requests leave to connections just now.
+	// ceiling, if set, is charged for each of the tenants' requests, since their connections can't be evicted.
+	ceiling *memory.Ceiling
+	// spareBytes, if set, is the memory that requests leave to the other connections just now.
 	spareBytes func() int64
 	// unclaimed counts the requests in progress that count against no tenant, from before they take mu.
 	unclaimed atomic.Int64
@@ -100,7 +105,7 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	defer cs.mu.Unlock()
 	switch state {
 	case http.StateNew:
-		cs.shedStrangers()
+		cs.shed(roomWait)
 		cs.awaitRoom()
 		c := &connection{conn: conn}
 		cs.open[conn] = c
@@ -142,15 +147,23 @@ func (cs *connections) awaitRoom() {
 	}
 }
 
-// shedStrangers evicts anonymous connections while requests need their memory. The limit alone
-// would not do, since the largest request may take nearly all of a node's budget. Each has had its
-// time to show a token, and the newest stay, so that this shuts no real client out.
-func (cs *connections) shedStrangers() {
-	for began := time.Now(); cs.spareBytes != nil && cs.anonymous.Len() > minConnections && int64(len(cs.open))*connectionBytes > cs.spareBytes(); {
-		switch oldest := oldestOf(&cs.anonymous); {
+// shed evicts anonymous and idle connections while requests need their memory. The limit alone
+// would not do, since the largest request may take nearly all of a node's budget. Each has had its time
+// to show a token or to be used again, and the newest stay, so that this shuts no real client out.
+// It waits up to patience for those that have not had their time.
+func (cs *connections) shed(patience time.Duration) {
+	for began := time.Now(); cs.spareBytes != nil; {
+		evictable, longer := cs.anonymous.Len()+cs.idle.Len(), &cs.anonymous
+		if evictable <= minConnections || int64(evictable)*connectionBytes <= cs.spareBytes() {
+			return
+		}
+		if cs.idle.Len() > longer.Len() {
+			longer = &cs.idle
+		}
+		switch oldest := oldestOf(longer); {
 		case time.Since(oldest.since) >= roomWait:
 			cs.evict(oldest)
-		case time.Since(began) >= roomWait:
+		case time.Since(began) >= patience:
 			return
 		default:
 			cs.mu.Unlock()
@@ -164,7 +177,7 @@ func (cs *connections) shedStrangers() {
 func (cs *connections) makeRoom() {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	cs.shedStrangers()
+	cs.shed(roomWait)
 }
 
 // awaitStreams comes before each read of an HTTP/2 connection. Thousands of connections can each
@@ -288,7 +301,9 @@ func (r *request) setTenant(tenant shard.TenantID) bool {
 	cs := r.of
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if !r.counted && cs.byTenant[tenant] < cs.limit-cs.tenantRequests {
+	cs.shed(0)
+	held := cs.byTenant[tenant]
+	if !r.counted && held < cs.limit-cs.tenantRequests && cs.ceiling.Take(connectionBytes, held*connectionBytes) {
 		r.tenant, r.counted = tenant, true
 		cs.byTenant[tenant]++
 		cs.tenantRequests++
@@ -337,6 +352,7 @@ func (r *request) leaveTenant() {
 	cs := r.of
 	r.counted = false
 	cs.tenantRequests--
+	cs.ceiling.Return(connectionBytes)
 	cs.unclaimed.Add(1)
 	cs.byTenant[r.tenant]--
 	if cs.byTenant[r.tenant] == 0 {

@@ -176,3 +176,44 @@ func TestStrangersGiveWayToALargeRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLargestBatchFitsBesideATenantsConnections(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const budget, largest, room = 512 << 20, 448 << 20, 462 << 20
+		ceiling := memory.NewCeiling(largest).Within(room)
+		cs := connectionsBeside(ceiling, budget)
+		// send begins as many of n requests as the tenant is allowed, each on a new connection.
+		send := func(tenant shard.TenantID, n int) (begun []*request) {
+			for range n {
+				conn, _ := net.Pipe()
+				cs.track(conn, http.StateNew)
+				r := cs.begin(conn)
+				r.setAuthenticated(true)
+				if !r.setTenant(tenant) {
+					r.end()
+					break
+				}
+				begun = append(begun, r)
+			}
+			return begun
+		}
+		batch := memory.NewBudget(memory.Limits{Total: budget / 2, Ceiling: ceiling}).Reserve(1)
+		slow := send(2, 1000)
+		if err := batch.Grow(largest); err != memory.ErrExhausted {
+			t.Fatalf("beside %d requests in progress, the largest batch gets: %v", len(slow), err)
+		}
+		for _, r := range slow {
+			r.end()
+		}
+		if err := batch.Grow(largest); err != nil || len(cs.open) > minConnections {
+			t.Fatalf("once they are idle, %d connections are left, and the largest batch gets: %v", len(cs.open), err)
+		}
+		slow = send(2, 1000)
+		if largest+len(slow)*connectionBytes > room {
+			t.Errorf("%d requests began beside the largest batch", len(slow))
+		}
+		if len(send(3, 1)) == 0 {
+			t.Error("a tenant that holds nothing is shut out")
+		}
+	})
+}

@@ -47,7 +47,7 @@ func NewHTTPServer(h http.Handler, memoryBytes int64, log *slog.Logger) *http.Se
 }
 
 // NewHTTPServerBeside is NewHTTPServer for a node whose requests are charged to a ceiling,
-// which must not be in use yet. Strangers' connections give way to those.
+// which must not be in use yet. Strangers' and idle connections give way to those, and the others are charged too.
 func NewHTTPServerBeside(ceiling *memory.Ceiling, h http.Handler, memoryBytes int64, log *slog.Logger) *http.Server {
 	return newHTTPServer(h, connectionsBeside(ceiling, memoryBytes), log)
 }
@@ -56,7 +56,7 @@ func connectionsBeside(ceiling *memory.Ceiling, memoryBytes int64) *connections 
 	open := newConnections(ConnectionLimit(memoryBytes))
 	if ceiling != nil {
 		open.spareBytes = func() int64 { return memoryBytes - restingBytes - ceiling.InUse() }
-		ceiling.MakeRoom = open.makeRoom
+		open.ceiling, ceiling.MakeRoom = ceiling, open.makeRoom
 	}
 	return open
 }
@@ -161,6 +161,14 @@ func countRequest(r *http.Request, tenant shard.TenantID) error {
 	x, ok := r.Context().Value(exchangeKey{}).(*exchange)
 	if ok && !x.request.setTenant(tenant) {
 		return apierr.New(apierr.OverLimit, "the tenant has too many requests in progress on this node: send this one again shortly")
+	}
+	return nil
+}
+
+// ceilingOf returns the ceiling of the request's server, or nil.
+func ceilingOf(r *http.Request) *memory.Ceiling {
+	if x, ok := r.Context().Value(exchangeKey{}).(*exchange); ok {
+		return x.request.of.ceiling
 	}
 	return nil
 }

@@ -8,7 +8,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -97,6 +99,12 @@ func (n *node) largestBatchBytes() int64 {
 		return max(n.memory-restingBytes-idleHeapBytes-garbageBytes, n.memory/3)
 	}
 	return n.memory - max(n.memory/8, restingBytes+idleHeapBytes)
+}
+
+// newCeiling returns the bound on all that an ingest node's tenants hold. The rest of the
+// budget is for the process itself, and for the few connections that never give way.
+func (n *node) newCeiling() *memory.Ceiling {
+	return memory.NewCeiling(n.largestBatchBytes()).Within(n.memory - restingBytes - api.KeptConnectionBytes)
 }
 
 // limitsWithinBudget returns a function that gives a tenant's limits. Every process that follows a shard

@@ -4,18 +4,45 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/api"
-	"github.com/lanternwatch/shardlog/test/isolate"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// Strangers' connections give way to a large batch, but those with a tenant's request in progress don't.
-// One tenant may have half of the connections, and many tenants nearly all.
-func TestTheLargestBatchFitsBesideATenantsConnections(t *testing.T) {
-	isolate.ExpectFailure(t, "NA9", isolate.Limits{}, func(t *testing.T) {
-		const connectionBytes = 40 << 10 // the least that one with a request takes
-		n := &node{memory: 512 << 20}
-		connections := int64(api.ConnectionLimit(n.memory)) * connectionBytes
-		if sum := restingBytes + n.largestBatchBytes() + connections; sum > n.memory {
-			t.Errorf("an ingest node admits %d MiB on a budget of %d", sum>>20, n.memory>>20)
+// Each kind of holder takes all that it is given, in every order.
+func TestAnIngestNodesBoundsAddUpToItsBudget(t *testing.T) {
+	const connectionBytes = 40 << 10 // the least that one with a request takes
+	for _, budget := range []int64{128 << 20, 256 << 20, 512 << 20, 4 << 30} {
+		for _, order := range []string{"lcs", "lsc", "cls", "csl", "slc", "scl"} {
+			n := &node{memory: budget}
+			ceiling, admitted := n.newCeiling(), int64(0)
+			batches := memory.NewBudget(memory.Limits{Total: int(budget / 2), Ceiling: ceiling})
+			shipped := memory.NewBudget(memory.Limits{Total: int(budget / 4), Ceiling: ceiling})
+			take := func(bytes int64, granted bool) {
+				if granted {
+					admitted += bytes
+				}
+			}
+			for _, holder := range order {
+				switch holder {
+				case 'l':
+					take(n.largestBatchBytes(), batches.Reserve(1).Grow(int(n.largestBatchBytes())) == nil)
+					if admitted == 0 {
+						t.Errorf("an idle node of %d MiB refuses its largest batch", budget>>20)
+					}
+				case 'c':
+					for range api.ConnectionLimit(budget) {
+						take(connectionBytes, ceiling.Take(connectionBytes, 0))
+					}
+				case 's':
+					for tenant := range shard.TenantID(budget >> 20) {
+						take(1<<20, batches.Reserve(2+tenant).Grow(1<<20) == nil)
+						take(1<<20, shipped.Reserve(2+tenant).Grow(1<<20) == nil)
+					}
+				}
+			}
+			if sum := restingBytes + api.KeptConnectionBytes + admitted; sum > budget {
+				t.Errorf("in the order %s, an ingest node admits %d MiB on a budget of %d", order, sum>>20, budget>>20)
+			}
 		}
-	})
+	}
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/export"
 	"github.com/lanternwatch/shardlog/internal/ingest"
-	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/pressure"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -64,7 +63,7 @@ func (n *node) beIngest() error {
 	}
 	n.spareCollections()
 	batchBytes := n.largestBatchBytes()
-	n.ceiling = memory.NewCeiling(batchBytes)
+	n.ceiling = n.newCeiling()
 	cfg := ingest.Config{
 		Name: n.self.Name, Members: ingestMembers.founders(n.file),
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),

@@ -12,7 +12,6 @@ package memory
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -46,27 +45,8 @@ type Limits struct {
 	Ceiling *Ceiling
 }
 
-// Ceiling keeps budgets that each admit one huge request from doing so at the same time.
-type Ceiling struct {
-	// MakeRoom, if set, frees memory that no budget counts. It is called before a large allocation.
-	MakeRoom func()
-
-	requestBytes, bytes int64
-	used                atomic.Int64
-}
-
-// NewCeiling returns a ceiling under which a request of that size fits beside some small ones.
-func NewCeiling(requestBytes int64) *Ceiling {
-	return &Ceiling{requestBytes: requestBytes, bytes: requestBytes + requestBytes/8}
-}
-
-// InUse returns the bytes that all budgets under the ceiling hold.
-func (c *Ceiling) InUse() int64 { return c.used.Load() }
-
-// RequestBytes is the most that a budget may allow one request.
-func (c *Ceiling) RequestBytes() int { return int(c.requestBytes) }
-
-// largeBytes is what a request may hold whatever the ceiling, and may allocate without waiting for the collector.
+// largeBytes is what a tenant may hold and still count as modest under a Ceiling, and what a request may allocate
+// without waiting for the collector.
 const largeBytes = 4 << 20
 
 // Budget is safe for concurrent use.
@@ -131,6 +111,7 @@ func (r *Reservation) ForWork() *Reservation {
 }
 
 // ExemptFromCeiling is for a request that holds memory of another budget meanwhile, and could wait for that for ever.
+// While other tenants hold next to nothing of this budget, what the other budgets hold does not count against it.
 func (r *Reservation) ExemptFromCeiling() { r.exempt = true }
 
 // Bytes is what the reservation holds.
@@ -165,14 +146,11 @@ func (r *Reservation) charge(bytes int) error {
 		return apierr.New(apierr.TooLarge, "the batch would take more than the %d MiB that this node's memory budget allows: send smaller batches",
 			max(b.limits.Request, b.limits.RequestWithWork)>>20)
 	}
-	if c := b.limits.Ceiling; c != nil && !r.exempt && own+bytes > largeBytes && c.used.Load()+int64(bytes) > c.bytes {
-		return ErrExhausted
-	}
 	othersIdle := b.used-own <= b.limits.Total/8
 	usualWork := r.request != nil && r.bytes+bytes <= b.limits.UsualWork && bytes <= free
 	withinShare := b.tenants[r.tenant]-own <= free-bytes
-	if othersIdle || usualWork || withinShare {
-		r.add(bytes)
+	if (othersIdle || usualWork || withinShare) && r.claimCeiling(bytes, own, usualWork) {
+		r.record(bytes)
 		return nil
 	}
 	if now := time.Now(); now.Sub(b.lastEvict) >= evictEvery {
@@ -183,6 +161,19 @@ func (r *Reservation) charge(bytes int) error {
 		})
 	}
 	return ErrExhausted
+}
+
+// claimCeiling charges the ceiling, if it has room. own is what the request and its work hold. It runs under the budget's lock.
+func (r *Reservation) claimCeiling(bytes, own int, usualWork bool) bool {
+	b, c := r.budget, r.budget.limits.Ceiling
+	if c == nil {
+		return true
+	}
+	limit := c.limit(usualWork || b.tenants[r.tenant]+bytes <= largeBytes, own+bytes)
+	if r.exempt && b.used-b.tenants[r.tenant] <= b.limits.Total/8 {
+		limit += max(c.used.Load()-c.taken.Load()-int64(b.used), 0) // what the other budgets hold
+	}
+	return c.claim(bytes, limit)
 }
 
 // Adjust records memory that was freed, or that is already allocated.
@@ -204,14 +195,19 @@ func (r *Reservation) excess() int {
 }
 
 func (r *Reservation) add(bytes int) {
+	r.record(bytes)
+	if c := r.budget.limits.Ceiling; c != nil {
+		c.used.Add(int64(bytes))
+	}
+}
+
+// record is add for bytes that the ceiling has been charged.
+func (r *Reservation) record(bytes int) {
 	b := r.budget
 	b.excess -= r.excess()
 	r.bytes += bytes
 	b.excess += r.excess()
 	b.used += bytes
-	if b.limits.Ceiling != nil {
-		b.limits.Ceiling.used.Add(int64(bytes))
-	}
 	if r.request != nil {
 		b.working += bytes
 	}

@@ -1,6 +1,10 @@
 package memory
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
 
 func TestHugeRequestLeavesRoomForSmallOnes(t *testing.T) {
 	m := NewBudget(Limits{Total: 1000})
@@ -39,4 +43,31 @@ func TestTwoBudgetsDoNotEachAdmitAHugeRequest(t *testing.T) {
 	if err := second.Reserve(2).Grow(huge); err != nil {
 		t.Errorf("a huge request after the first: %v", err)
 	}
+}
+
+// convertedBeside returns an empty batch of a tenant whose conversion holds 48 MiB, under a ceiling of 72.
+func convertedBeside(t *testing.T) (*Reservation, *Ceiling) {
+	limits := Limits{Total: 16 << 20, Ceiling: NewCeiling(64 << 20)}
+	if err := NewBudget(limits).Reserve(1).Grow(48 << 20); err != nil {
+		t.Fatal(err)
+	}
+	batch := NewBudget(limits).Reserve(1)
+	batch.ExemptFromCeiling()
+	return batch, limits.Ceiling
+}
+
+func TestAConvertedRequestDoesNotWaitForItself(t *testing.T) {
+	batch, _ := convertedBeside(t)
+	if err := batch.Grow(64 << 20); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAConvertedRequestStaysUnderTheCeiling(t *testing.T) {
+	isolate.ExpectFailure(t, "NA9", isolate.Limits{}, func(t *testing.T) {
+		batch, ceiling := convertedBeside(t)
+		if batch.Grow(64<<20) == nil && ceiling.InUse() > ceiling.bytes {
+			t.Errorf("%d MiB are held under a ceiling of %d", ceiling.InUse()>>20, ceiling.bytes>>20)
+		}
+	})
 }
