@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries` in internal/query/admit/budget; `TestUpkeepHasRoomBesideSeveralTenantsQueries` there is expected to fail
-- Cost: While views' steps use their quarter, small queries may be left an eighth of the working memory, not a quarter
-- Known issue: A large tenant that starts cold on a small query node may still get slow or refused queries for minutes. One cause is mended, but the run that showed it (160M rows on four cores) has not been repeated. Add query nodes or memory.
+- Test: `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries` and `TestUpkeepHasRoomBesideSeveralTenantsQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` there is expected to fail
+- Cost: An eighth of the working memory is kept for views' steps, so beside large queries small ones are left an eighth, not a quarter
+- Known issue: A large tenant that starts cold on a small query node may still get slow or refused queries for minutes. Views now always have an eighth of the working memory, but steps that need more can wait for scans, and the run that showed it (160M rows on four cores) has not been repeated. Add query nodes or memory.
 
 ## How it showed
 
@@ -18,4 +18,6 @@ Views' steps counted against the tenant's share of the working memory, which its
 
 All steps together may have a quarter of the pool, whatever their tenants hold, as long as an eighth is left. The test holds a tenant's whole share. Without the fix no view is built in 20 s, and with it one is at once.
 
-The run at full size was not repeated. Steps still wait if several tenants' large scans and many small ones fill the pool, as the test that is expected to fail shows, and they still compete for processors.
+Several tenants' large scans and many small ones could still fill the pool. So no query may now take its last eighth, which only steps can have.
+
+The run at full size was not repeated. Steps that together need more than that eighth still wait while scans fill the rest, as the test that is expected to fail shows. Keeping a whole quarter would leave small queries nothing beside the largest one. Steps also still compete for processors.

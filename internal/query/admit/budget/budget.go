@@ -27,8 +27,8 @@ const largeShare = 16
 // Tenant is whoever the memory is shared between.
 type Tenant uint64
 
-// Pool is the memory that all queries on a node share. A quarter of it is kept
-// for small queries, so that large ones can hold up only each other, and one
+// Pool is the memory that all queries on a node share. An eighth of it is kept for
+// small queries, so that large ones can hold up only each other, and an eighth for upkeep. One
 // tenant's large queries get half of it at most. Upkeep can go beyond both: see OpenUpkeep.
 type Pool struct {
 	size int64
@@ -97,8 +97,9 @@ func (p *Pool) Open(tenant Tenant, limit int64) *Account {
 }
 
 // OpenUpkeep is Open for work that spares queries their scans. While it fails they go on
-// scanning, and could so keep its memory from it for ever. So all upkeep together may have a
-// quarter of the pool whatever its tenants hold, as long as an eighth is left for small queries.
+// scanning, and could so keep its memory from it for ever. So no query may take the eighth of the
+// pool that is kept for upkeep, and all upkeep together may have a quarter whatever its tenants
+// hold, as long as an eighth is left for small queries.
 func (p *Pool) OpenUpkeep(tenant Tenant, limit int64) *Account {
 	a := p.Open(tenant, limit)
 	a.upkeep = true
@@ -193,8 +194,10 @@ func (a *Account) grow(n int64) error {
 func (a *Account) fits(bytes int64) bool {
 	p, more := a.pool, bytes-a.charged
 	switch {
-	case bytes <= p.size/128:
+	case a.upkeep && (bytes <= p.size/128 || p.upkeep+more <= p.size/8):
 		return p.used+more <= p.size
+	case bytes <= p.size/128:
+		return p.used+more <= p.size-max(p.size/8-p.upkeep, 0)
 	case a.upkeep && p.upkeep+more <= p.size/4 && p.used+more <= p.size-p.size/8:
 		return true
 	}

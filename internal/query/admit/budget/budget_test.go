@@ -70,19 +70,33 @@ func TestUpkeepHasRoomBesideItsTenantsQueries(t *testing.T) {
 
 // While steps fail, queries go on scanning. So scans, whoever's they are, must not be able to keep all memory from steps.
 func TestUpkeepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
+	p := fullOfScans()
+	if err := p.OpenUpkeep(1, 3200).Grow(1600); err != nil || p.Used() > 12800 {
+		t.Errorf("%d of 12800 bytes are held, and a step gets: %v", p.Used(), err)
+	}
+}
+
+// A step may need up to about a quarter of the pool.
+func TestTheLargestStepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
 	isolate.ExpectFailure(t, "NV5", isolate.Limits{}, func(t *testing.T) {
-		p := NewPool(12800)
-		for tenant := range Tenant(4) {
-			for _, size := range []int64{1000, 100} {
-				for range 8 {
-					if scan := p.Open(tenant, 0); scan.Grow(size) != nil {
-						scan.Close()
-					}
+		p := fullOfScans()
+		if err := p.OpenUpkeep(1, 3200).Grow(3200); err != nil {
+			t.Errorf("%d of 12800 bytes are held, and a step gets: %v", p.Used(), err)
+		}
+	})
+}
+
+// fullOfScans returns a pool of which four tenants' large and small scans have taken all that they can.
+func fullOfScans() *Pool {
+	p := NewPool(12800)
+	for tenant := range Tenant(4) {
+		for _, size := range []int64{1000, 100} {
+			for range 8 {
+				if scan := p.Open(tenant, 0); scan.Grow(size) != nil {
+					scan.Close()
 				}
 			}
 		}
-		if err := p.OpenUpkeep(1, 3200).Grow(1000); err != nil {
-			t.Errorf("scans hold %d of 12800 bytes, and a step gets: %v", p.Used(), err)
-		}
-	})
+	}
+	return p
 }
