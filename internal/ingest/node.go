@@ -150,6 +150,10 @@ type Node struct {
 	peers atomic.Pointer[[]place.Node]
 }
 
+// maxShardFieldBytes is half of the largest checkpoint. A budget under 1 GiB lowers it to an eighth of
+// itself, since every node that follows a shard holds the names, and a checkpoint is copied four times.
+const maxShardFieldBytes = 128 << 20
+
 // New returns a node that serves at once. A nil Registerer is allowed.
 func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.KeyWindow = cmp.Or(cfg.KeyWindow, time.Hour)
@@ -172,6 +176,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		datasets: writer.New(writer.Config{
 			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)},
 			KeyWindow: cfg.KeyWindow, Search: cfg.Search, Now: cfg.Now, Clock: cfg.Clock, Limits: cfg.Limits, Rates: rates,
+			ShardFieldBytes: min(cfg.MemoryBytes/8, maxShardFieldBytes),
 			AcquirePlanner: func(ctx context.Context, t shard.TenantID) (func(), error) {
 				done, err := planners.Acquire(ctx, t, maxWait)
 				if err != nil {

@@ -13,6 +13,7 @@ const (
 	kindAskReceipt
 	kindAskLacking
 	kindAskProgress
+	kindAskFieldBytes
 )
 
 // fieldOverheadBytes is about what a listed field takes in memory besides its name.
@@ -107,6 +108,26 @@ func (q *AskHoldings) reply(c *codec) {
 	})
 	list(c, &q.Fields, func(c *codec, f *FieldHash) { c.raw(f[:]) })
 }
+
+// AskFieldBytes asks what the field names of all tenants take in a shard.
+type AskFieldBytes struct {
+	// Bytes sums Field.Bytes.
+	Bytes int64
+}
+
+func (*AskFieldBytes) kind() kind { return kindAskFieldBytes }
+
+func (*AskFieldBytes) ask(*codec) {}
+
+func (q *AskFieldBytes) answer(m *Machine) {
+	for _, d := range m.catalog.datasets {
+		for _, f := range d.Fields {
+			q.Bytes += f.Bytes()
+		}
+	}
+}
+
+func (q *AskFieldBytes) reply(c *codec) { signed(c, &q.Bytes) }
 
 // AskReceipt asks whether a shard remembers a batch's key.
 type AskReceipt struct {

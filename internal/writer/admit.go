@@ -35,6 +35,8 @@ const (
 	unsureFor = 10 * time.Second
 	// The limit on field bytes over all shards grows with each shardsPerFieldLimit of the cluster.
 	shardsPerFieldLimit = 128
+	// fewFieldBytes is about 1,600 usual names.
+	fewFieldBytes = 64 << 10
 	// cheapSpan is the most shards that a change may touch without counting against a rate.
 	cheapSpan = 64
 )
@@ -143,7 +145,33 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 	if !cl.creates && len(cl.fields) == 0 {
 		return nil, nil
 	}
+	if err := c.admitBesideOthers(ctx, id.Tenant, cl); err != nil {
+		return nil, err
+	}
 	return cl, c.admit(ctx, id.Tenant, cl)
+}
+
+// admitBesideOthers keeps tenants that are each within their quota from together making a shard's state
+// too large for a checkpoint, or for the nodes that hold it. None of them could then read the shard.
+// A tenant with few field names there is never refused, so that others can't shut it out. Nor
+// is the bound ever below the tenant's own limit, which the admin may have raised.
+func (c *Client) admitBesideOthers(ctx context.Context, tenant shard.TenantID, cl *claim) error {
+	if c.ShardFieldBytes == 0 || cl.fieldBytes == 0 || cl.shardBytes+cl.fieldBytes <= fewFieldBytes {
+		return nil
+	}
+	own := c.Limits(tenant).Get(quota.FieldBytes)
+	if cl.shardBytes+cl.fieldBytes > own {
+		return nil // admit refuses it, and names the tenant's limit
+	}
+	var all shard.AskFieldBytes
+	if _, err := shard.Ask(ctx, c.Log, cl.at, &all); err != nil {
+		return err
+	}
+	if most := max(c.ShardFieldBytes, own); all.Bytes+cl.fieldBytes > most {
+		return apierr.New(apierr.QuotaExceeded, "the field names of all tenants would pass the %d KiB that shard %d may keep: "+
+			"send only fields that the dataset has, or ask the admin to have datasets with many fields dropped", most>>10, cl.at)
+	}
+	return nil
 }
 
 // admitChange checks a change of settings, and charges it to the tenant's rate if it is costly.

@@ -43,6 +43,8 @@ type Config struct {
 	// Limits and Rates, if set, hold tenants to their quotas: see admit.go.
 	Limits func(shard.TenantID) quota.Limits
 	Rates  *quota.Rates
+	// ShardFieldBytes, if set with Limits, bounds the field names of all tenants together in one shard.
+	ShardFieldBytes int64
 	// AcquirePlanner, if set, waits for a processor on which to plan a delete's condition.
 	AcquirePlanner func(context.Context, shard.TenantID) (done func(), err error)
 }
