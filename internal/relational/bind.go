@@ -42,10 +42,15 @@ type binder struct {
 	fixedTimes  bool
 
 	settingChanges []settingChange
+
+	// underGroupingSets is set while the FROM of a query with grouping sets is being bound.
+	underGroupingSets bool
+	// ownColumns numbers the nodes that keepApart has made.
+	ownColumns map[*pg.Node]int
 }
 
 func newBinder(x *execution) *binder {
-	b := &binder{execution: x, datasets: map[string]bool{}}
+	b := &binder{execution: x, datasets: map[string]bool{}, ownColumns: map[*pg.Node]int{}}
 	b.planning = sql.NewPlanningMeter(x.ctx, x.reserve)
 	b.compiler = sql.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot })
 	b.compiler.LearnTypesFrom(func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
@@ -195,6 +200,8 @@ func (b *binder) begin(tree *pg.SelectStmt, outer *scope) *selection {
 	case max(len(tree.TargetList), len(tree.GroupClause), len(tree.SortClause), len(tree.DistinctClause)) > maxColumns:
 		refuse("a list may have at most %d columns", maxColumns)
 	}
+	defer func(before bool) { b.underGroupingSets = before }(b.underGroupingSets)
+	b.underGroupingSets = slices.ContainsFunc(tree.GroupClause, func(n *pg.Node) bool { return n.GetGroupingSet() != nil })
 	outer = b.with(tree.WithClause, outer)
 	s := &selection{binder: b, tree: tree, q: &query{from: &joinSet{}}, scope: &scope{parent: outer}, known: map[string]*variable{}}
 	switch {
@@ -217,7 +224,7 @@ func (b *binder) begin(tree *pg.SelectStmt, outer *scope) *selection {
 
 func (b *binder) with(with *pg.WithClause, sc *scope) *scope {
 	var names []string
-	for _, node := range with.GetCtes() {
+	for i, node := range with.GetCtes() {
 		cte := node.GetCommonTableExpr()
 		switch {
 		case cte.Ctequery.GetSelectStmt() == nil:
@@ -226,7 +233,7 @@ func (b *binder) with(with *pg.WithClause, sc *scope) *scope {
 			refuse("WITH names %q more than once", b.identifier(cte.Ctename))
 		}
 		names = append(names, cte.Ctename)
-		sc = &scope{parent: sc, cte: cte, recursive: with.Recursive}
+		sc = &scope{parent: sc, cte: cte, recursive: with.Recursive, later: with.Ctes[i+1:]}
 	}
 	return sc
 }
@@ -353,6 +360,7 @@ func (s *selection) finish() *query {
 	for _, node := range tree.SortClause {
 		q.order = append(q.order, sortKey{s.sortVariable("ORDER BY", node.GetSortBy().Node), orderOf(node.GetSortBy())})
 	}
+	q.writtenOrder = q.order
 	s.distinct()
 	q.offset, q.limit = s.rowCount("OFFSET", tree.LimitOffset), s.rowCount("LIMIT", tree.LimitCount)
 	q.withTies = tree.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES

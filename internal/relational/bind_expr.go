@@ -133,7 +133,7 @@ func (c clause) aggregate(name string, node *pg.Node) *pg.Node {
 	inside := clause{binder: c.binder, scope: c.scope, name: "an aggregate"}
 	bound := mapChildren(node, func(arg *pg.Node) *pg.Node {
 		if row := arg.GetRowExpr(); row != nil && name == "count" {
-			return rowKey(inside.exprs(row.Args))
+			return c.rowKey(inside.exprs(row.Args), node.GetFuncCall().AggDistinct)
 		}
 		if name == "count" && !node.GetFuncCall().AggDistinct {
 			if event := inside.anyEvent(arg); event != nil {
@@ -191,9 +191,12 @@ func (c clause) exprOrRow(node *pg.Node) *pg.Node {
 }
 
 // rowKey returns a string that is the same for two rows just if they are not distinct.
-func rowKey(columns []*pg.Node) *pg.Node {
+func (b *binder) rowKey(columns []*pg.Node, distinct bool) *pg.Node {
 	var parts []*pg.Node
 	for _, column := range columns {
+		if distinct && b.typed(column).HasSpellings() {
+			column = functionNode(sql.CanonicalFunction, column)
+		}
 		text := castNode(column, "text")
 		parts = append(parts, functionNode("typeof", column), functionNode("length", text), pg.MakeAConstStrNode(":", 0), text, pg.MakeAConstStrNode(",", 0))
 	}
@@ -209,6 +212,9 @@ func (c clause) grouping(n *pg.GroupingFunc) *pg.Node {
 	}
 	args := clause{binder: c.binder, scope: c.scope, name: "GROUPING"}.exprs(n.Args)
 	s := c.selection
+	if read := c.reads(args...); !read.empty() && !read.overlaps(c.produces(s.q.from)) && len(s.q.expansions) == 0 {
+		refuse("GROUPING of only the columns of an outer query is not supported")
+	}
 	return s.intern(&s.q.groupings, pg.MakeListNode(args), func() *variable { return c.countVariable("grouping") })
 }
 

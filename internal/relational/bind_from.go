@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // fromItem binds an item of FROM. before has the items that a LATERAL one may
@@ -65,6 +66,10 @@ func (b *binder) renamed(columns []entry, names []*pg.Node, of string) []entry {
 func (b *binder) named(ref *pg.RangeVar, sc *scope, nullable bool) (*joinSet, namespace) {
 	name := b.identifier(ref.Relname)
 	for ; sc != nil && ref.Schemaname == ""; sc = sc.parent {
+		isNamed := func(n *pg.Node) bool { return n.GetCommonTableExpr().Ctename == ref.Relname }
+		if sc.self != nil && slices.ContainsFunc(sc.later, isNamed) {
+			refuse("in WITH RECURSIVE, put %q before the queries that read it", name)
+		}
 		if sc.cte == nil || sc.cte.Ctename != ref.Relname {
 			continue
 		}
@@ -74,7 +79,7 @@ func (b *binder) named(ref *pg.RangeVar, sc *scope, nullable bool) (*joinSet, na
 		case sc.self != nil:
 			set, columns = b.previousRound(sc.self, name)
 		case sc.recursive:
-			set, columns = b.recursiveQuery(sc.cte, sc.parent, nullable)
+			set, columns = b.recursiveQuery(sc, nullable)
 		default:
 			set, columns = b.derived(sc.cte.Ctequery.GetSelectStmt(), sc.parent, nullable)
 		}
@@ -111,7 +116,7 @@ func (b *binder) derived(tree *pg.SelectStmt, outer *scope, nullable bool) (*joi
 				s.targets[i].node = castNode(target.node, "text")
 			}
 		}
-		return s.q.from, s.targets
+		return s.q.from, b.keepApart(s.targets, inputs)
 	}
 	q := s.finish()
 	columns := make([]entry, len(q.columns))
@@ -130,6 +135,27 @@ func (b *binder) derived(tree *pg.SelectStmt, outer *scope, nullable bool) (*joi
 		columns[i].node = subPlanNode(v, nil)
 	}
 	return &joinSet{}, columns
+}
+
+// keepApart keeps a merged subquery's columns from being taken for others with the same expression,
+// where there are grouping sets. A set makes NULL of the column k+1 AS y, and not of any other k+1.
+func (b *binder) keepApart(columns []entry, inputs varSet) []entry {
+	if !b.underGroupingSets {
+		return columns
+	}
+	hasAllFields := slices.ContainsFunc(columns, func(e entry) bool { return e.table != nil })
+	for i, c := range columns {
+		v := b.variableOf(c.node)
+		switch {
+		case c.table != nil:
+		case v != nil && inputs.has(v) && !hasAllFields:
+			inputs = inputs.minus(setOf(v)) // Its first mention can be the variable itself.
+		default:
+			columns[i].node = &pg.Node{Node: c.node.Node}
+			b.ownColumns[columns[i].node] = len(b.ownColumns) + 1
+		}
+	}
+	return columns
 }
 
 func (b *binder) values(lists []*pg.Node, outer *scope) (*valuesSource, []entry) {
@@ -249,6 +275,10 @@ func (b *binder) join(n *pg.JoinExpr, before *scope, nullable bool) (*joinSet, n
 	if n.UsingClause != nil || n.IsNatural {
 		names.entries, on = b.using(n, leftNames.entries, rightNames.entries)
 	}
+	if n.JoinUsingAlias != nil {
+		merged := b.aliased(n.JoinUsingAlias, "", names.entries[:len(n.UsingClause)])
+		names = names.plus(namespace{relations: merged.relations})
+	}
 	if n.Alias != nil {
 		names = b.aliased(n.Alias, "", names.entries)
 	}
@@ -288,6 +318,9 @@ func (b *binder) using(n *pg.JoinExpr, left, right []entry) (columns []entry, on
 			merged = coalesceNode(l, r)
 		}
 		equal := operatorNode("=", l, r)
+		if lt, rt := b.typed(l), b.typed(r); lt.Type == value.TypeTime && rt.Type == value.TypeTime && lt.Declared != rt.Declared {
+			merged = coalesceNode(merged, coalesceNode(l, r)) // which has the type that they share
+		}
 		b.typed(equal)
 		columns, on = append(columns, entry{name: name, node: merged}), append(on, equal)
 		b.spend(len(left) + len(right) + len(names))

@@ -109,7 +109,7 @@ func (s *selection) keySet(node *pg.Node) (set varSet) {
 	key := s.known[text]
 	if key == nil {
 		key = s.variableOf(bound)
-		if key == nil || !s.produces(s.q.from).has(key) {
+		if key == nil || !s.produces(s.q.from).has(key) || s.ownColumns[bound] > 0 {
 			key = s.define(s.describe(bound), bound)
 		}
 		s.known[text], s.q.keys = key, append(s.q.keys, key)
@@ -157,8 +157,8 @@ func (s *selection) isInput(target entry) bool {
 }
 
 // alias returns the output that a bare name stands for inside HAVING or ORDER BY
-// of a grouped query, or nil. PostgreSQL would refuse such a name, unless a key
-// reads a column of that name, so nothing that it accepts changes its meaning.
+// of a grouped query, or nil. PostgreSQL would refuse such a name, unless a key reads
+// a column of that name or an outer query has one, so nothing that it accepts changes its meaning.
 func (s *selection) alias(ref *pg.ColumnRef) *pg.Node {
 	if len(ref.Fields) != 1 {
 		return nil
@@ -174,7 +174,20 @@ func (s *selection) alias(ref *pg.ColumnRef) *pg.Node {
 			return nil
 		}
 	}
+	if s.isOuterColumn(name) {
+		return nil
+	}
 	return s.targets[i].node
+}
+
+// isOuterColumn reports whether an outer query has a column of this name, and this query has none.
+func (s *selection) isOuterColumn(name string) bool {
+	for at := s.scope.parent; at != nil; at = at.parent {
+		if s.chooseKnown(at.entries, name) != nil {
+			return s.chooseKnown(s.scope.entries, name) == nil
+		}
+	}
+	return false
 }
 
 // overGroups rewrites all that comes after grouping in terms of the keys.
@@ -182,7 +195,7 @@ func (s *selection) overGroups() {
 	q, inputs := s.q, s.produces(s.q.from)
 	regroup := func(node *pg.Node) *pg.Node {
 		return s.rewrite(node, func(n *pg.Node) *pg.Node {
-			if len(q.keys) > 0 && n.GetAConst() == nil && isValue(n) {
+			if len(q.keys) > 0 && (n.GetAConst() == nil || s.ownColumns[n] > 0) && isValue(n) {
 				if key := s.known["key "+s.canonical(n)]; key != nil {
 					return key.node
 				}

@@ -451,6 +451,17 @@ func (x *execution) keyOf(key []byte, vars []*variable) []byte {
 	return key
 }
 
+// exactKeyOf is keyOf for remembering what was computed from the values. It tells apart
+// those that are equal but may give other results, as a month and 30 days are.
+func (x *execution) exactKeyOf(key []byte, vars []*variable) []byte {
+	key = key[:0]
+	for _, v := range vars {
+		key = value.AppendBinary(x.makeRoom(key, x.registers[v.id]), x.registers[v.id])
+	}
+	x.work(rowWork + len(key))
+	return key
+}
+
 // mapEntryBytes is about what an entry of a map takes, apart from its key's bytes.
 const mapEntryBytes = 64
 

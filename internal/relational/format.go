@@ -17,13 +17,15 @@ type formatter struct {
 	binder *binder
 	// readable leaves out the quotes that only the parser needs.
 	readable bool
+	// ownColumns, if set, has nodes that are to differ from all others.
+	ownColumns map[*pg.Node]int
 	// placeholder writes a Var, a SubPlan or a ParamRef, or reports that it has not.
 	placeholder func(f *formatter, n *pg.Node) bool
 }
 
 // canonical returns a text that two expressions share only if they are the same.
 func (b *binder) canonical(node *pg.Node) string {
-	f := formatter{binder: b, placeholder: func(f *formatter, n *pg.Node) bool {
+	f := formatter{binder: b, ownColumns: b.ownColumns, placeholder: func(f *formatter, n *pg.Node) bool {
 		v := b.variableOf(n)
 		if v != nil {
 			f.text("#", strconv.Itoa(v.id))
@@ -96,6 +98,9 @@ func (f *formatter) name(parts []*pg.Node) {
 
 func (f *formatter) expr(node *pg.Node) {
 	f.binder.spend(1)
+	if number := f.ownColumns[node]; number > 0 {
+		f.text("{", strconv.Itoa(number), "}")
+	}
 	switch n := node.GetNode().(type) {
 	case *pg.Node_Var, *pg.Node_SubPlan:
 		f.placeholder(f, node)

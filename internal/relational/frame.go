@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // The parser's bits for a window's frame. Each of those for its start is followed by the same for its end.
@@ -66,7 +67,11 @@ func (p *planner) compileFrame(over *pg.WindowDef, orderBy []sortKey) frame {
 		if (e.options&startPreceding != 0) != e.key.descending {
 			symbol = "-"
 		}
-		e.offset, e.limit = p.compile(offset), p.compile(operatorNode(symbol, e.key.of.node, offset))
+		from := e.key.of.node
+		if e.key.of.slot.Declared.Kind == sql.TimeOfDay {
+			from = castNode(from, "interval") // A frame does not wrap round midnight, as a time of day does.
+		}
+		e.offset, e.limit = p.compile(offset), p.compile(operatorNode(symbol, from, offset))
 	}
 	return f
 }
@@ -111,7 +116,7 @@ func (f *frame) position(w *partition, e *edge, i int) int {
 		}
 		if e.limit == nil {
 			steps = min(offset.Int(), int64(len(w.rows)))
-		} else if at, found := e.search(w); found {
+		} else if at, found := e.search(w, offset); found {
 			return at
 		}
 		if e.options&startPreceding != 0 {
@@ -127,12 +132,19 @@ func (f *frame) position(w *partition, e *edge, i int) int {
 	return w.groupStarts[min(max(w.groupOf[i]+int(steps), 0), len(w.groupStarts)-1)]
 }
 
-// search finds an edge of RANGE. It fails if the current row's key is NULL, or
-// cannot be moved, and then the edge is that of the row's peers.
-func (e *edge) search(w *partition) (at int, found bool) {
-	limit := e.limit.eval()
-	if limit.IsNull() {
+// search finds an edge of RANGE. It fails if the current row's key is NULL, or of the
+// wrong type for the offset, and then the edge is that of the row's peers.
+func (e *edge) search(w *partition, offset value.Value) (at int, found bool) {
+	key, limit := w.registers[e.key.of.id], e.limit.eval()
+	switch {
+	case limit.IsNull() && (key.Type() == offset.Type() || key.Type() == value.TypeTime):
+		refuse("a frame's offset leads out of the range of its ORDER BY's type; write UNBOUNDED, or a smaller offset")
+	case limit.IsNull():
 		return 0, false
+	case limit.Type() != key.Type():
+		refuse("a frame of RANGE is ordered by strings here; cast them, as in ORDER BY started::timestamptz")
+	case e.key.of.slot.Declared.Kind == sql.TimeOfDay && (offset.Months() != 0 || offset.Days() != 0):
+		refuse("over times of day, PostgreSQL ignores the days and months of a frame's offset; write it in hours")
 	}
 	keyOf := w.buffer.column(e.key.of)
 	return sort.Search(len(w.rows), func(i int) bool {

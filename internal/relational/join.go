@@ -165,7 +165,7 @@ func (p *planner) warnOfTypes(where func() string) func() {
 
 // prepare builds the index, unless it is up to date.
 func (ix *index) prepare() {
-	ix.key = ix.keyOf(ix.key, ix.free)
+	ix.key = ix.exactKeyOf(ix.key, ix.free)
 	if ix.built && slices.Equal(ix.key, ix.builtFor) {
 		return
 	}

@@ -219,7 +219,7 @@ func (p *planner) rowCount(clause string, node *pg.Node, absent int64) func() in
 func (p *planner) limit(input *operator, q *query) *operator {
 	offset, limit := p.rowCount("OFFSET", q.offset, 0), p.rowCount("LIMIT", q.limit, math.MaxInt64)
 	var tiedOn []*variable
-	for _, key := range q.order {
+	for _, key := range q.writtenOrder {
 		tiedOn = append(tiedOn, key.of)
 	}
 	return p.operator(named("Limit"), func(yield func(int64) bool) {

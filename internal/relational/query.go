@@ -60,6 +60,8 @@ type query struct {
 
 	offset, limit *pg.Node
 	withTies      bool
+	// writtenOrder is the start of order that ORDER BY has, and that ties go by. DISTINCT ON adds the rest.
+	writtenOrder []sortKey
 
 	free      varSet // see freeIn
 	freeKnown bool

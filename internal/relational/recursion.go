@@ -27,9 +27,9 @@ type previousRound struct {
 }
 
 // recursiveQuery binds a query of WITH RECURSIVE, which need not be recursive itself.
-func (b *binder) recursiveQuery(cte *pg.CommonTableExpr, outer *scope, nullable bool) (*joinSet, []entry) {
-	tree, r := cte.Ctequery.GetSelectStmt(), &recursion{}
-	outer = &scope{parent: outer, cte: cte, self: r}
+func (b *binder) recursiveQuery(named *scope, nullable bool) (*joinSet, []entry) {
+	tree, r := named.cte.Ctequery.GetSelectStmt(), &recursion{}
+	outer := &scope{parent: named.parent, cte: named.cte, later: named.later, self: r}
 	if tree.Op != pg.SetOperation_SETOP_UNION || tree.WithClause != nil || tree.SortClause != nil || tree.LimitCount != nil || tree.LimitOffset != nil {
 		return b.derived(tree, outer, nullable)
 	}

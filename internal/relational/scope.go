@@ -57,6 +57,8 @@ type scope struct {
 	cte *pg.CommonTableExpr
 	// recursive is set for the queries of WITH RECURSIVE.
 	recursive bool
+	// later has the queries that follow cte in its WITH.
+	later []*pg.Node
 	// self is set inside such a query, where its name stands for its previous round.
 	self *recursion
 }
@@ -233,7 +235,7 @@ func (b *binder) carry(node *pg.Node, name string, inner, outer *scope) *pg.Node
 	}
 	node = b.carry(node, name, inner.parent, outer)
 	sub := inner.subquery
-	if sub == nil || b.reads(node).empty() {
+	if sub == nil || b.reads(node).empty() && b.ownColumns[node] == 0 {
 		return node
 	}
 	i := slices.Index(sub.args, node)

@@ -64,11 +64,7 @@ func (p *planner) subplanOf(sub *subquery) *subplan {
 
 // result returns the subquery's result for the current outer row.
 func (s *subplan) result() *subresult {
-	s.key = s.key[:0]
-	for _, v := range s.free {
-		s.key = value.AppendBinary(s.makeRoom(s.key, s.registers[v.id]), s.registers[v.id])
-	}
-	s.work(len(s.key))
+	s.key = s.exactKeyOf(s.key, s.free)
 	if known := s.results[string(s.key)]; known != nil {
 		return known
 	}

@@ -187,7 +187,7 @@ func (b *builder) elementJSON(e *Expr) *Expr {
 	case e.Declared.Kind == Array:
 		b.fail("arrays of arrays are not supported; use jsonb")
 	case e.isJSON():
-		return e
+		return b.withQueryCaveat(e, nullInJSONArray)
 	}
 	return b.scalarJSON(e)
 }

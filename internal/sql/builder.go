@@ -48,6 +48,9 @@ type builder struct {
 	// beforeDecimal selects one before DialectDecimal.
 	beforeDecimal bool
 
+	// hasGaps is set once a delete's condition has left out a caveat that a query would have.
+	hasGaps bool
+
 	inDelete bool // a delete's condition is being built
 	uses     []FieldUse
 	seenUses map[FieldUse]bool

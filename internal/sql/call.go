@@ -138,7 +138,7 @@ func (t *translator) scalar(name string, args []*Expr) *Expr {
 		return t.scalar("substr", []*Expr{t.concatAll(separator, args[1:]), start})
 	}
 	if f := plainFunction(name); f != nil {
-		return t.call(name, f, args...)
+		return t.callPlain(name, f, args...)
 	}
 	return nil
 }

@@ -134,6 +134,9 @@ func (b *builder) castTo(e *Expr, name string, to value.Type) *Expr {
 	if name == "uuid" || name == "time" {
 		b.expectTypes(e, TypesOf(tString))
 	}
+	if to == tTime || name == "time" {
+		e = b.beforeTimeCast(e)
+	}
 	switch {
 	case name == "json":
 		return b.castToJSON(e, JSON)

@@ -47,6 +47,19 @@ func (b *builder) beforeGrouping(e *Expr) *Expr {
 	return e
 }
 
+// CanonicalFunction gives equal values of an expression that HasSpellings the same text.
+const CanonicalFunction = "canonical_form"
+
+func init() {
+	define(CanonicalFunction, 1, 1, nil, func(t *translator, args []*Expr) *Expr {
+		t.refuseInDelete(CanonicalFunction)
+		return t.canonical(args[0])
+	})
+}
+
+// HasSpellings reports whether e is of a type whose equal values may be written differently.
+func (e *Expr) HasSpellings() bool { return e.isStructured() || e.Type == tInterval }
+
 // canonical returns e with one spelling for all the values that are equal.
 func (b *builder) canonical(e *Expr) *Expr {
 	switch {

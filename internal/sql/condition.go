@@ -23,8 +23,8 @@ type Condition struct {
 	Named []string
 	// Uses says which types the text expects of those fields.
 	Uses []FieldUse
-	// MayLoseDigits is set if some values would make it depend on more digits than a float64 has.
-	// A query with the same condition is refused when it meets one.
+	// MayLoseDigits is set if some values would make it depend on more digits than a float64 has, or on
+	// a result that is not computed here (withQueryCaveat). A query with the same condition is refused when it meets one.
 	MayLoseDigits bool
 }
 
@@ -99,7 +99,7 @@ func (d Dialect) parseCondition(text string, resolved map[string]string, m *Mete
 	var scan layout
 	scan.place(filter)
 	return &Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.fields),
-		Bytes: t.spent, Dialect: d, Named: t.namedFields(), Uses: t.uses, MayLoseDigits: mayLoseDigits}, nil
+		Bytes: t.spent, Dialect: d, Named: t.namedFields(), Uses: t.uses, MayLoseDigits: mayLoseDigits || t.hasGaps && filter != nil}, nil
 }
 
 // roundsFractions reports whether e has arithmetic that PostgreSQL may do in numeric, rather than in bigint or double precision.

@@ -17,6 +17,9 @@ func (t *translator) indirection(n *pg.A_Indirection) *Expr {
 	e := t.expr(n.Arg)
 	for _, node := range n.Indirection {
 		indices := node.GetAIndices()
+		if indices.GetIsSlice() && len(n.Indirection) > 1 {
+			t.failUnlessStored("arrays have one dimension, and a slice beside another subscript reads a second; write (a[1:2])[1]")
+		}
 		switch {
 		case indices == nil:
 			t.fail("fields of row values are not supported")

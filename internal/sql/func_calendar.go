@@ -237,7 +237,7 @@ func (b *builder) intervalToChar(e, template *Expr, compiled *formatting.Time) *
 		text, _ := compiled.FormatInterval(int(span.Days()), time.Duration(span.Clock()))
 		return value.String(text)
 	}
-	return b.call("interval_to_char", &function{params: takes(tInterval, tString), result: tString, eval: eval}, e, template)
+	return b.call("interval_to_char", &function{params: takes(tInterval, tString), result: tString, eval: eval}, b.withQueryCaveat(e, negativeSpan), template)
 }
 
 func (b *builder) numberToChar(e, template *Expr, compiled *formatting.Number) *Expr {
@@ -302,6 +302,7 @@ func (b *builder) readTime(name string, text, template *Expr, applyOffset bool) 
 		}
 		return fromGoTime(t)
 	}
+	text = b.withQueryCaveat(text, looseTemplate(compiled), template)
 	return b.call(name, &function{params: twoStrings, result: tTime, eval: eval}, text, template)
 }
 

@@ -82,11 +82,8 @@ func (b *builder) overMatches(name string, args []*Expr, flags string, result De
 	}
 	f := limited(twoStrings, t, always(result), eval)
 	f.patternWork, f.patternSteps = m.steps, &m.steps
-	subject := args[0]
-	if m.mayDiffer {
-		subject = b.withCaveat(subject, otherMatch)
-	}
-	return b.call(name, f, subject, args[1])
+	usesGroups := !strings.HasPrefix(name, "regexp_count") && !strings.HasPrefix(name, "regexp_split")
+	return b.call(name, f, b.beforeMatching(args[0], m, usesGroups, strings.Contains(flags, "g")), args[1])
 }
 
 func (b *builder) constantMatcher(function, flags string, pattern *Expr) *matcher {
@@ -206,6 +203,7 @@ func (b *builder) similarTo(s *Expr, args []*Expr) *Expr {
 	if len(args) != 1 || !args[0].isText() || len(args[0].Value.Str()) > maxPatternBytes {
 		b.fail("SIMILAR TO needs a constant pattern, and takes no ESCAPE")
 	}
+	b.checkSimilar(args[0].Value.Str())
 	var pattern strings.Builder
 	escaped, inBrackets := false, false
 	for _, r := range args[0].Value.Str() {

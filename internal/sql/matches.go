@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -20,6 +21,8 @@ type matcher struct {
 	mayDiffer bool
 	// readsAhead says that a search may read far past the match that it finds.
 	readsAhead bool
+	// setsAllGroups keeps the meaning of deletes, for which all the groups of some empty matches are empty strings.
+	setsAllGroups bool
 }
 
 func (b *builder) compileMatcher(flags, pattern string) (*matcher, error) {
@@ -28,7 +31,7 @@ func (b *builder) compileMatcher(flags, pattern string) (*matcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &matcher{Regexp: re, steps: steps}
+	m := &matcher{Regexp: re, steps: steps, setsAllGroups: b.inDelete}
 	if steps*re.NumSubexp() > maxGroupSteps && !b.isStoredDelete() {
 		return nil, errTooManyGroups
 	}
@@ -60,9 +63,12 @@ func (b *builder) withMatcher(name string, f function, flags string, apply func(
 	if args[1].isText() {
 		b.chargeClasses(args[1])
 		m, err := b.compileMatcher(flags, args[1].Value.Str())
-		if err == nil && m.mayDiffer {
+		if err == nil {
+			// A replacement can use a group only by a backslash.
+			usesGroups := len(args) < 3 || !args[2].isText() || strings.Contains(args[2].Value.Str(), `\`)
 			args = slices.Clone(args)
-			args[0] = b.withCaveat(args[0], otherMatch)
+			all := strings.Contains(flags, "g") || strings.Contains(name, "replace_") // which is told which match to replace
+			args[0] = b.beforeMatching(args[0], m, usesGroups, all)
 		}
 	}
 	return b.withPattern(name, f, func(pattern string) (compiledPattern, error) {
@@ -151,9 +157,30 @@ func (m *matcher) withAdjacentEmpty(s string, found [][]int) [][]int {
 			continue
 		}
 		empty := slices.Repeat([]int{end}, len(match))
+		if !m.setsAllGroups && m.NumSubexp() > 0 {
+			empty = slices.Repeat([]int{-1}, len(match))
+			empty[0], empty[1] = end, end
+			setEmptyGroups(empty, m.tree, contextAt(s, end))
+		}
 		complete = append(complete, empty)
 	}
 	return complete
+}
+
+// setEmptyGroups fills in the groups that take part when re matches the empty string.
+func setEmptyGroups(match []int, re *syntax.Regexp, context syntax.EmptyOp) {
+	if re.Op == syntax.OpCapture {
+		match[2*re.Cap], match[2*re.Cap+1] = match[0], match[0]
+	}
+	for _, sub := range re.Sub {
+		if !matchesEmpty(sub, context) {
+			continue
+		}
+		setEmptyGroups(match, sub, context)
+		if re.Op == syntax.OpAlternate {
+			return
+		}
+	}
 }
 
 // contextAt says which of ^, $ and \b hold at an offset above zero.

@@ -24,7 +24,11 @@ type Param struct {
 	Array bool
 	// WallClock is Date or Timestamp for a time that has no zone, and is otherwise Undeclared.
 	WallClock DeclaredKind
+	// example is a string that the parameter's cast accepts, if it does not accept all.
+	example string
 }
+
+var examples = map[string]string{"json": "{}", "jsonb": "{}", "uuid": "00000000-0000-0000-0000-000000000000"}
 
 // InferParams types each parameter by its surroundings, for protocols that send
 // values without their types.
@@ -81,7 +85,7 @@ func (in *inference) visit(m protoreflect.Message) {
 		if names := n.TypeName.GetNames(); len(names) > 0 {
 			name := names[len(names)-1].GetString_().GetSval()
 			wallClock := map[string]DeclaredKind{"date": Date, "timestamp": Timestamp}[name]
-			in.want(n.Arg, Param{Type: castTypes[name], Array: n.TypeName.ArrayBounds != nil, WallClock: wallClock})
+			in.want(n.Arg, Param{Type: castTypes[name], Array: n.TypeName.ArrayBounds != nil, WallClock: wallClock, example: examples[name]})
 		}
 	case *pg.A_Expr:
 		in.infix(n)
@@ -225,6 +229,9 @@ func (in *inference) translate(node *pg.Node) (e *Expr, err error) {
 func (p Param) Sample() value.Value {
 	if p.Array {
 		return value.String("{}")
+	}
+	if p.example != "" {
+		return value.String(p.example)
 	}
 	return Sample(p.Type)
 }

@@ -158,10 +158,10 @@ func (t *translator) branches(nodes []*pg.Node) []*Expr {
 	return results
 }
 
-// CastParamsToText returns text with each parameter $n cast to text if isText(n).
-// Bind takes a string for a quoted literal, so this is how a protocol says that
-// its client declared one to be only a string.
-func CastParamsToText(text string, isText func(n int) bool) (string, error) {
+// CastParams returns text with each parameter $n cast to types[n-1], unless that is "".
+// Bind takes a parameter for a literal of its value, so this is how a protocol says that
+// a string is only a string, a time a date, or a number a double precision.
+func CastParams(text string, types []string) (string, error) {
 	defer takeTurn(text)()
 	scanned, err := scan(text)
 	if err != nil {
@@ -169,17 +169,27 @@ func CastParamsToText(text string, isText func(n int) bool) (string, error) {
 	}
 	var out strings.Builder
 	done := 0
-	for _, token := range scanned.Tokens {
+	for i, token := range scanned.Tokens {
 		if token.Token != pg.Token_PARAM {
 			continue
 		}
 		param := text[token.Start:token.End]
-		if n, err := strconv.Atoi(param[1:]); err == nil && isText(n) {
-			out.WriteString(text[done:token.Start] + "(" + param + "::text)")
+		if n, err := strconv.Atoi(param[1:]); err == nil && n >= 1 && n <= len(types) && types[n-1] != "" {
+			if strings.HasSuffix(types[n-1], "[]") && isQuantified(scanned.Tokens, i) {
+				continue // Its elements keep their types there, and a cast of each would bound a list at some 10,000.
+			}
+			out.WriteString(text[done:token.Start] + "(" + param + "::" + types[n-1] + ")")
 			done = int(token.End)
 		}
 	}
 	return out.String() + text[done:], nil
+}
+
+// isQuantified reports whether token i, with any cast of its own, is the array of ANY (...) or ALL (...).
+func isQuantified(tokens []*pg.ScanToken, i int) bool {
+	return i >= 2 && i+1 < len(tokens) && tokens[i-1].Token == pg.Token_ASCII_40 &&
+		slices.Contains([]pg.Token{pg.Token_ANY, pg.Token_SOME, pg.Token_ALL}, tokens[i-2].Token) &&
+		(tokens[i+1].Token == pg.Token_ASCII_41 || tokens[i+1].Token == pg.Token_TYPECAST)
 }
 
 // ReadsAsOtherType reports whether a quoted literal with this text could be a

@@ -129,8 +129,8 @@ func TestAStringIsATimeBesideOne(t *testing.T) {
 	})
 }
 
-func TestCastParamsToText(t *testing.T) {
-	got, err := CastParamsToText("SELECT '$1', $1, $2 /* $1 */ FROM d WHERE a=$1", func(n int) bool { return n == 1 })
+func TestCastParams(t *testing.T) {
+	got, err := CastParams("SELECT '$1', $1, $2 /* $1 */ FROM d WHERE a=$1", []string{"text", ""})
 	if want := "SELECT '$1', ($1::text), $2 /* $1 */ FROM d WHERE a=($1::text)"; got != want || err != nil {
 		t.Errorf("got %s, %v", got, err)
 	}

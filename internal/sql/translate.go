@@ -385,7 +385,7 @@ func (b *builder) binary(symbol string, left, right *Expr) *Expr {
 	}
 	switch name := operatorFunctions[symbol]; {
 	case name != "":
-		return b.call(name, plainFunction(name), left, right)
+		return b.callPlain(name, plainFunction(name), left, right)
 	case symbol == "||":
 		return b.concatenation(left, right)
 	}

@@ -33,7 +33,7 @@ type Deletion struct {
 	// ChargeRefusal, if set, is called before a refusal is remembered. Its error is returned in the refusal's place.
 	ChargeRefusal func() error
 	// Rehearse, if set, runs the condition of a new delete as a query, and may refuse it. It is called
-	// only for one whose arithmetic is inexact for some values, since a delete can't be refused once it meets them.
+	// only for one whose result is inexact for some values, since a delete can't be refused once it meets them.
 	Rehearse func(context.Context, shard.Meaning) error
 }
 

@@ -77,7 +77,12 @@ func (s *session) parse(ctx context.Context, m *pgproto3.Parse) error {
 			st.params[i], st.declared[i] = t, t != 0
 		}
 	}
-	st.bytes = entryBytes + len(m.Name) + len(m.Query) + 6*count
+	if parsed != nil {
+		if err := st.castDeclared(); err != nil {
+			return err
+		}
+	}
+	st.bytes = entryBytes + len(m.Name) + max(len(m.Query), len(st.text)) + 6*count
 	if err := s.hold(st.bytes); err != nil {
 		return err
 	}

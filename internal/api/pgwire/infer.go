@@ -160,6 +160,9 @@ func (s *session) decodeParam(st *statement, i int, format int16, data []byte) (
 	if elementTypes[st.params[i]] != 0 && data != nil {
 		return s.decodeArray(st.params[i], format, data, st.quoted[i])
 	}
+	if st.declared[i] && st.params[i] == pgtype.NumericOID && data != nil {
+		return s.numericText(format, data)
+	}
 	if !st.quoted[i] {
 		return s.decode(st.params[i], format, data)
 	}
@@ -173,18 +176,57 @@ func (s *session) decodeParam(st *statement, i int, format int16, data []byte) (
 	return value.String(v.String()), nil
 }
 
-// withCasts returns the statement's text with a cast on each parameter that the
-// client declared to be text, and whose value could otherwise be taken for a number
-// or a boolean. It returns "" if there is none.
-func (st *statement) withCasts(params []value.Value) (string, error) {
-	needsCast := make([]bool, len(params))
-	for i, v := range params {
-		needsCast[i] = st.declared[i] && v.Kind() == value.KindString && sql.ReadsAsOtherType(v.Str())
+// castNames has the types that a value does not tell. Without a cast, a date would be taken
+// for a timestamptz, a float8 of 60 for an integer that makes / truncate, and a jsonb for a string.
+var castNames = map[oid]string{
+	pgtype.DateOID: "date", pgtype.TimestampOID: "timestamp", pgtype.TimeOID: "time",
+	pgtype.Float4OID: "float4", pgtype.Float8OID: "float8", pgtype.NumericOID: "numeric",
+	pgtype.JSONOID: "json", pgtype.JSONBOID: "jsonb", pgtype.UUIDOID: "uuid", pgtype.BPCharOID: "bpchar",
+}
+
+// plainElementNames has the other types of elements. The array itself needs a cast, or it would be a string.
+var plainElementNames = map[oid]string{
+	pgtype.BoolOID: "bool", pgtype.Int2OID: "int8", pgtype.Int4OID: "int8", pgtype.Int8OID: "int8",
+	pgtype.TextOID: "text", pgtype.VarcharOID: "text", pgtype.NameOID: "text",
+	pgtype.TimestamptzOID: "timestamptz", pgtype.IntervalOID: "interval",
+}
+
+// castDeclared writes the types that the client declared into the statement's text.
+func (st *statement) castDeclared() (err error) {
+	types := make([]string, len(st.params))
+	for i, t := range st.params {
+		types[i] = castNames[t]
+		if element := cmp.Or(castNames[elementTypes[t]], plainElementNames[elementTypes[t]]); element != "" {
+			types[i] = element + "[]"
+		}
 	}
-	if !slices.Contains(needsCast, true) {
+	cast, err := withTypes(st.text, types)
+	st.text = cmp.Or(cast, st.text)
+	return err
+}
+
+// withCasts returns the statement's text with the casts that castDeclared can't know of, or "" if
+// there is none. One is on each parameter that the client declared to be text, and whose value could
+// otherwise be taken for a number or a boolean. The other is on those inferred to be a time without a zone.
+func (st *statement) withCasts(params []value.Value) (string, error) {
+	types := make([]string, len(params))
+	for i, v := range params {
+		switch t := st.params[i]; {
+		case !st.declared[i] && (t == pgtype.DateOID || t == pgtype.TimestampOID):
+			types[i] = castNames[t]
+		case st.declared[i] && castNames[t] == "" && v.Kind() == value.KindString && sql.ReadsAsOtherType(v.Str()):
+			types[i] = "text"
+		}
+	}
+	return withTypes(st.text, types)
+}
+
+// withTypes is sql.CastParams, but returns "" if there is nothing to cast.
+func withTypes(text string, types []string) (string, error) {
+	if !slices.ContainsFunc(types, func(name string) bool { return name != "" }) {
 		return "", nil
 	}
-	return sql.CastParamsToText(st.text, func(n int) bool { return n >= 1 && n <= len(params) && needsCast[n-1] })
+	return sql.CastParams(text, types)
 }
 
 // foresee returns the columns that a statement would have now, without running it.

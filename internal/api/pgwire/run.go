@@ -151,7 +151,9 @@ func expressionOf(plan *sql.Plan, column, columns int) *sql.Expr {
 
 // conforms reports whether an answer can be sent under the columns that a client was promised.
 func conforms(answer *query.Answer, columns []column) bool {
-	if !slices.EqualFunc(answer.Columns, columns, func(a query.Column, c column) bool { return a.Name == c.name }) {
+	// A column that is only a parameter has no name until withCasts gives it its type's.
+	sameName := func(a query.Column, c column) bool { return a.Name == c.name || c.name == "?column?" }
+	if !slices.EqualFunc(answer.Columns, columns, sameName) {
 		return false
 	}
 	for i, c := range columns {

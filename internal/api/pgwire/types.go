@@ -159,15 +159,36 @@ func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) 
 			return sql.ParseWallClock(string(data), sql.Timestamp)
 		}
 		return sql.ParseLiteral(string(data), kind)
-	case len(data) > maxBinaryNumberBytes:
-		return value.Null, errors.New("it is too long")
 	}
-	codec, _ := s.codecs.TypeForOID(t)
-	decoded, err := codec.Codec.DecodeValue(s.codecs, t, format, data)
+	text, err := s.binaryAsText(t, data)
 	if err != nil {
 		return value.Null, err
 	}
-	text := ""
+	return sql.ParseLiteral(text, kind)
+}
+
+// numericText leaves a numeric as it is written, for its cast to read: 1.50 keeps its zero.
+func (s *session) numericText(format int16, data []byte) (v value.Value, err error) {
+	text := string(data)
+	if format != pgtype.TextFormatCode {
+		text, err = s.binaryAsText(pgtype.NumericOID, data)
+	}
+	if err == nil {
+		_, err = s.decode(pgtype.NumericOID, pgtype.TextFormatCode, []byte(text))
+	}
+	return value.String(text), err
+}
+
+// binaryAsText writes a number, a boolean, a time or an interval as a literal would have it.
+func (s *session) binaryAsText(t oid, data []byte) (text string, err error) {
+	if len(data) > maxBinaryNumberBytes {
+		return "", errors.New("it is too long")
+	}
+	codec, _ := s.codecs.TypeForOID(t)
+	decoded, err := codec.Codec.DecodeValue(s.codecs, t, pgtype.BinaryFormatCode, data)
+	if err != nil {
+		return "", err
+	}
 	switch v := decoded.(type) {
 	case float32:
 		text = strconv.FormatFloat(float64(v), 'e', -1, 64)
@@ -181,15 +202,12 @@ func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) 
 		text = fmt.Sprintf("%d months %d days %d microseconds", v.Months, v.Days, v.Microseconds)
 	case pgtype.Numeric:
 		if v.NaN || v.InfinityModifier != pgtype.Finite || v.Exp > 400 || v.Exp < -1100 {
-			return value.Null, errors.New("it is out of range")
+			return "", errors.New("it is out of range")
 		}
 		written, err := v.MarshalJSON()
-		text = string(written)
-		if err != nil {
-			return value.Null, err
-		}
+		return string(written), err
 	default:
 		text = fmt.Sprint(v)
 	}
-	return sql.ParseLiteral(text, kind)
+	return text, nil
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 var readableCodes = []string{"YYYY", "YY", "MM", "MON", "MONTH", "DD", "DY", "DAY", "HH24", "HH12", "HH", "MI", "SS", "MS", "US", "AM", "PM", "TZH", "TZM"}
@@ -54,6 +55,33 @@ func (f *Time) Parse(text string) (wallClock time.Time, offset time.Duration, ok
 	wallClock = time.Date(r.year, time.Month(r.month), r.day, r.hour, r.minute, r.second, r.nanos, time.UTC)
 	offset = time.Duration(r.offsetSign*(r.offsetHours*60+r.offsetMinutes)) * time.Minute
 	return wallClock, offset, ok && wallClock.Day() == r.day && int(wallClock.Month()) == r.month && (r.rest == "" || !isDigit(r.rest[0]))
+}
+
+// FitsOnlyLoosely reports whether Parse fails for want of the template's separators or of its end,
+// after reading some part of a time. PostgreSQL asks for neither.
+func (f *Time) FitsOnlyLoosely(text string) bool {
+	if _, _, ok := f.Parse(text); ok {
+		return false
+	}
+	isSeparator := func(c rune) bool { return !unicode.IsLetter(c) && !unicode.IsDigit(c) }
+	r, loose, began := reader{rest: text}, false, false
+	for _, item := range f.items {
+		rest, found := strings.CutPrefix(r.rest, item.text)
+		switch {
+		case r.rest == "":
+			return began
+		case item.code != nil:
+			r.rest, began = strings.TrimLeft(r.rest, " "), true
+			if !r.read(item.code) {
+				return false
+			}
+		case found:
+			r.rest = rest
+		default:
+			r.rest, loose = strings.TrimLeftFunc(r.rest, isSeparator), true
+		}
+	}
+	return loose
 }
 
 func (r *reader) read(code *timeCode) bool {
