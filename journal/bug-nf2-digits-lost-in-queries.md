@@ -1,29 +1,30 @@
-# NF2: A query's arithmetic on an integer of 16 digits or more could lose digits without being refused
+# NF2: A query's arithmetic could lose digits without being refused
 
-- Status: partly fixed
+- Status: fixed
 - Kind: wrong answer
-- Test: `TestAgainstPostgreSQL/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` (expected to fail) in internal/sql
-- Cost: that of [NM1](bug-nm1-rounding-decides.md). A difference of quotients of such integers is computed with `math/big`, a row at a time.
-- Known issue: A query rounds each quotient to float64, so a difference of two large ones has few right digits. That is neither mended nor refused if they come from aggregates or a subquery's columns, as in `max(end_ns / 1e6) - min(start_ns / 1e6)`, nor if the integers have under 16 digits and the difference is only returned, aggregated or cast to `float8`. Subtract the integers first, or use `div`.
+- Test: `TestAgainstPostgreSQL/compositions`, `/dashboards`, `/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` in internal/sql; `TestRoundingDecidesNothingAboveAnAggregate` in internal/relational
+- Cost: that of [NM1](bug-nm1-rounding-decides.md). Arithmetic that rounds more than once, such as `n * 0.1` or `b / 1000.0 - a / 1000.0`, is done a row at a time where it is returned, grouped by, aggregated or cast to `float8`, and for whole values with `math/big`, which takes microseconds a row. `n / 1000.0`, `100.0 * a / b` and `sum(n * 0.1)` are as before. A join or `IN (SELECT …)` on arithmetic over aggregates of fractions compares every pair of rows.
+- Upgrade: Arithmetic with fractions over whole values now gives what PostgreSQL gives for an integer column: `n * 0.1` is 0.3 for 3. Cast to `float8` first for float arithmetic. A query or an alert rule is refused where a difference of aggregated quotients has few right digits, or where rounding decides a comparison of `sum(n / 10.0)`. Divide last. A subquery's `avg` is no longer taken for a `double precision` when it is rounded or cast to text.
 
 ## How it showed
 
-For 2^60 + 513 and 2^60 + 514, `a / 1024.0 < b / 1024.0` was false, and `b / 1024.0 - a / 1024.0` was 0. `n + 0.5 > n` was false for 2^52 + 2. None had a warning. They were found while closing [NE1](bug-ne1-decimals-in-deletes.md).
+For 2^60 + 513 and 2^60 + 514, `a / 1024.0 < b / 1024.0` was false, and `b / 1024.0 - a / 1024.0` was 0. `max(end_ns / 1e6) - min(start_ns / 1e6)` had few right digits, and
+`(b / 1000.0 - a / 1000.0)::float8 = 0.001` was false for times a millisecond apart, though a delete matched it. None had a warning.
 
 ## Cause
 
-Lost digits were noticed only where an integer past 2^53 gave a whole result.
+A value has no room for its error. The bound that [NM1](bug-nm1-rounding-decides.md) keeps was lost wherever a number left its expression: in an aggregate, a key, a subquery's column, a `double precision`.
+Three fixes each added a place where it was checked, so every place that nobody had thought of was wrong.
 
 ## Fix
 
-Whatever compares such arithmetic or cuts it to fewer places checks a bound on its error, as [NM1](bug-nm1-rounding-decides.md) tells. That needs no long integer.
+The default is turned round. One pass over each plan (`internal/sql/settle.go`) wraps arithmetic wherever its consumer is not known to check it, and the wrapper computes with all digits and rounds once.
+A number that comes back from such a place is then known, from its declared type alone, to be nearly right, and is checked in its turn. [docs/sql.md](../docs/sql.md#where-digits-are-kept) states the rules.
 
-A sum, a difference or a remainder over an integer of 16 digits or more checks the same bound. If it is more than 2^-45 of the result, that is computed with all digits and rounded once (`Expr.mended`).
-So it is also right where it is returned or aggregated. `(end_ns - start_ns) / 1e6` needs no `math/big`.
+A delete is evaluated as it was, so those in a log keep their meaning. Its dry run now keeps the same digits. A new delete is refused where it would keep fewer than its dry run, as in `sqrt(n * 0.01)::float8`.
 
-## What is left
+The test composes aggregates, subqueries, windows, casts and `CASE` over events with many ties, allows no difference from PostgreSQL, and compares deletes with their dry runs. It takes `-seed`, `-seeds` and `-compositions`.
 
-A value has no room for its error, so the bound is lost where a number passes through an aggregate or a subquery's column. Refusing every near tie of those would refuse `x = max(x)`.
+## Not done
 
-Shorter integers are not mended. They are computed a column at a time, and a whole value may be from a `double precision` column, where PostgreSQL makes just the same error.
-A delete does keep all their digits, so after a cast to `float8` it can match other events than its dry run counted.
+Carrying exact fractions through aggregates would change the stored results of scans and views, and the contract fixes a `sum` as that of float64s. What that leaves is [RB1](bug-rb1-what-rounding-still-decides.md).

@@ -346,7 +346,7 @@ type sortKey struct {
 func (k *sortKey) compareValues(a, b value.Value) int {
 	declared := &k.of.slot.Declared
 	if declared.Kind < sql.JSON || a.IsNull() || b.IsNull() {
-		return k.compare(a, b)
+		return k.compare(k.of.slot.Key(a), k.of.slot.Key(b))
 	}
 	return k.compare(value.Int(int64(declared.Order(a, b))), value.Int(0))
 }
@@ -401,8 +401,11 @@ func (x *execution) sorted(n int, compare func(i, j int) int) []int {
 // isStructured reports whether an expression gives JSON or arrays, which don't compare as their text does.
 func isStructured(e *sql.Expr) bool { return e.Declared.Kind >= sql.JSON }
 
-// keysAgree reports whether appendKey tells when a = b, as far as JSON and arrays bear on that.
+// keysAgree reports whether appendKey tells when a = b, as far as JSON, arrays and rounding bear on that.
 func keysAgree(a, b *sql.Expr) bool {
+	if a.Drifts() || b.Drifts() {
+		return false // Only a comparison checks their rounding.
+	}
 	return a.Declared == b.Declared || !isStructured(a) && !isStructured(b) && !sql.ComparesAsFloats(a, b)
 }
 
@@ -438,7 +441,7 @@ func (x *execution) appendKey(key []byte, of *sql.Expr, v value.Value) []byte {
 		}
 		return value.AppendKey(value.AppendKey(append(key, byte(value.KindInterval)), value.Int(days)), value.Int(nanos))
 	}
-	return value.AppendKey(key, v)
+	return value.AppendKey(key, of.Key(v))
 }
 
 // keyOf returns the key of the variables' current values, in the given buffer.

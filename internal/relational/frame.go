@@ -148,7 +148,7 @@ func (e *edge) search(w *partition, offset value.Value) (at int, found bool) {
 	}
 	keyOf := w.buffer.column(e.key.of)
 	return sort.Search(len(w.rows), func(i int) bool {
-		order := e.key.compare(keyOf(w.rows[i]), limit)
+		order := e.key.compare(e.key.of.slot.Key(keyOf(w.rows[i])), e.key.of.slot.Key(limit))
 		return order > 0 || order == 0 && !e.isEnd
 	}), true
 }

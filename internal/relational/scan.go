@@ -67,7 +67,8 @@ func (p *planner) isConstant(sub *subquery) bool {
 		if test := sub.link.GetTestexpr(); (test.GetAConst() != nil || test.GetParamRef() != nil) && sub.query.columns[0].out.slot.Type == value.TypeTime {
 			return false
 		}
-		return sub.isMembership() && len(sub.query.columns) == 1 && !isStructured(sub.query.columns[0].out.slot) && !p.large[sub.link]
+		return sub.isMembership() && len(sub.query.columns) == 1 && !isStructured(sub.query.columns[0].out.slot) &&
+			!sub.query.columns[0].out.slot.Drifts() && !p.large[sub.link]
 	}
 	return false
 }
@@ -339,6 +340,8 @@ type scanWriter struct {
 	params []value.Value
 	// unrun is set for EXPLAIN, which has no values for subqueries and join keys.
 	unrun bool
+	// inLimit is set for LIMIT and OFFSET, which take only constants.
+	inLimit bool
 }
 
 // tableAlias qualifies every field, so that none can be taken for an output or for the dataset's name.
@@ -367,6 +370,7 @@ func (w *scanWriter) statement() string {
 	for i, key := range w.order {
 		f.text([]string{" ORDER BY ", ", "}[min(i, 1)], strconv.Itoa(slices.Index(w.into, key.of)+1), key.String())
 	}
+	w.inLimit = true
 	f.optional(" LIMIT ", w.scan.limit, "")
 	f.optional(" OFFSET ", w.offset, "")
 	return f.String()
@@ -459,7 +463,11 @@ func (w *scanWriter) subquery(v *variable, node *pg.SubPlan) {
 			f.text("(subquery)")
 			return
 		}
-		f.write(w.compiler.Constant(v.slot, sub.planned.scalar(v.column), w.param))
+		constant := w.compiler.Constant
+		if w.inLimit {
+			constant = w.compiler.Literal
+		}
+		f.write(constant(v.slot, sub.planned.scalar(v.column), w.param))
 		return
 	}
 	test := node.Testexpr.GetList().Items[0]
@@ -489,7 +497,8 @@ func (w *scanWriter) membership(test *pg.Node, values *valueSet, withNull bool) 
 	w.f.text("(false OR false") // Alone, it would be a constant, which GROUP BY takes for a position.
 	for len(sorted) > 0 {
 		t := sorted[0].Type()
-		w.f.write(" OR ", test, " = ANY (ARRAY[")
+		before, after := w.typed(test).RoundedOnce()
+		w.f.write(" OR ", before, test, after, " = ANY (ARRAY[")
 		var list []string
 		for ; len(sorted) > 0 && sorted[0].Type() == t; sorted = sorted[1:] {
 			list = append(list, w.param(sorted[0]))

@@ -94,7 +94,12 @@ func (d Dialect) parseCondition(text string, resolved map[string]string, m *Mete
 	times, filter := t.where(tree.WhereClause)
 	mayLoseDigits := t.needsDigits && filter != nil && roundsFractions(filter)
 	if filter != nil && !t.beforeDecimal {
+		asWritten := filter
 		filter = t.keepDigits(filter, map[*Expr]keptDigits{}).expr
+		mayLoseDigits = mayLoseDigits || holdsUnannouncedDecision(filter)
+		if isNew := m != nil; isNew {
+			t.refuseWhatADryRunSettles(new(settler).whole(asWritten))
+		}
 	}
 	var scan layout
 	scan.place(filter)

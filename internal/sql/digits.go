@@ -94,7 +94,7 @@ func (e *Expr) evalWithAllDigits(row []value.Value, w *Warnings, m *Meter) value
 	var raised Warnings
 	v := e.eval(row, &raised, m)
 	if !e.decides || raised&roundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) {
-		v = exactRun{row, &raised, m}.consume(e)
+		v = exactRun{row: row, w: &raised, m: m}.consume(e)
 	}
 	*w |= raised &^ roundedDecimal
 	return v
@@ -145,6 +145,14 @@ func (x exactValue) rounded() value.Value {
 	return value.Float(f)
 }
 
+// kept is rounded, except that it keeps an integer of any size.
+func (x exactValue) kept() value.Value {
+	if x.rat == nil {
+		return x.other
+	}
+	return fromRat(x.rat)
+}
+
 // compare is for two numbers. Beside a double precision, a numeric is rounded.
 func (x exactValue) compare(y exactValue) int {
 	if x.rat != nil && y.rat != nil {
@@ -158,6 +166,8 @@ type exactRun struct {
 	row []value.Value
 	w   *Warnings
 	m   *Meter
+	// approximate has it take approximate numbers for numerics. A delete never does.
+	approximate bool
 }
 
 func (e *Expr) consumesExactly() bool {
@@ -225,6 +235,8 @@ func (r exactRun) value(e *Expr) exactValue {
 	case e.widensRounded():
 		return exactValue{other: r.applyToRounded(e, r.values(e.Args))}
 	case !mayBeNumber(e) || e.Declared.isFloat():
+	case r.approximate && e.isApproximate():
+		return r.approximateValue(e)
 	case e.isConst() && mayBeLong(e):
 		return exactValueOf(e.Value, e.Declared) // An integer past int64 is the nearest float64, as in an event.
 	case e.Op == OpCase:

@@ -61,6 +61,9 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	if e.fn == withAllDigits {
 		return e.Args[0].evalWithAllDigits(row, w, m)
 	}
+	if e.fn == settled || e.fn == settledFormula {
+		return e.evalSettled(row, w, m)
+	}
 	var args [3]value.Value
 	if !e.evalArgs(args[:], row, w, m) {
 		return value.Null

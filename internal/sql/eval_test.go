@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // testNow is 2027-01-04T09:00:00Z.
@@ -203,9 +202,7 @@ func TestAQueryKeepsOrRefusesDigitsThatCancel(t *testing.T) {
 }
 
 func TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier(t *testing.T) {
-	isolate.ExpectFailure(t, "NF2", isolate.Limits{}, func(t *testing.T) {
-		mustHoldOrBeRefused(t, event{"a": value.Int(1799020800001), "b": value.Int(1799020800002)}, "(b / 1000.0 - a / 1000.0)::float8 = 0.001")
-	})
+	mustHoldOrBeRefused(t, event{"a": value.Int(1799020800001), "b": value.Int(1799020800002)}, "(b / 1000.0 - a / 1000.0)::float8 = 0.001")
 }
 
 func TestRoundingDecidesNoComparisonWithADouble(t *testing.T) {
@@ -213,9 +210,7 @@ func TestRoundingDecidesNoComparisonWithADouble(t *testing.T) {
 }
 
 func TestRoundingDecidesNoArithmeticWithADouble(t *testing.T) {
-	isolate.ExpectFailure(t, "NL2", isolate.Limits{}, func(t *testing.T) {
-		mustHoldOrBeRefused(t, event{"n": value.Int(14), "k": value.Int(14)}, "n / 100.0 * 100 - floor(k) = k - n")
-	})
+	mustHoldOrBeRefused(t, event{"n": value.Int(14), "k": value.Int(14)}, "n / 100.0 * 100 - floor(k) = k - n")
 }
 
 func TestRoundingDecidesNoRemainder(t *testing.T) {

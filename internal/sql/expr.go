@@ -80,6 +80,12 @@ type Expr struct {
 	rounds bool
 	// fractional says that mayRound holds here or below. decides and cancels have Expr.checked look at its result.
 	fractional, decides, cancels bool
+	// approximate says that what it decides on or settles may be computed from an approximate number.
+	approximate bool
+	// takesAllDigits says that where rounding would decide, it gives the exact result and is not refused.
+	takesAllDigits bool
+	// provenance is set for a RowCompiler's slots, and for approximate numbers.
+	provenance provenance
 	// steps counts its operators, until they are more than maxCheckedSteps.
 	steps uint16
 	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.

@@ -130,9 +130,28 @@ func (p *planner) finish() *Plan {
 	if slices.ContainsFunc(out.Columns, func(c Column) bool { return c.Expr != nil && c.Expr.Declared.HasReals() }) {
 		p.warnOfText(RealWarning)
 	}
+	var s settler
+	out.Filter = s.whole(out.Filter)
+	for i, key := range out.Keys {
+		out.Keys[i] = s.whole(key)
+	}
+	for _, agg := range out.Aggs {
+		s.aggregate(agg)
+	}
+	for i, key := range out.OrderBy {
+		if i < len(out.OrderBy)-1 { // The order of ties in the last is open anyway.
+			out.OrderBy[i].Expr = s.used(s.visit(key.Expr)).expr
+		}
+	}
+	for _, e := range results {
+		if out.Distinct {
+			*e = s.used(s.visit(*e)).expr
+		}
+		*e = s.whole(*e)
+	}
 	out.SortedFields = sortedFields(&out)
 	out.textWarnings, out.zoneUses, out.Bytes = p.textWarnings, p.zoneUses, p.spent
-	out.needsDigits, out.lostDigits = p.needsDigits, p.lostDigits
+	out.needsDigits, out.lostDigits = p.needsDigits || s.needsDigits, p.lostDigits
 
 	var l layout
 	l.place(out.Filter)

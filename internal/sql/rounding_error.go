@@ -91,6 +91,9 @@ func (a estimate) combine(op Op, b estimate) estimate {
 type estimator struct {
 	row []value.Value
 	m   *Meter
+	// approximate has it allow for the errors of approximate numbers. unknown counts those whose digits are not all known.
+	approximate bool
+	unknown     int
 }
 
 // eval computes e again. With roundedDecimal raised, the decisions within it are not checked again too.
@@ -104,6 +107,8 @@ func (s *estimator) of(e *Expr) estimate {
 	switch {
 	case e.Op == OpConst:
 		return estimateOf(e.Value)
+	case s.approximate && e.isApproximate():
+		return s.ofApproximate(e)
 	case e.Op == OpSlot:
 		return estimateOf(s.row[e.Slot])
 	case e.widensRounded():
@@ -112,7 +117,7 @@ func (s *estimator) of(e *Expr) estimate {
 	case !mayBeNumber(e) || e.Declared.isFloat():
 		return estimateOf(s.eval(e))
 	case e.Op >= OpAdd && e.Op <= OpMod:
-		return s.of(e.Args[0]).combine(e.Op, s.of(e.Args[1]))
+		return s.arithmetic(e)
 	case e.Op == OpCase:
 		args := e.Args
 		for len(args) > 1 && !s.eval(args[0]).Bool() {
@@ -130,7 +135,7 @@ func (s *estimator) of(e *Expr) estimate {
 	case e.fn.caveat != nil, e.Name == "as_number":
 		return s.of(e.Args[0])
 	case e.arithmeticOp() != OpCall:
-		return s.of(e.Args[0]).combine(e.arithmeticOp(), s.of(e.Args[1]))
+		return s.arithmetic(e)
 	case e.Name == "extract_epoch":
 		if s.eval(e.Args[0]).Nanos()%1000 != 0 {
 			return noEstimate // PostgreSQL would have rounded the time itself, and by more.
@@ -159,20 +164,26 @@ func (e *Expr) cutsDigits() bool {
 
 // isInDoubt reports whether the errors of its arguments could change e's result.
 func (s *estimator) isInDoubt(e *Expr) bool {
-	a := s.of(e.Args[0])
 	switch {
 	case e.Op == OpByType:
-		return s.isNearAny(a, e.readings[tNumber].Args[1:])
+		return s.isNearAny(s.of(e.Args[0]), e.readings[tNumber].Args[1:])
 	case !e.cutsDigits():
-		return s.isNearAny(a, e.Args[1:])
+		return s.isNearAny(s.of(e.Args[0]), e.Args[1:])
 	case e.Name == "sign":
-		return a.mayBe(estimate{})
+		return s.of(e.Args[0]).mayBe(estimate{})
 	case e.Name == "div":
-		return a.combine(OpDiv, s.of(e.Args[1])).mayStep(1)
-	case len(e.Args) > 1 && e.Name != "to_integer":
+		return s.of(e.Args[0]).combine(OpDiv, s.of(e.Args[1])).mayStep(1)
+	}
+	return s.scaled(e).mayStep(0.5)
+}
+
+// scaled returns the argument of a call that rounds, in units of the last place that is kept.
+func (s *estimator) scaled(e *Expr) estimate {
+	a := s.of(e.Args[0])
+	if len(e.Args) > 1 && e.Name != "to_integer" {
 		a = a.combine(OpMul, estimateOf(value.Float(math.Pow(10, s.eval(e.Args[1]).Float()))))
 	}
-	return a.mayStep(0.5)
+	return a
 }
 
 func (s *estimator) isNearAny(a estimate, others []*Expr) (isNear bool) {
@@ -185,7 +196,7 @@ func (s *estimator) isNearAny(a estimate, others []*Expr) (isNear bool) {
 
 // decidesOnDigits reports whether e compares or cuts a number that may have been rounded.
 func (e *Expr) decidesOnDigits() bool {
-	compares := e.Op >= OpEq && e.Op <= OpGe || e.Op == OpIn || e.Op == OpByType || e.isCall("not_distinct")
+	compares := e.compares()
 	return (compares || e.cutsDigits() && !e.Declared.isFloat()) && (e.Args[0].rounds || len(e.Args) > 1 && e.Args[1].rounds) ||
 		compares && slices.ContainsFunc(e.Args, (*Expr).widensRounded)
 }
@@ -216,13 +227,23 @@ func (e *Expr) checked(result value.Value, row []value.Value, w *Warnings, m *Me
 	if e.cancels {
 		return e.mended(result, row, w, m)
 	}
-	if !e.decides || *w&roundedDecimal != 0 || result.IsNull() || !m.Spend(nodeWork*int(e.steps)) || !(&estimator{row, m}).isInDoubt(e) {
+	if !e.decides || *w&roundedDecimal != 0 && !e.takesAllDigits || result.IsNull() || !m.Spend(nodeWork*int(e.steps)) {
+		return result
+	}
+	s := estimator{row: row, m: m, approximate: e.approximate}
+	if !s.isInDoubt(e) {
+		return result
+	}
+	if s.unknown > 0 {
+		*w |= roundedDecimal.when(s.turnsOnUnknownDigits(e))
 		return result
 	}
 	exact, isAffordable := e.exactRunOver(row, m)
 	switch {
 	case !isAffordable:
 		*w |= roundedDecimal
+	case e.takesAllDigits:
+		return e.fit(exact.value(e).kept())
 	case e.cutsDigits() && e.Name != "to_integer":
 		*w |= roundedDecimal.when(exact.value(e).rounded() != new(Expr).fit(result))
 	default:
@@ -238,7 +259,7 @@ func (e *Expr) mended(result value.Value, row []value.Value, w *Warnings, m *Met
 		return result
 	}
 	const tolerable = 32 * RoundingError
-	if isOff := (&estimator{row, m}).of(e).slack > math.Abs(result.Float())*tolerable; !isOff {
+	if isOff := (&estimator{row: row, m: m}).of(e).slack > math.Abs(result.Float())*tolerable; !isOff {
 		return result
 	}
 	exact, isAffordable := e.exactRunOver(row, m)
@@ -256,5 +277,5 @@ func (e *Expr) mended(result value.Value, row []value.Value, w *Warnings, m *Met
 func (e *Expr) exactRunOver(row []value.Value, m *Meter) (run exactRun, isAffordable bool) {
 	const stepWork = 1024
 	steps, raised := int(e.steps), roundedDecimal
-	return exactRun{row, &raised, m}, steps <= maxCheckedSteps && m.Spend(stepWork*(steps+len(e.Args))*(1+steps/8))
+	return exactRun{row, &raised, m, e.approximate}, steps <= maxCheckedSteps && m.Spend(stepWork*(steps+len(e.Args))*(1+steps/8))
 }

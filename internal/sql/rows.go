@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -16,6 +17,7 @@ import (
 type RowCompiler struct {
 	t       translator
 	layout  layout
+	settler settler
 	nowSlot *Expr
 }
 
@@ -42,6 +44,7 @@ func (c *RowCompiler) Slot(slot int, name string, like []*Expr) *Expr {
 	for _, from := range like {
 		e.temporal = e.temporal || from.temporal
 		e.integerCast, e.clockSpan = e.integerCast && from.integerCast, e.clockSpan && from.isClockSpan()
+		e.provenance |= c.settler.visit(from).provenance
 		e.quotient, e.rounds = cmp.Or(e.quotient, from.quotient), e.rounds || from.rounds
 	}
 	if c.t.nodes == nil {
@@ -59,6 +62,7 @@ func (c *RowCompiler) Check(node *pg.Node) (e *Expr, err error) {
 	translated := c.t.expr(node)
 	checked := *translated
 	checked.quotient = c.t.quotientIn(translated)
+	checked.provenance = c.settler.visit(translated).provenance
 	checked.integerCast = c.t.integerForm(node) == integerCasts
 	return &checked, nil
 }
@@ -67,6 +71,7 @@ func (c *RowCompiler) Check(node *pg.Node) (e *Expr, err error) {
 func (c *RowCompiler) Compile(node *pg.Node) (e *Expr, err error) {
 	defer catch(&err)
 	e = c.translate(func() *Expr { return c.t.usable(c.t.typed(c.t.expr(node))) })
+	e = c.settler.marked(e)
 	c.layout.place(e)
 	return e, nil
 }
@@ -75,6 +80,7 @@ func (c *RowCompiler) Compile(node *pg.Node) (e *Expr, err error) {
 func (c *RowCompiler) CompileCondition(node *pg.Node) (e *Expr, err error) {
 	defer catch(&err)
 	e = c.translate(func() *Expr { return c.t.only(c.t.expr(node), tBool, "a condition") })
+	e = c.settler.marked(e)
 	c.layout.place(e)
 	return e, nil
 }
@@ -101,6 +107,7 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*Agg) int) (e
 		made.Slots, made.Args = nil, slices.Clone(e.Args)
 		if e.Op == opAggregate {
 			made = Expr{Op: OpSlot, Type: e.Type, Declared: e.Declared, Slot: slotFor(e.agg), source: e.agg}
+			c.settler.aggregate(e.agg)
 			c.layout.place(e.agg.Arg)
 			c.layout.place(e.agg.Filter)
 			if e.agg.Warn == 0 {
@@ -114,6 +121,7 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*Agg) int) (e
 		return &made
 	}
 	e = replace(c.translate(func() *Expr { return c.t.expr(node) }))
+	e = c.settler.marked(e)
 	c.layout.place(e)
 	return e, nil
 }
@@ -151,7 +159,7 @@ func (c *RowCompiler) translate(build func() *Expr) *Expr {
 
 // Refusal is [Plan.Refusal] for the compiled expressions.
 func (c *RowCompiler) Refusal(w Warnings) error {
-	return (&Plan{sites: c.layout.sites, needsDigits: c.t.needsDigits, lostDigits: c.t.lostDigits}).Refusal(w)
+	return (&Plan{sites: c.layout.sites, needsDigits: c.t.needsDigits || c.settler.needsDigits, lostDigits: c.t.lostDigits}).Refusal(w)
 }
 
 // Explain returns a sentence for each warning in w.
@@ -161,6 +169,20 @@ func (c *RowCompiler) Explain(w Warnings) []string {
 
 // Constant returns SQL for a value that is like the slot in every way. param returns a parameter that holds a value.
 func (c *RowCompiler) Constant(slot *Expr, v value.Value, param func(value.Value) string) string {
+	if !slot.isApproximate() || !v.IsNumber() {
+		return c.Literal(slot, v, param)
+	}
+	var text string
+	if slot.Declared.Kind == Numeric {
+		text = c.Literal(slot, v, param)
+	} else {
+		text = param(v)
+	}
+	return fmt.Sprintf("%s(%s, %d)", roundedNumber, text, slot.provenance)
+}
+
+// Literal is Constant for a place that needs the value while planning. It forgets that a number is approximate.
+func (c *RowCompiler) Literal(slot *Expr, v value.Value, param func(value.Value) string) string {
 	t := slot.Type
 	if t == tAny {
 		t = v.Type()

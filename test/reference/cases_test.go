@@ -41,6 +41,7 @@ var mended = []string{
 
 // onceWarnedOf each gave other rows than PostgreSQL once, with a warning.
 var onceWarnedOf = []string{
+	"SELECT sum(x) = 0.3 FROM (SELECT (id * 0.1)::numeric(5, 1) AS x FROM e WHERE id IN (1, 2)) v",
 	"SELECT (half * 1.0)::int FROM e",
 	"SELECT round(avg(half)) FROM e GROUP BY id",
 	"SELECT ('2027-01-04T23:00:00-05:00' || left(word, 0))::date FROM e",
@@ -63,7 +64,6 @@ var refused = []string{
 	"SELECT DISTINCT max(CASE WHEN id = 1 THEN interval '1 day' ELSE interval '24 hours' END) FROM e GROUP BY id",
 	`SELECT '{"a": 1e3}'::json->>'a'`,
 	`SELECT body::json->>'a' FROM unusual`,
-	"SELECT sum(x) = 0.3 FROM (SELECT (id * 0.1)::numeric(5, 1) AS x FROM e WHERE id IN (1, 2)) v",
 	`SELECT json_object_keys('{"b": 1, "a": 2, "b": 3}')`,
 	`SELECT '"\u00e9"'::json::text`,
 	`SELECT (body::json->'s')::text FROM unusual`,

@@ -23,6 +23,8 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("deletes that cancel", func(t *testing.T) { testDeletesThatCancel(t, pair) })
 	t.Run("integers beside floats", func(t *testing.T) { testIntegersBesideFloats(t, pair) })
 	t.Run("rounding errors", func(t *testing.T) { testRoundingErrors(t, pair, random{rand.New(rand.NewPCG(*seed, 4))}) })
+	t.Run("dashboards", func(t *testing.T) { testDashboards(t, pair, random{rand.New(rand.NewPCG(*seed, 6))}) })
+	t.Run("compositions", func(t *testing.T) { testCompositions(t, pair) })
 	t.Run("generated deletes", func(t *testing.T) { testGeneratedDeletes(t, pair, random{rand.New(rand.NewPCG(*seed, 2))}) })
 	t.Run("session zones", func(t *testing.T) { testSessionZones(t, pair, random{rand.New(rand.NewPCG(*seed, 3))}) })
 	t.Run("repeated", func(t *testing.T) { testRepeated(t, pair, random{rand.New(rand.NewPCG(*seed, 1))}) })
