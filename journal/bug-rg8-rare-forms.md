@@ -10,7 +10,7 @@
 
 A comparison of generated expressions with PostgreSQL 15 found these, beside RG6 and RG7.
 
-- Without a warning: `24:00` or a leap second cast to `date` is the next day; a time of day that is rounded up to `24:00` is `00:00`; an interval with months or mixed signs, times a fraction, splits otherwise into days and hours, or differs by milliseconds; of three or more alternatives that match at one place, a longest one in the middle is not preferred for groups; `json || 'text'` joins as `jsonb` does; an untyped parameter is a number to `substring(s FROM $1)` and a `numeric` to `round`.
+- Without a warning: `24:00` or a leap second cast to `date` is the next day; a time of day that is rounded up to `24:00` is `00:00`; an interval with months or mixed signs, times a fraction, splits otherwise into days and hours, or differs by milliseconds; of three or more alternatives that match at one place, a longest one in the middle is not preferred for groups, and `{1,1}?` does not make a pattern lazy; `json || 'text'` joins as `jsonb` does; an untyped parameter is a number to `substring(s FROM $1)` and a `numeric` to `round`.
 - NULL with a warning: a field's string cast from a rare form of an interval (`1 2:03`), a boolean (`tru`), an array (`{{1},{2}}`) or a time (`0930`); `#-` and `jsonb_set` with a path that PostgreSQL never gets to check.
 
 ## Cause
