@@ -33,6 +33,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/flight"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/pressure"
 )
 
 // shutdownGrace is how long calls under way get to finish when a node is stopped.
@@ -70,6 +71,8 @@ type node struct {
 	metrics *prometheus.Registry
 	log     log.Log
 	view    *control.View
+	// gauge is run by the roles that give way to the storage nodes, and reads zero in the others.
+	gauge pressure.Gauge
 	// anyHistory is log for the recovery itself, which goes on when a log's history changes.
 	anyHistory log.Log
 	// stop ends the node's run, as a signal does.

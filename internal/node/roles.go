@@ -16,7 +16,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/export"
 	"github.com/lanternwatch/shardlog/internal/ingest"
-	"github.com/lanternwatch/shardlog/internal/pressure"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
@@ -79,7 +78,7 @@ func (n *node) beIngest() error {
 			return err
 		}
 	}
-	n.tasks = append(n.tasks, elastic.Run)
+	n.tasks = append(n.tasks, elastic.Run, n.gauge.Run)
 	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
 	ingestMembers.watch(n, role.SetMembers)
@@ -117,14 +116,13 @@ func (n *node) beQuery() error {
 		n.logger.Warn("going on without a disk cache", "error", err)
 	}
 	n.collectOften()
-	gauge := new(pressure.Gauge)
-	n.tasks = append(n.tasks, gauge.Run)
+	n.tasks = append(n.tasks, n.gauge.Run)
 	takeShortTurns()
 	role, err := query.New(query.Config{
 		Name: n.self.Name, Host: n.self.Host, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers,
 		Processors: coresForQueries(), MemoryBytes: n.memory - restingBytes/2, Dir: n.dir, CacheDir: cacheDir,
-		Load: new(loadMeter).Load, CoreWait: gauge.CoreWait, HeapExcess: gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
+		Load: new(loadMeter).Load, CoreWait: n.gauge.CoreWait, HeapExcess: n.gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err
@@ -168,6 +166,7 @@ func (n *node) beCompactor() error {
 		return err
 	}
 	n.spareCollections()
+	n.tasks = append(n.tasks, n.gauge.Run)
 	peers, timeout := rpc.NewPool(n.rpc()), searchHelpTimeout
 	n.closers = append(n.closers, peers.Close)
 	if n.file.Hurry {

@@ -66,7 +66,7 @@ func EmptyDir(n cluster.Node) (disk.Dir, error) {
 
 func (n *node) rpc() rpc.Config {
 	return rpc.Config{
-		Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer(),
+		Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer(), CoreWait: n.gauge.CoreWait,
 		Name: n.self.Name, Settings: n.file.FixedSettings(), OtherVersion: n.otherBuilds.note, Mismatch: n.otherBuilds.noteMismatch,
 	}
 }

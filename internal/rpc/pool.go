@@ -174,7 +174,7 @@ func (p *Pool) watch() {
 		select {
 		case <-p.ctx.Done():
 			return
-		case <-beat.After(period):
+		case <-beat.After(p.cfg.Stretch(period)):
 		}
 		p.mu.Lock()
 		for addr, pe := range p.peers {

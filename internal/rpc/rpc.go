@@ -45,6 +45,8 @@ type Config struct {
 	// DeadAfter is how long a peer may take over a handshake, or stay silent
 	// to pings while calls wait on it. The default is 4s.
 	DeadAfter time.Duration
+	// CoreWait, if set, is as in pressure.Gauge: see Stretch.
+	CoreWait func() float64
 	// StallAfter is how long a Server lets a caller keep memory tied up, by sending no more of a
 	// request or by reading no more of the replies, before it closes the connection. The default is 10s.
 	StallAfter time.Duration
@@ -54,6 +56,17 @@ type Config struct {
 	// size is let in while it holds under half of that. Small ones may take an eighth more,
 	// so that one slow upload does not shut out every other caller. The default is 2 GiB.
 	HeldBytes int64
+}
+
+// Stretch lengthens the time between two looks at a silent peer while this process is starved of processors.
+// Its ping may then not have left, or the answer not have been read. If it took healthy peers for
+// dead, it would send their work again or elsewhere, just when nothing has the time for that.
+func (c Config) Stretch(period time.Duration) time.Duration {
+	const starvedWait, most = 20, 4
+	if c.CoreWait == nil {
+		return period
+	}
+	return period * time.Duration(min(1+c.CoreWait()/starvedWait, most))
 }
 
 func (c Config) withDefaults() Config {

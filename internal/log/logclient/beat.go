@@ -57,8 +57,9 @@ func (c *Client) keepTime() {
 			return
 		}
 		c.mu.Lock()
+		listens := beats%int(c.cfg.RPC.Stretch(beatInterval)/beatInterval) == 0
 		for _, n := range c.nodes {
-			if n.watch != nil {
+			if n.watch != nil && listens {
 				c.listen(n, restBeats)
 			}
 		}

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
 func TestACrowdAsksForTheControlLogNoMoreOftenThanAFew(t *testing.T) {
@@ -45,5 +47,27 @@ func TestOneRedirectFromASlowNodeTurnsAllItsLogsElsewhere(t *testing.T) {
 		if c.sequencers[shard] == slow || c.guess(&call{Request: protocol.Request{Shard: shard}}) == slow {
 			t.Errorf("log %d would still be asked of the slow node first", shard)
 		}
+	}
+}
+
+// RF1: a starved client hung up on healthy nodes, and sent all that it had asked of them again.
+func TestAStarvedClientIsSlowerToTakeANodeForSilent(t *testing.T) {
+	for coreWait, want := range map[float64]time.Duration{1: 1500 * time.Millisecond, 200: 6 * time.Second} {
+		simtime.Test(t, func(t *testing.T) {
+			c := New(Config{
+				Cluster: log.Cluster{Shards: 1, Replicas: 1, Founders: []log.Member{{Name: "a", Host: "a"}}},
+				RPC:     rpc.Config{CoreWait: func() float64 { return coreWait }},
+			}, slog.New(slog.DiscardHandler), nil)
+			defer c.Close()
+			w, began := &watch{silent: make(chan struct{})}, time.Now()
+			c.mu.Lock()
+			n := c.guess(&call{})
+			n.watch, n.unanswered, n.running = w, true, true
+			c.mu.Unlock()
+			<-w.silent
+			if took := time.Since(began); (took - want).Abs() > beatInterval {
+				t.Errorf("with a wait for a core of %v it hung up after %v, want %v", coreWait, took, want)
+			}
+		})
 	}
 }
