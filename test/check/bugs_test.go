@@ -113,7 +113,7 @@ var plantedBugs = []plantedBug{
 		"log.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: m.Status == control.Draining",
 		"log.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: false", "--faults=replace-log,kill --hold=1s --duration=0s"},
 	{history.Recovers, "the scrub ends after its first pass", "blob/blobserver/scrub.go",
-		"!beat.Sleep(ctx, s.pace.ScrubEvery)", "!beat.Sleep(ctx, time.Hour)", "--faults=flipped-bits --hold=1s --duration=0s"},
+		"!beat.Sleep(ctx, scrubPause(s.pace.ScrubEvery, s.volume.Stats()))", "!beat.Sleep(ctx, time.Hour)", "--faults=flipped-bits --hold=1s --duration=0s"},
 	{history.Alerts, "a rule whose query fails is taken to have no rows", "alert/runner.go",
 		"result, err := e.query(r.ctx, tenant, s, now, timeout)",
 		"result, err := e.query(r.ctx, tenant, s, now, time.Second)\nif err != nil {\nresult, err = new(query.Answer), nil\n}", cuts},

@@ -36,6 +36,13 @@ func scrubRate(least int, held volume.Stats) byteRate {
 	return newByteRate(max(least, int(cost/int64(longestPass/time.Second))), time.Second)
 }
 
+// scrubPause is the pause between passes. It grows with the copies held, or a node with
+// Hurry would spend ever more of its time on reading thousands of small ones every second.
+func scrubPause(least time.Duration, held volume.Stats) time.Duration {
+	const perCopy, longest = time.Millisecond, 15 * time.Second
+	return max(least, min(time.Duration(held.Copies)*perCopy, longest))
+}
+
 func loadCursor(dir disk.Dir) string {
 	f, err := dir.Open(cursorFile)
 	if err != nil {
@@ -117,7 +124,7 @@ func (s *Server) scrub(ctx context.Context, checked chan<- struct{}) {
 				_ = s.cfg.Dir.Remove(cursorFile) // or else the next start takes up an old place
 			}
 			after, saved, checkUntil = "", false, (time.Time{})
-			if !beat.Sleep(ctx, s.pace.ScrubEvery) {
+			if !beat.Sleep(ctx, scrubPause(s.pace.ScrubEvery, s.volume.Stats())) {
 				return
 			}
 			limit, savedAt = currentLimit(), time.Now()

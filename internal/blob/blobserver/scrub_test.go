@@ -125,3 +125,23 @@ func TestTheScrubReadsPastThePageCache(t *testing.T) {
 		}
 	})
 }
+
+// K9: with Hurry, 15 nodes that each read thousands of copies every second took a core from a starved fleet.
+func TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const copies, seconds, mostPerSecond = 5000, 20, 1000
+		s := must(New(Config{Name: "a", Dir: emptyDisk(), Members: []blob.Member{{Name: "a", Addr: "a"}}, Replicas: 1, Hurry: true}, quiet, nil))
+		objects := make([]volume.Object, copies)
+		for i := range objects {
+			name := fmt.Sprint("o/", i)
+			objects[i] = volume.Object{Name: name, Span: checksum.Seal(name, []byte("x"))}
+		}
+		s.volume.PutAll(objects)
+		ctx, stop := context.WithTimeout(t.Context(), seconds*time.Second-1)
+		defer stop()
+		s.scrub(ctx, make(chan struct{}))
+		if passes := counterValue(s.metrics.scrubPasses); passes < 2 || passes*copies > seconds*mostPerSecond {
+			t.Errorf("%v passes over %d copies in %d s", passes, copies, seconds)
+		}
+	})
+}
