@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout; expected to fail: `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` in internal/writer
-- Cost: With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s.
-- Known issue: When a cluster has far too few processors for its load, as with 300 processes on 8 cores, queries are shed with 429, but writes and above all deletes on datasets with hundreds of partitions run into their clients' timeouts, and the checker's run of that size has not passed. Keep `query_core_wait_ratio` under 3, give datasets no more partitions than they need, and send deletes on wide ones one at a time, with a key.
+- Test: `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver; expected to fail: `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut` in internal/ingest
+- Cost: With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later.
+- Known issue: When a cluster has far too few processors for its load, as with 300 processes on 8 cores, three queries in four are shed with 429, and a third or more of the tries to write, delete or repartition run into their clients' timeouts. A starved node may also honour a revoked token for over 5 s. The checker's run of that size fails for those reasons, though every answer was exact and the cluster caught up within seconds once the load ended. Keep `query_core_wait_ratio` under 3, give datasets no more partitions than they need, and send writes and deletes with keys.
 
 ## How it showed
 
@@ -31,6 +31,11 @@ Compaction was behind too, by about three blocks a shard, but scanning took unde
 1. In a fleet of over 48 query nodes, one node [keeps each tenant's turns](../internal/query/turns.go), and limits them once one of the queries has timed out on a coordinator that is short of processors. No answer depends on it: if the keeper is dead, silent or of an older build, the query goes ahead.
 2. A statement whose timeout is within one lease gets no renewals, since its holds outlast it. Without `--hurry` that covers the default timeout. Statements with longer ones still renew on every node.
 3. From a wait for a core of 5, pings are spaced and silence is tolerated in proportion.
+4. A wide delete, most of whose shards did not say within a second what they hold, asks the home shard to take it only if no other delete of the dataset has got in since it began. The rest get 429 and have changed nothing. The log decides, so it holds across ingest nodes: a random wait and a second look, tried first, let two through once in 100 tries.
+5. The pause between scrubs grows by 1 ms for each copy, up to 15 s.
+6. Starved writers no longer take healthy storage nodes for silent so soon ([RF1](bug-rf1-starved-nodes-gave-healthy-peers-up.md)).
+
+The checker could not end such a run. It now asks nodes for their counters, and shows them revoked tokens, side by side. After a failure to recover it ends the load, waits for the keyed requests and audits, so that answers are judged. No limit of a promise, workload or seed changed.
 
 ## Runs
 
@@ -45,13 +50,22 @@ All were on 8 cores and tmpfs, and had the command above unless their row says o
 | All of the fix | 7 min | 73%, 24% | 2% | None. Past the first fault after 52 s. After a kill of all nodes, reads were back at their earlier level within 40 s, but the checker had not yet gone on 3 minutes later |
 | The same, on a80f101, with `--duration 1m --faults kill` | 22 min | 83%, 11 to 18% | 3% | **Failed** `fresh` three times, and never reached its audit. Reads were level from the third minute on |
 
-No run ended, so none was judged: they say nothing about whether answers were exact, nor about recovery once the load ends.
+None of those ended, so none was judged. These had the checker that keeps up, and again the command above:
+
+| Build | Took | Answers compared | After the load ended | Verdict |
+| --- | --: | --- | --- | --- |
+| c1f1f1e, so without 4 to 6 | 6 min | 9,009, all exact | Keyed requests were through in 15 s, and the audit passed | **Failed** `recovers`: a blob node was not in sync 2 minutes after `old-disk`, so `pause` was never reached. Failed `valid-run`: 27% of reads, 14% of those in several scans and 29% of changes of settings succeeded. Compilers and tests shared the cores at times |
+| ae3e8b6 with 4 to 6 | 11 min | 14,159, all exact | Through in 7 s. Both audits, expiry and erasure passed | Recovered from all nine faults, within 72 s. **Failed** `tokens` once (below), `fresh` twice, and `valid-run`: 25%, 19% and 26%. Of about 3,000 tries to delete, 2% got the new 429 and about half timed out |
+| 8a315d3 with 4 to 6, and short turns of the scheduler for ingest nodes | Stopped by hand after 3 min | None | | None. Writes timed out more often, not less, so that change was dropped |
 
 ## What is left
 
-The share of reads that is answered sinks for some minutes before it levels off. One thing that grows meanwhile is the scrub under `--hurry`, to about a core.
+**The load still does not fit.** Query nodes take over 3 of the cores and log nodes 2. The 20 ingest nodes, which have the lowest priority, get 0.4 together and stall for up to 2 s at a time.
 
-Writes have no limit across the cluster. A third to two thirds of their tries timed out, and in the longest run acknowledgements sank from about 75 a second to 45. Eight wide deletes at once can all time out where one alone would be done.
-Ingest nodes would need turns as query nodes have them. That was not tried.
+**Writes have no limit across the cluster.** About 75 a second are acknowledged, which stays level, but a third or more of the tries time out where they should be refused. The expected failure shows that with a slow blob store.
+Fix 4 sheds only deletes that begin together, and no repeat of one that has got in. So it hardly changed how many time out here.
 
-The checker also falls behind at this size by itself: it asks 300 nodes for their counters one after another before it kills them, which took 2.5 minutes, and shows each revoked token to four nodes in turn while it goes on revoking one a second.
+**A revoked token.** One ingest node took one, at least 5 s after its revocation and 55 s after the last fault. It was stalling, and had logged 12 s earlier that it could not read the control log.
+A node that is cut off goes on honouring the tokens that it knows, on purpose, and a starved one can't tell that it is not. No fix was tried, and no Go test shows this.
+
+**Repeated work that remains.** Every node that helps to finish a change of width writes to all of its shards again. It did not show in profiles of ingest nodes, and was left.

@@ -98,7 +98,13 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if m.isSuperseded(r) || m.mayBeRepeated(r) {
 		return void(Late)
 	}
-	v := m.judgeCall(&r.Call, func() Verdict { return r.apply(c) })
+	v := m.judgeCall(&r.Call, func() Verdict {
+		// Only the home shard may say no: the others must finish what it began.
+		if r.Origin == 0 && r.UnlessAfter != 0 && slices.ContainsFunc(mem.deletes.receipts, func(other Receipt) bool { return other.Position > r.UnlessAfter }) {
+			return void(Busy)
+		}
+		return r.apply(c)
+	})
 	if v.Outcome == Applied {
 		v.Span = m.rememberKeyless(r, v.Span)
 		key, content := r.identity()

@@ -247,7 +247,8 @@ func (r *Delete) code(c *codec) {
 	c.sections(flagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller), r.Call.section(),
 		section{tagDrop, r.DropVersion != 0, func(c *codec) { number(c, &r.DropVersion) }},
 		r.Call.seenSection(), section{tagLastDrop, r.LastDrop != 0, func(c *codec) { number(c, &r.LastDrop) }},
-		flagSection(tagWholeHash, &r.WholeHash))
+		flagSection(tagWholeHash, &r.WholeHash),
+		section{tagUnlessAfter, r.UnlessAfter != 0, func(c *codec) { number(c, &r.UnlessAfter) }})
 }
 
 func (m *Meaning) section() section { return section{tagMeaning, m.Dialect != 0, m.code} }

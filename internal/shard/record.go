@@ -95,6 +95,9 @@ type Delete struct {
 	LastDrop uint64
 	// WholeHash has the receipt keep the whole hash of Where. Only earlier builds left it out of a caller's delete.
 	WholeHash bool
+	// UnlessAfter, if set, makes a new delete Busy if the home shard has another of the dataset above that
+	// position. So of several that come together to slow logs, only one has to be copied to every shard.
+	UnlessAfter logtypes.Position
 }
 
 // Expire applies retention. It carries neither a time nor a period: both come

@@ -59,6 +59,9 @@ const (
 	tagTwins
 )
 
+// The numbers between are free.
+const tagUnlessAfter tag = 39
+
 // sections codes those that are present, each behind its tag. They must be listed
 // by rising tag, and nothing may follow them.
 func (c *codec) sections(all ...section) {

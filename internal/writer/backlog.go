@@ -3,6 +3,7 @@ package writer
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -17,14 +18,19 @@ const (
 	backlogPatience = time.Second
 	// backlogRetry is about how long a small dataset's erasure takes to finish.
 	backlogRetry = 10 * time.Second
+
+	// wideShards is the width from which a delete is a load on the logs by itself.
+	wideShards = 64
+	// crowdedRetry is when a delete that gave way to another should come back.
+	crowdedRetry = 2 * time.Second
 )
 
 // checkBacklog refuses a delete while too many await erasure in any of its shards. From
 // half of a limit on it brings erasure forward, so that a steady stream is never refused.
-// It returns what each shard said.
+// It returns what each shard said, and how many said nothing.
 //
 // Every shard is asked, since one may hold the deletes of datasets with many homes.
-func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, adding *shard.Predicate, limits quota.Limits) ([]shard.AskDeleteLoad, error) {
+func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, adding *shard.Predicate, limits quota.Limits) (_ []shard.AskDeleteLoad, silent int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, backlogPatience)
 	defer cancel()
 	maxCount, maxBytes := uint64(limits.Get(quota.PendingDeletes)), uint64(limits.Get(quota.PendingDeleteBytes))
@@ -32,10 +38,12 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 	const mostSharing = 32
 	maxBytes /= uint64(min(len(shards), mostSharing))
 	loads := make([]shard.AskDeleteLoad, len(shards))
+	var unanswered atomic.Int64
 	err := forEach(shards, func(i int, at logtypes.Shard) error {
 		q := &loads[i]
 		q.Dataset, q.Covers = id, adding.Covers
 		if _, err := shard.Ask(ctx, c.Log, at, q); err != nil {
+			unanswered.Add(1)
 			return nil
 		}
 		tooMany := q.Unerased.Count >= maxCount
@@ -63,10 +71,16 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 		return q.Unerased.Count >= 2*maxCount || q.Unerased.Bytes+adding.Bytes() > 2*maxBytes
 	})
 	if unblocks && !farPast {
-		return loads, nil
+		err = nil
 	}
-	return loads, err
+	return loads, int(unanswered.Load()), err
 }
+
+// isCrowded reports whether a delete is wide, and most of its shards were too slow to say what they hold. Once in
+// the home shard a delete must be copied to all the rest, and several at once on such logs would all run into
+// their senders' timeouts. So this one gives way to any that has got in since it began, through whichever node.
+// Each refusal is then for a delete that got in, and one that comes alone is never refused, however many shards are down.
+func isCrowded(shards, silent int) bool { return shards >= wideShards && 2*silent > shards }
 
 func backlogged(limit quota.Limit, limits quota.Limits) error {
 	return apierr.New(apierr.OverLimit, "too many deletes await erasure for the tenant's limit %s of %d. Their erasure has been brought forward: try again soon",

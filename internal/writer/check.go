@@ -24,6 +24,8 @@ type Checked struct {
 	// Covers is a range in which every event matches. It may be empty.
 	Covers shard.Interval
 	shards []logtypes.Shard
+	// at is where the home shard was when the check began.
+	at logtypes.Position
 	// mayLoseDigits is as in sql.Condition.
 	mayLoseDigits bool
 }
@@ -42,14 +44,15 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	if err != nil {
 		return Checked{}, err
 	}
-	s, err := c.Metadata(ctx, id)
+	home := shard.AskMetadata{Dataset: id}
+	at, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home)
 	if err != nil {
 		return Checked{}, err
 	}
-	if !s.Exists {
+	if !home.Metadata.Exists {
 		return Checked{}, notFound(id)
 	}
-	shards := c.Layout.ReadSet(id, s.Span)
+	shards := c.Layout.ReadSet(id, home.Metadata.Span)
 	meaning := shard.Meaning{Dialect: uint8(sql.CurrentDialect)}
 	meaning.Resolved, err = c.resolve(ctx, id, shards, qualified)
 	if err != nil {
@@ -71,7 +74,7 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 			return Checked{}, err
 		}
 	}
-	return Checked{meaning, covers(condition), shards, condition.MayLoseDigits}, nil
+	return Checked{meaning, covers(condition), shards, at, condition.MayLoseDigits}, nil
 }
 
 // planning runs work in the tenant's turn, and calls its errors of SQL the sender's.

@@ -60,6 +60,10 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 		if err == nil && (home.Outcome != shard.Applied || home.First != 0 && !home.Resent) {
 			refund()
 		}
+		if err == nil && home.Outcome == shard.Busy && !home.Resent && record.UnlessAfter != 0 {
+			return nil, apierr.New(apierr.OverLimit, "most of the dataset's shards are slow or down, and another delete has just begun: send this one again shortly").After(crowdedRetry)
+		}
+		record.UnlessAfter = 0
 		return c.finishDelete(ctx, record, home, err)
 	}
 	refused = c.noteRefusal(ctx, d, &record, refused)
@@ -114,12 +118,16 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 		}
 	}
 	adding := record.Predicate(0, 0)
-	loads, err := c.checkBacklog(ctx, record.Dataset, checked.shards, &adding, d.Limits)
+	loads, silent, err := c.checkBacklog(ctx, record.Dataset, checked.shards, &adding, d.Limits)
 	if err != nil {
 		refund()
 		return nil, err
 	}
-	c.searchAhead(ctx, record, checked.shards, loads)
+	if isCrowded(len(loads), silent) {
+		record.UnlessAfter = checked.at // and it announces no search, which would outlive a refusal
+	} else {
+		c.searchAhead(ctx, record, checked.shards, loads)
+	}
 	return refund, nil
 }
 
