@@ -34,6 +34,17 @@ type RecoveryPlan struct {
 	Loss string `json:"loss,omitempty"`
 	// Keyless is set by Reconcile, once every log serves.
 	Keyless []KeylessDataset `json:"keyless,omitempty"`
+	// Held and MembersBehind are set by Review, once every log serves.
+	Held []HeldRetention `json:"held,omitempty"`
+	// MembersBehind means that batches are refused because the control log has gone back, and may have forgotten a forced removal.
+	MembersBehind bool `json:"members_behind,omitempty"`
+}
+
+// HeldRetention is that of a dataset in which nothing expires, because an accepted loss may have taken a later change of it.
+type HeldRetention struct {
+	Tenant    string `json:"tenant"`
+	Dataset   string `json:"dataset"`
+	Retention string `json:"retention"`
 }
 
 // KeylessDataset is one that was taken from a checkpoint after an accepted loss. It has got back batches
@@ -81,6 +92,16 @@ type Recovery struct {
 	AcceptLoss string `json:"accept_loss,omitempty"`
 	// Reconcile finishes an accepted loss, once that is all that any log needs. It gives up nothing more.
 	Reconcile bool `json:"reconcile,omitempty"`
+	// Review asks the shards what is left to the operator, if every log serves.
+	Review *Review `json:"review,omitempty"`
+}
+
+// Review is the operator's word that what the logs have now is right. The zero value only asks.
+type Review struct {
+	// ConfirmRetention puts every held retention in force. Events that are past it are deleted for good.
+	ConfirmRetention bool `json:"confirm_retention,omitempty"`
+	// ConfirmMembers says that no blob node among the members was ever forced out.
+	ConfirmMembers bool `json:"confirm_members,omitempty"`
 }
 
 // Recover makes a plan for the logs that do not serve, carries out as much of it

@@ -21,4 +21,4 @@ That removal asks the shards what they require. If that is above the version in 
 
 Lowering the requirement would not do: a late record could then undo a later removal, and lists from the forgotten records would pass.
 
-If the requirement came from a recovery, and no blob node was ever removed, add one and force it out.
+If the requirement came from a recovery, and no blob node was ever removed, see [CK3](bug-ck3-no-removal-to-repeat.md).

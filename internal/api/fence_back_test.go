@@ -53,3 +53,29 @@ func TestRepeatingAForcedRemovalEndsTheRefusalsAfterTheControlLogWentBack(t *tes
 		}
 	})
 }
+
+// CK3. A recovery had a shard require a version that the control log has forgotten, and there is no removal to repeat.
+func TestConfirmingTheMembersEndsTheRefusalsAfterTheControlLogWentBack(t *testing.T) {
+	afterARemoval(t, func(t *testing.T, s *server, _ *notingShards, _ logtypes.Position) {
+		ctx, layout, forgotten := t.Context(), shard.Layout{Shards: 2}, logtypes.StartOfHistory(9)+7
+		shards := writer.New(writer.Config{Log: logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }), Layout: layout})
+		s.Shards, s.Reconciler = shards, shards
+		expect := func(confirmed confirmations, behind bool) {
+			t.Helper()
+			if left, err := s.reviewRecovery(ctx, confirmed); err != nil || left.MembersBehind != behind {
+				t.Fatalf("with %+v, got %+v, %v", confirmed, left, err)
+			}
+		}
+		expect(confirmations{}, false)
+		if _, err := shards.Append(ctx, 1, &shard.RequireList{Version: forgotten}); err != nil {
+			t.Fatal(err)
+		}
+		expect(confirmations{}, true)
+		expect(confirmations{Retention: true}, true)
+		expect(confirmations{Members: true}, false)
+		expect(confirmations{}, false)
+		if version := s.View.MemberList().Version; version <= forgotten {
+			t.Errorf("the members' version is %d, and a shard requires %d", version, forgotten)
+		}
+	})
+}

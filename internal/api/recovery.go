@@ -86,9 +86,10 @@ func checkFresh(ctx context.Context, allowed time.Duration) error {
 // recoverLogs replies with the plan as it stood before it was carried out. An empty request only plans.
 func (s *server) recoverLogs(r *http.Request) (any, error) {
 	var request struct {
-		Vouch      bool   `json:"vouch"`
-		AcceptLoss string `json:"accept_loss"`
-		Reconcile  bool   `json:"reconcile"`
+		Vouch      bool           `json:"vouch"`
+		AcceptLoss string         `json:"accept_loss"`
+		Reconcile  bool           `json:"reconcile"`
+		Review     *confirmations `json:"review"`
 	}
 	if err := readJSON(r, &request); err != nil {
 		return nil, err
@@ -148,7 +149,15 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 	reply := struct {
 		*recovery.Plan
 		Keyless []keylessDataset `json:"keyless,omitempty"`
+		review
 	}{Plan: plan}
+	if request.Review != nil && len(plan.Waiting) == 0 {
+		var err error
+		reply.review, err = s.reviewRecovery(r.Context(), *request.Review)
+		if err != nil {
+			return nil, apierr.New(apierr.Unavailable, "cannot ask the shards what awaits the operator, so try again: %v", err)
+		}
+	}
 	wentBack := func(s recovery.Survey) bool {
 		return slices.ContainsFunc(s.Replicas, func(r recovery.Replica) bool { return recovery.Generation(r.Epoch) > 0 })
 	}
@@ -166,6 +175,8 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 type Reconciler interface {
 	Reconcile(context.Context) error
 	Keyless(context.Context) (map[shard.DatasetID]logtypes.Time, error)
+	HeldRetentions(context.Context) (map[shard.DatasetID]time.Duration, error)
+	ResumeRetention(context.Context, shard.DatasetID) error
 }
 
 // keylessDataset was taken from a checkpoint, and has got back batches without their keys.

@@ -224,10 +224,7 @@ func (s *server) fence(ctx context.Context, r removal, removedAt logtypes.Positi
 	if err := s.View.Sync(ctx); err != nil || required <= s.View.MemberList().Version {
 		return err // it was another removal, at the same time
 	}
-	if err := s.admin.Renumber(ctx, required); err != nil {
-		return err
-	}
-	return s.fenceAgain(ctx)
+	return s.renumberMembers(ctx, required)
 }
 
 // fenceWriters follows a forced removal. If all the nodes that a writer uses are forced out, none is left to

@@ -27,10 +27,16 @@ type Recover struct {
 	Connection
 	Vouch      bool `help:"Give your word that no log node that answers was restored from a backup or a snapshot, or left behind by --accept-loss, and that the silent ones are stopped, as is any process that was replaced under its own name. Resumes the logs that then lose nothing."`
 	AcceptLoss bool `help:"Also resume the logs that may lose acknowledged writes, from the latest copy that is left. First make sure that the silent nodes are stopped."`
+
+	ConfirmRetention bool `help:"After an accepted loss, put every held retention in force as it is listed. Events that are past it are deleted for good."`
+	ConfirmMembers   bool `help:"After the control log came back on old disks, give your word that no blob node that 'status' lists was ever forced out."`
 }
 
 // Run says what the cluster knows, and then does what the flags allow. It fails unless every log serves in the end.
 func (c *Recover) Run(ctx context.Context) error {
+	if c.AcceptLoss && c.ConfirmRetention {
+		return errors.New("give --confirm-retention in a later run, once you have seen which retentions --accept-loss has held")
+	}
 	api, err := c.asAdmin()
 	if err != nil {
 		return err
@@ -61,9 +67,40 @@ func (c *Recover) Run(ctx context.Context) error {
 		fmt.Printf("%d logs have fewer replicas than they should. They regain them by themselves on log nodes that start on empty folders.\n", plan.ShortOfReplicas)
 	}
 	if len(plan.Waiting) == 0 {
+		plan, err = review(ctx, api, client.Review{ConfirmRetention: c.ConfirmRetention, ConfirmMembers: c.ConfirmMembers})
+		if err != nil {
+			return err
+		}
+		writeHeld(os.Stdout, plan.Held)
+	}
+	if len(plan.Waiting) == 0 {
 		fmt.Println("Every log serves.")
 	}
 	return verdictOn(plan)
+}
+
+// review outlasts a restart of the ingest node, and an election, either of which may follow a recovery.
+func review(ctx context.Context, api *client.Client, word client.Review) (client.RecoveryPlan, error) {
+	for deadline := time.Now().Add(resumeWithin); ; {
+		plan, err := api.Recover(ctx, client.Recovery{Review: &word})
+		passing := errors.Is(err, client.ErrOutcomeUnknown) || countLogs(plan, client.NeedsTime) > 0
+		if !passing || time.Now().After(deadline) || !beat.Sleep(ctx, resumePollEvery) {
+			return plan, err
+		}
+	}
+}
+
+func writeHeld(w io.Writer, held []client.HeldRetention) {
+	if len(held) == 0 {
+		return
+	}
+	rows := [][]string{{"tenant", "dataset", "held retention"}}
+	for _, h := range held {
+		rows = append(rows, []string{h.Tenant, h.Dataset, h.Retention})
+	}
+	writeTable(w, rows, nil)
+	fmt.Fprint(w, "\nNOTHING EXPIRES in these datasets, so they keep growing: the records that were given up may have lengthened their retention.\n"+
+		"  Put each one's latest retention again, under a new key or none. Or put those that are wrong, and then run this with --confirm-retention.\n")
 }
 
 // resume carries out the plan, waits for the logs that it frees, and returns the plan that is left.
@@ -108,6 +145,10 @@ func verdictOn(plan client.RecoveryPlan) error {
 			"let the ingest nodes reach them, or stop them, and run this again", strings.Join(plan.Running, ", "))
 	}
 	var left []error
+	if plan.MembersBehind {
+		left = append(left, errors.New("batches are refused, because the control log came back on old disks and may have forgotten a change of blob nodes: "+
+			"if 'shardlog status' lists one that was forced out, force its removal again. If it lists none, run this again with --confirm-members"))
+	}
 	for _, step := range []struct{ need, advice string }{
 		{client.NeedsDisk, "%d logs have no copy on any node that answers: bring back one of their disks"},
 		{client.NeedsLoss, "%d logs were left waiting, since they may lose acknowledged writes: bring back their silent nodes, or restore their disks. " +

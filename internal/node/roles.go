@@ -201,6 +201,7 @@ func (n *node) beRetention() error {
 	}, n.logger, n.metrics)
 	n.add(role)
 	n.problems = append(n.problems, role.Problem)
+	n.api.Warning = role.Warning
 	retentionMembers.watch(n, role.SetMembers)
 	n.watchers.Drops = append(n.watchers.Drops, role.TenantsChanged)
 	n.balance(role)

@@ -27,7 +27,7 @@ const (
 
 // nextExpiry returns when a retention delete would next be of use.
 func (t timing) nextExpiry(d *shard.Dataset) logtypes.Time {
-	retention := d.Settings.Retention
+	retention := d.Settings.RetentionInForce()
 	if retention == 0 || len(d.Blocks) == 0 || d.Settings.Dropping {
 		return never
 	}

@@ -382,7 +382,7 @@ func (n *Node) append(ctx context.Context, s logtypes.Shard, r shard.Record) (ap
 }
 
 func (n *Node) expire(ctx context.Context, s logtypes.Shard, id shard.DatasetID) error {
-	applied, err := n.append(ctx, s, &shard.Expire{Dataset: id, KeepFields: true})
+	applied, err := n.append(ctx, s, &shard.Expire{Dataset: id, KeepFields: true, UnlessUnreconciled: true})
 	if applied {
 		n.expiries.Inc()
 	}

@@ -27,7 +27,7 @@ const (
 // nextRepeat returns when an event that came after the last expiry passes
 // retention, if that is sooner than the limit catches up with that expiry.
 func nextRepeat(d *shard.Dataset) logtypes.Time {
-	retention, oldest := d.Settings.Retention, never
+	retention, oldest := d.Settings.RetentionInForce(), never
 	if retention == 0 || d.Expiry.Position == 0 {
 		return never
 	}
@@ -62,7 +62,7 @@ func (n *Node) repeatExpiry(ctx context.Context, s logtypes.Shard, id shard.Data
 		if slices.ContainsFunc(suspects, func(b *shard.Block) bool { return kept.Has(b.MinTime) || kept.Has(b.MaxTime) }) {
 			return nil
 		}
-		record := shard.Reexpire{Dataset: id, Kept: kept, KeepFields: true}
+		record := shard.Reexpire{Dataset: id, Kept: kept, KeepFields: true, UnlessUnreconciled: true}
 		for _, b := range suspects {
 			if holds, err := n.holdsAny(ctx, s, b, kept); holds || err != nil {
 				return err

@@ -161,7 +161,7 @@ func (r *Expire) apply(c *Catalog) Verdict {
 	// After retention is lengthened, Before may not fall, and repeating the old
 	// one could hide late events that the user now wants: see Reexpire.
 	// During a drop, an expiry would be left to the next dataset of that name.
-	if d.Settings.Retention == 0 || before <= d.Expiry.Before || d.Settings.Dropping {
+	if d.Settings.RetentionInForce() == 0 || before <= d.Expiry.Before || d.Settings.Dropping {
 		return void(Stale)
 	}
 	d.Expiry = Expiry{c.Position, before}
@@ -174,7 +174,7 @@ func (r *Reexpire) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
 	kept := Interval{c.Time.Add(-d.Settings.Retention), d.Expiry.Before}
 	unread := func(b *Block) bool { return !contains(r.Clear, b.ID) }
-	if d.Settings.Retention == 0 || d.Expiry.Position == 0 || r.Kept.From > kept.From || r.Kept.To < kept.To ||
+	if d.Settings.RetentionInForce() == 0 || d.Expiry.Position == 0 || r.Kept.From > kept.From || r.Kept.To < kept.To ||
 		slices.ContainsFunc(d.Stragglers(kept), unread) {
 		return void(Stale)
 	}

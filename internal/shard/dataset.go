@@ -88,8 +88,12 @@ type Field struct {
 type Settings struct {
 	Version   uint64
 	Retention time.Duration // zero keeps events for ever
-	Autoscale bool
-	Requested Width // what the user last asked for; autoscaling stays at or above it
+	// RetentionHeld stops expiry. It is set after an accepted loss in the home shard, whose lost records
+	// may have lengthened Retention, or ended it with a drop. Expiry can't be undone, so only a person
+	// clears it, by putting the retention again or by confirming it, and no lapse of time does.
+	RetentionHeld bool
+	Autoscale     bool
+	Requested     Width // what the user last asked for; autoscaling stays at or above it
 	// EraseWithin is how long deleted events may stay on the disks. Zero stands for the default.
 	EraseWithin time.Duration
 
@@ -98,6 +102,14 @@ type Settings struct {
 	LastDrop  uint64
 	Dropping  bool
 	DroppedBy string
+}
+
+// RetentionInForce is the retention by which events expire now, or zero if none do.
+func (s Settings) RetentionInForce() time.Duration {
+	if s.RetentionHeld {
+		return 0
+	}
+	return s.Retention
 }
 
 // ErasureBound is EraseWithin, with the default filled in.

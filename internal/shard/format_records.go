@@ -287,7 +287,7 @@ func (r *Open) code(c *codec) {
 	c.flag(&r.Last)
 	c.require(r.Route.Changing())
 	cursor := section{tagCursor, r.Cursor != 0, func(c *codec) { number(c, &r.Cursor) }}
-	c.sections(append(r.Settings.sections(), cursor, reachedSection(&r.Reached), keylessSection(&r.Keyless))...)
+	c.sections(byTag(append(r.Settings.sections(), cursor, reachedSection(&r.Reached), keylessSection(&r.Keyless)))...)
 }
 
 func (r *Settle) code(c *codec) {
@@ -309,7 +309,7 @@ func (r *Drop) code(c *codec) {
 
 func (r *Expire) code(c *codec) {
 	r.Dataset.code(c)
-	c.sections(flagSection(tagKeepFields, &r.KeepFields))
+	c.sections(flagSection(tagKeepFields, &r.KeepFields), flagSection(tagUnlessUnreconciled, &r.UnlessUnreconciled))
 }
 
 func (r *Enlist) code(c *codec)    { r.Dataset.code(c) }
@@ -321,7 +321,7 @@ func (r *Reexpire) code(c *codec) {
 	r.Dataset.code(c)
 	r.Kept.code(c)
 	codeAscending(c, &r.Clear)
-	c.sections(flagSection(tagKeepFields, &r.KeepFields))
+	c.sections(flagSection(tagKeepFields, &r.KeepFields), flagSection(tagUnlessUnreconciled, &r.UnlessUnreconciled))
 }
 
 func (r *Checkpoint) code(c *codec) {
@@ -376,7 +376,7 @@ func (s *Settings) sections() []section {
 		number(c, &s.LastDrop)
 		c.flag(&s.Dropping)
 		c.text(&s.DroppedBy)
-	}}}
+	}}, flagSection(tagRetentionHeld, &s.RetentionHeld)}
 }
 
 func reachedSection(t *logtypes.Time) section {

@@ -134,6 +134,14 @@ func (m *Machine) judge(record Record) Verdict {
 		if m.wasLost(r.Slice.Position) {
 			return void(Stale)
 		}
+	case *Expire:
+		if r.UnlessUnreconciled && m.reconciliation.Unreconciled {
+			return void(Stale)
+		}
+	case *Reexpire:
+		if r.UnlessUnreconciled && m.reconciliation.Unreconciled {
+			return void(Stale)
+		}
 	case *Spare:
 		m.spare(r)
 	case *Purge:

@@ -243,7 +243,7 @@ func (r *Reconcile) code(c *codec) {
 	list(c, &r.Receipts, codeReceipt)
 	signed(c, &r.Horizon)
 	c.require(!r.Metadata.Route.Changing())
-	c.sections(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless))...)
+	c.sections(byTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless)))...)
 }
 
 func lossesSection(losses *[]Loss) section {
@@ -291,4 +291,14 @@ func (q *AskStrayReceipts) reply(c *codec) {
 	signed(c, &q.Horizon)
 	number(c, &q.Next)
 	c.sections(keylessSection(&q.Keyless))
+}
+
+// HeldRetentions counts the datasets whose home this is, and whose retention is held.
+func (c *Catalog) HeldRetentions() (count int) {
+	for _, d := range c.datasets {
+		if d.Exists && d.Settings.RetentionHeld {
+			count++
+		}
+	}
+	return count
 }

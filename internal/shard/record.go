@@ -108,6 +108,9 @@ type Expire struct {
 	Dataset DatasetID
 	// KeepFields keeps fields known after their last block. Only earlier builds left it out.
 	KeepFields bool
+	// UnlessUnreconciled voids it between an accepted loss and the end of the round that follows,
+	// when the shard's settings may be stale and are not held yet. Only earlier builds left it out.
+	UnlessUnreconciled bool
 }
 
 // Reexpire repeats the last expiry, for events that have come since, while a
@@ -120,8 +123,8 @@ type Reexpire struct {
 	// Clear lists blocks that were read, and have no event within Kept.
 	Kept  Interval
 	Clear []BlockID // ascending
-	// KeepFields is as in Expire.
-	KeepFields bool
+	// KeepFields and UnlessUnreconciled are as in Expire.
+	KeepFields, UnlessUnreconciled bool
 }
 
 // Configure changes settings and width in the home shard, creating the dataset

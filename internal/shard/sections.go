@@ -62,6 +62,12 @@ const (
 // The numbers between are free.
 const tagUnlessAfter tag = 39
 
+// These keep an accepted loss from expiring events by a stale retention: see Settings.RetentionHeld.
+const (
+	tagRetentionHeld tag = iota + 44
+	tagUnlessUnreconciled
+)
+
 // sections codes those that are present, each behind its tag. They must be listed
 // by rising tag, and nothing may follow them.
 func (c *codec) sections(all ...section) {

@@ -113,7 +113,7 @@ func (q *AskSpared) answer(m *Machine) {
 		if !m.isClearOfLosses(id) {
 			q.Add(Erasures{
 				Begun:       retired && d.forgotten != 0,
-				EraseWithin: d.Settings.ErasureBound(), Retention: d.Settings.Retention, ExpiredBefore: d.Expiry.Before,
+				EraseWithin: d.Settings.ErasureBound(), Retention: d.Settings.RetentionInForce(), ExpiredBefore: d.Expiry.Before,
 			})
 		}
 	}

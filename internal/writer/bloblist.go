@@ -16,8 +16,8 @@ import (
 const laterListWithin, laterListPollEvery = 1500 * time.Millisecond, 20 * time.Millisecond
 
 // ErrOldList is for a record that a shard has judged shard.OldList.
-var ErrOldList = fmt.Errorf("%w: a blob node was forced out, and this node has not heard of it: see that it can reach the control log. "+
-	"If that came back on old disks, force the removal again", blob.ErrUnavailable)
+var ErrOldList = fmt.Errorf("%w: this node's list of blob nodes is older than the shards require: see that it can reach the control log. "+
+	"If that came back on old disks, 'shardlog recover' says what to do", blob.ErrUnavailable)
 
 // ListVersion returns the ListVersion for a record whose blobs are about to be put (see shard/bloblist.go).
 // It must be read before the first put begins: afterwards it may be later than the list that a put went by.

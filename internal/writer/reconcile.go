@@ -40,7 +40,7 @@ func (c *Client) Reconcile(ctx context.Context) error {
 				return err
 			}
 		}
-		if r.needsMending(d) {
+		if r.needsMending(d) || r.mustHold(d) {
 			if err := r.mend(ctx, d); err != nil {
 				return fmt.Errorf("dataset %v: %w", d.id, err)
 			}
@@ -172,6 +172,9 @@ func (d *spreadDataset) settled(layout shard.Layout) shard.Metadata {
 // when the key moves, so every batch that is left has one somewhere.
 func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 	metadata, shards := d.settled(r.Layout), r.Layout.ReadSet(d.id, d.extent)
+	if metadata.Exists && r.mustHold(d) {
+		metadata.Settings.RetentionHeld = true
+	}
 	strays := make([]shard.AskStrayReceipts, len(shards))
 	err := forEach(shards, func(i int, s logtypes.Shard) (err error) {
 		strays[i], err = r.strayReceipts(ctx, s, d.id, metadata.Route.To)

@@ -43,7 +43,7 @@ func (ch Change) recordFor(id shard.DatasetID, s shard.Metadata) *shard.Configur
 		r.Width, r.Settings.Requested = *ch.Partitions, *ch.Partitions
 	}
 	if ch.Retention != nil {
-		r.Settings.Retention = *ch.Retention
+		r.Settings.Retention, r.Settings.RetentionHeld = *ch.Retention, false
 	}
 	if ch.Autoscale != nil {
 		r.Settings.Autoscale = *ch.Autoscale

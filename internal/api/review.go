@@ -1,0 +1,94 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// resumptionsAtOnce bounds the datasets whose retention is being put in force.
+const resumptionsAtOnce = 32
+
+// review is what a recovery leaves to the operator once every log serves, because only a person can know what was forgotten.
+type review struct {
+	Held []heldRetention `json:"held,omitempty"`
+	// MembersBehind means that some shard requires a later list of members than the control log has, and so refuses every batch.
+	MembersBehind bool `json:"members_behind,omitempty"`
+}
+
+type heldRetention struct {
+	Tenant    string `json:"tenant"`
+	Dataset   string `json:"dataset"`
+	Retention string `json:"retention"`
+}
+
+// confirmations are the operator's word that what the logs have now is right.
+type confirmations struct {
+	Retention bool `json:"confirm_retention"`
+	Members   bool `json:"confirm_members"`
+}
+
+// reviewRecovery acts on the confirmations, and returns what is left.
+func (s *server) reviewRecovery(ctx context.Context, confirmed confirmations) (left review, err error) {
+	if confirmed != (confirmations{}) {
+		if err := checkFresh(ctx, 4*recoveryTimeout); err != nil {
+			return left, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	// The shards come first: a removal between the two reads then raises only the list.
+	required, err := s.Shards.RequiredList(ctx)
+	if err != nil {
+		return left, err
+	}
+	if err := s.View.Sync(ctx); err != nil {
+		return left, err
+	}
+	left.MembersBehind = required > s.View.MemberList().Version
+	if left.MembersBehind && confirmed.Members {
+		if err := s.renumberMembers(ctx, required); err != nil {
+			return left, err
+		}
+		left.MembersBehind = false
+	}
+
+	held, err := s.Reconciler.HeldRetentions(ctx)
+	if err != nil {
+		return left, err
+	}
+	if confirmed.Retention {
+		var resumptions errgroup.Group
+		resumptions.SetLimit(resumptionsAtOnce)
+		for id := range held {
+			resumptions.Go(func() error { return s.Reconciler.ResumeRetention(ctx, id) })
+		}
+		return left, resumptions.Wait()
+	}
+	names := map[shard.TenantID]string{}
+	for _, tenant := range s.View.Tenants() {
+		names[tenant.ID] = tenant.Name
+	}
+	for id, retention := range held {
+		// The control log may have lost the tenant too.
+		left.Held = append(left.Held, heldRetention{cmp.Or(names[id.Tenant], "(unknown)"), id.Name, formatRetention(retention)})
+	}
+	slices.SortFunc(left.Held, func(a, b heldRetention) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Dataset, b.Dataset))
+	})
+	return left, nil
+}
+
+// renumberMembers gives the list a version above one that the control log has forgotten: see fence.
+func (s *server) renumberMembers(ctx context.Context, forgotten logtypes.Position) error {
+	if err := s.admin.Renumber(ctx, forgotten); err != nil {
+		return err
+	}
+	return s.fenceAgain(ctx)
+}
