@@ -243,6 +243,10 @@ func (s *settler) operator(e *Expr) rounding {
 			if r.approximate && (!arg.approximate || arg.has(totalled) || arg.expr.Declared.Kind == Numeric) {
 				args[i] = s.settle(arg)
 			}
+		case e.Declared.isFloat() && arg.times > 0 && arg.has(divided) && !arg.approximate && arg.expr.passesOnDigits():
+			// PostgreSQL rounds even one quotient to about 16 digits first, and so does a delete.
+			arg.times = 2
+			args[i] = s.settle(arg)
 		case e.Op != OpIsNull && !e.passesOnDigits():
 			args[i] = s.used(arg)
 		}
@@ -361,6 +365,11 @@ func (e *Expr) evalSettled(row []value.Value, w *Warnings, m *Meter) value.Value
 	if e.fn == settledFormula && !readsWholeNumbers(e.Slots, row) || !m.Spend(nodeWork*int(e.steps)) {
 		return v
 	}
+	if e.fn == settledFormula {
+		if digits, unit := x.inShortDecimals(row); !math.IsNaN(digits) {
+			return value.Float(digits / unit)
+		}
+	}
 	run, isAffordable := e.exactRunOver(row, m)
 	inFloats := v
 	if isAffordable {
@@ -377,6 +386,38 @@ func (e *Expr) evalSettled(row []value.Value, w *Warnings, m *Meter) value.Value
 		}
 	}
 	return v
+}
+
+// inShortDecimals spares most formulas over integers math/big, which takes a hundred times as long. The result is exactly
+// digits / unit, where unit is a power of ten. digits is NaN unless 15 of them do at every step, so that nothing rounds, here or in PostgreSQL.
+func (e *Expr) inShortDecimals(row []value.Value) (digits, unit float64) {
+	digits, unit = math.NaN(), 1
+	switch {
+	case e.Op == OpSlot && row[e.Slot].Kind() == value.KindInt:
+		digits = row[e.Slot].Float()
+	case e.isConst() && e.Value.IsNumber():
+		if d, u, isShort := asDecimal(e.Value); isShort {
+			digits, unit = d.Float(), u.Float()
+		}
+	case e.Op >= OpAdd && e.Op <= OpDiv:
+		a, aUnit := e.Args[0].inShortDecimals(row)
+		b, bUnit := e.Args[1].inShortDecimals(row)
+		switch common := max(aUnit, bUnit); {
+		case e.Op == OpMul:
+			digits, unit = a*b, aUnit*bUnit
+		case e.Op != OpDiv:
+			a, b = float64(a*(common/aUnit)), float64(b*(common/bUnit))
+			if math.Abs(a)+math.Abs(b) < LeastLongInteger {
+				digits, unit = floatArithmetic(e.Op, a, b), common
+			}
+		case b >= 1 && b == math.Pow10(int(math.Round(math.Log10(b)))):
+			digits, unit = a*bUnit, aUnit*b
+		}
+	}
+	if math.Abs(digits) >= LeastLongInteger || unit > LeastLongInteger {
+		return math.NaN(), 1
+	}
+	return digits, unit
 }
 
 // readsWholeNumbers reports whether all the slots hold numbers, and one a whole one.
