@@ -31,6 +31,9 @@ const (
 	concurrentSnapshots = 8
 	concurrentCopies    = 8
 	concurrentPins      = 256
+	// mostRetakes bounds the rounds in which all shards that are behind others are read again,
+	// and mostHomeRetakes those that follow, for the homes alone.
+	mostRetakes, mostHomeRetakes = 2, 16
 	// Pins are renewed several times within the time after which retention evicts one.
 	pinEvery, hurriedPinEvery = 5 * time.Second, 500 * time.Millisecond
 	cleanupTimeout            = 5 * time.Second
@@ -78,8 +81,9 @@ type run struct {
 	noted     int
 	notedRuns []string
 	reader    string
-	// blocks is by shard.
+	// blocks and parts are by shard.
 	blocks [][]shard.Upload
+	parts  []map[shard.DatasetID]shard.Part
 
 	mu sync.Mutex
 	// pins has the position that each shard is to be held at. Zero holds it where it is.
@@ -252,13 +256,16 @@ func (r *run) unpinAll(ctx context.Context) {
 
 // takeSnapshots reads the control log last, so that it knows every tenant that has data.
 func (r *run) takeSnapshots(ctx context.Context) error {
-	shards, failing := errgroup.WithContext(ctx)
-	shards.SetLimit(concurrentSnapshots)
-	for s := range logtypes.Shard(r.from.File.Shards) {
-		shards.Go(func() error { return r.takeSnapshot(failing, s) })
-	}
-	if err := shards.Wait(); err != nil {
-		return err
+	r.parts = make([]map[shard.DatasetID]shard.Part, r.from.File.Shards)
+	for round := range 1 + mostRetakes + mostHomeRetakes {
+		shards, failing := errgroup.WithContext(ctx)
+		shards.SetLimit(concurrentSnapshots)
+		for s := range r.behind(round > mostRetakes) {
+			shards.Go(func() error { return r.takeSnapshot(failing, s) })
+		}
+		if err := shards.Wait(); err != nil {
+			return err
+		}
 	}
 	limited, cancel := context.WithTimeout(ctx, retryFor)
 	defer cancel()
@@ -280,6 +287,32 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 		}
 	}
 	return r.to.write(ctx, r.manifest.stateName(logtypes.Control), snapshot)
+}
+
+// behind returns the shards that have no snapshot yet, or one from before a drop or a change of width that another's
+// is from after. A restore mends that too, but it can't bring back the keys that the earlier one lacks (see shard/drops.go).
+//
+// While widths keep changing, some shard is always behind. So the last rounds are only for the homes that would
+// refuse repeats of deletes (see shard.Doubts). One round does that for one dataset, however busy.
+func (r *run) behind(homesOnly bool) map[logtypes.Shard]bool {
+	layout, behind := shard.Layout{Shards: uint32(len(r.parts))}, map[logtypes.Shard]bool{}
+	for i, parts := range r.parts {
+		s := logtypes.Shard(i)
+		if parts == nil {
+			behind[s] = true
+		}
+		for id, p := range parts {
+			at, part := layout.Home(id), p.Metadata
+			switch home := r.parts[at][id].Metadata; {
+			case homesOnly && (!p.HasBlocks || part.Route.Change <= home.Route.Change):
+			case part.Route.Change > home.Route.Change || part.Settings.LastDrop > home.Settings.LastDrop:
+				behind[at] = true
+			case part.Route.Change < home.Route.Change && !home.Route.Changing() && slices.Contains(layout.ReadSet(id, layout.Span(part.Route.To)), s):
+				behind[s] = true // it still takes batches by a route that has ended
+			}
+		}
+	}
+	return behind
 }
 
 func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
@@ -309,6 +342,15 @@ func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 	}
 	r.setPin(s, position)
 	r.manifest.Positions[s], r.blocks[s] = position, machine.LiveBlocks()
+	if r.parts[s] != nil {
+		if err := r.to.remove(ctx, []string{r.manifest.stateName(s)}); err != nil {
+			return err
+		}
+	}
+	r.parts[s] = map[shard.DatasetID]shard.Part{}
+	for _, part := range machine.Parts() {
+		r.parts[s][part.Dataset] = part
+	}
 	return r.to.write(ctx, r.manifest.stateName(s), q.Snapshot)
 }
 

@@ -120,6 +120,7 @@ func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (c
 		if unannounced && err == nil && plan.Loss != allowed.AcceptLoss {
 			unannounced = false
 			fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
+			fmt.Println("Repeat drops and deletes before batches, and leave out the events that they took: see \"Sending lost calls again\" in docs/operations.md.")
 		}
 		if err == nil && onlyReconciling(plan) {
 			continue // that call has done it, and the next shows the result

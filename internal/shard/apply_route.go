@@ -109,8 +109,8 @@ func (r *Drop) apply(c *Catalog) Verdict {
 	}
 	if d.Settings.Dropping {
 		// The new version voids whatever was decided for the dropped dataset, such as a change of width.
-		fresh := DefaultSettings
-		fresh.Version, fresh.LastDrop = r.Version+1, d.Settings.LastDrop
+		fresh := d.Settings.AfterDrop()
+		fresh.Version++
 		d.Settings, d.Settled = fresh, fresh.Version
 	}
 	if inUse {

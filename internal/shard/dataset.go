@@ -102,6 +102,9 @@ type Settings struct {
 	LastDrop  uint64
 	Dropping  bool
 	DroppedBy string
+	// DropKey is that drop's Call.Key. It and Doubts are for a home that has lost records: see drops.go.
+	DropKey Key
+	Doubts  Doubts
 }
 
 // RetentionInForce is the retention by which events expire now, or zero if none do.

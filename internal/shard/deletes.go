@@ -95,6 +95,12 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if v, decided := mem.judgeDelete(r, c.Time); decided {
 		return v
 	}
+	if first, known := m.copyFromLostOrigin(r); known {
+		key, content := r.identity()
+		first.Key, first.Content, first.Kept = key, content.Hash, max(r.Call.WindowStart(c.Time), r.KeyTime)
+		mem.deletes.add(first)
+		return Verdict{First: first.Position}
+	}
 	if m.isSuperseded(r) || m.mayBeRepeated(r) {
 		return void(Late)
 	}
@@ -110,12 +116,27 @@ func (m *Machine) delete(r *Delete) Verdict {
 		key, content := r.identity()
 		hash, tail := content.ofDelete(r.Meaning, r.WholeHash)
 		mem.deletes.add(Receipt{key, hash, tail, logtypes.Shard(v.Span), c.Position, max(r.Call.WindowStart(c.Time), r.KeyTime)})
+		if r.ByKey {
+			mem.deletes.add(Receipt{Key: r.callersKey(), Content: uint64(r.Origin), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
+		}
 		if r.Origin == 0 {
 			mem.noteMeaning(key, r.Meaning)
 			m.audit(r.Dataset, r.auditEntry())
 		}
 	}
 	return v
+}
+
+// callersKey is the second key under which a copy with ByKey is remembered. Its receipt has the origin in Content too.
+func (r *Delete) callersKey() Key { return KeyOf(string(r.Key[:]) + r.Where) }
+
+// copyFromLostOrigin returns the receipt of a copy of the same delete, from a record that the home has lost.
+// If the home has merely forgotten the key, after its window, this is a new delete.
+func (m *Machine) copyFromLostOrigin(r *Delete) (first Receipt, known bool) {
+	if r.ByKey {
+		first, known = m.memory(r.Dataset).deletes.find(r.callersKey())
+	}
+	return first, known && m.originWasLost(r.Dataset, logtypes.Position(first.Content))
 }
 
 func (m *memory) noteMeaning(key Key, meaning Meaning) {

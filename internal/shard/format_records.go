@@ -247,7 +247,7 @@ func (r *Delete) code(c *codec) {
 	c.sections(flagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller), r.Call.section(),
 		section{tagDrop, r.DropVersion != 0, func(c *codec) { number(c, &r.DropVersion) }},
 		r.Call.seenSection(), section{tagLastDrop, r.LastDrop != 0, func(c *codec) { number(c, &r.LastDrop) }},
-		flagSection(tagWholeHash, &r.WholeHash),
+		flagSection(tagWholeHash, &r.WholeHash), flagSection(tagByKey, &r.ByKey),
 		section{tagUnlessAfter, r.UnlessAfter != 0, func(c *codec) { number(c, &r.UnlessAfter) }})
 }
 
@@ -376,6 +376,11 @@ func (s *Settings) sections() []section {
 		number(c, &s.LastDrop)
 		c.flag(&s.Dropping)
 		c.text(&s.DroppedBy)
+	}}, {tagDropKey, s.DropKey != Key{}, func(c *codec) {
+		c.raw(s.DropKey[:])
+	}}, {tagDoubts, s.Doubts != Doubts{}, func(c *codec) {
+		signed(c, &s.Doubts.Deletes)
+		signed(c, &s.Doubts.Drops)
 	}}, flagSection(tagRetentionHeld, &s.RetentionHeld)}
 }
 

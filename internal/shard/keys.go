@@ -134,14 +134,14 @@ type memory struct {
 	keyless logtypes.Time
 
 	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it
-	// holds origins, in both Key and Content.
+	// holds origins, in both Key and Content, and for Delete.ByKey a second receipt.
 	deletes       keyTable
 	deleteHorizon logtypes.Time
 	deleteWindow  time.Duration
 	// meanings has, by key, those of the home shard's deletes, so that a repeat which
 	// finishes a delete gives the other shards the meaning that the first try had.
 	meanings map[Key]Meaning
-	// lostOrigin is the highest origin forgotten.
+	// lostOrigin is the highest origin forgotten, or that a salvage may have brought without its receipt.
 	lostOrigin logtypes.Position
 
 	// handovers has, by giver, how far the copying of its keys has got. It is in no snapshot.

@@ -113,7 +113,7 @@ func (m *Machine) judge(record Record) Verdict {
 	case *Data:
 		return m.data(r)
 	case *Delete:
-		if m.originWasLost(r) {
+		if m.originWasLost(r.Dataset, r.Origin) {
 			return void(Stale)
 		}
 		return m.delete(r)

@@ -47,11 +47,11 @@ type Reconciliation struct {
 	homeLosses []Loss
 }
 
-// originWasLost reports whether r copies a delete that its home has lost. The user may have sent that
+// originWasLost reports whether a dataset's home has lost the delete at a position. The user may have sent that
 // again long ago, under a new origin, so a copy from a node that was paused would remove later events.
-func (m *Machine) originWasLost(r *Delete) bool {
+func (m *Machine) originWasLost(id DatasetID, origin logtypes.Position) bool {
 	return slices.ContainsFunc(m.reconciliation.homeLosses, func(l Loss) bool {
-		return l.Took(Receipt{Shard: m.catalog.layout.Home(r.Dataset), Position: r.Origin})
+		return l.Took(Receipt{Shard: m.catalog.layout.Home(id), Position: origin})
 	})
 }
 
@@ -102,6 +102,18 @@ type Reconcile struct {
 	Horizon, Keyless logtypes.Time
 	// HomeLosses are those of the dataset's home shard.
 	HomeLosses []Loss
+	Mending
+}
+
+// Mending is what a round does in one shard about drops and deletes: see drops.go.
+type Mending struct {
+	// Clear is set if the shard's part predates the last drop.
+	Clear bool
+	// RecallDrop is set for a home that may have lost the key of that drop.
+	RecallDrop bool
+	// UnknownThrough is set if the part was salvaged, to the home's position. Such a part may
+	// have had any delete up to there, and batches after it, so it takes no more copies of those.
+	UnknownThrough logtypes.Position
 }
 
 // roundRecord is a record whose verdict depends on the shard's round, which readers do not keep.
@@ -140,6 +152,13 @@ func (r *Reconcile) judgeRound(m *Machine) Outcome {
 			return slices.ContainsFunc(r.Forget, func(l Loss) bool { return l.Took(receipt) })
 		})
 	}
+	mem.lostOrigin = max(mem.lostOrigin, r.UnknownThrough)
+	if r.Clear && m.catalog.isHome(r.Dataset) {
+		m.noteCarriedDrop(r.Dataset, r.Metadata.Settings, m.catalog.Position)
+	}
+	if r.RecallDrop {
+		m.recallDrop(r.Metadata.Settings, m.catalog.Time)
+	}
 	mem.horizon, mem.keyless = max(mem.horizon, r.Horizon), max(mem.keyless, r.Keyless)
 	for _, receipt := range r.Receipts {
 		if _, known := mem.batches.find(receipt.Key); !known {
@@ -166,6 +185,9 @@ func (*Resume) apply(*Catalog) Verdict  { return Verdict{} }
 
 func (r *Reconcile) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
+	if r.Clear {
+		c.clear(d)
+	}
 	d.Settings, d.Route, d.opened = r.Metadata.Settings, r.Metadata.Route, nil
 	if c.isHome(r.Dataset) {
 		d.Exists, d.Span, d.Settled = r.Metadata.Exists, r.Metadata.Span, r.Metadata.Settings.Version
@@ -184,6 +206,8 @@ type Part struct {
 	Dataset   DatasetID
 	Metadata  Metadata
 	HasBlocks bool
+	// Swept is set in a home that has had the delete of a drop which is unfinished.
+	Swept bool
 }
 
 // AskStrayReceipts asks for a page of the receipts that a round may have to drop or move: those
@@ -205,13 +229,7 @@ func isPartOfARound(q Question) bool {
 }
 
 func (q *AskRoutes) answer(m *Machine) {
-	q.Reconciliation = m.reconciliation
-	for _, id := range m.catalog.Datasets() {
-		d := m.catalog.datasets[id]
-		if d.Exists || d.Route.Change > 0 || len(d.Blocks) > 0 {
-			q.Parts = append(q.Parts, Part{id, d.Metadata, len(d.Blocks) > 0})
-		}
-	}
+	q.Reconciliation, q.Parts = m.reconciliation, m.Parts()
 }
 
 func (q *AskStrayReceipts) answer(m *Machine) {
@@ -243,7 +261,12 @@ func (r *Reconcile) code(c *codec) {
 	list(c, &r.Receipts, codeReceipt)
 	signed(c, &r.Horizon)
 	c.require(!r.Metadata.Route.Changing())
-	c.sections(byTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless)))...)
+	mending := section{tagMend, r.Mending != Mending{}, func(c *codec) {
+		c.flag(&r.Clear)
+		c.flag(&r.RecallDrop)
+		number(c, &r.UnknownThrough)
+	}}
+	c.sections(byTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), mending))...)
 }
 
 func lossesSection(losses *[]Loss) section {
@@ -276,7 +299,7 @@ func (q *AskRoutes) reply(c *codec) {
 		p.Dataset.code(c)
 		p.Metadata.code(c)
 		c.flag(&p.HasBlocks)
-		c.innerSections(p.Metadata.Settings.sections()...)
+		c.innerSections(byTag(append(p.Metadata.Settings.sections(), flagSection(tagMend, &p.Swept)))...)
 	})
 }
 

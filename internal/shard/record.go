@@ -95,6 +95,9 @@ type Delete struct {
 	LastDrop uint64
 	// WholeHash has the receipt keep the whole hash of Where. Only earlier builds left it out of a caller's delete.
 	WholeHash bool
+	// ByKey is set in the copies of a delete whose caller chose Key. The shard then remembers that too. If the home
+	// loses the delete, its repeat gets a new Origin, and only the key keeps it from the events that have come since.
+	ByKey bool
 	// UnlessAfter, if set, makes a new delete Busy if the home shard has another of the dataset above that
 	// position. So of several that come together to slow logs, only one has to be copied to every shard.
 	UnlessAfter logtypes.Position

@@ -69,16 +69,18 @@ func (m *Machine) LiveBlocks() (blocks []Upload) {
 // The snapshots were taken one after another while the cluster ran. Each is a true state of
 // its shard, but together they may be no state that the cluster was ever in: a dataset's home
 // can be from before a change of width, and its other shards from after it. So whatever spans
-// shards is worked out again from what the shards hold. Their events are not touched.
+// shards is worked out again from what the shards hold. Their events are not touched,
+// unless another shard knows that they were dropped: see drops.go.
 //
 // Positions skip to a new history. A shard may remember a delete that its home's snapshot is
 // too early for, by its position in the home. If the home used that position again, for a new
 // delete, the shard would take it for a repeat and not apply it.
 func StartHistory(machines []*Machine) logtypes.Position {
 	var history uint64
+	var now logtypes.Time
 	holders := map[DatasetID][]*Machine{}
 	for _, m := range machines {
-		history = max(history, m.catalog.Position.History())
+		history, now = max(history, m.catalog.Position.History()), max(now, m.catalog.Time)
 		for id := range m.memories {
 			if m.catalog.datasets[id] == nil {
 				holders[id] = append(holders[id], m)
@@ -88,11 +90,14 @@ func StartHistory(machines []*Machine) logtypes.Position {
 			holders[id] = append(holders[id], m)
 		}
 	}
-	for id, held := range holders {
-		reconcile(machines, id, held)
-	}
 	start := logtypes.StartOfHistory(history + 1)
+	for id, held := range holders {
+		reconcile(machines, id, held, start, now)
+	}
 	for _, m := range machines {
+		slices.SortFunc(m.reconciliation.homeLosses, func(a, b Loss) int { // they were added in no fixed order
+			return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Kept, b.Kept), cmp.Compare(a.Resumed, b.Resumed))
+		})
 		m.startAt(start)
 	}
 	return start
@@ -100,10 +105,27 @@ func StartHistory(machines []*Machine) logtypes.Position {
 
 // reconcile leaves a dataset settled, with every block in its read set, and with each key
 // remembered in the shard that accepts it just if the key's batch is in the snapshots.
-func reconcile(machines []*Machine, id DatasetID, holders []*Machine) {
+func reconcile(machines []*Machine, id DatasetID, holders []*Machine, start logtypes.Position, now logtypes.Time) {
 	layout := machines[0].catalog.layout
 	home := machines[layout.Home(id)]
-	metadata := settledMetadata(home, id, holders)
+	latest := home.catalog.lookup(id).Metadata
+	for _, m := range holders {
+		if d := m.catalog.lookup(id); d.Settings.Version > latest.Settings.Version {
+			latest = d.Metadata
+		}
+	}
+	homePredates := home.part(id).Predates(latest.Settings)
+	for _, m := range holders {
+		if m.part(id).Predates(latest.Settings) {
+			m.catalog.clear(m.catalog.lookup(id))
+		}
+		m.noteDeletesAheadOf(home, id, start)
+	}
+	if homePredates {
+		home.noteCarriedDrop(id, latest.Settings, start)
+		home.recallDrop(latest.Settings, now)
+	}
+	metadata := settledMetadata(home, id, holders, latest, now)
 	receipts, horizon := heldReceipts(machines, id, holders)
 
 	concerned := map[*Machine]bool{}
@@ -135,27 +157,50 @@ func reconcile(machines []*Machine, id DatasetID, holders []*Machine) {
 	}
 }
 
+// noteDeletesAheadOf treats the records after the home's snapshot as lost, if this shard has a delete from them.
+func (m *Machine) noteDeletesAheadOf(home *Machine, id DatasetID, start logtypes.Position) {
+	loss, mem := Loss{home.catalog.shard, home.catalog.Position, start}, m.memories[id]
+	if m == home || mem == nil || slices.Contains(m.reconciliation.homeLosses, loss) {
+		return
+	}
+	if slices.ContainsFunc(mem.deletes.receipts, func(r Receipt) bool { return logtypes.Position(r.Content) > loss.Kept }) {
+		m.reconciliation.homeLosses = append(m.reconciliation.homeLosses, loss)
+	}
+}
+
 // settledMetadata returns a dataset's metadata with no change under way. Its version and the
 // number of its route are the highest in any shard, so that each accepts the next change.
-func settledMetadata(home *Machine, id DatasetID, holders []*Machine) Metadata {
+func settledMetadata(home *Machine, id DatasetID, holders []*Machine, latest Metadata, now logtypes.Time) Metadata {
 	layout := home.catalog.layout
 	metadata := home.catalog.lookup(id).Metadata
-	latest, hasBlocks := metadata, false
+	lacksDrop := metadata.Settings.Version < latest.Settings.LastDrop
+	var hasBlocks, spread bool
 	var change uint64
 	for _, m := range holders {
 		d := m.catalog.lookup(id)
 		change = max(change, d.Route.Change)
-		if d.Settings.Version > latest.Settings.Version {
-			latest = d.Metadata
-		}
 		if len(d.Blocks) > 0 {
+			spread = spread || d.Route.Change > metadata.Route.Change
 			offset := (uint32(m.catalog.shard) + layout.Shards - uint32(layout.Home(id))) % layout.Shards
 			metadata.Span, hasBlocks = max(metadata.Span, offset+1), true
 		}
 	}
+	if latest.Settings.Dropping {
+		latest.Settings = latest.Settings.AfterDrop()
+		latest.Settings.Version++
+	}
+	if lacksDrop || metadata.Settings.Dropping {
+		metadata.Exists, metadata.Settings, metadata.Route.To = false, latest.Settings.AfterDrop(), 1
+		if !hasBlocks {
+			metadata.Span = 1
+		}
+	}
 	if !metadata.Exists && hasBlocks {
-		// It was created after the home's snapshot, or dropped before that and after another's.
+		// It was created after the home's snapshot.
 		metadata.Exists, metadata.Settings, metadata.Route = true, latest.Settings, latest.Route
+	}
+	if spread {
+		metadata.Settings.Doubts.Raise(now, lacksDrop)
 	}
 	metadata.Settings.Version = latest.Settings.Version
 	metadata.Route = Route{Change: change, From: metadata.Route.To, To: metadata.Route.To}
@@ -210,7 +255,7 @@ func (m *Machine) startAt(start logtypes.Position) {
 	}
 	m.uploads, m.marks = nil, nil
 	m.requiredList = 0 // the new cluster numbers its lists afresh
-	m.reconciliation, m.sparing, m.salvage = Reconciliation{}, sparing{}, nil
+	m.reconciliation, m.sparing, m.salvage = Reconciliation{homeLosses: m.reconciliation.homeLosses}, sparing{}, nil
 }
 
 // Rewind takes a snapshot whose stamps followed clocks that were ahead back to the true time, before
@@ -232,6 +277,7 @@ func (m *Machine) Rewind(now logtypes.Time) {
 	for _, d := range c.datasets {
 		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), 0))
 		d.Announcement = nil
+		back(&d.Settings.Doubts.Deletes, &d.Settings.Doubts.Drops)
 		for i, b := range d.Blocks {
 			rewound := *b
 			back(&rewound.Added)

@@ -57,6 +57,10 @@ const (
 	tagLastDrop
 	tagWholeHash
 	tagTwins
+	tagDropKey
+	tagDoubts
+	tagMend
+	tagByKey
 )
 
 // The numbers between are free.

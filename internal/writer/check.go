@@ -28,6 +28,7 @@ type Checked struct {
 	at logtypes.Position
 	// mayLoseDigits is as in sql.Condition.
 	mayLoseDigits bool
+	doubts        shard.Doubts
 }
 
 // Check fixes the meaning of a delete's condition. Unless forced, it refuses one that
@@ -74,7 +75,7 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 			return Checked{}, err
 		}
 	}
-	return Checked{meaning, covers(condition), shards, at, condition.MayLoseDigits}, nil
+	return Checked{meaning, covers(condition), shards, at, condition.MayLoseDigits, home.Metadata.Settings.Doubts}, nil
 }
 
 // planning runs work in the tenant's turn, and calls its errors of SQL the sender's.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -103,6 +102,9 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if err != nil {
 		return nil, err
 	}
+	if err := c.refuseInDoubt("delete", d.Key, d.KeyTime, checked.doubts.Deletes); err != nil {
+		return nil, err
+	}
 	record.Meaning, record.Covers = checked.Meaning, checked.Covers
 	refund = func() {}
 	if d.Charge != nil {
@@ -131,6 +133,16 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	return refund, nil
 }
 
+// refuseInDoubt refuses a call whose key the home does not know, if it may have lost that: see shard.Doubts.
+func (c *Client) refuseInDoubt(call, key string, keyTime, doubt logtypes.Time) error {
+	if key == "" || doubt == 0 || cmp.Or(keyTime, c.LogTime().Add(-max(c.KeyWindow, clock.CallKeyWindow))) > doubt {
+		return nil
+	}
+	return apierr.New(apierr.KeyExpired, "this may be the repeat of a %s that a recovery or a restore has lost track of, and the dataset has events "+
+		"that may have come after that. Nothing was deleted. If the %[1]s is meant for all that is there now, send it without a key, or under a UUIDv7 made after %s",
+		call, time.Unix(0, int64(doubt)).UTC().Add(time.Second).Format(time.RFC3339))
+}
+
 // recall returns the verdict that a shard would give a repeat, if it knows the key.
 // Unlike an append, that writes nothing, and cannot count as a new delete.
 func (c *Client) recall(ctx context.Context, at logtypes.Shard, record *shard.Delete) (r Result, known bool, err error) {
@@ -156,6 +168,7 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 		}
 	}
 	record.Origin, record.Caller, record.Call.Seen = home.Position, "", 0
+	record.ByKey = record.Call.Independent && record.DropVersion == 0
 	if repeat && len(shards) > 1 && !record.ForgetFields {
 		// Every shard must get the first try's meaning, whatever fields have appeared since.
 		condition, err := parse(record.Where, home.Meaning)
@@ -200,7 +213,7 @@ func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Resu
 		return 0, err
 	}
 	at := c.Layout.Home(record.Dataset)
-	drop, known, err := c.recall(ctx, at, deleteOfDrop(record.Dataset, s.Settings.LastDrop))
+	drop, known, err := c.recall(ctx, at, shard.DeleteOfDrop(record.Dataset, s.Settings.LastDrop))
 	if err != nil || known && drop.Position > home.Position || !known && s.Settings.Dropping {
 		return 0, err
 	}
@@ -229,7 +242,8 @@ func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard
 		return 0, clock.ErrLate
 	}
 	if err == nil && result.Outcome != shard.Applied {
-		return 0, fmt.Errorf("shard %d no longer knows whether it has this delete: send it under a new key", to)
+		return 0, apierr.New(apierr.KeyExpired, "shard %d no longer knows whether it has this delete, and may have events that came after it. "+
+			"If the delete is meant for all that is there now, send it under a new key", to)
 	}
 	return result.Position, err
 }
@@ -305,7 +319,7 @@ func notFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no
 //
 // One record begins the drop, and from then on Settle finishes it, on whichever node.
 func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) error {
-	call, err := c.callOn(ctx, id, "drop")
+	call, err := c.callOn(ctx, id, shard.DropContent)
 	if err != nil {
 		return err
 	}
@@ -323,10 +337,15 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 		if !s.Exists {
 			return c.noteCall(ctx, id, call, !existed)
 		}
+		key := clock.ArrivalOf(ctx).Key
+		if refused := c.refuseInDoubt("drop", key, clock.KeyTime(key), s.Settings.Doubts.Drops); refused != nil {
+			return c.unlessMade(ctx, id, call, refused)
+		}
 		// With one partition the home shard alone can tell whether anything is left.
 		begin := &shard.Configure{Dataset: id, Settings: s.Settings, Width: 1, Call: call}
 		begin.Settings.Version++
 		begin.Settings.LastDrop, begin.Settings.Dropping, begin.Settings.DroppedBy = begin.Settings.Version, true, caller
+		begin.Settings.DropKey = call.Key
 		err = c.stepOfCall(ctx, id, begin)
 		if err == nil {
 			if _, err := c.Settle(ctx, id); err != nil {
@@ -341,7 +360,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 // finishDrop is for a settled dataset that is being dropped. All who help write the same delete,
 // so each shard takes it once, and none takes it after the settings' version has moved on.
 func (c *Client) finishDrop(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
-	all := *deleteOfDrop(id, s.Settings.Version)
+	all := *shard.DeleteOfDrop(id, s.Settings.Version)
 	all.KeyWindow, all.Caller = c.KeyWindow, s.Settings.DroppedBy
 	if c.Clock != nil { // for the audit trail, by which rules' histories are erased, and to void late deletes
 		now := c.LogTime()
@@ -355,11 +374,4 @@ func (c *Client) finishDrop(ctx context.Context, id shard.DatasetID, s shard.Met
 		return apierr.New(apierr.Unavailable, "a drop of the dataset is unfinished: %v", err)
 	}
 	return c.step(ctx, c.Layout.Home(id), &shard.Drop{Dataset: id, Version: s.Settings.Version})
-}
-
-func deleteOfDrop(id shard.DatasetID, version uint64) *shard.Delete {
-	return &shard.Delete{
-		Dataset: id, Where: "true", Covers: shard.Always, ForgetFields: true, DropVersion: version,
-		Key: shard.KeyOf(fmt.Sprint("\x00drop ", version)), // no header can hold that key
-	}
 }

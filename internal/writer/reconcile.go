@@ -19,7 +19,7 @@ const (
 )
 
 // Reconcile makes the datasets consistent again after an operator has accepted the loss of some
-// shards' latest records (see shard/reconcile.go). It keeps every event that is left, and the latest
+// shards' latest records (see shard/reconcile.go). It keeps every event that is left and was not dropped, and the latest
 // settings that any shard has. It needs every shard, and the blob store. After an error, call it again: some shards may
 // refuse batches until a call has succeeded.
 func (c *Client) Reconcile(ctx context.Context) error {
@@ -53,7 +53,8 @@ func (c *Client) Reconcile(ctx context.Context) error {
 type reconciler struct {
 	*Client
 	round     uint64
-	shards    []shard.AskRoutes // the latest answer of each
+	shards    []shard.AskRoutes   // the latest answer of each
+	positions []logtypes.Position // at which each gave it
 	suspended map[logtypes.Shard]bool
 }
 
@@ -63,12 +64,25 @@ type spreadDataset struct {
 	// home is the home shard's metadata, and latest the one with the highest version.
 	home, latest shard.Metadata
 	lastChange   uint64
+	parts        map[logtypes.Shard]shard.Part
 	// extent counts the shards from the home on that may have been part of the
-	// dataset, and filled those through the last that has blocks.
+	// dataset, and filled those through the last that keeps blocks.
 	extent, filled uint32
 }
 
-func (d *spreadDataset) exists() bool { return d.home.Exists || d.filled > 0 }
+// keepsBlocks reports whether a shard has blocks that the last drop does not take.
+func (d *spreadDataset) keepsBlocks(s logtypes.Shard) bool {
+	return d.parts[s].HasBlocks && !d.parts[s].Predates(d.latest.Settings)
+}
+
+// homeLacksDrop reports whether the home has lost even the beginning of the last drop.
+func (d *spreadDataset) homeLacksDrop() bool {
+	return d.home.Settings.Version < d.latest.Settings.LastDrop
+}
+
+func (d *spreadDataset) exists() bool {
+	return d.filled > 0 || d.home.Exists && !d.home.Settings.Dropping && !d.homeLacksDrop()
+}
 
 // suspend stops the shards that have lost records, and all that share a dataset with one. It returns
 // the datasets as they are once those have stopped. Until then a dataset may spread further, so it repeats.
@@ -110,9 +124,9 @@ func (r *reconciler) stepAll(ctx context.Context, shards []logtypes.Shard, recor
 }
 
 func (r *reconciler) survey(ctx context.Context) ([]*spreadDataset, error) {
-	r.shards = make([]shard.AskRoutes, r.Layout.Shards)
-	err := forEach(make([]struct{}, r.Layout.Shards), func(s int, _ struct{}) error {
-		_, err := shard.Ask(ctx, r.Log, logtypes.Shard(s), &r.shards[s])
+	r.shards, r.positions = make([]shard.AskRoutes, r.Layout.Shards), make([]logtypes.Position, r.Layout.Shards)
+	err := forEach(make([]struct{}, r.Layout.Shards), func(s int, _ struct{}) (err error) {
+		r.positions[s], err = shard.Ask(ctx, r.Log, logtypes.Shard(s), &r.shards[s])
 		return err
 	})
 	if err != nil {
@@ -122,9 +136,16 @@ func (r *reconciler) survey(ctx context.Context) ([]*spreadDataset, error) {
 	for s, q := range r.shards {
 		for _, part := range q.Parts {
 			if byID[part.Dataset] == nil {
-				byID[part.Dataset] = &spreadDataset{id: part.Dataset, latest: part.Metadata}
+				byID[part.Dataset] = &spreadDataset{id: part.Dataset, latest: part.Metadata, parts: map[logtypes.Shard]shard.Part{}}
 			}
 			byID[part.Dataset].add(r.Layout, logtypes.Shard(s), part)
+		}
+	}
+	for _, d := range byID {
+		for offset, s := range r.Layout.ReadSet(d.id, d.extent) {
+			if d.keepsBlocks(s) {
+				d.filled = uint32(offset) + 1
+			}
 		}
 	}
 	return slices.Collect(maps.Values(byID)), nil
@@ -141,25 +162,56 @@ func (d *spreadDataset) add(layout shard.Layout, at logtypes.Shard, part shard.P
 	}
 	d.lastChange = max(d.lastChange, s.Route.Change)
 	d.extent = max(d.extent, offset+1, s.Span, layout.Span(s.Route.From), layout.Span(s.Route.To))
-	if part.HasBlocks {
-		d.filled = max(d.filled, offset+1)
-	}
+	d.parts[at] = part
 }
 
 // needsMending reports whether one of a dataset's shards has lost records, and the dataset has had
-// others too, or has batches there without their keys.
+// others too, or was salvaged, or is being dropped.
 func (r *reconciler) needsMending(d *spreadDataset) bool {
 	return slices.ContainsFunc(r.Layout.ReadSet(d.id, d.extent), func(s logtypes.Shard) bool {
-		return r.shards[s].Unreconciled && (d.extent > 1 || r.shards[s].KeylessUntil(d.id) != 0)
+		return r.shards[s].Unreconciled && (d.extent > 1 || r.shards[s].SalvagedAt(d.id) != 0 || d.home.Settings.Dropping)
 	})
+}
+
+// wasSalvaged reports whether a shard's part is from a checkpoint of what it has just lost.
+// That has later events than the shard has keys of deletes and drops for.
+func (r *reconciler) wasSalvaged(s logtypes.Shard, id shard.DatasetID) bool {
+	q := &r.shards[s]
+	return q.Unreconciled && q.SalvagedAt(id) > q.Losses[len(q.Losses)-1].Kept
+}
+
+// doubts returns the dataset's, raised if it keeps events that came after a delete or a drop which no shard can recognize.
+func (r *reconciler) doubts(d *spreadDataset) shard.Doubts {
+	doubts, home := d.latest.Settings.Doubts, r.Layout.Home(d.id)
+	drops := d.homeLacksDrop() || r.wasSalvaged(home, d.id) && d.latest.Settings.LastDrop != 0
+	for s, part := range d.parts {
+		if r.shards[home].Unreconciled && d.keepsBlocks(s) &&
+			(part.Metadata.Route.Change > d.home.Route.Change || r.wasSalvaged(s, d.id) || r.wasSalvaged(home, d.id)) {
+			doubts.Raise(r.LogTime(), drops)
+		}
+	}
+	return doubts
+}
+
+func (r *reconciler) mending(d *spreadDataset, s logtypes.Shard) shard.Mending {
+	home := r.Layout.Home(d.id)
+	m := shard.Mending{Clear: d.parts[s].Predates(d.latest.Settings)}
+	if s == home {
+		m.RecallDrop = d.homeLacksDrop() || r.wasSalvaged(home, d.id)
+	} else if d.keepsBlocks(s) && r.wasSalvaged(s, d.id) {
+		m.UnknownThrough = r.positions[home]
+	}
+	return m
 }
 
 // settled returns the metadata that all of the dataset's shards are to have.
 func (d *spreadDataset) settled(layout shard.Layout) shard.Metadata {
-	s := shard.Metadata{Settings: shard.DefaultSettings, Route: shard.Route{From: 1, To: 1}, Span: 1, Exists: d.exists()}
+	s := shard.Metadata{Settings: d.latest.Settings.AfterDrop(), Route: shard.Route{From: 1, To: 1}, Span: 1, Exists: d.exists()}
 	if s.Exists {
 		width := d.latest.Route.To
-		s.Settings, s.Route = d.latest.Settings, shard.Route{From: width, To: width}
+		if !d.latest.Settings.Dropping {
+			s.Settings, s.Route = d.latest.Settings, shard.Route{From: width, To: width}
+		}
 		s.Span = max(d.home.Span, d.filled, layout.Span(width))
 	}
 	s.Settings.Version = d.latest.Settings.Version + versionSkip
@@ -172,9 +224,10 @@ func (d *spreadDataset) settled(layout shard.Layout) shard.Metadata {
 // when the key moves, so every batch that is left has one somewhere.
 func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 	metadata, shards := d.settled(r.Layout), r.Layout.ReadSet(d.id, d.extent)
-	if metadata.Exists && r.mustHold(d) {
+	if metadata.Settings.Retention != 0 && r.mustHold(d) {
 		metadata.Settings.RetentionHeld = true
 	}
+	metadata.Settings.Doubts = r.doubts(d)
 	strays := make([]shard.AskStrayReceipts, len(shards))
 	err := forEach(shards, func(i int, s logtypes.Shard) (err error) {
 		strays[i], err = r.strayReceipts(ctx, s, d.id, metadata.Route.To)
@@ -200,7 +253,7 @@ func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 	}
 	return forEach(shards, func(_ int, s logtypes.Shard) error {
 		record := shard.Reconcile{Round: r.round, Dataset: d.id, Metadata: metadata, Forget: forget[s], Horizon: horizon, Keyless: keyless}
-		record.HomeLosses = r.shards[shards[0]].Losses
+		record.HomeLosses, record.Mending = r.shards[shards[0]].Losses, r.mending(d, s)
 		for rest := arriving[s]; ; record.Forget = nil {
 			count := min(len(rest), receiptsPerRecord)
 			record.Receipts, rest = rest[:count], rest[count:]

@@ -159,6 +159,10 @@ func (s *Scanner) Applied(record shard.Record) {
 		s.dictionaries.deleted(r.Dataset, time.Now(), false)
 	case *shard.Purge:
 		s.dictionaries.deleted(r.Dataset, time.Now(), true)
+	case *shard.Reconcile:
+		if r.Clear {
+			s.dictionaries.deleted(r.Dataset, time.Now(), false)
+		}
 	}
 }
 

@@ -197,7 +197,7 @@ func (m *Manager) forget(now time.Time) {
 }
 
 // Applied must be shown each record that changes a catalog, before any snapshot has it.
-// These three kinds are the only ones that add or hide rows, apart from retention,
+// These four kinds are the only ones that add or hide rows, apart from retention,
 // which a query takes from its own snapshot.
 func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, record shard.Record) {
 	switch r := record.(type) {
@@ -212,6 +212,10 @@ func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, record shard.Recor
 		})
 	case *shard.Purge:
 		m.withMaintainer(r.Dataset, s, func(mt *maintainer) { mt.set.dropAll() })
+	case *shard.Reconcile:
+		if r.Clear {
+			m.withMaintainer(r.Dataset, s, func(mt *maintainer) { mt.set.dropAll() })
+		}
 	}
 }
 

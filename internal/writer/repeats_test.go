@@ -1,0 +1,363 @@
+package writer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+const storyShards = 4
+
+// A story is calls on one dataset, one after another, each under its number as a key.
+// Its deletes match every event, and a batch has its number plus one as its count of rows.
+type story struct {
+	*Client
+	t     *testing.T
+	logs  *logtest.Log
+	calls []string
+}
+
+// cut is the position that each shard goes back to.
+type cut [storyShards]logtypes.Position
+
+func newStory(t *testing.T) *story {
+	c, logs := newClient(storyShards)
+	c.Clock = clocktest.Run(t, 0)
+	return &story{Client: c, t: t, logs: logs}
+}
+
+func (s *story) widen(width shard.Width) {
+	must(s.Configure(s.t.Context(), id, Change{Partitions: &width}))
+}
+
+// do makes a call some times, and returns the number of the last.
+func (s *story) do(call string, times int) int {
+	for range times {
+		s.calls = append(s.calls, call)
+		if err := s.repeat(len(s.calls) - 1); err != nil {
+			s.t.Fatal(call, err)
+		}
+	}
+	return len(s.calls) - 1
+}
+
+func (s *story) repeat(n int) (err error) {
+	ctx, key := s.t.Context(), fmt.Sprint(n)
+	switch s.calls[n] {
+	case "drop":
+		err = s.Drop(clocktest.Arrive(ctx, key), id, "")
+	case "delete":
+		_, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: "true", Key: key})
+	default:
+		batch := shard.Batch{Key: shard.KeyOf(key), Keyed: true}
+		block := Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: uint32(n + 1)}, Batches: []shard.Batch{batch}}
+		for saved := (Saved{}); saved.Position == 0 && len(saved.Conflicts) == 0; {
+			saved = must(s.Save(ctx, id, must(s.Route(ctx, id, batch.Key)), block))
+		}
+	}
+	return err
+}
+
+func (s *story) now() (at cut) {
+	for i := range at {
+		at[i] = must(s.logs.Committed(s.t.Context(), logtypes.Shard(i)))
+	}
+	return at
+}
+
+// machine returns a shard's state at a position.
+func (s *story) machine(i int, at logtypes.Position) *shard.Machine {
+	m := shard.NewMachine(s.Layout, logtypes.Shard(i))
+	for _, e := range must(s.logs.Read(s.t.Context(), logtypes.Shard(i), 0, 1<<30)).Entries {
+		if e.Position <= at {
+			must(m.Apply(e.Position, e.Time, e.Record))
+		}
+	}
+	return m
+}
+
+// lose has the shards go back in an accepted loss. The first rounds are cut short.
+func (s *story) lose(to cut) {
+	for i, at := range s.now() {
+		if to[i] < at {
+			must(0, s.logs.Lose(logtypes.Shard(i), to[i]))
+		}
+	}
+	s.Client = New(s.Config)
+	for spared := range logtypes.Shard(2) {
+		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			if r, _ := shard.Decode(call.Record); r != nil && call.Shard != s.Layout.Partition(id, uint32(1-spared)) {
+				if _, mends := r.(*shard.Reconcile); mends && to[0]%3 == logtypes.Position(spared) {
+					return log.ErrUnavailable
+				}
+			}
+			return nil
+		})
+		_ = s.Reconcile(s.t.Context())
+	}
+	s.logs.SetHook(nil)
+	must(0, s.Reconcile(s.t.Context()))
+}
+
+// restore goes on in a new cluster, from a backup that has each shard up to its own position.
+func (s *story) restore(to cut) {
+	var machines []*shard.Machine
+	for i, at := range to {
+		machines = append(machines, s.machine(i, at))
+	}
+	shard.StartHistory(machines)
+	s.logs = logtest.New(func(i logtypes.Shard) log.Machine {
+		m := shard.NewMachine(s.Layout, i)
+		must(0, cmp.Or(m.Restore(machines[i].Snapshot(nil)), m.CheckInvariants()))
+		return struct{ log.Machine }{m} // so that it takes the skip to a new history for no loss
+	})
+	for i := range to {
+		must(0, s.logs.Lose(logtypes.Shard(i), 0))
+	}
+	config := s.Config
+	config.Log = s.logs
+	s.Client = New(config)
+}
+
+// batches returns the numbers of those that any shard has.
+func (s *story) batches() (numbers []int) {
+	for i := range logtypes.Shard(storyShards) {
+		for _, b := range must(s.takeStock(s.t.Context(), i)).catalog.Dataset(id).Blocks {
+			numbers = append(numbers, int(b.Rows)-1)
+		}
+	}
+	if got := visibleBatches(s.t.Context(), s.Client); got != len(numbers) {
+		s.t.Errorf("queries would read %d of the batches %v", got, numbers)
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+func after(n int, batches []int) []int {
+	return slices.DeleteFunc(slices.Clone(batches), func(b int) bool { return b < n })
+}
+
+// eachSetback runs a test once with an accepted loss, and once with a restore.
+func eachSetback(t *testing.T, test func(s *story, goBack func(cut))) {
+	for name, setback := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore} {
+		t.Run(name, func(t *testing.T) {
+			simtime.Test(t, func(t *testing.T) {
+				s := newStory(t)
+				test(s, func(to cut) { setback(s, to) })
+			})
+		})
+	}
+}
+
+// but returns a cut with one of the dataset's partitions taken from another.
+func (s *story) but(at cut, partition uint32, other cut) cut {
+	i := s.Layout.Partition(id, partition)
+	at[i] = other[i]
+	return at
+}
+
+// CK1 and CK6.
+func TestADropReachesTheShardsThatLackIt(t *testing.T) {
+	for partition := range uint32(2) {
+		eachSetback(t, func(s *story, goBack func(cut)) {
+			s.widen(4)
+			s.do("batch", 12)
+			before := s.now()
+			drop := s.do("drop", 1)
+			goBack(s.but(s.now(), partition, before))
+			if left := s.batches(); len(left) > 0 || must(s.Metadata(s.t.Context(), id)).Exists {
+				s.t.Errorf("the dataset is back, with the batches %v", left)
+			}
+			s.widen(4)
+			next := s.do("batch", 1)
+			if err := s.repeat(drop); err != nil || !slices.Equal(s.batches(), []int{next}) {
+				s.t.Errorf("after the drop's repeat (%v), the next dataset has the batches %v", err, s.batches())
+			}
+		})
+	}
+}
+
+// CK2. The home loses the call, and the other shards keep later batches.
+func TestTheRepeatOfALostCallIsFinishedAtItsOldPlace(t *testing.T) {
+	for _, call := range []string{"drop", "delete"} {
+		eachSetback(t, func(s *story, goBack func(cut)) {
+			s.widen(4)
+			s.do("batch", 12)
+			before := s.now()
+			n := s.do(call, 1)
+			s.widen(4)
+			s.do("batch", 12)
+			want := s.batches()
+			goBack(s.but(s.now(), 0, before))
+			for ; n < len(s.calls); n++ {
+				must(0, s.repeat(n))
+			}
+			if got := s.batches(); !slices.Equal(got, want) {
+				s.t.Errorf("after a %s, the batches are %v, and not %v", call, got, want)
+			}
+		})
+	}
+}
+
+// CK2. The shards that joined later never had the delete.
+func TestOnlyKeysThatALostCallMayHaveHadAreRefused(t *testing.T) {
+	eachSetback(t, func(s *story, goBack func(cut)) {
+		ctx := s.t.Context()
+		s.do("batch", 1)
+		before := s.now()
+		lost := s.do("delete", 1)
+		s.widen(4)
+		s.do("batch", 12)
+		goBack(s.but(s.now(), 0, before))
+		if err := s.repeat(lost); !apierr.Is(err, apierr.KeyExpired) {
+			s.t.Errorf("the repeat got %v", err)
+		}
+		later := logtypes.TimeOf(time.Now().Add(6 * time.Minute))
+		must(s.Delete(ctx, id, Deletion{Where: "true"}))
+		time.Sleep(6 * time.Minute)
+		must(s.Delete(ctx, id, Deletion{Where: "true", Key: "UUIDv7", KeyTime: later}))
+		time.Sleep(time.Hour)
+		s.do("delete", 1)
+	})
+}
+
+// CK2. A checkpoint brings back the batches that followed a call, but not the call's key.
+func TestARepeatSparesTheBatchesOfASalvage(t *testing.T) {
+	for _, call := range []string{"drop", "delete"} {
+		for partition := range uint32(2) {
+			simtime.Test(t, func(t *testing.T) {
+				s, ctx := newStory(t), t.Context()
+				s.widen(2)
+				s.do("batch", 12)
+				before, lossy := s.now(), s.Layout.Partition(id, partition)
+				collected := must(s.takeStock(ctx, lossy)).catalog.Dataset(id).Blocks[0].Blob.Name(lossy)
+				n := s.do(call, 1)
+				s.widen(2)
+				s.do("batch", 12)
+				want := s.batches()
+				checkpoint, _ := must(s.takeStock(ctx, lossy)).catalog.Encode()
+				must(0, cmp.Or(s.Blobs.Put(ctx, must(s.NewBlob(ctx, lossy, 0)).Name(lossy), checkpoint), s.Blobs.Delete(ctx, []string{collected})))
+				s.lose(s.but(s.now(), partition, before))
+				err := s.repeat(n)
+				if got := s.batches(); !slices.Equal(got, want) || err != nil && (call == "drop" || !apierr.Is(err, apierr.KeyExpired)) {
+					t.Errorf("partition %d, %s: the repeat got %v, and left %v of %v", partition, call, err, got, want)
+				}
+			})
+		}
+	}
+}
+
+// Each shard goes back to any record of a random story. The steps are those of docs/operations.md.
+func TestRepeatsAfterAnySetbackTakeNoLaterBatch(t *testing.T) {
+	for seed := range uint64(200) {
+		eachSetback(t, func(s *story, goBack func(cut)) {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			var removals, drops []int
+			for range 1 + rng.IntN(4) {
+				if rng.IntN(3) > 0 {
+					s.widen(1 << rng.IntN(3))
+				}
+				s.do("batch", 6)
+				switch rng.IntN(3) {
+				case 0:
+					drops = append(drops, s.do("drop", 1))
+					removals = append(removals, len(s.calls)-1)
+				case 1:
+					removals = append(removals, s.do("delete", 1))
+				}
+			}
+			s.widen(1 << rng.IntN(3))
+			s.do("batch", 6)
+			want, to := s.batches(), s.now()
+			var held []int
+			for i := range to {
+				if rng.IntN(2) == 0 {
+					to[i] = logtypes.Position(rng.Uint64N(uint64(to[i]) + 1))
+				}
+				for _, u := range s.machine(i, to[i]).LiveBlocks() {
+					held = append(held, int(u.Rows)-1)
+				}
+			}
+			slices.Sort(held)
+			goBack(to)
+
+			left, lastDrop := s.batches(), slices.Max(append(drops, -1))
+			if !slices.Equal(after(lastDrop, left), after(lastDrop, held)) {
+				s.t.Errorf("seed %d: the shards held %v, and %v are left", seed, held, left)
+			}
+			for _, drop := range drops {
+				if later := len(after(drop, left)); later != 0 && later != len(left) {
+					s.t.Errorf("seed %d: the batches %v are from both sides of drop %d", seed, left, drop)
+				}
+			}
+			refused := false
+			for _, n := range removals {
+				err := s.repeat(n)
+				refused = refused || apierr.Is(err, apierr.KeyExpired)
+				if err != nil && !apierr.Is(err, apierr.KeyExpired) && !apierr.Is(err, apierr.NotFound) {
+					s.t.Errorf("seed %d: %s %d got %v", seed, s.calls[n], n, err)
+				}
+				if got := s.batches(); !slices.Equal(after(n, got), after(n, left)) {
+					s.t.Fatalf("seed %d: the repeat of %s %d left %v of %v", seed, s.calls[n], n, got, left)
+				}
+			}
+			for _, n := range want {
+				must(0, s.repeat(n))
+			}
+			if got := s.batches(); !slices.Equal(after(want[0], got), want) || !refused && len(got) != len(want) {
+				s.t.Errorf("seed %d: in the end there are %v, and not %v", seed, got, want)
+			}
+		})
+	}
+}
+
+// To the shards that are left, this is a batch whose first try never arrived, and whose second must count.
+func TestALostBatchThatIsSentAgainStaysDeleted(t *testing.T) {
+	isolate.ExpectFailure(t, "CK5", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			s.widen(2)
+			before := s.now()
+			s.do("batch", 12)
+			s.do("delete", 1)
+			s.widen(1)
+			s.lose(s.but(s.now(), 1, before))
+			for n := range s.calls {
+				must(0, s.repeat(n))
+			}
+			if got := s.batches(); len(got) > 0 {
+				t.Errorf("the batches %v are back", got)
+			}
+		})
+	})
+}
+
+// To the shard that lost the delete, the new batches may as well be lost ones that were sent again, and must go.
+func TestARepeatSparesBatchesFromAfterTheRecovery(t *testing.T) {
+	isolate.ExpectFailure(t, "CK2", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			s.widen(2)
+			before := s.now()
+			n := s.do("delete", 1)
+			s.lose(s.but(s.now(), 1, before))
+			s.do("batch", 12)
+			if err := s.repeat(n); len(s.batches()) != 12 {
+				t.Errorf("the repeat got %v, and left the batches %v", err, s.batches())
+			}
+		})
+	})
+}
