@@ -186,6 +186,16 @@ func TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem(t *testing.T) {
 		},
 	} {
 		t.Run(what, func(t *testing.T) { testAfterALoss(t, test) })
+		// The shard that has the blocks no longer hears of the dataset, so only a survey of the others finds this.
+		t.Run(what+", once the dataset has left that shard", func(t *testing.T) {
+			testAfterALoss(t, func(a *afterALoss) {
+				a.resize(1)
+				now, err := a.writer.Metadata(a.Context(), a.id)
+				a.must(err)
+				a.must(a.writer.Narrow(a.Context(), a.id, now))
+				test(a)
+			})
+		})
 	}
 }
 
