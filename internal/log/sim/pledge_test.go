@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/log/recovery"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // restartBesideAnAbsentNode aims at pledges. One node dies or is cut off, perhaps
@@ -160,6 +161,19 @@ func TestANodeRestartsWhileAnotherIsDead(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Promise 133 says "on any disk". Keeping it would bring back NJ2, which loses data.
+func TestAnEmptyDiskResumesAloneWhileAnotherIsDead(t *testing.T) {
+	isolate.ExpectFailure(t, "RD2", isolate.Limits{}, func(t *testing.T) {
+		inEveryRole(t, func(s script) {
+			s.die(s.c, true)
+			s.expectService(true, 3*time.Second)
+			s.restartOn(s.b, s.emptyDisk())
+			s.expectService(true, 5*time.Second)
+			s.finish()
+		})
+	})
 }
 
 // A keeps the pledge, and does not ask for it again. B's new disk must come to name A all the same.
