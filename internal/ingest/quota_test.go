@@ -471,6 +471,28 @@ func TestASilentHomeCountsAsTheMostThatItCanHold(t *testing.T) {
 	}
 }
 
+// RJ1. Every shard answers, but none within the second that a first survey gives it.
+func TestDatasetsAreMadeWhileShardsAreSlow(t *testing.T) {
+	for _, delay := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond} {
+		simtime.Test(t, func(t *testing.T) {
+			l := newLimited(t, quota.Limits{})
+			directory := shard.Layout{Shards: testShards}.Directory(acme.ID)
+			l.log.SetHook(func(ctx context.Context, call logtest.Call) error {
+				if call.Shard == directory && call.Method == "Inspect" && !call.Done {
+					beat.Sleep(ctx, delay)
+				}
+				return ctx.Err()
+			})
+			if _, err := l.nodes[0].Ingest(t.Context(), acme, request("", `{"n":1}`)); err != nil {
+				t.Errorf("with reads of %v, a first batch gets: %v", delay, err)
+			}
+			if _, err := l.nodes[1].Configure(t.Context(), acme, "other", writer.Change{Partitions: new(shard.Width(2))}); err != nil {
+				t.Errorf("with reads of %v, a new dataset gets: %v", delay, err)
+			}
+		})
+	}
+}
+
 func TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt(t *testing.T) {
 	isolate.ExpectFailure(t, "NV4", isolate.Limits{}, func(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {

@@ -57,6 +57,9 @@ type claim struct {
 	shardBytes  int64
 	shardFields []shard.FieldHash
 
+	// step is how long its check gives each shard to answer.
+	step time.Duration
+
 	// ended is when the request's record was judged or given up. Later surveys show its effect.
 	ended atomic.Uint64
 }
@@ -201,10 +204,11 @@ func (c *Client) admit(ctx context.Context, tenant shard.TenantID, cl *claim) er
 	if c.Limits == nil {
 		return nil
 	}
-	for began := time.Now(); ; {
+	cl.step = surveyStep
+	for began := time.Now(); ; cl.step = patientStep {
 		err := c.admitOnce(ctx, tenant, cl)
 		// The account is unlocked between tries, so that the tenant's other claims get their turn.
-		if !errors.Is(err, errUnsure) || time.Since(began) > unsureFor || !beat.Sleep(ctx, restAfterRefusal) {
+		if !errors.Is(err, errUnsure) || time.Since(began)+patientStep > unsureFor || !beat.Sleep(ctx, restAfterRefusal) {
 			return err
 		}
 	}
@@ -244,7 +248,7 @@ func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *acco
 	var last holdings
 	if old := a.survey; old != nil {
 		last = old.held
-		if old.began.after(asked) {
+		if old.began.after(asked) && old.step >= cl.step {
 			return c.checkTotals(a, cl, limits, 1)
 		}
 		usable := !cl.creates && time.Since(old.began.time) < surveyLasts && len(a.claims) < maxClaims
@@ -253,7 +257,7 @@ func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *acco
 		}
 		a.restSince(ctx, old.began)
 	}
-	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant}, last)
+	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant}, last, cl.step)
 	if err != nil {
 		return err
 	}
@@ -333,7 +337,7 @@ func (c *Client) admitSpread(ctx context.Context, tenant shard.TenantID, a *acco
 	// estimate also returns how many of the shards are silent.
 	estimate := func(shards []logtypes.Shard, count func([]shard.Holding) int) (total, silent int64) {
 		sample := sampleOf(shards, sampledShards)
-		for _, q := range c.askBriefly(ctx, sample, question) {
+		for _, q := range c.askBriefly(ctx, sample, question, cl.step) {
 			total += int64(count(q.Holdings))
 			if q.Tenant != tenant {
 				silent++

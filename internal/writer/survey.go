@@ -22,6 +22,9 @@ const (
 	// counts as it did in the last survey, or else as empty, since its outage must not stop writes to the others.
 	// Where there is a bound on what it can hold, checkTotals and admitSpread go by that too.
 	surveyStep = time.Second
+	// patientStep is for a check that a first survey has left unsure. A shard may only be slow, and would then be
+	// silent in every survey. It is no longer, since the tenant's other checks wait for the account meanwhile.
+	patientStep = 4 * time.Second
 )
 
 // survey is what a tenant's shards held at about one time.
@@ -35,6 +38,8 @@ type survey struct {
 
 	// held is what each shard of a survey for quotas was taken to hold.
 	held holdings
+	// step is how long each shard had to answer.
+	step time.Duration
 	// unlisted says that the directory was silent. unsure has the names whose homes were.
 	unlisted bool
 	unsure   []string
@@ -110,8 +115,8 @@ func (c *Client) askHoldings(ctx context.Context, shards []logtypes.Shard, quest
 }
 
 // askBriefly is askHoldings for a survey that makes do with the shards that answer in time.
-func (c *Client) askBriefly(ctx context.Context, shards []logtypes.Shard, question shard.AskHoldings) []shard.AskHoldings {
-	ctx, cancel := context.WithTimeout(ctx, surveyStep)
+func (c *Client) askBriefly(ctx context.Context, shards []logtypes.Shard, question shard.AskHoldings, step time.Duration) []shard.AskHoldings {
+	ctx, cancel := context.WithTimeout(ctx, step)
 	defer cancel()
 	answers, _ := c.askHoldings(ctx, shards, question)
 	return answers
@@ -119,8 +124,9 @@ func (c *Client) askBriefly(ctx context.Context, shards []logtypes.Shard, questi
 
 // surveyTenant reads the directory, then the homes of the names there, and then a
 // sample of the other shards that those datasets lie on. last is the previous survey's held, or nil.
-func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings, last holdings) (*survey, error) {
+func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings, last holdings, step time.Duration) (*survey, error) {
 	s, tenant := newSurvey(), question.Tenant
+	s.step = step
 	seen, silent := map[logtypes.Shard]bool{}, map[logtypes.Shard]bool{}
 	var next []logtypes.Shard
 	want := func(at logtypes.Shard) {
@@ -131,7 +137,7 @@ func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings, l
 	}
 	read := func(most int) {
 		sample := sampleOf(next, most)
-		answers := c.askBriefly(ctx, sample, question)
+		answers := c.askBriefly(ctx, sample, question, step)
 		for i, at := range sample {
 			if answers[i].Tenant != tenant {
 				answers[i].Holdings, silent[at] = last[at], true
@@ -168,7 +174,7 @@ func (c *Client) surveyFields(ctx context.Context, id shard.DatasetID, span uint
 	shards := c.Layout.ReadSet(id, max(span, 1))
 	shards = append(shards[:1], sampleOf(shards[1:], sampledShards/2)...)
 	fields := map[shard.FieldHash]bool{}
-	for _, q := range c.askBriefly(ctx, shards, shard.AskHoldings{Tenant: id.Tenant, FieldsOf: id.Name}) {
+	for _, q := range c.askBriefly(ctx, shards, shard.AskHoldings{Tenant: id.Tenant, FieldsOf: id.Name}, surveyStep) {
 		for _, f := range q.Fields {
 			fields[f] = true
 		}

@@ -152,7 +152,7 @@ func (c *Client) surveyVolume(ctx context.Context, tenant shard.TenantID, a *vol
 	a.mu.Lock()
 	shown := a.saved
 	a.mu.Unlock()
-	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant, WithBlocks: true, KeysSince: c.LogTime().Add(-c.KeyWindow)}, a.held)
+	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant, WithBlocks: true, KeysSince: c.LogTime().Add(-c.KeyWindow)}, a.held, surveyStep)
 	if err != nil {
 		return err
 	}
