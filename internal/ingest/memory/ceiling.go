@@ -14,6 +14,9 @@ type Ceiling struct {
 	used                atomic.Int64
 	// taken is the part of used that is in no budget.
 	taken atomic.Int64
+	// overdrawn is the part of used that exempt or misjudged requests hold in the last sixteenth, or beyond it.
+	// It does not count against those that the sixteenth is kept for, or one such request would shut them all out.
+	overdrawn atomic.Int64
 }
 
 // NewCeiling returns a ceiling under which a request of that size fits beside some small ones.
@@ -58,9 +61,26 @@ func (c *Ceiling) Return(bytes int) {
 // One of nearly the largest size can't leave a sixteenth, and leaves half of what it can.
 func (c *Ceiling) limit(modest bool, requestBytes int) int64 {
 	if modest {
-		return c.bytes
+		return c.bytes + c.overdrawn.Load()
 	}
 	return max(c.bytes-c.bytes/16, min(int64(requestBytes), c.requestBytes)+(c.bytes-c.requestBytes)/2)
+}
+
+// overdraft returns how many of that many more bytes would come out of the last sixteenth, or pass it.
+func (c *Ceiling) overdraft(bytes int) int64 {
+	return min(max(c.used.Load()+int64(bytes)-c.overdrawn.Load()-(c.bytes-c.bytes/16), 0), int64(bytes))
+}
+
+// overdraw is claim for a request against which the excused bytes do not count.
+// It also returns by how much it has raised overdrawn, which it takes no further than those.
+func (c *Ceiling) overdraw(bytes int, limit, excused int64) (overdrawn int, ok bool) {
+	over := min(c.overdraft(bytes), max(excused-c.overdrawn.Load(), 0))
+	c.overdrawn.Add(over) // first, so that there is no moment without room
+	if !c.claim(bytes, min(limit, c.bytes)+excused) {
+		c.overdrawn.Add(-over)
+		return 0, false
+	}
+	return int(over), true
 }
 
 // claim checks and charges in one step, since the budgets share no lock.

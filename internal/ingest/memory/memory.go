@@ -82,6 +82,7 @@ type Reservation struct {
 
 	// These are written under the budget's lock.
 	bytes       int
+	overdrawn   int // its part of Ceiling.overdrawn
 	interrupted bool
 }
 
@@ -171,7 +172,11 @@ func (r *Reservation) claimCeiling(bytes, own int, usualWork bool) bool {
 	}
 	limit := c.limit(usualWork || b.tenants[r.tenant]+bytes <= largeBytes, own+bytes)
 	if r.exempt && b.used-b.tenants[r.tenant] <= b.limits.Total/8 {
-		limit += max(c.used.Load()-c.taken.Load()-int64(b.used), 0) // what the other budgets hold
+		otherBudgets := max(c.used.Load()-c.taken.Load()-int64(b.used), 0)
+		if overdrawn, ok := c.overdraw(bytes, limit, otherBudgets); ok {
+			r.overdrawn += overdrawn
+			return true
+		}
 	}
 	return c.claim(bytes, limit)
 }
@@ -196,9 +201,19 @@ func (r *Reservation) excess() int {
 
 func (r *Reservation) add(bytes int) {
 	r.record(bytes)
-	if c := r.budget.limits.Ceiling; c != nil {
-		c.used.Add(int64(bytes))
+	c := r.budget.limits.Ceiling
+	if c == nil {
+		return
 	}
+	if bytes > 0 && r.bytes > largeBytes { // it is allocated already, and can't be refused
+		over := c.overdraft(bytes)
+		r.overdrawn += int(over)
+		c.overdrawn.Add(over)
+	}
+	c.used.Add(int64(bytes))
+	repaid := min(max(-bytes, 0), r.overdrawn)
+	r.overdrawn -= repaid
+	c.overdrawn.Add(-int64(repaid))
 }
 
 // record is add for bytes that the ceiling has been charged.

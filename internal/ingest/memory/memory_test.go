@@ -71,3 +71,49 @@ func TestAConvertedRequestStaysUnderTheCeiling(t *testing.T) {
 		}
 	})
 }
+
+// RJ2.
+func TestAConvertedRequestLeavesRoomForOtherTenants(t *testing.T) {
+	batch, ceiling := convertedBeside(t)
+	for range 2 {
+		for range 8 {
+			if err := batch.Grow(8 << 20); err != nil {
+				t.Fatal(err)
+			}
+		}
+		small := batch.budget.Reserve(2)
+		if err := small.Grow(1 << 20); err != nil || !ceiling.Take(40<<10, 0) {
+			t.Fatalf("a tenant that holds nothing gets no connection, or for a small batch: %v", err)
+		}
+		ceiling.Return(40 << 10)
+		small.Release()
+		if ceiling.Take(2<<20, 0) {
+			t.Fatal("past the ceiling, there is room for a tenant that wants much")
+		}
+		batch.Release()
+	}
+	for ceiling.Take(1<<20, 0) {
+	}
+	if ceiling.InUse() > ceiling.bytes {
+		t.Errorf("after the request has ended, %d MiB are held under a ceiling of %d", ceiling.InUse()>>20, ceiling.bytes>>20)
+	}
+}
+
+// RJ2. A batch of tiny events turns out larger than what was reserved for it.
+func TestAMisjudgedRequestLeavesRoomForOtherTenants(t *testing.T) {
+	ceiling := NewCeiling(64 << 20)
+	m := NewBudget(Limits{Total: 32 << 20, Ceiling: ceiling})
+	huge, small := m.Reserve(1), m.Reserve(2)
+	if err := huge.Grow(60 << 20); err != nil {
+		t.Fatal(err)
+	}
+	huge.Adjust(20 << 20)
+	if err := small.Grow(1 << 20); err != nil || !ceiling.Take(40<<10, 0) {
+		t.Fatalf("a tenant that holds nothing gets no connection, or for a small batch: %v", err)
+	}
+	for ceiling.Take(1<<20, 0) {
+	}
+	if beside := ceiling.InUse() - int64(huge.Bytes()); beside > ceiling.bytes/16 {
+		t.Errorf("past the ceiling, others have been given %d MiB", beside>>20)
+	}
+}
