@@ -108,16 +108,18 @@ func (s script) insist() {
 	}
 }
 
-// loseDisk restarts h on a copy from before its pledge, or else on an empty disk, which
-// an operator then has it recover by any pledge that is held.
+// loseDisk restarts h on a copy from before its pledge, or else on an empty disk. An operator then has it
+// recover by any pledge that A holds. Without a pledge, to vouch for the copy would only be a lie.
 func (s script) loseDisk(h *host, old *disk.Fake) {
-	if s.chance(0.5) {
-		s.restartOn(h, old)
-		return
+	empty := s.chance(0.5)
+	if empty {
+		old = s.emptyDisk()
 	}
-	s.restartOn(h, s.emptyDisk())
+	s.restartOn(h, old)
 	s.runFor(time.Second)
-	s.insist()
+	if empty || s.a.process.Status().HeldPledges == len(s.logs) {
+		s.insist()
+	}
 }
 
 // A disk that does not name the holder of the pledge takes one command, which loses nothing.

@@ -327,7 +327,7 @@ func (s *strike) restartBesideDeadLog() func() bool {
 		s.err = errors.Join(s.err, spoil())
 	}
 	s.start(restarted)
-	if spoil != nil { // such a disk does not name the holder of its pledges
+	if spoil != nil && s.Replicas <= 3 { // such a disk does not name the holder of its pledges; five replicas need none
 		s.err = errors.Join(s.err, until(time.Now().Add(stepPatience), s.vouching))
 	}
 	s.err = errors.Join(s.err, s.clients.AwaitService())
