@@ -172,7 +172,7 @@ func (c *Client) admitBesideOthers(ctx context.Context, tenant shard.TenantID, c
 	}
 	if most := max(c.ShardFieldBytes, own); all.Bytes+cl.fieldBytes > most {
 		return apierr.New(apierr.QuotaExceeded, "the field names of all tenants would pass the %d KiB that shard %d may keep: "+
-			"send only fields that the dataset has, or ask the admin to have datasets with many fields dropped", most>>10, cl.at)
+			"this batch has fields that are new there; ask the admin to have datasets with many fields dropped", most>>10, cl.at)
 	}
 	return nil
 }
