@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -13,7 +14,7 @@ import (
 // GROUP BY or of DISTINCT ON, the plain columns of SELECT DISTINCT, and columns that pass
 // such a key on unchanged from a subquery or a WITH.
 type GroupingKeys struct {
-	// items is the select list, in which a * is one item.
+	// items is the select list, in which a * whose columns can't be listed is one item.
 	items []outputItem
 }
 
@@ -78,17 +79,23 @@ func keyNames(items []outputItem) (names []string) {
 
 type keyFinder struct{ statement *Statement }
 
-// relation is a WITH query or an item of FROM, by the names of its keys.
+// relation is a WITH query or an item of FROM.
 type relation struct {
 	name string
+	// keys has the names of its keys.
 	keys []string
+	// items is nil unless it is known which of its columns a * gives, and in what order.
+	items []outputItem
 }
+
+// maxListedItems is PostgreSQL's limit on a select list. Without one, each SELECT *, * over the last would double the list.
+const maxListedItems = 1664
 
 func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 	for _, node := range tree.GetWithClause().GetCtes() {
 		cte := node.GetCommonTableExpr()
-		keys := f.renamedKeys(f.outputs(cte.GetCtequery().GetSelectStmt(), with), cte.GetAliascolnames())
-		with = append([]relation{{f.statement.identifier(cte.GetCtename()), keys}}, with...)
+		items := f.outputs(cte.GetCtequery().GetSelectStmt(), with)
+		with = append([]relation{f.relationOf(cte.GetCtename(), items, cte.GetAliascolnames())}, with...)
 	}
 	if tree.GetLarg() != nil {
 		left, right := f.outputs(tree.Larg, with), f.outputs(tree.Rarg, with)
@@ -105,12 +112,12 @@ func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 	distinct := len(tree.GetDistinctClause()) > 0 && tree.DistinctClause[0].GetNode() == nil && tree.GroupClause == nil
 
 	var items []outputItem
-	for i, node := range tree.GetTargetList() {
+	for _, node := range tree.GetTargetList() {
 		target := node.GetResTarget()
 		parts := f.nameParts(target.GetVal())
 		item := outputItem{name: f.statement.identifier(target.GetName())}
 		if len(parts) > 0 && parts[len(parts)-1] == "*" {
-			items = append(items, outputItem{star: true, starKeys: keysOf(from, parts[:len(parts)-1])})
+			items = f.appendStar(items, from, parts[:len(parts)-1], groups, distinct && len(keysOf(from, nil)) == 0)
 			continue
 		}
 		qualifier, column := splitQualifier(from, parts)
@@ -121,10 +128,52 @@ func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 			item.name = call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
 		}
 		item.key = parts != nil && (distinct && len(keysOf(from, nil)) == 0 || slices.Contains(keysOf(from, qualifier), column)) ||
-			slices.ContainsFunc(groups, func(group *pg.Node) bool { return f.groupsBy(group, i+1, item.name, target.GetVal(), from) })
+			slices.ContainsFunc(groups, func(group *pg.Node) bool { return f.groupsBy(group, len(items)+1, item.name, target.GetVal(), from) })
+		item.name = cmp.Or(item.name, f.columnName(target.GetVal(), from))
 		items = append(items, item)
 	}
 	return items
+}
+
+// columnName returns the name by which an outer query knows an expression that has no alias, if there is one.
+func (f keyFinder) columnName(node *pg.Node, from []relation) string {
+	_, name := splitQualifier(from, f.nameParts(node))
+	inner := cmp.Or(node.GetTypeCast().GetArg(), node.GetCollateClause().GetArg(), node.GetCaseExpr().GetDefresult())
+	if inner != nil {
+		name = f.columnName(inner, from)
+	}
+	if name != "" {
+		return name
+	}
+	return ColumnName(node)
+}
+
+// appendStar lists the columns of a * if it can. Their names alone would not do, since those may repeat or be missing.
+func (f keyFinder) appendStar(items []outputItem, from []relation, qualifier []string, groups []*pg.Node, allKeys bool) []outputItem {
+	var grouped []string
+	for _, group := range groups {
+		by, column := splitQualifier(from, f.nameParts(group))
+		if column != "" && (by == nil || len(qualifier) == 0 || by[0] == qualifier[0]) {
+			grouped = append(grouped, column)
+		}
+	}
+	listed, known := items, true
+	for _, r := range from {
+		if len(qualifier) > 0 && r.name != qualifier[0] {
+			continue
+		}
+		known = known && r.items != nil && len(listed)+len(r.items) <= maxListedItems
+		for i := 0; known && i < len(r.items); i++ {
+			item := r.items[i]
+			byOrdinal := func(group *pg.Node) bool { return int(group.GetAConst().GetIval().GetIval()) == len(listed)+1 }
+			item.key = item.key || allKeys || slices.Contains(grouped, item.name) || slices.ContainsFunc(groups, byOrdinal)
+			listed = append(listed, item)
+		}
+	}
+	if known && len(listed) > len(items) {
+		return listed
+	}
+	return append(items, outputItem{star: true, starKeys: append(keysOf(from, qualifier), grouped...)})
 }
 
 // groupsBy reports whether an item of GROUP BY is an output column.
@@ -145,31 +194,48 @@ func (f keyFinder) groupsBy(group *pg.Node, ordinal int, name string, expr *pg.N
 func (f keyFinder) relations(node *pg.Node, with []relation) []relation {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_JoinExpr:
-		return append(f.relations(n.JoinExpr.Larg, with), f.relations(n.JoinExpr.Rarg, with)...)
+		joined := append(f.relations(n.JoinExpr.Larg, with), f.relations(n.JoinExpr.Rarg, with)...)
+		if n.JoinExpr.IsNatural || len(n.JoinExpr.UsingClause) > 0 { // The common columns come first, and once.
+			for i := range joined {
+				joined[i].items = nil
+			}
+		}
+		return joined
 	case *pg.Node_RangeSubselect:
 		alias := n.RangeSubselect.Alias
 		items := f.outputs(n.RangeSubselect.Subquery.GetSelectStmt(), with)
-		return []relation{{f.statement.identifier(alias.GetAliasname()), f.renamedKeys(items, alias.GetColnames())}}
+		return []relation{f.relationOf(alias.GetAliasname(), items, alias.GetColnames())}
 	case *pg.Node_RangeVar:
 		r := relation{name: f.statement.identifier(n.RangeVar.Relname)}
 		if i := slices.IndexFunc(with, func(w relation) bool { return w.name == r.name }); i >= 0 {
-			r.keys = with[i].keys
+			r = with[i]
+		}
+		if names := n.RangeVar.Alias.GetColnames(); len(names) > 0 && r.items != nil {
+			r = f.relationOf("", slices.Clone(r.items), names)
 		}
 		if n.RangeVar.Alias != nil {
 			r.name = f.statement.identifier(n.RangeVar.Alias.Aliasname)
 		}
 		return []relation{r}
 	}
-	return nil
+	return []relation{{}} // such as a function, whose columns are not known here
 }
 
-// renamedKeys applies a list of column names, as in WITH t (a, b).
-func (f keyFinder) renamedKeys(items []outputItem, names []*pg.Node) []string {
+// relationOf names a query's result, and applies a list of column names, as in WITH t (a, b).
+func (f keyFinder) relationOf(name string, items []outputItem, names []*pg.Node) relation {
 	for i := range min(len(items), len(names)) {
 		items[i].name = f.statement.identifier(names[i].GetString_().GetSval())
 	}
 	// Without this, each SELECT *, * over the last would double the list.
-	return slices.Compact(slices.Sorted(slices.Values(keyNames(items))))
+	r := relation{name: f.statement.identifier(name), keys: slices.Compact(slices.Sorted(slices.Values(keyNames(items))))}
+	// A name that a value has too must not make a label of that value.
+	r.keys = slices.DeleteFunc(r.keys, func(key string) bool {
+		return slices.ContainsFunc(items, func(item outputItem) bool { return !item.key && item.name == key })
+	})
+	if !slices.ContainsFunc(items, func(item outputItem) bool { return item.star }) {
+		r.items = items
+	}
+	return r
 }
 
 // keysOf returns the keys of the relation that a qualifier names, or with none of them all.

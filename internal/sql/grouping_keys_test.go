@@ -6,8 +6,7 @@ import (
 )
 
 func TestGroupingKeys(t *testing.T) {
-	// Columns are given by name, with the keys marked.
-	for text, columns := range map[string]string{
+	checkGroupingKeys(t, map[string]string{
 		"SELECT status, count(*) AS n, 5 AS limit_ FROM d GROUP BY status":                           "+status n limit_",
 		"SELECT count(*), status / 100 AS class FROM d GROUP BY 2":                                   "count +class",
 		"SELECT div(status, 100), max(status) FROM d GROUP BY div(status,100)":                       "+div max",
@@ -23,7 +22,31 @@ func TestGroupingKeys(t *testing.T) {
 		"SELECT s, count(*) FROM d GROUP BY s UNION ALL SELECT s, count(*) FROM e GROUP BY s":        "+s count",
 		"SELECT max(s) FROM (SELECT s FROM d GROUP BY s) x":                                          "max",
 		"not SQL": "x",
-	} {
+	})
+}
+
+// RK1. A key that is taken for a value makes one alert of several, and a value that is taken for a key a new alert at each change.
+func TestGroupingKeysArePassedOnWhateverTheirNames(t *testing.T) {
+	checkGroupingKeys(t, map[string]string{
+		"SELECT * FROM (SELECT status::int, count(*) n FROM d GROUP BY 1) x WHERE n > 5":                            "+status n",
+		"WITH t AS (SELECT d.status::int, count(*) n FROM d GROUP BY 1) SELECT status, n FROM t":                    "+status n",
+		"SELECT coalesce, n FROM (SELECT coalesce(status, 0), count(*) n FROM d GROUP BY 1) x":                      "+coalesce n",
+		"SELECT * FROM (SELECT status % 100, count(*) * 2 FROM d GROUP BY 1) x":                                     "+?column? ?column?",
+		"SELECT * FROM (SELECT round(status), round(avg(ms)) FROM d GROUP BY 1) x":                                  "+round round",
+		"WITH t AS (SELECT status, count(*) n FROM d GROUP BY 1) SELECT s, c FROM t x (s, c)":                       "+s c",
+		"WITH t AS (SELECT status, count(*) n FROM d GROUP BY 1), u (s, c) AS (SELECT * FROM t) SELECT c, s FROM u": "c +s",
+		"SELECT * FROM (SELECT status::int, count(*) n FROM d GROUP BY 1) x JOIN (SELECT 1 n, 2 m) y USING (n)":     "n +status m",
+		"SELECT DISTINCT ON (status) * FROM d ORDER BY status, time DESC":                                           "time ms +status",
+		"SELECT *, count(*) FROM (SELECT status, ms FROM d) x GROUP BY status, 2":                                   "+status +ms count",
+		"SELECT * FROM (SELECT (a + 1)::int, (sum(b) + 1)::int FROM d GROUP BY 1) x, e":                             "int4 int4 time",
+		"SELECT DISTINCT * FROM (SELECT status FROM d) x":                                                           "+status",
+		"SELECT * FROM (SELECT 1 a, 2 b) x UNION ALL SELECT status, count(*) FROM d GROUP BY 1":                     "+a b",
+	})
+}
+
+// checkGroupingKeys takes statements' columns by name, with the keys marked.
+func checkGroupingKeys(t *testing.T, cases map[string]string) {
+	for text, columns := range cases {
 		keys, names := FindGroupingKeys(text), strings.Fields(columns)
 		for i, marked := range names {
 			name, want := strings.CutPrefix(marked, "+")
