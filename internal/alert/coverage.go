@@ -3,17 +3,22 @@ package alert
 import (
 	"context"
 	"encoding/json"
-	"maps"
+	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // An evaluation that changes nothing leaves no trace in the log. So if all of a shard's evaluators
 // restart together, the log can't say how long its rules went without an answer. Each node therefore
 // keeps a file with the last time at which it knew each shard's rules to be evaluated, by any node.
+//
+// That time says nothing of a rule whose evaluations were failing. Such rules are listed with it, here and in heartbeats.
+// Otherwise each change of evaluator would start their two periods again, and frequent ones would keep them from ever becoming unknown.
 //
 // The file decides no alert's state, and is not synced. If it is old, a rule is called unknown
 // once too often. If it is missing, a gap goes unreported, though "for" still starts again.
@@ -25,7 +30,56 @@ const (
 )
 
 // coverage has times of the log's clock.
-type coverage map[logtypes.Shard]logtypes.Time
+type coverage map[logtypes.Shard]shardCoverage
+
+type shardCoverage struct {
+	At         logtypes.Time
+	Unanswered unanswered `json:",omitempty"`
+}
+
+// UnmarshalJSON also reads the bare time that earlier builds wrote.
+func (c *shardCoverage) UnmarshalJSON(text []byte) error {
+	if json.Unmarshal(text, &c.At) == nil {
+		return nil
+	}
+	type plain shardCoverage
+	return json.Unmarshal(text, (*plain)(c))
+}
+
+// unanswered has the rules that their evaluator had no current answer for, and that were not yet unknown, each
+// with the time from which its two periods count. It is replaced, never changed.
+type unanswered map[string]logtypes.Time
+
+func unansweredKey(id shard.RuleID) string { return fmt.Sprint(uint64(id.Tenant), "/", id.Name) }
+
+// listUnanswered needs d.mu, and a term. While more of the rules are still to be read, it leaves the list as it is.
+func (d *directory) listUnanswered(more bool) (list unanswered) {
+	if more {
+		return d.unanswered
+	}
+	peers, now := d.peerStatusLocked(), d.evaluator.clock.now()
+	for id, r := range d.term.runners {
+		r.mu.Lock()
+		// An answer from before another node stood in does not make up for the failures that that one saw.
+		stillListed := r.answered.Before(peers.covered) && peers.unanswered[unansweredKey(id)] != 0
+		if r.schedule != nil && r.rule.Error == "" && (r.latest == nil || r.problem != "" || stillListed) {
+			if list == nil {
+				list = unanswered{}
+			}
+			list[unansweredKey(id)] = now.Add(-time.Since(r.lastAnswered(peers)))
+		}
+		r.mu.Unlock()
+	}
+	return list
+}
+
+// coveredFor returns the last time at which another evaluator is taken to have had answers for a rule, or zero.
+func (p peerStatus) coveredFor(id shard.RuleID, c clock) time.Time {
+	if since, listed := p.unanswered[unansweredKey(id)]; listed {
+		return c.monotonic(since)
+	}
+	return p.covered
+}
 
 // loadCoverage returns nothing if the file is missing or damaged.
 func loadCoverage(dir disk.Dir) coverage {
@@ -49,7 +103,7 @@ func loadCoverage(dir disk.Dir) coverage {
 
 // save overwrites the file in place. Replacing it would have the file system flush it each time.
 func (c coverage) save(f disk.File, lastSize int) (size int, err error) {
-	text, _ := json.Marshal(c) // numbers always encode
+	text, _ := json.Marshal(c) // names and numbers always encode
 	for len(text) < lastSize {
 		text = append(text, ' ')
 	}
@@ -68,11 +122,11 @@ func (e *Evaluator) keepCoverage(ctx context.Context) {
 		for _, d := range e.followed() {
 			d.mu.Lock()
 			if d.coveredAt != 0 {
-				current[d.shard] = d.coveredAt
+				current[d.shard] = shardCoverage{d.coveredAt, d.unanswered}
 			}
 			d.mu.Unlock()
 		}
-		if maps.Equal(current, saved) {
+		if len(current)+len(saved) == 0 || reflect.DeepEqual(current, saved) {
 			continue
 		}
 		var err error

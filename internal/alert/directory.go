@@ -52,6 +52,8 @@ type directory struct {
 	evaluated, covered time.Time
 	// coveredAt is the later of those by the log's clock, which outlasts a restart: see coverage.go.
 	coveredAt logtypes.Time
+	// unanswered has the rules that were failing at coveredAt, for which none of those times holds.
+	unanswered unanswered
 	// term is nil unless this node evaluates the rules.
 	term *term
 }
@@ -67,7 +69,8 @@ type term struct {
 }
 
 func newDirectory(e *Evaluator, s logtypes.Shard) *directory {
-	d := &directory{evaluator: e, shard: s, wake: make(chan struct{}, 1), polling: make(chan struct{}, 1), coveredAt: e.coverageAtStart[s]}
+	d := &directory{evaluator: e, shard: s, wake: make(chan struct{}, 1), polling: make(chan struct{}, 1)}
+	d.coveredAt, d.unanswered = e.coverageAtStart[s].At, e.coverageAtStart[s].Unanswered
 	d.ctx, d.stop = context.WithCancel(e.ctx)
 	return d
 }
@@ -111,7 +114,7 @@ func (d *directory) heartbeat() heartbeat {
 	if d.count == 0 {
 		signal(d.wake) // the caller has seen rules here
 	}
-	h := heartbeat{Willing: !d.standby && !d.unreadable, Unreadable: d.unreadable, CoveredAt: d.coveredAt}
+	h := heartbeat{Willing: !d.standby && !d.unreadable, Unreadable: d.unreadable, CoveredAt: d.coveredAt, Unanswered: d.unanswered}
 	if !d.evaluated.IsZero() {
 		h.EvaluatedAgo = new(time.Since(d.evaluated))
 	}
@@ -136,7 +139,9 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		if h.EvaluatedAgo != nil {
 			d.covered = later(d.covered, began.Add(-*h.EvaluatedAgo))
 		}
-		d.coveredAt = max(d.coveredAt, h.CoveredAt)
+		if h.CoveredAt > d.coveredAt {
+			d.coveredAt, d.unanswered = h.CoveredAt, h.Unanswered
+		}
 		d.unreadableToAll = d.unreadableToAll && h.Unreadable
 		slow := reply.shards == nil && !reply.dead
 		switch {
@@ -184,13 +189,18 @@ type peerStatus struct {
 	// node has evaluated all along.
 	current         bool
 	covered         time.Time
+	unanswered      unanswered
 	unreadableToAll bool
 }
 
 func (d *directory) peerStatus() peerStatus {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return peerStatus{time.Since(d.decided) < decisionLasts, d.covered, d.unreadableToAll}
+	return d.peerStatusLocked()
+}
+
+func (d *directory) peerStatusLocked() peerStatus {
+	return peerStatus{time.Since(d.decided) < decisionLasts, d.covered, d.unanswered, d.unreadableToAll}
 }
 
 // poll brings the directory up to date with everything that was committed before the call.
@@ -258,7 +268,7 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	}
 	d.takeIn(&q, position)
 	if time.Since(d.decided) < decisionLasts {
-		d.evaluated, d.coveredAt = began, e.clock.now()
+		d.evaluated, d.coveredAt, d.unanswered = began, e.clock.now(), d.listUnanswered(q.More)
 	}
 	return q.More, nil
 }
@@ -285,7 +295,7 @@ func (d *directory) takeIn(q *shard.AskRules, position logtypes.Position) {
 		if r == nil {
 			r = newRunner(term.ctx, d, rule.ID)
 			term.runners[rule.ID] = r
-			r.start(&rule, d.covered, rand.N(spread))
+			r.start(&rule, d.peerStatusLocked().coveredFor(rule.ID, d.evaluator.clock), rand.N(spread))
 		} else {
 			r.install(&rule)
 		}

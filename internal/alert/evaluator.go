@@ -191,6 +191,8 @@ type heartbeat struct {
 	EvaluatedAgo *time.Duration
 	// CoveredAt is the last time at which it knows any node to have, also before it restarted.
 	CoveredAt logtypes.Time
+	// Unanswered has the rules that were failing then.
+	Unanswered unanswered `json:",omitempty"`
 }
 
 // peerReply is the outcome of one round's heartbeat to one node.

@@ -415,9 +415,14 @@ func (r *runner) read(ctx context.Context, q *shard.AskRule) error {
 	return nil
 }
 
+// lastAnswered is when any evaluator is last taken to have had a whole answer. It needs r.mu.
+func (r *runner) lastAnswered(peers peerStatus) time.Time {
+	return later(r.answered, peers.coveredFor(r.id, r.directory.evaluator.clock))
+}
+
 // gap says why the rule is unknown, if it has had no whole answer for too long. It needs r.mu.
 func (r *runner) gap(s *schedule, peers peerStatus) error {
-	if time.Since(later(r.answered, peers.covered)) <= s.unknownAfter() {
+	if time.Since(r.lastAnswered(peers)) <= s.unknownAfter() {
 		return nil
 	}
 	return fmt.Errorf("no whole answer for %v: %s", s.unknownAfter(), cmp.Or(r.problem, "no evaluation finished"))
@@ -441,7 +446,7 @@ func (r *runner) checkOverdue() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.stopped {
-		r.overdue.Reset(max(time.Second, time.Until(later(r.answered, peers.covered).Add(s.unknownAfter()))))
+		r.overdue.Reset(max(time.Second, time.Until(r.lastAnswered(peers).Add(s.unknownAfter()))))
 	}
 }
 

@@ -222,6 +222,33 @@ func TestAnOutageOfEveryEvaluatorIsReportedAfterwards(t *testing.T) {
 	hook.await("firing service=a")
 }
 
+// RK2. No process lives for two periods, so none sees the whole gap by itself.
+func TestRestartsDoNotHideThatARuleHasNoAnswer(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "2", "--query", "1", "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart")
+	me, hook, node := newTenant(t, c, "acme"), newReceiver(t), c.Node("query-1")
+	me.add("a", 1)
+	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
+	hook.await("firing service=a")
+	me.must(me.DropDataset(t.Context(), "d"))
+	started := time.Now()
+	harness.Eventually(t, "the webhook hears that the rule is unknown", func() error {
+		changes := hook.taken()
+		if changes[len(changes)-1].State == "unknown" {
+			return nil
+		}
+		// A process notes in its folder what it has seen within a second or two, unless the machine is busy.
+		noted, err := os.Stat(filepath.Join(node.Dir, "alerts-evaluated.json"))
+		if err == nil && noted.ModTime().After(started.Add(4*time.Second)) {
+			node.Kill()
+			node.Start()
+			node.AwaitReady()
+			started = time.Now()
+		}
+		return errors.New(summary(changes))
+	})
+}
+
 // Tenant ids skip far ahead once the control log has been restarted from one copy.
 func TestRulesAreEvaluatedAfterAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
