@@ -2,9 +2,15 @@ package views
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"io"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -45,7 +51,33 @@ func (z *sizes) seriesOf(reach int64) *series {
 }
 
 // buildName keeps one build from reading another's results, since a release may mend what a plan means.
-var buildName = version.Current().Version + " " + version.Current().Revision
+// A build from an archive of the source, or with uncommitted changes, has no revision that tells it from others.
+var buildName = sync.OnceValue(func() string {
+	build := version.Current()
+	name := build.Version + " " + build.Revision
+	if build.Revision == "unknown" || strings.HasSuffix(build.Version, "+dirty") {
+		name += " " + programDigest()
+	}
+	return name
+})
+
+// programDigest tells the running program from any other. If that can't be read, no other process shares the digest.
+func programDigest() string {
+	f, err := os.Open("/proc/self/exe") // An upgrade may have put another file at the program's path by now.
+	if err != nil {
+		path, _ := os.Executable() // An empty one fails to open.
+		f, err = os.Open(path)
+	}
+	hash := xxh3.New()
+	if err == nil {
+		defer f.Close()
+		_, err = io.Copy(hash, f)
+	}
+	if err != nil {
+		return rand.Text()
+	}
+	return strconv.FormatUint(hash.Sum64(), 16)
+}
 
 // A resultID names a view's result in any slice. The shard knows only the key.
 type resultID struct {
@@ -54,7 +86,7 @@ type resultID struct {
 }
 
 func resultOf(plan *sql.Plan, s *series) resultID {
-	return resultID{plan.Fingerprint, xxh3.HashSeed(append([]byte(buildName), plan.Fingerprint[:]...), uint64(s.resolution))}
+	return resultID{plan.Fingerprint, xxh3.HashSeed(append([]byte(buildName()), plan.Fingerprint[:]...), uint64(s.resolution))}
 }
 
 func timesOf(s *shard.Slice) sql.Range {
