@@ -17,3 +17,5 @@ The states that are left, and the requests that follow, are the same byte for by
 Applying D again would lose acknowledged events in the second. Refusing every batch that may be older than a delete would stop the resending of all that the delete did not match. Only the sender knows which history it was.
 
 **What was done.** The runbook no longer says to send everything again in order, and gives steps that are sound. A backup reads a shard again if it is from before a drop or a change of width that another has, which is what this takes after a restore.
+Those rounds are bounded. With eight datasets that were each dropped several times a second, and a lossy link, one backup in eight still had a drop without a batch that came just before it.
+A cut that is causally consistent would close that for backups. It would have to replay each log from its snapshot, and has not been tried.
