@@ -14,8 +14,8 @@
 
 - The last drop's key is in the settings, which go to every shard and into checkpoints. The home gets it back from there.
 - Every shard remembers a delete's key. It skips a copy whose key it has from a record that the home has lost.
-- That leaves shards which joined the dataset after the call, drops before the last, and salvaged parts. If a dataset keeps events in such a place, unknown keys that may be from before the recovery get 422 `key_expired`
-  (`shard.Doubts`). A salvaged shard also refuses the copies of earlier deletes that it has no receipt for.
+- That leaves shards which joined the dataset after the call, drops before the last, and parts that a salvage has brought batches back to. If a dataset keeps events in such a place, unknown keys that may be from before the recovery get 422 `key_expired`
+  (`shard.Doubts`). Such a salvaged shard also refuses the copies of earlier deletes that it has no receipt for.
 
 **What is left.** A shard has lost a delete, and takes a batch after the recovery. That may be a lost batch from before the delete, which the repeat must take, or a new one, which it must spare. The shard sees the same in both.
 Carrying the delete there at the recovery would settle it one way, and so bring back the deleted events of every batch that is sent again ([CK5](bug-ck5-resent-batch-lands-above-its-delete.md)).

@@ -304,7 +304,7 @@ func (r *run) behind(homesOnly bool) map[logtypes.Shard]bool {
 		for id, p := range parts {
 			at, part := layout.Home(id), p.Metadata
 			switch home := r.parts[at][id].Metadata; {
-			case homesOnly && (!p.HasBlocks || part.Route.Change <= home.Route.Change):
+			case homesOnly && (!p.HasBlocks || !p.MayHaveJoined(layout.Offset(id, s), home.Route)):
 			case part.Route.Change > home.Route.Change || part.Settings.LastDrop > home.Settings.LastDrop:
 				behind[at] = true
 			case part.Route.Change < home.Route.Change && !home.Route.Changing() && slices.Contains(layout.ReadSet(id, layout.Span(part.Route.To)), s):

@@ -62,6 +62,14 @@ func (d *Doubts) Raise(now logtypes.Time, drops bool) {
 	}
 }
 
+// MayHaveJoined reports whether the part, which is so many shards after its home, may have joined the read set after
+// the home had that route. A shard that takes batches by the route stays in the read set until a change has ended
+// that, and takes no more until a second one.
+func (p Part) MayHaveJoined(offset uint32, home Route) bool {
+	change := p.Metadata.Route.Change
+	return change > home.Change+1 || change > home.Change && offset >= uint32(home.To)
+}
+
 // Parts returns the shard's part of each dataset that it has had a share in.
 func (m *Machine) Parts() (parts []Part) {
 	for _, id := range m.catalog.Datasets() {
@@ -74,7 +82,7 @@ func (m *Machine) Parts() (parts []Part) {
 
 func (m *Machine) part(id DatasetID) Part {
 	d := m.catalog.lookup(id)
-	p := Part{Dataset: id, Metadata: d.Metadata, HasBlocks: len(d.Blocks) > 0}
+	p := Part{Dataset: id, Metadata: d.Metadata, HasBlocks: len(d.Blocks) > 0, RowsIngested: d.RowsIngested}
 	if mem := m.memories[id]; mem != nil && d.Settings.Dropping {
 		_, p.Swept = mem.deletes.find(DeleteOfDrop(id, d.Settings.Version).Key)
 	}

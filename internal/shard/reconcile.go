@@ -203,9 +203,10 @@ type AskRoutes struct {
 
 // Part is one shard's part of a dataset, in brief.
 type Part struct {
-	Dataset   DatasetID
-	Metadata  Metadata
-	HasBlocks bool
+	Dataset      DatasetID
+	Metadata     Metadata
+	HasBlocks    bool
+	RowsIngested uint64
 	// Swept is set in a home that has had the delete of a drop which is unfinished.
 	Swept bool
 }
@@ -299,6 +300,7 @@ func (q *AskRoutes) reply(c *codec) {
 		p.Dataset.code(c)
 		p.Metadata.code(c)
 		c.flag(&p.HasBlocks)
+		number(c, &p.RowsIngested)
 		c.innerSections(byTag(append(p.Metadata.Settings.sections(), flagSection(tagMend, &p.Swept)))...)
 	})
 }

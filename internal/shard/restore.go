@@ -180,7 +180,7 @@ func settledMetadata(home *Machine, id DatasetID, holders []*Machine, latest Met
 		d := m.catalog.lookup(id)
 		change = max(change, d.Route.Change)
 		if len(d.Blocks) > 0 {
-			spread = spread || d.Route.Change > metadata.Route.Change
+			spread = spread || m.part(id).MayHaveJoined(layout.Offset(id, m.catalog.shard), metadata.Route)
 			offset := (uint32(m.catalog.shard) + layout.Shards - uint32(layout.Home(id))) % layout.Shards
 			metadata.Span, hasBlocks = max(metadata.Span, offset+1), true
 		}

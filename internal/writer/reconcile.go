@@ -23,14 +23,19 @@ const (
 // settings that any shard has. It needs every shard, and the blob store. After an error, call it again: some shards may
 // refuse batches until a call has succeeded.
 func (c *Client) Reconcile(ctx context.Context) error {
-	r := &reconciler{Client: c, suspended: map[logtypes.Shard]bool{}}
-	if _, err := r.suspend(ctx); err != nil {
+	r := &reconciler{Client: c, suspended: map[logtypes.Shard]bool{}, unsalvaged: map[shard.DatasetID]map[logtypes.Shard]shard.Part{}}
+	datasets, err := r.suspend(ctx)
+	if err != nil {
 		return err
+	}
+	for _, d := range datasets {
+		maps.DeleteFunc(d.parts, func(s logtypes.Shard, _ shard.Part) bool { return r.wasSalvaged(s, d.id) })
+		r.unsalvaged[d.id] = d.parts
 	}
 	if err := r.salvage(ctx); err != nil {
 		return err
 	}
-	datasets, err := r.suspend(ctx) // a salvaged dataset may have spread further
+	datasets, err = r.suspend(ctx) // a salvaged dataset may have spread further
 	if err != nil {
 		return err
 	}
@@ -56,6 +61,8 @@ type reconciler struct {
 	shards    []shard.AskRoutes   // the latest answer of each
 	positions []logtypes.Position // at which each gave it
 	suspended map[logtypes.Shard]bool
+	// unsalvaged has the parts from before this round's salvage.
+	unsalvaged map[shard.DatasetID]map[logtypes.Shard]shard.Part
 }
 
 // spreadDataset is what all the shards say of one dataset.
@@ -180,14 +187,29 @@ func (r *reconciler) wasSalvaged(s logtypes.Shard, id shard.DatasetID) bool {
 	return q.Unreconciled && q.SalvagedAt(id) > q.Losses[len(q.Losses)-1].Kept
 }
 
+// survivor returns what a shard's log kept of a dataset, without any salvage. That is not known if an earlier round did the salvage.
+func (r *reconciler) survivor(d *spreadDataset, s logtypes.Shard) (part shard.Part, known bool) {
+	if !r.wasSalvaged(s, d.id) {
+		return d.parts[s], true
+	}
+	part, known = r.unsalvaged[d.id][s]
+	return part, known
+}
+
+// gotBatchesBack reports whether a salvage may have brought batches, and not just merged blocks.
+func (r *reconciler) gotBatchesBack(d *spreadDataset, s logtypes.Shard) bool {
+	part, known := r.survivor(d, s)
+	return !known || d.parts[s].RowsIngested > part.RowsIngested
+}
+
 // doubts returns the dataset's, raised if it keeps events that came after a delete or a drop which no shard can recognize.
 func (r *reconciler) doubts(d *spreadDataset) shard.Doubts {
-	doubts, home := d.latest.Settings.Doubts, r.Layout.Home(d.id)
-	drops := d.homeLacksDrop() || r.wasSalvaged(home, d.id) && d.latest.Settings.LastDrop != 0
+	doubts, at := d.latest.Settings.Doubts, r.Layout.Home(d.id)
+	home, known := r.survivor(d, at)
 	for s, part := range d.parts {
-		if r.shards[home].Unreconciled && d.keepsBlocks(s) &&
-			(part.Metadata.Route.Change > d.home.Route.Change || r.wasSalvaged(s, d.id) || r.wasSalvaged(home, d.id)) {
-			doubts.Raise(r.LogTime(), drops)
+		if r.shards[at].Unreconciled && d.keepsBlocks(s) &&
+			(!known || r.gotBatchesBack(d, s) || part.MayHaveJoined(r.Layout.Offset(d.id, s), home.Metadata.Route)) {
+			doubts.Raise(r.LogTime(), home.Metadata.Settings.Version < d.latest.Settings.LastDrop)
 		}
 	}
 	return doubts
@@ -198,7 +220,7 @@ func (r *reconciler) mending(d *spreadDataset, s logtypes.Shard) shard.Mending {
 	m := shard.Mending{Clear: d.parts[s].Predates(d.latest.Settings)}
 	if s == home {
 		m.RecallDrop = d.homeLacksDrop() || r.wasSalvaged(home, d.id)
-	} else if d.keepsBlocks(s) && r.wasSalvaged(s, d.id) {
+	} else if d.keepsBlocks(s) && r.gotBatchesBack(d, s) {
 		m.UnknownThrough = r.positions[home]
 	}
 	return m

@@ -28,6 +28,8 @@ type story struct {
 	t     *testing.T
 	logs  *logtest.Log
 	calls []string
+	// interrupts has some first rounds of reconciliation cut short.
+	interrupts bool
 }
 
 // cut is the position that each shard goes back to.
@@ -36,7 +38,7 @@ type cut [storyShards]logtypes.Position
 func newStory(t *testing.T) *story {
 	c, logs := newClient(storyShards)
 	c.Clock = clocktest.Run(t, 0)
-	return &story{Client: c, t: t, logs: logs}
+	return &story{Client: c, t: t, logs: logs, interrupts: true}
 }
 
 func (s *story) widen(width shard.Width) {
@@ -89,7 +91,7 @@ func (s *story) machine(i int, at logtypes.Position) *shard.Machine {
 	return m
 }
 
-// lose has the shards go back in an accepted loss. The first rounds are cut short.
+// lose has the shards go back in an accepted loss.
 func (s *story) lose(to cut) {
 	for i, at := range s.now() {
 		if to[i] < at {
@@ -100,7 +102,7 @@ func (s *story) lose(to cut) {
 	for spared := range logtypes.Shard(2) {
 		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
 			if r, _ := shard.Decode(call.Record); r != nil && call.Shard != s.Layout.Partition(id, uint32(1-spared)) {
-				if _, mends := r.(*shard.Reconcile); mends && to[0]%3 == logtypes.Position(spared) {
+				if _, mends := r.(*shard.Reconcile); mends && s.interrupts && to[0]%3 == logtypes.Position(spared) {
 					return log.ErrUnavailable
 				}
 			}
@@ -360,4 +362,35 @@ func TestARepeatSparesBatchesFromAfterTheRecovery(t *testing.T) {
 			}
 		})
 	})
+}
+
+// CK8. Neither a narrowing that is lost nor a salvage without new batches can hide a later event from a repeat.
+func TestARepeatIsNotRefusedWithoutCause(t *testing.T) {
+	for name, setback := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore, "salvage": (*story).lose} {
+		simtime.Test(t, func(t *testing.T) {
+			s, ctx := newStory(t), t.Context()
+			s.widen(4)
+			s.do("batch", 24)
+			before := s.now()
+			s.widen(2)
+			to := s.but(s.now(), 0, before)
+			if name == "salvage" {
+				to = s.but(to, 1, before)
+				for p := range uint32(2) {
+					at := s.Layout.Partition(id, p)
+					input := must(s.takeStock(ctx, at)).catalog.Dataset(id).Blocks[0]
+					output := shard.Upload{Blob: must(s.NewBlob(ctx, at, 0)), Rows: input.Rows}
+					must(s.Append(ctx, at, &shard.Compaction{Dataset: id, Stamp: s.now()[at], Inputs: []shard.BlockID{input.ID}, Outputs: []shard.Upload{output}}))
+					checkpoint, _ := must(s.takeStock(ctx, at)).catalog.Encode()
+					must(0, cmp.Or(s.Blobs.Put(ctx, must(s.NewBlob(ctx, at, 0)).Name(at), checkpoint), s.Blobs.Delete(ctx, []string{input.Blob.Name(at)})))
+				}
+			}
+			n := s.do("delete", 1)
+			s.interrupts = false
+			setback(s, to)
+			if err := s.repeat(n); err != nil || len(s.batches()) > 0 {
+				t.Errorf("after a %s the repeat got %v, and left the batches %v", name, err, s.batches())
+			}
+		})
+	}
 }
