@@ -8,23 +8,21 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
+| [CK2](bug-ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer. `TestARepeatSparesBatchesFromAfterTheRecovery` is expected to fail | New sections in shard records (34 to 37), and a second receipt for each keyed delete in each shard but the home. After a loss or a restore, some datasets refuse deletes and drops under unknown keys: UUIDv7 keys for 5 minutes, and others for a key window (at least an hour) more |
 | [K3](bug-k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | partly fixed | 696b331 | `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard; expected to fail: `TestStampsNeverFollowAMajorityThatStaysWrong` in internal/log/sim | After all log nodes' machines were restarted together, expiry can be late for as long as they were off or idle, and for 10 minutes at most |
-| [NJ2](bug-nj2-ended-pledge-and-an-empty-disk.md) | A log node on an old or empty disk can recover by an ended pledge that a thawed process holds | lost data | open | 8386118 | `TestAPledgeThatAThawedProcessStillHoldsRecoversNoEmptyDisk` in internal/log/sim (expected to fail) | none |
-| [NL1](bug-nl1-copied-backup-place.md) | A backup in a copy of a place lets a rolled-back cluster replace the original's | lost data | open | f938def | `TestABackupInACopyOfAPlaceStandsForNoneInTheOriginal` in internal/backup (expected to fail) | none |
-| [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept` and `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention, `TestStoredHistoryOfSparing` in internal/shard; `TestGivenUpBlocksOutlastADeleteOfOtherEvents` in internal/retention is expected to fail | a new kind of shard record, which a recovery appends to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s |
-| [S9](bug-s9-other-content-passes-as-a-repeat.md) | Other content under a used key could pass as a repeat | lost data | partly fixed | 4943c4a | `TestChosenContentDoesNotPassAsARepeat`, and `TestSearchedContentDoesNotPassAsARepeat` (expected to fail), in internal/ingest; the stored clusters in test/stored show that old keys are still known | SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. |
-| [NF2](bug-nf2-digits-lost-in-queries.md) | A query's arithmetic on an integer of 16 digits or more could lose digits without being refused | wrong answer | partly fixed | 7a00989 | `TestAgainstPostgreSQL/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` (expected to fail) in internal/sql | that of [NM1](bug-nm1-rounding-decides.md). A difference of quotients of such integers is computed with `math/big`, a row at a time. |
-| [NL2](bug-nl2-rounding-beside-a-double.md) | A rounding error decides a query's comparison with a double precision | wrong answer | partly fixed | 40f7bfa | `TestRoundingDecidesNoComparisonWithADouble` and `TestRoundingDecidesNoArithmeticWithADouble` (expected to fail) in internal/sql | that of [NM1](bug-nm1-rounding-decides.md), for these comparisons too |
+| [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` and `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem` in internal/retention, `TestStoredHistoryOfSparing` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard; `TestGivenUpBlocksOutlastADeleteOfOtherEvents` in internal/retention is expected to fail | a new kind of shard record, which a recovery appends to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s |
+| [CK5](bug-ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | open | f12d92f | `TestALostBatchThatIsSentAgainStaysDeleted` in internal/writer is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | none |
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
-| [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | partly fixed | 95a474a | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; expected to fail: `TestAPromptRepeatDoesNotUndoLaterSettings` in internal/writer | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between |
-| [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | e00c70e | `TestStrangersGiveWayToALargeRequest` in internal/api, and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/node, expected to fail | When an ingest node is nearly full, connections without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer |
-| [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout; expected to fail: `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` in internal/writer | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. |
-| [NP13](bug-np13-slow-to-be-sound.md) | One simulated cluster took 77 s to be whole again after its disks were swamped | hang | open | 75a6a72 | `TestReplicasAreSoundSoonAfterSwampedDisks` in internal/log/sim, expected to fail | none |
-| [NQ2](bug-nq2-overtaken-while-it-waits.md) | A drop or a longer retention got 503 for as long as another caller kept sending PUTs | hang | partly fixed | e841941 | `TestACallWithAKeyIsNotOvertakenWhileItWaits` in internal/writer; expected to fail: `TestACallWithoutAKeyIsNotOvertakenWhileItWaits` there | A call with a key that waits 2 s counts as arriving at the end of that wait, so calls overtake it only from 2 s later than before |
-| [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries` in internal/query/admit/budget; `TestUpkeepHasRoomBesideSeveralTenantsQueries` there is expected to fail | While views' steps use their quarter, small queries may be left an eighth of the working memory, not a quarter |
+| [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | partly fixed | 95a474a | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; expected to fail: `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` in internal/writer | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. Each call is remembered in one more entry, for 2 minutes. New fields in shard and control records |
+| [RB1](bug-rb1-what-rounding-still-decides.md) | Rounding can still decide a query whose quotients are aggregated or pass through a subquery | wrong answer | open | 8a315d3 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational | none |
+| [RG8](bug-rg8-rare-forms.md) | Some rare forms still differ from PostgreSQL | wrong answer | open | c60c11f | expected to fail: `TestRareFormsAgreeWithPostgreSQL` in internal/sql | none |
+| [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | e00c70e | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api; `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory is expected to fail | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress |
+| [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | 58592d5 | `TestTenantsTogetherCannotFillAShardWithFieldNames` in internal/ingest; `TestTenantsTogetherCannotFillAShardWithDeletes` there is expected to fail | Once all tenants' field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for names that are new to that shard, although it is under its own limits, and even if its dataset has them in other partitions. Such a tenant's batches with new fields ask the shard one more question |
+| [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver; expected to fail: `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut` in internal/ingest | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. |
+| [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries` and `TestUpkeepHasRoomBesideSeveralTenantsQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` there is expected to fail | An eighth of the working memory is kept for views' steps, so beside large queries small ones are left an eighth, not a quarter |
+| [RD2](bug-rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
 | [NB3](bug-nb3-deleted-blob-comes-back.md) | A deleted blob came back when a node that had missed the delete returned | false comfort | partly fixed | f8dc2d3 | `TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt` in internal/blob/blobserver, `TestHeldDeletesOutlastTimeAndRestarts` in internal/blob/volume; `TestHeldDeletesHaveNoBound` there is expected to fail | a new file `DELETES` of up to 16 MiB in a blob node's folder while a peer is away |
-| [NP15](bug-np15-status-lags-a-new-partition.md) | `status` succeeds for some seconds after a blob node has been cut off from its peers | false comfort | open | 6b1bd39 | `TestStatusSeesAPeerThatHasJustFallenSilent` in internal/blob/blobserver, expected to fail | none |
-| [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, and `TestASilentShardCountsOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again |
+| [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
 | [K8](bug-k8-checker-under-race-on-four-cores.md) | `TestPromises` fails under `-race` on four cores | test | open | 6b1bd39 | `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on all its cores | none |
 | [ND5](bug-nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | partly fixed | 09fb5dd | `TestWritesWaitLongerThanReadsForASilentNode` in internal/proxy | a write that waits on a paused ingest node gets its 503 after 8 s, not 3 |
 
@@ -42,6 +40,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [B5](bug-b5-copies-that-cannot-be-opened.md) | A copy whose file could not be opened was never noticed or repaired | lost data | fixed | 073efeb | `TestCopiesThatCannotBeOpenedAreReplaced` in internal/blob/blobserver | none |
 | [B12](bug-b12-survivor-names-collected-blocks.md) | After an accepted loss, events that the survivor did hold were unreadable, and their last copy was then collected | lost data | fixed | f2af2a1 | `TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint` in internal/writer, `TestOrphansAreKeptWhileAShardThatWentBackLacksABlock` in internal/retention, `TestStoredHistoryOfASalvage` in internal/shard | a new record (Salvage) and section, written only after a loss. Reconciling now needs the blob store, and lists each shard that lost records |
 | [B16](bug-b16-scrub-starts-over.md) | The scrub started over at each restart | lost data | fixed | 073efeb | `TestTheScrubGetsThroughANodeThatRestarts` in internal/blob/blobserver | one small unsynced write every 10 s during a pass |
+| [CK4](bug-ck4-backup-pruned-after-an-accepted-loss.md) | The next backup after an accepted loss pruned the only copy of what was given up | lost data | fixed | 3056e29 | `TestABackupOfRecordsThatWereGivenUpIsNotPruned` in internal/backup | after such a loss, backups fail until they are given a new place |
+| [CK7](bug-ck7-stale-retention-after-an-accepted-loss.md) | After an accepted loss, a retention that had been lengthened expired events that survived | lost data | fixed | 17da947 | `TestARetentionThatMayBeStaleIsHeldUntilSomeoneEndsTheHold` and `TestAHomeThatHasLostNothingVouchesForTheRetention` in internal/retention, `TestStoredHistoryOfAHeldRetention` in internal/shard | after an accepted loss nothing expires in the datasets whose home went back, until their retention is put again or confirmed; reconciling writes a record for each of them; sections 44 and 45 of the shard format, which earlier builds refuse |
 | [E1, S4, A8, C2](bug-e1-s4-a8-c2-first-try-after-its-repeat.md) | The first try of a drop, a PUT or a delete struck after its repeat | lost data | fixed | 696b331 | `TestAFirstTryNeverStrikesAfterItsRepeat` in internal/writer, `TestALateFirstTryUndoesNoLaterCall` in internal/control, `TestALateDeleteSparesALaterDefinition` in internal/alert, `TestTimeAndLateTries` in test/contract | A call that changes nothing now writes a record. A call that a later one on the same thing overtakes gets 503. Commands that change things are refused on a machine whose clock is over an hour slow, as batches were. New fields in shard and control records |
 | [E2](bug-e2-drop-ignores-its-where.md) | A drop that was given a condition erased the whole dataset | lost data | fixed | 8f4d8b4 | `TestAPI/unasked` in test/contract | none |
 | [E3](bug-e3-revoking-dot-dot.md) | Revoking the token `..` dropped the tenant | lost data | fixed | 8f4d8b4 | `TestRedirectsAreNotFollowed` and `TestNamesCannotLeaveTheirPath` in client, `TestAPI/unasked` in test/contract | none |
@@ -61,7 +61,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NB4](bug-nb4-blob-scrub-reads-the-page-cache.md) | The scrub of blobs read only the page cache | lost data | fixed | 5a603e6 | `TestTheScrubReadsPastThePageCache` in internal/blob/blobserver | every 5 hours, a pass drops the copies that it checks from the page cache |
 | [NG1](bug-ng1-thawed-process-released-from-a-pledge.md) | A replaced log node that thawed was released from its pledge with its old log | lost data | fixed | 5bea517 | `TestAThawedProcessIsNotReleasedFromAPledgeWithItsOldLog` in internal/log/sim | a replica that is released from a pledge while it lacks entries that the holder had at its start recovers again, which needs both other voters for a round trip |
 | [NJ1](bug-nj1-thawed-process-holds-an-ended-pledge.md) | A log node recovered by a pledge that a thawed process still held, though it had ended | lost data | fixed | 8386118 | `TestAPledgeThatAThawedProcessStillHoldsRecoversNobody` and `TestAPledgeIsRefutedByAnEpochThatItsHolderNeverWon` in internal/log/sim | while one of three log nodes is dead, the restart of another always costs its logs an election |
+| [NJ2](bug-nj2-ended-pledge-and-an-empty-disk.md) | A log node recovered by an ended pledge that a thawed process held | lost data | fixed | ff98336 | `TestAPledgeThatAThawedProcessStillHoldsRecoversNoEmptyDisk`, `TestAPledgeThatAThawedProcessStillHoldsRecoversNoDiskFromBeforeIt`, `TestAPledgeThatAThawedProcessStillHoldsDoesNotOutliveTheGiversReport` and `TestSeedsWithAReplacedHolder` in internal/log/sim | while one of three log nodes is dead, a second that starts on an empty or damaged disk, or on a copy from before the death, waits for `shardlog recover --vouch`, which loses nothing. It used to resume by itself. A restart on its own disk still does. Giving or ending a pledge takes one fsync, shared by all logs, and a vote record is 12 bytes longer meanwhile |
 | [NJ4](bug-nj4-copy-at-the-root-of-a-volume.md) | A copy of a cluster's folder at the root of another volume passed for the original | lost data | fixed | a80f101 | `TestACopyAtTheRootOfAnotherVolumeIsACopy` in internal/launch | the field `born` in `DIR/folder.json` |
+| [NL4](bug-nl4-copied-backup-place.md) | A backup in a copy of a place let a rolled-back cluster replace the original's | lost data | fixed | d0d43d2 | `TestABackupInACopyOfAPlaceStandsForNoneInTheOriginal`, `TestAPlaceAndItsCopyAreUsedInTurnUntilOneIsForgotten` and `TestABackupWithoutItsOwnNoteIsGuarded` in internal/backup, `TestStoredNotesOfRuns` in internal/control | 29 bytes of control state for each run, up to 30 KB for a place; a copy of a place is refused once 1,024 runs have been made in its other copies since its own last one; the field `noted_run` in manifests, which earlier builds refuse |
 | [NP1](bug-np1-repeated-bulk-request.md) | A repeated bulk request reports items as saved that are not | lost data | fixed | cdc6b87 | `TestARepeatedBulkRequestSaysWhichItemsAreSaved` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` and `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | a request that leaves events out reads each alone, and may look its key up. Its receipt holds a selection in place of a hash, and so does the message that passes a batch between ingest nodes. |
 | [NP4](bug-np4-bulk-items-and-their-neighbours.md) | Plain bulk items are refused for good because of other items' fields | lost data | fixed | cdc6b87 | `TestABulkItemIsNotRefusedForItsNeighboursFields` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` in internal/api/elastic | such an index's items are saved as several batches, with a key for each 32 items, so a query may see some before the others. They were all refused before. |
 | [NQ1](bug-nq1-note-of-a-failed-run.md) | The note of a failed backup let a rolled-back cluster replace the next one | lost data | fixed | 61fe60b | `TestTheNoteOfAFailedRunStandsForNoLaterBackup` in internal/backup | none |
@@ -77,18 +79,24 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NY1](bug-ny1-status-before-regained-copies-spread.md) | `status` succeeded the moment that the only copies became readable again | lost data | fixed | 8326f9e | `TestCopiesThatReadAgainAreNotSafeUntilPeersHaveThem` in internal/blob/blobserver | after read errors have passed, `status` waits for one more comparison with each peer |
 | [NY2](bug-ny2-hole-kept-for-a-moved-record.md) | After a crash on a full disk, passing read errors could make a blob node keep a hole and erase the intact record | lost data | fixed | 8326f9e | `TestAHoleIsNotPreferredWhileNeitherRecordCanBeRead` in internal/blob/volume | none |
 | [NY3](bug-ny3-three-silent-nodes-forced-out.md) | Three blob nodes that were all forced out while silent could acknowledge a writer as old as they were | lost data | fixed | c19f2ae | `TestThreeRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey` in internal/blob/blobserver, `TestABatchOutlivesTheForcedRemovalOfAllItsBlobNodes` in test/scenario, `TestACompactorWithAnOldListRetiresNoInput` in internal/compactor, `TestStoredHistoryOfLists` in internal/shard, and `TestABlockThatWasPutDuringAForcedRemovalIsPutAgain` and `TestAShardThatHasLostARequireListGetsItAgain` in internal/writer | a new kind of shard record, and a few bytes in each batch's, compaction's and checkpoint's record once the members have changed; forcing a blob node out appends a record to every shard, fails until all of their logs serve, and has the writes that are under way put again |
+| [RA1](bug-ra1-loki-streams-with-one-sum.md) | A Loki request with other lines could pass as a resend | lost data | fixed | 073381a | `TestChosenStreamsDoNotPassAsARepeat` and `TestStoredKeysOfStreams` in internal/api/loki | a Loki request in protobuf is hashed twice, and takes two more reads of the log and 8 bytes for each stream |
+| [S9](bug-s9-other-content-passes-as-a-repeat.md) | Other content under a used key could pass as a repeat | lost data | fixed | 073381a | `TestChosenContentDoesNotPassAsARepeat`, `TestSearchedContentDoesNotPassAsARepeat` and `TestAResendAcrossAnUpgradeIsADuplicate` in internal/ingest, `TestStoredHistoryOfWholeHashes` in internal/shard, `TestAKeysContentIsComparedByItsWholeHash` in internal/control; the stored clusters in test/stored show that old keys are still known | SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. A remembered key takes 24 more bytes in memory and 28 in a snapshot, so the default of `remembered_keys` is 23% lower where memory bounds it, and a backup holds about 3 million keys for each shard in place of 5. A new section in shard records; the protocol is `shardlog-rpc/5` |
 | [W2, W3](bug-w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
 | [W6, M8, L2](bug-w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
 | [A15](bug-a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
+| [CK1, CK6](bug-ck1-ck6-drop-in-some-shards-only.md) | After an accepted loss or a restore, dropped events stayed in some shards for good | wrong answer | fixed | f12d92f | `TestADropReachesTheShardsThatLackIt` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer, `TestAShardThatIsBehindADropIsReadAgain` in internal/backup | New sections in shard records (34 and 36). A backup that races a drop or a change of width reads the shards that are behind again, twice at most, and homes up to 16 times more |
+| [CK8](bug-ck8-repeats-refused-without-cause.md) | After an accepted loss, the repeat of a delete was refused although no event could have come after it | wrong answer | fixed | 1ccf9d1 | `TestARepeatIsNotRefusedWithoutCause` in internal/writer | none |
 | [E9](bug-e9-login-settings.md) | A time zone or an isolation level given at login was neither refused nor honoured | wrong answer | fixed | 18aeb36 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire; `TestPostgres/session_zone` in test/postgres; `TestAgainstPostgreSQL/session_zones` in test/reference | a JDBC session outside UTC is refused some statements that would have been right, such as those with a `date` parameter, and keeps no plans. |
 | [E11](bug-e11-prepared-numbers-as-text.md) | A statement prepared before a field's first event sent its numbers as text | wrong answer | fixed | 18aeb36 | `TestPostgres/text_for_want_of_a_type` in test/postgres | A prepared statement over a field of mixed types is planned twice when its rows are all of one type. |
 | [E12](bug-e12-client-escapes-arrays.md) | The Go client's `Write` changed the strings inside arrays | wrong answer | fixed | 8f4d8b4 | `TestWriteAddsNoEscapes` in client | none |
 | [M2, X2, M6, S14, L5, NR6](bug-m2-readers-keep-a-lost-history.md) | After an accepted loss, nodes went on from the history that was given up | wrong answer | fixed | 8b1ad55 | `TestAcceptedLoss`, `TestAcceptedLossOfAHomeShardAcrossAWidening` and `TestAcceptedLossKeepsWhatRunningNodesKnow` in test/scenario; `TestReplicasThatReturnAfterAnAcceptedLossAreKeptApart` and `TestSeedsWithAcceptedLosses` in internal/log/sim | cold caches after a loss, and calls get 503 for a moment while each node builds itself again. A node that stores nothing starts up to 0.5 s later if a peer is silent |
 | [NE1](bug-ne1-decimals-in-deletes.md) | A delete does its arithmetic in float64, where PostgreSQL would keep every digit | wrong answer | fixed | f3d9d39 | `TestAgainstPostgreSQL/deletes_of_late_events` in test/reference; `TestKnownFields/lost_digits` in test/contract; `TestWhichDeletesMayLoseDigits` and `TestADeleteComputesWithAllDigits` in internal/sql | a new delete that divides, computes with fractions or casts to `numeric` is first run as a query. It needs a query node, and is 503 if that takes over 20 s. Its arithmetic is done a row at a time, and with `math/big` for events with an integer of 16 digits or more. New deletes are in SQL dialect 3. |
 | [NF1](bug-nf1-integers-beside-floats.md) | An integer past 2^53 was not rounded where it met a double precision | wrong answer | fixed | f3d9d39 | `TestAgainstPostgreSQL/integers_beside_floats` in test/reference | one more call for each row where a float is compared with a field or is one of several alternatives. `float IN (SELECT an integer)` is tested row by row where a scan can't take it. New deletes are in SQL dialect 3. |
+| [NF2](bug-nf2-digits-lost-in-queries.md) | A query's arithmetic could lose digits without being refused | wrong answer | fixed | 8a315d3 | `TestAgainstPostgreSQL/compositions`, `/dashboards`, `/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` in internal/sql; `TestRoundingDecidesNothingAboveAnAggregate` in internal/relational | that of [NM1](bug-nm1-rounding-decides.md). Arithmetic that rounds more than once, such as `n * 0.1` or `b / 1000.0 - a / 1000.0`, is done a row at a time where it is returned, grouped by, aggregated or cast to `float8`, and over whole values takes `math/big`, at 2 to 11 µs a row in place of 25 ns, unless it is only `+ - *` and division by powers of ten within 15 digits. So is any quotient that becomes a `float8`. Otherwise `n / 1000.0`, `100.0 * a / b` and `sum(n * 0.1)` are as before. A join or `IN (SELECT …)` on arithmetic over aggregates of fractions compares every pair of rows. |
 | [NG2](bug-ng2-first-time-from-a-slow-clock.md) | A new cluster took its first time from one slow clock | wrong answer | fixed | bfc88d2 | `TestANewClusterDoesNotTakeItsTimeFromOneSlowClock` in internal/log/sim | none |
 | [NH1](bug-nh1-date-order-is-ignored.md) | `DateStyle = ISO, DMY` was accepted and ignored | wrong answer | fixed | f458521 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire | a client that asks for DMY or YMD is refused |
 | [NJ3](bug-nj3-until-now-misses-a-dataset.md) | `until_now` left a dataset unbounded if any WITH query had its name | wrong answer | fixed | 2d0cd85 | `TestNoDatasetEscapesTheBoundByHavingTheNameOfAWithQuery` in internal/sql | with `until_now`, and in a backtest, such a statement is refused until the WITH query is renamed |
+| [NL2](bug-nl2-rounding-beside-a-double.md) | A rounding error decided a query's arithmetic with a double precision | wrong answer | fixed | 8a315d3 | `TestRoundingDecidesNoComparisonWithADouble` and `TestRoundingDecidesNoArithmeticWithADouble` in internal/sql; `TestAgainstPostgreSQL/compositions` in test/reference | that of [NF2](bug-nf2-digits-lost-in-queries.md) |
 | [NL3](bug-nl3-rounding-in-a-remainder.md) | A rounding error decided a remainder of a field and a fraction, in queries and deletes | wrong answer | fixed | a7e5e91 | `TestRoundingDecidesNoRemainder` in internal/sql | that of [NM1](bug-nm1-rounding-decides.md), for such remainders too. Deletes of dialects 0 to 2 keep their meaning. |
 | [NM1](bug-nm1-rounding-decides.md) | A rounding error decided comparisons of ordinary integers, in queries and deletes | wrong answer | fixed | af80366 | `TestAgainstPostgreSQL/rounding_errors` in test/reference; `TestQuotientsOfOtherTypesShareNoResults` in internal/sql | a comparison of arithmetic that is done a row at a time goes over it twice, and a near tie is computed with `math/big`. A chunk of rows with a near tie, or with a quotient and a number of 16 digits, is no longer done a column at a time. A delete uses `math/big` for every event where it casts such arithmetic to a float or to text. |
 | [NM3](bug-nm3-label-without-a-name.md) | The mark of an ambiguous alert overwrote a label without a name | wrong answer | fixed | c8e5205 | `TestALabelWithoutANameIsNotTakenForTheMark` in internal/alert | none. The first form of the mark had not been released. |
@@ -102,6 +110,16 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NX3](bug-nx3-more-sql-differs.md) | More SQL that silently differed from PostgreSQL's | wrong answer | fixed | 6a7f2b9 | `TestAgainstPostgreSQL/conditions` in test/reference | four more forms are refused |
 | [Q5](bug-q5-deleted-rows-stay-in-a-cached-result.md) | A refused charge of memory left deleted rows in a cached result | wrong answer | fixed | 4925200 | `TestARefusedChargeGivesAnErrorOrTheExactResult` in internal/engine, `TestWhicheverCallFailsAnswersAreExactOrRefused` in internal/query | none |
 | [Q6](bug-q6-min-of-times-and-numbers.md) | `min` of times and numbers depended on the order of blocks | wrong answer | fixed | 4925200 | `TestAnExtremeOfMixedTypesIsTheSameInAnyOrder` in internal/engine | One more comparison for each value in `min` and `max`. |
+| [RG1](bug-rg1-parameters-lose-their-types.md) | A parameter lost the type that its driver declared | wrong answer | fixed | c60c11f | `TestOnceWrong/RG1_parameters` in test/reference | a column that is only such a parameter is named after its type; a `char(n)` with spaces at its end is refused; outside `ANY` and `ALL`, a declared array may have only some 10,000 elements. |
+| [RG2](bug-rg2-grouping-sets-over-merged-columns.md) | Grouping sets took a subquery's column for any equal expression | wrong answer | fixed | c60c11f | `TestOnceWrong/RG2_grouping_sets` in test/reference | none |
+| [RG3](bug-rg3-range-frames.md) | Frames of RANGE had the wrong rows at midnight, over strings and with long offsets | wrong answer | fixed | c60c11f | `TestOnceWrong/RG3_frames` in test/reference | three kinds of frame are refused; docs/sql.md lists them. |
+| [RG4](bug-rg4-equal-values-that-differ.md) | A lateral join reused its rows for an equal interval or JSON value | wrong answer | fixed | c60c11f | `TestOnceWrong/RG4_equal_values` in test/reference | none |
+| [RG5](bug-rg5-names-and-ties.md) | Six rare clauses were bound otherwise than in PostgreSQL | wrong answer | fixed | c60c11f | `TestOnceWrong/RG5_clauses_and_names` in test/reference | two of them are refused. |
+| [RG6](bug-rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | fixed | c60c11f | `TestOnceWrong/RG6_NULL_for_want_of_a_result` in test/reference, `TestOnceWrong/RG6_deletes`, and `TestStoredDeletesKeepTheirGaps` in internal/sql | one such value refuses a query that used to count it as NULL. A new delete that casts a field to a time, reads one by a template, shifts or calls `to_hex` is first run as a query, so it needs a query node and must be counted within 20 s. Those functions check each value once more. |
+| [RG7](bug-rg7-groups-sets-and-json-nulls.md) | Patterns' groups, sets in SIMILAR TO and arrays differed from PostgreSQL's | wrong answer | fixed | c60c11f | `TestOnceWrong/RG7_patterns_and_arrays` in test/reference | a pattern whose groups are used is matched twice more if it has alternatives, and twice more if it repeats a group. A new delete that uses a pattern's groups is first run as a query. The statements below are refused. |
+| [RK1](bug-rk1-grouping-keys-taken-for-values.md) | A rule's numeric grouping key became a value when an outer query passed it on | wrong answer | fixed | 4560abf | `TestGroupingKeysArePassedOnWhateverTheirNames` in internal/sql | none |
+| [RK2](bug-rk2-handovers-hide-a-failing-rule.md) | Each change of evaluator gave a failing rule two more periods, so it might never become unknown | wrong answer | fixed | 593a70e | `TestRestartsDoNotHideThatARuleHasNoAnswer` in test/alerts | heartbeats and `alerts-evaluated.json` list the rules that have no current answer. An evaluator that dies within a second of a rule's recovery can have it called unknown once too often. |
+| [RK3](bug-rk3-builds-without-a-revision-share-slices.md) | Builds without a revision took each other's saved slices for their own | wrong answer | fixed | fc20b09 | `TestBuildsWithoutARevisionShareNoSlices` in internal/query/views | such a build reads its own program once, as a query node starts. Its nodes share slices only if they run the same file. |
 | [S1](bug-s1-keys-forgotten-early.md) | Keys that were a second old were forgotten when the stamp caught up | wrong answer | fixed | 696b331 | `TestKeysLastTheirWindowHoweverFarStampsTrail` in internal/ingest, `TestStoredHistoryOfLateTries` in internal/shard | Keys other than UUIDv7 are kept for 4 minutes longer, about 7% more memory. Each batch's record grows by about 24 bytes |
 | [S2, C3, C5](bug-s2-c3-c5-late-tries.md) | A node that woke after the key window saved old tries again | wrong answer | fixed | 696b331 | `TestALateTryNeverCountsAgain` in internal/ingest, `TestWhatWaitedToBeAcceptedIsDatedBeforeTheStall` and `TestOnlyConnectionsWithARequestUnderWayStayOld` in internal/api, `TestAProxyPassesOnHowLongARequestHasWaited` in internal/proxy | A write that is held up for 2 minutes gets 503, as does an upload that goes on for that long after a stall. After a stall of a second, connections in use are closed. New sections in shard records |
 | [S3, C1](bug-s3-c1-own-clock.md) | Times of arrival and now() came from the node's own clock | wrong answer | fixed | 696b331 | `TestEventsArriveAtTheAgreedTime` in internal/ingest, `TestTheTimeIsRightOrUnknownHoweverSlowTheLogIs` in internal/clock, `TestTimeAndLateTries` in test/contract | Each node asks the log for the time once a second. With one log clock wrong and another log node down, a node that restarts refuses, and the others do after an hour |
@@ -116,6 +134,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [E7](bug-e7-not-found-taken-for-success.md) | A revocation or a drop that did nothing exited 0 | security | fixed | 696b331 | `TestNotFoundIsNeverSuccessAndEveryTryHasOneKey` in client, `TestARepeatIsToldWhatItsFirstTryDid` in internal/control | none |
 | [NA1](bug-na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | fixed | 728235c | `TestOnlyTheNodeThatWasMeantIsSentAToken` in internal/api | without TLS, one more round trip for each new HTTP connection between the parts of a cluster |
 | [NK1](bug-nk1-given-up-blocks-outlast-their-erasure.md) | Given-up blocks outlasted an erasure that should have ended their sparing | security | fixed | d9dd9fd | `TestGivenUpBlocksOfADatasetThatWasDroppedBeforeTheRecoveryAreErased`, `TestAStandbyErasesGivenUpBlocksWithoutWaitingForItsTurn` and `TestDeadShardsHideNoErasureInALiveOne` in internal/retention | a dataset that was dropped since the earliest time that a shard may have lost, even before the recovery, ends the sparing of that shard's given-up blocks; a standby retention worker also asks every shard each 30 s while it spares any |
+| [RA2](bug-ra2-field-names-with-one-hash.md) | Field names with the same hash counted as one against the quotas | security | fixed | 073381a | `TestChosenFieldNamesDoNotCountAsOne` in internal/shard | a SHA-256 for each name when a block's fields are admitted, and 16 bytes for each in the shard's answer in place of about 9 |
 | [S5](bug-s5-conditions-on-log-disks.md) | A delete's condition stayed in the log nodes' files | security | fixed | c77b942 | `TestErasure` in test/contract, `TestARetiredReplicasRecordsLeaveTheFiles` in internal/log/core | a log node rewrites its files within the hour after a replica has moved away |
 | [A1](bug-a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted; a statement such as `SELECT n AS update, k AS set, (n+1)` is refused until those names are quoted |
 | [A4](bug-a4-http2-replies-that-nobody-takes.md) | A stranger killed any node with 2.5 MB of HTTP/2 | crash | fixed | 6db47e4 | `TestRepliesThatNobodyTakesAreBounded`, `TestABodyIsNotReadAheadWhileItsTokenIsChecked`, `TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api | one more frame for each reply over HTTP/2 |
@@ -151,6 +170,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [B10](bug-b10-others-took-the-logs-room.md) | Whatever shared a log node's disk could take the room that freeing needs | hang | fixed | 09fb5dd | `TestALogIsFreedAfterAnotherProgramTookTheLastByte` in internal/log/logserver | each log node holds 5 MiB of its disk, plus the size of its state |
 | [B15](bug-b15-large-drop-never-collected.md) | On a slow blob store a large drop was never collected, and blocked all later collection in its shard | hang | fixed | 12c858b | `TestALargeDropIsCollectedFromASlowStore` in internal/retention | blobs are deleted 1,000 at a time instead of 4,096 |
 | [B18](bug-b18-large-puts-took-the-reserve.md) | Large puts that arrived together took the whole reserve | hang | fixed | 09fb5dd | `TestLargePutsAtOnceLeaveTheReserve` and `TestALargePutYieldsToANeighbourThatTookTheRoom` in internal/blob/volume | one `fallocate` for each large object, under a lock (a file system without it has the object's size written twice); not measured |
+| [CK3](bug-ck3-no-removal-to-repeat.md) | Batches were refused for good, with advice that could not be followed | hang | fixed | 17da947 | `TestConfirmingTheMembersEndsTheRefusalsAfterTheControlLogWentBack` in internal/api | once every log serves, `recover` asks every shard two more questions; the flag `--confirm-members` |
 | [K1](bug-k1-erasure-stops-merging.md) | Once erasure fell behind the deletes, small blocks were never merged again | hang | fixed | 868acd1 | `TestABacklogOfErasureDoesNotStopMerges` in internal/compactor/plan, and the checker's `recovers` | none |
 | [K4](bug-k4-replay-past-a-checkpoint.md) | A query node replayed two million records although a checkpoint past all of them had been written | hang | fixed | ef79934 | `TestAReaderThatIsFarBehindTakesALaterCheckpoint` and `TestACheckpointThatIsSlowToLoadIsLoadedInTheEnd` in internal/replay | one question a second while a query waits for a reader that is 100,000 positions behind |
 | [K6](bug-k6-heap-at-the-limit.md) | A query node with a small budget spent half its time collecting garbage | hang | fixed | 510b2b9 | `TestCachesMakeRoomForWhateverElseIsLive` in internal/pressure, `TestANodeThatIsShortOfMemoryKeepsOnlyViewsThatPay` in internal/query | a node that is short of memory keeps smaller caches and fewer views |
@@ -167,6 +187,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NP3](bug-np3-bulk-request-never-passes-the-rate.md) | A bulk request for several datasets was 503 for ever, though all of it was saved | hang | fixed | feef114 | `TestARequestForManyIndexesPassesTheRatesAsAWhole` in internal/api/elastic | a flag in the message that passes a batch between ingest nodes |
 | [NP11](bug-np11-no-sequencer-on-very-slow-disks.md) | Logs stay without a sequencer while every fsync takes seconds | hang | fixed | c4440ab | `TestLogsElectASequencerOnVerySlowDisks`, and those in internal/log/sim/pace_test.go | While a majority's fsyncs take over 200 ms, a split or lost vote is retried after four of them (2 minutes at most), and not within 3 s. From 1 s, sequencers are not spread evenly again until the disks are quick. When all disks hang, appends wait for up to 30 s before they are turned away, and not 2 s. No format changes. |
 | [NP12](bug-np12-log-node-misses-the-replacement-of-its-peers.md) | A log node that was away while all its peers were replaced never became ready | hang | fixed | dcafecf | `TestANodeThatMissedTheReplacementOfAllItsPeersFindsItsLogs` and `TestAReplicaWhosePeersWereRemovedKeepsItsRecords` in internal/log/sim | A replica that has had no sequencer for a few seconds sends one small message to each live log node every 3 to 4.5 s. No format changes. |
+| [NP13](bug-np13-slow-to-be-sound.md) | A replica did not count as durable while a rewrite copied its chunks | hang | fixed | ff98336 | `TestAReplicaStaysSoundWhileItsChunksAreCopied` and `TestReplicasAreSoundSoonAfterSwampedDisks` in internal/log/sim | none |
+| [NQ2](bug-nq2-overtaken-while-it-waits.md) | A drop or a longer retention got 503 for as long as another caller kept sending PUTs | hang | fixed | b071429 | `TestACallWithAKeyIsNotOvertakenWhileItWaits`, `TestACallWithoutAKeyIsNotOvertakenWhileItWaits`, `TestAWaitingDropYieldsToItsRepeat` and `TestAWaitDoesNotHideARepeatThatCameBeforeIt` in internal/writer, `TestADropOfATenantIsNotOvertakenWhileItWaits` in internal/control | A call that waits 2 s counts as arriving at the end of that wait, so calls other than its repeat overtake it only from 2 s later than before |
 | [NR10](bug-nr10-recover-fails-under-load.md) | Under load, `recover --accept-loss` failed halfway, and left the shards refusing | hang | fixed | 62e1f6f | `TestRecoverOutlastsTheRestartOfItsPlanner` in internal/cli | none |
 | [NU2](bug-nu2-repeated-put-of-a-dropped-tenant.md) | A repeated PUT of a tenant that had been dropped since got 503 for an hour | hang | fixed | 9ce6972 | `TestARepeatedPutOfATenantSucceedsAfterItsDrop` in internal/control | none |
 | [NV3](bug-nv3-query-waits-for-its-own-plan.md) | A statement with a large plan waited for memory that it held itself | hang | fixed | e00c70e | `TestAQueryDoesNotWaitForTheMemoryOfItsOwnPlan` in internal/query | none |
@@ -178,6 +200,10 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [P1](bug-p1-sick-gatherer.md) | An ingest node that could not reach the storage nodes made its shards unwritable through every ingest node | hang | fixed | 05ab031 | `TestARetryPassesOverGatherersThatCannotSave` in internal/ingest | for 30 s after a failed forward, small batches share fewer blocks |
 | [P5](bug-p5-sick-retention-worker.md) | A retention worker that could not reach the blob store kept its stand-bys from ever stepping in | hang | fixed | ce1c2e1 | `TestAStandbyStepsInForAWorkerThatCannotReachTheStore` in internal/retention | none. While the first worker is sick, rounds come every 30 s and not every 10 |
 | [P6](bug-p6-sequencer-out-of-reach.md) | A log node that only its peers could reach kept logs that nobody could use | hang | fixed | c77b942 | `TestALogNodeThatOnlyItsPeersCanReachIsUsedThroughThem` in internal/log/logserver | one more service between clients and log nodes |
+| [RD1](bug-rd1-idle-node-keeps-a-stale-pace.md) | An idle log node kept the pace of a disk that was fast again | hang | fixed | ff98336 | `TestAnIdleNodeDoesNotKeepThePaceOfADiskThatIsFastAgain` in internal/log/sim | a log node whose last fsync took over 200 ms writes a few bytes after each 5 s without a write, until one is quick. A record that comes meanwhile waits behind that fsync |
+| [RF1](bug-rf1-starved-nodes-gave-healthy-peers-up.md) | Starved nodes gave healthy storage nodes up for silent | hang | fixed | 2290478 | `TestAStarvedCallerDoesNotTakeItsOwnDelayForSilence` in internal/rpc, `TestAStarvedClientIsSlowerToTakeANodeForSilent` in internal/log/logclient | An ingest node, query node or compactor whose threads wait over 20 times as long as they run takes up to four times as long to give up a peer that really is silent: 6 s for a log node, and 16 s for others. |
+| [RJ1](bug-rj1-slow-shards-stop-new-datasets.md) | No dataset could be made while a tenant's directory took over a second to read | hang | fixed | c9a07d2 | `TestDatasetsAreMadeWhileShardsAreSlow` in internal/ingest | While a request waits for a silent shard, that tenant's other batches with new fields may wait behind it for 4 s in each round of its survey, where it was 1 s |
+| [RJ2](bug-rj2-one-large-request-shuts-out-small-ones.md) | One tenant's large request had every other tenant's requests refused | hang | fixed | d4099bb | `TestAConvertedRequestLeavesRoomForOtherTenants` and `TestAMisjudgedRequestLeavesRoomForOtherTenants` in internal/ingest/memory | While one request holds an ingest node past its ceiling, tenants that hold little may add a sixteenth of the ceiling to that |
 | [S6, C4, B17](bug-s6-c4-b17-workers-clocks.md) | Background work stopped, or orphans stayed, after a clock was wrong or stamps trailed | hang | fixed | 696b331 | `TestWorkGoesOnAfterTheClockIsSetBack` and `TestAWorkerRestsWhileStampsTrailAndThenCatchesUp` in internal/retention, `TestBlobsAreNotNamedByAWallClockThatJumps` in internal/writer | A shard with work ahead is looked at every 30 s |
 | [S11](bug-s11-handover-starts-over.md) | A repartition could go on for ever, since every waiting ingest node began it again from the first page | hang | fixed | b9c0454 | `TestALongHandoverFinishes` in internal/writer | a new section in the Open record, and one more question for each shard that gives up keys. Whoever takes over a stalled handover first waits 1 to 2 s |
 | [T1](bug-t1-costly-rows-outlive-their-timeout.md) | Costly expressions over one value outlived their timeout and stopped all queries | hang | fixed | 4ed0e53 | `TestOneRowCanBeCancelled` and `TestOneRowCannotPileUpStrings` in internal/sql | none |
@@ -197,7 +223,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NB1](bug-nb1-erasure-counted-afresh.md) | A blob node that restarted every few minutes never erased deleted bytes | false comfort | fixed | 073efeb | `TestErasureIsNotPutOffByRestarts` in internal/blob/volume | after a crash, the segments that were open are rewritten at once |
 | [NB5](bug-nb5-cache-files-that-fail-to-go.md) | A query node forgot cache files that it had failed to remove | false comfort | fixed | 5a603e6 | `TestFilesThatCouldNotBeRemovedAreTriedAgain` in internal/query/blockcache | nothing is cached on disk until an earlier process's files are gone |
 | [NK2](bug-nk2-shards-left-without-the-required-list.md) | A recovery or a removal could succeed although shards still took blobs by an old list | false comfort | fixed | 380081f | `TestANodeThatHasJustStartedRestoresALostRequireList` and `TestAPlainRemovalFinishesAForcedOneThatFailedHalfway` in internal/api | reconciling waits until its ingest node has read the control log, and appends a record to every shard if a blob node was ever removed; repeating the removal of a blob node does the latter too, and so needs every shard |
-| [NP14](bug-np14-no-page-for-unverified-tokens.md) | No alert fired for queries that a node refused because it could not verify tokens | false comfort | fixed | 6b1bd39 | the case of `ShardlogCallsUnavailable` in deploy/prometheus/rules_test.yml, which test/deploy runs | one more alerting rule |
+| [NP14](bug-np14-no-page-for-unverified-tokens.md) | No alert fired for queries that a node refused because it could not verify tokens | false comfort | fixed | 6b1bd39 | the case of `ShardlogCallsUnavailable` in deploy/prometheus/rules_test.yml, which test/deploy runs, and `TestAQueryWhoseTokenCannotBeVerifiedIsCounted` in internal/api | one more alerting rule |
+| [NP15](bug-np15-status-lags-a-new-partition.md) | `status` succeeded for some seconds after a blob node had been cut off from its peers | false comfort | fixed | 4832b46 | `TestStatusSeesAPeerThatHasJustFallenSilent` in internal/blob/blobserver, `TestStatusWaitsForABlobNodesSlowPeer` in internal/api | For each `status`, every blob node makes one small call to each peer that shares its groups. While one is silent, `status` takes up to about 4.5 s longer |
 | [NR11](bug-nr11-backup-over-a-short-block.md) | A backup succeeded over a block that had been cut short, and could not be restored | false comfort | fixed | b67438b | `TestABlockThatWasCutShortIsCopiedAgain` in internal/backup | one `stat` for each block in a folder |
 | [NY4](bug-ny4-disk-cache-of-a-stopped-query-node.md) | A query node that was switched off kept deleted events in its disk cache | false comfort | fixed | 7a78ac8 | `TestTheFilesAreOfNoUseWithoutTheirProcess` in internal/query/blockcache | one pass of AES over each column that is written to the disk cache or read from it; a search of the files no longer shows whether the cache has dropped a column, so tests of that must go by the files' names |
 | [P2](bug-p2-status-green-in-an-outage.md) | `status` and `/readyz` were green while no batch could be saved | false comfort | fixed | 868acd1 | `TestANodeThatReachesNoLogIsDegraded` in internal/node, and `TestStatusTellsTheTruthOfTheBlobStore` in test/contract | none while the control log answers. Otherwise eight small questions a second from each ingest and query node |
@@ -206,8 +233,10 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [K7, the log's five](bug-k7-log-fixes-without-tests.md) | Fixed bugs could be put back, and the tests passed | test | fixed | c77b942 | `TestARetirementIsObeyedUnlessALaterAttemptHasBegun`, `TestANodeNoticesThatItsOldestFileIsGone` and `TestASnapshotGoesOverEntriesThatAFollowerWithGapsMatches` in internal/log/core, `TestASoleVoterNeverLeadsOneEpochTwice` in internal/log/sim | none |
 | [ND4](bug-nd4-hedges-failed-tests.md) | Tests that must know which query node serves a shard failed when it was hedged | test | fixed | 09fb5dd | `TestAStatementStartsAgainIfItsHolderDies`, `TestANextOwnerIsWarmWhenItTakesOver` and `TestAStandbyBuildsAllViewsOnceAQueryComesToIt` in internal/query | none |
 | [ND6](bug-nd6-stalled-node-taken-for-stopping.md) | A node that had just stalled was taken for one that is stopping | test | fixed | 0ea9633 | `TestANodeThatHangsUpAfterAStallIsDialedAgain` in internal/api | a node that really is stopping is given up on 0.6 s later at most |
-| [NP16](bug-np16-checker-misses-a-full-disk.md) | The checker could fail a sound run because it missed that a disk had been full | test | fixed | 6b1bd39 | `go run ./test/check --seed 107002 --also all --doom log-majority-silent-or-lost` | none |
+| [NP16](bug-np16-checker-misses-a-full-disk.md) | The checker could fail a sound run because it missed that a disk had been full | test | fixed | 6b1bd39 | `TestAFullDiskCountsIfANodeSaidSoAtAnyTime` in test/check/nemesis; `go run ./test/check --seed 107002 --also all --doom log-majority-silent-or-lost` | none |
 | [NU3](bug-nu3-demo-suggests-a-query-too-soon.md) | On a slow machine the demo suggested a query that had no rows yet | test | fixed | 4e3901a | `TestTheDemoHasRecentEventsBeforeItSuggestsAQuery` in internal/cli | none |
+| [RF2](bug-rf2-a-test-of-paused-writers-raced.md) | A test of paused writers failed now and then on busy cores | test | fixed | 5df0b57 | `TestAPausedWriterHoldsUpNoOther` in internal/rpc | none |
+| [RH1](bug-rh1-sparing-tests-skipped-the-survey.md) | The tests of sparing no longer needed another shard's retention or erase_within | test | fixed | c868924 | `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention | none |
 | [W7](bug-w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
 | [A16](bug-a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
 | [F4, F5](bug-f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |
