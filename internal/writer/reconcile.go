@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -16,6 +18,8 @@ const (
 	versionSkip = 1 << 10
 	// receiptsPerRecord keeps a Reconcile record well below the log's limit.
 	receiptsPerRecord = 32768
+	// narrowAtOnce bounds the datasets of one shard each that are being mended. There may be very many of those.
+	narrowAtOnce = 64
 )
 
 // Reconcile makes the datasets consistent again after an operator has accepted the loss of some
@@ -39,19 +43,42 @@ func (c *Client) Reconcile(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var narrow []*spreadDataset
 	for _, d := range datasets {
 		if d.exists() && r.shards[c.Layout.Directory(d.id.Tenant)].Unreconciled {
 			if err := c.enlist(ctx, d.id); err != nil {
 				return err
 			}
 		}
-		if r.needsMending(d) || r.mustHold(d) {
+		if r.needsMending(d) {
 			if err := r.mend(ctx, d); err != nil {
 				return fmt.Errorf("dataset %v: %w", d.id, err)
 			}
+		} else if r.shards[c.Layout.Home(d.id)].Unreconciled {
+			narrow = append(narrow, d)
 		}
 	}
+	if err := r.mendNarrow(ctx, narrow); err != nil {
+		return err
+	}
 	return r.resume(ctx)
+}
+
+// mendNarrow is for the datasets that lie in a home alone which has lost records. They agree with themselves, but a
+// retention may have to be held, and their versions must skip too. A paused node may be about to tell another
+// shard of a drop that was lost. If that outranked the home, the next round or restore would clear the dataset.
+func (r *reconciler) mendNarrow(ctx context.Context, datasets []*spreadDataset) error {
+	mends, ctx := errgroup.WithContext(ctx)
+	mends.SetLimit(narrowAtOnce)
+	for _, d := range datasets {
+		mends.Go(func() error {
+			if err := r.mend(ctx, d); err != nil {
+				return fmt.Errorf("dataset %v: %w", d.id, err)
+			}
+			return nil
+		})
+	}
+	return mends.Wait()
 }
 
 // reconciler is one round.
