@@ -4,15 +4,15 @@
 - Kind: wrong answer
 - Test: `TestWhatRoundingStillDecides` (expected to fail) in internal/relational
 - Cost: none
-- Known issue: A quotient or a decimal is a float64 once it enters an aggregate, a key or a subquery's column. A query can then differ from PostgreSQL without being refused in four cases. (1) The aggregate itself cancels: `sum(n / 10.0)` of 1, 2 and -3 is 2.8e-17 and not 0, and `stddev(ns / 1e6)` of close times has few right digits. (2) Numbers that agree in about 15 digits, as `ns * 0.000001` does for times a nanosecond apart, count as equal. (3) A recurring decimal goes through further arithmetic, and is then grouped or ranked by, or ties only in PostgreSQL's 16th to 20th digit. (4) Arithmetic over an aggregate or a column such as `price * 1.5` takes a short decimal as exact, where PostgreSQL would round as `double precision`, which matters at an exact tie. Aggregate the integers and divide last, round keys with `round(x, 6)`, and cast floats to `float8`. Deletes are not affected.
+- Known issue: A quotient or a decimal is a float64 once it enters an aggregate, a key or a subquery's column. A query can then differ from PostgreSQL without being refused in three cases. (1) The aggregate itself cancels: `sum(n / 10.0)` of 1, 2 and -3 is 2.8e-17 and not 0, and `stddev(ns / 1e6)` of close times has few right digits. (2) Numbers that agree in about 15 digits, as `ns * 0.000001` does for times a nanosecond apart, count as equal. (3) A recurring decimal goes through further arithmetic, and is then grouped or ranked by, or ties only in PostgreSQL's 16th to 20th digit. Also, `price * 1.5` out of a subquery with both `DISTINCT` and `OFFSET` is taken for a decimal at an exact tie, unless it is cast to `float8`. Aggregate the integers and divide last, and round keys with `round(x, 6)`. Deletes are not affected.
 
 ## How it shows
 
-These are what the fix of [NF2](bug-nf2-digits-lost-in-queries.md) leaves. With `n / 3.0` among its numbers, the generator of `TestAgainstPostgreSQL/compositions` meets the third in about one statement in a thousand. It makes none of the first two.
+These are what the fix of [NF2](bug-nf2-digits-lost-in-queries.md) leaves. With `n / 3.0` among its numbers, the generator of `TestAgainstPostgreSQL/compositions` meets the third in about one statement in a thousand. It makes none of the first two. A fourth case was [RM1](bug-rm1-floats-taken-for-decimals.md).
 
 ## Cause
 
-An aggregate keeps one float64 and no bound on its error, and a key has no neighbour to be checked against. A field's column may be an integer or a float, and above an aggregate its values no longer tell.
+An aggregate keeps one float64 and no bound on its error, and a key has no neighbour to be checked against.
 
 ## What was considered
 

@@ -48,13 +48,14 @@ type execution struct {
 	scanned   map[string]bool
 	described map[string]*Dataset
 	large     map[*pg.SubLink]bool // see largeSubquery
+	doubles   map[field]bool       // see errNewDouble
 	listed    *catalog.Database
 	onlyScan  bool
 }
 
 func newExecution(ctx context.Context, req Request) *execution {
 	return &execution{Request: req, ctx: ctx, meter: sql.NewMeter(ctx), results: map[string]*scanResult{}, scanned: map[string]bool{},
-		described: map[string]*Dataset{}, large: map[*pg.SubLink]bool{}}
+		described: map[string]*Dataset{}, large: map[*pg.SubLink]bool{}, doubles: map[field]bool{}}
 }
 
 // rowWork is about how many nanoseconds an operator spends on a row, apart from its expressions.

@@ -1,6 +1,7 @@
 package relational
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,8 @@ type scan struct {
 	into    []*variable
 	// counted has it select count(*) as well, which is how often each row occurs.
 	counted bool
+	// marked are the fields for which it selects, after its columns, whether they have fractions.
+	marked []*variable
 
 	distinct      bool
 	where, having []*pg.Node
@@ -36,6 +39,37 @@ type scan struct {
 type largeSubquery struct{ link *pg.SubLink }
 
 func (*largeSubquery) Error() string { return "a subquery has too many rows to be a filter" }
+
+// errNewDouble ends an attempt that took a field for an integer column, and then met a fraction
+// in it. The statement is planned again, with what is computed from that field as double precision.
+var errNewDouble = errors.New("a field is double precision")
+
+type field struct{ dataset, name string }
+
+// fieldsToMark includes those that are known to be double precision, so that a second attempt can use the first one's scan.
+func (p *planner) fieldsToMark(s *scan) (marked []*variable) {
+	for _, v := range s.table.vars {
+		isKnown := p.doubles[field{s.table.dataset, v.name}]
+		// A mark makes equal rows distinct, which must not change those that are used.
+		if v.def == nil && (p.compiler.TurnsOnTypeOf(v.slot) || isKnown) && (!s.distinct || !isKnown && s.offset == nil) {
+			marked = append(marked, v)
+		}
+	}
+	return marked
+}
+
+func (p *planner) checkMarks(s *scan, rows [][]value.Value) {
+	before := len(p.doubles)
+	for i, v := range s.marked {
+		p.work(len(rows))
+		if slices.ContainsFunc(rows, func(row []value.Value) bool { return row[len(s.columns)+i].Bool() }) {
+			p.doubles[field{s.table.dataset, v.name}] = true
+		}
+	}
+	if len(p.doubles) > before {
+		check(errNewDouble)
+	}
+}
 
 // pushable reports whether a scan can compute the expressions, given that it has the variables.
 func (p *planner) pushable(has varSet, nodes ...*pg.Node) bool {
@@ -226,6 +260,9 @@ func (p *planner) scan(s *scan) *operator {
 	for _, node := range slices.Concat(s.columns, s.where, s.having, s.groupBy, []*pg.Node{s.offset, s.limit}) {
 		hasSubquery := p.planConstants(node)
 		independent = independent && !hasSubquery
+		if hasSubquery {
+			check(p.compiler.NotePushed(node))
+		}
 	}
 	var result *Table
 	var op *operator
@@ -238,6 +275,7 @@ func (p *planner) scan(s *scan) *operator {
 	})
 	write := func() Scan {
 		if written.SQL == "" {
+			s.marked = p.fieldsToMark(s)
 			w := &scanWriter{planner: p, scan: s}
 			text := w.statement()
 			written = Scan{Dataset: s.table.dataset, SQL: text, Params: w.params, Rows: s.counted, Only: p.onlyScan}
@@ -256,6 +294,7 @@ func (p *planner) scan(s *scan) *operator {
 	op = p.operator(label, func(yield func(int64) bool) {
 		if result == nil {
 			result, op.cost = p.fetch(write())
+			p.checkMarks(s, result.Rows)
 			for i, v := range s.into {
 				v.likely, v.likelyKnown = result.Columns[i].Type, true
 			}
@@ -354,9 +393,16 @@ func (w *scanWriter) statement() string {
 	if w.scan.distinct {
 		f.text("DISTINCT ")
 	}
-	columns := w.columns
+	columns := slices.Clip(w.columns)
+	for _, v := range w.marked {
+		mark := functionNode(sql.FractionMark, v.node)
+		if w.grouped {
+			mark = functionNode("bool_or", mark)
+		}
+		columns = append(columns, mark)
+	}
 	if w.counted {
-		columns = append(slices.Clip(columns), countRowsNode())
+		columns = append(columns, countRowsNode())
 	}
 	f.write(columns, " FROM ", quoteName(w.table.dataset), " ", tableAlias)
 	w.whereClause()

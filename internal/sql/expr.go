@@ -86,6 +86,10 @@ type Expr struct {
 	takesAllDigits bool
 	// provenance is set for a RowCompiler's slots, and for approximate numbers.
 	provenance provenance
+	// doubleIf is for a slot of a group's row. It is double precision if any of these slots is true.
+	doubleIf []int
+	// typedBy has the typingFields of a RowCompiler's slot.
+	typedBy []*Expr
 	// steps counts its operators, until they are more than maxCheckedSteps.
 	steps uint16
 	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.

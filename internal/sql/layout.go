@@ -66,7 +66,7 @@ func (l *layout) place(e *Expr) {
 	}
 	for _, arg := range e.Args {
 		l.place(arg)
-		e.Slots = append(e.Slots, arg.Slots...)
+		e.Slots = append(append(e.Slots, arg.Slots...), arg.doubleIf...)
 		if e.fractional {
 			l.operands = append(l.operands, byte(arg.Declared.Kind), byte(arg.Declared.Scale))
 		}
@@ -148,6 +148,9 @@ func (p *planner) finish() *Plan {
 			*e = s.used(s.visit(*e)).expr
 		}
 		*e = s.whole(*e)
+	}
+	if out.Grouped {
+		p.markFractions(&out, results, over)
 	}
 	out.SortedFields = sortedFields(&out)
 	out.textWarnings, out.zoneUses, out.Bytes = p.textWarnings, p.zoneUses, p.spent

@@ -19,6 +19,8 @@ type RowCompiler struct {
 	layout  layout
 	settler settler
 	nowSlot *Expr
+	// ambiguous and doubles are slots of fields: see TurnsOnTypeOf and DeclareDouble.
+	ambiguous, doubles []*Expr
 }
 
 // NewRowCompiler returns a compiler. slotOf gives what Slot returned for a Var or a SubPlan.
@@ -47,6 +49,7 @@ func (c *RowCompiler) Slot(slot int, name string, like []*Expr) *Expr {
 		e.provenance |= c.settler.visit(from).provenance
 		e.quotient, e.rounds = cmp.Or(e.quotient, from.quotient), e.rounds || from.rounds
 	}
+	c.typeByFields(e, like)
 	if c.t.nodes == nil {
 		c.t.nodes = map[string]*Expr{}
 	}
@@ -72,6 +75,7 @@ func (c *RowCompiler) Compile(node *pg.Node) (e *Expr, err error) {
 	defer catch(&err)
 	e = c.translate(func() *Expr { return c.t.usable(c.t.typed(c.t.expr(node))) })
 	e = c.settler.marked(e)
+	c.noteAmbiguous(e)
 	c.layout.place(e)
 	return e, nil
 }
@@ -81,6 +85,7 @@ func (c *RowCompiler) CompileCondition(node *pg.Node) (e *Expr, err error) {
 	defer catch(&err)
 	e = c.translate(func() *Expr { return c.t.only(c.t.expr(node), tBool, "a condition") })
 	e = c.settler.marked(e)
+	c.noteAmbiguous(e)
 	c.layout.place(e)
 	return e, nil
 }
@@ -108,6 +113,8 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*Agg) int) (e
 		if e.Op == opAggregate {
 			made = Expr{Op: OpSlot, Type: e.Type, Declared: e.Declared, Slot: slotFor(e.agg), source: e.agg}
 			c.settler.aggregate(e.agg)
+			c.noteAmbiguous(e.agg.Arg)
+			c.noteAmbiguous(e.agg.Filter)
 			c.layout.place(e.agg.Arg)
 			c.layout.place(e.agg.Filter)
 			if e.agg.Warn == 0 {
@@ -122,6 +129,7 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*Agg) int) (e
 	}
 	e = replace(c.translate(func() *Expr { return c.t.expr(node) }))
 	e = c.settler.marked(e)
+	c.noteAmbiguous(e)
 	c.layout.place(e)
 	return e, nil
 }

@@ -487,6 +487,9 @@ func (s *estimator) ofApproximate(e *Expr) estimate {
 	if !v.IsNumber() {
 		return noEstimate
 	}
+	if e.isDoubleIn(s.row) {
+		return estimateOf(v)
+	}
 	short, isKnown := e.shortDecimal(v)
 	if isKnown && short == v {
 		return estimateOf(v)
@@ -515,7 +518,7 @@ func (s *estimator) arithmetic(e *Expr) estimate {
 
 func (r exactRun) approximateValue(e *Expr) exactValue {
 	v := e.eval(r.row, r.w, r.m)
-	if !v.IsNumber() {
+	if !v.IsNumber() || e.isDoubleIn(r.row) {
 		return exactValue{other: v}
 	}
 	v, _ = e.shortDecimal(v)

@@ -2,6 +2,7 @@ package agg
 
 import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -67,6 +68,10 @@ func (f *feeder) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.P
 		}
 		return
 	}
+	if arg.MarksFractions() {
+		f.giveMarks(s, rows, groupOf)
+		return
+	}
 	if f.isFormula {
 		if l, ok := s.Formula(arg, rows); ok {
 			f.giveColumn(s, l, groupOf)
@@ -92,6 +97,22 @@ func (f *feeder) giveColumn(s *vector.Scanner, l vector.Located, groupOf *vector
 		v := vector.ValueAt(l.Column, l.First+int(l.At[i]))
 		f.give(s, vector.GroupAt(groups, i), v)
 		s.NoteBuilt(len(v.Str()))
+	}
+}
+
+// giveMarks is giveEvaluated for sql.FractionMark, which is NULL in all but a column of floats.
+func (f *feeder) giveMarks(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
+	for _, c := range s.Fields[f.agg.Arg.Args[0].Slot].Parts() {
+		if c.Kind != block.Float {
+			continue
+		}
+		l := s.Locate(c, rows)
+		groups := s.GroupsOf(groupOf, l.Rows)
+		for i, at := range l.At {
+			if vector.ValueAt(l.Column, l.First+int(at)).Kind() == value.KindFloat {
+				f.give(s, vector.GroupAt(groups, i), value.Bool(true))
+			}
+		}
 	}
 }
 
