@@ -497,7 +497,7 @@ func (w *scanWriter) placeholder(f *formatter, n *pg.Node) bool {
 	case v.def != nil:
 		f.expr(v.def)
 	default:
-		f.text(tableAlias, ".", quoteName(v.name))
+		f.text(tableAlias, ".", sql.QuoteField(v.name))
 	}
 	return true
 }

@@ -82,6 +82,9 @@ func (d Dialect) parseCondition(text string, resolved map[string]string, m *Mete
 	if err != nil {
 		return nil, err
 	}
+	if s.hexNames { // No dialect has them, so an earlier build could not read the delete.
+		return nil, errorf("expected a name after the dot")
+	}
 	tree := s.tree
 	if tree.GroupClause != nil || tree.HavingClause != nil || tree.SortClause != nil || tree.LimitCount != nil || tree.LimitOffset != nil {
 		return nil, errorf("a delete takes a condition and nothing after it")

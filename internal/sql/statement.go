@@ -18,6 +18,7 @@ type Statement struct {
 	isCondition            bool
 	params                 int
 	longNames              map[string]string // by the stand-in that was parsed
+	hexNames               bool              // some are written as by QuoteField
 	dottedNames            [][]string        // the parts of each name that has several
 	needsTypes             bool              // of its fields, to give a quoted literal one
 	typedFields            []string          // those to ask about

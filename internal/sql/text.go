@@ -2,6 +2,7 @@ package sql
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"unicode/utf8"
@@ -149,6 +150,12 @@ func (s *Statement) prepare(text string) (string, error) {
 			return "", errorf(`a name written as U&"..." may be at most %d bytes long`, maxParserName)
 		case token.Token == pg.Token_IDENT && len(word) > maxParserName:
 			word = s.standIn(unquote(word))
+		case token.Token == pg.Token_XCONST && i > 0 && scanned.Tokens[i-1].Token == pg.Token_ASCII_46:
+			name, err := hex.DecodeString(strings.TrimSuffix(word[min(2, len(word)):], "'")) // See QuoteField.
+			if err != nil {
+				return "", errorf("expected a name after the dot")
+			}
+			word, s.hexNames = s.standIn(string(name)), true
 		case isFieldKeyword(scanned.Tokens, i):
 			word = strings.ToLower(word)
 		default:
@@ -230,6 +237,15 @@ func unquote(word string) string {
 		}
 		return r
 	}, word)
+}
+
+// QuoteField writes a field's name, to follow a table's and a dot. Events may have names that no identifier
+// can spell, and a * must still read them. Those are written as x'6100', which means nothing else after a dot.
+func QuoteField(name string) string {
+	if name == "" || strings.IndexByte(name, 0) >= 0 || !utf8.ValidString(name) {
+		return fmt.Sprintf("x'%x'", name)
+	}
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }
 
 // standIn returns a short name to give the parser in place of a long one.
