@@ -19,4 +19,4 @@ Keys were passed from one query to the next by name alone, and only fields and c
 ## Fix
 
 An expression has the name that the query's answer gives it. A `*` over subqueries is replaced by their columns, so that keys go by their places.
-A `*` over a dataset, a function or a join with `USING` still goes by name, and there a name that a key shares with a value is a value.
+For a `*` over a dataset, a function or a join with `USING`, see RP2.

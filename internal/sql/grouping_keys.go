@@ -56,7 +56,6 @@ func parseTree(text string) (*Statement, *pg.ParseResult, error) {
 
 // Has reports whether the column at an index, of so many in the result, is a key.
 func (k *GroupingKeys) Has(index, columns int, name string) bool {
-	isStar := func(item outputItem) bool { return item.star }
 	if index < len(k.items) && !slices.ContainsFunc(k.items[:index+1], isStar) {
 		return k.items[index].key
 	}
@@ -84,8 +83,33 @@ type relation struct {
 	name string
 	// keys has the names of its keys.
 	keys []string
-	// items is nil unless it is known which of its columns a * gives, and in what order.
+	// items is what a * gives, or nil if nothing is known of that.
 	items []outputItem
+	// merged is set for a side of a join with USING. An unqualified * gets its columns from the join, which follows it in FROM.
+	merged bool
+}
+
+func isStar(item outputItem) bool { return item.star }
+
+// starOver returns what a * gives, with an item that is itself a * for each run of unknown columns.
+func starOver(from []relation, qualifier []string) (items []outputItem) {
+	for _, r := range from {
+		switch {
+		case len(qualifier) > 0 && r.name != qualifier[0] || len(qualifier) == 0 && r.merged:
+		case r.items == nil:
+			items = append(items, outputItem{star: true})
+		default:
+			items = append(items, r.items...)
+		}
+		if len(items) > maxListedItems {
+			return []outputItem{{star: true}}
+		}
+	}
+	return items
+}
+
+func hasKeys(r relation) bool {
+	return len(r.keys) > 0 || slices.ContainsFunc(r.items, func(item outputItem) bool { return item.key })
 }
 
 // maxListedItems is PostgreSQL's limit on a select list. Without one, each SELECT *, * over the last would double the list.
@@ -110,6 +134,7 @@ func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 	}
 	groups := flattenGroups(slices.Concat(tree.GetGroupClause(), tree.GetDistinctClause()))
 	distinct := len(tree.GetDistinctClause()) > 0 && tree.DistinctClause[0].GetNode() == nil && tree.GroupClause == nil
+	allKeys := distinct && !slices.ContainsFunc(from, hasKeys)
 
 	var items []outputItem
 	for _, node := range tree.GetTargetList() {
@@ -117,7 +142,7 @@ func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 		parts := f.nameParts(target.GetVal())
 		item := outputItem{name: f.statement.identifier(target.GetName())}
 		if len(parts) > 0 && parts[len(parts)-1] == "*" {
-			items = f.appendStar(items, from, parts[:len(parts)-1], groups, distinct && len(keysOf(from, nil)) == 0)
+			items = f.appendStar(items, from, parts[:len(parts)-1], groups, allKeys)
 			continue
 		}
 		qualifier, column := splitQualifier(from, parts)
@@ -127,7 +152,7 @@ func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 		if call := target.GetVal().GetFuncCall(); item.name == "" && call != nil {
 			item.name = call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
 		}
-		item.key = parts != nil && (distinct && len(keysOf(from, nil)) == 0 || slices.Contains(keysOf(from, qualifier), column)) ||
+		item.key = parts != nil && (allKeys || slices.Contains(keysOf(from, qualifier), column)) ||
 			slices.ContainsFunc(groups, func(group *pg.Node) bool { return f.groupsBy(group, len(items)+1, item.name, target.GetVal(), from) })
 		item.name = cmp.Or(item.name, f.columnName(target.GetVal(), from))
 		items = append(items, item)
@@ -148,7 +173,7 @@ func (f keyFinder) columnName(node *pg.Node, from []relation) string {
 	return ColumnName(node)
 }
 
-// appendStar lists the columns of a * if it can. Their names alone would not do, since those may repeat or be missing.
+// appendStar lists the columns of a * as far as it can. Their names alone would not do, since those may repeat or be missing.
 func (f keyFinder) appendStar(items []outputItem, from []relation, qualifier []string, groups []*pg.Node, allKeys bool) []outputItem {
 	var grouped []string
 	for _, group := range groups {
@@ -157,23 +182,49 @@ func (f keyFinder) appendStar(items []outputItem, from []relation, qualifier []s
 			grouped = append(grouped, column)
 		}
 	}
-	listed, known := items, true
-	for _, r := range from {
-		if len(qualifier) > 0 && r.name != qualifier[0] {
-			continue
+	columns := starOver(from, qualifier)
+	if len(columns) == 0 || len(items)+len(columns) > maxListedItems {
+		columns = []outputItem{{star: true}}
+	}
+	byName, counted := append(keysOf(from, qualifier), grouped...), !slices.ContainsFunc(items, isStar)
+	for _, item := range columns {
+		byOrdinal := func(group *pg.Node) bool { return int(group.GetAConst().GetIval().GetIval()) == len(items)+1 }
+		if item.star {
+			item.starKeys, byName, counted = byName, nil, false // Once is enough, since keyNames gathers them all.
+		} else {
+			item.key = item.key || allKeys || slices.Contains(grouped, item.name) || counted && slices.ContainsFunc(groups, byOrdinal)
 		}
-		known = known && r.items != nil && len(listed)+len(r.items) <= maxListedItems
-		for i := 0; known && i < len(r.items); i++ {
-			item := r.items[i]
-			byOrdinal := func(group *pg.Node) bool { return int(group.GetAConst().GetIval().GetIval()) == len(listed)+1 }
-			item.key = item.key || allKeys || slices.Contains(grouped, item.name) || slices.ContainsFunc(groups, byOrdinal)
-			listed = append(listed, item)
+		items = append(items, item)
+	}
+	return items
+}
+
+// merge returns the sides of a join with USING or NATURAL, and then the join, whose common columns come first, and once.
+func (f keyFinder) merge(join *pg.JoinExpr, left, right []relation) []relation {
+	sides, leftItems, rightItems := slices.Concat(left, right), starOver(left, nil), starOver(right, nil)
+	for i := range sides {
+		sides[i].merged = true
+	}
+	rest := slices.Concat(leftItems, rightItems)
+	if join.IsNatural && slices.ContainsFunc(rest, isStar) {
+		return append(sides, relation{})
+	}
+	var common []string
+	for _, name := range join.UsingClause {
+		common = append(common, f.statement.identifier(name.GetString_().GetSval()))
+	}
+	for _, item := range leftItems {
+		if join.IsNatural && slices.ContainsFunc(rightItems, func(other outputItem) bool { return other.name == item.name }) {
+			common = append(common, item.name)
 		}
 	}
-	if known && len(listed) > len(items) {
-		return listed
+	var items []outputItem
+	keys := keysOf(sides, nil)
+	for _, name := range common {
+		items = append(items, outputItem{name: name, key: slices.Contains(keys, name)})
 	}
-	return append(items, outputItem{star: true, starKeys: append(keysOf(from, qualifier), grouped...)})
+	rest = slices.DeleteFunc(rest, func(item outputItem) bool { return !item.star && slices.Contains(common, item.name) })
+	return append(sides, relation{items: append(items, rest...)})
 }
 
 // groupsBy reports whether an item of GROUP BY is an output column.
@@ -194,20 +245,18 @@ func (f keyFinder) groupsBy(group *pg.Node, ordinal int, name string, expr *pg.N
 func (f keyFinder) relations(node *pg.Node, with []relation) []relation {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_JoinExpr:
-		joined := append(f.relations(n.JoinExpr.Larg, with), f.relations(n.JoinExpr.Rarg, with)...)
-		if n.JoinExpr.IsNatural || len(n.JoinExpr.UsingClause) > 0 { // The common columns come first, and once.
-			for i := range joined {
-				joined[i].items = nil
-			}
+		left, right := f.relations(n.JoinExpr.Larg, with), f.relations(n.JoinExpr.Rarg, with)
+		if n.JoinExpr.IsNatural || len(n.JoinExpr.UsingClause) > 0 {
+			return f.merge(n.JoinExpr, left, right)
 		}
-		return joined
+		return append(left, right...)
 	case *pg.Node_RangeSubselect:
 		alias := n.RangeSubselect.Alias
 		items := f.outputs(n.RangeSubselect.Subquery.GetSelectStmt(), with)
 		return []relation{f.relationOf(alias.GetAliasname(), items, alias.GetColnames())}
 	case *pg.Node_RangeVar:
 		r := relation{name: f.statement.identifier(n.RangeVar.Relname)}
-		if i := slices.IndexFunc(with, func(w relation) bool { return w.name == r.name }); i >= 0 {
+		if i := slices.IndexFunc(with, func(w relation) bool { return w.name == r.name }); i >= 0 && n.RangeVar.Schemaname == "" {
 			r = with[i]
 		}
 		if names := n.RangeVar.Alias.GetColnames(); len(names) > 0 && r.items != nil {
@@ -224,6 +273,9 @@ func (f keyFinder) relations(node *pg.Node, with []relation) []relation {
 // relationOf names a query's result, and applies a list of column names, as in WITH t (a, b).
 func (f keyFinder) relationOf(name string, items []outputItem, names []*pg.Node) relation {
 	for i := range min(len(items), len(names)) {
+		if items[i].star {
+			break // The places of the rest are not known.
+		}
 		items[i].name = f.statement.identifier(names[i].GetString_().GetSval())
 	}
 	// Without this, each SELECT *, * over the last would double the list.
@@ -232,9 +284,7 @@ func (f keyFinder) relationOf(name string, items []outputItem, names []*pg.Node)
 	r.keys = slices.DeleteFunc(r.keys, func(key string) bool {
 		return slices.ContainsFunc(items, func(item outputItem) bool { return !item.key && item.name == key })
 	})
-	if !slices.ContainsFunc(items, func(item outputItem) bool { return item.star }) {
-		r.items = items
-	}
+	r.items = items
 	return r
 }
 

@@ -3,6 +3,8 @@ package sql
 import (
 	"strings"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func TestGroupingKeys(t *testing.T) {
@@ -38,7 +40,7 @@ func TestGroupingKeysArePassedOnWhateverTheirNames(t *testing.T) {
 		"SELECT * FROM (SELECT status::int, count(*) n FROM d GROUP BY 1) x JOIN (SELECT 1 n, 2 m) y USING (n)":     "n +status m",
 		"SELECT DISTINCT ON (status) * FROM d ORDER BY status, time DESC":                                           "time ms +status",
 		"SELECT *, count(*) FROM (SELECT status, ms FROM d) x GROUP BY status, 2":                                   "+status +ms count",
-		"SELECT * FROM (SELECT (a + 1)::int, (sum(b) + 1)::int FROM d GROUP BY 1) x, e":                             "int4 int4 time",
+		"SELECT * FROM (SELECT (a + 1)::int, (sum(b) + 1)::int FROM d GROUP BY 1) x, e":                             "+int4 int4 time",
 		"SELECT DISTINCT * FROM (SELECT status FROM d) x":                                                           "+status",
 		"SELECT * FROM (SELECT 1 a, 2 b) x UNION ALL SELECT status, count(*) FROM d GROUP BY 1":                     "+a b",
 	})
@@ -70,4 +72,34 @@ func TestUntilNow(t *testing.T) {
 			t.Errorf("%s\n got %s, %v\nwant %s", text, got, err, want)
 		}
 	}
+}
+
+// RP2. The columns of a dataset or a function are not known, but those on either side of them are.
+func TestGroupingKeysKeepTheirPlacesBesideUnknownColumns(t *testing.T) {
+	const x = "(SELECT k, round(status), round(avg(ms)) FROM d GROUP BY 1, 2) x"
+	checkGroupingKeys(t, map[string]string{
+		"SELECT * FROM " + x + ", generate_series(1, 1) g":                            "+k +round round g",
+		"SELECT * FROM e JOIN " + x + " ON true":                                      "time n +k +round round",
+		"SELECT * FROM (SELECT * FROM e, " + x + ") y":                                "time n +k +round round",
+		"SELECT * FROM e JOIN " + x + " USING (k)":                                    "+k time n +round round",
+		"SELECT * FROM " + x + " JOIN e USING (k) JOIN f USING (k)":                   "+k +round round time time",
+		"SELECT x.* FROM e JOIN " + x + " USING (k)":                                  "+k +round round",
+		"SELECT * FROM (SELECT 1 n, 2 k) y NATURAL JOIN " + x:                         "+k n +round round",
+		"SELECT * FROM e NATURAL JOIN " + x + ", (SELECT 1 k) y":                      "+k time k",
+		"SELECT b FROM (SELECT * FROM e, " + x + ") y (a, b)":                         "b",
+		"SELECT c, b FROM (SELECT * FROM " + x + ", e) y (a, b, c)":                   "c +b",
+		"SELECT DISTINCT * FROM (SELECT round(a), round(avg(b)) FROM d GROUP BY 1) x": "+round round",
+		"WITH d AS (SELECT a, count(*) FROM e GROUP BY 1) SELECT * FROM public.d":     "time n",
+	})
+}
+
+func TestGroupingKeysAmongUnknownColumns(t *testing.T) {
+	isolate.ExpectFailure(t, "RP2", isolate.Limits{}, func(t *testing.T) {
+		checkGroupingKeys(t, map[string]string{
+			"SELECT * FROM e, (SELECT round(status), round(avg(ms)) FROM d GROUP BY 1) x, f": "time +round round time",
+			"SELECT DISTINCT ON (2) * FROM d":                                                "time +status",
+			"SELECT * FROM e, (SELECT k, count(*) n FROM d GROUP BY 1) x":                    "time k +k n",
+			"SELECT DISTINCT * FROM d":                                                       "+time +status",
+		})
+	})
 }
