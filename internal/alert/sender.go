@@ -50,12 +50,13 @@ type sender struct {
 }
 
 // hasWork reports whether a target needs a sender.
-func hasWork(rule *shard.Rule, target shard.Target) bool {
-	return target.Delivered < rule.Owed(target) || needsRepeats(rule, target)
+func (r *runner) hasWork(rule *shard.Rule, target shard.Target) bool {
+	return target.Delivered < rule.Owed(target) || r.needsRepeats(rule, target)
 }
 
-// needsRepeats is true while an Alertmanager would otherwise let one of the rule's alerts lapse.
-func needsRepeats(rule *shard.Rule, target shard.Target) bool {
+// needsRepeats is true while an Alertmanager would otherwise let one of the rule's alerts lapse,
+// or may have been told late of one that has ended: see notify.RecentEnds.
+func (r *runner) needsRepeats(rule *shard.Rule, target shard.Target) bool {
 	if target.Type != notify.Alertmanager || target.Removed {
 		return false
 	}
@@ -64,7 +65,11 @@ func needsRepeats(rule *shard.Rule, target shard.Target) bool {
 			return true
 		}
 	}
-	return rule.Error != ""
+	return rule.Error != "" || r.changedLately(rule)
+}
+
+func (r *runner) changedLately(rule *shard.Rule) bool {
+	return !rule.Deleted() && rule.Seq > rule.HistoryAfter && r.directory.evaluator.clock.now() < rule.Now.Add(notify.Lease)
 }
 
 // updateSenders starts, wakes and stops senders to match the rule. It needs r.mu.
@@ -78,7 +83,7 @@ func (r *runner) updateSenders() {
 		}
 	}
 	for _, target := range r.rule.Targets {
-		if r.senders[target.Address] != nil || !hasWork(r.rule, target) {
+		if r.senders[target.Address] != nil || !r.hasWork(r.rule, target) {
 			continue
 		}
 		s := &sender{runner: r, address: target.Address, wake: make(chan struct{}, 1), taken: target.Delivered, noted: target.Delivered, lastNoted: time.Now()}
@@ -119,7 +124,7 @@ func (s *sender) run() {
 			target, _ = findTarget(rule, s.address)
 		}
 		wait := pollEvery
-		if rule != nil && needsRepeats(rule, target) && s.taken >= rule.Seq {
+		if rule != nil && s.runner.needsRepeats(rule, target) && s.taken >= rule.Seq {
 			if !time.Now().Before(repeatAt) {
 				repeatAt = time.Now().Add(s.repeat(rule))
 			}
@@ -144,7 +149,7 @@ func (s *sender) retire() bool {
 	r := s.runner
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if target, listed := findTarget(r.rule, s.address); listed && hasWork(r.rule, target) {
+	if target, listed := findTarget(r.rule, s.address); listed && r.hasWork(r.rule, target) {
 		return false
 	}
 	if r.senders[s.address] == s {
@@ -284,7 +289,7 @@ func (s *sender) lose(changes uint64, why string) {
 	}
 }
 
-// repeat tells an Alertmanager of everything that fires, and returns when to do so next.
+// repeat tells an Alertmanager of everything that fires or has lately ended, and returns when to do so next.
 func (s *sender) repeat(rule *shard.Rule) time.Duration {
 	r := s.runner
 	e := r.directory.evaluator
@@ -296,6 +301,18 @@ func (s *sender) repeat(rule *shard.Rule) time.Duration {
 		return repeatEvery
 	}
 	messages := notify.Active(rule, alerts, schedule.annotationsJSON)
+	if r.changedLately(rule) {
+		q := shard.AskRule{ID: r.id, After: max(rule.HistoryAfter, rule.Seq-min(rule.Seq, shard.HistoryLength)), Limit: shard.HistoryLength}
+		if r.read(s.ctx, &q) == nil && q.Rule != nil {
+			if q.Rule.Seq != rule.Seq {
+				return 0 // The new changes go first.
+			}
+			messages = append(messages, notify.RecentEnds(rule, q.Changes, e.clock.now())...)
+		}
+	}
+	if len(messages) == 0 {
+		return repeatEvery
+	}
 	err = s.try(repeatEvery, func(ctx context.Context) error {
 		return e.cfg.Notifier.Send(ctx, s.address, messages, e.clock.now().Std())
 	})

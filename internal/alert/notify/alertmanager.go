@@ -11,15 +11,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 const (
 	// unknownAlert is the alert that fires while a rule is unknown.
 	unknownAlert = "ShardlogRuleUnknown"
-	// lease is how long an Alertmanager keeps an alert firing without hearing of it again.
+	// Lease is how long an Alertmanager keeps an alert firing without hearing of it again.
 	// It is long, so that an outage of this cluster does not look like a recovery.
-	lease = 2 * time.Hour
+	Lease = 2 * time.Hour
 	// takenPrefix goes before a name that another label has already.
 	takenPrefix = "exported_"
 )
@@ -88,7 +89,7 @@ func (m Message) postable(now time.Time) postableAlert {
 		changed = m.set.Now.Std()
 	}
 	if m.change.State == shard.Firing || m.change.State == shard.Unknown {
-		a.StartsAt, a.EndsAt = changed, now.Add(lease)
+		a.StartsAt, a.EndsAt = changed, now.Add(Lease)
 	} else {
 		a.EndsAt = changed
 	}
@@ -110,6 +111,25 @@ func WithoutSharedEnds(rule *shard.Rule, batch []Message) []Message {
 	return slices.DeleteFunc(slices.Clone(batch), func(m Message) bool {
 		return isEnd(m) && slices.ContainsFunc(firing[m.identity()], func(labels string) bool { return labels != m.change.Labels })
 	})
+}
+
+// RecentEnds returns the last end of each alert that ended less than a lease ago, and does not fire now.
+// An Alertmanager believes the last call to reach it, and a call that says "firing" can be overtaken by the end: its node
+// was paused, or a proxy held it past its timeout. Nobody may be left to know of that call, so ends are repeated regardless.
+func RecentEnds(rule *shard.Rule, sets []shard.ChangeSet, now logtypes.Time) (ends []Message) {
+	settled := map[string]bool{}
+	for _, m := range Active(rule, rule.Alerts, "") {
+		settled[m.identity()] = true
+	}
+	for _, m := range slices.Backward(Messages(rule, sets)) {
+		if m.change.State == shard.Firing || m.change.State == shard.Unknown || m.Erased() || now >= m.Happened().Add(Lease) {
+			continue
+		}
+		if id := m.identity(); !settled[id] {
+			settled[id], ends = true, append(ends, m)
+		}
+	}
+	return ends
 }
 
 // identity is what an Alertmanager tells alerts apart by.
