@@ -19,4 +19,4 @@ An evaluation that changes nothing leaves no trace, so a new evaluator counted f
 That time now comes with a list of the rules that it does not hold for, each with the time from which it has had no answer. The next evaluator counts from there, and passes that on until it has an answer.
 Builds that lack the list ignore it in heartbeats, and their file is still read.
 
-A rule that was still healthy at a handover counts from the handover, and so may become unknown up to one period late, once.
+For a rule that was still healthy at a handover, see RP3.

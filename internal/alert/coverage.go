@@ -62,7 +62,9 @@ func (d *directory) listUnanswered(more bool) (list unanswered) {
 		r.mu.Lock()
 		// An answer from before another node stood in does not make up for the failures that that one saw.
 		stillListed := r.answered.Before(peers.covered) && peers.unanswered[unansweredKey(id)] != 0
-		if r.schedule != nil && r.rule.Error == "" && (r.latest == nil || r.problem != "" || stillListed) {
+		// An evaluation that hangs has not failed yet.
+		behind := r.schedule != nil && time.Since(r.answered) > sinceDue(id, r.schedule.every, now)
+		if r.schedule != nil && r.rule.Error == "" && (r.latest == nil || r.problem != "" || stillListed || behind) {
 			if list == nil {
 				list = unanswered{}
 			}
@@ -73,12 +75,21 @@ func (d *directory) listUnanswered(more bool) (list unanswered) {
 	return list
 }
 
-// coveredFor returns the last time at which another evaluator is taken to have had answers for a rule, or zero.
-func (p peerStatus) coveredFor(id shard.RuleID, c clock) time.Time {
+// coveredFor returns the last time at which another evaluator is taken to have had an answer for a rule, or zero.
+// For one that is not listed, that is when it was last due, which every node can work out.
+func (p peerStatus) coveredFor(id shard.RuleID, every time.Duration, c clock) time.Time {
 	if since, listed := p.unanswered[unansweredKey(id)]; listed {
 		return c.monotonic(since)
 	}
-	return p.covered
+	if p.covered.IsZero() {
+		return p.covered
+	}
+	return p.covered.Add(-sinceDue(id, every, c.now().Add(-time.Since(p.covered))))
+}
+
+// sinceDue returns how far into one of a rule's periods a time is.
+func sinceDue(id shard.RuleID, every time.Duration, at logtypes.Time) time.Duration {
+	return time.Duration((uint64(at) - phaseOf(id, uint64(every))) % uint64(every))
 }
 
 // loadCoverage returns nothing if the file is missing or damaged.

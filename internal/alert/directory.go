@@ -295,7 +295,7 @@ func (d *directory) takeIn(q *shard.AskRules, position logtypes.Position) {
 		if r == nil {
 			r = newRunner(term.ctx, d, rule.ID)
 			term.runners[rule.ID] = r
-			r.start(&rule, d.peerStatusLocked().coveredFor(rule.ID, d.evaluator.clock), rand.N(spread))
+			r.start(&rule, d.peerStatusLocked(), rand.N(spread))
 		} else {
 			r.install(&rule)
 		}

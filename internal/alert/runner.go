@@ -85,9 +85,8 @@ func newRunner(ctx context.Context, d *directory, id shard.RuleID) *runner {
 	return &runner{ctx: ctx, directory: d, id: id}
 }
 
-// start evaluates the rule after a delay. covered is the last time at which another
-// evaluator is known to have had the rule, or zero.
-func (r *runner) start(rule *shard.Rule, covered time.Time, delay time.Duration) {
+// start evaluates the rule after a delay.
+func (r *runner) start(rule *shard.Rule, peers peerStatus, delay time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.due, r.overdue = time.AfterFunc(time.Hour, r.enqueue), time.AfterFunc(time.Hour, r.checkOverdue)
@@ -96,6 +95,7 @@ func (r *runner) start(rule *shard.Rule, covered time.Time, delay time.Duration)
 		return
 	}
 	recorded := r.directory.evaluator.clock.monotonic(max(rule.Now, rule.DefinedAt))
+	covered := peers.coveredFor(r.id, r.schedule.every, r.directory.evaluator.clock)
 	r.answered = later(recorded, covered)
 	if covered.IsZero() {
 		// Evaluations that change nothing leave no trace, so there is no telling whether there
@@ -264,8 +264,8 @@ func retryAfter(err error, failures int) time.Duration {
 // untilNext returns the wait for the rule's next period, or for a pending alert to have
 // lasted long enough. It needs r.mu.
 func (r *runner) untilNext() time.Duration {
-	now, every := r.directory.evaluator.clock.now(), uint64(r.schedule.every)
-	wait := time.Duration(every - (uint64(now)-phaseOf(r.id, every))%every)
+	now := r.directory.evaluator.clock.now()
+	wait := r.schedule.every - sinceDue(r.id, r.schedule.every, now)
 	if r.problem != "" {
 		return wait
 	}
@@ -417,7 +417,10 @@ func (r *runner) read(ctx context.Context, q *shard.AskRule) error {
 
 // lastAnswered is when any evaluator is last taken to have had a whole answer. It needs r.mu.
 func (r *runner) lastAnswered(peers peerStatus) time.Time {
-	return later(r.answered, peers.coveredFor(r.id, r.directory.evaluator.clock))
+	if r.schedule == nil {
+		return r.answered
+	}
+	return later(r.answered, peers.coveredFor(r.id, r.schedule.every, r.directory.evaluator.clock))
 }
 
 // gap says why the rule is unknown, if it has had no whole answer for too long. It needs r.mu.

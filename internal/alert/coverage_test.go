@@ -1,0 +1,48 @@
+package alert
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+type localClock struct{ Clock }
+
+func (localClock) Estimate() time.Time { return time.Now() }
+
+// RP3. The rule's last answer comes when it is due. The handover is later, with or without an evaluation that hangs.
+func TestAHandoverDoesNotPutOffUnknown(t *testing.T) {
+	for _, untilHandover := range []time.Duration{50 * time.Minute, 110 * time.Minute} {
+		simtime.Test(t, func(t *testing.T) {
+			e, id, s := &Evaluator{clock: clock{localClock{}}}, shard.RuleID{Tenant: 1, Name: "r"}, &schedule{every: time.Hour}
+			old := &directory{evaluator: e, term: &term{}}
+			first := &runner{directory: old, id: id, rule: &shard.Rule{}, schedule: s, latest: &wholeAnswer{}}
+			old.term.runners = map[shard.RuleID]*runner{id: first}
+			time.Sleep(first.untilNext())
+			first.answered = time.Now()
+			time.Sleep(untilHandover)
+
+			peers := peerStatus{covered: time.Now(), unanswered: old.listUnanswered(false)}
+			second := &runner{directory: &directory{evaluator: e}, id: id, schedule: s}
+			time.Sleep(2*time.Hour - time.Second - untilHandover)
+			if err := second.gap(s, peers); err != nil {
+				t.Errorf("after a handover at %v it is unknown early: %v", untilHandover, err)
+			}
+			time.Sleep(2 * time.Second)
+			if second.gap(s, peers) == nil {
+				t.Errorf("after a handover at %v it is not unknown after two periods", untilHandover)
+			}
+		})
+	}
+}
+
+func TestCoverageOfEarlierBuildsIsRead(t *testing.T) {
+	var c coverage
+	err := json.Unmarshal([]byte(`{"3":1799144000000000001,"4":{"At":5,"Unanswered":{"1/r":2}}}  `), &c)
+	if err != nil || c[3].At != 1799144000000000001 || c[3].Unanswered != nil || c[4].At != 5 || c[4].Unanswered["1/r"] != 2 {
+		t.Errorf("got %v, %v", c, err)
+	}
+}
