@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"reflect"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -9,12 +10,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
-// loseADropThatIsToldLate drops the dataset, and pauses a node that is about to tell a second shard so, before it widens the
-// next one. The home goes back to before, and the node wakes after the recovery. Batches follow, and a backup is restored.
-func (s *story) loseADropThatIsToldLate(before cut) {
+// loseADropThatIsToldLate drops the dataset, and pauses the node that widens the next one at its first record of a kind for the
+// second shard. The home goes back to before, and the node wakes after the recovery. Batches follow, and a backup is restored.
+func (s *story) loseADropThatIsToldLate(before cut, kind shard.Record) {
 	s.do("drop", 1)
 	var late []byte
 	other := s.Layout.Partition(id, 1)
@@ -22,7 +22,7 @@ func (s *story) loseADropThatIsToldLate(before cut) {
 	defer pause()
 	s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
 		r, _ := shard.Decode(call.Record)
-		if _, tells := r.(*shard.Adopt); !tells || call.Shard != other {
+		if reflect.TypeOf(r) != reflect.TypeOf(kind) || call.Shard != other {
 			return nil
 		}
 		late = call.Record
@@ -43,27 +43,23 @@ func (s *story) loseADropThatIsToldLate(before cut) {
 	}
 	shard.StartHistory(machines)
 	if got, want := len(machines[s.Layout.Home(id)].LiveBlocks()), len(s.batches()); got != want {
-		s.t.Errorf("the restored cluster has %d of %d batches", got, want)
+		s.t.Errorf("after a late %T, the restored cluster has %d of %d batches", kind, got, want)
 	}
 }
 
 // RN1.
 func TestLateWordOfALostDropClearsNothing(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.do("batch", 3)
-		s.loseADropThatIsToldLate(s.now())
-	})
-}
-
-// No shard knows of the dataset at the recovery, so the round can't raise its version.
-func TestLateWordOfALostDatasetsDropClearsNothing(t *testing.T) {
-	isolate.ExpectFailure(t, "RN1", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			s := newStory(t)
-			before := s.now()
-			s.do("batch", 3)
-			s.loseADropThatIsToldLate(before)
-		})
-	})
+	for _, kind := range []shard.Record{&shard.Adopt{}, &shard.Open{}} {
+		for _, homeKeepsDataset := range []bool{true, false} {
+			simtime.Test(t, func(t *testing.T) {
+				s := newStory(t)
+				before := s.now()
+				s.do("batch", 3)
+				if homeKeepsDataset {
+					before = s.now()
+				}
+				s.loseADropThatIsToldLate(before, kind)
+			})
+		}
+	}
 }

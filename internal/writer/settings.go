@@ -126,12 +126,25 @@ func keepsLonger(before, after shard.Settings) bool {
 
 // tellOfDrop comes before a dataset grows. A shard that had left the read set before a drop
 // still has the old dataset's fields and expiry, and must lose those before any query reads it.
+//
+// A shard that has never had the dataset is told only its name, and hears of the drop after the home has taken the change.
+// So a round of reconciliation finds the dataset, and skips its versions, before a paused node can bring word
+// of a drop that the home has lost. Otherwise that could outrank the home, and a restore would clear the dataset.
 func (c *Client) tellOfDrop(ctx context.Context, id shard.DatasetID, s shard.Metadata, w shard.Width) error {
 	if s.Settings.LastDrop == 0 || c.Layout.Span(w) <= s.Span {
 		return nil
 	}
 	return forEach(c.Layout.ReadSet(id, c.Layout.Span(w))[s.Span:], func(_ int, to logtypes.Shard) error {
-		_, err := c.Append(ctx, to, &shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}) // void only if it has later ones
+		there := shard.AskMetadata{Dataset: id}
+		if _, err := shard.Ask(ctx, c.Log, to, &there); err != nil {
+			return err
+		}
+		adopt := shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}
+		if there.Metadata.Settings.Version == 0 {
+			adopt.Settings, adopt.Route = shard.DefaultSettings, there.Metadata.Route
+			adopt.Settings.Version = 1 // a finished drop leaves a higher one
+		}
+		_, err := c.Append(ctx, to, &adopt) // void only if it has later ones
 		return err
 	})
 }
