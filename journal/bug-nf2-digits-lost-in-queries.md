@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: wrong answer
 - Test: `TestAgainstPostgreSQL/compositions`, `/dashboards`, `/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` in internal/sql; `TestRoundingDecidesNothingAboveAnAggregate` in internal/relational
-- Cost: that of [NM1](bug-nm1-rounding-decides.md). Arithmetic that rounds more than once, such as `n * 0.1` or `b / 1000.0 - a / 1000.0`, is done a row at a time where it is returned, grouped by, aggregated or cast to `float8`, and over whole values takes `math/big`, at 2 to 11 µs a row in place of 25 ns, unless it is only `+ - *` and division by powers of ten within 15 digits. So is any quotient that becomes a `float8`. Otherwise `n / 1000.0`, `100.0 * a / b` and `sum(n * 0.1)` are as before. A join or `IN (SELECT …)` on arithmetic over aggregates of fractions compares every pair of rows.
+- Cost: that of [NM1](bug-nm1-rounding-decides.md). Arithmetic that rounds more than once, such as `n * 0.1` or `b / 1000.0 - a / 1000.0`, is done a row at a time where it is returned, grouped by, aggregated or cast to `float8`, and over whole values takes `math/big`, at 2 to 11 µs a row in place of 25 ns, unless it is only `+ - *` and division by powers of ten within 15 digits, or is a term of a total ([RM2](bug-rm2-slow-terms-and-a-needless-refusal.md)). So is any quotient that becomes a `float8`. Otherwise `n / 1000.0`, `100.0 * a / b` and `sum(n * 0.1)` are as before. A join or `IN (SELECT …)` on arithmetic over aggregates of fractions compares every pair of rows.
 - Upgrade: Arithmetic with fractions over whole values now gives what PostgreSQL gives for an integer column: `n * 0.1` is 0.3 for 3. Cast to `float8` first for float arithmetic. A query or an alert rule is refused where a difference of aggregated quotients has few right digits, or where rounding decides a comparison of `sum(n / 10.0)`. Divide last. A subquery's `avg` is no longer taken for a `double precision` when it is rounded or cast to text.
 
 ## How it showed

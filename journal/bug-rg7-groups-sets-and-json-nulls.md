@@ -21,4 +21,4 @@ RE2 settles groups by the order of alternatives, and PostgreSQL by length. The c
 
 ## Fix
 
-The groups of an empty match are worked out. A value is refused if the pattern with its alternatives reversed takes a group further, or if writing `(x)+` as `x*(x)`, as PostgreSQL does, changes one. The rest are refused. Stored deletes keep their meaning. RG8 has what is left.
+The groups of an empty match are worked out. A value is refused if the pattern with its alternatives reversed takes a group further, or if writing `(x)+` as `x*(x)`, as PostgreSQL does, changes one. The rest are refused. Stored deletes keep their meaning. RG8 has more of the kind.

@@ -1,16 +1,16 @@
-# RG8: Some rare forms still differ from PostgreSQL
+# RG8: Some rare forms differed from PostgreSQL
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
-- Test: expected to fail: `TestRareFormsAgreeWithPostgreSQL` in internal/sql
-- Cost: none
-- Known issue: a few rare forms give other results than PostgreSQL: `24:00` as a date or a rounded time, intervals of months times a fraction, groups of patterns with three overlapping alternatives, and casts of strings such as `1 2:03` to an interval or `tru` to a boolean (NULL, with a warning). Write times and intervals in ISO form, put the longest alternative first, and cast parameters.
+- Test: `TestOnceWrong/RG8_rare_forms` and `/RG1_parameters` in test/reference; `TestRareFormsAgreeWithPostgreSQL` and `TestStoredDeletesKeepTheirGaps` in internal/sql
+- Cost: one such value refuses a query that used to count it as NULL or to give another result. A new delete that casts a field to a boolean, an interval or an array, or scales an interval that may have months, is first run as a query. A pattern whose groups are used, and in which three alternatives may match at one place, is matched twice more for each of those between the first and the last.
+- Upgrade: an untyped parameter in `substring(s FROM $1)` or `substring(s, $1)` is now a pattern, as in PostgreSQL. Write `substr(s, $1)` or `$1::int` for a position.
 
 ## How it showed
 
 A comparison of generated expressions with PostgreSQL 15 found these, beside RG6 and RG7.
 
-- Without a warning: `24:00` or a leap second cast to `date` is the next day; a time of day that is rounded up to `24:00` is `00:00`; an interval with months or mixed signs, times a fraction, splits otherwise into days and hours, or differs by milliseconds; of three or more alternatives that match at one place, a longest one in the middle is not preferred for groups, and `{1,1}?` does not make a pattern lazy; `json || 'text'` joins as `jsonb` does; an untyped parameter is a number to `substring(s FROM $1)` and a `numeric` to `round`.
+- Without a warning: `24:00` or a leap second cast to `date` was the next day; a time of day of `24:00` that was cast to `time` again was `00:00`; an interval with months or mixed signs, times a fraction, split otherwise into days and hours, or differed by milliseconds; of three or more alternatives that match at one place, a longest one in the middle was not preferred for groups, and `{1,1}?` did not make a pattern lazy; `json || 'text'` joined as `jsonb` does; an untyped parameter was a number to `substring(s FROM $1)` and a `numeric` to `round`.
 - NULL with a warning: a field's string cast from a rare form of an interval (`1 2:03`), a boolean (`tru`), an array (`{{1},{2}}`) or a time (`0930`); `#-` and `jsonb_set` with a path that PostgreSQL never gets to check.
 
 ## Cause
@@ -19,4 +19,6 @@ Each is a separate corner of a parser or of arithmetic, and most can be in store
 
 ## Fix
 
-None was made. A refusal in the manner of RG6 would do for each.
+The two parameters get PostgreSQL's types. The rest are refused in the manner of RG6, by caveats in `caveat_gaps.go`, so stored deletes keep their meaning. A scaled interval is refused only if PostgreSQL's own steps, repeated in float64, give another result.
+
+The rare forms of strings are recognized by patterns, not by PostgreSQL's parsers. Text that fits none is NULL with a warning, like any value of the wrong type.

@@ -134,6 +134,7 @@ func (b *builder) castTo(e *Expr, name string, to value.Type) *Expr {
 	if name == "uuid" || name == "time" {
 		b.expectTypes(e, TypesOf(tString))
 	}
+	e = b.beforeCast(e, name)
 	if to == tTime || name == "time" {
 		e = b.beforeTimeCast(e)
 	}

@@ -6,9 +6,12 @@ import (
 	"regexp"
 	"regexp/syntax"
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql/formatting"
+	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
 )
 
 // These caveats mark the values for which PostgreSQL has a result that is not computed here.
@@ -124,6 +127,9 @@ func (b *builder) beforeMatching(subject *Expr, m *matcher, usesGroups, all bool
 	if m.mayDiffer {
 		return b.withCaveat(subject, otherMatch)
 	}
+	if m.tree != nil && contains(m.tree, isLazyOnlyInPostgres) && contains(m.tree, isGreedy) {
+		return b.withQueryCaveat(subject, otherMatch)
+	}
 	if m.tree == nil || !usesGroups || m.NumSubexp() == 0 {
 		return subject
 	}
@@ -139,6 +145,11 @@ func (b *builder) beforeMatching(subject *Expr, m *matcher, usesGroups, all bool
 		// the longest. They agree unless the opposite order of alternatives takes a group further.
 		noShorter := func(ours, other []int) bool { return slices.Compare(ours, other) >= 0 }
 		subject = b.checkedAgainst(subject, m, all, *otherMatch, withAlternativesReversed(m.tree), noShorter)
+		for i := range mostRivals(m.tree) - 2 { // The longest may be neither the first nor the last.
+			c := *otherMatch
+			c.name = fmt.Sprint(c.name, i)
+			subject = b.checkedAgainst(subject, m, all, c, withAlternativeFirst(m.tree, i+1), noShorter)
+		}
 	}
 	if contains(m.tree, mustRepeatGroup) {
 		// PostgreSQL takes x+ for x*x, so the last round, whose groups count, is as short as it can be.
@@ -259,4 +270,142 @@ func (b *builder) checkSimilar(pattern string) {
 	if oddBrackets.MatchString(namedClass.ReplaceAllString(pattern, "x")) {
 		b.failUnlessStored(`in SIMILAR TO, a set may not end with : or begin with ], and \" is not supported; reorder the set, or use ~`)
 	}
+}
+
+// withGap is withQueryCaveat, but leaves constants as they are if c does not apply to them.
+func (b *builder) withGap(e *Expr, c *caveat, other *Expr) *Expr {
+	if e.isConst() && other.isConst() && (e.isNull() || other.isNull() || !c.applies(e.Value, other.Value)) {
+		return e
+	}
+	return b.withQueryCaveat(e, c, other)
+}
+
+// rareForm is for the strings that match a pattern, and that parse does not read.
+func rareForm(name, pattern string, parse func(string) value.Value, advice string) *caveat {
+	form := regexp.MustCompile(`(?i)^\s*(?:` + pattern + `)`)
+	return &caveat{
+		name: "maybe_rare_" + name,
+		applies: func(v, _ value.Value) bool {
+			s := v.Str()
+			return v.Kind() == value.KindString && len(s) <= maxLiteralBytes && form.MatchString(s) && (parse == nil || parse(s).IsNull())
+		},
+		sentence: "%s is cast to " + name + ", and holds a form that PostgreSQL reads and that is not read so here. " + advice,
+	}
+}
+
+// rareForms are by the name of the type that is cast to.
+var rareForms = map[string]*caveat{
+	"bool":  rareForm("bool", `(?:tru?|fa|fals?|ye|of)\s*$`, nil, "Compare it as text"),
+	"time":  rareForm("time", `(?:t?\d{4}(?:\d\d(?:\.\d+)?)?(?:\s*(?:z|[+-][\d:]+))?|t\d\d?:[\d:.]+|allballs)\s*$`, nil, "Use to_timestamp with a template"),
+	"date":  rareForm("date", `.*[ t](?:24:00|23:59:60)`, nil, "For 24:00 or a leap second, cast left(x, 10)"),
+	"array": rareForm("array", `\{\s*\{|\[-?\d+:-?\d+\].*=`, nil, "Arrays have one dimension and start at 1; use jsonb"),
+	"interval": rareForm("interval", `[+-]?\d+(?:-\d\d?(?:\s|$)|\s+[+-]?\d+:\d)|p(?:\d{4}-?\d\d|t\d\d:?\d\d)|`+
+		`[+-]?[\d.]+\s*(?:c|cent|centur(?:y|ies)|decs?|mils?|millenni(?:a|um)|[mu]seconds?)\b`, parseInterval, "Write each part with its unit, as in 1 day 02:03"),
+}
+
+// beforeCast is for what is cast to the type of that name. A literal of any rare form but a date's is refused when it is read.
+func (b *builder) beforeCast(e *Expr, name string) *Expr {
+	switch c := rareForms[name]; {
+	case name == "time" && e.Declared.Kind == TimeOfDay && (!e.isConst() || endOfDay.applies(e.Value, value.Null)):
+		return b.withQueryCaveat(e, endOfDay)
+	case c == nil || e.Type != tAny && e.Type != tString || e.temporal || e.isStructured():
+	case !e.isConst():
+		return b.withQueryCaveat(e, c)
+	case name == "date" && c.applies(e.Value, value.Null):
+		b.failUnlessStored(c.sentence, abbreviate(e.String()))
+	}
+	return e
+}
+
+var endOfDay = &caveat{
+	name:     "maybe_end_of_day",
+	applies:  func(v, _ value.Value) bool { return v.Kind() == value.KindInterval && v.Nanos() == value.Day },
+	sentence: "%s is 24:00, which a second cast to time would make 00:00. Leave that cast out",
+}
+
+// hasMixedParts reports whether a fraction of an interval has parts that PostgreSQL carries over in a way of its own.
+func hasMixedParts(span value.Value) bool {
+	return span.Kind() == value.KindInterval && (span.Months() != 0 || span.Days() != 0 && span.Clock() != 0 && span.Days() < 0 != (span.Clock() < 0))
+}
+
+// otherScaling compares f's result with that of PostgreSQL's interval_mul or interval_div, which round the days to six places.
+func otherScaling(op Op, f *function) *caveat {
+	return &caveat{
+		name: "maybe_other_" + decimalNames[op],
+		applies: func(by, span value.Value) bool {
+			if !hasMixedParts(span) || !by.IsNumber() || by.Float() == 0 {
+				return false
+			}
+			scaled := func(n int64) float64 { return floatArithmetic(op, float64(n), by.Float()) }
+			sixPlaces := func(x float64) float64 { return math.RoundToEven(x*1e6) / 1e6 }
+			months, monthsLeft := math.Modf(scaled(int64(span.Months())))
+			days, daysLeft := math.Modf(scaled(span.Days()))
+			moreDays, moreLeft := math.Modf(sixPlaces(monthsLeft * 30))
+			seconds := sixPlaces((daysLeft + moreLeft) * 86400)
+			days += moreDays + math.Trunc(seconds/86400)
+			nanos := scaled(span.Clock()) + math.Mod(seconds, 86400)*1e9
+			ours := f.eval(span, by, value.Null)
+			return !ours.IsNull() && (float64(ours.Months()) != months || float64(ours.Days()) != days || math.Abs(float64(ours.Clock())-nanos) > 1000)
+		},
+		sentence: "%s scales an interval with months or mixed signs, which PostgreSQL would split otherwise into days and hours. Scale extract(epoch FROM x) instead",
+	}
+}
+
+var otherProduct, otherQuotient = otherScaling(OpMul, multiplyInterval), otherScaling(OpDiv, divideInterval)
+
+// beforeScaling returns the number that an interval is multiplied or divided by.
+func (b *builder) beforeScaling(span, by *Expr, c *caveat) *Expr {
+	if span.isConst() && !hasMixedParts(span.Value) || c == otherProduct && by.declared().Kind == Integer {
+		return by
+	}
+	return b.withGap(by, c, span)
+}
+
+// uncheckedPath is for #- and jsonb_set. PostgreSQL checks a step only when it gets there, and none in an empty array.
+var uncheckedPath = &caveat{
+	name: "maybe_unchecked_path",
+	applies: func(whole, path value.Value) bool {
+		if whole.Str() != "[]" && !strings.Contains(path.Str(), "null") || whole.IsNull() || path.IsNull() || jsontext.KindOf(whole.Str()) < jsontext.Array {
+			return false
+		}
+		_, found := changeAtPath(whole.Str(), path.Str(), "", false)
+		return found == unsuitableValue
+	},
+	sentence: "a path into %s has a step that is NULL, or that is no index of an empty array. Test the value with jsonb_typeof first",
+}
+
+// isLazyOnlyInPostgres finds x{2,2}?, which there makes a whole match as short as it can be. It can't be told from x{2}?, which does not.
+func isLazyOnlyInPostgres(re *syntax.Regexp) bool {
+	return re.Op == syntax.OpRepeat && re.Min == re.Max && re.Flags&syntax.NonGreedy != 0
+}
+
+// mostRivals returns the length of the longest list of alternatives in which three may match at one place, or 0.
+func mostRivals(re *syntax.Regexp) (most int) {
+	starts, open, alike := map[rune]int{}, 0, 0
+	for _, sub := range re.Sub {
+		most = max(most, mostRivals(sub))
+		for sub.Op == syntax.OpConcat || sub.Op == syntax.OpCapture {
+			sub = sub.Sub[0]
+		}
+		if sub.Op != syntax.OpLiteral {
+			open++
+			continue
+		}
+		first := unicode.ToLower(sub.Rune[0])
+		starts[first]++
+		alike = max(alike, starts[first])
+	}
+	if re.Op == syntax.OpAlternate && open+alike >= 3 {
+		most = max(most, len(re.Sub))
+	}
+	return most
+}
+
+func withAlternativeFirst(tree *syntax.Regexp, i int) *syntax.Regexp {
+	return rewritten(tree, func(re *syntax.Regexp) *syntax.Regexp {
+		if re.Op == syntax.OpAlternate && i < len(re.Sub) {
+			re.Sub[0], re.Sub[i] = re.Sub[i], re.Sub[0]
+		}
+		return re
+	})
 }

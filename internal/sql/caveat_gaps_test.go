@@ -4,15 +4,16 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // Queries refuse these since RG6 and RG7, or give other results. A delete in a log matches what it did.
 func TestStoredDeletesKeepTheirGaps(t *testing.T) {
-	e := event{"n": value.Int(1), "s": value.String("ab"), "day": value.String("2027/01/04")}
+	e := event{"n": value.Int(1), "s": value.String("ab"), "day": value.String("2027/01/04"), "flag": value.String("tru"), "span": value.String("1 2:03")}
 	for _, where := range []string{
 		"n >> 40 IS NULL", "n << 31 IS NULL", "to_hex(-n) IS NULL", "day::date IS NULL", "to_date(day, 'YYYY-MM-DD') IS NULL",
 		"s NOT SIMILAR TO '[a:]%'", `substring(s FROM '(\w|\w+).*') = 'a'`, "n = cardinality((ARRAY[1, 2])[1:1][1:1])",
+		"flag::bool IS NULL", "span::interval IS NULL", "n = extract(day FROM '2027-01-31 24:00'::date)", `substring(s FROM '(?:a|\w+|.)(.*)') = 'b'`,
+		"n * 0.5 * interval '1 month' = interval '15 days'",
 	} {
 		for d := DialectExact; d <= DialectDecimal; d++ {
 			c, err := d.ParseCondition(where, nil)
@@ -29,25 +30,23 @@ func TestStoredDeletesKeepTheirGaps(t *testing.T) {
 }
 
 func TestRareFormsAgreeWithPostgreSQL(t *testing.T) {
-	isolate.ExpectFailure(t, "RG8", isolate.Limits{}, func(t *testing.T) {
-		e := event{"span": value.String("1 2:03"), "flag": value.String("tru"), "grid": value.String("{{1,2},{3,4}}")}
-		for expr, want := range map[string]string{
-			"'2027-01-04 24:00'::date::text":                          "2027-01-04",
-			"'2027-01-04 23:59:59.999'::timestamp::time(2)::text":     "24:00:00",
-			"(interval '-1 month 3 days' * -1234.5)::text":            "102 years 10 mons -3688 days -12:00:00",
-			"span::interval::text":                                    "1 day 02:03:00",
-			"flag::bool::text":                                        "true",
-			"cardinality(grid::int[])::text":                          "4",
-			"('[]'::jsonb #- '{a}')::text":                            "[]",
-			"substring('ab' FROM '(?:a|\\w+|.)(.*)') || length(span)": "6",
-		} {
-			plan, err := bind("SELECT "+expr+" FROM d", testNow)
-			if err != nil {
-				continue // A refusal would do.
-			}
-			if got, w := evalColumn(plan, e); got.Str() != want && plan.Refusal(w) == nil {
-				t.Errorf("%s is %s, and in PostgreSQL %s", expr, got, want)
-			}
+	e := event{"span": value.String("1 2:03"), "flag": value.String("tru"), "grid": value.String("{{1,2},{3,4}}")}
+	for expr, want := range map[string]string{
+		"'2027-01-04 24:00'::date::text":                          "2027-01-04",
+		"'2027-01-04 23:59:59.999'::timestamp::time(2)::text":     "24:00:00",
+		"(interval '-1 month 3 days' * -1234.5)::text":            "102 years 10 mons -3688 days -12:00:00",
+		"span::interval::text":                                    "1 day 02:03:00",
+		"flag::bool::text":                                        "true",
+		"cardinality(grid::int[])::text":                          "4",
+		"('[]'::jsonb #- '{a}')::text":                            "[]",
+		"substring('ab' FROM '(?:a|\\w+|.)(.*)') || length(span)": "6",
+	} {
+		plan, err := bind("SELECT "+expr+" FROM d", testNow)
+		if err != nil {
+			continue // A refusal would do.
 		}
-	})
+		if got, w := evalColumn(plan, e); got.Str() != want && plan.Refusal(w) == nil {
+			t.Errorf("%s is %s, and in PostgreSQL %s", expr, got, want)
+		}
+	}
 }

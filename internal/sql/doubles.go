@@ -62,24 +62,24 @@ func typingFields(e *Expr, found []*Expr) []*Expr {
 	return found
 }
 
-// eachAmbiguous visits the slots of a settled expression that it takes for numerics, although they may be double precision.
-func eachAmbiguous(e *Expr, isChecked bool, visit func(*Expr)) {
+// eachChecked visits the approximate slots that a settled expression checks, or computes from with all digits.
+func eachChecked(e *Expr, isChecked bool, visit func(*Expr)) {
 	if e == nil {
 		return
 	}
-	if e.Op == OpSlot && isChecked && e.Declared.Kind == NumericOrFloat {
+	if e.Op == OpSlot && isChecked && e.isApproximate() {
 		visit(e)
 	}
 	isChecked = isChecked || e.approximate && (e.decides || e.isCall("settled"))
 	for _, arg := range e.Args {
-		eachAmbiguous(arg, isChecked, visit)
+		eachChecked(arg, isChecked, visit)
 	}
 }
 
 // markFractions adds the aggregates that tell, for each group, which of the results' numbers are double precision.
 func (p *planner) markFractions(plan *Plan, results []**Expr, over map[*Expr]*Expr) {
 	for _, result := range results {
-		eachAmbiguous(*result, false, func(slot *Expr) {
+		eachChecked(*result, false, func(slot *Expr) {
 			slot.doubleIf = nil
 			for _, field := range typingFields(slot, nil) {
 				mark := p.aggregated(AggMax, p.call(FractionMark, fractionMark, field), nil)
@@ -95,7 +95,7 @@ func (e *Expr) isDoubleIn(row []value.Value) bool {
 
 // noteAmbiguous records the fields whose types decide how e, which has been settled, is to be computed.
 func (c *RowCompiler) noteAmbiguous(e *Expr) {
-	eachAmbiguous(e, false, func(slot *Expr) { c.ambiguous = typingFields(slot, c.ambiguous) })
+	eachChecked(e, false, func(slot *Expr) { c.ambiguous = typingFields(slot, c.ambiguous) })
 }
 
 // NotePushed is for an expression that a scan will compute from the values of subqueries.

@@ -86,8 +86,12 @@ type Expr struct {
 	takesAllDigits bool
 	// provenance is set for a RowCompiler's slots, and for approximate numbers.
 	provenance provenance
+	// isTerm says that what it settles is only added up.
+	isTerm bool
 	// doubleIf is for a slot of a group's row. It is double precision if any of these slots is true.
 	doubleIf []int
+	// negatives, if set, is the slot of the same total over only the terms below zero.
+	negatives int
 	// typedBy has the typingFields of a RowCompiler's slot.
 	typedBy []*Expr
 	// steps counts its operators, until they are more than maxCheckedSteps.

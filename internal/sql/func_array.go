@@ -57,7 +57,7 @@ func (b *builder) subscript(e, index *Expr) *Expr {
 func (t *translator) castToArray(arg *pg.Node, element func(*Expr) *Expr) *Expr {
 	written := arg.GetAArrayExpr().GetElements()
 	if len(written) == 0 {
-		return t.mapElements(t.asArray(t.expr(arg)), element)
+		return t.mapElements(t.asArray(t.beforeCast(t.expr(arg), "array")), element)
 	}
 	items := t.exprs(written)
 	for i, item := range items {

@@ -175,9 +175,9 @@ func (b *builder) intervalArithmetic(op Op, left, right *Expr) *Expr {
 	case left.Type != tInterval || !mayBeNumber(right):
 		return nil
 	case op == OpMul:
-		return b.call("multiply_interval", multiplyInterval, left, right)
+		return b.call("multiply_interval", multiplyInterval, left, b.beforeScaling(left, right, otherProduct))
 	case op == OpDiv:
-		return b.call("divide_interval", divideInterval, left, b.unlessZero(right))
+		return b.call("divide_interval", divideInterval, left, b.beforeScaling(left, b.unlessZero(right), otherQuotient))
 	}
 	return nil
 }

@@ -23,6 +23,7 @@ func init() {
 	define("jsonb_pretty", 1, 1, nil, func(t *translator, args []*Expr) *Expr { return t.call("json_pretty", prettyJSON, t.asJSON(args[0])) })
 	define("jsonb_set", 3, 4, takes(tAny, tAny, tAny, tBool), func(t *translator, args []*Expr) *Expr {
 		whole, path, part := t.asJSON(args[0]), t.path(args[1]), t.asJSON(args[2])
+		whole = t.withGap(whole, uncheckedPath, path)
 		creating, replacing := t.call("json_set", settingJSON(true), whole, path, part), t.call("json_replace", settingJSON(false), whole, path, part)
 		if len(args) == 3 {
 			return creating

@@ -394,10 +394,14 @@ func (b *builder) structuredOperator(symbol string, left, right *Expr) *Expr {
 		}
 		mayBeJSON := func(e *Expr) bool { return e.isJSON() || e.quoted || e.isField() && e.Declared.Kind == Undeclared }
 		if (left.isJSON() || right.isJSON()) && mayBeJSON(left) && mayBeJSON(right) {
+			if (left.Declared.Kind == JSON || right.Declared.Kind == JSON) && (left.quoted || right.quoted) {
+				b.failUnlessStored("PostgreSQL joins json and a quoted literal as text; cast it to jsonb to merge them")
+			}
 			return b.call("json_concat", jsonConcat, b.asJSON(left), b.asJSON(right))
 		}
 	case "#-":
-		return b.call("json_without_path", jsonWithoutPath, b.asJSON(left), b.path(right))
+		whole, path := b.asJSON(left), b.path(right)
+		return b.call("json_without_path", jsonWithoutPath, b.withGap(whole, uncheckedPath, path), path)
 	case "-":
 		if (left.isJSON() || left.isField()) && right.Declared.Kind == Array {
 			return b.call("json_without_keys", jsonWithoutKeys, b.asJSON(left), right)

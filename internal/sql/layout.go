@@ -67,6 +67,9 @@ func (l *layout) place(e *Expr) {
 	for _, arg := range e.Args {
 		l.place(arg)
 		e.Slots = append(append(e.Slots, arg.Slots...), arg.doubleIf...)
+		if arg.negatives > 0 {
+			e.Slots = append(e.Slots, arg.negatives)
+		}
 		if e.fractional {
 			l.operands = append(l.operands, byte(arg.Declared.Kind), byte(arg.Declared.Scale))
 		}
@@ -151,6 +154,7 @@ func (p *planner) finish() *Plan {
 	}
 	if out.Grouped {
 		p.markFractions(&out, results, over)
+		p.totalNegatives(&out, results)
 	}
 	out.SortedFields = sortedFields(&out)
 	out.textWarnings, out.zoneUses, out.Bytes = p.textWarnings, p.zoneUses, p.spent

@@ -57,6 +57,8 @@ func (b *builder) compileMatcher(flags, pattern string) (*matcher, error) {
 	return m, nil
 }
 
+var groupReference = regexp.MustCompile(`\\[1-9]`)
+
 // withMatcher calls a function whose second argument is a constant regular
 // expression, and whose result depends on where that matches.
 func (b *builder) withMatcher(name string, f function, flags string, apply func(m *matcher, s string, third value.Value) value.Value, args ...*Expr) *Expr {
@@ -64,8 +66,7 @@ func (b *builder) withMatcher(name string, f function, flags string, apply func(
 		b.chargeClasses(args[1])
 		m, err := b.compileMatcher(flags, args[1].Value.Str())
 		if err == nil {
-			// A replacement can use a group only by a backslash.
-			usesGroups := len(args) < 3 || !args[2].isText() || strings.Contains(args[2].Value.Str(), `\`)
+			usesGroups := len(args) < 3 || !args[2].isText() || groupReference.MatchString(args[2].Value.Str())
 			args = slices.Clone(args)
 			all := strings.Contains(flags, "g") || strings.Contains(name, "replace_") // which is told which match to replace
 			args[0] = b.beforeMatching(args[0], m, usesGroups, all)

@@ -24,6 +24,8 @@ type Param struct {
 	Array bool
 	// WallClock is Date or Timestamp for a time that has no zone, and is otherwise Undeclared.
 	WallClock DeclaredKind
+	// Double is set for a number whose result depends on its being a double precision.
+	Double bool
 	// example is a string that the parameter's cast accepts, if it does not accept all.
 	example string
 }
@@ -117,8 +119,15 @@ func (in *inference) visit(m protoreflect.Message) {
 		} else if f := plainFunction(name); !ok && f != nil {
 			types = f.params
 		}
+		// PostgreSQL prefers double precision among numbers, and text, which for substring is a pattern, to all.
+		isDouble := name == "round" && len(n.Args) == 1
+		if isDouble {
+			types = takes(tNumber)
+		} else if name == "substring" && len(n.Args) == 2 {
+			types = twoStrings
+		}
 		for i := range min(len(types), len(n.Args)) {
-			in.want(n.Args[i], Param{Type: types[i]})
+			in.want(n.Args[i], Param{Type: types[i], Double: isDouble})
 		}
 	}
 }

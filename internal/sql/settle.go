@@ -126,7 +126,11 @@ func (s *settler) aggregate(a *Agg) {
 	}
 	arg := s.visit(a.Arg)
 	if a.Func != AggSum && a.Func != AggAvg || arg.subtracts || arg.approximate || arg.expr.steps > maxUnsettledSteps {
+		unsettled := arg.expr
 		arg = s.used(arg)
+		if arg.expr != unsettled {
+			arg.expr.isTerm = a.Func == AggSum || a.Func == AggAvg
+		}
 	}
 	a.Arg = arg.expr
 }
@@ -369,6 +373,11 @@ func (e *Expr) evalSettled(row []value.Value, w *Warnings, m *Meter) value.Value
 		if digits, unit := x.inShortDecimals(row); !math.IsNaN(digits) {
 			return value.Float(digits / unit)
 		}
+		if e.isTerm {
+			if above, below, _ := x.asFraction(row); !math.IsNaN(above) {
+				return value.Float(above / below)
+			}
+		}
 	}
 	run, isAffordable := e.exactRunOver(row, m)
 	inFloats := v
@@ -418,6 +427,38 @@ func (e *Expr) inShortDecimals(row []value.Value) (digits, unit float64) {
 		return math.NaN(), 1
 	}
 	return digits, unit
+}
+
+// asFraction spares the terms of a total math/big, as in avg(100 - idle * 100.0 / total). The result is above / below, exactly
+// unless a field's fraction has made it a double precision. It does not cut a quotient to 16 digits or so, as PostgreSQL does,
+// so it is no good where the last digits count. above is NaN if a step needs more than 15 digits, or has no result.
+func (e *Expr) asFraction(row []value.Value) (above, below float64, isDouble bool) {
+	if e.Op == OpSlot && row[e.Slot].Kind() == value.KindFloat {
+		return row[e.Slot].Float(), 1, true
+	}
+	if e.Op < OpAdd || e.Op > OpDiv {
+		above, below = e.inShortDecimals(row)
+		return above, below, e.Declared.isFloat()
+	}
+	a, aBelow, aIsDouble := e.Args[0].asFraction(row)
+	b, bBelow, bIsDouble := e.Args[1].asFraction(row)
+	size := 0.0
+	isDouble = aIsDouble || bIsDouble
+	switch {
+	case isDouble:
+		above, below = floatArithmetic(e.Op, a/aBelow, b/bBelow), 1
+	case e.Op == OpMul:
+		above, below = a*b, aBelow*bBelow
+	case e.Op == OpDiv:
+		above, below = a*bBelow, aBelow*b
+	default:
+		a, b = float64(a*bBelow), float64(b*aBelow)
+		above, below, size = floatArithmetic(e.Op, a, b), aBelow*bBelow, math.Abs(a)+math.Abs(b)
+	}
+	if below == 0 || math.IsInf(above, 0) || !isDouble && !(max(size, math.Abs(above), math.Abs(below)) < LeastLongInteger) {
+		return math.NaN(), 1, isDouble
+	}
+	return above, below, isDouble
 }
 
 // readsWholeNumbers reports whether all the slots hold numbers, and one a whole one.
@@ -482,6 +523,43 @@ func (e *Expr) shortDecimal(v value.Value) (short value.Value, isKnown bool) {
 	return v, toDecimalPlaces(x, 13-digits) == x
 }
 
+// cancelledTotal is shortDecimal for a total that is much less than its terms, whose errors it still has. For any other, slack is 0.
+func (e *Expr) cancelledTotal(v value.Value, row []value.Value) (short value.Value, slack float64, isKnown bool) {
+	if e.negatives == 0 || !row[e.negatives].IsNumber() {
+		return v, 0, false
+	}
+	x := v.Float()
+	size := x - 2*row[e.negatives].Float() // For a mean, this is at least that of the terms' sizes.
+	if size <= 2*math.Abs(x) || math.IsInf(size, 0) {
+		return v, 0, false
+	}
+	slack = size * approximateError
+	places := 10 - int(math.Floor(math.Log10(size)))
+	if near := toDecimalPlaces(x, places); places >= 0 && math.Abs(near-x) <= slack {
+		return value.Float(near), slack, true
+	}
+	return v, slack, false
+}
+
+// totalNegatives adds an aggregate for cancelledTotal beside each total of rounded terms that is checked.
+func (p *planner) totalNegatives(plan *Plan, results []**Expr) {
+	for _, result := range results {
+		eachChecked(*result, false, func(slot *Expr) {
+			total, isAggregate := slot.source.(*Agg)
+			if !isAggregate || total.Func != AggSum && total.Func != AggAvg || !slot.Drifts() || slot.negatives > 0 {
+				return
+			}
+			// Rounding may decide this comparison, since a term so near to zero adds nothing to the bound.
+			filter := &Expr{Op: OpLt, Type: tBool, Args: []*Expr{total.Arg, p.constant(value.Int(0))}}
+			if total.Filter != nil {
+				filter = &Expr{Op: OpAnd, Type: tBool, Args: []*Expr{total.Filter, filter}}
+			}
+			slot.negatives = len(plan.Keys) + len(plan.Aggs)
+			plan.Aggs = append(plan.Aggs, &Agg{Func: total.Func, Arg: total.Arg, Filter: filter})
+		})
+	}
+}
+
 func (s *estimator) ofApproximate(e *Expr) estimate {
 	v := s.eval(e)
 	if !v.IsNumber() {
@@ -489,6 +567,14 @@ func (s *estimator) ofApproximate(e *Expr) estimate {
 	}
 	if e.isDoubleIn(s.row) {
 		return estimateOf(v)
+	}
+	if short, slack, isKnown := e.cancelledTotal(v, s.row); slack > 0 {
+		if !isKnown {
+			s.unknown++
+		} else if short == v {
+			return estimateOf(v)
+		}
+		return estimate{x: v.Float(), slack: slack}
 	}
 	short, isKnown := e.shortDecimal(v)
 	if isKnown && short == v {
@@ -521,7 +607,11 @@ func (r exactRun) approximateValue(e *Expr) exactValue {
 	if !v.IsNumber() || e.isDoubleIn(r.row) {
 		return exactValue{other: v}
 	}
-	v, _ = e.shortDecimal(v)
+	if short, slack, _ := e.cancelledTotal(v, r.row); slack > 0 {
+		v = short
+	} else {
+		v, _ = e.shortDecimal(v)
+	}
 	return exactValueOf(v, numeric(int(e.Declared.Scale)))
 }
 

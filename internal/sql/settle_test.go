@@ -22,6 +22,30 @@ func TestAQuotientIsTheSameDoubleInADeleteAndItsDryRun(t *testing.T) {
 	mustHoldOrBeRefused(t, e, where)
 }
 
+// math/big took 7 µs a row for these, which is 900 times what they took before they were settled.
+func TestTheTermsOfATotalDoWithoutBigNumbers(t *testing.T) {
+	for _, c := range []struct {
+		used value.Value
+		term string
+		want value.Value
+	}{
+		{value.Int(29), "100 - used * 100.0 / total", value.Float(10.0 / 3)},
+		{value.Int(29), "1 - used / 0.3 / total * 0.3", value.Float(1.0 / 30)},
+		{value.Int(30), "used / 7.0 * 7 - total", value.Int(0)},
+		{value.Float(7.5), "100 - used * 100.0 / total", value.Int(75)},
+	} {
+		plan := mustBind(t, "SELECT avg("+c.term+") FROM d")
+		row, term := rowOf(plan.Fields, event{"used": c.used, "total": value.Int(30)}), plan.Aggs[0].Arg
+		var w Warnings
+		if got := term.Eval(row, &w); got != c.want {
+			t.Errorf("%s is %v, want %v", c.term, got, c.want)
+		}
+		if allocations := testing.AllocsPerRun(10, func() { term.Eval(row, &w) }); allocations > 1 {
+			t.Errorf("%s takes %v allocations", c.term, allocations)
+		}
+	}
+}
+
 func TestShortDecimalsGiveWhatAllDigitsDo(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	pick := func(options ...string) string { return options[r.IntN(len(options))] }

@@ -38,6 +38,15 @@ func testTiesOfFloatsAndOfIntegers(t *testing.T, pair *Pair) {
 			}
 		}
 	}
+	// The terms are -0.3, 0.1 and 0.2, whose float64s add up to 2.8e-17.
+	const term = "(CASE WHEN id = 0 THEN -3 ELSE id END) / 10.0"
+	for _, use := range []string{"sum(X) > 0", "avg(X) = 0", "ceil(sum(X))", "sum(X) FILTER (WHERE hits = 1) <= 0", "sum((X)::numeric(5, 1)) > 0"} {
+		statement := "SELECT " + strings.ReplaceAll(use, "X", term) + " FROM loads WHERE id < 3"
+		if outcome := pair.Compare(t, Query{SQL: statement}); outcome.Verdict != Agrees && outcome.Verdict != Refused {
+			t.Errorf("%s\n\t%s", statement, outcome)
+		}
+	}
+	pair.MustAgree(t, "SELECT sum("+term+") > 0.001, sum("+term+") > -1e-9, (sum("+term+") * 100)::float8::text FROM loads WHERE id < 3")
 	// A field with fractions that only chooses or counts rows makes nothing a double precision.
 	for _, mean := range []string{"avg(hits)", "avg(CASE WHEN cpu > 9.5 THEN 0 ELSE hits END)", "(sum(hits) + 5 - count(cpu)) / 100.0"} {
 		pair.MustAgree(t, "SELECT ("+mean+" * 100)::float8::text, (max(cpu * 1.0) * 100)::float8::text FROM loads")

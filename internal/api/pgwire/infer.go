@@ -149,6 +149,9 @@ func compositeColumns(described []relational.Column) []column {
 
 func oidOfParam(p sql.Param) oid {
 	t := cmp.Or(declaredOIDs[p.WallClock], oidOf(p.Type, false))
+	if p.Double {
+		t = pgtype.Float8OID
+	}
 	if p.Array {
 		return arrayOf(t)
 	}
@@ -207,12 +210,12 @@ func (st *statement) castDeclared() (err error) {
 
 // withCasts returns the statement's text with the casts that castDeclared can't know of, or "" if
 // there is none. One is on each parameter that the client declared to be text, and whose value could
-// otherwise be taken for a number or a boolean. The other is on those inferred to be a time without a zone.
+// otherwise be taken for a number or a boolean. The other is on those inferred to be a time without a zone, or a float8.
 func (st *statement) withCasts(params []value.Value) (string, error) {
 	types := make([]string, len(params))
 	for i, v := range params {
 		switch t := st.params[i]; {
-		case !st.declared[i] && (t == pgtype.DateOID || t == pgtype.TimestampOID):
+		case !st.declared[i] && (t == pgtype.DateOID || t == pgtype.TimestampOID || t == pgtype.Float8OID):
 			types[i] = castNames[t]
 		case st.declared[i] && castNames[t] == "" && v.Kind() == value.KindString && sql.ReadsAsOtherType(v.Str()):
 			types[i] = "text"
