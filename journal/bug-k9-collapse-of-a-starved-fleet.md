@@ -58,6 +58,14 @@ None of those ended, so none was judged. These had the checker that keeps up, an
 | ae3e8b6 with 4 to 6 | 11 min | 14,159, all exact | Through in 7 s. Both audits, expiry and erasure passed | Recovered from all nine faults, within 72 s. **Failed** `tokens` once (below), `fresh` twice, and `valid-run`: 25%, 19% and 26%. Of about 3,000 tries to delete, 2% got the new 429 and about half timed out |
 | 8a315d3 with 4 to 6, and short turns of the scheduler for ingest nodes | Stopped by hand after 3 min | None | | None. Writes timed out more often, not less, so that change was dropped |
 
+The documents' own recipe for 300 processes had been eased after a failure, and is restored: `--nodes 9,9,60,150,40,32 --shards 64 --rate 1500`, without `--ease`, and with `--alike` for proxies on every link and one priority for all.
+It ran twice on f12d92f, on the same 8 cores, and neither time for its 30 minutes:
+
+| Further flags | Took | Verdict |
+| --- | --: | --- |
+| `--alike --duration 1m --faults cut-minority,kill-all,pause` | Stopped by hand after 1 min | None. The checker's proxies used up its hard limit of 20,000 open files |
+| `--duration 0s`, which is every kind of fault once. Without `--alike`, so partitions missed most nodes | 17 min | **Passed:** 2,611,726 events, 40,221 answers, 40% of reads served. Recovered from every fault within 39 s |
+
 ## What is left
 
 **The load still does not fit.** Query nodes take over 3 of the cores and log nodes 2. The 20 ingest nodes, which have the lowest priority, get 0.4 together and stall for up to 2 s at a time.
