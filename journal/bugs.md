@@ -14,8 +14,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CK5](bug-ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | open | f12d92f | `TestALostBatchThatIsSentAgainStaysDeleted` in internal/writer is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | none |
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
 | [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | partly fixed | 95a474a | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; expected to fail: `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` in internal/writer | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. Each call is remembered in one more entry, for 2 minutes. New fields in shard and control records |
-| [RB1](bug-rb1-what-rounding-still-decides.md) | Rounding can still decide a query whose quotients are aggregated or pass through a subquery | wrong answer | open | 8a315d3 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational | none |
-| [RG8](bug-rg8-rare-forms.md) | Some rare forms still differ from PostgreSQL | wrong answer | open | c60c11f | expected to fail: `TestRareFormsAgreeWithPostgreSQL` in internal/sql | none |
+| [RB1](bug-rb1-what-rounding-still-decides.md) | Rounding can still decide a query whose quotients are aggregated or pass through a subquery | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational; for the part that is fixed, `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients that is compared or computed with has a second one beside it, which about doubles its scan. |
+| [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | 740f380 | `TestALateFiringIsEndedAgain`, and the expected failure `TestALateFiringOfADeletedRuleIsEndedAgain`, in test/alerts | for two hours after a rule last recorded an answer, each of its Alertmanager targets costs two reads of the log every 20 s, and a call if an alert has ended. |
+| [RP2](bug-rp2-grouping-keys-beside-unknown-columns.md) | A `*` over a dataset, a function or a `USING` join found a rule's keys by name only | wrong answer | partly fixed | 1c2ea5e | `TestGroupingKeysKeepTheirPlacesBesideUnknownColumns`, and the expected failure `TestGroupingKeysAmongUnknownColumns`, in internal/sql | none |
 | [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | e00c70e | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api; `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory is expected to fail | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress |
 | [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | 58592d5 | `TestTenantsTogetherCannotFillAShardWithFieldNames` in internal/ingest; `TestTenantsTogetherCannotFillAShardWithDeletes` there is expected to fail | Once all tenants' field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for names that are new to that shard, although it is under its own limits, and even if its dataset has them in other partitions. Such a tenant's batches with new fields ask the shard one more question |
 | [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver; expected to fail: `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut` in internal/ingest | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. |
@@ -80,6 +81,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NY2](bug-ny2-hole-kept-for-a-moved-record.md) | After a crash on a full disk, passing read errors could make a blob node keep a hole and erase the intact record | lost data | fixed | 8326f9e | `TestAHoleIsNotPreferredWhileNeitherRecordCanBeRead` in internal/blob/volume | none |
 | [NY3](bug-ny3-three-silent-nodes-forced-out.md) | Three blob nodes that were all forced out while silent could acknowledge a writer as old as they were | lost data | fixed | c19f2ae | `TestThreeRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey` in internal/blob/blobserver, `TestABatchOutlivesTheForcedRemovalOfAllItsBlobNodes` in test/scenario, `TestACompactorWithAnOldListRetiresNoInput` in internal/compactor, `TestStoredHistoryOfLists` in internal/shard, and `TestABlockThatWasPutDuringAForcedRemovalIsPutAgain` and `TestAShardThatHasLostARequireListGetsItAgain` in internal/writer | a new kind of shard record, and a few bytes in each batch's, compaction's and checkpoint's record once the members have changed; forcing a blob node out appends a record to every shard, fails until all of their logs serve, and has the writes that are under way put again |
 | [RA1](bug-ra1-loki-streams-with-one-sum.md) | A Loki request with other lines could pass as a resend | lost data | fixed | 073381a | `TestChosenStreamsDoNotPassAsARepeat` and `TestStoredKeysOfStreams` in internal/api/loki | a Loki request in protobuf is hashed twice, and takes two more reads of the log and 8 bytes for each stream |
+| [RN1](bug-rn1-late-word-of-a-lost-drop.md) | Late word of a drop that had been given up made a later restore clear the dataset | lost data | fixed | 2e314e0 | `TestLateWordOfALostDropClearsNothing` in internal/writer | After an accepted loss, reconciling writes a record for every dataset whose home went back, 64 at a time. It used to skip those of one partition without a retention. Widening a dataset whose name was dropped before asks each new shard one more question |
 | [S9](bug-s9-other-content-passes-as-a-repeat.md) | Other content under a used key could pass as a repeat | lost data | fixed | 073381a | `TestChosenContentDoesNotPassAsARepeat`, `TestSearchedContentDoesNotPassAsARepeat` and `TestAResendAcrossAnUpgradeIsADuplicate` in internal/ingest, `TestStoredHistoryOfWholeHashes` in internal/shard, `TestAKeysContentIsComparedByItsWholeHash` in internal/control; the stored clusters in test/stored show that old keys are still known | SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. A remembered key takes 24 more bytes in memory and 28 in a snapshot, so the default of `remembered_keys` is 23% lower where memory bounds it, and a backup holds about 3 million keys for each shard in place of 5. A new section in shard records; the protocol is `shardlog-rpc/5` |
 | [W2, W3](bug-w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
 | [W6, M8, L2](bug-w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
@@ -92,7 +94,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [M2, X2, M6, S14, L5, NR6](bug-m2-readers-keep-a-lost-history.md) | After an accepted loss, nodes went on from the history that was given up | wrong answer | fixed | 8b1ad55 | `TestAcceptedLoss`, `TestAcceptedLossOfAHomeShardAcrossAWidening` and `TestAcceptedLossKeepsWhatRunningNodesKnow` in test/scenario; `TestReplicasThatReturnAfterAnAcceptedLossAreKeptApart` and `TestSeedsWithAcceptedLosses` in internal/log/sim | cold caches after a loss, and calls get 503 for a moment while each node builds itself again. A node that stores nothing starts up to 0.5 s later if a peer is silent |
 | [NE1](bug-ne1-decimals-in-deletes.md) | A delete does its arithmetic in float64, where PostgreSQL would keep every digit | wrong answer | fixed | f3d9d39 | `TestAgainstPostgreSQL/deletes_of_late_events` in test/reference; `TestKnownFields/lost_digits` in test/contract; `TestWhichDeletesMayLoseDigits` and `TestADeleteComputesWithAllDigits` in internal/sql | a new delete that divides, computes with fractions or casts to `numeric` is first run as a query. It needs a query node, and is 503 if that takes over 20 s. Its arithmetic is done a row at a time, and with `math/big` for events with an integer of 16 digits or more. New deletes are in SQL dialect 3. |
 | [NF1](bug-nf1-integers-beside-floats.md) | An integer past 2^53 was not rounded where it met a double precision | wrong answer | fixed | f3d9d39 | `TestAgainstPostgreSQL/integers_beside_floats` in test/reference | one more call for each row where a float is compared with a field or is one of several alternatives. `float IN (SELECT an integer)` is tested row by row where a scan can't take it. New deletes are in SQL dialect 3. |
-| [NF2](bug-nf2-digits-lost-in-queries.md) | A query's arithmetic could lose digits without being refused | wrong answer | fixed | 8a315d3 | `TestAgainstPostgreSQL/compositions`, `/dashboards`, `/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` in internal/sql; `TestRoundingDecidesNothingAboveAnAggregate` in internal/relational | that of [NM1](bug-nm1-rounding-decides.md). Arithmetic that rounds more than once, such as `n * 0.1` or `b / 1000.0 - a / 1000.0`, is done a row at a time where it is returned, grouped by, aggregated or cast to `float8`, and over whole values takes `math/big`, at 2 to 11 µs a row in place of 25 ns, unless it is only `+ - *` and division by powers of ten within 15 digits. So is any quotient that becomes a `float8`. Otherwise `n / 1000.0`, `100.0 * a / b` and `sum(n * 0.1)` are as before. A join or `IN (SELECT …)` on arithmetic over aggregates of fractions compares every pair of rows. |
+| [NF2](bug-nf2-digits-lost-in-queries.md) | A query's arithmetic could lose digits without being refused | wrong answer | fixed | 8a315d3 | `TestAgainstPostgreSQL/compositions`, `/dashboards`, `/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` in internal/sql; `TestRoundingDecidesNothingAboveAnAggregate` in internal/relational | that of [NM1](bug-nm1-rounding-decides.md). Arithmetic that rounds more than once, such as `n * 0.1` or `b / 1000.0 - a / 1000.0`, is done a row at a time where it is returned, grouped by, aggregated or cast to `float8`, and over whole values takes `math/big`, at 2 to 11 µs a row in place of 25 ns, unless it is only `+ - *` and division by powers of ten within 15 digits, or is a term of a total ([RM2](bug-rm2-slow-terms-and-a-needless-refusal.md)). So is any quotient that becomes a `float8`. Otherwise `n / 1000.0`, `100.0 * a / b` and `sum(n * 0.1)` are as before. A join or `IN (SELECT …)` on arithmetic over aggregates of fractions compares every pair of rows. |
 | [NG2](bug-ng2-first-time-from-a-slow-clock.md) | A new cluster took its first time from one slow clock | wrong answer | fixed | bfc88d2 | `TestANewClusterDoesNotTakeItsTimeFromOneSlowClock` in internal/log/sim | none |
 | [NH1](bug-nh1-date-order-is-ignored.md) | `DateStyle = ISO, DMY` was accepted and ignored | wrong answer | fixed | f458521 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire | a client that asks for DMY or YMD is refused |
 | [NJ3](bug-nj3-until-now-misses-a-dataset.md) | `until_now` left a dataset unbounded if any WITH query had its name | wrong answer | fixed | 2d0cd85 | `TestNoDatasetEscapesTheBoundByHavingTheNameOfAWithQuery` in internal/sql | with `until_now`, and in a backtest, such a statement is refused until the WITH query is renamed |
@@ -117,9 +119,13 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RG5](bug-rg5-names-and-ties.md) | Six rare clauses were bound otherwise than in PostgreSQL | wrong answer | fixed | c60c11f | `TestOnceWrong/RG5_clauses_and_names` in test/reference | two of them are refused. |
 | [RG6](bug-rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | fixed | c60c11f | `TestOnceWrong/RG6_NULL_for_want_of_a_result` in test/reference, `TestOnceWrong/RG6_deletes`, and `TestStoredDeletesKeepTheirGaps` in internal/sql | one such value refuses a query that used to count it as NULL. A new delete that casts a field to a time, reads one by a template, shifts or calls `to_hex` is first run as a query, so it needs a query node and must be counted within 20 s. Those functions check each value once more. |
 | [RG7](bug-rg7-groups-sets-and-json-nulls.md) | Patterns' groups, sets in SIMILAR TO and arrays differed from PostgreSQL's | wrong answer | fixed | c60c11f | `TestOnceWrong/RG7_patterns_and_arrays` in test/reference | a pattern whose groups are used is matched twice more if it has alternatives, and twice more if it repeats a group. A new delete that uses a pattern's groups is first run as a query. The statements below are refused. |
+| [RG8](bug-rg8-rare-forms.md) | Some rare forms differed from PostgreSQL | wrong answer | fixed | 8ed9953 | `TestOnceWrong/RG8_rare_forms` and `/RG1_parameters` in test/reference; `TestRareFormsAgreeWithPostgreSQL` and `TestStoredDeletesKeepTheirGaps` in internal/sql | one such value refuses a query that used to count it as NULL or to give another result. A new delete that casts a field to a boolean, an interval or an array, or scales an interval that may have months, is first run as a query. A pattern whose groups are used, and in which three alternatives may match at one place, is matched twice more for each of those between the first and the last. |
 | [RK1](bug-rk1-grouping-keys-taken-for-values.md) | A rule's numeric grouping key became a value when an outer query passed it on | wrong answer | fixed | 4560abf | `TestGroupingKeysArePassedOnWhateverTheirNames` in internal/sql | none |
 | [RK2](bug-rk2-handovers-hide-a-failing-rule.md) | Each change of evaluator gave a failing rule two more periods, so it might never become unknown | wrong answer | fixed | 593a70e | `TestRestartsDoNotHideThatARuleHasNoAnswer` in test/alerts | heartbeats and `alerts-evaluated.json` list the rules that have no current answer. An evaluator that dies within a second of a rule's recovery can have it called unknown once too often. |
 | [RK3](bug-rk3-builds-without-a-revision-share-slices.md) | Builds without a revision took each other's saved slices for their own | wrong answer | fixed | fc20b09 | `TestBuildsWithoutARevisionShareNoSlices` in internal/query/views | such a build reads its own program once, as a query node starts. Its nodes share slices only if they run the same file. |
+| [RM1](bug-rm1-floats-taken-for-decimals.md) | Aggregates of floats were taken for exact decimals | wrong answer | fixed | 4744b5a | `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a scan whose `avg(x)` or `sum(x * 1.5)` goes into further arithmetic has one more aggregate for each field in it, which reads only columns of floats. It no longer shares a cache or a view with the same scan without that arithmetic. A statement with such a subquery or window is planned twice on each run if the field has fractions. |
+| [RP3](bug-rp3-a-handover-put-off-unknown.md) | A rule that had not yet failed at a handover became unknown late | wrong answer | fixed | 97f55ab | `TestAHandoverDoesNotPutOffUnknown` in internal/alert | a rule whose last answer came later than it was due can be called unknown that much early after a handover, by less than a period. Heartbeats also list the rules that are being evaluated. |
+| [RP4](bug-rp4-fields-that-sql-cannot-name.md) | One event with a field named "" made a `*` fail | wrong answer | fixed | 06da377 | `TestAStarReadsFieldsThatSQLCannotName` in test/alerts, `TestAScanCanNameAnyField` in internal/sql | none |
 | [S1](bug-s1-keys-forgotten-early.md) | Keys that were a second old were forgotten when the stamp caught up | wrong answer | fixed | 696b331 | `TestKeysLastTheirWindowHoweverFarStampsTrail` in internal/ingest, `TestStoredHistoryOfLateTries` in internal/shard | Keys other than UUIDv7 are kept for 4 minutes longer, about 7% more memory. Each batch's record grows by about 24 bytes |
 | [S2, C3, C5](bug-s2-c3-c5-late-tries.md) | A node that woke after the key window saved old tries again | wrong answer | fixed | 696b331 | `TestALateTryNeverCountsAgain` in internal/ingest, `TestWhatWaitedToBeAcceptedIsDatedBeforeTheStall` and `TestOnlyConnectionsWithARequestUnderWayStayOld` in internal/api, `TestAProxyPassesOnHowLongARequestHasWaited` in internal/proxy | A write that is held up for 2 minutes gets 503, as does an upload that goes on for that long after a stall. After a stall of a second, connections in use are closed. New sections in shard records |
 | [S3, C1](bug-s3-c1-own-clock.md) | Times of arrival and now() came from the node's own clock | wrong answer | fixed | 696b331 | `TestEventsArriveAtTheAgreedTime` in internal/ingest, `TestTheTimeIsRightOrUnknownHoweverSlowTheLogIs` in internal/clock, `TestTimeAndLateTries` in test/contract | Each node asks the log for the time once a second. With one log clock wrong and another log node down, a node that restarts refuses, and the others do after an hour |
@@ -204,6 +210,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RF1](bug-rf1-starved-nodes-gave-healthy-peers-up.md) | Starved nodes gave healthy storage nodes up for silent | hang | fixed | 2290478 | `TestAStarvedCallerDoesNotTakeItsOwnDelayForSilence` in internal/rpc, `TestAStarvedClientIsSlowerToTakeANodeForSilent` in internal/log/logclient | An ingest node, query node or compactor whose threads wait over 20 times as long as they run takes up to four times as long to give up a peer that really is silent: 6 s for a log node, and 16 s for others. |
 | [RJ1](bug-rj1-slow-shards-stop-new-datasets.md) | No dataset could be made while a tenant's directory took over a second to read | hang | fixed | c9a07d2 | `TestDatasetsAreMadeWhileShardsAreSlow` in internal/ingest | While a request waits for a silent shard, that tenant's other batches with new fields may wait behind it for 4 s in each round of its survey, where it was 1 s |
 | [RJ2](bug-rj2-one-large-request-shuts-out-small-ones.md) | One tenant's large request had every other tenant's requests refused | hang | fixed | d4099bb | `TestAConvertedRequestLeavesRoomForOtherTenants` and `TestAMisjudgedRequestLeavesRoomForOtherTenants` in internal/ingest/memory | While one request holds an ingest node past its ceiling, tenants that hold little may add a sixteenth of the ceiling to that |
+| [RM2](bug-rm2-slow-terms-and-a-needless-refusal.md) | Two fixes made an ordinary mean 900 times slower, and refused a replacement that uses no group | hang | fixed | 8ed9953 | `TestTheTermsOfATotalDoWithoutBigNumbers` in internal/sql; `TestOnceWrong/RM2_whole_matches` in test/reference | such a mean is still computed a row at a time, at about 30 times its cost before NF2. Under `min`, `max` or a percentile the same formula still takes `math/big`. |
 | [S6, C4, B17](bug-s6-c4-b17-workers-clocks.md) | Background work stopped, or orphans stayed, after a clock was wrong or stamps trailed | hang | fixed | 696b331 | `TestWorkGoesOnAfterTheClockIsSetBack` and `TestAWorkerRestsWhileStampsTrailAndThenCatchesUp` in internal/retention, `TestBlobsAreNotNamedByAWallClockThatJumps` in internal/writer | A shard with work ahead is looked at every 30 s |
 | [S11](bug-s11-handover-starts-over.md) | A repartition could go on for ever, since every waiting ingest node began it again from the first page | hang | fixed | b9c0454 | `TestALongHandoverFinishes` in internal/writer | a new section in the Open record, and one more question for each shard that gives up keys. Whoever takes over a stalled handover first waits 1 to 2 s |
 | [T1](bug-t1-costly-rows-outlive-their-timeout.md) | Costly expressions over one value outlived their timeout and stopped all queries | hang | fixed | 4ed0e53 | `TestOneRowCanBeCancelled` and `TestOneRowCannotPileUpStrings` in internal/sql | none |
