@@ -4,7 +4,7 @@
 - Kind: crash
 - Test: `TestTenantsTogetherCannotFillAShardWithFieldNames` in internal/ingest; `TestTenantsTogetherCannotFillAShardWithDeletes` there is expected to fail
 - Cost: Once all tenants' field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for names that are new to that shard, although it is under its own limits, and even if its dataset has them in other partitions. Such a tenant's batches with new fields ask the shard one more question
-- Known issue: Pending deletes, remembered keys, alert rules and dashboards are limited for each tenant, but not for all together, and nothing limits the sum over a node's shards. Many tenants near their quotas can take nodes past their memory budgets, and a shard whose catalog passes about 270 MiB can't be read by a query node that starts. If tenants are many and not trusted, lower their quotas so that the sum fits.
+- Known issue: Pending deletes, remembered keys, alert rules and dashboards are limited for each tenant, but not for all together, and nothing limits the sum over a node's shards. Many tenants near their quotas can take nodes past their memory budgets, and a shard whose catalog passes about 270 MiB can't be read by a query node that starts. Field names are bounded over all tenants, so a tenant with many can be refused new ones under its own limit. If tenants are many and not trusted, lower their quotas so that the sum fits.
 
 ## How it showed
 
