@@ -4,7 +4,7 @@
 - Kind: hang
 - Test: `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver; expected to fail: `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut` in internal/ingest
 - Cost: With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later.
-- Known issue: When a cluster has far too few processors for its load, as with 300 processes on 8 cores, three queries in four are shed with 429, and a third or more of the tries to write, delete or repartition run into their clients' timeouts. A starved node may also honour a revoked token for over 5 s. The checker's run of that size fails for those reasons, though every answer was exact and the cluster caught up within seconds once the load ended. Keep `query_core_wait_ratio` under 3, give datasets no more partitions than they need, and send writes and deletes with keys.
+- Known issue: When a cluster has far too few processors for its load, as with 300 processes on 8 cores, three queries in four are shed with 429, and a third or more of the tries to write, delete or repartition run into their clients' timeouts. The checker's run of that size fails for those reasons, though every answer was exact and the cluster caught up within seconds once the load ended. Keep `query_core_wait_ratio` under 3, give datasets no more partitions than they need, and send writes and deletes with keys.
 
 ## How it showed
 
@@ -74,6 +74,6 @@ It ran twice on f12d92f, on the same 8 cores, and neither time for its 30 minute
 Fix 4 sheds only deletes that begin together, and no repeat of one that has got in. So it hardly changed how many time out here.
 
 **A revoked token.** One ingest node took one, at least 5 s after its revocation and 55 s after the last fault. It was stalling, and had logged 12 s earlier that it could not read the control log.
-A node that is cut off goes on honouring the tokens that it knows, on purpose, and a starved one can't tell that it is not. No fix was tried, and no Go test shows this.
+That is [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md), which has since been partly fixed.
 
 **Repeated work that remains.** Every node that helps to finish a change of width writes to all of its shards again. It did not show in profiles of ingest nodes, and was left.

@@ -34,6 +34,8 @@ const (
 type View struct {
 	// Clock, if set before any use, gives the time by which tokens expire and calls are dated.
 	Clock *clock.Clock
+	// Stretch, if set before any use, lengthens the patience with the log while this process is starved, as rpc.Config.Stretch does.
+	Stretch func(time.Duration) time.Duration
 
 	log      log.Log
 	founders []cluster.Member
@@ -50,6 +52,8 @@ type View struct {
 	// confirmed is when the last question began whose answer, by a majority, the view has reached.
 	confirmed     time.Time
 	everConfirmed bool
+	// The process is known to have run without a stall from awakeSince to lastAwake.
+	awakeSince, lastAwake time.Time
 	// listed is the cluster file's nodes, by name.
 	listed map[string]cluster.Member
 	// advanced is closed and replaced whenever position moves.
@@ -79,6 +83,9 @@ type Watchers struct {
 
 // Run follows the control log until ctx ends.
 func (v *View) Run(ctx context.Context, watchers Watchers) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { v.watchForStalls(ctx) })
 	var toldMembers, toldMoves logtypes.Position
 	var toldDrops int
 	var toldList MemberList
@@ -225,7 +232,7 @@ func (v *View) follow(ctx context.Context, tell, outOfTouch func()) error {
 func (v *View) keepConfirming(ctx context.Context, unconfirmed chan<- struct{}) error {
 	for beat.Sleep(ctx, confirmEvery) {
 		began := time.Now()
-		reading, cancel := context.WithTimeout(ctx, confirmTimeout)
+		reading, cancel := context.WithTimeout(ctx, v.stretch(confirmTimeout))
 		page, err := v.log.Read(reading, logtypes.Control, v.Position(), log.MaxRecordBytes)
 		cancel()
 		if _, trimmed := errors.AsType[*log.GapError](err); trimmed {
@@ -252,7 +259,10 @@ func (v *View) keepConfirming(ctx context.Context, unconfirmed chan<- struct{}) 
 func (v *View) noteConfirmed(at time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.confirmed, v.everConfirmed = at, true
+	if at.After(v.confirmed) {
+		v.confirmed = at
+	}
+	v.everConfirmed = true
 }
 
 // Age is how long ago the view was last known to hold every change, or else was made.
@@ -334,17 +344,27 @@ type Grant struct {
 
 // Authenticate finds a token's grant. A token that the view lacks may have been
 // made a moment ago, so it is called wrong only after a quorum has confirmed
-// that the view is current; without one the error is apierr.Unavailable.
+// that the view is current; without one the error is apierr.Unavailable. A token that it
+// holds may have been revoked, so the same goes for accepting one, unless mayVouch.
 func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 	hash := hashToken(token)
-	if g, ok, err := v.grant(ctx, hash); ok || err != nil {
-		return g, err
+	if v.mayVouch() {
+		if g, ok, err := v.grant(ctx, hash); ok || err != nil {
+			return g, err
+		}
 	}
-	if err := v.Sync(ctx); err != nil {
+	began := time.Now()
+	synced := v.Sync(ctx) == nil
+	if synced {
+		v.noteConfirmed(began)
+	}
+	if synced || v.mayVouch() {
+		if g, ok, err := v.grant(ctx, hash); ok || err != nil {
+			return g, err
+		}
+	}
+	if !synced {
 		return Grant{}, apierr.New(apierr.Unavailable, "this node cannot verify the token now: try again")
-	}
-	if g, ok, err := v.grant(ctx, hash); ok || err != nil {
-		return g, err
 	}
 	return Grant{}, apierr.New(apierr.Unauthorized, "the token is unknown, has expired or was revoked")
 }

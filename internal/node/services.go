@@ -115,6 +115,7 @@ func (n *node) connectLog() {
 	if !n.self.Role.Stores() {
 		n.view.Clock = n.clock
 	}
+	n.view.Stretch = cfg.RPC.Stretch
 	n.view.TakeAddressesFrom(func() []cluster.Member { return membersOf(n.rereadFile()) })
 	// The control log may have moved to nodes that were added while this one was away.
 	n.watchers.OutOfTouch = append(n.watchers.OutOfTouch, func() {

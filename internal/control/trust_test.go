@@ -1,0 +1,185 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+// never is the lag of a control log that is down.
+const never = time.Hour
+
+// A laggard is a node that can be paused, and whose calls to the control log take a while. It knows two tokens.
+type laggard struct {
+	*View
+	t            *testing.T
+	lag          atomic.Int64
+	pause        func()
+	revoke       func()
+	doomed, good string
+}
+
+func newLaggard(t *testing.T, coreWait float64) *laggard {
+	n, l := &laggard{t: t}, newLog()
+	admin := NewAdmin(runView(t, l, ignore), 3)
+	_, err := admin.PutTenant(t.Context(), "acme", nil)
+	wantCode(t, err, "")
+	id, doomed, err := admin.CreateToken(t.Context(), "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+	wantCode(t, err, "")
+	_, good, err := admin.CreateToken(t.Context(), "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+	wantCode(t, err, "")
+	n.doomed, n.good = doomed, good
+	n.revoke = func() { wantCode(t, admin.RevokeToken(t.Context(), "acme", id), "") }
+
+	l.SetHook(func(ctx context.Context, call logtest.Call) error {
+		if ctx.Value(n) != nil && !call.Done && !beat.Sleep(ctx, time.Duration(n.lag.Load())) {
+			return log.ErrUnavailable
+		}
+		return nil
+	})
+	n.View = NewView(unsubscribed{l}, founders, slog.New(slog.DiscardHandler))
+	n.Stretch = rpc.Config{CoreWait: func() float64 { return coreWait }}.Stretch
+	n.resume()
+	time.Sleep(time.Minute)
+	return n
+}
+
+// unsubscribed delivers nothing unasked, so that only the calls that lag can bring news.
+type unsubscribed struct{ log.Log }
+
+func (unsubscribed) Follow(logtypes.Shard, logtypes.Position, func(log.Page, error)) func() {
+	return func() {}
+}
+
+// ctx marks a call as the laggard's.
+func (n *laggard) ctx() context.Context { return context.WithValue(n.t.Context(), n, true) }
+
+func (n *laggard) setLag(lag time.Duration) { n.lag.Store(int64(lag)) }
+
+func (n *laggard) resume() {
+	ctx, cancel := context.WithCancel(n.ctx())
+	var running sync.WaitGroup
+	running.Go(func() { n.Run(ctx, Watchers{}) })
+	n.pause = func() { cancel(); running.Wait() }
+	n.t.Cleanup(n.pause)
+}
+
+func (n *laggard) want(token string, code apierr.Code, within time.Duration) {
+	n.t.Helper()
+	began := time.Now()
+	_, err := n.Authenticate(n.ctx(), token)
+	wantCode(n.t, err, code)
+	if took := time.Since(began); took > within {
+		n.t.Fatalf("the answer took %v, want at most %v", took, within)
+	}
+}
+
+func (n *laggard) wantRevokedRefused() {
+	n.t.Helper()
+	if _, err := n.Authenticate(n.ctx(), n.doomed); err == nil {
+		n.t.Fatal("the revoked token was accepted")
+	}
+}
+
+func TestAPausedNodeAsksTheLogBeforeItAcceptsAToken(t *testing.T) {
+	for name, lagBefore := range map[string]time.Duration{"in touch": 0, "in an outage that ends meanwhile": never} {
+		t.Run("paused while "+name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := newLaggard(t, 0)
+				n.setLag(lagBefore)
+				time.Sleep(time.Minute)
+				n.pause()
+				n.revoke()
+				time.Sleep(5 * time.Second)
+				n.setLag(100 * time.Millisecond)
+				n.resume()
+				n.want(n.doomed, apierr.Unauthorized, 100*time.Millisecond)
+				n.want(n.good, "", 0)
+			})
+		})
+	}
+}
+
+func TestANodeThatKeepsStallingDoesNotTakeTheLogForDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newLaggard(t, 0)
+		n.setLag(never)
+		n.revoke()
+		for round := range 30 {
+			n.pause()
+			time.Sleep(2 * time.Second)
+			n.resume()
+			brief, cancel := context.WithTimeout(n.ctx(), time.Second)
+			_, err := n.Authenticate(brief, n.doomed)
+			cancel()
+			if round >= 2 {
+				wantCode(t, err, apierr.Unavailable)
+			}
+		}
+	})
+}
+
+func TestAStarvedNodeWaitsLongerForTheLog(t *testing.T) {
+	for _, lag := range []time.Duration{2 * time.Second, 5500 * time.Millisecond} {
+		for phase := time.Duration(0); phase < 8*time.Second; phase += 500 * time.Millisecond {
+			synctest.Test(t, func(t *testing.T) {
+				n := newLaggard(t, 100)
+				n.setLag(lag)
+				time.Sleep(time.Minute + phase)
+				n.revoke()
+				time.Sleep(5 * time.Second)
+				n.wantRevokedRefused()
+			})
+		}
+	}
+}
+
+func TestKnownTokensStayGoodWhileTheControlLogIsDown(t *testing.T) {
+	noneWaits := func(n *laggard) {
+		for range 600 {
+			n.want(n.good, "", 0)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := newLaggard(t, 0)
+		n.setLag(never)
+		noneWaits(n)
+		n.pause()
+		time.Sleep(time.Minute)
+		n.resume()
+		n.want(n.good, "", syncTimeout)
+		noneWaits(n)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		starved := newLaggard(t, 100)
+		starved.setLag(never)
+		time.Sleep(16 * time.Second)
+		noneWaits(starved)
+	})
+}
+
+func TestARevocationReachesANodeWhoseEveryAnswerComesTooLate(t *testing.T) {
+	isolate.ExpectFailure(t, "RQ1", isolate.Limits{}, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			n := newLaggard(t, 100)
+			n.setLag(7 * time.Second)
+			time.Sleep(time.Minute)
+			n.revoke()
+			time.Sleep(5 * time.Second)
+			n.wantRevokedRefused()
+		})
+	})
+}
