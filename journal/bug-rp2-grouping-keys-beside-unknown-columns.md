@@ -1,11 +1,10 @@
 # RP2: A `*` over a dataset, a function or a `USING` join found a rule's keys by name only
 
-- Status: partly fixed
+- Status: fixed
 - Kind: wrong answer
-- Test: `TestGroupingKeysKeepTheirPlacesBesideUnknownColumns`, and the expected failure `TestGroupingKeysAmongUnknownColumns`, in internal/sql
-- Cost: none
-- Upgrade: an alert of a rule like those below whose labels were wrong resolves and fires again once.
-- Known issue: where a rule's `*` covers a dataset's own fields or a function's columns, those, and columns between two such tables or in a `NATURAL JOIN` with one, are taken for grouping keys by name alone. A numeric key can then be a value (also with `SELECT DISTINCT *` and `DISTINCT ON (2) *`), so that two alerts pass for one or the rule is `unknown`, and a number with a key's name can be a label. Name the rule's columns instead of using `*`.
+- Test: `TestGroupingKeysKeepTheirPlacesBesideUnknownColumns`, `TestGroupingKeysAmongUnknownColumns` and `TestGroupingKeysInDoubtAreRefused` in internal/sql, `TestAStoredRuleWhoseKeysAreInDoubtHasNoAlerts` in internal/alert, `TestARuleWhoseKeysAreInDoubtIsRefused` in test/alerts
+- Cost: a rule is 400 if its `*` leaves its keys in doubt (docs/alerts.md lists the forms), even if they are all strings and it used to work.
+- Upgrade: a stored rule whose `*` leaves its keys in doubt is `unknown` while its answer has rows, until its columns are named. `shardlog alert test` of the new build finds these beforehand. An alert whose labels were wrong, as with `SELECT DISTINCT *`, resolves and fires again once.
 
 ## How it showed
 
@@ -20,6 +19,8 @@ One item of `FROM` with unknown columns made the whole `*` unknown.
 
 Only that item's columns are unknown now. Those before and after them go by their places, from either end of the answer, and `USING` moves its columns to the front.
 
-## What remains
+That left the columns of the dataset itself, and those between two datasets, to be found by name among all of the statement's keys. Now each run of unknown columns
+has its own keys: all of them (`SELECT DISTINCT *`) or some by name (`DISTINCT ON (status) *`). Where the answer depends on how many fields a dataset has, a column is marked as in doubt.
+The mark is passed on as a key is, and only if it reaches the answer is the rule refused, with advice to name its columns.
 
-Keys are found from the rule's text, also by `shardlog alert test`, and the text does not say how many fields a dataset has. To close this, the query's binder must mark the keys in its answer.
+Having the binder mark keys in the answer would spare those refusals. But with `DISTINCT ON (2) *` a new field would then change what the rule's alerts are, and `shardlog alert test` would need the marks in the API.

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 const (
@@ -264,6 +265,11 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	}
 	answer, err := e.query(ctx, request.Tenant, s, now, query.DefaultTimeout)
 	answer.Release()
+	if err == nil {
+		if doubt := sql.FindGroupingKeys(s.sql).Err(); doubt != nil {
+			err = apierr.New(apierr.BadQuery, "%v", doubt)
+		}
+	}
 	if err != nil {
 		return tryReply{apierr.From(err)}, ctx.Err()
 	}

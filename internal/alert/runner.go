@@ -311,8 +311,10 @@ func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
 		return nil, err
 	}
 	answer := &wholeAnswer{now: now, positions: sortedPositions(result.Positions), warnings: result.Warnings}
-	columns := r.columns(s, result)
-	answer.alerts, err = Observe(columns, result.Rows, s.labels, int(tenant.Limits.Get(quota.AlertsPerRule)))
+	columns, err := r.columns(s, result)
+	if err == nil {
+		answer.alerts, err = Observe(columns, result.Rows, s.labels, int(tenant.Limits.Get(quota.AlertsPerRule)))
+	}
 	result.Release()
 	if err != nil {
 		return nil, r.becomeUnknown(rule, s, err)
@@ -356,9 +358,10 @@ func noRoom(rule *shard.Rule, limit uint64) error {
 	return fmt.Errorf("the tenant's rules and their changes are at its limit %s of %d", quota.AlertStateBytes, limit)
 }
 
-func (r *runner) columns(s *schedule, result *query.Answer) []Column {
+// columns fails for a rule whose keys are in doubt, which only an earlier build can have taken.
+func (r *runner) columns(s *schedule, result *query.Answer) ([]Column, error) {
 	if len(result.Rows) == 0 {
-		return nil
+		return nil, nil
 	}
 	r.mu.Lock()
 	keys := r.keys
@@ -376,7 +379,7 @@ func (r *runner) columns(s *schedule, result *query.Answer) []Column {
 	for i, c := range result.Columns {
 		columns[i] = Column{c.Name, keys.Has(i, len(columns), c.Name)}
 	}
-	return columns
+	return columns, keys.Err()
 }
 
 func (r *runner) newRecord(rule *shard.Rule, s *schedule, now logtypes.Time, queryTime time.Duration) *shard.Evaluation {

@@ -70,12 +70,12 @@ func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule clien
 	every, everyErr := duration.Parse(cmp.Or(rule.Every, "1m"))
 	hold, holdErr := duration.Parse(cmp.Or(rule.For, "0s"))
 	text, sqlErr := sql.UntilNow(rule.SQL)
-	if err := cmp.Or(everyErr, holdErr, sqlErr); err != nil {
+	keys := sql.FindGroupingKeys(rule.SQL)
+	if err := cmp.Or(everyErr, holdErr, sqlErr, keys.Err()); err != nil {
 		return err
 	}
 	step := max(every, time.Second, (over / time.Duration(c.Evaluations)).Round(time.Second))
 	answers, end := make([]pastAnswer, over/step+1), time.Now()
-	keys := sql.FindGroupingKeys(rule.SQL)
 	queries, ctx := errgroup.WithContext(ctx)
 	queries.SetLimit(backtestQueries)
 	for i := range answers {

@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -13,17 +14,61 @@ import (
 // GroupingKeys tells which columns of a statement's result are grouping keys: items of
 // GROUP BY or of DISTINCT ON, the plain columns of SELECT DISTINCT, and columns that pass
 // such a key on unchanged from a subquery or a WITH.
+//
+// They are found from the text, which does not say what fields a dataset has. Where that
+// leaves a column in doubt, Err says so, and the statement is not fit to be a rule.
 type GroupingKeys struct {
-	// items is the select list, in which a * whose columns can't be listed is one item.
 	items []outputItem
 }
 
+// keyness is ordered, so that of two reasons for a column to be a key the greater holds.
+type keyness uint8
+
+const (
+	notKey keyness = iota
+	maybeKey
+	surelyKey
+)
+
+// outputItem is a column, or with star a run of columns that can't be listed, such as a dataset's fields.
 type outputItem struct {
-	name string
-	key  bool
-	star bool
-	// starKeys names the keys among the columns that a * stands for.
+	// table is the item of FROM that it comes from. It is empty for a column of USING.
+	table, name string
+	key         keyness
+	star        bool
+	// starKeys names, in order, the columns of a run that are keys whatever key says.
 	starKeys []string
+}
+
+func isStar(item outputItem) bool { return item.star }
+
+func mayHoldKey(item outputItem) bool { return item.key != notKey || len(item.starKeys) > 0 }
+
+// keyNamed is for a column of a run.
+func (item outputItem) keyNamed(name string) keyness {
+	if _, found := slices.BinarySearch(item.starKeys, name); found {
+		return surelyKey
+	}
+	return item.key
+}
+
+// doubt is what can be said of one of some columns, without knowing which.
+func doubt(items []outputItem) keyness {
+	if slices.ContainsFunc(items, mayHoldKey) {
+		return maybeKey
+	}
+	return notKey
+}
+
+// blur makes one run of columns whose names or places are lost.
+func blur(items []outputItem) outputItem { return outputItem{star: true, key: doubt(items)} }
+
+// placed returns how many items come before the first run, and so have known places.
+func placed(items []outputItem) int {
+	if i := slices.IndexFunc(items, isStar); i >= 0 {
+		return i
+	}
+	return len(items)
 }
 
 // FindGroupingKeys reads a statement that has been run. In one that does not parse it finds none.
@@ -33,7 +78,20 @@ func FindGroupingKeys(text string) *GroupingKeys {
 		return &GroupingKeys{}
 	}
 	clearLocations(parsed.Stmts[0].Stmt)
-	return &GroupingKeys{keyFinder{s}.outputs(parsed.Stmts[0].Stmt.GetSelectStmt(), nil)}
+	items := keyFinder{statement: s}.outputs(parsed.Stmts[0].Stmt.GetSelectStmt(), nil)
+	// Columns are counted from either end of the answer, which does not reach those between two runs.
+	first, last := placed(items), len(items)-1
+	for last > first && !items[last].star {
+		last--
+	}
+	if last > first {
+		run := blur(items[first : last+1])
+		if !slices.ContainsFunc(items[first:last+1], func(item outputItem) bool { return item.key != surelyKey }) {
+			run.key = surelyKey
+		}
+		items = slices.Replace(items, first, last+1, run)
+	}
+	return &GroupingKeys{items}
 }
 
 // parseTree reads one statement, and leaves it to the caller what it may hold.
@@ -54,66 +112,89 @@ func parseTree(text string) (*Statement, *pg.ParseResult, error) {
 	return s, parsed, nil
 }
 
+// Err is set if it is not certain which columns are keys. Has is then not to be trusted.
+func (k *GroupingKeys) Err() error {
+	if slices.ContainsFunc(k.items, func(item outputItem) bool { return item.key == maybeKey }) {
+		return errorf("a * hides which of the rule's columns are grouping keys, and so which are labels: " +
+			"name the columns in place of *, also in subqueries, and write t.column for those of a join")
+	}
+	return nil
+}
+
 // Has reports whether the column at an index, of so many in the result, is a key.
 func (k *GroupingKeys) Has(index, columns int, name string) bool {
-	if index < len(k.items) && !slices.ContainsFunc(k.items[:index+1], isStar) {
-		return k.items[index].key
+	run, fromEnd := placed(k.items), len(k.items)-(columns-index)
+	switch {
+	case index < run:
+		return k.items[index].key == surelyKey
+	case fromEnd > run:
+		return k.items[fromEnd].key == surelyKey
 	}
-	fromEnd := len(k.items) - (columns - index)
-	if fromEnd >= 0 && !slices.ContainsFunc(k.items[fromEnd:], isStar) {
-		return k.items[fromEnd].key
-	}
-	return slices.Contains(keyNames(k.items), name)
+	return run < len(k.items) && k.items[run].keyNamed(name) == surelyKey
 }
 
-func keyNames(items []outputItem) (names []string) {
-	for _, item := range items {
-		if item.key {
-			names = append(names, item.name)
-		}
-		names = append(names, item.starKeys...)
-	}
-	return names
+type keyFinder struct {
+	statement *Statement
+	// before has the items of FROM to the left of the one being read, and outer those that LATERAL lets a subquery see.
+	before, outer []relation
 }
-
-type keyFinder struct{ statement *Statement }
 
 // relation is a WITH query or an item of FROM.
 type relation struct {
-	name string
-	// keys has the names of its keys.
-	keys []string
-	// items is what a * gives, or nil if nothing is known of that.
+	name  string
 	items []outputItem
-	// merged is set for a side of a join with USING. An unqualified * gets its columns from the join, which follows it in FROM.
+	// merged is set for a side of a join with USING. Unqualified names get their columns from the join, which follows it in FROM.
 	merged bool
 }
 
-func isStar(item outputItem) bool { return item.star }
+// maxListedItems is PostgreSQL's limit on a select list. Without one, each SELECT *, * over the last would double the list.
+const maxListedItems = 1664
 
-// starOver returns what a * gives, with an item that is itself a * for each run of unknown columns.
-func starOver(from []relation, qualifier []string) (items []outputItem) {
+// appendItems keeps a list within maxListedItems.
+func appendItems(items []outputItem, more ...outputItem) []outputItem {
+	items = append(items, more...)
+	if len(items) > maxListedItems {
+		return []outputItem{blur(items)}
+	}
+	return items
+}
+
+// starOver returns what a * gives, which is also where a name with that qualifier is looked for.
+func starOver(from []relation, qualifier string) (items []outputItem) {
 	for _, r := range from {
-		switch {
-		case len(qualifier) > 0 && r.name != qualifier[0] || len(qualifier) == 0 && r.merged:
-		case r.items == nil:
-			items = append(items, outputItem{star: true})
-		default:
-			items = append(items, r.items...)
-		}
-		if len(items) > maxListedItems {
-			return []outputItem{{star: true}}
+		if qualifier == "" && !r.merged || qualifier != "" && r.name == qualifier {
+			items = appendItems(items, r.items...)
 		}
 	}
 	return items
 }
 
-func hasKeys(r relation) bool {
-	return len(r.keys) > 0 || slices.ContainsFunc(r.items, func(item outputItem) bool { return item.key })
+// lookUp tells whether a name means a key. One that no listed column has is in one of the runs.
+func lookUp(items []outputItem, name string) keyness {
+	key, listed, least, most := notKey, false, surelyKey, notKey
+	for _, item := range items {
+		switch {
+		case !item.star && item.name == name:
+			key, listed = max(key, item.key), true
+		case !item.star:
+		case item.key != surelyKey && item.keyNamed(name) == surelyKey:
+			return surelyKey
+		default:
+			least, most = min(least, item.key), max(most, item.key)
+		}
+	}
+	switch {
+	case listed:
+		return key
+	case least < most:
+		return maybeKey
+	case placed(items) == len(items) && strings.Contains(name, "."):
+		// In a dataset http, http.status may be a field of that whole name, which was listed as status.
+		_, rest, _ := strings.Cut(name, ".")
+		return lookUp(items, rest)
+	}
+	return most
 }
-
-// maxListedItems is PostgreSQL's limit on a select list. Without one, each SELECT *, * over the last would double the list.
-const maxListedItems = 1664
 
 func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 	for _, node := range tree.GetWithClause().GetCtes() {
@@ -122,42 +203,216 @@ func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 		with = append([]relation{f.relationOf(cte.GetCtename(), items, cte.GetAliascolnames())}, with...)
 	}
 	if tree.GetLarg() != nil {
-		left, right := f.outputs(tree.Larg, with), f.outputs(tree.Rarg, with)
-		for i := range min(len(left), len(right)) {
-			left[i].key = left[i].key || right[i].key && !left[i].star
+		return combineSides(f.outputs(tree.Larg, with), f.outputs(tree.Rarg, with))
+	}
+	var items []outputItem
+	if rows := tree.GetValuesLists(); len(rows) > 0 {
+		for i := range rows[0].GetList().GetItems() {
+			items = append(items, outputItem{name: "column" + strconv.Itoa(i+1)})
 		}
-		return left
+		return items
 	}
 	var from []relation
 	for _, node := range tree.GetFromClause() {
+		f.before = from
 		from = append(from, f.relations(node, with)...)
 	}
-	groups := flattenGroups(slices.Concat(tree.GetGroupClause(), tree.GetDistinctClause()))
-	distinct := len(tree.GetDistinctClause()) > 0 && tree.DistinctClause[0].GetNode() == nil && tree.GroupClause == nil
-	allKeys := distinct && !slices.ContainsFunc(from, hasKeys)
-
-	var items []outputItem
+	if len(tree.GetDistinctClause()) > 0 && tree.DistinctClause[0].GetNode() == nil && tree.GroupClause == nil {
+		markDistinct(from)
+	}
+	inputs := starOver(from, "")
+	groups := f.groupsOf(tree, from)
 	for _, node := range tree.GetTargetList() {
 		target := node.GetResTarget()
 		parts := f.nameParts(target.GetVal())
-		item := outputItem{name: f.statement.identifier(target.GetName())}
+		qualifier, column := splitQualifier(from, parts)
+		columns := inputs
+		if qualifier != "" {
+			columns = starOver(from, qualifier)
+		} else if table, name := splitQualifier(f.outer, parts); table != "" || len(from) == 0 {
+			columns, column = starOver(f.outer, table), name
+		}
 		if len(parts) > 0 && parts[len(parts)-1] == "*" {
-			items = f.appendStar(items, from, parts[:len(parts)-1], groups, allKeys)
+			if column != "*" {
+				columns = []outputItem{blur(inputs)} // It names no item of FROM that is known here.
+			}
+			items = appendItems(items, markGrouped(columns, groups)...)
 			continue
 		}
-		qualifier, column := splitQualifier(from, parts)
-		if item.name == "" {
-			item.name = column
+		item := outputItem{name: f.outputName(target, from)}
+		if parts != nil {
+			item.key = lookUp(columns, column)
 		}
-		if call := target.GetVal().GetFuncCall(); item.name == "" && call != nil {
-			item.name = call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
+		if own := f.groupOf(target.GetVal(), from); slices.ContainsFunc(groups, func(g keyGroup) bool { return g.target == target || g.sameAs(own) }) {
+			item.key = surelyKey
 		}
-		item.key = parts != nil && (allKeys || slices.Contains(keysOf(from, qualifier), column)) ||
-			slices.ContainsFunc(groups, func(group *pg.Node) bool { return f.groupsBy(group, len(items)+1, item.name, target.GetVal(), from) })
-		item.name = cmp.Or(item.name, f.columnName(target.GetVal(), from))
-		items = append(items, item)
+		items = appendItems(items, item)
 	}
+	markOrdinals(items, groups)
 	return items
+}
+
+// combineSides is for a set operation. A column is a key if it is one on either side.
+func combineSides(left, right []outputItem) []outputItem {
+	n := min(placed(left), placed(right))
+	rest := doubt(right[n:])
+	for i := range left {
+		if i < n {
+			left[i].key = max(left[i].key, right[i].key)
+		} else {
+			left[i].key = max(left[i].key, rest)
+		}
+	}
+	return left
+}
+
+// markDistinct is for SELECT DISTINCT. Where its input has keys, the numbers listed beside them are their values, and stay so.
+func markDistinct(from []relation) {
+	grouped := slices.ContainsFunc(from, func(r relation) bool { return slices.ContainsFunc(r.items, mayHoldKey) })
+	for _, r := range from {
+		for i, item := range r.items {
+			if !grouped || item.star && !mayHoldKey(item) {
+				r.items[i].key = surelyKey
+			}
+		}
+	}
+}
+
+// markGrouped returns the columns of a *, with those marked that are grouped by name.
+func markGrouped(columns []outputItem, groups []keyGroup) []outputItem {
+	columns = slices.Clone(columns)
+	unlisted := map[string][]string{} // by qualifier
+	for _, g := range groups {
+		listed := false
+		for i, item := range columns {
+			if g.isColumn && !item.star && item.name == g.column && sameTable(g.table, item.table) {
+				columns[i].key, listed = surelyKey, true
+			}
+		}
+		if g.isColumn && !listed {
+			unlisted[g.table] = append(unlisted[g.table], g.column, g.dotted())
+		}
+	}
+	for i, item := range columns {
+		if item.star && len(unlisted) > 0 {
+			names := slices.Concat(item.starKeys, unlisted[""], unlisted[item.table])
+			slices.Sort(names)
+			columns[i].starKeys = slices.Compact(names)
+		}
+	}
+	return columns
+}
+
+func sameTable(a, b string) bool { return a == "" || b == "" || a == b }
+
+// markOrdinals is for GROUP BY 2. Past the start of a run, that could be any column.
+func markOrdinals(items []outputItem, groups []keyGroup) {
+	n := placed(items)
+	for _, g := range groups {
+		if g.ordinal > n {
+			for i := n; i < len(items); i++ {
+				items[i].key = max(items[i].key, maybeKey)
+			}
+		} else if g.ordinal > 0 {
+			items[g.ordinal-1].key = surelyKey
+		}
+	}
+}
+
+// keyGroup is an item of GROUP BY or DISTINCT ON: a place, an output's name, a column's name or an expression.
+type keyGroup struct {
+	ordinal       int
+	target        *pg.ResTarget
+	isColumn      bool
+	table, column string
+	// expr is an encoded expression, and bare the same without the qualifiers of its names.
+	expr, bare string
+}
+
+// dotted is the name of the field that http.status means in a dataset http, if it has one.
+func (g keyGroup) dotted() string {
+	if g.table == "" {
+		return g.column
+	}
+	return g.table + "." + g.column
+}
+
+func (g keyGroup) sameAs(other keyGroup) bool {
+	if g.expr == "" || other.expr == "" {
+		return g.isColumn && other.isColumn && (g.column == other.column && sameTable(g.table, other.table) || g.dotted() == other.dotted())
+	}
+	return g.expr == other.expr || g.bare == other.expr || g.expr == other.bare
+}
+
+func (f keyFinder) groupOf(node *pg.Node, from []relation) (g keyGroup) {
+	if constant := node.GetAConst(); constant != nil {
+		return keyGroup{ordinal: int(constant.GetIval().GetIval())}
+	}
+	if parts := f.nameParts(node); parts != nil {
+		g.isColumn = true
+		g.table, g.column = splitQualifier(from, parts)
+		return g
+	}
+	bare := proto.CloneOf(node)
+	walk(bare.ProtoReflect(), func(m protoreflect.Message) {
+		if n, ok := m.Interface().(*pg.Node); ok && n.GetColumnRef() != nil {
+			ref := n.GetColumnRef()
+			ref.Fields = ref.Fields[qualifierLength(from, f.nameParts(n)):]
+		}
+	})
+	return keyGroup{expr: encodeNode(node), bare: encodeNode(bare)}
+}
+
+func encodeNode(node *pg.Node) string {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(node) // the parser has just decoded it
+	return string(encoded)
+}
+
+// groupsOf settles what a bare name means. In DISTINCT ON it is an output, if one has that name.
+// In GROUP BY it may be an input too, and an output of that name is then a key unless it is an aggregate.
+func (f keyFinder) groupsOf(tree *pg.SelectStmt, from []relation) (groups []keyGroup) {
+	named := map[string]*pg.ResTarget{}
+	for _, node := range slices.Backward(tree.GetTargetList()) {
+		named[f.outputName(node.GetResTarget(), from)] = node.GetResTarget()
+	}
+	for _, node := range flattenGroups(tree.GetGroupClause()) {
+		g := f.groupOf(node, from)
+		if target := named[g.column]; target != nil && len(f.nameParts(node)) == 1 && !callsAggregate(target.GetVal().ProtoReflect()) {
+			g.target = target
+		}
+		groups = append(groups, g)
+	}
+	for _, node := range flattenGroups(tree.GetDistinctClause()) {
+		g := f.groupOf(node, from)
+		if target := named[g.column]; target != nil && len(f.nameParts(node)) == 1 {
+			g = f.groupOf(target.GetVal(), from)
+			g.target, g.ordinal = target, 0
+		}
+		groups = append(groups, g)
+	}
+	return groups
+}
+
+// callsAggregate does not look into subqueries.
+func callsAggregate(m protoreflect.Message) (found bool) {
+	switch n := m.Interface().(type) {
+	case *pg.SelectStmt:
+		return false
+	case *pg.FuncCall:
+		found = n.Over != nil || IsAggregate(n.Funcname[len(n.Funcname)-1].GetString_().GetSval())
+	}
+	eachChild(m, func(child protoreflect.Message) { found = found || callsAggregate(child) })
+	return found
+}
+
+func (f keyFinder) outputName(target *pg.ResTarget, from []relation) string {
+	if target.GetName() != "" {
+		return f.statement.identifier(target.GetName())
+	}
+	if call := target.GetVal().GetFuncCall(); call != nil {
+		return call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
+	}
+	return f.columnName(target.GetVal(), from)
 }
 
 // columnName returns the name by which an outer query knows an expression that has no alias, if there is one.
@@ -173,41 +428,17 @@ func (f keyFinder) columnName(node *pg.Node, from []relation) string {
 	return ColumnName(node)
 }
 
-// appendStar lists the columns of a * as far as it can. Their names alone would not do, since those may repeat or be missing.
-func (f keyFinder) appendStar(items []outputItem, from []relation, qualifier []string, groups []*pg.Node, allKeys bool) []outputItem {
-	var grouped []string
-	for _, group := range groups {
-		by, column := splitQualifier(from, f.nameParts(group))
-		if column != "" && (by == nil || len(qualifier) == 0 || by[0] == qualifier[0]) {
-			grouped = append(grouped, column)
-		}
-	}
-	columns := starOver(from, qualifier)
-	if len(columns) == 0 || len(items)+len(columns) > maxListedItems {
-		columns = []outputItem{{star: true}}
-	}
-	byName, counted := append(keysOf(from, qualifier), grouped...), !slices.ContainsFunc(items, isStar)
-	for _, item := range columns {
-		byOrdinal := func(group *pg.Node) bool { return int(group.GetAConst().GetIval().GetIval()) == len(items)+1 }
-		if item.star {
-			item.starKeys, byName, counted = byName, nil, false // Once is enough, since keyNames gathers them all.
-		} else {
-			item.key = item.key || allKeys || slices.Contains(grouped, item.name) || counted && slices.ContainsFunc(groups, byOrdinal)
-		}
-		items = append(items, item)
-	}
-	return items
-}
-
 // merge returns the sides of a join with USING or NATURAL, and then the join, whose common columns come first, and once.
 func (f keyFinder) merge(join *pg.JoinExpr, left, right []relation) []relation {
-	sides, leftItems, rightItems := slices.Concat(left, right), starOver(left, nil), starOver(right, nil)
+	sides, leftItems, rightItems := slices.Concat(left, right), starOver(left, ""), starOver(right, "")
 	for i := range sides {
 		sides[i].merged = true
 	}
 	rest := slices.Concat(leftItems, rightItems)
 	if join.IsNatural && slices.ContainsFunc(rest, isStar) {
-		return append(sides, relation{})
+		// Any column may move to the front. Between two runs it keeps its name and has no place.
+		edge := []outputItem{{star: true}}
+		return append(sides, relation{items: slices.Concat(edge, rest, edge)})
 	}
 	var common []string
 	for _, name := range join.UsingClause {
@@ -219,91 +450,93 @@ func (f keyFinder) merge(join *pg.JoinExpr, left, right []relation) []relation {
 		}
 	}
 	var items []outputItem
-	keys := keysOf(sides, nil)
 	for _, name := range common {
-		items = append(items, outputItem{name: name, key: slices.Contains(keys, name)})
+		items = append(items, outputItem{name: name, key: max(lookUp(leftItems, name), lookUp(rightItems, name))})
 	}
-	rest = slices.DeleteFunc(rest, func(item outputItem) bool { return !item.star && slices.Contains(common, item.name) })
-	return append(sides, relation{items: append(items, rest...)})
-}
-
-// groupsBy reports whether an item of GROUP BY is an output column.
-func (f keyFinder) groupsBy(group *pg.Node, ordinal int, name string, expr *pg.Node, from []relation) bool {
-	if constant := group.GetAConst(); constant != nil {
-		return int(constant.GetIval().GetIval()) == ordinal
+	if alias := join.JoinUsingAlias; alias != nil {
+		sides = append(sides, relation{f.statement.identifier(alias.Aliasname), slices.Clone(items), true})
 	}
-	parts := f.nameParts(group)
-	if parts == nil {
-		return proto.Equal(group, expr)
+	isCommon := func(name string) bool { return slices.Contains(common, name) }
+	for _, item := range rest {
+		if item.star || !isCommon(item.name) {
+			item.starKeys = slices.DeleteFunc(slices.Clone(item.starKeys), isCommon)
+			items = append(items, item)
+		}
 	}
-	qualifier, column := splitQualifier(from, parts)
-	exprQualifier, exprColumn := splitQualifier(from, f.nameParts(expr))
-	sameRelation := qualifier == nil || exprQualifier == nil || slices.Equal(qualifier, exprQualifier)
-	return qualifier == nil && column == name || column == exprColumn && sameRelation
+	return append(sides, relation{items: items})
 }
 
 func (f keyFinder) relations(node *pg.Node, with []relation) []relation {
+	var name string
+	var alias *pg.Alias
+	items := []outputItem{{star: true}} // a dataset's fields or a function's columns
 	switch n := node.GetNode().(type) {
 	case *pg.Node_JoinExpr:
-		left, right := f.relations(n.JoinExpr.Larg, with), f.relations(n.JoinExpr.Rarg, with)
+		left := f.relations(n.JoinExpr.Larg, with)
+		f.before = slices.Concat(f.before, left)
+		right := f.relations(n.JoinExpr.Rarg, with)
+		joined := slices.Concat(left, right)
 		if n.JoinExpr.IsNatural || len(n.JoinExpr.UsingClause) > 0 {
-			return f.merge(n.JoinExpr, left, right)
+			joined = f.merge(n.JoinExpr, left, right)
 		}
-		return append(left, right...)
+		alias = n.JoinExpr.Alias
+		if alias == nil {
+			return joined
+		}
+		items = starOver(joined, "")
 	case *pg.Node_RangeSubselect:
-		alias := n.RangeSubselect.Alias
-		items := f.outputs(n.RangeSubselect.Subquery.GetSelectStmt(), with)
-		return []relation{f.relationOf(alias.GetAliasname(), items, alias.GetColnames())}
+		if n.RangeSubselect.Lateral {
+			f.outer = slices.Concat(f.outer, f.before)
+		}
+		alias, items = n.RangeSubselect.Alias, f.outputs(n.RangeSubselect.Subquery.GetSelectStmt(), with)
+	case *pg.Node_RangeFunction:
+		alias = n.RangeFunction.Alias
 	case *pg.Node_RangeVar:
-		r := relation{name: f.statement.identifier(n.RangeVar.Relname)}
-		if i := slices.IndexFunc(with, func(w relation) bool { return w.name == r.name }); i >= 0 && n.RangeVar.Schemaname == "" {
-			r = with[i]
+		name, alias = n.RangeVar.Relname, n.RangeVar.Alias
+		if i := slices.IndexFunc(with, func(w relation) bool { return w.name == f.statement.identifier(name) }); i >= 0 && n.RangeVar.Schemaname == "" {
+			items = slices.Clone(with[i].items)
 		}
-		if names := n.RangeVar.Alias.GetColnames(); len(names) > 0 && r.items != nil {
-			r = f.relationOf("", slices.Clone(r.items), names)
-		}
-		if n.RangeVar.Alias != nil {
-			r.name = f.statement.identifier(n.RangeVar.Alias.Aliasname)
-		}
-		return []relation{r}
 	}
-	return []relation{{}} // such as a function, whose columns are not known here
+	return []relation{f.relationOf(cmp.Or(alias.GetAliasname(), name), items, alias.GetColnames())}
 }
 
 // relationOf names a query's result, and applies a list of column names, as in WITH t (a, b).
 func (f keyFinder) relationOf(name string, items []outputItem, names []*pg.Node) relation {
-	for i := range min(len(items), len(names)) {
-		if items[i].star {
-			break // The places of the rest are not known.
-		}
-		items[i].name = f.statement.identifier(names[i].GetString_().GetSval())
+	n := placed(items)
+	if len(names) > n && n < len(items) {
+		items = append(items[:n], blur(items[n:])) // There is no telling which of these are renamed.
 	}
-	// Without this, each SELECT *, * over the last would double the list.
-	r := relation{name: f.statement.identifier(name), keys: slices.Compact(slices.Sorted(slices.Values(keyNames(items))))}
-	// A name that a value has too must not make a label of that value.
-	r.keys = slices.DeleteFunc(r.keys, func(key string) bool {
-		return slices.ContainsFunc(items, func(item outputItem) bool { return !item.key && item.name == key })
-	})
-	r.items = items
-	return r
-}
-
-// keysOf returns the keys of the relation that a qualifier names, or with none of them all.
-func keysOf(from []relation, qualifier []string) (keys []string) {
-	for _, r := range from {
-		if len(qualifier) == 0 || r.name == qualifier[0] {
-			keys = append(keys, r.keys...)
+	name = f.statement.identifier(name)
+	for i := range items {
+		items[i].table = name
+		if i < min(n, len(names)) {
+			items[i].name = f.statement.identifier(names[i].GetString_().GetSval())
 		}
 	}
-	return keys
+	return relation{name: name, items: items}
 }
 
 // splitQualifier tells t.status, a column of t, from http.status, a field with a dotted name.
-func splitQualifier(from []relation, parts []string) (qualifier []string, column string) {
-	if len(parts) > 1 && slices.ContainsFunc(from, func(r relation) bool { return r.name == parts[0] }) {
-		return parts[:1], strings.Join(parts[1:], ".")
+func splitQualifier(from []relation, parts []string) (qualifier, column string) {
+	n := qualifierLength(from, parts)
+	if n > 0 {
+		qualifier = parts[n-1]
 	}
-	return nil, strings.Join(parts, ".")
+	return qualifier, strings.Join(parts[n:], ".")
+}
+
+// qualifierLength returns how many of a name's parts are those of an item of FROM.
+func qualifierLength(from []relation, parts []string) int {
+	isTable := func(name string) bool {
+		return slices.ContainsFunc(from, func(r relation) bool { return r.name == name })
+	}
+	switch {
+	case len(parts) > 1 && isTable(parts[0]):
+		return 1
+	case len(parts) > 2 && parts[0] == "public" && isTable(parts[1]):
+		return 2
+	}
+	return 0
 }
 
 // nameParts returns nil unless the node is a name.

@@ -3,8 +3,6 @@ package sql
 import (
 	"strings"
 	"testing"
-
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func TestGroupingKeys(t *testing.T) {
@@ -50,6 +48,9 @@ func TestGroupingKeysArePassedOnWhateverTheirNames(t *testing.T) {
 func checkGroupingKeys(t *testing.T, cases map[string]string) {
 	for text, columns := range cases {
 		keys, names := FindGroupingKeys(text), strings.Fields(columns)
+		if err := keys.Err(); err != nil {
+			t.Errorf("%s: %v", text, err)
+		}
 		for i, marked := range names {
 			name, want := strings.CutPrefix(marked, "+")
 			if keys.Has(i, len(names), name) != want {
@@ -85,21 +86,74 @@ func TestGroupingKeysKeepTheirPlacesBesideUnknownColumns(t *testing.T) {
 		"SELECT * FROM " + x + " JOIN e USING (k) JOIN f USING (k)":                   "+k +round round time time",
 		"SELECT x.* FROM e JOIN " + x + " USING (k)":                                  "+k +round round",
 		"SELECT * FROM (SELECT 1 n, 2 k) y NATURAL JOIN " + x:                         "+k n +round round",
-		"SELECT * FROM e NATURAL JOIN " + x + ", (SELECT 1 k) y":                      "+k time k",
-		"SELECT b FROM (SELECT * FROM e, " + x + ") y (a, b)":                         "b",
 		"SELECT c, b FROM (SELECT * FROM " + x + ", e) y (a, b, c)":                   "c +b",
 		"SELECT DISTINCT * FROM (SELECT round(a), round(avg(b)) FROM d GROUP BY 1) x": "+round round",
 		"WITH d AS (SELECT a, count(*) FROM e GROUP BY 1) SELECT * FROM public.d":     "time n",
 	})
 }
 
+// RP2.
 func TestGroupingKeysAmongUnknownColumns(t *testing.T) {
-	isolate.ExpectFailure(t, "RP2", isolate.Limits{}, func(t *testing.T) {
-		checkGroupingKeys(t, map[string]string{
-			"SELECT * FROM e, (SELECT round(status), round(avg(ms)) FROM d GROUP BY 1) x, f": "time +round round time",
-			"SELECT DISTINCT ON (2) * FROM d":                                                "time +status",
-			"SELECT * FROM e, (SELECT k, count(*) n FROM d GROUP BY 1) x":                    "time k +k n",
-			"SELECT DISTINCT * FROM d":                                                       "+time +status",
-		})
+	const x = "(SELECT k, count(*) n FROM d GROUP BY 1) x"
+	checkGroupingKeys(t, map[string]string{
+		"SELECT * FROM e, " + x:                                                                   "time k +k n",
+		"SELECT DISTINCT * FROM d":                                                                "+time +status",
+		"SELECT DISTINCT * FROM d, e":                                                             "+time +status +time",
+		"SELECT status FROM (SELECT DISTINCT * FROM d) y":                                         "+status",
+		"SELECT DISTINCT status, n FROM d JOIN " + x + " USING (k)":                               "+status n",
+		"SELECT DISTINCT ON (1) n + 1 AS ms, * FROM d":                                            "+ms time ms",
+		"SELECT DISTINCT ON (e.n) * FROM e, " + x:                                                 "time +n +k n",
+		"SELECT DISTINCT ON (k) * FROM d JOIN e USING (k)":                                        "+k time time",
+		"SELECT * FROM (SELECT DISTINCT ON (k) * FROM d) y JOIN e USING (k)":                      "+k time time",
+		"SELECT DISTINCT ON (public.d.status) public.d.* FROM d":                                  "time +status",
+		"SELECT k, n, ms FROM e NATURAL JOIN " + x:                                                "+k n ms",
+		"SELECT k, sum(n) FROM (SELECT * FROM e UNION ALL SELECT DISTINCT * FROM d) y GROUP BY 1": "+k sum",
+		"SELECT * FROM d UNION ALL SELECT * FROM e":                                               "time n",
+		"SELECT x.*, d.ms FROM d, e, " + x:                                                        "+k n ms",
+	})
+}
+
+// RP2. Which column is the key depends on how many fields a dataset has.
+func TestGroupingKeysInDoubtAreRefused(t *testing.T) {
+	const x = "(SELECT k, round(status), round(avg(ms)) FROM d GROUP BY 1, 2) x"
+	for _, text := range []string{
+		"SELECT * FROM e, " + x + ", f",
+		"SELECT DISTINCT ON (2) * FROM d",
+		"SELECT DISTINCT ON (2) *, n + 1 FROM d",
+		"SELECT DISTINCT ON (d.n) * FROM d, e",
+		"SELECT * FROM e NATURAL JOIN " + x + ", (SELECT 1 k) y",
+		"SELECT b FROM (SELECT * FROM e, " + x + ") y (a, b)",
+		"SELECT b FROM (SELECT DISTINCT ON (n) * FROM d) y (a, b)",
+		"SELECT n FROM (SELECT DISTINCT * FROM d) y, e",
+		"SELECT * FROM e UNION ALL SELECT * FROM " + x,
+		"SELECT now(), 1 UNION ALL SELECT DISTINCT ON (n) * FROM d",
+	} {
+		if FindGroupingKeys(text).Err() == nil {
+			t.Errorf("%s is taken", text)
+		}
+	}
+}
+
+// RR1.
+func TestGroupingKeysFollowTheScopeOfNames(t *testing.T) {
+	const x = "(SELECT k, count(*) n FROM d GROUP BY 1)"
+	checkGroupingKeys(t, map[string]string{
+		"SELECT d.status % 100, count(*) FROM d GROUP BY status % 100":                                     "+?column? count",
+		"SELECT status % 100, count(*) FROM d GROUP BY d.status % 100":                                     "+?column? count",
+		"SELECT DISTINCT ON (d.n + 1) d.n + 1, e.n + 1 FROM d, e":                                          "+?column? ?column?",
+		"SELECT n AS size, sum(n) AS n FROM d GROUP BY n":                                                  "+size n",
+		"SELECT DISTINCT ON (d.x'') * FROM d":                                                              "time +",
+		"SELECT l.* FROM " + x + " a, LATERAL (SELECT k AS p, n AS q) l":                                   "+p q",
+		"SELECT l.* FROM " + x + " a JOIN LATERAL (SELECT a.k, a.n, ms FROM e) l ON true":                  "+k n ms",
+		"SELECT 5 AS c, status::int, count(*) FROM d GROUP BY c, status":                                   "+c +status count",
+		"SELECT DISTINCT ON (ms) round(ms) AS ms, ms AS exact FROM d":                                      "+ms exact",
+		"SELECT DISTINCT ON (a.n) * FROM " + x + " a, " + x + " b":                                         "+k +n +k n",
+		"SELECT j.k, j.n FROM (" + x + " a JOIN e ON true) j":                                              "+k n",
+		"SELECT j.* FROM (" + x + " a JOIN e USING (k)) j (p, q)":                                          "+p q time",
+		"SELECT j.k, n FROM " + x + " a JOIN e USING (k) AS j":                                             "+k n",
+		"SELECT status::int AS status, count(*) FROM (SELECT status FROM d) x GROUP BY status":             "+status count",
+		"SELECT DISTINCT ON (http.status) * FROM http":                                                     "time +http.status",
+		"SELECT http.status, n FROM (SELECT http.status, count(*) n FROM http GROUP BY \"http.status\") x": "+http.status n",
+		"VALUES (1, 2) UNION ALL " + x:                                                                     "+column1 column2",
 	})
 }
