@@ -16,7 +16,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | partly fixed | 95a474a | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; expected to fail: `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` in internal/writer | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. Each call is remembered in one more entry, for 2 minutes. New fields in shard and control records |
 | [RB1](bug-rb1-what-rounding-still-decides.md) | Rounding can still decide a query whose quotients are aggregated or pass through a subquery | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational; for the part that is fixed, `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients that is compared or computed with has a second one beside it, which about doubles its scan. |
 | [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | 740f380 | `TestALateFiringIsEndedAgain`, and the expected failure `TestALateFiringOfADeletedRuleIsEndedAgain`, in test/alerts | for two hours after a rule last recorded an answer, each of its Alertmanager targets costs two reads of the log every 20 s, and a call if an alert has ended. |
-| [RP2](bug-rp2-grouping-keys-beside-unknown-columns.md) | A `*` over a dataset, a function or a `USING` join found a rule's keys by name only | wrong answer | partly fixed | 1c2ea5e | `TestGroupingKeysKeepTheirPlacesBesideUnknownColumns`, and the expected failure `TestGroupingKeysAmongUnknownColumns`, in internal/sql | none |
+| [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate` there | Only a node that has stalled or is starved pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. |
 | [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | e00c70e | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api; `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory is expected to fail | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress |
 | [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | 58592d5 | `TestTenantsTogetherCannotFillAShardWithFieldNames` in internal/ingest; `TestTenantsTogetherCannotFillAShardWithDeletes` there is expected to fail | Once all tenants' field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for names that are new to that shard, although it is under its own limits, and even if its dataset has them in other partitions. Such a tenant's batches with new fields ask the shard one more question |
 | [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver; expected to fail: `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut` in internal/ingest | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. |
@@ -124,8 +124,10 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RK2](bug-rk2-handovers-hide-a-failing-rule.md) | Each change of evaluator gave a failing rule two more periods, so it might never become unknown | wrong answer | fixed | 593a70e | `TestRestartsDoNotHideThatARuleHasNoAnswer` in test/alerts | heartbeats and `alerts-evaluated.json` list the rules that have no current answer. An evaluator that dies within a second of a rule's recovery can have it called unknown once too often. |
 | [RK3](bug-rk3-builds-without-a-revision-share-slices.md) | Builds without a revision took each other's saved slices for their own | wrong answer | fixed | fc20b09 | `TestBuildsWithoutARevisionShareNoSlices` in internal/query/views | such a build reads its own program once, as a query node starts. Its nodes share slices only if they run the same file. |
 | [RM1](bug-rm1-floats-taken-for-decimals.md) | Aggregates of floats were taken for exact decimals | wrong answer | fixed | 4744b5a | `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a scan whose `avg(x)` or `sum(x * 1.5)` goes into further arithmetic has one more aggregate for each field in it, which reads only columns of floats. It no longer shares a cache or a view with the same scan without that arithmetic. A statement with such a subquery or window is planned twice on each run if the field has fractions. |
+| [RP2](bug-rp2-grouping-keys-beside-unknown-columns.md) | A `*` over a dataset, a function or a `USING` join found a rule's keys by name only | wrong answer | fixed | 212a2bf | `TestGroupingKeysKeepTheirPlacesBesideUnknownColumns`, `TestGroupingKeysAmongUnknownColumns` and `TestGroupingKeysInDoubtAreRefused` in internal/sql, `TestAStoredRuleWhoseKeysAreInDoubtHasNoAlerts` in internal/alert, `TestARuleWhoseKeysAreInDoubtIsRefused` in test/alerts | a rule is 400 if its `*` leaves its keys in doubt (docs/alerts.md lists the forms), even if they are all strings and it used to work. |
 | [RP3](bug-rp3-a-handover-put-off-unknown.md) | A rule that had not yet failed at a handover became unknown late | wrong answer | fixed | 97f55ab | `TestAHandoverDoesNotPutOffUnknown` in internal/alert | a rule whose last answer came later than it was due can be called unknown that much early after a handover, by less than a period. Heartbeats also list the rules that are being evaluated. |
 | [RP4](bug-rp4-fields-that-sql-cannot-name.md) | One event with a field named "" made a `*` fail | wrong answer | fixed | 06da377 | `TestAStarReadsFieldsThatSQLCannotName` in test/alerts, `TestAScanCanNameAnyField` in internal/sql | none |
+| [RR1](bug-rr1-grouping-keys-and-the-scope-of-names.md) | A rule's keys were matched by spelling, not by what their names meant | wrong answer | fixed | 212a2bf | `TestGroupingKeysFollowTheScopeOfNames` in internal/sql | none |
 | [S1](bug-s1-keys-forgotten-early.md) | Keys that were a second old were forgotten when the stamp caught up | wrong answer | fixed | 696b331 | `TestKeysLastTheirWindowHoweverFarStampsTrail` in internal/ingest, `TestStoredHistoryOfLateTries` in internal/shard | Keys other than UUIDv7 are kept for 4 minutes longer, about 7% more memory. Each batch's record grows by about 24 bytes |
 | [S2, C3, C5](bug-s2-c3-c5-late-tries.md) | A node that woke after the key window saved old tries again | wrong answer | fixed | 696b331 | `TestALateTryNeverCountsAgain` in internal/ingest, `TestWhatWaitedToBeAcceptedIsDatedBeforeTheStall` and `TestOnlyConnectionsWithARequestUnderWayStayOld` in internal/api, `TestAProxyPassesOnHowLongARequestHasWaited` in internal/proxy | A write that is held up for 2 minutes gets 503, as does an upload that goes on for that long after a stall. After a stall of a second, connections in use are closed. New sections in shard records |
 | [S3, C1](bug-s3-c1-own-clock.md) | Times of arrival and now() came from the node's own clock | wrong answer | fixed | 696b331 | `TestEventsArriveAtTheAgreedTime` in internal/ingest, `TestTheTimeIsRightOrUnknownHoweverSlowTheLogIs` in internal/clock, `TestTimeAndLateTries` in test/contract | Each node asks the log for the time once a second. With one log clock wrong and another log node down, a node that restarts refuses, and the others do after an hour |
