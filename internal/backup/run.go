@@ -31,9 +31,10 @@ const (
 	concurrentSnapshots = 8
 	concurrentCopies    = 8
 	concurrentPins      = 256
+	// cutTries is how often a consistent cut is sought, each time from new snapshots. Failing that,
 	// mostRetakes bounds the rounds in which all shards that are behind others are read again,
 	// and mostHomeRetakes those that follow, for the homes alone.
-	mostRetakes, mostHomeRetakes = 2, 16
+	cutTries, mostRetakes, mostHomeRetakes = 2, 2, 16
 	// Pins are renewed several times within the time after which retention evicts one.
 	pinEvery, hurriedPinEvery = 5 * time.Second, 500 * time.Millisecond
 	cleanupTimeout            = 5 * time.Second
@@ -66,6 +67,8 @@ type Result struct {
 	CopiedBlocks, CopiedBytes int64
 	// Removed counts the objects that only earlier backups, or unfinished runs, needed.
 	Removed int
+	// NoCut, if set, says why the shards could not be brought to a consistent cut (see cut.go).
+	NoCut error
 }
 
 // run is one backup while it is made.
@@ -81,7 +84,9 @@ type run struct {
 	noted     int
 	notedRuns []string
 	reader    string
-	// blocks and parts are by shard.
+	noCut     error
+	// blocks, parts and tails are by shard.
+	tails  []*tail
 	blocks [][]shard.Upload
 	parts  []map[shard.DatasetID]shard.Part
 
@@ -94,8 +99,8 @@ type run struct {
 // older ones were not all removed.
 //
 // It is a reader like any other. It pins each shard, takes a snapshot of its state from the
-// log, and copies the blocks which that names. The pin only keeps them from being collected
-// meanwhile: if it is evicted and a block has gone, the run fails.
+// log, brings that forward to a cut (see cut.go), and copies the blocks which it names.
+// The pin only keeps them from being collected: if it is evicted and a block has gone, the run fails.
 func Run(ctx context.Context, from Source, to *Destination, options Options) (*Result, error) {
 	lease, err := acquireLease(ctx, to)
 	if err != nil {
@@ -127,6 +132,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if err != nil {
 		return nil, err
 	}
+	result.NoCut = r.noCut
 	r.note(ctx)
 	if err := lease.check(ctx); err != nil {
 		return nil, err
@@ -256,16 +262,8 @@ func (r *run) unpinAll(ctx context.Context) {
 
 // takeSnapshots reads the control log last, so that it knows every tenant that has data.
 func (r *run) takeSnapshots(ctx context.Context) error {
-	r.parts = make([]map[shard.DatasetID]shard.Part, r.from.File.Shards)
-	for round := range 1 + mostRetakes + mostHomeRetakes {
-		shards, failing := errgroup.WithContext(ctx)
-		shards.SetLimit(concurrentSnapshots)
-		for s := range r.behind(round > mostRetakes) {
-			shards.Go(func() error { return r.takeSnapshot(failing, s) })
-		}
-		if err := shards.Wait(); err != nil {
-			return err
-		}
+	if err := r.readShards(ctx); err != nil {
+		return err
 	}
 	limited, cancel := context.WithTimeout(ctx, retryFor)
 	defer cancel()
@@ -289,7 +287,47 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 	return r.to.write(ctx, r.manifest.stateName(logtypes.Control), snapshot)
 }
 
-// behind returns the shards that have no snapshot yet, or one from before a drop or a change of width that another's
+// readShards settles for snapshots from different moments if it must. Those still hold all that was acknowledged before the run.
+func (r *run) readShards(ctx context.Context) error {
+	r.parts, r.tails = make([]map[shard.DatasetID]shard.Part, r.from.File.Shards), make([]*tail, r.from.File.Shards)
+	defer func() { r.tails = nil }()
+	for try := 0; ; try++ {
+		if err := eachShard(ctx, r.allShards(), concurrentSnapshots, r.takeSnapshot); err != nil {
+			return err
+		}
+		if try == cutTries {
+			break
+		}
+		r.noCut = r.cut(ctx)
+		if r.noCut == nil {
+			return nil
+		}
+	}
+	for round := range mostRetakes + mostHomeRetakes {
+		if err := eachShard(ctx, slices.Collect(maps.Keys(r.behind(round >= mostRetakes))), concurrentSnapshots, r.takeSnapshot); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) allShards() (all []logtypes.Shard) {
+	for s := range r.from.File.Shards {
+		all = append(all, logtypes.Shard(s))
+	}
+	return all
+}
+
+func eachShard(ctx context.Context, shards []logtypes.Shard, atOnce int, do func(context.Context, logtypes.Shard) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(atOnce)
+	for _, s := range shards {
+		calls.Go(func() error { return do(ctx, s) })
+	}
+	return calls.Wait()
+}
+
+// behind returns the shards whose snapshot is from before a drop or a change of width that another's
 // is from after. A restore mends that too, but it can't bring back the keys that the earlier one lacks (see shard/drops.go).
 //
 // While widths keep changing, some shard is always behind. So the last rounds are only for the homes that would
@@ -298,9 +336,6 @@ func (r *run) behind(homesOnly bool) map[logtypes.Shard]bool {
 	layout, behind := shard.Layout{Shards: uint32(len(r.parts))}, map[logtypes.Shard]bool{}
 	for i, parts := range r.parts {
 		s := logtypes.Shard(i)
-		if parts == nil {
-			behind[s] = true
-		}
 		for id, p := range parts {
 			at, part := layout.Home(id), p.Metadata
 			switch home := r.parts[at][id].Metadata; {
@@ -340,6 +375,12 @@ func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 		return fmt.Errorf("backup %d there has records of shard %d that 'recover --accept-loss' gave up, and may be their only copy: "+
 			"restore that backup, or choose another place", p.Number, s)
 	}
+	r.tails[s] = &tail{catalog: machine.Catalog(), from: position, through: position, deletes: map[shard.DatasetID]logtypes.Position{}}
+	return r.keepState(ctx, s, position, machine, q.Snapshot)
+}
+
+// keepState makes a snapshot of the machine the backup's state of its shard.
+func (r *run) keepState(ctx context.Context, s logtypes.Shard, position logtypes.Position, machine *shard.Machine, snapshot []byte) error {
 	r.setPin(s, position)
 	r.manifest.Positions[s], r.blocks[s] = position, machine.LiveBlocks()
 	if r.parts[s] != nil {
@@ -351,7 +392,7 @@ func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 	for _, part := range machine.Parts() {
 		r.parts[s][part.Dataset] = part
 	}
-	return r.to.write(ctx, r.manifest.stateName(s), q.Snapshot)
+	return r.to.write(ctx, r.manifest.stateName(s), snapshot)
 }
 
 func (r *run) copyBlocks(ctx context.Context) (*Result, error) {

@@ -53,6 +53,12 @@ func (m *Machine) Position() (logtypes.Position, logtypes.Time) {
 	return m.catalog.Position, m.catalog.Time
 }
 
+// Catalog returns the part of the state that readers derive. The machine must not be used once that has been changed.
+func (m *Machine) Catalog() *Catalog { return m.catalog }
+
+// Answer answers a question directly.
+func (m *Machine) Answer(q Question) { q.answer(m) }
+
 // LiveBlocks returns the blobs that a restore of this state needs.
 func (m *Machine) LiveBlocks() (blocks []Upload) {
 	for _, id := range m.catalog.Datasets() {
