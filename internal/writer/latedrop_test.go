@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"fmt"
 	"reflect"
 	"testing"
 
@@ -32,6 +33,10 @@ func (s *story) loseADropThatIsToldLate(before cut, kind shard.Record) {
 	_, _ = s.Configure(paused, id, Change{Partitions: new(shard.Width(2))})
 	s.lose(s.but(s.now(), 0, before))
 	must(s.logs.Append(s.t.Context(), other, late))
+	s.checkARestoreKeepsNewBatches(fmt.Sprintf("a late %T", kind))
+}
+
+func (s *story) checkARestoreKeepsNewBatches(after string) {
 	s.do("batch", 3)
 
 	var machines []*shard.Machine
@@ -43,7 +48,7 @@ func (s *story) loseADropThatIsToldLate(before cut, kind shard.Record) {
 	}
 	shard.StartHistory(machines)
 	if got, want := len(machines[s.Layout.Home(id)].LiveBlocks()), len(s.batches()); got != want {
-		s.t.Errorf("after a late %T, the restored cluster has %d of %d batches", kind, got, want)
+		s.t.Errorf("after %s, the restored cluster has %d of %d batches", after, got, want)
 	}
 }
 
@@ -62,4 +67,21 @@ func TestLateWordOfALostDropClearsNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// RS1. Two nodes have read the home, and pause before they widen the dataset. The home loses it altogether, so no round
+// finds it. The first to wake leaves the name in the second shard, which the other must not take for a trace from before the loss.
+func TestLateWordOfALostDropFromTwoNodesClearsNothing(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s, ctx := newStory(t), t.Context()
+		before := s.now()
+		s.do("batch", 3)
+		s.do("drop", 1)
+		seen := must(s.Metadata(ctx, id))
+		s.lose(s.but(s.now(), 0, before))
+		for range 2 {
+			must(0, s.tellOfDrop(ctx, id, seen, 2))
+		}
+		s.checkARestoreKeepsNewBatches("two late widenings")
+	})
 }

@@ -130,6 +130,8 @@ func keepsLonger(before, after shard.Settings) bool {
 // A shard that has never had the dataset is told only its name, and hears of the drop after the home has taken the change.
 // So a round of reconciliation finds the dataset, and skips its versions, before a paused node can bring word
 // of a drop that the home has lost. Otherwise that could outrank the home, and a restore would clear the dataset.
+// A shard that has had the dataset may have got it only after such a round. So the home is asked again: if it
+// still has the drop, any round that follows its loss comes later, and finds the dataset in that shard.
 func (c *Client) tellOfDrop(ctx context.Context, id shard.DatasetID, s shard.Metadata, w shard.Width) error {
 	if s.Settings.LastDrop == 0 || c.Layout.Span(w) <= s.Span {
 		return nil
@@ -143,6 +145,11 @@ func (c *Client) tellOfDrop(ctx context.Context, id shard.DatasetID, s shard.Met
 		if there.Metadata.Settings.Version == 0 {
 			adopt.Settings, adopt.Route = shard.DefaultSettings, there.Metadata.Route
 			adopt.Settings.Version = 1 // a finished drop leaves a higher one
+		} else {
+			home, err := c.Metadata(ctx, id)
+			if err != nil || home.Settings.Version != s.Settings.Version || home.Settings.LastDrop != s.Settings.LastDrop {
+				return err // the home will refuse the change of width too
+			}
 		}
 		_, err := c.Append(ctx, to, &adopt) // void only if it has later ones
 		return err
