@@ -3,7 +3,7 @@
 - Status: partly fixed
 - Kind: wrong answer
 - Test: `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat` and `TestABackupThatFindsNoCutIsStillWhole` in internal/backup. `TestALostBatchThatIsSentAgainStaysDeleted` in internal/writer is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order
-- Cost: A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots three times
+- Cost: A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots three times. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s
 - Known issue: After `recover --accept-loss`, or the restore of a backup that warned of this or that an earlier build made, a batch that was lost is saved anew when it is sent again, even if a later delete or drop that took its events has survived. That call's repeat does not take them. Follow docs/operations.md: repeat drops and deletes first, and leave out of the batches the events that those took.
 
 **How it showed.** In the check from outside. A shard lost a batch, the home kept a later delete, and the dataset had been narrowed. All was sent again in order, as the runbook then said. The batch was saved in the home, above the delete, whose repeat changed nothing.
