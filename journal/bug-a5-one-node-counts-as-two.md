@@ -4,7 +4,6 @@
 - Kind: lost data
 - Test: `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestPeersAreDialledByName` in internal/node, `TestANodeDoesNotAnswerForAnother` in internal/api
 - Cost: the protocol is `shardlog-rpc/4`
-- Upgrade: The protocol is `shardlog-rpc/4`, so this build can't run beside an earlier one: stop every host, and then start the new build.
 
 ## How it showed
 
