@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
@@ -194,7 +195,19 @@ func TestAnEmptyMajorityWaitsForAnOperator(t *testing.T) {
 	c.Stop() // so that every replica has everything
 	c.Up()
 	me.url = c.URL
+	began := time.Now()
 	me.wantRows(totalsSQL, totals(10))
+	wantRefusal := func() {
+		t.Helper()
+		r := me.call("POST", "/v1/query", `{"sql": "SELECT count(*) FROM d", "allow_partial": true}`)
+		// If this machine was suspended, the node has lost the time too, and no log can tell it.
+		now := time.Now()
+		if leap := now.Round(0).Sub(began) - now.Sub(began); leap > time.Second && strings.Contains(string(r.body), "does not know the time") {
+			r.refused(503, "unavailable")
+			return
+		}
+		r.refused(503, "shards_unavailable")
+	}
 
 	for _, n := range c.Role("log") {
 		n.Kill()
@@ -204,12 +217,12 @@ func TestAnEmptyMajorityWaitsForAnOperator(t *testing.T) {
 	for _, n := range c.Role("log") {
 		n.Start()
 	}
-	me.call("POST", "/v1/query", `{"sql": "SELECT count(*) FROM d", "allow_partial": true}`).refused(503, "shards_unavailable")
+	wantRefusal()
 	if out, _ := me.shardlog(1, "", "status", "--cluster", c.Dir); !strings.Contains(out, "NOT READY") {
 		t.Errorf("status said\n%s", out)
 	}
 	me.shardlog(1, "", "recover", "--vouch", "--cluster", c.Dir)
-	me.call("POST", "/v1/query", `{"sql": "SELECT count(*) FROM d", "allow_partial": true}`).refused(503, "shards_unavailable")
+	wantRefusal()
 	me.shardlog(0, "", "recover", "--accept-loss", "--cluster", c.Dir)
 	awaitStatus(t, 200, func() reply { return me.query(totalsSQL) })
 	me.wantRows(totalsSQL, totals(10))

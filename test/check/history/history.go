@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/bench/oracle"
@@ -165,6 +166,8 @@ type FaultInfo struct {
 // A Recorder appends to a record. It is safe for concurrent use.
 type Recorder struct {
 	began time.Time
+	// suspended is how far the wall clock has got ahead of the steady one. It never falls.
+	suspended atomic.Int64
 
 	mu   sync.Mutex
 	file *os.File
@@ -182,8 +185,25 @@ func Create(path string, seed int, keyWindow time.Duration, also []string) (*Rec
 	return r, nil
 }
 
-// Now reads the record's clock.
-func (r *Recorder) Now() Time { return Time(r.began.UnixNano()).Add(time.Since(r.began)) }
+// Now reads the record's clock, which never goes back.
+func (r *Recorder) Now() Time {
+	now := time.Now()
+	return r.at(Time(now.UnixNano()), now.Sub(r.began))
+}
+
+// at follows the steady clock, and the wall clock's leaps forward. The steady one stands still while
+// a virtual machine is suspended, so by it alone every true now() after that would be in the future.
+func (r *Recorder) at(wall Time, elapsed time.Duration) Time {
+	const leastLeap = 100 * time.Millisecond
+	steady := Time(r.began.UnixNano()).Add(elapsed)
+	for {
+		known, ahead := r.suspended.Load(), int64(wall-steady)
+		if ahead < known+int64(leastLeap) {
+			return steady.Add(time.Duration(known))
+		}
+		r.suspended.CompareAndSwap(known, ahead)
+	}
+}
 
 // Add appends an op.
 func (r *Recorder) Add(op *Op) {
