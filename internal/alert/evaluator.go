@@ -72,6 +72,8 @@ type Evaluator struct {
 	stop context.CancelFunc
 	// decideNow asks for a round of heartbeats before its time.
 	decideNow chan struct{}
+	// afterwords has an element for each that is running.
+	afterwords chan struct{}
 
 	mu          sync.Mutex
 	directories map[logtypes.Shard]*directory
@@ -82,7 +84,8 @@ type Evaluator struct {
 func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registerer) *Evaluator {
 	e := &Evaluator{
 		cfg: cfg, logger: logger, clock: clock{cfg.Clock}, queue: newQueue(),
-		decideNow: make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
+		afterwords: make(chan struct{}, maxAfterwords),
+		decideNow:  make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
 	}
 	e.erasureTiming, e.coverageAtStart = defaultErasure, loadCoverage(cfg.Dir)
 	if cfg.Hurry {

@@ -47,6 +47,9 @@ type sender struct {
 	slow bool
 	// problem is why the last try failed. The runner's lock guards it.
 	problem string
+	// said has the latest changes that an Alertmanager was sent, if mayRemember allows: see afterword.go.
+	said        []notify.Message
+	mayRemember bool
 }
 
 // hasWork reports whether a target needs a sender.
@@ -108,6 +111,7 @@ func findTarget(rule *shard.Rule, address shard.Address) (shard.Target, bool) {
 }
 
 func (s *sender) run() {
+	defer s.afterword()
 	defer s.stop()
 	repeatAt := time.Now()
 	for s.ctx.Err() == nil {
@@ -200,6 +204,7 @@ func (s *sender) sendBacklog() (rule *shard.Rule, sent bool, err error) {
 		if s.address.Type == notify.Alertmanager && !target.Removed {
 			news = notify.WithoutSharedEnds(q.Rule, batch)
 		}
+		s.remember(news)
 		if len(news) > 0 && !s.deliver(news) {
 			break
 		}
@@ -307,7 +312,9 @@ func (s *sender) repeat(rule *shard.Rule) time.Duration {
 			if q.Rule.Seq != rule.Seq {
 				return 0 // The new changes go first.
 			}
-			messages = append(messages, notify.RecentEnds(rule, q.Changes, e.clock.now())...)
+			ends := notify.RecentEnds(rule, notify.Messages(rule, q.Changes), e.clock.now())
+			messages, s.said = append(messages, ends...), nil
+			s.remember(ends)
 		}
 	}
 	if len(messages) == 0 {

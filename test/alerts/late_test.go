@@ -83,10 +83,41 @@ func TestALateFiringIsEndedAgain(t *testing.T) {
 
 func TestALateFiringOfADeletedRuleIsEndedAgain(t *testing.T) {
 	t.Parallel()
+	_, me, manager := startFiringAtLastWord(t)
+	me.must(me.DeleteRule(t.Context(), "r"))
+	manager.await(t, "a", false)
+	manager.set("a", true)
+	manager.await(t, "a", false)
+}
+
+func TestTheEndsOfADeletedRuleSpareItsNamesake(t *testing.T) {
+	t.Parallel()
+	_, me, manager := startFiringAtLastWord(t)
+	status := me.awaitState("r", "firing")
+	me.must(me.DeleteRule(t.Context(), "r"))
+	manager.await(t, "a", false)
+	time.Sleep(3 * time.Second) // The log forgets the rule, and its sender stops.
+	me.put(status.Rule)
+	manager.await(t, "a", true)
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if !manager.fires("a") {
+			t.Fatal("the old rule's end was repeated")
+		}
+	}
+}
+
+func TestALateFiringOfADeletedRuleIsEndedAfterARestart(t *testing.T) {
+	t.Parallel()
 	isolate.ExpectFailure(t, "RP1", isolate.Limits{}, func(t *testing.T) {
-		_, me, manager := startFiringAtLastWord(t)
+		c, me, manager := startFiringAtLastWord(t)
 		me.must(me.DeleteRule(t.Context(), "r"))
 		manager.await(t, "a", false)
+		time.Sleep(3 * time.Second) // The delivery is recorded, and the log forgets the rule.
+		node := c.Node("query-1")
+		node.Kill()
+		node.Start()
+		node.AwaitReady()
+		time.Sleep(3 * time.Second) // If it was not, the end is sent once more.
 		manager.set("a", true)
 		time.Sleep(22 * time.Second) // Alerts are repeated every 20 s.
 		if manager.fires("a") {

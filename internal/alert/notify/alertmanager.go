@@ -116,12 +116,12 @@ func WithoutSharedEnds(rule *shard.Rule, batch []Message) []Message {
 // RecentEnds returns the last end of each alert that ended less than a lease ago, and does not fire now.
 // An Alertmanager believes the last call to reach it, and a call that says "firing" can be overtaken by the end: its node
 // was paused, or a proxy held it past its timeout. Nobody may be left to know of that call, so ends are repeated regardless.
-func RecentEnds(rule *shard.Rule, sets []shard.ChangeSet, now logtypes.Time) (ends []Message) {
+func RecentEnds(rule *shard.Rule, changes []Message, now logtypes.Time) (ends []Message) {
 	settled := map[string]bool{}
 	for _, m := range Active(rule, rule.Alerts, "") {
 		settled[m.identity()] = true
 	}
-	for _, m := range slices.Backward(Messages(rule, sets)) {
+	for _, m := range slices.Backward(changes) {
 		if m.change.State == shard.Firing || m.change.State == shard.Unknown || m.Erased() || now >= m.Happened().Add(Lease) {
 			continue
 		}
