@@ -15,7 +15,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
 | [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | partly fixed | 95a474a | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; expected to fail: `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` in internal/writer | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. Each call is remembered in one more entry, for 2 minutes. New fields in shard and control records |
 | [RB1](bug-rb1-what-rounding-still-decides.md) | Rounding can still decide a query whose quotients are aggregated or pass through a subquery | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational; for the part that is fixed, `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients that is compared or computed with has a second one beside it, which about doubles its scan. |
-| [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | 740f380 | `TestALateFiringIsEndedAgain`, and the expected failure `TestALateFiringOfADeletedRuleIsEndedAgain`, in test/alerts | for two hours after a rule last recorded an answer, each of its Alertmanager targets costs two reads of the log every 20 s, and a call if an alert has ended. |
+| [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | 740f380 | `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain`, `TestTheEndsOfADeletedRuleSpareItsNamesake`, and the expected failure `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, in test/alerts | for two hours after a rule last recorded an answer, each of its Alertmanager targets costs two reads of the log every 20 s, and a call if an alert has ended. An Alertmanager is also called for up to two hours after its rule was deleted or it was removed, so it would end a like alert that another cluster sends under the same tenant and rule names. |
 | [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate` there | Only a node that has stalled or is starved pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. |
 | [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | e00c70e | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api; `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory is expected to fail | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress |
 | [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | 58592d5 | `TestTenantsTogetherCannotFillAShardWithFieldNames` in internal/ingest; `TestTenantsTogetherCannotFillAShardWithDeletes` there is expected to fail | Once all tenants' field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for names that are new to that shard, although it is under its own limits, and even if its dataset has them in other partitions. Such a tenant's batches with new fields ask the shard one more question |
@@ -247,6 +247,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NU3](bug-nu3-demo-suggests-a-query-too-soon.md) | On a slow machine the demo suggested a query that had no rows yet | test | fixed | 4e3901a | `TestTheDemoHasRecentEventsBeforeItSuggestsAQuery` in internal/cli | none |
 | [RF2](bug-rf2-a-test-of-paused-writers-raced.md) | A test of paused writers failed now and then on busy cores | test | fixed | 5df0b57 | `TestAPausedWriterHoldsUpNoOther` in internal/rpc | none |
 | [RH1](bug-rh1-sparing-tests-skipped-the-survey.md) | The tests of sparing no longer needed another shard's retention or erase_within | test | fixed | c868924 | `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention | none |
+| [RU1](bug-ru1-tests-on-a-suspended-machine.md) | Two tests failed when their machine was suspended for 7 s | test | fixed | ad90881 | `TestTheRecordsClockCountsASuspensionAndNeverGoesBack` in test/check/history | none |
 | [W7](bug-w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
 | [A16](bug-a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
 | [F4, F5](bug-f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |

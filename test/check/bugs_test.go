@@ -91,7 +91,7 @@ var plantedBugs = []plantedBug{
 		"kind := kindOf(tenant.ID, plan, req.NoResultCache)",
 		"kind := kindOf(tenant.ID, plan, req.NoResultCache)\nif plan.Dataset == \"tally\" {\nkind.dataset.Tenant = 1\n}", kills},
 	{history.Tokens, "a token that a node has not seen is taken to be wrong", "control/view.go",
-		"if err := v.Sync(ctx); err != nil {", "if false {", cuts},
+		"synced := v.Sync(ctx) == nil", "synced := true", cuts},
 	{history.Tenants, "a tenant takes over the id of one that was dropped", "control/machine.go",
 		"m.LastTenant++", "if !m.Dropped[m.LastTenant] {\nm.LastTenant++\n}\ndelete(m.Dropped, m.LastTenant)", kills},
 	{history.Tokens, "a dropped tenant's tokens are good for the next of its name", "control/machine.go",
