@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -40,4 +41,42 @@ func TestWhatRoundingStillDecides(t *testing.T) {
 			isolate.ExpectFailure(t, "RB1", isolate.Limits{}, func(t *testing.T) { mustHoldOrBeRefused(t, statement) })
 		})
 	}
+}
+
+// prices answers each scan with one row of price * 1.5, for a price of 0.3, and with the marks that say it has a fraction.
+type prices struct{ recorder }
+
+func (p *prices) Scan(s Scan) (*Table, error) {
+	table, err := p.recorder.Scan(s)
+	if err != nil {
+		return nil, err
+	}
+	row := []value.Value{value.Float(0.44999999999999996)}
+	for range table.Columns[1:] {
+		row = append(row, value.Bool(true))
+	}
+	table.Rows = [][]value.Value{row}
+	return table, nil
+}
+
+// It takes a dataset, since only a field may be either an integer or a double precision.
+func TestWhatRoundingStillDecidesAboveDistinct(t *testing.T) {
+	mustBeDouble := func(t *testing.T, clause string) {
+		statement, err := sql.Parse("SELECT (x * 100)::float8 FROM (SELECT DISTINCT price * 1.5 AS x FROM d ORDER BY 1 " + clause + ") t")
+		if err != nil {
+			t.Fatal(err)
+		}
+		source := &prices{}
+		table, err := Run(t.Context(), Request{Statement: statement, Source: source, Memory: source, MaxRows: 1000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, want := table.Rows[0][0].Float(), 44.99999999999999; got != want {
+			t.Errorf("got %v, and PostgreSQL has %v", got, want)
+		}
+	}
+	t.Run("LIMIT", func(t *testing.T) { mustBeDouble(t, "LIMIT 1") })
+	t.Run("OFFSET", func(t *testing.T) {
+		isolate.ExpectFailure(t, "RB1", isolate.Limits{}, func(t *testing.T) { mustBeDouble(t, "OFFSET 1") })
+	})
 }
