@@ -271,7 +271,7 @@ func markDistinct(from []relation) {
 	grouped := slices.ContainsFunc(from, func(r relation) bool { return slices.ContainsFunc(r.items, mayHoldKey) })
 	for _, r := range from {
 		for i, item := range r.items {
-			if !grouped || item.star && !mayHoldKey(item) {
+			if !grouped || item.star && item.key == notKey {
 				r.items[i].key = surelyKey
 			}
 		}
@@ -375,14 +375,14 @@ func (f keyFinder) groupsOf(tree *pg.SelectStmt, from []relation) (groups []keyG
 	for _, node := range slices.Backward(tree.GetTargetList()) {
 		named[f.outputName(node.GetResTarget(), from)] = node.GetResTarget()
 	}
-	for _, node := range flattenGroups(tree.GetGroupClause()) {
+	for _, node := range f.withoutRepeatedNames(flattenGroups(tree.GetGroupClause())) {
 		g := f.groupOf(node, from)
 		if target := named[g.column]; target != nil && len(f.nameParts(node)) == 1 && !callsAggregate(target.GetVal().ProtoReflect()) {
 			g.target = target
 		}
 		groups = append(groups, g)
 	}
-	for _, node := range flattenGroups(tree.GetDistinctClause()) {
+	for _, node := range f.withoutRepeatedNames(flattenGroups(tree.GetDistinctClause())) {
 		g := f.groupOf(node, from)
 		if target := named[g.column]; target != nil && len(f.nameParts(node)) == 1 {
 			g = f.groupOf(target.GetVal(), from)
@@ -391,6 +391,21 @@ func (f keyFinder) groupsOf(tree *pg.SelectStmt, from []relation) (groups []keyG
 		groups = append(groups, g)
 	}
 	return groups
+}
+
+// withoutRepeatedNames keeps a long output from being read again for each time that it is named.
+func (f keyFinder) withoutRepeatedNames(nodes []*pg.Node) (kept []*pg.Node) {
+	seen := map[string]bool{}
+	for _, node := range nodes {
+		if parts := f.nameParts(node); len(parts) == 1 {
+			if seen[parts[0]] {
+				continue
+			}
+			seen[parts[0]] = true
+		}
+		kept = append(kept, node)
+	}
+	return kept
 }
 
 // callsAggregate does not look into subqueries.

@@ -157,3 +157,31 @@ func TestGroupingKeysFollowTheScopeOfNames(t *testing.T) {
 		"VALUES (1, 2) UNION ALL " + x:                                                                     "+column1 column2",
 	})
 }
+
+// RV1. The keys of DISTINCT ON (id) * make no values of the dataset's other fields.
+func TestGroupingKeysOfDistinctOverADatasetsFields(t *testing.T) {
+	const latest = "(SELECT DISTINCT ON (id) * FROM d ORDER BY id, time DESC)"
+	checkGroupingKeys(t, map[string]string{
+		"SELECT DISTINCT status FROM " + latest + " x":               "+status",
+		"WITH x AS " + latest + " SELECT DISTINCT id, status FROM x": "+id +status",
+		"SELECT id, status FROM " + latest + " x":                    "+id status",
+	})
+}
+
+// RV2. An output was read again each time that its name was repeated.
+func TestGroupingKeysReadAnOutputOnce(t *testing.T) {
+	output := "coalesce(" + strings.Repeat("n, ", 200) + "n) AS x"
+	for _, form := range []string{"SELECT DISTINCT ON (KEYS) " + output + " FROM d", "SELECT " + output + " FROM d GROUP BY KEYS"} {
+		allocations := func(repeats int) float64 {
+			text := strings.Replace(form, "KEYS", strings.Repeat("x, ", repeats)+"x", 1)
+			return testing.AllocsPerRun(1, func() {
+				if !FindGroupingKeys(text).Has(0, 1, "x") {
+					t.Error("x is not a key")
+				}
+			})
+		}
+		if once, often := allocations(0), allocations(200); often > 10*once {
+			t.Errorf("%.20s takes %v allocations with one key, and %v if it is repeated", form, once, often)
+		}
+	}
+}
