@@ -87,7 +87,12 @@ func TestALateFiringOfADeletedRuleIsEndedAgain(t *testing.T) {
 	me.must(me.DeleteRule(t.Context(), "r"))
 	manager.await(t, "a", false)
 	manager.set("a", true)
+	began := time.Now()
 	manager.await(t, "a", false)
+	t.Logf("ended again after %v", time.Since(began))
+	if time.Since(began) > 22*time.Second {
+		t.Error("the end came late: alerts are repeated every 20 s")
+	}
 }
 
 func TestTheEndsOfADeletedRuleSpareItsNamesake(t *testing.T) {

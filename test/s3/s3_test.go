@@ -3,6 +3,8 @@ package s3
 
 import (
 	"errors"
+	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -38,4 +40,26 @@ func TestWrongCredentialsDoNotLookLikeAnEmptyStore(t *testing.T) {
 			t.Errorf("%s: %v", call, err)
 		}
 	}
+}
+
+// RU2. Every node probes the store like this, and one failed probe makes it unready.
+func TestAPutSucceedsWhileItsNeighboursAreDeleted(t *testing.T) {
+	store := open(t, harness.StartS3(t).URL("data"))
+	var nodes sync.WaitGroup
+	for node := range 4 {
+		nodes.Go(func() {
+			for i := range 500 {
+				name := fmt.Sprintf("probe/%d-%d", node, i)
+				err := store.Put(t.Context(), name, []byte("probe"))
+				if err == nil {
+					err = store.Delete(t.Context(), []string{name})
+				}
+				if err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	nodes.Wait()
 }

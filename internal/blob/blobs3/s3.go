@@ -31,6 +31,9 @@ const (
 	maxKeys = 1000
 	// maxTries is low because callers retry, and have deadlines of their own.
 	maxTries = 3
+	// A server that keeps objects as files, as versitygw does, removes a folder with its last object. A put
+	// into that folder at that moment is refused with folderRace, and is made again up to folderTries times.
+	folderRace, folderTries = "ExistingObjectIsDirectory", 8
 )
 
 // Store keeps objects under one prefix of one bucket.
@@ -92,8 +95,14 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 		DisableContentSha256: true,
 	}
 	options.SetMatchETagExcept("*")
-	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(body), int64(len(body)),
-		base64.StdEncoding.EncodeToString(digest[:]), "", options)
+	var err error
+	for range folderTries {
+		_, err = s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(body), int64(len(body)),
+			base64.StdEncoding.EncodeToString(digest[:]), "", options)
+		if minio.ToErrorResponse(err).Code != folderRace {
+			break
+		}
+	}
 	switch status := minio.ToErrorResponse(err).StatusCode; {
 	case status == http.StatusPreconditionFailed:
 		compared := s.compare(ctx, name, data)
