@@ -14,7 +14,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CK5](bug-ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | partly fixed | 68f199a | `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat` and `TestABackupThatFindsNoCutIsStillWhole` in internal/backup. `TestALostBatchThatIsSentAgainStaysDeleted` in internal/writer is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots three times. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s |
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
 | [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | partly fixed | 95a474a | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; expected to fail: `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` in internal/writer | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. Each call is remembered in one more entry, for 2 minutes. New fields in shard and control records |
-| [RB1](bug-rb1-what-rounding-still-decides.md) | Rounding can still decide a query whose quotients are aggregated or pass through a subquery | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational; for the part that is fixed, `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients that is compared or computed with has a second one beside it, which about doubles its scan. |
+| [RB1](bug-rb1-what-rounding-still-decides.md) | Rounding can still decide a query whose quotients are aggregated or pass through a subquery | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` and `TestWhatRoundingStillDecidesAboveDistinct` (expected to fail) in internal/relational; for the part that is fixed, `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients that is compared or computed with has a second one beside it, which about doubles its scan. |
 | [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | 740f380 | `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain`, `TestTheEndsOfADeletedRuleSpareItsNamesake`, and the expected failure `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, in test/alerts | for two hours after a rule last recorded an answer, each of its Alertmanager targets costs two reads of the log every 20 s, and a call if an alert has ended. An Alertmanager is also called for up to two hours after its rule was deleted or it was removed, so it would end a like alert that another cluster sends under the same tenant and rule names. |
 | [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate` there | Only a node that has stalled or is starved pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. |
 | [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | e00c70e | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api; `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory is expected to fail | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress |
@@ -129,6 +129,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RP3](bug-rp3-a-handover-put-off-unknown.md) | A rule that had not yet failed at a handover became unknown late | wrong answer | fixed | 97f55ab | `TestAHandoverDoesNotPutOffUnknown` in internal/alert | a rule whose last answer came later than it was due can be called unknown that much early after a handover, by less than a period. Heartbeats also list the rules that are being evaluated. |
 | [RP4](bug-rp4-fields-that-sql-cannot-name.md) | One event with a field named "" made a `*` fail | wrong answer | fixed | 06da377 | `TestAStarReadsFieldsThatSQLCannotName` in test/alerts, `TestAScanCanNameAnyField` in internal/sql | none |
 | [RR1](bug-rr1-grouping-keys-and-the-scope-of-names.md) | A rule's keys were matched by spelling, not by what their names meant | wrong answer | fixed | 212a2bf | `TestGroupingKeysFollowTheScopeOfNames` in internal/sql | none |
+| [RV1](bug-rv1-distinct-over-distinct-on-lost-its-keys.md) | A rule's `SELECT DISTINCT` over `DISTINCT ON (id) *` lost its keys | wrong answer | fixed | f7e2364 | `TestGroupingKeysOfDistinctOverADatasetsFields` in internal/sql | none |
 | [S1](bug-s1-keys-forgotten-early.md) | Keys that were a second old were forgotten when the stamp caught up | wrong answer | fixed | 696b331 | `TestKeysLastTheirWindowHoweverFarStampsTrail` in internal/ingest, `TestStoredHistoryOfLateTries` in internal/shard | Keys other than UUIDv7 are kept for 4 minutes longer, about 7% more memory. Each batch's record grows by about 24 bytes |
 | [S2, C3, C5](bug-s2-c3-c5-late-tries.md) | A node that woke after the key window saved old tries again | wrong answer | fixed | 696b331 | `TestALateTryNeverCountsAgain` in internal/ingest, `TestWhatWaitedToBeAcceptedIsDatedBeforeTheStall` and `TestOnlyConnectionsWithARequestUnderWayStayOld` in internal/api, `TestAProxyPassesOnHowLongARequestHasWaited` in internal/proxy | A write that is held up for 2 minutes gets 503, as does an upload that goes on for that long after a stall. After a stall of a second, connections in use are closed. New sections in shard records |
 | [S3, C1](bug-s3-c1-own-clock.md) | Times of arrival and now() came from the node's own clock | wrong answer | fixed | 696b331 | `TestEventsArriveAtTheAgreedTime` in internal/ingest, `TestTheTimeIsRightOrUnknownHoweverSlowTheLogIs` in internal/clock, `TestTimeAndLateTries` in test/contract | Each node asks the log for the time once a second. With one log clock wrong and another log node down, a node that restarts refuses, and the others do after an hour |
@@ -214,6 +215,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RJ1](bug-rj1-slow-shards-stop-new-datasets.md) | No dataset could be made while a tenant's directory took over a second to read | hang | fixed | c9a07d2 | `TestDatasetsAreMadeWhileShardsAreSlow` in internal/ingest | While a request waits for a silent shard, that tenant's other batches with new fields may wait behind it for 4 s in each round of its survey, where it was 1 s |
 | [RJ2](bug-rj2-one-large-request-shuts-out-small-ones.md) | One tenant's large request had every other tenant's requests refused | hang | fixed | d4099bb | `TestAConvertedRequestLeavesRoomForOtherTenants` and `TestAMisjudgedRequestLeavesRoomForOtherTenants` in internal/ingest/memory | While one request holds an ingest node past its ceiling, tenants that hold little may add a sixteenth of the ceiling to that |
 | [RM2](bug-rm2-slow-terms-and-a-needless-refusal.md) | Two fixes made an ordinary mean 900 times slower, and refused a replacement that uses no group | hang | fixed | 8ed9953 | `TestTheTermsOfATotalDoWithoutBigNumbers` in internal/sql; `TestOnceWrong/RM2_whole_matches` in test/reference | such a mean is still computed a row at a time, at about 30 times its cost before NF2. Under `min`, `max` or a percentile the same formula still takes `math/big`. |
+| [RV2](bug-rv2-a-repeated-key-took-quadratic-time.md) | A rule that repeated a key's name took quadratic time and memory | hang | fixed | f7e2364 | `TestGroupingKeysReadAnOutputOnce` in internal/sql | none |
 | [S6, C4, B17](bug-s6-c4-b17-workers-clocks.md) | Background work stopped, or orphans stayed, after a clock was wrong or stamps trailed | hang | fixed | 696b331 | `TestWorkGoesOnAfterTheClockIsSetBack` and `TestAWorkerRestsWhileStampsTrailAndThenCatchesUp` in internal/retention, `TestBlobsAreNotNamedByAWallClockThatJumps` in internal/writer | A shard with work ahead is looked at every 30 s |
 | [S11](bug-s11-handover-starts-over.md) | A repartition could go on for ever, since every waiting ingest node began it again from the first page | hang | fixed | b9c0454 | `TestALongHandoverFinishes` in internal/writer | a new section in the Open record, and one more question for each shard that gives up keys. Whoever takes over a stalled handover first waits 1 to 2 s |
 | [T1](bug-t1-costly-rows-outlive-their-timeout.md) | Costly expressions over one value outlived their timeout and stopped all queries | hang | fixed | 4ed0e53 | `TestOneRowCanBeCancelled` and `TestOneRowCannotPileUpStrings` in internal/sql | none |
@@ -248,6 +250,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RF2](bug-rf2-a-test-of-paused-writers-raced.md) | A test of paused writers failed now and then on busy cores | test | fixed | 5df0b57 | `TestAPausedWriterHoldsUpNoOther` in internal/rpc | none |
 | [RH1](bug-rh1-sparing-tests-skipped-the-survey.md) | The tests of sparing no longer needed another shard's retention or erase_within | test | fixed | c868924 | `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention | none |
 | [RU1](bug-ru1-tests-on-a-suspended-machine.md) | Two tests failed when their machine was suspended for 7 s | test | fixed | ad90881 | `TestTheRecordsClockCountsASuspensionAndNeverGoesBack` in test/check/history | none |
+| [RU2](bug-ru2-put-races-the-removal-of-its-folder.md) | On an S3 server that keeps files, a put beside a delete failed, and a healthy node was unready | test | fixed | 6f2f7cd | `TestAPutSucceedsWhileItsNeighboursAreDeleted` in test/s3 | none |
 | [W7](bug-w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
 | [A16](bug-a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
 | [F4, F5](bug-f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |
