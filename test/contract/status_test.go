@@ -91,27 +91,7 @@ func TestStatusShowsWrongCredentialsForARealS3Server(t *testing.T) {
 func TestMetricsAreWholeFromTheStart(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--shards", "2")
-	// A node that is starved for 3 s is rightly left out of a scrape. Each node is judged by the first that has it.
-	var text string
-	harness.Eventually(t, "every node has been scraped", func() (err error) {
-		page := string(caller{t, c.URL, ""}.call("GET", "/metrics", "").ok().body)
-		for _, n := range c.Nodes {
-			label := fmt.Sprintf("node=%q,role=%q}", n.Name, n.Role)
-			up := "shardlog_node_up{" + label + " 1\n"
-			switch {
-			case strings.Contains(text, up):
-			case !strings.Contains(page, up):
-				err = fmt.Errorf("%s is not up", n.Name)
-			default:
-				for line := range strings.Lines(page) {
-					if strings.Contains(line, label) {
-						text += "\n" + line
-					}
-				}
-			}
-		}
-		return err
-	})
+	text := string(caller{t, c.URL, ""}.call("GET", "/metrics", "").ok().body)
 	for _, series := range []string{
 		`shardlog_query_requests_total{outcome="shards_unavailable",node="query-1",role="query"} 0`,
 		`shardlog_query_requests_total{outcome="partial",node="query-2",role="query"} 0`,
