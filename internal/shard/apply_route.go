@@ -93,6 +93,9 @@ func (r *Narrow) apply(c *Catalog) Verdict {
 		r.Span < c.layout.Span(d.Route.To) || r.Span >= d.Span {
 		return void(Stale)
 	}
+	if r.Version != 0 && (r.Version != d.Settings.Version || d.Settings.Dropping) {
+		return void(Stale)
+	}
 	d.Span = r.Span
 	if len(r.Fields) > 0 {
 		d.keepsFields = true

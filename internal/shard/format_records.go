@@ -299,7 +299,8 @@ func (r *Narrow) code(c *codec) {
 	r.Dataset.code(c)
 	number(c, &r.Change)
 	number(c, &r.Span)
-	c.sections(section{tagFields, len(r.Fields) > 0, func(c *codec) { codeFields(c, &r.Fields) }})
+	c.sections(section{tagFields, len(r.Fields) > 0, func(c *codec) { codeFields(c, &r.Fields) }},
+		section{tagSettingsVersion, r.Version != 0, func(c *codec) { number(c, &r.Version) }})
 }
 
 func (r *Drop) code(c *codec) {

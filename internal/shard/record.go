@@ -191,6 +191,10 @@ type Narrow struct {
 	Span    uint32
 	// Fields, sorted by name, are those of the shards that leave. They stay known.
 	Fields []Field
+	// Version is that of the settings when those shards were read, and voids the record once they have changed.
+	// A drop of a dataset that has one partition leaves Change as it is, and the next dataset must not get its
+	// fields. It is zero in the records of earlier builds.
+	Version uint64
 }
 
 // Drop makes a dataset not exist. It must have one partition, settled at

@@ -502,3 +502,22 @@ func TestStoredHistoryOfReceipts(t *testing.T) {
 	h.add(home, Applied, &Reconcile{Round: 1, Dataset: id, Metadata: h.machines[home].catalog.Dataset(id).Metadata, Keyless: h.now})
 	fixture.Lines(t, "receipts.history", h.lines)
 }
+
+// SG1.
+func TestStoredHistoryOfANarrowWithAVersion(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	configure := func(s Settings, w Width) {
+		h.add(home, Applied, &Configure{Dataset: id, Settings: s, Width: w})
+		h.add(home, Applied, &Settle{Dataset: id, Version: s.Version})
+	}
+	configure(Settings{Version: 1, Requested: 4}, 4)
+	configure(Settings{Version: 2, Requested: 1}, 1)
+	h.add(home, Stale, &Narrow{Dataset: id, Change: 2, Span: 3, Version: 1})
+	h.add(home, Applied, &Narrow{Dataset: id, Change: 2, Span: 3, Version: 2})
+	configure(Settings{Version: 3, Requested: 1, LastDrop: 3, Dropping: true}, 1)
+	h.add(home, Stale, &Narrow{Dataset: id, Change: 2, Span: 2, Version: 3})
+	h.add(home, Applied, &Narrow{Dataset: id, Change: 2, Span: 2}) // as in earlier builds
+	fixture.Lines(t, "narrow-version.history", h.lines)
+}

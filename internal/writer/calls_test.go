@@ -632,6 +632,52 @@ func TestANewDatasetInheritsNoFields(t *testing.T) {
 	})
 }
 
+// SG1. A worker is about to take the empty shards of a shrunken dataset out of the read set, and pauses. A batch comes at each
+// step of a drop, which keeps the read set as it is. The worker wakes then, or after the drop.
+func TestANarrowingBesideADropLeavesNothingToTheNextDataset(t *testing.T) {
+	for _, afterDrop := range []bool{false, true} {
+		for step, stopped := 0, true; stopped; step++ {
+			simtime.Test(t, func(t *testing.T) {
+				w, ctx, wake := newWide(t), t.Context(), make(chan struct{})
+				for i := range 24 {
+					batch := shard.Batch{Key: shard.KeyOf(fmt.Sprint("old", i))}
+					block := Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}, Fields: []shard.Field{{Name: "old", Types: shard.Number}}}
+					must(w.Save(ctx, id, must(w.Route(ctx, id, batch.Key)), block))
+				}
+				for s := range logtypes.Shard(4) {
+					must(w.Append(ctx, s, &shard.Expire{Dataset: id, KeepFields: true}))
+				}
+				shrunken := must(w.Configure(ctx, id, Change{Partitions: new(shard.Width(1))}))
+				var narrow []byte
+				w.logs.SetHook(func(_ context.Context, c logtest.Call) error {
+					if c.Record == nil {
+						return nil
+					}
+					narrow = c.Record
+					return log.ErrUnavailable
+				})
+				_ = w.Narrow(ctx, id, shrunken)
+
+				var result chan error
+				stopped, result = w.stopAt(step, "", drop, func() error { <-wake; return nil })
+				send(ctx, w.Client, "new")
+				if !afterDrop {
+					must(w.logs.Append(ctx, w.Layout.Home(id), narrow))
+				}
+				close(wake)
+				must(0, <-result)
+				must(w.logs.Append(ctx, w.Layout.Home(id), narrow))
+				w.fill(0)
+				for s := range logtypes.Shard(4) {
+					if d := w.part(s); len(d.Fields) > 0 || d.Expiry != (shard.Expiry{}) {
+						t.Errorf("at step %d (after the drop: %v), shard %d keeps %v and %+v", step, afterDrop, s, d.Fields, d.Expiry)
+					}
+				}
+			})
+		}
+	}
+}
+
 // NP7.
 func TestAChangeThatMustNotCreateLosesToADrop(t *testing.T) {
 	for step, stopped := 0, true; stopped; step++ {

@@ -366,6 +366,6 @@ func (c *Client) Narrow(ctx context.Context, id shard.DatasetID, s shard.Metadat
 		return err
 	}
 	fields = fields[:min(len(fields), shard.MaxFields+1)] // one more than fits marks the list as truncated
-	_, err = c.Append(ctx, c.Layout.Home(id), &shard.Narrow{Dataset: id, Change: s.Route.Change, Span: span, Fields: fields})
+	_, err = c.Append(ctx, c.Layout.Home(id), &shard.Narrow{Dataset: id, Change: s.Route.Change, Span: span, Fields: fields, Version: s.Settings.Version})
 	return err
 }
