@@ -194,6 +194,43 @@ func TestAFirstTryNeverStrikesAfterItsRepeatWasRefused(t *testing.T) {
 	}
 }
 
+// SG3. Both tries of a delete have passed their checks when a drop comes, so it is the shard that refuses the repeat.
+func TestAFirstTryNeverStrikesAfterADropRefusedItsRepeat(t *testing.T) {
+	for _, key := range []string{"key", ""} {
+		simtime.Test(t, func(t *testing.T) {
+			c, logs := newClient(4)
+			c.Clock = clocktest.Run(t, 0)
+			w, ctx := &wide{Client: c, t: t, logs: logs}, t.Context()
+			send(ctx, c, "old")
+			logs.SetHook(func(ctx context.Context, call logtest.Call) error {
+				if wake, pauses := ctx.Value(firstNodeKey{}).(chan struct{}); pauses && call.Record != nil {
+					<-wake
+				}
+				return nil
+			})
+			pausedTry := func() (finish func() error) {
+				wake, result := make(chan struct{}), make(chan error)
+				go func() {
+					_, err := c.Delete(context.WithValue(clocktest.Arrive(ctx, key), firstNodeKey{}, wake), id, Deletion{Where: "true", Key: key})
+					result <- err
+				}()
+				synctest.Wait()
+				return func() error { close(wake); return <-result }
+			}
+			first, repeat := pausedTry(), pausedTry()
+			must(0, drop(clocktest.Arrive(ctx, "drop"), c))
+			if err := repeat(); !apierr.Is(err, apierr.NotFound) {
+				t.Errorf("the repeat with key %q gave %v", key, err)
+			}
+			send(ctx, c, "new")
+			time.Sleep(5 * time.Second)
+			if err := first(); err == nil || w.blocks() != 1 {
+				t.Errorf("the first try with key %q left %d of 1 blocks: %v", key, w.blocks(), err)
+			}
+		})
+	}
+}
+
 // NU1. A delete is paused at each of its steps, also between the home shard and the others.
 func TestALateDeleteSparesTheNextDatasetOfItsName(t *testing.T) {
 	for _, key := range []string{"", "key"} {

@@ -63,7 +63,10 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 			return nil, apierr.New(apierr.OverLimit, "most of the dataset's shards are slow or down, and another delete has just begun: send this one again shortly").After(crowdedRetry)
 		}
 		record.UnlessAfter = 0
-		return c.finishDelete(ctx, record, home, err)
+		if err != nil || home.Outcome != shard.NoDataset || home.Resent {
+			return c.finishDelete(ctx, record, home, err)
+		}
+		refused = notFound(id) // it was dropped since the check, and a void record leaves no trace
 	}
 	refused = c.noteRefusal(ctx, d, &record, refused)
 	if d.Key != "" {
