@@ -36,6 +36,8 @@ type outputItem struct {
 	table, name string
 	key         keyness
 	star        bool
+	// field is set for a listed column that passes on a column of a run unchanged.
+	field bool
 	// starKeys names, in order, the columns of a run that are keys whatever key says.
 	starKeys []string
 }
@@ -196,6 +198,15 @@ func lookUp(items []outputItem, name string) keyness {
 	return most
 }
 
+// isField tells whether a name means a dataset's field, or a function's column, that nothing has changed.
+func isField(items []outputItem, name string) bool {
+	if i := slices.IndexFunc(items, func(item outputItem) bool { return !item.star && item.name == name }); i >= 0 {
+		return items[i].field
+	}
+	_, rest, dotted := strings.Cut(name, ".") // as in lookUp
+	return placed(items) < len(items) || dotted && isField(items, rest)
+}
+
 func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 	for _, node := range tree.GetWithClause().GetCtes() {
 		cte := node.GetCommonTableExpr()
@@ -241,7 +252,7 @@ func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 		}
 		item := outputItem{name: f.outputName(target, from)}
 		if parts != nil {
-			item.key = lookUp(columns, column)
+			item.key, item.field = lookUp(columns, column), isField(columns, column)
 		}
 		if own := f.groupOf(target.GetVal(), from); slices.ContainsFunc(groups, func(g keyGroup) bool { return g.target == target || g.sameAs(own) }) {
 			item.key = surelyKey
@@ -258,7 +269,7 @@ func combineSides(left, right []outputItem) []outputItem {
 	rest := doubt(right[n:])
 	for i := range left {
 		if i < n {
-			left[i].key = max(left[i].key, right[i].key)
+			left[i].key, left[i].field = max(left[i].key, right[i].key), left[i].field && right[i].field
 		} else {
 			left[i].key = max(left[i].key, rest)
 		}
@@ -266,12 +277,13 @@ func combineSides(left, right []outputItem) []outputItem {
 	return left
 }
 
-// markDistinct is for SELECT DISTINCT. Where its input has keys, the numbers listed beside them are their values, and stay so.
+// markDistinct is for SELECT DISTINCT. Where its input has keys, the numbers computed beside them are their values, and stay so.
+// A dataset's fields are always keys, whether a subquery names them or has a *.
 func markDistinct(from []relation) {
 	grouped := slices.ContainsFunc(from, func(r relation) bool { return slices.ContainsFunc(r.items, mayHoldKey) })
 	for _, r := range from {
 		for i, item := range r.items {
-			if !grouped || item.star && item.key == notKey {
+			if !grouped || item.field || item.star && item.key == notKey {
 				r.items[i].key = surelyKey
 			}
 		}
@@ -466,7 +478,8 @@ func (f keyFinder) merge(join *pg.JoinExpr, left, right []relation) []relation {
 	}
 	var items []outputItem
 	for _, name := range common {
-		items = append(items, outputItem{name: name, key: max(lookUp(leftItems, name), lookUp(rightItems, name))})
+		key := max(lookUp(leftItems, name), lookUp(rightItems, name))
+		items = append(items, outputItem{name: name, key: key, field: isField(leftItems, name) && isField(rightItems, name)})
 	}
 	if alias := join.JoinUsingAlias; alias != nil {
 		sides = append(sides, relation{f.statement.identifier(alias.Aliasname), slices.Clone(items), true})

@@ -185,3 +185,20 @@ func TestGroupingKeysReadAnOutputOnce(t *testing.T) {
 		}
 	}
 }
+
+// SG2. A dataset's fields are keys under SELECT DISTINCT, whether a subquery names them or has a *.
+func TestGroupingKeysOfDistinctOverNamedFields(t *testing.T) {
+	const latest, counts = "(SELECT DISTINCT ON (id) id, status FROM d ORDER BY id, time DESC)", "(SELECT k, count(*) n FROM d GROUP BY 1)"
+	checkGroupingKeys(t, map[string]string{
+		"SELECT DISTINCT status FROM " + latest + " x":                                                 "+status",
+		"WITH x (a, b) AS " + latest + " SELECT DISTINCT * FROM (SELECT b FROM x) y, " + counts + " c": "+b +k n",
+		"SELECT DISTINCT status, n FROM (SELECT k, status FROM d) y JOIN " + counts + " c USING (k)":   "+status n",
+		"SELECT DISTINCT status, n FROM d JOIN e USING (status) JOIN " + counts + " c USING (k)":       "+status n",
+		"SELECT DISTINCT status FROM (" + latest + " UNION ALL " + latest + ") x":                      "+status",
+		"SELECT DISTINCT http.status FROM (SELECT DISTINCT ON (id) id, http.status FROM http) x":       "+http.status",
+		"SELECT id, status FROM " + latest + " x":                                                      "+id status",
+		"SELECT DISTINCT k, n FROM (SELECT k, n FROM e JOIN " + counts + " c USING (k)) x":             "+k n",
+		"SELECT DISTINCT k, n FROM (SELECT k, n FROM e UNION ALL " + counts + ") x":                    "+k n",
+		"SELECT DISTINCT k, n FROM " + counts + " c JOIN e USING (k, n)":                               "+k n",
+	})
+}
