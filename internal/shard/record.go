@@ -92,6 +92,7 @@ type Delete struct {
 	DropVersion uint64
 	// LastDrop is set in the copies of any other delete, to Settings.LastDrop of the dataset that it was
 	// accepted for. A shard that knows of a later drop leaves the job to that, and says NoDataset.
+	// The home shard ignores it. There it is the last drop that had ended when the delete was checked.
 	LastDrop uint64
 	// WholeHash has the receipt keep the whole hash of Where. Only earlier builds left it out of a caller's delete.
 	WholeHash bool

@@ -254,6 +254,41 @@ func TestALateDeleteSparesTheNextDatasetOfItsName(t *testing.T) {
 	}
 }
 
+// SG4. A delete without a key gets into the home shard during a drop, after the drop's own delete, and is paused at each later step.
+// Its repeat finds no dataset, which only the home hears of.
+func TestADeleteDuringADropSparesTheNextDataset(t *testing.T) {
+	deletion := func(ctx context.Context, c *Client) error {
+		_, err := c.Delete(ctx, id, Deletion{Where: "true"})
+		return err
+	}
+	for step, stopped := 0, true; stopped; step++ {
+		simtime.Test(t, func(t *testing.T) {
+			w, ctx, wake := newWide(t), t.Context(), make(chan struct{})
+			w.logs.SetHook(func(_ context.Context, c logtest.Call) error {
+				r, _ := shard.Decode(c.Record)
+				if _, ends := r.(*shard.Drop); ends {
+					return log.ErrUnavailable
+				}
+				return nil
+			})
+			if err := drop(ctx, w.Client); err == nil {
+				t.Fatal("the drop was finished")
+			}
+			var result chan error
+			stopped, result = w.stopAt(step, "", deletion, func() error { <-wake; return nil })
+			must(w.Settle(ctx, id))
+			if err := deletion(ctx, w.Client); !apierr.Is(err, apierr.NotFound) {
+				t.Errorf("the repeat at step %d gave %v", step, err)
+			}
+			w.fill(0)
+			close(wake)
+			if err := <-result; w.blocks() != 24 {
+				t.Errorf("it woke at step %d, and left %d of 24 blocks: %v", step, w.blocks(), err)
+			}
+		})
+	}
+}
+
 // S7.
 func TestADropThatIsCutOffIsWholeOrNothing(t *testing.T) {
 	for step, stopped := 0, true; stopped; step++ {

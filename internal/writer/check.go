@@ -29,6 +29,8 @@ type Checked struct {
 	// mayLoseDigits is as in sql.Condition.
 	mayLoseDigits bool
 	doubts        shard.Doubts
+	// finishedDrop is the settings' LastDrop, or zero if that was unfinished.
+	finishedDrop uint64
 }
 
 // Check fixes the meaning of a delete's condition. Unless forced, it refuses one that
@@ -75,7 +77,12 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 			return Checked{}, err
 		}
 	}
-	return Checked{meaning, covers(condition), shards, at, condition.MayLoseDigits, home.Metadata.Settings.Doubts}, nil
+	settings := home.Metadata.Settings
+	checked := Checked{meaning, covers(condition), shards, at, condition.MayLoseDigits, settings.Doubts, settings.LastDrop}
+	if settings.Dropping {
+		checked.finishedDrop = 0
+	}
+	return checked, nil
 }
 
 // planning runs work in the tenant's turn, and calls its errors of SQL the sender's.

@@ -108,7 +108,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if err := c.refuseInDoubt("delete", d.Key, d.KeyTime, checked.doubts.Deletes); err != nil {
 		return nil, err
 	}
-	record.Meaning, record.Covers = checked.Meaning, checked.Covers
+	record.Meaning, record.Covers, record.LastDrop = checked.Meaning, checked.Covers, checked.finishedDrop
 	refund = func() {}
 	if d.Charge != nil {
 		refund, err = d.Charge()
@@ -219,6 +219,14 @@ func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Resu
 	drop, known, err := c.recall(ctx, at, shard.DeleteOfDrop(record.Dataset, s.Settings.LastDrop))
 	if err != nil || known && drop.Position > home.Position || !known && s.Settings.Dropping {
 		return 0, err
+	}
+	// Without a key, a delete that got in before the drop had ended must copy nothing either. Its repeat
+	// may be refused for want of the dataset, which only the home hears of, so nothing would overtake the copies.
+	if !record.Call.Independent && record.LastDrop != s.Settings.LastDrop {
+		if s.Settings.Dropping {
+			return 0, nil // only the home has events that the drop does not take
+		}
+		return 0, clock.ErrLate // it may as well have got in after the end
 	}
 	if !known && home.First != 0 {
 		// Deletes are forgotten in order, so the drop came first if this one is still known.
