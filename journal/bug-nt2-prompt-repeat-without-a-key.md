@@ -1,11 +1,10 @@
 # NT2: Without a key, a first try can strike after a repeat that came within 2 s
 
-- Status: partly fixed
+- Status: fixed
 - Kind: wrong answer
-- Test: `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; expected to fail: `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` in internal/writer
-- Cost: These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. Each call is remembered in one more entry, for 2 minutes. New fields in shard and control records
-- Known issue: If a change of settings, limits, a member, a rule or a dashboard has no `Idempotency-Key`, and its sender has both repeated it on another node and changed the same thing again within a second, a node that was paused for less than that second can undo the other change. No events are lost by it. Send a key, as the Go client and the commands do, or wait a second before repeating a call.
-- Upgrade: A drop without an `Idempotency-Key` takes 2 s, as does lengthening a retention, and a delete's refusal for a missing dataset or field.
+- Test: `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` and `TestAChangeOutlastsTheFirstTryOfTheCallBeforeIt` in internal/writer, `TestAFirstTryThatWasHardlyHeldUpUndoesNoLaterCall` in internal/control, `TestAFirstTryThatWasHardlyHeldUpSparesALaterDefinition` in internal/alert
+- Cost: These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. A change of a setting, a limit, a member, a rule or a dashboard waits until 2 s after the last call without a key that set the same one, so a script without keys changes one thing once a second. Each change reads from the log once more to learn that. Each call is remembered in up to three more entries, for 2 minutes. New fields in shard and control records
+- Upgrade: A drop without an `Idempotency-Key` takes 2 s, as does lengthening a retention, and a delete's refusal for a missing dataset or field. A change that follows a call without a key on the same setting, limit, member, rule or dashboard waits until 2 s after that call.
 
 ## How it showed
 
@@ -39,7 +38,15 @@ But that script's third call is new, and a first try has been held up. So the lo
 
 Refusing every held-up try that any call may have followed would need no new format. It would also refuse a script's next call whenever a log is slow for a second.
 
-## What is left
+## The try that is hardly held up
 
-A try that is held for under a second before it first hears from the log, while its repeat and a later change are both answered. Its node sees just what it sees of the script's third call: a new request, with a twin and another change shortly before it.
-So one of the two histories must pay. Either the script's third call is refused, or its second waits until 2 s after the first, and so overtakes every try of that. The wait would close this for good, at 2 s for each change that follows a call without a key on the same thing. It was not built.
+That left a try that is held for under a second before it first hears from the log, while its repeat and a later change are both answered. Its node sees just what it sees of the script's third call: a new request, with a twin and another change shortly before it.
+So one of the two histories must pay. Either the script's third call is refused, or its second waits until 2 s after the first, and so overtakes every try of that. The second waits (`logtypes.Keyless`), and these keep that cheap:
+
+- Only a call that changes something waits, and only for calls without a key that named the same setting or limit. So 1,000 different rules wait for nothing, nor do a new tenant's first limits.
+- The 2 s count from the arrival of the earlier call, not from the end of its own wait. So only every second call of a script waits, and 30 changes of `partitions` take 30 s.
+- A call looks once. What is recorded later is concurrent with it, so no other caller can keep it waiting.
+- A first version refused calls that had been served before. The end of a wait overtook slow calls that were nobody's first try, and calls that woke together took each other for repeats.
+  Now that end counts only against a try with a twin, and a try that must yield succeeds if a change that was made meanwhile has overwritten it anyway (`logtypes.LastChange`).
+
+One refusal is new. A call that waits gets 503 if a twin came less than a second before it and was undone already, and a change of other settings is made over a second into its wait. That takes several callers on one thing at once.

@@ -61,7 +61,7 @@ func (s *Store) callOn(ctx context.Context, tenant control.Tenant, kind, name, c
 	if err != nil {
 		return shard.Call{}, unreadable(err)
 	}
-	return shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content).WithTwins(content, outset), nil
+	return shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content).WithTwins(content, outset).Setting(logtypes.AllAspects), nil
 }
 
 // unlessMade returns a call's refusal, unless an earlier try under its key has succeeded.
@@ -76,27 +76,51 @@ func (s *Store) unlessMade(ctx context.Context, tenant shard.TenantID, call shar
 	return refusal
 }
 
+// awaitKeyless holds a change back until no first try without a key can undo it: see logtypes.Keyless.
+func (s *Store) awaitKeyless(ctx context.Context, tenant shard.TenantID, call *shard.Call) error {
+	if call.Earliest == 0 {
+		return nil
+	}
+	q := shard.AskKeyless{Target: call.Target}
+	if _, err := s.ask(ctx, tenant, &q); err != nil {
+		return err
+	}
+	call.Waited = q.Keyless.Wait(call.Date, logtypes.AllAspects, q.Last)
+	if call.Waited == 0 {
+		return nil
+	}
+	return agreed.Postpone(ctx, &call.Date, call.Waited)
+}
+
 // write appends the record that next makes from a fresh reading, until one counts or
 // next finds nothing to do. If that is so from the start, a call that deletes returns missing.
 func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Call, missing error, next func(context.Context) (shard.Record, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout+logtypes.RepeatAfter)
 	defer cancel()
 	unknownOutcome := func(err error) error {
 		return apierr.New(apierr.Unavailable, "the change may not have been saved, so send it again: %v", err)
 	}
 	record, err := next(ctx)
-	if apierr.Is(err, apierr.QuotaExceeded) {
-		return s.unlessMade(ctx, tenant.ID, call, err)
-	}
 	if err == nil {
 		err = s.Charge(tenant) // also if there is nothing to change, since the call is remembered
+	}
+	if err == nil && record != nil {
+		err = s.awaitKeyless(ctx, tenant.ID, &call)
+	}
+	existed := record != nil
+	if err == nil && call.Waited > 0 {
+		record, err = next(ctx)
+	}
+	if apierr.Is(err, apierr.QuotaExceeded) {
+		return s.unlessMade(ctx, tenant.ID, call, err)
 	}
 	if err != nil {
 		return err
 	}
-	for absent := missing != nil && record == nil; ; {
+	for absent := missing != nil && !existed; ; {
 		switch {
 		case record != nil:
+			shard.CallOf(record).Date, shard.CallOf(record).Waited = call.Date, call.Waited
 		case call != shard.Call{}:
 			record = &shard.NoteCall{Call: call, Missing: absent}
 		case absent:

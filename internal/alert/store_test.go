@@ -71,6 +71,33 @@ func TestAPromptRepeatWithoutAKeySparesALaterDefinition(t *testing.T) {
 	}
 }
 
+// NT2. The first try waits in a socket, but only until its repeat and a later call have been answered.
+func TestAFirstTryThatWasHardlyHeldUpSparesALaterDefinition(t *testing.T) {
+	for _, first := range []string{"", `{"a":1}`} { // an empty one deletes
+		for _, key := range []string{"", "key"} {
+			simtime.Test(t, func(t *testing.T) {
+				ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+				s := Store{
+					Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+					Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
+				}
+				late, began := clocktest.Arrive(ctx, ""), time.Now()
+				err := errors.Join(s.setDashboard(ctx, tenant, "d", first, nil), s.setDashboard(ctx, tenant, "d", first, nil), s.setDashboard(ctx, tenant, "other", "{}", nil))
+				if err != nil || time.Since(began) > 0 {
+					t.Fatalf("calls that need not wait took %v: %v", time.Since(began), err)
+				}
+				if err := s.setDashboard(clocktest.Arrive(ctx, key), tenant, "d", "{}", nil); err != nil {
+					t.Fatal(err)
+				}
+				refusal := s.setDashboard(late, tenant, "d", first, nil)
+				if document, err := s.Dashboard(ctx, tenant, "d"); string(document) != "{}" || !apierr.Is(refusal, apierr.Unavailable) {
+					t.Errorf("the first try got %v, and left %s, %v", refusal, document, err)
+				}
+			})
+		}
+	}
+}
+
 func TestACallThatWasDatedFarAheadKeepsNoDefinitionOut(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}

@@ -120,13 +120,28 @@ func (c *Clock) Outwait(ctx context.Context) (context.Context, error) {
 	a := ArrivalOf(ctx)
 	earliest, latest := a.Between()
 	latest = latest.Add(logtypes.RepeatAfter)
-	select {
-	case <-time.After(time.Until(latest)):
-	case <-ctx.Done():
-		return ctx, apierr.New(apierr.Unavailable, "the call was given up before it took effect: %w", ctx.Err())
+	if err := sleepUntil(ctx, latest); err != nil {
+		return ctx, err
 	}
 	a.Between = func() (time.Time, time.Time) { return earliest, latest }
 	return WithArrival(ctx, a), nil
+}
+
+// Postpone holds ctx's request until some time after its arrival, and moves its date as if
+// the network had held it up. Its key or its outset still tells its repeat.
+func Postpone(ctx context.Context, date *logtypes.Date, wait time.Duration) error {
+	_, latest := ArrivalOf(ctx).Between()
+	date.Earliest, date.Latest = date.Earliest.Add(wait), date.Latest.Add(wait)
+	return sleepUntil(ctx, latest.Add(wait))
+}
+
+func sleepUntil(ctx context.Context, t time.Time) error {
+	select {
+	case <-time.After(time.Until(t)):
+		return nil
+	case <-ctx.Done():
+		return apierr.New(apierr.Unavailable, "the call was given up before it took effect: %w", ctx.Err())
+	}
 }
 
 // KeyTime is the time in a UUIDv7, or zero for any other key. Only the form with

@@ -168,29 +168,39 @@ func (a *Admin) retiring(name string, status Status) func(Member, []Member) (Mem
 // setMember appends what decide makes of a member, which is zero if unknown.
 // The record is void if any member has changed since decide looked, or since asOf if that is set.
 func (a *Admin) setMember(ctx context.Context, name string, asOf *logtypes.Position, decide func(old Member, others []Member) (Member, error)) error {
-	if err := a.view.Sync(ctx); err != nil {
+	prepare := func(ctx context.Context, r *record) error {
+		if err := a.view.Sync(ctx); err != nil {
+			return err
+		}
+		list := a.view.MemberList()
+		others := list.Members
+		var old Member
+		if i := slices.IndexFunc(others, func(m Member) bool { return m.Name == name }); i >= 0 {
+			old = others[i]
+			others = slices.Delete(others, i, i+1)
+		}
+		member, err := decide(old, others)
+		r.Member, r.MembersSeen, r.Call.Unchanged = member, *cmp.Or(asOf, &list.Version), member == old
 		return err
 	}
-	list := a.view.MemberList()
-	others := list.Members
-	var old Member
-	if i := slices.IndexFunc(others, func(m Member) bool { return m.Name == name }); i >= 0 {
-		old = others[i]
-		others = slices.Delete(others, i, i+1)
-	}
-	member, err := decide(old, others)
-	if err != nil || member == old && a.view.Clock == nil {
+	r := record{Op: opSetMember}
+	if err := prepare(ctx, &r); err != nil || r.Call.Unchanged && a.view.Clock == nil {
 		return err
 	}
-	return a.submit(ctx, record{Op: opSetMember, Member: member, MembersSeen: *cmp.Or(asOf, &list.Version), Call: call{Unchanged: member == old}})
+	return a.submitFresh(ctx, r, prepare)
 }
 
 func (a *Admin) submit(ctx context.Context, r record) error {
-	timeout, waits := appendTimeout, r.Op == opDropTenant && clock.ArrivalOf(ctx).Key == "" && a.view.Clock != nil
+	return a.submitFresh(ctx, r, func(context.Context, *record) error { return nil })
+}
+
+// submitFresh is for a record that rests on a reading of the state. If it has had to wait, refresh reads that again.
+func (a *Admin) submitFresh(parent context.Context, r record, refresh func(context.Context, *record) error) error {
+	timeout, waits := appendTimeout, r.Op == opDropTenant && clock.ArrivalOf(parent).Key == "" && a.view.Clock != nil
 	if waits {
 		timeout += logtypes.RepeatAfter
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
 	after, err := a.view.log.Committed(ctx, logtypes.Control)
 	if err != nil {
@@ -201,7 +211,20 @@ func (a *Admin) submit(ctx context.Context, r record) error {
 		return err
 	}
 	if waits {
-		if err := a.outwait(ctx, &r); err != nil {
+		err = a.outwait(ctx, &r)
+	} else {
+		r.Call.Waited, err = a.view.keylessWait(ctx, &r)
+	}
+	if err != nil {
+		return err
+	}
+	if r.Call.Waited > 0 {
+		ctx, cancel = context.WithTimeout(parent, appendTimeout+r.Call.Waited)
+		defer cancel()
+		if err := a.postpone(ctx, &r); err != nil {
+			return err
+		}
+		if err := refresh(ctx, &r); err != nil {
 			return err
 		}
 	}

@@ -78,7 +78,7 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	m.Backups, m.BackupRuns = nil, nil
 	m.CallsForgotten = 0 // the new log's stamps start afresh
 	for name, c := range m.Calls {
-		c.Position = 0 // and so may its positions
+		c.Position, c.Change.Position = 0, 0 // and so may its positions
 		m.Calls[name] = c
 	}
 	return m, nil

@@ -29,6 +29,9 @@ type call struct {
 	// Twins names the calls that ask the same of the target. A try without a key has an Outset too.
 	Twins  string          `json:"twins,omitempty"`
 	Outset logtypes.Outset `json:"outset,omitzero"`
+	// Sets is what it asks for. Waited is how far a wait has moved its Date: see logtypes.Keyless.
+	Sets   logtypes.Aspects `json:"sets,omitempty"`
+	Waited time.Duration    `json:"waited,omitempty"`
 }
 
 // callMemory is what is remembered of a target, of twins, or of a key.
@@ -39,6 +42,21 @@ type callMemory struct {
 	Position logtypes.Position `json:"position,omitempty"`
 	Content  string            `json:"content,omitempty"`
 	Verdict  verdict           `json:"verdict,omitzero"`
+	// A target has these too.
+	Keyless logtypes.Keyless    `json:"keyless,omitzero"`
+	Change  logtypes.LastChange `json:"change,omitzero"`
+}
+
+// after returns what is remembered of a target once a dated call on it has been recorded at pos.
+func (last callMemory) after(c call, pos logtypes.Position) callMemory {
+	if arrived := c.Latest.Add(-c.Waited); arrived > last.Arrived {
+		last.Arrived, last.Position = arrived, pos
+	}
+	last.Until = max(last.Until, c.Latest.Add(c.Life))
+	if c.Sets != 0 && c.Outset.Earliest != 0 {
+		last.Keyless = last.Keyless.With(c.Date, c.Outset, c.Sets)
+	}
+	return last
 }
 
 // target is empty for tokens: neither making nor revoking one can undo a later call.
@@ -50,6 +68,17 @@ func (r *record) target() string {
 		return "member " + r.Member.Name
 	}
 	return ""
+}
+
+// sets returns the aspects of its target that a record names.
+func (r *record) sets() (named logtypes.Aspects) {
+	if r.Op != opPutTenant {
+		return logtypes.AllAspects
+	}
+	for limit := range r.Limits {
+		named |= logtypes.Existence << (1 + limit%63) // limits that share a bit only wait for each other
+	}
+	return named
 }
 
 // date fills in the call of a record that an admin's request has led to. After must be set.
@@ -70,6 +99,7 @@ func (a *Admin) date(ctx context.Context, r *record) (err error) {
 		r.Call.Date, err = a.view.Clock.DateOfCall(ctx, clock.MaxLife)
 		if err == nil && r.Call.Earliest != 0 {
 			r.Call.Twins = hashToken("twins " + asked)[:32]
+			r.Call.Sets = r.sets() | logtypes.Existence
 			r.Call.Outset, err = clock.OutsetOf(ctx, r.Call.Date, func() (logtypes.Position, error) { return r.After, nil })
 		}
 	}
@@ -94,6 +124,40 @@ func (a *Admin) outwait(ctx context.Context, r *record) error {
 	date, err := a.view.Clock.Date(ctx, clock.MaxLife)
 	// Its outset tells this call's repeat, so others that came during the wait need not overtake it.
 	r.Call.Earliest, r.Call.Latest = r.Call.Earliest.Add(logtypes.RepeatAfter), max(r.Call.Latest, date.Latest)
+	return err
+}
+
+// keylessWait returns how long a dated call must wait, so that no first try without a key can undo it: see logtypes.Keyless.
+func (v *View) keylessWait(ctx context.Context, r *record) (time.Duration, error) {
+	// No call brings a removed member back.
+	if r.Call.Earliest == 0 || r.Op == opSetMember && r.Member.Status == Removed {
+		return 0, nil
+	}
+	if err := v.Sync(ctx); err != nil {
+		return 0, err
+	}
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if !v.machine.wouldChange(r) {
+		return 0, nil
+	}
+	last, changes := v.machine.Calls[r.target()], r.sets()
+	if _, exists := v.machine.Tenants[r.Tenant]; !exists {
+		changes = logtypes.AllAspects
+	}
+	return last.Keyless.Wait(r.Call.Date, changes, last.Arrived), nil
+}
+
+// postpone makes a call wait for its Waited.
+func (a *Admin) postpone(ctx context.Context, r *record) (err error) {
+	if err := clock.Postpone(ctx, &r.Call.Date, r.Call.Waited); err != nil {
+		return err
+	}
+	r.After, err = a.view.log.Committed(ctx, logtypes.Control) // as in outwait
+	if err != nil {
+		return unreachable(err)
+	}
+	_, err = a.view.Clock.Date(ctx, clock.MaxLife) // lastCall takes the call to be alive after After was read
 	return err
 }
 
@@ -128,13 +192,21 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 		return refuse(apierr.KeyReused, "this key was used for another change")
 	case known:
 		return first.Verdict
-	case c.IsLate(at) || c.IsOvertaken(last.Arrived),
-		c.Outset.Yields(m.Calls[c.Twins].Position, twin.Arrived, last.Arrived) && m.wouldChange(&r):
+	case c.IsLate(at) || c.IsOvertaken(last.Arrived):
+		return refuse(clock.ErrLate.Code, "%s", clock.ErrLate.Message)
+	case c.Outset.Yields(m.Calls[c.Twins].Position, twin.Arrived, last.Change.Other(last.Arrived, c.Waited)) && m.wouldChange(&r):
+		if last.Change.Covers(c.Outset, c.Sets) {
+			return verdict{}
+		}
 		return refuse(clock.ErrLate.Code, "%s", clock.ErrLate.Message)
 	case !c.Unchanged:
+		changes := c.Sets != 0 && m.wouldChange(&r)
 		v = m.change(pos, at, r)
 		if v.Code == "" {
 			m.audit(pos, max(at, c.Latest), r)
+		}
+		if v.Code == "" && changes {
+			last.Change = logtypes.LastChange{At: max(last.Change.At, c.Latest), Position: pos, Sets: c.Sets}
 		}
 	}
 	if v.Code == apierr.Unavailable || c.Earliest == 0 && c.Key == "" {
@@ -147,12 +219,12 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 	if m.Calls == nil {
 		m.Calls = map[string]callMemory{}
 	}
-	if c.Earliest != 0 && c.Latest > last.Arrived {
-		m.Calls[target] = callMemory{Until: c.Latest.Add(c.Life), Arrived: c.Latest, Position: pos}
+	if c.Earliest != 0 {
+		m.Calls[target] = last.after(c, pos)
 	}
 	if c.Twins != "" {
 		// A try that waits lives that much longer.
-		arrived := max(c.Latest, twin.Arrived)
+		arrived := max(c.Latest.Add(-c.Waited), twin.Arrived)
 		m.Calls[c.Twins] = callMemory{Until: arrived.Add(c.Life + logtypes.RepeatAfter), Arrived: arrived, Position: pos}
 	}
 	if c.Key != "" {

@@ -47,7 +47,13 @@ type Call struct {
 	// Twins, unless zero, names the calls that ask the same of Target. A try without a key has an Outset too.
 	Twins  Key
 	Outset logtypes.Outset
+	// Sets is what a call with Twins asks for, or zero if an earlier build made it. Waited is
+	// how far a wait for calls without a key has moved its Date: see logtypes.Keyless.
+	Sets   logtypes.Aspects
+	Waited time.Duration
 }
+
+func (call *Call) arrived() logtypes.Time { return call.Latest.Add(-call.Waited) }
 
 type callHash = [sha256.Size]byte
 
@@ -86,6 +92,14 @@ func NewCall(date logtypes.Date, tenant TenantID, kind, name, key, content strin
 func (call Call) WithTwins(content string, outset logtypes.Outset) Call {
 	if call.Earliest != 0 {
 		call.Twins, call.Outset = KeyOf(string(call.Target[:])+"twins "+content), outset
+	}
+	return call
+}
+
+// Setting returns a call with twins that says which aspects of its target it sets.
+func (call Call) Setting(aspects logtypes.Aspects) Call {
+	if call.Twins != (Key{}) {
+		call.Sets = aspects | logtypes.Existence
 	}
 	return call
 }
@@ -150,7 +164,7 @@ func (m *Machine) rememberKeyless(r *Delete, span uint32) uint32 {
 	return span
 }
 
-func (r *Delete) keylessTarget() Key { return KeyOf(string(r.Call.Target[:]) + "keyless") }
+func (r *Delete) keylessTarget() Key { return keylessName(r.Call.Target) }
 
 // growth rises whenever this shard takes events of a dataset, or the dataset may have spread to other shards.
 func (m *Machine) growth(id DatasetID) uint64 {
@@ -174,7 +188,7 @@ func (*NoteCall) apply(*Catalog) Verdict { return Verdict{} }
 func (r *NoteCall) code(c *codec) {
 	r.Call.code(c)
 	c.flag(&r.Missing)
-	c.sections(r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection())
+	c.sections(r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
 }
 
 // AskCall asks whether an earlier try under a call's key has succeeded.
@@ -197,6 +211,37 @@ func (q *AskCall) answer(m *Machine) {
 	q.Succeeded = known && v.Outcome == Applied
 }
 
+// AskKeyless asks what a change of some target must wait for: see logtypes.Keyless.
+type AskKeyless struct {
+	Target Key
+
+	Keyless logtypes.Keyless
+	// Last is when the last call of any kind arrived.
+	Last logtypes.Time
+}
+
+const kindAskKeyless kind = 220
+
+func (*AskKeyless) kind() kind     { return kindAskKeyless }
+func (q *AskKeyless) ask(c *codec) { c.raw(q.Target[:]) }
+
+func (q *AskKeyless) reply(c *codec) {
+	signed(c, &q.Keyless.Arrived)
+	number(c, &q.Keyless.Sets)
+	signed(c, &q.Last)
+}
+
+func (q *AskKeyless) answer(m *Machine) {
+	q.Keyless, q.Last = m.keylessOn(q.Target), m.calls[q.Target].arrived
+}
+
+func keylessName(target Key) Key { return KeyOf(string(target[:]) + "keyless") }
+
+func (m *Machine) keylessOn(target Key) logtypes.Keyless {
+	last := m.calls[keylessName(target)]
+	return logtypes.Keyless{Arrived: last.arrived, Sets: logtypes.Aspects(last.content)}
+}
+
 // callMemory is what is remembered of a target, or of a key.
 type callMemory struct {
 	until logtypes.Time
@@ -204,6 +249,7 @@ type callMemory struct {
 	// deletes without keys also has, in content, the dataset's growth at the last of them, and a second
 	// entry has their widest span there.
 	// Twins have the latest arrival among them, and the position of the last.
+	// A target's logtypes.Keyless and logtypes.LastChange have an entry each, with their Sets in content.
 	// A key has content, a hash unless an earlier build made its call, and a position unless that was Missing.
 	arrived  logtypes.Time
 	content  uint64
@@ -222,14 +268,33 @@ func (m *Machine) judgeCall(call *Call, judge func() Verdict) Verdict {
 	v := judge()
 	if v.changedState() {
 		m.rememberCall(call, m.catalog.Position)
+		m.rememberChange(call)
+	} else if change := m.lastChange(call); v.Outcome == Late && change.Covers(call.Outset, call.Sets) {
+		return Verdict{First: change.Position}
 	}
 	return v
+}
+
+func changeName(target Key) Key { return KeyOf(string(target[:]) + "change") }
+
+func (m *Machine) lastChange(call *Call) logtypes.LastChange {
+	last := m.lastCall(call, changeName(call.Target))
+	return logtypes.LastChange{At: last.arrived, Position: last.position, Sets: logtypes.Aspects(last.content)}
+}
+
+func (m *Machine) rememberChange(call *Call) {
+	if call.Sets == 0 {
+		return
+	}
+	at := max(call.Latest, m.lastChange(call).At)
+	m.putCall(changeName(call.Target), callMemory{until: at.Add(call.Life), arrived: at, position: m.catalog.Position, content: uint64(call.Sets)})
 }
 
 // yieldsToTwin is for a record that would take effect. One that is stale must be told so
 // instead, since its sender will look again, and may find that a twin has done its job.
 func (m *Machine) yieldsToTwin(call *Call) bool {
-	return call.Outset.Yields(m.calls[call.Twins].position, m.lastCall(call, call.Twins).arrived, m.lastCall(call, call.Target).arrived)
+	other := m.lastChange(call).Other(m.lastCall(call, call.Target).arrived, call.Waited)
+	return call.Outset.Yields(m.calls[call.Twins].position, m.lastCall(call, call.Twins).arrived, other)
 }
 
 // lastCall returns what is remembered of a target, unless the call proves that to be misdated.
@@ -277,8 +342,12 @@ func (m *Machine) rememberCall(call *Call, position logtypes.Position) {
 	m.rememberArrival(call, call.Target)
 	if call.Twins != (Key{}) {
 		// A try that waits lives that much longer.
-		arrived := max(call.Latest, m.lastCall(call, call.Twins).arrived)
+		arrived := max(call.arrived(), m.lastCall(call, call.Twins).arrived)
 		m.putCall(call.Twins, callMemory{until: arrived.Add(call.Life + logtypes.RepeatAfter), arrived: arrived, position: m.catalog.Position})
+	}
+	if call.Sets != 0 && call.Outset.Earliest != 0 {
+		k := m.keylessOn(call.Target).With(call.Date, call.Outset, call.Sets)
+		m.putCall(keylessName(call.Target), callMemory{until: k.Arrived.Add(call.Life), arrived: k.Arrived, content: uint64(k.Sets)})
 	}
 	if call.Key != (Key{}) {
 		until := call.WindowStart(m.catalog.Time).Add(call.KeyWindow)
@@ -287,11 +356,11 @@ func (m *Machine) rememberCall(call *Call, position logtypes.Position) {
 }
 
 func (m *Machine) rememberArrival(call *Call, target Key) {
-	if call.Latest <= m.lastCall(call, target).arrived {
+	if call.arrived() <= m.lastCall(call, target).arrived {
 		return
 	}
 	// Every try that this call overtakes is late by the time that it is forgotten.
-	last := callMemory{until: call.Latest.Add(call.Life), arrived: call.Latest}
+	last := callMemory{until: call.Latest.Add(call.Life), arrived: call.arrived()}
 	if last.arrived > m.catalog.Time {
 		last.position = m.catalog.Position
 	}
@@ -336,6 +405,14 @@ func (call *Call) twinsSection() section {
 		number(c, &call.Outset.Reached)
 		signed(c, &call.Outset.Earliest)
 		c.flag(&call.Outset.HeldUp)
+	}}
+}
+
+func (call *Call) setsSection() section {
+	return section{tagSets, call.Sets != 0, func(c *codec) {
+		number(c, &call.Sets)
+		signed(c, &call.Waited)
+		c.require(call.Sets != 0)
 	}}
 }
 

@@ -136,6 +136,25 @@ func TestStoredHistoryOfTwins(t *testing.T) {
 	fixture.Lines(t, "twins.history", h.lines)
 }
 
+// NT2. Three calls have waited for one without a key. The last finds that its twin and then another have gone first.
+func TestStoredHistoryOfWaits(t *testing.T) {
+	h := newStoredHistory(t)
+	home, reached := h.layout.Directory(7), h.last
+	for _, document := range []string{"a", "b", "c", "b"} {
+		date := h.dated(0)
+		call := NewCall(date, 7, "dashboard", "d", "", "").WithTwins(document, logtypes.Outset{Reached: reached, Earliest: date.Earliest}).Setting(logtypes.AllAspects)
+		if document != "a" {
+			call.Earliest, call.Latest, call.Waited = date.Earliest.Add(time.Second), date.Latest.Add(time.Second), time.Second
+		}
+		h.add(home, Applied, &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: document, Call: call})
+	}
+	if got := h.machines[home].tenant(7).dashboards["d"].Document; got != "c" {
+		t.Errorf("the dashboard is %q", got)
+	}
+	h.pinState("waits", home)
+	fixture.Lines(t, "waits.history", h.lines)
+}
+
 func TestAKeyFromTheFutureHoldsUpNoOthers(t *testing.T) {
 	h := newStoredHistory(t)
 	id := DatasetID{Tenant: 7, Name: "requests"}

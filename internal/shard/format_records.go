@@ -131,7 +131,7 @@ func blank[T any, P interface {
 
 var blanks = func() (byKind [256]func() message) {
 	for _, f := range []func() message{
-		blank[AskHoldings], blank[AskReceipt], blank[AskLacking], blank[AskProgress], blank[AskFieldBytes], blank[Postpone], blank[NoteCall], blank[AskCall],
+		blank[AskHoldings], blank[AskReceipt], blank[AskLacking], blank[AskProgress], blank[AskFieldBytes], blank[Postpone], blank[NoteCall], blank[AskCall], blank[AskKeyless],
 		blank[Data], blank[Compaction], blank[Restamp], blank[Delete], blank[Expire], blank[Configure],
 		blank[Adopt], blank[Open], blank[Settle], blank[Narrow], blank[Drop], blank[Enlist], blank[Purge],
 		blank[Mark], blank[Checkpoint], blank[Pin], blank[Evict], blank[Release], blank[Collected], blank[Reexpire],
@@ -265,7 +265,7 @@ func (r *Configure) code(c *codec) {
 	r.Dataset.code(c)
 	r.Settings.code(c)
 	r.Width.code(c)
-	c.sections(byTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection()))...)
+	c.sections(byTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection()))...)
 }
 
 func (r *Adopt) code(c *codec) {

@@ -22,7 +22,7 @@ func (r *PutRule) code(c *codec) {
 	list(c, &r.Addresses, codeAddress)
 	number(c, &r.Load)
 	c.require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
-	c.sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection())
+	c.sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
 }
 
 func (r *Evaluation) code(c *codec) {
@@ -53,7 +53,7 @@ func (r *PutDashboard) code(c *codec) {
 	c.text(&r.Name)
 	number(c, &r.Seen)
 	c.text(&r.Document)
-	c.sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection())
+	c.sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
 }
 
 func (r *PurgeTenant) code(c *codec) { number(c, &r.Tenant) }

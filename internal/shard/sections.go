@@ -75,6 +75,8 @@ const (
 // tagSettingsVersion is for Narrow.Version.
 const tagSettingsVersion tag = 50
 
+const tagSets tag = 60
+
 // sections codes those that are present, each behind its tag. They must be listed
 // by rising tag, and nothing may follow them.
 func (c *codec) sections(all ...section) {

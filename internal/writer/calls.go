@@ -15,13 +15,13 @@ func (c *Client) Date(ctx context.Context) (logtypes.Date, error) {
 }
 
 // callOn describes ctx's request, which changes a dataset's settings or drops it.
-func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string) (shard.Call, error) {
+func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string, sets logtypes.Aspects) (shard.Call, error) {
 	date, err := c.Clock.DateOfCall(ctx, clock.LifeFor(c.KeyWindow))
 	if err != nil {
 		return shard.Call{}, err
 	}
 	outset, err := clock.OutsetOf(ctx, date, func() (logtypes.Position, error) { return c.Log.Committed(ctx, c.Layout.Home(id)) })
-	return shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content).WithTwins(content, outset), err
+	return shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content).WithTwins(content, outset).Setting(sets), err
 }
 
 // outwait makes a call overtake all tries that arrived before it: see clock.Outwait.
@@ -30,6 +30,8 @@ func (c *Client) outwait(ctx context.Context, call *shard.Call) error {
 	if err != nil {
 		return err
 	}
+	// This wait takes the place of a shorter one.
+	call.Earliest, call.Latest, call.Waited = call.Earliest.Add(-call.Waited), call.Latest.Add(-call.Waited), 0
 	date, err := c.Date(ctx)
 	call.Latest = max(call.Latest, date.Latest)
 	// Its key or its outset tells this call's repeat, so it may count as arriving only now, as if the network
@@ -38,6 +40,22 @@ func (c *Client) outwait(ctx context.Context, call *shard.Call) error {
 		call.Earliest = call.Earliest.Add(logtypes.RepeatAfter)
 	}
 	return err
+}
+
+// awaitKeyless holds a call back until no first try without a key can undo its changes: see logtypes.Keyless.
+func (c *Client) awaitKeyless(ctx context.Context, id shard.DatasetID, call *shard.Call, changes logtypes.Aspects) (waited bool, err error) {
+	if call.Earliest == 0 || call.Waited > 0 {
+		return false, nil
+	}
+	q := shard.AskKeyless{Target: call.Target}
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil {
+		return false, err
+	}
+	call.Waited = q.Keyless.Wait(call.Date, changes, q.Last)
+	if call.Waited == 0 {
+		return false, nil
+	}
+	return true, clock.Postpone(ctx, &call.Date, call.Waited)
 }
 
 // appendCall is Append for a record that has a Call, which it may change. A try that is overtaken

@@ -18,7 +18,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // wide is a dataset of four partitions with events in all, and two nodes. The first can be stopped at any step.
@@ -37,6 +36,7 @@ func newWide(t *testing.T) *wide {
 	c.Clock = clocktest.Run(t, 0)
 	w := &wide{Client: c, t: t, logs: logs, first: New(c.Config)}
 	w.fill(24 * time.Hour)
+	time.Sleep(logtypes.RepeatAfter) // so that a test's first change need not wait for that one
 	return w
 }
 
@@ -451,11 +451,12 @@ func TestAPromptRepeatDoesNotUndoLaterSettings(t *testing.T) {
 	}
 }
 
-// A try that was held for so short a time looks just like the third call of TestSettingsAreSetBackAtOnce.
+// NT2. A try that was held for so short a time would look just like the third call of TestSettingsAreSetBackAtOnce.
+// So the later change must not be answered that soon.
 func TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings(t *testing.T) {
-	isolate.ExpectFailure(t, "NT2", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) { undoAfter(t, clock.UnnoticedStall/2) })
-	})
+	for _, pause := range []time.Duration{0, clock.UnnoticedStall / 2} {
+		simtime.Test(t, func(t *testing.T) { undoAfter(t, pause) })
+	}
 }
 
 func undoAfter(t *testing.T, pause time.Duration) {
@@ -494,16 +495,23 @@ func TestAPausedFirstTryUndoesNoSettings(t *testing.T) {
 	}
 }
 
-// What NT2's fix must not cost.
+// What NT2's fix must not cost: anything with keys, or without them a refusal, or the quota of 30 changes in a minute.
 func TestSettingsAreSetBackAtOnce(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		w, began := newWide(t), time.Now()
-		for range 10 {
+		for i := range 10 {
+			must(0, resize(clocktest.Arrive(t.Context(), fmt.Sprint("there", i)), w.Client, 2))
+			must(0, resize(clocktest.Arrive(t.Context(), fmt.Sprint("back", i)), w.Client, 4))
+		}
+		if time.Since(began) > 0 {
+			t.Errorf("with keys it took %v", time.Since(began))
+		}
+		for range 15 {
 			must(0, resize(t.Context(), w.Client, 2))
 			must(0, resize(t.Context(), w.Client, 4))
 		}
-		if time.Since(began) > 0 {
-			t.Errorf("it took %v", time.Since(began))
+		if time.Since(began) > 30*time.Second {
+			t.Errorf("without keys it took %v", time.Since(began))
 		}
 		// Nor is a call refused just for being held up.
 		late := clocktest.Arrive(t.Context(), "")
@@ -831,7 +839,7 @@ func TestAWaitDoesNotHideARepeatThatCameBeforeIt(t *testing.T) {
 			return err
 		}
 		w, ctx, later := newWide(t), t.Context(), make(chan error)
-		must(0, keep(ctx, w.Client, 2))
+		must(0, keep(clocktest.Arrive(ctx, "key"), w.Client, 2)) // without a key, the next would wait
 		must(0, keep(ctx, w.Client, 1))
 		go func() { later <- keep(ctx, w.Client, 48) }()
 		time.Sleep(clock.UnnoticedStall * 9 / 10)

@@ -330,7 +330,7 @@ func notFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no
 //
 // One record begins the drop, and from then on Settle finishes it, on whichever node.
 func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) error {
-	call, err := c.callOn(ctx, id, shard.DropContent)
+	call, err := c.callOn(ctx, id, shard.DropContent, logtypes.AllAspects)
 	if err != nil {
 		return err
 	}
@@ -338,6 +338,8 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	// Without a key this may be a repeat. And a drop ends a retention, as a change in Configure may.
 	if err == nil && (call.Key == shard.Key{} || s.Settings.Retention != 0) {
 		err = c.outwait(ctx, &call)
+	} else if err == nil && s.Exists {
+		_, err = c.awaitKeyless(ctx, id, &call, logtypes.AllAspects)
 	}
 	for existed := s.Exists; err == nil || errors.Is(err, errOvertaken); {
 		// A drop that is under way may have passed events that this one must take.

@@ -37,6 +37,16 @@ type Change struct {
 	Caller string
 }
 
+// sets returns the settings that the change names. Their bits are stored, and so must keep their places.
+func (ch Change) sets() (named logtypes.Aspects) {
+	for i, isNamed := range []bool{ch.Partitions != nil, ch.Retention != nil, ch.Autoscale != nil, ch.EraseWithin != nil} {
+		if isNamed {
+			named |= logtypes.Existence << (1 + i)
+		}
+	}
+	return named
+}
+
 func (ch Change) recordFor(id shard.DatasetID, s shard.Metadata) *shard.Configure {
 	r := &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To, Caller: ch.Caller}
 	if ch.Partitions != nil {
@@ -69,7 +79,7 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 	asked := ch
 	asked.Caller = ""
 	content, _ := json.Marshal(asked) // its types all encode
-	call, err := c.callOn(ctx, id, string(content))
+	call, err := c.callOn(ctx, id, string(content), ch.sets())
 	if err != nil {
 		return shard.Metadata{}, err
 	}
@@ -92,6 +102,17 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 		}
 		if s.Exists && r.Settings == s.Settings && r.Width == s.Route.To {
 			return s, c.noteCall(ctx, id, call, false)
+		}
+		if !waited {
+			changes := ch.sets()
+			if !s.Exists {
+				changes = logtypes.AllAspects
+			}
+			if held, err := c.awaitKeyless(ctx, id, &call, changes); err != nil {
+				return s, err
+			} else if held {
+				continue
+			}
 		}
 		if metered {
 			cl, err := c.admitChange(ctx, id, s, r.Width)

@@ -60,7 +60,7 @@ type Outset struct {
 
 // Yields reports whether a try must not change anything, since a twin may be its repeat. Once that
 // has been answered, whatever is left to change is the work of a later call. The last twin has the
-// given position and arrival, and the last call of any content on the same thing arrived at other.
+// given position and arrival, and the last call of any content on the same thing arrived, or ended a wait, at other.
 func (o Outset) Yields(position Position, arrived, other Time) bool {
 	switch {
 	case o.Earliest == 0:
@@ -73,4 +73,69 @@ func (o Outset) Yields(position Position, arrived, other Time) bool {
 	// The twin may have come just before this try, from a caller that sets something, changes it and
 	// sets it back. That is let through, but it gets no allowance for a wait.
 	return o.HeldUp || other > o.Earliest.Add(RepeatAfter)
+}
+
+// Aspects is a set of the parts of one thing that calls can set apart from each other, such as a dataset's settings.
+type Aspects uint64
+
+const (
+	// Existence is set by every call. The other bits are the caller's to assign.
+	Existence Aspects = 1
+	// AllAspects are changed by a call that creates, replaces or removes the thing.
+	AllAspects = ^Aspects(0)
+)
+
+// Keyless sums up the last calls without a key on one thing.
+//
+// Each may have been a repeat, whose first try a node holds for too short a time to notice. That
+// try would look like a new call, and undo a change that came in between. So such a change waits
+// until RepeatAfter has passed since they arrived. It then overtakes all their earlier tries.
+type Keyless struct {
+	// Arrived is the latest arrival among them, before any wait.
+	Arrived Time    `json:"arrived"`
+	Sets    Aspects `json:"sets"`
+}
+
+// With adds a call without a key. A wait has moved both ends of its date, but not its outset.
+func (k Keyless) With(d Date, o Outset, sets Aspects) Keyless {
+	arrived := d.Latest - (d.Earliest - o.Earliest)
+	if arrived >= k.Arrived.Add(RepeatAfter) || d.Precedes(k.Arrived) {
+		return Keyless{arrived, sets}
+	}
+	return Keyless{max(arrived, k.Arrived), k.Sets | sets}
+}
+
+// Wait returns how long after its arrival a call must wait before it changes some aspects. k must have been read
+// after that arrival. Calls that are recorded later are concurrent with this one, and so can't keep it waiting.
+// The last call of any kind on the thing arrived at other. A try that this has overtaken must not gain by a wait.
+func (k Keyless) Wait(d Date, changes Aspects, other Time) time.Duration {
+	if k.Sets&changes == 0 || d.Precedes(k.Arrived) || d.IsOvertaken(other) && !d.Precedes(other) {
+		return 0
+	}
+	return min(max(time.Duration(k.Arrived.Add(RepeatAfter)-d.Latest), 0), RepeatAfter)
+}
+
+// LastChange is the last call that changed a thing, as opposed to finding it as it wanted.
+type LastChange struct {
+	// At is the latest time at which such a call arrived, or ended its wait for Keyless.
+	At       Time     `json:"at"`
+	Position Position `json:"position"`
+	Sets     Aspects  `json:"sets"`
+}
+
+// Other returns the time to give to Outset.Yields, if the last call of any kind arrived at last. The end of a wait
+// counts only there, so that it overtakes no try that has no twin. And a try that has waited itself
+// heeds only changes, since calls that changed nothing are bound to have come meanwhile.
+func (c LastChange) Other(last Time, waited time.Duration) Time {
+	if waited > 0 {
+		return c.At
+	}
+	return max(last, c.At)
+}
+
+// Covers reports whether a try that must yield may succeed without effect. Calls that have waited wake together,
+// and would otherwise refuse each other. The change was made while the try was under way, and has set
+// all that it sets. So nobody can tell that the try did not take effect just before.
+func (c LastChange) Covers(o Outset, sets Aspects) bool {
+	return sets != 0 && o.Earliest != 0 && c.Position > o.Reached && sets&^c.Sets == 0
 }

@@ -1,0 +1,79 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+)
+
+func putLimits(limits quota.Change) func(context.Context, *Admin) error {
+	return func(ctx context.Context, a *Admin) error {
+		_, err := a.PutTenant(ctx, "acme", limits)
+		return err
+	}
+}
+
+// NT2. The first try waits in a socket, but only until its repeat and a later call have been answered.
+func TestAFirstTryThatWasHardlyHeldUpUndoesNoLaterCall(t *testing.T) {
+	add := func(ctx context.Context, a *Admin) error { return a.AddMember(ctx, logNode("d")) }
+	drain := func(ctx context.Context, a *Admin) error { return a.Retire(ctx, "d", Draining) }
+	drop := func(ctx context.Context, a *Admin) error { return a.DropTenant(ctx, "acme") }
+	for i, pair := range [][2]func(context.Context, *Admin) error{
+		{putLimits(quota.Change{quota.Datasets: 1}), putLimits(quota.Change{quota.Datasets: 2})}, {putLimits(nil), drop}, {drain, add}, {add, drain},
+	} {
+		for _, key := range []string{"", "key"} {
+			simtime.Test(t, func(t *testing.T) {
+				ctx, a, call, later := t.Context(), datingAdmin(t, newLog(), 0), pair[0], pair[1]
+				state := func() string {
+					wantCode(t, a.view.Sync(ctx), "")
+					return string(encode([]any{a.view.Tenants(), a.view.Members()}))
+				}
+				wantCode(t, add(ctx, a), "")
+				time.Sleep(logtypes.RepeatAfter)
+				first := clocktest.Arrive(ctx, "")
+				wantCode(t, call(ctx, a), "")
+				wantCode(t, later(clocktest.Arrive(ctx, key), a), "")
+				before := state()
+				_ = call(first, a)
+				if after := state(); after != before {
+					t.Errorf("call %d, before one with key %q, turned %v into %v", i, key, before, after)
+				}
+			})
+		}
+	}
+}
+
+func TestCallsOnOtherLimitsDoNotWait(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		a, began := datingAdmin(t, newLog(), 0), time.Now()
+		for _, limits := range []quota.Change{nil, {quota.Datasets: 1}, {quota.Datasets: 1}, {quota.Dashboards: 1}, nil} {
+			wantCode(t, putLimits(limits)(t.Context(), a), "")
+		}
+		if time.Since(began) > 0 {
+			t.Errorf("they took %v", time.Since(began))
+		}
+	})
+}
+
+func TestCallsThatWaitAreNotRefusedForIt(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		ctx, a := t.Context(), datingAdmin(t, newLog(), 0)
+		var calls sync.WaitGroup
+		wantCode(t, a.AddMember(ctx, logNode("d")), "")
+		calls.Go(func() { wantCode(t, a.Retire(ctx, "d", Draining), "") })
+		for i := range int64(30) {
+			calls.Go(func() { wantCode(t, putLimits(quota.Change{quota.Datasets: 1 + i%3})(ctx, a), "") })
+			time.Sleep(100 * time.Millisecond)
+			if i == 5 {
+				wantCode(t, a.AddMember(ctx, logNode("e")), "")
+			}
+		}
+		calls.Wait()
+	})
+}
