@@ -493,6 +493,43 @@ func TestDatasetsAreMadeWhileShardsAreSlow(t *testing.T) {
 	}
 }
 
+// SC2.
+func TestManyDatasetsAreMadeAtOnceWhileShardsAreSlow(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 1200 * time.Millisecond, 2500 * time.Millisecond} {
+		for _, gap := range []time.Duration{0, 330 * time.Millisecond} {
+			for _, byBatch := range []bool{false, true} {
+				simtime.Test(t, func(t *testing.T) {
+					l := newLimited(t, quota.Limits{})
+					l.log.SetHook(func(ctx context.Context, call logtest.Call) error {
+						// If all shards were as slow as the slowest, even a lone create would run out of time.
+						isSlow := delay < 2*time.Second || call.Shard == shard.Layout{Shards: testShards}.Directory(acme.ID)
+						if isSlow && call.Method == "Inspect" && !call.Done {
+							beat.Sleep(ctx, delay)
+						}
+						return ctx.Err()
+					})
+					errs := make([]error, 60)
+					var creates sync.WaitGroup
+					for i := range errs {
+						creates.Go(func() {
+							if name := fmt.Sprint("d", i); byBatch {
+								_, errs[i] = l.send(name, "", `{"n":1}`)
+							} else {
+								errs[i] = l.resize(name, 2)
+							}
+						})
+						time.Sleep(gap)
+					}
+					creates.Wait()
+					if errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil }); len(errs) > 0 {
+						t.Errorf("with reads of %v and gaps of %v, %d creates failed (by a batch: %v): %v", delay, gap, len(errs), byBatch, errs[0])
+					}
+				})
+			}
+		}
+	}
+}
+
 func TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt(t *testing.T) {
 	isolate.ExpectFailure(t, "NV4", isolate.Limits{}, func(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {

@@ -56,6 +56,8 @@ type claim struct {
 	// shardBytes is what that shard listed for the tenant just before, and shardFields for the dataset.
 	shardBytes  int64
 	shardFields []shard.FieldHash
+	// shardAsked is when it was asked for those.
+	shardAsked moment
 
 	// step is how long its check gives each shard to answer.
 	step time.Duration
@@ -127,12 +129,12 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 	if c.Limits == nil {
 		return nil, nil
 	}
-	q := shard.AskHoldings{Tenant: id.Tenant, FieldsOf: id.Name}
+	q, asked := shard.AskHoldings{Tenant: id.Tenant, FieldsOf: id.Name}, now()
 	_, err := shard.Ask(ctx, c.Log, to, &q)
 	if err != nil {
 		return nil, err
 	}
-	cl := &claim{dataset: id.Name, creates: to == c.Layout.Home(id), span: 1, at: to, shardFields: q.Fields}
+	cl := &claim{dataset: id.Name, creates: to == c.Layout.Home(id), span: 1, at: to, shardFields: q.Fields, shardAsked: asked}
 	for _, h := range q.Holdings {
 		cl.shardBytes += h.FieldBytes
 		cl.creates = cl.creates && (h.Name != id.Name || !h.Exists)
@@ -205,17 +207,22 @@ func (c *Client) admit(ctx context.Context, tenant shard.TenantID, cl *claim) er
 		return nil
 	}
 	cl.step = surveyStep
-	for began := time.Now(); ; cl.step = patientStep {
-		err := c.admitOnce(ctx, tenant, cl)
+	for began, asked := time.Now(), now(); ; cl.step = patientStep {
+		err := c.admitOnce(ctx, tenant, cl, asked)
+		// The time may have gone in waiting for other claims' surveys, so each claim gets one patient try.
+		wasPatient := cl.step == patientStep
 		// The account is unlocked between tries, so that the tenant's other claims get their turn.
-		if !errors.Is(err, errUnsure) || time.Since(began)+patientStep > unsureFor || !beat.Sleep(ctx, restAfterRefusal) {
+		if !errors.Is(err, errUnsure) || wasPatient && time.Since(began)+patientStep > unsureFor || !beat.Sleep(ctx, restAfterRefusal) {
 			return err
+		}
+		if wasPatient { // until then, any patient survey since the first try will do
+			asked = now()
 		}
 	}
 }
 
-func (c *Client) admitOnce(ctx context.Context, tenant shard.TenantID, cl *claim) error {
-	asked, a, limits := now(), c.account(tenant), c.Limits(tenant)
+func (c *Client) admitOnce(ctx context.Context, tenant shard.TenantID, cl *claim, asked moment) error {
+	a, limits := c.account(tenant), c.Limits(tenant)
 	select {
 	case a.lock <- struct{}{}:
 		defer func() { <-a.lock }()
@@ -383,11 +390,16 @@ func (c *Client) admitNames(ctx context.Context, tenant shard.TenantID, a *accou
 		if set != nil {
 			a.restSince(ctx, set.began)
 		}
-		set = &fieldSet{began: now()}
-		var err error
-		set.names, err = c.FieldNames(ctx, shard.DatasetID{Tenant: tenant, Name: cl.dataset})
-		if err != nil {
-			return err
+		// A new dataset lies in its home alone, which has just been read. Reading
+		// that again, with the account locked, would make creates take turns at the log.
+		set = &fieldSet{began: cl.shardAsked, names: map[shard.FieldHash]bool{}}
+		if !cl.creates || a.survey.spans[cl.dataset] > 0 {
+			set.began = now()
+			var err error
+			set.names, err = c.FieldNames(ctx, shard.DatasetID{Tenant: tenant, Name: cl.dataset})
+			if err != nil {
+				return err
+			}
 		}
 		set.surveyed = len(set.names)
 		set.addSurveyed(cl.shardFields)
