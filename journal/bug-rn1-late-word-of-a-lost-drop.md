@@ -14,4 +14,4 @@ The home lost the drop, and the dataset went on. The node woke and told the seco
 So a shard that has never had the dataset is first told only its name, as default settings of version 1, and hears of the drop after the home has taken the change of width. A node that gets that far has left a trace which the round finds.
 If that shard loses the trace too, the log refuses the node's next record, which is from an earlier history.
 
-**Not covered.** Late settings without a drop, for a dataset that no shard knew at the recovery, can still tie with the first settings of the next dataset of that name. That is older than this bug and clears nothing. It was seen by reading, and not tried.
+Late settings without a drop had the same cause: see [SC1](bug-sc1-late-settings-of-a-lost-dataset.md). Since its fix, the name is told with no version.

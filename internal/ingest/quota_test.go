@@ -521,7 +521,8 @@ func TestManyDatasetsAreMadeAtOnceWhileShardsAreSlow(t *testing.T) {
 						time.Sleep(gap)
 					}
 					creates.Wait()
-					if errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil }); len(errs) > 0 {
+					errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+					if len(errs) > 0 {
 						t.Errorf("with reads of %v and gaps of %v, %d creates failed (by a batch: %v): %v", delay, gap, len(errs), byBatch, errs[0])
 					}
 				})

@@ -73,11 +73,16 @@ func (p Part) MayHaveJoined(offset uint32, home Route) bool {
 // Parts returns the shard's part of each dataset that it has had a share in.
 func (m *Machine) Parts() (parts []Part) {
 	for _, id := range m.catalog.Datasets() {
-		if p := m.part(id); p.Metadata.Exists || p.Metadata.Route.Change > 0 || p.Metadata.Settings.Version > 0 || p.HasBlocks {
+		if p := m.part(id); !p.IsNameOnly() {
 			parts = append(parts, p)
 		}
 	}
 	return parts
+}
+
+// IsNameOnly reports whether the shard only lists the dataset, or has been told that it is about to spread there.
+func (p Part) IsNameOnly() bool {
+	return !p.Metadata.Exists && p.Metadata.Route.Change == 0 && p.Metadata.Settings.Version == 0 && !p.HasBlocks
 }
 
 func (m *Machine) part(id DatasetID) Part {

@@ -198,6 +198,7 @@ func (r *Reconcile) apply(c *Catalog) Verdict {
 // AskRoutes asks a shard what a round needs to know of it. An unreconciled shard answers it.
 type AskRoutes struct {
 	Reconciliation
+	// Parts has those that are only a name too, since a round must skip the versions of such a dataset.
 	Parts []Part
 }
 
@@ -230,7 +231,10 @@ func isPartOfARound(q Question) bool {
 }
 
 func (q *AskRoutes) answer(m *Machine) {
-	q.Reconciliation, q.Parts = m.reconciliation, m.Parts()
+	q.Reconciliation, q.Parts = m.reconciliation, nil
+	for _, id := range m.catalog.Datasets() {
+		q.Parts = append(q.Parts, m.part(id))
+	}
 }
 
 func (q *AskStrayReceipts) answer(m *Machine) {

@@ -170,9 +170,11 @@ func (r *reconciler) survey(ctx context.Context) ([]*spreadDataset, error) {
 	for s, q := range r.shards {
 		for _, part := range q.Parts {
 			if byID[part.Dataset] == nil {
-				byID[part.Dataset] = &spreadDataset{id: part.Dataset, latest: part.Metadata, parts: map[logtypes.Shard]shard.Part{}}
+				byID[part.Dataset] = &spreadDataset{id: part.Dataset, latest: part.Metadata, extent: 1, parts: map[logtypes.Shard]shard.Part{}}
 			}
-			byID[part.Dataset].add(r.Layout, logtypes.Shard(s), part)
+			if !part.IsNameOnly() {
+				byID[part.Dataset].add(r.Layout, logtypes.Shard(s), part)
+			}
 		}
 	}
 	for _, d := range byID {
@@ -191,7 +193,7 @@ func (d *spreadDataset) add(layout shard.Layout, at logtypes.Shard, part shard.P
 	if offset == 0 {
 		d.home = s
 	}
-	if s.Settings.Version > d.latest.Settings.Version {
+	if len(d.parts) == 0 || s.Settings.Version > d.latest.Settings.Version {
 		d.latest = s
 	}
 	d.lastChange = max(d.lastChange, s.Route.Change)

@@ -29,6 +29,7 @@ type story struct {
 	logs  *logtest.Log
 	calls []string
 	// interrupts has some first rounds of reconciliation cut short.
+	// Which ones depends on a position, so a new record can shift that. Cutting one short at the home may have a repeat refused (CK8).
 	interrupts bool
 }
 
@@ -102,7 +103,7 @@ func (s *story) lose(to cut) {
 	for spared := range logtypes.Shard(2) {
 		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
 			if r, _ := shard.Decode(call.Record); r != nil && call.Shard != s.Layout.Partition(id, uint32(1-spared)) {
-				if _, mends := r.(*shard.Reconcile); mends && s.interrupts && to[0]%3 == logtypes.Position(spared) {
+				if _, mends := r.(*shard.Reconcile); mends && s.interrupts && (to[0]+2)%3 == logtypes.Position(spared) {
 					return log.ErrUnavailable
 				}
 			}

@@ -127,7 +127,7 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 				return s, err
 			}
 		}
-		if err := c.tellOfDrop(ctx, id, s, r.Width); err != nil {
+		if err := c.prepareShards(ctx, id, s, r.Width); err != nil {
 			return s, err
 		}
 		r.Settings.Version++
@@ -145,28 +145,31 @@ func keepsLonger(before, after shard.Settings) bool {
 	return before.Retention != 0 && (after.Retention == 0 || after.Retention > before.Retention)
 }
 
-// tellOfDrop comes before a dataset grows. A shard that had left the read set before a drop
+// prepareShards comes before a dataset grows. A shard that had left the read set before a drop
 // still has the old dataset's fields and expiry, and must lose those before any query reads it.
 //
-// A shard that has never had the dataset is told only its name, and hears of the drop after the home has taken the change.
-// So a round of reconciliation finds the dataset, and skips its versions, before a paused node can bring word
-// of a drop that the home has lost. Otherwise that could outrank the home, and a restore would clear the dataset.
+// A shard that has never had the dataset is told only its name, and hears the rest after the home has taken the change.
+// So a round of reconciliation finds the dataset, and skips its versions, before a paused node can bring settings or word
+// of a drop that the home has lost. Otherwise those could outrank the next dataset of that name, and expire or clear it.
 // A shard that has had the dataset may have got it only after such a round. So the home is asked again: if it
 // still has the drop, any round that follows its loss comes later, and finds the dataset in that shard.
-func (c *Client) tellOfDrop(ctx context.Context, id shard.DatasetID, s shard.Metadata, w shard.Width) error {
-	if s.Settings.LastDrop == 0 || c.Layout.Span(w) <= s.Span {
+func (c *Client) prepareShards(ctx context.Context, id shard.DatasetID, s shard.Metadata, w shard.Width) error {
+	if c.Layout.Span(w) <= s.Span {
 		return nil
 	}
-	return forEach(c.Layout.ReadSet(id, c.Layout.Span(w))[s.Span:], func(_ int, to logtypes.Shard) error {
+	return forEach(c.Layout.ReadSet(id, c.Layout.Span(w))[max(s.Span, 1):], func(_ int, to logtypes.Shard) error {
 		there := shard.AskMetadata{Dataset: id}
 		if _, err := shard.Ask(ctx, c.Log, to, &there); err != nil {
 			return err
 		}
 		adopt := shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}
-		if there.Metadata.Settings.Version == 0 {
+		switch {
+		case there.Metadata.Settings.Version == 0:
+			// This may come late too, so it has no version that could tie with real settings.
 			adopt.Settings, adopt.Route = shard.DefaultSettings, there.Metadata.Route
-			adopt.Settings.Version = 1 // a finished drop leaves a higher one
-		} else {
+		case s.Settings.LastDrop == 0:
+			return nil
+		default:
 			home, err := c.Metadata(ctx, id)
 			if err != nil || home.Settings.Version != s.Settings.Version || home.Settings.LastDrop != s.Settings.LastDrop {
 				return err // the home will refuse the change of width too
@@ -180,20 +183,18 @@ func (c *Client) tellOfDrop(ctx context.Context, id shard.DatasetID, s shard.Met
 // Resize changes the width for the autoscaler. It does nothing if the settings
 // are no longer those that the decision rested on.
 func (c *Client) Resize(ctx context.Context, id shard.DatasetID, seen shard.Settings, w shard.Width) error {
-	if seen.LastDrop != 0 {
-		s, err := c.Metadata(ctx, id)
-		if err != nil || s.Settings != seen || s.Unsettled() {
-			return err
-		}
-		if err := c.tellOfDrop(ctx, id, s, w); err != nil {
-			return err
-		}
+	s, err := c.Metadata(ctx, id)
+	if err != nil || s.Settings != seen || s.Unsettled() {
+		return err
+	}
+	if err := c.prepareShards(ctx, id, s, w); err != nil {
+		return err
 	}
 	seen.Version++
 	if _, err := c.Append(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: seen, Width: w}); err != nil {
 		return err
 	}
-	_, err := c.Settle(ctx, id)
+	_, err = c.Settle(ctx, id)
 	return err
 }
 
