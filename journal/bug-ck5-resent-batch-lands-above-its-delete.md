@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: wrong answer
-- Test: `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat` and `TestABackupThatFindsNoCutIsStillWhole` in internal/backup. `TestALostBatchThatIsSentAgainStaysDeleted` in internal/writer is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order
-- Cost: A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots three times. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s
-- Known issue: After `recover --accept-loss`, or the restore of a backup that warned of this or that an earlier build made, a batch that was lost is saved anew when it is sent again, even if a later delete or drop that took its events has survived. That call's repeat does not take them. Follow docs/operations.md: repeat drops and deletes first, and leave out of the batches the events that those took.
+- Test: `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat`, `TestABackupFindsACutOrFails`, `TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut` and `TestARefusedRunLeavesNoStates` in internal/backup. `TestALostBatchThatIsSentAgainStaysDeleted` in internal/writer is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order
+- Cost: A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots four times and fails. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s
+- Known issue: After `recover --accept-loss`, or the restore of a backup that an earlier build made, a batch that was lost is saved anew when it is sent again, even if a later delete or drop that took its events has survived. That call's repeat does not take them. Follow docs/operations.md: repeat drops and deletes first, and leave out of the batches the events that those took.
 
 **How it showed.** In the check from outside. A shard lost a batch, the home kept a later delete, and the dataset had been narrowed. All was sent again in order, as the runbook then said. The batch was saved in the home, above the delete, whose repeat changed nothing.
 
@@ -26,6 +26,13 @@ with a delete, a drop or a change of settings, it holds every call and batch of 
 - *Further passes of confirmed positions* alone never end under constant calls, since each pass takes in new ones. In the test they used up all 32 rounds.
 - So the passes are bounded by the calls themselves: what a shard took after it had heard of a call did not precede that call. Over 1,000 seeds of the test, that took 2 to 6 rounds.
 
-**What is left for backups.** The run says so if it finds no cut in two tries, and falls back on reading shards again. That happens if calls overlap for 32 rounds, which no test has reached, if a log is trimmed under it,
-or if a shard has so many keys that [its snapshot leaves some out](bug-nz1-large-shards-had-no-backup.md) and the replay then judges a record differently. That last case has no test.
+**No backup without a cut.** At first a run that found none in two tries read the shards again, finished, and warned. Now it tries four times and then fails, which leaves the last backup as it was.
+
+- *A log is trimmed under it.* The next try starts from new snapshots and pins.
+- *Calls overlap for 32 rounds.* With 16 clients deleting without a pause in each of 6 datasets, one run in 20 needed a second try, and none a third. With 4 clients none took over 7 rounds.
+- *[A snapshot leaves keys out](bug-nz1-large-shards-had-no-backup.md).* Such a state refused batches that the log had saved, and had another digest of its keys at each mark, so a large shard would never have had a cut.
+  The replay now takes the log's verdict on whether a key was new (`Machine.Follow`), and still checks every other verdict.
+
+A run that failed or was refused also left its shards' states in the place. Pruning removes those, but in a place that refuses the cluster no run gets that far. So a run now removes its own, unless it may have written its manifest.
+
 A batch that was still unanswered when the delete was sent may be missing, and land above it. The two were concurrent, so either order is right.

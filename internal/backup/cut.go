@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -199,17 +198,10 @@ func (r *run) bringForward(ctx context.Context, s logtypes.Shard) error {
 	}
 	limited, cancel := context.WithTimeout(ctx, retryFor)
 	defer cancel()
-	err = r.read(limited, s, t.from, position, func(e logtypes.Entry) error {
-		verdict, err := machine.Apply(e.Position, e.Time, e.Record)
-		if err == nil && !bytes.Equal(verdict, e.Verdict) {
-			err = fmt.Errorf("shard %d judged record %d differently: it has more keys than a backup holds, or runs another build", s, e.Position)
-		}
-		return err
-	})
-	if err != nil {
+	if err := r.read(limited, s, t.from, position, machine.Follow); err != nil {
 		return err
 	}
 	var q shard.AskSnapshot
 	machine.Answer(&q)
-	return r.keepState(ctx, s, position, machine, q.Snapshot)
+	return r.keepState(ctx, s, position, machine, q.Snapshot, true)
 }

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,6 +43,28 @@ type busyCluster struct {
 	ticks    atomic.Int64
 	mu       sync.Mutex
 	requests []*request
+	oddities
+}
+
+type oddities struct {
+	// abridged has snapshots leave out every batch's key, and has each batch sent twice.
+	abridged bool
+	// deleters is how many more clients send deletes to each dataset.
+	deleters int
+}
+
+func (b *busyCluster) Inspect(ctx context.Context, s logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
+	if !b.abridged || s == logtypes.Control || ctx.Value(requestKey{}) != nil {
+		return b.Log.Inspect(ctx, s, question)
+	}
+	var q shard.AskSnapshot // the run asks a shard nothing else
+	position, err := shard.Ask(ctx, b.Log, s, &q)
+	m := shard.NewMachine(shard.Layout{Shards: busyShards}, s)
+	if err := cmp.Or(err, m.Restore(q.Snapshot), m.Restore(m.Abridged(0))); err != nil {
+		return nil, 0, err
+	}
+	answer, err := m.Inspect(question)
+	return answer, position, err
 }
 
 func (b *busyCluster) Append(ctx context.Context, s logtypes.Shard, record []byte) (log.Appended, error) {
@@ -75,8 +99,12 @@ func (b *busyCluster) send(ctx context.Context, c *writer.Client, id shard.Datas
 	b.do(ctx, id, "batch", func(ctx context.Context) error {
 		batch := shard.Batch{Key: shard.KeyOf(fmt.Sprint(b.ticks.Add(1))), Keyed: true}
 		to, err := c.Route(ctx, id, batch.Key)
+		block := writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}}
 		if err == nil {
-			_, err = c.Save(ctx, id, to, writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}})
+			_, err = c.Save(ctx, id, to, block)
+		}
+		if err == nil && b.abridged {
+			_, err = c.Save(ctx, id, to, block)
 		}
 		return err
 	})
@@ -96,18 +124,30 @@ func (b *busyCluster) work(ctx context.Context, c *writer.Client, id shard.Datas
 			b.do(ctx, id, "drop", func(ctx context.Context) error { return c.Drop(ctx, id, "") })
 			continue
 		}
-		b.do(ctx, id, "delete", func(ctx context.Context) error {
-			_, err := c.Delete(ctx, id, writer.Deletion{Where: "b < 1", Force: true, Key: fmt.Sprint(b.ticks.Add(1))})
-			return err
-		})
+		b.delete(ctx, c, id)
 	}
+}
+
+func (b *busyCluster) delete(ctx context.Context, c *writer.Client, id shard.DatasetID) {
+	b.do(ctx, id, "delete", func(ctx context.Context) error {
+		_, err := c.Delete(ctx, id, writer.Deletion{Where: "b < 1", Force: true, Key: fmt.Sprint(b.ticks.Add(1))})
+		return err
+	})
 }
 
 // readBusyCluster returns a run that has read the shards while clients worked, and the tick at which it began.
 // before is called ahead of each of the run's own calls.
 func readBusyCluster(t *testing.T, seed uint64, before func(*busyCluster, logtest.Call)) (b *busyCluster, r *run, began int64) {
+	b, r, began, err := tryBusyCluster(t, seed, oddities{}, before)
+	if err != nil {
+		t.Fatalf("seed %d: %v", seed, err)
+	}
+	return b, r, began
+}
+
+func tryBusyCluster(t *testing.T, seed uint64, odd oddities, before func(*busyCluster, logtest.Call)) (b *busyCluster, r *run, began int64, err error) {
 	layout := shard.Layout{Shards: busyShards}
-	b = &busyCluster{Log: logtest.New(func(s logtypes.Shard) log.Machine {
+	b = &busyCluster{oddities: odd, Log: logtest.New(func(s logtypes.Shard) log.Machine {
 		if s == logtypes.Control {
 			return control.NewMachine()
 		}
@@ -139,6 +179,13 @@ func readBusyCluster(t *testing.T, seed uint64, before func(*busyCluster, logtes
 	for i := range uint64(6) {
 		id := shard.DatasetID{Tenant: 1, Name: fmt.Sprint("d", i)}
 		clients.Go(func() { b.work(ctx, c, id, rand.New(rand.NewPCG(seed, 1+i))) })
+		for range odd.deleters {
+			clients.Go(func() {
+				for ctx.Err() == nil {
+					b.delete(ctx, c, id)
+				}
+			})
+		}
 		clients.Go(func() { // a sender that does not wait for the calls
 			for seed%2 == 1 && ctx.Err() == nil {
 				b.send(ctx, c, id)
@@ -154,10 +201,7 @@ func readBusyCluster(t *testing.T, seed uint64, before func(*busyCluster, logtes
 		blocks:   make([][]shard.Upload, busyShards), pins: map[logtypes.Shard]logtypes.Position{},
 	}
 	began = b.ticks.Add(1)
-	if err := r.takeSnapshots(ctx); err != nil {
-		t.Fatal(err)
-	}
-	return b, r, began
+	return b, r, began, r.takeSnapshots(ctx)
 }
 
 func (q *request) isWhollyIn(m *Manifest) bool {
@@ -203,42 +247,120 @@ func TestABackupHoldsAllThatPrecededACallInIt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			b, r, began := readBusyCluster(t, seed, func(*busyCluster, logtest.Call) {})
 			checkStates(t, b, r, began)
-			if r.noCut != nil {
-				t.Errorf("seed %d: %v", seed, r.noCut)
-			}
-			kinds := map[string]bool{}
-			for _, call := range b.requests {
-				if call.kind == "batch" || !call.isPartlyIn(r.manifest) {
-					continue
-				}
-				kinds[call.kind] = true
-				for _, q := range b.requests {
-					if q.dataset == call.dataset && q.answered != 0 && q.answered < call.sent && !q.isWhollyIn(r.manifest) {
-						t.Fatalf("seed %d: the backup at %v has a %s at %v, and lacks an earlier %s at %v", seed, r.manifest.Positions, call.kind, call.first, q.kind, q.last)
-					}
-				}
-			}
-			if len(kinds) != 3 {
+			if kinds := checkCut(t, seed, b, r); len(kinds) != 3 {
 				t.Errorf("seed %d had only %v", seed, kinds)
 			}
 		})
 	}
 }
 
-// The log is trimmed under the run, as when its pin is evicted, at each of its reads from the nth on.
-func TestABackupThatFindsNoCutIsStillWhole(t *testing.T) {
+// checkCut returns the kinds of call that the backup has.
+func checkCut(t *testing.T, seed uint64, b *busyCluster, r *run) map[string]bool {
+	kinds := map[string]bool{}
+	for _, call := range b.requests {
+		if call.kind == "batch" || !call.isPartlyIn(r.manifest) {
+			continue
+		}
+		kinds[call.kind] = true
+		for _, q := range b.requests {
+			if q.dataset == call.dataset && q.answered != 0 && q.answered < call.sent && !q.isWhollyIn(r.manifest) {
+				t.Fatalf("seed %d: the backup at %v has a %s at %v, and lacks an earlier %s at %v", seed, r.manifest.Positions, call.kind, call.first, q.kind, q.last)
+			}
+		}
+	}
+	return kinds
+}
+
+// CK5. The log is trimmed under the run, as when its pin is evicted: at one of its reads, or at each from that one on.
+func TestABackupFindsACutOrFails(t *testing.T) {
 	for _, nth := range []int32{1, 2} {
-		synctest.Test(t, func(t *testing.T) {
-			var reads atomic.Int32
-			b, r, began := readBusyCluster(t, 1, func(b *busyCluster, call logtest.Call) {
-				if call.Method == "Read" && call.Shard == busyShards-1 && reads.Add(1) >= nth {
-					_ = b.Trim(t.Context(), call.Shard, 1<<30)
+		for _, lasting := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				var reads atomic.Int32
+				b, r, began, err := tryBusyCluster(t, 1, oddities{}, func(b *busyCluster, call logtest.Call) {
+					if call.Method != "Read" || call.Shard != busyShards-1 {
+						return
+					}
+					if n := reads.Add(1); n == nth || lasting && n > nth {
+						_ = b.Trim(t.Context(), call.Shard, 1<<30)
+					}
+				})
+				if lasting != (err != nil) || lasting && !strings.Contains(err.Error(), "consistent cut") {
+					t.Fatalf("with trims from read %d on (lasting: %v), the run got %v", nth, lasting, err)
+				}
+				if !lasting {
+					checkStates(t, b, r, began)
+					checkCut(t, 1, b, r)
 				}
 			})
-			checkStates(t, b, r, began)
-			if r.noCut == nil {
-				t.Error("the run does not say that it found no cut")
+		}
+	}
+}
+
+// CK5 and NZ1. Every batch is sent twice and logs are marked, so the replay meets each verdict that rests on receipts.
+func TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut(t *testing.T) {
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) {
+			b, r, began, err := tryBusyCluster(t, seed, oddities{abridged: true}, func(b *busyCluster, call logtest.Call) {
+				if call.Method == "Committed" {
+					_, _ = b.Log.Append(t.Context(), call.Shard, shard.Encode(&shard.Mark{}))
+				}
+			})
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
 			}
+			checkStates(t, b, r, began)
+			checkCut(t, seed, b, r)
+			for i, position := range r.manifest.Positions {
+				checkAgainstWholeState(t, b, r, logtypes.Shard(i), position)
+			}
+		})
+	}
+}
+
+// checkAgainstWholeState checks that a shard's state has the log's catalog, and would save none of its batches a second time.
+func checkAgainstWholeState(t *testing.T, b *busyCluster, r *run, s logtypes.Shard, position logtypes.Position) {
+	b.SetHook(nil)
+	whole := shard.NewMachine(shard.Layout{Shards: busyShards}, s)
+	var saved []*shard.Data
+	got, err := r.to.Machine(t.Context(), r.manifest, s)
+	err = cmp.Or(err, r.read(t.Context(), s, 0, position, func(e logtypes.Entry) error {
+		record, _ := shard.Decode(e.Record)
+		v, _ := shard.DecodeVerdict(e.Verdict)
+		if data, ok := record.(*shard.Data); ok && v.Outcome == shard.Applied {
+			saved = append(saved, data)
+		}
+		_, err := whole.Apply(e.Position, e.Time, e.Record)
+		return err
+	}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, want := whole.Catalog().Encode()
+	if _, digest := got.Catalog().Encode(); digest != want {
+		t.Errorf("the catalog of shard %d is not the log's", s)
+	}
+	for _, data := range saved {
+		at, stamp := got.Position()
+		data.Block.Blob.Unique[0]++
+		data.FieldsSince = 0
+		encoded, _ := got.Apply(at+1, stamp, shard.Encode(data))
+		if v, err := shard.DecodeVerdict(encoded); err != nil || v.Outcome == shard.Applied {
+			t.Fatalf("shard %d would save a batch twice: %v", s, err)
+		}
+	}
+}
+
+// CK5. There is never a moment without a delete under way in each dataset.
+func TestABackupFindsACutAmidOverlappingDeletes(t *testing.T) {
+	for seed := range uint64(2) {
+		synctest.Test(t, func(t *testing.T) {
+			b, r, began, err := tryBusyCluster(t, seed, oddities{deleters: 4}, func(*busyCluster, logtest.Call) {})
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			checkStates(t, b, r, began)
+			checkCut(t, seed, b, r)
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,10 +32,8 @@ const (
 	concurrentSnapshots = 8
 	concurrentCopies    = 8
 	concurrentPins      = 256
-	// cutTries is how often a consistent cut is sought, each time from new snapshots. Failing that,
-	// mostRetakes bounds the rounds in which all shards that are behind others are read again,
-	// and mostHomeRetakes those that follow, for the homes alone.
-	cutTries, mostRetakes, mostHomeRetakes = 2, 2, 16
+	// cutTries is how often a consistent cut is sought, each time from new snapshots.
+	cutTries = 4
 	// Pins are renewed several times within the time after which retention evicts one.
 	pinEvery, hurriedPinEvery = 5 * time.Second, 500 * time.Millisecond
 	cleanupTimeout            = 5 * time.Second
@@ -67,8 +66,6 @@ type Result struct {
 	CopiedBlocks, CopiedBytes int64
 	// Removed counts the objects that only earlier backups, or unfinished runs, needed.
 	Removed int
-	// NoCut, if set, says why the shards could not be brought to a consistent cut (see cut.go).
-	NoCut error
 }
 
 // run is one backup while it is made.
@@ -84,11 +81,11 @@ type run struct {
 	noted     int
 	notedRuns []string
 	reader    string
-	noCut     error
-	// blocks, parts and tails are by shard.
+	// blocks and tails are by shard.
 	tails  []*tail
 	blocks [][]shard.Upload
-	parts  []map[shard.DatasetID]shard.Part
+	// mayBeFinished is set once the manifest may have been written.
+	mayBeFinished bool
 
 	mu sync.Mutex
 	// pins has the position that each shard is to be held at. Zero holds it where it is.
@@ -114,6 +111,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if err := r.begin(ctx); err != nil {
 		return nil, err
 	}
+	defer r.discardStates(ctx)
 	defer r.unpinAll(ctx)
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -132,7 +130,6 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if err != nil {
 		return nil, err
 	}
-	result.NoCut = r.noCut
 	r.note(ctx)
 	if err := lease.check(ctx); err != nil {
 		return nil, err
@@ -140,6 +137,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if options.Rewind {
 		r.manifest.RewindTo = time.Now().UTC()
 	}
+	r.mayBeFinished = true
 	text, _ := json.MarshalIndent(r.manifest, "", "  ")
 	if err := to.write(ctx, manifestName(r.manifest.Number), append(text, '\n')); err != nil {
 		return nil, err
@@ -287,28 +285,20 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 	return r.to.write(ctx, r.manifest.stateName(logtypes.Control), snapshot)
 }
 
-// readShards settles for snapshots from different moments if it must. Those still hold all that was acknowledged before the run.
-func (r *run) readShards(ctx context.Context) error {
-	r.parts, r.tails = make([]map[shard.DatasetID]shard.Part, r.from.File.Shards), make([]*tail, r.from.File.Shards)
+// readShards fails if it finds no cut. Snapshots from different moments would hold all that was acknowledged before the
+// run, but after their restore a batch that is sent again could bring deleted events back, and they would replace a sound backup.
+func (r *run) readShards(ctx context.Context) (err error) {
+	r.tails = make([]*tail, r.from.File.Shards)
 	defer func() { r.tails = nil }()
-	for try := 0; ; try++ {
+	for range cutTries {
 		if err := eachShard(ctx, r.allShards(), concurrentSnapshots, r.takeSnapshot); err != nil {
 			return err
 		}
-		if try == cutTries {
-			break
-		}
-		r.noCut = r.cut(ctx)
-		if r.noCut == nil {
+		if err = r.cut(ctx); err == nil {
 			return nil
 		}
 	}
-	for round := range mostRetakes + mostHomeRetakes {
-		if err := eachShard(ctx, slices.Collect(maps.Keys(r.behind(round >= mostRetakes))), concurrentSnapshots, r.takeSnapshot); err != nil {
-			return err
-		}
-	}
-	return nil
+	return fmt.Errorf("the shards could not be brought to a consistent cut in %d tries, so run it again: %w", cutTries, err)
 }
 
 func (r *run) allShards() (all []logtypes.Shard) {
@@ -325,29 +315,6 @@ func eachShard(ctx context.Context, shards []logtypes.Shard, atOnce int, do func
 		calls.Go(func() error { return do(ctx, s) })
 	}
 	return calls.Wait()
-}
-
-// behind returns the shards whose snapshot is from before a drop or a change of width that another's
-// is from after. A restore mends that too, but it can't bring back the keys that the earlier one lacks (see shard/drops.go).
-//
-// While widths keep changing, some shard is always behind. So the last rounds are only for the homes that would
-// refuse repeats of deletes (see shard.Doubts). One round does that for one dataset, however busy.
-func (r *run) behind(homesOnly bool) map[logtypes.Shard]bool {
-	layout, behind := shard.Layout{Shards: uint32(len(r.parts))}, map[logtypes.Shard]bool{}
-	for i, parts := range r.parts {
-		s := logtypes.Shard(i)
-		for id, p := range parts {
-			at, part := layout.Home(id), p.Metadata
-			switch home := r.parts[at][id].Metadata; {
-			case homesOnly && (!p.HasBlocks || !p.MayHaveJoined(layout.Offset(id, s), home.Route)):
-			case part.Route.Change > home.Route.Change || part.Settings.LastDrop > home.Settings.LastDrop:
-				behind[at] = true
-			case part.Route.Change < home.Route.Change && !home.Route.Changing() && slices.Contains(layout.ReadSet(id, layout.Span(part.Route.To)), s):
-				behind[s] = true // it still takes batches by a route that has ended
-			}
-		}
-	}
-	return behind
 }
 
 func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
@@ -375,24 +342,36 @@ func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 		return fmt.Errorf("backup %d there has records of shard %d that 'recover --accept-loss' gave up, and may be their only copy: "+
 			"restore that backup, or choose another place", p.Number, s)
 	}
+	again := r.tails[s] != nil
 	r.tails[s] = &tail{catalog: machine.Catalog(), from: position, through: position, deletes: map[shard.DatasetID]logtypes.Position{}}
-	return r.keepState(ctx, s, position, machine, q.Snapshot)
+	return r.keepState(ctx, s, position, machine, q.Snapshot, again)
 }
 
-// keepState makes a snapshot of the machine the backup's state of its shard.
-func (r *run) keepState(ctx context.Context, s logtypes.Shard, position logtypes.Position, machine *shard.Machine, snapshot []byte) error {
+// keepState makes a snapshot of the machine the backup's state of its shard. again says that it may have one already.
+func (r *run) keepState(ctx context.Context, s logtypes.Shard, position logtypes.Position, machine *shard.Machine, snapshot []byte, again bool) error {
 	r.setPin(s, position)
 	r.manifest.Positions[s], r.blocks[s] = position, machine.LiveBlocks()
-	if r.parts[s] != nil {
+	if again {
 		if err := r.to.remove(ctx, []string{r.manifest.stateName(s)}); err != nil {
 			return err
 		}
 	}
-	r.parts[s] = map[shard.DatasetID]shard.Part{}
-	for _, part := range machine.Parts() {
-		r.parts[s][part.Dataset] = part
-	}
 	return r.to.write(ctx, r.manifest.stateName(s), snapshot)
+}
+
+// discardStates follows a run that made no backup. No later run can use them, and in a place that
+// refuses this cluster none would ever prune them. Those of a run that was killed are left to pruning.
+func (r *run) discardStates(ctx context.Context) {
+	if r.mayBeFinished {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	names, _ := r.to.list(ctx, statePrefix)
+	own := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, statePrefix+r.manifest.Run+"-") })
+	for batch := range slices.Chunk(own, removeBatch) {
+		_ = r.to.remove(ctx, batch)
+	}
 }
 
 func (r *run) copyBlocks(ctx context.Context) (*Result, error) {

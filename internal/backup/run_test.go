@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -281,4 +282,32 @@ func TestABackupOfRecordsThatWereGivenUpIsNotPruned(t *testing.T) {
 			}
 		})
 	}
+}
+
+// CK5. No run of that cluster will ever get as far as pruning there.
+func TestARefusedRunLeavesNoStates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		to, file := &Destination{folder(t.TempDir())}, cluster.File{ID: "id"}
+		if err := backUp(t, file, 20, to); err != nil {
+			t.Fatal(err)
+		}
+		before, _ := to.list(t.Context(), statePrefix)
+		err := backUp(t, file, 10, to)
+		if after, _ := to.list(t.Context(), statePrefix); err == nil || len(before) != 2 || !slices.Equal(before, after) {
+			t.Errorf("the run got %v, and the states %v became %v", err, before, after)
+		}
+	})
+}
+
+// A run that may have written its manifest must keep its states, as one that is killed does.
+func TestTheNextBackupRemovesTheStatesOfAnUnfinishedRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, file, logs := folder(t.TempDir()), cluster.File{ID: "id"}, newLogs()
+		for _, to := range []objects{withoutManifests{dir}, dir} {
+			err := appendAndBackUp(t, file, logs, 10, &Destination{to})
+			if states, _ := dir.list(t.Context(), statePrefix); len(states) != 2 || (err == nil) != (to == dir) {
+				t.Errorf("a run got %v, and left %v", err, states)
+			}
+		}
+	})
 }

@@ -57,9 +57,6 @@ func (c *Backup) Run(ctx context.Context) error {
 	fmt.Printf("Backup %d holds everything that was acknowledged before %s: %s blocks, %s. Copied %s blocks, %s. Removed %s objects that no backup needs.\n",
 		result.Number, result.Began.Format(time.RFC3339), humanize.Comma(result.Blocks), humanize.IBytes(uint64(result.Bytes)),
 		humanize.Comma(result.CopiedBlocks), humanize.IBytes(uint64(result.CopiedBytes)), humanize.Comma(int64(result.Removed)))
-	if result.NoCut != nil {
-		fmt.Fprintf(os.Stderr, "Of the calls made while it ran, it may hold a delete or a drop and lack a batch from just before that (see docs/backup.md): %v\n", result.NoCut)
-	}
 	if err != nil {
 		return fmt.Errorf("the backup is finished, but older ones were not all removed: %w", err)
 	}

@@ -52,6 +52,10 @@ func (m *Machine) Check(record []byte) error {
 
 // Apply judges the next record, and returns an encoded [Verdict].
 func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, encoded []byte) ([]byte, error) {
+	return m.applyBy(m.judge, pos, at, encoded)
+}
+
+func (m *Machine) applyBy(judge func(Record) Verdict, pos logtypes.Position, at logtypes.Time, encoded []byte) ([]byte, error) {
 	record, err := Decode(encoded)
 	if err != nil {
 		return nil, err
@@ -60,7 +64,7 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, encoded []byte)
 
 	name, uploads := uploadOf(record)
 	if !uploads {
-		return m.judge(record).encode(), nil
+		return judge(record).encode(), nil
 	}
 	if name.Era < m.catalog.OpenEra {
 		return void(EraClosed).encode(), nil
@@ -70,7 +74,7 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, encoded []byte)
 		v.First = first.position
 		return v.encode(), err
 	}
-	verdict := m.judge(record).encode()
+	verdict := judge(record).encode()
 	if m.uploads == nil {
 		m.uploads = map[BlobID]firstVerdict{}
 	}
@@ -194,6 +198,12 @@ func (m *Machine) data(r *Data) Verdict {
 	if conflicts := m.reconciliation.keyless(r); conflicts != nil {
 		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 	}
+	return m.saveBatches(r)
+}
+
+// saveBatches is for a record whose keys are all new.
+func (m *Machine) saveBatches(r *Data) Verdict {
+	c, mem := m.catalog, m.memory(r.Dataset)
 	for _, b := range r.Batches {
 		if b.Keyed {
 			mem.batches.add(Receipt{b.Key, b.Content, b.Tail, c.shard, c.Position, b.windowStart(c.Time)})

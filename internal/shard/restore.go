@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -43,6 +44,35 @@ func (m *Machine) abridged(maxBytes int) *Machine {
 		short.memories[id], excess = &mem, excess-count
 	}
 	return &short
+}
+
+// Abridged is the snapshot that a backup would get, if it could hold only so many bytes.
+func (m *Machine) Abridged(maxBytes int) []byte { return m.abridged(maxBytes).Snapshot(nil) }
+
+// Follow applies a log's next entry to a state from [AskSnapshot]. That may be abridged, so it takes the log's
+// word for the two things that rest on receipts: whether a batch's key was new, and a mark's digest of the keys.
+// In all else it must reach the log's verdict. After an error the machine must be discarded.
+func (m *Machine) Follow(e logtypes.Entry) error {
+	logged, err := DecodeVerdict(e.Verdict)
+	if err != nil {
+		return err
+	}
+	verdict, err := m.applyBy(func(record Record) Verdict {
+		if r, ok := record.(*Data); ok && (logged.Outcome == Applied || logged.Outcome == KeyConflict) {
+			m.memory(r.Dataset).forget(m.catalog.Time, r.KeyWindow, m.catalog.isHome(r.Dataset))
+			if logged.Outcome == KeyConflict {
+				return logged
+			}
+			return m.saveBatches(r)
+		}
+		v := m.judge(record)
+		v.Keys = logged.Keys
+		return v
+	}, e.Position, e.Time, e.Record)
+	if err == nil && !bytes.Equal(verdict, e.Verdict) {
+		err = fmt.Errorf("shard %d judged record %d differently: run the build that the cluster runs", m.catalog.shard, e.Position)
+	}
+	return err
 }
 
 // GaveUp reports whether the record at a position went in an accepted loss.
