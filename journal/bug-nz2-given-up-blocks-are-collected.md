@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: lost data
-- Test: `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` and `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem` in internal/retention, `TestStoredHistoryOfSparing` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard; `TestGivenUpBlocksOutlastADeleteOfOtherEvents` in internal/retention is expected to fail
-- Cost: a new kind of shard record, which a recovery appends to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s
-- Known issue: After `recover --accept-loss`, the blocks of the events that were given up are kept for 3.5 days at most (half of the cluster's shortest `erase_within`), and only until a tenant is dropped, or a delete, drop or retention erases events of a dataset that they might hold, which is any that has had several partitions or whose shard has lost records; if you hope to salvage them, copy the blob nodes' folders, or the bucket, first.
+- Test: `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard; `TestGivenUpBlocksOutlastADropOfAnotherDataset` in internal/retention is expected to fail
+- Cost: two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent
+- Known issue: After `recover --accept-loss`, the blocks of the events that were given up are kept for 3.5 days at most (half of the cluster's shortest `erase_within`). A block goes sooner if a delete matches any of its rows or can't be checked against it within 10 s, or a retention reaches its oldest event, and all go when a tenant or a dataset is dropped. That counts every dataset that they might hold, which is any that has had several partitions or whose shard has lost records; if you hope to salvage them, copy the blob nodes' folders, or the bucket, first.
 
 ## How it showed
 
@@ -20,13 +20,17 @@ A recovery appends `Spare` to every shard. One that lost records notes the eras 
 
 | In any shard | Then |
 | --- | --- |
-| A delete is retired, which is just before its rows are collected, or was awaiting collection at the recovery. A drop of a dataset is such a delete | All go |
+| A delete is retired, which is just before its rows are collected, or was awaiting collection at the recovery | All go but the blocks that are searched, and have no row that matches it |
+| A dataset is dropped, or a delete's text goes without such a search | All go |
 | A tenant is purged, or a tenant or a dataset was dropped since those eras began, even before the recovery | All go |
 | A retention reaches a block's oldest event | That block goes. While any dataset has a retention, so does every blob that is not a block |
 | Half of the shortest `erase_within` has passed since the recovery, or 3.5 days | All go |
 
 A dataset is left out of that table if its route has never changed and its home has never lost a record. Nothing of it can then have been in any other shard.
-Its deletes still count if they were awaiting collection at the recovery, or if a dataset that does count has ever retired a delete in the same shard, since a shard keeps one sum for all.
+
+The search is made by a retention worker, at the latest just before it collects the delete's text. It appends `Cleared` to the delete's shard, with the blocks that may stay, up to 8,192. The shard keeps those that every search has listed.
+That answers the objection to this design, that a block may be away during the search and return when the text has gone: it is on no list, so it goes. So does one that could not be read in time, and whatever is not a block.
+The result is in the log, so it outlasts the worker. After a recovery that an earlier build made, any delete still ends the sparing.
 
 While it spares anything, the worker checks these every 30 s and searches at once if need be, so an erasure does not wait for the usual 10 minutes. A worker that has just started does wait for its first search.
 A shard that does not answer does not end the sparing, and does not keep the others from ending it.
@@ -36,7 +40,7 @@ A shard that does not answer does not end the sparing, and does not keep the oth
 **Keeping the blocks for good conflicts with promises 26 and 75.** Let a lost compaction merge event A, which only lost records had, with event B, which the survivor has too. Its output is A's only copy. Now B is deleted.
 Those promises want B's bytes off every disk within `erase_within`, and a blob is immutable, so that block must go. A can outlast that only if the block is rewritten without B, which needs the delete's condition applied to a block of no known dataset, and a place for the result. That is a salvage command, which does not exist.
 
-**An erasure in a dataset that may be among them ends the sparing, even if they have none of its rows.** That is more than the promises need, and the expected failure shows it.
+**A drop of a dataset that may be among them ends the sparing, even if they have none of its rows,** and its retention and `erase_within` count likewise. That is more than the promises need, and the expected failure shows it.
 A block does not name its dataset. The records that did are the lost ones, and they may also have created a dataset or spread one to the shard, so that its later deletes never come there.
 These ways to narrow it were looked at:
 
@@ -44,5 +48,5 @@ These ways to narrow it were looked at:
 | --- | --- |
 | Leave out the datasets that can't be there | Done, as above. For one that has been wider, no shard keeps how wide it has ever been |
 | Let no delete end the sparing, since that ends at half of `erase_within` anyway | Tried: the expected failure passes, and the tests that the blocks go with a delete fail. The delete would leave `GET …/deletes`, which says that it is erased, while its rows may stay for days. To keep it listed would hold its place in `pending_deletes` meanwhile, and so refuse new deletes |
-| Search the spared blocks for each delete's rows, and keep those with none | Not built. A block whose copies are all away during the search is found later, when the condition's text has had to be erased. So the log would have to list each block that was cleared, and a retention worker would have to run tenants' conditions |
-| Put a hash of the dataset in each block's name | Not built. It helps only with blocks written from then on, and not with a delete of other events in the same dataset |
+| Search the spared blocks for each delete's rows, and keep those with none | Done, as above. It can't help with a drop or a retention, which go by dataset and not by anything in a row |
+| Put a hash of the dataset in each block's name | Not built. It is what is left to try, for drops and retentions. It changes how every blob is named, and helps only with blocks written from then on |

@@ -294,7 +294,8 @@ func (r *run) readShards(ctx context.Context) (err error) {
 		if err := eachShard(ctx, r.allShards(), concurrentSnapshots, r.takeSnapshot); err != nil {
 			return err
 		}
-		if err = r.cut(ctx); err == nil {
+		err = r.cut(ctx)
+		if err == nil {
 			return nil
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -40,6 +42,14 @@ type sparing struct {
 	failure  error
 	// weakest is the claim of all the blobs that it has spared, or nil.
 	weakest *claim
+	blobs   []shard.BlobID // those
+
+	surveys singleflight.Group
+}
+
+// bestClaim is that of a blob whose events no retention reaches.
+func bestClaim(s shard.Spared) claim {
+	return claim{recovered: s.Since, lostFrom: logtypes.Time(s.From) * logtypes.Time(time.Second), oldest: never}
 }
 
 // holds reports whether a claim is still good at a time, if nothing changes until then.
@@ -62,12 +72,15 @@ func expires(e shard.Erasures) bool { return e.Retention > 0 || e.ExpiredBefore 
 
 // surveyErasures returns what the shards that answer say, and an error if some did not. They are all
 // asked at once, and none's failure cancels the rest, so that dead shards hide no erasure in live ones.
+// It searches the spared blocks for the deletes that call for that.
 func (n *Node) surveyErasures(ctx context.Context) (all shard.Erasures, err error) {
 	answers := make([]shard.AskSpared, n.cfg.Layout.Shards)
+	limited, cancel := context.WithTimeout(ctx, choreLimit/3)
+	defer cancel()
 	var g errgroup.Group
 	for s := range answers {
 		g.Go(func() error {
-			_, err := shard.Ask(ctx, n.cfg.Log, logtypes.Shard(s), &answers[s])
+			_, err := shard.Ask(limited, n.cfg.Log, logtypes.Shard(s), &answers[s])
 			return err
 		})
 	}
@@ -75,6 +88,7 @@ func (n *Node) surveyErasures(ctx context.Context) (all shard.Erasures, err erro
 	for _, q := range answers {
 		all.Add(q.Erasures)
 	}
+	all.Add(n.clear(ctx, answers, all))
 	return all, err
 }
 
@@ -84,8 +98,6 @@ func (n *Node) erasuresOfThisSearch(ctx context.Context) (shard.Erasures, error)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.surveyed {
-		ctx, cancel := context.WithTimeout(ctx, choreLimit/3)
-		defer cancel()
 		s.erasures, s.failure = n.surveyErasures(ctx)
 		s.surveyed = true
 	}
@@ -101,7 +113,7 @@ func (n *Node) withoutSpared(ctx context.Context, s logtypes.Shard, orphans []sh
 	}
 	// A blob whose claim would end before the next search goes in this one.
 	nextSearch := n.client.LogTime().Add(n.timing.orphans)
-	best := claim{recovered: q.Since, lostFrom: logtypes.Time(q.From) * logtypes.Time(time.Second), oldest: never}
+	best := bestClaim(q.Spared)
 	if !n.holds(best, q.Erasures, nextSearch) {
 		return orphans, nil
 	}
@@ -133,12 +145,15 @@ func (n *Node) withoutSpared(ctx context.Context, s logtypes.Shard, orphans []sh
 			if err != nil {
 				return err
 			}
-			holds := n.holds(c, erasures, nextSearch)
+			holds := n.holds(c, erasures, nextSearch) && !erasures.Takes(b)
 			n.sparing.mu.Lock()
 			defer n.sparing.mu.Unlock()
-			if w := n.sparing.weakest; !holds {
+			if !holds {
 				doomed = append(doomed, b)
-			} else if w == nil {
+				return nil
+			}
+			n.sparing.blobs = append(n.sparing.blobs, b)
+			if w := n.sparing.weakest; w == nil {
 				n.sparing.weakest = &c
 			} else {
 				*w = claim{min(w.recovered, c.recovered), min(w.lostFrom, c.lostFrom), min(w.oldest, c.oldest)}
@@ -152,32 +167,41 @@ func (n *Node) withoutSpared(ctx context.Context, s logtypes.Shard, orphans []sh
 
 // oldestEvent returns anyTime for a blob that is not a readable block.
 func (n *Node) oldestEvent(ctx context.Context, name string) (logtypes.Time, error) {
+	header, err := n.header(ctx, name)
+	if header == nil {
+		return anyTime, err
+	}
+	return logtypes.Time(header.MinTime), nil
+}
+
+// header returns neither a header nor an error for a blob that is not a readable block.
+func (n *Node) header(ctx context.Context, name string) (*block.Header, error) {
 	data, err := n.cfg.Blobs.Get(ctx, name, 0, block.PrefixBytes)
 	if err == nil {
 		length, notABlock := block.HeaderBytes(data)
 		if notABlock != nil {
-			return anyTime, nil
+			return nil, nil
 		}
 		data, err = n.cfg.Blobs.Get(ctx, name, 0, int64(length))
 	}
 	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrInvalid) {
-		return anyTime, nil
+		return nil, nil
 	}
 	if err != nil {
-		return 0, fmt.Errorf("reading the header of %s: %w", name, err)
+		return nil, fmt.Errorf("reading the header of %s: %w", name, err)
 	}
 	header, damage := block.ReadHeader(data)
 	if damage != nil {
-		return anyTime, nil
+		return nil, nil
 	}
-	return logtypes.Time(header.MinTime), nil
+	return header, nil
 }
 
 // beginSearch forgets what the last search has learnt.
 func (s *sparing) beginSearch() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.weakest, s.surveyed = nil, false
+	s.weakest, s.blobs, s.surveyed = nil, nil, false
 }
 
 // awaitSearch waits for the period of the search, or until ctx ends. If the last search spared anything,
@@ -185,14 +209,12 @@ func (s *sparing) beginSearch() {
 func (n *Node) awaitSearch(ctx context.Context) (urgent bool) {
 	s := &n.sparing
 	s.mu.Lock()
-	weakest := s.weakest
+	weakest, spared := s.weakest, s.blobs
 	s.mu.Unlock()
 	due := time.Now().Add(n.timing.orphans)
 	for weakest != nil && time.Until(due) > n.timing.sparing && beat.Sleep(ctx, n.timing.sparing) {
-		limited, cancel := context.WithTimeout(ctx, choreLimit/3)
-		erasures, _ := n.surveyErasures(limited) // the search reports a silent shard
-		cancel()
-		if !n.holds(*weakest, erasures, n.client.LogTime()) {
+		erasures, _ := n.surveyErasures(ctx) // the search reports a silent shard
+		if !n.holds(*weakest, erasures, n.client.LogTime()) || slices.ContainsFunc(spared, erasures.Takes) {
 			return true
 		}
 	}

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -136,6 +138,49 @@ func TestDeadShardsHideNoErasureInALiveOne(t *testing.T) {
 			if erasures, err := n.erasuresOfThisSearch(t.Context()); !erasures.Begun || err == nil {
 				t.Errorf("with calls that fail after %v, got %+v, %v", patience, erasures, err)
 			}
+		})
+	}
+}
+
+// NZ2. The delete is erased by a worker that has spared nothing yet, and another takes over. Of the
+// blobs without its rows, one is not a block, and one is away until the delete's text has gone.
+func TestOnlyBlocksThatWereSearchedOutlastADelete(t *testing.T) {
+	for _, erasAreOpen := range []bool{false, true} {
+		simtime.Test(t, func(t *testing.T) {
+			ctx := t.Context()
+			a, logs := beforeALoss(t, 2)
+			last := a.append(a.lost, &shard.Release{})
+			clear, _ := a.upload(a.lost, 0)
+			matching, _ := a.upload(a.lost, time.Hour)
+			away, _ := a.upload(a.lost, 0)
+			checkpoint, _ := a.upload(a.lost, 0)
+			awayBytes, err := a.store.Get(ctx, away, 0, blob.ToEnd)
+			a.must(cmp.Or(err, a.store.Delete(ctx, []string{away, checkpoint}), a.store.Put(ctx, checkpoint, []byte("age = '1h0m0s'"))))
+			a.must(logs.Lose(a.lost, last))
+			a.must(a.writer.Reconcile(ctx))
+
+			n := a.newWorker(logs, 0)
+			n.timing.orphans = 24 * time.Hour
+			if !erasAreOpen {
+				time.Sleep(2 * time.Minute)
+				a.append(a.lost, &shard.Release{})
+			}
+			a.retire(a.deleteWhere("age = '1h0m0s'", shard.Interval{}))
+			if erasAreOpen {
+				_, err := n.surveyErasures(ctx)
+				a.must(err)
+			}
+			stop := a.run(n)
+			time.Sleep(time.Hour)
+			stop()
+			if left, err := a.writer.Unerased(ctx, a.id); len(left) > 0 || err != nil {
+				t.Fatalf("the delete has not been erased: %v, %v", left, err)
+			}
+			a.must(a.store.Put(ctx, away, awayBytes))
+			defer a.run(a.newWorker(logs, 0))()
+			time.Sleep(25 * time.Minute)
+			a.expect(true, clear)
+			a.expect(false, matching, away, checkpoint)
 		})
 	}
 }

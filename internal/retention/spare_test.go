@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -84,7 +85,7 @@ func (a *afterALoss) must(err error) {
 
 func (a *afterALoss) upload(s logtypes.Shard, age time.Duration) (name string, u shard.Upload) {
 	at := logtypes.TimeOf(time.Now().Add(-age))
-	data, err := block.Build([]block.Row{{Time: int64(at), Fields: map[string]any{"a": "b"}}}, block.Fast)
+	data, err := block.Build([]block.Row{{Time: int64(at), Fields: map[string]any{"a": "b", "age": age.String()}}}, block.Fast)
 	a.must(err)
 	u = shard.Upload{Rows: 1, MinTime: at, MaxTime: at}
 	u.Blob, err = a.writer.NewBlob(a.Context(), s, 0)
@@ -135,13 +136,19 @@ func (a *afterALoss) resize(width shard.Width) {
 	a.must(err)
 }
 
-// eraseADelete has a delete that matches nothing retired.
-func (a *afterALoss) eraseADelete() {
-	a.append(a.home, &shard.Restamp{Dataset: a.id, Stamp: a.delete(shard.Interval{}), Blocks: []shard.BlockID{1}})
+// eraseADelete has a delete retired that matches the given-up blocks' events.
+func (a *afterALoss) eraseADelete() { a.retire(a.delete(shard.Interval{})) }
+
+func (a *afterALoss) retire(at logtypes.Position) {
+	a.append(a.home, &shard.Restamp{Dataset: a.id, Stamp: at, Blocks: []shard.BlockID{1}})
 }
 
 func (a *afterALoss) delete(covers shard.Interval) logtypes.Position {
-	return a.append(a.home, &shard.Delete{Dataset: a.id, Where: "a = 'c'", Covers: covers, KeyWindow: time.Hour, Meaning: shard.Meaning{Dialect: 1}})
+	return a.deleteWhere("a = 'b'", covers)
+}
+
+func (a *afterALoss) deleteWhere(where string, covers shard.Interval) logtypes.Position {
+	return a.append(a.home, &shard.Delete{Dataset: a.id, Where: where, Key: shard.KeyOf(where), Covers: covers, KeyWindow: time.Hour, Meaning: shard.Meaning{Dialect: 1}})
 }
 
 func TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem(t *testing.T) {
@@ -217,11 +224,32 @@ func TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem(t *testing.T
 	}
 }
 
-// A block is erased whole or not at all, and nothing says that these are not of the dataset with the delete, or have none of its rows.
+// NZ2.
 func TestGivenUpBlocksOutlastADeleteOfOtherEvents(t *testing.T) {
+	testAfterALoss(t, func(a *afterALoss) {
+		a.retire(a.deleteWhere("a = 'c'", shard.Interval{}))
+		time.Sleep(time.Hour)
+		a.expect(true, a.young, a.old)
+		if left, err := a.writer.Unerased(a.Context(), a.id); len(left) > 0 || err != nil {
+			a.Errorf("the delete has not been erased: %v, %v", left, err)
+		}
+		a.retire(a.deleteWhere("age = '240h0m0s'", shard.Interval{}))
+		a.expectSoon(a.old)
+		a.retire(a.deleteWhere("a = 'd'", shard.Interval{}))
+		time.Sleep(time.Hour)
+		a.expect(true, a.young)
+		a.retire(a.deleteWhere("missing IS NULL", shard.Interval{}))
+		a.expectSoon(a.young)
+	})
+}
+
+// NZ2. Nothing says that the blocks are not of the dataset that is dropped.
+func TestGivenUpBlocksOutlastADropOfAnotherDataset(t *testing.T) {
 	isolate.ExpectFailure(t, "NZ2", isolate.Limits{}, func(t *testing.T) {
 		testAfterALoss(t, func(a *afterALoss) {
-			a.eraseADelete()
+			other := shard.DatasetID{Tenant: 1, Name: "other"}
+			_, err := a.writer.Configure(a.Context(), other, writer.Change{Partitions: new(shard.Width(2))})
+			a.must(cmp.Or(err, a.writer.Drop(a.Context(), other, "token")))
 			time.Sleep(time.Hour)
 			a.expect(true, a.young, a.old)
 		})

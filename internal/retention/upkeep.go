@@ -194,6 +194,7 @@ func (n *Node) collect(ctx context.Context, v worker.View) error {
 		n.lastCollected[v.Shard] = batch[len(batch)-1]
 		n.mu.Unlock()
 	}
+	n.clearBeforeCollecting(ctx, v)
 	_, err := n.append(ctx, v.Shard, &shard.Collected{Through: through})
 	if err == nil {
 		n.mu.Lock()

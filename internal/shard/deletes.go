@@ -101,6 +101,10 @@ func (m *Machine) delete(r *Delete) Verdict {
 		mem.deletes.add(first)
 		return Verdict{First: first.Position}
 	}
+	leftToADrop := r.Origin != 0 && r.LastDrop < c.lookup(r.Dataset).Settings.LastDrop
+	if r.UnlessResumed != 0 && m.resumed(r.Dataset) >= r.UnlessResumed && !leftToADrop {
+		return void(Stale)
+	}
 	if m.isSuperseded(r) || m.mayBeRepeated(r) {
 		return void(Late)
 	}
@@ -112,6 +116,9 @@ func (m *Machine) delete(r *Delete) Verdict {
 		return r.apply(c)
 	})
 	if v.Outcome == Applied {
+		if m.sparing.bySearch && r.Meaning.Dialect == 0 && !m.isClearOfLosses(r.Dataset) {
+			m.sparing.end() // it is a drop's
+		}
 		v.Span = m.rememberKeyless(r, v.Span)
 		key, content := r.identity()
 		hash, tail := content.ofDelete(r.Meaning, r.WholeHash)

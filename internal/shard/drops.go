@@ -48,7 +48,50 @@ func (s Settings) AfterDrop() Settings {
 // Doubts says which calls the home shard may have forgotten, although events that came after them are left.
 // Their repeats would look new and take those events, so unknown keys that may be that old are refused.
 // Each is zero, or the latest time that such a call's UUIDv7 key can tell.
-type Doubts struct{ Deletes, Drops logtypes.Time }
+type Doubts struct {
+	Deletes, Drops logtypes.Time
+	// Batches is the reverse: the time of a delete or a drop that has survived, although batches from before it may be lost.
+	// Sent again, they would land above it and bring its events back. So unknown UUIDv7 keys up to then are refused.
+	Batches logtypes.Time
+}
+
+func (d Doubts) conflicts(batches []Batch) (out []Conflict) {
+	for i, b := range batches {
+		if d.Batches != 0 && b.Keyed && b.KeyTime != 0 && b.KeyTime <= d.Batches {
+			out = append(out, Conflict{Batch: uint32(i), Clash: Outdated})
+		}
+	}
+	return out
+}
+
+// Remembered sums up the deletes and drops of a dataset that a shard has receipts for. Each field is the highest of any.
+type Remembered struct {
+	Origin logtypes.Position
+	Kept   logtypes.Time
+	// Span is known only in the home.
+	Span uint32
+}
+
+func (m *Machine) remembered(id DatasetID) (all Remembered) {
+	mem, isHome := m.memories[id], m.catalog.isHome(id)
+	for i := 0; mem != nil && i < len(mem.deletes.receipts); i++ {
+		r := &mem.deletes.receipts[i]
+		origin := logtypes.Position(r.Content)
+		if isHome {
+			origin, all.Span = r.Position, max(all.Span, uint32(r.Shard))
+		}
+		all.Origin, all.Kept = max(all.Origin, origin), max(all.Kept, r.Kept)
+	}
+	return all
+}
+
+func (r *Remembered) section() section {
+	return section{tagRemembered, *r != Remembered{}, func(c *codec) {
+		number(c, &r.Origin)
+		signed(c, &r.Kept)
+		number(c, &r.Span)
+	}}
+}
 
 // Raise covers the calls up to now: deletes, and drops if the home has lost one of those.
 //

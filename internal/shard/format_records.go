@@ -145,6 +145,7 @@ var blanks = func() (byKind [256]func() message) {
 		blank[Suspend], blank[Reconcile], blank[Resume], blank[AskRoutes], blank[AskStrayReceipts],
 		blank[Salvage], blank[AskSurvivor], blank[AskRecentKeys], blank[RequireList], blank[Spare], blank[AskSpared],
 		blank[AskRequiredList],
+		blank[AskSetbacks], blank[Cleared],
 	} {
 		byKind[f().kind()] = f
 	}
@@ -248,7 +249,7 @@ func (r *Delete) code(c *codec) {
 		section{tagDrop, r.DropVersion != 0, func(c *codec) { number(c, &r.DropVersion) }},
 		r.Call.seenSection(), section{tagLastDrop, r.LastDrop != 0, func(c *codec) { number(c, &r.LastDrop) }},
 		flagSection(tagWholeHash, &r.WholeHash), flagSection(tagByKey, &r.ByKey),
-		section{tagUnlessAfter, r.UnlessAfter != 0, func(c *codec) { number(c, &r.UnlessAfter) }})
+		section{tagUnlessAfter, r.UnlessAfter != 0, func(c *codec) { number(c, &r.UnlessAfter) }}, timeSection(tagSetbacks, &r.UnlessResumed))
 }
 
 func (m *Meaning) section() section { return section{tagMeaning, m.Dialect != 0, m.code} }
@@ -379,10 +380,10 @@ func (s *Settings) sections() []section {
 		c.text(&s.DroppedBy)
 	}}, {tagDropKey, s.DropKey != Key{}, func(c *codec) {
 		c.raw(s.DropKey[:])
-	}}, {tagDoubts, s.Doubts != Doubts{}, func(c *codec) {
+	}}, {tagDoubts, s.Doubts.Deletes != 0 || s.Doubts.Drops != 0, func(c *codec) {
 		signed(c, &s.Doubts.Deletes)
 		signed(c, &s.Doubts.Drops)
-	}}, flagSection(tagRetentionHeld, &s.RetentionHeld)}
+	}}, flagSection(tagRetentionHeld, &s.RetentionHeld), timeSection(tagDoubtedBatches, &s.Doubts.Batches)}
 }
 
 func reachedSection(t *logtypes.Time) section {

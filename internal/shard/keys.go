@@ -133,6 +133,9 @@ type memory struct {
 	// which a salvage or a backup did without. It goes wherever the dataset's keys go.
 	keyless logtypes.Time
 
+	// resumed is the time of the last setback that a batch has followed here: see setbacks.go.
+	resumed logtypes.Time
+
 	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it
 	// holds origins, in both Key and Content, and for Delete.ByKey a second receipt.
 	deletes       keyTable

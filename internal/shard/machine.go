@@ -30,6 +30,7 @@ type Machine struct {
 
 	reconciliation Reconciliation
 	sparing        sparing
+	setbacks       Setbacks
 	// salvage has the parts that this round's Salvage records have brought.
 	salvage []byte
 }
@@ -61,6 +62,7 @@ func (m *Machine) applyBy(judge func(Record) Verdict, pos logtypes.Position, at 
 		return nil, err
 	}
 	m.catalog.advance(pos, at)
+	m.dateRestore()
 
 	name, uploads := uploadOf(record)
 	if !uploads {
@@ -148,8 +150,17 @@ func (m *Machine) judge(record Record) Verdict {
 		}
 	case *Spare:
 		m.spare(r)
+		if r.IsSetback {
+			m.setbacks = append(m.setbacks, Setback{Position: c.Position, At: r.Now, Lost: m.reconciliation.Unreconciled})
+		}
+	case *Cleared:
+		return Verdict{Outcome: m.sparing.noteCleared(r)}
+	case *Collected:
+		if r.Through <= c.Floor {
+			m.forgetRetired(r.Through)
+		}
 	case *Purge:
-		m.sparing.erased = m.sparing.Since != 0
+		m.sparing.end()
 		delete(m.memories, r.Dataset)
 		delete(m.audits, r.Dataset)
 		m.reconciliation.Salvaged = without(m.reconciliation.Salvaged, func(s Salvaged) bool { return s.Dataset == r.Dataset })
@@ -198,12 +209,16 @@ func (m *Machine) data(r *Data) Verdict {
 	if conflicts := m.reconciliation.keyless(r); conflicts != nil {
 		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 	}
+	if conflicts := c.lookup(r.Dataset).Settings.Doubts.conflicts(r.Batches); conflicts != nil {
+		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
+	}
 	return m.saveBatches(r)
 }
 
 // saveBatches is for a record whose keys are all new.
 func (m *Machine) saveBatches(r *Data) Verdict {
 	c, mem := m.catalog, m.memory(r.Dataset)
+	m.noteBatch(mem)
 	for _, b := range r.Batches {
 		if b.Keyed {
 			mem.batches.add(Receipt{b.Key, b.Content, b.Tail, c.shard, c.Position, b.windowStart(c.Time)})

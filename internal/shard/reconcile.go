@@ -209,7 +209,8 @@ type Part struct {
 	HasBlocks    bool
 	RowsIngested uint64
 	// Swept is set in a home that has had the delete of a drop which is unfinished.
-	Swept bool
+	Swept   bool
+	Deletes Remembered
 }
 
 // AskStrayReceipts asks for a page of the receipts that a round may have to drop or move: those
@@ -233,7 +234,9 @@ func isPartOfARound(q Question) bool {
 func (q *AskRoutes) answer(m *Machine) {
 	q.Reconciliation, q.Parts = m.reconciliation, nil
 	for _, id := range m.catalog.Datasets() {
-		q.Parts = append(q.Parts, m.part(id))
+		p := m.part(id)
+		p.Deletes = m.remembered(id)
+		q.Parts = append(q.Parts, p)
 	}
 }
 
@@ -305,7 +308,7 @@ func (q *AskRoutes) reply(c *codec) {
 		p.Metadata.code(c)
 		c.flag(&p.HasBlocks)
 		number(c, &p.RowsIngested)
-		c.innerSections(byTag(append(p.Metadata.Settings.sections(), flagSection(tagMend, &p.Swept)))...)
+		c.innerSections(byTag(append(p.Metadata.Settings.sections(), flagSection(tagMend, &p.Swept), p.Deletes.section()))...)
 	})
 }
 

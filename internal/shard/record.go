@@ -102,6 +102,9 @@ type Delete struct {
 	// UnlessAfter, if set, makes a new delete Busy if the home shard has another of the dataset above that
 	// position. So of several that come together to slow logs, only one has to be copied to every shard.
 	UnlessAfter logtypes.Position
+	// UnlessResumed, if set, says that the shard may have lost an earlier try in a setback at or after that time. If
+	// it has taken a batch of the dataset since such a setback, and does not know the delete, that is Stale: see setbacks.go.
+	UnlessResumed logtypes.Time
 }
 
 // Expire applies retention. It carries neither a time nor a period: both come

@@ -135,6 +135,8 @@ func StartHistory(machines []*Machine) logtypes.Position {
 			return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Kept, b.Kept), cmp.Compare(a.Resumed, b.Resumed))
 		})
 		m.startAt(start)
+		m.dateRestore() // an earlier one, after which the shard had no record
+		m.setbacks = append(m.setbacks, Setback{Position: start, BackedUp: max(now, 1)})
 	}
 	return start
 }
@@ -313,7 +315,7 @@ func (m *Machine) Rewind(now logtypes.Time) {
 	for _, d := range c.datasets {
 		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), 0))
 		d.Announcement = nil
-		back(&d.Settings.Doubts.Deletes, &d.Settings.Doubts.Drops)
+		back(&d.Settings.Doubts.Deletes, &d.Settings.Doubts.Drops, &d.Settings.Doubts.Batches)
 		for i, b := range d.Blocks {
 			rewound := *b
 			back(&rewound.Added)
@@ -325,7 +327,10 @@ func (m *Machine) Rewind(now logtypes.Time) {
 	}
 	for _, mem := range m.memories {
 		// Keys from before now may have been forgotten, so those that tell their age stay refused.
-		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless)
+		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless, &mem.resumed)
+	}
+	for i := range m.setbacks {
+		back(&m.setbacks[i].At, &m.setbacks[i].BackedUp)
 	}
 	for i := range m.reconciliation.Salvaged {
 		back(&m.reconciliation.Salvaged[i].KeylessUntil)

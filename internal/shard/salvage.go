@@ -144,6 +144,8 @@ func (m *Machine) adopt(id DatasetID, later *Catalog, hasKeys bool) {
 	}
 	m.reconciliation.Salvaged = append(m.reconciliation.Salvaged, salvaged)
 
+	m.forgetRetired(c.Position)
+
 	// The blobs that only the old state named are left to the search for orphans.
 	live := d.blobs()
 	c.Garbage = without(c.Garbage, func(g Garbage) bool { return live[g.Blob] })

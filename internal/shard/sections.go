@@ -72,6 +72,14 @@ const (
 	tagUnlessUnreconciled
 )
 
+// These are for what follows an accepted loss or a restore: see setbacks.go, Doubts.Batches and spare.go.
+const (
+	tagSetbacks tag = iota + 46
+	tagDoubtedBatches
+	tagCleared
+	tagRemembered
+)
+
 // tagSettingsVersion is for Narrow.Version.
 const tagSettingsVersion tag = 50
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -15,6 +16,7 @@ import (
 // created any dataset, or spread any to this shard. So an erasure in any shard ends the sparing in all, and
 // each keeps here what a retention worker needs to tell. That worker decides (see retention/spare.go).
 // The exception is a dataset that is known never to have been in a shard that lost records: see isClearOfLosses.
+// And a delete, unlike a drop, says which rows it takes, so the blocks that are found to have none of them stay: see [Cleared].
 
 const (
 	// LongestSparing bounds how long after a recovery its orphans are spared.
@@ -29,6 +31,8 @@ const (
 type Spare struct {
 	// Now is the agreed time. Blobs are named by that, and stamps may trail it.
 	Now logtypes.Time
+	// IsSetback has the shard list the recovery (see setbacks.go), and await a search for each retired delete. Only earlier builds left it out.
+	IsSetback bool
 }
 
 // Spared is the blobs of one shard that its lost records may have named.
@@ -49,6 +53,9 @@ type sparing struct {
 	retirements uint64
 	// erased is set by an erasure that retirements would not show.
 	erased bool
+	// bySearch is set if retirements does not count. A delete then ends the sparing only if it is forgotten before cleared covers it.
+	bySearch bool
+	cleared  Cleared
 }
 
 // retirements changes whenever a delete is retired, which is the last moment before its rows are collected. A drop is a delete too.
@@ -64,10 +71,16 @@ func (c *Catalog) retirements() (sum uint64) {
 func (m *Machine) spare(r *Spare) {
 	c, s := m.catalog, &m.sparing
 	if s.Since == 0 || r.Now > s.Since.Add(LongestSparing) {
-		*s = sparing{Spared: Spared{Since: r.Now}, retirements: c.retirements()}
+		*s = sparing{Spared: Spared{Since: r.Now}, retirements: c.retirements(), bySearch: r.IsSetback}
 		for _, d := range c.datasets {
-			s.erased = s.erased || len(d.Retired) > 0
+			// The first builds' deletes leave no text when they are retired.
+			s.bySearch = s.bySearch && !slices.ContainsFunc(d.Deletes, func(p Predicate) bool { return p.Meaning.Dialect == 0 })
 		}
+		for _, d := range c.datasets {
+			s.erased = s.erased || len(d.Retired) > 0 && !s.bySearch
+		}
+	} else if s.bySearch && m.reconciliation.Unreconciled && s.retirements != c.retirements() {
+		s.end() // some may have gone unsearched, in datasets that were clear of losses until now
 	}
 	if m.reconciliation.Unreconciled {
 		if s.To == 0 {
@@ -81,6 +94,8 @@ func (m *Machine) spare(r *Spare) {
 type AskSpared struct {
 	Spared
 	Erasures
+	// Unsearched are not in Erasures. The asker must search for them, or spare nothing.
+	Unsearched []Unsearched
 }
 
 // Erasures is what must be erased, in one shard or in several.
@@ -94,6 +109,9 @@ type Erasures struct {
 	// LastDrop is a time after which no dataset has been dropped. A drop from before the recovery counts too:
 	// the lost records may have been its only ones in their shard, and it has forgotten its erase_within.
 	LastDrop logtypes.Time
+	// Searched is set if deletes have been searched for. Then only Cleared, which is ascending, may be spared.
+	Searched bool
+	Cleared  []BlobID
 }
 
 // Add makes e cover what o does too.
@@ -101,6 +119,11 @@ func (e *Erasures) Add(o Erasures) {
 	shorter := func(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 	e.Begun, e.ExpiredBefore, e.LastDrop = e.Begun || o.Begun, max(e.ExpiredBefore, o.ExpiredBefore), max(e.LastDrop, o.LastDrop)
 	e.EraseWithin, e.Retention = shorter(e.EraseWithin, o.EraseWithin), shorter(e.Retention, o.Retention)
+	if e.Searched {
+		e.Cleared = without(e.Cleared, o.Takes)
+	} else {
+		e.Searched, e.Cleared = o.Searched, o.Cleared
+	}
 }
 
 func (q *AskSpared) answer(m *Machine) {
@@ -108,7 +131,9 @@ func (q *AskSpared) answer(m *Machine) {
 	q.Spared = s.Spared
 	// A shard that has no record of the recovery can't vouch that nothing was erased.
 	q.Begun = s.Since == 0 || s.erased
-	retired := s.retirements != c.retirements() // in any dataset that has ever retired a delete
+	q.Add(s.searches())
+	m.eachUnsearched(func(id DatasetID, r *Retired) { q.Unsearched = append(q.Unsearched, Unsearched{id, r.Predicate}) })
+	retired := !s.bySearch && s.retirements != c.retirements() // in any dataset that has ever retired a delete
 	for id, d := range c.datasets {
 		if !m.isClearOfLosses(id) {
 			q.Add(Erasures{
@@ -149,6 +174,7 @@ func (*AskSpared) ask(*codec)         {}
 func (r *Spare) code(c *codec) {
 	signed(c, &r.Now)
 	c.require(r.Now > 0)
+	c.sections(flagSection(tagSetbacks, &r.IsSetback))
 }
 
 func (s *Spared) code(c *codec) {
@@ -165,6 +191,13 @@ func (s *sparing) section() section {
 	}}
 }
 
+func (s *sparing) searchSection() section {
+	return section{tagCleared, s.bySearch, func(c *codec) {
+		c.flag(&s.bySearch)
+		s.cleared.code(c)
+	}}
+}
+
 func (q *AskSpared) reply(c *codec) {
 	q.Spared.code(c)
 	c.flag(&q.Begun)
@@ -172,4 +205,11 @@ func (q *AskSpared) reply(c *codec) {
 	signed(c, &q.Retention)
 	signed(c, &q.ExpiredBefore)
 	signed(c, &q.LastDrop)
+	c.flag(&q.Searched)
+	list(c, &q.Cleared, codeBlob)
+	list(c, &q.Unsearched, func(c *codec, d *Unsearched) {
+		d.Dataset.code(c)
+		codePredicate(c, &d.Predicate)
+		codePredicateMeaning(c, &d.Predicate)
+	})
 }

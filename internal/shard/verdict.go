@@ -70,6 +70,8 @@ const (
 	Outlived
 	// Keyless: the batch may be one that a checkpoint or a backup has brought back without its key.
 	Keyless
+	// Outdated: the batch may be a lost one, from before a delete or a drop that has survived: see Doubts.Batches.
+	Outdated
 )
 
 // Conflict is the verdict on one batch's key.

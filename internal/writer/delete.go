@@ -108,6 +108,10 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if err := c.refuseInDoubt("delete", d.Key, d.KeyTime, checked.doubts.Deletes); err != nil {
 		return nil, err
 	}
+	record.UnlessResumed, err = c.refuseIfResumed(ctx, "delete", record.AskSetbacks(), checked.shards, d.Key, d.KeyTime)
+	if err != nil {
+		return nil, err
+	}
 	record.Meaning, record.Covers, record.LastDrop = checked.Meaning, checked.Covers, checked.finishedDrop
 	refund = func() {}
 	if d.Charge != nil {
@@ -138,12 +142,53 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 
 // refuseInDoubt refuses a call whose key the home does not know, if it may have lost that: see shard.Doubts.
 func (c *Client) refuseInDoubt(call, key string, keyTime, doubt logtypes.Time) error {
-	if key == "" || doubt == 0 || cmp.Or(keyTime, c.LogTime().Add(-max(c.KeyWindow, clock.CallKeyWindow))) > doubt {
+	if key == "" || doubt == 0 || c.earliestTry(keyTime) > doubt {
 		return nil
 	}
 	return apierr.New(apierr.KeyExpired, "this may be the repeat of a %s that a recovery or a restore has lost track of, and the dataset has events "+
 		"that may have come after that. Nothing was deleted. If the %[1]s is meant for all that is there now, send it without a key, or under a UUIDv7 made after %s",
 		call, time.Unix(0, int64(doubt)).UTC().Add(time.Second).Format(time.RFC3339))
+}
+
+// earliestTry returns how long ago the first try under a key can have been, if this one is to count as its repeat.
+func (c *Client) earliestTry(keyTime logtypes.Time) logtypes.Time {
+	return cmp.Or(keyTime, c.LogTime().Add(-max(c.KeyWindow, clock.CallKeyWindow)))
+}
+
+// refuseIfResumed refuses a call whose key the home does not know, if it may have lost that, and the call would take
+// events from after the recovery (see shard/setbacks.go). shards is the read set. Otherwise it returns Delete.UnlessResumed.
+func (c *Client) refuseIfResumed(ctx context.Context, call string, q shard.AskSetbacks, shards []logtypes.Shard, key string, keyTime logtypes.Time) (logtypes.Time, error) {
+	if key == "" {
+		return 0, nil
+	}
+	home, earliest := q, c.earliestTry(keyTime)
+	if _, err := shard.Ask(ctx, c.Log, shards[0], &home); err != nil || !home.Setbacks.MayHaveLostCall(earliest, keyTime != 0, 0) {
+		return 0, err
+	}
+	return earliest, forEach(shards, func(_ int, s logtypes.Shard) error {
+		q := q
+		if _, err := shard.Ask(ctx, c.Log, s, &q); err != nil || q.Resumed < earliest {
+			return err
+		}
+		return errResumed(call)
+	})
+}
+
+func errResumed(call string) error {
+	return apierr.New(apierr.KeyExpired, "this may be the repeat of a %s that was lost in a recovery or a restore, and the dataset has taken events since. "+
+		"Nothing was deleted. Delete by a condition that spares those, or if the %[1]s is meant for all that is there now, send it again: either without a key, or under a new UUIDv7", call)
+}
+
+// suspectCopies prepares the copies of a repeated delete that the home has at an origin. It returns the time
+// of the first accepted loss since, in which another shard may have lost its copy, or zero.
+func (c *Client) suspectCopies(ctx context.Context, record *shard.Delete) (logtypes.Time, error) {
+	home, earliest := record.AskSetbacks(), c.earliestTry(record.KeyTime)
+	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &home)
+	record.UnlessResumed = 0
+	if home.Setbacks.MayHaveLostCall(earliest, record.KeyTime != 0, record.Origin) { // the origin may itself be a repeat
+		record.UnlessResumed = earliest
+	}
+	return home.Setbacks.FirstLossAfter(record.Origin), err
 }
 
 // recall returns the verdict that a shard would give a repeat, if it knows the key.
@@ -160,7 +205,7 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 		return nil, err
 	}
 	if home.Outcome != shard.Applied {
-		return nil, refusal(record.Dataset, home)
+		return nil, refusal(record.Dataset, home, record.UnlessResumed)
 	}
 	repeat := home.First != 0
 	shards := c.Layout.ReadSet(record.Dataset, home.Span)
@@ -180,10 +225,17 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 		}
 		record.Meaning, record.Covers = home.Meaning, covers(condition)
 	}
+	var lossSince logtypes.Time
+	if repeat && len(shards) > 1 && record.ByKey {
+		lossSince, err = c.suspectCopies(ctx, &record)
+		if err != nil {
+			return nil, err
+		}
+	}
 	positions := make([]logtypes.Position, len(shards))
 	positions[0] = home.Position
 	err = forEach(shards[1:], func(i int, to logtypes.Shard) (err error) {
-		positions[i+1], err = c.copyDelete(ctx, to, record, repeat)
+		positions[i+1], err = c.copyDelete(ctx, to, record, repeat, lossSince)
 		return err
 	})
 	if err != nil {
@@ -237,13 +289,20 @@ func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Resu
 	return s.Settings.LastDrop, nil
 }
 
-// copyDelete returns no position if the shard knows of a later drop.
-func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard.Delete, repeat bool) (logtypes.Position, error) {
+// copyDelete returns no position if the shard knows of a later drop. lossSince is from suspectCopies.
+func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard.Delete, repeat bool, lossSince logtypes.Time) (logtypes.Position, error) {
 	if repeat {
 		first, known, err := c.recall(ctx, to, &record)
 		if known || err != nil {
 			return first.Position, err
 		}
+	}
+	if lossSince != 0 && record.UnlessResumed == 0 {
+		q := record.AskSetbacks()
+		if _, err := shard.Ask(ctx, c.Log, to, &q); err != nil {
+			return 0, err
+		}
+		record.UnlessResumed = q.Setbacks.FirstOwnLossFrom(lossSince)
 	}
 	result, err := c.appendCall(ctx, to, &record)
 	if err == nil && result.Outcome == shard.NoDataset {
@@ -254,7 +313,7 @@ func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard
 	}
 	if err == nil && result.Outcome != shard.Applied {
 		return 0, apierr.New(apierr.KeyExpired, "shard %d no longer knows whether it has this delete, and may have events that came after it. "+
-			"If the delete is meant for all that is there now, send it under a new key", to)
+			"Other shards may have it. Delete by a condition that spares those events, or if the delete is meant for all that is there now, send it again: either without a key, or under a new UUIDv7", to)
 	}
 	return result.Position, err
 }
@@ -305,7 +364,7 @@ func (c *Client) Unerased(ctx context.Context, id shard.DatasetID) ([]shard.Pred
 	return deletes, nil
 }
 
-func refusal(id shard.DatasetID, r Result) error {
+func refusal(id shard.DatasetID, r Result, unlessResumed logtypes.Time) error {
 	switch {
 	case r.Outcome == shard.KeyConflict && r.Conflicts[0].Clash == shard.Reused:
 		return apierr.New(apierr.KeyReused, "this key was used for a delete with another condition")
@@ -318,6 +377,8 @@ func refusal(id shard.DatasetID, r Result) error {
 		return apierr.New(apierr.KeyExpired, "this key's time is outside the key window")
 	case r.Outcome == shard.NoDataset:
 		return notFound(id)
+	case r.Outcome == shard.Stale && unlessResumed != 0:
+		return errResumed("delete")
 	default:
 		return apierr.New(apierr.OverLimit, "too many deletes are waiting to be compacted away").After(10 * time.Second)
 	}
@@ -352,6 +413,9 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 		}
 		key := clock.ArrivalOf(ctx).Key
 		if refused := c.refuseInDoubt("drop", key, clock.KeyTime(key), s.Settings.Doubts.Drops); refused != nil {
+			return c.unlessMade(ctx, id, call, refused)
+		}
+		if _, refused := c.refuseIfResumed(ctx, "drop", shard.AskSetbacks{Dataset: id}, c.Layout.ReadSet(id, s.Span), key, clock.KeyTime(key)); refused != nil {
 			return c.unlessMade(ctx, id, call, refused)
 		}
 		// With one partition the home shard alone can tell whether anything is left.

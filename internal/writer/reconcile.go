@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -197,7 +198,7 @@ func (d *spreadDataset) add(layout shard.Layout, at logtypes.Shard, part shard.P
 		d.latest = s
 	}
 	d.lastChange = max(d.lastChange, s.Route.Change)
-	d.extent = max(d.extent, offset+1, s.Span, layout.Span(s.Route.From), layout.Span(s.Route.To))
+	d.extent = max(d.extent, offset+1, s.Span, part.Deletes.Span, layout.Span(s.Route.From), layout.Span(s.Route.To))
 	d.parts[at] = part
 }
 
@@ -241,7 +242,24 @@ func (r *reconciler) doubts(d *spreadDataset) shard.Doubts {
 			doubts.Raise(r.LogTime(), home.Metadata.Settings.Version < d.latest.Settings.LastDrop)
 		}
 	}
+	doubts.Batches = max(doubts.Batches, r.outlivedBatches(d))
 	return doubts
+}
+
+// outlivedBatches returns the time of the dataset's last delete or drop that any shard has, if a shard that lost
+// records lacks that. Otherwise it is zero: a shard that has the call also has every batch that it acknowledged before.
+func (r *reconciler) outlivedBatches(d *spreadDataset) logtypes.Time {
+	var last shard.Remembered
+	for _, part := range d.parts {
+		last.Origin, last.Kept = max(last.Origin, part.Deletes.Origin), max(last.Kept, part.Deletes.Kept)
+	}
+	if !slices.ContainsFunc(r.Layout.ReadSet(d.id, d.extent), func(s logtypes.Shard) bool {
+		return r.shards[s].Unreconciled && d.parts[s].Deletes.Origin < last.Origin
+	}) {
+		return 0
+	}
+	// A receipt's window starts two lives after the call arrived, and a few seconds more for the error of clocks.
+	return min(last.Kept.Add(-2*clock.LifeFor(r.KeyWindow)), r.LogTime())
 }
 
 func (r *reconciler) mending(d *spreadDataset, s logtypes.Shard) shard.Mending {
@@ -349,7 +367,7 @@ func (r *reconciler) resume(ctx context.Context) error {
 		}
 	}
 	if len(unreconciled) > 0 {
-		spare := shard.Spare{Now: r.LogTime()}
+		spare := shard.Spare{Now: r.LogTime(), IsSetback: true}
 		err := forEach(r.shards, func(s int, _ shard.AskRoutes) error { return r.step(ctx, logtypes.Shard(s), &spare) })
 		if err != nil {
 			return err

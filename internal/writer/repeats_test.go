@@ -3,6 +3,7 @@ package writer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -20,6 +22,8 @@ import (
 )
 
 const storyShards = 4
+
+var errOutdated = errors.New("the batch was refused, since a later call has survived")
 
 // A story is calls on one dataset, one after another, each under its number as a key.
 // Its deletes match every event, and a batch has its number plus one as its count of rows.
@@ -31,6 +35,8 @@ type story struct {
 	// interrupts has some first rounds of reconciliation cut short.
 	// Which ones depends on a position, so a new record can shift that. Cutting one short at the home may have a repeat refused (CK8).
 	interrupts bool
+	// made, unless nil, has the keys be UUIDv7s, with these times.
+	made map[int]logtypes.Time
 }
 
 // cut is the position that each shard goes back to.
@@ -50,6 +56,10 @@ func (s *story) widen(width shard.Width) {
 func (s *story) do(call string, times int) int {
 	for range times {
 		s.calls = append(s.calls, call)
+		if s.made != nil {
+			time.Sleep(10 * time.Second)
+			s.made[len(s.calls)-1] = logtypes.TimeOf(time.Now())
+		}
 		if err := s.repeat(len(s.calls) - 1); err != nil {
 			s.t.Fatal(call, err)
 		}
@@ -59,16 +69,23 @@ func (s *story) do(call string, times int) int {
 
 func (s *story) repeat(n int) (err error) {
 	ctx, key := s.t.Context(), fmt.Sprint(n)
+	if s.made[n] != 0 {
+		ms := int64(s.made[n]) / 1e6
+		key = fmt.Sprintf("%08x-%04x-7000-8000-%012x", ms>>16, ms&0xffff, n)
+	}
 	switch s.calls[n] {
 	case "drop":
 		err = s.Drop(clocktest.Arrive(ctx, key), id, "")
 	case "delete":
-		_, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: "true", Key: key})
+		_, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: "true", Key: key, KeyTime: clock.KeyTime(key)})
 	default:
-		batch := shard.Batch{Key: shard.KeyOf(key), Keyed: true}
+		batch := shard.Batch{Key: shard.KeyOf(key), Keyed: true, KeyTime: clock.KeyTime(key)}
 		block := Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: uint32(n + 1)}, Batches: []shard.Batch{batch}}
 		for saved := (Saved{}); saved.Position == 0 && len(saved.Conflicts) == 0; {
 			saved = must(s.Save(ctx, id, must(s.Route(ctx, id, batch.Key)), block))
+			if len(saved.Conflicts) > 0 && saved.Conflicts[0].Clash == shard.Outdated {
+				return errOutdated
+			}
 		}
 	}
 	return err
@@ -327,7 +344,7 @@ func TestRepeatsAfterAnySetbackTakeNoLaterBatch(t *testing.T) {
 	}
 }
 
-// To the shards that are left, this is a batch whose first try never arrived, and whose second must count.
+// To the shards that are left, a key that does not tell its age may as well be that of a new batch, which must count.
 func TestALostBatchThatIsSentAgainStaysDeleted(t *testing.T) {
 	isolate.ExpectFailure(t, "CK5", isolate.Limits{}, func(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
@@ -348,17 +365,233 @@ func TestALostBatchThatIsSentAgainStaysDeleted(t *testing.T) {
 	})
 }
 
-// To the shard that lost the delete, the new batches may as well be lost ones that were sent again, and must go.
+// CK5. A shard loses batches and the call that took them, and the others keep that call. All is sent again in its old order.
+func TestALostBatchThatTellsItsAgeStaysDeleted(t *testing.T) {
+	for _, call := range []string{"delete", "drop"} {
+		for _, lost := range []string{"the home", "a partition", "a partition that has left"} {
+			simtime.Test(t, func(t *testing.T) {
+				s, ctx := newStory(t), t.Context()
+				s.made = map[int]logtypes.Time{}
+				empty := s.now()
+				s.widen(2)
+				before := s.now()
+				s.do("batch", 12)
+				s.do(call, 1)
+				s.widen(1)
+				if lost == "a partition that has left" {
+					must(0, s.Narrow(ctx, id, must(s.Metadata(ctx, id))))
+					before = empty
+				}
+				s.widen(1)
+				s.do("batch", 6)
+				want, partition := s.batches(), uint32(1)
+				if lost == "the home" {
+					partition = 0
+				}
+				s.lose(s.but(s.now(), partition, before))
+				refused := 0
+				for n := range s.calls {
+					if err := s.repeat(n); err == errOutdated {
+						refused++
+					} else if err != nil && !apierr.Is(err, apierr.NotFound) {
+						t.Errorf("%s lost a %s: call %d got %v", lost, call, n, err)
+					}
+				}
+				want = append(want, s.do("batch", 1))
+				if got := s.batches(); refused == 0 || !slices.Equal(got, want) {
+					t.Errorf("%s lost a %s: %d batches were refused, and there are %v, not %v", lost, call, refused, got, want)
+				}
+			})
+		}
+	}
+}
+
+// What CK5's fix must not cost. The shard that goes back still has the delete, and so all that preceded it.
+func TestAnOldKeyIsNotRefusedWithoutCause(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"batch"}
+		s.widen(2)
+		s.do("delete", 1)
+		before := s.now()
+		s.do("batch", 12)
+		s.lose(s.but(s.now(), 1, before))
+		for n := range s.calls {
+			must(0, s.repeat(n))
+		}
+	})
+}
+
+// CK2. Senders resume before the call is repeated. In some runs the dataset spreads first, or there is a second recovery.
 func TestARepeatSparesBatchesFromAfterTheRecovery(t *testing.T) {
-	isolate.ExpectFailure(t, "CK2", isolate.Limits{}, func(t *testing.T) {
+	for _, call := range []string{"delete", "drop"} {
+		for _, lost := range [][]uint32{{0}, {1}, {0, 1}} {
+			for variant := range 8 {
+				simtime.Test(t, func(t *testing.T) {
+					s := newStory(t)
+					if variant&1 != 0 {
+						s.made = map[int]logtypes.Time{}
+					}
+					s.widen(2)
+					before := s.now()
+					n := s.do(call, 1)
+					to := s.now()
+					for _, partition := range lost {
+						to = s.but(to, partition, before)
+					}
+					s.lose(to)
+					if variant&2 != 0 {
+						s.widen(4)
+					}
+					s.do("batch", 12)
+					if variant&4 != 0 {
+						to = s.now()
+						must(s.Append(t.Context(), s.Layout.Partition(id, 2), &shard.Release{}))
+						s.lose(to)
+					}
+					for range 2 {
+						if err := s.repeat(n); len(s.batches()) != 12 || err != nil && !apierr.Is(err, apierr.KeyExpired) {
+							t.Errorf("partitions %v lost a %s, variant %d: its repeat got %v, and left %v", lost, call, variant, err, s.batches())
+						}
+					}
+					s.wantNewCallsToWork(call)
+				})
+			}
+		}
+	}
+}
+
+// CK2. Each shard goes back to any record of a random story, senders resume, and all is sent again in its old order.
+func TestNoOrderOfRepeatsTakesABatchFromAfterALoss(t *testing.T) {
+	for seed := range uint64(100) {
+		simtime.Test(t, func(t *testing.T) {
+			s, rng := newStory(t), rand.New(rand.NewPCG(seed, 0))
+			if seed%2 == 0 {
+				s.made = map[int]logtypes.Time{}
+			}
+			for range 1 + rng.IntN(3) {
+				s.widen(1 << rng.IntN(3))
+				s.do("batch", 4)
+				s.do([]string{"delete", "drop"}[rng.IntN(2)], 1)
+			}
+			to, old := s.now(), len(s.calls)
+			for i := range to {
+				if rng.IntN(2) == 0 {
+					to[i] = logtypes.Position(rng.Uint64N(uint64(to[i]) + 1))
+				}
+			}
+			s.lose(to)
+			if rng.IntN(2) == 0 {
+				s.widen(1 << rng.IntN(3))
+			}
+			s.do("batch", 6)
+			for n := range old {
+				err := s.repeat(n)
+				if got := after(old, s.batches()); len(got) != 6 || err != nil && err != errOutdated && !apierr.Is(err, apierr.KeyExpired) {
+					t.Fatalf("seed %d: %s %d got %v, and of the new batches %v are left", seed, s.calls[n], n, err, got)
+				}
+			}
+		})
+	}
+}
+
+// wantNewCallsToWork makes the call under a new UUIDv7, and then without a key.
+func (s *story) wantNewCallsToWork(call string) {
+	s.made = map[int]logtypes.Time{}
+	s.do(call, 1)
+	if left := s.batches(); len(left) > 0 {
+		s.t.Errorf("a new %s left %v", call, left)
+	}
+	s.do("batch", 1)
+	if call == "drop" {
+		must(0, drop(s.t.Context(), s.Client))
+	} else {
+		must(0, deleteAll(s.t.Context(), s.Client))
+	}
+	if left := s.batches(); len(left) > 0 {
+		s.t.Errorf("a %s without a key left %v", call, left)
+	}
+}
+
+// CK2. The first batch since the recovery comes at each step of the repeat. It may go only where the delete got to first.
+func TestARepeatSparesABatchThatOvertakesIt(t *testing.T) {
+	for step, stopped := 0, true; stopped; step++ {
 		simtime.Test(t, func(t *testing.T) {
 			s := newStory(t)
 			s.widen(2)
 			before := s.now()
 			n := s.do("delete", 1)
-			s.lose(s.but(s.now(), 1, before))
+			s.lose(before)
+			w, wake := &wide{t: t, logs: s.logs, first: New(s.Config)}, make(chan struct{})
+			var result chan error
+			stopped, result = w.stopAt(step, fmt.Sprint(n), deleteAll, func() error { <-wake; return nil })
 			s.do("batch", 12)
-			if err := s.repeat(n); len(s.batches()) != 12 {
+			close(wake)
+			if err := <-result; len(s.batches()) != 12 || err != nil && !apierr.Is(err, apierr.KeyExpired) {
+				t.Errorf("from step %d the repeat got %v, and left %v", step, err, s.batches())
+			}
+		})
+	}
+}
+
+// undoneByARestore makes a call after a backup, restores that, and has senders resume.
+func undoneByARestore(s *story, call string) int {
+	s.widen(2)
+	s.do("batch", 2)
+	before := s.now()
+	n := s.do(call, 1)
+	s.restore(before)
+	s.do("batch", 12)
+	return n
+}
+
+// CK2.
+func TestARepeatSparesBatchesFromAfterARestore(t *testing.T) {
+	for _, call := range []string{"delete", "drop"} {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			s.made = map[int]logtypes.Time{}
+			if err := s.repeat(undoneByARestore(s, call)); !apierr.Is(err, apierr.KeyExpired) || len(s.batches()) != 14 {
+				t.Errorf("the repeat of a %s got %v, and left %v", call, err, s.batches())
+			}
+			s.wantNewCallsToWork(call)
+		})
+	}
+}
+
+// A repeat is promised to finish a delete that a backup has in no shard, or in some, because it was under way.
+func TestARepeatFinishesADeleteThatWasUnderWayInTheBackup(t *testing.T) {
+	for variant := range 4 {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			if variant&1 != 0 {
+				s.made = map[int]logtypes.Time{}
+			}
+			s.widen(2)
+			s.do("batch", 12)
+			before := s.now()
+			n := s.do("delete", 1)
+			must(s.Append(t.Context(), s.Layout.Partition(id, 2), &shard.Release{})) // as the backup's pin would
+			to := s.but(s.now(), 1, before)
+			if variant&2 != 0 {
+				to = s.but(to, 0, before)
+			}
+			s.restore(to)
+			s.do("batch", 12)
+			if err := s.repeat(n); err != nil || len(after(n, s.batches())) != len(s.batches()) {
+				t.Errorf("variant %d: the repeat got %v, and left %v", variant, err, s.batches())
+			}
+		})
+	}
+}
+
+// To the restored cluster, a key that does not tell its age may as well be that of a delete which was under way.
+func TestARepeatUnderAnyKeySparesBatchesFromAfterARestore(t *testing.T) {
+	isolate.ExpectFailure(t, "CK2", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			n := undoneByARestore(s, "delete")
+			if err := s.repeat(n); len(after(n, s.batches())) != 12 {
 				t.Errorf("the repeat got %v, and left the batches %v", err, s.batches())
 			}
 		})

@@ -1,0 +1,112 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// MaxCleared bounds the blocks that stay spared past a delete, in the whole cluster. Each shard that has the delete lists them.
+const MaxCleared = 8192
+
+// Cleared says that the spared blocks of all shards were searched for some of this shard's retired deletes,
+// which then do not end the sparing (see spare.go).
+//
+// It lists the blocks that may stay, and not those that must go. So a block that could not be read or listed,
+// or that a node brings back from an old disk, or that a later recovery spares, goes without a search.
+//
+// Outcomes: Applied, Stale.
+type Cleared struct {
+	// Through has, by dataset, the position of the last delete that was searched for.
+	Through map[DatasetID]logtypes.Position
+	// Blobs have no row of those deletes. They are ascending.
+	Blobs []BlobID
+}
+
+// Unsearched is a retired delete that no Cleared has covered.
+type Unsearched struct {
+	Dataset DatasetID
+	Predicate
+}
+
+// NewCleared returns the record for all that a shard listed as unsearched.
+func NewCleared(deletes []Unsearched, blobs []BlobID) *Cleared {
+	r := &Cleared{Blobs: blobs}
+	for _, d := range deletes {
+		put(&r.Through, d.Dataset, max(r.Through[d.Dataset], d.Position))
+	}
+	return r
+}
+
+const kindCleared kind = 40
+
+func (*Cleared) kind() kind             { return kindCleared }
+func (*Cleared) apply(*Catalog) Verdict { return Verdict{} }
+
+func (r *Cleared) code(c *codec) {
+	table(c, &r.Through, DatasetID.compare, func(c *codec, id *DatasetID, through *logtypes.Position) {
+		id.code(c)
+		number(c, through)
+	})
+	list(c, &r.Blobs, codeBlob)
+	c.require(len(r.Blobs) <= MaxCleared && slices.IsSortedFunc(r.Blobs, compareBlobs))
+}
+
+// Compare orders blobs as their names are.
+func (b BlobID) Compare(o BlobID) int { return compareBlobs(b, o) }
+
+// Takes reports whether a delete has been searched for, and the blob was not found to be clear of it.
+func (e Erasures) Takes(b BlobID) bool {
+	_, isClear := slices.BinarySearchFunc(e.Cleared, b, compareBlobs)
+	return e.Searched && !isClear
+}
+
+func (s *sparing) searches() Erasures {
+	return Erasures{Searched: len(s.cleared.Through) > 0, Cleared: s.cleared.Blobs}
+}
+
+func (s *sparing) noteCleared(r *Cleared) Outcome {
+	isNews := false
+	for id, through := range r.Through {
+		isNews = isNews || through > s.cleared.Through[id]
+	}
+	if !isNews || !s.bySearch || s.erased {
+		return Stale
+	}
+	all := s.searches()
+	all.Add(Erasures{Searched: true, Cleared: r.Blobs})
+	s.cleared.Blobs = all.Cleared
+	for id, through := range r.Through {
+		put(&s.cleared.Through, id, max(s.cleared.Through[id], through))
+	}
+	if len(all.Cleared) == 0 {
+		s.end()
+	}
+	return Applied
+}
+
+// end is for an erasure that no search can narrow.
+func (s *sparing) end() { s.erased, s.cleared = s.Since != 0, Cleared{} }
+
+// eachUnsearched visits, in no order, the retired deletes that the spared blocks have yet to be searched for.
+func (m *Machine) eachUnsearched(visit func(DatasetID, *Retired)) {
+	if !m.sparing.bySearch || m.sparing.erased {
+		return
+	}
+	for id, d := range m.catalog.datasets {
+		for i := range d.Retired {
+			if d.Retired[i].Position > m.sparing.cleared.Through[id] && !m.isClearOfLosses(id) {
+				visit(id, &d.Retired[i])
+			}
+		}
+	}
+}
+
+// forgetRetired comes before the text of the deletes that were retired up to a position goes. They can't be searched for afterwards.
+func (m *Machine) forgetRetired(through logtypes.Position) {
+	missed := false
+	m.eachUnsearched(func(_ DatasetID, r *Retired) { missed = missed || r.At <= through })
+	if missed {
+		m.sparing.end()
+	}
+}
