@@ -310,11 +310,24 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 	if dueByResult(upkeep, needsCheckpoint(&v.Upkeep), checkpointed, n.timing.nextRound(v, n.wantedFloor(v))) {
 		n.start(ctx, upkeep, func(ctx context.Context) error { return n.round(ctx, v) })
 	}
-	if i := slices.IndexFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }); i < 0 {
+	if first := firstCollectable(v); first == 0 {
 		delete(n.overdue, collect)
-	} else if dueByResult(collect, true, v.Garbage[i].Removed, v.Released) {
+	} else if dueByResult(collect, true, first, v.Released) {
 		n.start(ctx, collect, func(ctx context.Context) error { return n.collect(ctx, v) })
 	}
+}
+
+// firstCollectable returns the position of something that a collection would remove, or zero. That may be just a delete's text.
+func firstCollectable(v worker.View) (first logtypes.Position) {
+	if i := slices.IndexFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }); i >= 0 {
+		return v.Garbage[i].Removed
+	}
+	for _, d := range v.Datasets {
+		if len(d.Retired) > 0 && d.Retired[0].At <= v.Floor {
+			first = max(first, d.Retired[0].At)
+		}
+	}
+	return first
 }
 
 // overdue says since when a chore has been due, with its result still at one position.
