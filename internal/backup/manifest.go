@@ -57,6 +57,8 @@ type Manifest struct {
 	Control   logtypes.Position   `json:"control"`
 	Blocks    int64               `json:"blocks"`
 	Bytes     int64               `json:"bytes"`
+	// Revisions, if set, says by shard how often the run superseded its state. Each revision has a name of its own.
+	Revisions []int `json:"revisions,omitempty"`
 }
 
 func manifestName(number int) string { return fmt.Sprintf("%s%010d", manifestPrefix, number) }
@@ -70,7 +72,11 @@ func (m *Manifest) stateName(s logtypes.Shard) string {
 	if s == logtypes.Control {
 		return statePrefix + m.Run + "-control"
 	}
-	return fmt.Sprintf("%s%s-%05x", statePrefix, m.Run, uint32(s))
+	name := fmt.Sprintf("%s%s-%05x", statePrefix, m.Run, uint32(s))
+	if int(s) < len(m.Revisions) && m.Revisions[s] > 0 {
+		name += fmt.Sprintf("_%d", m.Revisions[s])
+	}
+	return name
 }
 
 // blockName has one folder for each shard.

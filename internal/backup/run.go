@@ -260,8 +260,12 @@ func (r *run) unpinAll(ctx context.Context) {
 
 // takeSnapshots reads the control log last, so that it knows every tenant that has data.
 func (r *run) takeSnapshots(ctx context.Context) error {
+	r.manifest.Revisions = make([]int, r.from.File.Shards)
 	if err := r.readShards(ctx); err != nil {
 		return err
+	}
+	if slices.Max(r.manifest.Revisions) == 0 {
+		r.manifest.Revisions = nil
 	}
 	limited, cancel := context.WithTimeout(ctx, retryFor)
 	defer cancel()
@@ -353,9 +357,7 @@ func (r *run) keepState(ctx context.Context, s logtypes.Shard, position logtypes
 	r.setPin(s, position)
 	r.manifest.Positions[s], r.blocks[s] = position, machine.LiveBlocks()
 	if again {
-		if err := r.to.remove(ctx, []string{r.manifest.stateName(s)}); err != nil {
-			return err
-		}
+		r.manifest.Revisions[s]++ // pruning takes the state that this supersedes
 	}
 	return r.to.write(ctx, r.manifest.stateName(s), snapshot)
 }
@@ -376,7 +378,7 @@ func (r *run) discardStates(ctx context.Context) {
 }
 
 func (r *run) copyBlocks(ctx context.Context) (*Result, error) {
-	present, err := r.to.list(ctx, blockPrefix)
+	sizes, err := r.to.sizes(ctx, blockPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -391,16 +393,8 @@ func (r *run) copyBlocks(ctx context.Context) (*Result, error) {
 		for _, u := range blocks {
 			r.manifest.Blocks++
 			r.manifest.Bytes += int64(u.Bytes)
-			name := blockName(logtypes.Shard(s), u.Blob)
-			_, found := slices.BinarySearch(present, name)
-			trusted := found && !r.options.Verify
-			if trusted {
-				trusted, err = r.to.reaches(ctx, name, int64(u.Bytes)+sha256.Size)
-				if err != nil {
-					return nil, err
-				}
-			}
-			if !trusted {
+			size, found := sizes[blockName(logtypes.Shard(s), u.Blob)]
+			if r.options.Verify || size < int64(u.Bytes)+sha256.Size {
 				jobs = append(jobs, job{logtypes.Shard(s), u, found})
 				totalBytes += int64(u.Bytes)
 			}
@@ -450,9 +444,7 @@ func (r *run) copyBlock(ctx context.Context, s logtypes.Shard, u shard.Upload, r
 	}
 	name := blockName(s, u.Blob)
 	if replace {
-		if err := r.to.remove(ctx, []string{name}); err != nil {
-			return err
-		}
+		return writeBy(ctx, r.to.replace, name, data)
 	}
 	return r.to.write(ctx, name, data)
 }

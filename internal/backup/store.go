@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,12 +22,17 @@ import (
 )
 
 // objects is a folder or a bucket. An object is whole and durable once put returns.
+//
+// A request to a bucket that timed out may take effect at any later time, even after its repeat has succeeded.
+// So a name is never put after it has been removed, and is never put with other bytes than at first.
 type objects interface {
 	put(ctx context.Context, name string, data []byte) error
+	// replace is put for an object that is there, and damaged.
+	replace(ctx context.Context, name string, data []byte) error
 	// get returns blob.ErrNotFound for an object that is not there.
 	get(ctx context.Context, name string) ([]byte, error)
-	// reaches cheaply reports whether an object has at least so many bytes.
-	reaches(ctx context.Context, name string, size int64) (bool, error)
+	// sizes cheaply says how many bytes each object under a prefix has.
+	sizes(ctx context.Context, prefix string) (map[string]int64, error)
 	// list returns, in order, every name under a prefix that ends in a slash.
 	list(ctx context.Context, prefix string) ([]string, error)
 	remove(ctx context.Context, names []string) error
@@ -56,7 +62,11 @@ func checksum(name string, data []byte) []byte {
 }
 
 func (d *Destination) write(ctx context.Context, name string, data []byte) error {
-	if err := d.put(ctx, name, append(slices.Clip(data), checksum(name, data)...)); err != nil {
+	return writeBy(ctx, d.put, name, data)
+}
+
+func writeBy(ctx context.Context, put func(context.Context, string, []byte) error, name string, data []byte) error {
+	if err := put(ctx, name, append(slices.Clip(data), checksum(name, data)...)); err != nil {
 		return fmt.Errorf("writing %s to the backup: %w", name, err)
 	}
 	return nil
@@ -102,6 +112,10 @@ func (f folder) put(_ context.Context, name string, data []byte) error {
 		os.Remove(partial.Name())
 	}
 	return err
+}
+
+func (f folder) replace(ctx context.Context, name string, data []byte) error {
+	return f.put(ctx, name, data)
 }
 
 const partialPrefix = ".partial-"
@@ -152,9 +166,18 @@ func (f folder) get(_ context.Context, name string) ([]byte, error) {
 	return data, err
 }
 
-func (f folder) reaches(_ context.Context, name string, size int64) (bool, error) {
-	info, err := os.Stat(f.path(name))
-	return err == nil && info.Size() >= size, err
+func (f folder) sizes(ctx context.Context, prefix string) (map[string]int64, error) {
+	names, err := f.list(ctx, prefix)
+	sizes := map[string]int64{}
+	for _, name := range names {
+		switch info, err := os.Stat(f.path(name)); {
+		case err == nil:
+			sizes[name] = info.Size()
+		case !errors.Is(err, fs.ErrNotExist):
+			return nil, err
+		}
+	}
+	return sizes, err
 }
 
 func (f folder) list(_ context.Context, prefix string) (names []string, err error) {
@@ -188,7 +211,11 @@ func (f folder) remove(_ context.Context, names []string) error {
 	return nil
 }
 
-type bucket struct{ store blob.Store }
+type bucket struct{ store *blobs3.Store }
+
+func (b bucket) replace(ctx context.Context, name string, data []byte) error {
+	return retry(ctx, func(ctx context.Context) error { return b.store.Replace(ctx, name, data) })
+}
 
 func (b bucket) put(ctx context.Context, name string, data []byte) error {
 	return retry(ctx, func(ctx context.Context) error { return b.store.Put(ctx, name, data) })
@@ -202,18 +229,18 @@ func (b bucket) get(ctx context.Context, name string) ([]byte, error) {
 	return data, err
 }
 
-// reaches takes a bucket's word, since it has an object whole or not at all, and asking would cost a call for each.
-func (bucket) reaches(context.Context, string, int64) (bool, error) { return true, nil }
+func (b bucket) list(ctx context.Context, prefix string) ([]string, error) {
+	sizes, err := b.sizes(ctx, prefix)
+	return slices.Sorted(maps.Keys(sizes)), err
+}
 
-func (b bucket) list(ctx context.Context, prefix string) (names []string, err error) {
+func (b bucket) sizes(ctx context.Context, prefix string) (map[string]int64, error) {
 	const pageNames = 1000
+	all, after := map[string]int64{}, ""
 	for page := (blob.Listing{More: true}); page.More; {
-		after := ""
-		if len(names) > 0 {
-			after = names[len(names)-1]
-		}
+		var sizes []int64
 		err := retry(ctx, func(ctx context.Context) (err error) {
-			page, err = b.store.List(ctx, prefix, after, pageNames)
+			page, sizes, err = b.store.ListSizes(ctx, prefix, after, pageNames)
 			return err
 		})
 		if err != nil {
@@ -222,9 +249,11 @@ func (b bucket) list(ctx context.Context, prefix string) (names []string, err er
 		if page.Incomplete || page.More && len(page.Names) == 0 {
 			return nil, errors.New("the bucket's listing is incomplete")
 		}
-		names = append(names, page.Names...)
+		for i, name := range page.Names {
+			all[name], after = sizes[i], name
+		}
 	}
-	return names, nil
+	return all, nil
 }
 
 func (b bucket) remove(ctx context.Context, names []string) error {

@@ -7,6 +7,12 @@ import "github.com/lanternwatch/shardlog/internal/blob/checksum"
 
 func storedBytes(size int64) int64 { return size + checksum.TableBytes(size) }
 
+// dataBytes undoes storedBytes. For an object that was cut short it gives less than was put.
+func dataBytes(stored int64) int64 {
+	const whole = checksum.ChunkBytes + checksum.EntryBytes
+	return stored/whole*checksum.ChunkBytes + max(0, stored%whole-checksum.EntryBytes)
+}
+
 func interleave(s checksum.Span) []byte {
 	out := make([]byte, 0, len(s.Data)+len(s.Table))
 	for len(s.Data) > 0 {

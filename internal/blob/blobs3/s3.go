@@ -85,6 +85,16 @@ func open(address string, creds *credentials.Credentials) (*Store, error) {
 
 // Put implements blob.Store.
 func (s *Store) Put(ctx context.Context, name string, data []byte) error {
+	return s.put(ctx, name, data, false)
+}
+
+// Replace mends a damaged object in one step. data must be what the name was first put
+// with, since a request that timed out may still take effect at any later time.
+func (s *Store) Replace(ctx context.Context, name string, data []byte) error {
+	return s.put(ctx, name, data, true)
+}
+
+func (s *Store) put(ctx context.Context, name string, data []byte, replace bool) error {
 	if err := blob.CheckPut(name, data); err != nil {
 		return err
 	}
@@ -94,7 +104,9 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 		UserMetadata:         map[string]string{sizeHeader: strconv.Itoa(len(data))},
 		DisableContentSha256: true,
 	}
-	options.SetMatchETagExcept("*")
+	if !replace {
+		options.SetMatchETagExcept("*")
+	}
 	var err error
 	for range folderTries {
 		_, err = s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(body), int64(len(body)),
@@ -104,6 +116,7 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 		}
 	}
 	switch status := minio.ToErrorResponse(err).StatusCode; {
+	case replace:
 	case status == http.StatusPreconditionFailed:
 		compared := s.compare(ctx, name, data)
 		if errors.Is(compared, blob.ErrNotFound) {
@@ -199,18 +212,23 @@ func resolve(name string, header http.Header, offset, length int64) (size, end i
 
 // List implements blob.Store.
 func (s *Store) List(ctx context.Context, prefix, after string, limit int) (blob.Listing, error) {
+	page, _, err := s.ListSizes(ctx, prefix, after, limit)
+	return page, err
+}
+
+// ListSizes is List, and also says how many bytes of data each of the objects has now.
+func (s *Store) ListSizes(ctx context.Context, prefix, after string, limit int) (page blob.Listing, sizes []int64, err error) {
 	if err := blob.CheckLimit(limit); err != nil {
-		return blob.Listing{}, err
+		return blob.Listing{}, nil, err
 	}
 	limit = min(limit, maxKeys-1)
 	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true, MaxKeys: limit + 1}
 	if after != "" {
 		options.StartAfter = s.prefix + after
 	}
-	var page blob.Listing
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if object.Err != nil {
-			return blob.Listing{}, classify(ctx, prefix, object.Err)
+			return blob.Listing{}, nil, classify(ctx, prefix, object.Err)
 		}
 		name := strings.TrimPrefix(object.Key, s.prefix)
 		if blob.CheckName(name) != nil { // a console's folder marker, say
@@ -221,11 +239,12 @@ func (s *Store) List(ctx context.Context, prefix, after string, limit int) (blob
 			break
 		}
 		page.Names = append(page.Names, name)
+		sizes = append(sizes, dataBytes(object.Size))
 	}
 	if err := ctx.Err(); err != nil { // the iterator may just stop
-		return blob.Listing{}, err
+		return blob.Listing{}, nil, err
 	}
-	return page, nil
+	return page, sizes, nil
 }
 
 // Delete implements blob.Store.
