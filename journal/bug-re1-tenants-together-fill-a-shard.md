@@ -1,10 +1,10 @@
 # RE1: Many tenants, each within its quotas, together fill a shard's state
 
-- Status: partly fixed
+- Status: fixed
 - Kind: crash
-- Test: `TestTenantsTogetherCannotFillAShardWithFieldNames` in internal/ingest; `TestTenantsTogetherCannotFillAShardWithDeletes` there is expected to fail
-- Cost: Once all tenants' field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for names that are new to that shard, although it is under its own limits, and even if its dataset has them in other partitions. Such a tenant's batches with new fields ask the shard one more question
-- Known issue: Pending deletes, remembered keys, alert rules and dashboards are limited for each tenant, but not for all together, and nothing limits the sum over a node's shards. Many tenants near their quotas can take nodes past their memory budgets, and a shard whose catalog passes about 270 MiB can't be read by a query node that starts. Field names are bounded over all tenants, so a tenant with many can be refused new ones under its own limit. If tenants are many and not trusted, lower their quotas so that the sum fits.
+- Test: `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestGreedyTenantsLeaveRoomForSmallOnes` in internal/shard
+- Cost: Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward
+- Upgrade: Log nodes need about 260 bytes of budget for each key within the key window that they hold, or larger tenants' batches get 429
 
 ## How it showed
 
@@ -17,11 +17,28 @@ One shard, and 15 tenants that each sent 80,000 field names of 256 bytes, which 
 
 Every quota is a tenant's. The defaults let a dozen tenants pass what a shard's state may be, and nothing looked at the sum.
 
-## Fix, and what is left
+## Fix
 
 Field names are the quickest way there, and are now bounded over all tenants, in the check that admits new ones. As with quotas, requests that race may overshoot. Tenants with few names are exempt, so that others can't shut them out: it would take 2,000 of those, in one shard, to add 128 MiB.
 
 With the fix, the same run at 512 MiB is refused from the third tenant on, no node passes 445 MiB, and the restarted query node answers.
 
-The rest is not bounded. A delete is admitted by one shard and kept by all of its dataset's, and refusing one tenant's erasure for another's sake needs a share that is fair. Keys, rules and dashboards each have their own admission.
-And a log node holds many shards, so its memory needs a bound of its own, which no ingest node can check. Only field names were tried on real processes.
+The rest is bounded by one question, `AskRoom`, which writers put before they add: see [quotas.md](../docs/quotas.md#all-tenants-together). The machines on a log node count what each tenant has in a common ledger, so the answer covers
+all of that node's shards. Deletes also have a bound in each shard, which with that on field names keeps a catalog within a checkpoint. No record, verdict or snapshot has changed, so old logs replay as they did.
+
+One shard, budgets of 512 MiB, and 32 tenants that each tried 300 times, one run each:
+
+| | Refused after | Log nodes' peak | Restarted query node |
+| --- | --: | --: | --- |
+| Deletes of 32 KB | 1,224 | 254 MiB | answers |
+| Dashboards of 120 KiB | 515 | 424 MiB | answers |
+| The same on 32 shards | 913 | 401 MiB | answers |
+
+With text counted only twice, or three times, in every shard, the dashboards took a log node to 510 and 514 MiB. A snapshot copies it that often.
+
+## What the bounds don't cover
+
+- A tenant that is nearly alone on a node is held only by its quotas. Those are for the admin to fit to the nodes.
+- Each tenant may have 64 KiB of each kind on a full node, so that none is shut out.
+- A shard [remembers each call](../docs/time.md#calls-that-are-repeated) on a definition for an hour. Drops and removals are such calls and free room, so they can't be refused for it, and only the tenants' rates bound that memory.
+- Only a shard's leader is asked, and it is taken to have room if it does not answer. A log node with a smaller budget than its peers is protected only through the shards that it leads.

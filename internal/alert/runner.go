@@ -339,6 +339,9 @@ func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
 	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" {
 		return answer, nil
 	}
+	if err := checkRoomForAlerts(r.ctx, e.cfg.Log, r.directory.shard, record); err != nil {
+		return nil, r.becomeUnknown(rule, s, err)
+	}
 	switch outcome, err := r.record(record); {
 	case err != nil:
 		return nil, err
@@ -348,6 +351,20 @@ func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
 		return nil, errSuperseded
 	}
 	return answer, nil
+}
+
+// checkRoomForAlerts refuses new alerts for which the log node has no room, beside other tenants'. Alerts may always resolve.
+func checkRoomForAlerts(ctx context.Context, log shard.Inspector, directory logtypes.Shard, record *shard.Evaluation) error {
+	if len(record.Set) == 0 {
+		return nil
+	}
+	var adding int
+	for _, a := range record.Set {
+		adding += 2 * (len(a.Labels) + len(a.Values)) // the alert, and its change
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	return shard.Room(ctx, log, directory, record.Rule.Tenant, shard.StockRules).CheckNode(int64(adding))
 }
 
 func noRoom(rule *shard.Rule, limit uint64) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 	"unicode/utf8"
 
@@ -47,6 +48,14 @@ func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q shard.Question
 
 func unreadable(err error) error {
 	return apierr.New(apierr.Unavailable, "cannot read the tenant's rules and dashboards: %v", err)
+}
+
+// checkRoom refuses a definition that grows by more than the log node has room for, beside other tenants'.
+func (s *Store) checkRoom(ctx context.Context, tenant shard.TenantID, of shard.Stock, adding int) error {
+	if adding <= 0 {
+		return nil
+	}
+	return shard.Room(ctx, s.Log, s.Layout.Directory(tenant), tenant, of).CheckNode(int64(adding))
 }
 
 // callOn describes ctx's request, which gives a rule or a dashboard some content, or deletes it.
@@ -111,7 +120,7 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 	if err == nil && call.Waited > 0 {
 		record, err = next(ctx)
 	}
-	if apierr.Is(err, apierr.QuotaExceeded) {
+	if apierr.Is(err, apierr.QuotaExceeded) || errors.Is(err, shard.ErrNoRoom) {
 		return s.unlessMade(ctx, tenant.ID, call, err)
 	}
 	if err != nil {
@@ -187,7 +196,14 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 			return nil, err
 		}
 		record := &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load(), Call: call}
-		return record, checkUsage(tenant.Limits, &q, record)
+		if err := checkUsage(tenant.Limits, &q, record); err != nil {
+			return nil, err
+		}
+		adding := len(stored)
+		if q.Rule != nil {
+			adding -= len(q.Rule.Definition)
+		}
+		return record, s.checkRoom(ctx, tenant.ID, shard.StockRules, adding)
 	})
 	s.Peers.announce(ctx, directory)
 	d.Name = name
@@ -322,6 +338,9 @@ func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, d
 		}
 		if q.Document == "" {
 			err = tenant.Limits.Check(quota.Dashboards, int64(q.Count+1))
+		}
+		if err == nil {
+			err = s.checkRoom(ctx, tenant.ID, shard.StockDashboards, len(document)-len(q.Document))
 		}
 		return &shard.PutDashboard{Tenant: tenant.ID, Name: name, Seen: seen, Document: document, Call: call}, err
 	})

@@ -1,15 +1,21 @@
 package ingest
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // datasetInShardZero returns a name whose home, for that tenant, is the first shard.
@@ -56,26 +62,136 @@ func TestTenantsTogetherCannotFillAShardWithFieldNames(t *testing.T) {
 	})
 }
 
-// Deletes stand for all else that is limited only by tenant: keys, alert rules and dashboards.
+// sendLongDeletes sends up to ten deletes of 30 KiB, under the keys 0 to 9, and returns the first refusal.
+func sendLongDeletes(t *testing.T, n *Node, tenant Tenant, dataset string) error {
+	for i := range 10 {
+		where := fmt.Sprintf("n = %d --%s", i, strings.Repeat("x", 30<<10))
+		if _, err := n.Delete(t.Context(), tenant, Deletion{Dataset: dataset, Where: where, Key: fmt.Sprint(i)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func wantNoRoom(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, shard.ErrNoRoom) || !apierr.Is(err, apierr.OverLimit) {
+		t.Fatalf("got %v, want a 429 for lack of room", err)
+	}
+}
+
+// RE1.
 func TestTenantsTogetherCannotFillAShardWithDeletes(t *testing.T) {
-	isolate.ExpectFailure(t, "RE1", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			const budget, conditionBytes, each = 8 << 20, 30 << 10, 10
-			c := newCluster(t)
-			n := c.node(Config{MemoryBytes: budget})
-			for id := range shard.TenantID(budget/conditionBytes/each + 1) {
-				tenant := Tenant{ID: 1 + id}
-				c.must(sendToShardZero(t, n, tenant, `{"n":-1}`))
-				for i := range each {
-					where := fmt.Sprintf("n = %d --%s", i, strings.Repeat("x", conditionBytes))
-					_, err := n.Delete(t.Context(), tenant, Deletion{Dataset: datasetInShardZero(tenant), Where: where})
-					if apierr.Is(err, apierr.OverLimit) || apierr.Is(err, apierr.QuotaExceeded) {
-						return
-					}
-					c.must(err)
-				}
+	simtime.Test(t, func(t *testing.T) {
+		const budget = 8 << 20
+		c := newCluster(t)
+		n := c.node(Config{MemoryBytes: budget})
+		var err error
+		for id := range shard.TenantID(budget/(300<<10) + 1) {
+			tenant := Tenant{ID: 1 + id}
+			c.must(sendToShardZero(t, n, tenant, `{"n":-1}`))
+			err = sendLongDeletes(t, n, tenant, datasetInShardZero(tenant))
+			if err != nil {
+				break
 			}
-			t.Error("one shard keeps more bytes of conditions than a node's whole budget, and no delete was refused")
+		}
+		wantNoRoom(t, err)
+		first, small := Tenant{ID: 1}, Tenant{ID: 100}
+		load := shard.AskDeleteLoad{Dataset: shard.DatasetID{Tenant: first.ID, Name: datasetInShardZero(first)}}
+		_, err = shard.Ask(t.Context(), c.log, 0, &load)
+		c.must(err)
+		if load.Waiting.Count > 0 {
+			t.Error("the erasure of the tenant that has gone quiet was not brought forward")
+		}
+		c.must(sendLongDeletes(t, n, first, datasetInShardZero(first))) // repeats
+		c.must(sendToShardZero(t, n, small, `{"n":-1}`))
+		_, err = n.Delete(t.Context(), small, Deletion{Dataset: datasetInShardZero(small), Where: "n = -1"})
+		c.must(err)
+		c.must(n.Drop(t.Context(), first, datasetInShardZero(first)))
+	})
+}
+
+// newClusterOnOneLogNode has all shards share a log node's memory.
+func newClusterOnOneLogNode(t *testing.T, memoryBytes int64) *cluster {
+	ledger := shard.NewLedger(memoryBytes)
+	machine := func(s logtypes.Shard) log.Machine { return ledger.NewMachine(shard.Layout{Shards: testShards}, s) }
+	return &cluster{t, logtest.New(machine), blobtest.NewStore()}
+}
+
+// RE1. No shard is near its own bound.
+func TestTenantsTogetherCannotFillALogNode(t *testing.T) {
+	for name, fill := range map[string]func(*testing.T, *Node, Tenant) error{
+		"deletes": func(t *testing.T, n *Node, tenant Tenant) error { return sendLongDeletes(t, n, tenant, "logs") },
+		"field names": func(t *testing.T, n *Node, tenant Tenant) error {
+			_, err := n.Ingest(t.Context(), tenant, request("", strings.ReplaceAll(eventWith(0, 1000), "f", strings.Repeat("f", 200))))
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtime.Test(t, func(t *testing.T) {
+				c := newClusterOnOneLogNode(t, 4<<20)
+				n := c.node(Config{})
+				var err error
+				for id := shard.TenantID(1); id <= 12 && err == nil; id++ {
+					_, err = n.Ingest(t.Context(), Tenant{ID: id}, request("", `{"n":-1}`))
+					c.must(err)
+					err = fill(t, n, Tenant{ID: id})
+				}
+				wantNoRoom(t, err)
+			})
 		})
+	}
+}
+
+// A node keeps a delete's text once, in however many of its shards that is.
+func TestAWideDeleteCountsOnceOnALogNode(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newClusterOnOneLogNode(t, 8<<20)
+		n := c.node(Config{})
+		for id := range shard.TenantID(3) {
+			tenant := Tenant{ID: 1 + id}
+			_, err := n.Configure(t.Context(), tenant, "logs", writer.Change{Partitions: new(shard.Width(testShards))})
+			c.must(err)
+			_, err = n.Ingest(t.Context(), tenant, request("", `{"n":-1}`))
+			c.must(err)
+			c.must(sendLongDeletes(t, n, tenant, "logs"))
+		}
+	})
+}
+
+// RE1.
+func TestTenantsTogetherCannotFillALogNodeWithKeys(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const budget = 512 << 10
+		c := newClusterOnOneLogNode(t, budget)
+		n := c.node(Config{Linger: -1})
+		var tenant Tenant
+		var err error
+		for i := 0; i < budget/shard.KeyBytes && err == nil; i++ {
+			tenant.ID = shard.TenantID(1 + i%3)
+			_, err = n.Ingest(t.Context(), tenant, one(fmt.Sprint(i/3)))
+		}
+		wantNoRoom(t, err)
+		_, before := c.saved()
+		_, err = n.Ingest(t.Context(), tenant, one("new"))
+		wantNoRoom(t, err)
+		if receipt, err := n.Ingest(t.Context(), tenant, one("0")); err != nil || !receipt.Duplicate {
+			t.Errorf("a repeat got %+v, %v", receipt, err)
+		}
+		if _, after := c.saved(); after != before {
+			t.Error("a refused batch was saved")
+		}
+		_, err = n.Ingest(t.Context(), tenant, request("", `{"id":"without a key"}`))
+		c.must(err)
+		_, err = n.Ingest(t.Context(), Tenant{ID: 100}, one("of a small tenant"))
+		c.must(err)
+
+		time.Sleep(2 * time.Hour)
+		for s := range logtypes.Shard(testShards) {
+			_, err = n.datasets.Append(t.Context(), s, &shard.Release{})
+			c.must(err)
+		}
+		_, err = n.Ingest(t.Context(), tenant, one("new"))
+		c.must(err)
 	})
 }

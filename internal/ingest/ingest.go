@@ -136,7 +136,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 func (n *Node) admit(ctx context.Context, b *batch) (Receipt, error) {
 	b.queueTimeout, b.received, b.hungUp = n.overload.queueTimeout(b.tenant.ID), time.Now(), ctx.Done()
 	receipt, err := n.save(ctx, b)
-	if b.Keyed && apierr.Is(err, apierr.QuotaExceeded) || b.rows > 0 && apierr.Is(err, apierr.KeyReused) {
+	if b.Keyed && writer.IsRefusal(err) || b.rows > 0 && apierr.Is(err, apierr.KeyReused) {
 		return n.answerIfRepeat(ctx, b, err)
 	}
 	if err == nil && b.abandoned() {
@@ -245,7 +245,7 @@ func (n *Node) saveGroup(to logtypes.Shard, g *group) (writer.Saved, error) {
 		ctx = blob.LeaveBy(ctx, g.commit.leaveBy(time.Now()))
 	}
 	saved, err := n.datasets.Save(ctx, id, to, *b)
-	if apierr.Is(err, apierr.QuotaExceeded) {
+	if writer.IsRefusal(err) {
 		if len(g.batches) > 1 {
 			err = nil // each goes again alone, since some may fit
 		}

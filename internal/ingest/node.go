@@ -154,6 +154,10 @@ type Node struct {
 // itself, since every node that follows a shard holds the names, and a checkpoint is copied four times.
 const maxShardFieldBytes = 128 << 20
 
+// maxShardDeleteBytes is for the conditions that await erasure. With its reserve, and the
+// field names, it leaves a checkpoint over 60 MiB for blocks. A budget under 768 MiB lowers it.
+const maxShardDeleteBytes = 48 << 20
+
 // New returns a node that serves at once. A nil Registerer is allowed.
 func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	cfg.KeyWindow = cmp.Or(cfg.KeyWindow, time.Hour)
@@ -176,7 +180,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		datasets: writer.New(writer.Config{
 			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)},
 			KeyWindow: cfg.KeyWindow, Search: cfg.Search, Now: cfg.Now, Clock: cfg.Clock, Limits: cfg.Limits, Rates: rates,
-			ShardFieldBytes: min(cfg.MemoryBytes/8, maxShardFieldBytes),
+			ShardFieldBytes: min(cfg.MemoryBytes/8, maxShardFieldBytes), ShardDeleteBytes: min(cfg.MemoryBytes/16, maxShardDeleteBytes),
 			AcquirePlanner: func(ctx context.Context, t shard.TenantID) (func(), error) {
 				done, err := planners.Acquire(ctx, t, maxWait)
 				if err != nil {

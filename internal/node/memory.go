@@ -111,7 +111,6 @@ func (n *node) newCeiling() *memory.Ceiling {
 // holds its field names and its deletes, and its log's replicas hold its keys. So small budgets
 // lower those defaults. This node's budget stands for the others'.
 func (n *node) limitsWithinBudget() func(shard.TenantID) quota.Limits {
-	const bytesPerKey = 130
 	logNodes := 0
 	for _, other := range n.file.Nodes {
 		if other.Role == cluster.Log && !other.Retired {
@@ -120,7 +119,7 @@ func (n *node) limitsWithinBudget() func(shard.TenantID) quota.Limits {
 	}
 	// One tenant's keys may take half of the log nodes' memory.
 	keysBytes := n.memory / 2 * int64(logNodes) / int64(n.file.Replicas)
-	most := map[quota.Limit]int64{quota.RememberedKeys: keysBytes / bytesPerKey}
+	most := map[quota.Limit]int64{quota.RememberedKeys: keysBytes / shard.KeyBytes}
 	if n.memory < smallBudgetBytes {
 		most[quota.FieldBytes], most[quota.PendingDeleteBytes] = n.memory/16, n.memory/16
 	}

@@ -224,6 +224,7 @@ func (n *node) beLog() error {
 	if err != nil {
 		return err
 	}
+	ledger := shard.NewLedger(n.memory)
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
 		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry,
@@ -231,7 +232,7 @@ func (n *node) beLog() error {
 			if id == logtypes.Control {
 				return control.NewMachine()
 			}
-			return shard.NewMachine(n.layout(), id)
+			return ledger.NewMachine(n.layout(), id)
 		},
 	}, n.logger, n.metrics)
 	if err != nil {

@@ -131,7 +131,7 @@ func blank[T any, P interface {
 
 var blanks = func() (byKind [256]func() message) {
 	for _, f := range []func() message{
-		blank[AskHoldings], blank[AskReceipt], blank[AskLacking], blank[AskProgress], blank[AskFieldBytes], blank[Postpone], blank[NoteCall], blank[AskCall], blank[AskKeyless],
+		blank[AskHoldings], blank[AskReceipt], blank[AskLacking], blank[AskProgress], blank[AskFieldBytes], blank[AskRoom], blank[Postpone], blank[NoteCall], blank[AskCall], blank[AskKeyless],
 		blank[Data], blank[Compaction], blank[Restamp], blank[Delete], blank[Expire], blank[Configure],
 		blank[Adopt], blank[Open], blank[Settle], blank[Narrow], blank[Drop], blank[Enlist], blank[Purge],
 		blank[Mark], blank[Checkpoint], blank[Pin], blank[Evict], blank[Release], blank[Collected], blank[Reexpire],

@@ -14,6 +14,7 @@ const (
 	kindAskLacking
 	kindAskProgress
 	kindAskFieldBytes
+	kindAskRoom
 )
 
 // fieldOverheadBytes is about what a listed field takes in memory besides its name.

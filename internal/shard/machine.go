@@ -33,6 +33,9 @@ type Machine struct {
 	setbacks       Setbacks
 	// salvage has the parts that this round's Salvage records have brought.
 	salvage []byte
+
+	// entry is set on a log node, and is no part of the state: see room.go.
+	entry *ledgerEntry
 }
 
 type firstVerdict struct {
@@ -63,6 +66,7 @@ func (m *Machine) applyBy(judge func(Record) Verdict, pos logtypes.Position, at 
 	}
 	m.catalog.advance(pos, at)
 	m.dateRestore()
+	defer m.noteApplied(record, len(encoded))
 
 	name, uploads := uploadOf(record)
 	if !uploads {
@@ -261,6 +265,8 @@ func (m *Machine) Restore(snapshot []byte) error {
 	if err := decode(snapshot, fresh.code); err != nil {
 		return fmt.Errorf("shard %d snapshot: %w", m.catalog.shard, err)
 	}
+	fresh.entry = m.entry
 	*m = *fresh
+	m.recount()
 	return nil
 }

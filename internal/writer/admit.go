@@ -153,6 +153,11 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 	if err := c.admitBesideOthers(ctx, id.Tenant, cl); err != nil {
 		return nil, err
 	}
+	if cl.fieldBytes > 0 {
+		if err := shard.Room(ctx, c.Log, to, id.Tenant, shard.StockFields).CheckNode(cl.fieldBytes); err != nil {
+			return nil, err
+		}
+	}
 	return cl, c.admit(ctx, id.Tenant, cl)
 }
 

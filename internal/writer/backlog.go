@@ -21,6 +21,9 @@ const (
 
 	// wideShards is the width from which a delete is a load on the logs by itself.
 	wideShards = 64
+	// fewDeleteBytes is what a tenant may have in a shard beyond the first wideShards before that is
+	// asked for room too. The first ones speak for the log nodes, and asking all would double the load.
+	fewDeleteBytes = 32 << 10
 	// crowdedRetry is when a delete that gave way to another should come back.
 	crowdedRetry = 2 * time.Second
 )
@@ -61,6 +64,8 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 			return backlogged(quota.PendingDeletes, limits)
 		case tooLong:
 			return backlogged(quota.PendingDeleteBytes, limits)
+		case i < wideShards || q.Unerased.Bytes > fewDeleteBytes:
+			return c.admitDeleteBesideOthers(ctx, id.Tenant, at, int64(adding.Bytes()))
 		}
 		return nil
 	})

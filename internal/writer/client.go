@@ -45,6 +45,8 @@ type Config struct {
 	Rates  *quota.Rates
 	// ShardFieldBytes, if set with Limits, bounds the field names of all tenants together in one shard.
 	ShardFieldBytes int64
+	// ShardDeleteBytes, if set, does so for the deletes that await erasure.
+	ShardDeleteBytes int64
 	// AcquirePlanner, if set, waits for a processor on which to plan a delete's condition.
 	AcquirePlanner func(context.Context, shard.TenantID) (done func(), err error)
 }
@@ -53,6 +55,7 @@ type Config struct {
 type Client struct {
 	Config
 	lastStamp atomic.Pointer[seenStamp]
+	keyWatch  keyWatch
 
 	mu       sync.Mutex
 	known    map[shard.DatasetID]*knowledge

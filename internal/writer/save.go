@@ -33,13 +33,16 @@ type Saved struct {
 
 // Save puts a block in the blob store, then appends its record. After an error
 // the outcome is unknown, so it must not be tried again without keys. The exception
-// is apierr.QuotaExceeded, after which nothing was saved.
+// is an error for which IsRefusal holds, after which nothing was saved.
 func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard, b Block) (Saved, error) {
 	end, err := c.admitVolume(ctx, id.Tenant, volumeOf(&b))
 	if err != nil {
 		return Saved{}, err
 	}
 	defer end()
+	if err := c.admitKeys(ctx, id.Tenant, to, volumeOf(&b).keys); err != nil {
+		return Saved{}, err
+	}
 	k := c.knowledge(id)
 	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow}
 	record.Block.Bytes = uint32(len(b.Bytes))

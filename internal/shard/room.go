@@ -1,0 +1,353 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// Quotas are each one tenant's, and their sum may be more than a node can hold. So a log node
+// keeps a ledger of what all tenants have in all of its shards, and writers ask it before they
+// add to that. No verdict depends on the ledger: it differs between replicas, and is in no snapshot.
+
+// Stock is a kind of state that tenants can pile up.
+type Stock uint8
+
+// The stocks. Their numbers pass between nodes.
+const (
+	StockKeys Stock = iota
+	StockFields
+	StockDeletes
+	StockRules
+	StockDashboards
+	stockCount
+)
+
+func (s Stock) String() string {
+	return [stockCount]string{"idempotency keys", "field names", "deletes that await erasure", "alert rules and their alerts", "dashboards"}[s]
+}
+
+// weigh returns the memory that a log node needs for so many bytes of a stock.
+func (s Stock) weigh(bytes int64) int64 {
+	if s == StockKeys {
+		return bytes
+	}
+	return textCopies * bytes
+}
+
+const (
+	// KeyBytes is about what a remembered key takes on each replica.
+	KeyBytes = 130
+	// textCopies is the weight of a byte of text, which leaves the collector room. A snapshot copies a shard's text
+	// several times over. They are taken one at a time, so only the shard with the most weighs snapshotCopies more.
+	textCopies, snapshotCopies = 2, 3
+	// fewBytes is what a tenant may have of a stock however full the place is.
+	fewBytes = 64 << 10
+	// A shard is counted again after recountEvery, or after records of recountBytes.
+	recountEvery, recountBytes = time.Second, 16 << 10
+	// noRoomRetry is about how long a small dataset's erasure takes.
+	noRoomRetry = 10 * time.Second
+)
+
+// ErrNoRoom is wrapped by every refusal for the sake of all tenants' sum. Those are apierr.OverLimit.
+var ErrNoRoom = errors.New("all tenants together have filled the memory for this")
+
+// Share is a tenant's part in some bounded state.
+type Share struct {
+	// All is what the tenants have together, Others that without this one's, and Largest the most that one has.
+	All, Others, Largest int64
+	// Own is what this tenant has of the one stock that it adds to.
+	Own int64
+}
+
+// admits reports whether the tenant may add some bytes.
+//
+// Up to the bound anyone may. Above it lies a reserve of a quarter as much, so that the largest tenants are
+// stopped first. Its first half is open to all that are far smaller than the largest. After that a tenant
+// may have a 64th of what is left, which lets in hundreds of small ones.
+//
+// A tenant that is nearly alone is held only by its quotas, which the admin
+// may have raised. What it has beyond the bound is not taken from the reserve.
+func (s Share) admits(adding, bound int64) bool {
+	if bound == 0 || s.All+adding <= bound || s.Others <= bound/8 {
+		return true
+	}
+	own, reserve := s.Own+adding, bound/4
+	left := bound + reserve - s.All + max(s.Largest-bound, 0)
+	return own <= s.Largest/4 && left-adding >= reserve/2 || own <= max(left/64, fewBytes)
+}
+
+// stocks has the weight of each stock.
+type stocks [stockCount]int64
+
+func (s stocks) total() (weight int64) {
+	for _, w := range s {
+		weight += w
+	}
+	return weight
+}
+
+// Ledger adds up what the shards on one log node hold. It is safe for concurrent use.
+type Ledger struct {
+	bound int64
+
+	mu      sync.Mutex
+	all     int64
+	tenants map[TenantID]stocks
+	shards  map[logtypes.Shard]*ledgerEntry
+}
+
+// ledgerEntry is one machine's part in a ledger. It must not refer to the machine.
+type ledgerEntry struct {
+	ledger *Ledger
+	shard  logtypes.Shard
+	// held, and the weight of the text in it, are guarded by ledger.mu.
+	held map[TenantID]stocks
+	text int64
+
+	countedAt logtypes.Time
+	// uncounted is the size of the records since.
+	uncounted int
+}
+
+// NewLedger returns the ledger of a log node with that memory budget. Tenants may fill half of it.
+func NewLedger(memoryBytes int64) *Ledger {
+	return &Ledger{bound: memoryBytes / 2, tenants: map[TenantID]stocks{}, shards: map[logtypes.Shard]*ledgerEntry{}}
+}
+
+// NewMachine returns a machine that counts in the ledger until it is replaced, or collected as garbage.
+func (l *Ledger) NewMachine(layout Layout, shard logtypes.Shard) *Machine {
+	m := NewMachine(layout, shard)
+	m.entry = &ledgerEntry{ledger: l, shard: shard}
+	runtime.AddCleanup(m, l.remove, m.entry)
+	return m
+}
+
+func (l *Ledger) remove(e *ledgerEntry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.shards[e.shard] == e {
+		l.add(e.held, -1)
+		delete(l.shards, e.shard)
+	}
+}
+
+func (l *Ledger) set(e *ledgerEntry, held map[TenantID]stocks) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if old := l.shards[e.shard]; old != nil {
+		l.add(old.held, -1)
+	}
+	l.shards[e.shard], e.held, e.text = e, held, 0
+	for _, s := range held {
+		e.text += s.total() - s[StockKeys]
+	}
+	l.add(held, +1)
+}
+
+func (l *Ledger) add(held map[TenantID]stocks, sign int64) {
+	for tenant, change := range held {
+		sum := l.tenants[tenant]
+		for s, bytes := range change {
+			sum[s] += sign * bytes
+			l.all += sign * bytes
+		}
+		l.tenants[tenant] = sum
+		if sum == (stocks{}) {
+			delete(l.tenants, tenant)
+		}
+	}
+}
+
+func (l *Ledger) share(tenant TenantID, of Stock) Share {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.all <= l.bound/4 { // nothing matters so far from the bound
+		return Share{All: l.all, Others: l.all - l.tenants[tenant].total(), Own: l.tenants[tenant][of]}
+	}
+	largest := new(ledgerEntry)
+	for _, e := range l.shards {
+		if e.text > largest.text || e.text == largest.text && e.shard < largest.shard {
+			largest = e
+		}
+	}
+	var share Share
+	for id, held := range l.tenants {
+		for s := StockKeys + 1; s < stockCount; s++ {
+			held[s] += largest.held[id][s] / textCopies * snapshotCopies
+		}
+		share.All, share.Largest = share.All+held.total(), max(share.Largest, held.total())
+		if id == tenant {
+			share.Own = held[of]
+		} else {
+			share.Others += held.total()
+		}
+	}
+	return share
+}
+
+// noteApplied keeps the ledger about right, and exact after a record that may free much.
+func (m *Machine) noteApplied(record Record, bytes int) {
+	e := m.entry
+	if e == nil {
+		return
+	}
+	e.uncounted += bytes
+	switch record.(type) {
+	case *Release, *Collected, *Drop, *Purge, *PurgeTenant, *PutRule, *PutDashboard:
+	default:
+		if e.uncounted < recountBytes && m.catalog.Time < e.countedAt.Add(recountEvery) {
+			return
+		}
+	}
+	m.recount()
+}
+
+func (m *Machine) recount() {
+	e := m.entry
+	if e == nil {
+		return
+	}
+	held := map[TenantID]stocks{}
+	count := func(tenant TenantID, s Stock, bytes int64) {
+		sum := held[tenant]
+		sum[s] += s.weigh(bytes)
+		held[tenant] = sum
+	}
+	for id, mem := range m.memories {
+		count(id.Tenant, StockKeys, KeyBytes*int64(len(mem.batches.receipts)))
+		count(id.Tenant, StockDeletes, KeyBytes/textCopies*int64(len(mem.deletes.receipts)))
+	}
+	for id, d := range m.catalog.datasets {
+		var fieldBytes int64
+		for _, f := range d.Fields {
+			fieldBytes += f.Bytes()
+		}
+		count(id.Tenant, StockFields, fieldBytes)
+		count(id.Tenant, StockDeletes, d.unerasedBytes(max(m.catalog.layout.Span(d.Route.To), 1)))
+	}
+	for id, t := range m.tenants {
+		count(id, StockRules, int64(t.ruleBytes))
+		var dashboardBytes int
+		for name, d := range t.dashboards {
+			dashboardBytes += itemBytes + len(name) + len(d.Document)
+		}
+		count(id, StockDashboards, int64(dashboardBytes))
+	}
+	e.ledger.set(e, held)
+	e.countedAt, e.uncounted = m.catalog.Time, 0
+}
+
+// unerasedBytes sums the deletes that await erasure. It splits a long text between so many shards, since a process keeps it once: see sharedText.
+func (d *Dataset) unerasedBytes(sharers uint32) (bytes int64) {
+	add := func(p *Predicate) {
+		bytes += int64(p.Bytes())
+		if text := int64(len(p.Where)); text >= minSharedBytes {
+			bytes -= text - text/int64(sharers)
+		}
+	}
+	for i := range d.Deletes {
+		add(&d.Deletes[i])
+	}
+	for i := range d.Retired {
+		add(&d.Retired[i].Predicate)
+	}
+	return bytes
+}
+
+// AskRoom asks how full a shard is, and the log node that answers for it.
+type AskRoom struct {
+	Tenant TenantID
+	Stock  Stock
+
+	// Node is by weight, over all of that node's shards. NodeBound is zero if it keeps no ledger.
+	Node      Share
+	NodeBound int64
+	// Deletes is by bytes, in this shard alone. It and the rest are only for StockDeletes.
+	Deletes Share
+	// Fullest is the tenant with the most bytes of deletes that a Hasten would bring forward, or zero.
+	Fullest TenantID
+}
+
+func (*AskRoom) kind() kind { return kindAskRoom }
+
+func (q *AskRoom) ask(c *codec) {
+	number(c, &q.Tenant)
+	number(c, &q.Stock)
+	c.require(q.Stock < stockCount)
+}
+
+func (q *AskRoom) answer(m *Machine) {
+	if e := m.entry; e != nil {
+		if e.uncounted > 0 {
+			m.recount()
+		}
+		q.Node, q.NodeBound = e.ledger.share(q.Tenant, q.Stock), e.ledger.bound
+	}
+	if q.Stock != StockDeletes {
+		return
+	}
+	held, waiting := map[TenantID]int64{}, map[TenantID]int64{}
+	for id, d := range m.catalog.datasets {
+		bytes := d.unerasedBytes(1)
+		q.Deletes.All += bytes
+		held[id.Tenant] += bytes
+		q.Deletes.Largest = max(q.Deletes.Largest, held[id.Tenant])
+		if d.canHasten() {
+			waiting[id.Tenant] += bytes
+		}
+	}
+	q.Deletes.Own, q.Deletes.Others = held[q.Tenant], q.Deletes.All-held[q.Tenant]
+	for tenant, bytes := range waiting {
+		if most := waiting[q.Fullest]; bytes > most || bytes == most && tenant < q.Fullest {
+			q.Fullest = tenant
+		}
+	}
+}
+
+func (q *AskRoom) reply(c *codec) {
+	for _, s := range []*Share{&q.Node, &q.Deletes} {
+		signed(c, &s.All)
+		signed(c, &s.Others)
+		signed(c, &s.Largest)
+		signed(c, &s.Own)
+	}
+	signed(c, &q.NodeBound)
+	number(c, &q.Fullest)
+}
+
+// Room returns a shard's answer to AskRoom. Without one there counts as being
+// room: the record will not reach a shard that is down, and its sender then says so.
+func Room(ctx context.Context, log Inspector, at logtypes.Shard, tenant TenantID, of Stock) *AskRoom {
+	q := &AskRoom{Tenant: tenant, Stock: of}
+	if _, err := Ask(ctx, log, at, q); err != nil {
+		return &AskRoom{Tenant: tenant, Stock: of}
+	}
+	return q
+}
+
+// NodeIsNearlyFull reports whether it is time to watch every addition.
+func (q *AskRoom) NodeIsNearlyFull() bool { return q.Node.All > q.NodeBound-q.NodeBound/8 }
+
+// CheckNode returns an ErrNoRoom unless the log node has room for that many more bytes of the tenant's.
+func (q *AskRoom) CheckNode(adding int64) error {
+	if adding <= 0 || q.Node.admits(q.Stock.weigh(adding), q.NodeBound) {
+		return nil
+	}
+	return apierr.New(apierr.OverLimit, "%w: a log node keeps %d KiB for them, and this tenant has more than its share of %s. "+
+		"Try again later, keep fewer, or ask the admin for more log nodes or more memory on them", ErrNoRoom, q.Node.All>>10, q.Stock).After(noRoomRetry)
+}
+
+// CheckDeletes returns an ErrNoRoom unless a delete of that many bytes fits under a bound on all of the shard's.
+func (q *AskRoom) CheckDeletes(adding, bound int64) error {
+	if q.Deletes.admits(adding, bound) {
+		return nil
+	}
+	return apierr.New(apierr.OverLimit, "%w: a shard keeps %d KiB of their %s, and this tenant has more than its share. "+
+		"Erasure has been brought forward: try again soon", ErrNoRoom, q.Deletes.All>>10, q.Stock).After(noRoomRetry)
+}

@@ -1,0 +1,55 @@
+package shard
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+)
+
+// RE1. Each tenant in turn takes all that it may.
+func TestGreedyTenantsLeaveRoomForSmallOnes(t *testing.T) {
+	const bound, step, tenants = 512 << 20, 16 << 10, 200
+	for _, quota := range []int64{bound / 10, bound, 3 * bound} {
+		var s Share
+		for i := range tenants {
+			for s.Own, s.Others = 0, s.All; s.Own < quota && s.admits(step, bound); {
+				s.Own, s.All, s.Largest = s.Own+step, s.All+step, max(s.Largest, s.Own+step)
+			}
+			if i == 0 && s.Own < quota || i == 1 && s.Own < min(quota, bound/10) || i < 100 && s.Own < 2*fewBytes {
+				t.Fatalf("under quotas of %d MiB, tenant %d got %d KiB", quota>>20, i, s.Own>>10)
+			}
+		}
+		if s.All > max(quota, bound)+bound/4+tenants*fewBytes {
+			t.Errorf("under quotas of %d MiB, the tenants have %d MiB", quota>>20, s.All>>20)
+		}
+	}
+}
+
+func TestALedgerFollowsItsMachines(t *testing.T) {
+	ledger, layout := NewLedger(1<<20), Layout{Shards: 1}
+	held := func() int64 { return ledger.share(1, StockDashboards).Own }
+	m, plain := ledger.NewMachine(layout, 0), NewMachine(layout, 0)
+	for _, m := range []*Machine{m, plain} {
+		if _, err := m.Apply(1, 1, Encode(&PutDashboard{Tenant: 1, Name: "d", Document: strings.Repeat("x", 1000)})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	once, snapshot := held(), m.Snapshot(nil)
+	if once < 1000 || string(snapshot) != string(plain.Snapshot(nil)) {
+		t.Fatalf("the ledger has %d bytes, or has changed the state", once)
+	}
+	successor := ledger.NewMachine(layout, 0)
+	if err := successor.Restore(snapshot); err != nil || held() != once {
+		t.Fatalf("a restored shard counts as %d bytes, not %d: %v", held(), once, err)
+	}
+	ledger.remove(m.entry)
+	if held() != once {
+		t.Fatal("a machine that was replaced took its successor's bytes with it")
+	}
+	runtime.KeepAlive(successor)
+	for held() != 0 { // the shard has left this node
+		runtime.GC()
+		time.Sleep(time.Millisecond)
+	}
+}

@@ -1,0 +1,71 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// These checks hold all tenants together to what the nodes have room for: see shard.AskRoom.
+
+const (
+	// keysPerLook is how many keys a node saves for each time that it asks for room, while there is plenty.
+	keysPerLook = 256
+	// watchKeysFor is how long it asks for every block, once it has found a log node nearly full.
+	watchKeysFor = time.Minute
+)
+
+// keyWatch spares the usual block a question.
+type keyWatch struct {
+	keys  atomic.Int64
+	until atomic.Pointer[time.Time]
+}
+
+// IsRefusal reports whether Save has turned a block away for a quota, or for lack of room.
+// Nothing was saved then, but an earlier try under the same key may have been.
+func IsRefusal(err error) bool {
+	return apierr.Is(err, apierr.QuotaExceeded) || errors.Is(err, shard.ErrNoRoom)
+}
+
+// admitKeys returns a shard.ErrNoRoom unless the shard's log node has room for a block's keys.
+func (c *Client) admitKeys(ctx context.Context, tenant shard.TenantID, to logtypes.Shard, keys int64) error {
+	if c.Limits == nil || keys == 0 {
+		return nil
+	}
+	w := &c.keyWatch
+	looks := w.keys.Add(keys)%keysPerLook < keys
+	if until := w.until.Load(); !looks && (until == nil || time.Now().After(*until)) {
+		return nil
+	}
+	room := shard.Room(ctx, c.Log, to, tenant, shard.StockKeys)
+	if room.NodeIsNearlyFull() {
+		w.until.Store(new(time.Now().Add(watchKeysFor)))
+	}
+	return room.CheckNode(keys * shard.KeyBytes)
+}
+
+// admitDeleteBesideOthers returns a shard.ErrNoRoom unless a shard and its log node have room for a delete.
+//
+// From half of the shard's bound on, it brings forward the erasure of whichever tenant has the most
+// waiting there. That one may have gone quiet, and would keep the room from the others for a week.
+func (c *Client) admitDeleteBesideOthers(ctx context.Context, tenant shard.TenantID, at logtypes.Shard, bytes int64) error {
+	if c.ShardDeleteBytes == 0 {
+		return nil
+	}
+	room := shard.Room(ctx, c.Log, at, tenant, shard.StockDeletes)
+	err := room.CheckDeletes(bytes, c.ShardDeleteBytes)
+	if err == nil {
+		err = room.CheckNode(bytes)
+	}
+	filling := room.Deletes.All > c.ShardDeleteBytes/2 && room.Deletes.Others > c.ShardDeleteBytes/8
+	if room.Fullest != 0 && (err != nil || filling) {
+		// If this fails, the next delete tries again.
+		_, _ = c.Append(ctx, at, &shard.Hasten{Dataset: shard.DatasetID{Tenant: room.Fullest}, WholeTenant: true})
+	}
+	return err
+}
