@@ -1,10 +1,9 @@
 # NA9: Several attacks at once take a node somewhat past its memory budget
 
-- Status: partly fixed
+- Status: fixed
 - Kind: crash
-- Test: `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api; `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory is expected to fail
-- Cost: When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress
-- Known issue: The memory budget is not a hard limit. A shipper's request (OTLP, Loki, Elasticsearch) of tens of MiB can take an ingest node past it by what its conversion holds, and garbage comes on top when the collector is short of processors. Under attack a node has reached one and a half times `--memory` for a moment, though not since the last fix, so leave that much room in a container's limit.
+- Test: `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic
+- Cost: When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time
 
 ## How it showed
 
@@ -32,7 +31,11 @@ One ingest node of 512 MiB, with the whole cluster and the attackers on three co
 
 Every write of a quiet tenant was saved. In the first attack the large body was saved once and got 429 48 times, where before it was saved 12 times. Bodies of 64 MiB were saved before and after each attack. The peak of 725 was not reproduced, even without the fix.
 
-## What is left
+A shipper's request keeps its converted text while that is saved as a batch, and at first the batch was not made to pay for that, since one that fits each bound alone would have got 429 for ever.
+Now the two count as one request (`Reservation.Beside`), so such a one gets 413, unless its key is saved already. Ingest reads large converted text where it lies, which saves a copy, so few that were served before are refused.
+For a `_bulk` to one index the 413 is the whole request's, so that the shipper can split it. With several indexes it is the items', since the others may be saved.
 
-A shipper's request keeps its converted text while that is saved as a batch. If both counted against each other, one that fits each bound alone would get 429 for ever. So while no other tenant holds much, the batch is not made to pay for what conversions hold, as the expected failure shows.
-Nothing bounds garbage when the collector is short of processors. Budgets under 128 MiB still don't add up. The query node, which reached 525, is unchanged.
+## What the budget does not cover
+
+The Go runtime's limit is soft, so garbage can pass it when the collector is short of processors: leave some room in a container's limit. Budgets under 128 MiB don't add up, and none under 512 MiB is promised.
+The query node, which reached 525 MiB once, is unchanged.

@@ -31,6 +31,8 @@ var errBodyTooLarge = apierr.New(apierr.TooLarge, "a body may be %d MiB once dec
 type buffer struct {
 	held *memory.Reservation
 	data []byte
+	// borrowed data is neither pooled nor counted here.
+	borrowed bool
 }
 
 // grow makes room for n bytes in all, and keeps the contents.
@@ -45,11 +47,11 @@ func (b *buffer) grow(n int) error {
 }
 
 func (b *buffer) free() {
-	if b.data != nil {
+	if b.data != nil && !b.borrowed {
 		b.held.Adjust(-cap(b.data))
 		putBytes(b.data)
-		b.data = nil
 	}
+	b.data, b.borrowed = nil, false
 }
 
 // fill reads to the end of r, which may have limit bytes, and probably has no
@@ -91,6 +93,11 @@ func receive(body *buffer, r Request) error {
 	}
 	if r.Length > int64(limit) {
 		return errBodyTooLarge
+	}
+	// A smaller one is copied, since a call that forwards it may outlive the request.
+	if lent, ok := r.Body.(*bytes.Buffer); ok && r.ConversionBytes > 0 && lent.Len() > maxForwardBytes {
+		body.data, body.borrowed = lent.Bytes(), true
+		return nil
 	}
 	expected := limit
 	if r.Length > 0 {

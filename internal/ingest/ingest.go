@@ -104,9 +104,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	defer n.overload.leave(t.ID)
 	held := n.memory.Reserve(t.ID)
 	defer held.Release()
-	if r.Converted {
-		held.ExemptFromCeiling()
-	}
+	held.Beside(r.ConversionBytes)
 	b := &batch{
 		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection,
 		held: held, sent: buffer{held: held},

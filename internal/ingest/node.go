@@ -114,8 +114,9 @@ type Request struct {
 	// must not block. It is how the node takes memory back from a slow sender,
 	// and is never called once the node has finished with Body.
 	Interrupt func()
-	// Converted is set if Body is in memory that counts against Config.Ceiling.
-	Converted bool
+	// ConversionBytes is what a shipper's request holds under Config.Ceiling meanwhile, Body included.
+	// If it is set and Body is a large *bytes.Buffer, that is read where it lies until Ingest returns.
+	ConversionBytes int
 	// Prepaid is set if Prepay has charged the tenant's rates for it.
 	Prepaid bool
 	// Selection, unless it is zero, is what the key's receipt keeps in place of a hash of Body.

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -29,6 +30,9 @@ const (
 	maxIndexes = 1024
 	// concurrentIndexes is how many of a request's batches are saved at once.
 	concurrentIndexes = 16
+	// concurrentBytes bounds their documents, unless there is only one. Batches that each fit
+	// a node, but not together, would otherwise refuse each other on every resend.
+	concurrentBytes = 4 << 20
 	// itemBytes is about what an item takes, with its error.
 	itemBytes = 384
 	// maxActionBytes bounds an action's line, whose decoding takes many times its size.
@@ -66,6 +70,8 @@ type request struct {
 	key    string
 	// prepaid is set once all of its batches have been charged to the tenant's rates.
 	prepaid bool
+	// oneIndex is set if it is one batch.
+	oneIndex bool
 }
 
 // Bulk saves a request as one batch for each index. Answer an error with WriteError.
@@ -115,6 +121,7 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 	if err := b.prepay(batches); err != nil {
 		return nil, err
 	}
+	b.oneIndex = len(batches) == 1
 	outcome.receipt, err = b.saveAll(r.Context(), batches)
 	return outcome, err
 }
@@ -210,8 +217,12 @@ func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (inge
 	results := make(chan result, len(batches))
 	var saves errgroup.Group
 	saves.SetLimit(concurrentIndexes)
+	room := semaphore.NewWeighted(concurrentBytes)
 	for index, items := range batches {
+		size := int64(min(sizeOf(items), concurrentBytes))
+		_ = room.Acquire(context.Background(), size) // the saves before it end with ctx
 		saves.Go(func() error {
+			defer room.Release(size)
 			receipt, err := b.save(ctx, index, items)
 			results <- result{receipt, err}
 			return err

@@ -46,11 +46,14 @@ type index struct {
 	known map[shard.FieldHash]bool
 }
 
-// save saves one index's items, or sets their refusals. It returns only failures that may pass.
+// save saves one index's items, or sets their refusals. It returns only failures that may pass, or that are the whole request's.
 func (b *request) save(ctx context.Context, name string, items []*item) (ingest.Receipt, error) {
 	x := &index{request: b, items: items,
-		batch: intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: name, Key: b.key, Prepaid: b.prepaid}}
+		batch: intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: name, Key: b.key, Memory: b.memory, Prepaid: b.prepaid}}
 	receipt, err := x.saveAsAWhole(ctx)
+	if b.oneIndex && apierr.Is(err, apierr.TooLarge) {
+		return receipt, err // nothing is saved, so the shipper may split the request, which it would not for an item
+	}
 	return receipt, refuseIfFinal(items, err)
 }
 
@@ -110,12 +113,15 @@ func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err e
 
 func (it *item) refused() bool { return it.refusal != nil }
 
-func linesOf(items []*item) []byte {
-	size := 0
+func sizeOf(items []*item) (size int) {
 	for _, it := range items {
 		size += len(it.document) + 1
 	}
-	lines := make([]byte, 0, size)
+	return size
+}
+
+func linesOf(items []*item) []byte {
+	lines := make([]byte, 0, sizeOf(items))
 	for _, it := range items {
 		if !it.refused() {
 			lines = append(append(lines, it.document...), '\n')

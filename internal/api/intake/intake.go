@@ -104,10 +104,20 @@ func (in *Intake) Prepay(tenant ingest.Tenant, batches, events int) error {
 // before with another Selection, or by a version that wrote its events differently.
 func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 	receipt, err := in.to.Ingest(ctx, b.Tenant, ingest.Request{
-		Dataset: b.Dataset, Key: b.Key, Format: event.NDJSON, Body: bytes.NewReader(b.Lines), Length: int64(len(b.Lines)), Converted: true, Prepaid: b.Prepaid,
-		Selection: uint64(b.Selection),
+		Dataset: b.Dataset, Key: b.Key, Format: event.NDJSON, Body: bytes.NewBuffer(b.Lines), Length: int64(len(b.Lines)), Prepaid: b.Prepaid,
+		Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(),
 	})
 	reused := apierr.Is(err, apierr.KeyReused)
+	if apierr.Is(err, apierr.TooLarge) { // which is final, and a node with more memory may have saved an earlier try
+		first, failure := in.Recall(ctx, b)
+		if failure != nil {
+			return receipt, failure
+		}
+		reused = first.Known()
+		if reused && b.Selection == 0 && first.IsOf(b.Lines) {
+			receipt, err, reused = first.Receipt, nil, false
+		}
+	}
 	if reused || receipt.Duplicate {
 		in.duplicates.WithLabelValues(string(b.Protocol)).Inc()
 	}

@@ -12,9 +12,7 @@ type Ceiling struct {
 
 	requestBytes, bytes int64
 	used                atomic.Int64
-	// taken is the part of used that is in no budget.
-	taken atomic.Int64
-	// overdrawn is the part of used that exempt or misjudged requests hold in the last sixteenth, or beyond it.
+	// overdrawn is the part of used that misjudged requests hold in the last sixteenth, or beyond it.
 	// It does not count against those that the sixteenth is kept for, or one such request would shut them all out.
 	overdrawn atomic.Int64
 }
@@ -39,20 +37,12 @@ func (c *Ceiling) RequestBytes() int { return int(c.requestBytes) }
 // Take charges memory that is in no budget, for a tenant that holds so much of its kind
 // already, and reports whether there was room. A nil ceiling always has room.
 func (c *Ceiling) Take(bytes, held int) bool {
-	if c == nil {
-		return true
-	}
-	if !c.claim(bytes, c.limit(held+bytes <= largeBytes/4, 0)) {
-		return false
-	}
-	c.taken.Add(int64(bytes))
-	return true
+	return c == nil || c.claim(bytes, c.limit(held+bytes <= largeBytes/4, 0))
 }
 
 // Return gives back what Take has charged.
 func (c *Ceiling) Return(bytes int) {
 	if c != nil {
-		c.taken.Add(-int64(bytes))
 		c.used.Add(-int64(bytes))
 	}
 }
@@ -69,18 +59,6 @@ func (c *Ceiling) limit(modest bool, requestBytes int) int64 {
 // overdraft returns how many of that many more bytes would come out of the last sixteenth, or pass it.
 func (c *Ceiling) overdraft(bytes int) int64 {
 	return min(max(c.used.Load()+int64(bytes)-c.overdrawn.Load()-(c.bytes-c.bytes/16), 0), int64(bytes))
-}
-
-// overdraw is claim for a request against which the excused bytes do not count.
-// It also returns by how much it has raised overdrawn, which it takes no further than those.
-func (c *Ceiling) overdraw(bytes int, limit, excused int64) (overdrawn int, ok bool) {
-	over := min(c.overdraft(bytes), max(excused-c.overdrawn.Load(), 0))
-	c.overdrawn.Add(over) // first, so that there is no moment without room
-	if !c.claim(bytes, min(limit, c.bytes)+excused) {
-		c.overdrawn.Add(-over)
-		return 0, false
-	}
-	return int(over), true
 }
 
 // claim checks and charges in one step, since the budgets share no lock.

@@ -77,8 +77,8 @@ type Reservation struct {
 	// request is set if this is for work. requestBytes is what that request held when the work began.
 	request      *Reservation
 	requestBytes int
-	// exempt is set by ExemptFromCeiling.
-	exempt bool
+	// beside is set by Beside.
+	beside int
 
 	// These are written under the budget's lock.
 	bytes       int
@@ -108,12 +108,12 @@ func (b *Budget) Reserve(tenant shard.TenantID) *Reservation {
 
 // ForWork returns an empty reservation for work on a request that has got a processor. Release it.
 func (r *Reservation) ForWork() *Reservation {
-	return &Reservation{budget: r.budget, tenant: r.tenant, request: r, requestBytes: r.bytes, exempt: r.exempt}
+	return &Reservation{budget: r.budget, tenant: r.tenant, request: r, requestBytes: r.bytes, beside: r.beside}
 }
 
-// ExemptFromCeiling is for a request that holds memory of another budget meanwhile, and could wait for that for ever.
-// While other tenants hold next to nothing of this budget, what the other budgets hold does not count against it.
-func (r *Reservation) ExemptFromCeiling() { r.exempt = true }
+// Beside is for a request that meanwhile holds so many bytes of another budget under the same ceiling. Those are
+// part of its size. So one that could never fit is told so, and does not wait for ever for what it holds itself.
+func (r *Reservation) Beside(bytes int) { r.beside = bytes }
 
 // Bytes is what the reservation holds.
 func (r *Reservation) Bytes() int { return r.bytes }
@@ -147,6 +147,10 @@ func (r *Reservation) charge(bytes int) error {
 		return apierr.New(apierr.TooLarge, "the batch would take more than the %d MiB that this node's memory budget allows: send smaller batches",
 			max(b.limits.Request, b.limits.RequestWithWork)>>20)
 	}
+	if c := b.limits.Ceiling; c != nil && r.beside > 0 && r.beside+own+bytes > c.RequestBytes() {
+		return apierr.New(apierr.TooLarge, "the request and its events would take more than the %d MiB that this node's memory budget allows: send smaller batches",
+			c.RequestBytes()>>20)
+	}
 	othersIdle := b.used-own <= b.limits.Total/8
 	usualWork := r.request != nil && r.bytes+bytes <= b.limits.UsualWork && bytes <= free
 	withinShare := b.tenants[r.tenant]-own <= free-bytes
@@ -170,15 +174,7 @@ func (r *Reservation) claimCeiling(bytes, own int, usualWork bool) bool {
 	if c == nil {
 		return true
 	}
-	limit := c.limit(usualWork || b.tenants[r.tenant]+bytes <= largeBytes, own+bytes)
-	if r.exempt && b.used-b.tenants[r.tenant] <= b.limits.Total/8 {
-		otherBudgets := max(c.used.Load()-c.taken.Load()-int64(b.used), 0)
-		if overdrawn, ok := c.overdraw(bytes, limit, otherBudgets); ok {
-			r.overdrawn += overdrawn
-			return true
-		}
-	}
-	return c.claim(bytes, limit)
+	return c.claim(bytes, c.limit(usualWork || b.tenants[r.tenant]+bytes <= largeBytes, r.beside+own+bytes))
 }
 
 // Adjust records memory that was freed, or that is already allocated.

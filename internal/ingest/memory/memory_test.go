@@ -3,7 +3,7 @@ package memory
 import (
 	"testing"
 
-	"github.com/lanternwatch/shardlog/test/isolate"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 )
 
 func TestHugeRequestLeavesRoomForSmallOnes(t *testing.T) {
@@ -52,34 +52,33 @@ func convertedBeside(t *testing.T) (*Reservation, *Ceiling) {
 		t.Fatal(err)
 	}
 	batch := NewBudget(limits).Reserve(1)
-	batch.ExemptFromCeiling()
+	batch.Beside(48 << 20)
 	return batch, limits.Ceiling
 }
 
+// It either fits or is too large, since no wait would free what it holds itself.
 func TestAConvertedRequestDoesNotWaitForItself(t *testing.T) {
-	batch, _ := convertedBeside(t)
-	if err := batch.Grow(64 << 20); err != nil {
-		t.Error(err)
+	for mib := 1; mib <= 64; mib++ {
+		batch, _ := convertedBeside(t)
+		if err := batch.ForWork().Grow(mib << 20); (err == nil) != (mib <= 16) || err != nil && !apierr.Is(err, apierr.TooLarge) {
+			t.Errorf("%d MiB: %v", mib, err)
+		}
 	}
 }
 
+// NA9.
 func TestAConvertedRequestStaysUnderTheCeiling(t *testing.T) {
-	isolate.ExpectFailure(t, "NA9", isolate.Limits{}, func(t *testing.T) {
-		batch, ceiling := convertedBeside(t)
-		if batch.Grow(64<<20) == nil && ceiling.InUse() > ceiling.bytes {
-			t.Errorf("%d MiB are held under a ceiling of %d", ceiling.InUse()>>20, ceiling.bytes>>20)
-		}
-	})
+	batch, ceiling := convertedBeside(t)
+	if batch.Grow(64<<20) == nil && ceiling.InUse() > ceiling.bytes {
+		t.Errorf("%d MiB are held under a ceiling of %d", ceiling.InUse()>>20, ceiling.bytes>>20)
+	}
 }
 
 // RJ2.
 func TestAConvertedRequestLeavesRoomForOtherTenants(t *testing.T) {
 	batch, ceiling := convertedBeside(t)
 	for range 2 {
-		for range 8 {
-			if err := batch.Grow(8 << 20); err != nil {
-				t.Fatal(err)
-			}
+		for batch.Grow(1<<20) == nil { // all that it may have
 		}
 		small := batch.budget.Reserve(2)
 		if err := small.Grow(1 << 20); err != nil || !ceiling.Take(40<<10, 0) {
@@ -87,8 +86,8 @@ func TestAConvertedRequestLeavesRoomForOtherTenants(t *testing.T) {
 		}
 		ceiling.Return(40 << 10)
 		small.Release()
-		if ceiling.Take(2<<20, 0) {
-			t.Fatal("past the ceiling, there is room for a tenant that wants much")
+		if ceiling.Take(4<<20, 0) {
+			t.Fatal("in the last sixteenth, there is room for a tenant that wants much")
 		}
 		batch.Release()
 	}
