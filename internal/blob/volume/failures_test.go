@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // A real disk frees a removed file only once its folder has been synced.
@@ -205,18 +204,57 @@ func TestHeldDeletesOutlastTimeAndRestarts(t *testing.T) {
 	}
 }
 
-// The node that missed the first delete would bring its object back, until the search for orphans.
+// NB3. The node that missed the first delete would bring its object back.
 func TestHeldDeletesHaveNoBound(t *testing.T) {
-	isolate.ExpectFailure(t, "NB3", isolate.Limits{}, func(t *testing.T) {
-		f := open(t, newDisk(1))
-		f.HoldDeletes(true)
-		names := make([]string, 2*tombstonesPerAge+1)
+	f := open(t, newDisk(1))
+	f.HoldDeletes(true)
+	deleted := 0
+	remove := func(count int) {
+		names := make([]string, count)
 		for i := range names {
-			names[i] = strconv.Itoa(i)
+			names[i] = strconv.Itoa(deleted + i)
 		}
+		deleted += count
 		f.Delete(names)
-		if !f.Deleted(names[0]) {
-			t.Error("the first delete was forgotten")
+	}
+	check := func(when string) {
+		t.Helper()
+		for i := 0; i < deleted; i += 997 {
+			if !f.Deleted(strconv.Itoa(i)) || f.Deleted(strconv.Itoa(deleted+i)) {
+				t.Fatalf("%s, delete %d of %d is forgotten, or another name is taken for deleted", when, i, deleted)
+			}
 		}
+	}
+	remove(2*tombstonesPerAge + 1)
+	check("before any upkeep")
+	f.dir.SetHook(func(op disk.Op, name string) error {
+		if op == disk.OpWrite && name == partialRunName {
+			return errors.New("input/output error")
+		}
+		return nil
 	})
+	if f.Upkeep(t.Context()) == nil {
+		t.Error("a spill that failed was not reported")
+	}
+	check("after a spill that failed")
+	f.dir.SetHook(nil)
+	for range 3 {
+		f.upkeepAfter(time.Hour)
+		check("after a spill")
+		remove(tombstonesPerAge)
+	}
+	f.upkeepAfter(time.Hour)
+	if len(f.deleted.evicted) > 0 || len(f.spilled.runs) != 1 {
+		t.Errorf("four spills left %d ages in memory, and %d runs", len(f.deleted.evicted), len(f.spilled.runs))
+	}
+	f = open(t, f.dir.Clone())
+	check("after a restart")
+	f.HoldDeletes(false)
+	f.upkeepAfter(time.Minute)
+	check("just after the peer is back")
+	f.upkeepAfter(time.Hour)
+	f.upkeepAfter(time.Hour)
+	if f.Deleted("0") || f.dir.Used() > 0 {
+		t.Errorf("still remembered, in %d bytes", f.dir.Used())
+	}
 }

@@ -33,7 +33,7 @@ func (v *Volume) load() error {
 			unread[id] = struct{}{}
 		}
 	}
-	v.loadTombstones()
+	v.loadTombstones(names)
 	v.loadManifest(unread)
 	var workers errgroup.Group
 	workers.SetLimit(loadWorkers)

@@ -76,3 +76,24 @@ func TestStoredDeletesThatAPeerMissed(t *testing.T) {
 		t.Error("the stored deletes are misread")
 	}
 }
+
+func TestStoredDeletesThatWereSpilled(t *testing.T) {
+	v := openFolder(t, stored.Dir(t, "spilled", func(path string) {
+		v := openFolder(t, path)
+		defer v.Close()
+		v.HoldDeletes(true)
+		for spill := range 3 {
+			v.Delete([]string{fmt.Sprint("o/", 2*spill), fmt.Sprint("o/", 2*spill+1)})
+			v.deleted.evicted, v.deleted.newer, v.deleted.unsaved = append(v.deleted.evicted, v.deleted.newer), nil, nil
+			if err := v.Upkeep(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}))
+	defer v.Close()
+	for i := range 12 {
+		if v.Deleted(fmt.Sprint("o/", i)) != (i < 6) {
+			t.Errorf("o/%d is misread", i)
+		}
+	}
+}

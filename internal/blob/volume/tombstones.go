@@ -15,25 +15,35 @@ import (
 const (
 	tombstoneLife    = 10 * time.Minute
 	tombstonesPerAge = 1 << 18
+	// maxEvicted bounds the ages that wait in memory to be spilled.
+	maxEvicted = 2
 	// tombstonesName has the hashes of the names back to back. A damaged one matches no name.
 	tombstonesName, tombstoneBytes = "DELETES", 16
 )
 
 // tombstones remember recent deletes, so that a late copy or a node that missed
 // the delete does not bring the object back. Forgetting one costs only space,
-// until the object is deleted again, so they are bounded.
+// until the object is deleted again, so memory has only two ages of them. While
+// they are held, earlier ones go to disk: see spill.go.
 type tombstones struct {
 	newer, older map[xxh3.Uint128]struct{}
 	turnedAt     time.Time
 	// held keeps them from ageing, and has them saved. Of those added since, unsaved are not in the file.
 	held    bool
 	unsaved []xxh3.Uint128
+	// evicted are the ages that were pushed out while held, oldest first, until they are spilled. They never change.
+	evicted []map[xxh3.Uint128]struct{}
+	// turnsUnheld counts the turns of age since they were last held.
+	turnsUnheld int
 }
 
 func (t *tombstones) add(name string) { t.addKey(xxh3.HashString128(name)) }
 
 func (t *tombstones) addKey(key xxh3.Uint128) {
 	if len(t.newer) >= tombstonesPerAge {
+		if t.held && len(t.older) > 0 && len(t.evicted) < maxEvicted {
+			t.evicted = append(t.evicted, t.older)
+		}
 		t.newer, t.older = nil, t.newer
 	}
 	if t.newer == nil {
@@ -49,19 +59,33 @@ func (t *tombstones) has(name string) bool {
 	key := xxh3.HashString128(name)
 	_, inNewer := t.newer[key]
 	_, inOlder := t.older[key]
-	return inNewer || inOlder
+	return inNewer || inOlder || slices.ContainsFunc(t.evicted, func(age map[xxh3.Uint128]struct{}) bool {
+		_, in := age[key]
+		return in
+	})
 }
 
 func (t *tombstones) age(now time.Time) {
 	if t.held {
-		t.turnedAt = now
+		t.turnedAt, t.turnsUnheld = now, 0
 	} else if now.Sub(t.turnedAt) >= tombstoneLife {
 		t.newer, t.older, t.turnedAt = nil, t.newer, now
+		t.turnsUnheld++
+	}
+	if t.lapsed() {
+		t.evicted = nil
 	}
 }
 
+// lapsed reports whether all that were held have aged out.
+func (t *tombstones) lapsed() bool { return !t.held && t.turnsUnheld >= 2 }
+
 func (t *tombstones) all() []xxh3.Uint128 {
-	return slices.AppendSeq(slices.Collect(maps.Keys(t.older)), maps.Keys(t.newer))
+	var keys []xxh3.Uint128
+	for _, age := range append(slices.Clip(t.evicted), t.older, t.newer) {
+		keys = slices.AppendSeq(keys, maps.Keys(age))
+	}
+	return keys
 }
 
 // HoldDeletes says whether some node may have missed deletes. While it is set, they are
@@ -77,19 +101,22 @@ func (v *Volume) HoldDeletes(hold bool) {
 	}
 }
 
-func (v *Volume) loadTombstones() {
+func (v *Volume) loadTombstones(names []string) {
+	v.loadRuns(names)
 	content, _ := v.readSidecar(tombstonesName)
+	v.deleted.held = len(content) > 0 || len(v.spilled.runs) > 0
 	for r := wire.NewReader(content); r.Len() >= tombstoneBytes; {
 		v.deleted.addKey(xxh3.Uint128{Lo: r.Uint64(), Hi: r.Uint64()})
 	}
-	v.deleted.held, v.savedTombstones = len(content) > 0, len(content)/tombstoneBytes
+	v.deleted.unsaved, v.savedTombstones = nil, len(content)/tombstoneBytes
 }
 
 // saveTombstones runs under upkeepMu. On a full disk they wait in memory.
 func (v *Volume) saveTombstones(hasRoom bool) error {
 	v.mu.Lock()
 	held, keys := v.deleted.held, v.deleted.unsaved
-	afresh := v.savedTombstones == 0 || v.savedTombstones+len(keys) > 4*tombstonesPerAge
+	overflowed := len(keys) >= 2*tombstonesPerAge
+	afresh := v.savedTombstones == 0 || overflowed || v.savedTombstones+len(keys) > 4*tombstonesPerAge
 	if hasRoom && len(keys) > 0 {
 		v.deleted.unsaved = nil
 		if afresh {

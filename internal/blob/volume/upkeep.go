@@ -71,7 +71,7 @@ func (v *Volume) Upkeep(ctx context.Context) error {
 			err = errors.Join(err, v.erase(seg, now))
 		}
 	}
-	err = errors.Join(err, v.saveTombstones(!pressed))
+	err = errors.Join(err, v.spillTombstones(!pressed), v.saveTombstones(!pressed))
 	manifestErr := v.updateManifest()
 	if !errors.Is(manifestErr, disk.ErrFull) {
 		err = errors.Join(err, manifestErr)

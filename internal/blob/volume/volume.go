@@ -92,6 +92,7 @@ type Volume struct {
 	manifest manifest
 	// savedTombstones counts those in their file. It is guarded by upkeepMu.
 	savedTombstones int
+	spilled         spilled
 	filesMu         sync.Mutex // orders writes to mark files with removals
 	dirDirty        bool       // guarded by filesMu
 
@@ -139,6 +140,7 @@ func Open(cfg Config, logger *slog.Logger) (*Volume, error) {
 func (v *Volume) Close() error {
 	v.young.seal(nil)
 	v.old.seal(nil)
+	v.spilled.close()
 	return v.syncMarks()
 }
 
@@ -170,8 +172,9 @@ func (v *Volume) Drop(entries []Entry) {
 // Deleted reports whether the name is remembered as deleted.
 func (v *Volume) Deleted(name string) bool {
 	v.mu.RLock()
-	defer v.mu.RUnlock()
-	return v.deleted.has(name)
+	recent := v.deleted.has(name)
+	v.mu.RUnlock()
+	return recent || v.spilled.has(name) // in this order, since one leaves memory only once it is on disk
 }
 
 // Stat describes the copy of an object, if there is one.
