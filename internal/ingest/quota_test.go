@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -549,5 +550,70 @@ func TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt(t *testing.T) {
 				t.Error("a batch past stored_bytes was saved")
 			}
 		})
+	})
+}
+
+// silentWith has a tenant's other dataset hold one event, or more than the limit, in a shard that is then silent.
+// It returns a way to send one event through a node that has never read that shard.
+func silentWith(t *testing.T, overLimit bool) (l *limited, send func() error) {
+	const limit = 100 << 10
+	l, other := besideASilentHome(t, quota.Limits{}, func(l *limited, name string) {
+		r := request("", `{"n":1}`)
+		if overLimit {
+			var text []byte
+			for len(text) < 4*limit {
+				text = append(text, rand.Text()...)
+			}
+			r = request("", fmt.Sprintf(`{"n":%q}`, text))
+		}
+		r.Dataset = name
+		_, err := l.nodes[0].Ingest(t.Context(), acme, r)
+		l.must(err)
+		l.limits[quota.StoredBytes] = limit
+	})
+	return l, func() error {
+		r := request("", `{"n":1}`)
+		r.Dataset = other
+		_, err := l.nodes[1].Ingest(t.Context(), acme, r)
+		return err
+	}
+}
+
+// NV4. This is why the expected failure above can't pass: nothing that the node can reach tells the two tenants
+// apart, so it must treat them alike, and the one under its limit must be neither refused nor kept waiting.
+func TestASilentShardStopsNoWriteThatMayBeUnderTheLimit(t *testing.T) {
+	var reachable [2]string
+	for i := range reachable {
+		simtime.Test(t, func(t *testing.T) {
+			l, send := silentWith(t, i == 1)
+			for s := range logtypes.Shard(testShards) {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				var q shard.AskCatalog
+				_, err := shard.Ask(ctx, l.log, s, &q)
+				reachable[i] += fmt.Sprintln(s, q.Encoded, err != nil)
+				cancel()
+			}
+			if err := send(); err != nil && i == 0 {
+				t.Errorf("far under the limit: %v", err)
+			}
+		})
+	}
+	if reachable[0] != reachable[1] {
+		t.Errorf("the other shards can tell what the silent one holds, so NV4 may have a fix:\n%s\n%s", reachable[0], reachable[1])
+	}
+}
+
+// NV4. A tenant that seems far from its limit only because a shard was silent is not left unsurveyed for ten minutes.
+func TestALimitHoldsAgainSoonAfterASilentShardAnswers(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l, send := silentWith(t, true)
+		l.must(send())
+		l.log.SetHook(nil)
+		time.Sleep(11 * time.Second)
+		_ = send() // which asks for a survey in the background
+		l.nodes[1].datasets.RenewSurveys(t.Context())
+		if err := send(); !apierr.Is(err, apierr.QuotaExceeded) {
+			t.Errorf("past stored_bytes: %v", err)
+		}
 	})
 }

@@ -40,6 +40,8 @@ type survey struct {
 	held holdings
 	// step is how long each shard had to answer.
 	step time.Duration
+	// partial says that some shard was silent.
+	partial bool
 	// unlisted says that the directory was silent. unsure has the names whose homes were.
 	unlisted bool
 	unsure   []string
@@ -166,6 +168,7 @@ func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings, l
 		}
 	}
 	read(sampledShards)
+	s.partial = len(silent) > 0
 	return s, ctx.Err() // a survey that its caller cut short must not be kept for others
 }
 

@@ -22,7 +22,7 @@ import (
 const (
 	// A tenant is near a limit from one part in nearShare of it on.
 	nearShare = 16
-	// A survey is renewed after surveyLasts if its tenant is near a limit, and otherwise after farSurveyLasts.
+	// A survey is renewed after surveyLasts if its tenant is near a limit or a shard was silent, and otherwise after farSurveyLasts.
 	farSurveyLasts = 10 * time.Minute
 	// oldestNearSurvey is the age past which a survey near a limit is not used even until then.
 	oldestNearSurvey = time.Minute
@@ -70,6 +70,8 @@ type volumeAccount struct {
 	// surveyed was found by a survey that began at began, under those limits. began is zero until there is one.
 	surveyed, limits volume
 	began            moment
+	// partial is set if a shard was silent in that survey, so that the tenant may only seem far from its limits.
+	partial bool
 	// saving is on its way to the shards. saved has come there, or failed to, since the survey began.
 	saving, saved volume
 	// due asks for a survey in the background.
@@ -114,7 +116,7 @@ func (a *volumeAccount) admitIfFar(limits quota.Limits, adding volume) bool {
 	if !usable || checkVolume(limits, a.surveyed.plus(unseen, unseenNodes), adding) != nil {
 		return false
 	}
-	a.due = a.due || age > farSurveyLasts || near && age > surveyLasts
+	a.due = a.due || age > farSurveyLasts || (near || a.partial) && age > surveyLasts
 	a.saving = a.saving.plus(adding, 1)
 	return true
 }
@@ -161,7 +163,7 @@ func (c *Client) surveyVolume(ctx context.Context, tenant shard.TenantID, a *vol
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.surveyed, a.limits, a.began = volume{s.blockBytes, s.keys}, limits, s.began
-	a.saved, a.due = a.saved.plus(shown, -1), false
+	a.saved, a.due, a.partial = a.saved.plus(shown, -1), false, s.partial
 	return nil
 }
 
