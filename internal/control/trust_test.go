@@ -172,14 +172,87 @@ func TestKnownTokensStayGoodWhileTheControlLogIsDown(t *testing.T) {
 }
 
 func TestARevocationReachesANodeWhoseEveryAnswerComesTooLate(t *testing.T) {
-	isolate.ExpectFailure(t, "RQ1", isolate.Limits{}, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newLaggard(t, 100)
+		n.setLag(7 * time.Second)
+		time.Sleep(time.Minute)
+		n.revoke()
+		time.Sleep(5 * time.Second)
+		n.wantRevokedRefused()
+	})
+}
+
+func TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn(t *testing.T) {
+	for _, coreWait := range []float64{0, 20, 100} {
+		for _, lag := range []time.Duration{1600 * time.Millisecond, 3500 * time.Millisecond, 7 * time.Second, 20 * time.Second, 55 * time.Second} {
+			for phase := time.Duration(0); phase < lag; phase += lag/3 + 1 {
+				synctest.Test(t, func(t *testing.T) {
+					n := newLaggard(t, coreWait)
+					n.setLag(lag)
+					time.Sleep(2*time.Minute + phase)
+					n.revoke()
+					time.Sleep(5 * time.Second)
+					n.wantRevokedRefused()
+					if lag <= 7*time.Second {
+						n.want(n.good, "", 2*lag)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestTokensStayGoodWhenASlowLogGoesDown(t *testing.T) {
+	const lag = 7 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		n := newLaggard(t, 0)
+		n.setLag(lag)
+		time.Sleep(time.Minute)
+		n.setLag(never)
+		time.Sleep(3*lag + trustFor)
+		n.want(n.good, "", 0)
+	})
+}
+
+// The question that was open throughout the first outage is answered late, which says nothing of the second.
+// It may come before the first prompt answer, or after.
+func TestAnOutageSoonAfterAnotherDelaysNoRequest(t *testing.T) {
+	for _, afterTheEnd := range []time.Duration{0, 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
-			n := newLaggard(t, 100)
-			n.setLag(7 * time.Second)
-			time.Sleep(time.Minute)
+			n := newLaggard(t, 0)
+			for left := 30 * time.Second; left >= 0; left -= 100 * time.Millisecond {
+				n.setLag(left + afterTheEnd)
+				time.Sleep(100 * time.Millisecond)
+			}
+			n.setLag(0)
+			time.Sleep(afterTheEnd + 100*time.Millisecond)
+			n.setLag(never)
+			for range 30 {
+				n.want(n.good, "", 0)
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+func revokeAsAnswersTurnLate(t *testing.T, lag time.Duration) {
+	for phase := time.Duration(0); phase < confirmEvery; phase += confirmEvery / 4 {
+		synctest.Test(t, func(t *testing.T) {
+			n := newLaggard(t, 0)
+			time.Sleep(phase)
+			n.setLag(lag)
 			n.revoke()
 			time.Sleep(5 * time.Second)
 			n.wantRevokedRefused()
 		})
-	})
+	}
+}
+
+func TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate(t *testing.T) {
+	revokeAsAnswersTurnLate(t, 3500*time.Millisecond)
+}
+
+// Until that answer comes, this node sees just what the one in TestKnownTokensStayGoodWhileTheControlLogIsDown does.
+func TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer(t *testing.T) {
+	isolate.ExpectFailure(t, "RQ1", isolate.Limits{}, func(t *testing.T) { revokeAsAnswersTurnLate(t, 7*time.Second) })
 }

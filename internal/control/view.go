@@ -54,6 +54,8 @@ type View struct {
 	everConfirmed bool
 	// The process is known to have run without a stall from awakeSince to lastAwake.
 	awakeSince, lastAwake time.Time
+	// lateUntil is when the log, if its last answer was late, can be taken to have fallen silent.
+	lateUntil time.Time
 	// listed is the cluster file's nodes, by name.
 	listed map[string]cluster.Member
 	// advanced is closed and replaced whenever position moves.
@@ -86,6 +88,7 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { v.watchForStalls(ctx) })
+	watching.Go(func() { v.listenForLateAnswers(ctx) })
 	var toldMembers, toldMoves logtypes.Position
 	var toldDrops int
 	var toldList MemberList
@@ -262,6 +265,9 @@ func (v *View) noteConfirmed(at time.Time) {
 	if at.After(v.confirmed) {
 		v.confirmed = at
 	}
+	if time.Since(at) < confirmTimeout {
+		v.lateUntil = time.Time{}
+	}
 	v.everConfirmed = true
 }
 
@@ -348,7 +354,7 @@ type Grant struct {
 // holds may have been revoked, so the same goes for accepting one, unless mayVouch.
 func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 	hash := hashToken(token)
-	if v.mayVouch() {
+	if v.mayVouch() || v.awaitLateAnswer(ctx) || v.mayVouch() {
 		if g, ok, err := v.grant(ctx, hash); ok || err != nil {
 			return g, err
 		}
