@@ -1,33 +1,42 @@
 # RP1: A `firing` that reached an Alertmanager after its `resolved` stayed for two hours
 
-- Status: partly fixed
+- Status: fixed
 - Kind: wrong answer
-- Test: `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain`, `TestTheEndsOfADeletedRuleSpareItsNamesake`, and the expected failure `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, in test/alerts
-- Cost: for two hours after a rule last recorded an answer, each of its Alertmanager targets costs two reads of the log every 20 s, and a call if an alert has ended. An Alertmanager is also called for up to two hours after its rule was deleted or it was removed, so it would end a like alert that another cluster sends under the same tenant and rule names.
-- Known issue: a call that says `firing`, held up by a paused node or a proxy, can reach an Alertmanager after the alert's end. The end is sent again within 20 s, unless the labels were erased, 100 later changes recorded or 1 MiB of earlier ones kept, or the end is two hours old. After a rule is deleted or the target removed, only the node that sent the end repeats it (1,000 ends for each of 64 targets at most), and not if it restarts, or the rule had `erase_labels`, or a rule of that name has an Alertmanager. Where the end is not repeated, the alert stays there for up to two hours. `GET` and the history are right: silence the alert in the Alertmanager.
+- Test: `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go and internal/shard/watch_test.go
+- Cost: Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`.
+- Upgrade: The protocol is `shardlog-rpc/6`, so this build can't run beside an earlier one: stop every host, and then start the new build. Earlier builds can't read its Watch records. Alerts now have a `generatorURL`, and nodes call `GET /api/v2/alerts`: let any proxy in front of an Alertmanager pass both.
 
 ## How it showed
 
 By reading. A stand-in is paused as it sends `firing`. The first evaluator returns, and sends `firing` and `resolved`. The stand-in wakes, its call lands, and its term ends before it reads the rule again.
-The test puts the Alertmanager in the state that such a call leaves.
+The tests put the Alertmanager in the state that such a call leaves, or deliver a recorded call once more.
 
 ## Cause
 
 An Alertmanager has no `seq`, and believes the last call. What fires was repeated, which mends a late `resolved`, but an end was sent once.
 
+The first fix repeated ends from the rule's history, and for a removed target from memory. That failed wherever the end was no longer at hand:
+after a restart that followed a deletion, once labels were erased, or when later changes had pushed it out.
+
 ## Fix
 
-Ends are repeated with what fires, for as long as a lease, as Prometheus repeats its own. They come from the rule's history, so any evaluator can send them.
-Having the stand-in correct itself would not cover one that dies, nor a call that a proxy holds.
+Nothing needs to remember the ends. The Alertmanager lists what it holds, and the rule says what fires. [The difference is ended](../internal/alert/notify/strays.go), every 15 s.
+Each alert's `generatorURL` says whose it is, so another cluster's alerts under the same names are left alone.
 
-The log forgets a deleted rule and a removed target once their changes are delivered. So a sender that stops goes on repeating its last ends from memory (internal/alert/afterword.go).
-It reads the rule before each call, and gives up if a rule of that name has an Alertmanager, whose next `firing` it could otherwise undo.
+What must be remembered is whom to ask. Before it calls, a sender records that [the target is watched](../internal/alert/watch.go) until the call's `endsAt` at least. The log keeps a watched target
+through its removal and its rule's deletion, without any labels. A call that is held for longer than the watch carries an `endsAt` that has passed, and fires nothing.
+A sender that is cut off from the log stops calling when its watch runs short. It used to try an old `firing` for 24 hours, each time with a new `endsAt`.
 
-## What remains
+Ends are still repeated, for a receiver that takes `POST` only and for calls of the build before. The memory for that is now bounded in bytes.
 
-That memory is lost in a restart. These ways to keep the ends in the log were considered, and not built:
+## What would not work
 
-- Recording the delivery a lease late needs no new format. But a deleted rule then keeps only the changes that the deletion made, the target shows as behind, and erasure waits for it.
-- Keeping deleted rules and old changes for a lease changes what replay does with stored records, and what counts against `alert_state_bytes`. It needs a new kind of record.
+- **Choosing `startsAt` and `endsAt`.** An Alertmanager merges two calls or replaces the first. Either way, one that arrives later with an `endsAt` in the future fires.
+- **A short lease.** `endsAt` is promised an hour ahead, so that an outage does not look like a recovery.
+- **Keeping the ends in the log.** Erased labels must not be kept, and a deleted rule's history is promised to go.
 
-Neither stops a call that is held for longer than the repeats last. An Alertmanager has nothing to order calls by, so no sender can rule that out.
+## Limits
+
+A late call still fires until the next comparison, up to 15 s. The receiver has nothing to order calls by, so no sender can prevent that.
+A receiver that does not serve the v2 API's `GET` gets only the repeats, and a metric says so. A rule keeps 64 targets at most, and gives up the oldest watches first.
+A dropped tenant's rules are purged without a word to their targets, so its alerts lapse with their lease, late or not.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -72,8 +73,8 @@ type Evaluator struct {
 	stop context.CancelFunc
 	// decideNow asks for a round of heartbeats before its time.
 	decideNow chan struct{}
-	// afterwords has an element for each that is running.
-	afterwords chan struct{}
+	// remembered is the sum of the senders' saidBytes.
+	remembered atomic.Int64
 
 	mu          sync.Mutex
 	directories map[logtypes.Shard]*directory
@@ -84,8 +85,7 @@ type Evaluator struct {
 func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registerer) *Evaluator {
 	e := &Evaluator{
 		cfg: cfg, logger: logger, clock: clock{cfg.Clock}, queue: newQueue(),
-		afterwords: make(chan struct{}, maxAfterwords),
-		decideNow:  make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
+		decideNow: make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
 	}
 	e.erasureTiming, e.coverageAtStart = defaultErasure, loadCoverage(cfg.Dir)
 	if cfg.Hurry {

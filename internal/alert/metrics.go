@@ -32,7 +32,13 @@ func newMetrics(e *Evaluator, registry prometheus.Registerer) *metrics {
 		if d.term == nil {
 			return 0
 		}
-		return len(d.term.runners)
+		rules := 0
+		for _, r := range d.term.runners {
+			if !r.recorded().Deleted() {
+				rules++
+			}
+		}
+		return rules
 	})
 	overDirectories("shardlog_alert_unreadable_shards", "Shards that may hold alert rules, and that this node cannot read.", func(d *directory) int {
 		if d.unreadable {
@@ -44,7 +50,7 @@ func newMetrics(e *Evaluator, registry prometheus.Registerer) *metrics {
 		evaluations: counters("shardlog_alert_evaluations_total", "Evaluations of alert rules: whole, failed or superseded.", "outcome"),
 		failures:    counters("shardlog_alert_failures_total", "Evaluations that failed, by the error code that the query would have had.", "code"),
 		records:     counters("shardlog_alert_records_total", "Evaluations appended to the log, by their verdict.", "outcome"),
-		deliveries:  counters("shardlog_alert_deliveries_total", "Calls to the targets of alert rules: taken or failed.", "type", "outcome"),
+		deliveries:  counters("shardlog_alert_deliveries_total", "Calls to the targets of alert rules: taken or failed, or unchecked if an Alertmanager could not be compared with its rule.", "type", "outcome"),
 		lost: factory.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_alert_changes_lost_total", Help: "Changes that a target never took, and that are no longer tried."}),
 		unrecorded: factory.NewGauge(prometheus.GaugeOpts{

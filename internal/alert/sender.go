@@ -24,8 +24,8 @@ const (
 	// A try's timeout grows, so that a hung receiver is soon tried again and a slow one still served.
 	minTryTimeout = 10 * time.Second
 	maxTryTimeout = 25 * time.Second
-	// repeatEvery is how often an Alertmanager is told again of what fires.
-	repeatEvery = 20 * time.Second
+	// repeatEvery is how often an Alertmanager is told again of what fires, and asked what it holds. At most 20 s are promised.
+	repeatEvery = 15 * time.Second
 )
 
 // sender delivers one rule's changes to one address, in order. It exists only while there
@@ -36,6 +36,12 @@ type sender struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	wake    chan struct{}
+	// turn is held during each call that tells the address something.
+	turn chan struct{}
+	// onlyWatched is whether the target was, in the runner's last reading. The runner's lock guards it.
+	onlyWatched bool
+	// readAt is when the last reading of the backlog began.
+	readAt time.Time
 
 	// taken is the last change that the address has taken, and noted the last that the log knows of.
 	taken, noted uint64
@@ -47,14 +53,15 @@ type sender struct {
 	slow bool
 	// problem is why the last try failed. The runner's lock guards it.
 	problem string
-	// said has the latest changes that an Alertmanager was sent, if mayRemember allows: see afterword.go.
+	// said has the latest ends that an Alertmanager was sent, if mayRemember allows: see watch.go. The runner's lock guards these.
 	said        []notify.Message
+	saidBytes   int64
 	mayRemember bool
 }
 
 // hasWork reports whether a target needs a sender.
 func (r *runner) hasWork(rule *shard.Rule, target shard.Target) bool {
-	return target.Delivered < rule.Owed(target) || r.needsRepeats(rule, target)
+	return target.Delivered < rule.Owed(target) || target.WatchUntil != 0 || r.needsRepeats(rule, target)
 }
 
 // needsRepeats is true while an Alertmanager would otherwise let one of the rule's alerts lapse,
@@ -78,7 +85,9 @@ func (r *runner) changedLately(rule *shard.Rule) bool {
 // updateSenders starts, wakes and stops senders to match the rule. It needs r.mu.
 func (r *runner) updateSenders() {
 	for address, s := range r.senders {
-		if _, listed := findTarget(r.rule, address); listed {
+		// A target that returns starts with the next change, and not where its sender had got to.
+		if target, listed := findTarget(r.rule, address); listed && (!s.onlyWatched || target.OnlyWatched()) {
+			s.onlyWatched = target.OnlyWatched()
 			signal(s.wake)
 		} else {
 			s.stop()
@@ -90,6 +99,7 @@ func (r *runner) updateSenders() {
 			continue
 		}
 		s := &sender{runner: r, address: target.Address, wake: make(chan struct{}, 1), taken: target.Delivered, noted: target.Delivered, lastNoted: time.Now()}
+		s.turn, s.onlyWatched = make(chan struct{}, 1), target.OnlyWatched()
 		s.ctx, s.stop = context.WithCancel(r.ctx)
 		if r.senders == nil {
 			r.senders = map[shard.Address]*sender{}
@@ -111,8 +121,10 @@ func findTarget(rule *shard.Rule, address shard.Address) (shard.Target, bool) {
 }
 
 func (s *sender) run() {
-	defer s.afterword()
 	defer s.stop()
+	if s.address.Type == notify.Alertmanager {
+		go s.watch()
+	}
 	repeatAt := time.Now()
 	for s.ctx.Err() == nil {
 		rule, sent, err := s.sendBacklog()
@@ -133,6 +145,8 @@ func (s *sender) run() {
 				repeatAt = time.Now().Add(s.repeat(rule))
 			}
 			wait = time.Until(repeatAt)
+		} else if err == nil && target.WatchUntil != 0 && s.taken >= rule.Owed(target) {
+			wait = repeatEvery // only the watch has work, and a change wakes the sender
 		}
 		select {
 		case <-s.ctx.Done():
@@ -168,9 +182,11 @@ func (s *sender) sendBacklog() (rule *shard.Rule, sent bool, err error) {
 		return nil, false, err
 	}
 	q := shard.AskRule{ID: s.runner.id, After: s.taken, Limit: changesPerRead}
+	began := time.Now()
 	if err := s.runner.read(s.ctx, &q); err != nil {
 		return nil, false, err
 	}
+	s.readAt = began
 	target, listed := findTarget(q.Rule, s.address)
 	if !listed {
 		return q.Rule, false, nil
@@ -204,7 +220,7 @@ func (s *sender) sendBacklog() (rule *shard.Rule, sent bool, err error) {
 		if s.address.Type == notify.Alertmanager && !target.Removed {
 			news = notify.WithoutSharedEnds(q.Rule, batch)
 		}
-		s.remember(news)
+		s.remember(news, false)
 		if len(news) > 0 && !s.deliver(news) {
 			break
 		}
@@ -244,12 +260,16 @@ func (s *sender) deliver(batch []notify.Message) bool {
 		return true
 	}
 	for backoff := minBackoff; s.ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
+		now := e.clock.now()
+		if !s.cover(now) {
+			return false
+		}
 		began, timeout := time.Now(), minTryTimeout
 		if s.slow {
 			timeout = maxTryTimeout
 		}
 		err := s.try(timeout, func(ctx context.Context) error {
-			return e.cfg.Notifier.Send(ctx, s.address, batch, e.clock.now().Std())
+			return e.cfg.Notifier.Send(ctx, s.address, batch, now.Std())
 		})
 		if err == nil {
 			s.failedAt = time.Time{}
@@ -272,6 +292,10 @@ func (s *sender) deliver(batch []notify.Message) bool {
 
 func (s *sender) try(timeout time.Duration, send func(context.Context) error) error {
 	r := s.runner
+	if err := s.takeTurn(s.ctx); err != nil {
+		return err
+	}
+	defer s.endTurn()
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	outcome, problem := "taken", ""
@@ -306,6 +330,10 @@ func (s *sender) repeat(rule *shard.Rule) time.Duration {
 		return repeatEvery
 	}
 	messages := notify.Active(rule, alerts, schedule.annotationsJSON)
+	now := e.clock.now()
+	if len(messages) > 0 && !s.cover(now) {
+		return minBackoff
+	}
 	if r.changedLately(rule) {
 		q := shard.AskRule{ID: r.id, After: max(rule.HistoryAfter, rule.Seq-min(rule.Seq, shard.HistoryLength)), Limit: shard.HistoryLength}
 		if r.read(s.ctx, &q) == nil && q.Rule != nil {
@@ -313,15 +341,15 @@ func (s *sender) repeat(rule *shard.Rule) time.Duration {
 				return 0 // The new changes go first.
 			}
 			ends := notify.RecentEnds(rule, notify.Messages(rule, q.Changes), e.clock.now())
-			messages, s.said = append(messages, ends...), nil
-			s.remember(ends)
+			messages = append(messages, ends...)
+			s.remember(ends, true)
 		}
 	}
 	if len(messages) == 0 {
 		return repeatEvery
 	}
-	err = s.try(repeatEvery, func(ctx context.Context) error {
-		return e.cfg.Notifier.Send(ctx, s.address, messages, e.clock.now().Std())
+	err = s.try(maxBackoff, func(ctx context.Context) error {
+		return e.cfg.Notifier.Send(ctx, s.address, messages, now.Std())
 	})
 	if err != nil {
 		return 3 * minBackoff

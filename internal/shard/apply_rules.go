@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// maxTargets bounds a rule's targets, with the removed ones that are still owed changes.
+// maxTargets bounds a rule's targets, with the removed ones that are still owed changes or watched.
 const maxTargets = 64
 
 // tenant returns a tenant's state, or a blank one that is not yet in the machine.
@@ -33,7 +33,7 @@ func (m *Machine) update(t *tenantState, rule *ruleState, change func()) {
 	put(&m.tenants, rule.ID.Tenant, t)
 
 	rule.Targets = slices.DeleteFunc(rule.Targets, func(target Target) bool {
-		return target.Removed && target.Delivered >= target.Until
+		return target.Removed && target.Delivered >= target.Until && target.WatchUntil == 0
 	})
 	if rule.Deleted() && len(rule.Targets) == 0 {
 		delete(t.rules, rule.ID.Name)
@@ -147,17 +147,26 @@ func (r *ruleState) resolveAll(c *Catalog) {
 func (r *Rule) retarget(addresses []Address) {
 	for i := range r.Targets {
 		target := &r.Targets[i]
-		target.Until = r.Owed(*target)
-		target.Removed = !slices.Contains(addresses, target.Address)
+		listed := slices.Contains(addresses, target.Address)
+		if listed && target.OnlyWatched() {
+			target.Delivered = r.Seq // it is as new
+		}
+		target.Until, target.Removed = r.Owed(*target), !listed
 	}
 	for _, address := range addresses {
 		if !slices.ContainsFunc(r.Targets, func(t Target) bool { return t.Address == address }) {
 			r.Targets = append(r.Targets, Target{Address: address, Delivered: r.Seq})
 		}
 	}
+	r.dropExcess(Target.OnlyWatched)
+	r.dropExcess(func(t Target) bool { return t.Removed })
+}
+
+// dropExcess drops the oldest targets of some kind, while there are more than maxTargets.
+func (r *Rule) dropExcess(mayGo func(Target) bool) {
 	excess := len(r.Targets) - maxTargets
 	r.Targets = slices.DeleteFunc(r.Targets, func(t Target) bool {
-		if !t.Removed || excess <= 0 {
+		if !mayGo(t) || excess <= 0 {
 			return false
 		}
 		excess--

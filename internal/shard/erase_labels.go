@@ -35,7 +35,9 @@ type ErasedChange struct {
 func (r *Rule) TakenByAll() uint64 {
 	taken := r.Seq
 	for _, target := range r.Targets {
-		taken = min(taken, target.Delivered)
+		if !target.OnlyWatched() {
+			taken = min(taken, target.Delivered)
+		}
 	}
 	return taken
 }

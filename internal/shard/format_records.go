@@ -59,6 +59,7 @@ const (
 	kindNoteCall
 	kindRequireList
 	kindSpare
+	kindWatch
 )
 
 const (
@@ -144,7 +145,7 @@ var blanks = func() (byKind [256]func() message) {
 		blank[EraseLabels], blank[AskAudit], blank[AskDeleteTimes],
 		blank[Suspend], blank[Reconcile], blank[Resume], blank[AskRoutes], blank[AskStrayReceipts],
 		blank[Salvage], blank[AskSurvivor], blank[AskRecentKeys], blank[RequireList], blank[Spare], blank[AskSpared],
-		blank[AskRequiredList],
+		blank[AskRequiredList], blank[Watch],
 		blank[AskSetbacks], blank[Cleared],
 	} {
 		byKind[f().kind()] = f

@@ -109,8 +109,24 @@ func codeRule(c *codec, r *Rule) {
 	list(c, &r.Targets, func(c *codec, t *Target) {
 		codeAddress(c, &t.Address)
 		number(c, &t.Delivered)
-		c.flag(&t.Removed)
+		// Earlier builds have only the first of these bits, and refuse the second.
+		const removed, watched = 1, 2
+		var flags uint8
+		if t.Removed {
+			flags |= removed
+		}
+		if t.WatchUntil != 0 {
+			flags |= watched
+		}
+		number(c, &flags)
+		c.require(flags <= removed|watched)
+		if c.decoding {
+			t.Removed = flags&removed != 0
+		}
 		number(c, &t.Until)
+		if flags&watched != 0 {
+			signed(c, &t.WatchUntil)
+		}
 	})
 }
 

@@ -345,6 +345,9 @@ func (m *Machine) Rewind(now logtypes.Time) {
 	for _, t := range m.tenants {
 		for _, rule := range t.rules {
 			back(&rule.DefinedAt, &rule.Now)
+			for i := range rule.Targets {
+				rule.Targets[i].WatchUntil = min(rule.Targets[i].WatchUntil, now.Add(longestWatch))
+			}
 			for i := range rule.Alerts {
 				back(&rule.Alerts[i].Since)
 			}

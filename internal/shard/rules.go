@@ -24,7 +24,7 @@ type Rule struct {
 	ID         RuleID
 	TenantName string
 	// Definition is opaque to the shard. It is empty in a deleted rule, which stays
-	// until its targets have taken all of its changes.
+	// until its targets have taken all of its changes and are no longer watched.
 	Definition string
 	// Load is how many evaluations an hour the definition asks for.
 	Load uint64
@@ -52,7 +52,7 @@ type Rule struct {
 	Targets      []Target
 }
 
-// Deleted reports whether the rule stays only for its deliveries.
+// Deleted reports whether the rule stays only for its deliveries and watches.
 func (r *Rule) Deleted() bool { return r.Definition == "" }
 
 // ShardPosition is an item of an answer's positions. Lists are ordered by Shard.
@@ -82,6 +82,8 @@ type Target struct {
 	// A target that is Removed from its rule is still owed the changes up to Until.
 	Removed bool
 	Until   uint64
+	// WatchUntil is zero unless the target is watched: see [Watch].
+	WatchUntil logtypes.Time
 }
 
 // Owed returns the last change that a target is to get.

@@ -45,6 +45,7 @@ func startAlertmanager(t *testing.T, address string) (listening string, stop fun
 type managedAlert struct {
 	Labels, Annotations map[string]string
 	EndsAt              time.Time
+	GeneratorURL        string
 }
 
 // awaitActive waits until the Alertmanager's active alerts have just these labels.

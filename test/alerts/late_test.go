@@ -6,24 +6,41 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // lastWord is an Alertmanager that believes the last call to reach it, as real ones do.
 type lastWord struct {
+	// lists has it answer GET, as real ones do unless a proxy is in the way.
+	lists atomic.Bool
+
 	mu     sync.Mutex
 	firing map[string]bool // by service
+	fired  sync.Map        // the last firing of each service
 }
 
-func (m *lastWord) ServeHTTP(_ http.ResponseWriter, request *http.Request) {
+func (m *lastWord) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodGet && m.lists.Load() {
+		held := []any{}
+		for service, alert := range m.fired.Range {
+			if m.fires(service.(string)) {
+				held = append(held, alert)
+			}
+		}
+		_ = json.NewEncoder(w).Encode(held)
+		return
+	}
 	var alerts []managedAlert
 	_ = json.NewDecoder(request.Body).Decode(&alerts) // a call that was cut short says nothing
 	for _, a := range alerts {
+		if time.Until(a.EndsAt) > time.Hour {
+			m.fired.Store(a.Labels["service"], a)
+		}
 		m.set(a.Labels["service"], time.Until(a.EndsAt) > time.Hour)
 	}
 }
@@ -113,20 +130,19 @@ func TestTheEndsOfADeletedRuleSpareItsNamesake(t *testing.T) {
 
 func TestALateFiringOfADeletedRuleIsEndedAfterARestart(t *testing.T) {
 	t.Parallel()
-	isolate.ExpectFailure(t, "RP1", isolate.Limits{}, func(t *testing.T) {
-		c, me, manager := startFiringAtLastWord(t)
-		me.must(me.DeleteRule(t.Context(), "r"))
-		manager.await(t, "a", false)
-		time.Sleep(3 * time.Second) // The delivery is recorded, and the log forgets the rule.
-		node := c.Node("query-1")
-		node.Kill()
-		node.Start()
-		node.AwaitReady()
-		time.Sleep(3 * time.Second) // If it was not, the end is sent once more.
-		manager.set("a", true)
-		time.Sleep(22 * time.Second) // Alerts are repeated every 20 s.
-		if manager.fires("a") {
-			t.Error("the alert still fires")
-		}
-	})
+	c, me, manager := startFiringAtLastWord(t)
+	manager.lists.Store(true)
+	me.must(me.DeleteRule(t.Context(), "r"))
+	manager.await(t, "a", false)
+	time.Sleep(3 * time.Second) // The delivery is recorded, and the log forgets the changes.
+	node := c.Node("query-1")
+	node.Kill()
+	node.Start()
+	node.AwaitReady()
+	time.Sleep(3 * time.Second) // If it was not, the end is sent once more.
+	manager.set("a", true)
+	time.Sleep(22 * time.Second) // Alerts are repeated every 20 s.
+	if manager.fires("a") {
+		t.Error("the alert still fires")
+	}
 }

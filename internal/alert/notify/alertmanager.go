@@ -31,12 +31,15 @@ type postableAlert struct {
 	Annotations map[string]string `json:"annotations"`
 	StartsAt    time.Time         `json:"startsAt,omitzero"`
 	EndsAt      time.Time         `json:"endsAt"`
+	// GeneratorURL says whose alert it is: see strays.go.
+	GeneratorURL string `json:"generatorURL"`
 }
 
 // alertmanagerBody is the JSON array of some alerts, which it encodes one at a time as it is read. Each
 // repeats the rule's annotations, so the whole can be many megabytes for each target of each rule.
 type alertmanagerBody struct {
 	ctx      context.Context
+	cluster  string
 	messages []Message
 	now      time.Time
 	encoded  int // how many of the messages
@@ -52,7 +55,9 @@ func (b *alertmanagerBody) Read(p []byte) (int, error) {
 		b.unread.WriteByte(separator)
 		encoder := json.NewEncoder(&b.unread)
 		encoder.SetEscapeHTML(false)
-		if err := cmp.Or(b.ctx.Err(), encoder.Encode(b.messages[b.encoded].postable(b.now))); err != nil {
+		a := b.messages[b.encoded].postable(b.now)
+		a.GeneratorURL = b.messages[b.encoded].generatorURL(b.cluster)
+		if err := cmp.Or(b.ctx.Err(), encoder.Encode(a)); err != nil {
 			return 0, err
 		}
 		b.encoded++
@@ -132,8 +137,29 @@ func RecentEnds(rule *shard.Rule, changes []Message, now logtypes.Time) (ends []
 	return ends
 }
 
+// LatestEnds returns as many of the last ends among some changes as fit in some bytes, and their size.
+// They are copies, which keep neither their rule's alerts nor the other changes of their record in memory.
+func LatestEnds(changes []Message, maxBytes int64) (ends []Message, size int64) {
+	const overhead = 512
+	for _, m := range slices.Backward(changes) {
+		if m.change.State == shard.Firing || m.change.State == shard.Unknown {
+			continue
+		}
+		more := int64(overhead + len(m.change.Labels) + len(m.change.Values) + len(m.set.Annotations) + len(m.set.Error))
+		if size+more > maxBytes {
+			break
+		}
+		m.rule = &shard.Rule{ID: m.rule.ID, TenantName: m.rule.TenantName}
+		m.set = &shard.ChangeSet{Now: m.set.Now, Annotations: m.set.Annotations, Error: m.set.Error}
+		ends, size = append(ends, m), size+more
+	}
+	slices.Reverse(ends)
+	return ends, size
+}
+
 // identity is what an Alertmanager tells alerts apart by.
 func (m Message) identity() string {
+	m.set, m.change.Values = new(shard.ChangeSet), "" // annotations are no part of it, and can be many
 	labels := m.postable(time.Time{}).Labels
 	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
 	text, _ := json.Marshal(labels) // they are strings

@@ -27,6 +27,8 @@ const (
 type Client struct {
 	// Muted has every change count as taken, and sends none.
 	Muted bool
+	// Cluster tells this cluster's alerts from another's in an Alertmanager that both call.
+	Cluster string
 
 	http *http.Client
 
@@ -38,6 +40,8 @@ type Client struct {
 type slotKey struct {
 	tenant shard.TenantID
 	url    string
+	// reads, which hold more memory than other calls, are counted apart.
+	reads bool
 }
 
 type slots struct {
@@ -78,26 +82,34 @@ func (c *Client) Send(ctx context.Context, to shard.Address, batch []Message, no
 	var body func() io.Reader
 	switch {
 	case to.Type == Alertmanager:
-		target.Path, target.RawPath = strings.TrimSuffix(target.Path, "/")+"/api/v2/alerts", ""
-		body = func() io.Reader { return &alertmanagerBody{ctx: ctx, messages: batch, now: now} }
+		addAlertsPath(target)
+		body = func() io.Reader { return &alertmanagerBody{ctx: ctx, cluster: c.Cluster, messages: batch, now: now} }
 	case batch[0].change.State == shard.Withdrawn:
 		return nil // Webhooks hear "known" only with an answer.
 	default:
 		body = func() io.Reader { return bytes.NewReader(batch[0].JSON()) }
 	}
 
-	tenant := batch[0].rule.ID.Tenant
-	releaseURL, err := c.acquire(ctx, slotKey{tenant, to.URL}, maxCallsPerURL)
+	release, err := c.acquireBoth(ctx, slotKey{tenant: batch[0].rule.ID.Tenant, url: to.URL}, maxCallsPerURL, maxCallsPerTenant)
 	if err != nil {
 		return err
 	}
-	defer releaseURL()
-	releaseTenant, err := c.acquire(ctx, slotKey{tenant: tenant}, maxCallsPerTenant)
-	if err != nil {
-		return err
-	}
-	defer releaseTenant()
+	defer release()
 	return c.post(ctx, target, body)
+}
+
+func addAlertsPath(base *url.URL) {
+	base.Path, base.RawPath = strings.TrimSuffix(base.Path, "/")+"/api/v2/alerts", ""
+}
+
+// do keeps the URL out of its errors.
+func (c *Client) do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("User-Agent", "Shardlog")
+	reply, err := c.http.Do(request)
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		return nil, withURL.Err
+	}
+	return reply, err
 }
 
 func (c *Client) post(ctx context.Context, target *url.URL, body func() io.Reader) error {
@@ -113,11 +125,7 @@ func (c *Client) post(ctx context.Context, target *url.URL, body func() io.Reade
 		}
 	}
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("User-Agent", "Shardlog")
-	reply, err := c.http.Do(request)
-	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		return withURL.Err
-	}
+	reply, err := c.do(request)
 	if err != nil {
 		return err
 	}
@@ -130,6 +138,21 @@ func (c *Client) post(ctx context.Context, target *url.URL, body func() io.Reade
 		return fmt.Errorf("the receiver answered %d", reply.StatusCode)
 	}
 	return nil
+}
+
+// acquireBoth takes a slot of a URL, and one of its tenant.
+func (c *Client) acquireBoth(ctx context.Context, key slotKey, perURL, perTenant int) (release func(), err error) {
+	releaseURL, err := c.acquire(ctx, key, perURL)
+	if err != nil {
+		return nil, err
+	}
+	key.url = ""
+	releaseTenant, err := c.acquire(ctx, key, perTenant)
+	if err != nil {
+		releaseURL()
+		return nil, err
+	}
+	return func() { releaseTenant(); releaseURL() }, nil
 }
 
 func (c *Client) acquire(ctx context.Context, key slotKey, limit int) (release func(), err error) {

@@ -1,0 +1,138 @@
+package notify
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// A stray is an alert that fires in an Alertmanager and not in its rule. No choice of startsAt and endsAt
+// prevents one: the last call to arrive decides whether an alert fires. But an Alertmanager lists what
+// it holds, so strays can be found and ended by a node that remembers nothing of them.
+//
+// Labels don't say whose an alert is. Another cluster may have a tenant and a rule of the same names, and
+// a proxy may add labels. So each alert names its origin and itself in its generatorURL, and only that is compared.
+
+const (
+	// A reading holds one alert at a time, and the strays that it has found. Further strays wait for the next.
+	maxListedAlertBytes = 10 << 20 // the largest labels that a rule can have, with every character escaped
+	maxStrayBytes       = 4 << 20
+	maxReadsPerURL      = 4
+	maxReadsPerTenant   = 16
+)
+
+// origin begins the generatorURL of each of a rule's alerts.
+func origin(cluster string, rule shard.RuleID) string {
+	return fmt.Sprintf("urn:shardlog:%x:", xxh3.HashString128(fmt.Sprint(cluster, " ", rule)).Bytes())
+}
+
+func (m Message) generatorURL(cluster string) string {
+	return fmt.Sprintf("%s%x", origin(cluster, m.rule.ID), xxh3.HashString128(m.identity()).Bytes())
+}
+
+// firingIn returns the generatorURL of each alert that fires in a rule.
+func (c *Client) firingIn(rule *shard.Rule) map[string]bool {
+	firing := map[string]bool{}
+	for _, m := range Active(rule, rule.Alerts, "") {
+		firing[m.generatorURL(c.Cluster)] = true
+	}
+	return firing
+}
+
+// EndStrays ends the alerts that an Alertmanager holds for a rule, and that do not fire.
+// If there seem to be any, it calls current for a reading of the rule that is later than the Alertmanager's
+// answer. That decides, since an alert may have begun to fire in between.
+func (c *Client) EndStrays(ctx context.Context, to shard.Address, rule *shard.Rule, now time.Time, current func() (*shard.Rule, error)) error {
+	if c.Muted {
+		return nil
+	}
+	target, err := url.Parse(to.URL)
+	if err != nil {
+		return errors.New("the URL is not valid")
+	}
+	addAlertsPath(target)
+	release, err := c.acquireBoth(ctx, slotKey{tenant: rule.ID.Tenant, url: to.URL, reads: true}, maxReadsPerURL, maxReadsPerTenant)
+	if err != nil {
+		return err
+	}
+	defer release()
+	strays, err := c.findStrays(ctx, *target, rule, now)
+	if err != nil || len(strays) == 0 {
+		return err
+	}
+	rule, err = current()
+	if err != nil {
+		return err
+	}
+	firing := c.firingIn(rule)
+	strays = slices.DeleteFunc(strays, func(a postableAlert) bool { return firing[a.GeneratorURL] })
+	if len(strays) == 0 {
+		return nil
+	}
+	body, err := json.Marshal(strays)
+	if err != nil {
+		return err
+	}
+	return c.post(ctx, target, func() io.Reader { return bytes.NewReader(body) })
+}
+
+// findStrays returns the end of each.
+func (c *Client) findStrays(ctx context.Context, target url.URL, rule *shard.Rule, now time.Time) ([]postableAlert, error) {
+	query := target.Query()
+	query.Add("filter", fmt.Sprintf("tenant=%q", rule.TenantName))
+	query.Add("filter", fmt.Sprintf("alertname=~%q", rule.ID.Name+"|"+unknownAlert)) // a dot in the name only lists more
+	target.RawQuery = query.Encode()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.String(), nil)
+	if err != nil {
+		return nil, errors.New("the URL is not valid")
+	}
+	reply, err := c.do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the receiver answered %d", reply.StatusCode)
+	}
+	errNoList := errors.New("the receiver's answer is not a whole list of alerts")
+	limited := &io.LimitedReader{R: reply.Body, N: maxListedAlertBytes}
+	decoder := json.NewDecoder(limited)
+	if first, _ := decoder.Token(); first != json.Delim('[') {
+		return nil, errNoList
+	}
+	var strays []postableAlert
+	own, firing := origin(c.Cluster, rule.ID), c.firingIn(rule)
+	for room := int64(maxStrayBytes); room > 0 && decoder.More(); limited.N = maxListedAlertBytes {
+		var listed struct {
+			postableAlert
+			UpdatedAt time.Time `json:"updatedAt"`
+		}
+		offset := decoder.InputOffset()
+		if decoder.Decode(&listed) != nil {
+			return nil, errNoList
+		}
+		if !strings.HasPrefix(listed.GeneratorURL, own) || firing[listed.GeneratorURL] {
+			continue
+		}
+		// An end that is ahead of the Alertmanager's clock would leave the alert firing, and updatedAt is by that clock.
+		listed.StartsAt, listed.EndsAt = time.Time{}, now
+		if !listed.UpdatedAt.IsZero() {
+			listed.EndsAt = listed.UpdatedAt
+		}
+		strays = append(strays, listed.postableAlert)
+		room -= decoder.InputOffset() - offset
+	}
+	return strays, nil
+}

@@ -1,0 +1,187 @@
+package alert
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+type trueClock struct{}
+
+func (trueClock) Now(context.Context) (logtypes.Time, error) { return logtypes.TimeOf(time.Now()), nil }
+func (trueClock) Estimate() time.Time                        { return time.Now() }
+
+// A sendingRule has senders, and evaluates nothing. Its calls are taken if they are muted, and otherwise fail.
+type sendingRule struct {
+	*runner
+	t   *testing.T
+	log *logtest.Log
+}
+
+var manager = shard.Address{Type: notify.Alertmanager, URL: "nowhere://"}
+
+func newSendingRule(t *testing.T, muted bool) sendingRule {
+	l := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) })
+	e := &Evaluator{cfg: Config{Log: l, Notifier: notify.NewClient(new(notify.Policy))}, clock: clock{trueClock{}}, logger: slog.New(slog.DiscardHandler)}
+	e.cfg.Notifier.Muted, e.metrics = muted, newMetrics(e, prometheus.NewRegistry())
+	r := sendingRule{newRunner(t.Context(), &directory{evaluator: e}, shard.RuleID{Tenant: 1, Name: "r"}), t, l}
+	r.rule, r.due, r.overdue = new(shard.Rule), time.NewTimer(0), time.NewTimer(0)
+	r.put(`{"sql": "SELECT 1", "every": "1s", "for": "0s"}`, manager)
+	return r
+}
+
+// add returns the rule as it is once the senders have done what they can.
+func (r sendingRule) add(record shard.Record) *shard.Rule {
+	r.t.Helper()
+	if outcome, err := r.directory.evaluator.append(r.ctx, 0, record); err != nil || outcome != shard.Applied {
+		r.t.Fatal(outcome, err)
+	}
+	return r.settled()
+}
+
+func (r sendingRule) settled() *shard.Rule {
+	q := shard.AskRule{ID: r.id}
+	for range 2 {
+		if err := r.read(r.ctx, &q); err != nil {
+			r.t.Fatal(err)
+		}
+		synctest.Wait()
+	}
+	return q.Rule
+}
+
+func (r sendingRule) put(definition string, addresses ...shard.Address) *shard.Rule {
+	return r.add(&shard.PutRule{Rule: r.id, Seen: 1 << 40, Definition: definition, Addresses: addresses})
+}
+
+func (r sendingRule) evaluate(fire []shard.Alert, gone ...string) *shard.Rule {
+	now := logtypes.TimeOf(time.Now())
+	return r.add(&shard.Evaluation{Rule: r.id, Version: r.recorded().Version, Now: now, Deadline: now.Add(time.Second), Set: fire, Gone: gone, MaxBytes: 1 << 30})
+}
+
+func (r sendingRule) calls(outcome string) float64 {
+	var m dto.Metric
+	_ = r.directory.evaluator.metrics.deliveries.WithLabelValues(notify.Alertmanager, outcome).Write(&m)
+	return m.GetCounter().GetValue()
+}
+
+var oneAlert = []shard.Alert{{Labels: "{}", Firing: true}}
+
+func TestATargetIsWatchedUntilItsLastCallHasLapsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newSendingRule(t, true)
+		r.evaluate(oneAlert)
+		for range 3 * 60 {
+			if left := time.Until(r.settled().Targets[0].WatchUntil.Std()); left < notify.Lease-repeatEvery {
+				t.Fatalf("the alert fires, and the watch has only %v left", left)
+			}
+			time.Sleep(time.Minute)
+		}
+		r.put("")
+		time.Sleep(notify.Lease)
+		if r.settled() == nil {
+			t.Fatal("the rule was forgotten too soon")
+		}
+		time.Sleep(watchAhead + watchLonger + repeatEvery)
+		if rule := r.settled(); rule != nil {
+			t.Fatalf("the log still has %+v", rule)
+		}
+	})
+}
+
+func TestASenderThatIsCutOffFromTheLogMakesNoCallThatOutlastsItsWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newSendingRule(t, false)
+		r.evaluate(oneAlert)
+		var cutOff atomic.Bool
+		cutOff.Store(true)
+		r.log.SetHook(func(context.Context, logtest.Call) error {
+			if cutOff.Load() {
+				return log.ErrUnavailable
+			}
+			return nil
+		})
+		time.Sleep(watchAhead + time.Second)
+		before := r.calls("failed")
+		time.Sleep(time.Hour)
+		if after := r.calls("failed"); before == 0 || after != before {
+			t.Fatalf("it made %v calls under its watch, and %v more", before, after-before)
+		}
+		cutOff.Store(false)
+		time.Sleep(2 * pollEvery)
+		if r.calls("failed") == before {
+			t.Fatal("it did not call again")
+		}
+	})
+}
+
+func TestAlertsAreRepeatedWhileTheLogTakesNoWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newSendingRule(t, true)
+		r.evaluate(oneAlert)
+		r.log.SetHook(func(ctx context.Context, call logtest.Call) error {
+			if call.Method == "Append" {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		for range 200 {
+			before := r.calls("taken")
+			time.Sleep(20 * time.Second)
+			synctest.Wait()
+			if r.calls("taken") == before {
+				t.Fatal("the alert was not repeated for 20 s")
+			}
+		}
+	})
+}
+
+func TestAWatchedTargetThatReturnsStartsWithTheNextChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newSendingRule(t, true)
+		r.evaluate(oneAlert)
+		r.put(`{"sql": "SELECT 2", "every": "1s", "for": "0s"}`)
+		before := r.calls("taken")
+		for range 5 {
+			r.evaluate(nil, "{}")
+			r.evaluate(oneAlert)
+		}
+		r.put(`{"sql": "SELECT 3", "every": "1s", "for": "0s"}`, manager)
+		if calls := r.calls("taken") - before; calls != 1 {
+			t.Fatalf("it got %v calls, want only one of what fires", calls)
+		}
+	})
+}
+
+func TestRememberedEndsAreBoundedInBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newSendingRule(t, true)
+		remembered := &r.directory.evaluator.remembered
+		labels := `{"a":"` + strings.Repeat("x", 100<<10) + `"}`
+		for range 20 {
+			r.evaluate([]shard.Alert{{Labels: labels, Firing: true}})
+			r.evaluate(nil, labels)
+		}
+		if bytes := remembered.Load(); bytes < int64(len(labels)) || bytes > maxRememberedBytes {
+			t.Errorf("%d bytes are remembered", bytes)
+		}
+		r.stop()
+		synctest.Wait()
+		if bytes := remembered.Load(); bytes != 0 {
+			t.Errorf("a sender that has stopped has left %d bytes", bytes)
+		}
+	})
+}
