@@ -35,6 +35,8 @@ A shipper's request keeps its converted text while that is saved as a batch, and
 Now the two count as one request (`Reservation.Beside`), so such a one gets 413, unless its key is saved already. Ingest reads large converted text where it lies, which saves a copy, so few that were served before are refused.
 For a `_bulk` to one index the 413 is the whole request's, so that the shipper can split it. With several indexes it is the items', since the others may be saved.
 
+A `_bulk` of 63 MiB took a node of 256 MiB to 398 MiB. It now gets 413 there, at a peak of 212. At 512 MiB it is saved as before, at a peak of 401 against 433. Each is one run.
+
 ## What the budget does not cover
 
 The Go runtime's limit is soft, so garbage can pass it when the collector is short of processors: leave some room in a container's limit. Budgets under 128 MiB don't add up, and none under 512 MiB is promised.
