@@ -47,6 +47,19 @@ func (n *Node) Recall(ctx context.Context, t Tenant, dataset, key string) (Recal
 	return Recalled{Receipt{Shard: first.Shard, Position: first.Position, Duplicate: true}, first.Content, first.Tail}, nil
 }
 
+// Forgo makes sure that no batch is saved under a key from now on. It reports whether it was the first to use the key.
+// Without a selection it stops only the tries that have arrived so far, and leaves the key unused.
+func (n *Node) Forgo(ctx context.Context, t Tenant, dataset, key string, selection uint64) (bool, error) {
+	id, err := identify(t, dataset, key)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	first, err := n.datasets.Forgo(ctx, id, shard.KeyOf(key), selection)
+	return first, classify(err)
+}
+
 // FieldNames returns the names that count against a dataset's quota.FieldNames.
 func (n *Node) FieldNames(ctx context.Context, t Tenant, dataset string) (map[shard.FieldHash]bool, error) {
 	id, err := identify(t, dataset, "")

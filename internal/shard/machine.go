@@ -121,7 +121,9 @@ func (m *Machine) judge(record Record) Verdict {
 	case *RequireList:
 		m.requiredList = max(m.requiredList, r.Version)
 	case *Data:
-		return m.data(r)
+		return m.data(r, r)
+	case *Forgo:
+		return m.forgo(r)
 	case *Delete:
 		if m.originWasLost(r.Dataset, r.Origin) {
 			return void(Stale)
@@ -200,7 +202,8 @@ func (m *Machine) define(r tenantRecord) Verdict {
 	return r.(Record).apply(m.catalog)
 }
 
-func (m *Machine) data(r *Data) Verdict {
+// data judges a record by its keys, which are in r.
+func (m *Machine) data(r *Data, record Record) Verdict {
 	c := m.catalog
 	if o := r.admit(c, c.lookup(r.Dataset)); o != Applied {
 		return void(o)
@@ -216,19 +219,26 @@ func (m *Machine) data(r *Data) Verdict {
 	if conflicts := c.lookup(r.Dataset).Settings.Doubts.conflicts(r.Batches); conflicts != nil {
 		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 	}
-	return m.saveBatches(r)
+	if _, hasEvents := record.(*Data); hasEvents {
+		if conflicts := m.refusedSince(r); conflicts != nil {
+			return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
+		}
+	}
+	return m.saveBatches(r, record)
 }
 
 // saveBatches is for a record whose keys are all new.
-func (m *Machine) saveBatches(r *Data) Verdict {
+func (m *Machine) saveBatches(r *Data, record Record) Verdict {
 	c, mem := m.catalog, m.memory(r.Dataset)
-	m.noteBatch(mem)
+	if _, hasEvents := record.(*Data); hasEvents {
+		m.noteBatch(mem)
+	}
 	for _, b := range r.Batches {
 		if b.Keyed {
 			mem.batches.add(Receipt{b.Key, b.Content, b.Tail, c.shard, c.Position, b.windowStart(c.Time)})
 		}
 	}
-	return r.apply(c)
+	return record.apply(c)
 }
 
 func (m *Machine) memory(id DatasetID) *memory {

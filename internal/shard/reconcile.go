@@ -71,7 +71,7 @@ func (m *Machine) AwaitsReconciliation() bool {
 // are among them because the home shard's span decides where they are copied to.
 func changesWhatARoundReads(record Record) bool {
 	switch record.(type) {
-	case *Data, *Delete, *Configure, *Adopt, *Open, *Settle, *Narrow, *Drop:
+	case *Data, *Forgo, *Delete, *Configure, *Adopt, *Open, *Settle, *Narrow, *Drop:
 		return true
 	}
 	return false

@@ -58,12 +58,12 @@ func (m *Machine) Follow(e logtypes.Entry) error {
 		return err
 	}
 	verdict, err := m.applyBy(func(record Record) Verdict {
-		if r, ok := record.(*Data); ok && (logged.Outcome == Applied || logged.Outcome == KeyConflict) {
+		if r := keysOf(record); r != nil && (logged.Outcome == Applied || logged.Outcome == KeyConflict) {
 			m.memory(r.Dataset).forget(m.catalog.Time, r.KeyWindow, m.catalog.isHome(r.Dataset))
 			if logged.Outcome == KeyConflict {
 				return logged
 			}
-			return m.saveBatches(r)
+			return m.saveBatches(r, record)
 		}
 		v := m.judge(record)
 		v.Keys = logged.Keys

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -100,6 +102,39 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		return Saved{}, ErrOldList
 	}
 	return Saved{}, errors.New("uploads are too slow to be committed")
+}
+
+// Forgo appends a shard.Forgo, and reports whether that has left a receipt. A name that has never been a
+// dataset's gets none, as if it had no selection: nothing bounds such names, and nothing would purge their receipts.
+func (c *Client) Forgo(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64) (bool, error) {
+	date, err := c.Date(ctx)
+	if err != nil {
+		return false, err
+	}
+	s, err := c.Metadata(ctx, id)
+	for ; err == nil; s, err = c.Settle(ctx, id) {
+		record := shard.Forgo{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow}
+		if !s.Exists && s.Settings.Version == 0 {
+			record.Selection = 0
+		}
+		if record.Selection == 0 && date.Earliest != 0 {
+			record.Date.Latest = max(date.Latest, c.LogTime())
+		}
+		result, err := c.Append(ctx, c.Layout.Owner(id, key, s.Route.To), &record)
+		switch {
+		case err != nil || result.Outcome == shard.Applied:
+			return err == nil && record.Selection != 0, err
+		case result.Outcome == shard.WrongShard:
+		case result.Outcome == shard.KeyConflict && (result.Conflicts[0].Clash == shard.Duplicate || result.Conflicts[0].Clash == shard.Reused):
+			return false, nil
+		default:
+			return false, apierr.New(apierr.Unavailable, "the dataset can't tell at present whether an earlier try was saved: send the request again")
+		}
+		if !beat.Sleep(ctx, movePoll) {
+			return false, ctx.Err()
+		}
+	}
+	return false, err
 }
 
 // listedFields is what one shard is known to list, so that a data record need

@@ -123,6 +123,9 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 	}
 	b.oneIndex = len(batches) == 1
 	outcome.receipt, err = b.saveAll(r.Context(), batches)
+	if err == nil {
+		err = b.forgoRefused(r.Context(), batches)
+	}
 	return outcome, err
 }
 

@@ -30,11 +30,15 @@ import (
 //
 // So whatever is first saved under the request's key settles the way for all tries, also for those that
 // race. Its receipt, and each part's, has an intake.Selection of the items.
+//
+// Once any item is saved, a refusal is told only after it has a receipt too. So a part or an index with nothing to
+// save forgoes its key, and no other try can save its items. A request that saves nothing must leave
+// its key free, so that it can be sent again once there is room. It voids only the tries that are under way.
 
 // concurrentParts is how many of an index's parts are saved at once.
 const concurrentParts = 8
 
-var errLeftOut = apierr.New(apierr.QuotaExceeded, "the item would have passed the tenant's limit %s or %s when this request first came",
+var errLeftOut = apierr.New(apierr.QuotaExceeded, "the item would have passed one of the tenant's limits, such as %s or %s, when this request first came",
 	quota.ValueBytes, quota.FieldNames)
 
 // index is the items for one dataset, while they are saved.
@@ -46,10 +50,57 @@ type index struct {
 	known map[shard.FieldHash]bool
 }
 
+func (b *request) index(name string, items []*item) *index {
+	return &index{request: b, items: items,
+		batch: intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: name, Key: b.key, Memory: b.memory, Prepaid: b.prepaid}}
+}
+
+// forgoRefused settles the indexes that a quota has refused whole.
+func (b *request) forgoRefused(ctx context.Context, batches map[string][]*item) error {
+	var refused []*index
+	anySaved := false
+	for name, items := range batches {
+		if slices.ContainsFunc(items, func(it *item) bool { return !it.refused() }) {
+			anySaved = true
+		} else if slices.ContainsFunc(items, func(it *item) bool { return it.refusal.Code == apierr.QuotaExceeded }) {
+			refused = append(refused, b.index(name, items))
+		}
+	}
+	var selection intake.Selection
+	if anySaved {
+		selection = intake.OfPart(0, 0)
+	}
+	var forgoes errgroup.Group
+	forgoes.SetLimit(concurrentIndexes)
+	for _, x := range refused {
+		forgoes.Go(func() error {
+			first, err := x.forgo(ctx, x.key, selection)
+			if err == nil && !first {
+				_, err = x.followFirst(ctx)
+			}
+			return err
+		})
+	}
+	return partlySaved(forgoes.Wait())
+}
+
+func (x *index) forgo(ctx context.Context, key string, selection intake.Selection) (first bool, err error) {
+	batch := x.batch
+	batch.Key, batch.Selection = key, selection
+	return x.in.Forgo(ctx, batch)
+}
+
+// partlySaved is for a failure after some items may have been saved, when neither a 429 nor an error for every item would be true.
+func partlySaved(err error) error {
+	if err == nil {
+		return nil
+	}
+	return apierr.New(apierr.Unavailable, "some of the items may be saved, so send the same request again: %v", err)
+}
+
 // save saves one index's items, or sets their refusals. It returns only failures that may pass, or that are the whole request's.
 func (b *request) save(ctx context.Context, name string, items []*item) (ingest.Receipt, error) {
-	x := &index{request: b, items: items,
-		batch: intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: name, Key: b.key, Memory: b.memory, Prepaid: b.prepaid}}
+	x := b.index(name, items)
 	receipt, err := x.saveAsAWhole(ctx)
 	if b.oneIndex && apierr.Is(err, apierr.TooLarge) {
 		return receipt, err // nothing is saved, so the shipper may split the request, which it would not for an item
@@ -179,6 +230,12 @@ func (x *index) followFirst(ctx context.Context) (ingest.Receipt, error) {
 		return ingest.Receipt{}, err
 	}
 	number, events, inParts := selection.Part()
+	if inParts && events == 0 { // the whole index was forgone
+		for _, it := range x.items {
+			it.refusal = cmp.Or(it.refusal, errLeftOut)
+		}
+		return ingest.Receipt{}, nil
+	}
 	if parts := cut(x.items); inParts && number < len(parts) {
 		return ingest.Receipt{}, x.finishParts(ctx, parts, number, events)
 	}
@@ -226,15 +283,12 @@ func (x *index) finishParts(ctx context.Context, parts [][]*item, first int, eve
 		saves.SetLimit(concurrentParts)
 		for number, part := range parts {
 			if number != first {
-				saves.Go(func() error { return refuseIfFinal(part, x.finishPart(ctx, number, part)) })
+				saves.Go(func() error { return x.finishPart(ctx, number, part) })
 			}
 		}
 		err = saves.Wait()
 	}
-	if err != nil { // A part is saved, so neither a 429 nor an error for every item would be true.
-		return apierr.New(apierr.Unavailable, "some of the items are saved, so send the same request again: %v", err)
-	}
-	return nil
+	return partlySaved(err)
 }
 
 func partKey(requestKey string, number int) string { return fmt.Sprintf("%s-%d", requestKey, number) }
@@ -242,8 +296,13 @@ func partKey(requestKey string, number int) string { return fmt.Sprintf("%s-%d",
 func (x *index) finishPart(ctx context.Context, number int, part []*item) error {
 	key := partKey(x.key, number)
 	receipt, err := x.sendPart(ctx, key, number, part)
-	if err != nil || receipt.Position != 0 {
+	if err := refuseIfFinal(part, err); err != nil || receipt.Position != 0 {
 		return err
+	}
+	if selected(part) == 0 {
+		if first, err := x.forgo(ctx, key, intake.OfPart(number, 0)); first || err != nil {
+			return err
+		}
 	}
 	first, err := x.recall(ctx, key, part)
 	if _, events, _ := intake.Selection(first.Selection()).Part(); first.Known() {

@@ -65,6 +65,12 @@ func (in *Intake) Recall(ctx context.Context, b Batch) (ingest.Recalled, error) 
 	return in.to.Recall(ctx, b.Tenant, b.Dataset, b.Key)
 }
 
+// Forgo has the cluster remember a batch's key with a Selection of no events. It reports whether the key was new.
+// Without a Selection it only voids the tries that are under way.
+func (in *Intake) Forgo(ctx context.Context, b Batch) (bool, error) {
+	return in.to.Forgo(ctx, b.Tenant, b.Dataset, b.Key, uint64(b.Selection))
+}
+
 // FieldNames returns the names that count against the quota of a batch's dataset.
 func (in *Intake) FieldNames(ctx context.Context, b Batch) (map[shard.FieldHash]bool, error) {
 	return in.to.FieldNames(ctx, b.Tenant, b.Dataset)
