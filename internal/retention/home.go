@@ -74,6 +74,24 @@ func (n *Node) lookAtHome(ctx context.Context, v worker.View, d worker.Dataset, 
 	}
 }
 
+const lookForADrop = "look for a drop"
+
+// lookAtLeftover is for a shard that a dataset has shrunk away from. Its field names count against the tenant, and once
+// it has left the read set no drop reaches it. So it keeps asking the home, and no drop has to wait for such a shard.
+func (n *Node) lookAtLeftover(ctx context.Context, s logtypes.Shard, d worker.Dataset, now logtypes.Time) {
+	if len(d.Fields) == 0 || len(d.Blocks) > 0 || n.cfg.Layout.Offset(d.ID, s) < n.cfg.Layout.Span(d.Route.To) {
+		return
+	}
+	c := chore{lookForADrop, s, d.ID}
+	if next := n.resting[c]; next > now {
+		n.worker.LookAgain(s, time.Duration(next-now))
+		return
+	}
+	if n.start(ctx, c, func(ctx context.Context) error { return n.client.TellOfDrop(ctx, d.ID, s, d.Metadata) }) {
+		n.resting[c] = now.Add(2 * n.timing.round)
+	}
+}
+
 type scaleLimits struct {
 	layout shard.Layout
 	rate   float64

@@ -280,6 +280,7 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 			n.start(ctx, chore{"expire", v.Shard, d.ID}, func(ctx context.Context) error { return n.expire(ctx, v.Shard, d.ID) })
 		}
 		n.lookForStragglers(ctx, v.Shard, d, now, due)
+		n.lookAtLeftover(ctx, v.Shard, d, now)
 		if d.Exists {
 			n.lookAtHome(ctx, v, d, now, turn, due)
 		}
@@ -347,24 +348,26 @@ func (n *Node) wantedFloor(v worker.View) logtypes.Position {
 	return bulk
 }
 
-func (n *Node) start(ctx context.Context, c chore, do func(context.Context) error) {
+func (n *Node) start(ctx context.Context, c chore, do func(context.Context) error) (started bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.chores[c] {
-		return
+		return false
 	}
 	if wait := time.Until(n.notBefore[c]); wait > 0 {
 		n.worker.LookAgain(c.shard, wait)
-		return
+		return false
 	}
 	// Thousands of shards can keep every place filled with routine, and a resize that is refused is not asked for again soon.
 	most := maxChores
 	if c.what == "resize" || c.what == "settle" {
 		most *= 2
+	} else if c.what == lookForADrop { // these may all be waiting for one home that is down
+		most /= 2
 	}
 	if len(n.chores) >= most {
 		n.worker.LookAgain(c.shard, 0)
-		return
+		return false
 	}
 	n.chores[c] = true
 	n.work.Go(func() {
@@ -382,6 +385,7 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 		n.mu.Unlock()
 		n.worker.LookAgain(c.shard, 0)
 	})
+	return true
 }
 
 // append returns once the record has been replayed here, so that the next look

@@ -180,6 +180,20 @@ func (c *Client) prepareShards(ctx context.Context, id shard.DatasetID, s shard.
 	})
 }
 
+// TellOfDrop has a shard that has left the read set forget the dataset's fields, if that has been dropped since.
+// there must have been read from the shard before the call, for the reason that prepareShards gives.
+func (c *Client) TellOfDrop(ctx context.Context, id shard.DatasetID, to logtypes.Shard, there shard.Metadata) error {
+	s, err := c.Metadata(ctx, id)
+	if err != nil || s.Settings.LastDrop <= there.Settings.Version || there.Settings.Version == 0 {
+		return err
+	}
+	if s.Unsettled() || s.Settings.Dropping || c.Layout.Offset(id, to) < s.Span {
+		return nil // a change is under way, or the shard hears of changes anyway
+	}
+	_, err = c.Append(ctx, to, &shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}) // void only if it has later ones
+	return err
+}
+
 // Resize changes the width for the autoscaler. It does nothing if the settings
 // are no longer those that the decision rested on.
 func (c *Client) Resize(ctx context.Context, id shard.DatasetID, seen shard.Settings, w shard.Width) error {
