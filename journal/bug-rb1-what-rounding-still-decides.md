@@ -1,21 +1,47 @@
-# RB1: Rounding can still decide a query whose quotients are aggregated or pass through a subquery
+# RB1: The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL
 
 - Status: partly fixed
 - Kind: wrong answer
-- Test: `TestWhatRoundingStillDecides` and `TestWhatRoundingStillDecidesAboveDistinct` (expected to fail) in internal/relational; for the part that is fixed, `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference
-- Cost: a `sum` or an `avg` of quotients that is compared or computed with has a second one beside it, which about doubles its scan.
-- Known issue: A quotient or a decimal is a float64 once it enters an aggregate, a key or a subquery's column. A query can then differ from PostgreSQL without being refused in three cases. (1) The aggregate itself cancels: `sum(n / 10.0)` of 1, 2 and -3 is 2.8e-17 and not 0, which can decide a comparison above a subquery, a join or a window (in a plain `SELECT` or `HAVING` it is refused), and `stddev(ns / 1e6)` of close times has few right digits. (2) Numbers that agree in about 15 digits, as `ns * 0.000001` does for times a nanosecond apart, count as equal. (3) A recurring decimal goes through further arithmetic, and is then grouped or ranked by, or ties only in PostgreSQL's 16th to 20th digit. Also, `price * 1.5` out of a subquery with both `DISTINCT` and `OFFSET` is taken for a decimal at an exact tie, unless it is cast to `float8`. Aggregate the integers and divide last, and round keys with `round(x, 6)`. Deletes are not affected.
+- Test: `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` and `/ties_of_floats_and_of_integers` in test/reference
+- Cost: a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan.
+- Upgrade: A query or an alert rule is refused if it groups by a quotient of an integer of 16 digits or more, or sorts, compares or rounds one above an aggregate or a subquery, as in `HAVING max(ns / 1e9) < …`. So is `stddev(ns / 1e6)` of close times, and a total of recurring decimals at a tie. Aggregate the integers and divide last: `max(ns) / 1e9`. `sum(n / 10.0)` of 1, 2 and -3 is now 0.
+- Known issue: PostgreSQL cuts a recurring decimal after 16 to 20 digits, and a float64 can't hold where. So at an exact tie a query can give the result of true fractions where PostgreSQL's differs, without being refused. Above a subquery, a join or a window, `sum(n / 3.0)` of 1, 1 and 1 equals 1, where PostgreSQL has 0.99999999999999999999. Anywhere, 4 / 3.0 and 16000 / 12000.0 are one key, where PostgreSQL has two. Different means, ratios or long sums that agree in 16 digits count as equal too, and a difference of aggregated quotients may have as few as four right digits. Aggregate the integers and divide last, and round keys with `round(x, 6)`. Deletes are not affected.
 
-## How it shows
+## How it showed
 
-These are what the fix of [NF2](bug-nf2-digits-lost-in-queries.md) leaves. With `n / 3.0` among its numbers, the generator of `TestAgainstPostgreSQL/compositions` meets the third in about one statement in a thousand. It makes none of the first two. A fourth case was [RM1](bug-rm1-floats-taken-for-decimals.md).
+These are what the fix of [NF2](bug-nf2-digits-lost-in-queries.md) left, and one that the fix of [RM1](bug-rm1-floats-taken-for-decimals.md) caused.
+
+1. `price * 1.5` out of a subquery with both `DISTINCT` and `OFFSET` was taken for a decimal.
+2. `sum(n / 10.0)` of 1, 2 and -3 was 2.8e-17, which decided comparisons above a subquery, a join or a window. `stddev(ns / 1e6)` of close times had few right digits.
+3. `ns * 0.000001` was one key for times a nanosecond apart, and equal means of `n / 1000.0` were two.
+4. A recurring decimal went through further arithmetic, and was then grouped or ranked by.
+
+The generator of `totals_that_cancel_and_keys_that_tie` makes the last three. 289 of its first 730 statements differed from PostgreSQL. Now none does, in ten other seeds either, and about four in ten are refused.
 
 ## Cause
 
 An aggregate keeps one float64 and no bound on its error, and a key has no neighbour to be checked against.
 
-## What was considered
+## Fix
 
-- A second aggregate, the total of the terms below zero, bounds the error of a total that cancels. A scan has it wherever its own results check that total or compute with it (`cancelledTotal`). A total that leaves its scan would need that bound beside it in every row, which was not built.
-- Refusing every tie between numbers with unknown digits would close the second and the third, and would refuse `x = max(x)` and `ORDER BY` a ratio.
-- A kind of value for exact fractions would close the first three. It changes keys, partial results and saved views.
+[docs/sql.md](../docs/sql.md#where-digits-are-kept) has the rules.
+
+1. The marks that tell a float from an integer get a scan of their own there.
+2. A total is mended or refused where it is computed, so that no bound need travel with it (`internal/sql/totals.go`). Every total of rounded terms has the total of their sizes beside it, in scans, joins and windows.
+   A spread and a `sum(DISTINCT …)` take that size from what they hold already. Where one statement over one dataset decides on a total, a third aggregate tells whether a term recurs, and a tie is then refused.
+3. The planner follows each key and each decision back to the arithmetic that feeds it, which refuses a number that its float64 can't tell from the next (`ties.go` in internal/sql and internal/relational).
+   `ORDER BY` over one dataset sorts by that float64 and then by what it lacks. A key with unknown digits is taken for the simple fraction that it is within its error of.
+4. A tie between two such keys is refused, above a scan.
+
+## What is left, and what was tried
+
+With `-recurring -seeds 3 -compositions 1200` the generator makes little but ties of recurring decimals. 346 of about 2,000 statements differed before, and 82 do now.
+
+No rule over the float64s can close those and still answer `x = max(x)`. Rows with 4 / 3.0 and 4 / 3.0 give the same two float64s as rows with 4 / 3.0 and 16000 / 12000.0,
+and PostgreSQL sees a tie in the first only. Likewise a subquery's `sum(n / 3.0)` is the float64 1 both for 1, 1, 1 and for 1, 2, and PostgreSQL has 1 for the second only.
+
+- Refusing every tie that a recurring decimal may have gone into was built and measured. It refused 55% of those statements, and still left 37 that differed.
+  It also refused four of the 30 ordinary statements of `TestAgainstPostgreSQL/dashboards`, such as `ms / 3.0 = (SELECT max(ms / 3.0) …)` and `q > lag(q)` over a mean. It was taken back.
+- Counting a `sum` of integers as coarse once it has 16 digits would refuse ranks and thresholds of `sum(duration_ns) / 1e9` from 52 days on. Two such sums share 16 digits only by a freak, so they are let pass.
+- Not tried: a kind of value that holds PostgreSQL's `numeric`, digit for digit. That would close all of it. It changes keys, partial results, saved views and what nodes send each other,
+  and each quotient would take `math/big`, at some hundred times the cost.

@@ -19,4 +19,4 @@ The fix of [NF2](bug-nf2-digits-lost-in-queries.md) caused it, and no release ha
 The scan says which (`internal/sql/doubles.go`). Wherever such a number is computed with all digits or checked, the plan gains `max(fraction_mark(field))` for each field that gives it its type, and a group in which that is true computes in float64.
 Above a scan, the first mark that is true has the statement planned again, with what comes from that field declared `double precision`. The scans that were made are used again if their text is the same.
 
-Under `SELECT DISTINCT … OFFSET` in a subquery no mark is read, since it would change the rows. [RB1](bug-rb1-what-rounding-still-decides.md) lists that.
+Under `SELECT DISTINCT … OFFSET` in a subquery a mark would change the rows, so the marks have a scan of their own ([RB1](bug-rb1-what-rounding-still-decides.md)).

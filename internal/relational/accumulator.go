@@ -117,7 +117,7 @@ func (s *summer) add(count int64) {
 
 // addPartial takes a result of sql.PartialSumFunction so many times.
 func (s *summer) addPartial(packed value.Value, count int64) {
-	numbers, sum, whole := sql.UnpackSum(packed)
+	numbers, sum, whole := sql.UnpackSum(packed, s.agg)
 	s.count = plus(s.count, times(numbers, count))
 	if !whole {
 		s.fractions++
@@ -215,7 +215,8 @@ func (e *extreme) result() value.Value {
 // bag counts each distinct value, for the aggregates that need them all.
 type bag struct {
 	argument
-	counts map[value.Value]int64
+	counts   map[value.Value]int64
+	doubtful doubtfulKeys
 }
 
 func (b *bag) add(count int64) {
@@ -226,6 +227,12 @@ func (b *bag) add(count int64) {
 	case !v.IsNumber() && (b.agg.Func == sql.AggPercentileCont || b.agg.Func == sql.AggApproxPercentile):
 		b.skip()
 		return
+	}
+	if f := b.agg.Func; f == sql.AggCountDistinct || f == sql.AggApproxCountDistinct || f == sql.AggMode {
+		v = b.agg.Arg.Key(v)
+		if sure, isDoubtful := b.agg.Arg.DoubtfulKey(v); isDoubtful && count > 0 {
+			b.doubtful.add(sure.String(), b.memory)
+		}
 	}
 	before := b.counts[v]
 	b.counts[v] = plus(before, count)

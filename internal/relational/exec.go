@@ -473,10 +473,13 @@ const mapEntryBytes = 64
 type keyTable struct {
 	reservation
 	numbers map[string]int
+	// These are for numberRow.
+	key      []byte
+	doubtful doubtfulKeys
 }
 
 func (x *execution) newKeyTable() *keyTable {
-	return &keyTable{reservation{x: x}, map[string]int{}}
+	return &keyTable{reservation: reservation{x: x}, numbers: map[string]int{}}
 }
 
 func (t *keyTable) number(key []byte) (n int, added bool) {

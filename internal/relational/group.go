@@ -95,7 +95,7 @@ func (p *planner) compileAggregate(out *variable, node *pg.Node, rowsHaveOrder b
 		node = withoutWindow(written)
 		node.GetFuncCall().AggOrder = []*pg.Node{direction{}.node(call.position.node)}
 	}
-	call.result = must(p.compiler.CompileAggregate(node, func(part *sql.Agg) int {
+	call.result = must(p.compiler.CompileAggregate(p.filling(out, node), out.slot, func(part *sql.Agg) int {
 		call.parts, call.partVars = append(call.parts, part), append(call.partVars, p.newVariable(out.name))
 		return len(p.variables) - 1
 	}))
@@ -116,7 +116,9 @@ func (x *execution) newState(call *aggregateCall, memory *reservation) aggregate
 // accumulate gives the current row to a call's accumulators. A negative count takes it away again.
 func (x *execution) accumulate(call *aggregateCall, state aggregateState, position int, count int64) {
 	if call.partial != nil {
-		x.accumulatePartial(call.partial, state[0], count)
+		for _, into := range state {
+			x.accumulatePartial(call.partial, into, count)
+		}
 		return
 	}
 	if call.position != nil {
@@ -168,7 +170,7 @@ func (p *planner) newGrouping(q *query, aggregates []*variable) *grouping {
 	calls := make([]*pg.Node, len(aggregates))
 	need, partials := p.reads(keys...), make([]*partial, len(aggregates))
 	for i, v := range aggregates {
-		partials[i], calls[i] = p.pushPartial(q.from, v.def, false), v.def
+		partials[i], calls[i] = p.pushPartial(q.from, p.withFilledArgument(v), false), v.def
 		if partials[i] == nil {
 			calls[i] = p.pushOperands(q.from, v.def)
 			need = need.union(p.reads(calls[i]))
@@ -179,7 +181,7 @@ func (p *planner) newGrouping(q *query, aggregates []*variable) *grouping {
 			partials[i], calls[i] = nil, functionNode(name, partials[i].result.node)
 		}
 	}
-	g := &grouping{input: p.joinSet(q.from, need, nil, nil), keys: q.keys, keyExprs: p.compileAll(keys)}
+	g := &grouping{input: p.joinSet(q.from, need, nil, nil), keys: q.keys, keyExprs: p.compileAll(p.fillings(q.keys, keys))}
 	for i, v := range aggregates {
 		g.calls = append(g.calls, p.compileAggregate(v, calls[i], hasOrder(q.from)))
 		g.calls[i].partial = partials[i]
@@ -206,10 +208,8 @@ func (g *grouping) operator(p *planner, set varSet) *operator {
 		defer numbers.release()
 		defer groups.release()
 		var states []aggregateState // by group, then by call
-		var key []byte
 		find := func() []aggregateState {
-			key = p.keyOf(key, keys)
-			n, added := numbers.number(key)
+			n, added := numbers.numberRow(keys)
 			if added {
 				groups.add(1)
 				for _, call := range g.calls {

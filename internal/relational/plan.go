@@ -49,6 +49,7 @@ func (p *planner) query(q *query, wanted []*variable) *operator {
 		return scan
 	}
 
+	p.noteTies(q)
 	op := p.pushFirstRows(q, columns)
 	if op == nil {
 		op = p.selectList(q, columns)
@@ -107,7 +108,7 @@ func (p *planner) beforeSelectList(q *query, need varSet) *operator {
 
 // compute sets variables from their definitions.
 func (p *planner) compute(input *operator, vars []*variable) *operator {
-	exprs := p.compileAll(definitions(vars))
+	exprs := p.compileAll(p.fillings(vars, definitions(vars)))
 	return p.operator(nil, func(yield func(int64) bool) {
 		for count := range input.rows {
 			p.assign(vars, exprs)
@@ -156,10 +157,8 @@ func (p *planner) distinct(input *operator, by []*variable) *operator {
 	return p.operator(func() string { return "Distinct: " + names(by) }, func(yield func(int64) bool) {
 		seen := p.newKeyTable()
 		defer seen.release()
-		var key []byte
 		for range input.rows {
-			key = p.keyOf(key, by)
-			if _, added := seen.number(key); added && !yield(1) {
+			if _, added := seen.numberRow(by); added && !yield(1) {
 				return
 			}
 		}
@@ -189,8 +188,12 @@ func (p *planner) sort(input *operator, keys []sortKey, keep varSet) *operator {
 		for count := range input.rows {
 			rows.add(count)
 		}
-		for _, i := range rows.order(keys) {
+		order, checkTie := rows.order(keys), rows.tieCheck(keys[:max(len(keys)-1, 0)]) // The order of ties in the last is open.
+		for at, i := range order {
 			p.yield()
+			if at+1 < len(order) {
+				checkTie(i, order[at+1])
+			}
 			if !yield(rows.restore(i)) {
 				return
 			}
@@ -254,7 +257,7 @@ func (p *planner) limit(input *operator, q *query) *operator {
 func (p *planner) values(s *valuesSource) *operator {
 	rows := make([][]*expression, len(s.rows))
 	for i, row := range s.rows {
-		rows[i] = p.compileAll(row)
+		rows[i] = p.compileAll(p.fillings(s.vars, row))
 	}
 	return p.operator(func() string { return "Values: " + names(s.vars) }, func(yield func(int64) bool) {
 		for _, row := range rows {
@@ -284,6 +287,9 @@ func (p *planner) setOperation(s *setOperation, need varSet) *operator {
 			columns[0], columns[1] = append(columns[0], s.left.columns[i].out), append(columns[1], s.right.columns[i].out)
 		}
 	}
+	if !union || !s.all {
+		p.needDistinct(vars...)
+	}
 	sides := []*operator{p.query(s.left, columns[0]), p.query(s.right, columns[1])}
 	// each yields one side's rows under the operation's own variables.
 	each := func(side int, yield func(int64) bool) bool {
@@ -311,11 +317,9 @@ func (p *planner) setOperation(s *setOperation, need varSet) *operator {
 		defer keys.release()
 		defer rows.release()
 		var counts [][2]int64 // of each distinct row, on each side
-		var key []byte
 		for side := range sides {
 			each(side, func(count int64) bool {
-				key = p.keyOf(key, vars)
-				n, added := keys.number(key)
+				n, added := keys.numberRow(vars)
 				if added {
 					rows.add(1)
 					counts = append(counts, [2]int64{})

@@ -31,11 +31,28 @@ func TestRoundingDecidesNothingAboveAnAggregate(t *testing.T) {
 	)
 }
 
+func TestRoundingDecidesNoTotalOrKey(t *testing.T) {
+	const times = " FROM (VALUES (1799020800000000513), (1799020800000000514), (1799020800000000914)) v (ns)"
+	for name, statement := range map[string]string{
+		"terms of both signs":    "SELECT sum(n / 10.0) = 0 FROM (VALUES (1), (2), (-3)) v (n)",
+		"in a window":            "SELECT sum(n / 10.0) OVER () = 0 FROM (VALUES (1), (2), (-3)) v (n)",
+		"that are distinct":      "SELECT sum(DISTINCT n / 10.0) = 0 FROM (VALUES (1), (2), (-3)) v (n)",
+		"thirds of both signs":   "SELECT x < 0 FROM (SELECT sum(n / 3.0) AS x FROM (VALUES (1), (1), (-2)) v (n)) t",
+		"a spread":               "SELECT stddev(ns * 0.000001) BETWEEN 0.000231 AND 0.000232" + times,
+		"sixteen equal digits":   "SELECT count(DISTINCT ns * 0.000001) = 2 FROM (VALUES (1799020800000000513), (1799020800000000514)) v (ns)",
+		"in a subquery's column": "SELECT count(*) = 1 FROM (SELECT x, min(x) OVER () AS least FROM (SELECT ns / 1e9 AS x" + times + " LIMIT 3) t) u WHERE x = least",
+		"recurring decimals":     "SELECT count(DISTINCT x % 0.1) = 1 FROM (SELECT n / 3.0 AS x FROM (VALUES (4), (7), (115)) v (n) LIMIT 3) t",
+		"that are ranked by":     "SELECT max(r) = 1 FROM (SELECT rank() OVER (ORDER BY x % 0.1) AS r FROM (SELECT n / 3.0 AS x FROM (VALUES (4), (7), (115)) v (n) LIMIT 3) t) u",
+	} {
+		t.Run(name, func(t *testing.T) { mustHoldOrBeRefused(t, statement) })
+	}
+}
+
+// PostgreSQL cuts a third after 20 digits, and four thirds after 16.
 func TestWhatRoundingStillDecides(t *testing.T) {
 	for name, statement := range map[string]string{
-		"terms of both signs":  "SELECT sum(n / 10.0) = 0 FROM (VALUES (1), (2), (-3)) v (n)",
-		"sixteen equal digits": "SELECT count(DISTINCT ns * 0.000001) = 2 FROM (VALUES (1799020800000000513), (1799020800000000514)) v (ns)",
-		"recurring decimals":   "SELECT count(DISTINCT x % 0.1) = 1 FROM (SELECT n / 3.0 AS x FROM (VALUES (4), (7), (115)) v (n) LIMIT 3) t",
+		"three thirds":    "SELECT x < 1 FROM (SELECT sum(n / 3.0) AS x FROM (VALUES (1), (1), (1)) v (n)) t",
+		"equal fractions": "SELECT count(DISTINCT a * 1.0 / b) = 2 FROM (VALUES (4, 3), (16000, 12000)) v (a, b)",
 	} {
 		t.Run(name, func(t *testing.T) {
 			isolate.ExpectFailure(t, "RB1", isolate.Limits{}, func(t *testing.T) { mustHoldOrBeRefused(t, statement) })
@@ -51,16 +68,20 @@ func (p *prices) Scan(s Scan) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	row := []value.Value{value.Float(0.44999999999999996)}
-	for range table.Columns[1:] {
-		row = append(row, value.Bool(true))
+	var row []value.Value
+	for _, column := range p.plans[len(p.plans)-1].Columns {
+		if column.Expr.Type == value.TypeBool {
+			row = append(row, value.Bool(true))
+		} else {
+			row = append(row, value.Float(0.44999999999999996))
+		}
 	}
 	table.Rows = [][]value.Value{row}
 	return table, nil
 }
 
 // It takes a dataset, since only a field may be either an integer or a double precision.
-func TestWhatRoundingStillDecidesAboveDistinct(t *testing.T) {
+func TestAFloatStaysOneAboveDistinct(t *testing.T) {
 	mustBeDouble := func(t *testing.T, clause string) {
 		statement, err := sql.Parse("SELECT (x * 100)::float8 FROM (SELECT DISTINCT price * 1.5 AS x FROM d ORDER BY 1 " + clause + ") t")
 		if err != nil {
@@ -76,7 +97,5 @@ func TestWhatRoundingStillDecidesAboveDistinct(t *testing.T) {
 		}
 	}
 	t.Run("LIMIT", func(t *testing.T) { mustBeDouble(t, "LIMIT 1") })
-	t.Run("OFFSET", func(t *testing.T) {
-		isolate.ExpectFailure(t, "RB1", isolate.Limits{}, func(t *testing.T) { mustBeDouble(t, "OFFSET 1") })
-	})
+	t.Run("OFFSET", func(t *testing.T) { mustBeDouble(t, "OFFSET 1") })
 }

@@ -50,12 +50,27 @@ type field struct{ dataset, name string }
 func (p *planner) fieldsToMark(s *scan) (marked []*variable) {
 	for _, v := range s.table.vars {
 		isKnown := p.doubles[field{s.table.dataset, v.name}]
-		// A mark makes equal rows distinct, which must not change those that are used.
-		if v.def == nil && (p.compiler.TurnsOnTypeOf(v.slot) || isKnown) && (!s.distinct || !isKnown && s.offset == nil) {
+		// A mark makes equal rows distinct, so such a scan may have one only in an attempt that ends if the mark is true.
+		if v.def == nil && (p.compiler.TurnsOnTypeOf(v.slot) || isKnown) && (!s.distinct || !isKnown) {
 			marked = append(marked, v)
 		}
 	}
 	return marked
+}
+
+// marksApart reports whether the marks need a scan of their own. The rows that they have made distinct could be among those that OFFSET skips unseen.
+func (s *scan) marksApart() bool { return s.distinct && s.offset != nil }
+
+// scanMarks makes that scan.
+func (p *planner) scanMarks(s *scan) {
+	marks := &scan{table: s.table, where: s.where, grouped: true, marked: p.fieldsToMark(s)}
+	if marks.marked == nil {
+		return
+	}
+	w := &scanWriter{planner: p, scan: marks}
+	text := w.statement()
+	result, _ := p.fetch(Scan{Dataset: s.table.dataset, SQL: text, Params: w.params})
+	p.checkMarks(marks, result.Rows)
 }
 
 func (p *planner) checkMarks(s *scan, rows [][]value.Value) {
@@ -275,7 +290,9 @@ func (p *planner) scan(s *scan) *operator {
 	})
 	write := func() Scan {
 		if written.SQL == "" {
-			s.marked = p.fieldsToMark(s)
+			if !s.marksApart() {
+				s.marked = p.fieldsToMark(s)
+			}
 			w := &scanWriter{planner: p, scan: s}
 			text := w.statement()
 			written = Scan{Dataset: s.table.dataset, SQL: text, Params: w.params, Rows: s.counted, Only: p.onlyScan}
@@ -293,6 +310,9 @@ func (p *planner) scan(s *scan) *operator {
 	}
 	op = p.operator(label, func(yield func(int64) bool) {
 		if result == nil {
+			if s.marksApart() {
+				p.scanMarks(s)
+			}
 			result, op.cost = p.fetch(write())
 			p.checkMarks(s, result.Rows)
 			for i, v := range s.into {
@@ -393,7 +413,7 @@ func (w *scanWriter) statement() string {
 	if w.scan.distinct {
 		f.text("DISTINCT ")
 	}
-	columns := slices.Clip(w.columns)
+	columns, _ := mapList(w.fillings(w.into, w.columns), w.onlySaved)
 	for _, v := range w.marked {
 		mark := functionNode(sql.FractionMark, v.node)
 		if w.grouped {
@@ -447,7 +467,7 @@ func (w *scanWriter) groupClause() {
 		if w.reads(key).empty() { // A bare constant would be read as a position.
 			key = coalesceNode(key)
 		}
-		w.f.write(key)
+		w.f.write(w.onlySaved(key))
 	}
 }
 

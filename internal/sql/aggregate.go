@@ -92,10 +92,16 @@ func (t *translator) aggregateCall(name string, n *pg.FuncCall) aggregateCall {
 		if name == "count" {
 			c.args[0] = t.canonical(written)
 		}
+		c.args[0] = t.distinctly(c.args[0])
 		for i, key := range c.order {
 			if key.expr == written {
 				c.order[i].expr = c.args[0]
 			}
+		}
+	}
+	if !c.distinct && !n.AggWithinGroup && name != FirstValueFunction {
+		for i, key := range c.order {
+			c.order[i].expr = t.distinctly(key.expr)
 		}
 	}
 	if n.AggFilter != nil {
@@ -193,10 +199,10 @@ func (b *builder) aggregated(f AggFunc, arg, filter *Expr) *Expr {
 
 func (b *builder) aggregateNode(agg *Agg) *Expr {
 	if agg.Func == AggMode {
-		agg.Arg = b.beforeGrouping(agg.Arg)
+		agg.Arg = b.distinctly(b.beforeGrouping(agg.Arg))
 	}
 	if agg.Func == AggApproxCountDistinct {
-		agg.Arg = b.canonical(agg.Arg)
+		agg.Arg = b.distinctly(b.canonical(agg.Arg))
 	}
 	if agg.Func == AggSum && agg.Arg.Declared.Kind == Real {
 		b.warnOfText(RealWarning)

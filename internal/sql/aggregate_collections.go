@@ -40,7 +40,7 @@ func init() {
 	for name, order := range map[string]sortOrder{"min_by": sortNoNulls, "max_by": sortNoNulls | sortDescending} {
 		composedAggregates[name] = func(t *translator, c aggregateCall) *Expr {
 			t.expectArguments(c, 2)
-			return t.firstInOrder(c, []orderKey{{c.args[1], order}})
+			return t.firstInOrder(c, []orderKey{{t.distinctly(c.args[1]), order}})
 		}
 	}
 	for name, op := range map[string]string{"bit_and": "bitand", "bit_or": "bitor", "bit_xor": "bitxor"} {
@@ -212,7 +212,8 @@ func (b *builder) totalOfDistinct(c aggregateCall, mean bool) *Expr {
 		return fromRat(total)
 	}
 	entries := b.aggregated(AggCollect, b.entry(nil, item, sortNoNulls, item), c.filter)
-	return b.call(c.name+"_of_distinct", &function{params: oneString, result: tNumber, declares: always(result), eval: eval}, entries)
+	total := &packedTotal{terms: item, size: sizeOfDistinct(mean)}
+	return b.call(c.name+"_of_distinct", &function{params: oneString, result: tNumber, declares: always(result), eval: eval, total: total}, entries)
 }
 
 // bitAggregate folds the values with a bitwise operator, which must be one whose order does not matter.

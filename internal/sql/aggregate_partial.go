@@ -16,7 +16,11 @@ func init() {
 		t.expectArguments(c, 1)
 		arg := t.coerce(c.args[0], tNumber, "sum")
 		anyFloat := t.aggregated(AggMax, t.call("is_float", isFloat, arg), c.filter)
-		return t.call("pack_sum", packSum, t.aggregated(AggMoments, arg, c.filter), anyFloat)
+		sizes := t.constant(value.Int(0))
+		if arg.Declared.mayHaveFraction() {
+			sizes = t.aggregated(AggMoments, t.call("size_of", sizeOfTerm, arg), c.filter)
+		}
+		return t.call("pack_sum", packSum, t.aggregated(AggMoments, arg, c.filter), anyFloat, sizes)
 	}
 }
 
@@ -24,14 +28,22 @@ var isFloat = &function{params: takes(tAny), result: tBool, eval: func(v, _, _ v
 	return value.Bool(v.Kind() == value.KindFloat)
 }}
 
-var packSum = &function{params: takes(tString, tBool), result: tString, eval: func(packed, anyFloat, _ value.Value) value.Value {
+var packSum = &function{params: takes(tString, tBool, tAny), result: tString, eval: func(packed, anyFloat, sizes value.Value) value.Value {
 	m := unpackMoments(packed)
-	return value.String(m.n.RatString() + " " + m.x.RatString() + " " + anyFloat.String())
+	text := m.n.RatString() + " " + m.x.RatString() + " " + anyFloat.String()
+	if sizes.Kind() == value.KindString {
+		text += " " + unpackMoments(sizes).x.RatString()
+	}
+	return value.String(text)
 }}
 
 // UnpackSum reads a result of PartialSumFunction that is not NULL. whole says that all the numbers were integers.
-func UnpackSum(packed value.Value) (count int64, sum *big.Rat, whole bool) {
+// For an aggregate that adds up the sizes of those numbers, it returns that sum.
+func UnpackSum(packed value.Value, into *Agg) (count int64, sum *big.Rat, whole bool) {
 	parts := strings.Fields(packed.Str())
+	if into.Arg.fn == sizeOfTerm && len(parts) > 3 {
+		parts[1], parts[2] = parts[3], "true"
+	}
 	n, _ := new(big.Int).SetString(parts[0], 10)
 	sum, _ = new(big.Rat).SetString(parts[1])
 	return n.Int64(), sum, parts[2] == "false"

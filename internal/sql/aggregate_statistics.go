@@ -97,8 +97,12 @@ func init() {
 		composedAggregates[name] = func(t *translator, c aggregateCall) *Expr {
 			t.expectArguments(c, 1)
 			arg := t.coerce(c.args[0], tNumber, name)
-			result := t.statistic(name, of, declaredOfMean(arg.declared()), t.aggregated(AggMoments, arg, c.filter))
-			if strings.HasPrefix(name, "stddev") && result.Declared.Kind != Float {
+			total, isDeviation := &packedTotal{terms: arg, size: sizeOfVariance}, strings.HasPrefix(name, "stddev")
+			if isDeviation {
+				total.size = sizeOfDeviation
+			}
+			result := t.statistic(name, of, declaredOfMean(arg.declared()), total, t.aggregated(AggMoments, arg, c.filter))
+			if isDeviation && result.Declared.Kind != Float {
 				return t.withCaveat(result, roundedDeviation)
 			}
 			return result
@@ -111,12 +115,12 @@ func init() {
 		}
 		composedAggregates[name] = func(t *translator, c aggregateCall) *Expr {
 			t.expectArguments(c, 2)
-			return t.statistic(name, of, result, t.aggregated(AggPairMoments, t.call("pair", packPair, c.args[1], c.args[0]), c.filter))
+			return t.statistic(name, of, result, nil, t.aggregated(AggPairMoments, t.call("pair", packPair, c.args[1], c.args[0]), c.filter))
 		}
 	}
 }
 
-func (b *builder) statistic(name string, of func(moments) *big.Rat, result Declared, packed *Expr) *Expr {
+func (b *builder) statistic(name string, of func(moments) *big.Rat, result Declared, total *packedTotal, packed *Expr) *Expr {
 	eval := func(packed, _, _ value.Value) (value.Value, problem) {
 		exact := of(unpackMoments(packed))
 		if exact == nil {
@@ -129,7 +133,7 @@ func (b *builder) statistic(name string, of func(moments) *big.Rat, result Decla
 		}
 		return v, noProblem
 	}
-	return b.call(name, &function{params: oneString, result: tNumber, declares: always(result), evalChecked: eval}, packed)
+	return b.call(name, &function{params: oneString, result: tNumber, declares: always(result), evalChecked: eval, total: total}, packed)
 }
 
 // totalOfIntervals is sum or avg of intervals, which are added up in their three parts.

@@ -42,6 +42,9 @@ func typingFields(e *Expr, found []*Expr) []*Expr {
 	if e == nil || e.isConst() || !mayBeNumber(e) || e.Declared.Kind != Undeclared && e.Declared.Kind != NumericOrFloat {
 		return found
 	}
+	if e.isPackedTotal() {
+		return typingFields(e.fn.total.terms, found)
+	}
 	switch source := e.source.(type) {
 	case *Expr:
 		return typingFields(source, found)
@@ -62,12 +65,12 @@ func typingFields(e *Expr, found []*Expr) []*Expr {
 	return found
 }
 
-// eachChecked visits the approximate slots that a settled expression checks, or computes from with all digits.
+// eachChecked visits the approximate slots and packed totals that a settled expression checks, or computes from with all digits.
 func eachChecked(e *Expr, isChecked bool, visit func(*Expr)) {
 	if e == nil {
 		return
 	}
-	if e.Op == OpSlot && isChecked && e.isApproximate() {
+	if (e.Op == OpSlot || e.isPackedTotal()) && isChecked && e.isApproximate() {
 		visit(e)
 	}
 	isChecked = isChecked || e.approximate && (e.decides || e.isCall("settled"))
@@ -123,10 +126,15 @@ func (c *RowCompiler) typeByFields(slot *Expr, like []*Expr) {
 	for _, from := range like {
 		slot.typedBy = typingFields(from, slot.typedBy)
 	}
-	if slot.Declared.Kind == NumericOrFloat && slices.ContainsFunc(slot.typedBy, func(field *Expr) bool { return slices.Contains(c.doubles, field) }) {
-		slot.Declared, slot.provenance = Declared{Kind: Float}, slot.provenance&^drifts
+	if c.isKnownDouble(slot) {
+		slot.Declared, slot.provenance = Declared{Kind: Float}, slot.provenance&^ofDrift
 	}
 	if slot.Drifts() { // It may be a key, which nothing compiles.
 		c.ambiguous = typingFields(slot, c.ambiguous)
 	}
+}
+
+// isKnownDouble reports whether e may be a double precision, and is one by what DeclareDouble has said.
+func (c *RowCompiler) isKnownDouble(e *Expr) bool {
+	return e.Declared.Kind == NumericOrFloat && slices.ContainsFunc(typingFields(e, nil), func(field *Expr) bool { return slices.Contains(c.doubles, field) })
 }

@@ -61,8 +61,11 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	if e.fn == withAllDigits {
 		return e.Args[0].evalWithAllDigits(row, w, m)
 	}
-	if e.fn == settled || e.fn == settledFormula {
+	if e.fn == settled || e.fn == settledFormula || e.fn == settledTotal {
 		return e.evalSettled(row, w, m)
+	}
+	if e.fn == distinctNumber || e.fn == nearestNumber || e.fn == restOfNumber {
+		return e.evalDistinct(row, w, m)
 	}
 	var args [3]value.Value
 	if !e.evalArgs(args[:], row, w, m) {

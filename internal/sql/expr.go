@@ -88,12 +88,22 @@ type Expr struct {
 	provenance provenance
 	// isTerm says that what it settles is only added up.
 	isTerm bool
+	// isKey says that what it settles is a key, which may be taken for a simpleFraction.
+	isKey bool
 	// doubleIf is for a slot of a group's row. It is double precision if any of these slots is true.
 	doubleIf []int
-	// negatives, if set, is the slot of the same total over only the terms below zero.
-	negatives int
+	// sizes, if set, is the slot of the same total over the absolute values of its terms.
+	sizes int
+	// recurs, if set, is the slot that is 1 if any of its terms is a recurring decimal.
+	recurs int
+	// zeroIsDoubtful is set by doubtZeros.
+	zeroIsDoubtful bool
 	// typedBy has the typingFields of a RowCompiler's slot.
 	typedBy []*Expr
+	// filledFrom has the expressions whose values a RowCompiler's slot takes.
+	filledFrom []*Expr
+	// recurring says that one of those mayRecur.
+	recurring bool
 	// steps counts its operators, until they are more than maxCheckedSteps.
 	steps uint16
 	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.

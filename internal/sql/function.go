@@ -26,7 +26,11 @@ type function struct {
 	resultVaries bool
 	// passesOn, if set, is the expression whose value the function unpacks.
 	passesOn *Expr
-	eval     evalFunc
+	// total is set if it works out a sum, a mean or a spread from a packed aggregate.
+	total *packedTotal
+	// measure is set if it measures a term of a total.
+	measure func(float64) float64
+	eval    evalFunc
 	// evalChecked is in place of eval where the result does not tell what went wrong.
 	evalChecked func(a, b, c value.Value) (value.Value, problem)
 	// check, if set, returns the general warnings that a result calls for.

@@ -67,8 +67,10 @@ func (l *layout) place(e *Expr) {
 	for _, arg := range e.Args {
 		l.place(arg)
 		e.Slots = append(append(e.Slots, arg.Slots...), arg.doubleIf...)
-		if arg.negatives > 0 {
-			e.Slots = append(e.Slots, arg.negatives)
+		for _, slot := range []int{arg.sizes, arg.recurs} {
+			if slot > 0 {
+				e.Slots = append(e.Slots, slot)
+			}
 		}
 		if e.fractional {
 			l.operands = append(l.operands, byte(arg.Declared.Kind), byte(arg.Declared.Scale))
@@ -143,20 +145,32 @@ func (p *planner) finish() *Plan {
 	}
 	for i, key := range out.OrderBy {
 		if i < len(out.OrderBy)-1 { // The order of ties in the last is open anyway.
-			out.OrderBy[i].Expr = s.used(s.visit(key.Expr)).expr
+			out.OrderBy[i].Expr = s.sortKey(s.visit(key.Expr)).expr
+		}
+		if out.Grouped {
+			s.needDistinct(key.Expr)
 		}
 	}
 	for _, e := range results {
 		if out.Distinct {
-			*e = s.used(s.visit(*e)).expr
+			*e = s.distinct(s.sortKey(s.visit(*e))).expr
 		}
 		*e = s.whole(*e)
 	}
+	s.checkDistinctSlots(&out)
 	if out.Grouped {
 		p.markFractions(&out, results, over)
-		p.totalNegatives(&out, results)
+		add := func(agg *Agg) int {
+			out.Aggs = append(out.Aggs, agg)
+			return len(out.Keys) + len(out.Aggs) - 1
+		}
+		for _, e := range results {
+			totalSizes(*e, add)
+			markRecurrence(*e, add)
+		}
 	}
 	out.SortedFields = sortedFields(&out)
+	s.sortExactly(&out)
 	out.textWarnings, out.zoneUses, out.Bytes = p.textWarnings, p.zoneUses, p.spent
 	out.needsDigits, out.lostDigits = p.needsDigits || s.needsDigits, p.lostDigits
 
@@ -173,6 +187,9 @@ func (p *planner) finish() *Plan {
 	inScan := l
 	for _, e := range results {
 		l.place(*e)
+	}
+	for _, key := range out.OrderBy { // sortExactly may have added some.
+		l.place(key.Expr)
 	}
 	out.Fields, out.sites, out.Fingerprint = l.fields, l.sites, fingerprint(&out, inScan.reused, inScan.operands)
 	return &out

@@ -94,6 +94,10 @@ type estimator struct {
 	// approximate has it allow for the errors of approximate numbers. unknown counts those whose digits are not all known.
 	approximate bool
 	unknown     int
+	// decides says that the bounds are for a decision, and compares that it is a comparison, which can afford wide ones.
+	decides, compares bool
+	// cancelled says that it has met a total whose terms cancel, and tooFewDigits that one is off by more than magnifiedSlack, or may not be the zero that it seems.
+	cancelled, tooFewDigits bool
 }
 
 // eval computes e again. With roundedDecimal raised, the decisions within it are not checked again too.
@@ -230,7 +234,7 @@ func (e *Expr) checked(result value.Value, row []value.Value, w *Warnings, m *Me
 	if !e.decides || *w&roundedDecimal != 0 && !e.takesAllDigits || result.IsNull() || !m.Spend(nodeWork*int(e.steps)) {
 		return result
 	}
-	s := estimator{row: row, m: m, approximate: e.approximate}
+	s := estimator{row: row, m: m, approximate: e.approximate, decides: true, compares: e.compares()}
 	if !s.isInDoubt(e) {
 		return result
 	}

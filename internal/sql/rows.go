@@ -41,12 +41,12 @@ func (n slotName) String() string { return string(n) }
 func (c *RowCompiler) Slot(slot int, name string, like []*Expr) *Expr {
 	// Name only has to differ from any field's, and to lead back to the slot.
 	e := &Expr{Op: OpSlot, Slot: slot, Name: strconv.Itoa(slot), source: slotName(name), Type: commonType(like), Declared: commonDeclared(like),
-		weight: nodeWeight + len(name), aggregated: true, integerCast: len(like) > 0, clockSpan: len(like) > 0}
+		weight: nodeWeight + len(name), aggregated: true, integerCast: len(like) > 0, clockSpan: len(like) > 0, filledFrom: like}
 	c.t.noteMixedTimes(like)
 	for _, from := range like {
 		e.temporal = e.temporal || from.temporal
 		e.integerCast, e.clockSpan = e.integerCast && from.integerCast, e.clockSpan && from.isClockSpan()
-		e.provenance |= c.settler.visit(from).provenance
+		e.provenance, e.recurring = e.provenance|c.settler.visit(from).provenance, e.recurring || from.mayRecur()
 		e.quotient, e.rounds = cmp.Or(e.quotient, from.quotient), e.rounds || from.rounds
 	}
 	c.typeByFields(e, like)
@@ -99,8 +99,8 @@ func (c *RowCompiler) NoteKey(node *pg.Node) (err error) {
 }
 
 // CompileAggregate translates a call of an aggregate into an expression over the
-// results of one or more Aggs. slotFor gives the slot that will hold each.
-func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*Agg) int) (e *Expr, err error) {
+// results of one or more Aggs. slotFor gives the slot that will hold each, and into is the one for the expression.
+func (c *RowCompiler) CompileAggregate(node *pg.Node, into *Expr, slotFor func(*Agg) int) (e *Expr, err error) {
 	defer catch(&err)
 	slots := map[*Expr]*Expr{}
 	var replace func(*Expr) *Expr
@@ -113,6 +113,9 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*Agg) int) (e
 		if e.Op == opAggregate {
 			made = Expr{Op: OpSlot, Type: e.Type, Declared: e.Declared, Slot: slotFor(e.agg), source: e.agg}
 			c.settler.aggregate(e.agg)
+			if c.MustBeDistinct(into) && e.Declared.mayHaveFraction() {
+				c.settler.checkDistinctArgument(e.agg)
+			}
 			c.noteAmbiguous(e.agg.Arg)
 			c.noteAmbiguous(e.agg.Filter)
 			c.layout.place(e.agg.Arg)
@@ -124,12 +127,19 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*Agg) int) (e
 		for i, arg := range made.Args {
 			made.Args[i] = replace(arg)
 		}
+		if (made.summed() != nil || made.isPackedTotal()) && c.isKnownDouble(&made) {
+			made.Declared = Declared{Kind: Float}
+		}
 		slots[e] = &made
 		return &made
 	}
 	e = replace(c.translate(func() *Expr { return c.t.expr(node) }))
 	e = c.settler.marked(e)
 	c.noteAmbiguous(e)
+	totalSizes(e, func(sizes *Agg) int {
+		c.layout.place(sizes.Arg)
+		return slotFor(sizes)
+	})
 	c.layout.place(e)
 	return e, nil
 }
@@ -186,7 +196,7 @@ func (c *RowCompiler) Constant(slot *Expr, v value.Value, param func(value.Value
 	} else {
 		text = param(v)
 	}
-	return fmt.Sprintf("%s(%s, %d)", roundedNumber, text, slot.provenance)
+	return fmt.Sprintf("%s(%s, %d)", RoundedNumber, text, slot.provenance)
 }
 
 // Literal is Constant for a place that needs the value while planning. It forgets that a number is approximate.

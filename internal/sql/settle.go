@@ -52,6 +52,13 @@ const (
 	divided
 	// clocked says that it is from the seconds since 1970. PostgreSQL has those to the microsecond, and a float64 has no less.
 	clocked
+	// magnified says that it drifts, and that terms may have cancelled on the way, which leaves it off by up to magnifiedSlack.
+	magnified
+	// reworked says that it drifts, and is more than one approximate number shifted or scaled by constants.
+	reworked
+
+	// ofDrift are those that only an approximate numeric can have.
+	ofDrift = drifts | magnified | reworked
 )
 
 func (p provenance) has(flag provenance) bool { return p&flag != 0 }
@@ -82,6 +89,9 @@ type settler struct {
 	done map[*Expr]rounding
 	// needsDigits is set once it has given a decision a check.
 	needsDigits bool
+	// distinctSlots are those that needDistinct has found, and followed is where it has looked.
+	distinctSlots map[int]bool
+	followed      map[*Expr]bool
 }
 
 // mayHaveFraction reports whether PostgreSQL may hold a value of this type as a numeric with places.
@@ -108,12 +118,12 @@ func (s *settler) whole(e *Expr) *Expr {
 	if e == nil {
 		return nil
 	}
-	return s.settle(s.visit(e)).expr
+	return s.mendTotal(s.visit(e)).expr
 }
 
 // marked is whole, for an expression that is asked whether it Drifts.
 func (s *settler) marked(e *Expr) *Expr {
-	r := s.settle(s.visit(e))
+	r := s.mendTotal(s.visit(e))
 	r.expr.provenance = r.provenance
 	return r.expr
 }
@@ -133,6 +143,9 @@ func (s *settler) aggregate(a *Agg) {
 		}
 	}
 	a.Arg = arg.expr
+	if arg.has(drifts) { // for Key and DoubtfulKey
+		a.Arg.provenance = arg.provenance
+	}
 }
 
 // used returns r for a place that goes by its last digits. A total is returned as the contract says, as the
@@ -148,15 +161,21 @@ func (s *settler) settle(r rounding) rounding {
 	if r.times < 2 {
 		return r
 	}
-	x, fn := r.expr, settled
-	if isFormula(x) {
+	fn := settled
+	if isFormula(r.expr) {
 		fn = settledFormula
 	}
 	r.times, r.subtracts, r.isTotal = 1, false, false
-	r.expr = &Expr{Op: OpCall, Name: "settled", Type: x.Type, Declared: x.Declared, Args: []*Expr{x}, fn: fn,
-		aggregated: x.aggregated, rounds: x.rounds, fractional: true, steps: x.steps, approximate: r.holdsApproximate}
+	r.expr = s.wrap(r, "settled", fn)
 	s.done[r.expr] = r
 	return r
+}
+
+// wrap returns a call of a function that passes on r's value.
+func (s *settler) wrap(r rounding, name string, fn *function) *Expr {
+	x := r.expr
+	return &Expr{Op: OpCall, Name: name, Type: x.Type, Declared: x.Declared, Args: []*Expr{x}, fn: fn,
+		aggregated: x.aggregated, rounds: x.rounds, fractional: true, steps: x.steps, approximate: r.holdsApproximate}
 }
 
 // isFormula reports whether e is + - * and / over fields and constants, with a field in every part.
@@ -185,6 +204,10 @@ func (s *settler) visit(e *Expr) rounding {
 	default:
 		r = s.operator(e)
 	}
+	if e.isPackedTotal() {
+		terms := s.visit(e.fn.total.terms)
+		r.provenance |= terms.provenance | totalled | (drifts | magnified).when(terms.times > 0)
+	}
 	if e.isApproximate() {
 		r.times, r.approximate, r.holdsApproximate, r.expr.provenance = 1, true, true, r.provenance
 		r.isTotal = r.has(drifts) && r.has(totalled)
@@ -192,7 +215,7 @@ func (s *settler) visit(e *Expr) rounding {
 			r.times = 2 // The contract fixes the last bit of a total of floats, but these are known to be decimals.
 		}
 	}
-	r.provenance &^= drifts.when(!r.approximate)
+	r.provenance &^= ofDrift.when(!r.approximate)
 	if s.done == nil {
 		s.done = map[*Expr]rounding{}
 	}
@@ -215,12 +238,17 @@ func (s *settler) provenanceOf(e *Expr) provenance {
 	}
 	arg := s.visit(a.Arg)
 	if a.Func == AggSum || a.Func == AggAvg || a.Func == AggMoments {
-		return arg.provenance | totalled | drifts.when(arg.times > 0) | divided.when(a.Func != AggSum)
+		return arg.provenance | totalled | (drifts | magnified).when(arg.times > 0) | divided.when(a.Func != AggSum)
 	}
 	return arg.provenance
 }
 
 func (s *settler) operator(e *Expr) rounding {
+	if e.fn == distinctNumber {
+		r := s.visit(e.Args[0])
+		doubtZeros(r.expr)
+		return s.distinct(s.settle(r))
+	}
 	args := make([]rounding, len(e.Args))
 	var r rounding
 	changed, approximates := false, 0
@@ -237,6 +265,8 @@ func (s *settler) operator(e *Expr) rounding {
 	isDecision, isCaveat := e.compares() || e.cutsDigits() && !e.Declared.isFloat(), e.Op == OpCall && e.fn.caveat != nil
 	// PostgreSQL has these only for numerics, so the type of a field's column makes no difference.
 	roundsNumeric := (e.isCall("round") || e.isCall("trunc")) && e.Declared.Kind == Numeric
+	// Beside a short constant, the decision checks its own arithmetic, and a mean that has too many digits is far from it.
+	matches := e.compares() && r.approximate && !slices.ContainsFunc(e.Args, isShortConstant)
 	for i, arg := range args {
 		switch {
 		case (isDecision || isCaveat) && approximates > 1, e.cutsDigits() && arg.isTotal, roundsNumeric && r.approximate:
@@ -253,6 +283,11 @@ func (s *settler) operator(e *Expr) rounding {
 			args[i] = s.settle(arg)
 		case e.Op != OpIsNull && !e.passesOnDigits():
 			args[i] = s.used(arg)
+		}
+		if matches {
+			args[i] = s.distinct(args[i])
+		} else if isDecision {
+			s.needDistinct(args[i].expr)
 		}
 		changed = changed || args[i].expr != arg.expr
 	}
@@ -286,7 +321,7 @@ func (s *settler) operator(e *Expr) rounding {
 		if e.Declared.mayHaveFraction() {
 			r.times, r.provenance = 1, r.provenance|divided|clocked.when(e.isCall("extract_epoch") && e.Args[0].Type != tInterval)
 		}
-		if e.isCall(roundedNumber) {
+		if e.isCall(RoundedNumber) {
 			r.provenance = provenance(e.Args[1].Value.Int())
 		}
 	default:
@@ -350,7 +385,9 @@ func (r *rounding) combine(e *Expr, args []rounding) {
 	case e.Declared.mayHaveFraction():
 		r.times = 1
 	}
-	r.provenance |= drifts.when(r.times > 1)
+	r.provenance |= drifts.when(r.times > 1) | magnified.when(r.subtracts)
+	hasConstant := e.Args[0].isConst() || last.isConst()
+	r.provenance |= reworked.when(r.times > 1 && (op == OpMod || op >= OpAdd && op < OpMod && !hasConstant || e.isCall("abs") && r.subtracts))
 }
 
 func isPowerOfTwo(v value.Value) bool {
@@ -368,6 +405,13 @@ func (e *Expr) evalSettled(row []value.Value, w *Warnings, m *Meter) value.Value
 	v := x.eval(row, w, m)
 	if e.fn == settledFormula && !readsWholeNumbers(e.Slots, row) || !m.Spend(nodeWork*int(e.steps)) {
 		return v
+	}
+	if e.fn == settledTotal {
+		s := estimator{row: row, m: m, approximate: true}
+		s.of(x)
+		if !s.cancelled {
+			return v
+		}
 	}
 	if e.fn == settledFormula {
 		if digits, unit := x.inShortDecimals(row); !math.IsNaN(digits) {
@@ -387,8 +431,12 @@ func (e *Expr) evalSettled(row []value.Value, w *Warnings, m *Meter) value.Value
 	if (e.approximate || !isAffordable) && v.IsNumber() {
 		s := estimator{row: row, m: m, approximate: e.approximate}
 		slack := s.of(x).slack
+		*w |= e.Warn.when(s.tooFewDigits)
 		if s.unknown > 0 && x.isCall("to_numeric") && isRound(inFloats) && slack <= math.Abs(v.Float())*tolerableError {
 			return inFloats // It was most likely a double precision, of which the cast keeps 15 digits.
+		}
+		if s.unknown > 0 && (e.isKey || s.cancelled) {
+			v = simpleFraction(v, slack)
 		}
 		if s.unknown > 0 || !isAffordable {
 			return e.withUnknownDigits(v, slack, w)
@@ -523,43 +571,6 @@ func (e *Expr) shortDecimal(v value.Value) (short value.Value, isKnown bool) {
 	return v, toDecimalPlaces(x, 13-digits) == x
 }
 
-// cancelledTotal is shortDecimal for a total that is much less than its terms, whose errors it still has. For any other, slack is 0.
-func (e *Expr) cancelledTotal(v value.Value, row []value.Value) (short value.Value, slack float64, isKnown bool) {
-	if e.negatives == 0 || !row[e.negatives].IsNumber() {
-		return v, 0, false
-	}
-	x := v.Float()
-	size := x - 2*row[e.negatives].Float() // For a mean, this is at least that of the terms' sizes.
-	if size <= 2*math.Abs(x) || math.IsInf(size, 0) {
-		return v, 0, false
-	}
-	slack = size * approximateError
-	places := 10 - int(math.Floor(math.Log10(size)))
-	if near := toDecimalPlaces(x, places); places >= 0 && math.Abs(near-x) <= slack {
-		return value.Float(near), slack, true
-	}
-	return v, slack, false
-}
-
-// totalNegatives adds an aggregate for cancelledTotal beside each total of rounded terms that is checked.
-func (p *planner) totalNegatives(plan *Plan, results []**Expr) {
-	for _, result := range results {
-		eachChecked(*result, false, func(slot *Expr) {
-			total, isAggregate := slot.source.(*Agg)
-			if !isAggregate || total.Func != AggSum && total.Func != AggAvg || !slot.Drifts() || slot.negatives > 0 {
-				return
-			}
-			// Rounding may decide this comparison, since a term so near to zero adds nothing to the bound.
-			filter := &Expr{Op: OpLt, Type: tBool, Args: []*Expr{total.Arg, p.constant(value.Int(0))}}
-			if total.Filter != nil {
-				filter = &Expr{Op: OpAnd, Type: tBool, Args: []*Expr{total.Filter, filter}}
-			}
-			slot.negatives = len(plan.Keys) + len(plan.Aggs)
-			plan.Aggs = append(plan.Aggs, &Agg{Func: total.Func, Arg: total.Arg, Filter: filter})
-		})
-	}
-}
-
 func (s *estimator) ofApproximate(e *Expr) estimate {
 	v := s.eval(e)
 	if !v.IsNumber() {
@@ -568,8 +579,11 @@ func (s *estimator) ofApproximate(e *Expr) estimate {
 	if e.isDoubleIn(s.row) {
 		return estimateOf(v)
 	}
-	if short, slack, isKnown := e.cancelledTotal(v, s.row); slack > 0 {
-		if !isKnown {
+	isCutShort := s.decides && e.hasRecurringTerms(s.row)
+	if short, slack, isKnown := e.cancelledTotal(v, s.row, s.m); slack > 0 {
+		s.cancelled, s.tooFewDigits = true, s.tooFewDigits || !isKnown && slack > magnifiedSlack(v.Float())
+		s.tooFewDigits = s.tooFewDigits || e.zeroIsDoubtful && math.Abs(v.Float()) <= slack
+		if !isKnown || isCutShort {
 			s.unknown++
 		} else if short == v {
 			return estimateOf(v)
@@ -577,11 +591,16 @@ func (s *estimator) ofApproximate(e *Expr) estimate {
 		return estimate{x: v.Float(), slack: slack}
 	}
 	short, isKnown := e.shortDecimal(v)
+	isKnown = isKnown && !isCutShort
 	if isKnown && short == v {
 		return estimateOf(v)
 	}
 	if !isKnown {
 		s.unknown++
+	}
+	if !isKnown && s.compares && e.provenance.has(magnified) && !e.mayCancel() {
+		// Only what computed it knew how much has cancelled.
+		return estimate{x: v.Float(), slack: min(magnifiedSlack(v.Float()), math.Abs(v.Float())*tolerableError)}
 	}
 	if !isKnown && !e.Drifts() {
 		return estimate{x: v.Float(), slack: math.Abs(v.Float()) * 0x1p-52} // one unit in the last place
@@ -607,7 +626,7 @@ func (r exactRun) approximateValue(e *Expr) exactValue {
 	if !v.IsNumber() || e.isDoubleIn(r.row) {
 		return exactValue{other: v}
 	}
-	if short, slack, _ := e.cancelledTotal(v, r.row); slack > 0 {
+	if short, slack, _ := e.cancelledTotal(v, r.row, r.m); slack > 0 {
 		v = short
 	} else {
 		v, _ = e.shortDecimal(v)
@@ -636,35 +655,27 @@ func (s *estimator) turnsOnUnknownDigits(e *Expr) bool {
 // Drifts reports whether two of e's values may differ although they stand for one number. e is a RowCompiler's.
 func (e *Expr) Drifts() bool { return e.provenance.has(drifts) }
 
-// Key returns one of e's values as it should be grouped and sorted by.
-func (e *Expr) Key(v value.Value) value.Value {
-	if e.Drifts() && v.Kind() == value.KindFloat {
-		v, _ = e.shortDecimal(v)
-	}
-	return v
-}
-
 // RoundedOnce returns what to write around e in a scan, to compare it with values that have been settled.
 func (e *Expr) RoundedOnce() (before, after string) {
 	if e.Declared.mayHaveFraction() {
-		return roundedNumber + "(", ", 0)"
+		return RoundedNumber + "(" + DistinctFunction + "(", "), 0)"
 	}
 	return "", ""
 }
 
-// roundedNumber is the function by which a scan is told that a number is approximate, and of its provenance.
-const roundedNumber = "rounded_number"
+// RoundedNumber is the function by which a scan is told that a number is approximate, and of its provenance.
+const RoundedNumber = "rounded_number"
 
 func init() {
-	define(roundedNumber, 2, 2, takes(tNumber, tNumber), func(t *translator, args []*Expr) *Expr {
-		t.refuseInDelete(roundedNumber)
-		args = []*Expr{t.coerce(args[0], tNumber, roundedNumber), t.coerce(args[1], tNumber, roundedNumber)}
+	define(RoundedNumber, 2, 2, takes(tNumber, tNumber), func(t *translator, args []*Expr) *Expr {
+		t.refuseInDelete(RoundedNumber)
+		args = []*Expr{t.coerce(args[0], tNumber, RoundedNumber), t.coerce(args[1], tNumber, RoundedNumber)}
 		d := args[0].Declared
 		if d.Kind != Numeric {
 			d = Declared{Kind: NumericOrFloat}
 		}
 		same := &function{params: takes(tNumber, tNumber), result: tNumber, eval: func(v, _, _ value.Value) value.Value { return v }}
-		return t.intern(Expr{Op: OpCall, Name: roundedNumber, Type: tNumber, Declared: d, Args: args, fn: same})
+		return t.intern(Expr{Op: OpCall, Name: RoundedNumber, Type: tNumber, Declared: d, Args: args, fn: same})
 	})
 }
 
@@ -687,6 +698,6 @@ func readsNothing(e *Expr) bool {
 	if e.isCall("settled") {
 		e = e.Args[0]
 	}
-	isNumber := func(e *Expr) bool { return e.isCall(roundedNumber) && e.Args[0].isConst() || e.Value.IsNumber() }
+	isNumber := func(e *Expr) bool { return e.isCall(RoundedNumber) && e.Args[0].isConst() || e.Value.IsNumber() }
 	return !e.isConst() && isNumber(e) || e.Op >= OpAdd && e.Op <= OpMul && isNumber(e.Args[0]) && isNumber(e.Args[1])
 }

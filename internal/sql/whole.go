@@ -50,7 +50,7 @@ func (b *builder) readsFractions(e *Expr) *Expr {
 		return b.constant(value.Bool(false))
 	case kind != NumericOrFloat:
 		return b.call("is_fraction", isFraction, e)
-	case e.Op == OpSlot || e.isCall(roundedNumber):
+	case e.Op == OpSlot || e.isCall(RoundedNumber):
 		return nil
 	case e.Op == opAggregate:
 		ofRow := b.readsFractions(e.agg.Arg)

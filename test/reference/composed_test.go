@@ -36,7 +36,7 @@ type composer struct {
 	columns []string
 }
 
-// ledgerNumbers have no recurring decimal, and aggregate makes none, nor a total with both signs: TestWhatRoundingStillDecides has those.
+// ledgerNumbers have no recurring decimal, and aggregate makes none, nor a total with both signs: testTies has those.
 var ledgerNumbers = []string{"n", "k", "n / 10.0", "n * 0.1", "n / 100.0", "n * 0.07", "n * 100.0 / k", "n::numeric / k", "k / 1000.0",
 	"stop / 1000.0 - start / 1000.0", "stop * 0.001 - start * 0.001", "n / 100.0 * 100"}
 

@@ -29,6 +29,7 @@ func testTiesOfFloatsAndOfIntegers(t *testing.T, pair *Pair) {
 			"SELECT g, " + use + " FROM (SELECT g, avg(cpu) AS x FROM loads GROUP BY g) t",
 			"SELECT g, " + use + " FROM (SELECT g, cpu * 1.5 AS x FROM loads ORDER BY id LIMIT 7) t",
 			"SELECT " + use + " FROM (SELECT DISTINCT cpu * 1.5 AS x FROM loads) t",
+			"SELECT " + use + " FROM (SELECT DISTINCT cpu * 1.5 AS x FROM loads ORDER BY 1 OFFSET 1) t",
 			"SELECT g, " + use + " FROM (SELECT g, avg(cpu) OVER (PARTITION BY g) AS x FROM loads) t",
 			"SELECT g, " + use + " FROM (SELECT a.g, avg(b.cpu) AS x FROM loads a JOIN loads b USING (id) GROUP BY a.g) t",
 			"SELECT g, " + strings.ReplaceAll(use, "X", "(SELECT avg(cpu) FROM loads WHERE g = 0)") + " FROM loads GROUP BY g",

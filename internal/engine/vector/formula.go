@@ -9,7 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// A formula is + - * and / over fields and constants, and can be worked out a
+// A formula is + - * and / over fields and constants, perhaps within a check that package sql adds, and can be worked out a
 // column at a time in float64, with NaN for NULL. While every number on the way
 // is below exactBelow in size, that gives just what Eval gives, and Eval raises
 // no warning. A chunk in which one is not is left to Eval. So is one where a long
@@ -31,7 +31,7 @@ func isTerm(e *sql.Expr, depth int) bool {
 	case sql.OpAdd, sql.OpSub, sql.OpMul, sql.OpDiv:
 		return depth < maxFormulaDepth && isTerm(e.Args[0], depth+1) && isTerm(e.Args[1], depth+1)
 	}
-	return false
+	return (e.Measure() != nil || e.IsDistinctNumber()) && isTerm(e.Args[0], depth)
 }
 
 // AsFloat returns v as a formula has it, if it can.
@@ -107,6 +107,14 @@ func (s *Scanner) term(e *sql.Expr, rows Selection, level int, limit float64) (t
 		return term{t.floats, math.Abs(x), math.Abs(x), math.Abs(x) * sql.RoundingError}, ok
 	case sql.OpSlot:
 		s.spread(t.floats, e.Slot, rows)
+	case sql.OpCall:
+		t, ok = s.term(e.Args[0], rows, level, limit)
+		if measure := e.Measure(); measure != nil {
+			for i, x := range t.floats {
+				t.floats[i] = measure(x)
+			}
+		}
+		return t, ok
 	default:
 		left, ok = s.term(e.Args[0], rows, level, limit)
 		if !ok {

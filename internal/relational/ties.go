@@ -1,0 +1,131 @@
+package relational
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// These keep rounding from deciding which rows are equal. ties.go in package sql has the rules.
+
+// noteTies tells the compiler what a query groups and sorts by. It must come before the query's inputs are planned.
+func (p *planner) noteTies(q *query) {
+	p.needDistinct(slices.Concat(q.keys, q.distinctOn)...)
+	if q.distinct {
+		p.needDistinct(q.outputs()...)
+	}
+	for _, key := range q.order {
+		p.needDistinct(key.of)
+	}
+	for _, v := range q.windows {
+		over := v.def.GetFuncCall().Over
+		for _, node := range slices.Concat(over.PartitionClause, over.OrderClause) {
+			if by := node.GetSortBy(); by != nil {
+				node = by.Node
+			}
+			p.compiler.NeedDistinct(p.typed(node))
+		}
+	}
+}
+
+func (p *planner) needDistinct(vars ...*variable) {
+	for _, v := range vars {
+		p.compiler.NeedDistinct(v.slot)
+	}
+}
+
+// filling returns the expression that fills a variable, with a check if its values must not be mistaken for each other.
+func (p *planner) filling(v *variable, node *pg.Node) *pg.Node {
+	if p.compiler.MustBeDistinct(v.slot) {
+		return functionNode(sql.DistinctFunction, node)
+	}
+	return node
+}
+
+func (p *planner) fillings(vars []*variable, nodes []*pg.Node) []*pg.Node {
+	nodes = slices.Clone(nodes)
+	for i, v := range vars {
+		nodes[i] = p.filling(v, nodes[i])
+	}
+	return nodes
+}
+
+// onlySaved returns a column of a scan that groups only to send equal rows once. Unless something
+// above tells rows apart by it, the scan is told that it is rounded, and so will not check that it can.
+func (w *scanWriter) onlySaved(node *pg.Node) *pg.Node {
+	if v := w.variableOf(node); w.counted && v != nil && !v.partial && v.slot.MayBeDecimal() && !w.compiler.MustBeDistinct(v.slot) {
+		return functionNode(sql.RoundedNumber, node, intNode(0))
+	}
+	return node
+}
+
+// numberRow is number for the variables' current values.
+func (t *keyTable) numberRow(vars []*variable) (n int, added bool) {
+	x := t.x
+	isDoubtful := func(v *variable) bool {
+		_, is := v.slot.DoubtfulKey(x.registers[v.id])
+		return is
+	}
+	if slices.ContainsFunc(vars, isDoubtful) {
+		t.key = t.key[:0]
+		for _, v := range vars {
+			sure, _ := v.slot.DoubtfulKey(x.registers[v.id])
+			t.key = x.appendKey(t.key, v.slot, sure)
+		}
+		t.doubtful.add(string(t.key), &t.reservation)
+	}
+	t.key = x.keyOf(t.key, vars)
+	return t.number(t.key)
+}
+
+// doubtfulKeys holds the keys with a number for which sql.Expr.DoubtfulKey holds.
+type doubtfulKeys map[string]bool
+
+// add refuses the statement if the key is there already.
+func (d *doubtfulKeys) add(key string, memory *reservation) {
+	if *d == nil {
+		*d = doubtfulKeys{}
+	}
+	if (*d)[key] {
+		check(sql.ErrDoubtfulTie)
+	}
+	memory.grow(len(key) + mapEntryBytes)
+	(*d)[key] = true
+}
+
+// tieCheck returns a function for two rows that are neighbours in the order of the keys. It refuses the
+// statement if the first key that could tell them apart is doubtful, and does not surely.
+func (b *buffer) tieCheck(keys []sortKey) func(i, j int) {
+	var checks []func(i, j int)
+	for k, key := range keys {
+		if !key.of.slot.MayBeDoubtful() {
+			continue
+		}
+		valueIn, earlierKeys := b.column(key.of), b.comparer(keys[:k])
+		checks = append(checks, func(i, j int) {
+			b.x.yield()
+			first, isDoubtful := key.of.slot.DoubtfulKey(valueIn(i))
+			if second, _ := key.of.slot.DoubtfulKey(valueIn(j)); isDoubtful && first == second && earlierKeys(i, j) == 0 {
+				check(sql.ErrDoubtfulTie)
+			}
+		})
+	}
+	return func(i, j int) {
+		for _, check := range checks {
+			check(i, j)
+		}
+	}
+}
+
+// withFilledArgument is filling for an aggregate whose argument a scan may compute.
+func (p *planner) withFilledArgument(v *variable) *pg.Node {
+	call := v.def.GetFuncCall()
+	if len(call.GetArgs()) != 1 || !p.compiler.MustBeDistinct(v.slot) {
+		return v.def
+	}
+	filled := withoutWindow(call)
+	filled.GetFuncCall().Args = []*pg.Node{p.filling(v, call.Args[0])}
+	return filled
+}
