@@ -159,8 +159,42 @@ func TestPromisesWhenShortScansAreSpread(t *testing.T) {
 	}
 }
 
+// steppingClock is no bug. It has a node's wall clock follow a file, so that it can be set while the node runs.
+var steppingClock = plantedBug{name: "a clock that steps", file: "node/node.go",
+	correct: "func() time.Time { return time.Now().Add(cfg.ClockOffset) },",
+	wrong: `func() func() time.Time {
+		step := make(chan time.Duration, 1)
+		step <- 0
+		go func() {
+			for range time.Tick(100 * time.Millisecond) {
+				text, _ := os.ReadFile(cfg.ClusterPath + ".step")
+				if to, err := time.ParseDuration(string(text)); err == nil {
+					<-step
+					step <- to
+					_ = os.WriteFile(cfg.ClusterPath+".stepped", text, 0o600)
+				}
+			}
+		}()
+		return func() time.Time {
+			by := <-step
+			step <- by
+			return time.Now().Add(cfg.ClockOffset + by)
+		}
+	}(),`}
+
+func TestPromisesWhenClocksStep(t *testing.T) {
+	if os.Getenv("SHARDLOG_CHECK_BUGS") == "" {
+		t.Skip("builds shardlog again; set SHARDLOG_CHECK_BUGS=1")
+	}
+	out, err := check(t, steppingClock.build(t), "--seed="+cmp.Or(os.Getenv("SHARDLOG_CHECK_SEED"), "1"), "--duration=0s", "--rate=1000", "--faults=clock-step,clock-step-majority")
+	t.Log(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestPlantedBugsStillApply(t *testing.T) {
-	for _, bug := range append(plantedBugs, spreadEarly) {
+	for _, bug := range append(plantedBugs, spreadEarly, steppingClock) {
 		t.Run(bug.name, func(t *testing.T) { bug.overlay(t) })
 	}
 }

@@ -55,6 +55,7 @@ type Driver struct {
 	lanes       []*lane
 	pager       *pager
 	lastID      atomic.Int64
+	scripts     atomic.Int64
 
 	// retrying ends the tries of keyed requests, which outlast the clients that began them.
 	retrying context.Context

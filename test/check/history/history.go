@@ -155,6 +155,8 @@ type FaultInfo struct {
 	Kind string
 	// Bit says that the injector saw the fault take effect.
 	Bit bool
+	// Masked marks a fault that clients need not notice. Its Bit rests on what the nodes said of it.
+	Masked bool `json:",omitzero"`
 	// Outside marks a fault that another tool made, which bit if a client noticed it.
 	Outside bool `json:",omitzero"`
 	// Fatal marks a fault beyond the failure model, which is never healed.

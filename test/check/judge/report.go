@@ -175,8 +175,8 @@ func (v *Verdict) checkValid() {
 	if v.undecided.Load() > v.compared.Load()/10 {
 		invalid("%d answers could not be judged", v.undecided.Load())
 	}
-	bit, failed := map[string]bool{}, 0
-	for _, e := range v.episodes() {
+	bit, failed, episodes := map[string]bool{}, 0, v.episodes()
+	for _, e := range episodes {
 		bit[e.Fault.Kind] = bit[e.Fault.Kind] || e.bit()
 		failed += e.failed
 		if e.Fault.Fatal && e.failed == 0 {
@@ -188,7 +188,8 @@ func (v *Verdict) checkValid() {
 			invalid("no fault of the kind %s took effect", kind)
 		}
 	}
-	if failed == 0 {
+	allMasked := len(episodes) > 0 && !slices.ContainsFunc(episodes, func(e episode) bool { return !e.Fault.Masked || !e.Fault.Bit })
+	if failed == 0 && !allMasked {
 		invalid("no client noticed any fault")
 	}
 	counters := v.counters()

@@ -28,6 +28,8 @@ type kind struct {
 	named bool
 	// late marks faults that come after the others in each round, which keeps the first round of earlier seeds.
 	late bool
+	// masked marks faults that a sound cluster may hide from its clients. They bite only on the cluster's own word.
+	masked bool
 }
 
 var kinds = []kind{
@@ -63,9 +65,23 @@ var kinds = []kind{
 	{name: "pause-across-changes", inject: (*strike).pauseAcrossChanges, alone: true, late: true},
 	{name: "lose-host", inject: (*strike).loseHost, damages: true, alone: true, late: true},
 	{name: "power-cut-and-vouch", inject: (*strike).powerCutWithoutALogNode, alone: true, named: true},
-	{name: "restart-beside-dead-log", inject: (*strike).restartBesideDeadLog, damages: true, named: true},
+	{name: "restart-beside-dead-log", inject: (*strike).restartBesideDeadLog, damages: true, named: true, masked: true},
 	{name: "pause-all", inject: func(s *strike) func() bool { return s.pause(s.aim(s.nodes...)) }, holds: 2, alone: true, named: true},
 	{name: "clock-skew-beside-dead-log", inject: (*strike).skewBesideDeadLog, holds: 9, alone: true, named: true},
+	{name: "late-tries", inject: (*strike).lateTries, alone: true, named: true},
+	{name: "kill-in-a-drop", inject: (*strike).killInADrop, alone: true, named: true},
+	{name: "pause-with-backlog", inject: func(s *strike) func() bool { return s.pauseWithBacklog(false) }, holds: 9, alone: true, named: true},
+	{name: "pause-at-start", inject: func(s *strike) func() bool { return s.pauseWithBacklog(true) }, holds: 9, alone: true, named: true},
+	{name: "clock-skew-watched", inject: watchingTimes(func(s *strike) func() bool { return s.skew(s.oneOfEach()) }), holds: 2, alone: true, named: true},
+	{name: "clock-skew-across-restarts", inject: watchingTimes((*strike).skewAcrossRestarts), holds: 9, alone: true, named: true},
+	{name: "clock-skew-moves", inject: watchingTimes((*strike).moveSkew), holds: 2, alone: true, named: true},
+	{name: "clock-step", inject: watchingTimes(func(s *strike) func() bool {
+		return s.stepClocks(s.oneOfEach(), 5*time.Hour, -5*time.Hour)
+	}), alone: true, named: true},
+	{name: "clock-step-majority", inject: watchingTimes(func(s *strike) func() bool {
+		logs := s.role("log")
+		return s.stepClocks(s.aim(logs[:len(logs)/2+1]...), -5*time.Hour)
+	}), alone: true, named: true},
 }
 
 // A strike is one fault as it is injected.
@@ -319,9 +335,11 @@ func (s *strike) restartBesideDeadLog() func() bool {
 	s.err = restarted.save()
 	s.start(restarted)
 	s.err = errors.Join(s.err, s.AwaitRepair(stepPatience))
-	s.stop(syscall.SIGKILL, dead)
+	bit := s.stop(syscall.SIGKILL, dead)
 	time.Sleep(15 * time.Second)
-	s.stop(oneOf(s.rng, syscall.SIGKILL, syscall.SIGTERM), restarted)
+	held, _ := s.status(restarted.Member) // it is not whole
+	bit = bit && held.Detail.Replicas != nil && *held.Detail.Replicas > 0
+	bit = s.stop(oneOf(s.rng, syscall.SIGKILL, syscall.SIGTERM), restarted) && bit
 	spoil := oneOf(s.rng, nil, restarted.rollBack, restarted.wipe)
 	if spoil != nil {
 		s.err = errors.Join(s.err, spoil())
@@ -331,9 +349,14 @@ func (s *strike) restartBesideDeadLog() func() bool {
 		s.err = errors.Join(s.err, until(time.Now().Add(stepPatience), s.vouching))
 	}
 	s.err = errors.Join(s.err, s.clients.AwaitService())
+	// No request need fail, so the nodes must tell that the logs were served without the first.
+	bit = bit && !dead.alive() && slices.ContainsFunc(s.nodes, func(n *node) bool {
+		status, _ := s.status(n.Member)
+		return slices.Contains(status.Detail.Unreachable, dead.Name)
+	})
 	return func() bool {
 		s.start(dead)
-		return true
+		return bit
 	}
 }
 

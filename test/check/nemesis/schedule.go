@@ -42,6 +42,12 @@ type Clients interface {
 	AwaitServiceDuringFault() error
 	// Flood asks more of the query nodes than they can serve. Stop reports whether they refused any of it.
 	Flood(seed uint64) (stop func() bool)
+	// These run scripts around a fault of one ingest node, judge them, and report whether it bit: see drive/late.go.
+	RepeatHeldCalls(seed uint64, victim string, pause func() (wake func() bool)) bool
+	CutDropsShort(victim string, kill func()) bool
+	FillBacklog(victim string) (check func() bool)
+	// WatchTimes checks stamps and times of arrival until it is stopped.
+	WatchTimes() (stop func() bool)
 	// Follow tells the clients which nodes there are now.
 	Follow(*Topology)
 }
@@ -146,7 +152,7 @@ func (c *Cluster) episode(s Schedule, rng *rand.Rand, together []kind) (err erro
 		heal := k.inject(st)
 		op.Message = strings.Join(st.targets, " ")
 		fmt.Fprintf(s.Progress, "%v %s %.120s\n", op.Sent, k.name, op.Message)
-		ops, heals = append(ops, op), append(heals, func() { op.Fault.Bit, err = heal(), errors.Join(err, st.err) })
+		ops, heals = append(ops, op), append(heals, func() { op.Fault.Bit, op.Fault.Masked, err = heal(), k.masked, errors.Join(err, st.err) })
 		unfinished = append(unfinished, st.unfinished...)
 		if k.moves && len(together) > 1 {
 			time.Sleep(time.Duration(rng.Int64N(int64(200 * time.Millisecond))))

@@ -132,11 +132,12 @@ type status struct {
 	Ready  bool
 	Detail struct {
 		Objects, Sequencers, Waiting, Leaderless, Moving, Damaged int
-		Short                                                     int   `json:"short_of_copies"`
-		InSync                                                    *bool `json:"in_sync"`
-		Drained                                                   bool  // of a blob node
-		Replicas                                                  *int  // of a log node
-		DiskFull                                                  bool  `json:"disk_full"`
+		Short                                                     int      `json:"short_of_copies"`
+		Unreachable                                               []string // of a log node
+		InSync                                                    *bool    `json:"in_sync"`
+		Drained                                                   bool     // of a blob node
+		Replicas                                                  *int     // of a log node
+		DiskFull                                                  bool     `json:"disk_full"`
 	}
 }
 
