@@ -85,20 +85,29 @@ func (s *Store) unlessMade(ctx context.Context, tenant shard.TenantID, call shar
 	return refusal
 }
 
-// awaitKeyless holds a change back until no first try without a key can undo it: see logtypes.Keyless.
-func (s *Store) awaitKeyless(ctx context.Context, tenant shard.TenantID, call *shard.Call) error {
+// awaitKeyless holds a call back until no first try without a key can undo it: see logtypes.Keyless. It returns what
+// a note of the call Confirms, if anything. The call's target must then be read again.
+func (s *Store) awaitKeyless(ctx context.Context, tenant shard.TenantID, call *shard.Call, changes bool) (confirms logtypes.Position, err error) {
 	if call.Earliest == 0 {
-		return nil
+		return 0, nil
 	}
 	q := shard.AskKeyless{Target: call.Target}
-	if _, err := s.ask(ctx, tenant, &q); err != nil {
-		return err
+	position, err := s.ask(ctx, tenant, &q)
+	if err != nil {
+		return 0, err
 	}
-	call.Waited = q.Keyless.Wait(call.Date, logtypes.AllAspects, q.Last)
-	if call.Waited == 0 {
-		return nil
+	wait, confirm := q.WaitToConfirm(call)
+	if changes {
+		wait = q.Keyless.Wait(call.Date, logtypes.AllAspects, q.Last)
 	}
-	return agreed.Postpone(ctx, &call.Date, call.Waited)
+	call.Waited = wait
+	if wait > 0 {
+		return position, agreed.Postpone(ctx, &call.Date, wait)
+	}
+	if confirm {
+		return position, nil
+	}
+	return 0, nil
 }
 
 // write appends the record that next makes from a fresh reading, until one counts or
@@ -113,11 +122,12 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 	if err == nil {
 		err = s.Charge(tenant) // also if there is nothing to change, since the call is remembered
 	}
-	if err == nil && record != nil {
-		err = s.awaitKeyless(ctx, tenant.ID, &call)
+	existed, confirms := record != nil, logtypes.Position(0)
+	if err == nil {
+		confirms, err = s.awaitKeyless(ctx, tenant.ID, &call, record != nil)
 	}
-	existed := record != nil
-	if err == nil && call.Waited > 0 {
+	// What has passed is forgotten with the next change, which may be the first try itself.
+	if err == nil && (confirms != 0 || record == nil && call.Earliest != 0) {
 		record, err = next(ctx)
 	}
 	if apierr.Is(err, apierr.QuotaExceeded) || errors.Is(err, shard.ErrNoRoom) {
@@ -126,12 +136,12 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 	if err != nil {
 		return err
 	}
-	for absent := missing != nil && !existed; ; {
+	for absent := missing != nil && !existed && record == nil; ; {
 		switch {
 		case record != nil:
 			shard.CallOf(record).Date, shard.CallOf(record).Waited = call.Date, call.Waited
 		case call != shard.Call{}:
-			record = &shard.NoteCall{Call: call, Missing: absent}
+			record = &shard.NoteCall{Call: call, Missing: absent, Confirms: confirms}
 		case absent:
 			return missing
 		default:
@@ -153,6 +163,9 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 			return agreed.ErrLate
 		case verdict.Outcome == shard.KeyConflict:
 			return apierr.New(apierr.KeyReused, "this key was used for another change")
+		}
+		if confirms != 0 {
+			confirms = appended.Position
 		}
 		// A refusal would promise that nothing changed, and an earlier copy may have counted.
 		record, err = next(ctx)

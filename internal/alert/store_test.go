@@ -98,6 +98,31 @@ func TestAFirstTryThatWasHardlyHeldUpSparesALaterDefinition(t *testing.T) {
 	}
 }
 
+// SC3. Another caller's change is under way while the repeat is answered, and a later call finds nothing left to change.
+func TestADefinitionThatIsFoundInPlaceIsNotUndone(t *testing.T) {
+	for _, other := range []string{"", `{"a":1}`} { // an empty one deletes
+		simtime.Test(t, func(t *testing.T) {
+			ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+			s := Store{
+				Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+				Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
+			}
+			result := make(chan error)
+			err := s.setDashboard(ctx, tenant, "d", "{}", nil)
+			go func() { result <- s.setDashboard(clocktest.Arrive(ctx, "other"), tenant, "d", other, nil) }()
+			time.Sleep(1900 * time.Millisecond)
+			first := clocktest.Arrive(ctx, "")
+			err = errors.Join(err, s.setDashboard(ctx, tenant, "d", "{}", nil), <-result)
+			go func() { time.Sleep(500 * time.Millisecond); result <- s.setDashboard(first, tenant, "d", "{}", nil) }()
+			err = errors.Join(err, s.setDashboard(clocktest.Arrive(ctx, "later"), tenant, "d", other, nil))
+			<-result
+			if document, _ := s.Dashboard(ctx, tenant, "d"); string(document) != other || err != nil {
+				t.Errorf("the first try has left %s: %v", document, err)
+			}
+		})
+	}
+}
+
 func TestACallThatWasDatedFarAheadKeepsNoDefinitionOut(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}

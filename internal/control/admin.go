@@ -228,20 +228,37 @@ func (a *Admin) submitFresh(parent context.Context, r record, refresh func(conte
 			return err
 		}
 	}
+	// Calls that have waited wake together, and one that found its job done may have been undone since. Those look again.
+	const mostTries = 5
+	tries := 1
+	if r.Call.Waited > 0 || r.Call.Unchanged {
+		tries = mostTries
+	}
+	v, err := a.appendRecord(ctx, r)
+	for ; err == nil && v == membersChanged && tries > 1; tries-- {
+		if err := refresh(ctx, &r); err != nil {
+			return err
+		}
+		r.Request = rand.Text()
+		v, err = a.appendRecord(ctx, r)
+	}
+	if err == nil && v.Code != "" {
+		return apierr.New(v.Code, "%s", v.Message)
+	}
+	return err
+}
+
+func (a *Admin) appendRecord(ctx context.Context, r record) (v verdict, err error) {
 	r.Audit = noteOf(r)
 	appended, err := a.view.log.Append(ctx, logtypes.Control, encode(r))
 	if err != nil {
-		return apierr.New(apierr.Unavailable, "cannot write the control log: %v", err)
+		return v, apierr.New(apierr.Unavailable, "cannot write the control log: %v", err)
 	}
 	a.trim(ctx, appended.Position)
-	var v verdict
 	if err := decodeStrictly(appended.Verdict, &v); err != nil {
-		return apierr.New(apierr.Internal, "control verdict: %w", err)
+		return v, apierr.New(apierr.Internal, "control verdict: %w", err)
 	}
-	if v.Code != "" {
-		return apierr.New(v.Code, "%s", v.Message)
-	}
-	return nil
+	return v, nil
 }
 
 func unreachable(err error) error {

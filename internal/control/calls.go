@@ -17,6 +17,8 @@ import (
 
 const forgetCallsEvery = time.Minute
 
+var membersChanged = refuse(apierr.Unavailable, "the members changed meanwhile: send the request again")
+
 // call is one try of an admin's request. The records of nodes themselves have none.
 type call struct {
 	logtypes.Date
@@ -138,10 +140,10 @@ func (v *View) keylessWait(ctx context.Context, r *record) (time.Duration, error
 	}
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	if !v.machine.wouldChange(r) {
-		return 0, nil
-	}
 	last, changes := v.machine.Calls[r.target()], r.sets()
+	if !v.machine.wouldChange(r) {
+		return last.Change.Passed.Wait(r.Call.Date, changes, last.Arrived), nil
+	}
 	if _, exists := v.machine.Tenants[r.Tenant]; !exists {
 		changes = logtypes.AllAspects
 	}
@@ -187,6 +189,8 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 	c, target := r.Call, r.target()
 	first, known := m.Calls[c.Key]
 	last, twin := m.lastCall(&r, target), m.lastCall(&r, c.Twins)
+	changes := c.Sets != 0 && m.wouldChange(&r)
+	confirms := !changes && last.Change.IsUnsafeFor(c.Sets)
 	switch {
 	case known && !strings.HasPrefix(c.Content, first.Content):
 		return refuse(apierr.KeyReused, "this key was used for another change")
@@ -199,14 +203,18 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 			return verdict{}
 		}
 		return refuse(clock.ErrLate.Code, "%s", clock.ErrLate.Message)
+	case c.Unchanged && c.Sets != 0 && last.Change.Position > 0 && r.MembersSeen != m.MembersVersion && m.Members[r.Member.Name] != r.Member:
+		return membersChanged
 	case !c.Unchanged:
-		changes := c.Sets != 0 && m.wouldChange(&r)
 		v = m.change(pos, at, r)
 		if v.Code == "" {
 			m.audit(pos, max(at, c.Latest), r)
 		}
-		if v.Code == "" && changes {
-			last.Change = logtypes.LastChange{At: max(last.Change.At, c.Latest), Position: pos, Sets: c.Sets}
+	}
+	if changes && v.Code == "" || confirms && v.Code != apierr.Unavailable {
+		last.Change = last.Change.Then(c.Date, pos, c.Sets, last.Keyless)
+		if v.Code != "" {
+			last.Change.Sets = 0 // it has found nothing, so no call can count as made just before it
 		}
 	}
 	if v.Code == apierr.Unavailable || c.Earliest == 0 && c.Key == "" {

@@ -77,3 +77,34 @@ func TestCallsThatWaitAreNotRefusedForIt(t *testing.T) {
 		calls.Wait()
 	})
 }
+
+// SC3. Another caller's change is under way while the repeat is answered, and a later call finds nothing left to change.
+func TestACallThatFindsItsJobDoneIsNotUndone(t *testing.T) {
+	add := func(ctx context.Context, a *Admin) error { return a.AddMember(ctx, logNode("d")) }
+	drain := func(ctx context.Context, a *Admin) error { return a.Retire(ctx, "d", Draining) }
+	for i, pair := range [][2]func(context.Context, *Admin) error{
+		{putLimits(quota.Change{quota.Datasets: 1}), putLimits(quota.Change{quota.Datasets: 2})}, {add, drain},
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			ctx, a, call, other := t.Context(), datingAdmin(t, newLog(), 0), pair[0], pair[1]
+			state := func() string {
+				wantCode(t, a.view.Sync(ctx), "")
+				return string(encode([]any{a.view.Tenants(), a.view.Members()}))
+			}
+			var calls sync.WaitGroup
+			wantCode(t, call(ctx, a), "")
+			calls.Go(func() { wantCode(t, other(clocktest.Arrive(ctx, "other"), a), "") })
+			time.Sleep(1900 * time.Millisecond)
+			first := clocktest.Arrive(ctx, "")
+			wantCode(t, call(ctx, a), "")
+			calls.Wait()
+			want := state()
+			calls.Go(func() { time.Sleep(500 * time.Millisecond); _ = call(first, a) })
+			wantCode(t, other(clocktest.Arrive(ctx, "later"), a), "")
+			calls.Wait()
+			if got := state(); got != want {
+				t.Errorf("call %d turned %v into %v", i, want, got)
+			}
+		})
+	}
+}

@@ -98,7 +98,7 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		return m.move(pos, r)
 	case opSetMember:
 		if r.MembersSeen != m.MembersVersion {
-			return refuse(apierr.Unavailable, "the members changed meanwhile: send the request again")
+			return membersChanged
 		}
 		m.Members[r.Member.Name], m.MembersVersion = r.Member, max(pos, m.MembersVersion+1)
 		return verdict{}

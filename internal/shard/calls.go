@@ -174,12 +174,15 @@ func (m *Machine) growth(id DatasetID) uint64 {
 
 // NoteCall has a shard remember a call that found nothing to change.
 //
-// Outcomes: Applied, with First if an earlier try under its key succeeded; NoDataset; KeyConflict;
+// Outcomes: Applied, with First if an earlier try under its key succeeded; NoDataset; KeyConflict; Stale;
 // Late, if the last arrival on its target may be misdated.
 type NoteCall struct {
 	Call Call
 	// Missing says that there was nothing to drop or delete. The outcome is then NoDataset.
 	Missing bool
+	// Confirms, unless zero, has the call count as a change (see logtypes.LastChange.Passed). It found its job
+	// done at or after that position, and is Stale if its target has been changed since.
+	Confirms logtypes.Position
 }
 
 func (*NoteCall) kind() kind             { return kindNoteCall }
@@ -188,7 +191,8 @@ func (*NoteCall) apply(*Catalog) Verdict { return Verdict{} }
 func (r *NoteCall) code(c *codec) {
 	r.Call.code(c)
 	c.flag(&r.Missing)
-	c.sections(r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
+	c.sections(r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection(),
+		section{tagConfirms, r.Confirms != 0, func(c *codec) { number(c, &r.Confirms) }})
 }
 
 // AskCall asks whether an earlier try under a call's key has succeeded.
@@ -215,7 +219,7 @@ func (q *AskCall) answer(m *Machine) {
 type AskKeyless struct {
 	Target Key
 
-	Keyless logtypes.Keyless
+	Keyless, Passed logtypes.Keyless
 	// Last is when the last call of any kind arrived.
 	Last logtypes.Time
 }
@@ -228,17 +232,30 @@ func (q *AskKeyless) ask(c *codec) { c.raw(q.Target[:]) }
 func (q *AskKeyless) reply(c *codec) {
 	signed(c, &q.Keyless.Arrived)
 	number(c, &q.Keyless.Sets)
+	signed(c, &q.Passed.Arrived)
+	number(c, &q.Passed.Sets)
 	signed(c, &q.Last)
 }
 
 func (q *AskKeyless) answer(m *Machine) {
-	q.Keyless, q.Last = m.keylessOn(q.Target), m.calls[q.Target].arrived
+	q.Keyless, q.Passed, q.Last = m.keylessAt(keylessName(q.Target)), m.keylessAt(passedName(q.Target)), m.calls[q.Target].arrived
 }
+
+// WaitToConfirm is for a call that has found its job done. It says how long that must wait, and whether its note Confirms.
+// One that has waited already has outlasted all that were answered before it arrived.
+func (q *AskKeyless) WaitToConfirm(call *Call) (wait time.Duration, confirm bool) {
+	if call.Waited > 0 {
+		return 0, true
+	}
+	return q.Passed.Wait(call.Date, call.Sets.Named(), q.Last), logtypes.LastChange{Passed: q.Passed}.IsUnsafeFor(call.Sets)
+}
+
+func passedName(target Key) Key { return KeyOf(string(target[:]) + "passed") }
 
 func keylessName(target Key) Key { return KeyOf(string(target[:]) + "keyless") }
 
-func (m *Machine) keylessOn(target Key) logtypes.Keyless {
-	last := m.calls[keylessName(target)]
+func (m *Machine) keylessAt(name Key) logtypes.Keyless {
+	last := m.calls[name]
 	return logtypes.Keyless{Arrived: last.arrived, Sets: logtypes.Aspects(last.content)}
 }
 
@@ -249,7 +266,7 @@ type callMemory struct {
 	// deletes without keys also has, in content, the dataset's growth at the last of them, and a second
 	// entry has their widest span there.
 	// Twins have the latest arrival among them, and the position of the last.
-	// A target's logtypes.Keyless and logtypes.LastChange have an entry each, with their Sets in content.
+	// A target's logtypes.Keyless, its logtypes.LastChange and that one's Passed have an entry each, with their Sets in content.
 	// A key has content, a hash unless an earlier build made its call, and a position unless that was Missing.
 	arrived  logtypes.Time
 	content  uint64
@@ -267,8 +284,8 @@ func (m *Machine) judgeCall(call *Call, judge func() Verdict) Verdict {
 	}
 	v := judge()
 	if v.changedState() {
+		m.rememberChange(call, call.Sets)
 		m.rememberCall(call, m.catalog.Position)
-		m.rememberChange(call)
 	} else if change := m.lastChange(call); v.Outcome == Late && change.Covers(call.Outset, call.Sets) {
 		return Verdict{First: change.Position}
 	}
@@ -279,15 +296,20 @@ func changeName(target Key) Key { return KeyOf(string(target[:]) + "change") }
 
 func (m *Machine) lastChange(call *Call) logtypes.LastChange {
 	last := m.lastCall(call, changeName(call.Target))
-	return logtypes.LastChange{At: last.arrived, Position: last.position, Sets: logtypes.Aspects(last.content)}
+	return logtypes.LastChange{At: last.arrived, Position: last.position, Sets: logtypes.Aspects(last.content), Passed: m.keylessAt(passedName(call.Target))}
 }
 
-func (m *Machine) rememberChange(call *Call) {
+// rememberChange comes before rememberCall.
+func (m *Machine) rememberChange(call *Call, sets logtypes.Aspects) {
 	if call.Sets == 0 {
 		return
 	}
-	at := max(call.Latest, m.lastChange(call).At)
-	m.putCall(changeName(call.Target), callMemory{until: at.Add(call.Life), arrived: at, position: m.catalog.Position, content: uint64(call.Sets)})
+	c := m.lastChange(call).Then(call.Date, m.catalog.Position, sets, m.keylessAt(keylessName(call.Target)))
+	m.putCall(changeName(call.Target), callMemory{until: c.At.Add(call.Life), arrived: c.At, position: c.Position, content: uint64(c.Sets)})
+	delete(m.calls, passedName(call.Target))
+	if c.Passed.Sets != 0 {
+		m.putCall(passedName(call.Target), callMemory{until: c.At.Add(call.Life), arrived: c.Passed.Arrived, content: uint64(c.Passed.Sets)})
+	}
 }
 
 // yieldsToTwin is for a record that would take effect. One that is stale must be told so
@@ -327,6 +349,16 @@ func (m *Machine) noteCall(r *NoteCall) Verdict {
 	if r.Call.Precedes(m.lastCall(&r.Call, r.Call.Target).arrived) {
 		return void(Late) // this arrival would be lost along with that one
 	}
+	if r.Confirms != 0 {
+		if m.lastChange(&r.Call).Position > r.Confirms {
+			return void(Stale)
+		}
+		sets := r.Call.Sets
+		if r.Missing {
+			sets = 0 // it has found nothing, so no call can count as made just before it
+		}
+		m.rememberChange(&r.Call, sets)
+	}
 	position := m.catalog.Position
 	if r.Missing {
 		position, v = 0, void(NoDataset)
@@ -346,7 +378,7 @@ func (m *Machine) rememberCall(call *Call, position logtypes.Position) {
 		m.putCall(call.Twins, callMemory{until: arrived.Add(call.Life + logtypes.RepeatAfter), arrived: arrived, position: m.catalog.Position})
 	}
 	if call.Sets != 0 && call.Outset.Earliest != 0 {
-		k := m.keylessOn(call.Target).With(call.Date, call.Outset, call.Sets)
+		k := m.keylessAt(keylessName(call.Target)).With(call.Date, call.Outset, call.Sets)
 		m.putCall(keylessName(call.Target), callMemory{until: k.Arrived.Add(call.Life), arrived: k.Arrived, content: uint64(k.Sets)})
 	}
 	if call.Key != (Key{}) {

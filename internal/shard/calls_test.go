@@ -155,6 +155,23 @@ func TestStoredHistoryOfWaits(t *testing.T) {
 	fixture.Lines(t, "waits.history", h.lines)
 }
 
+// SC3. A change passes a call without a key, and a later call confirms it.
+func TestStoredHistoryOfAConfirmation(t *testing.T) {
+	h := newStoredHistory(t)
+	home := h.layout.Directory(7)
+	call := func(document string) Call {
+		date := h.dated(0)
+		return NewCall(date, 7, "dashboard", "d", "", "").WithTwins(document, logtypes.Outset{Reached: h.last, Earliest: date.Earliest}).Setting(logtypes.AllAspects)
+	}
+	h.add(home, Applied, &NoteCall{Call: call("a")})
+	before := h.last
+	h.add(home, Applied, &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "b", Call: call("b")})
+	h.add(home, Stale, &NoteCall{Call: call("b"), Confirms: before})
+	h.add(home, Applied, &NoteCall{Call: call("b"), Confirms: h.last})
+	h.pinState("confirmation", home)
+	fixture.Lines(t, "confirmation.history", h.lines)
+}
+
 func TestAKeyFromTheFutureHoldsUpNoOthers(t *testing.T) {
 	h := newStoredHistory(t)
 	id := DatasetID{Tenant: 7, Name: "requests"}

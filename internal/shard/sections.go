@@ -83,7 +83,11 @@ const (
 // tagSettingsVersion is for Narrow.Version.
 const tagSettingsVersion tag = 50
 
-const tagSets tag = 60
+// These are for calls that wait for others without a key.
+const (
+	tagSets tag = iota + 60
+	tagConfirms
+)
 
 // sections codes those that are present, each behind its tag. They must be listed
 // by rising tag, and nothing may follow them.

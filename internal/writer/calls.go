@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -56,6 +57,33 @@ func (c *Client) awaitKeyless(ctx context.Context, id shard.DatasetID, call *sha
 		return false, nil
 	}
 	return true, clock.Postpone(ctx, &call.Date, call.Waited)
+}
+
+// noteJobDone is noteCall for a call that has found the dataset as it wants it, with those settings.
+// It returns errOvertaken if the call must look again: see logtypes.LastChange.Passed.
+func (c *Client) noteJobDone(ctx context.Context, id shard.DatasetID, call *shard.Call, found shard.Settings, missing, outwaited bool) error {
+	if call.Sets.Named() == 0 {
+		return c.noteCall(ctx, id, *call, missing)
+	}
+	q := shard.AskKeyless{Target: call.Target}
+	position, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q)
+	if err != nil {
+		return err
+	}
+	wait, confirm := q.WaitToConfirm(call)
+	if wait > 0 && !outwaited {
+		call.Waited = wait
+		return cmp.Or(clock.Postpone(ctx, &call.Date, wait), errOvertaken)
+	}
+	// What has passed is forgotten with the next change, which may be the first try itself.
+	if now, err := c.Metadata(ctx, id); err != nil || now.Settings != found {
+		return cmp.Or(err, errOvertaken)
+	}
+	note := &shard.NoteCall{Call: *call, Missing: missing}
+	if confirm {
+		note.Confirms = position
+	}
+	return c.stepOfCall(ctx, id, note)
 }
 
 // appendCall is Append for a record that has a Call, which it may change. A try that is overtaken

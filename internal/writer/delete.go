@@ -397,7 +397,8 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	}
 	s, err := c.Metadata(ctx, id)
 	// Without a key this may be a repeat. And a drop ends a retention, as a change in Configure may.
-	if err == nil && (call.Key == shard.Key{} || s.Settings.Retention != 0) {
+	outwaits := call.Key == shard.Key{} || s.Settings.Retention != 0
+	if err == nil && outwaits {
 		err = c.outwait(ctx, &call)
 	} else if err == nil && s.Exists {
 		_, err = c.awaitKeyless(ctx, id, &call, logtypes.AllAspects)
@@ -409,7 +410,11 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 			return err
 		}
 		if !s.Exists {
-			return c.noteCall(ctx, id, call, !existed)
+			err = c.noteJobDone(ctx, id, &call, s.Settings, !existed, outwaits)
+			if errors.Is(err, errOvertaken) {
+				continue
+			}
+			return err
 		}
 		key := clock.ArrivalOf(ctx).Key
 		if refused := c.refuseInDoubt("drop", key, clock.KeyTime(key), s.Settings.Doubts.Drops); refused != nil {

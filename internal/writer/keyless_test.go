@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -102,4 +104,42 @@ func TestASlowCallIsNotOvertakenByTheEndOfAnothersWait(t *testing.T) {
 		must(0, resize(t.Context(), w.Client, 4))
 		must(w.Configure(slow, id, Change{Retention: new(time.Hour)}))
 	})
+}
+
+// SC3. Another caller's change is under way while the repeat is answered, and so does not wait for that. A later
+// call finds nothing left to change. The first try wakes before that call has ended or after, and may pause again.
+func TestACallThatFindsItsJobDoneIsNotUndone(t *testing.T) {
+	for _, wakesAfter := range []time.Duration{0, 500 * time.Millisecond} {
+		for _, laterAfter := range []time.Duration{100 * time.Millisecond, 2500 * time.Millisecond} {
+			for step, stopped := 0, true; stopped; step++ {
+				simtime.Test(t, func(t *testing.T) {
+					w, ctx, wake := newWide(t), t.Context(), make(chan struct{})
+					var calls sync.WaitGroup
+					must(0, resize(ctx, w.Client, 2))
+					calls.Go(func() { must(0, resize(clocktest.Arrive(ctx, "other"), w.Client, 8)) })
+					time.Sleep(1900 * time.Millisecond)
+					first := context.WithValue(clocktest.Arrive(ctx, ""), firstNodeKey{}, true)
+					must(0, resize(ctx, w.Client, 2))
+					calls.Wait()
+
+					var steps atomic.Int32
+					w.logs.SetHook(func(ctx context.Context, c logtest.Call) error {
+						if ctx.Value(firstNodeKey{}) != nil && !c.Done && int(steps.Add(1)) > step {
+							<-wake
+						}
+						return nil
+					})
+					calls.Go(func() { time.Sleep(wakesAfter); _ = resize(first, w.first, 2) })
+					time.Sleep(laterAfter)
+					must(0, resize(clocktest.Arrive(ctx, "later"), w.Client, 8))
+					close(wake)
+					calls.Wait()
+					stopped = int(steps.Load()) > step
+					if got := must(w.Settle(ctx, id)).Route.To; got != 8 {
+						t.Errorf("a first try that paused at step %d has left %d partitions", step, got)
+					}
+				})
+			}
+		}
+	}
 }

@@ -101,7 +101,11 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 			return s, c.noteCall(ctx, id, call, true)
 		}
 		if s.Exists && r.Settings == s.Settings && r.Width == s.Route.To {
-			return s, c.noteCall(ctx, id, call, false)
+			err := c.noteJobDone(ctx, id, &call, s.Settings, false, waited)
+			if errors.Is(err, errOvertaken) {
+				continue
+			}
+			return s, err
 		}
 		if !waited {
 			changes := ch.sets()

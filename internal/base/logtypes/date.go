@@ -85,6 +85,14 @@ const (
 	AllAspects = ^Aspects(0)
 )
 
+// Named leaves out the existence that a call sets only by the way.
+func (a Aspects) Named() Aspects {
+	if a == AllAspects {
+		return a
+	}
+	return a &^ Existence
+}
+
 // Keyless sums up the last calls without a key on one thing.
 //
 // Each may have been a repeat, whose first try a node holds for too short a time to notice. That
@@ -121,7 +129,26 @@ type LastChange struct {
 	At       Time     `json:"at"`
 	Position Position `json:"position"`
 	Sets     Aspects  `json:"sets"`
+	// Passed, unless zero, are calls without a key that were recorded while a change was under way, so that it did not
+	// wait for them. Their first tries may still undo it, which is in order, since it was concurrent with them. But a later
+	// call that finds its job done by that change must not be undone. So it waits for them, and then counts as a change.
+	Passed Keyless `json:"passed,omitzero"`
 }
+
+// Then returns the last change once a call of that date has made one. k is what was recorded before that call.
+func (c LastChange) Then(d Date, at Position, sets Aspects, k Keyless) LastChange {
+	next := LastChange{At: max(c.At, d.Latest), Position: at, Sets: sets}
+	k.Sets &= sets.Named()
+	for _, passed := range []Keyless{c.Passed, k} {
+		if passed.Sets != 0 && passed.Arrived.Add(RepeatAfter) > next.At && !d.Precedes(passed.Arrived) {
+			next.Passed = Keyless{max(next.Passed.Arrived, passed.Arrived), next.Passed.Sets | passed.Sets}
+		}
+	}
+	return next
+}
+
+// IsUnsafeFor reports whether a call that finds its job done must wait for Passed, and count as a change.
+func (c LastChange) IsUnsafeFor(sets Aspects) bool { return c.Passed.Sets&sets.Named() != 0 }
 
 // Other returns the time to give to Outset.Yields, if the last call of any kind arrived at last. The end of a wait
 // counts only there, so that it overtakes no try that has no twin. And a try that has waited itself
