@@ -11,4 +11,4 @@
 The slowest write took 0.62 s, and clients wait for 4 s. So the system was right, and the checker asked it to do worse.
 
 **Fix.** The fault used to claim that it had bitten whatever happened. Now it must show that: both nodes were running when they were stopped, the second held replicas, and once clients
-had been served the first was still dead and a log node called it unreachable. Only a run whose every fault is of this kind, and has shown that, needs no failed request. The fault's timing, the workload and the seed are as they were.
+had been served the first was still dead and a log node called it unreachable. Only a run whose every fault is of a kind that can be hidden (this one, and the steps of clocks), and has shown that, needs no failed request. The fault's timing, the workload and the seed are as they were.

@@ -77,11 +77,11 @@ var kinds = []kind{
 	{name: "clock-skew-moves", inject: watchingTimes((*strike).moveSkew), holds: 2, alone: true, named: true},
 	{name: "clock-step", inject: watchingTimes(func(s *strike) func() bool {
 		return s.stepClocks(s.oneOfEach(), 5*time.Hour, -5*time.Hour)
-	}), alone: true, named: true},
+	}), alone: true, named: true, masked: true},
 	{name: "clock-step-majority", inject: watchingTimes(func(s *strike) func() bool {
 		logs := s.role("log")
 		return s.stepClocks(s.aim(logs[:len(logs)/2+1]...), -5*time.Hour)
-	}), alone: true, named: true},
+	}), alone: true, named: true, masked: true},
 }
 
 // A strike is one fault as it is injected.
