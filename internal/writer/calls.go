@@ -112,22 +112,27 @@ func (c *Client) noteCall(ctx context.Context, id shard.DatasetID, call shard.Ca
 	return c.stepOfCall(ctx, id, &shard.NoteCall{Call: call, Missing: missing})
 }
 
-// unlessMade returns a call's refusal, unless an earlier try under its key has succeeded.
-func (c *Client) unlessMade(ctx context.Context, id shard.DatasetID, call shard.Call, refusal error) error {
+// unlessMade returns a call's refusal, unless another try under its key has succeeded. That one may
+// only have begun its work. So it is finished here, or a drop would go on to take batches from after its answer.
+func (c *Client) unlessMade(ctx context.Context, id shard.DatasetID, call shard.Call, refusal error) (shard.Metadata, error) {
 	if call.Key == (shard.Key{}) {
-		return refusal
+		return shard.Metadata{}, refusal
 	}
 	q := shard.AskCall{Call: call}
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil || q.Succeeded {
-		return err
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil || !q.Succeeded {
+		return shard.Metadata{}, cmp.Or(err, refusal)
 	}
-	return refusal
+	return c.Settle(ctx, id)
 }
 
 // stepOfCall is step for a record that has a Call. If an earlier try has made that call, it succeeds and changes nothing.
 func (c *Client) stepOfCall(ctx context.Context, id shard.DatasetID, r shard.Record) error {
 	result, err := c.appendCall(ctx, c.Layout.Home(id), r)
+	_, isNote := r.(*shard.NoteCall)
 	switch {
+	case err == nil && result.Outcome == shard.Applied && result.First != 0 && isNote:
+		_, err = c.Settle(ctx, id) // that try may have begun its work since this one looked
+		return err
 	case err != nil || result.Outcome == shard.Applied:
 		return err
 	case result.Outcome == shard.NoDataset:

@@ -417,11 +417,13 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 			return err
 		}
 		key := clock.ArrivalOf(ctx).Key
-		if refused := c.refuseInDoubt("drop", key, clock.KeyTime(key), s.Settings.Doubts.Drops); refused != nil {
-			return c.unlessMade(ctx, id, call, refused)
+		refused := c.refuseInDoubt("drop", key, clock.KeyTime(key), s.Settings.Doubts.Drops)
+		if refused == nil {
+			_, refused = c.refuseIfResumed(ctx, "drop", shard.AskSetbacks{Dataset: id}, c.Layout.ReadSet(id, s.Span), key, clock.KeyTime(key))
 		}
-		if _, refused := c.refuseIfResumed(ctx, "drop", shard.AskSetbacks{Dataset: id}, c.Layout.ReadSet(id, s.Span), key, clock.KeyTime(key)); refused != nil {
-			return c.unlessMade(ctx, id, call, refused)
+		if refused != nil {
+			_, err := c.unlessMade(ctx, id, call, refused)
+			return err
 		}
 		// With one partition the home shard alone can tell whether anything is left.
 		begin := &shard.Configure{Dataset: id, Settings: s.Settings, Width: 1, Call: call}

@@ -121,7 +121,7 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 		if metered {
 			cl, err := c.admitChange(ctx, id, s, r.Width)
 			if err != nil {
-				return s, c.unlessMade(ctx, id, call, err)
+				return c.unlessMade(ctx, id, call, err)
 			}
 			defer cl.end()
 			metered = false // once is enough, also if this try is overtaken
