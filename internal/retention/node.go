@@ -55,6 +55,7 @@ type timing struct {
 	// expireShare, if set, makes that at least this fraction of the retention.
 	expireShare time.Duration
 	orphans     time.Duration // between searches for orphans
+	recent      time.Duration // between searches for recent ones, if that is not often enough: see recent.go
 	sparing     time.Duration // between checks that the orphans of an accepted loss may still be spared
 	audit       time.Duration // between audits of one shard's blocks
 	auditRest   time.Duration // before each page that an audit lists
@@ -63,8 +64,8 @@ type timing struct {
 
 var (
 	defaultTiming = timing{
-		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, grace: 5 * time.Minute,
-		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, shrink: 30 * time.Minute,
+		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, grace: 2 * time.Minute,
+		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, recent: time.Minute, shrink: 30 * time.Minute,
 		audit: 20 * time.Second, auditRest: 250 * time.Millisecond, sparing: 30 * time.Second,
 	}
 	hurryTiming = timing{
@@ -225,6 +226,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.running.Store(true)
 	defer n.running.Store(false)
 	n.work.Go(func() { n.searchForOrphans(ctx) })
+	n.work.Go(func() { n.searchForRecentOrphans(ctx) })
 	n.work.Go(func() { n.auditBlocks(ctx) })
 
 	ticker := time.NewTicker(tick)

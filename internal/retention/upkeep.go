@@ -247,19 +247,28 @@ func (n *Node) searchPage(ctx context.Context, after string) (last string, more 
 	if err != nil || len(page.Names) == 0 {
 		return "", false, err
 	}
-	old := shard.EraOf(n.client.LogTime().Add(-n.timing.grace - n.timing.round))
+	return page.Names[len(page.Names)-1], page.More, n.withSuspects(ctx, page.Names, 0, n.overdueEra(), n.collectOrphans)
+}
+
+// overdueEra returns the first era whose uploads still have time to be committed.
+func (n *Node) overdueEra() shard.Era {
+	return shard.EraOf(n.client.LogTime().Add(-n.timing.grace - n.timing.round))
+}
+
+// withSuspects calls judge for each shard that has some of the named blobs in the eras [from, to).
+func (n *Node) withSuspects(ctx context.Context, names []string, from, to shard.Era, judge func(context.Context, logtypes.Shard, []shard.BlobID) error) error {
 	suspects := map[logtypes.Shard][]shard.BlobID{}
-	for _, name := range page.Names {
-		if s, b, ok := shard.ParseBlobName(name); ok && b.Era < old && uint32(s) < n.cfg.Layout.Shards {
+	for _, name := range names {
+		if s, b, ok := shard.ParseBlobName(name); ok && from <= b.Era && b.Era < to && uint32(s) < n.cfg.Layout.Shards {
 			suspects[s] = append(suspects[s], b)
 		}
 	}
 	var g errgroup.Group
 	g.SetLimit(maxChores)
 	for s, blobs := range suspects {
-		g.Go(func() error { return n.collectOrphans(ctx, s, blobs) })
+		g.Go(func() error { return judge(ctx, s, blobs) })
 	}
-	return page.Names[len(page.Names)-1], page.More, g.Wait()
+	return g.Wait()
 }
 
 func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []shard.BlobID) error {
