@@ -58,8 +58,8 @@ func (m *missingBlocks) snapshot() (byShard map[logtypes.Shard]loss, total int) 
 	return maps.Clone(m.byShard), total
 }
 
-// Problem reports live blocks that the blob store does not have, or nil.
-func (n *Node) Problem() error {
+// missingProblem reports live blocks that the blob store does not have, or nil.
+func (n *Node) missingProblem() error {
 	byShard, total := n.missing.snapshot()
 	if total == 0 {
 		return nil

@@ -134,6 +134,8 @@ type Node struct {
 	unstored map[logtypes.Shard]markedImage
 	// lastCollected has the last blob deleted in each shard whose log has yet to be told.
 	lastCollected map[logtypes.Shard]shard.Garbage
+	// uncollected has the shards whose last try at deleting garbage failed.
+	uncollected map[logtypes.Shard]failedCollection
 }
 
 // chore is work that is not started twice at once.
@@ -163,6 +165,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		overdue: map[chore]overdue{}, chores: map[chore]bool{}, unstored: map[logtypes.Shard]markedImage{},
 		notBefore:     map[chore]time.Time{},
 		lastCollected: map[logtypes.Shard]shard.Garbage{},
+		uncollected:   map[logtypes.Shard]failedCollection{},
 	}
 	n.resizes.WithLabelValues("grow")
 	n.resizes.WithLabelValues("shrink")
@@ -217,6 +220,14 @@ func (n *Node) Ready() error {
 		return errors.New("not running")
 	}
 	return nil
+}
+
+// Problem reports what the blob store has lost or will not delete, or nil.
+func (n *Node) Problem() error {
+	if err := n.missingProblem(); err != nil {
+		return err
+	}
+	return n.collectionProblem()
 }
 
 // Run works until ctx ends.

@@ -187,7 +187,10 @@ func (n *Node) collect(ctx context.Context, v worker.View) error {
 		for i, g := range batch {
 			blobs[i] = g.Blob
 		}
-		if err := n.delete(ctx, v.Shard, blobs); err != nil {
+		began := time.Now()
+		err := n.delete(ctx, v.Shard, blobs)
+		n.noteDeletion(v, began, err)
+		if err != nil {
 			return err
 		}
 		n.mu.Lock()
