@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 )
 
 // net/http bounds a request's header only in bytes, and takes over a hundred bytes for each line
@@ -62,6 +63,8 @@ func (l headerListener) Accept() (net.Conn, error) {
 type headerConn struct {
 	net.Conn
 	dated *datedConn // nil unless it is over TCP
+	// midReply is set while an orderly close would pass for the end of a reply: see unframed.go.
+	midReply atomic.Bool
 
 	mu     sync.Mutex
 	header headerLines

@@ -98,7 +98,11 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
 				r.Body = x.body
 			}
-			h.ServeHTTP(x, r)
+			if old, ok := conn.(*headerConn); ok && !r.ProtoAtLeast(1, 1) {
+				x.serveUnframed(h, r, old)
+			} else {
+				h.ServeHTTP(x, r)
+			}
 			x.finish()
 		}),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
@@ -183,6 +187,7 @@ type exchange struct {
 	bodyIsLarge bool
 	multiplexed bool // so a request can end early without its connection
 	status      int
+	written     int64
 	mustDrain   bool
 	// These date the request: see arrival.go.
 	conn  *datedConn
@@ -227,6 +232,7 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 		n, err = x.ResponseWriter.Write(p[written:min(written+writePieceBytes, len(p))])
 		written += n
 	}
+	x.written += int64(written)
 	return written, err
 }
 
