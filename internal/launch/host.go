@@ -149,6 +149,7 @@ func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 			return err
 		}
 		defer stop()
+		cfg.NodeArgs = append(cfg.NodeArgs, "--front="+cfg.Listen)
 	}
 	logDir := filepath.Join(filepath.Dir(nodes[0].Dir), LogsName)
 	sup, err := supervise(nodes, path, logDir, cfg.NodeArgs, cfg.Restart, log)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/alert"
@@ -19,8 +20,23 @@ func (n *node) ownAddresses(fronts []string) func() []string {
 		for _, m := range n.view.Members() {
 			own = append(own, m.HTTP, m.RPC, m.Postgres)
 		}
-		return own
+		return append(own, onEveryMachine(fronts, own)...)
 	}
+}
+
+// onEveryMachine returns the fronts' ports on the machines of all the addresses. Nothing lists
+// other hosts' fronts, but behind one load balancer they mostly share a port.
+func onEveryMachine(fronts, addresses []string) (all []string) {
+	for _, front := range fronts {
+		_, port, _ := net.SplitHostPort(front)
+		for _, address := range addresses {
+			if machine, _, err := net.SplitHostPort(address); err == nil {
+				all = append(all, net.JoinHostPort(machine, port))
+			}
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
@@ -33,6 +49,7 @@ func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNo
 	n.api.Alerts = n.alertStore(queryNodes)
 	notifier := notify.NewClient(n.notifyPolicy)
 	notifier.Muted, notifier.Cluster = n.file.MuteAlerts, n.file.Lineage()
+	notifier.Sender = notify.SenderOf(n.file.ID)
 	if notifier.Muted {
 		n.logger.Warn("alerts are muted: rules are evaluated, and nobody is notified")
 	}

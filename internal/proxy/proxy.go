@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
@@ -41,6 +42,8 @@ type Proxy struct {
 	held      *semaphore.Weighted
 	tokens    tokens
 	metrics   http.Handler
+	// sender marks the cluster's own notifications.
+	sender string
 }
 
 // New returns a proxy to the ingest and query nodes among members. It calls
@@ -83,12 +86,16 @@ func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger
 
 // Of has p pass calls, and so tokens, only to listeners that are the cluster's nodes. It returns p.
 func (p *Proxy) Of(file *cluster.File) *Proxy {
-	p.transport.DialContext = api.DialNodes(file)
+	p.transport.DialContext, p.sender = api.DialNodes(file), notify.SenderOf(file.ID)
 	return p
 }
 
 // ServeHTTP answers /metrics and /readyz for the whole cluster, and passes all else on.
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if p.sender != "" && r.Header.Get(notify.SenderHeader) == p.sender {
+		api.WriteError(w, apierr.New(apierr.Forbidden, "this is one of the cluster's own ports: an alert rule may not notify it"))
+		return
+	}
 	if p.tokens.wereAccepted(r) {
 		api.Authenticated(r)
 	}

@@ -3,6 +3,7 @@ package notify
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -23,12 +24,24 @@ const (
 	maxReplyBytes     = 16 << 10
 )
 
+// SenderHeader tells a cluster's front that a call is one of the cluster's own notifications, which it
+// refuses. A Policy can't know every address that leads there, such as a load balancer's.
+const SenderHeader = "Shardlog-Sender"
+
+// SenderOf returns a cluster's SenderHeader, which does not give its ID away.
+func SenderOf(clusterID string) string {
+	sum := sha256.Sum256([]byte("sender " + clusterID))
+	return fmt.Sprintf("%x", sum[:8])
+}
+
 // Client calls targets. It is safe for concurrent use.
 type Client struct {
 	// Muted has every change count as taken, and sends none.
 	Muted bool
 	// Cluster tells this cluster's alerts from another's in an Alertmanager that both call.
 	Cluster string
+	// Sender, if set, goes in each call's SenderHeader.
+	Sender string
 
 	http *http.Client
 
@@ -105,6 +118,9 @@ func addAlertsPath(base *url.URL) {
 // do keeps the URL out of its errors.
 func (c *Client) do(request *http.Request) (*http.Response, error) {
 	request.Header.Set("User-Agent", "Shardlog")
+	if c.Sender != "" {
+		request.Header.Set(SenderHeader, c.Sender)
+	}
 	reply, err := c.http.Do(request)
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		return nil, withURL.Err
