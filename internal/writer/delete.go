@@ -70,9 +70,9 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 	}
 	refused = c.noteRefusal(ctx, d, &record, refused)
 	if d.Key != "" {
-		// Another try under this key may have been accepted meanwhile.
-		if first, known, _ := c.recall(ctx, c.Layout.Home(id), &record); known {
-			return c.finishDelete(ctx, record, first, nil)
+		// Another try under this key may have been accepted meanwhile, and may still be on its way to other shards.
+		if first, known, err := c.recall(ctx, c.Layout.Home(id), &record); known || err != nil {
+			return c.finishDelete(ctx, record, first, err)
 		}
 	}
 	return nil, refused
@@ -96,7 +96,18 @@ func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Dele
 	if err := c.noteCall(ctx, record.Dataset, call, true); err != nil && !apierr.Is(err, apierr.NotFound) {
 		return err
 	}
-	return refusal
+	if d.Key != "" || call.Earliest == 0 {
+		return refusal
+	}
+	// Another try may have got into the home since the check. Only a repeat that succeeds overtakes its copies.
+	twin := shard.AskKeyless{Target: call.Target}
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &twin); err != nil || twin.Keyless.Arrived == 0 {
+		return cmp.Or(err, refusal)
+	}
+	if _, err := c.Check(ctx, record.Dataset, d); err != nil {
+		return err
+	}
+	return apierr.New(apierr.Unavailable, "the dataset has changed while the delete was checked, and another try may have begun it: send it again")
 }
 
 // admitDelete completes the record of a new delete, or says why it must not be written.

@@ -2,8 +2,13 @@ package writer
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -86,6 +91,44 @@ func TestAChangeIsAnsweredOnlyOnceAllShardsHaveIt(t *testing.T) {
 			err := <-result
 			if s := must(w.Metadata(t.Context(), id)); err == nil && (s.Unsettled() || told.Route.To != 2) {
 				t.Errorf("step %d: it was told of %d partitions, with the route %+v", step, told.Route.To, s.Route)
+			}
+		})
+	}
+}
+
+// SL2. One try finds no dataset. While it waits to say so, another gets into the home of a new one, and pauses.
+// With a key, the first then fails to look that up.
+func TestADeleteIsNotRefusedWhileAnotherTryMayHaveBegunIt(t *testing.T) {
+	for _, key := range []string{"", "key"} {
+		simtime.Test(t, func(t *testing.T) {
+			w, ctx := newWide(t), t.Context()
+			must(0, drop(ctx, w.Client))
+			time.Sleep(logtypes.RepeatAfter)
+			try := func(ctx context.Context, c *Client, result chan error) {
+				_, err := c.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: "true", Key: key})
+				result <- err
+			}
+			refused, paused, wake := make(chan error), make(chan error), make(chan struct{})
+			go try(context.WithValue(ctx, firstNodeKey{}, true), w.first, refused)
+			synctest.Wait()
+			w.fill(0)
+			var noted atomic.Bool
+			w.logs.SetHook(func(ctx context.Context, c logtest.Call) error {
+				switch isFirst := ctx.Value(firstNodeKey{}) != nil; {
+				case isFirst && c.Method == "Append":
+					noted.Store(true)
+				case isFirst && noted.Load() && key != "":
+					return log.ErrUnavailable
+				case c.Method == "Append" && !c.Done && c.Shard != w.Layout.Home(id):
+					<-wake
+				}
+				return nil
+			})
+			go try(ctx, New(w.Config), paused)
+			err := <-refused
+			close(wake)
+			if other := <-paused; other != nil || err == nil || apierr.Is(err, apierr.NotFound) {
+				t.Errorf("with key %q one try got %v, and the one that had begun %v", key, err, other)
 			}
 		})
 	}
