@@ -127,7 +127,15 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	} else {
 		rand.Read(b.Key[:])
 	}
-	return n.admit(ctx, b)
+	leave, err := n.congestion.enter(ctx, t.ID, n.cfg.SaveTimeout)
+	if err != nil {
+		return Receipt{}, err
+	}
+	saved := false
+	defer func() { leave(saved) }()
+	receipt, err := n.admit(ctx, b)
+	saved = err == nil
+	return receipt, err
 }
 
 // admit saves a batch that has just arrived whole.

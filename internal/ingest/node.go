@@ -74,6 +74,9 @@ type Config struct {
 	// block before its senders are told to try again, 15 s by default.
 	SaveTimeout time.Duration
 
+	// CoreWait, if set, is as in pressure.Gauge.
+	CoreWait func() float64
+
 	// Search says when a delete waits for its rows to be found.
 	Search writer.SearchPolicy
 
@@ -141,6 +144,7 @@ type Node struct {
 	processors    *fairqueue.Queue
 	rates         *quota.Rates
 	overload      *overload
+	congestion    congestion
 	backlog       backlog
 	batcher       *batcher
 	metrics       *metrics
@@ -170,6 +174,9 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	if cfg.CoreWait == nil {
+		cfg.CoreWait = func() float64 { return 0 }
+	}
 	if cfg.Limits == nil {
 		cfg.Limits = func(shard.TenantID) quota.Limits { return quota.Limits{} }
 	}
@@ -192,6 +199,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		}),
 		memory:     newBudget(cfg),
 		overload:   newOverload(cfg.Processors, cfg.MaxBatches),
+		congestion: congestion{flows: map[shard.TenantID]*flow{}},
 		processors: fairqueue.New(cfg.Processors),
 	}
 	n.batcher = newBatcher(cfg.Linger, n.saveGroup)
@@ -234,6 +242,7 @@ func (n *Node) Run(ctx context.Context) error {
 		case now := <-tick.C:
 			n.memory.InterruptStalled(now)
 			n.batcher.sweep(now)
+			n.congestion.sweep(now, n.cfg.CoreWait())
 			limited, cancel := context.WithTimeout(ctx, period)
 			n.backlog.sample(limited, n.cfg.Log)
 			cancel()

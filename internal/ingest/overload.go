@@ -30,7 +30,7 @@ var errTooMany = apierr.New(apierr.OverLimit, "the node has too many of this ten
 
 // isShed reports whether a batch was refused for the node's load.
 func isShed(err error) bool {
-	return err == errTooMany || err == memory.ErrExhausted || err == fairqueue.ErrBusy || err == errPartitionBusy || err == errBlobsBusy
+	return err == errTooMany || err == memory.ErrExhausted || err == fairqueue.ErrBusy || err == errPartitionBusy || err == errBlobsBusy || err == errCongested
 }
 
 // overload keeps track of the tenants that send more than the node can take from them.

@@ -67,7 +67,7 @@ func (n *node) beIngest() error {
 		Name: n.self.Name, Members: ingestMembers.founders(n.file),
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
-		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
+		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), CoreWait: n.gauge.CoreWait, Now: n.clock.Estimate, Clock: n.clock,
 	}
 	if n.file.Hurry {
 		cfg.Search = writer.HurriedSearch

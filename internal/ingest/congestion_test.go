@@ -1,0 +1,150 @@
+package ingest
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+// openLoad is batches that are sent on a timer, to each node in turn.
+type openLoad struct {
+	// Outcomes count for length, after warmUp.
+	gap, warmUp, length time.Duration
+	patience            func(batch int) time.Duration
+}
+
+type outcomes struct{ saved, refused, lost int }
+
+func always(d time.Duration) func(int) time.Duration { return func(int) time.Duration { return d } }
+
+func (l openLoad) send(t *testing.T, fleet []*Node) (got outcomes) {
+	var mu sync.Mutex
+	var senders sync.WaitGroup
+	for i := range int((l.warmUp + l.length) / l.gap) {
+		senders.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), l.patience(i))
+			defer cancel()
+			_, err := fleet[i%len(fleet)].Ingest(ctx, acme, request("", "{}"))
+			mu.Lock()
+			defer mu.Unlock()
+			switch {
+			case i < int(l.warmUp/l.gap):
+			case ctx.Err() == nil && err == nil:
+				got.saved++
+			case ctx.Err() == nil && apierr.Is(err, apierr.OverLimit):
+				got.refused++
+			default:
+				got.lost++
+			}
+		})
+		time.Sleep(l.gap)
+	}
+	senders.Wait()
+	return got
+}
+
+// runningFleet has blob calls take as long as store does.
+func runningFleet(t *testing.T, nodes int, cfg Config, store func(context.Context) error) (fleet []*Node) {
+	c := newCluster(t)
+	c.blobs.SetHook(func(ctx context.Context, _ blobtest.Op, _ string) error { return store(ctx) })
+	cfg.Linger = -1
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for range nodes {
+		n := c.node(cfg)
+		running.Go(func() { _ = n.Run(t.Context()) })
+		fleet = append(fleet, n)
+	}
+	return fleet
+}
+
+// oneAtATime is a store that takes each for every call, in order of arrival.
+func oneAtATime(each time.Duration) func(context.Context) error {
+	processor := make(chan struct{}, 1)
+	return func(ctx context.Context) error {
+		select {
+		case processor <- struct{}{}:
+			time.Sleep(each)
+			<-processor
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+}
+
+// K9: the store is kept busy with batches whose senders still wait, and once the load fits, nothing more is refused.
+func TestALastingOverloadIsShedAndThenForgotten(t *testing.T) {
+	const each, length = 50 * time.Millisecond, 2 * time.Minute
+	for _, c := range []struct {
+		nodes, times int
+		patience     time.Duration
+	}{{20, 2, 4 * time.Second}, {20, 5, 4 * time.Second}, {12, 2, 2 * time.Second}, {60, 2, time.Minute}} {
+		simtime.Test(t, func(t *testing.T) {
+			fleet := runningFleet(t, c.nodes, Config{}, oneAtATime(each))
+			got := openLoad{each / time.Duration(c.times), 40 * time.Second, length, always(c.patience)}.send(t, fleet)
+			t.Logf("%+v: %+v", c, got)
+			if fits := int(length / each); got.saved < fits*2/3 || got.lost > (got.saved+got.refused)/5 {
+				t.Errorf("%+v: %d batches fit, and the outcomes were %+v", c, fits, got)
+			}
+			light := openLoad{2 * each, 10 * time.Second, 10 * time.Second, always(c.patience)}
+			if got := light.send(t, fleet); got.refused+got.lost > 0 {
+				t.Errorf("%+v: 10 s after the overload: %+v", c, got)
+			}
+		})
+	}
+}
+
+// K9 is open for nodes that are short of processors themselves. They keep no windows, which made matters
+// worse with real processes, so whatever makes this pass must also be tried on those: see the bug's page.
+func TestBatchesThatDoNotFitStarvedNodesAreRefusedToo(t *testing.T) {
+	isolate.ExpectFailure(t, "K9", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			fleet := runningFleet(t, 20, Config{CoreWait: func() float64 { return 50 }}, oneAtATime(100*time.Millisecond))
+			if got := (openLoad{50 * time.Millisecond, 20 * time.Second, 20 * time.Second, always(4 * time.Second)}).send(t, fleet); got.lost > (got.saved+got.refused)/3 {
+				t.Errorf("%+v", got)
+			}
+		})
+	})
+}
+
+func TestNoBatchIsRefusedWhereThatWouldNotHelp(t *testing.T) {
+	const quick, patience = 20 * time.Millisecond, 4 * time.Second
+	stalls := func(length, every time.Duration) func(time.Duration) time.Duration {
+		return func(at time.Duration) time.Duration { return quick + max(length-at%every, 0) }
+	}
+	for name, c := range map[string]struct {
+		takes    func(at time.Duration) time.Duration
+		patience func(int) time.Duration
+	}{
+		"healthy":                      {func(time.Duration) time.Duration { return quick }, always(patience)},
+		"stalls that senders outwait":  {stalls(3*time.Second, 4*time.Second), always(patience)},
+		"stalls that they do not":      {stalls(7*time.Second, 20*time.Second), always(patience)},
+		"one such stall after another": {stalls(6*time.Second, 9*time.Second), always(patience)},
+		"a few calls hang": {func(at time.Duration) time.Duration {
+			return quick + 6*time.Second*time.Duration(max(1-at/(250*time.Millisecond)%7, 0))
+		}, always(patience)},
+		"slow disks, and a few hasty senders": {func(at time.Duration) time.Duration { return time.Second + at*7919/1000%(2*time.Second) },
+			func(i int) time.Duration {
+				if i%21 == 20 {
+					return 1500 * time.Millisecond
+				}
+				return patience
+			}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtime.Test(t, func(t *testing.T) {
+				began := time.Now()
+				fleet := runningFleet(t, 4, Config{}, func(context.Context) error { time.Sleep(c.takes(time.Since(began))); return nil })
+				if got := (openLoad{250 * time.Millisecond, 0, 2 * time.Minute, c.patience}).send(t, fleet); got.refused > 0 {
+					t.Errorf("%+v", got)
+				}
+			})
+		})
+	}
+}
