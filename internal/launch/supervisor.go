@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/pressure"
 )
 
 const (
@@ -112,6 +114,12 @@ func (s *supervisor) startGroup(group []*process) error {
 		}
 	})
 	return nil
+}
+
+// starved reports whether a node runs here, and is kept from answering only by a want of processors.
+func (s *supervisor) starved(m cluster.Member) bool {
+	i := slices.IndexFunc(s.processes, func(p *process) bool { return p.node.Name == m.Name })
+	return i >= 0 && pressure.Starved(int(s.processes[i].pid.Load()))
 }
 
 // stop ends every node, paused ones too, and waits for them.

@@ -134,7 +134,7 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	front := proxy.New(file.Founders(), file.Founders(), identity.Peer(), log).Of(file)
+	front := proxy.New(file.Founders(), file.Founders(), identity.Peer(), log).Of(file).WaitingFor(sup.starved)
 	go front.Watch(ctx)
 	server := api.NewHTTPServer(front, 0, log)
 	go server.Serve(listener) // it ends with the Close below

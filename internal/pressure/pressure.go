@@ -3,6 +3,7 @@
 package pressure
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"os"
@@ -68,14 +69,19 @@ func processCPU() time.Duration {
 }
 
 // threadTimes has each thread's last reading, by its id.
-type threadTimes struct{ last map[string][2]time.Duration }
+type threadTimes struct {
+	process string // its id, or empty for this one
+	last    map[string][2]time.Duration
+}
+
+func (t *threadTimes) dir() string { return "/proc/" + cmp.Or(t.process, "self") + "/task/" }
 
 // advance returns how long all threads have run, and waited to run, since the last call.
 func (t *threadTimes) advance() (ran, waited time.Duration) {
-	threads, _ := os.ReadDir("/proc/self/task")
+	threads, _ := os.ReadDir(t.dir())
 	next := make(map[string][2]time.Duration, len(threads))
 	for _, thread := range threads {
-		text, _ := os.ReadFile("/proc/self/task/" + thread.Name() + "/schedstat")
+		text, _ := os.ReadFile(t.dir() + thread.Name() + "/schedstat")
 		now, ok := parseSchedstat(string(text))
 		if !ok {
 			continue // it has just ended

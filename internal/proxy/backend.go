@@ -81,10 +81,10 @@ func (b *backend) send(t http.RoundTripper, r *http.Request) (*http.Response, er
 	return reply, err
 }
 
-func (b *backend) probe(ctx context.Context, timeout time.Duration) {
+func (b *backend) probe(ctx context.Context, timeout time.Duration, starved func(cluster.Member) bool) {
 	defer b.probing.Store(false)
 	suspect := time.AfterFunc(suspectAfter, func() { b.set(silent) })
-	probeCtx, cancel := context.WithTimeout(ctx, timeout)
+	probeCtx, cancel := withPatience(ctx, timeout, time.Now().Add(starvedPatience), func() bool { return starved(b.member) })
 	defer cancel()
 	err := b.nodes.Probe(probeCtx, b.member)
 	suspect.Stop()
@@ -96,7 +96,7 @@ func (b *backend) probe(ctx context.Context, timeout time.Duration) {
 	default:
 		b.set(silent)
 	}
-	if errors.Is(err, context.DeadlineExceeded) {
+	if err != nil && context.Cause(probeCtx) == errSilent {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.abandon()
@@ -131,12 +131,12 @@ func (p *pool) pick(tried []*backend) *backend {
 	return best
 }
 
-func (p *pool) probeSome(ctx context.Context, round int) {
+func (p *pool) probeSome(ctx context.Context, round int, starved func(cluster.Member) bool) {
 	turns := (len(p.backends) + idleProbesPerRound - 1) / idleProbesPerRound
 	for i, b := range p.backends {
 		due := i%turns == round%turns || b.inFlight.Load() > 0 || health(b.health.Load()) != ready
 		if due && b.probing.CompareAndSwap(false, true) {
-			go b.probe(ctx, p.patienceWith(b))
+			go b.probe(ctx, p.patienceWith(b), starved)
 		}
 	}
 }

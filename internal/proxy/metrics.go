@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +24,8 @@ const (
 	scrapesAtOnce = 32
 	// A scrape is reused for this long, since anyone may ask for one, with no token.
 	scrapeLasts = time.Second
+	// deadlineHeader is how Prometheus and the like say that they will not wait for long.
+	deadlineHeader = "X-Prometheus-Scrape-Timeout-Seconds"
 )
 
 // clusterMetrics gathers every node's metrics, with labels for the node and its role.
@@ -30,6 +33,9 @@ type clusterMetrics struct {
 	members []cluster.Member
 	client  *http.Client
 	scheme  string
+	starved func(cluster.Member) bool
+	// hurried counts the callers that have a deadline. They would lose the whole page if a starved node were waited for.
+	hurried atomic.Int32
 
 	mu        sync.Mutex
 	families  []*dto.MetricFamily
@@ -44,11 +50,12 @@ func (c *clusterMetrics) Gather() ([]*dto.MetricFamily, error) {
 		return c.families, nil
 	}
 	scrapes := make([]map[string]*dto.MetricFamily, len(c.members))
+	latest := time.Now().Add(starvedPatience)
 	var group errgroup.Group
 	group.SetLimit(scrapesAtOnce)
 	for i, member := range c.members {
 		group.Go(func() error {
-			scrapes[i], _ = c.scrape(member)
+			scrapes[i], _ = c.scrape(member, latest)
 			return nil
 		})
 	}
@@ -87,8 +94,8 @@ func addLabelled(merged, scraped map[string]*dto.MetricFamily, member cluster.Me
 	}
 }
 
-func (c *clusterMetrics) scrape(member cluster.Member) (map[string]*dto.MetricFamily, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+func (c *clusterMetrics) scrape(member cluster.Member, latest time.Time) (map[string]*dto.MetricFamily, error) {
+	ctx, cancel := withPatience(context.Background(), scrapeTimeout, latest, func() bool { return c.hurried.Load() == 0 && c.starved(member) })
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.scheme+"://"+member.HTTP+"/metrics", nil)
 	if err != nil {

@@ -41,7 +41,9 @@ type Proxy struct {
 	reverse   *httputil.ReverseProxy
 	held      *semaphore.Weighted
 	tokens    tokens
+	scraper   *clusterMetrics
 	metrics   http.Handler
+	starved   func(cluster.Member) bool
 	// sender marks the cluster's own notifications.
 	sender string
 }
@@ -69,8 +71,9 @@ func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger
 			pool.backends = append(pool.backends, newBackend(m, nodes))
 		}
 	}
-	scraper := &http.Client{Transport: p.transport}
-	p.metrics = promhttp.HandlerFor(&clusterMetrics{members: scraped, client: scraper, scheme: nodes.Scheme()}, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
+	p.scraper = &clusterMetrics{members: scraped, client: &http.Client{Transport: p.transport}, scheme: nodes.Scheme()}
+	p.WaitingFor(func(cluster.Member) bool { return false })
+	p.metrics = promhttp.HandlerFor(p.scraper, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
 	p.reverse = &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			// ReverseProxy drops parameters that it can't parse. The node must see them, to refuse the call.
@@ -90,6 +93,12 @@ func (p *Proxy) Of(file *cluster.File) *Proxy {
 	return p
 }
 
+// WaitingFor has p wait longer for a silent node while starved says that it is only short of processors. It returns p.
+func (p *Proxy) WaitingFor(starved func(cluster.Member) bool) *Proxy {
+	p.starved, p.scraper.starved = starved, starved
+	return p
+}
+
 // ServeHTTP answers /metrics and /readyz for the whole cluster, and passes all else on.
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if p.sender != "" && r.Header.Get(notify.SenderHeader) == p.sender {
@@ -100,6 +109,10 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		api.Authenticated(r)
 	}
 	if r.Method == http.MethodGet && r.URL.Path == "/metrics" {
+		if r.Header.Get(deadlineHeader) != "" {
+			p.scraper.hurried.Add(1)
+			defer p.scraper.hurried.Add(-1)
+		}
 		p.metrics.ServeHTTP(w, r)
 		return
 	}
@@ -130,7 +143,7 @@ func (p *Proxy) Watch(ctx context.Context) {
 	defer p.transport.CloseIdleConnections()
 	for round := 0; ; round++ {
 		for _, pool := range p.pools {
-			pool.probeSome(ctx, round)
+			pool.probeSome(ctx, round, p.starved)
 		}
 		if !beat.Sleep(ctx, probeEvery) {
 			return
