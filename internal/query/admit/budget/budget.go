@@ -28,14 +28,15 @@ const largeShare = 16
 type Tenant uint64
 
 // Pool is the memory that all queries on a node share. An eighth of it is kept for
-// small queries, so that large ones can hold up only each other, and an eighth for upkeep. One
-// tenant's large queries get half of it at most. Upkeep can go beyond both: see OpenUpkeep.
+// small queries, so that large ones can hold up only each other, and a quarter for upkeep. One
+// tenant's large queries get half of it at most, or a little more than one of them may have.
 type Pool struct {
 	size int64
 
 	mu      sync.Mutex
 	used    int64
 	upkeep  int64 // the part of used that is charged to upkeep
+	large   int64 // and that to large queries
 	tenants map[Tenant]int64
 	waiting []*Account // by reserved
 	waits   int64
@@ -97,9 +98,9 @@ func (p *Pool) Open(tenant Tenant, limit int64) *Account {
 }
 
 // OpenUpkeep is Open for work that spares queries their scans. While it fails they go on
-// scanning, and could so keep its memory from it for ever. So no query may take the eighth of the
-// pool that is kept for upkeep, and all upkeep together may have a quarter whatever its tenants
-// hold, as long as an eighth is left for small queries.
+// scanning, and could so keep its memory from it for ever. So a quarter of the pool is kept for
+// upkeep, whatever its tenants hold. Only a tenant whose limit was raised to over half of the
+// pool may take from that, since its query could otherwise never run, and it leaves an eighth.
 func (p *Pool) OpenUpkeep(tenant Tenant, limit int64) *Account {
 	a := p.Open(tenant, limit)
 	a.upkeep = true
@@ -194,18 +195,33 @@ func (a *Account) grow(n int64) error {
 func (a *Account) fits(bytes int64) bool {
 	p, more := a.pool, bytes-a.charged
 	switch {
-	case a.upkeep && (bytes <= p.size/128 || p.upkeep+more <= p.size/8):
+	case a.upkeep && (p.isSmall(bytes) || p.upkeep+more <= p.size/8):
 		return p.used+more <= p.size
-	case bytes <= p.size/128:
-		return p.used+more <= p.size-max(p.size/8-p.upkeep, 0)
-	case a.upkeep && p.upkeep+more <= p.size/4 && p.used+more <= p.size-p.size/8:
+	case p.isSmall(bytes):
+		return p.used+more <= p.size-max(p.keptForUpkeep()-p.upkeep, 0)
+	case a.upkeep && p.upkeep+more <= p.keptForUpkeep() && p.used+more <= p.size:
 		return true
 	}
-	return p.used+more <= p.Largest() && p.tenants[a.tenant]+more <= a.share
+	held := p.tenants[a.tenant] + more
+	sparesUpkeep := a.upkeep || p.used-p.upkeep+more <= p.Largest()-p.size/8
+	return p.used+more <= p.Largest() && held <= a.share && (sparesUpkeep || held > p.size/2+p.size/16)
+}
+
+func (p *Pool) isSmall(bytes int64) bool { return bytes <= p.size/128 }
+
+// keptForUpkeep is what large queries and the eighth for small ones leave, up to a quarter.
+func (p *Pool) keptForUpkeep() int64 {
+	return max(min(p.size-p.size/8-p.large, p.size/4), p.size/8)
 }
 
 func (a *Account) charge(bytes int64) {
 	p, more := a.pool, bytes-a.charged
+	if !a.upkeep && !p.isSmall(a.charged) {
+		p.large -= a.charged
+	}
+	if !a.upkeep && !p.isSmall(bytes) {
+		p.large += bytes
+	}
 	a.charged = bytes
 	p.used += more
 	if a.upkeep {

@@ -2,9 +2,8 @@ package budget
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
-
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
@@ -78,12 +77,30 @@ func TestUpkeepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
 
 // A step may need up to about a quarter of the pool.
 func TestTheLargestStepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
-	isolate.ExpectFailure(t, "NV5", isolate.Limits{}, func(t *testing.T) {
-		p := fullOfScans()
-		if err := p.OpenUpkeep(1, 3200).Grow(3200); err != nil {
-			t.Errorf("%d of 12800 bytes are held, and a step gets: %v", p.Used(), err)
+	p := fullOfScans()
+	if err := p.OpenUpkeep(1, 3200).Grow(3200); err != nil {
+		t.Errorf("%d of 12800 bytes are held, and a step gets: %v", p.Used(), err)
+	}
+}
+
+// Whatever the mix of tenants with the usual limit, which is half of the pool.
+func TestAStepAndASmallQueryFitBesideAnyLargeQueries(t *testing.T) {
+	for seed := range uint64(200) {
+		p, rng := NewPool(12800), rand.New(rand.NewPCG(seed, 0))
+		for range 50 {
+			if scan := p.Open(Tenant(rng.IntN(3)), 6400); scan.Grow(101+rng.Int64N(6400>>rng.IntN(6))) != nil {
+				scan.Close()
+			}
 		}
-	})
+		if p.OpenUpkeep(0, 3200).Grow(3200) != nil {
+			t.Fatalf("seed %d: scans kept a step out", seed)
+		}
+		for range 16 {
+			if p.Open(0, 6400).Grow(100) != nil {
+				t.Fatalf("seed %d: small queries have under an eighth", seed)
+			}
+		}
+	}
 }
 
 // fullOfScans returns a pool of which four tenants' large and small scans have taken all that they can.
