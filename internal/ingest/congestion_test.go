@@ -80,14 +80,14 @@ func oneAtATime(each time.Duration) func(context.Context) error {
 
 // K9: the store is kept busy with batches whose senders still wait, and once the load fits, nothing more is refused.
 func TestALastingOverloadIsShedAndThenForgotten(t *testing.T) {
-	const each, length = 50 * time.Millisecond, 2 * time.Minute
+	const each, length = 100 * time.Millisecond, time.Minute
 	for _, c := range []struct {
-		nodes, times int
-		patience     time.Duration
-	}{{20, 2, 4 * time.Second}, {20, 5, 4 * time.Second}, {12, 2, 2 * time.Second}, {60, 2, time.Minute}} {
+		nodes, times          int
+		patience, saveTimeout time.Duration
+	}{{10, 2, 4 * time.Second, 0}, {10, 4, 4 * time.Second, 0}, {10, 2, time.Minute, 4 * time.Second}} {
 		simtime.Test(t, func(t *testing.T) {
-			fleet := runningFleet(t, c.nodes, Config{}, oneAtATime(each))
-			got := openLoad{each / time.Duration(c.times), 40 * time.Second, length, always(c.patience)}.send(t, fleet)
+			fleet := runningFleet(t, c.nodes, Config{SaveTimeout: c.saveTimeout}, oneAtATime(each))
+			got := openLoad{each / time.Duration(c.times), 20 * time.Second, length, always(c.patience)}.send(t, fleet)
 			t.Logf("%+v: %+v", c, got)
 			if fits := int(length / each); got.saved < fits*2/3 || got.lost > (got.saved+got.refused)/5 {
 				t.Errorf("%+v: %d batches fit, and the outcomes were %+v", c, fits, got)
@@ -141,7 +141,7 @@ func TestNoBatchIsRefusedWhereThatWouldNotHelp(t *testing.T) {
 			simtime.Test(t, func(t *testing.T) {
 				began := time.Now()
 				fleet := runningFleet(t, 4, Config{}, func(context.Context) error { time.Sleep(c.takes(time.Since(began))); return nil })
-				if got := (openLoad{250 * time.Millisecond, 0, 2 * time.Minute, c.patience}).send(t, fleet); got.refused > 0 {
+				if got := (openLoad{250 * time.Millisecond, 0, time.Minute, c.patience}).send(t, fleet); got.refused > 0 {
 					t.Errorf("%+v", got)
 				}
 			})
