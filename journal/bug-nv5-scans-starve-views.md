@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries` and `TestUpkeepHasRoomBesideSeveralTenantsQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` there is expected to fail
-- Cost: An eighth of the working memory is kept for views' steps, so beside large queries small ones are left an eighth, not a quarter
-- Known issue: A large tenant that starts cold on a small query node may still get slow or refused queries for minutes. Views now always have an eighth of the working memory, but steps that need more can wait for scans, and the run that showed it (160M rows on four cores) has not been repeated. Add query nodes or memory.
+- Test: `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail
+- Cost: A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before
+- Known issue: A large tenant that starts cold on a small query node may still get slow or refused queries for minutes. Views have the quarter of the working memory that their largest step needs, unless a tenant's `query_memory_bytes` was raised to over half of it and is being used. They still compete for processors, and the run that showed it (160M rows on four cores) has not been repeated. Add query nodes or memory.
 
 ## How it showed
 
@@ -18,6 +18,8 @@ Views' steps counted against the tenant's share of the working memory, which its
 
 All steps together may have a quarter of the pool, whatever their tenants hold, as long as an eighth is left. The test holds a tenant's whole share. Without the fix no view is built in 20 s, and with it one is at once.
 
-Several tenants' large scans and many small ones could still fill the pool. So no query may now take its last eighth, which only steps can have.
+Several tenants' large scans and many small ones could still fill the pool. So that quarter is now kept free of queries. Large ones together get five eighths, which holds one at the usual limit of a half, and small ones the eighth that is left.
 
-The run at full size was not repeated. Steps that together need more than that eighth still wait while scans fill the rest, as the test that is expected to fail shows. Keeping a whole quarter would leave small queries nothing beside the largest one. Steps also still compete for processors.
+A tenant whose limit was raised can still take three quarters, since its query could otherwise never run. Steps are then left an eighth until it ends, as the test that is expected to fail shows.
+
+The run at full size was not repeated. Steps also still compete for processors.

@@ -21,7 +21,7 @@ import (
 //   - They have been getting saved all the while. In a stall none is, and afterwards all are at once.
 //   - A good part of the senders give up. Slow disks, or a bulk loader's standing queue, harm nobody who waits.
 //   - The node itself has processors enough. To refuse a small batch costs it nearly what saving does, and the
-//     batch comes back. With a window, starved nodes saved half as many batches, and more senders timed out.
+//     batch comes back. When starved nodes kept windows, they saved fewer batches and no fewer senders timed out.
 //
 // A tenant's window goes by its own batches alone, so no tenant can narrow another's.
 

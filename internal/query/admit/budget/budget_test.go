@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
@@ -81,6 +83,15 @@ func TestTheLargestStepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
 	if err := p.OpenUpkeep(1, 3200).Grow(3200); err != nil {
 		t.Errorf("%d of 12800 bytes are held, and a step gets: %v", p.Used(), err)
 	}
+}
+
+func TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit(t *testing.T) {
+	isolate.ExpectFailure(t, "NV5", isolate.Limits{}, func(t *testing.T) {
+		p := NewPool(12800)
+		if p.Open(1, 9600).Grow(9600) == nil && p.OpenUpkeep(2, 3200).Grow(3200) != nil {
+			t.Error("the query kept a step out")
+		}
+	})
 }
 
 // Whatever the mix of tenants with the usual limit, which is half of the pool.
