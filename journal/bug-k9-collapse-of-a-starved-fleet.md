@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver; expected to fail: `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut` in internal/ingest
-- Cost: With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later.
-- Known issue: When a cluster has far too few processors for its load, as with 300 processes on 8 cores, three queries in four are shed with 429, and a third or more of the tries to write, delete or repartition run into their clients' timeouts. The checker's run of that size fails for those reasons, though every answer was exact and the cluster caught up within seconds once the load ended. Keep `query_core_wait_ratio` under 3, give datasets no more partitions than they need, and send writes and deletes with keys.
+- Test: `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest; expected to fail: `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there
+- Cost: With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender.
+- Known issue: When a cluster has far too few processors for its load, as with 300 processes on 8 cores, three queries in four are shed with 429, and a third or more of the tries to write, delete or repartition run into their clients' timeouts. Batches are shed when storage is overloaded, but not by ingest nodes that are starved themselves. The checker's run of that size fails for those reasons, and sometimes takes over two minutes to recover from a fault, though every answer was exact and the cluster caught up within seconds once the load ended. Keep `query_core_wait_ratio` under 3, give datasets no more partitions than they need, and send writes and deletes with keys.
 
 ## How it showed
 
@@ -34,6 +34,9 @@ Compaction was behind too, by about three blocks a shard, but scanning took unde
 4. A wide delete, most of whose shards did not say within a second what they hold, asks the home shard to take it only if no other delete of the dataset has got in since it began. The rest get 429 and have changed nothing. The log decides, so it holds across ingest nodes: a random wait and a second look, tried first, let two through once in 100 tries.
 5. The pause between scrubs grows by 1 ms for each copy, up to 15 s.
 6. Starved writers no longer take healthy storage nodes for silent so soon ([RF1](bug-rf1-starved-nodes-gave-healthy-peers-up.md)).
+7. Each ingest node keeps a [congestion window](../internal/ingest/congestion.go) for a tenant whose batches are saved ever more slowly while their senders give up. In a simulated overload of two to four times, about nine tenths of what fits is then
+   acknowledged in time, where none was. It takes two or three of the senders' timeouts to set in. With 60 nodes and senders that wait for the node's own 15 s, 8 to 20% of batches still timed out over the following two minutes.
+   A node that is starved itself keeps no window, so **this does not help the run above**.
 
 The checker could not end such a run. It now asks nodes for their counters, and shows them revoked tokens, side by side. After a failure to recover it ends the load, waits for the keyed requests and audits, so that answers are judged. No limit of a promise, workload or seed changed.
 
@@ -66,14 +69,24 @@ It ran twice on f12d92f, on the same 8 cores, and neither time for its 30 minute
 | `--alike --duration 1m --faults cut-minority,kill-all,pause` | Stopped by hand after 1 min | None. The checker's proxies used up its hard limit of 20,000 open files |
 | `--duration 0s`, which is every kind of fault once. Without `--alike`, so partitions missed most nodes | 17 min | **Passed:** 2,611,726 events, 40,221 answers, 40% of reads served. Recovered from every fault within 39 s |
 
+Later runs, with the command above, are in [the results](../docs/promises.md#full-size-runs-from-f18f650-on). All failed. The same build saved a fifth fewer batches when the rest of the machine was busier, so single runs say little about a change.
+
+## Tried and left out
+
+- **Windows on starved nodes too.** Half as many batches were saved as in the run before, no fewer timed out, and the run failed `recovers`. The ingest nodes get a fixed 0.3 to 0.4 cores, the checker's clients come back within a second whatever
+  `Retry-After` says, and many requests time out before they reach the window, while their tokens are checked. Since `valid-run` counts tries, quick refusals also lower the share that it measures.
+- **Leaving a wide change to the node that began it,** which goes on if its client hangs up, while later calls wait 40 polls before they help. In a simulation each shard was then written once. No gain showed with real processes.
+- **One wide delete in 10 s on a starved node,** judged by the home shard's last pending delete. It seldom applied, and as many deletes timed out.
+
 ## What is left
 
 **The load still does not fit.** Query nodes take over 3 of the cores and log nodes 2. The 20 ingest nodes, which have the lowest priority, get 0.4 together and stall for up to 2 s at a time.
 
-**Writes have no limit across the cluster.** About 75 a second are acknowledged, which stays level, but a third or more of the tries time out where they should be refused. The expected failure shows that with a slow blob store.
+**Starved ingest nodes do not shed writes.** About 75 a second are acknowledged, which stays level, but a third or more of the tries time out where they should be refused. The expected failure shows that with a slow blob store and nodes that report starvation.
 Fix 4 sheds only deletes that begin together, and no repeat of one that has got in. So it hardly changed how many time out here.
 
 **A revoked token.** One ingest node took one, at least 5 s after its revocation and 55 s after the last fault. It was stalling, and had logged 12 s earlier that it could not read the control log.
 That is [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md), which has since been partly fixed.
 
-**Repeated work that remains.** Every node that helps to finish a change of width writes to all of its shards again. It did not show in profiles of ingest nodes, and was left.
+**Repeated work that remains.** Every node that helps to finish a change of width writes to all of its shards again. Each repeat of a wide delete asks all of its shards again, and mostly times out before it has the answers.
+Such calls to many shards, with the surveys for quotas, are most of an ingest node's goroutines and about a third of its processor time. No one of them is over a tenth.
