@@ -39,6 +39,6 @@ With text counted only twice, or three times, in every shard, the dashboards too
 ## What the bounds don't cover
 
 - A tenant that is nearly alone on a node is held only by its quotas. Those are for the admin to fit to the nodes.
-- Each tenant may have 64 KiB of each kind on a full node, so that none is shut out.
+- Each tenant may have 64 KiB of each kind on a full node, as the bound counts them, so that none is shut out.
 - A shard [remembers each call](../docs/time.md#calls-that-are-repeated) on a definition for an hour. Drops and removals are such calls and free room, so they can't be refused for it, and only the tenants' rates bound that memory.
 - Only a shard's leader is asked, and it is taken to have room if it does not answer. A log node with a smaller budget than its peers is protected only through the shards that it leads.

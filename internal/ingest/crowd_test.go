@@ -195,3 +195,50 @@ func TestTenantsTogetherCannotFillALogNodeWithKeys(t *testing.T) {
 		c.must(err)
 	})
 }
+
+// SK1. No retention worker runs, so nothing but a batch makes a shard forget keys.
+func TestKeysThatHaveAgedOutKeepNoBatchOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		fillers []shard.TenantID
+		wait    time.Duration
+	}{
+		"its own oldest":        {[]shard.TenantID{1, 2, 3}, 31 * time.Minute},
+		"in other, idle shards": {[]shard.TenantID{2, 3, 4}, 2 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtime.Test(t, func(t *testing.T) {
+				const budget = 1 << 20
+				n := newClusterOnOneLogNode(t, budget).node(Config{Linger: -1})
+				sent := 0
+				send := func(id shard.TenantID) error {
+					sent++
+					r := one(fmt.Sprint(sent))
+					// Tenant 1 has a shard to itself.
+					for i := 0; (shard.Layout{Shards: testShards}.Home(shard.DatasetID{Tenant: id, Name: r.Dataset}) == 0) != (id == 1); i++ {
+						r.Dataset = fmt.Sprint("d", i)
+					}
+					_, err := n.Ingest(t.Context(), Tenant{ID: id}, r)
+					return err
+				}
+				const room = budget / 2 / shard.KeyBytes
+				var err error
+				for err == nil && sent < 2*room {
+					if sent == room/2 {
+						time.Sleep(30 * time.Minute)
+					}
+					err = send(c.fillers[sent%len(c.fillers)])
+				}
+				wantNoRoom(t, err)
+				for range c.wait / (30 * time.Second) {
+					time.Sleep(30 * time.Second)
+					_ = send(1) // as a refused sender would, which keeps the node asking for every batch
+				}
+				for i := range room / 7 {
+					if err := send(1); err != nil {
+						t.Fatalf("batch %d: %v", i, err)
+					}
+				}
+			})
+		})
+	}
+}

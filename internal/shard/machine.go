@@ -277,6 +277,6 @@ func (m *Machine) Restore(snapshot []byte) error {
 	}
 	fresh.entry = m.entry
 	*m = *fresh
-	m.recount()
+	m.noteRestored()
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sort"
 	"sync"
 	"time"
 
@@ -50,6 +51,8 @@ const (
 	fewBytes = 64 << 10
 	// A shard is counted again after recountEvery, or after records of recountBytes.
 	recountEvery, recountBytes = time.Second, 16 << 10
+	// sweepOverdue is how long after an idle shard's last key has aged out a retention worker will have had it forgotten.
+	sweepOverdue = 5 * time.Minute
 	// noRoomRetry is about how long a small dataset's erasure takes.
 	noRoomRetry = 10 * time.Second
 )
@@ -106,11 +109,14 @@ type Ledger struct {
 type ledgerEntry struct {
 	ledger *Ledger
 	shard  logtypes.Shard
-	// held, and the weight of the text in it, are guarded by ledger.mu.
-	held map[TenantID]stocks
-	text int64
+	// held, the weight of the text in it, and the time from which its keys don't count, are guarded by ledger.mu.
+	held      map[TenantID]stocks
+	text      int64
+	keysLapse time.Time
 
 	countedAt logtypes.Time
+	// appliedAt is when the machine's state last moved, by this node's clock.
+	appliedAt time.Time
 	// uncounted is the size of the records since.
 	uncounted int
 }
@@ -137,13 +143,13 @@ func (l *Ledger) remove(e *ledgerEntry) {
 	}
 }
 
-func (l *Ledger) set(e *ledgerEntry, held map[TenantID]stocks) {
+func (l *Ledger) set(e *ledgerEntry, held map[TenantID]stocks, keysLapse time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if old := l.shards[e.shard]; old != nil {
 		l.add(old.held, -1)
 	}
-	l.shards[e.shard], e.held, e.text = e, held, 0
+	l.shards[e.shard], e.held, e.text, e.keysLapse = e, held, 0, keysLapse
 	for _, s := range held {
 		e.text += s.total() - s[StockKeys]
 	}
@@ -170,8 +176,11 @@ func (l *Ledger) share(tenant TenantID, of Stock) Share {
 	if l.all <= l.bound/4 { // nothing matters so far from the bound
 		return Share{All: l.all, Others: l.all - l.tenants[tenant].total(), Own: l.tenants[tenant][of]}
 	}
-	largest := new(ledgerEntry)
+	largest, now := new(ledgerEntry), time.Now()
 	for _, e := range l.shards {
+		if !e.keysLapse.IsZero() && now.After(e.keysLapse) {
+			l.dropKeys(e)
+		}
 		if e.text > largest.text || e.text == largest.text && e.shard < largest.shard {
 			largest = e
 		}
@@ -191,13 +200,25 @@ func (l *Ledger) share(tenant TenantID, of Stock) Share {
 	return share
 }
 
+// dropKeys stops counting the keys of an idle shard that nobody has swept. Writes to
+// other shards must not be refused for as long as the retention workers are down.
+func (l *Ledger) dropKeys(e *ledgerEntry) {
+	l.add(e.held, -1)
+	for tenant, s := range e.held {
+		s[StockKeys] = 0
+		e.held[tenant] = s
+	}
+	l.add(e.held, +1)
+	e.keysLapse = time.Time{}
+}
+
 // noteApplied keeps the ledger about right, and exact after a record that may free much.
 func (m *Machine) noteApplied(record Record, bytes int) {
 	e := m.entry
 	if e == nil {
 		return
 	}
-	e.uncounted += bytes
+	e.uncounted, e.appliedAt = e.uncounted+bytes, time.Now()
 	switch record.(type) {
 	case *Release, *Collected, *Drop, *Purge, *PurgeTenant, *PutRule, *PutDashboard:
 	default:
@@ -208,19 +229,37 @@ func (m *Machine) noteApplied(record Record, bytes int) {
 	m.recount()
 }
 
-func (m *Machine) recount() {
-	e := m.entry
-	if e == nil {
-		return
+// noteRestored counts a state that has come from a snapshot.
+func (m *Machine) noteRestored() {
+	if m.entry != nil {
+		m.entry.appliedAt = time.Now()
+		m.recount()
 	}
+}
+
+// presentTime goes on while the shard is idle, unlike its catalog's.
+func (m *Machine) presentTime() logtypes.Time {
+	return m.catalog.Time.Add(time.Since(m.entry.appliedAt))
+}
+
+// recount leaves out the keys that have aged out. It takes a record to forget
+// those, so counting them would refuse the very batch that frees their room.
+func (m *Machine) recount() {
+	e, now, window := m.entry, m.presentTime(), m.catalog.KeyWindow
 	held := map[TenantID]stocks{}
 	count := func(tenant TenantID, s Stock, bytes int64) {
 		sum := held[tenant]
 		sum[s] += s.weigh(bytes)
 		held[tenant] = sum
 	}
+	newest := m.catalog.Time
 	for id, mem := range m.memories {
-		count(id.Tenant, StockKeys, KeyBytes*int64(len(mem.batches.receipts)))
+		keys := mem.batches.receipts
+		if window > 0 && len(keys) > 0 {
+			newest = max(newest, keys[len(keys)-1].Kept)
+			keys = keys[sort.Search(len(keys), func(i int) bool { return keys[i].Kept >= now.Add(-window) }):]
+		}
+		count(id.Tenant, StockKeys, KeyBytes*int64(len(keys)))
 		count(id.Tenant, StockDeletes, KeyBytes/textCopies*int64(len(mem.deletes.receipts)))
 	}
 	for id, d := range m.catalog.datasets {
@@ -239,8 +278,12 @@ func (m *Machine) recount() {
 		}
 		count(id, StockDashboards, int64(dashboardBytes))
 	}
-	e.ledger.set(e, held)
-	e.countedAt, e.uncounted = m.catalog.Time, 0
+	var keysLapse time.Time
+	if window > 0 {
+		keysLapse = time.Now().Add(time.Duration(newest-now) + window + sweepOverdue)
+	}
+	e.ledger.set(e, held, keysLapse)
+	e.countedAt, e.uncounted = now, 0
 }
 
 // unerasedBytes sums the deletes that await erasure. It splits a long text between so many shards, since a process keeps it once: see sharedText.
@@ -284,7 +327,7 @@ func (q *AskRoom) ask(c *codec) {
 
 func (q *AskRoom) answer(m *Machine) {
 	if e := m.entry; e != nil {
-		if e.uncounted > 0 {
+		if e.uncounted > 0 || !e.appliedAt.IsZero() && m.presentTime() >= e.countedAt.Add(recountEvery) {
 			m.recount()
 		}
 		q.Node, q.NodeBound = e.ledger.share(q.Tenant, q.Stock), e.ledger.bound
