@@ -43,6 +43,20 @@ type run struct {
 	bytes int64
 }
 
+func (r run) reader() io.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(r, 0, r.bytes), 64<<10)
+}
+
+// isSound reports whether a run can be read, and is in order.
+func (r run) isSound() bool {
+	var last, next storedTombstone
+	for source := r.reader(); ; last = next {
+		if _, err := io.ReadFull(source, next[:]); err != nil || next.compare(last) < 0 {
+			return err == io.EOF
+		}
+	}
+}
+
 // spilled is changed only under upkeepMu, which is so enough for reading it.
 type spilled struct {
 	mu   sync.RWMutex
@@ -168,6 +182,9 @@ func (v *Volume) runsCrowdTheDisk() bool {
 
 // addRun merges sorted tombstones with the runs below the lowest free level. It leaves
 // those alone if the disk has no room for their copy. They go only once the new one is durable.
+//
+// It also leaves a run that is not sound. A merge would lose what can't be read just now,
+// and one hash out of order would put the new run's others where no search finds them.
 func (v *Volume) addRun(fresh []storedTombstone) error {
 	content := make([]byte, 0, len(fresh)*tombstoneBytes)
 	for _, t := range fresh {
@@ -181,8 +198,8 @@ func (v *Volume) addRun(fresh []storedTombstone) error {
 	var merged []int
 	level := 0
 	for ; v.spilled.runs[level].File != nil; level++ {
-		if r := v.spilled.runs[level]; size+r.bytes <= space.Free/reserveShare {
-			sources = append(sources, bufio.NewReaderSize(io.NewSectionReader(r, 0, r.bytes), 64<<10))
+		if r := v.spilled.runs[level]; size+r.bytes <= space.Free/reserveShare && r.isSound() {
+			sources = append(sources, r.reader())
 			merged, size = append(merged, level), size+r.bytes
 		}
 	}
@@ -205,15 +222,18 @@ func (v *Volume) addRun(fresh []storedTombstone) error {
 	return v.removeRuns(merged)
 }
 
-// mergeRuns writes each tombstone of the sorted sources once, in order. A source ends
-// where it can't be read, so that one bad sector does not stop all later spills.
+// mergeRuns writes each tombstone of the sorted sources once, in order.
 func mergeRuns(to io.Writer, sources []io.Reader) error {
 	type cursor struct {
 		source io.Reader
 		head   storedTombstone
 	}
+	var unread error
 	ended := func(c *cursor) bool {
 		_, err := io.ReadFull(c.source, c.head[:])
+		if err != io.EOF {
+			unread = errors.Join(unread, err)
+		}
 		return err != nil
 	}
 	var cursors []*cursor
@@ -229,5 +249,5 @@ func mergeRuns(to io.Writer, sources []io.Reader) error {
 		}
 		cursors = slices.DeleteFunc(cursors, func(c *cursor) bool { return c.head == least && ended(c) })
 	}
-	return out.Flush()
+	return errors.Join(unread, out.Flush())
 }
