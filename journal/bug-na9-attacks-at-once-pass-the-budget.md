@@ -33,7 +33,7 @@ Every write of a quiet tenant was saved. In the first attack the large body was 
 
 A shipper's request keeps its converted text while that is saved as a batch, and at first the batch was not made to pay for that, since one that fits each bound alone would have got 429 for ever.
 Now the two count as one request (`Reservation.Beside`), so such a one gets 413, unless its key is saved already. Ingest reads large converted text where it lies, which saves a copy, so few that were served before are refused.
-For a `_bulk` to one index the 413 is the whole request's, so that the shipper can split it. With several indexes it is the items', since the others may be saved.
+For a `_bulk` the 413 is the whole request's, so that the shipper can split it ([SK2](bug-sk2-bulk-items-refused-for-a-nodes-memory.md)).
 
 A `_bulk` of 63 MiB took a node of 256 MiB to 398 MiB. It now gets 413 there, at a peak of 212. At 512 MiB it is saved as before, at a peak of 401 against 433. Each is one run.
 

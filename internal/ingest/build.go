@@ -149,6 +149,12 @@ func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work 
 	return err
 }
 
+// ParseBytes returns the memory that a node reserves to parse JSON.
+func ParseBytes(text []byte) int {
+	size, _ := measure(text)
+	return size
+}
+
 // measure returns about what JSON takes as columns and then as a block. A large body
 // is looked into, since tiny events take several times their text. Then rows is
 // the most that it can have, and otherwise zero.

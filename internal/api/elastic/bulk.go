@@ -33,8 +33,10 @@ const (
 	// concurrentBytes bounds their documents, unless there is only one. Batches that each fit
 	// a node, but not together, would otherwise refuse each other on every resend.
 	concurrentBytes = 4 << 20
-	// itemBytes is about what an item takes, with its error.
-	itemBytes = 384
+	// largeBytes is the size below which a batch fits a node beside whatever its request may hold.
+	largeBytes = 1 << 20
+	// itemBytes is about what an item takes, with its error, which is errorBytes of that.
+	itemBytes, errorBytes = 384, 192
 	// maxActionBytes bounds an action's line, whose decoding takes many times its size.
 	// Elasticsearch allows an _id of 512 bytes.
 	maxActionBytes = 16 << 10
@@ -70,8 +72,6 @@ type request struct {
 	key    string
 	// prepaid is set once all of its batches have been charged to the tenant's rates.
 	prepaid bool
-	// oneIndex is set if it is one batch.
-	oneIndex bool
 }
 
 // Bulk saves a request as one batch for each index. Answer an error with WriteError.
@@ -121,7 +121,6 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 	if err := b.prepay(batches); err != nil {
 		return nil, err
 	}
-	b.oneIndex = len(batches) == 1
 	outcome.receipt, err = b.saveAll(r.Context(), batches)
 	if err == nil {
 		err = b.forgoRefused(r.Context(), batches)
@@ -213,36 +212,82 @@ func (b *request) prepay(batches map[string][]*item) error {
 }
 
 func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (ingest.Receipt, error) {
-	type result struct {
-		receipt ingest.Receipt
-		err     error
+	results := make(chan error, len(batches))
+	first := costliest(batches)
+	if first != "" {
+		receipt, err := b.saveFirst(ctx, first, batches)
+		if err != nil || len(batches) == 1 {
+			return receipt, err
+		}
+		results <- nil
 	}
-	results := make(chan result, len(batches))
 	var saves errgroup.Group
 	saves.SetLimit(concurrentIndexes)
 	room := semaphore.NewWeighted(concurrentBytes)
 	for index, items := range batches {
+		if index == first {
+			continue
+		}
 		size := int64(min(sizeOf(items), concurrentBytes))
 		_ = room.Acquire(context.Background(), size) // the saves before it end with ctx
 		saves.Go(func() error {
 			defer room.Release(size)
-			receipt, err := b.save(ctx, index, items)
-			results <- result{receipt, err}
+			_, err := b.index(index, items).saveAsAWhole(ctx)
+			err = refuseIfFinal(items, err)
+			results <- err
 			return err
 		})
 	}
 	err := saves.Wait()
 	close(results)
-	var receipt ingest.Receipt
 	for result := range results {
 		// A 429 says that nothing changed, which holds only if every batch got one.
-		if apierr.Is(err, apierr.OverLimit) && !apierr.Is(result.err, apierr.OverLimit) {
+		if apierr.Is(err, apierr.OverLimit) && !apierr.Is(result, apierr.OverLimit) {
 			refusal := apierr.From(err)
 			err = apierr.New(apierr.Unavailable, "%s", refusal.Message).After(refusal.RetryAfter)
 		}
+	}
+	return ingest.Receipt{}, err
+}
+
+// costliest names the only batch, or else the large one that takes the most memory to parse, if any is large.
+func costliest(batches map[string][]*item) (name string) {
+	most := 0
+	for index, items := range batches {
 		if len(batches) == 1 {
-			receipt = result.receipt
+			return index
+		}
+		if sizeOf(items) < largeBytes {
+			continue
+		}
+		if cost := ingest.ParseBytes(linesOf(items)); cost > most || cost == most && index < name {
+			name, most = index, cost
 		}
 	}
-	return receipt, err
+	return name
+}
+
+// saveFirst saves the costliest batch before any other. If the node can't hold that one, the refusal is then the
+// whole request's, which a shipper may split, whereas it drops items that are refused. Where an earlier try has
+// saved another of the batches the halves would count twice, so there the refusal remains the items'.
+func (b *request) saveFirst(ctx context.Context, first string, batches map[string][]*item) (ingest.Receipt, error) {
+	x := b.index(first, batches[first])
+	x.alone = true
+	receipt, refusal := x.saveAsAWhole(ctx)
+	if !apierr.Is(refusal, apierr.TooLarge) {
+		return receipt, refuseIfFinal(batches[first], refusal)
+	}
+	for index := range batches {
+		if index == first {
+			continue
+		}
+		earlier, err := b.in.Recall(ctx, b.index(index, nil).batch)
+		if err != nil {
+			return receipt, err
+		}
+		if earlier.Known() {
+			return receipt, refuseIfFinal(batches[first], refusal)
+		}
+	}
+	return receipt, refusal
 }

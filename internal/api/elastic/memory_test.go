@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,6 +72,73 @@ func TestARequestAndItsBatchesShareANodesMemory(t *testing.T) {
 		}
 		if err := send(32<<20, 2); err != nil || most > 1 {
 			t.Errorf("%d large batches of one request were saved at once: %v", most, err)
+		}
+	})
+}
+
+// SK2. A shipper drops items that are refused, but may split a request that is.
+func TestARequestForSeveralIndexesIsTooLargeAsAWhole(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 4}, s) })
+		blobs := blobtest.NewStore()
+		var puts atomic.Int64
+		blobs.SetHook(func(context.Context, blobtest.Op, string) error { puts.Add(1); return nil })
+		node := func(requestBytes int64) *intake.Intake {
+			ceiling := memory.NewCeiling(requestBytes)
+			cfg := ingest.Config{Log: logs, Blobs: blobs, Shards: 4, MemoryBytes: 2 * requestBytes, MaxBatchBytes: requestBytes, Ceiling: ceiling}
+			return intake.New(ingest.New(cfg, slog.New(slog.DiscardHandler), nil), requestBytes/2, ceiling, nil)
+		}
+		// The batch that does not fit is not the longest: a colon counts as a value.
+		lines := func(index, text string) string {
+			return fmt.Sprintf(`{"index":{"_index":%q}}`+"\n"+`{"text":%q}`+"\n", index, text)
+		}
+		body := strings.Repeat(lines("costly", strings.Repeat(":xxx", 25<<10)), 42) + strings.Repeat(lines("long", strings.Repeat("x", 100<<10)), 44) + lines("small", "x")
+		send := func(in *intake.Intake) (refused int, err error) {
+			outcome, err := Bulk(in, httptest.NewRequest("POST", "/_bulk", strings.NewReader(body)), ingest.Tenant{ID: 1}, quota.Limits{})
+			if err != nil {
+				return 0, err
+			}
+			defer outcome.release()
+			return len(slices.DeleteFunc(outcome.items, func(it item) bool { return !it.refused() })), nil
+		}
+		small, large := node(42<<20), node(64<<20)
+		if refused, err := send(small); !apierr.Is(err, apierr.TooLarge) || puts.Load() > 0 {
+			t.Fatalf("%d items were refused and %d blocks stored, and the request got %v", refused, puts.Load(), err)
+		}
+
+		// An earlier build has saved one of the batches, which the request's halves would save again.
+		key := intake.Key(intake.Elasticsearch, "", httptest.NewRequest("POST", "/_bulk", nil), []byte(body))
+		tenant := ingest.Tenant{ID: 1}
+		if _, err := large.Save(t.Context(), intake.Batch{Tenant: tenant, Dataset: "small", Key: key, Lines: []byte(`{"text":"x"}` + "\n"), Memory: large.Reserve(tenant)}); err != nil {
+			t.Fatal(err)
+		}
+		if refused, err := send(small); err != nil || refused != 42 {
+			t.Errorf("with a batch saved before, %d items were refused, and the request got %v", refused, err)
+		}
+		for _, in := range []*intake.Intake{large, small} {
+			if refused, err := send(in); err != nil || refused > 0 {
+				t.Errorf("once a larger node has had it, %d items were refused, and the request got %v", refused, err)
+			}
+		}
+	})
+}
+
+// SK2. Most of what such a request reserves is for its items' errors, and these have none.
+func TestSmallDocumentsAreNotRefusedForErrorsThatTheyLack(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const requestBytes = 22 << 20
+		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 4}, s) })
+		ceiling := memory.NewCeiling(requestBytes)
+		cfg := ingest.Config{Log: logs, Blobs: blobtest.NewStore(), Shards: 4, MemoryBytes: 2 * requestBytes, MaxBatchBytes: requestBytes, Ceiling: ceiling}
+		in := intake.New(ingest.New(cfg, slog.New(slog.DiscardHandler), nil), requestBytes/2, ceiling, nil)
+		body := strings.Repeat(`{"index":{"_index":"d"}}`+"\n"+`{"text":"`+strings.Repeat("x", 64)+`"}`+"\n", 30_000)
+		outcome, err := Bulk(in, httptest.NewRequest("POST", "/_bulk", strings.NewReader(body)), ingest.Tenant{ID: 1}, quota.Limits{})
+		if err != nil || outcome.receipt.Events != 30_000 {
+			t.Fatalf("not saved: %v", err)
+		}
+		outcome.release()
+		if ceiling.InUse() != 0 {
+			t.Errorf("%d bytes are still held", ceiling.InUse())
 		}
 	})
 }

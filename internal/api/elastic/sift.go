@@ -46,6 +46,8 @@ type index struct {
 	*request
 	batch intake.Batch
 	items []*item
+	// alone is set if nothing else of the request is being saved, or has been by this try.
+	alone bool
 	// known has the dataset's field names, once they are needed.
 	known map[shard.FieldHash]bool
 }
@@ -98,16 +100,6 @@ func partlySaved(err error) error {
 	return apierr.New(apierr.Unavailable, "some of the items may be saved, so send the same request again: %v", err)
 }
 
-// save saves one index's items, or sets their refusals. It returns only failures that may pass, or that are the whole request's.
-func (b *request) save(ctx context.Context, name string, items []*item) (ingest.Receipt, error) {
-	x := b.index(name, items)
-	receipt, err := x.saveAsAWhole(ctx)
-	if b.oneIndex && apierr.Is(err, apierr.TooLarge) {
-		return receipt, err // nothing is saved, so the shipper may split the request, which it would not for an item
-	}
-	return receipt, refuseIfFinal(items, err)
-}
-
 // refuseIfFinal gives the items a failure that will not pass, and returns any other.
 func refuseIfFinal(items []*item, err error) error {
 	if err == nil {
@@ -133,7 +125,18 @@ func mayBeOneItemsFault(err error) bool {
 func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err error) {
 	var refusal error
 	if !slices.ContainsFunc(x.items, func(it *item) bool { return it.tooLong }) {
+		// The items need no errors of their own unless this fails, so the batch may have that room meanwhile.
+		lent := 0
+		if x.alone && sizeOf(x.items) >= largeBytes {
+			lent = errorBytes * len(x.items)
+			x.memory.Adjust(-lent)
+		}
 		receipt, refusal = x.send(ctx, x.key, x.items, 0)
+		if lent > 0 && receipt.Position == 0 {
+			if err := x.memory.Grow(lent); err != nil {
+				return receipt, err
+			}
+		}
 		if receipt.Position != 0 || refusal != nil && !mayBeOneItemsFault(refusal) {
 			return receipt, refusal
 		}

@@ -86,7 +86,7 @@ func TestAConvertedRequestLeavesRoomForOtherTenants(t *testing.T) {
 		}
 		ceiling.Return(40 << 10)
 		small.Release()
-		if ceiling.Take(4<<20, 0) {
+		if reachingIt := ceiling.bytes - ceiling.bytes/16 - 64<<20 + 1; ceiling.Take(int(reachingIt), 0) {
 			t.Fatal("in the last sixteenth, there is room for a tenant that wants much")
 		}
 		batch.Release()
