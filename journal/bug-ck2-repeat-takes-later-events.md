@@ -4,7 +4,7 @@
 - Kind: lost data
 - Test: `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail
 - Cost: New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). A few datasets refuse UUIDv7 keys too, for 5 minutes
-- Known issue: After a restore, the repeat of a delete that was under way during the backup, or of any lost delete or drop whose key is not a UUIDv7, takes matching events that were saved since the restore. After `recover --accept-loss` such repeats are refused, unless their key is a UUIDv7 from a clock so far ahead that it dates from after the recovery; a drop's repeat may also take a first batch that arrives while it runs. A call without a key is always a new one. Repeat deletes and drops before senders resume, or narrow the condition by time.
+- Known issue: After a restore, the repeat of a delete that was under way during the backup, or of any lost delete or drop whose key is not a UUIDv7, takes matching events that were saved since the restore. So does any repeat if their batch's UUIDv7 is older than its own. After `recover --accept-loss` such repeats are refused, unless their key is a UUIDv7 from a clock so far ahead that it dates from after the recovery; a drop's repeat may also take a first batch that arrives while it runs. A call without a key is always a new one. Repeat deletes and drops before senders resume, or narrow the condition by time.
 
 **How it showed.** In the check from outside. The home shard lost a drop, and later batches survived in other shards or came back by a salvage. The repeat under the old key dropped them, and their own repeats were called duplicates.
 
@@ -24,7 +24,7 @@ This page used to conclude that nothing could be done. But the shard does know t
 | --- | --- |
 | The home does not know its key, and has lost records since that may have been made | Any shard of the read set has taken a batch since, and does not have the call from its lost try. Nothing is deleted |
 | The home has it from before a loss | A shard that lost records lacks it, and has taken a batch since |
-| After a restore, the home does not know its key, which is a UUIDv7 from after the backup | As in the first row |
+| After a restore, the home does not know its key, which is a UUIDv7 from after the backup | As in the first row, but batches under older UUIDv7s do not count ([SJ1](bug-sj1-a-restore-could-not-be-replayed-in-order.md)) |
 
 The writer asks first, and each shard judges a delete again in its log, so no batch can slip in between. A call without a key, or under a UUIDv7 from after the recovery, is new, and works at once.
 

@@ -133,7 +133,7 @@ type memory struct {
 	// which a salvage or a backup did without. It goes wherever the dataset's keys go.
 	keyless logtypes.Time
 
-	// resumed is the time of the last setback that a batch has followed here: see setbacks.go.
+	// resumed is the time of the last setback that a batch has followed here, or an earlier one: see noteBatches.
 	resumed logtypes.Time
 
 	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it

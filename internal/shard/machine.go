@@ -231,7 +231,7 @@ func (m *Machine) data(r *Data, record Record) Verdict {
 func (m *Machine) saveBatches(r *Data, record Record) Verdict {
 	c, mem := m.catalog, m.memory(r.Dataset)
 	if _, hasEvents := record.(*Data); hasEvents {
-		m.noteBatch(mem)
+		m.noteBatches(mem, r.Batches)
 	}
 	for _, b := range r.Batches {
 		if b.Keyed {

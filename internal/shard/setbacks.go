@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -68,14 +69,29 @@ func (m *Machine) dateRestore() {
 	}
 }
 
-// noteBatch is for a dataset that takes one.
-func (m *Machine) noteBatch(mem *memory) {
-	if len(m.setbacks) > 0 {
-		mem.resumed = max(mem.resumed, m.setbacks[len(m.setbacks)-1].At)
+// noteBatches is for a dataset that takes some. They bar the repeat of every call from before the last setback.
+//
+// After a restore, a batch whose UUIDv7 dates from before that bars only the calls that are no younger than itself. A younger
+// one was sent after the batch, and is to take its events. So all that the backup lacks can be sent again in its old order.
+// That order is unsound after a loss, which leaves no consistent cut. So the calls of an earlier setback are always barred.
+func (m *Machine) noteBatches(mem *memory, batches []Batch) {
+	last := len(m.setbacks) - 1
+	if last < 0 {
+		return
+	}
+	s := m.setbacks[last]
+	if s.BackedUp == 0 || len(batches) == 0 {
+		mem.resumed = max(mem.resumed, s.At)
+	}
+	if last > 0 {
+		mem.resumed = max(mem.resumed, m.setbacks[last-1].At)
+	}
+	for _, b := range batches {
+		mem.resumed = max(mem.resumed, min(cmp.Or(b.KeyTime, s.At), s.At))
 	}
 }
 
-// resumed returns the time of the last setback after which the shard took events of the dataset, or zero if it can have none of those.
+// resumed returns the time up to which calls are barred by events that the shard took after a setback, or zero if it can have none of those.
 func (m *Machine) resumed(id DatasetID) logtypes.Time {
 	if mem := m.memories[id]; mem != nil && len(m.catalog.lookup(id).Blocks) > 0 {
 		return mem.resumed

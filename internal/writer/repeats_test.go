@@ -628,3 +628,41 @@ func TestARepeatIsNotRefusedWithoutCause(t *testing.T) {
 		})
 	}
 }
+
+// SJ1. All that followed the backup is sent again in its old order. In some runs a batch from after the call comes too soon.
+func TestARestoreIsReplayedInItsOldOrder(t *testing.T) {
+	for _, call := range []string{"delete", "drop"} {
+		for _, tooSoon := range []bool{false, true} {
+			simtime.Test(t, func(t *testing.T) {
+				s := newStory(t)
+				s.made = map[int]logtypes.Time{}
+				s.widen(2)
+				s.do("batch", 2)
+				before, first := s.now(), 0
+				for range 2 {
+					s.do("batch", 6)
+					first = cmp.Or(first, len(s.calls))
+					s.do(call, 1)
+				}
+				last := s.do("batch", 3)
+				want := s.batches()
+				s.restore(before)
+				if tooSoon {
+					must(0, cmp.Or(s.repeat(last), s.repeat(first-1)))
+					if err := s.repeat(first); !apierr.Is(err, apierr.KeyExpired) || !slices.Contains(s.batches(), last) {
+						t.Errorf("a %s from before batch %d got %v, and left %v", call, last, err, s.batches())
+					}
+					return
+				}
+				for n := range s.calls {
+					if err := s.repeat(n); err != nil {
+						t.Errorf("%s %d got %v", s.calls[n], n, err)
+					}
+				}
+				if got := s.batches(); !slices.Equal(got, want) {
+					t.Errorf("the replay with a %s left %v, not %v", call, got, want)
+				}
+			})
+		}
+	}
+}
