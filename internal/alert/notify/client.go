@@ -53,8 +53,8 @@ type Client struct {
 type slotKey struct {
 	tenant shard.TenantID
 	url    string
-	// reads, which hold more memory than other calls, are counted apart.
-	reads bool
+	// reads, which hold more memory than other calls, are counted apart. So are the long ones among them.
+	reads, long bool
 }
 
 type slots struct {

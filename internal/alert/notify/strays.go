@@ -2,6 +2,7 @@ package notify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -31,7 +32,34 @@ const (
 	maxStrayBytes       = 4 << 20
 	maxReadsPerURL      = 4
 	maxReadsPerTenant   = 16
+	// The receiver is the tenant's, and may list anything. Only one of a tenant's readings at a time goes on past so many bytes.
+	longListingBytes = 1 << 20
 )
+
+// stray is the end of a listed alert. Its labels stay text, since a map of tiny ones takes ten times their bytes.
+type stray struct {
+	Labels       json.RawMessage `json:"labels"`
+	Annotations  json.RawMessage `json:"annotations,omitempty"`
+	EndsAt       time.Time       `json:"endsAt"`
+	GeneratorURL string          `json:"generatorURL"`
+}
+
+// readerFunc makes a reader of a function.
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// gated reads a listing, and calls enter before it goes on past longListingBytes.
+func gated(body io.Reader, enter func() error) io.Reader {
+	short := &io.LimitedReader{R: body, N: longListingBytes}
+	gate := readerFunc(func([]byte) (int, error) {
+		if short.N > 0 {
+			return 0, io.EOF
+		}
+		return 0, cmp.Or(enter(), io.EOF)
+	})
+	return io.MultiReader(short, gate, body)
+}
 
 // origin begins the generatorURL of each of a rule's alerts.
 func origin(cluster string, rule shard.RuleID) string {
@@ -68,7 +96,14 @@ func (c *Client) EndStrays(ctx context.Context, to shard.Address, rule *shard.Ru
 		return err
 	}
 	defer release()
-	strays, err := c.findStrays(ctx, *target, rule, now)
+	var releaseLong func()
+	strays, err := c.findStrays(ctx, *target, rule, now, func() (err error) {
+		releaseLong, err = c.acquire(ctx, slotKey{tenant: rule.ID.Tenant, reads: true, long: true}, 1)
+		return err
+	})
+	if releaseLong != nil {
+		defer releaseLong()
+	}
 	if err != nil || len(strays) == 0 {
 		return err
 	}
@@ -77,19 +112,21 @@ func (c *Client) EndStrays(ctx context.Context, to shard.Address, rule *shard.Ru
 		return err
 	}
 	firing := c.firingIn(rule)
-	strays = slices.DeleteFunc(strays, func(a postableAlert) bool { return firing[a.GeneratorURL] })
+	strays = slices.DeleteFunc(strays, func(a stray) bool { return firing[a.GeneratorURL] })
 	if len(strays) == 0 {
 		return nil
 	}
-	body, err := json.Marshal(strays)
-	if err != nil {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(strays); err != nil {
 		return err
 	}
-	return c.post(ctx, target, func() io.Reader { return bytes.NewReader(body) })
+	return c.post(ctx, target, func() io.Reader { return bytes.NewReader(body.Bytes()) })
 }
 
-// findStrays returns the end of each.
-func (c *Client) findStrays(ctx context.Context, target url.URL, rule *shard.Rule, now time.Time) ([]postableAlert, error) {
+// findStrays returns the end of each. It calls isLong once the listing turns out to be, and waits for that.
+func (c *Client) findStrays(ctx context.Context, target url.URL, rule *shard.Rule, now time.Time, isLong func() error) ([]stray, error) {
 	query := target.Query()
 	query.Add("filter", fmt.Sprintf("tenant=%q", rule.TenantName))
 	query.Add("filter", fmt.Sprintf("alertname=~%q", rule.ID.Name+"|"+unknownAlert)) // a dot in the name only lists more
@@ -107,16 +144,16 @@ func (c *Client) findStrays(ctx context.Context, target url.URL, rule *shard.Rul
 		return nil, fmt.Errorf("the receiver answered %d", reply.StatusCode)
 	}
 	errNoList := errors.New("the receiver's answer is not a whole list of alerts")
-	limited := &io.LimitedReader{R: reply.Body, N: maxListedAlertBytes}
+	limited := &io.LimitedReader{R: gated(reply.Body, isLong), N: maxListedAlertBytes}
 	decoder := json.NewDecoder(limited)
 	if first, _ := decoder.Token(); first != json.Delim('[') {
 		return nil, errNoList
 	}
-	var strays []postableAlert
+	var strays []stray
 	own, firing := origin(c.Cluster, rule.ID), c.firingIn(rule)
 	for room := int64(maxStrayBytes); room > 0 && decoder.More(); limited.N = maxListedAlertBytes {
 		var listed struct {
-			postableAlert
+			stray
 			UpdatedAt time.Time `json:"updatedAt"`
 		}
 		offset := decoder.InputOffset()
@@ -127,11 +164,11 @@ func (c *Client) findStrays(ctx context.Context, target url.URL, rule *shard.Rul
 			continue
 		}
 		// An end that is ahead of the Alertmanager's clock would leave the alert firing, and updatedAt is by that clock.
-		listed.StartsAt, listed.EndsAt = time.Time{}, now
+		listed.EndsAt = now
 		if !listed.UpdatedAt.IsZero() {
 			listed.EndsAt = listed.UpdatedAt
 		}
-		strays = append(strays, listed.postableAlert)
+		strays = append(strays, listed.stray)
 		room -= decoder.InputOffset() - offset
 	}
 	return strays, nil

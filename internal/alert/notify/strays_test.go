@@ -1,11 +1,16 @@
 package notify
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -61,4 +66,68 @@ func TestOnlyARulesOwnStraysAreEnded(t *testing.T) {
 			t.Errorf("%.20q passed for a list", answer)
 		}
 	}
+}
+
+// SJ2. The receiver is the tenant's, and may list anything.
+func TestAListingTakesMemoryInProportionToItsBytes(t *testing.T) {
+	rule, c := &shard.Rule{ID: shard.RuleID{Tenant: 1, Name: "r"}}, NewClient(new(Policy))
+	var labels strings.Builder
+	for i := 0; labels.Len() < 2<<20; i++ {
+		fmt.Fprintf(&labels, `"%x":"<",`, i)
+	}
+	list := `[{"generatorURL":"` + origin("", rule.ID) + `","labels":{` + labels.String() + `"":""}}]`
+	c.http.Transport = roundTrip(func(request *http.Request) string {
+		if request.ContentLength > int64(len(list))+100 {
+			t.Errorf("%d bytes were sent back for %d", request.ContentLength, len(list))
+		}
+		return list
+	})
+	allocations := testing.AllocsPerRun(1, func() {
+		if err := c.EndStrays(t.Context(), shard.Address{URL: "http://manager"}, rule, time.Now(), func() (*shard.Rule, error) { return rule, nil }); err != nil {
+			t.Error(err)
+		}
+	})
+	if allocations > 20_000 {
+		t.Errorf("it took %.0f allocations", allocations)
+	}
+}
+
+// stalling is a receiver that lists 8 MiB of an alert, and then says no more. It counts the bytes that are read.
+type stalling struct{ read *atomic.Int64 }
+
+func (s stalling) RoundTrip(request *http.Request) (*http.Response, error) {
+	r, w := io.Pipe()
+	context.AfterFunc(request.Context(), func() { w.Close() })
+	go func() {
+		_, _ = io.WriteString(w, `[{"generatorURL":"`)
+		for range 128 {
+			n, _ := w.Write(bytes.Repeat([]byte("x"), 64<<10))
+			s.read.Add(int64(n))
+		}
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: r}, nil
+}
+
+// SJ2.
+func TestATenantReadsOneLongListingAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var read atomic.Int64
+		c := NewClient(new(Policy))
+		c.http.Transport = stalling{&read}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		begin := func(tenant shard.TenantID, readings int) (mebibytes int64) {
+			for i := range readings {
+				go c.EndStrays(ctx, shard.Address{URL: fmt.Sprint("http://manager/", i)}, &shard.Rule{ID: shard.RuleID{Tenant: tenant}}, time.Now(), nil)
+			}
+			synctest.Wait()
+			return read.Swap(0) >> 20
+		}
+		if got := begin(1, 16); got > 8+16 {
+			t.Errorf("one tenant's readings hold %d MiB", got)
+		}
+		if got := begin(2, 1); got != 8 {
+			t.Errorf("another tenant's was held up at %d MiB", got)
+		}
+	})
 }
