@@ -145,6 +145,8 @@ type Error struct {
 	Code          string `json:"code"`
 	Message       string `json:"message"`
 	MissingShards []int  `json:"missing_shards"`
+	// Unsaved goes with "key_expired". It says that the batch is not saved, and never will be under that key.
+	Unsaved bool `json:"unsaved"`
 
 	retryAfter time.Duration
 }

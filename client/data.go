@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"sync"
@@ -59,7 +60,28 @@ func datasetPath(dataset string) string { return "/v1/datasets/" + url.PathEscap
 func (c *Client) Send(ctx context.Context, dataset string, b Batch) (Receipt, error) {
 	if b.Key == "" {
 		b.Key = NewKey()
+		return c.sendNew(ctx, dataset, &b)
 	}
+	return c.send(ctx, dataset, b)
+}
+
+// sendNew is for a batch that has never been acknowledged, and leaves in it the last key that it tried.
+//
+// After an accepted loss the cluster refuses a key that is older than some delete, since it may have acknowledged
+// the batch before that. This one it has not, so the batch may follow the delete, under a new key.
+func (c *Client) sendNew(ctx context.Context, dataset string, b *Batch) (Receipt, error) {
+	giveUp := time.Now().Add(c.cfg.RetryFor)
+	for wait := time.Duration(0); ; wait = time.Second { // a clock that is behind makes keys that are too old for a while
+		r, err := c.send(ctx, dataset, *b)
+		refusal, refused := errors.AsType[*Error](err)
+		if !refused || !refusal.Unsaved || wait > 0 && time.Now().After(giveUp) || !sleep(ctx, wait) {
+			return r, err
+		}
+		b.Key = NewKey()
+	}
+}
+
+func (c *Client) send(ctx context.Context, dataset string, b Batch) (Receipt, error) {
 	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/events", body: b.Body, header: http.Header{
 		"Content-Type":    {cmp.Or(b.ContentType, NDJSON)},
 		"Idempotency-Key": {b.Key},

@@ -48,6 +48,7 @@ type errorReply struct {
 		Code          apierr.Code      `json:"code"`
 		Message       string           `json:"message"`
 		MissingShards []logtypes.Shard `json:"missing_shards,omitempty"`
+		Unsaved       bool             `json:"unsaved,omitempty"`
 	} `json:"error"`
 }
 
@@ -88,6 +89,7 @@ func writeFault(w http.ResponseWriter, f *apierr.Error) {
 	}
 	var reply errorReply
 	reply.Error.Code, reply.Error.Message, reply.Error.MissingShards = f.Code, f.Message, f.MissingShards
+	reply.Error.Unsaved = f.Unsaved
 	writeJSON(w, status, reply)
 }
 

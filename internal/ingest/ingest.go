@@ -225,8 +225,10 @@ func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
 		return Receipt{}, apierr.New(apierr.KeyExpired, "this dataset was recovered from a checkpoint or a backup that had batches without their keys, and this may be one of them: "+
 			"if you know that it is not, send it without a key, or under a UUIDv7 made over 5 minutes after that copy was")
 	case shard.Outdated:
-		return Receipt{}, apierr.New(apierr.KeyExpired, "this batch is not saved, and may be one that a recovery gave up. A delete or a drop from after its key was made has survived, "+
-			"and saving it would bring back what that took: leave those events out, and send the rest under a new key")
+		refusal := apierr.New(apierr.KeyExpired, "this batch is not saved, and may be one that a recovery gave up. A delete or a drop from after its key was made has survived, "+
+			"and saving it would bring back what that took: leave those events out, and send the rest under a new key. If it was never acknowledged, all of it may be sent so")
+		refusal.Unsaved = true
+		return Receipt{}, refusal
 	case shard.Reused:
 		return Receipt{}, apierr.New(apierr.KeyReused, "this key was used for a batch with other content")
 	}

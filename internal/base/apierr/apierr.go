@@ -58,6 +58,8 @@ type Error struct {
 	Message string
 	// MissingShards goes with ShardsUnavailable.
 	MissingShards []logtypes.Shard
+	// Unsaved goes with KeyExpired. It says that the batch is not saved, and never will be under that key.
+	Unsaved bool
 	// RetryAfter is a hint for codes worth retrying. Zero means soon.
 	RetryAfter time.Duration
 
