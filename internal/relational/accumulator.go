@@ -231,7 +231,7 @@ func (b *bag) add(count int64) {
 	if f := b.agg.Func; f == sql.AggCountDistinct || f == sql.AggApproxCountDistinct || f == sql.AggMode {
 		v = b.agg.Arg.Key(v)
 		if sure, isDoubtful := b.agg.Arg.DoubtfulKey(v); isDoubtful && count > 0 {
-			b.doubtful.add(sure.String(), b.memory)
+			b.doubtful.add(sure.String(), false, b.memory)
 		}
 	}
 	before := b.counts[v]

@@ -42,6 +42,7 @@ type execution struct {
 	used, charged int64 // bytes
 	longestKey    int
 	longest       map[*sql.Expr]int // see chargeBuilt
+	origins       map[doubtfulValue]origin
 
 	// The rest outlasts an attempt.
 	results   map[string]*scanResult // of scans, by their text and parameters

@@ -119,9 +119,12 @@ func (p *planner) compute(input *operator, vars []*variable) *operator {
 	}, input)
 }
 
-func (x *execution) assign(vars []*variable, exprs []*expression) {
+func (p *planner) assign(vars []*variable, exprs []*expression) {
 	for i, v := range vars {
-		x.registers[v.id] = exprs[i].eval()
+		p.registers[v.id] = exprs[i].eval()
+		if p.tracesOrigins(v) {
+			p.noteComputed(v, exprs[i])
+		}
 	}
 }
 

@@ -48,6 +48,35 @@ func TestRoundingDecidesNoTotalOrKey(t *testing.T) {
 	}
 }
 
+func TestATieOfEqualOperandsIsAnswered(t *testing.T) {
+	const rows = " FROM (VALUES (1, 5), (2, 5), (3, 1)) v (id, n)"
+	for name, statement := range map[string]string{
+		"deviations":  "SELECT id = 2, n - avg(n) OVER () AS d" + rows + " ORDER BY d DESC, id DESC",
+		"z-scores":    "SELECT id = 2, (n - avg(n) OVER ()) / stddev(n) OVER () AS z" + rows + " ORDER BY z DESC, id DESC",
+		"shares":      "SELECT id = 2, 100 * x / sum(x) OVER () AS p FROM (SELECT id, n / 60.0 AS x" + rows + " LIMIT 3) t ORDER BY p DESC, id DESC",
+		"of a scalar": "WITH t AS (SELECT id, n / 60.0 AS x" + rows + " LIMIT 3) SELECT id = 2, x / (SELECT sum(x) FROM t) AS p FROM t ORDER BY p DESC, id DESC",
+		"ranks":       "SELECT max(r) = 2 FROM (SELECT rank() OVER (ORDER BY d) AS r FROM (SELECT n - avg(n) OVER () AS d" + rows + ") t) u",
+		"DISTINCT":    "SELECT count(*) = 2 FROM (SELECT DISTINCT n - avg(n) OVER ()" + rows + ") t",
+		"GROUP BY":    "SELECT count(*) = 2 FROM (SELECT n - avg(n) OVER () AS d" + rows + ") t GROUP BY d ORDER BY d DESC",
+	} {
+		if _, table, err := run(t, statement); err != nil || !table.Rows[0][0].Bool() {
+			t.Errorf("%s: %s is not true: %v", name, statement, err)
+		}
+	}
+}
+
+// In PostgreSQL 4 / 3.0 - 1 has 16 places, and 1 / 3.0 has 20.
+func TestATieOfDifferentOperandsIsRefused(t *testing.T) {
+	const differences = "(SELECT a - b AS x FROM (SELECT n / 3.0 AS a, b FROM (VALUES (4, 1), (4, 1), (1, 0)) v (n, b) LIMIT 3) s LIMIT 3) t"
+	mustHoldOrBeRefused(t,
+		"SELECT count(*) = 2 FROM (SELECT DISTINCT x FROM "+differences+") u",
+		"SELECT count(*) = 2 FROM (SELECT DISTINCT x * 2 FROM "+differences+") u",
+		"SELECT max(r) = 3 FROM (SELECT rank() OVER (ORDER BY x) AS r FROM "+differences+") u",
+		"SELECT count(*) = 2 FROM (SELECT DISTINCT x / sum(x) OVER () FROM "+
+			"(SELECT sum(n / 3.0) AS x FROM (VALUES (1, 4), (2, 2), (2, 2), (3, 4)) v (g, n) GROUP BY g) t) u",
+	)
+}
+
 // PostgreSQL cuts a third after 20 digits, and four thirds after 16.
 func TestWhatRoundingStillDecides(t *testing.T) {
 	for name, statement := range map[string]string{

@@ -317,6 +317,9 @@ func (p *planner) scan(s *scan) *operator {
 			p.checkMarks(s, result.Rows)
 			for i, v := range s.into {
 				v.likely, v.likelyKnown = result.Columns[i].Type, true
+				if p.tracesOrigins(v) {
+					p.noteScanned(v, result, i)
+				}
 			}
 		}
 		for _, row := range result.Rows {

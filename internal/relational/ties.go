@@ -1,10 +1,12 @@
 package relational
 
 import (
+	"hash/maphash"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -74,7 +76,8 @@ func (t *keyTable) numberRow(vars []*variable) (n int, added bool) {
 			sure, _ := v.slot.DoubtfulKey(x.registers[v.id])
 			t.key = x.appendKey(t.key, v.slot, sure)
 		}
-		t.doubtful.add(string(t.key), &t.reservation)
+		mayDiffer := func(v *variable) bool { return x.mayDiffer(v, x.registers[v.id]) }
+		t.doubtful.add(string(t.key), !slices.ContainsFunc(vars, mayDiffer), &t.reservation)
 	}
 	t.key = x.keyOf(t.key, vars)
 	return t.number(t.key)
@@ -83,16 +86,94 @@ func (t *keyTable) numberRow(vars []*variable) (n int, added bool) {
 // doubtfulKeys holds the keys with a number for which sql.Expr.DoubtfulKey holds.
 type doubtfulKeys map[string]bool
 
-// add refuses the statement if the key is there already.
-func (d *doubtfulKeys) add(key string, memory *reservation) {
+// add refuses the statement if the key is there already, unless it surely stands for the same numbers.
+func (d *doubtfulKeys) add(key string, isSure bool, memory *reservation) {
 	if *d == nil {
 		*d = doubtfulKeys{}
 	}
-	if (*d)[key] {
+	if !(*d)[key] {
+		memory.grow(len(key) + mapEntryBytes)
+		(*d)[key] = true
+	} else if !isSure {
 		check(sql.ErrDoubtfulTie)
 	}
-	memory.grow(len(key) + mapEntryBytes)
-	(*d)[key] = true
+}
+
+// A tie between doubtful numbers is sure if both came about in the same way: from one expression over equal operands, as
+// ms - avg(ms) OVER () does for equal ms, or from one row of a scan that a join repeats. PostgreSQL then cuts them alike.
+
+// doubtfulValue is the sure digits of one of a variable's values.
+type doubtfulValue struct {
+	of   *variable
+	sure float64
+}
+
+// origin is how a doubtfulValue came about. It is zero if that is unknown, or was in several ways.
+type origin struct {
+	from  any    // an *expression or a *Table
+	which uint64 // a hash of the operands, or the number of the row
+}
+
+var originSeed = maphash.MakeSeed()
+
+func (p *planner) tracesOrigins(v *variable) bool {
+	return v.slot.HasManyForms() && p.compiler.MustBeDistinct(v.slot)
+}
+
+// noteComputed records the origin of v's current value.
+func (p *planner) noteComputed(v *variable, e *expression) {
+	if e.compiled.Op == sql.OpSlot && e.compiled.Slot == v.id { // A column that is grouped by is its own key.
+		return
+	}
+	var operands maphash.Hash
+	operands.SetSeed(originSeed)
+	for _, id := range e.compiled.Slots {
+		if operand := p.variables[id]; !operand.hasOneValue() && p.mayDiffer(operand, p.registers[id]) {
+			p.noteOrigin(v, p.registers[v.id], origin{})
+			return
+		}
+		maphash.WriteComparable(&operands, p.registers[id])
+	}
+	p.noteOrigin(v, p.registers[v.id], origin{e, operands.Sum64()})
+}
+
+// hasOneValue reports whether v is an aggregate OVER (), or the value of a subquery that is not correlated.
+func (v *variable) hasOneValue() bool {
+	if call := v.def.GetFuncCall(); call.GetOver() != nil {
+		over := call.Over
+		return len(over.PartitionClause)+len(over.OrderClause) == 0 && over.FrameOptions&frameGiven == 0 && windowFunctions[lastName(call.Funcname)] == nil
+	}
+	return v.subquery != nil && len(v.subquery.params) == 0 && v.subquery.link != nil
+}
+
+func (x *execution) noteScanned(v *variable, table *Table, column int) {
+	for i, row := range table.Rows {
+		x.noteOrigin(v, row[column], origin{table, uint64(i)})
+	}
+}
+
+func (x *execution) noteOrigin(v *variable, number value.Value, from origin) {
+	x.yield()
+	sure, isDoubtful := v.slot.SureDigits(number)
+	if !isDoubtful {
+		return
+	}
+	if x.origins == nil {
+		x.origins = map[doubtfulValue]origin{}
+	}
+	key := doubtfulValue{v, sure.Float()}
+	if earlier, isNoted := x.origins[key]; !isNoted {
+		x.charge(mapEntryBytes)
+	} else if earlier != from {
+		from = origin{}
+	}
+	x.origins[key] = from
+}
+
+// mayDiffer reports whether PostgreSQL may have different numbers where v has had this one, or nearly.
+func (x *execution) mayDiffer(v *variable, number value.Value) bool {
+	sure, isDoubtful := v.slot.SureDigits(number)
+	return isDoubtful && x.origins[doubtfulValue{v, sure.Float()}] == origin{}
 }
 
 // tieCheck returns a function for two rows that are neighbours in the order of the keys. It refuses the
@@ -107,7 +188,7 @@ func (b *buffer) tieCheck(keys []sortKey) func(i, j int) {
 		checks = append(checks, func(i, j int) {
 			b.x.yield()
 			first, isDoubtful := key.of.slot.DoubtfulKey(valueIn(i))
-			if second, _ := key.of.slot.DoubtfulKey(valueIn(j)); isDoubtful && first == second && earlierKeys(i, j) == 0 {
+			if second, _ := key.of.slot.DoubtfulKey(valueIn(j)); isDoubtful && first == second && b.x.mayDiffer(key.of, valueIn(i)) && earlierKeys(i, j) == 0 {
 				check(sql.ErrDoubtfulTie)
 			}
 		})

@@ -15,7 +15,8 @@ import (
 //  2. One number has different float64s, as the means of 0.1, 0.2, 0.4 and of 0.2, 0.2, 0.3 have. So a key that
 //     drifts is taken for the simple fraction that it is within its error of.
 //  3. Arithmetic over recurring decimals gives one number in different ways. PostgreSQL has cut each decimal after 16 to 20
-//     digits, and those decide whether it sees a tie. So the query is refused if it groups or ranks two such numbers together.
+//     digits, and those decide whether it sees a tie. So the query is refused if it groups or ranks two such numbers together,
+//     unless they came about in the same way.
 
 // DistinctFunction passes on a number that must not be mistaken for another.
 const DistinctFunction = "distinct_number"
@@ -268,9 +269,22 @@ func (s *settler) sortKey(r rounding) rounding {
 }
 
 // DoubtfulKey reports whether v, one of e's values, came of arithmetic over recurring decimals and is one too.
-// If so it returns v with only the digits that are sure. Two rows that share those must be refused with ErrDoubtfulTie.
+// If so it returns v with only the digits that are sure. Two rows that reach those in different ways must be refused with ErrDoubtfulTie.
 func (e *Expr) DoubtfulKey(v value.Value) (sure value.Value, isDoubtful bool) {
-	if !e.MayBeDoubtful() || v.Kind() != value.KindFloat {
+	if !e.MayBeDoubtful() {
+		return v, false
+	}
+	return e.SureDigits(v)
+}
+
+// HasManyForms reports whether PostgreSQL often has different numbers where e has one, since it has cut each term or operand short.
+func (e *Expr) HasManyForms() bool {
+	return e.MayBeDoubtful() || e.provenance.has(magnified) && e.provenance.has(totalled)
+}
+
+// SureDigits is DoubtfulKey for whatever HasManyForms.
+func (e *Expr) SureDigits(v value.Value) (sure value.Value, isDoubtful bool) {
+	if !e.HasManyForms() || v.Kind() != value.KindFloat {
 		return v, false
 	}
 	if _, isKnown := e.shortDecimal(v); isKnown {

@@ -129,6 +129,8 @@ func testTies(t *testing.T, pair *Pair) {
 			"WITH t AS (SELECT g, sum(ns - g * 1000000000000) / 1e9 AS x FROM ties GROUP BY g) " +
 				"SELECT g, x > 100, x = max(x) OVER (), rank() OVER (ORDER BY x) FROM t ORDER BY g",
 			"SELECT id, ns / 1e9 FROM ties JOIN generate_series(0, 20) s (i) ON i = id ORDER BY id",
+			"SELECT id, (n - avg(n) OVER ()) / stddev(n) OVER () AS z FROM ties ORDER BY z DESC, id",
+			"SELECT id FROM ties CROSS JOIN (SELECT k, avg(n) / avg(k + 10) AS x FROM ties GROUP BY k ORDER BY k LIMIT 1) t ORDER BY x, id",
 			"SELECT g, stddev(n / 1000.0), stddev(price * 1.5), sum((price - 1) * 1.5) FROM ties GROUP BY g ORDER BY g",
 		} {
 			q := Query{SQL: strings.ReplaceAll(text, "ties", name), Ordered: true}
