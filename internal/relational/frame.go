@@ -147,10 +147,17 @@ func (e *edge) search(w *partition, offset value.Value) (at int, found bool) {
 		refuse("over times of day, PostgreSQL ignores the days and months of a frame's offset; write it in hours")
 	}
 	keyOf := w.buffer.column(e.key.of)
-	return sort.Search(len(w.rows), func(i int) bool {
+	at = sort.Search(len(w.rows), func(i int) bool {
 		order := e.key.compare(e.key.of.slot.Key(keyOf(w.rows[i])), e.key.of.slot.Key(limit))
 		return order > 0 || order == 0 && !e.isEnd
-	}), true
+	})
+	for _, row := range w.rows[max(at-1, 0):min(at+1, len(w.rows))] {
+		if e.key.of.slot.MissesByRounding(key, limit, keyOf(row)) {
+			refuse("a row lies within a rounding error of the edge of a frame of RANGE, whose key is a recurring decimal. " +
+				"Order by the integer itself, as in ORDER BY seconds RANGE 300 PRECEDING, or cast the key to float8")
+		}
+	}
+	return at, true
 }
 
 // frameAggregate follows a frame through one partition. While the frame only

@@ -2,6 +2,7 @@ package relational
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -75,6 +76,26 @@ func TestATieOfDifferentOperandsIsRefused(t *testing.T) {
 		"SELECT count(*) = 2 FROM (SELECT DISTINCT x / sum(x) OVER () FROM "+
 			"(SELECT sum(n / 3.0) AS x FROM (VALUES (1, 4), (2, 2), (2, 2), (3, 4)) v (g, n) GROUP BY g) t) u",
 	)
+}
+
+func TestRoundingDecidesNoEdgeOfAFrame(t *testing.T) {
+	frames := func(rows, frame string) string {
+		return "SELECT max(c) = 2 FROM (SELECT count(*) OVER (ORDER BY " + frame + ") AS c FROM (VALUES " + rows + ") v (n)) t"
+	}
+	for n := 4; n < 30; n++ {
+		rows := fmt.Sprintf("(%d), (%d)", n, n+3)
+		mustHoldOrBeRefused(t, frames(rows, "n / 3.0 RANGE 1 PRECEDING"), frames(rows, "n / 3.0 DESC RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING"))
+	}
+	for _, statement := range []string{
+		frames("(1), (4)", "n * 0.1 RANGE 0.3 PRECEDING"),
+		frames("(4), (5), (10)", "n / 3.0 RANGE 1 PRECEDING"),
+		frames("(4), (4), (5)", "n / 3.0 RANGE 0 PRECEDING"),
+		frames("(1799020801), (1799021101)", "n / 60.0 RANGE 5 PRECEDING"),
+	} {
+		if _, table, err := run(t, statement); err != nil || !table.Rows[0][0].Bool() {
+			t.Errorf("%s is not true: %v", statement, err)
+		}
+	}
 }
 
 // PostgreSQL cuts a third after 20 digits, and four thirds after 16.

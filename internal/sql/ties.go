@@ -257,6 +257,21 @@ func (e *Expr) Key(v value.Value) value.Value {
 	return simpleFraction(v, math.Abs(v.Float())*approximateError)
 }
 
+// MissesByRounding reports whether limit, which is e's value from moved by some offset, may differ from its value other only by rounding.
+func (e *Expr) MissesByRounding(from, limit, other value.Value) bool {
+	if !e.MayBeDecimal() || !other.IsNumber() || !limit.IsNumber() || limit == from || e.Key(limit) == e.Key(other) {
+		return false
+	}
+	if _, isKnown := e.shortDecimal(from); isKnown {
+		return false
+	}
+	reach := 0x1p-51 // half a unit in the last place for each of the three, and for reading from as a decimal
+	if e.Drifts() {
+		reach += 2 * approximateError
+	}
+	return math.Abs(limit.Float()-other.Float()) <= max(math.Abs(from.Float()), math.Abs(limit.Float()))*reach
+}
+
 // sortKey is used, for a number whose ties show: in DISTINCT, or since a later key settles them.
 func (s *settler) sortKey(r rounding) rounding {
 	r = s.used(r)
