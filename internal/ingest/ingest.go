@@ -61,9 +61,10 @@ type batch struct {
 	charged bool
 	// hashes has Content and Tail, and also what they would have been before an upgrade.
 	hashes shard.Content
-	// prepaid and selection are as in Request.
+	// prepaid, selection and homeOnly are as in Request.
 	prepaid   bool
 	selection uint64
+	homeOnly  bool
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
 }
@@ -106,7 +107,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	defer held.Release()
 	held.Beside(r.ConversionBytes)
 	b := &batch{
-		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection,
+		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly,
 		held: held, sent: buffer{held: held},
 	}
 	defer b.sent.free()
@@ -194,7 +195,10 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 		if err != nil {
 			return Receipt{}, err
 		}
-		if addr, ok := n.gatherer(to, b); ok && try == 0 {
+		if b.homeOnly && to != n.datasets.Layout.Home(b.dataset) {
+			break
+		}
+		if addr, ok := n.gatherer(to, b); ok && try == 0 && !b.homeOnly {
 			return n.forward(ctx, addr, b)
 		}
 		// Going alone the second time, a batch cannot be held up by others' repeats

@@ -125,6 +125,8 @@ type Request struct {
 	// Selection, unless it is zero, is what the key's receipt keeps in place of a hash of Body.
 	// It is for a key that is itself a hash of what Body was selected from.
 	Selection uint64
+	// HomeOnly makes the batch fail, for a reason that may pass, if its key belongs to any shard but the dataset's home.
+	HomeOnly bool
 }
 
 // Receipt says where a batch was saved.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // Recalled is what the cluster remembers of a key.
@@ -58,6 +59,18 @@ func (n *Node) Forgo(ctx context.Context, t Tenant, dataset, key string, selecti
 	defer cancel()
 	first, err := n.datasets.Forgo(ctx, id, shard.KeyOf(key), selection)
 	return first, classify(err)
+}
+
+// Age says for how long a name is known to have been a dataset's.
+func (n *Node) Age(ctx context.Context, t Tenant, dataset string) (writer.Age, error) {
+	id, err := identify(t, dataset, "")
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	age, err := n.datasets.Age(ctx, id)
+	return age, classify(err)
 }
 
 // FieldNames returns the names that count against a dataset's quota.FieldNames.

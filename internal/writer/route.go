@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -29,6 +30,8 @@ type knowledge struct {
 	route   atomic.Pointer[seenRoute]
 	asking  chan struct{} // a lock that a caller can give up on
 	helping atomic.Bool
+	// born is a time by which the name had been a dataset's. Only Age sets it.
+	born atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	numbers map[string]int // of field names
@@ -62,6 +65,36 @@ func (c *Client) Knows(id shard.DatasetID) bool {
 	k := c.known[id]
 	return k != nil && k.route.Load() != nil
 }
+
+// Age says whether a name has ever been a dataset's, and since when.
+type Age uint8
+
+const (
+	// Unborn names have never been a dataset's.
+	Unborn Age = iota + 1
+	// Young ones may have been unborn within the window of a key that is still remembered.
+	Young
+	// Old ones have not.
+	Old
+)
+
+// Age reads the home until it has found a dataset there, and then counts from that time.
+func (c *Client) Age(ctx context.Context, id shard.DatasetID) (Age, error) {
+	k := c.knowledge(id)
+	if born := k.born.Load(); born != nil && time.Since(*born) > c.KeyWindow+2*clock.MaxLife {
+		return Old, nil
+	} else if born != nil {
+		return Young, nil
+	}
+	s, err := c.Metadata(ctx, id)
+	if err != nil || isUnborn(s) {
+		return Unborn, err
+	}
+	k.born.Store(new(time.Now()))
+	return Young, nil
+}
+
+func isUnborn(s shard.Metadata) bool { return !s.Exists && s.Settings.Version == 0 }
 
 // Route returns the shard for a batch with this key, which for a batch without
 // an idempotency key is a random one. While the key is moving, it waits.

@@ -114,13 +114,17 @@ func (c *Client) Forgo(ctx context.Context, id shard.DatasetID, key shard.Key, s
 	s, err := c.Metadata(ctx, id)
 	for ; err == nil; s, err = c.Settle(ctx, id) {
 		record := shard.Forgo{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow}
-		if !s.Exists && s.Settings.Version == 0 {
+		if isUnborn(s) {
 			record.Selection = 0
 		}
 		if record.Selection == 0 && date.Earliest != 0 {
 			record.Date.Latest = max(date.Latest, c.LogTime())
 		}
-		result, err := c.Append(ctx, c.Layout.Owner(id, key, s.Route.To), &record)
+		to := c.Layout.Owner(id, key, s.Route.To)
+		if err := c.admitForgo(ctx, to, &record); err != nil {
+			return false, err
+		}
+		result, err := c.Append(ctx, to, &record)
 		switch {
 		case err != nil || result.Outcome == shard.Applied:
 			return err == nil && record.Selection != 0, err

@@ -9,7 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -28,6 +30,8 @@ const (
 	oldestNearSurvey = time.Minute
 	// maxRenewals bounds the surveys that run in the background at once.
 	maxRenewals = 8
+	// voidsPerMinute bounds one tenant's Forgo records without a receipt from this node. A shard remembers each for a request's life.
+	voidsPerMinute = 16 << 10
 )
 
 // volume is an amount of what blocks add.
@@ -77,6 +81,32 @@ type volumeAccount struct {
 	// due asks for a survey in the background.
 	due       bool
 	refusedAt moment
+	// voids counts towards voidsPerMinute, from voidsSince on.
+	voids      int
+	voidsSince time.Time
+}
+
+// admitForgo counts what a Forgo leaves in its shard. A receipt is never refused, since its request has saved
+// items and could not be answered otherwise. But it takes a key, so the next request meets the limits on those.
+func (c *Client) admitForgo(ctx context.Context, to logtypes.Shard, r *shard.Forgo) error {
+	if r.Selection != 0 {
+		_ = c.admitKeys(ctx, r.Dataset.Tenant, to, 1) // only so that a full log node is noticed
+	}
+	a := &c.account(r.Dataset.Tenant).volume
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if r.Selection != 0 {
+		a.saved.keys++
+		return nil
+	}
+	if time.Since(a.voidsSince) >= time.Minute {
+		a.voids, a.voidsSince = 0, time.Now()
+	}
+	if a.voids >= voidsPerMinute {
+		return apierr.New(apierr.Unavailable, "quotas have refused too many of the tenant's requests in the last minute: send fewer, or ask the admin to raise the limits")
+	}
+	a.voids++
+	return nil
 }
 
 // admitVolume returns an apierr.QuotaExceeded unless a block fits, and otherwise a

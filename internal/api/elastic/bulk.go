@@ -72,6 +72,9 @@ type request struct {
 	key    string
 	// prepaid is set once all of its batches have been charged to the tenant's rates.
 	prepaid bool
+	// ages and lodged are by index, and only for a request with several: see unborn.go.
+	ages   map[string]writer.Age
+	lodged map[string]bool
 }
 
 // Bulk saves a request as one batch for each index. Answer an error with WriteError.
@@ -119,6 +122,9 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 		return nil, err
 	}
 	if err := b.prepay(batches); err != nil {
+		return nil, err
+	}
+	if err := b.recallLodged(r.Context(), batches); err != nil {
 		return nil, err
 	}
 	outcome.receipt, err = b.saveAll(r.Context(), batches)

@@ -22,7 +22,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // wideItems has items with the ids in [from, to), each with a field name of its own.
@@ -153,15 +152,13 @@ func TestARefusalOfAWholeRequestVoidsTheTryThatIsUnderWay(t *testing.T) {
 }
 
 func TestARepeatCreatesNoDatasetThatWasRefused(t *testing.T) {
-	isolate.ExpectFailure(t, "CM3", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			l, body := newLedger(), wideItems("d", 0, 5)+wideItems("new", 5, 10)
-			told(t, l, l, quota.Limits{}, wideItems("d", 1000, 1001))
-			first := told(t, l, l, quota.Limits{quota.Datasets: 1}, body)
-			time.Sleep(time.Minute)
-			if second := told(t, l, l, quota.Limits{}, body); !maps.Equal(first, second) {
-				t.Errorf("the tries were told of %d and %d items", len(first), len(second))
-			}
-		})
+	simtime.Test(t, func(t *testing.T) {
+		l, body := newLedger(), wideItems("d", 0, 5)+wideItems("new", 5, 10)
+		told(t, l, l, quota.Limits{}, wideItems("d", 1000, 1001))
+		first := told(t, l, l, quota.Limits{quota.Datasets: 1}, body)
+		time.Sleep(time.Minute)
+		if second := told(t, l, l, quota.Limits{}, body); !maps.Equal(first, second) {
+			t.Errorf("the tries were told of %d and %d items", len(first), len(second))
+		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // A shipper drops each item that is refused, so an item may be refused only for its own faults, and
@@ -60,30 +61,32 @@ func (b *request) index(name string, items []*item) *index {
 // forgoRefused settles the indexes that a quota has refused whole.
 func (b *request) forgoRefused(ctx context.Context, batches map[string][]*item) error {
 	var refused []*index
-	anySaved := false
+	var saved []string
 	for name, items := range batches {
-		if slices.ContainsFunc(items, func(it *item) bool { return !it.refused() }) {
-			anySaved = true
+		if slices.ContainsFunc(items, (*item).saved) {
+			saved = append(saved, name)
 		} else if slices.ContainsFunc(items, func(it *item) bool { return it.refusal.Code == apierr.QuotaExceeded }) {
 			refused = append(refused, b.index(name, items))
 		}
 	}
 	var selection intake.Selection
-	if anySaved {
+	if len(saved) > 0 {
 		selection = intake.OfPart(0, 0)
+		if err := b.lodge(ctx, slices.Min(saved), refused); err != nil {
+			return partlySaved(err)
+		}
 	}
-	var forgoes errgroup.Group
-	forgoes.SetLimit(concurrentIndexes)
-	for _, x := range refused {
-		forgoes.Go(func() error {
-			first, err := x.forgo(ctx, x.key, selection)
-			if err == nil && !first {
-				_, err = x.followFirst(ctx)
-			}
-			return err
-		})
+	err := forEach(refused, func(x *index) error {
+		first, err := x.forgo(ctx, x.key, selection)
+		if err == nil && !first {
+			_, err = x.followFirst(ctx)
+		}
+		return err
+	})
+	if err == nil && selection == 0 && slices.ContainsFunc(refused, func(x *index) bool { return slices.ContainsFunc(x.items, (*item).saved) }) {
+		return b.forgoRefused(ctx, batches) // another try has saved something, so the rest need receipts after all
 	}
-	return partlySaved(forgoes.Wait())
+	return partlySaved(err)
 }
 
 func (x *index) forgo(ctx context.Context, key string, selection intake.Selection) (first bool, err error) {
@@ -123,6 +126,12 @@ func mayBeOneItemsFault(err error) bool {
 }
 
 func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err error) {
+	if x.lodged[x.batch.Dataset] { // forgoRefused finds out whether another try has saved it all the same
+		err := x.judge(ctx, x.limits)
+		x.leaveOut()
+		return receipt, err
+	}
+	x.batch.HomeOnly = x.ages[x.batch.Dataset] == writer.Unborn
 	var refusal error
 	if !slices.ContainsFunc(x.items, func(it *item) bool { return it.tooLong }) {
 		// The items need no errors of their own unless this fails, so the batch may have that room meanwhile.
@@ -166,6 +175,14 @@ func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err e
 }
 
 func (it *item) refused() bool { return it.refusal != nil }
+func (it *item) saved() bool   { return it.refusal == nil }
+
+// leaveOut refuses all items, as an earlier try did. Those that are bad in themselves keep their own refusals.
+func (x *index) leaveOut() {
+	for _, it := range x.items {
+		it.refusal = cmp.Or(it.refusal, errLeftOut)
+	}
+}
 
 func sizeOf(items []*item) (size int) {
 	for _, it := range items {
@@ -188,6 +205,7 @@ func linesOf(items []*item) []byte {
 func (x *index) send(ctx context.Context, key string, items []*item, selection intake.Selection) (ingest.Receipt, error) {
 	batch := x.batch
 	batch.Key, batch.Lines, batch.Selection = key, linesOf(items), selection
+	batch.HomeOnly = batch.HomeOnly && key == x.key
 	if len(batch.Lines) == 0 {
 		return ingest.Receipt{}, nil
 	}
@@ -234,9 +252,7 @@ func (x *index) followFirst(ctx context.Context) (ingest.Receipt, error) {
 	}
 	number, events, inParts := selection.Part()
 	if inParts && events == 0 { // the whole index was forgone
-		for _, it := range x.items {
-			it.refusal = cmp.Or(it.refusal, errLeftOut)
-		}
+		x.leaveOut()
 		return ingest.Receipt{}, nil
 	}
 	if parts := cut(x.items); inParts && number < len(parts) {

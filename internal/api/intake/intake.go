@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // maxConvertWait is how long a request may wait for a processor. Shippers give up about then.
@@ -43,6 +44,7 @@ type Ingester interface {
 	Prepay(tenant ingest.Tenant, batches, events int) error
 	Recall(ctx context.Context, tenant ingest.Tenant, dataset, key string) (ingest.Recalled, error)
 	Forgo(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) (first bool, err error)
+	Age(ctx context.Context, tenant ingest.Tenant, dataset string) (writer.Age, error)
 	FieldNames(ctx context.Context, tenant ingest.Tenant, dataset string) (map[shard.FieldHash]bool, error)
 }
 
@@ -106,7 +108,7 @@ func (in *Intake) Prepay(tenant ingest.Tenant, batches, events int) error {
 func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 	receipt, err := in.to.Ingest(ctx, b.Tenant, ingest.Request{
 		Dataset: b.Dataset, Key: b.Key, Format: event.NDJSON, Body: bytes.NewBuffer(b.Lines), Length: int64(len(b.Lines)), Prepaid: b.Prepaid,
-		Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(),
+		Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(), HomeOnly: b.HomeOnly,
 	})
 	reused := apierr.Is(err, apierr.KeyReused)
 	if apierr.Is(err, apierr.TooLarge) { // which is final, and a node with more memory may have saved an earlier try

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // Selection says which of a request's events a batch has, where that is not all of them.
@@ -69,6 +70,11 @@ func (in *Intake) Recall(ctx context.Context, b Batch) (ingest.Recalled, error) 
 // Without a Selection it only voids the tries that are under way.
 func (in *Intake) Forgo(ctx context.Context, b Batch) (bool, error) {
 	return in.to.Forgo(ctx, b.Tenant, b.Dataset, b.Key, uint64(b.Selection))
+}
+
+// Age says for how long a batch's dataset is known to have been one.
+func (in *Intake) Age(ctx context.Context, b Batch) (writer.Age, error) {
+	return in.to.Age(ctx, b.Tenant, b.Dataset)
 }
 
 // FieldNames returns the names that count against the quota of a batch's dataset.

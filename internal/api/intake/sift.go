@@ -82,6 +82,8 @@ type Batch struct {
 	Memory       *Reservation
 	Prepaid      bool
 	Selection    Selection
+	// HomeOnly is as in ingest.Request.
+	HomeOnly bool
 	// EarlierKey, if set, is the key that earlier builds gave the request. SaveSifted looks it up, and saves nothing under it.
 	EarlierKey string
 }
