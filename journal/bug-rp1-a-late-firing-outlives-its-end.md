@@ -1,9 +1,10 @@
 # RP1: A `firing` that reached an Alertmanager after its `resolved` stayed for two hours
 
-- Status: fixed
+- Status: partly fixed
 - Kind: wrong answer
-- Test: `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go and internal/shard/watch_test.go
+- Test: `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go and internal/shard/watch_test.go; `TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET` in test/alerts is expected to fail
 - Cost: Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`.
+- Known issue: If an Alertmanager can't be read, as behind a proxy that refuses `GET /api/v2/alerts`, a `firing` that was held up and arrives after its `resolved` can fire there for up to two hours. That takes an end which is no longer at hand to be repeated: the rule was deleted or the target removed and the sending node has restarted since, or the labels were erased, or 100 later changes have pushed it out. Let the proxy pass `GET` and `generatorURL`; `shardlog_alert_deliveries_total{outcome="unchecked"}` grows while `GET` fails.
 - Upgrade: The protocol is `shardlog-rpc/6`, so this build can't run beside an earlier one: stop every host, and then start the new build. Earlier builds can't read its Watch records. Alerts now have a `generatorURL`, and nodes call `GET /api/v2/alerts`: let any proxy in front of an Alertmanager pass both.
 
 ## How it showed
@@ -38,5 +39,5 @@ Ends are still repeated, for a receiver that takes `POST` only and for calls of 
 ## Limits
 
 A late call still fires until the next comparison, up to 15 s. The receiver has nothing to order calls by, so no sender can prevent that.
-A receiver that does not serve the v2 API's `GET` gets only the repeats, and a metric says so. A rule keeps 64 targets at most, and gives up the oldest watches first.
+A receiver that does not serve the v2 API's `GET` gets only the repeats, and a metric says so. That part is open: to end an alert takes its labels, and only the Alertmanager may still have them. A rule keeps 64 targets at most, and gives up the oldest watches first.
 A dropped tenant's rules are purged without a word to their targets, so its alerts lapse with their lease, late or not.

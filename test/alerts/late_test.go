@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // lastWord is an Alertmanager that believes the last call to reach it, as real ones do.
@@ -130,8 +131,18 @@ func TestTheEndsOfADeletedRuleSpareItsNamesake(t *testing.T) {
 
 func TestALateFiringOfADeletedRuleIsEndedAfterARestart(t *testing.T) {
 	t.Parallel()
+	fireLateAfterARestart(t, true)
+}
+
+// RP1. The labels are gone from the log and from the node, and the Alertmanager does not tell them.
+func TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET(t *testing.T) {
+	t.Parallel()
+	isolate.ExpectFailure(t, "RP1", isolate.Limits{}, func(t *testing.T) { fireLateAfterARestart(t, false) })
+}
+
+func fireLateAfterARestart(t *testing.T, lists bool) {
 	c, me, manager := startFiringAtLastWord(t)
-	manager.lists.Store(true)
+	manager.lists.Store(lists)
 	me.must(me.DeleteRule(t.Context(), "r"))
 	manager.await(t, "a", false)
 	time.Sleep(3 * time.Second) // The delivery is recorded, and the log forgets the changes.
