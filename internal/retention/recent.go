@@ -23,11 +23,13 @@ const (
 	longestRecent = 24 * time.Hour
 )
 
-// searchForRecentOrphans falls to the workers of shard 0, as the search of the whole store does.
+// searchForRecentOrphans falls to the workers of shard 0, as the search of the whole store does. But here
+// the stand-bys search as often as the first: the bound has no room for them to wait their turn, and the host
+// whose death leaves an orphan may have had the first worker too.
 func (n *Node) searchForRecentOrphans(ctx context.Context) {
 	var from logtypes.Time
-	for round := 1; n.timing.recent > 0 && beat.Sleep(ctx, n.timing.recent); round++ {
-		if place, mine := n.worker.Place(0); !mine || round%(1+2*place) != 0 {
+	for n.timing.recent > 0 && beat.Sleep(ctx, n.timing.recent) {
+		if _, mine := n.worker.Place(0); !mine {
 			continue
 		}
 		now := n.client.LogTime()
