@@ -20,6 +20,9 @@ import (
 //   - Most batches are slow. One slow shard does not make them so.
 //   - They have been getting saved all the while. In a stall none is, and afterwards all are at once.
 //   - A good part of the senders give up. Slow disks, or a bulk loader's standing queue, harm nobody who waits.
+//   - They waited little longer than the saved batches took. Otherwise theirs were stuck, as on a dead shard, and not queued.
+//   - No other sender is seen to wait longer than those did, and get its receipt. Storage may be slow whatever the
+//     load. A window then closes to one batch in vain, and takes nearly all from the senders that were being served.
 //   - The node itself has processors enough. To refuse a small batch costs it nearly what saving does, and the
 //     batch comes back. When starved nodes kept windows, they saved fewer batches and no fewer senders timed out.
 //
@@ -32,6 +35,10 @@ const (
 	slowLead = 3
 	// Senders are being harmed if lostShare of them have given up over about the last harmSpan, and more than one has.
 	lostShare, leastLost, harmSpan = 1.0 / 3, 1.5, 4 * time.Second
+	// A sender has outwaited another if it waited this many times as long. Those with the same timeout differ a little.
+	outwaitFactor = 1.1
+	// A batch was stuck if its sender waited stuckFactor times as long as the last slow one took to be saved.
+	stuckFactor = 1.25
 	// A window aims for batches to take half as long as those senders waited. That aim doubles with each relaxEvery
 	// in which none is harmed: the window must widen again even if batches stay slow, since the cause may not be the load.
 	relaxEvery = time.Minute
@@ -53,12 +60,16 @@ type congestion struct {
 type flow struct {
 	inFlight int
 	// lead is by how many the slow batches outnumber the quick ones.
-	// firstSlow and lastSlow are when such were saved, since it was last zero.
+	// firstSlow and lastSlow are when such were saved, since it was last zero, and the last took slowTook.
 	lead                int
 	firstSlow, lastSlow time.Time
+	slowTook            time.Duration
 	// lost and delivered count the senders that gave up and that got receipts. They decay from countedAt.
 	lost, delivered float64
 	countedAt       time.Time
+	// longest is about the longest recent wait that ended in a receipt, which was at longestAt.
+	longest   time.Duration
+	longestAt time.Time
 
 	// window is the most batches in flight, or zero for any number.
 	window float64
@@ -107,13 +118,16 @@ func (f *flow) count(now time.Time, lost, delivered float64) {
 	f.lost, f.delivered, f.countedAt = f.lost*kept+lost, f.delivered*kept+delivered, now
 }
 
+func outwaits(wait, other time.Duration) bool { return wait.Seconds() > outwaitFactor*other.Seconds() }
+
 func (f *flow) noteLost(began, now time.Time) {
 	waited := now.Sub(began)
-	if waited < slowBatch {
+	if waited < slowBatch || outwaits(f.longest, waited) && now.Sub(f.longestAt) <= calmAfter {
 		return
 	}
 	f.count(now, 1, 0)
-	queued := f.lead > 0 && f.lastSlow.After(began) && f.lastSlow.Sub(f.firstSlow) >= slowBatch
+	queued := f.lead > 0 && f.lastSlow.After(began) && f.lastSlow.Sub(f.firstSlow) >= slowBatch &&
+		waited.Seconds() < stuckFactor*f.slowTook.Seconds()
 	if f.lost < max(leastLost, lostShare*(f.lost+f.delivered)) || !queued && f.window == 0 {
 		return
 	}
@@ -128,6 +142,12 @@ func (f *flow) noteSaved(began, now time.Time, crowd int, awaited bool) {
 	took := now.Sub(began)
 	if awaited {
 		f.count(now, 0, 1)
+		if !outwaits(f.longest, took) || now.Sub(f.longestAt) > calmAfter {
+			f.longest, f.longestAt = took, now
+		}
+		if outwaits(took, f.patience) {
+			f.window = 0
+		}
 	}
 	if took < slowBatch {
 		f.lead = max(f.lead-1, 0)
@@ -135,7 +155,7 @@ func (f *flow) noteSaved(began, now time.Time, crowd int, awaited bool) {
 		if f.lead == 0 {
 			f.firstSlow = now
 		}
-		f.lead, f.lastSlow = min(f.lead+1, slowLead), now
+		f.lead, f.lastSlow, f.slowTook = min(f.lead+1, slowLead), now, took
 	}
 	if f.window == 0 {
 		return

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -145,6 +146,49 @@ func TestNoBatchIsRefusedWhereThatWouldNotHelp(t *testing.T) {
 					t.Errorf("%+v", got)
 				}
 			})
+		})
+	}
+}
+
+// SP1: the store is slow whatever the load, so no window can save the hasty senders, and the others must not pay for trying.
+func TestHastySendersDoNotGetPatientOnesRefused(t *testing.T) {
+	const gap, length = 400 * time.Millisecond, time.Minute // which keeps under maxSaves
+	for _, patientFrom := range []time.Duration{0, 15 * time.Second} {
+		simtime.Test(t, func(t *testing.T) {
+			fleet := runningFleet(t, 1, Config{}, func(context.Context) error { time.Sleep(1500 * time.Millisecond); return nil })
+			var hasty sync.WaitGroup
+			hasty.Go(func() { openLoad{gap * 3 / 2, 0, patientFrom + 2*length, always(1200 * time.Millisecond)}.send(t, fleet) })
+			time.Sleep(patientFrom + gap/3)
+			// Those that come late find a window, which ends when one of them has got through.
+			if got := (openLoad{gap, patientFrom, length, always(time.Minute)}).send(t, fleet); got.refused+got.lost > 0 {
+				t.Errorf("patient senders from %v on: %+v", patientFrom, got)
+			}
+			hasty.Wait()
+		})
+	}
+}
+
+// SP1: every other batch goes to a dead shard, and the rest are slow but in time.
+func TestADeadShardDoesNotGetSlowBatchesForOthersRefused(t *testing.T) {
+	for _, patience := range []time.Duration{2 * time.Second, 4 * time.Second, 15 * time.Second} {
+		simtime.Test(t, func(t *testing.T) {
+			c := congestion{flows: map[shard.TenantID]*flow{}}
+			var senders sync.WaitGroup
+			defer senders.Wait()
+			for i := range 300 {
+				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				leave, err := c.enter(ctx, acme.ID, 15*time.Second)
+				if err != nil {
+					cancel()
+					t.Fatalf("with senders that wait %v, batch %d got: %v", patience, i, err)
+				}
+				senders.Go(func() {
+					defer cancel()
+					time.Sleep([]time.Duration{1500 * time.Millisecond, 15 * time.Second}[i%2])
+					leave(i%2 == 0)
+				})
+				time.Sleep(200 * time.Millisecond)
+			}
 		})
 	}
 }
