@@ -161,6 +161,9 @@ func (a *advance) listChanges() error {
 		if after.Generation != to.Generation {
 			return fmt.Errorf("%w: shard %d was loaded again", errLostTrack, to.Shard)
 		}
+		if droppedBetween(after, to) {
+			return fmt.Errorf("%w: the dataset was dropped", errLostTrack)
+		}
 		for _, c := range between(changes[to.Shard], after.Position, to.Position) {
 			if c.block != nil {
 				a.blocks = append(a.blocks, scan.Part{Snapshot: after, Block: c.block, Within: sql.AllTime})
@@ -430,6 +433,7 @@ func (a *advance) moveCutoff(parts []scan.Part, dense []sql.Range) []scan.Part {
 			width = max(width, wider)
 		}
 	}
+	opened.Min = max(opened.Min, floorOf(a.new.snapshots)) // After a long pause, retention has passed the old cutoff.
 	for _, d := range a.demands {
 		if d.extentIn(a.new).live {
 			a.edit(d.view).open(opened, width)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
@@ -116,8 +117,8 @@ func (m *Manager) compare(ctx context.Context, q *query) (agrees bool, err error
 	if err != nil || len(got.Failures)+len(want.Failures) > 0 {
 		return false, errors.Join(err, errNoAudit)
 	}
-	if want.Partial == nil {
-		return got.Partial.Empty(), nil
+	if want.Partial == nil { // A partial with no rows need not be Empty: it may hold an index of no groups.
+		want.Partial = engine.NewPartial(q.job.Plan, q.job.Memory)
 	}
 	slot := q.job.CPU.Slot()
 	defer slot.Release()

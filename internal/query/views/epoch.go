@@ -95,6 +95,11 @@ func floorOf(snapshots []scan.Snapshot) int64 {
 	return floor
 }
 
+// droppedBetween reports whether a shard heard of a drop between two of its snapshots. No view can follow that.
+// Panes keep expired rows for as long as floorOf leaves them out, and a drop ends the shard's expiry. Its delete
+// does not subtract those rows, since it may come later, or not at all in a shard that had left the read set.
+func droppedBetween(a, b *scan.Snapshot) bool { return a.Settings.LastDrop != b.Settings.LastDrop }
+
 func (e *epoch) indexOf(s logtypes.Shard) int {
 	return slices.IndexFunc(e.snapshots, func(snapshot scan.Snapshot) bool { return snapshot.Shard == s })
 }

@@ -175,6 +175,9 @@ func (q *query) readingOf(s *state, changes [][]change) *reading {
 		if base.Position > at.Position {
 			*at = *base
 		}
+		if droppedBetween(base, at) {
+			return nil
+		}
 		for _, change := range between(changes[i], base.Position, at.Position) {
 			if change.block == nil {
 				return nil // The panes have rows that this delete hides.
