@@ -79,6 +79,9 @@ type wholeAnswer struct {
 	positions []shard.ShardPosition
 	alerts    []shard.Alert
 	warnings  []string
+	// checked is when it was found to follow no gap. The next gap counts from there, and not from
+	// the end of the evaluation, which would hide any pause of the node in between.
+	checked time.Time
 }
 
 func newRunner(ctx context.Context, d *directory, id shard.RuleID) *runner {
@@ -237,9 +240,9 @@ func (r *runner) run() {
 	default:
 		e.metrics.evaluations.WithLabelValues("whole").Inc()
 		r.slow, r.problem, r.failures = time.Since(began) > slowAfter, "", 0
-		r.latest, r.answered, r.unwatched = answer, time.Now(), false
+		r.latest, r.answered, r.unwatched = answer, later(r.answered, answer.checked), false
 		r.setUnrecorded(false)
-		r.overdue.Reset(s.unknownAfter())
+		r.overdue.Reset(time.Until(r.answered.Add(s.unknownAfter())))
 		r.due.Reset(r.untilNext())
 	}
 }
@@ -321,6 +324,7 @@ func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
 	}
 	markAmbiguous(answer.alerts, rule.Alerts, columns, s.labels)
 
+	answer.checked = time.Now()
 	peers := r.directory.peerStatus()
 	r.mu.Lock()
 	gap, restart := r.gap(s, peers), r.unwatched || rule.Error != ""

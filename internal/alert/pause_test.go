@@ -1,0 +1,74 @@
+package alert
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// oneRow answers every query with a row.
+type oneRow struct{ Queries }
+
+func (oneRow) Query(context.Context, query.Tenant, query.Request) (*query.Answer, error) {
+	return &query.Answer{Columns: []query.Column{{Name: "n"}}, Rows: [][]value.Value{{value.Int(1)}}}, nil
+}
+
+// pausingLog holds up the caller that has just read that a rule has an alert, once.
+type pausingLog struct {
+	log.Log
+	pause func()
+}
+
+func (l pausingLog) Inspect(ctx context.Context, s logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
+	answer, position, err := l.Log.Inspect(ctx, s, question)
+	q := shard.AskRules{}
+	if _, asking := shard.Ask(ctx, l.Log, s, &q); asking == nil && len(q.Rules) > 0 && len(q.Rules[0].Alerts) > 0 {
+		l.pause()
+	}
+	return answer, position, err
+}
+
+// SN4. The only evaluator is paused for an hour, just after it has recorded that an alert is pending.
+func TestAPauseAtTheEndOfAnEvaluationIsAGap(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		ctx, quiet := t.Context(), slog.New(slog.DiscardHandler)
+		view := control.NewView(logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() }), []cluster.Member{{Name: "q", Role: cluster.Query}}, quiet)
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() { view.Run(ctx, control.Watchers{}) })
+		tenant, err := control.NewAdmin(view, 1).PutTenant(ctx, "t", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) })
+		e := &Evaluator{cfg: Config{Log: logs, View: view, Queries: oneRow{}}, clock: clock{trueClock{}}, logger: quiet}
+		e.metrics = newMetrics(e, prometheus.NewRegistry())
+		r := sendingRule{newRunner(ctx, &directory{evaluator: e}, shard.RuleID{Tenant: tenant.ID, Name: "r"}), t, logs}
+		r.rule, r.due, r.overdue = new(shard.Rule), time.NewTimer(0), time.NewTimer(0)
+		r.add(&shard.PutRule{Rule: r.id, TenantName: "t", Seen: 1 << 40, Definition: `{"sql": "SELECT 1", "every": "10s", "for": "5m"}`})
+
+		e.cfg.Log = pausingLog{logs, sync.OnceFunc(func() { time.Sleep(time.Hour) })}
+		for range 3 {
+			r.directory.decided = time.Now()
+			r.run()
+			time.Sleep(time.Second)
+		}
+		if alerts := r.settled().Alerts; len(alerts) != 1 || alerts[0].Firing {
+			t.Errorf("got %+v, want one that is pending: the hour without an answer does not count", alerts)
+		}
+	})
+}
