@@ -51,15 +51,20 @@ func (z *sizes) seriesOf(reach int64) *series {
 }
 
 // buildName keeps one build from reading another's results, since a release may mend what a plan means.
-// A build from an archive of the source, or with uncommitted changes, has no revision that tells it from others.
 var buildName = sync.OnceValue(func() string {
 	build := version.Current()
 	name := build.Version + " " + build.Revision
-	if build.Revision == "unknown" || strings.HasSuffix(build.Version, "+dirty") {
+	if !namesItsSource(build) {
 		name += " " + programDigest()
 	}
 	return name
 })
+
+// namesItsSource reports whether a build's version and revision tell it from others. They don't for one with uncommitted
+// changes, or from an archive of the source. Unpacked within another repository, that has its revision, but no version.
+func namesItsSource(build version.Build) bool {
+	return build.Revision != "unknown" && build.Version != "(devel)" && !strings.HasSuffix(build.Version, "+dirty")
+}
 
 // programDigest tells the running program from any other. If that can't be read, no other process shares the digest.
 func programDigest() string {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -37,6 +38,15 @@ func TestBuildsWithoutARevisionShareNoSlices(t *testing.T) {
 		out, err := child.CombinedOutput()
 		if err != nil || strings.Contains(string(out), own) != wantSame {
 			t.Errorf("this program has the %s %s printed %s, %v", own, path, out, err)
+		}
+	}
+}
+
+// SN5. The second is what Go records for an archive that was unpacked within another repository.
+func TestAnotherRepositorysRevisionDoesNotNameABuild(t *testing.T) {
+	for name, want := range map[string]bool{"v1.2.3": true, "(devel)": false, "v1.2.3+dirty": false} {
+		if got := namesItsSource(version.Build{Version: name, Revision: "e410af49"}); got != want {
+			t.Errorf("got %v for the version %s", got, name)
 		}
 	}
 }
