@@ -55,6 +55,10 @@ func TestAViewKeepsNoExpiredRowsOfADroppedDataset(t *testing.T) {
 	c.must(c.resize(2))
 	c.send(events(10, 0))
 	stalled.Store(false)
+	c.eventually("a plain scan answers", func() bool { // It may share a read that has failed.
+		_, err := c.try(Request{SQL: text, NoResultCache: true})
+		return err == nil
+	})
 
 	c.untilServed(text, "[[10 45]]", 0)
 }
