@@ -35,3 +35,5 @@ B's memory and C's disk are the same in both, and a cut looks like a freeze from
 2. A is cut off. C pledges to B, and C's disk is copied. B freezes and is replaced, A returns, and records are committed. C starts on the copy, B's first process thaws, and the two reach nobody else.
 
 These are the same to B and C too, and the first must cost only time. In the second, two of the three replicas have gone back to a moment at which they were the log's working majority: B with its memory, and C by its disk. That is "a majority rolled back together", which the failure model says can't be detected. With either of them current, nothing is lost.
+
+**The simulator's default seeds.** The fix reshuffled the runs with changing members, and the first 60 seeds no longer reached a full disk, which the test's check of its own coverage demands. The default became 240, which includes those 60. No promise had failed in any of them.

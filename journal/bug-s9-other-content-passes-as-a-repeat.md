@@ -4,7 +4,7 @@
 - Kind: lost data
 - Test: `TestChosenContentDoesNotPassAsARepeat`, `TestSearchedContentDoesNotPassAsARepeat` and `TestAResendAcrossAnUpgradeIsADuplicate` in internal/ingest, `TestStoredHistoryOfWholeHashes` in internal/shard, `TestAKeysContentIsComparedByItsWholeHash` in internal/control; the stored clusters in test/stored show that old keys are still known
 - Cost: SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. A remembered key takes 24 more bytes in memory and 28 in a snapshot, so the default of `remembered_keys` is 23% lower where memory bounds it, and a backup holds about 3 million keys for each shard in place of 5. A new section in shard records; the protocol is `shardlog-rpc/5`
-- Upgrade: The protocol is `shardlog-rpc/5`, so this build can't run beside an earlier one: stop every host, and then start the new build. Earlier builds can't read its receipts, so there is no way back.
+- Upgrade: Earlier builds can't read this one's receipts, so there is no way back.
 
 ## How it showed
 
