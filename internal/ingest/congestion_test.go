@@ -157,7 +157,9 @@ func TestHastySendersDoNotGetPatientOnesRefused(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
 			fleet := runningFleet(t, 1, Config{}, func(context.Context) error { time.Sleep(1500 * time.Millisecond); return nil })
 			var hasty sync.WaitGroup
-			hasty.Go(func() { openLoad{gap * 3 / 2, 0, patientFrom + 2*length, always(1200 * time.Millisecond)}.send(t, fleet) })
+			hasty.Go(func() {
+				openLoad{gap * 3 / 2, 0, patientFrom + 2*length, always(1200 * time.Millisecond)}.send(t, fleet)
+			})
 			time.Sleep(patientFrom + gap/3)
 			// Those that come late find a window, which ends when one of them has got through.
 			if got := (openLoad{gap, patientFrom, length, always(time.Minute)}).send(t, fleet); got.refused+got.lost > 0 {
