@@ -8,24 +8,21 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
-| [CK2](bug-ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer. `TestARepeatSparesBatchesFromAfterTheRecovery` is expected to fail | New sections in shard records (34 to 37), and a second receipt for each keyed delete in each shard but the home. After a loss or a restore, some datasets refuse deletes and drops under unknown keys: UUIDv7 keys for 5 minutes, and others for a key window (at least an hour) more |
+| [CK2](bug-ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail | New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). A few datasets refuse UUIDv7 keys too, for 5 minutes |
 | [K3](bug-k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | partly fixed | 696b331 | `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard; expected to fail: `TestStampsNeverFollowAMajorityThatStaysWrong` in internal/log/sim | After all log nodes' machines were restarted together, expiry can be late for as long as they were off or idle, and for 10 minutes at most |
-| [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` and `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem` in internal/retention, `TestStoredHistoryOfSparing` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard; `TestGivenUpBlocksOutlastADeleteOfOtherEvents` in internal/retention is expected to fail | a new kind of shard record, which a recovery appends to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s |
-| [CK5](bug-ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | partly fixed | 68f199a | `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat` and `TestABackupThatFindsNoCutIsStillWhole` in internal/backup. `TestALostBatchThatIsSentAgainStaysDeleted` in internal/writer is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots three times. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s |
+| [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard; `TestGivenUpBlocksOutlastADropOfAnotherDataset` in internal/retention is expected to fail | two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent |
+| [CK5](bug-ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | partly fixed | 68f199a | `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat`, `TestABackupFindsACutOrFails`, `TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut` and `TestARefusedRunLeavesNoStates` in internal/backup. `TestALostBatchThatTellsItsAgeStaysDeleted` and `TestAnOldKeyIsNotRefusedWithoutCause` in internal/writer. `TestALostBatchThatIsSentAgainStaysDeleted` there is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots four times and fails. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s. After an accepted loss, a lost batch whose UUIDv7 is older than a delete that outlived it is refused, even if that took none of its events, and must be sent under a new key. New sections in shard records (47 and 49) |
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
-| [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | partly fixed | 95a474a | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; expected to fail: `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` in internal/writer | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. Each call is remembered in one more entry, for 2 minutes. New fields in shard and control records |
-| [RB1](bug-rb1-what-rounding-still-decides.md) | Rounding can still decide a query whose quotients are aggregated or pass through a subquery | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` and `TestWhatRoundingStillDecidesAboveDistinct` (expected to fail) in internal/relational; for the part that is fixed, `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients that is compared or computed with has a second one beside it, which about doubles its scan. |
-| [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | 740f380 | `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain`, `TestTheEndsOfADeletedRuleSpareItsNamesake`, and the expected failure `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, in test/alerts | for two hours after a rule last recorded an answer, each of its Alertmanager targets costs two reads of the log every 20 s, and a call if an alert has ended. An Alertmanager is also called for up to two hours after its rule was deleted or it was removed, so it would end a like alert that another cluster sends under the same tenant and rule names. |
-| [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate` there | Only a node that has stalled or is starved pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. |
-| [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | e00c70e | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api; `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory is expected to fail | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress |
-| [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | 58592d5 | `TestTenantsTogetherCannotFillAShardWithFieldNames` in internal/ingest; `TestTenantsTogetherCannotFillAShardWithDeletes` there is expected to fail | Once all tenants' field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for names that are new to that shard, although it is under its own limits, and even if its dataset has them in other partitions. Such a tenant's batches with new fields ask the shard one more question |
-| [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver; expected to fail: `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut` in internal/ingest | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. |
-| [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries` and `TestUpkeepHasRoomBesideSeveralTenantsQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` there is expected to fail | An eighth of the working memory is kept for views' steps, so beside large queries small ones are left an eighth, not a quarter |
+| [RB1](bug-rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. |
+| [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | c208c6c | `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go and internal/shard/watch_test.go; `TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET` in test/alerts is expected to fail | Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`. |
+| [CM8](bug-cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | partly fixed | ae67e3c | `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure` there is expected to fail | an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute |
+| [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there | Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open. |
+| [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest; expected to fail: `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
+| [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
 | [RD2](bug-rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
-| [NB3](bug-nb3-deleted-blob-comes-back.md) | A deleted blob came back when a node that had missed the delete returned | false comfort | partly fixed | f8dc2d3 | `TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt` in internal/blob/blobserver, `TestHeldDeletesOutlastTimeAndRestarts` in internal/blob/volume; `TestHeldDeletesHaveNoBound` there is expected to fail | a new file `DELETES` of up to 16 MiB in a blob node's folder while a peer is away |
-| [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
+| [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, `TestALimitHoldsAgainSoonAfterASilentShardAnswers`, `TestASilentShardStopsNoWriteThatMayBeUnderTheLimit`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | While a shard is silent, its tenants that write are surveyed every 10 s. Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
 | [K8](bug-k8-checker-under-race-on-four-cores.md) | `TestPromises` fails under `-race` on four cores | test | open | 6b1bd39 | `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on all its cores | none |
-| [ND5](bug-nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | partly fixed | 09fb5dd | `TestWritesWaitLongerThanReadsForASilentNode` in internal/proxy | a write that waits on a paused ingest node gets its 503 after 8 s, not 3 |
+| [ND5](bug-nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | partly fixed | 09fb5dd | `TestWritesWaitLongerThanReadsForASilentNode`, `TestAWriteWaitsForAStarvedNodeAndNotForAPausedOne`, `TestAScrapeWaitsForAStarvedNodeUnlessItsCallerCannot` and `TestPatienceLastsOnlyWhileANodeIsStarved` in internal/proxy, `TestAStarvedProcessIsToldFromAPausedOne` in internal/pressure | a write that waits on a paused ingest node gets its 503 after 8 s, not 3. Through `up`, a call or a scrape waits up to 30 s for a node that is starved of processors |
 
 ## Closed
 
@@ -43,6 +40,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [B16](bug-b16-scrub-starts-over.md) | The scrub started over at each restart | lost data | fixed | 073efeb | `TestTheScrubGetsThroughANodeThatRestarts` in internal/blob/blobserver | one small unsynced write every 10 s during a pass |
 | [CK4](bug-ck4-backup-pruned-after-an-accepted-loss.md) | The next backup after an accepted loss pruned the only copy of what was given up | lost data | fixed | 3056e29 | `TestABackupOfRecordsThatWereGivenUpIsNotPruned` in internal/backup | after such a loss, backups fail until they are given a new place |
 | [CK7](bug-ck7-stale-retention-after-an-accepted-loss.md) | After an accepted loss, a retention that had been lengthened expired events that survived | lost data | fixed | 17da947 | `TestARetentionThatMayBeStaleIsHeldUntilSomeoneEndsTheHold` and `TestAHomeThatHasLostNothingVouchesForTheRetention` in internal/retention, `TestStoredHistoryOfAHeldRetention` in internal/shard | after an accepted loss nothing expires in the datasets whose home went back, until their retention is put again or confirmed; reconciling writes a record for each of them; sections 44 and 45 of the shard format, which earlier builds refuse |
+| [CM1](bug-cm1-short-block-in-s3-is-trusted.md) | A backup to S3 relied on a block that had been cut short | lost data | fixed | cc3b0ce | `TestABlockThatWasCutShortInABucketIsCopiedAgain` in internal/backup | none |
+| [CM2](bug-cm2-late-removal-takes-its-replacement.md) | A removal that S3 carried out late took a part of a finished backup | lost data | fixed | cc3b0ce | `TestALateRemovalTakesNoMendedBlock` and `TestAStateThatIsSupersededLeavesItsNameAlone` in internal/backup | A manifest may have the field `revisions`, and earlier builds refuse such a backup as of a newer format. Superseded states stay until the run prunes |
 | [E1, S4, A8, C2](bug-e1-s4-a8-c2-first-try-after-its-repeat.md) | The first try of a drop, a PUT or a delete struck after its repeat | lost data | fixed | 696b331 | `TestAFirstTryNeverStrikesAfterItsRepeat` in internal/writer, `TestALateFirstTryUndoesNoLaterCall` in internal/control, `TestALateDeleteSparesALaterDefinition` in internal/alert, `TestTimeAndLateTries` in test/contract | A call that changes nothing now writes a record. A call that a later one on the same thing overtakes gets 503. Commands that change things are refused on a machine whose clock is over an hour slow, as batches were. New fields in shard and control records |
 | [E2](bug-e2-drop-ignores-its-where.md) | A drop that was given a condition erased the whole dataset | lost data | fixed | 8f4d8b4 | `TestAPI/unasked` in test/contract | none |
 | [E3](bug-e3-revoking-dot-dot.md) | Revoking the token `..` dropped the tenant | lost data | fixed | 8f4d8b4 | `TestRedirectsAreNotFollowed` and `TestNamesCannotLeaveTheirPath` in client, `TestAPI/unasked` in test/contract | none |
@@ -84,11 +83,21 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RN1](bug-rn1-late-word-of-a-lost-drop.md) | Late word of a drop that had been given up made a later restore clear the dataset | lost data | fixed | 2e314e0 | `TestLateWordOfALostDropClearsNothing` in internal/writer | After an accepted loss, reconciling writes a record for every dataset whose home went back, 64 at a time. It used to skip those of one partition without a retention. Widening a dataset whose name was dropped before asks each new shard one more question |
 | [RS1](bug-rs1-late-word-of-a-lost-drop-from-two-nodes.md) | Late word of a lost drop still cleared a restored dataset if two nodes had paused | lost data | fixed | c314ab0 | `TestLateWordOfALostDropFromTwoNodesClearsNothing` in internal/writer | Widening a dataset whose name was dropped before asks its home one more question for each new shard that has had the dataset |
 | [S9](bug-s9-other-content-passes-as-a-repeat.md) | Other content under a used key could pass as a repeat | lost data | fixed | 073381a | `TestChosenContentDoesNotPassAsARepeat`, `TestSearchedContentDoesNotPassAsARepeat` and `TestAResendAcrossAnUpgradeIsADuplicate` in internal/ingest, `TestStoredHistoryOfWholeHashes` in internal/shard, `TestAKeysContentIsComparedByItsWholeHash` in internal/control; the stored clusters in test/stored show that old keys are still known | SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. A remembered key takes 24 more bytes in memory and 28 in a snapshot, so the default of `remembered_keys` is 23% lower where memory bounds it, and a backup holds about 3 million keys for each shard in place of 5. A new section in shard records; the protocol is `shardlog-rpc/5` |
+| [SC1](bug-sc1-late-settings-of-a-lost-dataset.md) | Late settings of a dataset that had been given up stayed in a shard of the next one | lost data | fixed | 0705008 | `TestLateSettingsOfALostDatasetDoNotReachTheNext` in internal/writer | Widening a dataset asks each new shard one more question, and writes one more record to each that has never had it. It does not begin until all of those answer. After an accepted loss, reconciling also writes a record for each name whose home has lost the dataset altogether |
+| [SG3](bug-sg3-repeat-refused-by-a-drop.md) | A delete struck the next dataset after a drop had made its repeat 404 | lost data | fixed | 81261f1 | `TestAFirstTryNeverStrikesAfterADropRefusedItsRepeat` in internal/writer | A delete whose dataset is dropped while it is being checked takes 2 s more to get its 404, and counts against `definition_changes_per_minute`, as other such refusals do |
+| [SG4](bug-sg4-delete-during-a-drop.md) | A delete without a key that came during a drop struck the next dataset | lost data | fixed | 395bd2f | `TestADeleteDuringADropSparesTheNextDataset` in internal/writer | A delete without a key gets 503, and must be sent again, if a drop of a dataset with several partitions ends just while it is being written |
+| [SJ3](bug-sj3-writers-stopped-after-a-recovery.md) | Go writers that had only waited out a recovery stopped for good | lost data | fixed | ce656d8 | `TestABatchThatWaitedOutARecoveryGetsANewKey` in client, `TestOnlyAnOutdatedBatchIsCalledUnsaved` in internal/ingest, `TestAnErrorSaysIfItsBatchIsUnsaved` in internal/api | One more member in an error, `unsaved` |
+| [SK2](bug-sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | fixed | 695685d | `TestARequestForSeveralIndexesIsTooLargeAsAWhole` and `TestSmallDocumentsAreNotRefusedForErrorsThatTheyLack` in internal/api/elastic | Where one of several indexes has 1 MiB or more, the costliest is saved before the others begin. A shipper that does not split a request on 413 still loses one that can't fit, and now with its other indexes |
+| [SL1](bug-sl1-drop-answered-before-it-was-finished.md) | A drop could be answered before it was finished, and then take later batches | lost data | fixed | 759cae8 | `TestADropIsAnsweredOnlyOnceItIsFinished` and `TestAChangeIsAnsweredOnlyOnceAllShardsHaveIt` in internal/writer | The repeat of a drop or a `PUT` under a key reads the dataset's home once more |
+| [SL2](bug-sl2-delete-refused-while-another-try-had-begun.md) | A delete got 404 although another try had begun, and that took later events | lost data | fixed | f0b3da1 | `TestADeleteIsNotRefusedWhileAnotherTryMayHaveBegunIt` in internal/writer | A delete with a key gets 503 in place of its refusal if its home can't be read just then. One without a key does if what it lacked appears during its wait, and the same delete has lately been made |
 | [W2, W3](bug-w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
 | [W6, M8, L2](bug-w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
 | [A15](bug-a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
-| [CK1, CK6](bug-ck1-ck6-drop-in-some-shards-only.md) | After an accepted loss or a restore, dropped events stayed in some shards for good | wrong answer | fixed | f12d92f | `TestADropReachesTheShardsThatLackIt` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer, `TestAShardThatIsBehindADropIsReadAgain` in internal/backup | New sections in shard records (34 and 36). A backup that races a drop or a change of width, and finds no consistent cut, reads the shards that are behind again, twice at most, and homes up to 16 times more |
+| [CK1, CK6](bug-ck1-ck6-drop-in-some-shards-only.md) | After an accepted loss or a restore, dropped events stayed in some shards for good | wrong answer | fixed | f12d92f | `TestADropReachesTheShardsThatLackIt` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer, `TestAShardThatIsBehindADropIsReadAgain` in internal/backup | New sections in shard records (34 and 36) |
 | [CK8](bug-ck8-repeats-refused-without-cause.md) | After an accepted loss, the repeat of a delete was refused although no event could have come after it | wrong answer | fixed | 1ccf9d1 | `TestARepeatIsNotRefusedWithoutCause` in internal/writer | none |
+| [CM3](bug-cm3-repeat-saves-refused-items.md) | Another try of a bulk request saved items that had been refused | wrong answer | fixed | 7cdfe7f | `TestARepeatSavesNoItemThatWasRefused`, `TestNoTrySavesAnItemThatAnotherWasRefused`, `TestARefusalOfAWholeRequestVoidsTheTryThatIsUnderWay`, `TestARepeatCreatesNoDatasetThatWasRefused`, `TestNoTrySavesARefusedIndexOnceItIsADataset` and `TestTriesThatRaceAreAllToldTheSame` in internal/api/elastic | A new shard record (Forgo, kind 41), which earlier builds can't read. One is written for each part or index that a quota refuses whole, and beside saved items it takes a key, even past `remembered_keys`. A resend within about a second of a whole refusal may get 503. A shard hashes each batch's key once more. A request with several indexes first reads from the log twice for each, and so needs their homes, until its node has known them all for a key window and 4 minutes. It gets 503 if one is made and widened meanwhile |
+| [CM4](bug-cm4-cut-export-over-http-1-0.md) | An export that was cut short ended cleanly over HTTP/1.0 | wrong answer | fixed | adaaccc | `TestAReplyOverHTTP10EndsInOrderOnlyIfItIsWhole` in internal/proxy | none |
+| [CM5](bug-cm5-dropped-fields-stay-in-former-shards.md) | A dropped dataset's field names used up the quota for good | wrong answer | fixed | 305342b | `TestADropFreesTheFieldNamesOfShardsThatHadLeft` in internal/retention | Each retention worker that follows a shard which a dataset has left reads that dataset's home every 20 s, until it is dropped or grows back |
 | [E9](bug-e9-login-settings.md) | A time zone or an isolation level given at login was neither refused nor honoured | wrong answer | fixed | 18aeb36 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire; `TestPostgres/session_zone` in test/postgres; `TestAgainstPostgreSQL/session_zones` in test/reference | a JDBC session outside UTC is refused some statements that would have been right, such as those with a `date` parameter, and keeps no plans. |
 | [E11](bug-e11-prepared-numbers-as-text.md) | A statement prepared before a field's first event sent its numbers as text | wrong answer | fixed | 18aeb36 | `TestPostgres/text_for_want_of_a_type` in test/postgres | A prepared statement over a field of mixed types is planned twice when its rows are all of one type. |
 | [E12](bug-e12-client-escapes-arrays.md) | The Go client's `Write` changed the strings inside arrays | wrong answer | fixed | 8f4d8b4 | `TestWriteAddsNoEscapes` in client | none |
@@ -110,6 +119,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NR4](bug-nr4-salvaged-batches-have-no-keys.md) | A batch that a checkpoint brought back after an accepted loss counted twice if it was sent again | wrong answer | fixed | e7b5767 | `TestASalvagedBatchThatIsSentAgainCountsOnce`, `TestASalvageKnowsThatACheckpointHasTooFewKeys`, `TestKeysThatASalvagedBatchMayHaveHadAreRefused` and `TestABackupKeepsTheRefusalOfSalvagedKeys` in internal/writer, `TestACheckpointEndsWithTheLatestKeys` in internal/retention | each checkpoint takes one more question, which reads through the shard's receipts, and is up to about 300 KB larger. A new section (27). A dataset that gets back more batches than the checkpoint has keys for refuses unknown keys for up to a key window and 5 minutes |
 | [NR8](bug-nr8-evidence-from-another-cluster.md) | A restored cluster's nodes could take their control state from the original's | wrong answer | fixed | 8b1ad55 | `TestANodeTakesNoEvidenceFromAnotherClusters` in internal/api | one header on calls between nodes |
 | [NR12](bug-nr12-old-history-confirms-a-reader.md) | A replica that had been given up told readers of the new history that nothing was new | wrong answer | fixed | 04dd8e7 | `TestReplicasThatWereGivenUpConfirmNoReaderOfTheNewHistory` in internal/log/sim | none |
+| [NT2](bug-nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | fixed | 8a3610b | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` and `TestAChangeOutlastsTheFirstTryOfTheCallBeforeIt` in internal/writer, `TestAFirstTryThatWasHardlyHeldUpUndoesNoLaterCall` in internal/control, `TestAFirstTryThatWasHardlyHeldUpSparesALaterDefinition` in internal/alert | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. A change of a setting, a limit, a member, a rule or a dashboard waits until 2 s after the last call without a key that set the same one, so a script without keys changes one thing once a second. Each change reads from the log once more to learn that. Each call is remembered in up to three more entries, for 2 minutes. New fields in shard and control records |
 | [NX3](bug-nx3-more-sql-differs.md) | More SQL that silently differed from PostgreSQL's | wrong answer | fixed | 6a7f2b9 | `TestAgainstPostgreSQL/conditions` in test/reference | four more forms are refused |
 | [Q5](bug-q5-deleted-rows-stay-in-a-cached-result.md) | A refused charge of memory left deleted rows in a cached result | wrong answer | fixed | 4925200 | `TestARefusedChargeGivesAnErrorOrTheExactResult` in internal/engine, `TestWhicheverCallFailsAnswersAreExactOrRefused` in internal/query | none |
 | [Q6](bug-q6-min-of-times-and-numbers.md) | `min` of times and numbers depended on the order of blocks | wrong answer | fixed | 4925200 | `TestAnExtremeOfMixedTypesIsTheSameInAnyOrder` in internal/engine | One more comparison for each value in `min` and `max`. |
@@ -134,6 +144,16 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [S2, C3, C5](bug-s2-c3-c5-late-tries.md) | A node that woke after the key window saved old tries again | wrong answer | fixed | 696b331 | `TestALateTryNeverCountsAgain` in internal/ingest, `TestWhatWaitedToBeAcceptedIsDatedBeforeTheStall` and `TestOnlyConnectionsWithARequestUnderWayStayOld` in internal/api, `TestAProxyPassesOnHowLongARequestHasWaited` in internal/proxy | A write that is held up for 2 minutes gets 503, as does an upload that goes on for that long after a stall. After a stall of a second, connections in use are closed. New sections in shard records |
 | [S3, C1](bug-s3-c1-own-clock.md) | Times of arrival and now() came from the node's own clock | wrong answer | fixed | 696b331 | `TestEventsArriveAtTheAgreedTime` in internal/ingest, `TestTheTimeIsRightOrUnknownHoweverSlowTheLogIs` in internal/clock, `TestTimeAndLateTries` in test/contract | Each node asks the log for the time once a second. With one log clock wrong and another log node down, a node that restarts refuses, and the others do after an hour |
 | [S7, S12, S8, NP6, NP7](bug-s7-s12-s8-drops.md) | A drop was left half done, was undone, or left its expiry and fields behind | wrong answer | fixed | 696b331 | `TestADropThatIsCutOffIsWholeOrNothing`, `TestAutoscalingDoesNotBringADroppedDatasetBack`, `TestAChangeThatMustNotCreateLosesToADrop`, `TestANewDatasetInheritsNoFields` and `TestANewDatasetInheritsNoExpiry` in internal/writer, `TestAWorkerFinishesADrop` in internal/retention | A new section in shard records |
+| [SC3](bug-sc3-a-call-that-finds-its-job-done.md) | A first try without a key could undo a later call that had found its job done | wrong answer | fixed | fe4a4c6 | `TestACallThatFindsItsJobDoneIsNotUndone` in internal/writer and internal/control, `TestADefinitionThatIsFoundInPlaceIsNotUndone` in internal/alert | A call on a dataset, a rule or a dashboard that changes nothing reads from the log twice more. It waits for up to 2 s if two callers have just raced on the same thing, one without a key. A new section in `NoteCall` |
+| [SG1](bug-sg1-narrowing-beside-a-drop.md) | A new dataset could inherit the fields of the one that was dropped under its name | wrong answer | fixed | 0207d48 | `TestANarrowingBesideADropLeavesNothingToTheNextDataset` in internal/writer | A Narrow record has a new section (tag 50), which earlier builds can't read. One that meets a change of settings is void, and empty shards leave the read set a round later |
+| [SG2](bug-sg2-distinct-over-named-fields.md) | A rule's `SELECT DISTINCT` lost its keys where a subquery named the fields | wrong answer | fixed | f129575 | `TestGroupingKeysOfDistinctOverNamedFields` in internal/sql | none |
+| [SJ1](bug-sj1-a-restore-could-not-be-replayed-in-order.md) | After a restore, calls that were sent again in their old order were refused | wrong answer | fixed | e5e68cc | `TestARestoreIsReplayedInItsOldOrder` in internal/writer | After a restore, the repeat of a delete or a drop takes the events of a batch whose UUIDv7 is older than its own, even if that was first sent later, as by a sender that makes its keys long before it uses them |
+| [SM1](bug-sm1-ties-of-equal-operands-refused.md) | A top N by z-score, deviation or share was refused if two rows had the same value | wrong answer | fixed | 4c3befe | `TestATieOfEqualOperandsIsAnswered` and `TestATieOfDifferentOperandsIsRefused` in internal/relational; `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` in test/reference | 64 bytes of the query's memory for each different recurring decimal in such a key, and in each column that it is computed from. |
+| [SM2](bug-sm2-rounding-at-the-edge-of-a-frame.md) | Rounding decided whether a row at the edge of a frame of `RANGE` was in it | wrong answer | fixed | e9daf41 | `TestRoundingDecidesNoEdgeOfAFrame` in internal/relational | two more rows are looked at for each edge |
+| [SN1](bug-sn1-a-view-brings-back-expired-rows-after-a-drop.md) | After a drop, a view could count expired rows of the dropped dataset in the next one | wrong answer | fixed | 9f30f6b | `TestAViewKeepsNoExpiredRowsOfADroppedDataset` in internal/query | A drop has the dataset's views built again, and each node that had some logs one warning |
+| [SN2](bug-sn2-a-pane-over-expired-times.md) | After a pause longer than retention, a view opened panes over expired times | wrong answer | fixed | 9f30f6b | `TestAnAdvanceOpensNoPaneOverExpiredTimes` in internal/query | none |
+| [SN4](bug-sn4-a-pause-at-the-end-of-an-evaluation.md) | A pause at the end of an evaluation counted towards an alert's `for` | wrong answer | fixed | cd0dd87 | `TestAPauseAtTheEndOfAnEvaluationIsAGap` in internal/alert | A rule's two periods count from before its answer is recorded, so a slow log can make it unknown that much sooner |
+| [SN5](bug-sn5-another-repositorys-revision.md) | Builds from archives within another repository shared saved slices | wrong answer | fixed | 8d3e8f4 | `TestAnotherRepositorysRevisionDoesNotNameABuild` in internal/query/views | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
 | [W1](bug-w1-long-values-in-deletes.md) | A delete's pattern gave up on long values | wrong answer | fixed | 9418ea5 | `TestADeleteIsExactHoweverLongTheValue` in internal/sql, `TestNoWrongZeros` in test/contract | none |
 | [W4, W5, E5, E6, Q8](bug-w4-w5-e5-e6-sql-differs.md) | SQL gave other rows than PostgreSQL, also in deletes | wrong answer | fixed | 18aeb36 | `TestAgainstPostgreSQL` (conditions, known cases, generated deletes) in test/reference, `TestPostgres/dates_as_parameters` in test/postgres, `TestStoredDeletesKeepTheirMeaning` in internal/sql | A new SQL dialect. Some statements that ran with a warning are 400. Saved slices are made again, since fingerprints now hold the dialect. `coalesce(field, '0')` asks every shard for the field's type, and `round(avg(x))` has a second aggregate. |
 | [W8](bug-w8-timestamp-fields.md) | Events with `@timestamp` got their time of arrival | wrong answer | fixed | 9418ea5 | `TestTimestampFieldsStandInForTime` and `TestArrowTimestampFieldsStandInForTime` in internal/event | none |
@@ -141,11 +161,15 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [A9](bug-a9-strangers-fill-the-log.md) | A stranger filled the data disk with log lines | security | fixed | 6db47e4 | `TestStrangersCannotFillTheLog` in internal/api, `TestALogIsRotatedWhileItsNodeWrites` in internal/launch | the HTTP server logs one complaint a second at most |
 | [A17, L13](bug-a17-l13-stale-views.md) | A view of the control log could go stale for good, and keep a revoked token good | security | fixed | c77b942 | `TestARevocationReachesAViewWhoseSubscriptionIsSilent` in internal/control, `TestAnIdleSequencerFindsOutThatItsLogHasMoved` in internal/log/sim, `TestStatusDoesNotCallANodeWithAStaleViewReady` in internal/api | each node reads the control log's end once a second, and each idle sequencer confirms its epoch once a minute |
 | [A19](bug-a19-token-checked-too-early.md) | A revoked token could act minutes later, through a request that it held open | security | fixed | 696b331 | `TestTimeAndLateTries` in test/contract | One more lookup for each request with a body |
+| [CM7](bug-cm7-rule-calls-a-hosts-front.md) | An alert rule could call the port of `host --listen` | security | fixed | acd57bc | `TestARuleCannotNotifyAHostsFront` in test/contract, `TestAFrontRefusesItsOwnClustersNotifications` in internal/proxy | notifications have one more header, `Shardlog-Sender`; the port of `--listen` can't be notified on any of the cluster's hosts |
 | [E7](bug-e7-not-found-taken-for-success.md) | A revocation or a drop that did nothing exited 0 | security | fixed | 696b331 | `TestNotFoundIsNeverSuccessAndEveryTryHasOneKey` in client, `TestARepeatIsToldWhatItsFirstTryDid` in internal/control | none |
 | [NA1](bug-na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | fixed | 728235c | `TestOnlyTheNodeThatWasMeantIsSentAToken` in internal/api | without TLS, one more round trip for each new HTTP connection between the parts of a cluster |
 | [NK1](bug-nk1-given-up-blocks-outlast-their-erasure.md) | Given-up blocks outlasted an erasure that should have ended their sparing | security | fixed | d9dd9fd | `TestGivenUpBlocksOfADatasetThatWasDroppedBeforeTheRecoveryAreErased`, `TestAStandbyErasesGivenUpBlocksWithoutWaitingForItsTurn` and `TestDeadShardsHideNoErasureInALiveOne` in internal/retention | a dataset that was dropped since the earliest time that a shard may have lost, even before the recovery, ends the sparing of that shard's given-up blocks; a standby retention worker also asks every shard each 30 s while it spares any |
 | [RA2](bug-ra2-field-names-with-one-hash.md) | Field names with the same hash counted as one against the quotas | security | fixed | 073381a | `TestChosenFieldNamesDoNotCountAsOne` in internal/shard | a SHA-256 for each name when a block's fields are admitted, and 16 bytes for each in the shard's answer in place of about 9 |
 | [S5](bug-s5-conditions-on-log-disks.md) | A delete's condition stayed in the log nodes' files | security | fixed | c77b942 | `TestErasure` in test/contract, `TestARetiredReplicasRecordsLeaveTheFiles` in internal/log/core | a log node rewrites its files within the hour after a replica has moved away |
+| [SD1](bug-sd1-delete-without-garbage-is-never-erased.md) | A delete's condition stayed in a shard that had nothing else to collect | security | fixed | f300d49 | `TestADeleteThatLeavesNoGarbageIsErased` in internal/retention | none |
+| [SJ2](bug-sj2-a-listing-filled-a-query-node.md) | A tenant's Alertmanager could fill a query node's memory with its list of alerts | security | fixed | eba7774 | `TestAListingTakesMemoryInProportionToItsBytes` and `TestATenantReadsOneLongListingAtATime` in internal/alert/notify | A node reads a tenant's listings of over 1 MiB one at a time |
+| [SO1](bug-so1-stand-bys-collect-orphans-late.md) | While the first retention worker was down, deleted events outlasted erase_within in an orphan | security | fixed | ae67e3c | `TestAStandByCollectsAnOrphanInTimeForTheShortestErasure` in internal/retention | up to three workers search for recent orphans every minute, where one did, and the others every 3 and 5 minutes |
 | [A1](bug-a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted; a statement such as `SELECT n AS update, k AS set, (n+1)` is refused until those names are quoted |
 | [A4](bug-a4-http2-replies-that-nobody-takes.md) | A stranger killed any node with 2.5 MB of HTTP/2 | crash | fixed | 6db47e4 | `TestRepliesThatNobodyTakesAreBounded`, `TestABodyIsNotReadAheadWhileItsTokenIsChecked`, `TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api | one more frame for each reply over HTTP/2 |
 | [A12](bug-a12-patterns-with-many-groups.md) | One match of a pattern with many groups took 500 MB and could not be stopped | crash | fixed | 8fd5e1e | `TestPatternsAreBoundedInGroupsAndClasses` in internal/sql | a pattern whose steps times used groups pass 262,144, or with over 512 large classes, is refused |
@@ -157,6 +181,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NA6](bug-na6-largest-bodies-pass-the-budget.md) | The largest bodies passed a small budget, and OTLP and batches were counted apart | crash | fixed | 4ed0e53 | `TestLargestBodyOnSmallNode` in internal/ingest, `TestTwoBudgetsDoNotEachAdmitAHugeRequest` in internal/ingest/memory | a node with a small budget refuses a body that it has no room for |
 | [NA7](bug-na7-scrapes-at-once.md) | A stranger's scrapes of /metrics took a quarter of a node's memory and all its processors | crash | fixed | 495a841 | `TestScrapesAtOnceShareAGatheringThatIsNoOlderThanThey` in internal/api | a node's /metrics is always in the text format |
 | [NA8](bug-na8-broken-http2-connections-stay-in-memory.md) | A stranger's broken HTTP/2 connections stayed in memory for three minutes | crash | fixed | a2f6ef8 | `TestABrokenConnectionLeavesNoMemoryBehind` in internal/api | an idle HTTP/2 connection is closed without a GOAWAY |
+| [NA9](bug-na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | fixed | 3af927c | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time |
 | [NA10](bug-na10-alertmanager-bodies-multiply.md) | One rule's call to an Alertmanager could take gigabytes | crash | fixed | 120e7ff | `TestAnAlertmanagersBodyIsNeverHeldWholeAndItsNamesStayShort` in internal/alert/notify | such a body is encoded twice, the first time for its length |
 | [NP9](bug-np9-calls-that-change-nothing.md) | A tenant can grow a shard's state without limit, by calls that change nothing | crash | fixed | 5c41dee | `TestCallsThatChangeNothingHaveALimit` in test/contract and internal/ingest, `TestACallThatChangesNothingIsCharged` in internal/alert, `TestNoFloodKeepsACallFromBeingRemembered` in internal/shard | Calls on datasets, rules and dashboards get 429 past `definition_changes_per_minute`, whether or not they change anything |
 | [NV1](bug-nv1-unfinished-dashboards.md) | Unfinished dashboards filled an ingest node's memory | crash | fixed | e00c70e | `TestADashboardsBodyCountsAgainstItsTenant` in internal/api | none |
@@ -166,8 +191,10 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [Q3](bug-q3-one-query-fills-many-dictionaries.md) | One count(DISTINCT) over many fields filled a dictionary for each | crash | fixed | 472e922 | `TestDictionariesThatFillTogetherKeepToTheBudget` in internal/query/scan | none |
 | [Q4](bug-q4-scratch-of-concurrent-scans.md) | Ordinary queries at once took a node to six times its memory, in scratch tables | crash | fixed | 472e922 | `TestAllScansShareOneBoundOnTheirTables` and `TestALongJunctionReusesItsBuffers` in internal/engine/vector | scans that find the shared room taken evaluate each row, which is slower |
 | [Q7](bug-q7-remembered-plans.md) | Remembered queries kept their plans, charged as 4 KiB each | crash | fixed | 4ed0e53 | `TestViewsKeepOnlySoManyLargePlans` in internal/query | none |
+| [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | fixed | 707c941 | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestGreedyTenantsLeaveRoomForSmallOnes` in internal/shard | Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward |
 | [S10](bug-s10-pending-deletes-outside-the-home-shard.md) | Only the home shard bounded its pending deletes | crash | fixed | 25abcf0 | `TestPendingDeletesAreCountedInEveryShard` in internal/ingest | none |
 | [S13](bug-s13-dropped-datasets-stay-in-the-shards.md) | Dropped datasets stayed in every shard that they had touched, without bound | crash | fixed | 25abcf0 | `TestWhatDroppedDatasetsLeaveInTheShardsIsLimited` in internal/ingest | a new quota; where a tenant has enough names to reach it, widening a dataset first reads up to 256 shards |
+| [SL3](bug-sl3-refusals-took-unbounded-keys.md) | Refused bulk items took keys and memory that no limit saw | crash | fixed | 7cdfe7f | `TestRefusalsCountAgainstTheKeysThatATenantMayHave` and `TestRequestsThatSaveNothingLeaveLittleInTheShards` in internal/api/elastic | Past 16,384 indexes in a minute that quotas refuse whole and that get no receipt, a tenant's bulk requests with another get 503 from that node |
 | [T3](bug-t3-planning-outside-the-budget.md) | Costly constants were worked out outside the scheduler and the budget | crash | fixed | 4ed0e53 | `TestPlanningIsCharged` in internal/sql | none |
 | [T4](bug-t4-blocks-that-decode-to-gigabytes.md) | A block that decoded to 3.6 GB killed query nodes and compactors | crash | fixed | 4ed0e53 | `TestTextIsChargedByItsDecodedSize` in internal/query, `TestRunsGoByDecodedTextAndByFields` in internal/compactor/plan | none |
 | [T6](bug-t6-flipping-partitions.md) | Flipping partitions appended every remembered key again | crash | fixed | 4ed0e53 | `TestChangingBackAndForthWritesEachKeyOnce` and `TestChangesOfPartitionsAreLimited` in internal/ingest | none |
@@ -218,6 +245,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RV2](bug-rv2-a-repeated-key-took-quadratic-time.md) | A rule that repeated a key's name took quadratic time and memory | hang | fixed | f7e2364 | `TestGroupingKeysReadAnOutputOnce` in internal/sql | none |
 | [S6, C4, B17](bug-s6-c4-b17-workers-clocks.md) | Background work stopped, or orphans stayed, after a clock was wrong or stamps trailed | hang | fixed | 696b331 | `TestWorkGoesOnAfterTheClockIsSetBack` and `TestAWorkerRestsWhileStampsTrailAndThenCatchesUp` in internal/retention, `TestBlobsAreNotNamedByAWallClockThatJumps` in internal/writer | A shard with work ahead is looked at every 30 s |
 | [S11](bug-s11-handover-starts-over.md) | A repartition could go on for ever, since every waiting ingest node began it again from the first page | hang | fixed | b9c0454 | `TestALongHandoverFinishes` in internal/writer | a new section in the Open record, and one more question for each shard that gives up keys. Whoever takes over a stalled handover first waits 1 to 2 s |
+| [SC2](bug-sc2-creates-take-turns-at-slow-shards.md) | Many datasets that were made at once on slow shards got 503, though under every limit | hang | fixed | fa6a3b0 | `TestManyDatasetsAreMadeAtOnceWhileShardsAreSlow` in internal/ingest | A create beside a silent shard that has queued behind others may be refused one survey later than before |
+| [SK1](bug-sk1-aged-keys-keep-batches-out.md) | Keys that had aged out kept a full log node refusing batches | hang | fixed | b088951 | `TestKeysThatHaveAgedOutKeepNoBatchOut` in internal/ingest | A log node no longer counts keys that have aged out but are not yet forgotten. It holds those on top of its bound until the shard's next batch or `Release` |
+| [SP1](bug-sp1-a-window-refused-senders-that-were-being-served.md) | With slow storage, a congestion window refused the senders that were being served | hang | fixed | bcf0b7f | `TestHastySendersDoNotGetPatientOnesRefused` and `TestADeadShardDoesNotGetSlowBatchesForOthersRefused` in internal/ingest | In a true overload a window aims at the timeout of the most patient senders, so more of the hasty ones time out. With a third of them hasty, a simulated overload acknowledged about 65% of what fits, where it was 91%, and none without windows. |
 | [T1](bug-t1-costly-rows-outlive-their-timeout.md) | Costly expressions over one value outlived their timeout and stopped all queries | hang | fixed | 4ed0e53 | `TestOneRowCanBeCancelled` and `TestOneRowCannotPileUpStrings` in internal/sql | none |
 | [T2](bug-t2-costly-deletes-stop-compaction.md) | Costly deletes stopped all compaction | hang | fixed | 4ed0e53 | `TestWhichConditionsANewDeleteMayHave` in internal/sql, `TestACostlySearchStopsAndItsTenantGoesToTheSlowQueue` in internal/compactor | none |
 | [T5](bug-t5-field-names-fill-a-shard.md) | One tenant's field names made a shard's state too large to checkpoint | hang | fixed | 4ed0e53 | `TestFieldNamesAreCountedOverAllShards` and `TestFieldBytesAreCountedOverAllDatasets` in internal/ingest | none |
@@ -229,10 +259,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [A14](bug-a14-commands-do-not-fail-over.md) | `status` and other commands did not fail over from a silent node | false comfort | fixed | 9aef578 | `TestACallFailsOverFromASilentAddress` in client | a command may take 15 s for each silent address |
 | [B11](bug-b11-removed-cache-files-stay-open.md) | A query node kept removed cache files open, so deleted events stayed on its disk | false comfort | fixed | 20f4e29 | `TestARemovedFileIsClosedThoughItsFolderIsNeverSynced` in internal/disk | none |
 | [B13](bug-b13-files-skipped-at-start.md) | Files that could not be read at start were forgotten, with the deleted events in them | false comfort | fixed | 073efeb | `TestFilesSkippedAtStartAreReadLater` and `TestAFileThatStaysUnreadableIsRemovedOnceReplaced` in internal/blob/blobserver | one flag in the reply to a comparison |
+| [CM6](bug-cm6-status-green-while-deletes-fail.md) | Status was green while S3 refused deletes | false comfort | fixed | b38f703 | `TestAStoreThatRefusesDeletesIsAProblem` in internal/retention | none |
 | [F1](bug-f1-status-green-with-a-broken-store.md) | `status` called every node ready with wrong S3 credentials, with full disks, and with blocks missing | false comfort | fixed | 00b3f82 | `TestStatusTellsTheTruthOfTheBlobStore` and `TestStatusShowsWrongCredentialsForARealS3Server` in test/contract, and `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | a probe of S3 every 15 s from each node, and a listing of each shard's blobs every 20 s |
 | [F2, F3](bug-f2-f3-metrics.md) | Counters of bad outcomes did not exist until they first counted, and `up`'s `/metrics` alternated between nodes | false comfort | fixed | 868acd1 | `TestMetricsAreWholeFromTheStart` in test/contract | none |
 | [M4](bug-m4-status-while-logs-are-short.md) | `status` succeeded while logs were a replica short | false comfort | fixed | c77b942 | `TestLogsAreUnsafeUntilARemovedVoterIsReplaced` and `TestTransfersOfLeadershipAreNotCalledUnsafe` in internal/log/sim, `TestStatusTakesAStorageNodesWordOnlyByTheCurrentList` in internal/api | operators wait for repair and for moves |
 | [NB1](bug-nb1-erasure-counted-afresh.md) | A blob node that restarted every few minutes never erased deleted bytes | false comfort | fixed | 073efeb | `TestErasureIsNotPutOffByRestarts` in internal/blob/volume | after a crash, the segments that were open are rewritten at once |
+| [NB3](bug-nb3-deleted-blob-comes-back.md) | A deleted blob came back when a node that had missed the delete returned | false comfort | fixed | a5ac222 | `TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt` in internal/blob/blobserver, `TestHeldDeletesOutlastTimeAndRestarts`, `TestHeldDeletesHaveNoBound` and `TestStoredDeletesThatWereSpilled` in internal/blob/volume | While a peer is away, a blob node keeps 16 bytes on disk for each delete, in new files `DELETES` and `DELETES.N`. Past 524,288 of them, each put and each copy that repair compares takes about 20 small reads in each of a few files |
 | [NB5](bug-nb5-cache-files-that-fail-to-go.md) | A query node forgot cache files that it had failed to remove | false comfort | fixed | 5a603e6 | `TestFilesThatCouldNotBeRemovedAreTriedAgain` in internal/query/blockcache | nothing is cached on disk until an earlier process's files are gone |
 | [NK2](bug-nk2-shards-left-without-the-required-list.md) | A recovery or a removal could succeed although shards still took blobs by an old list | false comfort | fixed | 380081f | `TestANodeThatHasJustStartedRestoresALostRequireList` and `TestAPlainRemovalFinishesAForcedOneThatFailedHalfway` in internal/api | reconciling waits until its ingest node has read the control log, and appends a record to every shard if a blob node was ever removed; repeating the removal of a blob node does the latter too, and so needs every shard |
 | [NP14](bug-np14-no-page-for-unverified-tokens.md) | No alert fired for queries that a node refused because it could not verify tokens | false comfort | fixed | 6b1bd39 | the case of `ShardlogCallsUnavailable` in deploy/prometheus/rules_test.yml, which test/deploy runs, and `TestAQueryWhoseTokenCannotBeVerifiedIsCounted` in internal/api | one more alerting rule |
@@ -240,6 +272,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NR11](bug-nr11-backup-over-a-short-block.md) | A backup succeeded over a block that had been cut short, and could not be restored | false comfort | fixed | b67438b | `TestABlockThatWasCutShortIsCopiedAgain` in internal/backup | one `stat` for each block in a folder |
 | [NY4](bug-ny4-disk-cache-of-a-stopped-query-node.md) | A query node that was switched off kept deleted events in its disk cache | false comfort | fixed | 7a78ac8 | `TestTheFilesAreOfNoUseWithoutTheirProcess` in internal/query/blockcache | one pass of AES over each column that is written to the disk cache or read from it; a search of the files no longer shows whether the cache has dropped a column, so tests of that must go by the files' names |
 | [P2](bug-p2-status-green-in-an-outage.md) | `status` and `/readyz` were green while no batch could be saved | false comfort | fixed | 868acd1 | `TestANodeThatReachesNoLogIsDegraded` in internal/node, and `TestStatusTellsTheTruthOfTheBlobStore` in test/contract | none while the control log answers. Otherwise eight small questions a second from each ingest and query node |
+| [SK3](bug-sk3-one-fault-loses-spilled-deletes.md) | One failed read or damaged hash made a blob node forget many spilled deletes | false comfort | fixed | 4e6c167 | `TestARunsFaultCostsNoOtherDeletes` in internal/blob/volume | A file of spilled deletes is read twice when it is merged. One that is damaged stays as it is until the deletes are no longer held |
+| [SN3](bug-sn3-an-audit-blames-an-emptied-pane.md) | An audit reported a right view as wrong | false comfort | fixed | 9f30f6b | `TestAnAuditAcceptsAPaneThatDeletesHaveEmptied` in internal/query | none |
 | [K2](bug-k2-readiness-flickered.md) | Log nodes were not ready for an instant during a routine handover | test | fixed | 09fb5dd | `TestReadinessOutlastsAnElectionAndNoMore` in internal/log/logserver | none |
 | [K5, F6](bug-k5-tests-took-each-others-ports.md) | One test could take the port of another's dead node | test | fixed | 09fb5dd | `TestClaimedAddressesAreKeptFromOtherClusters` in internal/launch | none |
 | [K7, the log's five](bug-k7-log-fixes-without-tests.md) | Fixed bugs could be put back, and the tests passed | test | fixed | c77b942 | `TestARetirementIsObeyedUnlessALaterAttemptHasBegun`, `TestANodeNoticesThatItsOldestFileIsGone` and `TestASnapshotGoesOverEntriesThatAFollowerWithGapsMatches` in internal/log/core, `TestASoleVoterNeverLeadsOneEpochTwice` in internal/log/sim | none |
@@ -251,6 +285,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RH1](bug-rh1-sparing-tests-skipped-the-survey.md) | The tests of sparing no longer needed another shard's retention or erase_within | test | fixed | c868924 | `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention | none |
 | [RU1](bug-ru1-tests-on-a-suspended-machine.md) | Two tests failed when their machine was suspended for 7 s | test | fixed | ad90881 | `TestTheRecordsClockCountsASuspensionAndNeverGoesBack` in test/check/history | none |
 | [RU2](bug-ru2-put-races-the-removal-of-its-folder.md) | On an S3 server that keeps files, a put beside a delete failed, and a healthy node was unready | test | fixed | 6f2f7cd | `TestAPutSucceedsWhileItsNeighboursAreDeleted` in test/s3 | none |
+| [SC4](bug-sc4-a-fault-that-no-client-need-notice.md) | A run of `restart-beside-dead-log` alone was invalid when the cluster did well | test | fixed | d758626 | `go run ./test/check --faults restart-beside-dead-log --seed 1 --duration 0s` | None |
 | [W7](bug-w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
 | [A16](bug-a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
 | [F4, F5](bug-f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |
