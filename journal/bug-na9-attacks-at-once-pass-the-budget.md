@@ -37,7 +37,24 @@ For a `_bulk` the 413 is the whole request's, so that the shipper can split it (
 
 A `_bulk` of 63 MiB took a node of 256 MiB to 398 MiB. It now gets 413 there, at a peak of 212. At 512 MiB it is saved as before, at a peak of 401 against 433. Each is one run.
 
+## The attacks together, measured again
+
+One ingest and one query node, four shards, and budgets of 512 MiB. For 35 s, 9 to 14 tenants each ran one of the attacks in `test/check/hostile`, all at once, while waves of 2,500 HTTP/2 connections went to both nodes.
+Every run had `built-strings`, `long-texts`, `costly-constants`, `composite-statements`, `many-views` and `slow-bodies`. The cluster shared its cores with the attackers. Each row is one run, with the kernel's peaks in MiB:
+
+| Further attacks | Cores | Ingest | Query |
+| --- | --- | --: | --: |
+| `largest-bodies` twice, `costly-rows` | 4 | 412 | 469 |
+| `built-strings-cancelled`, `costly-functions`, `decoded-text`, `costly-alerts`, and a second `long-texts` and `slow-bodies` | 4 | 402 | 492 |
+| The same | 3, with `GOMAXPROCS=8` | 401 | 490 |
+| The same | 4, beside up to three other busy clusters | 430 | 483 |
+| The same | Likewise | 399 | 491 |
+| `built-strings-cancelled`, `costly-functions`, `decoded-text`, `costly-rows`, and more of those that build or parse long texts | 1, with `GOMAXPROCS=4` | 405 | 467 |
+| The same | 2, with `GOMAXPROCS=16` | 410 | 471 |
+
+No node passed its budget or exited, and no other role passed 262 MiB.
+
 ## What the budget does not cover
 
 The Go runtime's limit is soft, so garbage can pass it when the collector is short of processors: leave some room in a container's limit. Budgets under 128 MiB don't add up, and none under 512 MiB is promised.
-The query node, which reached 525 MiB once, is unchanged.
+The query node's limit for the collector is unchanged, at nine tenths of its budget. Its peak of 525 MiB did not come again in those seven runs, but the closest left only 20 MiB, so they don't show that it can't.

@@ -4,11 +4,17 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // putUntilFull sends what put makes, as often as it takes, until a log node has no room for it.
@@ -85,4 +91,67 @@ func TestTenantsTogetherCannotFillTheLogNodes(t *testing.T) {
 		me.must(me.DeleteRule(t.Context(), fmt.Sprint("r", i)))
 	}
 	me.awaitState("early", "firing")
+}
+
+// peakBytes returns the most that a node has had resident, or 0 where there is no /proc.
+func peakBytes(n *harness.Node) int {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
+	_, peak, found := strings.Cut(string(status), "VmHWM:")
+	if !found {
+		return 0
+	}
+	kib, _ := strconv.Atoi(strings.Fields(peak)[0])
+	return kib << 10
+}
+
+// RE1. A tenant that is alone is held only by its quotas, whose defaults are too large for this budget.
+// Those quotas bound what the nodes take, and the test stops as soon as one is over.
+// It is not parallel, since it would starve the other tests' clusters.
+func TestALoneTenantCannotFillALogNode(t *testing.T) {
+	if harness.Race() {
+		t.Skip("the race detector's memory is outside any budget")
+	}
+	isolate.ExpectFailure(t, "RE1", isolate.Limits{Memory: 1 << 30}, func(t *testing.T) {
+		// The peak comes with a snapshot, which --hurry brings forward.
+		c := harness.Start(t, "--no-restart", "--hurry", "--shards", "1", "--memory", "512MiB")
+		me := newTenant(t, c, "lone")
+		var events []string
+		for i := range 900 {
+			events = append(events, fmt.Sprintf(`{"service": "%01000d", "n": 1}`, i))
+		}
+		me.send(events...)
+		// A refusal would keep the promise, so the replies don't matter.
+		put := func(path string, i int, body string) {
+			_, _, _ = putOnce(t, fmt.Sprint(c.URL, path, i), me.token, body)
+		}
+		padding := strings.Repeat("x", 127<<10)
+		for i := range 100 {
+			put("/v1/alerts/firing", i, fmt.Sprintf(`{"every": "5s", "sql": %q}`, positiveSums))
+		}
+		var senders sync.WaitGroup
+		defer senders.Wait()
+		var over atomic.Bool
+		defer over.Store(true)
+		var next atomic.Int64
+		for range 8 {
+			senders.Go(func() {
+				// Dashboards are replaced again and again, so that the shard takes snapshots.
+				for !over.Load() {
+					i := int(next.Add(1))
+					if i < 1900 {
+						put("/v1/alerts/r", i, `{"every":"1d","sql":"SELECT count(*) AS n FROM d HAVING count(*) < 0 --`+padding[:31<<10]+`"}`)
+					} else {
+						put("/v1/dashboards/d", i%500, fmt.Sprintf(`{"a":"%d%s"}`, i, padding))
+					}
+				}
+			})
+		}
+		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			for _, n := range c.Nodes {
+				if peak := peakBytes(n); peak > 512<<20 {
+					t.Fatalf("%s took %d MiB of a budget of 512", n.Name, peak>>20)
+				}
+			}
+		}
+	})
 }
