@@ -50,6 +50,7 @@ type execution struct {
 	described map[string]*Dataset
 	large     map[*pg.SubLink]bool // see largeSubquery
 	doubles   map[field]bool       // see errNewDouble
+	coarse    bool                 // see sql.RowCompiler.AssumeCoarse
 	listed    *catalog.Database
 	onlyScan  bool
 }

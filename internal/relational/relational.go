@@ -151,6 +151,10 @@ func Run(ctx context.Context, req Request) (*Table, error) {
 		if errors.Is(err, errNewDouble) {
 			continue
 		}
+		if !x.coarse && sql.IsOfCoarseNumber(err) {
+			x.coarse, x.Kept = true, nil // The next run may have no such number, and a tie to answer.
+			continue
+		}
 		large, again := errors.AsType[*largeSubquery](err)
 		if !again {
 			return table, err

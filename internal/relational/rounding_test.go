@@ -49,6 +49,20 @@ func TestRoundingDecidesNoTotalOrKey(t *testing.T) {
 	}
 }
 
+func TestACoarseNumberIsRefusedOnlyNearATie(t *testing.T) {
+	const times = " FROM (VALUES (1799020800500000030), (1799020700000000513)) v (ns)"
+	for _, relation := range []string{"SELECT max(ns / 1e9) AS x" + times, "SELECT max(ns) / 1e9 AS x" + times, "SELECT ns * 1e-9 AS x" + times + " ORDER BY ns DESC LIMIT 1"} {
+		over := func(condition string) string { return "SELECT " + condition + " FROM (" + relation + ") t" }
+		for _, condition := range []string{"x < 1799020860", "x > 1799020799.999", "1799020900 - x > 60", "floor(x / 7) = 257002971", "x <> 5"} {
+			if _, table, err := run(t, over(condition)); err != nil || !table.Rows[0][0].Bool() {
+				t.Errorf("%s is not true: %v", over(condition), err)
+			}
+		}
+		mustHoldOrBeRefused(t, over("x > 1799020800.5"), over("x <> 1799020800.5"), over("1799020860.5 - x < 60"),
+			over("ceil(x * 2) = 3598041602"), over("sign(x - 1799020800.5) = 1"))
+	}
+}
+
 func TestATieOfEqualOperandsIsAnswered(t *testing.T) {
 	const rows = " FROM (VALUES (1, 5), (2, 5), (3, 1)) v (id, n)"
 	for name, statement := range map[string]string{

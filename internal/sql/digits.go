@@ -218,7 +218,7 @@ func (r exactRun) values(exprs []*Expr) []exactValue {
 // applyToRounded computes e in the usual way, from arguments that are rounded only now.
 func (r exactRun) applyToRounded(e *Expr, args []exactValue) value.Value {
 	over := *e
-	over.decides, over.cancels = false, false
+	over.decides, over.cancels, over.warnOfTie = false, false, 0
 	over.Args = make([]*Expr, len(args))
 	for i, arg := range args {
 		over.Args[i] = &Expr{Op: OpConst, Value: arg.rounded()}

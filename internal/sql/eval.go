@@ -64,6 +64,9 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	if e.fn == settled || e.fn == settledFormula || e.fn == settledTotal {
 		return e.evalSettled(row, w, m)
 	}
+	if e.fn == coarseness {
+		return e.evalCoarseness(row, m)
+	}
 	if e.fn == distinctNumber || e.fn == nearestNumber || e.fn == restOfNumber {
 		return e.evalDistinct(row, w, m)
 	}

@@ -100,6 +100,10 @@ type Expr struct {
 	zeroIsDoubtful bool
 	// typedBy has the typingFields of a RowCompiler's slot.
 	typedBy []*Expr
+	// A decision refuses a near tie if assumesCoarse is set, or one of the slots in coarseMarks holds 1. It does so by raising warnOfTie.
+	assumesCoarse bool
+	warnOfTie     Warnings
+	coarseMarks   []int
 	// filledFrom has the expressions whose values a RowCompiler's slot takes.
 	filledFrom []*Expr
 	// recurring says that one of those mayRecur.

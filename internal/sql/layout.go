@@ -76,10 +76,14 @@ func (l *layout) place(e *Expr) {
 			l.operands = append(l.operands, byte(arg.Declared.Kind), byte(arg.Declared.Scale))
 		}
 	}
+	e.Slots = append(e.Slots, e.coarseMarks...)
 	slices.Sort(e.Slots)
 	e.Slots = slices.Clone(slices.Compact(e.Slots))
 	if e.Op == OpIn || e.Op == OpByType || e.Op > OpNot {
 		e.Warn = l.warning(e)
+	}
+	if e.assumesCoarse || e.coarseMarks != nil {
+		e.warnOfTie = l.warning(&Expr{Op: OpCall, Name: "near_tie", Args: []*Expr{e}, fn: coarseTie})
 	}
 }
 
@@ -135,7 +139,7 @@ func (p *planner) finish() *Plan {
 	if slices.ContainsFunc(out.Columns, func(c Column) bool { return c.Expr != nil && c.Expr.Declared.HasReals() }) {
 		p.warnOfText(RealWarning)
 	}
-	var s settler
+	s := settler{marksCoarse: true}
 	out.Filter = s.whole(out.Filter)
 	for i, key := range out.Keys {
 		out.Keys[i] = s.whole(key)
@@ -167,6 +171,10 @@ func (p *planner) finish() *Plan {
 		for _, e := range results {
 			totalSizes(*e, add)
 			markRecurrence(*e, add)
+		}
+		marks := map[int]int{}
+		for _, e := range results {
+			s.markCoarseness(*e, marks, add)
 		}
 	}
 	out.SortedFields = sortedFields(&out)

@@ -96,13 +96,15 @@ type estimator struct {
 	unknown     int
 	// decides says that the bounds are for a decision, and compares that it is a comparison, which can afford wide ones.
 	decides, compares bool
+	// coarse has it take no approximate number for known.
+	coarse bool
 	// cancelled says that it has met a total whose terms cancel, and tooFewDigits that one is off by more than magnifiedSlack, or may not be the zero that it seems.
 	cancelled, tooFewDigits bool
 }
 
-// eval computes e again. With roundedDecimal raised, the decisions within it are not checked again too.
+// eval computes e again. With their warnings raised, the decisions within it are not checked again too.
 func (s *estimator) eval(e *Expr) value.Value {
-	w := roundedDecimal
+	w := roundedDecimal | (1<<maxSites - 1)
 	return e.eval(s.row, &w, s.m)
 }
 
@@ -111,6 +113,8 @@ func (s *estimator) of(e *Expr) estimate {
 	switch {
 	case e.Op == OpConst:
 		return estimateOf(e.Value)
+	case s.coarse && e.isApproximate():
+		return s.ofCoarse(e)
 	case s.approximate && e.isApproximate():
 		return s.ofApproximate(e)
 	case e.Op == OpSlot:
@@ -230,6 +234,9 @@ func (b *builder) noteRounding(e *Expr) {
 func (e *Expr) checked(result value.Value, row []value.Value, w *Warnings, m *Meter) value.Value {
 	if e.cancels {
 		return e.mended(result, row, w, m)
+	}
+	if e.warnOfTie&^*w != 0 && !result.IsNull() && m.Spend(nodeWork*int(e.steps)) {
+		*w |= e.warnOfTie.when(e.turnsOnCoarseDigits(row, m))
 	}
 	if !e.decides || *w&roundedDecimal != 0 && !e.takesAllDigits || result.IsNull() || !m.Spend(nodeWork*int(e.steps)) {
 		return result

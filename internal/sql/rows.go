@@ -49,6 +49,7 @@ func (c *RowCompiler) Slot(slot int, name string, like []*Expr) *Expr {
 		e.provenance, e.recurring = e.provenance|c.settler.visit(from).provenance, e.recurring || from.mayRecur()
 		e.quotient, e.rounds = cmp.Or(e.quotient, from.quotient), e.rounds || from.rounds
 	}
+	e.provenance |= coarse.when(c.settler.assumesCoarse && e.Declared.mayHaveFraction())
 	c.typeByFields(e, like)
 	if c.t.nodes == nil {
 		c.t.nodes = map[string]*Expr{}

@@ -56,6 +56,8 @@ const (
 	magnified
 	// reworked says that it drifts, and is more than one approximate number shifted or scaled by constants.
 	reworked
+	// coarse says that it may share its float64 with its neighbours, and that nothing has checked that.
+	coarse
 
 	// ofDrift are those that only an approximate numeric can have.
 	ofDrift = drifts | magnified | reworked
@@ -92,6 +94,8 @@ type settler struct {
 	// distinctSlots are those that needDistinct has found, and followed is where it has looked.
 	distinctSlots map[int]bool
 	followed      map[*Expr]bool
+	// marksCoarse and assumesCoarse choose between the two ways in coarse.go.
+	marksCoarse, assumesCoarse bool
 }
 
 // mayHaveFraction reports whether PostgreSQL may hold a value of this type as a numeric with places.
@@ -262,11 +266,13 @@ func (s *settler) operator(e *Expr) rounding {
 		r.approximate, changed = r.approximate || args[i].approximate, changed || args[i].expr != arg
 	}
 	made := *e
-	isDecision, isCaveat := e.compares() || e.cutsDigits() && !e.Declared.isFloat(), e.Op == OpCall && e.fn.caveat != nil
+	isDecision, isCaveat := e.isDecision(), e.Op == OpCall && e.fn.caveat != nil
 	// PostgreSQL has these only for numerics, so the type of a field's column makes no difference.
 	roundsNumeric := (e.isCall("round") || e.isCall("trunc")) && e.Declared.Kind == Numeric
 	// Beside a short constant, the decision checks its own arithmetic, and a mean that has too many digits is far from it.
 	matches := e.compares() && r.approximate && !slices.ContainsFunc(e.Args, isShortConstant)
+	// Whether two columns are equal may be found by hashing, which sees no near tie.
+	assumed := isDecision && r.approximate && r.has(coarse) && (!matches || e.Op >= OpLt && e.Op <= OpGe)
 	for i, arg := range args {
 		switch {
 		case (isDecision || isCaveat) && approximates > 1, e.cutsDigits() && arg.isTotal, roundsNumeric && r.approximate:
@@ -284,10 +290,11 @@ func (s *settler) operator(e *Expr) rounding {
 		case e.Op != OpIsNull && !e.passesOnDigits():
 			args[i] = s.used(arg)
 		}
-		if matches {
-			args[i] = s.distinct(args[i])
-		} else if isDecision {
-			s.needDistinct(args[i].expr)
+		if isDecision {
+			s.needDistinctUnlessWatched(args[i].expr, assumed)
+		}
+		if matches && !assumed {
+			args[i] = s.checkOwnArithmetic(args[i])
 		}
 		changed = changed || args[i].expr != arg.expr
 	}
@@ -303,7 +310,8 @@ func (s *settler) operator(e *Expr) rounding {
 	s.needsDigits = s.needsDigits || made.decidesUnannounced()
 	r.expr, made.approximate = e, isDecision && r.holdsApproximate
 	made.takesAllDigits = made.decides && roundsNumeric
-	if changed || made.takesAllDigits || made.decides != e.decides || made.approximate != e.approximate {
+	made.assumesCoarse = assumed
+	if changed || assumed || made.takesAllDigits || made.decides != e.decides || made.approximate != e.approximate {
 		made.Args, made.Slots, r.expr = make([]*Expr, len(args)), nil, &made
 		for i, arg := range args {
 			made.Args[i] = arg.expr
@@ -614,7 +622,7 @@ func (s *estimator) arithmetic(e *Expr) estimate {
 	a := s.of(e.Args[0])
 	between := s.unknown
 	b := s.of(e.Args[1])
-	if e.arithmeticOp() == OpSub && before < between && between < s.unknown && a.x == b.x && a.slack <= negligibleError {
+	if e.arithmeticOp() == OpSub && !s.coarse && before < between && between < s.unknown && a.x == b.x && a.slack <= negligibleError {
 		s.unknown = before
 		return estimateOf(value.Int(0))
 	}
@@ -681,7 +689,7 @@ func init() {
 
 // foldThreshold lets a scan compare a field with a subquery's value as it does with any constant, where that needs no check.
 func (e *Expr) foldThreshold() {
-	if e.Op < OpEq || e.Op > OpGe || e.Args[0].isConst() || e.Args[0].Declared.mayHaveFraction() || !readsNothing(e.Args[1]) {
+	if e.Op < OpEq || e.Op > OpGe || e.assumesCoarse || e.Args[0].isConst() || e.Args[0].Declared.mayHaveFraction() || !readsNothing(e.Args[1]) {
 		return
 	}
 	var w Warnings

@@ -10,8 +10,8 @@ import (
 // Grouping, sorting and x = max(x) take two numbers for equal if their float64s are. That goes wrong in three ways.
 //
 //  1. Different numbers have one float64, as ns / 1e6 has for times a nanosecond apart. So each number that can reach
-//     such a place, or a decision above its aggregate or subquery, is checked where it is computed, and the query is refused
-//     if it can't be told from its neighbours.
+//     such a place is checked where it is computed, and the query is refused if it can't be told from its neighbours.
+//     coarse.go has the rule for a decision above its aggregate or subquery.
 //  2. One number has different float64s, as the means of 0.1, 0.2, 0.4 and of 0.2, 0.2, 0.3 have. So a key that
 //     drifts is taken for the simple fraction that it is within its error of.
 //  3. Arithmetic over recurring decimals gives one number in different ways. PostgreSQL has cut each decimal after 16 to 20
@@ -22,7 +22,7 @@ import (
 const DistinctFunction = "distinct_number"
 
 var distinctNumber = &function{params: takes(tAny), eval: func(v, _, _ value.Value) value.Value { return v }, declares: likeArgument, caveat: &caveat{
-	sentence: "%s is grouped by, sorted by, compared or rounded, and has more than the 15 to 17 digits of a float64, so that different numbers could count as equal. " +
+	sentence: "%s is grouped by, sorted by, compared or rounded, and " + coarseSentence + ". " +
 		"Use the integer itself there and divide last, or cast it to float8"}}
 
 func init() {
@@ -46,6 +46,11 @@ func (e *Expr) IsDistinctNumber() bool { return e.fn == distinctNumber }
 // distinct returns r, which needs no more settling, for a place where it must not be mistaken for another number.
 func (s *settler) distinct(r rounding) rounding {
 	s.needDistinct(r.expr)
+	return s.checkOwnArithmetic(r)
+}
+
+// checkOwnArithmetic is distinct, but for the slots that r reads.
+func (s *settler) checkOwnArithmetic(r rounding) rounding {
 	if r.expr.Declared.mayHaveFraction() && r.expr.mayBeCoarse() && !readsNothing(r.expr) {
 		r.expr = s.wrap(r, DistinctFunction, distinctNumber)
 		s.done[r.expr] = r
