@@ -12,6 +12,8 @@ var release string
 // Build describes the running binary. What the build did not record is "unknown".
 type Build struct {
 	Version, Revision, GoVersion string
+	// Modified says that the source had uncommitted changes, which a version from the linker does not show.
+	Modified bool
 }
 
 // Current reads what the Go toolchain recorded.
@@ -25,6 +27,7 @@ func Current() Build {
 			if setting.Key == "vcs.revision" {
 				b.Revision = setting.Value
 			}
+			b.Modified = b.Modified || setting.Key == "vcs.modified" && setting.Value == "true"
 		}
 	}
 	if release != "" {

@@ -63,7 +63,7 @@ var buildName = sync.OnceValue(func() string {
 // namesItsSource reports whether a build's version and revision tell it from others. They don't for one with uncommitted
 // changes, or from an archive of the source. Unpacked within another repository, that has its revision, but no version.
 func namesItsSource(build version.Build) bool {
-	return build.Revision != "unknown" && build.Version != "(devel)" && !strings.HasSuffix(build.Version, "+dirty")
+	return !build.Modified && build.Revision != "unknown" && build.Version != "(devel)" && !strings.HasSuffix(build.Version, "+dirty")
 }
 
 // programDigest tells the running program from any other. If that can't be read, no other process shares the digest.

@@ -50,3 +50,10 @@ func TestAnotherRepositorysRevisionDoesNotNameABuild(t *testing.T) {
 		}
 	}
 }
+
+// ST3. The linker's version takes the place of the one that would have ended in +dirty.
+func TestAStampedVersionDoesNotHideUncommittedChanges(t *testing.T) {
+	if namesItsSource(version.Build{Version: "v1.2.3", Revision: "e410af49", Modified: true}) {
+		t.Error("a patched build would read the release's slices")
+	}
+}
