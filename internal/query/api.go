@@ -78,6 +78,10 @@ type Answer struct {
 	liveBlocks int64
 	// unknown lists the fields that the query named, and that no shard knows.
 	unknown []string
+	// miscased is one of those that differs only in case from a field in the snapshots that were scanned.
+	miscased string
+	// deciding has the types of the plan's Deciding fields, in the snapshots that were scanned.
+	deciding map[string]shard.Types
 }
 
 // DatasetReading is one dataset's part in an answer.

@@ -177,15 +177,11 @@ func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational
 	if err != nil {
 		return nil, err
 	}
-	fieldTypes, _, err := c.node.resolveNames(ctx, c.tenant.ID, statement, c.req.ReadTimeout) // Every name has its alias.
+	answer, err := c.node.resolveAndRun(ctx, c.tenant, req, statement, c.req.ReadTimeout) // Only types are open: every name has its alias.
 	if err != nil {
 		return nil, err
 	}
-	answer, err := c.node.run(ctx, c.tenant, req, statement, fieldTypes, c.req.ReadTimeout)
-	if err != nil {
-		return nil, err
-	}
-	err = c.node.refuseUnknown(ctx, shard.DatasetID{Tenant: c.tenant.ID, Name: scan.Dataset}, answer.unknown, req.UnknownFields, c.req.ReadTimeout)
+	err = c.node.refuseUnknown(ctx, shard.DatasetID{Tenant: c.tenant.ID, Name: scan.Dataset}, answer, req.UnknownFields, c.req.ReadTimeout)
 	if err != nil {
 		return nil, err
 	}

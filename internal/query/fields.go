@@ -1,10 +1,13 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -40,20 +43,73 @@ func (n *Node) describe(ctx context.Context, id shard.DatasetID, readTimeout tim
 	return reply, err
 }
 
-// resolveNames decides which of a statement's dotted names begin with a qualifier.
-// Every node then plans by that one decision. It needs every shard, also for a partial
-// answer: a shard that is missing may know a field by the whole name.
-func (n *Node) resolveNames(ctx context.Context, tenant TenantID, s *sql.Statement, readTimeout time.Duration) (resolved map[string]string, warnings []string, err error) {
+// maxResolutions bounds how often a statement runs because its fields changed. Each time takes a field's first batch or a drop.
+const maxResolutions = 8
+
+// resolveAndRun decides which of a statement's dotted names begin with a qualifier, and what types
+// its quoted literals take. Every node then plans by that one decision. It needs every shard, also
+// for a partial answer: a shard that is missing may know a field by the whole name.
+//
+// The decision comes from a read of its own, so a batch or a drop may lie between it and the scan's
+// snapshots, on either side if those are held. An answer therefore stands only if the fields in its own
+// snapshots lead to the same decision. Otherwise the statement runs again, by those fields.
+func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s *sql.Statement, readTimeout time.Duration) (*Answer, error) {
 	qualified := s.QualifiedNames()
 	if len(qualified) == 0 {
-		return nil, nil, nil
+		return n.run(ctx, tenant, req, s, nil, readTimeout)
 	}
-	reply, err := n.describe(ctx, shard.DatasetID{Tenant: tenant, Name: s.Dataset()}, readTimeout)
+	id := shard.DatasetID{Tenant: tenant.ID, Name: s.Dataset()}
+	fields, err := n.knownFields(ctx, id, readTimeout)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	resolved, warnings = writer.Fields(reply.Contents.Fields).Resolve(qualified)
-	return resolved, warnings, nil
+	for range maxResolutions {
+		resolved, _ := fields.Resolve(qualified)
+		answer, err := n.run(ctx, tenant, req, s, resolved, readTimeout)
+		if err != nil {
+			return nil, err
+		}
+		if answer.Partial {
+			// The scan can't speak for the shards that it missed, and the first read may be of a dataset that is gone.
+			fields, err = n.knownFields(ctx, id, readTimeout)
+			if err != nil {
+				answer.Release()
+				return nil, err
+			}
+			for name := range answer.deciding {
+				answer.deciding[name] |= fields[name]
+			}
+		}
+		maps.Copy(fields, answer.deciding)
+		if atScan, warnings := fields.Resolve(qualified); maps.Equal(atScan, resolved) {
+			answer.Warnings, answer.Resolved = append(answer.Warnings, warnings...), resolved
+			return answer, nil
+		}
+		answer.Release()
+	}
+	return nil, apierr.New(apierr.Unavailable, "the dataset's fields kept changing while the statement ran: try again")
+}
+
+func (n *Node) knownFields(ctx context.Context, id shard.DatasetID, readTimeout time.Duration) (writer.Fields, error) {
+	reply, err := n.describe(ctx, id, readTimeout)
+	if err != nil {
+		return nil, err
+	}
+	fields := writer.Fields{}
+	maps.Copy(fields, reply.Contents.Fields)
+	return fields, nil
+}
+
+// noteKnown takes in a reply's Known.
+func (a *Answer) noteKnown(plan *sql.Plan, known []shard.Types) error {
+	named := min(len(plan.Named), len(known))
+	if len(known) > named {
+		a.deciding = map[string]shard.Types{}
+		for i, types := range known[named:] {
+			a.deciding[plan.Deciding[i]] = types
+		}
+	}
+	return a.noteUnknown(plan, known[:named])
 }
 
 // noteUnknown warns of each of the plan's fields that the shards which were read lack,
@@ -65,6 +121,8 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 		if isObject {
 			name = object.Argument
 		}
+		miscased := types == leaf.Miscased
+		types &^= leaf.Miscased
 		switch {
 		case i >= len(plan.Named)-len(plan.GroupedAliases):
 			if types != 0 {
@@ -78,6 +136,9 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 		default:
 			a.Warnings = append(a.Warnings, fmt.Sprintf(`no event in the dataset has the field "%s", so it is NULL`, name))
 			a.unknown = append(a.unknown, name)
+			if miscased {
+				a.miscased = name
+			}
 		}
 	}
 	return nil
@@ -85,8 +146,8 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 
 // refuseUnknown returns the fault, if any, for fields that an answer found unknown.
 // Only now are the other fields' names fetched, since few queries get this far.
-func (n *Node) refuseUnknown(ctx context.Context, id shard.DatasetID, unknown []string, mode UnknownFields, readTimeout time.Duration) error {
-	if len(unknown) == 0 {
+func (n *Node) refuseUnknown(ctx context.Context, id shard.DatasetID, a *Answer, mode UnknownFields, readTimeout time.Duration) error {
+	if len(a.unknown) == 0 {
 		return nil
 	}
 	reply, err := n.describe(ctx, id, readTimeout)
@@ -94,11 +155,11 @@ func (n *Node) refuseUnknown(ctx context.Context, id shard.DatasetID, unknown []
 		return err
 	}
 	fields := writer.Fields(reply.Contents.Fields)
-	if name := fields.Miscased(unknown); name != "" {
+	if name := cmp.Or(fields.Miscased(a.unknown), a.miscased); name != "" { // A drop may have come since the scan.
 		return fields.Unknown(name, "")
 	}
 	if mode == UnknownIsError {
-		return fields.Unknown(unknown[0], "")
+		return fields.Unknown(a.unknown[0], "")
 	}
 	return nil
 }

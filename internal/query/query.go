@@ -105,20 +105,15 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 	if relational.Needed(statement) {
 		return n.compose(ctx, tenant, req, statement, readTimeout)
 	}
-	resolved, warnings, err := n.resolveNames(ctx, tenant.ID, statement, readTimeout)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := n.run(ctx, tenant, req, statement, resolved, readTimeout)
+	answer, err := n.resolveAndRun(ctx, tenant, req, statement, readTimeout)
 	if err != nil {
 		return nil, err
 	}
 	id := shard.DatasetID{Tenant: tenant.ID, Name: statement.Dataset()}
-	if err := n.refuseUnknown(ctx, id, answer.unknown, req.UnknownFields, readTimeout); err != nil {
+	if err := n.refuseUnknown(ctx, id, answer, req.UnknownFields, readTimeout); err != nil {
 		answer.Release()
 		return nil, err
 	}
-	answer.Warnings, answer.Resolved = append(answer.Warnings, warnings...), resolved
 	return answer, nil
 }
 
@@ -313,7 +308,7 @@ func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, err
 			a.Expired[r.Shard] = Expiry{r.Expiry.Position, r.Expiry.Before.Std()}
 		}
 	}
-	if err := a.noteUnknown(e.plan, reply.Known); err != nil {
+	if err := a.noteKnown(e.plan, reply.Known); err != nil {
 		return nil, err
 	}
 	return a, nil

@@ -54,8 +54,9 @@ func FormOf(text string) Form {
 	return f
 }
 
+// looksLikeTime is false of any number, however padded: what a statement asks about its fields' types depends on those.
 func looksLikeTime(s string) bool {
-	return len(s) >= len("2027-01-04") && s[4] == '-' && strings.Trim(s, "0123456789-+:.TZ ") == ""
+	return len(s) >= len("2027-01-04") && '0' <= s[0] && s[0] <= '9' && s[4] == '-' && strings.Trim(s, "0123456789-+:.TZ ") == ""
 }
 
 // Parse returns a statement for Fill, or nil. Then only parsing the original text

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -72,4 +73,14 @@ func FuzzForm(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) { checkForm(t, text) })
+}
+
+// ST2. A node that has seen a form before must ask for the same types as one that has not.
+func TestAPaddedNumberIsNotTakenForATime(t *testing.T) {
+	const text = "SELECT coalesce(n, '    -12345') FROM d"
+	form := FormOf(text)
+	direct, _ := Parse(text)
+	if got, want := form.Fill(form.Parse()).DecidingFields(), direct.DecidingFields(); len(want) == 0 || !slices.Equal(got, want) {
+		t.Errorf("its form asks about %q, and its text about %q", got, want)
+	}
 }

@@ -39,6 +39,8 @@ type Plan struct {
 	// GroupedAliases are the last of Named, which has them only so that the query can be refused if the dataset has such
 	// a field. GROUP BY has taken each for a column of the select list, where PostgreSQL prefers a field.
 	GroupedAliases []string
+	// Deciding are the fields whose known types decide how the statement's QualifiedNames are resolved.
+	Deciding []string
 
 	// If Grouped, the scan gives one row for each distinct value of Keys, and
 	// exactly one row if there are no Keys. Otherwise it gives a row for each

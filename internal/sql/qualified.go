@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -13,6 +14,18 @@ import (
 // QualifiedNames maps each dotted name that begins with the statement's dataset to
 // the field that it stands for if that beginning is a qualifier. See AsksType for its other entries.
 func (s *Statement) QualifiedNames() map[string]string { return s.qualifiedBy(s.dataset) }
+
+// DecidingFields returns, sorted, each field that one of the QualifiedNames may stand for or asks about.
+func (s *Statement) DecidingFields() (fields []string) {
+	for whole, short := range s.QualifiedNames() {
+		fields = append(fields, short)
+		if !AsksType(whole) {
+			fields = append(fields, whole)
+		}
+	}
+	slices.Sort(fields)
+	return slices.Compact(fields)
+}
 
 // QualifiedNames is [Statement.QualifiedNames] for the condition of a delete. It checks only the syntax.
 func QualifiedNames(condition, dataset string) (map[string]string, error) {

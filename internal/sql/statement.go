@@ -155,5 +155,7 @@ func (s *Statement) Bind(now int64, params ...value.Value) (plan *Plan, err erro
 	defer catch(&err)
 	p := planner{translator: translator{statement: s, builder: builder{now: value.Time(now)}, params: params}}
 	p.meter = s.meter
-	return p.plan(), nil
+	plan = p.plan()
+	plan.Deciding = s.DecidingFields()
+	return plan, nil
 }

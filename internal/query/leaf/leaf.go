@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -173,6 +174,13 @@ func (v *visit) noteKnown(snapshots []scan.Snapshot, plan *sql.Plan) {
 	for _, name := range plan.Named {
 		v.reply.Known = append(v.reply.Known, fieldTypes(snapshots, name))
 	}
+	for _, name := range plan.Deciding {
+		var types shard.Types
+		for i := range snapshots {
+			types |= snapshots[i].FieldTypes(name)
+		}
+		v.reply.Known = append(v.reply.Known, types&^shard.Unlisted)
+	}
 }
 
 func fieldTypes(snapshots []scan.Snapshot, name string) (types shard.Types) {
@@ -183,6 +191,14 @@ func fieldTypes(snapshots []scan.Snapshot, name string) (types shard.Types) {
 			continue
 		}
 		types |= snapshots[i].FieldTypes(name)
+	}
+	if isObject {
+		name = object.Argument
+	}
+	for i := 0; i < len(snapshots) && types == 0; i++ {
+		if slices.ContainsFunc(snapshots[i].Fields, func(f shard.Field) bool { return strings.EqualFold(f.Name, name) }) {
+			types = Miscased
+		}
 	}
 	return types
 }

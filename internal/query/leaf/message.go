@@ -63,6 +63,9 @@ type Request struct {
 	Ask engine.Ask
 }
 
+// Miscased is no type. In a Reply's Known it says that some shards lack the field, but have one that differs from it only in case.
+const Miscased = shard.Unlisted << 1
+
 // Reply covers the shards in Read, each from one snapshot, and holds nothing of
 // those in Failed.
 type Reply struct {
@@ -81,7 +84,7 @@ type Reply struct {
 	Result *engine.Result
 	// Listed takes its place for ListOnly. It has an excerpt of each snapshot in Read.
 	Listed []scan.Snapshot
-	// Known has, for each of the plan's Named fields, the types that the shards know it by.
+	// Known has, for each of the plan's Named fields and then each of its Deciding, the types that the shards know it by.
 	Known []shard.Types
 	Stats scan.Stats
 }
