@@ -99,9 +99,9 @@ func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Dele
 	if d.Key != "" || call.Earliest == 0 {
 		return refusal
 	}
-	// Another try may have got into the home since the check. Only a repeat that succeeds overtakes its copies.
+	// Another try may have got into the home since the check. Only a repeat that succeeds overtakes its copies, which end with its life.
 	twin := shard.AskKeyless{Target: call.Target}
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &twin); err != nil || twin.Keyless.Arrived == 0 {
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &twin); err != nil || twin.Keyless.Arrived.Add(call.Life) < call.Earliest {
 		return cmp.Or(err, refusal)
 	}
 	if _, err := c.Check(ctx, record.Dataset, d); err != nil {
@@ -425,6 +425,11 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 			if errors.Is(err, errOvertaken) {
 				continue
 			}
+			if call.Key == (shard.Key{}) && (err == nil || apierr.Is(err, apierr.NotFound)) {
+				// The note stops a twin that has yet to begin. One that has begun since the last look would take later batches.
+				_, unfinished := c.Settle(ctx, id)
+				return cmp.Or(unfinished, err)
+			}
 			return err
 		}
 		key := clock.ArrivalOf(ctx).Key
@@ -433,8 +438,15 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 			_, refused = c.refuseIfResumed(ctx, "drop", shard.AskSetbacks{Dataset: id}, c.Layout.ReadSet(id, s.Span), key, clock.KeyTime(key))
 		}
 		if refused != nil {
-			_, err := c.unlessMade(ctx, id, call, refused)
-			return err
+			_, refused = c.unlessMade(ctx, id, call, refused)
+			if !apierr.Is(refused, apierr.KeyExpired) {
+				return refused
+			}
+			err = c.fence(ctx, id, s)
+			if err == nil {
+				return refused
+			}
+			continue
 		}
 		// With one partition the home shard alone can tell whether anything is left.
 		begin := &shard.Configure{Dataset: id, Settings: s.Settings, Width: 1, Call: call}
@@ -449,6 +461,17 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 			return nil
 		}
 	}
+	return err
+}
+
+// fence raises the version of the settled metadata s, and changes nothing else. A try that has
+// passed its checks by s, and is held up, must then make them again. It may return errOvertaken.
+func (c *Client) fence(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
+	s.Settings.Version++
+	if err := c.step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To}); err != nil {
+		return err
+	}
+	_, err := c.Settle(ctx, id)
 	return err
 }
 
