@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: wrong answer
 - Test: `TestARepeatSavesNoItemThatWasRefused`, `TestNoTrySavesAnItemThatAnotherWasRefused`, `TestARefusalOfAWholeRequestVoidsTheTryThatIsUnderWay`, `TestARepeatCreatesNoDatasetThatWasRefused`, `TestNoTrySavesARefusedIndexOnceItIsADataset` and `TestTriesThatRaceAreAllToldTheSame` in internal/api/elastic
-- Cost: A new shard record (Forgo, kind 41), which earlier builds can't read. One is written for each part or index that a quota refuses whole, and beside saved items it takes a key, even past `remembered_keys`. A resend within about a second of a whole refusal may get 503. A shard hashes each batch's key once more. A request with several indexes first reads from the log twice for each, and so needs their homes, until its node has known them all for a key window and 4 minutes. It gets 503 if one is made and widened meanwhile
+- Cost: A new shard record (Forgo, kind 41), which earlier builds can't read. One is written for each part or index that a quota refuses whole, and beside saved items it takes a key, even past `remembered_keys`. A resend within about a second of a whole refusal may get 503. A shard hashes each batch's key once more. A request with several indexes first reads from the log twice for each, and so needs the home and one more shard of each, until its node has known them all for a key window and 4 minutes. With one of two datasets' 4 shards down, about 55% of such requests were saved where 75% had been, and none if that was a home. It gets 503 if one is made and widened meanwhile
 
 **How it showed.** 79 items met `field_names` = 40, and 39 were saved. With the limit raised, the same bytes saved 15 more, also after a delete or a drop. And with two tries at once, one was told 422 for items that the other then saved.
 

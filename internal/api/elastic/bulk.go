@@ -7,8 +7,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -283,17 +285,25 @@ func (b *request) saveFirst(ctx context.Context, first string, batches map[strin
 	if !apierr.Is(refusal, apierr.TooLarge) {
 		return receipt, refuseIfFinal(batches[first], refusal)
 	}
-	for index := range batches {
+	var anySaved atomic.Bool
+	err := forEach(slices.Collect(maps.Keys(batches)), func(index string) error {
+		// A try that is under way on a node with more memory must not save what the halves will.
+		x := b.index(index, nil)
+		if _, err := x.forgo(ctx, x.key, 0); err != nil {
+			return err
+		}
+		earlier, err := b.in.Recall(ctx, x.batch)
+		if err != nil || !earlier.Known() {
+			return err
+		}
 		if index == first {
-			continue
+			return intake.ErrRaced // the next try is told what was saved
 		}
-		earlier, err := b.in.Recall(ctx, b.index(index, nil).batch)
-		if err != nil {
-			return receipt, err
-		}
-		if earlier.Known() {
-			return receipt, refuseIfFinal(batches[first], refusal)
-		}
+		anySaved.Store(true)
+		return nil
+	})
+	if err == nil && anySaved.Load() {
+		return receipt, refuseIfFinal(batches[first], refusal)
 	}
-	return receipt, refusal
+	return receipt, cmp.Or(err, refusal)
 }

@@ -141,6 +141,11 @@ func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err e
 			x.memory.Adjust(-lent)
 		}
 		receipt, refusal = x.send(ctx, x.key, x.items, 0)
+		if refusal != nil {
+			if _, passing := intake.Status(apierr.From(refusal)); passing {
+				return receipt, refusal // the batch may be saved, so a lack of that room must not take its place
+			}
+		}
 		if lent > 0 && receipt.Position == 0 {
 			if err := x.memory.Grow(lent); err != nil {
 				return receipt, err

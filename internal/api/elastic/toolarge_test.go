@@ -1,0 +1,85 @@
+package elastic
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// ingestFunc is a node whose Ingest is replaced.
+type ingestFunc struct {
+	*ledger
+	ingest func(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
+}
+
+func (n ingestFunc) Ingest(ctx context.Context, t ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
+	return n.ingest(ctx, t, r)
+}
+
+// SS4. A try is held up on a node that has the memory for it, and its repeat reaches one that has not.
+// The shipper then splits the request, so whatever the first try still saved would count twice.
+func TestARequestThatIsTooLargeVoidsTheTryThatIsUnderWay(t *testing.T) {
+	large := strings.Repeat(fmt.Sprintf(`{"index":{"_index":"large"}}`+"\n"+`{"id":1,"text":%q}`+"\n", strings.Repeat("x", largeBytes/2)), 2)
+	for _, body := range []string{wideItems("d", 0, 5), large + wideItems("d", 2, 5)} {
+		simtime.Test(t, func(t *testing.T) {
+			f, release, slow := newFleet(t), make(chan struct{}), make(chan error)
+			roomy, small := f.add(quota.Limits{}), f.add(quota.Limits{})
+			go func() {
+				_, err := f.try(roomy, ingestFunc{roomy, func(ctx context.Context, t ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
+					<-release
+					return roomy.Ingest(ctx, t, r)
+				}}, body)
+				slow <- err
+			}()
+			time.Sleep(3 * time.Second)
+			_, refusal := f.try(small, ingestFunc{small, func(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error) {
+				return ingest.Receipt{}, apierr.New(apierr.TooLarge, "no memory")
+			}}, body)
+			close(release)
+			if err := <-slow; !apierr.Is(refusal, apierr.TooLarge) || !apierr.Is(err, apierr.Unavailable) || len(f.saved()) > 0 {
+				t.Errorf("the repeat got %v, the first try then %v, and %d items are saved", refusal, err, len(f.saved()))
+			}
+			time.Sleep(3 * time.Second)
+			if _, err := f.try(roomy, roomy, body); err != nil {
+				t.Errorf("a later try got %v", err)
+			}
+		})
+	}
+}
+
+// SS5. A large batch is saved, and the log's reply is lost. Meanwhile other requests take the memory that it had been lent.
+func TestAnUnknownOutcomeIsNotToldAsALackOfMemory(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const requestBytes = 32 << 20
+		f, ceiling, tenant := newFleet(t), memory.NewCeiling(requestBytes), ingest.Tenant{ID: 1}
+		l := &ledger{Node: ingest.New(ingest.Config{Log: f.logs, Blobs: f.blobs, Shards: 4, Clock: clocktest.Run(t, 0)}, slog.New(slog.DiscardHandler), nil)}
+		var in *intake.Intake
+		in = intake.New(ingestFunc{l, func(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error) {
+			for other := range requestBytes >> 16 {
+				r := in.Reserve(ingest.Tenant{ID: tenant.ID + 1 + shard.TenantID(other)})
+				t.Cleanup(r.Release)
+				if r.Grow(64<<10) != nil && other > 0 {
+					break
+				}
+			}
+			return ingest.Receipt{}, apierr.New(apierr.Unavailable, "the outcome is unknown")
+		}}, requestBytes/2, ceiling, nil)
+		body := strings.Repeat(`{"index":{"_index":"d"}}`+"\n"+`{"text":"`+strings.Repeat("x", 64)+`"}`+"\n", 20_000)
+		if _, err := Bulk(in, httptest.NewRequest("POST", "/_bulk", strings.NewReader(body)), tenant, quota.Limits{}); !apierr.Is(err, apierr.Unavailable) {
+			t.Errorf("it got %v", err)
+		}
+	})
+}
