@@ -31,7 +31,7 @@ import (
 //     coordinator compares every reply's positions with the earlier ones, and
 //     starts the statement again if any differs. Only this check is needed for safety.
 
-// maxRestarts bounds how often a statement starts again. It takes a fault each time.
+// maxRestarts bounds how often a statement starts again. It takes a fault each time but the first.
 const maxRestarts = 8
 
 var errShardMoved = errors.New("a shard was read at two positions")
@@ -47,7 +47,8 @@ type composite struct {
 	restarted bool
 
 	hold leaf.Hold
-	// only is set if one scan is all that the statement reads, so that nothing need be held.
+	// only is set if one scan is all that the statement reads, so that nothing need be held. A statement
+	// that is planned again may make another after all. That can restart it only once, since a restart holds in any case.
 	only bool
 
 	mu       sync.Mutex // guards the rest while scans are under way
@@ -160,7 +161,7 @@ func (c *composite) executionFor(req leaf.Request, plan *sql.Plan) *execution {
 
 // Scan answers one plain SELECT, as Query would.
 func (c *composite) Scan(scan relational.Scan) (table *relational.Table, err error) {
-	c.only = scan.Only
+	c.only = scan.Only && !c.restarted
 	err = c.wait(func() error {
 		table, err = c.scan(c.ctx, scan)
 		return err

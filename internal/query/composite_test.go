@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -111,6 +113,34 @@ func TestHeldSnapshotsSpareAStatementARestart(t *testing.T) {
 	if c.restarts() != 0 {
 		t.Errorf("%v restarts", c.restarts())
 	}
+	c.expectNoHolds()
+}
+
+// busySession has events arrive whenever a statement is planned, since that asks for the session's zone.
+type busySession struct {
+	relational.Session
+	c *cluster
+}
+
+func (s busySession) OtherZone() string {
+	s.c.send(events(10, 0))
+	return ""
+}
+
+// SU1. Each statement has one scan, and is planned again when that meets a quotient with too many digits.
+func TestAStatementThatIsPlannedAgainEndsWhileEventsArrive(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.send(events(10, 0))
+	const relation = "(SELECT max((v::bigint * 0 + 1799020800500000030) / 1e9) OVER () AS x FROM d) t"
+	a, err := c.try(Request{SQL: "SELECT count(*) FROM " + relation + " WHERE x > 5", Session: busySession{c: c}})
+	c.must(err)
+	all, err := c.try(Request{SQL: "SELECT count(*) FROM d"})
+	c.must(err)
+	if a.Rows[0][0].Int() > all.Rows[0][0].Int() || (a.Rows[0][0] == all.Rows[0][0]) != maps.Equal(a.Positions, all.Positions) {
+		t.Errorf("got %v at %v, and then %v at %v", a.Rows, a.Positions, all.Rows, all.Positions)
+	}
+	_, err = c.try(Request{SQL: "SELECT x FROM " + relation + " WHERE x > 5 ORDER BY x", Session: busySession{c: c}})
+	wantCode(t, err, apierr.BadQuery)
 	c.expectNoHolds()
 }
 
