@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -82,7 +83,10 @@ type Export struct {
 	slot    *sched.Slot
 	endWork func()
 	// where is nil if every event is wanted.
-	where  *sql.Condition
+	where *sql.Condition
+	// qualified are the condition's sql.Statement.QualifiedNames, and resolved is what its count made of them.
+	qualified, resolved map[string]string
+
 	reader *replay.Reader
 	// pin is the reader's name in the shards.
 	pin       string
@@ -127,6 +131,9 @@ func (x *Exporter) Start(ctx context.Context, tenant query.Tenant, name, where s
 	}
 	if err := e.takeSnapshots(ctx); err != nil {
 		return nil, refusal(err)
+	}
+	if e.where != nil && !e.conditionStands() {
+		return nil, apierr.New(apierr.Unavailable, "the fields in the condition changed while the export began: try again")
 	}
 	if err := e.survey(ctx); err != nil {
 		return nil, refusal(err)
@@ -210,9 +217,40 @@ func (e *Export) planCondition(ctx context.Context, tenant query.Tenant, where s
 	if err != nil || answer.Composite != nil || len(plan.Keys) > 0 || plan.Having != nil || plan.Limit != sql.NoLimit || plan.Offset != 0 {
 		return apierr.New(apierr.BadQuery, "an export takes a condition on one event, with no subquery and nothing after it")
 	}
-	e.Warnings = answer.Warnings
-	e.where = &sql.Condition{Range: plan.Range, Filter: plan.Filter, Fields: plan.Fields, Dialect: sql.CurrentDialect}
+	e.Warnings, e.qualified, e.resolved = answer.Warnings, statement.QualifiedNames(), answer.Resolved
+	e.where = &sql.Condition{Range: plan.Range, Filter: plan.Filter, Fields: plan.Fields, Named: plan.Named, Dialect: sql.CurrentDialect}
 	return nil
+}
+
+// conditionStands reports whether the condition means in the export's snapshots what it meant
+// to its count. A field's first batch, or a drop, may have come between the two.
+func (e *Export) conditionStands() bool {
+	if slices.ContainsFunc(e.where.Named, e.isUnknown) {
+		return false
+	}
+	if len(e.qualified) == 0 {
+		return true
+	}
+	fields := writer.Fields{}
+	for _, s := range e.snapshots {
+		for _, f := range s.Fields {
+			fields[f.Name] |= f.Types
+		}
+	}
+	resolved, warnings := fields.Resolve(e.qualified)
+	isNew := func(warning string) bool { return !slices.Contains(e.Warnings, warning) }
+	return maps.Equal(resolved, e.resolved) && !slices.ContainsFunc(warnings, isNew)
+}
+
+// isUnknown reports whether every snapshot lacks one of a plan's Named.
+func (e *Export) isUnknown(name string) bool {
+	object, isObject := sql.DerivedOf(name)
+	if isObject {
+		name = object.Argument
+	}
+	return !slices.ContainsFunc(e.snapshots, func(s *replay.Snapshot) bool {
+		return s.FieldTypes(name) != 0 || isObject && s.MemberTypes(name) != 0
+	})
 }
 
 // takeSnapshots reads the home shard first, as a query does: only that can list the others.

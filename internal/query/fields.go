@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -69,13 +70,16 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 		if err != nil {
 			return nil, err
 		}
-		if answer.Partial {
-			// The scan can't speak for the shards that it missed, and the first read may be of a dataset that is gone.
+		// The scan can't speak for the shards that it missed, nor for a new field that differs
+		// only in case from a whole name. And the first read may be of a dataset that is gone.
+		if answer.Partial || shortensToAny(resolved, answer.unknown) {
 			fields, err = n.knownFields(ctx, id, readTimeout)
 			if err != nil {
 				answer.Release()
 				return nil, err
 			}
+		}
+		if answer.Partial {
 			for name := range answer.deciding {
 				answer.deciding[name] |= fields[name]
 			}
@@ -88,6 +92,16 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 		answer.Release()
 	}
 	return nil, apierr.New(apierr.Unavailable, "the dataset's fields kept changing while the statement ran: try again")
+}
+
+// shortensToAny reports whether a dotted name was resolved to one of the fields.
+func shortensToAny(resolved map[string]string, fields []string) bool {
+	for whole, short := range resolved {
+		if !sql.AsksType(whole) && slices.Contains(fields, short) {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) knownFields(ctx context.Context, id shard.DatasetID, readTimeout time.Duration) (writer.Fields, error) {

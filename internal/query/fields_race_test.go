@@ -152,3 +152,35 @@ func TestAPartialAnswerResolvesNamesOverAllShards(t *testing.T) {
 		t.Errorf("partial is %v, and %q are resolved", a.Partial, a.Resolved)
 	}
 }
+
+// SW2. A dotted field's first batch comes before each of a statement's snapshots in turn.
+func TestAMiscasedDottedNameIsRefusedAtTheAnswersPositions(t *testing.T) {
+	t.Parallel()
+	for nth, interrupted := int64(1), true; interrupted; nth++ {
+		var c *cluster
+		var left, saved atomic.Int64
+		c = newCluster(t, 1, 1, func(cfg *Config) {
+			cfg.Log = interruptedLog{cfg.Log, func() {
+				if left.Add(-1) != 0 {
+					return
+				}
+				at, err := c.sendFields(map[string]any{"d.userId": "a"})
+				if err != nil {
+					t.Error(err)
+				}
+				saved.Store(int64(at))
+			}}
+		})
+		c.send(events(1, 0))
+		left.Store(nth)
+		a, err := c.try(Request{SQL: "SELECT count(d.userId) FROM d"})
+		interrupted = left.Swap(0) <= 0
+		if interrupted && errors.Is(err, writer.ErrUnknownField) {
+			continue
+		}
+		c.must(err)
+		if interrupted && int64(a.Positions[0]) >= saved.Load() {
+			t.Errorf("with the batch before snapshot %d, the answer covers it and is %v %q", nth, a.Rows, a.Warnings)
+		}
+	}
+}
