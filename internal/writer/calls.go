@@ -112,6 +112,24 @@ func (c *Client) noteCall(ctx context.Context, id shard.DatasetID, call shard.Ca
 	return c.stepOfCall(ctx, id, &shard.NoteCall{Call: call, Missing: missing})
 }
 
+// noteRefusedChange voids the earlier tries of a change that a quota has refused, since they may have passed it.
+// The key stays free, so only its arrival tells them. A wait may have moved theirs as far as it has moved
+// this one's, so the note waits that long too, and then until their order is beyond doubt.
+func (c *Client) noteRefusedChange(ctx context.Context, id shard.DatasetID, call shard.Call, outwaited bool) error {
+	date, err := c.Date(ctx)
+	if err != nil || date.Earliest == 0 {
+		return err
+	}
+	moved := call.Waited
+	if outwaited {
+		moved = logtypes.RepeatAfter
+	}
+	if err := clock.Postpone(ctx, &date, moved+logtypes.RepeatAfter); err != nil {
+		return err
+	}
+	return c.noteCall(ctx, id, shard.Call{Date: date, Target: call.Target, Twins: call.Twins}, false)
+}
+
 // unlessMade returns a call's refusal, unless another try under its key has succeeded. That one may
 // only have begun its work. So it is finished here, or a drop would go on to take batches from after its answer.
 func (c *Client) unlessMade(ctx context.Context, id shard.DatasetID, call shard.Call, refusal error) (shard.Metadata, error) {

@@ -78,10 +78,14 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 	return nil, refused
 }
 
-// noteRefusal has the home shard remember a delete that is refused for what the dataset lacks, or
-// an earlier try of it would strike once the dataset has that. It returns the error for the caller.
+// finalRefusals end a sender's tries of a delete, although an earlier one may have met another dataset or limit, and passed.
+var finalRefusals = []apierr.Code{apierr.NotFound, apierr.BadQuery, apierr.QuotaExceeded, apierr.QueryTooLarge, apierr.NumericOverflow}
+
+// noteRefusal has the home shard remember a delete that is refused for what the dataset lacks, by a
+// quota or in its rehearsal, or an earlier try of it would strike later on. It returns the error for the caller.
 func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Delete, refusal error) error {
-	if _, inItself := errors.AsType[*sql.Error](refusal); inItself || !apierr.Is(refusal, apierr.NotFound) && !apierr.Is(refusal, apierr.BadQuery) {
+	final := slices.ContainsFunc(finalRefusals, func(code apierr.Code) bool { return apierr.Is(refusal, code) })
+	if _, inItself := errors.AsType[*sql.Error](refusal); inItself || !final {
 		return refusal
 	}
 	if d.ChargeRefusal != nil {
@@ -104,10 +108,10 @@ func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Dele
 	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &twin); err != nil || twin.Keyless.Arrived.Add(call.Life) < call.Earliest {
 		return cmp.Or(err, refusal)
 	}
-	if _, err := c.Check(ctx, record.Dataset, d); err != nil {
+	if _, err := c.Check(ctx, record.Dataset, d); err != nil && !apierr.Is(err, apierr.QuotaExceeded) {
 		return err
 	}
-	return apierr.New(apierr.Unavailable, "the dataset has changed while the delete was checked, and another try may have begun it: send it again")
+	return apierr.New(apierr.Unavailable, "the dataset or a limit has changed while the delete was checked, and another try may have begun it: send it again")
 }
 
 // admitDelete completes the record of a new delete, or says why it must not be written.

@@ -83,6 +83,7 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 	if err != nil {
 		return shard.Metadata{}, err
 	}
+	var refusal error // once it is noted
 	for metered, waited := true, false; ; {
 		s, err := c.Settle(ctx, id)
 		if err != nil {
@@ -107,6 +108,9 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 			}
 			return s, err
 		}
+		if refusal != nil {
+			return c.unlessMade(ctx, id, call, refusal)
+		}
 		if !waited {
 			changes := ch.sets()
 			if !s.Exists {
@@ -121,7 +125,14 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 		if metered {
 			cl, err := c.admitChange(ctx, id, s, r.Width)
 			if err != nil {
-				return c.unlessMade(ctx, id, call, err)
+				if s, err := c.unlessMade(ctx, id, call, err); !apierr.Is(err, apierr.QuotaExceeded) {
+					return s, err
+				}
+				refusal = err
+				if err := c.noteRefusedChange(ctx, id, call, waited); err != nil {
+					return s, err
+				}
+				continue // another try may have got in before the note
 			}
 			defer cl.end()
 			metered = false // once is enough, also if this try is overtaken

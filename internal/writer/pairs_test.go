@@ -1,0 +1,228 @@
+package writer
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+// pair is two tries of one call. Each is held before one of its calls to the log, and then a batch may come.
+type pair struct {
+	call, key string
+	width     shard.Width
+	state     string
+	batch     bool
+	// firstEnds has the first try answered while the repeat is held, rather than the reverse.
+	firstEnds bool
+	steps     [2]int
+	// more is how far the try that stays held gets after the batch.
+	more int
+}
+
+// SV1. This goes through every pair of places at which two tries can be held.
+// With SHARDLOG_ALL_PAIRS=1 it also lets the held try go on to each later place, which takes half a minute.
+func TestNoTryStrikesAfterAnotherWasAnswered(t *testing.T) {
+	for _, call := range []string{"drop", "delete", "delete over quota", "put", "put if there", "put over quota"} {
+		for _, state := range []string{"present", "absent", "half dropped"} {
+			t.Run(call+"/"+state, func(t *testing.T) {
+				runs := 0
+				for _, width := range []shard.Width{1, 2} {
+					for _, batch := range []bool{false, true} {
+						p := pair{call: call, state: state, width: width, batch: batch}
+						runs += p.runAll(t)
+						p.key = "k"
+						runs += p.runAll(t)
+						p.firstEnds = true // without a key the later try would count as a new call
+						runs += p.runAll(t)
+					}
+				}
+				t.Log(runs, "runs")
+			})
+		}
+	}
+}
+
+func (p pair) runAll(t *testing.T) (runs int) {
+	further := p.batch && os.Getenv("SHARDLOG_ALL_PAIRS") != ""
+	for !t.Failed() {
+		var held [3]bool
+		simtime.Test(t, func(t *testing.T) { held = p.run(t) })
+		runs++
+		switch {
+		case held[2] && further:
+			p.more++
+		case held[1]:
+			p.steps[1], p.more = p.steps[1]+1, 0
+		case held[0]:
+			p.steps, p.more = [2]int{p.steps[0] + 1, 0}, 0
+		default:
+			return runs
+		}
+	}
+	return runs
+}
+
+func (p pair) do(ctx context.Context, c *Client) (err error) {
+	switch p.call {
+	case "drop":
+		return drop(ctx, c)
+	case "delete", "delete over quota":
+		d := Deletion{Where: "true", Key: p.key}
+		if c.Limits != nil {
+			d.Limits = c.Limits(id.Tenant)
+		}
+		_, err = c.Delete(ctx, id, d)
+	case "put over quota":
+		_, err = c.Configure(ctx, id, Change{Retention: new(time.Hour), Partitions: new(shard.Width(2))})
+	default:
+		_, err = c.Configure(ctx, id, Change{Retention: new(time.Hour), MustExist: p.call == "put if there"})
+	}
+	return err
+}
+
+func (p pair) prepare(t *testing.T) *wide {
+	c, logs := newClient(2)
+	c.Clock = clocktest.Run(t, 0)
+	w, ctx := &wide{Client: c, t: t, logs: logs}, t.Context()
+	must(w.Configure(clocktest.Arrive(ctx, "make"), id, Change{Partitions: &p.width}))
+	send(ctx, c, "old")
+	if p.state == "half dropped" {
+		logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			r, _ := shard.Decode(call.Record)
+			if _, isDelete := r.(*shard.Delete); isDelete && call.Shard == c.Layout.Partition(id, uint32(p.width-1)) {
+				return log.ErrUnavailable
+			}
+			return nil
+		})
+	}
+	if p.state != "present" {
+		_ = drop(clocktest.Arrive(ctx, "drop"), c)
+	}
+	logs.SetHook(nil)
+	time.Sleep(2 * logtypes.RepeatAfter)
+	return w
+}
+
+// run reports whether each try was held at all, and whether the one to stay held still was after its further steps.
+func (p pair) run(t *testing.T) (held [3]bool) {
+	w, ctx := p.prepare(t), t.Context()
+	var tries [2]*steppedTry
+	for i := range tries {
+		config := w.Config
+		if i == 1 && strings.HasSuffix(p.call, "over quota") {
+			config.Limits = func(shard.TenantID) quota.Limits {
+				return quota.Limits{quota.Partitions: 1, quota.DeleteConditionBytes: 1}
+			}
+		}
+		tries[i] = startStepped(t, w.logs, config, p.key, p.do)
+		tries[i].step(p.steps[i])
+		held[i] = len(tries[i].result) == 0 && len(tries[i].permits) == 0
+		time.Sleep(100 * time.Millisecond)
+	}
+	if p.batch {
+		w.saveAt(1)
+	}
+	if p.firstEnds {
+		slices.Reverse(tries[:])
+	}
+	tries[0].step(p.more)
+	held[2] = len(tries[0].result) == 0 && len(tries[0].permits) == 0
+	answer := tries[1].finish()
+	// A refusal leaves the key free, so a try that arrived later is a new call.
+	if answer != nil && (p.firstEnds || apierr.Is(answer, apierr.Unavailable)) {
+		_ = tries[0].finish()
+		return held
+	}
+	if strings.HasPrefix(p.call, "delete") && p.state == "half dropped" {
+		must(w.Settle(ctx, id)) // nobody was told that the drop is done, so it may take any batch
+	}
+	if strings.HasPrefix(p.call, "put") && p.call != "put over quota" {
+		must(w.Configure(clocktest.Arrive(ctx, "later"), id, Change{Retention: new(time.Minute)}))
+	}
+	later := []logtypes.Time{w.saveAt(2), w.saveAt(3), w.saveAt(4), w.saveAt(5)}
+	before := must(w.Metadata(ctx, id))
+	_ = tries[0].finish()
+	synctest.Wait()
+	after := must(w.Settle(ctx, id))
+	for _, s := range w.Layout.ReadSet(id, after.Span) {
+		for _, b := range w.part(s).Blocks {
+			later = slices.DeleteFunc(later, func(at logtypes.Time) bool { return at == b.MinTime })
+		}
+	}
+	if len(later) > 0 || after.Settings.Retention != before.Settings.Retention {
+		t.Errorf("%+v: after the answer (%v), %d batches were lost and the retention went from %v to %v",
+			p, answer, len(later), before.Settings.Retention, after.Settings.Retention)
+	}
+	return held
+}
+
+// saveAt saves a batch that can be told by its time, which it returns.
+func (w *wide) saveAt(number int) logtypes.Time {
+	ctx, at := w.t.Context(), logtypes.TimeOf(time.Now())+logtypes.Time(number)
+	batch := shard.Batch{Key: shard.KeyOf(fmt.Sprint("at", number)), Keyed: true}
+	block := Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1, MinTime: at, MaxTime: at}, Batches: []shard.Batch{batch}}
+	for {
+		if must(w.Save(ctx, id, must(w.Route(ctx, id, batch.Key)), block)).Position != 0 {
+			return at
+		}
+	}
+}
+
+// SV1. The first try has passed its rehearsal, and the repeat fails its own.
+func TestNoTryOfADeleteStrikesAfterAnotherFailedItsRehearsal(t *testing.T) {
+	for _, code := range []apierr.Code{apierr.BadQuery, apierr.NumericOverflow, apierr.QueryTooLarge} {
+		for _, key := range []string{"", "k"} {
+			simtime.Test(t, func(t *testing.T) {
+				w := pair{state: "present", width: 2}.prepare(t)
+				try := func(rehearse func() error) error {
+					_, err := w.Delete(clocktest.Arrive(t.Context(), key), id, Deletion{Where: "x / 3 > 1", Force: true, Key: key,
+						Rehearse: func(context.Context, shard.Meaning) error { return rehearse() }})
+					return err
+				}
+				wake, first := make(chan error), make(chan error)
+				go func() { first <- try(func() error { return <-wake }) }()
+				time.Sleep(100 * time.Millisecond)
+				refusal := try(func() error { return apierr.New(code, "the rehearsal failed") })
+				w.saveAt(1)
+				close(wake)
+				if err := <-first; err == nil || !apierr.Is(refusal, code) {
+					t.Errorf("key %q: the repeat got %v, and then the first try %v", key, refusal, err)
+				}
+			})
+		}
+	}
+}
+
+// SV2.
+func TestNoTryOfADeleteStrikesAfterAnotherWasOverARate(t *testing.T) {
+	isolate.ExpectFailure(t, "SV2", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			p := pair{call: "delete", state: "present", width: 1, key: "k"}
+			w := p.prepare(t)
+			first := startStepped(t, w.logs, w.Config, p.key, p.do)
+			time.Sleep(10 * time.Second)
+			_, err := w.Delete(clocktest.Arrive(t.Context(), p.key), id, Deletion{Where: "true", Key: p.key,
+				Charge: func() (func(), error) { return nil, apierr.New(apierr.OverLimit, "too many deletes") }})
+			w.saveAt(1)
+			_ = first.finish()
+			if w.blocks() == 0 {
+				t.Errorf("a batch was saved after the delete was refused (%v), and is gone", err)
+			}
+		})
+	})
+}
