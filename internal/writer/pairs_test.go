@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -37,6 +38,9 @@ type pair struct {
 // SV1. This goes through every pair of places at which two tries can be held.
 // With SHARDLOG_ALL_PAIRS=1 it also lets the held try go on to each later place, which takes half a minute.
 func TestNoTryStrikesAfterAnotherWasAnswered(t *testing.T) {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) && os.Getenv("SHARDLOG_ALL_PAIRS") == "" {
+		t.Skip("it takes a minute under the race detector, and only one try runs at a time")
+	}
 	for _, call := range []string{"drop", "delete", "delete over quota", "put", "put if there", "put over quota"} {
 		for _, state := range []string{"present", "absent", "half dropped"} {
 			t.Run(call+"/"+state, func(t *testing.T) {

@@ -285,12 +285,33 @@ func (b *request) saveFirst(ctx context.Context, first string, batches map[strin
 	if !apierr.Is(refusal, apierr.TooLarge) {
 		return receipt, refuseIfFinal(batches[first], refusal)
 	}
+	// The other indexes are not voided at first, since this try must still save them if the refusal remains the items'.
+	anySaved, err := b.voidAndRecall(ctx, first, batches, false)
+	if err != nil {
+		return receipt, err
+	}
+	if anySaved {
+		return receipt, refuseIfFinal(batches[first], refusal)
+	}
+	if len(batches) > 1 {
+		anySaved, err = b.voidAndRecall(ctx, first, batches, true)
+	}
+	if anySaved {
+		return receipt, intake.ErrRaced
+	}
+	return receipt, cmp.Or(err, refusal)
+}
+
+// voidAndRecall voids the tries that are under way, this one too, in the index first or else in all. One on a node
+// with more memory must not save what the halves will. It then reports whether an index other than first is saved.
+func (b *request) voidAndRecall(ctx context.Context, first string, batches map[string][]*item, inAll bool) (bool, error) {
 	var anySaved atomic.Bool
 	err := forEach(slices.Collect(maps.Keys(batches)), func(index string) error {
-		// A try that is under way on a node with more memory must not save what the halves will.
 		x := b.index(index, nil)
-		if _, err := x.forgo(ctx, x.key, 0); err != nil {
-			return err
+		if inAll || index == first {
+			if _, err := x.forgo(ctx, x.key, 0); err != nil {
+				return err
+			}
 		}
 		earlier, err := b.in.Recall(ctx, x.batch)
 		if err != nil || !earlier.Known() {
@@ -302,8 +323,5 @@ func (b *request) saveFirst(ctx context.Context, first string, batches map[strin
 		anySaved.Store(true)
 		return nil
 	})
-	if err == nil && anySaved.Load() {
-		return receipt, refuseIfFinal(batches[first], refusal)
-	}
-	return receipt, cmp.Or(err, refusal)
+	return anySaved.Load(), err
 }

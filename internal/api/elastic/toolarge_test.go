@@ -83,3 +83,29 @@ func TestAnUnknownOutcomeIsNotToldAsALackOfMemory(t *testing.T) {
 		}
 	})
 }
+
+// SV3. An earlier try has saved one index, and failed to save another. The third is too large for the repeat's node.
+func TestARepeatThatIsPartlyTooLargeSavesTheRest(t *testing.T) {
+	large := strings.Repeat(fmt.Sprintf(`{"index":{"_index":"large"}}`+"\n"+`{"id":1,"text":%q}`+"\n", strings.Repeat("x", largeBytes/2)), 2)
+	body := large + `{"index":{"_index":"saved"}}` + "\n" + `{"id":2}` + "\n" + `{"index":{"_index":"rest"}}` + "\n" + `{"id":3}` + "\n"
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		node := f.add(quota.Limits{})
+		try := func(failures map[string]apierr.Code) error {
+			time.Sleep(5 * time.Second)
+			_, err := f.try(node, ingestFunc{node, func(ctx context.Context, t ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
+				if code, fails := failures[r.Dataset]; fails {
+					return ingest.Receipt{}, apierr.New(code, "no")
+				}
+				return node.Ingest(ctx, t, r)
+			}}, body)
+			return err
+		}
+		if err := try(map[string]apierr.Code{"large": apierr.QuotaExceeded, "rest": apierr.Unavailable}); err == nil || len(f.saved()) != 1 {
+			t.Fatalf("the first try got %v, and saved %d items", err, len(f.saved()))
+		}
+		if err := try(map[string]apierr.Code{"large": apierr.TooLarge}); err != nil || len(f.saved()) != 2 {
+			t.Errorf("the repeat got %v, and %d items are saved", err, len(f.saved()))
+		}
+	})
+}
