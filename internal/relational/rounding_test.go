@@ -92,6 +92,15 @@ func TestATieOfDifferentOperandsIsRefused(t *testing.T) {
 	)
 }
 
+// SU2. Both means seem to be 1.5. In PostgreSQL the second is 1.50000000000000001667.
+func TestATieOverTotalsThatOnlySeemEqualIsRefused(t *testing.T) {
+	const means = "(SELECT avg(n / 3.0) AS a, avg(11) AS b FROM (VALUES (1, 4), (1, 5), (2, 1), (2, 8)) v (g, n) GROUP BY g) t"
+	mustHoldOrBeRefused(t,
+		"SELECT count(*) = 2 FROM (SELECT DISTINCT a / b * 1.0 FROM "+means+") u",
+		"SELECT max(r) = 2 FROM (SELECT rank() OVER (ORDER BY a - b / 7) AS r FROM "+means+") u",
+	)
+}
+
 func TestRoundingDecidesNoEdgeOfAFrame(t *testing.T) {
 	frames := func(rows, frame string) string {
 		return "SELECT max(c) = 2 FROM (SELECT count(*) OVER (ORDER BY " + frame + ") AS c FROM (VALUES " + rows + ") v (n)) t"
@@ -117,6 +126,8 @@ func TestWhatRoundingStillDecides(t *testing.T) {
 	for name, statement := range map[string]string{
 		"three thirds":    "SELECT x < 1 FROM (SELECT sum(n / 3.0) AS x FROM (VALUES (1), (1), (1)) v (n)) t",
 		"equal fractions": "SELECT count(DISTINCT a * 1.0 / b) = 2 FROM (VALUES (4, 3), (16000, 12000)) v (a, b)",
+		"whole product":   "SELECT count(*) = 2 FROM (SELECT DISTINCT k * avg FROM (SELECT k, avg(n) FROM (VALUES (7, 6), (9, 4), (9, 5), (9, 5)) v (k, n) GROUP BY k) t) u",
+		"edge of a frame": "SELECT max(c) = 1 FROM (SELECT count(*) OVER (ORDER BY n / 3.0 + 100 RANGE 1 PRECEDING) AS c FROM (VALUES (2), (5)) v (n)) t",
 	} {
 		t.Run(name, func(t *testing.T) {
 			isolate.ExpectFailure(t, "RB1", isolate.Limits{}, func(t *testing.T) { mustHoldOrBeRefused(t, statement) })

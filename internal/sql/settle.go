@@ -58,6 +58,8 @@ const (
 	reworked
 	// coarse says that it may share its float64 with its neighbours, and that nothing has checked that.
 	coarse
+	// cutTerms says that a total of recurring decimals went into it. PostgreSQL has cut each short, even if the total seems a short decimal.
+	cutTerms
 
 	// ofDrift are those that only an approximate numeric can have.
 	ofDrift = drifts | magnified | reworked
@@ -210,7 +212,7 @@ func (s *settler) visit(e *Expr) rounding {
 	}
 	if e.isPackedTotal() {
 		terms := s.visit(e.fn.total.terms)
-		r.provenance |= terms.provenance | totalled | (drifts | magnified).when(terms.times > 0)
+		r.provenance |= terms.provenance | totalled | (drifts | magnified).when(terms.times > 0) | cutTerms.when(e.fn.total.terms.mayRecur())
 	}
 	if e.isApproximate() {
 		r.times, r.approximate, r.holdsApproximate, r.expr.provenance = 1, true, true, r.provenance
@@ -242,7 +244,7 @@ func (s *settler) provenanceOf(e *Expr) provenance {
 	}
 	arg := s.visit(a.Arg)
 	if a.Func == AggSum || a.Func == AggAvg || a.Func == AggMoments {
-		return arg.provenance | totalled | (drifts | magnified).when(arg.times > 0) | divided.when(a.Func != AggSum)
+		return arg.provenance | totalled | (drifts | magnified).when(arg.times > 0) | divided.when(a.Func != AggSum) | cutTerms.when(a.Arg.mayRecur())
 	}
 	return arg.provenance
 }

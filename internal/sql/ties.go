@@ -294,7 +294,7 @@ func (e *Expr) DoubtfulKey(v value.Value) (sure value.Value, isDoubtful bool) {
 	if !e.MayBeDoubtful() {
 		return v, false
 	}
-	return e.SureDigits(v)
+	return e.sureDigits(v)
 }
 
 // HasManyForms reports whether PostgreSQL often has different numbers where e has one, since it has cut each term or operand short.
@@ -302,8 +302,17 @@ func (e *Expr) HasManyForms() bool {
 	return e.MayBeDoubtful() || e.provenance.has(magnified) && e.provenance.has(totalled)
 }
 
-// SureDigits is DoubtfulKey for whatever HasManyForms.
+// SureDigits is DoubtfulKey for whatever HasManyForms. It also doubts a short decimal that is a total of recurring ones.
 func (e *Expr) SureDigits(v value.Value) (sure value.Value, isDoubtful bool) {
+	sure, isDoubtful = e.sureDigits(v)
+	if !isDoubtful && e.HasManyForms() && e.provenance.has(cutTerms) && v.IsNumber() {
+		sure, _ = e.shortDecimal(v)
+		return sure, true
+	}
+	return sure, isDoubtful
+}
+
+func (e *Expr) sureDigits(v value.Value) (sure value.Value, isDoubtful bool) {
 	if !e.HasManyForms() || v.Kind() != value.KindFloat {
 		return v, false
 	}
