@@ -5,7 +5,7 @@
 - Test: `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` and `/ties_of_floats_and_of_integers` in test/reference
 - Cost: a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan.
 - Upgrade: A query or an alert rule is refused if it groups by a quotient of an integer of 16 digits or more, or sorts or matches by one above an aggregate or a subquery, as in `ORDER BY max(ns / 1e9)`. A threshold such as `HAVING max(ns / 1e9) < …` is refused only within some microseconds of a tie, unless a total or a difference of such quotients comes out of a subquery, a join or a window. Also refused is `stddev(ns / 1e6)` of close times, and a total of recurring decimals at a tie. Aggregate the integers and divide last: `max(ns) / 1e9`. `sum(n / 10.0)` of 1, 2 and -3 is now 0.
-- Known issue: PostgreSQL cuts a recurring decimal after 16 to 20 digits, and a float64 can't hold where. So at an exact tie a query can give the result of true fractions where PostgreSQL's differs, without being refused. Above a subquery, a join or a window, `sum(n / 3.0)` of 1, 1 and 1 equals 1, where PostgreSQL has 0.99999999999999999999. Anywhere, 4 / 3.0 and 16000 / 12000.0 are one key, where PostgreSQL has two. A product such as `9 * avg(n)` that comes to a short decimal ties with that decimal, and a row exactly on the edge of `ORDER BY n / 3.0 RANGE 1 PRECEDING` is in the frame, where PostgreSQL may leave it out. Different means, ratios or long sums that agree in 16 digits count as equal too, and a difference of aggregated quotients may have as few as four right digits. Aggregate the integers and divide last, and round keys with `round(x, 6)`. Deletes are not affected.
+- Known issue: PostgreSQL cuts a recurring decimal after 16 to 20 digits, and a float64 can't hold where. So at an exact tie a query can give the result of true fractions where PostgreSQL's differs, without being refused. Above a subquery, a join or a window, `sum(n / 3.0)` of 1, 1 and 1 equals 1, where PostgreSQL has 0.99999999999999999999. Anywhere, 4 / 3.0 and 16000 / 12000.0 are one key, where PostgreSQL has two. A product such as `9 * avg(n)` that comes to a short decimal ties with that decimal, and a row exactly on the edge of `ORDER BY n / 3.0 RANGE 1 PRECEDING` is in the frame, where PostgreSQL may leave it out. Different means, ratios or long sums that agree in 16 digits count as equal too, and a difference of aggregated quotients may have as few as four right digits, or count as 0 if it is within its error of that. `GROUP BY round(ns / 1e9, 8)` merges times that are nanoseconds apart. Aggregate the integers and divide last, and round keys with `round(x, 6)`. Deletes are not affected.
 
 ## How it showed
 
@@ -43,5 +43,6 @@ and PostgreSQL sees a tie in the first only. Likewise a subquery's `sum(n / 3.0)
 - Refusing every tie that a recurring decimal may have gone into was built and measured. It refused 55% of those statements, and still left 37 that differed.
   It also refused four of the 30 ordinary statements of `TestAgainstPostgreSQL/dashboards`, such as `ms / 3.0 = (SELECT max(ms / 3.0) …)` and `q > lag(q)` over a mean. It was taken back.
 - Counting a `sum` of integers as coarse once it has 16 digits would refuse ranks and thresholds of `sum(duration_ns) / 1e9` from 52 days on. Two such sums share 16 digits only by a freak, so they are let pass.
+- The fixes of [SM1](bug-sm1-ties-of-equal-operands-refused.md) and [SQ1](bug-sq1-heartbeat-thresholds-refused.md) answer ordinary statements that had been refused. A few generated ones, which those refusals had happened to stop, now meet the cases above and differ from PostgreSQL.
 - Not tried: a kind of value that holds PostgreSQL's `numeric`, digit for digit. That would close all of it. It changes keys, partial results, saved views and what nodes send each other,
   and each quotient would take `math/big`, at some hundred times the cost.
