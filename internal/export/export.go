@@ -236,6 +236,12 @@ func (e *Export) conditionStands() bool {
 		for _, f := range s.Fields {
 			fields[f.Name] |= f.Types
 		}
+		for whole, short := range e.qualified {
+			fields[short] |= s.FieldTypes(short) // It may be shard.Unlisted.
+			if !sql.AsksType(whole) {
+				fields[whole] |= s.FieldTypes(whole)
+			}
+		}
 	}
 	resolved, warnings := fields.Resolve(e.qualified)
 	isNew := func(warning string) bool { return !slices.Contains(e.Warnings, warning) }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -140,5 +141,25 @@ func TestAConditionMeansWhatItDoesAtTheExportsPositions(t *testing.T) {
 				t.Errorf("in the race: %s", got)
 			}
 		})
+	}
+}
+
+// SX1. The field "d.n" comes when the shard's list is full, between the count and the snapshots.
+func TestAConditionIsNotResolvedByAFullList(t *testing.T) {
+	f := newFixture(t)
+	f.send("n")
+	data, upload, err := encodeRows([]block.Row{{Time: 1}})
+	f.must(err)
+	filling := writer.Block{Bytes: data, Upload: upload, Batches: []shard.Batch{{Key: shard.KeyOf("filling")}}}
+	for i := range shard.MaxFields - 1 {
+		filling.Fields = append(filling.Fields, shard.Field{Name: fmt.Sprintf("f%05d", i), Types: shard.Number})
+	}
+	_, err = f.writer.Save(t.Context(), f.id, 0, filling)
+	f.must(err)
+	if got, unavailable := f.export("d.n = 5", func() { f.send("d.n") }); !unavailable {
+		t.Errorf("in the race: %s", got)
+	}
+	if got, _ := f.export("d.n = 5", func() {}); !strings.Contains(got, "too many fields") {
+		t.Errorf("in peace: %s", got)
 	}
 }

@@ -239,7 +239,7 @@ func (c *composite) Dataset(name string) (*relational.Dataset, error) {
 }
 
 func relationalDataset(reply *leaf.Reply) *relational.Dataset {
-	d := &relational.Dataset{Fields: map[string]value.Type{}, Shards: len(reply.Read),
+	d := &relational.Dataset{Fields: map[string]value.Type{}, Shards: len(reply.Read), FieldsTruncated: reply.FieldsTruncated(),
 		Blocks: reply.Contents.Blocks, Rows: reply.Contents.Rows, Bytes: reply.Contents.Bytes}
 	for name, types := range reply.Contents.Fields {
 		d.Fields[name] = soleType[types]

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -60,7 +59,7 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 		return n.run(ctx, tenant, req, s, nil, readTimeout)
 	}
 	id := shard.DatasetID{Tenant: tenant.ID, Name: s.Dataset()}
-	fields, err := n.knownFields(ctx, id, readTimeout)
+	fields, _, err := n.knownFields(ctx, id, readTimeout) // The scan will tell which names a full list leaves in doubt.
 	if err != nil {
 		return nil, err
 	}
@@ -70,18 +69,16 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 		if err != nil {
 			return nil, err
 		}
-		// The scan can't speak for the shards that it missed, nor for a new field that differs
-		// only in case from a whole name. And the first read may be of a dataset that is gone.
-		if answer.Partial || shortensToAny(resolved, answer.unknown) {
-			fields, err = n.knownFields(ctx, id, readTimeout)
+		if answer.Partial {
+			// The scan can't speak for the shards that it missed, and the first read may be of a dataset that is gone.
+			var unlisted shard.Types
+			fields, unlisted, err = n.knownFields(ctx, id, readTimeout)
 			if err != nil {
 				answer.Release()
 				return nil, err
 			}
-		}
-		if answer.Partial {
 			for name := range answer.deciding {
-				answer.deciding[name] |= fields[name]
+				answer.deciding[name] |= fields[name] | unlisted
 			}
 		}
 		maps.Copy(fields, answer.deciding)
@@ -94,24 +91,18 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 	return nil, apierr.New(apierr.Unavailable, "the dataset's fields kept changing while the statement ran: try again")
 }
 
-// shortensToAny reports whether a dotted name was resolved to one of the fields.
-func shortensToAny(resolved map[string]string, fields []string) bool {
-	for whole, short := range resolved {
-		if !sql.AsksType(whole) && slices.Contains(fields, short) {
-			return true
-		}
-	}
-	return false
-}
-
-func (n *Node) knownFields(ctx context.Context, id shard.DatasetID, readTimeout time.Duration) (writer.Fields, error) {
+// knownFields returns the fields that the shards list, and shard.Unlisted if any shard has more.
+func (n *Node) knownFields(ctx context.Context, id shard.DatasetID, readTimeout time.Duration) (fields writer.Fields, unlisted shard.Types, err error) {
 	reply, err := n.describe(ctx, id, readTimeout)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	fields := writer.Fields{}
+	fields = writer.Fields{}
 	maps.Copy(fields, reply.Contents.Fields)
-	return fields, nil
+	if reply.FieldsTruncated() {
+		unlisted = shard.Unlisted
+	}
+	return fields, unlisted, nil
 }
 
 // noteKnown takes in a reply's Known.
@@ -135,8 +126,8 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 		if isObject {
 			name = object.Argument
 		}
-		miscased := types == leaf.Miscased
-		types &^= leaf.Miscased
+		miscased := types == shard.Miscased
+		types &^= shard.Miscased
 		switch {
 		case i >= len(plan.Named)-len(plan.GroupedAliases):
 			if types != 0 {

@@ -56,7 +56,7 @@ func newBinder(x *execution) *binder {
 	if x.coarse {
 		b.compiler.AssumeCoarse()
 	}
-	b.compiler.LearnTypesFrom(func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
+	b.compiler.LearnTypesFrom(b.typeForLiteral)
 	return b
 }
 
@@ -125,6 +125,21 @@ func (b *binder) infer(node *pg.Node, want value.Type) {
 		return
 	}
 	b.compiler.Infer(node, want, b.inferred, func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
+}
+
+// typeForLiteral is the type that a quoted literal takes beside a variable. Unlike likelyType it must be certain.
+func (b *binder) typeForLiteral(slot int) value.Type {
+	v := b.variables[slot]
+	t := b.likelyType(v, true)
+	if v.slot.Type != value.TypeAny || t == value.TypeString {
+		return t
+	}
+	for _, d := range b.described {
+		if d.FieldsTruncated {
+			refuse("a dataset has too many fields to tell the type of %q, which a quoted literal or parameter would take. %s", v.name, sql.TypeAdvice)
+		}
+	}
+	return t
 }
 
 // likelyType narrows a variable's type by those of the fields that it comes

@@ -85,6 +85,10 @@ func (b *binder) hasField(t *table, name string) bool {
 		return true
 	}
 	_, known := b.fieldsOf(t.dataset)[name]
+	if !known && b.described[t.dataset].FieldsTruncated {
+		refuse("the dataset %q has too many fields to tell whether %q is one; give each table an alias and write it before the column's name, "+
+			"and group by expressions and not by their aliases", t.dataset, name)
+	}
 	return known
 }
 
@@ -258,7 +262,11 @@ func (b *binder) expand(entries []entry) (columns []entry) {
 			}
 			continue
 		}
-		for _, name := range append([]string{sql.TimeField}, slices.Sorted(maps.Keys(b.fieldsOf(e.table.dataset)))...) {
+		fields := b.fieldsOf(e.table.dataset)
+		if b.described[e.table.dataset].FieldsTruncated {
+			refuse("the dataset %q has too many fields to list them all; name the columns that you need", e.table.dataset)
+		}
+		for _, name := range append([]string{sql.TimeField}, slices.Sorted(maps.Keys(fields))...) {
 			if !slices.Contains(e.except, name) {
 				columns = append(columns, entry{name: name, node: b.fieldVariable(e.table, name).node})
 			}

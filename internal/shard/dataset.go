@@ -66,6 +66,8 @@ const (
 	// Unlisted is never stored. It says that a shard has more than MaxFields, so
 	// its events may have the field, with any type, although it lists none.
 	Unlisted
+	// Miscased is never stored. It says that some shards lack the field, but have one that differs from it only in case.
+	Miscased
 )
 
 // Names returns the API's words for the types, in the API's order.

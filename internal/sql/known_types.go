@@ -22,6 +22,9 @@ const typeQuestion = "\x00type of "
 // Resolve it to "number" or "boolean" if the field has had that type and no other, and otherwise not at all.
 func AsksType(name string) bool { return strings.HasPrefix(name, typeQuestion) }
 
+// TypeAdvice says how to write a literal so that its type depends on no field's.
+const TypeAdvice = "Give that a type of its own, as in 0, '0'::text or $1::numeric"
+
 var choiceKeyword = regexp.MustCompile(`(?i)coalesce|case|greatest|least|array|nullif`)
 
 // noteChoice keeps the fields in a choice among alternatives, if the type of one of those is open.
@@ -79,7 +82,13 @@ func (t *translator) knownType(e *Expr) value.Type {
 		return TypeOverSlots([]*Expr{e}, t.slotType)
 	}
 	types := map[string]value.Type{tNumber.String(): tNumber, tBool.String(): tBool}
-	return e.TypeOver(func(field string) value.Type { return types[t.statement.resolved[typeQuestion+field]] })
+	return e.TypeOver(func(field string) value.Type {
+		answer := t.statement.resolved[typeQuestion+field]
+		if answer == Undecided {
+			t.fail("the dataset has too many fields to tell the type of %q, which a quoted literal or parameter would take. %s", abbreviate(field), TypeAdvice)
+		}
+		return types[answer]
+	})
 }
 
 // typeBranches reads the quoted literals among alternatives as the type that all the others have.

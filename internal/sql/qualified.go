@@ -11,6 +11,10 @@ import (
 // In dataset requests, requests.status may be the field status, or a field of that
 // whole name. Only the dataset's known fields can tell, so the caller decides.
 
+// Undecided is what one of the QualifiedNames is resolved to if the known fields can't settle it, because
+// a shard has more than it lists. A statement that needs that decision is refused. No name in SQL can hold a NUL.
+const Undecided = "\x00undecided"
+
 // QualifiedNames maps each dotted name that begins with the statement's dataset to
 // the field that it stands for if that beginning is a qualifier. See AsksType for its other entries.
 func (s *Statement) QualifiedNames() map[string]string { return s.qualifiedBy(s.dataset) }

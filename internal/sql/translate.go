@@ -192,6 +192,10 @@ func (t *translator) fieldName(n *pg.ColumnRef) string {
 	if len(parts) == 1 || len(parts) < len(n.Fields) {
 		return name // A name in quotes has no qualifier, and no name has two.
 	}
+	if s.resolved[name] == Undecided {
+		t.fail("the dataset has too many fields to tell whether %s is one field's whole name. If it is, write it in double quotes, as %q; "+
+			"if not, leave out the dataset's name or use an alias", abbreviate(name), abbreviate(name))
+	}
 	return cmp.Or(s.resolved[name], name)
 }
 

@@ -27,7 +27,25 @@ type Fields map[string]shard.Types
 
 // Has reports whether a field is known.
 func (f Fields) Has(name string) bool {
-	return name == sql.TimeField || f[name]&^shard.Unlisted != 0
+	return name == sql.TimeField || f.listed(name) != 0
+}
+
+// listed returns the types that some shard lists for a field.
+func (f Fields) listed(name string) shard.Types { return f[name] &^ (shard.Unlisted | shard.Miscased) }
+
+// mayBeUnlisted reports whether a shard may have the field, with any type, and not list it.
+func (f Fields) mayBeUnlisted(name string) bool {
+	return name != sql.TimeField && f[name]&shard.Unlisted != 0
+}
+
+// soleType answers a question for which sql.AsksType holds.
+func (f Fields) soleType(name string) string {
+	types := f.listed(name)
+	sole := map[shard.Types]string{shard.Number: "number", shard.Boolean: "boolean"}[types]
+	if f.mayBeUnlisted(name) && (sole != "" || types == 0) {
+		return sql.Undecided
+	}
+	return sole
 }
 
 func (f Fields) add(fields []shard.Field) {
@@ -66,20 +84,23 @@ func foldCase(name string) string { return strings.ToLower(strings.ToUpper(name)
 
 // Resolve picks, from sql's QualifiedNames, those that stand for the shorter name.
 // Its warnings are for the names that could stand for either of two known fields.
+// What depends on fields that a shard has no room to list is resolved to sql.Undecided.
 func (f Fields) Resolve(qualified map[string]string) (resolved map[string]string, warnings []string) {
 	folded := f.byFoldedName()
 	for _, whole := range slices.Sorted(maps.Keys(qualified)) {
 		short := qualified[whole]
 		if sql.AsksType(whole) {
-			short = map[shard.Types]string{shard.Number: "number", shard.Boolean: "boolean"}[f[short]]
+			short = f.soleType(short)
+		} else if !f.Has(whole) && f.mayBeUnlisted(whole) {
+			short = sql.Undecided
 		}
 		switch {
 		case short == "":
-		case f.Has(whole) && f.Has(short):
+		case f.Has(whole) && (f.Has(short) || f.mayBeUnlisted(short)):
 			warnings = append(warnings, fmt.Sprintf("%s is read as the field %q, and not as the field %q: to say which you mean, give the dataset an alias",
 				whole, whole, short))
 		case f.Has(whole):
-		case !f.Has(short) && folded[foldCase(whole)] != "":
+		case short != sql.Undecided && !f.Has(short) && (folded[foldCase(whole)] != "" || f[whole]&shard.Miscased != 0):
 			// The whole name was meant, in the wrong case. It is refused as such.
 		case resolved == nil:
 			resolved = map[string]string{whole: short}

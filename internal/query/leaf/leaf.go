@@ -118,6 +118,9 @@ func (l *Leaf) Serve(ctx context.Context, req *Request, resources Resources) (*R
 		reply.Read[i] = Reading{Shard: snapshots[i].Shard, Position: snapshots[i].Position, Expiry: snapshots[i].Expiry}
 		if req.Op == Describe {
 			reply.Contents.addBlocks(snapshots[i].Blocks)
+			if snapshots[i].FieldsTruncated {
+				reply.Known = []shard.Types{shard.Unlisted}
+			}
 		} else {
 			reply.Contents.Blocks += int64(len(snapshots[i].Blocks))
 		}
@@ -171,15 +174,8 @@ func (v *visit) list(snapshots []scan.Snapshot, plan *sql.Plan) {
 }
 
 func (v *visit) noteKnown(snapshots []scan.Snapshot, plan *sql.Plan) {
-	for _, name := range plan.Named {
+	for _, name := range slices.Concat(plan.Named, plan.Deciding) {
 		v.reply.Known = append(v.reply.Known, fieldTypes(snapshots, name))
-	}
-	for _, name := range plan.Deciding {
-		var types shard.Types
-		for i := range snapshots {
-			types |= snapshots[i].FieldTypes(name)
-		}
-		v.reply.Known = append(v.reply.Known, types&^shard.Unlisted)
 	}
 }
 
@@ -197,7 +193,7 @@ func fieldTypes(snapshots []scan.Snapshot, name string) (types shard.Types) {
 	}
 	for i := 0; i < len(snapshots) && types == 0; i++ {
 		if slices.ContainsFunc(snapshots[i].Fields, func(f shard.Field) bool { return strings.EqualFold(f.Name, name) }) {
-			types = Miscased
+			types = shard.Miscased
 		}
 	}
 	return types

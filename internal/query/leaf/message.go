@@ -63,9 +63,6 @@ type Request struct {
 	Ask engine.Ask
 }
 
-// Miscased is no type. In a Reply's Known it says that some shards lack the field, but have one that differs from it only in case.
-const Miscased = shard.Unlisted << 1
-
 // Reply covers the shards in Read, each from one snapshot, and holds nothing of
 // those in Failed.
 type Reply struct {
@@ -85,9 +82,13 @@ type Reply struct {
 	// Listed takes its place for ListOnly. It has an excerpt of each snapshot in Read.
 	Listed []scan.Snapshot
 	// Known has, for each of the plan's Named fields and then each of its Deciding, the types that the shards know it by.
+	// For Describe it has one entry, shard.Unlisted, if a shard has more fields than it lists, and otherwise none.
 	Known []shard.Types
 	Stats scan.Stats
 }
+
+// FieldsTruncated reports whether a reply to Describe may lack fields, or types of the fields that it has.
+func (r *Reply) FieldsTruncated() bool { return len(r.Known) > 0 }
 
 // IsWhole reports whether a reply, to a request for the first shards of the
 // dataset's read set, covers all of that set.

@@ -59,6 +59,8 @@ type Dataset struct {
 	Fields              map[string]value.Type
 	Shards              int
 	Blocks, Rows, Bytes int64
+	// FieldsTruncated says that a shard has more fields than it lists, so Fields may lack names and types.
+	FieldsTruncated bool
 }
 
 //go:embed tables.txt
