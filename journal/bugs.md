@@ -11,16 +11,19 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CK2](bug-ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail | New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). A few datasets refuse UUIDv7 keys too, for 5 minutes |
 | [K3](bug-k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | partly fixed | 696b331 | `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard; expected to fail: `TestStampsNeverFollowAMajorityThatStaysWrong` in internal/log/sim | After all log nodes' machines were restarted together, expiry can be late for as long as they were off or idle, and for 10 minutes at most |
 | [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard; `TestGivenUpBlocksOutlastADropOfAnotherDataset` in internal/retention is expected to fail | two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent |
+| [SV2](bug-sv2-try-strikes-after-a-429.md) | A try that is held up can strike after its repeat got 429 | lost data | open | 538e7e7 | `TestNoTryOfADeleteStrikesAfterAnotherWasOverARate` in internal/writer is expected to fail | None |
 | [CK5](bug-ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | partly fixed | 68f199a | `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat`, `TestABackupFindsACutOrFails`, `TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut` and `TestARefusedRunLeavesNoStates` in internal/backup. `TestALostBatchThatTellsItsAgeStaysDeleted` and `TestAnOldKeyIsNotRefusedWithoutCause` in internal/writer. `TestALostBatchThatIsSentAgainStaysDeleted` there is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots four times and fails. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s. After an accepted loss, a lost batch whose UUIDv7 is older than a delete that outlived it is refused, even if that took none of its events, and must be sent under a new key. New sections in shard records (47 and 49) |
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
 | [RB1](bug-rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. |
 | [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | c208c6c | `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go and internal/shard/watch_test.go; `TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET` in test/alerts is expected to fail | Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`. |
 | [CM8](bug-cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | partly fixed | ae67e3c | `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure` there is expected to fail | an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute |
 | [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there | Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open. |
+| [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | dcc761e | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestGreedyTenantsLeaveRoomForSmallOnes` in internal/shard. `TestALoneTenantCannotFillALogNode` in test/alerts is expected to fail | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward |
 | [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest; expected to fail: `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
 | [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
 | [RD2](bug-rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
 | [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, `TestALimitHoldsAgainSoonAfterASilentShardAnswers`, `TestASilentShardStopsNoWriteThatMayBeUnderTheLimit`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | While a shard is silent, its tenants that write are surveyed every 10 s. Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
+| [SX2](bug-sx2-unknown-fields-beside-a-full-list.md) | Beside a full list of fields, an unknown name draws a warning and not an error | false comfort | open | 8b4c61a | `TestAnUnknownFieldIsRefusedBesideAFullList` in internal/query, an expected failure | None |
 | [K8](bug-k8-checker-under-race-on-four-cores.md) | `TestPromises` fails under `-race` on four cores | test | open | 6b1bd39 | `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on all its cores | none |
 | [ND5](bug-nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | partly fixed | 09fb5dd | `TestWritesWaitLongerThanReadsForASilentNode`, `TestAWriteWaitsForAStarvedNodeAndNotForAPausedOne`, `TestAScrapeWaitsForAStarvedNodeUnlessItsCallerCannot` and `TestPatienceLastsOnlyWhileANodeIsStarved` in internal/proxy, `TestAStarvedProcessIsToldFromAPausedOne` in internal/pressure | a write that waits on a paused ingest node gets its 503 after 8 s, not 3. Through `up`, a call or a scrape waits up to 30 s for a node that is starved of processors |
 
@@ -90,12 +93,15 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SK2](bug-sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | fixed | 695685d | `TestARequestForSeveralIndexesIsTooLargeAsAWhole` and `TestSmallDocumentsAreNotRefusedForErrorsThatTheyLack` in internal/api/elastic | Where one of several indexes has 1 MiB or more, the costliest is saved before the others begin. A shipper that does not split a request on 413 still loses one that can't fit, and now with its other indexes |
 | [SL1](bug-sl1-drop-answered-before-it-was-finished.md) | A drop could be answered before it was finished, and then take later batches | lost data | fixed | 759cae8 | `TestADropIsAnsweredOnlyOnceItIsFinished` and `TestAChangeIsAnsweredOnlyOnceAllShardsHaveIt` in internal/writer | The repeat of a drop or a `PUT` under a key reads the dataset's home once more |
 | [SL2](bug-sl2-delete-refused-while-another-try-had-begun.md) | A delete got 404 although another try had begun, and that took later events | lost data | fixed | f0b3da1 | `TestADeleteIsNotRefusedWhileAnotherTryMayHaveBegunIt` in internal/writer | A delete with a key gets 503 in place of its refusal if its home can't be read just then. One without a key does if what it lacked appears during its wait, and the same delete has lately been made |
+| [SS1](bug-ss1-keyless-drop-answered-while-its-twin-had-begun.md) | A drop without a key was answered while its first try had begun, and that took later batches | lost data | fixed | d6b231d | `TestADropWithoutAKeyIsAnsweredOnlyOnceItsTwinIsFinished` in internal/writer | A drop without a key that finds no dataset reads its home once more |
+| [SS2](bug-ss2-drop-struck-after-its-repeat-was-refused.md) | After a recovery, a drop was refused with "Nothing was deleted", and an earlier try then dropped the dataset | lost data | fixed | d6b231d | `TestNoTryOfADropStrikesAfterAnotherWasRefused` in internal/writer | A drop that is refused with `key_expired` after a recovery or a restore writes to each of the dataset's shards, and gets 503 instead if it can't |
+| [SV1](bug-sv1-try-struck-after-a-quota-refused-its-repeat.md) | A delete or a PUT struck after a quota or a rehearsal had refused its repeat | lost data | fixed | 538e7e7 | `TestNoTryStrikesAfterAnotherWasAnswered` and `TestNoTryOfADeleteStrikesAfterAnotherFailedItsRehearsal` in internal/writer | A `PUT` of a dataset that gets `quota_exceeded` takes 2 s longer and writes a record. So does a delete that gets `quota_exceeded`, `query_too_large` or `numeric_overflow`, which also counts against `definition_changes_per_minute`. Without a key that delete gets 503 instead for up to 2 minutes after the same one was made |
 | [W2, W3](bug-w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
 | [W6, M8, L2](bug-w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
 | [A15](bug-a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
 | [CK1, CK6](bug-ck1-ck6-drop-in-some-shards-only.md) | After an accepted loss or a restore, dropped events stayed in some shards for good | wrong answer | fixed | f12d92f | `TestADropReachesTheShardsThatLackIt` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer, `TestAShardThatIsBehindADropIsReadAgain` in internal/backup | New sections in shard records (34 and 36) |
 | [CK8](bug-ck8-repeats-refused-without-cause.md) | After an accepted loss, the repeat of a delete was refused although no event could have come after it | wrong answer | fixed | 1ccf9d1 | `TestARepeatIsNotRefusedWithoutCause` in internal/writer | none |
-| [CM3](bug-cm3-repeat-saves-refused-items.md) | Another try of a bulk request saved items that had been refused | wrong answer | fixed | 7cdfe7f | `TestARepeatSavesNoItemThatWasRefused`, `TestNoTrySavesAnItemThatAnotherWasRefused`, `TestARefusalOfAWholeRequestVoidsTheTryThatIsUnderWay`, `TestARepeatCreatesNoDatasetThatWasRefused`, `TestNoTrySavesARefusedIndexOnceItIsADataset` and `TestTriesThatRaceAreAllToldTheSame` in internal/api/elastic | A new shard record (Forgo, kind 41), which earlier builds can't read. One is written for each part or index that a quota refuses whole, and beside saved items it takes a key, even past `remembered_keys`. A resend within about a second of a whole refusal may get 503. A shard hashes each batch's key once more. A request with several indexes first reads from the log twice for each, and so needs their homes, until its node has known them all for a key window and 4 minutes. It gets 503 if one is made and widened meanwhile |
+| [CM3](bug-cm3-repeat-saves-refused-items.md) | Another try of a bulk request saved items that had been refused | wrong answer | fixed | 7cdfe7f | `TestARepeatSavesNoItemThatWasRefused`, `TestNoTrySavesAnItemThatAnotherWasRefused`, `TestARefusalOfAWholeRequestVoidsTheTryThatIsUnderWay`, `TestARepeatCreatesNoDatasetThatWasRefused`, `TestNoTrySavesARefusedIndexOnceItIsADataset` and `TestTriesThatRaceAreAllToldTheSame` in internal/api/elastic | A new shard record (Forgo, kind 41), which earlier builds can't read. One is written for each part or index that a quota refuses whole, and beside saved items it takes a key, even past `remembered_keys`. A resend within about a second of a whole refusal may get 503. A shard hashes each batch's key once more. A request with several indexes first reads from the log twice for each, and so needs the home and one more shard of each, until its node has known them all for a key window and 4 minutes. With one of two datasets' 4 shards down, about 55% of such requests were saved where 75% had been, and none if that was a home. It gets 503 if one is made and widened meanwhile |
 | [CM4](bug-cm4-cut-export-over-http-1-0.md) | An export that was cut short ended cleanly over HTTP/1.0 | wrong answer | fixed | adaaccc | `TestAReplyOverHTTP10EndsInOrderOnlyIfItIsWhole` in internal/proxy | none |
 | [CM5](bug-cm5-dropped-fields-stay-in-former-shards.md) | A dropped dataset's field names used up the quota for good | wrong answer | fixed | 305342b | `TestADropFreesTheFieldNamesOfShardsThatHadLeft` in internal/retention | Each retention worker that follows a shard which a dataset has left reads that dataset's home every 20 s, until it is dropped or grows back |
 | [E9](bug-e9-login-settings.md) | A time zone or an isolation level given at login was neither refused nor honoured | wrong answer | fixed | 18aeb36 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire; `TestPostgres/session_zone` in test/postgres; `TestAgainstPostgreSQL/session_zones` in test/reference | a JDBC session outside UTC is refused some statements that would have been right, such as those with a `date` parameter, and keeps no plans. |
@@ -154,6 +160,15 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SN2](bug-sn2-a-pane-over-expired-times.md) | After a pause longer than retention, a view opened panes over expired times | wrong answer | fixed | 9f30f6b | `TestAnAdvanceOpensNoPaneOverExpiredTimes` in internal/query | none |
 | [SN4](bug-sn4-a-pause-at-the-end-of-an-evaluation.md) | A pause at the end of an evaluation counted towards an alert's `for` | wrong answer | fixed | cd0dd87 | `TestAPauseAtTheEndOfAnEvaluationIsAGap` in internal/alert | A rule's two periods count from before its answer is recorded, so a slow log can make it unknown that much sooner |
 | [SN5](bug-sn5-another-repositorys-revision.md) | Builds from archives within another repository shared saved slices | wrong answer | fixed | 8d3e8f4 | `TestAnotherRepositorysRevisionDoesNotNameABuild` in internal/query/views | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
+| [SQ1](bug-sq1-heartbeat-thresholds-refused.md) | A threshold on epoch nanoseconds divided into seconds was refused, however far from a tie | wrong answer | fixed | 21a35d8 | `TestACoarseNumberIsRefusedOnlyNearATie` in internal/relational; `TestAgainstPostgreSQL/heartbeats` in test/reference | an aggregate of fractional arithmetic that is compared or rounded has another beside it, in place of a check of its terms. A statement with a join, a subquery or a window that meets such a long quotient is planned and run twice, and its plan is not kept. |
+| [SS4](bug-ss4-too-large-request-voided-no-other-try.md) | A `_bulk` got 413 while another try went on to save it, so its halves would count twice | wrong answer | fixed | 6a0907e | `TestARequestThatIsTooLargeVoidsTheTryThatIsUnderWay` in internal/api/elastic | A 413 for a batch writes one record for each of the request's indexes, which count against the 16,384 of [SL3](bug-sl3-refusals-took-unbounded-keys.md). A resend within about a second may get 503 |
+| [ST1](bug-st1-names-resolved-at-other-positions.md) | Names and types were resolved at other positions than the answer's | wrong answer | fixed | 1b59f1c | `TestNamesAndTypesAreResolvedAtTheAnswersPositions`, `TestAMiscasedNameIsRefusedAtTheAnswersPositions` and `TestAPartialAnswerResolvesNamesOverAllShards` in internal/query | A statement that races the first batch of a field that it depends on, or a drop, runs again, and is 503 after 8 runs. A partial answer with such names reads the known fields twice. A node looks through its shards' field names when a query names one that they lack. Replies between query nodes say more, within `shardlog-rpc/6` |
+| [ST2](bug-st2-a-padded-number-taken-for-a-time.md) | A padded number was taken for a time when a statement repeated | wrong answer | fixed | 1b59f1c | `TestAPaddedNumberIsNotTakenForATime` in internal/sql | none |
+| [ST3](bug-st3-a-stamped-version-hides-changes.md) | A patched build with a release's version shared that release's saved slices | wrong answer | fixed | d1775a4 | `TestAStampedVersionDoesNotHideUncommittedChanges` in internal/query/views | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
+| [SU2](bug-su2-tie-over-totals-that-seem-equal.md) | A tie was answered although its operands were totals of recurring decimals that only seemed equal | wrong answer | fixed | aeeadcc | `TestATieOverTotalsThatOnlySeemEqualIsRefused` in internal/relational | such a tie is refused again, also where PostgreSQL happens to see it too |
+| [SW1](bug-sw1-an-exports-condition-resolved-at-other-positions.md) | An export's condition was resolved at other positions than the file's | wrong answer | fixed | 6db24d8 | `TestAConditionMeansWhatItDoesAtTheExportsPositions` in internal/export | An export that races the first batch of a field that its condition depends on, or a drop that takes such a field away, is 503 before its first byte |
+| [SW2](bug-sw2-a-miscased-dotted-name-in-a-race.md) | A miscased dotted name was NULL, and not refused, just after its field's first batch | wrong answer | fixed | 6db24d8 | `TestAMiscasedDottedNameIsRefusedAtTheAnswersPositions` and `TestAMiscasedDottedNameIsRefusedThoughItsFieldIsDropped` in internal/query | A node looks through its shards' field names for each name that a decision rests on and that they lack, such as `requests.status` |
+| [SX1](bug-sx1-names-resolved-by-a-full-list-of-fields.md) | A field that a shard had no room to list was taken to be absent | wrong answer | fixed | 8b4c61a | `TestNothingIsDecidedByAFieldsAbsenceFromAFullList` and `TestOneFullShardLeavesNamesInDoubtForAll` in internal/query, and `TestAConditionIsNotResolvedByAFullList` in internal/export | Once a shard has more than 16,384 fields of a dataset, statements, deletes and exports whose meaning depends on the list are 400 until they are rewritten: `dataset.name` without an alias, a quoted literal that takes a field's type, and in joins and subqueries `*` and names that could be from several tables. Replies between query nodes say more, within `shardlog-rpc/6` |
 | [W1](bug-w1-long-values-in-deletes.md) | A delete's pattern gave up on long values | wrong answer | fixed | 9418ea5 | `TestADeleteIsExactHoweverLongTheValue` in internal/sql, `TestNoWrongZeros` in test/contract | none |
 | [W4, W5, E5, E6, Q8](bug-w4-w5-e5-e6-sql-differs.md) | SQL gave other rows than PostgreSQL, also in deletes | wrong answer | fixed | 18aeb36 | `TestAgainstPostgreSQL` (conditions, known cases, generated deletes) in test/reference, `TestPostgres/dates_as_parameters` in test/postgres, `TestStoredDeletesKeepTheirMeaning` in internal/sql | A new SQL dialect. Some statements that ran with a warning are 400. Saved slices are made again, since fingerprints now hold the dialect. `coalesce(field, '0')` asks every shard for the field's type, and `round(avg(x))` has a second aggregate. |
 | [W8](bug-w8-timestamp-fields.md) | Events with `@timestamp` got their time of arrival | wrong answer | fixed | 9418ea5 | `TestTimestampFieldsStandInForTime` and `TestArrowTimestampFieldsStandInForTime` in internal/event | none |
@@ -191,7 +206,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [Q3](bug-q3-one-query-fills-many-dictionaries.md) | One count(DISTINCT) over many fields filled a dictionary for each | crash | fixed | 472e922 | `TestDictionariesThatFillTogetherKeepToTheBudget` in internal/query/scan | none |
 | [Q4](bug-q4-scratch-of-concurrent-scans.md) | Ordinary queries at once took a node to six times its memory, in scratch tables | crash | fixed | 472e922 | `TestAllScansShareOneBoundOnTheirTables` and `TestALongJunctionReusesItsBuffers` in internal/engine/vector | scans that find the shared room taken evaluate each row, which is slower |
 | [Q7](bug-q7-remembered-plans.md) | Remembered queries kept their plans, charged as 4 KiB each | crash | fixed | 4ed0e53 | `TestViewsKeepOnlySoManyLargePlans` in internal/query | none |
-| [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | fixed | 707c941 | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestGreedyTenantsLeaveRoomForSmallOnes` in internal/shard | Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward |
 | [S10](bug-s10-pending-deletes-outside-the-home-shard.md) | Only the home shard bounded its pending deletes | crash | fixed | 25abcf0 | `TestPendingDeletesAreCountedInEveryShard` in internal/ingest | none |
 | [S13](bug-s13-dropped-datasets-stay-in-the-shards.md) | Dropped datasets stayed in every shard that they had touched, without bound | crash | fixed | 25abcf0 | `TestWhatDroppedDatasetsLeaveInTheShardsIsLimited` in internal/ingest | a new quota; where a tenant has enough names to reach it, widening a dataset first reads up to 256 shards |
 | [SL3](bug-sl3-refusals-took-unbounded-keys.md) | Refused bulk items took keys and memory that no limit saw | crash | fixed | 7cdfe7f | `TestRefusalsCountAgainstTheKeysThatATenantMayHave` and `TestRequestsThatSaveNothingLeaveLittleInTheShards` in internal/api/elastic | Past 16,384 indexes in a minute that quotas refuse whole and that get no receipt, a tenant's bulk requests with another get 503 from that node |
@@ -248,6 +262,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SC2](bug-sc2-creates-take-turns-at-slow-shards.md) | Many datasets that were made at once on slow shards got 503, though under every limit | hang | fixed | fa6a3b0 | `TestManyDatasetsAreMadeAtOnceWhileShardsAreSlow` in internal/ingest | A create beside a silent shard that has queued behind others may be refused one survey later than before |
 | [SK1](bug-sk1-aged-keys-keep-batches-out.md) | Keys that had aged out kept a full log node refusing batches | hang | fixed | b088951 | `TestKeysThatHaveAgedOutKeepNoBatchOut` in internal/ingest | A log node no longer counts keys that have aged out but are not yet forgotten. It holds those on top of its bound until the shard's next batch or `Release` |
 | [SP1](bug-sp1-a-window-refused-senders-that-were-being-served.md) | With slow storage, a congestion window refused the senders that were being served | hang | fixed | bcf0b7f | `TestHastySendersDoNotGetPatientOnesRefused` and `TestADeadShardDoesNotGetSlowBatchesForOthersRefused` in internal/ingest | In a true overload a window aims at the timeout of the most patient senders, so more of the hasty ones time out. With a third of them hasty, a simulated overload acknowledged about 65% of what fits, where it was 91%, and none without windows. |
+| [SS3](bug-ss3-failed-rehearsal-told-as-503.md) | A delete without a key whose rehearsal failed got 503 again and again | hang | fixed | d6b231d | `TestADeleteThatFailsItsRehearsalIsToldSo` in internal/writer | It still gets 503 for up to 2 minutes after the same delete was made, since that may be a try of it which is still under way |
+| [SU1](bug-su1-replanned-statement-unavailable-during-ingest.md) | A statement that was planned again for a long quotient was 503 while events arrived | hang | fixed | aefb582 | `TestAStatementThatIsPlannedAgainEndsWhileEventsArrive` in internal/query | during ingest such a statement may start again once, which makes four scans in all and counts in `shardlog_query_restarts_total` |
+| [SV3](bug-sv3-bulk-repeat-voided-itself.md) | A bulk request that was partly saved and partly too large got 503 for ever | hang | fixed | f4eb10c | `TestARepeatThatIsPartlyTooLargeSavesTheRest` in internal/api/elastic | A request of several indexes that gets 413 reads each one's receipt twice |
 | [T1](bug-t1-costly-rows-outlive-their-timeout.md) | Costly expressions over one value outlived their timeout and stopped all queries | hang | fixed | 4ed0e53 | `TestOneRowCanBeCancelled` and `TestOneRowCannotPileUpStrings` in internal/sql | none |
 | [T2](bug-t2-costly-deletes-stop-compaction.md) | Costly deletes stopped all compaction | hang | fixed | 4ed0e53 | `TestWhichConditionsANewDeleteMayHave` in internal/sql, `TestACostlySearchStopsAndItsTenantGoesToTheSlowQueue` in internal/compactor | none |
 | [T5](bug-t5-field-names-fill-a-shard.md) | One tenant's field names made a shard's state too large to checkpoint | hang | fixed | 4ed0e53 | `TestFieldNamesAreCountedOverAllShards` and `TestFieldBytesAreCountedOverAllDatasets` in internal/ingest | none |
@@ -274,6 +291,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [P2](bug-p2-status-green-in-an-outage.md) | `status` and `/readyz` were green while no batch could be saved | false comfort | fixed | 868acd1 | `TestANodeThatReachesNoLogIsDegraded` in internal/node, and `TestStatusTellsTheTruthOfTheBlobStore` in test/contract | none while the control log answers. Otherwise eight small questions a second from each ingest and query node |
 | [SK3](bug-sk3-one-fault-loses-spilled-deletes.md) | One failed read or damaged hash made a blob node forget many spilled deletes | false comfort | fixed | 4e6c167 | `TestARunsFaultCostsNoOtherDeletes` in internal/blob/volume | A file of spilled deletes is read twice when it is merged. One that is damaged stays as it is until the deletes are no longer held |
 | [SN3](bug-sn3-an-audit-blames-an-emptied-pane.md) | An audit reported a right view as wrong | false comfort | fixed | 9f30f6b | `TestAnAuditAcceptsAPaneThatDeletesHaveEmptied` in internal/query | none |
+| [SS5](bug-ss5-unknown-outcome-told-as-429.md) | A large `_bulk` whose outcome was unknown could get 429, which says that nothing was saved | false comfort | fixed | 6a0907e | `TestAnUnknownOutcomeIsNotToldAsALackOfMemory` in internal/api/elastic | None |
 | [K2](bug-k2-readiness-flickered.md) | Log nodes were not ready for an instant during a routine handover | test | fixed | 09fb5dd | `TestReadinessOutlastsAnElectionAndNoMore` in internal/log/logserver | none |
 | [K5, F6](bug-k5-tests-took-each-others-ports.md) | One test could take the port of another's dead node | test | fixed | 09fb5dd | `TestClaimedAddressesAreKeptFromOtherClusters` in internal/launch | none |
 | [K7, the log's five](bug-k7-log-fixes-without-tests.md) | Fixed bugs could be put back, and the tests passed | test | fixed | c77b942 | `TestARetirementIsObeyedUnlessALaterAttemptHasBegun`, `TestANodeNoticesThatItsOldestFileIsGone` and `TestASnapshotGoesOverEntriesThatAFollowerWithGapsMatches` in internal/log/core, `TestASoleVoterNeverLeadsOneEpochTwice` in internal/log/sim | none |
