@@ -19,9 +19,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CM8](bug-cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | partly fixed | ae67e3c | `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure` there is expected to fail | an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute |
 | [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there | Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open. |
 | [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | dcc761e | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestGreedyTenantsLeaveRoomForSmallOnes` in internal/shard. `TestALoneTenantCannotFillALogNode` in test/alerts is expected to fail | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward |
+| [CN2](bug-cn2-a-rewrite-outgrows-its-disk.md) | A rewrite that outgrows a full log disk never ends | hang | open | 6f7fe3a | `TestAFullLogTakesRemovalsAfterItsStateGrew` in internal/log/logserver is expected to fail | None |
 | [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest; expected to fail: `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
 | [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
 | [RD2](bug-rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
+| [CN1](bug-cn1-late-put-brings-back-a-pruned-backup.md) | A PUT that S3 carries out late brings back the manifest of a pruned backup | false comfort | open | 2133930 | `TestALatePutBringsBackNoPrunedBackup` in internal/backup is expected to fail | None |
 | [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, `TestALimitHoldsAgainSoonAfterASilentShardAnswers`, `TestASilentShardStopsNoWriteThatMayBeUnderTheLimit`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | While a shard is silent, its tenants that write are surveyed every 10 s. Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
 | [SX2](bug-sx2-unknown-fields-beside-a-full-list.md) | Beside a full list of fields, an unknown name draws a warning and not an error | false comfort | open | 8b4c61a | `TestAnUnknownFieldIsRefusedBesideAFullList` in internal/query, an expected failure | None |
 | [K8](bug-k8-checker-under-race-on-four-cores.md) | `TestPromises` fails under `-race` on four cores | test | open | 6b1bd39 | `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on all its cores | none |
