@@ -68,16 +68,20 @@ type Share struct {
 	Own int64
 }
 
-// admits reports whether the tenant may add some bytes.
+// admits reports whether the tenant may add some bytes. One that is nearly alone
+// is held only by its quotas, which the admin may have raised.
+func (s Share) admits(adding, bound int64) bool {
+	return s.Others <= bound/8 || s.fits(adding, bound)
+}
+
+// fits reports whether the bytes are within the tenant's share of the bound, whether or not it is alone.
 //
-// Up to the bound anyone may. Above it lies a reserve of a quarter as much, so that the largest tenants are
+// Up to the bound anything is. Above it lies a reserve of a quarter as much, so that the largest tenants are
 // stopped first. Its first half is open to all that are far smaller than the largest. After that a tenant
 // may have a 64th of what is left, which lets in hundreds of small ones.
-//
-// A tenant that is nearly alone is held only by its quotas, which the admin
-// may have raised. What it has beyond the bound is not taken from the reserve.
-func (s Share) admits(adding, bound int64) bool {
-	if bound == 0 || s.All+adding <= bound || s.Others <= bound/8 {
+// What the largest has beyond the bound is not taken from the reserve.
+func (s Share) fits(adding, bound int64) bool {
+	if bound == 0 || s.All+adding <= bound {
 		return true
 	}
 	own, reserve := s.Own+adding, bound/4
@@ -378,8 +382,14 @@ func Room(ctx context.Context, log Inspector, at logtypes.Shard, tenant TenantID
 func (q *AskRoom) NodeIsNearlyFull() bool { return q.Node.All > q.NodeBound-q.NodeBound/8 }
 
 // CheckNode returns an ErrNoRoom unless the log node has room for that many more bytes of the tenant's.
+//
+// Rules and dashboards must fit even if the tenant is alone, since its default quotas for them are more than a small node holds.
 func (q *AskRoom) CheckNode(adding int64) error {
-	if adding <= 0 || q.Node.admits(q.Stock.weigh(adding), q.NodeBound) {
+	hasRoom := q.Node.admits
+	if q.Stock == StockRules || q.Stock == StockDashboards {
+		hasRoom = q.Node.fits
+	}
+	if adding <= 0 || hasRoom(q.Stock.weigh(adding), q.NodeBound) {
 		return nil
 	}
 	return apierr.New(apierr.OverLimit, "%w: a log node keeps %d KiB for them, and this tenant has more than its share of %s. "+

@@ -1,10 +1,15 @@
 package shard
 
 import (
+	"errors"
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // RE1. Each tenant in turn takes all that it may.
@@ -52,4 +57,46 @@ func TestALedgerFollowsItsMachines(t *testing.T) {
 		runtime.GC()
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// RE1. A snapshot needs five times a shard's text.
+func TestALoneTenantsDefinitionsAreHeldToTheNodesBudget(t *testing.T) {
+	const budget, size = 16 << 20, 16 << 10
+	m := NewLedger(budget).NewMachine(Layout{Shards: 1}, 0)
+	check := func(of Stock, adding int64) error {
+		q := &AskRoom{Tenant: 1, Stock: of}
+		q.answer(m)
+		return q.CheckNode(adding)
+	}
+	kept := 0
+	for ; check(StockDashboards, size) == nil; kept++ {
+		if 5*kept*size > budget*5/8 {
+			t.Fatalf("%d KiB of dashboards were let in", kept*size>>10)
+		}
+		put := &PutDashboard{Tenant: 1, Name: fmt.Sprint("d", kept), Document: strings.Repeat("x", size)}
+		if _, err := m.Apply(logtypes.Position(kept+1), 1, Encode(put)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if 5*kept*size < budget*7/16 {
+		t.Errorf("refused after %d KiB", kept*size>>10)
+	}
+	if err := check(StockRules, budget/8); !errors.Is(err, ErrNoRoom) {
+		t.Errorf("as many rules again: %v", err)
+	}
+	for _, of := range []Stock{StockKeys, StockFields, StockDeletes, StockRules} {
+		if err := check(of, size); err != nil {
+			t.Errorf("its dashboards keep out a few %v: %v", of, err)
+		}
+	}
+}
+
+func TestALoneTenantsKeysAreHeldToTheNodesBudget(t *testing.T) {
+	isolate.ExpectFailure(t, "RE1", isolate.Limits{}, func(t *testing.T) {
+		const budget = 512 << 20
+		q := AskRoom{Stock: StockKeys, Node: Share{All: budget, Largest: budget, Own: budget}, NodeBound: NewLedger(budget).bound}
+		if q.CheckNode(KeyBytes) == nil {
+			t.Fatal("a tenant whose keys take the whole budget may add more")
+		}
+	})
 }

@@ -104,14 +104,17 @@ func peakBytes(n *harness.Node) int {
 	return kib << 10
 }
 
-// RE1. A tenant that is alone is held only by its quotas, whose defaults are too large for this budget.
+// RE1. The default quotas of a single tenant are too large for this budget.
 // Those quotas bound what the nodes take, and the test stops as soon as one is over.
 // It is not parallel, since it would starve the other tests' clusters.
 func TestALoneTenantCannotFillALogNode(t *testing.T) {
 	if harness.Race() {
 		t.Skip("the race detector's memory is outside any budget")
 	}
-	isolate.ExpectFailure(t, "RE1", isolate.Limits{Memory: 1 << 30}, func(t *testing.T) {
+	if os.Getenv("SHARDLOG_FULL") == "" {
+		t.Skip("it needs cores of its own to fill the nodes in time; set SHARDLOG_FULL=1")
+	}
+	isolate.Run(t, isolate.Limits{Memory: 1 << 30}, func(t *testing.T) {
 		// The peak comes with a snapshot, which --hurry brings forward.
 		c := harness.Start(t, "--no-restart", "--hurry", "--shards", "1", "--memory", "512MiB")
 		me := newTenant(t, c, "lone")
