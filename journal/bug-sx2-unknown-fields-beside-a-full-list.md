@@ -1,13 +1,13 @@
-# SX2: Beside a full list of fields, an unknown name draws a warning and not an error
+# SX2: Beside a full list of fields, an unknown name drew a warning and not an error
 
-- Status: open
+- Status: fixed
 - Kind: false comfort
-- Test: `TestAnUnknownFieldIsRefusedBesideAFullList` in internal/query, an expected failure
-- Cost: None
-- Known issue: Once a shard has more than 16,384 fields of a dataset, a misspelt or miscased name is NULL, with a warning that there are too many fields to tell, even with `"unknown_fields": "error"`, as in alert rules. It takes a `field_names` quota above 16,384; the default is 10,000. Keep it at or below that, or check the warnings
+- Test: `TestAnUnknownFieldIsRefusedBesideAFullList` in internal/query
+- Cost: Only once a shard has more than 16,384 fields of a dataset, which takes a `field_names` quota above the default. A statement with a name that no shard lists then fetches the lists. With `"unknown_fields": "error"`, as in alert rules, or if the name differs from a listed one only in case, it also searches the whole dataset for one event that has it. Such a field is refused as unknown as soon as its last event has gone, and not 30 days later
 
-**How it showed.** By reading, while fixing [SX1](bug-sx1-names-resolved-by-a-full-list-of-fields.md), and then in the test.
+**How it showed.** By reading, while fixing [SX1](bug-sx1-names-resolved-by-a-full-list-of-fields.md), and then in the test. A misspelt or miscased name was NULL, with a warning that there were too many fields to tell, even in an alert rule.
 
-**Cause.** A full shard can't tell a field that it does not list from one that no event has had. The name is read as written, so the rows are right for that name, but the mistake is not refused.
+**Cause.** A full shard can't tell a field that it does not list from one that no event has had. Refusing every such name would have left saved fields unreadable.
 
-**Why it is open.** Refusing every name that is not listed would leave saved fields unreadable, with no other way to write them. An exact answer needs a list without a bound, or a look at the header of every block. Neither has been tried.
+**Fix.** The events can tell. Where an unknown name would be an error, `refuseUnknown` makes a second scan, without the statement's conditions, for one event that has the field. If there is none, the name is refused.
+A partial answer calls no field unknown, as before.

@@ -80,6 +80,8 @@ type Answer struct {
 	unknown []string
 	// miscased is one of those that differs only in case from a field in the snapshots that were scanned.
 	miscased string
+	// unlisted has the names that only the events themselves can tell from unknown ones.
+	unlisted []unlistedName
 	// deciding has the types of the plan's Deciding fields, in the snapshots that were scanned.
 	deciding map[string]shard.Types
 }

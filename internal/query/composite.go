@@ -182,7 +182,7 @@ func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational
 	if err != nil {
 		return nil, err
 	}
-	err = c.node.refuseUnknown(ctx, shard.DatasetID{Tenant: c.tenant.ID, Name: scan.Dataset}, answer, req.UnknownFields, c.req.ReadTimeout)
+	err = c.node.refuseUnknown(ctx, c.tenant, req, scan.Dataset, answer, c.req.ReadTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -135,6 +135,9 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 			}
 		case types == shard.Unlisted:
 			a.Warnings = append(a.Warnings, fmt.Sprintf(`the dataset has too many fields to tell whether any event has "%s"`, name))
+			if !a.Partial {
+				a.unlisted = append(a.unlisted, unlistedName{name, isObject})
+			}
 		case types != 0:
 		case a.Partial:
 			a.Warnings = append(a.Warnings, fmt.Sprintf(`no event in the shards that were read has the field "%s", so it is NULL`, name))
@@ -151,11 +154,11 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 
 // refuseUnknown returns the fault, if any, for fields that an answer found unknown.
 // Only now are the other fields' names fetched, since few queries get this far.
-func (n *Node) refuseUnknown(ctx context.Context, id shard.DatasetID, a *Answer, mode UnknownFields, readTimeout time.Duration) error {
-	if len(a.unknown) == 0 {
+func (n *Node) refuseUnknown(ctx context.Context, tenant Tenant, req Request, dataset string, a *Answer, readTimeout time.Duration) error {
+	if len(a.unknown)+len(a.unlisted) == 0 {
 		return nil
 	}
-	reply, err := n.describe(ctx, id, readTimeout)
+	reply, err := n.describe(ctx, shard.DatasetID{Tenant: tenant.ID, Name: dataset}, readTimeout)
 	if err != nil {
 		return err
 	}
@@ -163,8 +166,48 @@ func (n *Node) refuseUnknown(ctx context.Context, id shard.DatasetID, a *Answer,
 	if name := cmp.Or(fields.Miscased(a.unknown), a.miscased); name != "" { // A drop may have come since the scan.
 		return fields.Unknown(name, "")
 	}
-	if mode == UnknownIsError {
+	if req.UnknownFields == UnknownIsError && len(a.unknown) > 0 {
 		return fields.Unknown(a.unknown[0], "")
 	}
+	for _, u := range a.unlisted {
+		if req.UnknownFields != UnknownIsError && fields.Miscased([]string{u.name}) == "" {
+			continue
+		}
+		found, err := n.anyEventHas(ctx, tenant, req, dataset, u, readTimeout)
+		if err != nil {
+			return err
+		}
+		if !found {
+			return fields.Unknown(u.name, "No event has it now, and the dataset has too many fields to tell whether an earlier one did")
+		}
+	}
 	return nil
+}
+
+// unlistedName is one that no shard lists, while some shard has more fields than it lists.
+type unlistedName struct {
+	name string
+	// isObject says that it is read as JSON, so that its members make it known too.
+	isObject bool
+}
+
+// anyEventHas asks the events what the lists of fields can't tell.
+func (n *Node) anyEventHas(ctx context.Context, tenant Tenant, req Request, dataset string, u unlistedName, readTimeout time.Duration) (bool, error) {
+	field := "e." + sql.QuoteName(u.name)
+	has := field + " IS NOT NULL"
+	if u.isObject {
+		has = "CASE WHEN " + has + " THEN true ELSE " + field + "::jsonb IS NOT NULL END"
+	}
+	req.SQL = "SELECT 1 FROM " + sql.QuoteName(dataset) + " e WHERE " + has + " LIMIT 1"
+	req.Params, req.AllowPartial = nil, false
+	statement, err := n.parse(ctx, tenant.ID, req.SQL)
+	if err != nil {
+		return false, err
+	}
+	answer, err := n.resolveAndRun(ctx, tenant, req, statement, readTimeout)
+	if err != nil {
+		return false, err
+	}
+	defer answer.Release()
+	return len(answer.Rows) > 0, nil
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // overfullCluster has one shard, which lists w and userId, and had no room left for "d.w" and n.
@@ -107,15 +106,40 @@ func TestOneFullShardLeavesNamesInDoubtForAll(t *testing.T) {
 
 // SX2.
 func TestAnUnknownFieldIsRefusedBesideAFullList(t *testing.T) {
-	isolate.ExpectFailure(t, "SX2", isolate.Limits{}, func(t *testing.T) {
-		c := overfullCluster(t)
-		for _, req := range []Request{{SQL: "SELECT count(userId) FROM d"}, {SQL: "SELECT count(typo) FROM d", UnknownFields: UnknownIsError}} {
-			_, err := c.try(req)
-			if !errors.Is(err, writer.ErrUnknownField) {
-				t.Errorf("%s: %v", req.SQL, err)
-			}
+	t.Parallel()
+	c := overfullCluster(t)
+	for _, req := range []Request{
+		{SQL: "SELECT count(userId) FROM d"},
+		{SQL: "SELECT count(typo) FROM d", UnknownFields: UnknownIsError},
+		{SQL: "SELECT count(n), count(typo->>'w') FROM d", UnknownFields: UnknownIsError},
+		{SQL: "SELECT (SELECT count(x.typo) FROM d x)", UnknownFields: UnknownIsError},
+		{SQL: "SELECT (SELECT count(x.userId) FROM d x)"},
+	} {
+		_, err := c.try(req)
+		if !errors.Is(err, writer.ErrUnknownField) {
+			t.Errorf("%s: %v", req.SQL, err)
 		}
-	})
+	}
+	c.expect("SELECT count(typo) FROM d", "[[0]]")
+
+	// A field that is only not listed stays readable, also where the statement meets no event that has it.
+	_, err := c.sendFields(map[string]any{"userid": "b", "o.k": "v", `Odd "name"`: false, "text": "not JSON", "e": int64(1)})
+	c.must(err)
+	for text, want := range map[string]string{
+		"SELECT sum(n), count(time), count(e) FROM d":                  "[[5 3 1]]",
+		"SELECT count(n) FROM d WHERE w = 1":                           "[[0]]",
+		`SELECT count(userId), count("Odd ""name""") FROM d`:           "[[1 1]]",
+		"SELECT count(o->>'k'), count(o.k), count(text->>'k') FROM d":  "[[1 1 0]]",
+		"SELECT (SELECT sum(x.n) FROM d x), (SELECT count(*) FROM d)":  "[[5 3]]",
+		"SELECT sum(n) OVER () FROM (SELECT sum(x.n) AS n FROM d x) t": "[[5]]",
+	} {
+		a, err := c.try(Request{SQL: text, UnknownFields: UnknownIsError})
+		if err != nil {
+			t.Errorf("%s: %v", text, err)
+		} else if got := fmt.Sprint(a.Rows); got != want {
+			t.Errorf("%s gave %s, want %s", text, got, want)
+		}
+	}
 }
 
 // SW2. The field that was meant comes just before the scan, and is dropped just after it.

@@ -20,7 +20,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/passes"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/relational"
-	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -109,8 +108,7 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 	if err != nil {
 		return nil, err
 	}
-	id := shard.DatasetID{Tenant: tenant.ID, Name: statement.Dataset()}
-	if err := n.refuseUnknown(ctx, id, answer, req.UnknownFields, readTimeout); err != nil {
+	if err := n.refuseUnknown(ctx, tenant, req, statement.Dataset(), answer, readTimeout); err != nil {
 		answer.Release()
 		return nil, err
 	}
