@@ -191,6 +191,9 @@ func (s *server) handleGrant(route string, scope control.Scope, call func(*http.
 		if route == queryRoute && unverified(r.Context(), err) {
 			s.Reads.CountUnverified()
 		}
+		if route == deleteRoute || route == configureRoute || route == dropRoute {
+			err = shedUnread(err)
+		}
 		if err != nil {
 			return nil, err
 		}

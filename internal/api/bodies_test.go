@@ -58,6 +58,19 @@ func TestADashboardsBodyCountsAgainstItsTenant(t *testing.T) {
 	}
 }
 
+// SV2. A 429 would tell the sender that no earlier try can strike any more.
+func TestACallThatIsShedUnreadHasAnUnknownOutcome(t *testing.T) {
+	bodies, s := &smallBodies{memoryBytes: 512 << 20}, new(server)
+	if err := bodies.add(1, bodyUse{arriving: maxArrivingBodies}); err != nil {
+		t.Fatal(err)
+	}
+	for route, call := range map[string]func(*http.Request, control.Grant) (any, error){deleteRoute: s.delete, configureRoute: s.configure} {
+		if _, err := call(requestOf(bodies, "{}"), control.Grant{}); !apierr.Is(err, apierr.Unavailable) {
+			t.Errorf("%s got %v", route, err)
+		}
+	}
+}
+
 func TestShortValuesAreCountedBeforeTheyAreDecoded(t *testing.T) {
 	bodies := &smallBodies{memoryBytes: 512 << 20}
 	var rule alert.Definition

@@ -26,7 +26,7 @@ func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 		Timeout string `json:"timeout"`
 	}
 	if err := readJSON(r, &body); err != nil {
-		return nil, err
+		return nil, shedUnread(err)
 	}
 	if body.Where == "" {
 		return nil, apierr.New(apierr.BadRequest, `a delete needs a "where"; to delete every event, say "true"`)

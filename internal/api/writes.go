@@ -25,11 +25,28 @@ type Writes interface {
 	Drop(ctx context.Context, t ingest.Tenant, dataset string) error
 }
 
+// The calls that can remove events.
+const (
+	deleteRoute    = "POST /v1/datasets/{dataset}/deletes"
+	configureRoute = "PUT /v1/datasets/{dataset}"
+	dropRoute      = "DELETE /v1/datasets/{dataset}"
+)
+
+// shedUnread is for such a call that the node is too busy to read. The writer voids a call's earlier
+// tries before it answers 429. Here that can't be done, so their outcome stays unknown.
+func shedUnread(err error) error {
+	if !apierr.Is(err, apierr.OverLimit) {
+		return err
+	}
+	refusal := apierr.From(err)
+	return apierr.New(apierr.Unavailable, "%s", refusal.Message).After(refusal.RetryAfter)
+}
+
 func (s *server) routeWrites() {
 	s.handleTenant("POST /v1/datasets/{dataset}/events", control.ScopeIngest, s.ingest)
-	s.handleGrant("POST /v1/datasets/{dataset}/deletes", control.ScopeManage, s.delete)
-	s.handleGrant("PUT /v1/datasets/{dataset}", control.ScopeManage, s.configure)
-	s.handleGrant("DELETE /v1/datasets/{dataset}", control.ScopeManage, func(r *http.Request, grant control.Grant) (any, error) {
+	s.handleGrant(deleteRoute, control.ScopeManage, s.delete)
+	s.handleGrant(configureRoute, control.ScopeManage, s.configure)
+	s.handleGrant(dropRoute, control.ScopeManage, func(r *http.Request, grant control.Grant) (any, error) {
 		return done{}, s.Writes.Drop(r.Context(), auditedTenant(grant), r.PathValue("dataset"))
 	})
 }
@@ -97,7 +114,7 @@ func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 		Create      *bool        `json:"create"`
 	}
 	if err := readJSON(r, &body); err != nil {
-		return nil, err
+		return nil, shedUnread(err)
 	}
 	change := writer.Change{Partitions: body.Partitions, Autoscale: body.Autoscale, MustExist: body.Create != nil && !*body.Create}
 	if body.EraseWithin != nil {

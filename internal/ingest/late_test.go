@@ -9,8 +9,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -119,4 +122,34 @@ func TestATryHeldUpOutsideTheClusterCountsOnce(t *testing.T) {
 			c.wantOnce("k")
 		})
 	})
+}
+
+// SV2. The first try waits in its node's socket until the repeat has been refused by the rate on definitions.
+func TestNoTryStrikesAfterAnotherWasOverTheRateOfDefinitions(t *testing.T) {
+	for name, call := range map[string]func(context.Context, *Node) error{
+		"drop": func(ctx context.Context, n *Node) error { return n.Drop(ctx, acme, "logs") },
+		"put": func(ctx context.Context, n *Node) error {
+			_, err := n.Configure(ctx, acme, "logs", writer.Change{Retention: new(time.Second)})
+			return err
+		},
+		"delete": func(ctx context.Context, n *Node) error { // whose refusal for the field counts against that rate
+			_, err := n.Delete(ctx, acme, Deletion{Dataset: "logs", Where: "later = 1", Key: clock.ArrivalOf(ctx).Key})
+			return err
+		},
+	} {
+		for _, key := range []string{"", "k"} {
+			simtime.Test(t, func(t *testing.T) {
+				c := newCluster(t)
+				held, busy := c.datingNode(0), c.datingNode(0)
+				c.send(held, one("before"))
+				first := clocktest.Arrive(t.Context(), key)
+				c.must(busy.Take(acme, quota.DefinitionChangesPerMinute, 1<<20))
+				refusal := call(clocktest.Arrive(t.Context(), key), busy)
+				c.send(held, request("", `{"later": 1}`))
+				if err := call(first, held); !apierr.Is(refusal, apierr.OverLimit) || !apierr.Is(err, apierr.Unavailable) {
+					t.Errorf("%s, key %q: the repeat got %v, and then the first try %v", name, key, refusal, err)
+				}
+			})
+		}
+	}
 }

@@ -31,12 +31,15 @@ func identify(t Tenant, name, key string) (shard.DatasetID, error) {
 
 // admitCall is identify for a call that sets or drops a dataset. Its shard remembers it for
 // an hour, even if it changes nothing, so each one counts against a rate.
-func (n *Node) admitCall(t Tenant, name string) (shard.DatasetID, error) {
+func (n *Node) admitCall(ctx context.Context, t Tenant, name string) (shard.DatasetID, error) {
 	id, err := identify(t, name, "")
 	if err != nil {
 		return id, err
 	}
-	return id, n.Take(t, quota.DefinitionChangesPerMinute, 1)
+	if err := n.Take(t, quota.DefinitionChangesPerMinute, 1); err != nil {
+		return id, classify(n.datasets.Shed(ctx, id, err))
+	}
+	return id, nil
 }
 
 // classify calls any failure that is not the sender's an unknown outcome.
@@ -95,12 +98,12 @@ func (n *Node) CheckDelete(ctx context.Context, t Tenant, d Deletion) (shard.Mea
 
 // Configure creates a dataset if need be, and returns once the change is in force.
 func (n *Node) Configure(ctx context.Context, t Tenant, name string, change writer.Change) (shard.Metadata, error) {
-	id, err := n.admitCall(t, name)
+	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
+	defer cancel()
+	id, err := n.admitCall(ctx, t, name)
 	if err != nil {
 		return shard.Metadata{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
-	defer cancel()
 	change.Caller = t.TokenID
 	standing, err := n.datasets.Configure(ctx, id, change)
 	return standing, classify(err)
@@ -108,11 +111,11 @@ func (n *Node) Configure(ctx context.Context, t Tenant, name string, change writ
 
 // Drop deletes a dataset's events and settings.
 func (n *Node) Drop(ctx context.Context, t Tenant, name string) error {
-	id, err := n.admitCall(t, name)
+	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
+	defer cancel()
+	id, err := n.admitCall(ctx, t, name)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
-	defer cancel()
 	return classify(n.datasets.Drop(ctx, id, t.TokenID))
 }

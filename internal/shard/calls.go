@@ -153,7 +153,7 @@ func (m *Machine) rememberKeyless(r *Delete, span uint32) uint32 {
 	}
 	// An earlier try may yet reach shards that have left the dataset since. They may
 	// join it again, so this one must go there too, and overtake it.
-	target = KeyOf(string(target[:]) + "span")
+	target = spanName(target)
 	widest := m.calls[target]
 	if widest.until >= m.catalog.Time && widest.content > uint64(span) {
 		return uint32(widest.content)
@@ -165,6 +165,28 @@ func (m *Machine) rememberKeyless(r *Delete, span uint32) uint32 {
 }
 
 func (r *Delete) keylessTarget() Key { return keylessName(r.Call.Target) }
+
+func spanName(keyless Key) Key { return KeyOf(string(keyless[:]) + "span") }
+
+// AskReach asks a home shard how far the copies of the deletes without a key on some target may still go.
+type AskReach struct {
+	Target Key
+
+	// Span is zero unless one of them is alive, and has copies.
+	Span uint32
+}
+
+const kindAskReach kind = 221
+
+func (*AskReach) kind() kind       { return kindAskReach }
+func (q *AskReach) ask(c *codec)   { c.raw(q.Target[:]) }
+func (q *AskReach) reply(c *codec) { number(c, &q.Span) }
+
+func (q *AskReach) answer(m *Machine) {
+	if widest := m.calls[spanName(keylessName(q.Target))]; widest.until >= m.catalog.Time {
+		q.Span = uint32(widest.content)
+	}
+}
 
 // growth rises whenever this shard takes events of a dataset, or the dataset may have spread to other shards.
 func (m *Machine) growth(id DatasetID) uint64 {

@@ -146,7 +146,7 @@ var blanks = func() (byKind [256]func() message) {
 		blank[Suspend], blank[Reconcile], blank[Resume], blank[AskRoutes], blank[AskStrayReceipts],
 		blank[Salvage], blank[AskSurvivor], blank[AskRecentKeys], blank[RequireList], blank[Spare], blank[AskSpared],
 		blank[AskRequiredList], blank[Watch],
-		blank[AskSetbacks], blank[Cleared], blank[Forgo],
+		blank[AskSetbacks], blank[AskReach], blank[Cleared], blank[Forgo],
 	} {
 		byKind[f().kind()] = f
 	}

@@ -130,6 +130,24 @@ func (c *Client) noteRefusedChange(ctx context.Context, id shard.DatasetID, call
 	return c.noteCall(ctx, id, shard.Call{Date: date, Target: call.Target, Twins: call.Twins}, false)
 }
 
+// Shed returns the answer to a drop or a change of settings that is over a rate. Its sender may give up on that
+// refusal, so it is given only once no earlier try can strike any more. Otherwise the outcome is unknown.
+func (c *Client) Shed(ctx context.Context, id shard.DatasetID, refusal error) error {
+	date, err := c.Date(ctx)
+	if err != nil || date.Earliest == 0 {
+		return cmp.Or(err, refusal)
+	}
+	if err := c.admitVoids(id.Tenant, 1); err != nil {
+		return err
+	}
+	// The note has no key, which would be kept for an hour. And there is no telling here whether an earlier try has waited.
+	if err := c.noteRefusedChange(ctx, id, shard.NewCall(date, id.Tenant, "dataset", id.Name, "", ""), true); err != nil {
+		return err
+	}
+	_, err = c.Settle(ctx, id) // one that got in before the note is finished
+	return cmp.Or(err, refusal)
+}
+
 // unlessMade returns a call's refusal, unless another try under its key has succeeded. That one may
 // only have begun its work. So it is finished here, or a drop would go on to take batches from after its answer.
 func (c *Client) unlessMade(ctx context.Context, id shard.DatasetID, call shard.Call, refusal error) (shard.Metadata, error) {

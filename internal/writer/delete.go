@@ -59,14 +59,16 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 		if err == nil && (home.Outcome != shard.Applied || home.First != 0 && !home.Resent) {
 			refund()
 		}
-		if err == nil && home.Outcome == shard.Busy && !home.Resent && record.UnlessAfter != 0 {
-			return nil, apierr.New(apierr.OverLimit, "most of the dataset's shards are slow or down, and another delete has just begun: send this one again shortly").After(crowdedRetry)
-		}
+		gaveWay := home.Outcome == shard.Busy && record.UnlessAfter != 0
 		record.UnlessAfter = 0
-		if err != nil || home.Outcome != shard.NoDataset || home.Resent {
+		if err != nil || home.Resent || !gaveWay && home.Outcome != shard.NoDataset {
 			return c.finishDelete(ctx, record, home, err)
 		}
-		refused = notFound(id) // it was dropped since the check, and a void record leaves no trace
+		// A void record leaves no trace, so these are noted like the checks' refusals.
+		refused = notFound(id) // it was dropped since the check
+		if gaveWay {
+			refused = apierr.New(apierr.OverLimit, "most of the dataset's shards are slow or down, and another delete has just begun: send this one again shortly").After(crowdedRetry)
+		}
 	}
 	refused = c.noteRefusal(ctx, d, &record, refused)
 	if d.Key != "" {
@@ -78,18 +80,22 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 	return nil, refused
 }
 
-// finalRefusals end a sender's tries of a delete, although an earlier one may have met another dataset or limit, and passed.
-var finalRefusals = []apierr.Code{apierr.NotFound, apierr.BadQuery, apierr.QuotaExceeded, apierr.QueryTooLarge, apierr.NumericOverflow}
+// finalRefusals may end a sender's tries of a delete, although an earlier one may have met another dataset or limit, and passed.
+var finalRefusals = []apierr.Code{apierr.NotFound, apierr.BadQuery, apierr.QuotaExceeded, apierr.QueryTooLarge, apierr.NumericOverflow, apierr.OverLimit}
 
 // noteRefusal has the home shard remember a delete that is refused for what the dataset lacks, by a
-// quota or in its rehearsal, or an earlier try of it would strike later on. It returns the error for the caller.
+// quota, by a rate or in its rehearsal, or an earlier try of it would strike later on. It returns the error for the caller.
 func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Delete, refusal error) error {
 	final := slices.ContainsFunc(finalRefusals, func(code apierr.Code) bool { return apierr.Is(refusal, code) })
 	if _, inItself := errors.AsType[*sql.Error](refusal); inItself || !final {
 		return refusal
 	}
-	if d.ChargeRefusal != nil {
-		if err := d.ChargeRefusal(); err != nil {
+	if d.ChargeRefusal != nil && !apierr.Is(refusal, apierr.OverLimit) {
+		refusal = cmp.Or(d.ChargeRefusal(), refusal)
+	}
+	shed := apierr.Is(refusal, apierr.OverLimit)
+	if shed {
+		if err := c.admitVoids(record.Dataset.Tenant, 1); err != nil {
 			return err
 		}
 	}
@@ -103,6 +109,9 @@ func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Dele
 	if d.Key != "" || call.Earliest == 0 {
 		return refusal
 	}
+	if shed {
+		return cmp.Or(c.voidCopies(ctx, record.Dataset, call), refusal)
+	}
 	// Another try may have got into the home since the check. Only a repeat that succeeds overtakes its copies, which end with its life.
 	twin := shard.AskKeyless{Target: call.Target}
 	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &twin); err != nil || twin.Keyless.Arrived.Add(call.Life) < call.Earliest {
@@ -112,6 +121,27 @@ func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Dele
 		return err
 	}
 	return apierr.New(apierr.Unavailable, "the dataset or a limit has changed while the delete was checked, and another try may have begun it: send it again")
+}
+
+// voidCopies follows the home's note of a refused delete without a key. An earlier try may have got into the home
+// before that, so the note goes to every shard that its copies can reach. The same delete is often made several times
+// over, and a rate must refuse that with 429 too, so it will not do to call the outcome unknown.
+func (c *Client) voidCopies(ctx context.Context, id shard.DatasetID, call shard.Call) error {
+	q := shard.AskReach{Target: call.Target}
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil || q.Span <= 1 {
+		return err
+	}
+	others := c.Layout.ReadSet(id, q.Span)[1:]
+	if err := c.admitVoids(id.Tenant, len(others)); err != nil {
+		return err
+	}
+	return forEach(others, func(_ int, to logtypes.Shard) error {
+		result, err := c.appendCall(ctx, to, &shard.NoteCall{Call: call})
+		if err == nil && result.Outcome != shard.Applied {
+			return clock.ErrLate
+		}
+		return err
+	})
 }
 
 // admitDelete completes the record of a new delete, or says why it must not be written.

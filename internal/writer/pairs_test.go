@@ -19,7 +19,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // pair is two tries of one call. Each is held before one of its calls to the log, and then a batch may come.
@@ -35,13 +34,14 @@ type pair struct {
 	more int
 }
 
-// SV1. This goes through every pair of places at which two tries can be held.
+// SV1 and SV2. This goes through every pair of places at which two tries can be held.
 // With SHARDLOG_ALL_PAIRS=1 it also lets the held try go on to each later place, which takes half a minute.
 func TestNoTryStrikesAfterAnotherWasAnswered(t *testing.T) {
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) && os.Getenv("SHARDLOG_ALL_PAIRS") == "" {
 		t.Skip("it takes a minute under the race detector, and only one try runs at a time")
 	}
-	for _, call := range []string{"drop", "delete", "delete over quota", "put", "put if there", "put over quota"} {
+	for _, call := range []string{"drop", "delete", "delete over quota", "put", "put if there", "put over quota",
+		"drop over rate", "delete over rate", "put over rate", "widen over rate"} {
 		for _, state := range []string{"present", "absent", "half dropped"} {
 			t.Run(call+"/"+state, func(t *testing.T) {
 				runs := 0
@@ -81,12 +81,23 @@ func (p pair) runAll(t *testing.T) (runs int) {
 	return runs
 }
 
+var errOverRate = apierr.New(apierr.OverLimit, "too many calls")
+
+// do makes a try. Only those that are to be refused have Limits or Rates.
 func (p pair) do(ctx context.Context, c *Client) (err error) {
+	if c.Rates != nil && (p.call == "drop over rate" || p.call == "put over rate") {
+		return c.Shed(ctx, id, errOverRate)
+	}
 	switch p.call {
-	case "drop":
+	case "drop", "drop over rate":
 		return drop(ctx, c)
-	case "delete", "delete over quota":
+	case "widen over rate":
+		_, err = c.Configure(ctx, id, Change{Retention: new(time.Hour), Partitions: new(shard.Width(4))})
+	case "delete", "delete over quota", "delete over rate":
 		d := Deletion{Where: "true", Key: p.key}
+		if c.Rates != nil {
+			d.Charge = func() (func(), error) { return nil, errOverRate }
+		}
 		if c.Limits != nil {
 			d.Limits = c.Limits(id.Tenant)
 		}
@@ -122,16 +133,29 @@ func (p pair) prepare(t *testing.T) *wide {
 	return w
 }
 
+// refusing returns the repeat's node, on which the tenant may be over a limit.
+func (p pair) refusing(config Config) Config {
+	limits := func(shard.TenantID) quota.Limits {
+		return quota.Limits{quota.Partitions: 1, quota.DeleteConditionBytes: 1, quota.DatasetChangesPerMinute: 1}
+	}
+	if strings.HasSuffix(p.call, "over quota") {
+		config.Limits = limits
+	}
+	if strings.HasSuffix(p.call, "over rate") {
+		config.Rates = quota.NewRates(func(quota.Tenant) quota.Limits { return limits(id.Tenant) })
+		must(0, config.Rates.Take(quota.Tenant(id.Tenant), quota.DatasetChangesPerMinute, 1000, time.Now()))
+	}
+	return config
+}
+
 // run reports whether each try was held at all, and whether the one to stay held still was after its further steps.
 func (p pair) run(t *testing.T) (held [3]bool) {
 	w, ctx := p.prepare(t), t.Context()
 	var tries [2]*steppedTry
 	for i := range tries {
 		config := w.Config
-		if i == 1 && strings.HasSuffix(p.call, "over quota") {
-			config.Limits = func(shard.TenantID) quota.Limits {
-				return quota.Limits{quota.Partitions: 1, quota.DeleteConditionBytes: 1}
-			}
+		if i == 1 {
+			config = p.refusing(config)
 		}
 		tries[i] = startStepped(t, w.logs, config, p.key, p.do)
 		tries[i].step(p.steps[i])
@@ -155,7 +179,7 @@ func (p pair) run(t *testing.T) (held [3]bool) {
 	if strings.HasPrefix(p.call, "delete") && p.state == "half dropped" {
 		must(w.Settle(ctx, id)) // nobody was told that the drop is done, so it may take any batch
 	}
-	if strings.HasPrefix(p.call, "put") && p.call != "put over quota" {
+	if p.call == "put" || p.call == "put if there" {
 		must(w.Configure(clocktest.Arrive(ctx, "later"), id, Change{Retention: new(time.Minute)}))
 	}
 	later := []logtypes.Time{w.saveAt(2), w.saveAt(3), w.saveAt(4), w.saveAt(5)}
@@ -214,19 +238,58 @@ func TestNoTryOfADeleteStrikesAfterAnotherFailedItsRehearsal(t *testing.T) {
 
 // SV2.
 func TestNoTryOfADeleteStrikesAfterAnotherWasOverARate(t *testing.T) {
-	isolate.ExpectFailure(t, "SV2", isolate.Limits{}, func(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		p := pair{call: "delete", state: "present", width: 1, key: "k"}
+		w := p.prepare(t)
+		first := startStepped(t, w.logs, w.Config, p.key, p.do)
+		time.Sleep(10 * time.Second)
+		_, err := w.Delete(clocktest.Arrive(t.Context(), p.key), id, Deletion{Where: "true", Key: p.key,
+			Charge: func() (func(), error) { return nil, apierr.New(apierr.OverLimit, "too many deletes") }})
+		w.saveAt(1)
+		_ = first.finish()
+		if w.blocks() == 0 || !apierr.Is(err, apierr.OverLimit) {
+			t.Errorf("a batch was saved after the delete was refused (%v), and there are %d blocks", err, w.blocks())
+		}
+	})
+}
+
+// SV2. The first try has no key, and is held with its copy. The copy's shard leaves the dataset, and returns after the 429.
+func TestA429VoidsTheCopiesForShardsThatHaveLeft(t *testing.T) {
+	for steps, held := 0, true; held; steps++ {
 		simtime.Test(t, func(t *testing.T) {
-			p := pair{call: "delete", state: "present", width: 1, key: "k"}
+			p, ctx := pair{call: "delete over rate", state: "absent", width: 2}, t.Context()
 			w := p.prepare(t)
-			first := startStepped(t, w.logs, w.Config, p.key, p.do)
-			time.Sleep(10 * time.Second)
-			_, err := w.Delete(clocktest.Arrive(t.Context(), p.key), id, Deletion{Where: "true", Key: p.key,
-				Charge: func() (func(), error) { return nil, apierr.New(apierr.OverLimit, "too many deletes") }})
-			w.saveAt(1)
+			must(w.Configure(clocktest.Arrive(ctx, "wide"), id, Change{Partitions: new(shard.Width(2))}))
+			first := startStepped(t, w.logs, w.Config, "", p.do)
+			first.step(steps)
+			held = len(first.result) == 0
+			must(0, w.Narrow(ctx, id, must(w.Configure(clocktest.Arrive(ctx, "narrow"), id, Change{Partitions: new(shard.Width(1))}))))
+			span := must(w.Metadata(ctx, id)).Span
+			err := p.do(clocktest.Arrive(ctx, ""), New(p.refusing(w.Config)))
+			must(w.Configure(clocktest.Arrive(ctx, "again"), id, Change{Partitions: new(shard.Width(2))}))
+			for n := range 8 {
+				w.saveAt(n)
+			}
 			_ = first.finish()
-			if w.blocks() == 0 {
-				t.Errorf("a batch was saved after the delete was refused (%v), and is gone", err)
+			if got := visibleBatches(ctx, w.Client); got != 8 || span != 1 || !apierr.Is(err, apierr.OverLimit) {
+				t.Errorf("after %d steps: the repeat got %v at a span of %d, and %d of 8 batches are left", steps, err, span, got)
 			}
 		})
-	})
+	}
+}
+
+// SV2. What the notes of 429s leave in the shards is bounded, and no 429 is given without one.
+func TestA429ThatCannotBeNotedIsAnUnknownOutcome(t *testing.T) {
+	for _, call := range []string{"delete over rate", "drop over rate"} {
+		simtime.Test(t, func(t *testing.T) {
+			p := pair{call: call, state: "present", width: 1, key: "k"}
+			c := New(p.refusing(p.prepare(t).Config))
+			must(0, c.admitVoids(id.Tenant, voidsPerMinute-1))
+			for _, want := range []apierr.Code{apierr.OverLimit, apierr.Unavailable} {
+				if err := p.do(clocktest.Arrive(t.Context(), p.key), c); !apierr.Is(err, want) {
+					t.Errorf("%s: got %v, want %s", call, err, want)
+				}
+			}
+		})
+	}
 }

@@ -124,6 +124,12 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 		}
 		if metered {
 			cl, err := c.admitChange(ctx, id, s, r.Width)
+			if apierr.Is(err, apierr.OverLimit) {
+				if s, err := c.unlessMade(ctx, id, call, err); !apierr.Is(err, apierr.OverLimit) {
+					return s, err
+				}
+				return c.unlessMade(ctx, id, call, c.Shed(ctx, id, err))
+			}
 			if err != nil {
 				if s, err := c.unlessMade(ctx, id, call, err); !apierr.Is(err, apierr.QuotaExceeded) {
 					return s, err

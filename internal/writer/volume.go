@@ -30,7 +30,8 @@ const (
 	oldestNearSurvey = time.Minute
 	// maxRenewals bounds the surveys that run in the background at once.
 	maxRenewals = 8
-	// voidsPerMinute bounds one tenant's Forgo records without a receipt from this node. A shard remembers each for a request's life.
+	// voidsPerMinute bounds the records from this node that only void one tenant's earlier tries: Forgo records without
+	// a receipt, and the notes of calls that get 429. A shard remembers each for a request's life.
 	voidsPerMinute = 16 << 10
 )
 
@@ -89,23 +90,29 @@ type volumeAccount struct {
 // admitForgo counts what a Forgo leaves in its shard. A receipt is never refused, since its request has saved
 // items and could not be answered otherwise. But it takes a key, so the next request meets the limits on those.
 func (c *Client) admitForgo(ctx context.Context, to logtypes.Shard, r *shard.Forgo) error {
-	if r.Selection != 0 {
-		_ = c.admitKeys(ctx, r.Dataset.Tenant, to, 1) // only so that a full log node is noticed
+	if r.Selection == 0 {
+		return c.admitVoids(r.Dataset.Tenant, 1)
 	}
+	_ = c.admitKeys(ctx, r.Dataset.Tenant, to, 1) // only so that a full log node is noticed
 	a := &c.account(r.Dataset.Tenant).volume
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if r.Selection != 0 {
-		a.saved.keys++
-		return nil
-	}
+	a.saved.keys++
+	return nil
+}
+
+// admitVoids counts records towards voidsPerMinute. Past that a refusal can't be made to bind other tries, so the outcome is unknown.
+func (c *Client) admitVoids(tenant shard.TenantID, records int) error {
+	a := &c.account(tenant).volume
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	if time.Since(a.voidsSince) >= time.Minute {
 		a.voids, a.voidsSince = 0, time.Now()
 	}
 	if a.voids >= voidsPerMinute {
 		return apierr.New(apierr.Unavailable, "quotas have refused too many of the tenant's requests in the last minute: send fewer, or ask the admin to raise the limits")
 	}
-	a.voids++
+	a.voids += records
 	return nil
 }
 

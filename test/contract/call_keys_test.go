@@ -25,6 +25,7 @@ func TestCallsThatChangeNothingHaveALimit(t *testing.T) {
 				status := me.call("DELETE", "/v1/datasets/"+name, "", "Idempotency-Key", name).status
 				if status == http.StatusTooManyRequests || status == http.StatusUnprocessableEntity {
 					refused.Store(true)
+					return // each refusal takes seconds, since it must outwait earlier tries
 				}
 			}
 		})

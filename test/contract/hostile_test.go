@@ -96,7 +96,7 @@ func testBombs(t *testing.T, _ *harness.Cluster, me caller) {
 
 // testAllAtOnce has one tenant's attacks overlap. They compete for its share of
 // memory, so each may also be told to come back later.
-func testAllAtOnce(_ *testing.T, c *harness.Cluster, me caller) {
+func testAllAtOnce(t *testing.T, c *harness.Cluster, me caller) {
 	mebibyte := strings.Repeat(`{"n":1}`+strings.Repeat(" ", 1016)+"\n", 1024)
 	gzipBomb, zstdBomb := strings.Repeat(gzipped(mebibyte), 4096), strings.Repeat(zstded(mebibyte), 4096)
 	wide, deep := fieldNames(0, 1_000_000), `{"a":`+strings.Repeat("[", 5_000_000)
@@ -107,20 +107,26 @@ func testAllAtOnce(_ *testing.T, c *harness.Cluster, me caller) {
 		status int
 		code   string
 		send   func() reply
+		// shedUnread is set for a call that gets 503 in place of 429 if the node has no room to read it.
+		shedUnread bool
 	}{
-		{413, "too_large", func() reply { return me.send("d", gzipBomb, "Content-Encoding", "gzip") }},
-		{413, "too_large", func() reply { return me.send("d", zstdBomb, "Content-Encoding", "zstd") }},
-		{400, "bad_event", func() reply { return me.send("d", wide) }},
-		{400, "bad_event", func() reply { return me.send("d", deep) }},
-		{400, "bad_query", func() reply { return me.query("SELECT count(*) FROM d WHERE " + condition) }},
+		{413, "too_large", func() reply { return me.send("d", gzipBomb, "Content-Encoding", "gzip") }, false},
+		{413, "too_large", func() reply { return me.send("d", zstdBomb, "Content-Encoding", "zstd") }, false},
+		{400, "bad_event", func() reply { return me.send("d", wide) }, false},
+		{400, "bad_event", func() reply { return me.send("d", deep) }, false},
+		{400, "bad_query", func() reply { return me.query("SELECT count(*) FROM d WHERE " + condition) }, false},
 		{400, "bad_query", func() reply {
 			return me.call("POST", "/v1/datasets/d/deletes", fmt.Sprintf(`{"where": %q}`, condition))
-		}},
+		}, true},
 	} {
 		attackers.Go(func() {
 			for range 3 {
 				if r := a.send(); r.status == 429 {
 					r.refused(429, "over_limit")
+				} else if r.status == 503 && a.shedUnread {
+					if message := r.refused(503, "unavailable").Message; !strings.Contains(message, "again shortly") {
+						t.Errorf("not shed for load: %s", message)
+					}
 				} else {
 					r.refused(a.status, a.code)
 				}
