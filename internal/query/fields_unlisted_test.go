@@ -73,6 +73,32 @@ func TestNothingIsDecidedByAFieldsAbsenceFromAFullList(t *testing.T) {
 	c.expect("SELECT count(*), sum(w) FROM d", "[[1 1]]")
 }
 
+// TG2. These literals take their types by another way than those of coalesce.
+func TestNoLiteralOfASetOrAWindowIsTypedByAFullList(t *testing.T) {
+	t.Parallel()
+	c := overfullCluster(t)
+	for _, test := range []struct{ statement, rows string }{
+		{`SELECT count(*) FROM (SELECT n FROM d INTERSECT SELECT %s) t`, "[[1]]"},
+		{`SELECT count(*) FROM (SELECT %s EXCEPT SELECT n FROM d) t`, "[[0]]"},
+		{`SELECT count(*) FROM (SELECT n FROM d UNION SELECT %s) t`, "[[2]]"},
+		{`SELECT sum(x) FROM (SELECT lag(n, 2, %s) OVER () AS x FROM d) t`, "[[10]]"},
+	} {
+		quoted := fmt.Sprintf(test.statement, "'5'")
+		a, err := c.try(Request{SQL: quoted})
+		if err == nil {
+			t.Errorf("%s gave %v", quoted, a.Rows)
+		} else if !isForTooManyFields(err) {
+			t.Errorf("%s: %v", quoted, err)
+		}
+		advised := fmt.Sprintf(test.statement, "5")
+		a, err = c.try(Request{SQL: advised})
+		c.must(err)
+		if got := fmt.Sprint(a.Rows); got != test.rows {
+			t.Errorf("%s gave %s, want %s", advised, got, test.rows)
+		}
+	}
+}
+
 // SX1. One shard lists k and v, and the other, which is full, lists neither. Each node is asked in turn.
 func TestOneFullShardLeavesNamesInDoubtForAll(t *testing.T) {
 	t.Parallel()

@@ -574,7 +574,7 @@ func (b *binder) likeFields(literal *pg.Node, others []*pg.Node) *pg.Node {
 	for i, node := range others {
 		typed[i] = b.typed(node)
 	}
-	known := sql.TypeOverSlots(typed, func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
+	known := sql.TypeOverSlots(typed, b.typeForLiteral)
 	if _, err := sql.ParseLiteral(text, known); err != nil || known != value.TypeNumber && known != value.TypeBool {
 		return literal
 	}
