@@ -12,14 +12,21 @@ var release string
 // Build describes the running binary. What the build did not record is "unknown".
 type Build struct {
 	Version, Revision, GoVersion string
-	// Modified says that the source had uncommitted changes, which a version from the linker does not show.
+	// Modified says that the source may not be that of Revision, which a version from the linker does not show.
+	// It had uncommitted changes, or lay within another repository, whose revision Go then records.
 	Modified bool
 }
 
 // Current reads what the Go toolchain recorded.
 func Current() Build {
+	info, _ := debug.ReadBuildInfo() // nil if there is none
+	return describe(info, release)
+}
+
+func describe(info *debug.BuildInfo, release string) Build {
 	b := Build{Version: "unknown", Revision: "unknown", GoVersion: runtime.Version()}
-	if info, ok := debug.ReadBuildInfo(); ok {
+	if info != nil {
+		b.Modified = info.Main.Version == "(devel)"
 		if info.Main.Version != "" {
 			b.Version = info.Main.Version
 		}
