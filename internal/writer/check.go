@@ -69,13 +69,14 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 		}
 		return condition.CheckCost()
 	})
+	if err == nil && !d.Force {
+		err = c.checkFields(ctx, id, shards, condition)
+	}
+	if len(qualified) > 0 && apierr.Is(err, apierr.BadQuery) {
+		err = meaningFault{err}
+	}
 	if err != nil {
 		return Checked{}, err
-	}
-	if !d.Force {
-		if err := c.checkFields(ctx, id, shards, condition); err != nil {
-			return Checked{}, err
-		}
 	}
 	settings := home.Metadata.Settings
 	checked := Checked{meaning, covers(condition), shards, at, condition.MayLoseDigits, settings.Doubts, settings.LastDrop}
@@ -84,6 +85,12 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	}
 	return checked, nil
 }
+
+// meaningFault refuses a condition whose meaning depends on the dataset's fields. Before
+// the last of those came, an earlier try may have read the same text otherwise, and passed.
+type meaningFault struct{ error }
+
+func (f meaningFault) Unwrap() error { return f.error }
 
 // planning runs work in the tenant's turn, and calls its errors of SQL the sender's.
 func (c *Client) planning(ctx context.Context, tenant shard.TenantID, work func() error) error {

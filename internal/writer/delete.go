@@ -87,7 +87,8 @@ var finalRefusals = []apierr.Code{apierr.NotFound, apierr.BadQuery, apierr.Quota
 // quota, by a rate or in its rehearsal, or an earlier try of it would strike later on. It returns the error for the caller.
 func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Delete, refusal error) error {
 	final := slices.ContainsFunc(finalRefusals, func(code apierr.Code) bool { return apierr.Is(refusal, code) })
-	if _, inItself := errors.AsType[*sql.Error](refusal); inItself || !final {
+	_, byMeaning := errors.AsType[meaningFault](refusal)
+	if _, ofSQL := errors.AsType[*sql.Error](refusal); ofSQL && !byMeaning || !final {
 		return refusal
 	}
 	if d.ChargeRefusal != nil && !apierr.Is(refusal, apierr.OverLimit) {
@@ -117,7 +118,7 @@ func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Dele
 	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &twin); err != nil || twin.Keyless.Arrived.Add(call.Life) < call.Earliest {
 		return cmp.Or(err, refusal)
 	}
-	if _, err := c.Check(ctx, record.Dataset, d); err != nil && !apierr.Is(err, apierr.QuotaExceeded) {
+	if _, err := c.Check(ctx, record.Dataset, d); err != nil && !byMeaning && !apierr.Is(err, apierr.QuotaExceeded) {
 		return err
 	}
 	return apierr.New(apierr.Unavailable, "the dataset or a limit has changed while the delete was checked, and another try may have begun it: send it again")
