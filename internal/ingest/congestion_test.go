@@ -170,6 +170,24 @@ func TestHastySendersDoNotGetPatientOnesRefused(t *testing.T) {
 	}
 }
 
+// TG4: as above, but a patient sender is forgotten before its next batch comes.
+func TestHastySendersDoNotGetRarePatientOnesRefused(t *testing.T) {
+	isolate.ExpectFailure(t, "TG4", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			const length = 10 * time.Minute
+			fleet := runningFleet(t, 1, Config{}, func(context.Context) error { time.Sleep(1500 * time.Millisecond); return nil })
+			var hasty sync.WaitGroup
+			hasty.Go(func() { openLoad{310 * time.Millisecond, 0, length, always(1200 * time.Millisecond)}.send(t, fleet) })
+			time.Sleep(7 * time.Millisecond)
+			got := openLoad{4 * calmAfter, 0, length, always(time.Minute)}.send(t, fleet)
+			hasty.Wait()
+			if got.refused+got.lost > 0 {
+				t.Errorf("patient senders: %+v", got)
+			}
+		})
+	})
+}
+
 // SP1: every other batch goes to a dead shard, and the rest are slow but in time.
 func TestADeadShardDoesNotGetSlowBatchesForOthersRefused(t *testing.T) {
 	for _, patience := range []time.Duration{2 * time.Second, 4 * time.Second, 15 * time.Second} {
