@@ -11,4 +11,4 @@
 
 **Fix.** It voids them in each index first, and then looks.
 
-This takes ingest nodes with unequal budgets. A node that can't even read or split a request refuses it before it looks for other tries, as it always has, so give ingest nodes equal budgets.
+This takes ingest nodes with unequal budgets. A node that can't even read or split a request is [TD1](bug-td1-small-node-refused-a-saved-bulk.md).

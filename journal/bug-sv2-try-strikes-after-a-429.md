@@ -19,3 +19,6 @@ To answer 503 throughout would be simpler, but the API promises 429 for rates an
 - `definition_changes_per_minute` can't [bound](bug-np9-calls-that-change-nothing.md) these notes, since it is one of the rates. They share the allowance of [SL3](bug-sl3-refusals-took-unbounded-keys.md), and each is kept for only a request's life.
   Because of the wait, a tenant needs hundreds of refused calls in progress at once to use that up, or a wide dataset.
 - A node that sheds such a call before it has read it knows too little to note it, and answers 503.
+
+**What no refusal can void.** A request whose body never arrived (408), or whose token is refused (401, 403), has not shown which call it is or that its sender may void anything.
+As the API says, those speak only for that try, and the outcome of an earlier one stays unknown.

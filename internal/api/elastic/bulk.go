@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -43,6 +44,8 @@ const (
 	// Elasticsearch allows an _id of 512 bytes.
 	maxActionBytes = 16 << 10
 )
+
+var errTooManyIndexes = apierr.New(apierr.TooLarge, "a request may name %d indexes", maxIndexes)
 
 // item is one action of a request.
 type item struct {
@@ -94,17 +97,23 @@ func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 }
 
 func (b *request) serve(r *http.Request) (*Outcome, error) {
+	encoding := r.Header.Get("Content-Encoding")
 	sent, err := b.memory.Read(r)
+	if isUnheld(err) { // the rest is awaited without a processor, or a slow sender could keep that
+		indexes, failure := b.skim(r, io.MultiReader(bytes.NewReader(sent), r.Body), encoding)
+		return nil, cmp.Or(failure, b.refuseUnheld(r.Context(), indexes, err))
+	}
 	if err != nil {
 		return nil, err
 	}
 	outcome := &Outcome{release: b.memory.Release}
 	batches := map[string][]*item{}
 	err = b.in.Convert(r.Context(), b.tenant, func() error {
-		body, err := b.memory.Decompress(sent, r.Header.Get("Content-Encoding"))
+		body, err := b.memory.Decompress(sent, encoding)
 		if err != nil {
 			return err
 		}
+		sent, encoding = body, "" // in case it must be skimmed
 		b.key = intake.Key(intake.Elasticsearch, r.PathValue("dataset"), r, body)
 		outcome.items, err = b.parse(body, r.PathValue("dataset"))
 		if err != nil {
@@ -116,10 +125,19 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 			}
 		}
 		if len(batches) > maxIndexes {
-			return apierr.New(apierr.TooLarge, "a request may name %d indexes", maxIndexes)
+			return errTooManyIndexes
 		}
 		return b.memory.Grow(len(body)) // for the batches
 	})
+	if isUnheld(err) {
+		outcome.items, batches = nil, nil
+		b.memory.ShrinkTo(cap(sent))
+		failure := b.in.Convert(r.Context(), b.tenant, func() (err error) {
+			batches, err = b.skim(r, bytes.NewReader(sent), encoding)
+			return err
+		})
+		return nil, cmp.Or(failure, b.refuseUnheld(r.Context(), batches, err))
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,13 +1,18 @@
 package elastic
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -17,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // ingestFunc is a node whose Ingest is replaced.
@@ -58,6 +64,70 @@ func TestARequestThatIsTooLargeVoidsTheTryThatIsUnderWay(t *testing.T) {
 			}
 		})
 	}
+}
+
+// wantHalvesToCountOnce sends a request to a node that can hold it, and to one that has only so many bytes
+// for it. The first try is saved before the repeat comes, or is held up until that has been answered.
+func wantHalvesToCountOnce(t *testing.T, requestBytes int64, encoding string) {
+	body := strings.Repeat(`{"index":{"_index":"d"}}`+"\n"+`{"id":1}`+"\n", 15_000) +
+		"\n" + `{"delete":{}}` + "\r\n" + `{"index":{"_index":"d"}}` + "\n" + `{"id":1,"text":"` + strings.Repeat("x", 3*maxActionBytes) + `"}` + "\n" +
+		`{"create":{"_index":"e"}}` + "\n" + `{"id":2}`
+	for _, held := range []bool{false, true} {
+		simtime.Test(t, func(t *testing.T) {
+			f, release, first := newFleet(t), make(chan struct{}), make(chan error, 1)
+			roomy, small := f.add(quota.Limits{}), f.add(quota.Limits{})
+			go func() {
+				_, err := f.try(roomy, ingestFunc{roomy, func(ctx context.Context, t ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
+					if held {
+						<-release
+					}
+					return roomy.Ingest(ctx, t, r)
+				}}, body)
+				first <- err
+			}()
+			time.Sleep(3 * time.Second)
+			r := httptest.NewRequest("POST", "/_bulk", bytes.NewReader(encoded(body, encoding))).WithContext(clocktest.Arrive(t.Context(), ""))
+			r.Header.Set("Content-Encoding", encoding)
+			_, answer := Bulk(intake.New(small, 64<<20, memory.NewCeiling(requestBytes), nil), r, ingest.Tenant{ID: 1}, quota.Limits{})
+			close(release)
+			err, saved := <-first, len(f.saved())
+			if held && (!apierr.Is(answer, apierr.TooLarge) || saved > 0) || !held && (!apierr.Is(answer, apierr.Unavailable) || saved != 2) {
+				t.Errorf("%d bytes, %s, held: %v. The repeat got %v, the first try %v, and %d ids are saved", requestBytes, encoding, held, answer, err, saved)
+			}
+		})
+	}
+}
+
+func encoded(body, encoding string) []byte {
+	var out bytes.Buffer
+	var w io.WriteCloser
+	switch encoding {
+	case "snappy":
+		return snappy.Encode(nil, []byte(body))
+	case "x-snappy-framed":
+		w = snappy.NewBufferedWriter(&out)
+	case "gzip":
+		w = gzip.NewWriter(&out)
+	default:
+		return []byte(body)
+	}
+	_, _ = io.WriteString(w, body) // a buffer takes all
+	_ = w.Close()
+	return out.Bytes()
+}
+
+// TD1. The node has no room for the items, or else not even for the body.
+func TestANodeThatCannotHoldARequestLooksForOtherTries(t *testing.T) {
+	for _, requestBytes := range []int64{3 << 20, 400 << 10} {
+		for _, encoding := range []string{"identity", "gzip", "x-snappy-framed"} {
+			wantHalvesToCountOnce(t, requestBytes, encoding)
+		}
+	}
+	wantHalvesToCountOnce(t, 3<<20, "snappy")
+}
+
+func TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries(t *testing.T) {
+	isolate.ExpectFailure(t, "TD1", isolate.Limits{}, func(t *testing.T) { wantHalvesToCountOnce(t, 400<<10, "snappy") })
 }
 
 // SS5. A large batch is saved, and the log's reply is lost. Meanwhile other requests take the memory that it had been lent.

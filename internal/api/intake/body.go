@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"io"
@@ -30,7 +31,7 @@ const (
 // ErrTooLarge refuses a request that is, or would become, more than one batch may be.
 var ErrTooLarge = apierr.New(apierr.TooLarge, "a request may be %d MiB, decompressed and as events: send smaller batches", event.MaxBodyBytes>>20)
 
-// Read returns a request's body as it was sent.
+// Read returns a request's body as it was sent. If there is no memory for it, the error comes with what was read.
 func (h *Reservation) Read(r *http.Request) ([]byte, error) {
 	if r.ContentLength > event.MaxBodyBytes {
 		return nil, ErrTooLarge
@@ -41,49 +42,93 @@ func (h *Reservation) Read(r *http.Request) ([]byte, error) {
 // Decompress undoes a Content-Encoding.
 func (h *Reservation) Decompress(sent []byte, encoding string) ([]byte, error) {
 	body, err := h.decompress(sent, strings.ToLower(encoding))
-	if _, ok := errors.AsType[*apierr.Error](err); err != nil && !ok {
-		return nil, apierr.New(apierr.BadRequest, "the body cannot be decompressed: %w", err)
+	if err != nil {
+		return nil, blameSender(err)
 	}
-	return body, err
+	return body, nil
+}
+
+func blameSender(err error) error {
+	if _, ok := errors.AsType[*apierr.Error](err); !ok {
+		return apierr.New(apierr.BadRequest, "the body cannot be decompressed: %w", err)
+	}
+	return err
 }
 
 func (h *Reservation) decompress(sent []byte, encoding string) ([]byte, error) {
 	if encoding == "" || encoding == "identity" {
 		return sent, nil
 	}
-	err := h.Grow(stateBytes)
+	// Senders differ on which of snappy's two formats the name stands for.
+	if isSnappy(encoding) && !bytes.HasPrefix(sent, []byte(snappyStream)) {
+		if err := h.Grow(stateBytes); err != nil {
+			return nil, err
+		}
+		return h.snappyBlock(sent)
+	}
+	r, done, err := h.decompressor(bytes.NewReader(sent), encoding)
 	if err != nil {
 		return nil, err
 	}
-	var r io.Reader
-	switch encoding {
-	case "gzip":
-		r, err = gzip.NewReader(bytes.NewReader(sent))
-	case "deflate", "zlib":
-		r, err = zlib.NewReader(bytes.NewReader(sent))
-	case "snappy", "x-snappy-framed":
-		// Senders differ on which of snappy's two formats the name stands for.
-		if !bytes.HasPrefix(sent, []byte(snappyStream)) {
-			return h.snappyBlock(sent)
-		}
-		r = snappy.NewReader(bytes.NewReader(sent))
-	case "zstd":
+	defer done()
+	return h.readAll(r)
+}
+
+func isSnappy(encoding string) bool { return encoding == "snappy" || encoding == "x-snappy-framed" }
+
+// Stream is Decompress for a body that is not kept. Call done once it has been read.
+// A block of snappy can't be read so, since any of its bytes may refer to any earlier one.
+func (h *Reservation) Stream(sent io.Reader, encoding string) (body io.Reader, done func(), err error) {
+	encoding = strings.ToLower(encoding)
+	if encoding == "" || encoding == "identity" {
+		return sent, func() {}, nil
+	}
+	buffered := bufio.NewReader(sent)
+	if start, _ := buffered.Peek(len(snappyStream)); isSnappy(encoding) && string(start) != snappyStream {
+		return nil, nil, apierr.New(apierr.TooLarge, "the request would take more than this node's memory budget allows: send smaller batches")
+	}
+	body, done, err = h.decompressor(buffered, encoding)
+	if err != nil {
+		return nil, nil, blameSender(err)
+	}
+	return decompressing{body}, done, nil
+}
+
+// decompressing fails as Decompress does.
+type decompressing struct{ from io.Reader }
+
+func (d decompressing) Read(p []byte) (int, error) {
+	n, err := d.from.Read(p)
+	if err != nil && err != io.EOF {
+		err = blameSender(err)
+	}
+	return n, err
+}
+
+func (h *Reservation) decompressor(sent io.Reader, encoding string) (r io.Reader, done func(), err error) {
+	if err := h.Grow(stateBytes); err != nil {
+		return nil, nil, err
+	}
+	switch {
+	case encoding == "gzip":
+		r, err = gzip.NewReader(sent)
+	case encoding == "deflate" || encoding == "zlib":
+		r, err = zlib.NewReader(sent)
+	case isSnappy(encoding):
+		r = snappy.NewReader(sent)
+	case encoding == "zstd":
 		if err := h.Grow(zstdWindowBytes); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		decoder, err := zstd.NewReader(bytes.NewReader(sent), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindowBytes))
+		decoder, err := zstd.NewReader(sent, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindowBytes))
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		defer decoder.Close()
-		r = decoder
+		return decoder, decoder.Close, nil
 	default:
 		err = apierr.New(apierr.UnsupportedMediaType, "the compression may be gzip, zstd, snappy or deflate")
 	}
-	if err != nil {
-		return nil, err
-	}
-	return h.readAll(r)
+	return r, func() {}, err
 }
 
 func (h *Reservation) snappyBlock(sent []byte) ([]byte, error) {
@@ -109,7 +154,7 @@ func (h *Reservation) readAll(r io.Reader) (data []byte, err error) {
 		if len(data) == cap(data) {
 			data, err = h.Extend(data, readBytes)
 			if err != nil {
-				break
+				return data, err
 			}
 		}
 		var n int
