@@ -208,7 +208,7 @@ func (b *binder) produces(s source) (vars varSet) {
 		return setOf(s.outputs()...)
 	case *joinSet:
 		for _, item := range s.items {
-			vars = vars.union(b.produces(item))
+			vars.addAll(b.produces(item))
 		}
 	case *outerJoin:
 		return b.produces(s.left).union(b.produces(s.right))

@@ -187,3 +187,18 @@ func TestDamagedStatementsAreAnsweredOrRefused(t *testing.T) {
 }
 
 var splices = flag.Int("splices", 20_000, "how many damaged statements to try")
+
+// TB2. Each attempt plans the whole statement, and finds one subquery that is too large to be a filter.
+func TestManyLargeSubqueriesTakeFewAttempts(t *testing.T) {
+	const large = "x IN (SELECT generate_series(2, 10002)) AND "
+	r, table, err := run(t, "SELECT count(*) FROM d WHERE "+strings.Repeat(large, 100)+"true")
+	// The recorder's x is 1, so that the first subquery decides. An attempt for each would run out of memory.
+	if err != nil || fmt.Sprint(table.Rows) != "[[0]]" || len(r.scans) != 1 {
+		t.Errorf("got %v, %v from the scans %q", table, err, r.scans)
+	}
+	// Short of the limit, a small subquery is still a filter.
+	r, _, err = run(t, "SELECT count(*) FROM d WHERE "+strings.Repeat(large, 7)+"k IN (VALUES ('a'))")
+	if err != nil || len(r.scans) != 1 || !strings.Contains(r.scans[0], "t.k = ANY") {
+		t.Errorf("got %v from the scans %q", err, r.scans)
+	}
+}

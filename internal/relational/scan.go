@@ -38,6 +38,10 @@ type scan struct {
 // a scan's filter. The statement is planned again, to test it above the scan.
 type largeSubquery struct{ link *pg.SubLink }
 
+// maxLargeSubqueries bounds those attempts, since each plans the whole statement and finds only one
+// such subquery. After so many, no IN (SELECT ...) is tried as a filter, and all are tested above the scan.
+const maxLargeSubqueries = 8
+
 func (*largeSubquery) Error() string { return "a subquery has too many rows to be a filter" }
 
 // errNewDouble ends an attempt that took a field for an integer column, and then met a fraction
@@ -117,7 +121,7 @@ func (p *planner) isConstant(sub *subquery) bool {
 			return false
 		}
 		return sub.isMembership() && len(sub.query.columns) == 1 && !isStructured(sub.query.columns[0].out.slot) &&
-			!sub.query.columns[0].out.slot.Drifts() && !p.large[sub.link]
+			!sub.query.columns[0].out.slot.Drifts() && !p.large[sub.link] && len(p.large) < maxLargeSubqueries
 	}
 	return false
 }

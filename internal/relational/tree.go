@@ -251,10 +251,22 @@ func setOf(vars ...*variable) (s varSet) {
 
 // add is only for a set that is being built, and is not shared yet.
 func (s *varSet) add(id int) {
-	for len(*s) <= id/64 {
-		*s = append(*s, 0)
-	}
+	s.extend(id/64 + 1)
 	(*s)[id/64] |= 1 << (id % 64)
+}
+
+// addAll is add for each member of t.
+func (s *varSet) addAll(t varSet) {
+	s.extend(len(t))
+	for i, word := range t {
+		(*s)[i] |= word
+	}
+}
+
+func (s *varSet) extend(words int) {
+	if words > len(*s) {
+		*s = append(*s, make(varSet, words-len(*s))...)
+	}
 }
 
 func (s varSet) has(v *variable) bool { return v.id/64 < len(s) && s[v.id/64]&(1<<(v.id%64)) != 0 }
@@ -279,6 +291,9 @@ func (s varSet) intersect(t varSet) varSet {
 	return s.combine(t, func(a, b uint64) uint64 { return a & b })
 }
 func (s varSet) minus(t varSet) varSet {
+	if len(s) == 0 {
+		return nil
+	}
 	return s.combine(t, func(a, b uint64) uint64 { return a &^ b })
 }
 
@@ -288,7 +303,14 @@ func (s varSet) empty() bool {
 
 func (s varSet) within(t varSet) bool { return s.minus(t).empty() }
 
-func (s varSet) overlaps(t varSet) bool { return !s.intersect(t).empty() }
+func (s varSet) overlaps(t varSet) bool {
+	for i := range min(len(s), len(t)) {
+		if s[i]&t[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
 
 // ids yields the members in ascending order.
 func (s varSet) ids() iter.Seq[int] {
