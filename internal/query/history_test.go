@@ -1,11 +1,12 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
+
+const historyShards = 16
 
 type positions = map[logtypes.Shard]logtypes.Position
 
@@ -43,22 +46,56 @@ func raise(floor, to positions) {
 	}
 }
 
-// exact applies the rule behind every answer.
-func (h *history) exact(o observed) string {
-	var count, sum int64
+// lifetime is an event, and the positions of its shard at which it is visible: from that of its batch,
+// until that of the first delete of its key after that.
+type lifetime struct {
+	event
+	receipt
+	deleted logtypes.Position
+}
+
+// lifetimes is worked out once. Going through the deletes for each event of each answer takes
+// time that grows with the cube of the run's length.
+func (h *history) lifetimes() (all []lifetime) {
 	for r, list := range h.batches {
-		if r.position > o.Positions[r.shard] {
-			continue
+		deleted := map[int64]logtypes.Position{}
+		for _, d := range h.deletes {
+			if at := d.at[r.shard]; at > r.position {
+				deleted[d.k] = min(at, cmp.Or(deleted[d.k], at))
+			}
 		}
 		for _, e := range list {
-			if e.time >= o.from && e.time < o.to && !slices.ContainsFunc(h.deletes, func(d deletion) bool {
-				return d.k == e.k && r.position < d.at[r.shard] && d.at[r.shard] <= o.Positions[r.shard]
-			}) {
-				count, sum = count+1, sum+e.v
-			}
+			all = append(all, lifetime{e, r, cmp.Or(deleted[e.k], math.MaxInt64)})
+		}
+	}
+	return all
+}
+
+// exact applies the rule behind every answer.
+func (o observed) exact(events []lifetime) string {
+	var reached [historyShards]logtypes.Position
+	for s, p := range o.Positions {
+		reached[s] = p
+	}
+	var count, sum int64
+	for _, e := range events {
+		if at := reached[e.shard]; e.position <= at && at < e.deleted && e.time >= o.from && e.time < o.to {
+			count, sum = count+1, sum+e.v
 		}
 	}
 	return fmt.Sprintf("[[%d %d]]", count, sum)
+}
+
+// progress returns the numbers of answers over random windows, and of batches.
+func (h *history) progress() (answers, batches int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, o := range h.answers {
+		if o.to != int64(time.Hour) {
+			answers++
+		}
+	}
+	return answers, len(h.batches)
 }
 
 func (h *history) ask(c *cluster, n *Node) error {
@@ -92,7 +129,7 @@ func (h *history) askOver(c *cluster, n *Node, o observed) error {
 // Queries race writes, deletes, growth, compaction, a collector that ignores
 // pins, a change of members and the death of a node.
 func TestEveryAnswerIsExactFreshAndMonotonic(t *testing.T) {
-	c := newCluster(t, 4, 16)
+	c := newCluster(t, 4, historyShards)
 	c.must(c.resize(1))
 	h := &history{batches: map[receipt][]event{}, acknowledged: positions{}, reported: positions{}}
 	ctx, stop := context.WithCancel(t.Context())
@@ -109,7 +146,8 @@ func TestEveryAnswerIsExactFreshAndMonotonic(t *testing.T) {
 			}
 		})
 	}
-	repeat(2*time.Millisecond, func() error {
+	const batchPause = 2 * time.Millisecond
+	repeat(batchPause, func() error {
 		list := events(1+rand.IntN(20), rand.Int64N(1000))
 		r, err := c.trySend(list)
 		h.mu.Lock()
@@ -128,7 +166,7 @@ func TestEveryAnswerIsExactFreshAndMonotonic(t *testing.T) {
 		return err
 	})
 	repeat(5*time.Millisecond, func() error {
-		replaced, err := c.compact(logtypes.Shard(rand.IntN(16)))
+		replaced, err := c.compact(logtypes.Shard(rand.IntN(historyShards)))
 		if err != nil {
 			return err
 		}
@@ -140,32 +178,37 @@ func TestEveryAnswerIsExactFreshAndMonotonic(t *testing.T) {
 		repeat(8*time.Millisecond, func() error { return h.askOver(c, n, observed{to: int64(time.Hour)}) })
 	}
 
-	answered := func(n int) func() bool {
-		return func() bool {
-			h.mu.Lock()
-			defer h.mu.Unlock()
-			overRandomWindows := 0
-			for _, o := range h.answers {
-				if o.to != int64(time.Hour) {
-					overRandomWindows++
-				}
+	// The answers must never stall, and must come within 20 s by the writer's clock, which counts its pauses.
+	// That is about the wall clock on an idle machine, but it slows down when the processors are short, as the queries do.
+	awaitAnswers := func(want int) {
+		t.Helper()
+		const mostBatches = int(20 * time.Second / batchPause)
+		answers, first := h.progress()
+		for answers < want && ctx.Err() == nil {
+			before, batches := answers, first
+			c.eventually("another answer comes", func() bool {
+				answers, batches = h.progress()
+				return answers > before || ctx.Err() != nil
+			})
+			if answers < want && batches-first > mostBatches {
+				t.Fatalf("queries fall behind: %d answers of %d have come, after %d more batches", answers, want, batches-first)
 			}
-			return overRandomWindows >= n || ctx.Err() != nil
 		}
 	}
 	for i, width := range []shard.Width{2, 8, 16} {
-		c.eventually("answers come", answered(300*(i+1)))
+		awaitAnswers(300 * (i + 1))
 		c.must(c.resize(width))
 	}
 	c.unplug[1]()
 	c.nodes[2].SetMembers(nil)
-	c.eventually("answers come", answered(1500))
+	awaitAnswers(1500)
 	stop()
 	actors.Wait()
 
 	var cached int64
+	sent := h.lifetimes()
 	for _, o := range h.answers {
-		if got, want := fmt.Sprint(o.Rows), h.exact(o); got != want {
+		if got, want := fmt.Sprint(o.Rows), o.exact(sent); got != want {
 			t.Fatalf("got %s, want %s, at %v", got, want, o.Positions)
 		}
 		cached += o.Stats.BlocksCached
