@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -187,6 +188,24 @@ func forEachNode(ctx context.Context, n int, ask func(ctx context.Context, i int
 		})
 	}
 	_ = g.Wait() // none fails
+}
+
+// forEachNodeUntil is forEachNode, but a call that has had its turn may go on until the deadline.
+// It makes way for the next meanwhile, so that the waits for many silent nodes don't add up.
+func forEachNodeUntil(ctx context.Context, deadline time.Time, n int, ask func(ctx context.Context, i int)) {
+	var calls sync.WaitGroup
+	forEachNode(ctx, n, func(turn context.Context, i int) {
+		call, cancel := context.WithTimeout(ctx, max(time.Until(deadline), probeTimeout))
+		calls.Go(func() {
+			defer cancel()
+			ask(call, i)
+		})
+		select {
+		case <-call.Done():
+		case <-turn.Done():
+		}
+	})
+	calls.Wait()
 }
 
 func (n *Nodes) call(ctx context.Context, method string, m cluster.Member, path, token string) ([]byte, error) {

@@ -8,7 +8,9 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
@@ -65,6 +67,43 @@ func TestStatusWaitsForABlobNodesSlowPeer(t *testing.T) {
 		if asked != c.wantAsked || (nodes[0].Unsafe == "") != c.wantSafe {
 			t.Errorf("%+v: asked %d times, and got %+v", c, asked, nodes[0])
 		}
+	}
+}
+
+// TC1
+func TestStatusWaitsForASlowNodeAndNotForAPausedOne(t *testing.T) {
+	const never = time.Hour
+	for _, c := range []struct {
+		nodes          int
+		stall, wantEnd time.Duration
+	}{
+		{11, 0, 0},
+		{11, 2500 * time.Millisecond, 2500 * time.Millisecond},
+		{11, 7 * time.Second, 7 * time.Second},
+		{11, never, 8 * time.Second},
+		{300, 0, 0},
+		{300, 7 * time.Second, 7 * time.Second},
+		{300, never, 10 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes, began := make([]memberStatus, c.nodes), time.Now()
+			nodes[c.nodes-1].Name = "healthy"
+			askAll(t.Context(), nodes, 7, func(ctx context.Context, m cluster.Member) ([]byte, error) {
+				if wait := c.stall - time.Since(began); m.Name != "healthy" && wait > 0 && !beat.Sleep(ctx, wait) {
+					return nil, ctx.Err()
+				}
+				return []byte(`{"ready": true}`), nil
+			})
+			if took := time.Since(began); took > c.wantEnd+time.Second {
+				t.Errorf("%+v: took %v", c, took)
+			}
+			for i, n := range nodes {
+				if n.Ready != (c.stall != never || n.Name == "healthy") || n.Ready != (n.Problem == "") {
+					t.Errorf("%+v: node %d is %+v", c, i, n.nodeStatus)
+					return
+				}
+			}
+		})
 	}
 }
 
