@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternwatch/shardlog/test/harness"
 )
 
 // These follow the shapes that Grafana's PostgreSQL data source sends.
@@ -43,18 +45,19 @@ func (f fixture) grafana(t *testing.T) {
 	c.want("1765152000 3", fmt.Sprintf(panel, "floor(extract(epoch from time)/2.592e+06)*2.592e+06", "requests", from, to))
 	c.want("2026-01-01T00:00:00Z 2|2026-01-01T00:05:00Z 1", fmt.Sprintf(panel, "time_bucket('300.000s',time)", "requests", from, to))
 
-	// Each refresh has other times in its text, and must still reuse results.
+	// Each refresh has other times in its text, and must still reuse results. How many it takes depends on
+	// the machine: a node that is short of processors keeps a view of so few rows only once its query has
+	// come six times, and does not wait for it to be built. The window slides by at most 30 minutes meanwhile.
 	const rows = 100_000
-	f.send(t, "busy", strings.Repeat(`{"time":"2026-01-01T00:01:00Z"}`+"\n"+`{"time":"2026-01-01T00:06:00Z"}`+"\n", rows))
-	start := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
-	var stats map[string]float64
-	for i := range 5 {
-		at := start.Add(time.Duration(i) * 1500 * time.Millisecond)
-		c.want(fmt.Sprintf("1767225600 %d|1767225900 %[1]d", rows), fmt.Sprintf(panel, `floor(extract(epoch from "time")/300)*300`, "busy",
+	f.send(t, "busy", strings.Repeat(`{"time":"2026-01-01T00:51:00Z"}`+"\n"+`{"time":"2026-01-01T00:56:00Z"}`+"\n", rows))
+	at, refreshes := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC), 0
+	harness.Eventually(t, "a sliding panel is answered without a scan", func() error {
+		c.want(fmt.Sprintf("1767228600 %d|1767228900 %[1]d", rows), fmt.Sprintf(panel, `floor(extract(epoch from "time")/300)*300`, "busy",
 			at.Format(time.RFC3339Nano), at.Add(time.Hour).Format(time.RFC3339Nano)))
-		stats = c.provenance().Stats
-	}
-	if stats["blocks_cached"] == 0 || stats["rows_scanned"] != 0 {
-		t.Errorf("a sliding panel cost %v", stats)
-	}
+		at, refreshes = at.Add(1500*time.Millisecond), refreshes+1
+		if stats := c.provenance().Stats; refreshes < 5 || stats["blocks_cached"] == 0 || stats["rows_scanned"] != 0 {
+			return fmt.Errorf("refresh %d cost %v", refreshes, stats)
+		}
+		return nil
+	})
 }
