@@ -41,7 +41,7 @@ type Eraser interface {
 
 // Freezer is a Machine that may grow too large to be encoded while the node's other logs wait.
 type Freezer interface {
-	// SnapshotBytes is a quick estimate of a snapshot's size.
+	// SnapshotBytes is a quick estimate of a snapshot's size. A node keeps room on its disk for what it gains.
 	SnapshotBytes() int
 	// Freeze quickly returns a function that appends what Snapshot would now.
 	// That function is called once, and may run at the same time as the machine's methods.

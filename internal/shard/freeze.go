@@ -20,11 +20,27 @@ func immutableList[T any](c *codec, p *[]T, each func(*codec, *T)) {
 	*c.deferred = append(*c.deferred, deferredList{len(c.out), func(c *codec) { list(c, &items, each) }})
 }
 
-// perReceipt and perBlock are about the bytes that each takes in a snapshot.
-const perReceipt, perBlock = 72, 56
+// perReceipt, perBlock and perField are about the bytes that each takes in a snapshot.
+const perReceipt, perBlock, perField = 72, 56, 16
 
 // SnapshotBytes estimates the size of a snapshot, without reading the long lists.
-func (m *Machine) SnapshotBytes() (bytes int) {
+// A log node keeps room on its disk by it, so it must count whatever tenants can pile up.
+func (m *Machine) SnapshotBytes() int {
+	bytes := m.listBytes()
+	for _, d := range m.catalog.datasets {
+		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields)
+	}
+	for _, t := range m.tenants {
+		bytes += int(t.ruleBytes)
+		for name, d := range t.dashboards {
+			bytes += len(name) + len(d.Document)
+		}
+	}
+	return bytes
+}
+
+// listBytes estimates the size of the lists that Freeze does not copy.
+func (m *Machine) listBytes() (bytes int) {
 	for _, mem := range m.memories {
 		bytes += perReceipt * (len(mem.batches.receipts) + len(mem.deletes.receipts))
 	}
@@ -39,7 +55,7 @@ func (m *Machine) Freeze() func(dst []byte) []byte {
 	var deferred []deferredList
 	rest := codec{deferred: &deferred}
 	m.code(&rest)
-	estimate := m.SnapshotBytes() + len(rest.out)
+	estimate := m.listBytes() + len(rest.out)
 	return func(dst []byte) []byte {
 		c, from := codec{out: append(make([]byte, 0, len(dst)+estimate), dst...)}, 0
 		for _, l := range deferred {
@@ -55,7 +71,7 @@ func (m *Machine) InspectLater(question []byte) func() []byte { return m.inspect
 
 func (m *Machine) inspectLater(question []byte, largeBytes int) func() []byte {
 	isForSnapshot := len(question) == 2 && question[0] == formatVersion && kind(question[1]) == kindAskSnapshot
-	if !isForSnapshot || m.reconciliation.Unreconciled || m.SnapshotBytes() < largeBytes {
+	if !isForSnapshot || m.reconciliation.Unreconciled || m.listBytes() < largeBytes {
 		return nil
 	}
 	appendSnapshot := m.abridged(maxBackupBytes).Freeze()

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -48,5 +49,25 @@ func TestABackupsAnswerCanBeBuiltLater(t *testing.T) {
 	w.append(w.home, w.data(Batch{Key: Key{15: 2}, Keyed: true}, row{w.now, "after"}))
 	if !bytes.Equal(later(), want) {
 		t.Error("the answer is not that of its moment")
+	}
+}
+
+func TestTheEstimateOfASnapshotCountsDeletes(t *testing.T) {
+	for name, coversAll := range map[string]bool{"pending": false, "retired": true} {
+		w := newWorld(2)
+		w.append(w.home, w.data(Batch{}, row{w.now, "a"}))
+		m := w.logs[w.home]
+		for i := range 20 {
+			r := &Delete{Dataset: m.catalog.Datasets()[0], Where: strings.Repeat("x", 30_000), Key: KeyOf(fmt.Sprint(i)), KeyWindow: window, Meaning: Meaning{Dialect: 1}}
+			if coversAll {
+				r.Covers = Always
+			}
+			if _, err := m.Apply(m.catalog.Position+1, w.now, Encode(r)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if estimate, size := m.SnapshotBytes(), len(m.Snapshot(nil)); size < 600_000 || estimate < size-size/32 || estimate > size+size/32 {
+			t.Errorf("with %s deletes, a snapshot of %d bytes is estimated at %d", name, size, estimate)
+		}
 	}
 }

@@ -19,14 +19,14 @@ func (*AskSnapshot) ask(*codec)          {}
 func (q *AskSnapshot) answer(m *Machine) { q.Snapshot = m.abridged(maxBackupBytes).Snapshot(nil) }
 func (q *AskSnapshot) reply(c *codec)    { c.bytes(&q.Snapshot) }
 
-// maxBackupBytes leaves room, within one reply and one blob, for what SnapshotBytes does not count.
+// maxBackupBytes leaves room, within one reply and one blob, for what listBytes does not count.
 const maxBackupBytes = 224 << 20
 
 // abridged returns a state that is only for encoding, without as many of the oldest receipts as it
 // takes to fit. A cluster that is restored from it within the key window refuses the keys that those
 // may have had, as after a salvage. They are taken from the datasets with the most, to spare the rest.
 func (m *Machine) abridged(maxBytes int) *Machine {
-	excess := (m.SnapshotBytes() - maxBytes + perReceipt - 1) / perReceipt
+	excess := (m.listBytes() - maxBytes + perReceipt - 1) / perReceipt
 	if excess <= 0 {
 		return m
 	}

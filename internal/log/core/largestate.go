@@ -21,6 +21,8 @@ type frozenState struct {
 	encoded []byte // nil until the background work is done
 	hash    uint64
 	written int // the bytes that a rewrite has put in the write-ahead log
+	// estimate is what the machine took its size to be.
+	estimate int
 }
 
 // freezeIfLarge returns nil if the state is small enough to encode on the spot.
@@ -29,7 +31,7 @@ func (r *replica) freezeIfLarge() *frozenState {
 	if !ok || machine.SnapshotBytes() < r.node.cfg.Tuning.ChunkBytes {
 		return nil
 	}
-	frozen, head, appendSnapshot := &frozenState{}, r.state.appendHead(nil), machine.Freeze()
+	frozen, head, appendSnapshot := &frozenState{estimate: r.estimate()}, r.state.appendHead(nil), machine.Freeze()
 	r.node.cfg.Background(func() func() {
 		encoded := appendSnapshot(head)
 		hash := xxh3.Hash(encoded)
@@ -50,6 +52,7 @@ func (r *replica) writeFrozenPart() (done bool) {
 	}
 	r.writeCheckpoint(storedInParts, func(dst []byte) []byte { return wire.AppendUint64(dst, f.hash) })
 	r.stateBytes += len(f.encoded)
+	r.estimated = f.estimate
 	r.frozen = nil
 	r.writeVote() // which has the present commit point
 	return true

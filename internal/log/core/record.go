@@ -95,7 +95,7 @@ func (r *replica) checkpoint() {
 	// A record holds under 4 GiB, and a state has no bound, so this one goes in parts. They
 	// supersede any that a rewrite has written so far, which then freezes the state anew.
 	encoded := r.state.append(nil)
-	r.frozen = &frozenState{encoded: encoded, hash: xxh3.Hash(encoded)}
+	r.frozen = &frozenState{encoded: encoded, hash: xxh3.Hash(encoded), estimate: r.estimate()}
 	for done := false; !done; {
 		done = r.writeFrozenPart()
 	}
@@ -119,6 +119,7 @@ func (r *replica) writeCheckpoint(form flags, appendState func([]byte) []byte) {
 		return appendState(dst)
 	})
 	r.stateBytes = ref.Bytes - tailBytes
+	r.sizing = sizing{estimated: r.estimate()}
 	if r.pledgedTo != (run{}) && !r.uninitialized { // in the same batch, so no crash comes between them
 		r.writeVote()
 	}
@@ -155,6 +156,7 @@ func (r *replica) loadCheckpoint(ref wal.Ref, in *wire.Reader, stateInParts []by
 		return wire.ErrMalformed
 	}
 	r.reset(st, chunks, base, tail)
+	r.sizing = sizing{estimated: r.estimate()}
 	return nil
 }
 

@@ -105,6 +105,7 @@ type replica struct {
 	latest     membership // as of the last entry, and the one that counts
 	ticket     wal.Ticket // of its last record
 	stateBytes int        // of its last checkpoint, apart from the tail
+	sizing
 	// frozen is the state that a rewrite is writing in parts, if any.
 	frozen *frozenState
 	// erased is how far the files are known to have lost what the machine called obsolete.

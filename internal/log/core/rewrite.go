@@ -18,8 +18,10 @@ type space struct {
 	free, reserve, live int64
 	// refused is the room that was wanted for entries which did not fit, until they would.
 	refused int64
-	// stateBytes is the part of live that no trim can shrink.
-	stateBytes int64
+	// unsure is how far free may be too low, since it was measured while a batch was being written.
+	unsure int64
+	// stateBytes is the part of live that no trim can shrink, and growth the part of that which no checkpoint has yet.
+	stateBytes, growth int64
 	// recent is the bytes written in this period of Tuning.QuietAfter.
 	recent        int64
 	writing       bool
@@ -38,6 +40,8 @@ type rewrite struct {
 	slot     int
 	owed     int64      // the bytes that it may yet write
 	ticket   wal.Ticket // of the last batch that has had its share
+	// underestimated means that some state has turned out larger than it was counted.
+	underestimated bool
 	// erased is what each replica's erased becomes if the rewrite is finished.
 	erased map[*replica]logtypes.Position
 }
@@ -50,7 +54,13 @@ func (s *space) wrote(bytes int) {
 }
 
 // SetFreeSpace tells the node how much room its disk has.
-func (n *Node) SetFreeSpace(bytes int64) { n.space.free = bytes - int64(n.wal.Backlog()) }
+func (n *Node) SetFreeSpace(bytes int64) {
+	backlog := int64(n.wal.Backlog())
+	n.space.free, n.space.unsure = bytes-backlog, 0
+	if n.space.writing {
+		n.space.unsure = backlog
+	}
+}
 
 // Extents lists the parts of the node's files that a scrubber can verify.
 func (n *Node) Extents() []wal.Extent { return n.wal.Extents() }
@@ -70,8 +80,11 @@ func (n *Node) checkHealth() {
 	var h health
 	for _, limit := range spaceLimits {
 		room := s.usable()
-		if limit.stoppedBy == lowOnSpace {
+		switch limit.stoppedBy {
+		case lowOnSpace:
 			room = s.spare()
+		case noRoomToReclaim: // only these records can shrink a state that has outgrown the disk
+			room += s.growth + s.growth/32
 		}
 		if room < n.cfg.Tuning.HeadroomBytes/limit.divisor+n.rewriteBytes(s.stateBytes) { // what a rewrite needs once all is trimmed
 			h |= limit.stoppedBy
@@ -110,8 +123,7 @@ func (n *Node) tickSpace() {
 	n.countLive()
 	n.each((*replica).scheduleErasure)
 	garbage := n.wal.Bytes() - s.live
-	pressed := s.free < 4*(s.live+t.HeadroomBytes) || s.refused > 0
-	worthIt := garbage > 2*s.live+t.BusySlackBytes || (quiet || pressed) && garbage > s.live/2+t.QuietSlackBytes
+	worthIt := garbage > 2*s.live+t.BusySlackBytes || (quiet || n.pressed()) && garbage > s.live/2+t.QuietSlackBytes
 	// A rewrite that only just fits had better wait for the entries to be trimmed.
 	margin := min(s.live-s.stateBytes, t.HeadroomBytes) / 2
 	erasureDue := s.eraseBy != 0 && n.now >= s.eraseBy
@@ -121,12 +133,20 @@ func (n *Node) tickSpace() {
 	}
 }
 
+// pressed reports whether the disk is nearly full.
+func (n *Node) pressed() bool {
+	return n.space.free < 4*(n.space.live+n.cfg.Tuning.HeadroomBytes) || n.space.refused > 0
+}
+
 func (n *Node) countLive() {
 	s := &n.space
-	s.live, s.stateBytes = 0, 0
+	s.live, s.stateBytes, s.growth = 0, 0, 0
 	n.each(func(r *replica) {
-		s.live += r.liveBytes()
-		s.stateBytes += int64(r.stateBytes)
+		r.measureGrowth()
+		growth := int64(r.growth)
+		s.live += r.liveBytes() + growth
+		s.stateBytes += int64(r.stateBytes) + growth
+		s.growth += max(0, growth)
 	})
 }
 
@@ -158,6 +178,10 @@ func (n *Node) advanceRewrite() {
 	if p == nil || n.wal.Segment() < p.keepFrom {
 		return
 	}
+	if p.ticket != n.wal.Ticket() && n.outOfRoom(p, 0) {
+		n.abandonRewrite(p)
+		return
+	}
 	// The share starts small and doubles every second, up to a size that goes by
 	// what is live, so that slow fsyncs cannot drag a rewrite out.
 	chunk := n.cfg.Tuning.ChunkBytes
@@ -176,6 +200,9 @@ func (n *Node) advanceRewrite() {
 			return
 		case errors.Is(err, errEncoding):
 			return
+		case errors.Is(err, errNoRoom):
+			n.abandonRewrite(p)
+			return
 		case err != nil:
 			n.cfg.Logger.Warn("cannot reclaim space for now", "error", err)
 			n.space.rewrite = nil
@@ -192,7 +219,10 @@ func (n *Node) advanceRewrite() {
 	n.counters.Rewrites++
 }
 
-var errEncoding = errors.New("the state is still being encoded")
+var (
+	errEncoding = errors.New("the state is still being encoded")
+	errNoRoom   = errors.New("the state is too large for the disk")
+)
 
 // step writes one more record for a replica, which may be nil, and reports whether that was its checkpoint.
 func (p *rewrite) step(r *replica) (done bool, err error) {
@@ -202,6 +232,9 @@ func (p *rewrite) step(r *replica) (done bool, err error) {
 	case r.frozen != nil && r.frozen.encoded == nil:
 		return false, errEncoding
 	case r.frozen != nil:
+		if r.frozen.written == 0 && !p.admitState(r, len(r.frozen.encoded), r.frozen.estimate) {
+			return false, errNoRoom
+		}
 		return r.writeFrozenPart(), nil
 	}
 	moved, err := r.moveChunk(p.keepFrom)
@@ -219,6 +252,9 @@ func (p *rewrite) step(r *replica) (done bool, err error) {
 	r.frozen = r.freezeIfLarge()
 	if r.frozen != nil {
 		return false, nil
+	}
+	if r.node.pressed() && !p.admitState(r, len(r.state.append(nil)), r.estimate()) {
+		return false, errNoRoom
 	}
 	r.checkpoint()
 	return true, nil

@@ -40,8 +40,10 @@ func (n *Node) rewriteBytes(live int64) int64 {
 }
 
 // fits reports whether a rewrite would still be possible after storing that much more, once all that is committed has been trimmed.
+// It leaves out the states' growth, or a follower would refuse the very entries that undo that.
 func (n *Node) fits(bytes int64) bool {
-	return n.space.usable()-bytes >= n.rewriteBytes(n.space.stateBytes+int64(n.uncommittedBytes))+n.cfg.Tuning.HeadroomBytes/16
+	states := n.space.stateBytes - n.space.growth
+	return n.space.usable()-bytes >= n.rewriteBytes(states+int64(n.uncommittedBytes))+n.cfg.Tuning.HeadroomBytes/16
 }
 
 // admitBytes reports whether a follower may store that much of what a sequencer has sent.

@@ -53,6 +53,23 @@ type node struct {
 
 func newDisk() *disk.Fake { return disk.NewFake(rand.New(rand.NewPCG(rand.Uint64(), 0))) }
 
+// hollowReserve gives the reserve no bytes. A fake disk would not count them, since the file has no name,
+// and zeroing them is so slow under the race detector that it holds up the node's writes.
+type hollowReserve struct{ *disk.Fake }
+
+func (d hollowReserve) Create(name string) (disk.File, error) {
+	f, err := d.Fake.Create(name)
+	if err == nil && name == "reserve" {
+		f = hollowFile{f}
+	}
+	return f, err
+}
+
+type hollowFile struct{ disk.File }
+
+func (hollowFile) Reserve(int64) error  { return nil }
+func (hollowFile) Truncate(int64) error { return nil }
+
 func logger() *slog.Logger {
 	if os.Getenv("SHARDLOG_TEST_LOGS") != "" {
 		return slog.Default()
@@ -109,7 +126,7 @@ func (c *cluster) start(n *node) {
 	listener, err := net.FileListener(file)
 	c.must(err)
 	n.server, err = logserver.New(logserver.Config{
-		Name: n.Name, Cluster: c.spec, RPC: credentials, Listener: listener, Dir: n.dir, Machine: logtest.NewChain,
+		Name: n.Name, Cluster: c.spec, RPC: credentials, Listener: listener, Dir: hollowReserve{n.dir}, Machine: logtest.NewChain,
 		Hurry: true, Clock: func() time.Time { return time.Now().Add(n.skew) },
 	}, logger().With("node", n.Name), prometheus.NewRegistry())
 	c.must(err)

@@ -1,23 +1,11 @@
 package logserver
 
 import (
-	"context"
-	"log/slog"
-	"math/rand/v2"
-	"net"
 	"slices"
-	"sync"
 	"testing"
-	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/log/logclient"
-	"github.com/lanternwatch/shardlog/internal/rpc"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // hoard keeps every record in its state, as a shard keeps the deletes that are pending. All are removals.
@@ -43,50 +31,27 @@ func (h *hoard) Restore(snapshot []byte) error {
 
 func TestAFullLogTakesRemovalsAfterItsStateGrew(t *testing.T) {
 	t.Parallel()
-	isolate.ExpectFailure(t, "CN2", isolate.Limits{Time: 14 * time.Second}, func(t *testing.T) {
-		must := func(err error) {
-			t.Helper()
-			if err != nil {
-				t.Fatal(err)
-			}
-		}
-		ctx, cancel := context.WithCancel(t.Context())
-		var running sync.WaitGroup
-		defer running.Wait()
-		defer cancel()
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(err)
-		dir, logger := keepsReserve{disk.NewFake(rand.New(rand.NewPCG(1, 1)))}, slog.New(slog.NewTextHandler(t.Output(), nil))
-		credentials := rpc.Config{Cluster: "test", Secret: "the test cluster's secret"}
-		cluster := log.Cluster{Shards: 1, Replicas: 1, Founders: []log.Member{{Name: "a", Addr: listener.Addr().String(), Host: "a"}}}
-		must(Format(dir, cluster, "a"))
-		server, err := New(Config{ // not in a hurry, so no rewrite measures the state while it grows
-			Name: "a", Cluster: cluster, RPC: credentials, Listener: listener, Dir: dir,
-			Machine: func(logtypes.Shard) log.Machine { return new(hoard) },
-		}, logger, prometheus.NewRegistry())
-		must(err)
-		running.Go(func() { _ = server.Run(ctx) })
-		client := logclient.New(logclient.Config{Cluster: cluster, RPC: credentials}, logger, nil)
-		defer client.Close()
+	l := newLone(t, false, func() log.Machine { return new(hoard) }) // not in a hurry, so no rewrite measures the state while it grows
+	remove := func() logtypes.Position {
+		t.Helper()
+		removal, err := l.client.Append(l.ctx, 0, []byte{1})
+		l.must(err)
+		return removal.Position
+	}
+	// The state grows to 8 MiB, which is more than the reserve of an empty log.
+	empty := l.reserveWanted()
+	for range 16 {
+		l.appendOnce(512<<10, nil)
+	}
+	l.await("the node has counted the state", func() bool { return l.reserveWanted() >= empty+8<<20 })
+	l.measureFreeSpace()
+	last := remove()
 
-		// The state grows to 8 MiB, which is more than the reserve of an empty log.
-		for range 16 {
-			_, err = client.Append(ctx, 0, make([]byte, 512<<10))
-			must(err)
-		}
-		time.Sleep(time.Second + 2*freeSpaceEvery) // time for the node to size its reserve
-		last, err := client.Append(ctx, 0, []byte{1})
-		must(err)
-
-		dir.SetCapacity(dir.Used())
-		must(client.Trim(ctx, 0, last.Position))
-		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
-			attempt, done := context.WithTimeout(ctx, 2*time.Second)
-			_, err := client.Append(attempt, 0, []byte{1})
-			done()
-			if err != nil {
-				t.Fatalf("a removal was not taken after the trim: %v; the node says %+v", err, server.Status())
-			}
-		}
+	l.takeTheLastByte()
+	l.must(l.client.Trim(l.ctx, 0, last))
+	l.await("the log is rewritten", func() bool {
+		remove()
+		return l.Status().DiskBytes < 9<<20
 	})
+	remove()
 }

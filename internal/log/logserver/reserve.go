@@ -2,6 +2,7 @@ package logserver
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
@@ -13,6 +14,11 @@ const (
 	reserveStep = 256 << 10
 	// reserveLeaves is the free space that a reserve leaves when it grows. With less, others on the disk may be freeing room too.
 	reserveLeaves = 8 << 20
+
+	// A node learns that its disk is full from a write that fails. What it has accepted by then must still be
+	// written, and would use up the room that is meant for removals. So the reserve has a cushion, of
+	// cushionBatches times the largest batch so far, up to maxCushion, if that leaves cushionLeaves free.
+	cushionBatches, maxCushion, cushionLeaves = 4, 64 << 20, 256 << 20
 )
 
 // reserve holds room on the disk, which nothing else can then take: see core/room.go. It is an open
@@ -23,6 +29,12 @@ type reserve struct {
 	dir   disk.Dir
 	file  disk.File // nil until it could be created
 	bytes int64
+
+	largestBatch atomic.Int64 // set only by the goroutine that writes
+}
+
+func (r *reserve) noteBatch(bytes int) {
+	r.largestBatch.Store(max(r.largestBatch.Load(), int64(bytes)))
 }
 
 // open takes back the room that the last run held, however little is free beside it.
@@ -68,11 +80,14 @@ func (r *reserve) adjust(wanted int64) (free, held int64, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	before := r.bytes
+	cushion := min(cushionBatches*r.largestBatch.Load(), maxCushion)
 	switch missing := wanted - r.bytes; {
+	case missing+cushion >= reserveStep && space.Free-missing-cushion >= cushionLeaves:
+		r.grow(wanted + cushion)
 	case missing >= reserveStep && space.Free-missing >= reserveLeaves:
 		r.grow(wanted)
-	case missing <= -4*reserveStep:
-		r.shrink(wanted)
+	case missing+cushion <= -4*reserveStep:
+		r.shrink(wanted + cushion)
 	}
 	return space.Free + before - r.bytes, r.bytes, nil
 }

@@ -14,9 +14,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/logclient"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // keepsReserve makes the reserve take room on a fake disk, which counts only the files that have names.
@@ -39,50 +42,144 @@ func (*triagedChain) Purpose(record []byte) logtypes.Purpose {
 	return logtypes.Adds
 }
 
-func TestALogIsFreedAfterAnotherProgramTookTheLastByte(t *testing.T) {
-	t.Parallel()
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
+// lone is a log of one node.
+type lone struct {
+	*Server
+	t      *testing.T
+	ctx    context.Context
+	dir    keepsReserve
+	client *logclient.Client
+}
+
+func newLone(t *testing.T, hurry bool, machine func() log.Machine) *lone {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	await := func(what string, done func() bool) {
-		t.Helper()
-		for ; !done(); time.Sleep(20 * time.Millisecond) {
-			if ctx.Err() != nil {
-				t.Fatal("gave up waiting until", what)
-			}
-		}
-	}
+	t.Cleanup(running.Wait)
+	t.Cleanup(cancel)
+	l := &lone{t: t, ctx: ctx, dir: keepsReserve{disk.NewFake(rand.New(rand.NewPCG(1, 1)))}}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(err)
-	dir, logger := keepsReserve{disk.NewFake(rand.New(rand.NewPCG(1, 1)))}, slog.New(slog.DiscardHandler)
+	l.must(err)
+	logger := slog.New(slog.DiscardHandler)
 	credentials := rpc.Config{Cluster: "test", Secret: "the test cluster's secret"}
 	cluster := log.Cluster{Shards: 1, Replicas: 1, Founders: []log.Member{{Name: "a", Addr: listener.Addr().String(), Host: "a"}}}
-	must(Format(dir, cluster, "a"))
-	server, err := New(Config{
-		Name: "a", Cluster: cluster, RPC: credentials, Listener: listener, Dir: dir, Hurry: true,
-		Machine: func(logtypes.Shard) log.Machine { return new(triagedChain) },
+	l.must(Format(l.dir, cluster, "a"))
+	l.Server, err = New(Config{
+		Name: "a", Cluster: cluster, RPC: credentials, Listener: listener, Dir: l.dir, Hurry: hurry,
+		Machine: func(logtypes.Shard) log.Machine { return machine() },
 	}, logger, prometheus.NewRegistry())
-	must(err)
-	running.Go(func() { _ = server.Run(ctx) })
-	client := logclient.New(logclient.Config{Cluster: cluster, RPC: credentials}, logger, nil)
-	defer client.Close()
-	const bulk = 2 << 20
-	for _, bytes := range []int{bulk, 2, 2} { // the small ones wait behind all that is written for the first
-		_, err = client.Append(ctx, 0, make([]byte, bytes))
-		must(err)
-	}
+	l.must(err)
+	running.Go(func() { _ = l.Run(ctx) })
+	l.client = logclient.New(logclient.Config{Cluster: cluster, RPC: credentials}, logger, nil)
+	t.Cleanup(func() { l.client.Close() })
+	return l
+}
 
-	dir.SetCapacity(dir.Used())
-	await("the node says that its disk is full", func() bool { return server.Problem() != nil })
-	removal, err := client.Append(ctx, 0, []byte{1})
-	must(err)
-	must(client.Trim(ctx, 0, removal.Position))
-	await("the room is free", func() bool { return server.Status().DiskBytes < bulk/2 && !server.Status().Rewriting })
+func (l *lone) must(err error) {
+	l.t.Helper()
+	if err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *lone) await(what string, done func() bool) {
+	l.t.Helper()
+	for ; !done(); time.Sleep(20 * time.Millisecond) {
+		if l.ctx.Err() != nil {
+			l.t.Fatalf("gave up waiting until %s: %+v", what, l.Status())
+		}
+	}
+}
+
+// replies is a core.Client.
+type replies chan protocol.Reply
+
+func (replies) Backlog() int { return 0 }
+
+func (c replies) Send(frame []byte) {
+	parsed, _ := protocol.ParseReplies(nil, frame)
+	for _, reply := range parsed {
+		c <- reply
+	}
+}
+
+// appendOnce has the log take a record exactly once, and calls accepted, if set, before it is written.
+// A logclient sends a record again if the reply is slow, so the log's size would depend on the machine's speed.
+func (l *lone) appendOnce(bytes int, accepted func()) {
+	l.t.Helper()
+	frame := (&protocol.Request{Op: protocol.OpAppend, Payload: make([]byte, bytes)}).Append(nil)
+	l.await("a record is taken", func() bool {
+		reply := make(replies, 1)
+		var err error
+		l.with(func(n *core.Node) {
+			before := n.Unwritten()
+			err = n.Serve(core.NewSession(reply), frame)
+			if accepted != nil && n.Unwritten() >= before+bytes {
+				accepted()
+			}
+		})
+		l.must(err)
+		select {
+		case r := <-reply:
+			return r.Status == protocol.StatusOK
+		case <-l.ctx.Done():
+			return false
+		}
+	})
+}
+
+func (l *lone) takeTheLastByte() { l.dir.SetCapacity(l.dir.Used()) }
+
+const bulk = 2 << 20
+
+func (l *lone) removeAndBeFreed(ctx context.Context) {
+	l.t.Helper()
+	removal, err := l.client.Append(ctx, 0, []byte{1})
+	l.must(err)
+	l.must(l.client.Trim(ctx, 0, removal.Position))
+	l.await("the room is free", func() bool { return l.Status().DiskBytes < bulk/2 && !l.Status().Rewriting })
+}
+
+func newTriagedChain() log.Machine { return new(triagedChain) }
+
+func TestALogIsFreedAfterAnotherProgramTookTheLastByte(t *testing.T) {
+	t.Parallel()
+	l := newLone(t, true, newTriagedChain)
+	for _, bytes := range []int{bulk, 2, 2} { // the small ones wait behind all that is written for the first
+		l.appendOnce(bytes, nil)
+	}
+	l.takeTheLastByte()
+	l.await("the node says that its disk is full", func() bool { return l.Problem() != nil })
+	l.removeAndBeFreed(l.ctx)
+}
+
+func TestWritesInFlightLeaveTheRoomForRemovals(t *testing.T) {
+	t.Parallel()
+	l := newLone(t, true, newTriagedChain)
+	l.appendOnce(bulk, nil)
+	l.measureFreeSpace()
+	l.appendOnce(bulk, l.takeTheLastByte)
+	l.measureFreeSpace()
+	l.removeAndBeFreed(l.ctx)
+}
+
+func TestAWriteThatFindsTheDiskFullStopsFurtherRecords(t *testing.T) {
+	t.Parallel()
+	l := newLone(t, false, newTriagedChain)
+	l.appendOnce(2, nil)
+	l.appendOnce(100<<10, l.takeTheLastByte)
+	if l.Problem() == nil {
+		t.Error("the node goes on taking records, at the reserve's cost")
+	}
+}
+
+func TestASuddenBurstLeavesTheRoomForRemovals(t *testing.T) {
+	t.Parallel()
+	isolate.ExpectFailure(t, "TA1", isolate.Limits{Time: 10 * time.Second}, func(t *testing.T) {
+		l := newLone(t, true, newTriagedChain)
+		l.appendOnce(2, nil)
+		l.appendOnce(bulk, l.takeTheLastByte)
+		ctx, cancel := context.WithTimeout(l.ctx, 3*time.Second)
+		defer cancel()
+		l.removeAndBeFreed(ctx)
+	})
 }

@@ -92,6 +92,7 @@ type Server struct {
 
 	readiness readiness
 	reserve   reserve
+	measuring sync.Mutex // keeps an older reading of the free space from replacing a newer one
 
 	queued        atomic.Int32 // goroutines waiting for mu
 	mu            sync.Mutex
@@ -229,7 +230,13 @@ func (s *Server) writeBatches(ctx context.Context) error {
 		case batch = <-s.batches:
 		}
 		start := time.Now()
-		err := s.write(batch)
+		s.reserve.noteBatch(batch.Bytes())
+		err := batch.Write()
+		wasFull := errors.Is(err, disk.ErrFull)
+		if wasFull {
+			s.measureFreeSpace() // at once, since whatever the node accepts from now on comes out of the reserve
+			err = s.write(batch)
+		}
 		if errors.Is(err, disk.ErrFull) {
 			s.logger.Error("the log's disk is full; waiting for room", "error", err)
 		}
@@ -243,7 +250,11 @@ func (s *Server) writeBatches(ctx context.Context) error {
 			return err
 		}
 		s.fsyncs.Observe(time.Since(start).Seconds())
-		s.with(s.synced)
+		if wasFull { // between batches the reading is exact, and a rewrite decides by it whether to go on
+			s.withFreeSpace(s.synced)
+		} else {
+			s.with(s.synced)
+		}
 	}
 }
 
@@ -261,13 +272,20 @@ func (s *Server) reserveWanted() (bytes int64) {
 	return bytes
 }
 
-func (s *Server) measureFreeSpace() {
-	if free, held, err := s.reserve.adjust(s.reserveWanted()); err == nil {
-		s.with(func(n *core.Node) {
+func (s *Server) measureFreeSpace() { s.withFreeSpace(func(*core.Node) {}) }
+
+// withFreeSpace adjusts the reserve, and gives the node an input together with a new reading of its room.
+func (s *Server) withFreeSpace(input func(*core.Node)) {
+	s.measuring.Lock()
+	defer s.measuring.Unlock()
+	free, held, err := s.reserve.adjust(s.reserveWanted())
+	s.with(func(n *core.Node) {
+		input(n)
+		if err == nil {
 			n.SetFreeSpace(free)
 			n.SetReserve(held)
-		})
-	}
+		}
+	})
 }
 
 func (s *Server) explainWaiting() {

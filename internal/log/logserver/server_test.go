@@ -230,19 +230,32 @@ func (c *cluster) awaitRepaired(n *node) {
 func flipBits(dir *disk.Fake) *disk.Fake {
 	names, _ := dir.List()
 	for _, name := range names {
-		for bit := int64(100); dir.FlipBit(name, bit); bit += 40_001 {
-		}
+		flipBitsIn(dir, name)
 	}
 	return dir
+}
+
+func flipBitsIn(dir *disk.Fake, name string) (flipped bool) {
+	for bit := int64(100); dir.FlipBit(name, bit); bit += 40_001 {
+		flipped = true
+	}
+	return flipped
 }
 
 func TestDamageIsFoundWhileRunning(t *testing.T) {
 	c := newCluster(t, 3, 3, 2)
 	c.write(50, 10_000)
 	n := c.nodes[0]
-	flipBits(n.dir)
+	var damaged []string
 	c.await("the scrubber", func() error {
+		names, _ := n.dir.List()
+		if slices.ContainsFunc(damaged, func(name string) bool { return slices.Contains(names, name) }) {
+			return fmt.Errorf("of %v, %v were damaged: %+v", names, damaged, n.server.Status().Counters)
+		}
 		counters := n.server.Status().Counters
+		if counters.Damage == 0 { // at first, and if a routine rewrite has replaced the files without reading the damage
+			damaged = slices.DeleteFunc(names, func(name string) bool { return !flipBitsIn(n.dir, name) })
+		}
 		return expect(counters.Damage > 0 && counters.Rewrites > 0, "%+v", counters)
 	})
 	c.verify()

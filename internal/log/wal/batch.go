@@ -20,6 +20,9 @@ type Batch struct {
 
 func (b *Batch) empty() bool { return len(b.buf) == batchHeaderBytes }
 
+// Bytes is the room that the batch takes on the disk.
+func (b *Batch) Bytes() int { return len(b.buf) }
+
 // Write makes the batch durable. After disk.ErrFull, call it again when there
 // may be room. After any other error the node must stop.
 func (b *Batch) Write() error {
