@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 type roundTrip func(*http.Request) string
@@ -129,5 +130,26 @@ func TestATenantReadsOneLongListingAtATime(t *testing.T) {
 		if got := begin(2, 1); got != 8 {
 			t.Errorf("another tenant's was held up at %d MiB", got)
 		}
+	})
+}
+
+// TG5. Parsing takes several times the bytes that are read, so these must stay far below the least budget of a node, 512 MiB.
+func TestManyTenantsLongListingsFitANode(t *testing.T) {
+	isolate.ExpectFailure(t, "TG5", isolate.Limits{}, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			var read atomic.Int64
+			c := NewClient(new(Policy))
+			c.http.Transport = stalling{&read}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			for tenant := range shard.TenantID(10) {
+				rule := &shard.Rule{ID: shard.RuleID{Tenant: tenant + 1, Name: "r"}}
+				go func() { _ = c.EndStrays(ctx, shard.Address{URL: "http://manager"}, rule, time.Now(), nil) }()
+			}
+			synctest.Wait()
+			if held := read.Load() >> 20; held > 64 {
+				t.Errorf("%d MiB of unfinished alerts are held at once", held)
+			}
+		})
 	})
 }
