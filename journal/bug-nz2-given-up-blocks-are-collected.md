@@ -2,9 +2,10 @@
 
 - Status: partly fixed
 - Kind: lost data
-- Test: `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard; `TestGivenUpBlocksOutlastADropOfAnotherDataset` in internal/retention is expected to fail
-- Cost: two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent
-- Known issue: After `recover --accept-loss`, the blocks of the events that were given up are kept for 3.5 days at most (half of the cluster's shortest `erase_within`). A block goes sooner if a delete matches any of its rows or can't be checked against it within 10 s, or a retention reaches its oldest event, and all go when a tenant or a dataset is dropped. That counts every dataset that they might hold, which is any that has had several partitions or whose shard has lost records; if you hope to salvage them, copy the blob nodes' folders, or the bucket, first.
+- Test: `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents`, `TestGivenUpBlocksOutlastErasuresInAnotherDataset`, `TestGivenUpBlocksGoWithErasuresInTheirOwnDataset`, `TestADropFromBeforeTheRecoveryTakesOnlyItsOwnGivenUpBlocks` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfSparingByDataset`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard, `TestACompactedBlocksNameTellsItsDataset` in internal/compactor; `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention is expected to fail
+- Cost: two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent; a blob's name has 28 fewer random bits (56 or more are left); a given-up blob that an earlier build named passes for a known dataset's with a chance of 1 in 268 million for each dataset, and may then outlast its own erasure by up to 3.5 days
+- Upgrade: The protocol is `shardlog-rpc/7`, so this build can't run beside an earlier one: stop every host, and then start the new build. Earlier builds can't read the record that its `recover --accept-loss` appends
+- Known issue: After `recover --accept-loss`, the blocks of the events that were given up are kept for 3.5 days at most (half of their dataset's `erase_within`). A block goes sooner if its dataset or tenant is dropped, its retention reaches its oldest event, or a delete of that dataset matches any of its rows or can't be checked against it within 10 s. If an earlier build wrote it, or no shard that answers has heard of its dataset, or there is a second loss, other datasets' drops, deletes and retentions can take it too. If you hope to salvage them, copy the blob nodes' folders, or the bucket, first.
 
 ## How it showed
 
@@ -18,7 +19,7 @@ To the log that went on, those blocks are orphans like any others.
 
 A recovery appends `Spare` to every shard. One that lost records notes the eras that they could have named: from its lowest open era to a minute after the recovery. The search for orphans passes over those blobs until one of these is true:
 
-| In any shard | Then |
+| In any shard, for a dataset that the blob may be of | Then |
 | --- | --- |
 | A delete is retired, which is just before its rows are collected, or was awaiting collection at the recovery | All go but the blocks that are searched, and have no row that matches it |
 | A dataset is dropped, or a delete's text goes without such a search | All go |
@@ -26,7 +27,12 @@ A recovery appends `Spare` to every shard. One that lost records notes the eras 
 | A retention reaches a block's oldest event | That block goes. While any dataset has a retention, so does every blob that is not a block |
 | Half of the shortest `erase_within` has passed since the recovery, or 3.5 days | All go |
 
-A dataset is left out of that table if its route has never changed and its home has never lost a record. Nothing of it can then have been in any other shard.
+**Whose a blob is.** A block's name has a 28-bit hash of its dataset, and each shard says whose each erasure is. If the hash is that of a dataset which some shard knows, only that dataset and its tenant count in the table.
+Datasets that share a hash count together. Every other blob may be of any dataset: a checkpoint, a slice, a deletion vector, or a block that an earlier build named at random.
+Whatever a shard can't put down to a dataset counts for all, as after a recovery that an earlier build made, or a second loss that may have taken an erasure with it.
+The hash decides only how long an orphan stays. Whether a blob is an orphan is still for the log to say, so no live block depends on it.
+
+For a blob that may be anyone's, a dataset is left out of that table if its route has never changed and its home has never lost a record. Nothing of it can then have been in any other shard.
 
 The search is made by a retention worker, at the latest just before it collects the delete's text. It appends `Cleared` to the delete's shard, with the blocks that may stay, up to 8,192. The shard keeps those that every search has listed.
 That answers the objection to this design, that a block may be away during the search and return when the text has gone: it is on no list, so it goes. So does one that could not be read in time, and whatever is not a block.
@@ -40,8 +46,8 @@ A shard that does not answer does not end the sparing, and does not keep the oth
 **Keeping the blocks for good conflicts with promises 26 and 75.** Let a lost compaction merge event A, which only lost records had, with event B, which the survivor has too. Its output is A's only copy. Now B is deleted.
 Those promises want B's bytes off every disk within `erase_within`, and a blob is immutable, so that block must go. A can outlast that only if the block is rewritten without B, which needs the delete's condition applied to a block of no known dataset, and a place for the result. That is a salvage command, which does not exist.
 
-**A drop of a dataset that may be among them ends the sparing, even if they have none of its rows,** and its retention and `erase_within` count likewise. That is more than the promises need, and the expected failure shows it.
-A block does not name its dataset. The records that did are the lost ones, and they may also have created a dataset or spread one to the shard, so that its later deletes never come there.
+**Another dataset's drop still takes a block whose name matches no known dataset,** and its retention and `erase_within` count likewise. That is more than the promises need, and the expected failure shows it.
+It is a block from an earlier build, or of a dataset that only the lost records knew, until that is created again.
 These ways to narrow it were looked at:
 
 | Way | Outcome |
@@ -49,4 +55,6 @@ These ways to narrow it were looked at:
 | Leave out the datasets that can't be there | Done, as above. For one that has been wider, no shard keeps how wide it has ever been |
 | Let no delete end the sparing, since that ends at half of `erase_within` anyway | Tried: the expected failure passes, and the tests that the blocks go with a delete fail. The delete would leave `GET …/deletes`, which says that it is erased, while its rows may stay for days. To keep it listed would hold its place in `pending_deletes` meanwhile, and so refuse new deletes |
 | Search the spared blocks for each delete's rows, and keep those with none | Done, as above. It can't help with a drop or a retention, which go by dataset and not by anything in a row |
-| Put a hash of the dataset in each block's name | Not built. It is what is left to try, for drops and retentions. It changes how every blob is named, and helps only with blocks written from then on |
+| Put a hash of the dataset in each block's name | Done, as above. It helps only with blocks written from then on |
+| Take the dataset from the block's header | It has none, and a new version of the block format would help no older block either |
+| Trust a hash that matches no known dataset | Not built. Every name from an earlier build would then outlast its drop. It needs the shard to know from which era all names have a hash, and a mistake there breaks erasure |

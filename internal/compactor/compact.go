@@ -293,7 +293,7 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 			Rows: uint32(b.Rows), Bytes: uint32(b.Bytes), HeaderBytes: uint32(headerBytes),
 			MinTime: logtypes.Time(b.MinTime), MaxTime: logtypes.Time(b.MaxTime), Level: uint8(j.LevelOf(cuts, logtypes.Time(b.MinTime))),
 		}
-		u.Blob, err = t.client.NewBlob(ctx, t.shard, uploadLead)
+		u.Blob, err = t.client.NewBlock(ctx, t.dataset, t.shard, uploadLead)
 		if err != nil {
 			return err
 		}

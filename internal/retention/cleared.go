@@ -43,17 +43,17 @@ func (n *Node) clearBeforeCollecting(ctx context.Context, v worker.View) {
 }
 
 // clear searches for the deletes that the answers, which are by shard, list as unsearched. It tells those shards, and returns the result.
-func (n *Node) clear(ctx context.Context, answers []shard.AskSpared, known shard.Erasures) shard.Erasures {
+func (n *Node) clear(ctx context.Context, answers []shard.AskSpared, known survey) shard.Erasures {
 	type identity struct {
 		dataset shard.DatasetID
 		origin  logtypes.Position
 	}
-	var deletes []shard.Predicate
+	var deletes []shard.Unsearched
 	seen := map[identity]bool{}
 	for _, q := range answers {
 		for _, d := range q.Unsearched {
 			if id := (identity{d.Dataset, d.Origin}); !seen[id] {
-				seen[id], deletes = true, append(deletes, d.Predicate)
+				seen[id], deletes = true, append(deletes, d)
 			}
 		}
 	}
@@ -80,20 +80,31 @@ func (n *Node) clear(ctx context.Context, answers []shard.AskSpared, known shard
 }
 
 // withoutRowsOf returns, in order, the blocks that are still spared and that none of the deletes matches. It does so even with an error.
-func (n *Node) withoutRowsOf(ctx context.Context, deletes []shard.Predicate, answers []shard.AskSpared, known shard.Erasures) (cleared []shard.BlobID, failure error) {
+func (n *Node) withoutRowsOf(ctx context.Context, deletes []shard.Unsearched, answers []shard.AskSpared, known survey) (cleared []shard.BlobID, failure error) {
 	var mu sync.Mutex
 	var searches errgroup.Group
 	searches.SetLimit(clearingsAtOnce)
 	for i, q := range answers {
 		s := logtypes.Shard(i)
-		if q.To == 0 || !n.holds(bestClaim(q.Spared), known, n.client.LogTime()) {
+		best, now := bestClaim(q.Spared), n.client.LogTime()
+		if q.To == 0 || !holds(best, known.common, now) {
 			continue
 		}
 		blobs, err := n.mayBeSpared(ctx, s, q.Spared)
 		failure = errors.Join(failure, err)
-		for _, b := range slices.DeleteFunc(blobs, known.Takes) {
+		for _, b := range blobs {
+			erasures, isOwned := n.erasuresOf(b, known)
+			if !holds(best, erasures, now) || erasures.Takes(b) {
+				continue
+			}
+			var concerning []shard.Predicate
+			for _, d := range deletes {
+				if !isOwned || shard.OwnerOf(d.Dataset) == b.Owner() {
+					concerning = append(concerning, d.Predicate)
+				}
+			}
 			searches.Go(func() error {
-				isClear, err := n.hasNoRowsOf(ctx, s, b, deletes)
+				isClear, err := n.hasNoRowsOf(ctx, s, b, concerning)
 				mu.Lock()
 				defer mu.Unlock()
 				if isClear && len(cleared) < shard.MaxCleared {
@@ -135,6 +146,9 @@ func (n *Node) mayBeSpared(ctx context.Context, s logtypes.Shard, spared shard.S
 
 // hasNoRowsOf is false of a blob that is not a block. A checkpoint may have a delete's text, and a slice what came of its rows.
 func (n *Node) hasNoRowsOf(ctx context.Context, s logtypes.Shard, id shard.BlobID, deletes []shard.Predicate) (bool, error) {
+	if len(deletes) == 0 {
+		return true, nil
+	}
 	header, err := n.header(ctx, id.Name(s))
 	if header == nil {
 		return false, err

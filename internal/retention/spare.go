@@ -20,7 +20,7 @@ import (
 )
 
 // The orphans that an accepted loss leaves are spared until something in them may have to be erased.
-// Whose events they hold is not known, so the rules of every dataset that may be among them count: see shard/spare.go.
+// Unless a blob's name tells whose events it holds, the rules of every dataset that may be among them count: see shard/spare.go.
 
 const (
 	headersAtOnce = 16
@@ -28,7 +28,7 @@ const (
 	anyTime = logtypes.Time(math.MinInt64)
 )
 
-// claim is what decides how long a blob may be spared. That of several is the least of each part.
+// claim is what decides how long a blob may be spared.
 type claim struct {
 	// recovered is the time of the recovery, lostFrom is no later than any lost record, and oldest no later than any event in the blob.
 	recovered, lostFrom, oldest logtypes.Time
@@ -38,13 +38,58 @@ type claim struct {
 type sparing struct {
 	mu       sync.Mutex
 	surveyed bool
-	erasures shard.Erasures
+	erasures survey
 	failure  error
-	// weakest is the claim of all the blobs that it has spared, or nil.
-	weakest *claim
-	blobs   []shard.BlobID // those
+	spared   []sparedBlob
 
 	surveys singleflight.Group
+}
+
+type sparedBlob struct {
+	shard.BlobID
+	claim
+}
+
+// survey is what the shards say must be erased.
+type survey struct {
+	// Erasures has all of it, and common the part that no shard could put down to a dataset.
+	shard.Erasures
+	common shard.Erasures
+	owners map[shard.Owner]owner
+}
+
+// owner is the datasets that share a hash. There is seldom more than one.
+type owner struct {
+	shard.Erasures
+	tenants []shard.TenantID
+}
+
+// addOwn needs common to be complete.
+func (s *survey) addOwn(id shard.DatasetID, e shard.Erasures) {
+	o, known := s.owners[shard.OwnerOf(id)]
+	if !known {
+		o.Erasures = s.common
+	}
+	o.Add(e)
+	if !slices.Contains(o.tenants, id.Tenant) {
+		o.tenants = append(o.tenants, id.Tenant)
+	}
+	s.owners[shard.OwnerOf(id)] = o
+}
+
+// erasuresOf returns those that may concern a blob. isOwned says that its name has told its dataset.
+func (n *Node) erasuresOf(b shard.BlobID, s survey) (e shard.Erasures, isOwned bool) {
+	o, isOwned := s.owners[b.Owner()]
+	if isOwned {
+		o.Begun = o.Begun || n.cfg.Dropped != nil && slices.ContainsFunc(o.tenants, n.cfg.Dropped)
+		return o.Erasures, true
+	}
+	e = s.Erasures
+	if n.cfg.LastDrop != nil {
+		// Only the lost records may have known that tenant, and then no shard has anything to purge.
+		e.LastDrop = max(e.LastDrop, n.cfg.LastDrop())
+	}
+	return e, false
 }
 
 // bestClaim is that of a blob whose events no retention reaches.
@@ -53,17 +98,14 @@ func bestClaim(s shard.Spared) claim {
 }
 
 // holds reports whether a claim is still good at a time, if nothing changes until then.
-func (n *Node) holds(c claim, e shard.Erasures, at logtypes.Time) bool {
+func holds(c claim, e shard.Erasures, at logtypes.Time) bool {
 	// This bounds how long anything stays that was deleted just before the loss, in a blob that was an orphan already.
 	longest := shard.LongestSparing
 	if e.EraseWithin > 0 {
 		longest = min(longest, e.EraseWithin/2)
 	}
-	switch {
-	case e.Begun || e.LastDrop > c.lostFrom || at > c.recovered.Add(longest):
+	if e.Begun || e.LastDrop > c.lostFrom || at > c.recovered.Add(longest) {
 		return false
-	case n.cfg.LastDrop != nil && n.cfg.LastDrop() > c.lostFrom:
-		return false // only the lost records may have known that tenant, and then no shard has anything to purge
 	}
 	return !expires(e) || c.oldest >= e.ExpiredBefore && (e.Retention == 0 || c.oldest >= at.Add(-e.Retention))
 }
@@ -73,7 +115,7 @@ func expires(e shard.Erasures) bool { return e.Retention > 0 || e.ExpiredBefore 
 // surveyErasures returns what the shards that answer say, and an error if some did not. They are all
 // asked at once, and none's failure cancels the rest, so that dead shards hide no erasure in live ones.
 // It searches the spared blocks for the deletes that call for that.
-func (n *Node) surveyErasures(ctx context.Context) (all shard.Erasures, err error) {
+func (n *Node) surveyErasures(ctx context.Context) (all survey, err error) {
 	answers := make([]shard.AskSpared, n.cfg.Layout.Shards)
 	limited, cancel := context.WithTimeout(ctx, choreLimit/3)
 	defer cancel()
@@ -85,15 +127,31 @@ func (n *Node) surveyErasures(ctx context.Context) (all shard.Erasures, err erro
 		})
 	}
 	err = g.Wait()
+	all.owners = map[shard.Owner]owner{}
 	for _, q := range answers {
 		all.Add(q.Erasures)
+		all.common.Add(q.Common())
 	}
-	all.Add(n.clear(ctx, answers, all))
+	for _, q := range answers {
+		for id, e := range q.Datasets {
+			if e.Searched {
+				e.Cleared = q.Cleared
+			}
+			all.addOwn(id, e)
+		}
+	}
+	searched := n.clear(ctx, answers, all)
+	all.Add(searched)
+	for _, q := range answers {
+		for _, d := range q.Unsearched {
+			all.addOwn(d.Dataset, searched)
+		}
+	}
 	return all, err
 }
 
 // erasuresOfThisSearch asks the shards only once in a search. What happens later is for awaitSearch to notice.
-func (n *Node) erasuresOfThisSearch(ctx context.Context) (shard.Erasures, error) {
+func (n *Node) erasuresOfThisSearch(ctx context.Context) (survey, error) {
 	s := &n.sparing
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -114,7 +172,7 @@ func (n *Node) withoutSpared(ctx context.Context, s logtypes.Shard, orphans []sh
 	// A blob whose claim would end before the next search goes in this one.
 	nextSearch := n.client.LogTime().Add(n.timing.orphans)
 	best := bestClaim(q.Spared)
-	if !n.holds(best, q.Erasures, nextSearch) {
+	if !holds(best, q.Common(), nextSearch) {
 		return orphans, nil
 	}
 	var doomed, candidates []shard.BlobID
@@ -129,35 +187,28 @@ func (n *Node) withoutSpared(ctx context.Context, s logtypes.Shard, orphans []sh
 		return orphans, nil
 	}
 	// What the shards that answer call for is done, even if others are silent.
-	erasures, silence := n.erasuresOfThisSearch(ctx)
-	if !n.holds(best, erasures, nextSearch) {
-		return orphans, nil
-	}
+	all, silence := n.erasuresOfThisSearch(ctx)
 	var reads errgroup.Group
 	reads.SetLimit(headersAtOnce)
 	for _, b := range candidates {
 		reads.Go(func() (err error) {
 			c := best
 			c.oldest = anyTime
-			if expires(erasures) {
+			erasures, _ := n.erasuresOf(b, all)
+			if expires(erasures) && holds(best, erasures, nextSearch) {
 				c.oldest, err = n.oldestEvent(ctx, b.Name(s))
 			}
 			if err != nil {
 				return err
 			}
-			holds := n.holds(c, erasures, nextSearch) && !erasures.Takes(b)
+			stays := holds(c, erasures, nextSearch) && !erasures.Takes(b)
 			n.sparing.mu.Lock()
 			defer n.sparing.mu.Unlock()
-			if !holds {
+			if !stays {
 				doomed = append(doomed, b)
 				return nil
 			}
-			n.sparing.blobs = append(n.sparing.blobs, b)
-			if w := n.sparing.weakest; w == nil {
-				n.sparing.weakest = &c
-			} else {
-				*w = claim{min(w.recovered, c.recovered), min(w.lostFrom, c.lostFrom), min(w.oldest, c.oldest)}
-			}
+			n.sparing.spared = append(n.sparing.spared, sparedBlob{b, c})
 			return nil
 		})
 	}
@@ -201,21 +252,24 @@ func (n *Node) header(ctx context.Context, name string) (*block.Header, error) {
 func (s *sparing) beginSearch() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.weakest, s.blobs, s.surveyed = nil, nil, false
+	s.spared, s.surveyed = nil, false
 }
 
 // awaitSearch waits for the period of the search, or until ctx ends. If the last search spared anything,
-// it returns true as soon as that claim ends, so that an erasure need not wait, even for a standby's turn.
+// it returns true as soon as a claim ends, so that an erasure need not wait, even for a standby's turn.
 func (n *Node) awaitSearch(ctx context.Context) (urgent bool) {
 	s := &n.sparing
 	s.mu.Lock()
-	weakest, spared := s.weakest, s.blobs
+	spared := s.spared
 	s.mu.Unlock()
 	due := time.Now().Add(n.timing.orphans)
-	for weakest != nil && time.Until(due) > n.timing.sparing && beat.Sleep(ctx, n.timing.sparing) {
-		erasures, _ := n.surveyErasures(ctx) // the search reports a silent shard
-		if !n.holds(*weakest, erasures, n.client.LogTime()) || slices.ContainsFunc(spared, erasures.Takes) {
-			return true
+	for len(spared) > 0 && time.Until(due) > n.timing.sparing && beat.Sleep(ctx, n.timing.sparing) {
+		all, _ := n.surveyErasures(ctx) // the search reports a silent shard
+		now := n.client.LogTime()
+		for _, b := range spared {
+			if erasures, _ := n.erasuresOf(b.BlobID, all); !holds(b.claim, erasures, now) || erasures.Takes(b.BlobID) {
+				return true
+			}
 		}
 	}
 	beat.Sleep(ctx, time.Until(due))

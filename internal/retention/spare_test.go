@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -21,7 +20,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
 	"github.com/lanternwatch/shardlog/internal/writer"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // afterALoss is two shards at the pace of production, an hour after the recovery. The dataset's home has lost
@@ -33,6 +31,9 @@ type afterALoss struct {
 	store      *blobtest.Store
 	writer     *writer.Client
 	lastDrop   atomic.Int64
+	dropped    atomic.Uint64 // a tenant
+	// owner is what the names of uploads say. Zero is no dataset's.
+	owner shard.Owner
 	// young and old are those blocks, whose events were an hour and ten days old.
 	young, old string
 }
@@ -41,10 +42,14 @@ type afterALoss struct {
 func testAfterALoss(t *testing.T, test func(*afterALoss)) { testAfterALossBeside(t, 2, test) }
 
 func testAfterALossBeside(t *testing.T, width shard.Width, test func(*afterALoss)) {
+	testAfterALossOf(t, 0, width, test)
+}
+
+func testAfterALossOf(t *testing.T, owner shard.Owner, width shard.Width, test func(*afterALoss)) {
 	simtime.Test(t, func(t *testing.T) {
 		layout := shard.Layout{Shards: 2}
 		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
-		a := &afterALoss{T: t, id: shard.DatasetID{Tenant: 1, Name: "d"}, store: blobtest.NewStore()}
+		a := &afterALoss{T: t, id: shard.DatasetID{Tenant: 1, Name: "d"}, store: blobtest.NewStore(), owner: owner}
 		a.home, a.lost = layout.Home(a.id), layout.Partition(a.id, 1)
 		a.writer = writer.New(writer.Config{Log: logs, Blobs: a.store, Layout: layout, KeyWindow: time.Hour})
 		_, kept := a.upload(a.home, 0)
@@ -65,6 +70,7 @@ func testAfterALossBeside(t *testing.T, width shard.Width, test func(*afterALoss
 		n := New(Config{
 			Name: "r", Members: []worker.Member{{Name: "r"}}, Log: logs, Blobs: a.store, Layout: layout,
 			LastDrop: func() logtypes.Time { return logtypes.Time(a.lastDrop.Load()) },
+			Dropped:  func(id shard.TenantID) bool { return uint64(id) == a.dropped.Load() },
 		}, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 		running.Go(func() { n.Run(ctx) })
 		time.Sleep(2 * time.Minute)
@@ -90,6 +96,7 @@ func (a *afterALoss) upload(s logtypes.Shard, age time.Duration) (name string, u
 	u = shard.Upload{Rows: 1, MinTime: at, MaxTime: at}
 	u.Blob, err = a.writer.NewBlob(a.Context(), s, 0)
 	a.must(err)
+	u.Blob = u.Blob.OwnedBy(a.owner)
 	a.must(a.store.Put(a.Context(), u.Blob.Name(s), data))
 	return u.Blob.Name(s), u
 }
@@ -151,47 +158,50 @@ func (a *afterALoss) deleteWhere(where string, covers shard.Interval) logtypes.P
 	return a.append(a.home, &shard.Delete{Dataset: a.id, Where: where, Key: shard.KeyOf(where), Covers: covers, KeyWindow: time.Hour, Meaning: shard.Meaning{Dialect: 1}})
 }
 
+// concerningErasures each end the sparing of the blocks of afterALoss.id.
+var concerningErasures = map[string]func(*afterALoss){
+	"a delete": func(a *afterALoss) {
+		at := a.delete(shard.Interval{})
+		time.Sleep(time.Hour)
+		a.expect(true, a.young, a.old) // the live blocks have not been rewritten either
+		a.append(a.home, &shard.Restamp{Dataset: a.id, Stamp: at, Blocks: []shard.BlockID{1}})
+		a.expectSoon(a.young, a.old)
+	},
+	"a dropped dataset": func(a *afterALoss) {
+		a.must(a.writer.Drop(a.Context(), a.id, ""))
+		a.expectSoon(a.young, a.old)
+	},
+	"a purged tenant": func(a *afterALoss) {
+		a.append(a.home, &shard.Purge{Dataset: a.id})
+		a.expectSoon(a.young, a.old)
+	},
+	"a dropped tenant that no shard knows": func(a *afterALoss) {
+		a.lastDrop.Store(int64(logtypes.TimeOf(time.Now())))
+		a.expectSoon(a.young, a.old)
+	},
+	"retention": func(a *afterALoss) {
+		a.configure(3*time.Hour, 0)
+		a.expectSoon(a.old)
+		time.Sleep(30 * time.Minute)
+		a.expect(true, a.young)
+		time.Sleep(27 * time.Minute) // its event is not quite three hours old
+		a.expectSoon(a.young)
+	},
+	"half of erase_within": func(a *afterALoss) {
+		a.configure(0, 4*time.Hour)
+		time.Sleep(30 * time.Minute)
+		a.expect(true, a.young, a.old)
+		time.Sleep(27 * time.Minute)
+		a.expectSoon(a.young, a.old)
+	},
+	"a short erase_within": func(a *afterALoss) {
+		a.configure(0, shard.MinEraseWithin)
+		a.expectSoon(a.young, a.old)
+	},
+}
+
 func TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem(t *testing.T) {
-	for what, test := range map[string]func(*afterALoss){
-		"a delete": func(a *afterALoss) {
-			at := a.delete(shard.Interval{})
-			time.Sleep(time.Hour)
-			a.expect(true, a.young, a.old) // the live blocks have not been rewritten either
-			a.append(a.home, &shard.Restamp{Dataset: a.id, Stamp: at, Blocks: []shard.BlockID{1}})
-			a.expectSoon(a.young, a.old)
-		},
-		"a dropped dataset": func(a *afterALoss) {
-			a.must(a.writer.Drop(a.Context(), a.id, ""))
-			a.expectSoon(a.young, a.old)
-		},
-		"a purged tenant": func(a *afterALoss) {
-			a.append(a.home, &shard.Purge{Dataset: a.id})
-			a.expectSoon(a.young, a.old)
-		},
-		"a dropped tenant that no shard knows": func(a *afterALoss) {
-			a.lastDrop.Store(int64(logtypes.TimeOf(time.Now())))
-			a.expectSoon(a.young, a.old)
-		},
-		"retention": func(a *afterALoss) {
-			a.configure(3*time.Hour, 0)
-			a.expectSoon(a.old)
-			time.Sleep(30 * time.Minute)
-			a.expect(true, a.young)
-			time.Sleep(27 * time.Minute) // its event is not quite three hours old
-			a.expectSoon(a.young)
-		},
-		"half of erase_within": func(a *afterALoss) {
-			a.configure(0, 4*time.Hour)
-			time.Sleep(30 * time.Minute)
-			a.expect(true, a.young, a.old)
-			time.Sleep(27 * time.Minute)
-			a.expectSoon(a.young, a.old)
-		},
-		"a short erase_within": func(a *afterALoss) {
-			a.configure(0, shard.MinEraseWithin)
-			a.expectSoon(a.young, a.old)
-		},
-	} {
+	for what, test := range concerningErasures {
 		t.Run(what, func(t *testing.T) { testAfterALoss(t, test) })
 		// The shard that has the blocks no longer hears of the dataset, so only a survey of the others finds this.
 		t.Run(what+", once the dataset has left that shard", func(t *testing.T) {
@@ -240,18 +250,5 @@ func TestGivenUpBlocksOutlastADeleteOfOtherEvents(t *testing.T) {
 		a.expect(true, a.young)
 		a.retire(a.deleteWhere("missing IS NULL", shard.Interval{}))
 		a.expectSoon(a.young)
-	})
-}
-
-// NZ2. Nothing says that the blocks are not of the dataset that is dropped.
-func TestGivenUpBlocksOutlastADropOfAnotherDataset(t *testing.T) {
-	isolate.ExpectFailure(t, "NZ2", isolate.Limits{}, func(t *testing.T) {
-		testAfterALoss(t, func(a *afterALoss) {
-			other := shard.DatasetID{Tenant: 1, Name: "other"}
-			_, err := a.writer.Configure(a.Context(), other, writer.Change{Partitions: new(shard.Width(2))})
-			a.must(cmp.Or(err, a.writer.Drop(a.Context(), other, "token")))
-			time.Sleep(time.Hour)
-			a.expect(true, a.young, a.old)
-		})
 	})
 }

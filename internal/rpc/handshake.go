@@ -35,7 +35,7 @@ const (
 // each other to read. Raise it whenever a node of the build before could misread a message, a record
 // or a block, or read a query or a delete otherwise: the two builds then make no connection at all.
 // It is a variable only so that test/upgrade can link a build that has another.
-var protocol = "shardlog-rpc/6"
+var protocol = "shardlog-rpc/7"
 
 // Protocol is the same in any two builds that can run together.
 func Protocol() string { return protocol }

@@ -65,8 +65,8 @@ func (s *sparing) searches() Erasures {
 	return Erasures{Searched: len(s.cleared.Through) > 0, Cleared: s.cleared.Blobs}
 }
 
-func (s *sparing) noteCleared(r *Cleared) Outcome {
-	isNews := false
+func (m *Machine) noteCleared(r *Cleared) Outcome {
+	s, isNews := &m.sparing, false
 	for id, through := range r.Through {
 		isNews = isNews || through > s.cleared.Through[id]
 	}
@@ -79,14 +79,23 @@ func (s *sparing) noteCleared(r *Cleared) Outcome {
 	for id, through := range r.Through {
 		put(&s.cleared.Through, id, max(s.cleared.Through[id], through))
 	}
-	if len(all.Cleared) == 0 {
+	if len(all.Cleared) == 0 && !m.sparesByDataset() {
 		s.end()
 	}
 	return Applied
 }
 
 // end is for an erasure that no search can narrow.
-func (s *sparing) end() { s.erased, s.cleared = s.Since != 0, Cleared{} }
+func (s *sparing) end() { s.erased, s.cleared, s.ended = s.Since != 0, Cleared{}, nil }
+
+// endSparingOf is for such an erasure in one dataset.
+func (m *Machine) endSparingOf(id DatasetID) {
+	if m.sparesByDataset() {
+		put(&m.sparing.ended, id, struct{}{})
+	} else {
+		m.sparing.end()
+	}
+}
 
 // eachUnsearched visits, in no order, the retired deletes that the spared blocks have yet to be searched for.
 func (m *Machine) eachUnsearched(visit func(DatasetID, *Retired)) {
@@ -104,9 +113,9 @@ func (m *Machine) eachUnsearched(visit func(DatasetID, *Retired)) {
 
 // forgetRetired comes before the text of the deletes that were retired up to a position goes. They can't be searched for afterwards.
 func (m *Machine) forgetRetired(through logtypes.Position) {
-	missed := false
-	m.eachUnsearched(func(_ DatasetID, r *Retired) { missed = missed || r.At <= through })
-	if missed {
-		m.sparing.end()
-	}
+	m.eachUnsearched(func(id DatasetID, r *Retired) {
+		if r.At <= through {
+			m.endSparingOf(id)
+		}
+	})
 }

@@ -117,7 +117,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 	})
 	if v.Outcome == Applied {
 		if m.sparing.bySearch && r.Meaning.Dialect == 0 && !m.isClearOfLosses(r.Dataset) {
-			m.sparing.end() // it is a drop's
+			m.endSparingOf(r.Dataset) // it is a drop's
 		}
 		v.Span = m.rememberKeyless(r, v.Span)
 		key, content := r.identity()

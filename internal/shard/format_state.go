@@ -187,7 +187,7 @@ func (m *Machine) code(c *codec) {
 	all := append(m.catalog.sections(), perDataset(tagMemories, m.memories, (*memory).sections))
 	all = append(all, section{tagTenants, len(m.tenants) > 0, m.codeTenants}, section{tagAudits, len(m.audits) > 0, m.codeAudits})
 	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses), m.callsSection(), m.callHashesSection(), listSection(&m.requiredList), m.sparing.section())
-	all = append(all, section{tagSetbacks, len(m.setbacks) > 0, m.setbacks.code}, m.sparing.searchSection())
+	all = append(all, section{tagSetbacks, len(m.setbacks) > 0, m.setbacks.code}, m.sparing.searchSection(), m.sparing.datasetSection())
 	c.sections(byTag(all)...)
 }
 

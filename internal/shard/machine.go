@@ -160,13 +160,13 @@ func (m *Machine) judge(record Record) Verdict {
 			m.setbacks = append(m.setbacks, Setback{Position: c.Position, At: r.Now, Lost: m.reconciliation.Unreconciled})
 		}
 	case *Cleared:
-		return Verdict{Outcome: m.sparing.noteCleared(r)}
+		return Verdict{Outcome: m.noteCleared(r)}
 	case *Collected:
 		if r.Through <= c.Floor {
 			m.forgetRetired(r.Through)
 		}
 	case *Purge:
-		m.sparing.end()
+		m.endSparingOf(r.Dataset)
 		delete(m.memories, r.Dataset)
 		delete(m.audits, r.Dataset)
 		m.reconciliation.Salvaged = without(m.reconciliation.Salvaged, func(s Salvaged) bool { return s.Dataset == r.Dataset })

@@ -108,7 +108,30 @@ func EraOf(t logtypes.Time) Era { return Era(max(0, t) / logtypes.Time(time.Seco
 // BlobID names a block or a checkpoint within a shard.
 type BlobID struct {
 	Era    Era
-	Unique [12]byte // random
+	Unique [12]byte // random, but for an Owner
+}
+
+// Owner is a 28-bit hash of a dataset's name, which the names of its blocks carry. It is all that tells whose
+// a block is once the record that added it has been lost (see spare.go). Blobs that are not blocks have zero.
+//
+// Earlier builds left those bits random. So they count only where they equal the Owner of a dataset that is known.
+// The 56 or more bits that stay random keep apart the names of one dataset in one shard and one second.
+type Owner uint32
+
+const ownerBits = 1<<28 - 1
+
+// OwnerOf is never zero. It is stored, so it must not change.
+func OwnerOf(d DatasetID) Owner {
+	return Owner(1 + xxh3.HashStringSeed(d.Name, ^uint64(d.Tenant))%ownerBits)
+}
+
+// Owner reads bytes that nothing else uses: compaction draws lots with the first two, and blob.Advisor sets the last two.
+func (b BlobID) Owner() Owner { return Owner(binary.BigEndian.Uint32(b.Unique[2:]) & ownerBits) }
+
+// OwnedBy returns the name with another Owner.
+func (b BlobID) OwnedBy(o Owner) BlobID {
+	binary.BigEndian.PutUint32(b.Unique[2:], binary.BigEndian.Uint32(b.Unique[2:])&^ownerBits|uint32(o))
+	return b
 }
 
 // Unstored returns a name that no blob has, for a checkpoint that there was no room to store.

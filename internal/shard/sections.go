@@ -89,6 +89,9 @@ const (
 	tagConfirms
 )
 
+// tagByDataset is for Spare.ByDataset.
+const tagByDataset tag = 70
+
 // sections codes those that are present, each behind its tag. They must be listed
 // by rising tag, and nothing may follow them.
 func (c *codec) sections(all ...section) {

@@ -12,10 +12,13 @@ import (
 // copy of acknowledged events. The search for orphans spares them for a while, so that they can be salvaged.
 //
 // They can't be kept past an erasure, though. No compactor knows of them, so they are never rewritten, and
-// they hold copies of rows that are still live. Nor does a block say whose it is: the lost records may have
-// created any dataset, or spread any to this shard. So an erasure in any shard ends the sparing in all, and
-// each keeps here what a retention worker needs to tell. That worker decides (see retention/spare.go).
-// The exception is a dataset that is known never to have been in a shard that lost records: see isClearOfLosses.
+// they hold copies of rows that are still live. The lost records may have created any dataset, or spread any
+// to this shard. So an erasure in any shard can end the sparing in all, and each keeps here what a retention
+// worker needs to tell. That worker decides (see retention/spare.go).
+//
+// A block whose name has the [Owner] of a known dataset goes by that dataset's erasures alone. Any other blob
+// may be anyone's, and goes by all. The exception is a dataset that is known never to have been
+// in a shard that lost records: see isClearOfLosses.
 // And a delete, unlike a drop, says which rows it takes, so the blocks that are found to have none of them stay: see [Cleared].
 
 const (
@@ -33,6 +36,8 @@ type Spare struct {
 	Now logtypes.Time
 	// IsSetback has the shard list the recovery (see setbacks.go), and await a search for each retired delete. Only earlier builds left it out.
 	IsSetback bool
+	// ByDataset has the shard note whose each erasure is. Only earlier builds left it out.
+	ByDataset bool
 }
 
 // Spared is the blobs of one shard that its lost records may have named.
@@ -56,6 +61,15 @@ type sparing struct {
 	// bySearch is set if retirements does not count. A delete then ends the sparing only if it is forgotten before cleared covers it.
 	bySearch bool
 	cleared  Cleared
+	// byDataset is set if an erasure in one dataset adds that to ended, and leaves erased alone. It needs bySearch.
+	byDataset bool
+	ended     map[DatasetID]struct{}
+}
+
+// sparesByDataset ends with the longest sparing, so that ended does not grow for ever, nor the searches go on.
+func (m *Machine) sparesByDataset() bool {
+	s := &m.sparing
+	return s.byDataset && !s.erased && m.catalog.Time <= s.Since.Add(LongestSparing)
 }
 
 // retirements changes whenever a delete is retired, which is the last moment before its rows are collected. A drop is a delete too.
@@ -79,6 +93,7 @@ func (m *Machine) spare(r *Spare) {
 		for _, d := range c.datasets {
 			s.erased = s.erased || len(d.Retired) > 0 && !s.bySearch
 		}
+		s.byDataset = r.ByDataset && s.bySearch
 	} else if s.bySearch && m.reconciliation.Unreconciled && s.retirements != c.retirements() {
 		s.end() // some may have gone unsearched, in datasets that were clear of losses until now
 	}
@@ -96,6 +111,18 @@ type AskSpared struct {
 	Erasures
 	// Unsearched are not in Erasures. The asker must search for them, or spare nothing.
 	Unsearched []Unsearched
+	// ByDataset is set if Datasets says whose each part of Erasures is. It has every dataset that counts in
+	// this shard. They lack Cleared, which is that of Erasures wherever Searched is set.
+	ByDataset bool
+	Datasets  map[DatasetID]Erasures
+}
+
+// Common returns the erasures that count for a block, whichever dataset it is of.
+func (q *AskSpared) Common() Erasures {
+	if q.ByDataset {
+		return Erasures{}
+	}
+	return q.Erasures
 }
 
 // Erasures is what must be erased, in one shard or in several.
@@ -132,11 +159,24 @@ func (q *AskSpared) answer(m *Machine) {
 	// A shard that has no record of the recovery can't vouch that nothing was erased.
 	q.Begun = s.Since == 0 || s.erased
 	q.Add(s.searches())
+	q.ByDataset = m.sparesByDataset()
+	note := func(id DatasetID, e Erasures) {
+		q.Add(e)
+		if q.ByDataset {
+			own := q.Datasets[id]
+			own.Add(e)
+			own.Searched = s.cleared.Through[id] != 0
+			put(&q.Datasets, id, own)
+		}
+	}
+	for id := range s.ended {
+		note(id, Erasures{Begun: true})
+	}
 	m.eachUnsearched(func(id DatasetID, r *Retired) { q.Unsearched = append(q.Unsearched, Unsearched{id, r.Predicate}) })
 	retired := !s.bySearch && s.retirements != c.retirements() // in any dataset that has ever retired a delete
 	for id, d := range c.datasets {
 		if !m.isClearOfLosses(id) {
-			q.Add(Erasures{
+			note(id, Erasures{
 				Begun:       retired && d.forgotten != 0,
 				EraseWithin: d.Settings.ErasureBound(), Retention: d.Settings.RetentionInForce(), ExpiredBefore: d.Expiry.Before,
 			})
@@ -144,7 +184,7 @@ func (q *AskSpared) answer(m *Machine) {
 	}
 	for id, trail := range m.audits {
 		if !m.isClearOfLosses(id) {
-			q.Add(Erasures{LastDrop: trail.lastDrop()})
+			note(id, Erasures{LastDrop: trail.lastDrop()})
 		}
 	}
 }
@@ -174,7 +214,7 @@ func (*AskSpared) ask(*codec)         {}
 func (r *Spare) code(c *codec) {
 	signed(c, &r.Now)
 	c.require(r.Now > 0)
-	c.sections(flagSection(tagSetbacks, &r.IsSetback))
+	c.sections(flagSection(tagSetbacks, &r.IsSetback), flagSection(tagByDataset, &r.ByDataset))
 }
 
 func (s *Spared) code(c *codec) {
@@ -198,18 +238,36 @@ func (s *sparing) searchSection() section {
 	}}
 }
 
+func (s *sparing) datasetSection() section {
+	return section{tagByDataset, s.byDataset, func(c *codec) {
+		c.flag(&s.byDataset)
+		table(c, &s.ended, DatasetID.compare, func(c *codec, id *DatasetID, _ *struct{}) { id.code(c) })
+	}}
+}
+
+func (e *Erasures) codeAllButCleared(c *codec) {
+	c.flag(&e.Begun)
+	signed(c, &e.EraseWithin)
+	signed(c, &e.Retention)
+	signed(c, &e.ExpiredBefore)
+	signed(c, &e.LastDrop)
+	c.flag(&e.Searched)
+}
+
 func (q *AskSpared) reply(c *codec) {
 	q.Spared.code(c)
-	c.flag(&q.Begun)
-	signed(c, &q.EraseWithin)
-	signed(c, &q.Retention)
-	signed(c, &q.ExpiredBefore)
-	signed(c, &q.LastDrop)
-	c.flag(&q.Searched)
+	q.codeAllButCleared(c)
 	list(c, &q.Cleared, codeBlob)
 	list(c, &q.Unsearched, func(c *codec, d *Unsearched) {
 		d.Dataset.code(c)
 		codePredicate(c, &d.Predicate)
 		codePredicateMeaning(c, &d.Predicate)
 	})
+	c.sections(section{tagByDataset, q.ByDataset, func(c *codec) {
+		c.flag(&q.ByDataset)
+		table(c, &q.Datasets, DatasetID.compare, func(c *codec, id *DatasetID, e *Erasures) {
+			id.code(c)
+			e.codeAllButCleared(c)
+		})
+	}})
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -90,4 +91,54 @@ func TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks(t *testing.T) {
 			t.Errorf("%s: the shard says %+v", what, q.Erasures)
 		}
 	}
+}
+
+// NZ2. This history has a drop and a purge that end the sparing for their own datasets only.
+func TestStoredHistoryOfSparingByDataset(t *testing.T) {
+	h := newStoredHistory(t)
+	ids := []DatasetID{{Tenant: 7, Name: "requests"}}
+	home := h.layout.Home(ids[0])
+	for id := ids[0]; len(ids) < 3; {
+		id.Tenant++
+		if h.layout.Home(id) == home {
+			ids = append(ids, id)
+		}
+	}
+	kept, dropped, purged := ids[0], ids[1], ids[2]
+	for _, id := range ids {
+		h.add(home, Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 2}, Width: 2})
+	}
+	h.add(home, Applied, &Spare{Now: h.now, IsSetback: true, ByDataset: true})
+	drop := DeleteOfDrop(dropped, 1)
+	drop.KeyWindow = window
+	h.add(home, Applied, drop)
+	h.add(home, Applied, &Purge{Dataset: purged})
+	h.pinState("sparing-by-dataset", home)
+	ask := func() (q AskSpared) {
+		m := NewMachine(h.layout, home)
+		if err := m.Restore(h.machines[home].Snapshot(nil)); err != nil {
+			t.Fatal(err)
+		}
+		q.answer(m)
+		return q
+	}
+	if q := ask(); !q.Begun || q.Common().Begun || q.Datasets[kept].Begun || !q.Datasets[dropped].Begun || !q.Datasets[purged].Begun {
+		t.Errorf("after the drop and the purge: %+v", q)
+	}
+	h.now = h.now.Add(LongestSparing)
+	h.add(home, Applied, &Purge{Dataset: kept})
+	if q := ask(); !q.Common().Begun || len(h.machines[home].sparing.ended) > 0 {
+		t.Errorf("long afterwards: %+v", q)
+	}
+	fixture.Lines(t, "sparing-by-dataset.history", h.lines)
+}
+
+// With another hash, a dataset's blocks would pass for no one's.
+func TestStoredOwnerInABlocksName(t *testing.T) {
+	owner := OwnerOf(DatasetID{Tenant: 7, Name: "requests"})
+	b := BlobID{Era: 1, Unique: [12]byte(bytes.Repeat([]byte{0xff}, 12))}.OwnedBy(owner)
+	if b.Owner() != owner {
+		t.Errorf("%s has the owner %x, want %x", b.Name(0), b.Owner(), owner)
+	}
+	fixture.Lines(t, "owner.name", []string{b.Name(0)})
 }

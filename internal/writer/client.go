@@ -148,6 +148,12 @@ func (c *Client) estimateTime() (now logtypes.Time, fromLog bool) {
 	return logtypes.TimeOf(c.Now()), false
 }
 
+// NewBlock is NewBlob for a block of a dataset's events.
+func (c *Client) NewBlock(ctx context.Context, id shard.DatasetID, s logtypes.Shard, lead time.Duration) (shard.BlobID, error) {
+	b, err := c.NewBlob(ctx, s, lead)
+	return b.OwnedBy(shard.OwnerOf(id)), err
+}
+
 // NewBlob names an upload whose record should be appended within about lead.
 func (c *Client) NewBlob(ctx context.Context, s logtypes.Shard, lead time.Duration) (shard.BlobID, error) {
 	// An orphan named by a clock that is hours ahead could not be collected for
@@ -167,7 +173,7 @@ func (c *Client) NewBlob(ctx context.Context, s logtypes.Shard, lead time.Durati
 		end := b.Unique[len(b.Unique)-2:]
 		binary.BigEndian.PutUint16(end, uint16(end[0])>>4<<12|store.Advise(s))
 	}
-	return b, nil
+	return b.OwnedBy(0), nil
 }
 
 // Discard deletes blobs that can never become live. If it fails they are left

@@ -367,7 +367,7 @@ func (r *reconciler) resume(ctx context.Context) error {
 		}
 	}
 	if len(unreconciled) > 0 {
-		spare := shard.Spare{Now: r.LogTime(), IsSetback: true}
+		spare := shard.Spare{Now: r.LogTime(), IsSetback: true, ByDataset: true}
 		err := forEach(r.shards, func(s int, _ shard.AskRoutes) error { return r.step(ctx, logtypes.Shard(s), &spare) })
 		if err != nil {
 			return err

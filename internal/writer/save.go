@@ -60,7 +60,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			}
 			admitted = true
 		}
-		record.Block.Blob, err = c.NewBlob(ctx, to, 0)
+		record.Block.Blob, err = c.NewBlock(ctx, id, to, 0)
 		if err != nil {
 			return Saved{}, err
 		}
