@@ -2,56 +2,155 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // CN1. A folder stands for the bucket, so that time is virtual. Both accept a put of a name that was removed.
 func TestALatePutBringsBackNoPrunedBackup(t *testing.T) {
-	isolate.ExpectFailure(t, "CN1", isolate.Limits{}, func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			to, logs := &Destination{folder(t.TempDir())}, newLogs()
-			from := Source{File: &cluster.File{ID: "id", Shards: 1}, Log: logs, View: control.NewView(logs, nil, slog.New(slog.DiscardHandler))}
-			go from.View.Run(ctx, control.Watchers{})
-			mustBackUp := func(keep int) {
-				t.Helper()
-				if _, err := Run(ctx, from, to, Options{Keep: keep, Progress: func(int64) func(int64) { return nil }}); err != nil {
-					t.Errorf("a run that was to keep %d backups failed: %v", keep, err)
-				}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		to, logs := &Destination{folder(t.TempDir())}, newLogs()
+		from := Source{File: &cluster.File{ID: "id", Shards: 1}, Log: logs, View: control.NewView(logs, nil, slog.New(slog.DiscardHandler))}
+		go from.View.Run(ctx, control.Watchers{})
+		mustBackUp := func(keep int) {
+			t.Helper()
+			if _, err := Run(ctx, from, to, Options{Keep: keep, Progress: func(int64) func(int64) { return nil }}); err != nil {
+				t.Errorf("a run that was to keep %d backups failed: %v", keep, err)
 			}
+		}
 
-			mustBackUp(1)
-			firstTry, err := to.get(ctx, manifestName(1))
+		mustBackUp(1)
+		firstTry, err := to.get(ctx, manifestName(1))
+		if err != nil {
+			t.Fatal(err)
+		}
+		mustBackUp(1) // prunes backup 1
+		if err := to.put(ctx, manifestName(1), firstTry); err != nil {
+			t.Fatal(err)
+		}
+
+		if m, err := to.Manifest(ctx, 1); err == nil {
+			if _, err := to.Machine(ctx, m, 0); err != nil {
+				t.Errorf("backup 1 counts as finished, and can't be restored: %v", err)
+			}
+		}
+		mustBackUp(3)
+		for _, number := range []int{2, 3} {
+			m, err := to.Manifest(ctx, number)
+			if err == nil {
+				_, err = to.Machine(ctx, m, 0)
+			}
 			if err != nil {
-				t.Fatal(err)
+				t.Errorf("backup %d was to be kept: %v", number, err)
 			}
-			mustBackUp(1) // prunes backup 1
-			if err := to.put(ctx, manifestName(1), firstTry); err != nil {
-				t.Fatal(err)
-			}
+		}
+	})
+}
 
-			if m, err := to.Manifest(ctx, 1); err == nil {
-				if _, err := to.Machine(ctx, m, 0); err != nil {
-					t.Errorf("backup 1 counts as finished, and can't be restored: %v", err)
+// failing lets so many puts and removals through, and then takes no more.
+type failing struct {
+	folder
+	left *int
+}
+
+func (f failing) step(name string) error {
+	if strings.HasPrefix(name, leasePrefix) {
+		return nil
+	}
+	*f.left--
+	if *f.left < 0 {
+		return errors.New("the run has died")
+	}
+	return nil
+}
+
+func (f failing) put(ctx context.Context, name string, data []byte) error {
+	if err := f.step(name); err != nil {
+		return err
+	}
+	return f.folder.put(ctx, name, data)
+}
+
+func (f failing) remove(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if err := f.step(name); err != nil {
+			return err
+		}
+		if err := f.folder.remove(ctx, []string{name}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CN1. After the run that stops, every manifest and mark that has been removed is put again.
+func TestPruningThatStopsAtAnyStepLeavesOnlySoundBackups(t *testing.T) {
+	for steps, done := 0, false; !done; steps++ {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, dir, file, logs := t.Context(), folder(t.TempDir()), cluster.File{ID: "id"}, newLogs()
+			to, tries := &Destination{dir}, map[string][]byte{}
+			must := func(err error) {
+				t.Helper()
+				if err != nil {
+					t.Fatalf("with a stop after %d steps: %v", steps, err)
 				}
 			}
-			mustBackUp(3)
-			for _, number := range []int{2, 3} {
+			for range 2 {
+				must(appendAndBackUp(t, file, logs, 1, to))
+				for _, name := range []string{manifestName(1), manifestName(2), "pruned/0000000001"} {
+					if data, err := dir.get(ctx, name); err == nil {
+						tries[name] = data
+					}
+				}
+			}
+			left := steps
+			done = appendAndBackUp(t, file, logs, 1, &Destination{failing{dir, &left}}) == nil
+			for name, data := range tries {
+				_ = dir.put(ctx, name, data) // a manifest that is still there is not replaced
+			}
+			for number := range 4 {
 				m, err := to.Manifest(ctx, number)
 				if err == nil {
 					_, err = to.Machine(ctx, m, 0)
+				} else if number > 0 {
+					continue
 				}
-				if err != nil {
-					t.Errorf("backup %d was to be kept: %v", number, err)
-				}
+				must(err)
+			}
+			must(appendAndBackUp(t, file, logs, 1, to))
+			manifests, _ := dir.list(ctx, manifestPrefix)
+			marks, _ := dir.list(ctx, "pruned/")
+			if len(manifests) != 1 || len(marks) != 1 {
+				t.Errorf("with a stop after %d steps, the next run left %v and %v", steps, manifests, marks)
 			}
 		})
+	}
+}
+
+// Someone has removed or replaced the backups, and left the mark.
+func TestAMarkOfPruningHidesNoNewBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, file, logs := t.Context(), cluster.File{ID: "id"}, newLogs()
+		emptied, refilled := &Destination{folder(t.TempDir())}, &Destination{folder(t.TempDir())}
+		const mark = "pruned/0000000005"
+		err := errors.Join(
+			emptied.write(ctx, mark, nil), appendAndBackUp(t, file, logs, 1, emptied),
+			appendAndBackUp(t, file, logs, 1, refilled), refilled.write(ctx, mark, nil))
+		if m, failure := emptied.Manifest(ctx, 0); err != nil || failure != nil || m.Number != 6 {
+			t.Errorf("the first backup after the mark is %+v: %v, %v", m, err, failure)
+		}
+		err = appendAndBackUp(t, file, logs, 1, refilled)
+		if left, _ := refilled.list(ctx, manifestPrefix); err == nil || !slices.Equal(left, []string{manifestName(1)}) {
+			t.Errorf("a run beside backups that were put back left %v: %v", left, err)
+		}
 	})
 }

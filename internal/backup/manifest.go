@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -23,6 +24,7 @@ const (
 	manifestPrefix = "manifests/"
 	statePrefix    = "states/"
 	blockPrefix    = "blocks/"
+	prunedPrefix   = "pruned/"
 )
 
 // Manifest describes one backup. It is written last, so a backup that has one is finished.
@@ -63,10 +65,14 @@ type Manifest struct {
 
 func manifestName(number int) string { return fmt.Sprintf("%s%010d", manifestPrefix, number) }
 
-var manifestPattern = regexp.MustCompile(`^` + manifestPrefix + `\d{10}$`)
+// prunedName is that of an empty object which says that the backups up to a number have been pruned.
+// Removing their manifests is not enough: a try at putting one, which had timed out, may bring it back at any time.
+func prunedName(through int) string { return fmt.Sprintf("%s%010d", prunedPrefix, through) }
+
+var numberPattern = regexp.MustCompile(`^\d{10}$`)
 
 // ownName matches what a run writes, so that pruning leaves alone whatever else a folder holds.
-var ownName = regexp.MustCompile(`^(manifests/\d{10}|states/[A-Z2-7]{26}-\w+|blocks/[0-9a-f]{5}/[0-9a-f]{8}-[0-9a-f]{24}|.*/\.partial-\d+)$`)
+var ownName = regexp.MustCompile(`^((manifests|pruned)/\d{10}|states/[A-Z2-7]{26}-\w+|blocks/[0-9a-f]{5}/[0-9a-f]{8}-[0-9a-f]{24}|.*/\.partial-\d+)$`)
 
 func (m *Manifest) stateName(s logtypes.Shard) string {
 	if s == logtypes.Control {
@@ -84,14 +90,29 @@ func blockName(s logtypes.Shard, b shard.BlobID) string {
 	return fmt.Sprintf("%s%05x/%08x-%x", blockPrefix, uint32(s), uint32(b.Era), b.Unique[:])
 }
 
-// finished returns the numbers of the finished backups, oldest first.
-func (d *Destination) finished(ctx context.Context) ([]int, error) {
-	names, err := d.list(ctx, manifestPrefix)
-	var numbers []int
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !manifestPattern.MatchString(name) }) {
-		var number int
-		_, _ = fmt.Sscanf(strings.TrimPrefix(name, manifestPrefix), "%d", &number) // the pattern has matched
-		numbers = append(numbers, number)
+// finished returns the numbers of the finished backups, oldest first, and the number up to which all have been pruned.
+func (d *Destination) finished(ctx context.Context) (numbers []int, pruned int, err error) {
+	// A run writes its manifest before it marks others as pruned. So in this order, a manifest above the mark is seen too.
+	marks, err := d.numbers(ctx, prunedPrefix)
+	if err != nil {
+		return nil, 0, err
+	}
+	pruned = slices.Max(append(marks, 0))
+	numbers, err = d.numbers(ctx, manifestPrefix)
+	if err == nil && len(numbers) > 0 && slices.Max(numbers) <= pruned {
+		err = fmt.Errorf("every backup there is marked as pruned, which no run does: if they were put back by hand, remove all under %s", prunedPrefix)
+	}
+	return slices.DeleteFunc(numbers, func(number int) bool { return number <= pruned }), pruned, err
+}
+
+// numbers returns, in order, those that name objects under a prefix.
+func (d *Destination) numbers(ctx context.Context, prefix string) (numbers []int, err error) {
+	names, err := d.list(ctx, prefix)
+	for _, name := range names {
+		if digits := strings.TrimPrefix(name, prefix); numberPattern.MatchString(digits) {
+			number, _ := strconv.Atoi(digits) // the pattern has matched
+			numbers = append(numbers, number)
+		}
 	}
 	return numbers, err
 }
@@ -99,7 +120,7 @@ func (d *Destination) finished(ctx context.Context) ([]int, error) {
 // Manifest returns a finished backup's, or with the number zero the latest one's. It never
 // falls back on an earlier backup, which would quietly restore less.
 func (d *Destination) Manifest(ctx context.Context, number int) (*Manifest, error) {
-	numbers, err := d.finished(ctx)
+	numbers, _, err := d.finished(ctx)
 	switch {
 	case err != nil:
 		return nil, err

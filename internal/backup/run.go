@@ -158,11 +158,11 @@ func (r *run) begin(ctx context.Context) error {
 		Cluster: file.Lineage(), AdminToken: file.AdminToken, Shards: file.Shards, Replicas: file.Replicas, KeyWindow: file.KeyWindow,
 		TLS: file.TLSDir != "", BlobStore: file.BlobStore, Nodes: map[cluster.Role]int{}, Positions: make([]logtypes.Position, file.Shards),
 	}
-	numbers, err := r.to.finished(ctx)
-	if err != nil || len(numbers) == 0 {
+	numbers, pruned, err := r.to.finished(ctx)
+	if err != nil {
 		return err
 	}
-	r.manifest.Number = numbers[len(numbers)-1] + 1
+	r.manifest.Number = slices.Max(append(numbers, pruned)) + 1
 	for _, number := range slices.Backward(numbers) {
 		last, err := r.to.Manifest(ctx, number)
 		switch {
@@ -449,9 +449,9 @@ func (r *run) copyBlock(ctx context.Context, s logtypes.Shard, u shard.Upload, r
 	return r.to.write(ctx, name, data)
 }
 
-// prune removes the manifests beyond those to keep, and only then what none that is left needs.
+// prune marks the backups beyond those to keep as pruned, removes their manifests, and only then what none that is left needs.
 func (r *run) prune(ctx context.Context) (removed int, err error) {
-	numbers, err := r.to.finished(ctx)
+	numbers, pruned, err := r.to.finished(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -459,7 +459,8 @@ func (r *run) prune(ctx context.Context) (removed int, err error) {
 	numbers = slices.DeleteFunc(numbers, func(number int) bool { return number == r.manifest.Number })
 	needed := map[string]bool{}
 	markNeeded(needed, r.manifest, r.blocks)
-	for _, number := range numbers[max(0, len(numbers)-(r.options.Keep-1)):] {
+	surplus := max(0, len(numbers)-(r.options.Keep-1))
+	for _, number := range numbers[surplus:] {
 		m, err := r.to.Manifest(ctx, number)
 		if err != nil {
 			return 0, err
@@ -474,7 +475,14 @@ func (r *run) prune(ctx context.Context) (removed int, err error) {
 		}
 		markNeeded(needed, m, blocks)
 	}
-	for _, prefix := range []string{manifestPrefix, statePrefix, blockPrefix} {
+	if surplus > 0 {
+		pruned = numbers[surplus-1]
+		if err := r.markPruned(ctx, pruned); err != nil {
+			return 0, err
+		}
+	}
+	needed[prunedName(pruned)] = true
+	for _, prefix := range []string{manifestPrefix, statePrefix, blockPrefix, prunedPrefix} {
 		names, err := r.to.list(ctx, prefix)
 		if err != nil {
 			return removed, err
@@ -491,6 +499,17 @@ func (r *run) prune(ctx context.Context) (removed int, err error) {
 		}
 	}
 	return removed, nil
+}
+
+// markPruned is given only numbers above the highest mark, so the name has never been removed.
+func (r *run) markPruned(ctx context.Context, through int) error {
+	if err := r.lease.check(ctx); err != nil {
+		return err
+	}
+	if through >= r.manifest.Number {
+		return fmt.Errorf("backup %d has turned up there, which is later than this one: run it again", through)
+	}
+	return r.to.write(ctx, prunedName(through), nil)
 }
 
 func markNeeded(needed map[string]bool, m *Manifest, blocks [][]shard.Upload) {

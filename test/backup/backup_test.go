@@ -314,8 +314,13 @@ func TestDamageFailuresAndPruning(t *testing.T) {
 		t.Errorf("the blocks are %v", blocks)
 	}
 
-	// Every file is needed, and every byte of it is checked.
-	for _, path := range files(t, to) {
+	// One mark says which backups have been pruned, by its name alone.
+	marks := files(t, filepath.Join(to, "pruned"))
+	if len(marks) != 1 {
+		t.Fatalf("the marks of pruning are %v", marks)
+	}
+	// Every other file is needed, and every byte of it is checked.
+	for _, path := range slices.DeleteFunc(files(t, to), func(path string) bool { return path == marks[0] }) {
 		intact, err := os.ReadFile(path)
 		must(t, err)
 		flipped := []byte(string(intact))
