@@ -3,12 +3,16 @@ package retention
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -83,13 +87,43 @@ func TestAStandByCollectsAnOrphanInTimeForTheShortestErasure(t *testing.T) {
 
 // CM8. Its node was paused, or its only copy was on a blob node that was away.
 func TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure(t *testing.T) {
+	members := []worker.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	for _, survivor := range members {
+		simtime.Test(t, func(t *testing.T) {
+			s := newOneShard(t, nil)
+			s.config.Name, s.config.Members = survivor.Name, members
+			live := s.mustSave(10, 0)
+			defer s.startWorker()()
+			time.Sleep(time.Hour + 5*time.Second)
+			s.mustCollect(s.mustOrphan(time.Hour), orphanBound)
+			s.mustCollect(s.mustOrphan(1000*time.Hour), orphanBound)
+			if !slices.Contains(s.store.Names(), live) {
+				t.Error("the live block has gone")
+			}
+		})
+	}
+}
+
+// CM8. Pages of ten names, and a limit of as many, stand for a store that is too large to be searched every few minutes.
+func TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure(t *testing.T) {
 	isolate.ExpectFailure(t, "CM8", isolate.Limits{}, func(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
 			s := newOneShard(t, nil)
-			s.mustSave(10, 0)
-			defer s.startWorker()()
+			for range 20 {
+				s.mustSave(10, 0)
+			}
+			s.config.Blobs = shortPages{s.store}
+			n := New(s.config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+			n.timing.smallStore = 10
+			defer (&afterALoss{T: t}).run(n)()
 			time.Sleep(time.Hour + 5*time.Second)
 			s.mustCollect(s.mustOrphan(time.Hour), orphanBound)
 		})
 	})
+}
+
+type shortPages struct{ blob.Store }
+
+func (s shortPages) List(ctx context.Context, prefix, after string, limit int) (blob.Listing, error) {
+	return s.Store.List(ctx, prefix, after, min(limit, 10))
 }

@@ -56,6 +56,8 @@ type timing struct {
 	expireShare time.Duration
 	orphans     time.Duration // between searches for orphans
 	recent      time.Duration // between searches for recent ones, if that is not often enough: see recent.go
+	late        time.Duration // between searches for those that turn up later still, in a store of up to smallStore blobs
+	smallStore  int
 	sparing     time.Duration // between checks that the orphans of an accepted loss may still be spared
 	audit       time.Duration // between audits of one shard's blocks
 	auditRest   time.Duration // before each page that an audit lists
@@ -66,7 +68,7 @@ var (
 	defaultTiming = timing{
 		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, grace: 2 * time.Minute,
 		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, recent: time.Minute, shrink: 30 * time.Minute,
-		audit: 20 * time.Second, auditRest: 250 * time.Millisecond, sparing: 30 * time.Second,
+		audit: 20 * time.Second, auditRest: 250 * time.Millisecond, sparing: 30 * time.Second, late: 2 * time.Minute, smallStore: 500_000,
 	}
 	hurryTiming = timing{
 		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, grace: 8 * time.Second,
@@ -238,6 +240,7 @@ func (n *Node) Run(ctx context.Context) error {
 	defer n.running.Store(false)
 	n.work.Go(func() { n.searchForOrphans(ctx) })
 	n.work.Go(func() { n.searchForRecentOrphans(ctx) })
+	n.work.Go(func() { n.searchForLateOrphans(ctx) })
 	n.work.Go(func() { n.auditBlocks(ctx) })
 
 	ticker := time.NewTicker(tick)
