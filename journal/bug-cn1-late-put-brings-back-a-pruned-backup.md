@@ -15,6 +15,7 @@ A PUT that refuses to replace an object doesn't help, since the name is free aga
 **Fix.** Before it removes anything, and after it has read the backups to keep, a run writes `pruned/N`, with the highest number that it prunes. A manifest up to the highest such mark counts for nothing: restoring refuses it, it takes no place in `--keep`, and the next run removes it.
 Marks only rise, so a late `PUT` or a late removal of a lower one changes nothing, and one object is enough. A new backup is numbered above the mark. A place whose every manifest is at or below the mark has been changed by hand, and is refused.
 Earlier builds left no marks, so a backup that one of them pruned is covered from the first time that this build prunes there.
+The case that first showed it now answers `there is no backup 1 there, only [2]`, and later runs succeed. The manifest itself stays in the bucket until the next run.
 
 **Other ways.** A floor in each manifest would be lost with a damaged manifest, and would give up whole backups when a run is killed before it prunes. A tombstone for each backup would have to stay for good.
 Passing over a backup whose states are missing would silently remove the blocks of one that was damaged in another way.
