@@ -1,10 +1,9 @@
 # ND5: `up` gave up the writes of an ingest node that was only starved
 
-- Status: partly fixed
+- Status: fixed
 - Kind: test
-- Test: `TestWritesWaitLongerThanReadsForASilentNode`, `TestAWriteWaitsForAStarvedNodeAndNotForAPausedOne`, `TestAScrapeWaitsForAStarvedNodeUnlessItsCallerCannot` and `TestPatienceLastsOnlyWhileANodeIsStarved` in internal/proxy, `TestAStarvedProcessIsToldFromAPausedOne` in internal/pressure
-- Cost: a write that waits on a paused ingest node gets its 503 after 8 s, not 3. Through `up`, a call or a scrape waits up to 30 s for a node that is starved of processors
-- Known issue: `TestAPI` can fail if the machine is so overloaded that a node gets no core for several seconds: `shardlog status` then rightly reports it after 2 s, and a batch that was forwarded to it gets 503. Run fewer packages at once
+- Test: `TestWritesWaitLongerThanReadsForASilentNode`, `TestAWriteWaitsForAStarvedNodeAndNotForAPausedOne`, `TestAScrapeWaitsForAStarvedNodeUnlessItsCallerCannot` and `TestPatienceLastsOnlyWhileANodeIsStarved` in internal/proxy, `TestAStarvedProcessIsToldFromAPausedOne` in internal/pressure, `TestABatchThatCouldOnlyFailWaitsForAStalledGatherer` in internal/ingest
+- Cost: a write that waits on a paused ingest node gets its 503 after 8 s, not 3. Through `up`, a call or a scrape waits up to 30 s for a node that is starved of processors. A batch whose key is no UUIDv7 waits 8 s, not 4, for a paused node that it was forwarded to, and ingest nodes keep a second connection to each other for such batches
 
 ## How it showed
 
@@ -35,7 +34,15 @@ To starve a node, its threads were moved to one core beside 40 spinning processe
 | `TestAPI` | Starved for 12 s, from 0.3 or 0.8 s in | Both failed, with "the node has stopped answering" | Both failed, for the reasons below |
 | | Starved for 12 s, from the start | 4 of 5 failed, at `status` | 2 of 5 failed, at `status` |
 
-## What is left
+## The rest of it
 
-`TestAPI` takes its cluster to be healthy, and one with a node that does not run for seconds is not. `shardlog status` then exits with 1, a batch that another ingest node had forwarded to it gets the documented 503,
-and in one run the test of bulk requests counted duplicates that it did not expect. Only the `status` and the 503 were traced, and both are right answers. A test that allowed them would be looser, so it stays as it is, and there is no test that is expected to fail.
+Two more waits were shorter than the proxy's, and caused those failures.
+
+- `status` gave a node 2 s. It now gives it 8 ([TC1](bug-tc1-status-called-a-slow-node-not-ready.md)).
+- An ingest node gave up a silent gatherer after 4 s. A batch whose key tells its age is then saved by the first node, but any other gets 503. That includes the shippers' batches, and so upset the count of duplicates in the test of bulk requests.
+  Such batches now go through a pool of their own, which waits 8 s. What may be saved, and by whom, is unchanged.
+
+The test harness also gave a node only 5 s to serve `/metrics`, and now gives it 10. No assertion was changed.
+
+With ingest-2 stopped for 6 s, from 1, 3 and 6 s into `TestAPI` under `-race`, two of three runs failed before, and none after.
+A node that does not run for over 8 s is still reported, and the writes that wait on it get 503. That is the bound on waiting for a paused node, and `TestAPI` would rightly fail on it.

@@ -30,6 +30,8 @@ const (
 	slowForwardsToEject = 3
 	// One that fails a batch, or holds one for stuckForward, is passed over for shunFor.
 	stuckForward, shunFor = 5 * time.Second, 30 * time.Second
+	// GathererPatience is the DeadAfter for Config.PatientPeers. It is what a proxy allows a silent ingest node.
+	GathererPatience = 8 * time.Second
 	// codeDeclined means that the gatherer saved nothing, and never will.
 	codeDeclined = rpc.CodeUser
 )
@@ -60,11 +62,20 @@ func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
 		if m.Name == n.cfg.Name {
 			break
 		}
-		if !n.cfg.Peers.Suspect(m.Addr) && !n.isShunned(m.Addr) && !n.slowGatherers.Avoid(m.Addr) {
+		if !n.cfg.Peers.Suspect(m.Addr) && !n.peersFor(b).Suspect(m.Addr) && !n.isShunned(m.Addr) && !n.slowGatherers.Avoid(m.Addr) {
 			return m.Addr, true
 		}
 	}
 	return "", false
+}
+
+// peersFor returns the pool to forward b through. If its gatherer falls silent, a batch whose key tells its age is saved
+// here instead. Any other can only get 503, so it waits longer for a gatherer that may just be short of processors.
+func (n *Node) peersFor(b *batch) *rpc.Pool {
+	if b.KeyTime != 0 {
+		return n.cfg.Peers
+	}
+	return cmp.Or(n.cfg.PatientPeers, n.cfg.Peers)
 }
 
 // shun leaves a gatherer alone for a while. Its connection may be good while it can't reach the
@@ -83,7 +94,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	b.forwarded = true
 	end := n.slowGatherers.Watch(addr, n.cfg.Linger+slowForward, n.metrics.ejections.Inc)
 	began, stuck := time.Now(), time.AfterFunc(n.cfg.Linger+stuckForward, func() { n.shun(addr) })
-	reply, err := n.cfg.Peers.Call(ctx, addr, methodForward, b.appendHead(nil), b.sent.data)
+	reply, err := n.peersFor(b).Call(ctx, addr, methodForward, b.appendHead(nil), b.sent.data)
 	stuck.Stop()
 	end(err == nil)
 	if err == nil {

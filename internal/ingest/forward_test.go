@@ -19,7 +19,7 @@ import (
 
 // pair returns the node that gathers for acme's logs, a way to cut its
 // connections, and another node.
-func (c *cluster) pair() (gatherer *Node, cut func(), other *Node) {
+func (c *cluster) pair(changes ...func(*Config, rpc.Config)) (gatherer *Node, cut func(), other *Node) {
 	var members []place.Node
 	nodes, stops := map[string]*Node{}, map[string]func(){}
 	for _, name := range []string{"a", "b"} {
@@ -27,7 +27,11 @@ func (c *cluster) pair() (gatherer *Node, cut func(), other *Node) {
 		c.must(err)
 		credentials := rpc.Config{Cluster: "test", Secret: "secret"}
 		server, peers := rpc.NewServer(credentials, slog.New(slog.DiscardHandler)), rpc.NewPool(credentials)
-		nodes[name] = c.node(Config{Name: name, Server: server, Peers: peers})
+		cfg := Config{Name: name, Server: server, Peers: peers}
+		for _, change := range changes {
+			change(&cfg, credentials)
+		}
+		nodes[name] = c.node(cfg)
 		members = append(members, place.Node{Name: name, Host: name, Addr: listener.Addr().String()})
 		ctx, stop := context.WithCancel(context.Background())
 		var serving sync.WaitGroup
@@ -95,6 +99,59 @@ func TestLostGathererCountsNothingTwice(t *testing.T) {
 		}
 		if spots, _ := c.saved(); len(spots[key]) != 1 {
 			t.Errorf("key %s: saved at %v", key, spots[key])
+		}
+	}
+}
+
+// heldConn delivers nothing while its gate is locked.
+type heldConn struct {
+	net.Conn
+	gate *sync.RWMutex
+}
+
+func (c heldConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.gate.RLock()
+	defer c.gate.RUnlock()
+	return n, err
+}
+
+// ND5: the gatherer is silent for longer than a peer usually may be, and then goes on.
+func TestABatchThatCouldOnlyFailWaitsForAStalledGatherer(t *testing.T) {
+	const usualPatience = 250 * time.Millisecond
+	c := newCluster(t)
+	var gate sync.RWMutex
+	gatherer, _, other := c.pair(func(cfg *Config, transport rpc.Config) {
+		transport.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return heldConn{conn, &gate}, err
+		}
+		poolWith := func(patience time.Duration) *rpc.Pool {
+			transport.DeadAfter = patience
+			pool := rpc.NewPool(transport)
+			t.Cleanup(pool.Close)
+			return pool
+		}
+		cfg.Peers, cfg.PatientPeers = poolWith(usualPatience), poolWith(time.Hour)
+	})
+	var stalled atomic.Bool
+	c.blobs.SetHook(func(context.Context, blobtest.Op, string) error {
+		if gatherer.memory.InUse() != 0 && !stalled.Swap(true) {
+			gate.Lock()
+			defer gate.Unlock()
+			time.Sleep(4 * usualPatience)
+		}
+		return nil
+	})
+	// On a busy machine the gatherer may be passed over at first.
+	for i, began := 0, time.Now(); !stalled.Load(); i++ {
+		key := fmt.Sprint("plain-", i)
+		receipt, err := other.Ingest(t.Context(), acme, one(key))
+		if spots, _ := c.saved(); err != nil || receipt.Duplicate || len(spots[key]) != 1 {
+			t.Fatalf("batch %d got %+v, %v, and is saved at %v", i, receipt, err, spots[key])
+		}
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("no batch was forwarded")
 		}
 	}
 }

@@ -44,6 +44,8 @@ type Config struct {
 	Members []place.Node
 	Server  *rpc.Server
 	Peers   *rpc.Pool
+	// PatientPeers, if set, is slower than Peers to give a node up. It is for batches that could then only fail.
+	PatientPeers *rpc.Pool
 
 	Log   log.Log
 	Blobs blob.Store

@@ -77,6 +77,10 @@ func (n *node) beIngest() error {
 		if err != nil {
 			return err
 		}
+		patient := n.rpc()
+		patient.DeadAfter = ingest.GathererPatience
+		cfg.PatientPeers = rpc.NewPool(patient)
+		n.closers = append(n.closers, cfg.PatientPeers.Close)
 	}
 	n.tasks = append(n.tasks, elastic.Run, n.gauge.Run)
 	role := ingest.New(cfg, n.logger, n.metrics)

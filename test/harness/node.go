@@ -139,7 +139,8 @@ func (n *Node) get(path string) (string, error) {
 		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
 		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(ca)
 	}
-	probes := &http.Client{Timeout: 5 * time.Second, Transport: transport}
+	// A node that `status` would wait for is waited for here too.
+	probes := &http.Client{Timeout: 10 * time.Second, Transport: transport}
 	resp, err := probes.Get(n.HTTP + path)
 	if err != nil {
 		return "", err
