@@ -1,8 +1,13 @@
 package api
 
 import (
+	"context"
+	"crypto/tls"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/clock"
@@ -16,21 +21,86 @@ const (
 	// arrivedHeader is in Unix milliseconds, and only for a node with the proxy's own clock.
 	// Unlike a wait, it stays true if the proxy is paused just as it sends the request.
 	arrivedHeader = "Shardlog-Arrived"
+	// sinceOpenHeader does that for a node on another machine, whose clock may differ. It is the milliseconds from a moment
+	// at which the node had accepted this connection to the request's arrival, and negative if the request came first.
+	// The node adds it to the time of its accept, so that it errs only towards an earlier date, by the time of the handshake.
+	sinceOpenHeader = "Shardlog-Arrived-Since-Open"
 )
 
-// TellArrival is for a proxy. It dates out, which is about to be sent, as the request that it passes on.
-func TellArrival(out *http.Request, sameMachine bool) {
+const (
+	// A connection is closed after its next write if its handshake took longer than slowHandshake, by which
+	// all its requests would look too old, or if it is older than maxOpen, since the two clocks drift apart.
+	slowHandshake = 250 * time.Millisecond
+	maxOpen       = 10 * time.Minute
+)
+
+// timedConn is a proxy's connection to a node.
+type timedConn struct {
+	net.Conn
+	dialedAt time.Time
+	// heardAt is when the node was first known to have accepted it.
+	heardAt atomic.Pointer[time.Time]
+}
+
+// TimeDials wraps a proxy's DialContext for TellArrival. Without TLS, dial must itself hear from the node, as DialNodes does.
+func TimeDials(dial dialFunc, withTLS bool) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		began := time.Now()
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		c := &timedConn{Conn: conn, dialedAt: began}
+		if !withTLS {
+			c.heardAt.Store(new(time.Now()))
+		}
+		return c, nil
+	}
+}
+
+func (c *timedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && c.heardAt.Load() == nil {
+		c.heardAt.Store(new(time.Now()))
+	}
+	return n, err
+}
+
+// TellArrival is for a proxy that dials with TimeDials. It returns out, which is about to
+// be sent and whose headers it changes, dated as the request that it passes on.
+func TellArrival(out *http.Request, sameMachine bool) *http.Request {
 	x, ok := out.Context().Value(exchangeKey{}).(*exchange)
 	if !ok {
-		return
+		return out
 	}
 	earliest := x.earliest()
 	out.Header.Set(waitedHeader, strconv.FormatInt(clock.Age(earliest).Milliseconds(), 10))
 	out.Header.Del(arrivedHeader)
+	out.Header.Del(sinceOpenHeader)
 	if sameMachine {
 		out.Header.Set(arrivedHeader, strconv.FormatInt(earliest.UnixMilli(), 10))
+		return out
 	}
+	// The transport calls this before it writes the headers, and again if it goes on to another connection.
+	gotConn := func(got httptrace.GotConnInfo) {
+		conn := got.Conn
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn()
+		}
+		timed := conn.(*timedConn)
+		heard := *timed.heardAt.Load()
+		// In this order, a stall in between only makes the request older.
+		open := clock.Age(heard)
+		out.Header.Set(sinceOpenHeader, strconv.FormatInt((open-clock.Age(earliest)).Milliseconds(), 10))
+		if open > maxOpen || heard.Sub(timed.dialedAt) > slowHandshake {
+			out.Header.Set("Connection", "close")
+		}
+	}
+	return out.WithContext(httptrace.WithClientTrace(out.Context(), &httptrace.ClientTrace{GotConn: gotConn}))
 }
+
+// acceptedKey is for the time at which a request's connection was accepted.
+type acceptedKey struct{}
 
 // heldFor returns how long a proxy says that it has held a request.
 func heldFor(r *http.Request) time.Duration {
@@ -38,6 +108,10 @@ func heldFor(r *http.Request) time.Duration {
 	held, _ := strconv.ParseInt(r.Header.Get(waitedHeader), 10, 64) // none if it is absent
 	if arrived, err := strconv.ParseInt(r.Header.Get(arrivedHeader), 10, 64); err == nil && arrived > 0 {
 		held = max(held, time.Now().UnixMilli()-arrived)
+	}
+	if sinceOpen, err := strconv.ParseInt(r.Header.Get(sinceOpenHeader), 10, 64); err == nil {
+		accepted := r.Context().Value(acceptedKey{}).(time.Time)
+		held = max(held, time.Since(accepted).Milliseconds()-sinceOpen)
 	}
 	return time.Duration(min(max(held, 0), longest.Milliseconds())) * time.Millisecond
 }

@@ -106,7 +106,7 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 			x.finish()
 		}),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, conn)
+			return context.WithValue(context.WithValue(ctx, acceptedKey{}, time.Now()), connKey{}, conn)
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if counted, ok := conn.(*headerConn); ok {

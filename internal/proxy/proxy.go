@@ -56,7 +56,7 @@ func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger
 		pools: map[cluster.Role]*pool{cluster.Ingest: {}, cluster.Query: {}},
 		held:  semaphore.NewWeighted(maxHeldBytes),
 		transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+			DialContext:         api.TimeDials((&net.Dialer{Timeout: 2 * time.Second}).DialContext, config != nil),
 			DisableCompression:  true,
 			TLSClientConfig:     config,
 			TLSHandshakeTimeout: abandonLastAfter,
@@ -89,7 +89,8 @@ func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger
 
 // Of has p pass calls, and so tokens, only to listeners that are the cluster's nodes. It returns p.
 func (p *Proxy) Of(file *cluster.File) *Proxy {
-	p.transport.DialContext, p.sender = api.DialNodes(file), notify.SenderOf(file.ID)
+	p.transport.DialContext = api.TimeDials(api.DialNodes(file), p.transport.TLSClientConfig != nil)
+	p.sender = notify.SenderOf(file.ID)
 	return p
 }
 
@@ -184,7 +185,7 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 		try.URL, url.Host = &url, b.member.HTTP
 		if role == cluster.Ingest {
 			try.Header = r.Header.Clone() // the last try may still be reading it
-			api.TellArrival(try, isLoopback(url.Hostname()))
+			try = api.TellArrival(try, isLoopback(url.Hostname()))
 		}
 		switch {
 		case held != nil:
