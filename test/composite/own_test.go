@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
@@ -21,11 +22,13 @@ const mixedEvents = `
 type asker struct {
 	*testing.T
 	api *client.Client
+	// timeout is that of each query, or zero for the default.
+	timeout time.Duration
 }
 
 // ask returns the rows, with a mark if there are warnings, or the error.
 func (a asker) ask(text string) (string, *client.Answer) {
-	answer, err := a.api.Query(a.Context(), client.Query{SQL: text})
+	answer, err := a.api.Query(a.Context(), client.Query{SQL: text, Timeout: a.timeout})
 	if refusal, ok := errors.AsType[*client.Error](err); ok {
 		return refusal.Code + ": " + refusal.Message, nil
 	} else if err != nil {
@@ -59,7 +62,7 @@ func TestOwnRules(t *testing.T) {
 			testManyEvents(a)
 		},
 	} {
-		t.Run(name, func(t *testing.T) { test(asker{t, cluster.Client(token)}) })
+		t.Run(name, func(t *testing.T) { test(asker{T: t, api: cluster.Client(token)}) })
 	}
 }
 
@@ -212,7 +215,13 @@ func testManyEvents(a asker) {
 	same("SELECT count(*) FROM (SELECT ms FROM requests ORDER BY ms DESC LIMIT 5) slow JOIN requests USING (ms)", "SELECT 5")
 	// The subquery has too many values to be a filter.
 	same("SELECT count(*) FROM requests WHERE status = 500 AND ms IN (SELECT ms FROM requests WHERE status = 500)", "SELECT count(*) FROM requests WHERE status = 500")
-	a.expect("SELECT max(step) FROM (SELECT ms - lag(ms) OVER (ORDER BY time) AS step FROM requests) r", "query_too_large")
+	// This is refused only once a million rows have been gathered. The race detector makes that about
+	// ten times slower, so there the timeout is ten times the default, and the refusal must still come first.
+	gathering := a
+	if harness.Race() {
+		gathering.timeout = 5 * time.Minute
+	}
+	gathering.expect("SELECT max(step) FROM (SELECT ms - lag(ms) OVER (ORDER BY time) AS step FROM requests) r", "query_too_large")
 
 	const wrapped = "WITH c AS (SELECT service, count(*) AS n FROM requests WHERE status IN (SELECT 500) GROUP BY 1) SELECT service, rank() OVER (ORDER BY n) FROM c"
 	if plan, _ := a.ask("EXPLAIN " + wrapped); !strings.Contains(plan, "IN (subquery)") || !strings.Contains(plan, "1100000 events") {
