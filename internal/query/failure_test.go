@@ -87,8 +87,8 @@ func (c *cluster) silence(s logtypes.Shard) {
 	})
 }
 
+// It runs alone, since its queries have less than a second between giving up on the shard and their timeout.
 func TestAShardWhoseLogIsSilentIsNamedThoughItsSnapshotIsAtHand(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t, 2, 8)
 	shards, rows, total := c.spread()
 	c.expect(countAll, fmt.Sprintf("[[%d]]", total))

@@ -99,8 +99,8 @@ func overAllHistory(texts []string) (all []string) {
 	return all
 }
 
+// It runs alone. Beside the parallel tests, saving so many views can take half of the time allowed.
 func TestViewsAreBuiltFromSlicesWithoutReadingABlock(t *testing.T) {
-	t.Parallel()
 	h := newSavedHistory(t, overAllHistory(stageQueries)...)
 	blocks := map[string]bool{}
 	for _, b := range h.snapshot(h.shard).Blocks {
