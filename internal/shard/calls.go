@@ -152,11 +152,12 @@ func (m *Machine) rememberKeyless(r *Delete, span uint32) uint32 {
 		return span
 	}
 	// An earlier try may yet reach shards that have left the dataset since. They may
-	// join it again, so this one must go there too, and overtake it.
+	// join it again, so this one must go there too, and overtake it. Its
+	// own copies then go as far, so that span must be remembered for its life too.
 	target = spanName(target)
 	widest := m.calls[target]
-	if widest.until >= m.catalog.Time && widest.content > uint64(span) {
-		return uint32(widest.content)
+	if widest.until >= m.catalog.Time {
+		span = max(span, uint32(widest.content))
 	}
 	if span > 1 {
 		m.putCall(target, callMemory{until: max(widest.until, last.until), content: uint64(span)})

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -289,6 +290,43 @@ func TestA429ThatCannotBeNotedIsAnUnknownOutcome(t *testing.T) {
 				if err := p.do(clocktest.Arrive(t.Context(), p.key), c); !apierr.Is(err, want) {
 					t.Errorf("%s: got %v, want %s", call, err, want)
 				}
+			}
+		})
+	}
+}
+
+// TH1. The same delete was made when the dataset was wider, and that is about to be forgotten when the first try comes.
+func TestARepeatReachesTheCopiesOfATryThatInheritedItsSpan(t *testing.T) {
+	run := func(t *testing.T, p pair, steps int) (held bool) {
+		c, logs := newClient(4)
+		c.Clock = clocktest.Run(t, 0)
+		w, ctx := &wide{Client: c, t: t, logs: logs}, t.Context()
+		resize := func(key string, to shard.Width) shard.Metadata {
+			return must(w.Configure(clocktest.Arrive(ctx, key), id, Change{Partitions: &to}))
+		}
+		resize("wide", 4)
+		must(0, p.do(clocktest.Arrive(ctx, ""), c))
+		must(0, w.Narrow(ctx, id, resize("narrow", 2)))
+		time.Sleep(clock.LifeFor(c.KeyWindow) - 10*time.Second)
+		first := startStepped(t, logs, w.Config, "", p.do)
+		first.step(steps)
+		held = len(first.result) == 0
+		time.Sleep(20 * time.Second)
+		err := p.do(clocktest.Arrive(ctx, ""), New(p.refusing(w.Config)))
+		resize("last", p.width)
+		for n := range 16 {
+			w.saveAt(n)
+		}
+		_ = first.finish()
+		if got := visibleBatches(ctx, c); got != 16 || err != nil && !apierr.Is(err, apierr.OverLimit) {
+			t.Errorf("after %d steps: the repeat got %v, and %d of 16 batches are left", steps, err, got)
+		}
+		return held
+	}
+	for _, p := range []pair{{call: "delete over rate", width: 2}, {call: "delete over rate", width: 4}, {call: "delete", width: 4}} {
+		t.Run(fmt.Sprint(p.call, "/", p.width), func(t *testing.T) {
+			for steps, held := 0, true; held; steps++ {
+				simtime.Test(t, func(t *testing.T) { held = run(t, p, steps) })
 			}
 		})
 	}
