@@ -118,10 +118,17 @@ func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Dele
 	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &twin); err != nil || twin.Keyless.Arrived.Add(call.Life) < call.Earliest {
 		return cmp.Or(err, refusal)
 	}
-	if _, err := c.Check(ctx, record.Dataset, d); err != nil && !byMeaning && !apierr.Is(err, apierr.QuotaExceeded) {
+	if _, err := c.Check(ctx, record.Dataset, d); err != nil && !byMeaning && !leavesCopiesAlive(err) {
 		return err
 	}
 	return apierr.New(apierr.Unavailable, "the dataset or a limit has changed while the delete was checked, and another try may have begun it: send it again")
+}
+
+// leavesCopiesAlive reports whether a check's refusal says nothing of the copies of an earlier try that passed.
+// A missing dataset or field does, since it follows a drop, after which no shard takes them.
+func leavesCopiesAlive(refusal error) bool {
+	_, byMeaning := errors.AsType[meaningFault](refusal)
+	return byMeaning || apierr.Is(refusal, apierr.QuotaExceeded) || apierr.Is(refusal, apierr.OverLimit)
 }
 
 // voidCopies follows the home's note of a refused delete without a key. An earlier try may have got into the home

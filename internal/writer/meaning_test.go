@@ -69,3 +69,57 @@ func deleteAroundNewFields(t *testing.T, where, key string, later []shard.Field,
 	}
 	return held
 }
+
+// TH2. The first try has no key, and is held at each of its steps. The repeat fails its
+// rehearsal, and its second check is refused for something that does not stop the first try's copies.
+func TestASecondCheckGivesNoRefusalThatCopiesOutlive(t *testing.T) {
+	run := func(t *testing.T, cause string, steps int) (held bool) {
+		w, ctx := pair{state: "present", width: 2}.prepare(t), t.Context()
+		save := func(name string, types shard.Types) {
+			batch := shard.Batch{Key: shard.KeyOf(name), Keyed: true}
+			block := Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}, Fields: []shard.Field{{Name: "n", Types: types}}}
+			must(w.Save(ctx, id, must(w.Route(ctx, id, batch.Key)), block))
+		}
+		for i := range 8 { // so that both shards have events
+			save(fmt.Sprint("before", i), shard.Number)
+		}
+		d := Deletion{Where: "n / 3 > 1 AND greatest(n, '3') = 10"}
+		first := startStepped(t, w.logs, w.Config, "", func(ctx context.Context, c *Client) error {
+			_, err := c.Delete(ctx, id, d)
+			return err
+		})
+		first.step(steps)
+		held = len(first.result) == 0
+		time.Sleep(10 * time.Second)
+
+		config, repeat, busy := w.Config, d, false
+		config.AcquirePlanner = func(context.Context, shard.TenantID) (func(), error) {
+			if busy {
+				return nil, errOverRate
+			}
+			return func() {}, nil
+		}
+		repeat.Rehearse = func(context.Context, shard.Meaning) error {
+			busy = cause == "busy planner"
+			if !busy {
+				save("between", shard.String)
+			}
+			return apierr.New(apierr.QueryTooLarge, "the rehearsal failed")
+		}
+		_, answer := New(config).Delete(clocktest.Arrive(ctx, ""), id, repeat)
+		other := w.Layout.ReadSet(id, 2)[1]
+		before := len(w.part(other).Deletes)
+		_ = first.finish()
+		if answer == nil || !apierr.Is(answer, apierr.Unavailable) && len(w.part(other).Deletes) != before {
+			t.Errorf("after %d steps: the first try struck after the repeat got %v", steps, answer)
+		}
+		return held
+	}
+	for _, cause := range []string{"busy planner", "second type"} {
+		t.Run(cause, func(t *testing.T) {
+			for steps, held := 0, true; held; steps++ {
+				simtime.Test(t, func(t *testing.T) { held = run(t, cause, steps) })
+			}
+		})
+	}
+}
