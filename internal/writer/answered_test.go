@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -20,18 +21,35 @@ import (
 type steppedTry struct {
 	permits chan struct{}
 	result  chan error
+	// failing, if it has a value, fails the next call to the log "before" or "after" its effect, or all further "reads".
+	failing chan string
 }
 
 type steppedKey struct{}
 
 func startStepped(t *testing.T, logs *logtest.Log, config Config, key string, call func(context.Context, *Client) error) *steppedTry {
 	logs.SetHook(func(ctx context.Context, c logtest.Call) error {
-		if try, ok := ctx.Value(steppedKey{}).(*steppedTry); ok && !c.Done {
+		try, ok := ctx.Value(steppedKey{}).(*steppedTry)
+		if !ok {
+			return nil
+		}
+		if !c.Done {
 			<-try.permits
+		}
+		select {
+		case fault := <-try.failing:
+			if fault == "before" && !c.Done || fault == "after" && c.Done {
+				return log.ErrUnavailable
+			}
+			try.failing <- fault
+			if fault == "reads" && c.Record == nil {
+				return log.ErrUnavailable
+			}
+		default:
 		}
 		return nil
 	})
-	try := &steppedTry{make(chan struct{}, 100), make(chan error, 1)}
+	try := &steppedTry{make(chan struct{}, 100), make(chan error, 1), make(chan string, 1)}
 	ctx := context.WithValue(clocktest.Arrive(t.Context(), key), steppedKey{}, try)
 	go func() { try.result <- call(ctx, New(config)) }()
 	return try

@@ -33,10 +33,14 @@ type pair struct {
 	steps     [2]int
 	// more is how far the try that stays held gets after the batch.
 	more int
+	// fault, if set, befalls the try to be answered from where it is held: see steppedTry.failing.
+	// If the outcome is then unknown the call is sent again, and that answer must bind the held try.
+	fault string
 }
 
 // SV1 and SV2. This goes through every pair of places at which two tries can be held.
-// With SHARDLOG_ALL_PAIRS=1 it also lets the held try go on to each later place, which takes half a minute.
+// With SHARDLOG_ALL_PAIRS=1 it also lets the held try go on to each later place, and fails a call at every pair of places
+// rather than at a sample, which takes a quarter of an hour.
 func TestNoTryStrikesAfterAnotherWasAnswered(t *testing.T) {
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) && os.Getenv("SHARDLOG_ALL_PAIRS") == "" {
 		t.Skip("it takes a minute under the race detector, and only one try runs at a time")
@@ -56,6 +60,12 @@ func TestNoTryStrikesAfterAnotherWasAnswered(t *testing.T) {
 						runs += p.runAll(t)
 					}
 				}
+				for _, fault := range []string{"before", "after", "reads"} {
+					p := pair{call: call, state: state, width: 2, batch: true, fault: fault}
+					runs += p.runAll(t)
+					p.key = "k"
+					runs += p.runAll(t)
+				}
 				t.Log(runs, "runs")
 			})
 		}
@@ -63,7 +73,14 @@ func TestNoTryStrikesAfterAnotherWasAnswered(t *testing.T) {
 }
 
 func (p pair) runAll(t *testing.T) (runs int) {
-	further := p.batch && os.Getenv("SHARDLOG_ALL_PAIRS") != ""
+	all := os.Getenv("SHARDLOG_ALL_PAIRS") != ""
+	further, stride := all && p.batch, 1
+	if p.fault == "reads" && p.state == "absent" && !strings.Contains(p.call, "over") {
+		further = true // SL1 and SL2: only then does the held try find a dataset that the other did not
+	} else if p.fault != "" && !all {
+		stride = 4
+		p.steps[0] = len(p.fault+p.key) % stride // so that the samples differ
+	}
 	for !t.Failed() {
 		var held [3]bool
 		simtime.Test(t, func(t *testing.T) { held = p.run(t) })
@@ -74,7 +91,7 @@ func (p pair) runAll(t *testing.T) (runs int) {
 		case held[1]:
 			p.steps[1], p.more = p.steps[1]+1, 0
 		case held[0]:
-			p.steps, p.more = [2]int{p.steps[0] + 1, 0}, 0
+			p.steps, p.more = [2]int{p.steps[0] + stride, 0}, 0
 		default:
 			return runs
 		}
@@ -163,6 +180,9 @@ func (p pair) run(t *testing.T) (held [3]bool) {
 		held[i] = len(tries[i].result) == 0 && len(tries[i].permits) == 0
 		time.Sleep(100 * time.Millisecond)
 	}
+	if p.fault != "" && p.state == "absent" && strings.HasPrefix(p.call, "delete") { // so that it has copies
+		must(w.Configure(clocktest.Arrive(ctx, "widen"), id, Change{Partitions: &p.width}))
+	}
 	if p.batch {
 		w.saveAt(1)
 	}
@@ -171,7 +191,13 @@ func (p pair) run(t *testing.T) (held [3]bool) {
 	}
 	tries[0].step(p.more)
 	held[2] = len(tries[0].result) == 0 && len(tries[0].permits) == 0
+	if p.fault != "" {
+		tries[1].failing <- p.fault
+	}
 	answer := tries[1].finish()
+	if p.fault != "" && answer != nil && apierr.From(answer).Code == apierr.Unavailable {
+		answer = p.do(clocktest.Arrive(ctx, p.key), New(p.refusing(w.Config)))
+	}
 	// A refusal leaves the key free, so a try that arrived later is a new call.
 	if answer != nil && (p.firstEnds || apierr.Is(answer, apierr.Unavailable)) {
 		_ = tries[0].finish()
