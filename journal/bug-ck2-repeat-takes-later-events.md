@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: lost data
-- Test: `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail
-- Cost: New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). A few datasets refuse UUIDv7 keys too, for 5 minutes
-- Known issue: After a restore, the repeat of a delete that was under way during the backup, or of any lost delete or drop whose key is not a UUIDv7, takes matching events that were saved since the restore. So does any repeat if their batch's UUIDv7 is older than its own. After `recover --accept-loss` such repeats are refused, unless their key is a UUIDv7 from a clock so far ahead that it dates from after the recovery; a drop's repeat may also take a first batch that arrives while it runs. A call without a key is always a new one. Repeat deletes and drops before senders resume, or narrow the condition by time.
+- Test: `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail
+- Cost: New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes
+- Known issue: After a restore, the repeat of a delete that was under way during the backup, or of any lost delete whose key is not a UUIDv7, takes matching events that were saved since the restore. So does any repeat of a delete or a drop if their batch's UUIDv7 is older than its own. After `recover --accept-loss` such repeats are refused. After either, a repeat is taken for a new call if its key is a UUIDv7 from a clock so far ahead that it dates from after the recovery, and a drop's repeat may take a first batch that arrives while it runs. A call without a key is always a new one. Repeat deletes and drops before senders resume, or narrow the condition by time.
 
 **How it showed.** In the check from outside. The home shard lost a drop, and later batches survived in other shards or came back by a salvage. The repeat under the old key dropped them, and their own repeats were called duplicates.
 
@@ -25,17 +25,30 @@ This page used to conclude that nothing could be done. But the shard does know t
 | The home does not know its key, and has lost records since that may have been made | Any shard of the read set has taken a batch since, and does not have the call from its lost try. Nothing is deleted |
 | The home has it from before a loss | A shard that lost records lacks it, and has taken a batch since |
 | After a restore, the home does not know its key, which is a UUIDv7 from after the backup | As in the first row, but batches under older UUIDv7s do not count ([SJ1](bug-sj1-a-restore-could-not-be-replayed-in-order.md)) |
+| After a restore, it is a drop, and the home does not know its key, which may be from before the restore | As in the row above. No repeat is promised to finish a drop, so its key need not tell its age |
 
 The writer asks first, and each shard judges a delete again in its log, so no batch can slip in between. A call without a key, or under a UUIDv7 from after the recovery, is new, and works at once.
 
-**What is left, and why.**
+**What is left, and why.** In the first five cases there are two histories that leave the same state and lead to the same requests, byte for byte. The first forbids what the second needs, or a refusal.
+D is the delete, and B a batch that is acknowledged after the recovery and before D comes.
 
-1. *A restore.* The API promises that a repeat under its key finishes a delete that was under way during the backup. Take one that the backup has in no shard, and one that was made and acknowledged after the backup.
-   The restored cluster is the same in both, and unless the keys tell their age, so are the requests. The first must not be refused, so neither can the second.
-   Nor can it be put at the start of the new history: the repeat is the first that the cluster hears of it, and by then compaction has merged the rows from both sides.
-2. *A delete that the backup has in some shards* must not be refused either, and for the same reason can't be put back later. The restore could finish it unasked. But the backup does not say whether it was acknowledged in the end, or had failed and been abandoned.
-   In the second case that would destroy acknowledged events which the backup is promised to hold.
-3. *A UUIDv7 that dates from after the recovery* is the same, byte for byte, as a new call's, which must work.
-4. *A drop* is one record in the home, and takes what reaches the other shards until they have it. A batch that is the dataset's first since the recovery, and arrives between the question and that, goes like any batch that races a drop.
+1. *After a restore, a delete whose key tells no age, or one from before the backup's cut.*
+   - D is under way during the backup, has reached no shard, and is never answered. It is repeated after the restore. The API promises that this finishes it, so it can't be refused.
+   - D is sent after the backup's cut and acknowledged, and repeated after the restore. It should spare B.
+
+   Nor can D be taken and spare B. It might also be new, and must then take B. And at any position above B's the rule behind every answer has it take B, while one below would make wrong the answers that were given since.
+2. *A delete that the backup has in some shards* must not be refused either, and by the same rule takes B in the others. Only the restore could finish it in time, unasked.
+   - D's node dies, and nobody repeats D. The other shards keep its events, which were acknowledged before the backup, and which the backup is promised to hold.
+   - D's node is slow, and finishes after the cut. Those events should go.
+3. *After a restore, a batch whose UUIDv7 is older than the call's.*
+   - B is acknowledged and then D, both after the cut, and both are sent again in that order. D must take B, and [must not be refused](bug-sj1-a-restore-could-not-be-replayed-in-order.md).
+   - B's key is made, D is acknowledged, and B is first sent after the restore. D's repeat should spare it.
+4. *A UUIDv7 that dates from after the recovery.*
+   - D is new, from a sender with a right clock. It must take B, and to refuse it is to refuse every delete.
+   - D was lost, and its sender's clock was ahead by the time that has passed since.
+5. *A call without a key* is likewise either new or lost. It is also the way out that every refusal above points to.
+6. *A drop and a first batch that races it.* A drop is one record in the home, and takes what reaches each shard until that has its delete. A batch that is the dataset's first since the recovery, and arrives between the question
+   and that, goes like any batch that races a drop. **This one could be mended, and that has not been tried.** Narrowing the dataset first would stop batches in all shards but the home. The home would have to judge the drop's delete
+   as it does any other, and so whoever finishes a drop would need a stored mark of the doubt, and a record that calls the drop off. No drop can be called off at present, and recoveries and restores rely on that.
 
 Calls that an earlier build made left no keys outside the home, and recoveries that it made are not listed.

@@ -22,6 +22,12 @@ The refusal does not look at the events, since the condition's text may have had
 
 **What is left.** A key that does not tell its age is the same, byte for byte, as that of a new batch. To refuse it is to refuse all such senders for a key window, and deleted events would still return under no key.
 A UUIDv7 from a clock that is ahead passes for a later batch's in the same way. And a call that no shard has kept is repeated as a new one, so a batch that follows it is above it. The runbook gives steps that are sound for all three.
+The two histories above stand for the first two. For the third, take D and then B as they come after the recovery:
+
+1. B was acknowledged, D followed, and both were lost. B's events should stay deleted.
+2. Only D was ever sent, and was lost. B is new, or has waited since before D without reaching a shard. Its events must count.
+
+A backup that an earlier build made without a cut leaves the state of the first pair, with the restore in place of the loss.
 
 **The fix for backups.** A backup chooses what it holds, so it need not get into that state. It brings each snapshot forward, by replaying the log, to a causally consistent cut (`internal/backup/cut.go`):
 with a delete, a drop or a change of settings, it holds every call and batch of that dataset which was acknowledged before that was sent. No format changes, and the cluster does nothing new.

@@ -42,6 +42,11 @@ func (home Setbacks) MayHaveLostCall(earliest logtypes.Time, toldByKey bool, ori
 	})
 }
 
+// MayHaveLostDrop is MayHaveLostCall for a drop. No repeat is promised to finish one of those after a restore, so any key counts.
+func (home Setbacks) MayHaveLostDrop(earliest logtypes.Time) bool {
+	return slices.ContainsFunc(home, func(s Setback) bool { return (s.Lost || s.BackedUp != 0) && (s.At == 0 || earliest <= s.At) })
+}
+
 // FirstLossAfter returns the time of the first accepted loss, in any shard, after a position of this one. It is zero if there was none.
 func (all Setbacks) FirstLossAfter(position logtypes.Position) logtypes.Time {
 	for _, s := range all {

@@ -215,8 +215,15 @@ func (c *Client) refuseIfResumed(ctx context.Context, call string, q shard.AskSe
 		return 0, nil
 	}
 	home, earliest := q, c.earliestTry(keyTime)
-	if _, err := shard.Ask(ctx, c.Log, shards[0], &home); err != nil || !home.Setbacks.MayHaveLostCall(earliest, keyTime != 0, 0) {
+	if _, err := shard.Ask(ctx, c.Log, shards[0], &home); err != nil {
 		return 0, err
+	}
+	lost := home.Setbacks.MayHaveLostCall(earliest, keyTime != 0, 0)
+	if call == "drop" {
+		lost = home.Setbacks.MayHaveLostDrop(earliest)
+	}
+	if !lost {
+		return 0, nil
 	}
 	return earliest, forEach(shards, func(_ int, s logtypes.Shard) error {
 		q := q

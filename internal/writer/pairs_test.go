@@ -40,7 +40,7 @@ type pair struct {
 
 // SV1 and SV2. This goes through every pair of places at which two tries can be held.
 // With SHARDLOG_ALL_PAIRS=1 it also lets the held try go on to each later place, and fails a call at every pair of places
-// rather than at a sample, which takes a quarter of an hour.
+// rather than at a sample, which takes several minutes.
 func TestNoTryStrikesAfterAnotherWasAnswered(t *testing.T) {
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) && os.Getenv("SHARDLOG_ALL_PAIRS") == "" {
 		t.Skip("it takes a minute under the race detector, and only one try runs at a time")

@@ -559,6 +559,36 @@ func TestARepeatSparesBatchesFromAfterARestore(t *testing.T) {
 	}
 }
 
+// CK2. The drop's key tells no age, or one from before the backup's cut.
+func TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore(t *testing.T) {
+	for variant := range 4 {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			if variant&1 != 0 {
+				s.made = map[int]logtypes.Time{}
+			}
+			s.widen(2)
+			s.do("batch", 12)
+			before := s.now()
+			n := s.do("drop", 1)
+			if s.made != nil {
+				s.made[n] = s.made[0]
+			}
+			s.restore(before)
+			if variant&2 != 0 {
+				s.do("batch", 12)
+				if err := s.repeat(n); !apierr.Is(err, apierr.KeyExpired) || len(s.batches()) != 24 {
+					t.Errorf("variant %d: the repeat got %v, and left %v", variant, err, s.batches())
+				}
+			} else if err := s.repeat(n); err != nil || len(s.batches()) != 0 {
+				t.Errorf("variant %d: before any batch, the repeat got %v, and left %v", variant, err, s.batches())
+			}
+			s.do("batch", 1)
+			s.wantNewCallsToWork("drop")
+		})
+	}
+}
+
 // A repeat is promised to finish a delete that a backup has in no shard, or in some, because it was under way.
 func TestARepeatFinishesADeleteThatWasUnderWayInTheBackup(t *testing.T) {
 	for variant := range 4 {
