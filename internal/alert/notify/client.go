@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -44,6 +45,8 @@ type Client struct {
 	Sender string
 
 	http *http.Client
+	// holders counts the places that are taken in each of the holdings.
+	holders [len(holdings)]atomic.Int64
 
 	mu    sync.Mutex
 	slots map[slotKey]*slots

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -35,6 +36,35 @@ const (
 	// The receiver is the tenant's, and may list anything. Only one of a tenant's readings at a time goes on past so many bytes.
 	longListingBytes = 1 << 20
 )
+
+// holdings bound what all tenants' readings hold together: so many at once may hold over so many bytes, as
+// strays or as the alert that is being read. Ordinary alerts need no place, so hostile receivers can't keep them out.
+var holdings = [...]struct{ bytes, places int64 }{{64 << 10, 24}, {1 << 20, 2}}
+
+var errNoPlace = errors.New("the receiver lists a very large alert, and the node is busy with others")
+
+// holder is one reading's places in the first so many holdings.
+type holder struct {
+	taken *[len(holdings)]atomic.Int64
+	count int
+}
+
+// cover takes the places that so many bytes need, and reports whether they were free.
+func (h *holder) cover(bytes int64) bool {
+	for ; h.count < len(holdings) && bytes > holdings[h.count].bytes; h.count++ {
+		if h.taken[h.count].Add(1) > holdings[h.count].places {
+			h.taken[h.count].Add(-1)
+			return false
+		}
+	}
+	return true
+}
+
+func (h *holder) release() {
+	for i := range h.count {
+		h.taken[i].Add(-1)
+	}
+}
 
 // stray is the end of a listed alert. Its labels stay text, since a map of tiny ones takes ten times their bytes.
 type stray struct {
@@ -96,8 +126,10 @@ func (c *Client) EndStrays(ctx context.Context, to shard.Address, rule *shard.Ru
 		return err
 	}
 	defer release()
+	held := &holder{taken: &c.holders}
+	defer held.release()
 	var releaseLong func()
-	strays, err := c.findStrays(ctx, *target, rule, now, func() (err error) {
+	strays, err := c.findStrays(ctx, *target, rule, now, held, func() (err error) {
 		releaseLong, err = c.acquire(ctx, slotKey{tenant: rule.ID.Tenant, reads: true, long: true}, 1)
 		return err
 	})
@@ -126,7 +158,8 @@ func (c *Client) EndStrays(ctx context.Context, to shard.Address, rule *shard.Ru
 }
 
 // findStrays returns the end of each. It calls isLong once the listing turns out to be, and waits for that.
-func (c *Client) findStrays(ctx context.Context, target url.URL, rule *shard.Rule, now time.Time, isLong func() error) ([]stray, error) {
+// If it may hold no more it returns those that it has found.
+func (c *Client) findStrays(ctx context.Context, target url.URL, rule *shard.Rule, now time.Time, held *holder, isLong func() error) ([]stray, error) {
 	query := target.Query()
 	query.Add("filter", fmt.Sprintf("tenant=%q", rule.TenantName))
 	query.Add("filter", fmt.Sprintf("alertname=~%q", rule.ID.Name+"|"+unknownAlert)) // a dot in the name only lists more
@@ -145,19 +178,30 @@ func (c *Client) findStrays(ctx context.Context, target url.URL, rule *shard.Rul
 	}
 	errNoList := errors.New("the receiver's answer is not a whole list of alerts")
 	limited := &io.LimitedReader{R: gated(reply.Body, isLong), N: maxListedAlertBytes}
-	decoder := json.NewDecoder(limited)
+	var strayBytes int64
+	decoder := json.NewDecoder(readerFunc(func(p []byte) (int, error) {
+		if !held.cover(strayBytes + maxListedAlertBytes - limited.N) {
+			return 0, errNoPlace
+		}
+		return limited.Read(p[:min(len(p), 16<<10)])
+	}))
 	if first, _ := decoder.Token(); first != json.Delim('[') {
 		return nil, errNoList
 	}
 	var strays []stray
 	own, firing := origin(c.Cluster, rule.ID), c.firingIn(rule)
-	for room := int64(maxStrayBytes); room > 0 && decoder.More(); limited.N = maxListedAlertBytes {
+	for ; strayBytes < maxStrayBytes && decoder.More(); limited.N = maxListedAlertBytes {
 		var listed struct {
 			stray
 			UpdatedAt time.Time `json:"updatedAt"`
 		}
 		offset := decoder.InputOffset()
-		if decoder.Decode(&listed) != nil {
+		switch err := decoder.Decode(&listed); {
+		case errors.Is(err, errNoPlace) && len(strays) > 0:
+			return strays, nil
+		case errors.Is(err, errNoPlace):
+			return nil, err
+		case err != nil:
 			return nil, errNoList
 		}
 		if !strings.HasPrefix(listed.GeneratorURL, own) || firing[listed.GeneratorURL] {
@@ -169,7 +213,7 @@ func (c *Client) findStrays(ctx context.Context, target url.URL, rule *shard.Rul
 			listed.EndsAt = listed.UpdatedAt
 		}
 		strays = append(strays, listed.stray)
-		room -= decoder.InputOffset() - offset
+		strayBytes += decoder.InputOffset() - offset
 	}
 	return strays, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 type roundTrip func(*http.Request) string
@@ -133,23 +133,77 @@ func TestATenantReadsOneLongListingAtATime(t *testing.T) {
 	})
 }
 
+// stallingByHost counts apart for each host, whose name is its number.
+type stallingByHost []atomic.Int64
+
+func (s stallingByHost) RoundTrip(request *http.Request) (*http.Response, error) {
+	host, _ := strconv.Atoi(request.URL.Host)
+	return stalling{&s[host]}.RoundTrip(request)
+}
+
 // TG5. Parsing takes several times the bytes that are read, so these must stay far below the least budget of a node, 512 MiB.
 func TestManyTenantsLongListingsFitANode(t *testing.T) {
-	isolate.ExpectFailure(t, "TG5", isolate.Limits{}, func(t *testing.T) {
+	for _, readings := range []int{1, maxReadsPerTenant} {
 		synctest.Test(t, func(t *testing.T) {
-			var read atomic.Int64
+			var read [10 * maxReadsPerTenant]atomic.Int64
+			var ended [len(read)]atomic.Bool
 			c := NewClient(new(Policy))
-			c.http.Transport = stalling{&read}
+			c.http.Transport = stallingByHost(read[:])
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			for tenant := range shard.TenantID(10) {
 				rule := &shard.Rule{ID: shard.RuleID{Tenant: tenant + 1, Name: "r"}}
-				go func() { _ = c.EndStrays(ctx, shard.Address{URL: "http://manager"}, rule, time.Now(), nil) }()
+				for i := range readings {
+					go func() {
+						host := int(tenant)*readings + i
+						_ = c.EndStrays(ctx, shard.Address{URL: fmt.Sprint("http://", host)}, rule, time.Now(), nil)
+						ended[host].Store(true)
+					}()
+				}
 			}
 			synctest.Wait()
-			if held := read.Load() >> 20; held > 64 {
-				t.Errorf("%d MiB of unfinished alerts are held at once", held)
+			var held int64
+			for i := range read {
+				if !ended[i].Load() {
+					held += read[i].Load()
+				}
+			}
+			if held > 64<<20 {
+				t.Errorf("%d MiB of unfinished alerts are held at once", held>>20)
+			}
+			cancel()
+			synctest.Wait()
+			if c.holders[0].Load() != 0 || c.holders[1].Load() != 0 {
+				t.Error("places were not given back")
 			}
 		})
+	}
+}
+
+// TG5.
+func TestStraysAreEndedWhileOthersHaveEveryPlace(t *testing.T) {
+	rule, c := &shard.Rule{ID: shard.RuleID{Tenant: 1, Name: "r"}}, NewClient(new(Policy))
+	for i, h := range holdings {
+		c.holders[i].Store(h.places)
+	}
+	alert := func(origin string) string {
+		return `{"generatorURL":"` + origin + `","labels":{"a":"` + strings.Repeat("x", 1000) + `"}},`
+	}
+	left := 500
+	c.http.Transport = roundTrip(func(request *http.Request) string {
+		if request.Method == http.MethodGet {
+			return "[" + strings.Repeat(alert("theirs"), 2000) + strings.Repeat(alert(origin("", rule.ID)), left) + "{}]"
+		}
+		var ends []stray
+		_ = json.NewDecoder(request.Body).Decode(&ends)
+		left -= len(ends)
+		return ""
 	})
+	for left > 0 {
+		before := left
+		err := c.EndStrays(t.Context(), shard.Address{URL: "http://manager"}, rule, time.Now(), func() (*shard.Rule, error) { return rule, nil })
+		if err != nil || left == before {
+			t.Fatalf("%d strays are left: %v", left, err)
+		}
+	}
 }
