@@ -24,6 +24,7 @@ const (
 	demoTick          = 200 * time.Millisecond
 	demoPast          = 15 * time.Minute
 	demoLag           = 30 * time.Second
+	demoPatience      = 15 * time.Second
 	demoLatest        = `SELECT max(time) FROM requests WHERE time > now() - interval '15 minutes' AND time <= now()`
 	demoQuery         = `SELECT service, count(*) AS requests, count(*) FILTER (WHERE status >= 500) AS errors,
            percentile_disc(0.99) WITHIN GROUP (ORDER BY duration_ms) AS p99_ms
@@ -63,18 +64,14 @@ func Demo(ctx context.Context, m launch.Manifest, out io.Writer) error {
 	}
 	shop := newShop(time.Now())
 	catchUp := func() error {
-		for now := time.Now(); fed.Add(demoTick).Before(now); fed = fed.Add(demoTick) {
-			newRequests, newSpans := shop.traffic(fed, demoTick)
+		return feedUntilNow(&fed, func(from time.Time) error {
+			newRequests, newSpans := shop.traffic(from, demoTick)
 			err := writeAll(ctx, requests, newRequests)
 			if err != nil {
 				return err
 			}
-			err = writeAll(ctx, spans, newSpans)
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+			return writeAll(ctx, spans, newSpans)
+		})
 	}
 	err = catchUp()
 	if err != nil {
@@ -99,6 +96,20 @@ func Demo(ctx context.Context, m launch.Manifest, out io.Writer) error {
 		err = catchUp()
 	}
 	return err
+}
+
+// feedUntilNow feeds each tick from *fed on. A machine that has not got near the present
+// within demoPatience leaves a gap, since someone is waiting to be told where to look.
+func feedUntilNow(fed *time.Time, feed func(from time.Time) error) error {
+	for began := time.Now(); fed.Add(demoTick).Before(began); *fed = fed.Add(demoTick) {
+		if time.Since(began) > demoPatience && began.Sub(*fed) > demoLag {
+			*fed = began.Add(-demoLag)
+		}
+		if err := feed(*fed); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // catchUpAndSave returns once the saved events are recent. Making up the past can take

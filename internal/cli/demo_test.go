@@ -22,3 +22,21 @@ func TestTheDemoHasRecentEventsBeforeItSuggestsAQuery(t *testing.T) {
 		}
 	})
 }
+
+// TC3
+func TestOnlyASlowMachineLeavesAGapInTheDemosPast(t *testing.T) {
+	for speed, wantWhole := range map[time.Duration]bool{100: true, 6: false} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			fed, made := began.Add(-demoPast), time.Duration(0)
+			err := feedUntilNow(&fed, func(time.Time) error {
+				time.Sleep(demoTick / speed)
+				made += demoTick
+				return nil
+			})
+			if took := time.Since(began); err != nil || took > 30*time.Second || began.Sub(fed) > demoTick || (made >= demoPast-demoTick) != wantWhole {
+				t.Errorf("at %d times the shop's speed, it took %v to make %v, until %v before it began: %v", speed, took, made, began.Sub(fed), err)
+			}
+		})
+	}
+}
