@@ -346,9 +346,28 @@ func (f fixture) outage(t *testing.T) {
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
-	c.want("", "SET statement_timeout = '50ms'")
-	c.want("57014", count)
+	c.wantOnceTrusted("", "SET statement_timeout = '50ms'")
+	c.wantOnceTrusted("57014", count)
 }
+
+// wantOnceTrusted is want for an outage of the control log. A node that is short of processors can't at first tell that
+// from its own slowness, and must not vouch for a token meanwhile. The first answer other than that refusal is judged.
+func (c *conn) wantOnceTrusted(want, sql string) {
+	c.t.Helper()
+	var got string
+	harness.Eventually(c.t, "the node trusts the token", func() error {
+		got = c.ask(sql)
+		if stateInText(got, "58000") && strings.Contains(got, "cannot verify the token") {
+			return errors.New(got)
+		}
+		return nil
+	})
+	if got != want && !stateInText(got, want) {
+		c.t.Errorf("%s\n got %s\nwant %s", sql, got, want)
+	}
+}
+
+func stateInText(answer, state string) bool { return strings.HasSuffix(answer, "(SQLSTATE "+state+")") }
 
 // Grafana shows no warnings, so on this port a mistyped name must not count zero.
 func (f fixture) unknownFields(t *testing.T) {

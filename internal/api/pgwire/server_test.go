@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -83,6 +85,38 @@ func TestTLSIsRequiredOnceConfigured(t *testing.T) {
 	wantState(t, err, badLogin)
 	if conn, err := connect("a", "require"); err != nil || conn.Ping(t.Context()) != nil {
 		t.Error("no session over TLS:", err)
+	}
+}
+
+// TC4
+func TestAStatementCanBeCanceledWhileItsTokenIsChecked(t *testing.T) {
+	var outage atomic.Bool
+	srv := newServer(nil)
+	srv.cfg.Authorize = func(ctx context.Context, _, _ string) (query.Tenant, error) {
+		if !outage.Load() {
+			return query.Tenant{ID: 1}, nil
+		}
+		<-ctx.Done()
+		return query.Tenant{}, apierr.New(apierr.Unavailable, "this node cannot verify the token now")
+	}
+	_, connect := listen(t, srv)
+	conn, err := connect("a", "disable")
+	if err != nil {
+		t.Fatal(err)
+	}
+	outage.Store(true)
+	ended := make(chan error, 1)
+	go func() { ended <- conn.Exec(t.Context(), "SELECT 1").Close() }()
+	for { // a cancel that comes before its statement does nothing
+		if err := conn.CancelRequest(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		select {
+		case err := <-ended:
+			wantState(t, err, errCanceled.state)
+			return
+		case <-time.After(20 * time.Millisecond):
+		}
 	}
 }
 

@@ -230,6 +230,9 @@ func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) 
 	defer interrupt(nil)
 	s.interrupt.Store(&interrupt)
 	tenant, err := s.authorize(ctx)
+	if apierr.Is(err, apierr.Unavailable) && errors.Is(context.Cause(ctx), errCanceled) {
+		return errCanceled // and not an error that asks to be tried again
+	}
 	if err != nil {
 		return err
 	}
