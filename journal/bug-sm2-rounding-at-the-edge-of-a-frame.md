@@ -10,5 +10,5 @@
 
 **Cause.** The edge is found by comparing float64s, outside any expression, so none of the [checks of a comparison](../docs/sql.md#where-digits-are-kept) saw it. `7 / 3.0 - 1` and `4 / 3.0` are different float64s.
 
-**Fix.** The rows on both sides of an edge are looked at, and the statement is refused if one is within its error of the edge and not on it. Numbers with one float64 count as equal, as they do [everywhere](bug-rb1-what-rounding-still-decides.md).
-So a row whose true fraction is on the edge can be in the frame where PostgreSQL, which cuts the two to different lengths, leaves it out. RB1 lists that, and `TestWhatRoundingStillDecides` shows it.
+**Fix.** The rows on both sides of an edge are looked at, and the statement is refused if one is within its error of the edge and not on it.
+A row whose true fraction is on the edge is refused too, if PostgreSQL may cut the two keys to different lengths. That came later, with [RB1](bug-rb1-what-rounding-still-decides.md).

@@ -121,14 +121,23 @@ func TestRoundingDecidesNoEdgeOfAFrame(t *testing.T) {
 	}
 }
 
+// RB1. These need no PostgreSQL, unlike TestAgainstPostgreSQL/last_digits.
+func TestLastDigitsDecideNoKeyOrEdge(t *testing.T) {
+	for name, statement := range map[string]string{
+		"rounded times":   "SELECT count(*) = 2 FROM (SELECT round(ns / 1e9, 8) FROM (VALUES (1700000000000000010), (1700000000000000030)) v (ns) GROUP BY 1) t",
+		"edge of a frame": "SELECT max(c) = 1 FROM (SELECT count(*) OVER (ORDER BY n / 3.0 + 100 RANGE 1 PRECEDING) AS c FROM (VALUES (2), (5)) v (n)) t",
+	} {
+		t.Run(name, func(t *testing.T) { mustHoldOrBeRefused(t, statement) })
+	}
+}
+
 // PostgreSQL cuts a third after 20 digits, and four thirds after 16.
 func TestWhatRoundingStillDecides(t *testing.T) {
 	for name, statement := range map[string]string{
 		"three thirds":    "SELECT x < 1 FROM (SELECT sum(n / 3.0) AS x FROM (VALUES (1), (1), (1)) v (n)) t",
 		"equal fractions": "SELECT count(DISTINCT a * 1.0 / b) = 2 FROM (VALUES (4, 3), (16000, 12000)) v (a, b)",
+		"a short span":    "SELECT (max(ns / 1e9) - min(ns / 1e9))::float8 > 0 FROM (VALUES (1799020800000000010), (1799020800000000030)) v (ns)",
 		"whole product":   "SELECT count(*) = 2 FROM (SELECT DISTINCT k * avg FROM (SELECT k, avg(n) FROM (VALUES (7, 6), (9, 4), (9, 5), (9, 5)) v (k, n) GROUP BY k) t) u",
-		"rounded times":   "SELECT count(*) = 2 FROM (SELECT round(ns / 1e9, 8) FROM (VALUES (1700000000000000010), (1700000000000000030)) v (ns) GROUP BY 1) t",
-		"edge of a frame": "SELECT max(c) = 1 FROM (SELECT count(*) OVER (ORDER BY n / 3.0 + 100 RANGE 1 PRECEDING) AS c FROM (VALUES (2), (5)) v (n)) t",
 	} {
 		t.Run(name, func(t *testing.T) {
 			isolate.ExpectFailure(t, "RB1", isolate.Limits{}, func(t *testing.T) { mustHoldOrBeRefused(t, statement) })

@@ -421,6 +421,11 @@ func (w *scanWriter) statement() string {
 		f.text("DISTINCT ")
 	}
 	columns, _ := mapList(w.fillings(w.into, w.columns), w.onlySaved)
+	for i, v := range w.into {
+		if w.grouped && v.slot.MayBeSpan() {
+			columns[i] = functionNode(sql.RoundedSpan, columns[i])
+		}
+	}
 	for _, v := range w.marked {
 		mark := functionNode(sql.FractionMark, v.node)
 		if w.grouped {

@@ -46,6 +46,14 @@ func (p *planner) filling(v *variable, node *pg.Node) *pg.Node {
 	return node
 }
 
+// compileHashed is compile for one side of an equality that a hash table tests, which sees no near tie.
+func (p *planner) compileHashed(node *pg.Node) *expression {
+	if node.GetVar() == nil && p.typed(node).MayBeDecimal() {
+		node = functionNode(sql.DistinctFunction, node)
+	}
+	return p.compile(node)
+}
+
 func (p *planner) fillings(vars []*variable, nodes []*pg.Node) []*pg.Node {
 	nodes = slices.Clone(nodes)
 	for i, v := range vars {

@@ -64,6 +64,8 @@ type builder struct {
 
 	zoneUses []zoneUse
 	zoneless bool // none are being noted
+	// roundsSpans is set by RoundedSpan.
+	roundsSpans bool
 }
 
 func (b *builder) fail(format string, args ...any) { panic(errorf(format, args...)) }

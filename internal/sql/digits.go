@@ -168,6 +168,8 @@ type exactRun struct {
 	m   *Meter
 	// approximate has it take approximate numbers for numerics. A delete never does.
 	approximate bool
+	// hasExtremes says that those are all for scaledExtreme.
+	hasExtremes bool
 }
 
 func (e *Expr) consumesExactly() bool {

@@ -96,6 +96,9 @@ type Expr struct {
 	sizes int
 	// recurs, if set, is the slot that is 1 if any of its terms is a recurring decimal.
 	recurs int
+	// unscaled, if set, is the slot of the same min or max over the field alone. isSpan says that what it settles has those.
+	unscaled int
+	isSpan   bool
 	// zeroIsDoubtful is set by doubtZeros.
 	zeroIsDoubtful bool
 	// typedBy has the typingFields of a RowCompiler's slot.

@@ -17,7 +17,8 @@ type layout struct {
 	// reused has the warning bit of each node that was met again. Two nodes that differ
 	// only in their declared types have one String but two bits, so Strings can't tell.
 	reused []byte
-	// operands has the declared types in arithmetic with fractions, which decide how its rounding is checked. Strings lack those too.
+	// operands has the declared types in arithmetic with fractions and in decisions on approximate numbers, which decide how rounding is checked.
+	// Strings lack those too.
 	operands []byte
 }
 
@@ -67,12 +68,12 @@ func (l *layout) place(e *Expr) {
 	for _, arg := range e.Args {
 		l.place(arg)
 		e.Slots = append(append(e.Slots, arg.Slots...), arg.doubleIf...)
-		for _, slot := range []int{arg.sizes, arg.recurs} {
+		for _, slot := range []int{arg.sizes, arg.recurs, arg.unscaled} {
 			if slot > 0 {
 				e.Slots = append(e.Slots, slot)
 			}
 		}
-		if e.fractional {
+		if e.fractional || e.approximate {
 			l.operands = append(l.operands, byte(arg.Declared.Kind), byte(arg.Declared.Scale))
 		}
 	}
@@ -171,6 +172,11 @@ func (p *planner) finish() *Plan {
 		for _, e := range results {
 			totalSizes(*e, add)
 			markRecurrence(*e, add)
+		}
+		for _, column := range out.Columns {
+			if !p.roundsSpans {
+				s.keepExtremes(column.Expr, add)
+			}
 		}
 		marks := map[int]int{}
 		for _, e := range results {

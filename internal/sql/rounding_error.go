@@ -288,5 +288,5 @@ func (e *Expr) mended(result value.Value, row []value.Value, w *Warnings, m *Met
 func (e *Expr) exactRunOver(row []value.Value, m *Meter) (run exactRun, isAffordable bool) {
 	const stepWork = 1024
 	steps, raised := int(e.steps), roundedDecimal
-	return exactRun{row, &raised, m, e.approximate}, steps <= maxCheckedSteps && m.Spend(stepWork*(steps+len(e.Args))*(1+steps/8))
+	return exactRun{row: row, w: &raised, m: m, approximate: e.approximate}, steps <= maxCheckedSteps && m.Spend(stepWork*(steps+len(e.Args))*(1+steps/8))
 }

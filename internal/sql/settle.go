@@ -239,6 +239,9 @@ func (s *settler) provenanceOf(e *Expr) provenance {
 	case *Agg:
 		a = source
 	}
+	if a != nil && a.Filter != nil {
+		s.visit(a.Filter) // What it decides on must be known before its subquery is planned.
+	}
 	if a == nil || a.Arg == nil {
 		return e.provenance
 	}
@@ -435,10 +438,11 @@ func (e *Expr) evalSettled(row []value.Value, w *Warnings, m *Meter) value.Value
 	}
 	run, isAffordable := e.exactRunOver(row, m)
 	inFloats := v
+	run.hasExtremes = e.hasExtremes(row)
 	if isAffordable {
 		v = e.fit(run.value(x).kept())
 	}
-	if (e.approximate || !isAffordable) && v.IsNumber() {
+	if (e.approximate && !run.hasExtremes || !isAffordable) && v.IsNumber() {
 		s := estimator{row: row, m: m, approximate: e.approximate}
 		slack := s.of(x).slack
 		*w |= e.Warn.when(s.tooFewDigits)
@@ -632,6 +636,9 @@ func (s *estimator) arithmetic(e *Expr) estimate {
 }
 
 func (r exactRun) approximateValue(e *Expr) exactValue {
+	if r.hasExtremes {
+		return r.scaledExtreme(e)
+	}
 	v := e.eval(r.row, r.w, r.m)
 	if !v.IsNumber() || e.isDoubleIn(r.row) {
 		return exactValue{other: v}
@@ -683,6 +690,8 @@ func init() {
 		d := args[0].Declared
 		if d.Kind != Numeric {
 			d = Declared{Kind: NumericOrFloat}
+		} else if d.Scale == 0 && provenance(args[1].Value.Int()).has(coarse) {
+			d = numeric(ScaleUnknown) // Its float64 is whole, which the number need not be.
 		}
 		same := &function{params: takes(tNumber, tNumber), result: tNumber, eval: func(v, _, _ value.Value) value.Value { return v }}
 		return t.intern(Expr{Op: OpCall, Name: RoundedNumber, Type: tNumber, Declared: d, Args: args, fn: same})

@@ -216,6 +216,9 @@ func (s *estimator) leastStep(e *Expr, ofTotals bool) (x, step float64) {
 	}
 	v := s.eval(e)
 	switch {
+	case e.passesOnDigits() && (e.isCall("round") || e.isCall("trunc")) && len(e.Args) > 1 && v.IsNumber():
+		_, step = s.leastStep(e.Args[0], ofTotals)
+		step = max(step, math.Pow(10, -s.eval(e.Args[1]).Float()))
 	case e.passesOnDigits() && (e.passesOnExactly() || e.isCall("abs") || e.isCall("as_number")):
 		for _, arg := range e.Args {
 			if _, of := s.leastStep(arg, ofTotals); of < step {
@@ -262,8 +265,8 @@ func (e *Expr) Key(v value.Value) value.Value {
 	return simpleFraction(v, math.Abs(v.Float())*approximateError)
 }
 
-// MissesByRounding reports whether limit, which is e's value from moved by some offset, may differ from its value other only by rounding.
-func (e *Expr) MissesByRounding(from, limit, other value.Value) bool {
+// missesByRounding reports whether limit, which is e's value from moved by some offset, may differ from its value other only by rounding.
+func (e *Expr) missesByRounding(from, limit, other value.Value) bool {
 	if !e.MayBeDecimal() || !other.IsNumber() || !limit.IsNumber() || limit == from || e.Key(limit) == e.Key(other) {
 		return false
 	}

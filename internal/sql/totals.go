@@ -128,13 +128,17 @@ func (e *Expr) mayRecur() bool {
 		return e.Declared.mayHaveFraction() && e.recurring
 	case !e.passesOnDigits() || e.cutsDigits():
 		return false
-	case e.arithmeticOp() == OpDiv:
-		// A quotient by a divisor of a small power of ten, such as 4 or 1e9, has few more digits than its dividend.
-		if by := e.Args[1].Value.Float(); by == 0 || math.Mod(1e12, by) != 0 {
-			return true
-		}
 	}
-	return slices.ContainsFunc(e.Args, (*Expr).mayRecur)
+	return e.dividesEndlessly() || slices.ContainsFunc(e.Args, (*Expr).mayRecur)
+}
+
+// dividesEndlessly reports whether e is a quotient that may recur. One by a divisor of a small power of ten, such as 4 or 1e9, has few more digits than its dividend.
+func (e *Expr) dividesEndlessly() bool {
+	if e.arithmeticOp() != OpDiv {
+		return false
+	}
+	by := e.Args[1].Value.Float()
+	return by == 0 || math.Mod(1e12, by) != 0
 }
 
 // doubtZeros is for a number that something above its scan decides on, where no mark of recurrence reaches.

@@ -49,6 +49,22 @@ func testHeartbeats(t *testing.T, pair *Pair) {
 	check("SELECT id FROM beats WHERE ns / 1e9 > (SELECT max(ns) / 1e9 - 60 FROM beats)", false)
 	check("SELECT id FROM beats WHERE ns / 1e9 >= (SELECT max(ns) / 1e9 FROM beats WHERE g = 0)", true)
 	check("SELECT id FROM beats WHERE 1799020800.5 + g < (SELECT max(ns) / 1e9 FROM beats WHERE g = 0)", true)
+	// TF1. The second statement's scan is written like the first one's, and was given its cached result.
+	for _, seconds := range []string{"ns::numeric / 1000000000", "ns / 1e9"} {
+		for range 3 {
+			check("SELECT id FROM beats WHERE g = 2 AND ns < (SELECT max(x) * 1e9 FROM (SELECT "+seconds+" AS x FROM beats WHERE g = 0 LIMIT 9) t)", true)
+		}
+	}
+	// TF2.
+	const firstRows = "SELECT count(*) FROM (SELECT ns FROM beats WHERE g = 0 LIMIT 9) t "
+	check(firstRows+"JOIN (VALUES (1799020800.5)) v (k) ON ns / 1e9 = k", true)
+	check(firstRows+"WHERE ns / 1e9 IN (SELECT 1799020800.5)", true)
+	check(firstRows+"JOIN (VALUES (1799020800.5)) v (k) ON round(ns / 1e9, 6) = k", false)
+	for _, over := range []string{"", " OVER ()"} {
+		const latest = " FROM (SELECT max(ns) OVER () / 1e9 AS x FROM beats WHERE g = 0) t"
+		check("SELECT count(*) FILTER (WHERE x > 1799020800.5)"+over+latest, true)
+		check("SELECT count(*) FILTER (WHERE x > 1799020800.4)"+over+latest, false)
+	}
 	check("SELECT g FROM beats WHERE g > 3 GROUP BY g HAVING avg(ns * 0.000000001) < 1799020750.7", false)
 	check("SELECT avg(ns * 0.000000001) > 1799020800.5 FROM beats WHERE id = 0", true)
 	check("SELECT g FROM beats GROUP BY g HAVING max(ns / 1e9) > min(ns / 1e9) + 60", false)

@@ -28,6 +28,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("ties of floats and of integers", func(t *testing.T) { testTiesOfFloatsAndOfIntegers(t, pair) })
 	t.Run("totals that cancel and keys that tie", func(t *testing.T) { testTies(t, pair) })
 	t.Run("heartbeats", func(t *testing.T) { testHeartbeats(t, pair) })
+	t.Run("last digits", func(t *testing.T) { testLastDigits(t, pair) })
 	t.Run("generated deletes", func(t *testing.T) { testGeneratedDeletes(t, pair, random{rand.New(rand.NewPCG(*seed, 2))}) })
 	t.Run("session zones", func(t *testing.T) { testSessionZones(t, pair, random{rand.New(rand.NewPCG(*seed, 3))}) })
 	t.Run("repeated", func(t *testing.T) { testRepeated(t, pair, random{rand.New(rand.NewPCG(*seed, 1))}) })
