@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
@@ -57,6 +58,8 @@ type sender struct {
 	said        []notify.Message
 	saidBytes   int64
 	mayRemember bool
+	// lists is whether an Alertmanager listed its alerts when it was last asked.
+	lists atomic.Bool
 }
 
 // hasWork reports whether a target needs a sender.
@@ -335,14 +338,14 @@ func (s *sender) repeat(rule *shard.Rule) time.Duration {
 		return minBackoff
 	}
 	if r.changedLately(rule) {
-		q := shard.AskRule{ID: r.id, After: max(rule.HistoryAfter, rule.Seq-min(rule.Seq, shard.HistoryLength)), Limit: shard.HistoryLength}
+		q := shard.AskRule{ID: r.id, After: beforeRepeats(rule), Limit: shard.HistoryLength}
 		if r.read(s.ctx, &q) == nil && q.Rule != nil {
 			if q.Rule.Seq != rule.Seq {
 				return 0 // The new changes go first.
 			}
-			ends := notify.RecentEnds(rule, notify.Messages(rule, q.Changes), e.clock.now())
-			messages = append(messages, ends...)
-			s.remember(ends, true)
+			history := notify.Messages(rule, q.Changes)
+			messages = append(messages, notify.RecentEnds(rule, history, e.clock.now())...)
+			s.rememberHistory(rule, history, e.clock.now())
 		}
 	}
 	if len(messages) == 0 {

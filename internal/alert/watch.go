@@ -71,9 +71,12 @@ func (s *sender) watch() {
 		case target.WatchUntil == 0:
 		case target.WatchUntil <= passed:
 			_, _ = s.recordWatch(passed, true) // the next round tries again
-		case s.endStrays(rule) != nil && s.ctx.Err() == nil:
+		case s.endStrays(rule) == nil:
+			s.lists.Store(true)
+		case s.ctx.Err() == nil:
+			s.lists.Store(false)
 			e.metrics.deliveries.WithLabelValues(s.address.Type, "unchecked").Inc()
-			if target.OnlyWatched() {
+			if target.OnlyWatched() || !target.Removed {
 				s.repeatEnds()
 			}
 		}
@@ -147,26 +150,67 @@ func (s *sender) remember(messages []notify.Message, replace bool) {
 	}
 }
 
-// repeatEnds is the most that can be done for a removed target that does not list its alerts: the log has none of its ends.
-// It does nothing if the rule has an Alertmanager among its targets. That may be this one under
+// remembered returns the ends that the sender still has, oldest first. The caller may change the slice.
+func (s *sender) remembered() []notify.Message {
+	s.remember(nil, false) // the rule may have come to ask for erasure
+	s.runner.mu.Lock()
+	defer s.runner.mu.Unlock()
+	return slices.Clone(s.said)
+}
+
+// rememberHistory takes the ends from a rule's history. Older ones are kept too, unless the target
+// lists its alerts, or they could take the room that other rules need for their latest.
+func (s *sender) rememberHistory(rule *shard.Rule, history []notify.Message, now logtypes.Time) {
+	if !s.lists.Load() && s.runner.directory.evaluator.remembered.Load() < maxRememberedNodeBytes/2 {
+		history = append(s.remembered(), history...)
+	}
+	ends := notify.RecentEnds(rule, history, now)
+	slices.Reverse(ends)
+	s.remember(ends, true)
+}
+
+// beforeRepeats returns the last change that is too old for sender.repeat to read.
+func beforeRepeats(rule *shard.Rule) uint64 {
+	return max(rule.HistoryAfter, rule.Seq-min(rule.Seq, shard.HistoryLength))
+}
+
+// repeatEnds is the most that can be done for a target that does not list its alerts. It sends the ends that sender.repeat
+// does not, in a call of their own: a proxy that refuses so many must not make what fires lapse.
+//
+// A removed target gets nothing if the rule has an Alertmanager among its targets. That may be this one under
 // another address, and only its own sender can keep an end from overtaking the next firing.
 func (s *sender) repeatEnds() {
-	r, e := s.runner, s.runner.directory.evaluator
-	s.remember(nil, false) // the rule may have come to ask for erasure
-	r.mu.Lock()
-	said := s.said
-	r.mu.Unlock()
+	e := s.runner.directory.evaluator
 	ctx, cancel := context.WithTimeout(s.ctx, minTryTimeout)
 	defer cancel()
-	if len(said) == 0 || s.takeTurn(ctx) != nil {
+	if len(s.endsToRepeat(ctx, s.runner.recorded())) == 0 || s.takeTurn(ctx) != nil {
 		return
 	}
 	defer s.endTurn()
 	rule, err := s.readRule(ctx)
-	if err != nil || slices.ContainsFunc(rule.Targets, func(t shard.Target) bool { return t.Type == notify.Alertmanager && !t.Removed }) {
+	if err != nil {
 		return
 	}
-	if ends := notify.RecentEnds(rule, said, e.clock.now()); len(ends) > 0 {
+	if ends := s.endsToRepeat(ctx, rule); len(ends) > 0 {
 		_ = e.cfg.Notifier.Send(ctx, s.address, ends, e.clock.now().Std()) // the next round tries again
 	}
+}
+
+func (s *sender) endsToRepeat(ctx context.Context, rule *shard.Rule) []notify.Message {
+	target, listed := findTarget(rule, s.address)
+	ends := s.remembered()
+	switch {
+	case !listed:
+		return nil
+	case !target.Removed:
+		ends = slices.DeleteFunc(ends, func(m notify.Message) bool { return m.Seq > beforeRepeats(rule) })
+	case slices.ContainsFunc(rule.Targets, func(t shard.Target) bool { return t.Type == notify.Alertmanager && !t.Removed }):
+		return nil
+	case target.Until > beforeRepeats(rule): // It is told of no change from after its removal.
+		q := shard.AskRule{ID: rule.ID, After: beforeRepeats(rule), Limit: target.Until - beforeRepeats(rule)}
+		if s.runner.read(ctx, &q) == nil && q.Rule != nil && q.Rule.Seq == rule.Seq {
+			ends = append(ends, notify.Messages(rule, q.Changes)...)
+		}
+	}
+	return notify.RecentEnds(rule, ends, s.runner.directory.evaluator.clock.now())
 }
