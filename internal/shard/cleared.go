@@ -75,6 +75,9 @@ func (m *Machine) noteCleared(r *Cleared) Outcome {
 	}
 	all := s.searches()
 	all.Add(Erasures{Searched: true, Cleared: r.Blobs})
+	if m.sparesByDataset() {
+		all.Cleared = s.cleared.withUnconcerned(r, all.Cleared)
+	}
 	s.cleared.Blobs = all.Cleared
 	for id, through := range r.Through {
 		put(&s.cleared.Through, id, max(s.cleared.Through[id], through))
@@ -83,6 +86,27 @@ func (m *Machine) noteCleared(r *Cleared) Outcome {
 		s.end()
 	}
 	return Applied
+}
+
+// withUnconcerned takes the blocks that both the earlier searches and the next one have cleared. It adds those
+// that only one side has cleared, if their names say that all of their dataset's deletes are on that side.
+// The other may have missed them, as when the store was away, but had no reason to look at them.
+func (r *Cleared) withUnconcerned(next *Cleared, both []BlobID) []BlobID {
+	blobs := slices.Concat(both, r.ownedOnlyHere(next), next.ownedOnlyHere(r))
+	slices.SortFunc(blobs, compareBlobs)
+	blobs = slices.Compact(blobs)
+	return blobs[:min(len(blobs), MaxCleared)]
+}
+
+func (r *Cleared) ownedOnlyHere(other *Cleared) []BlobID {
+	owners := map[Owner]bool{}
+	for id := range r.Through {
+		owners[OwnerOf(id)] = true
+	}
+	for id := range other.Through {
+		delete(owners, OwnerOf(id))
+	}
+	return without(r.Blobs, func(b BlobID) bool { return !owners[b.Owner()] })
 }
 
 // end is for an erasure that no search can narrow.
