@@ -108,14 +108,14 @@ func EraOf(t logtypes.Time) Era { return Era(max(0, t) / logtypes.Time(time.Seco
 // BlobID names a block or a checkpoint within a shard.
 type BlobID struct {
 	Era    Era
-	Unique [12]byte // random, but for an Owner
+	Unique [12]byte // random, but for an Owner and the writer's serial number
 }
 
 // Owner is a 28-bit hash of a dataset's name, which the names of its blocks carry. It is all that tells whose
 // a block is once the record that added it has been lost (see spare.go). Blobs that are not blocks have zero.
 //
 // Earlier builds left those bits random. So they count only where they equal the Owner of a dataset that is known.
-// The 56 or more bits that stay random keep apart the names of one dataset in one shard and one second.
+// The 56 or more other bits keep apart the names of one dataset in one shard and one second.
 type Owner uint32
 
 const ownerBits = 1<<28 - 1

@@ -56,6 +56,8 @@ type Client struct {
 	Config
 	lastStamp atomic.Pointer[seenStamp]
 	keyWatch  keyWatch
+	// serial numbers the blobs that this client names, from a random start.
+	serial atomic.Uint32
 
 	mu       sync.Mutex
 	known    map[shard.DatasetID]*knowledge
@@ -76,7 +78,11 @@ func New(cfg Config) *Client {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	return &Client{Config: cfg, known: map[shard.DatasetID]*knowledge{}, accounts: map[shard.TenantID]*account{}}
+	c := &Client{Config: cfg, known: map[shard.DatasetID]*knowledge{}, accounts: map[shard.TenantID]*account{}}
+	var start [4]byte
+	rand.Read(start[:])
+	c.serial.Store(binary.BigEndian.Uint32(start[:]))
+	return c
 }
 
 // Result is a committed record's verdict.
@@ -169,6 +175,8 @@ func (c *Client) NewBlob(ctx context.Context, s logtypes.Shard, lead time.Durati
 	}
 	b := shard.BlobID{Era: shard.EraOf(now.Add(lead))}
 	rand.Read(b.Unique[:])
+	// Two blobs under one name would lose one. Most that share an era and an Owner come from one node, so those are not left to chance.
+	binary.BigEndian.PutUint32(b.Unique[6:], c.serial.Add(1))
 	if store, ok := c.Blobs.(blob.Advisor); ok {
 		end := b.Unique[len(b.Unique)-2:]
 		binary.BigEndian.PutUint16(end, uint16(end[0])>>4<<12|store.Advise(s))
