@@ -89,10 +89,12 @@ func TellArrival(out *http.Request, sameMachine bool) *http.Request {
 		}
 		timed := conn.(*timedConn)
 		heard := *timed.heardAt.Load()
-		// In this order, a stall in between only makes the request older.
-		open := clock.Age(heard)
+		// In this order, a stall in between only makes the request older. Too great an age of the
+		// connection would make it younger, so that is not by the wall clock, which may have been set forward.
+		open := time.Since(heard)
 		out.Header.Set(sinceOpenHeader, strconv.FormatInt((open-clock.Age(earliest)).Milliseconds(), 10))
-		if open > maxOpen || heard.Sub(timed.dialedAt) > slowHandshake {
+		// If the wall clock says more, the machine may have slept, and all later requests would look too old by that.
+		if open > maxOpen || heard.Sub(timed.dialedAt) > slowHandshake || clock.Age(heard)-open > slowHandshake {
 			out.Header.Set("Connection", "close")
 		}
 	}
