@@ -32,6 +32,8 @@ const (
 	stuckForward, shunFor = 5 * time.Second, 30 * time.Second
 	// GathererPatience is the DeadAfter for Config.PatientPeers. It is what a proxy allows a silent ingest node.
 	GathererPatience = 8 * time.Second
+	// A gatherer gets that patience only if it has answered within heardLately.
+	heardLately = 2 * time.Second
 	// codeDeclined means that the gatherer saved nothing, and never will.
 	codeDeclined = rpc.CodeUser
 )
@@ -78,6 +80,16 @@ func (n *Node) peersFor(b *batch) *rpc.Pool {
 	return cmp.Or(n.cfg.PatientPeers, n.cfg.Peers)
 }
 
+// isAwake reports whether a gatherer has answered lately, and asks it if not. A node learns of a pause only by
+// a call of its own, so without this each of a sender's tries could wait in vain, on one node after another.
+func (n *Node) isAwake(ctx context.Context, addr string) bool {
+	if at, ok := n.heard.Load(addr); ok && time.Since(at.(time.Time)) < heardLately {
+		return true
+	}
+	_, err := n.cfg.Peers.Call(ctx, addr, methodReportUse, encodeUse(n.cfg.Name, nil))
+	return err == nil
+}
+
 // shun leaves a gatherer alone for a while. Its connection may be good while it can't reach the
 // storage nodes, and every retry of a batch, through any node, would then fail in the same way.
 // Any number may be shunned at once, since this node can always save a batch itself.
@@ -92,12 +104,17 @@ func (n *Node) isShunned(addr string) bool {
 // So every refusal is this node's own.
 func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, error) {
 	b.forwarded = true
+	peers := n.peersFor(b)
+	if peers != n.cfg.Peers && !n.isAwake(ctx, addr) {
+		return n.save(ctx, b)
+	}
 	end := n.slowGatherers.Watch(addr, n.cfg.Linger+slowForward, n.metrics.ejections.Inc)
 	began, stuck := time.Now(), time.AfterFunc(n.cfg.Linger+stuckForward, func() { n.shun(addr) })
-	reply, err := n.peersFor(b).Call(ctx, addr, methodForward, b.appendHead(nil), b.sent.data)
+	reply, err := peers.Call(ctx, addr, methodForward, b.appendHead(nil), b.sent.data)
 	stuck.Stop()
 	end(err == nil)
 	if err == nil {
+		n.heard.Store(addr, time.Now())
 		r := wire.NewReader(reply)
 		receipt := Receipt{Events: int(r.Uvarint()), Shard: logtypes.Shard(r.Uvarint32()), Position: logtypes.Position(r.Uvarint()), Duplicate: r.Bool()}
 		n.metrics.forwarded.Inc()

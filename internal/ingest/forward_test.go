@@ -156,6 +156,45 @@ func TestABatchThatCouldOnlyFailWaitsForAStalledGatherer(t *testing.T) {
 	}
 }
 
+// mutedConn sends nothing once it is muted.
+type mutedConn struct {
+	net.Conn
+	muted *atomic.Bool
+}
+
+func (c mutedConn) Write(p []byte) (int, error) {
+	if c.muted.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+// TK2: the gatherer fell silent while this node had nothing for it. Each of a sender's tries may meet another such node.
+func TestNoBatchWaitsLongForAGathererThatWasSilentBeforeItCame(t *testing.T) {
+	c := newCluster(t)
+	var muted atomic.Bool
+	_, _, other := c.pair(func(cfg *Config, transport rpc.Config) {
+		transport.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return mutedConn{conn, &muted}, err
+		}
+		transport.DeadAfter = 250 * time.Millisecond
+		cfg.Peers = rpc.NewPool(transport)
+		t.Cleanup(cfg.Peers.Close)
+		transport.DeadAfter = time.Hour
+		cfg.PatientPeers = rpc.NewPool(transport)
+		t.Cleanup(cfg.PatientPeers.Close)
+	})
+	_, err := other.Ingest(t.Context(), acme, one("before"))
+	c.must(err)
+	time.Sleep(2 * time.Second)
+	muted.Store(true)
+	receipt, err := other.Ingest(t.Context(), acme, one("after"))
+	if spots, _ := c.saved(); err != nil || receipt.Duplicate || len(spots["after"]) != 1 {
+		t.Errorf("got %+v, %v, and it is saved at %v", receipt, err, spots["after"])
+	}
+}
+
 func lastArrival(n *Node) (last time.Time) {
 	n.batcher.mu.Lock()
 	defer n.batcher.mu.Unlock()

@@ -155,6 +155,7 @@ type Node struct {
 	gatherers     atomic.Pointer[place.Table]
 	slowGatherers *outlier.Detector
 	shunned       sync.Map // from a gatherer's address to the time until which it is passed over
+	heard         sync.Map // from a gatherer's address to when it last saved a batch for this node
 	// peers are the other ingest nodes.
 	peers atomic.Pointer[[]place.Node]
 }
