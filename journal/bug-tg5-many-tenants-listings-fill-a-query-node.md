@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: security
-- Test: `TestManyTenantsLongListingsFitANode` and `TestStraysAreEndedWhileOthersHaveEveryPlace` in internal/alert/notify
+- Test: `TestManyTenantsLongListingsFitANode`, `TestManyTenantsShorterListingsFitANode` and `TestStraysAreEndedWhileOthersHaveEveryPlace` in internal/alert/notify
 - Cost: While hostile receivers have all of a node's places, stray alerts are ended 64 KiB at a time, and a reading stops at any one alert that is larger
 
 **How it showed.** In an attack on [SJ2](bug-sj2-a-listing-filled-a-query-node.md)'s fix, on real processes. Receivers listed endless alerts of 9 MB, each mostly one string of bytes that are not UTF-8.

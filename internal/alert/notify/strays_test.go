@@ -180,6 +180,39 @@ func TestManyTenantsLongListingsFitANode(t *testing.T) {
 	}
 }
 
+// TG5. These alerts stop short of making a listing long, so no tenant's turns bound them.
+func TestManyTenantsShorterListingsFitANode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := `[{"generatorURL":"` + strings.Repeat("x", longListingBytes*3/4)
+		c := NewClient(new(Policy))
+		c.http.Transport = hanging(start)
+		var reading atomic.Int64
+		for i := range 10 * maxReadsPerTenant {
+			reading.Add(1)
+			go func() {
+				defer reading.Add(-1)
+				rule := &shard.Rule{ID: shard.RuleID{Tenant: shard.TenantID(1 + i/maxReadsPerTenant), Name: "r"}}
+				_ = c.EndStrays(t.Context(), shard.Address{URL: fmt.Sprint("http://", i)}, rule, time.Now(), nil)
+			}()
+		}
+		synctest.Wait()
+		if held := reading.Load() * int64(len(start)); held == 0 || held > 64<<20 {
+			t.Errorf("%d MiB of unfinished alerts are held at once", held>>20)
+		}
+	})
+}
+
+// hanging is a receiver that sends its text, and then says no more.
+type hanging string
+
+func (h hanging) RoundTrip(request *http.Request) (*http.Response, error) {
+	rest := readerFunc(func([]byte) (int, error) {
+		<-request.Context().Done()
+		return 0, request.Context().Err()
+	})
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(io.MultiReader(strings.NewReader(string(h)), rest))}, nil
+}
+
 // TG5.
 func TestStraysAreEndedWhileOthersHaveEveryPlace(t *testing.T) {
 	rule, c := &shard.Rule{ID: shard.RuleID{Tenant: 1, Name: "r"}}, NewClient(new(Policy))
