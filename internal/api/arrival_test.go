@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // beforeAStep returns what time.Now would have returned if the wall clock had since been set forward.
@@ -43,4 +44,17 @@ func TestAStepOfTheProxysClockMakesNoRequestYounger(t *testing.T) {
 	if out.Header.Get("Connection") != "close" {
 		t.Error("the connection is kept, although its age is in doubt")
 	}
+}
+
+// TK1. To a process, its machine's sleep looks like a step of the wall clock.
+func TestASleepOfTheNodesMachineMakesNoRequestYounger(t *testing.T) {
+	isolate.ExpectFailure(t, "TK1", isolate.Limits{}, func(t *testing.T) {
+		const slept = time.Hour // far more than this test can be held up for
+		ctx := context.WithValue(t.Context(), acceptedKey{}, beforeAStep(t, slept))
+		r := httptest.NewRequestWithContext(ctx, http.MethodDelete, "/v1/datasets/d", nil)
+		r.Header.Set(sinceOpenHeader, "0")
+		if held := heldFor(r); held < slept {
+			t.Errorf("a request that came as the connection opened, before the sleep, is taken to have waited %v", held)
+		}
+	})
 }
