@@ -11,4 +11,4 @@ Its repeat got 429, 16 batches were acknowledged, and the paused try woke and to
 **Cause.** The home gives a delete the widest span of the same deletes that may still be alive ([NW3](bug-nw3-repeat-misses-shards-that-left.md)). One that inherited a span did not renew the memory of it, or record its own.
 So that ended with the older delete's life, and a repeat then found no copies to void, or too few.
 
-**Fix.** `rememberKeyless` records the span that it returns, for that delete's life.
+**Fix.** `rememberKeyless` records the span that it returns, for that delete's life. It does so only for a record that asks for it: see [TN1](bug-tn1-old-deletes-replayed-to-another-span.md).

@@ -156,8 +156,11 @@ func (m *Machine) rememberKeyless(r *Delete, span uint32) uint32 {
 	// own copies then go as far, so that span must be remembered for its life too.
 	target = spanName(target)
 	widest := m.calls[target]
-	if widest.until >= m.catalog.Time {
-		span = max(span, uint32(widest.content))
+	if widest.until >= m.catalog.Time && widest.content > uint64(span) {
+		span = uint32(widest.content)
+		if !r.RenewsSpan {
+			return span
+		}
 	}
 	if span > 1 {
 		m.putCall(target, callMemory{until: max(widest.until, last.until), content: uint64(span)})

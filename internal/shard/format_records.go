@@ -250,7 +250,8 @@ func (r *Delete) code(c *codec) {
 		section{tagDrop, r.DropVersion != 0, func(c *codec) { number(c, &r.DropVersion) }},
 		r.Call.seenSection(), section{tagLastDrop, r.LastDrop != 0, func(c *codec) { number(c, &r.LastDrop) }},
 		flagSection(tagWholeHash, &r.WholeHash), flagSection(tagByKey, &r.ByKey),
-		section{tagUnlessAfter, r.UnlessAfter != 0, func(c *codec) { number(c, &r.UnlessAfter) }}, timeSection(tagSetbacks, &r.UnlessResumed))
+		section{tagUnlessAfter, r.UnlessAfter != 0, func(c *codec) { number(c, &r.UnlessAfter) }}, timeSection(tagSetbacks, &r.UnlessResumed),
+		flagSection(tagRenewsSpan, &r.RenewsSpan))
 }
 
 func (m *Meaning) section() section { return section{tagMeaning, m.Dialect != 0, m.code} }

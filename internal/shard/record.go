@@ -105,6 +105,9 @@ type Delete struct {
 	// UnlessResumed, if set, says that the shard may have lost an earlier try in a setback at or after that time. If
 	// it has taken a batch of the dataset since such a setback, and does not know the delete, that is Stale: see setbacks.go.
 	UnlessResumed logtypes.Time
+	// RenewsSpan has the home shard remember a span that the delete inherits for the delete's own life: see
+	// rememberKeyless. Only earlier builds left it out of a delete without a key.
+	RenewsSpan bool
 }
 
 // Expire applies retention. It carries neither a time nor a period: both come

@@ -92,6 +92,9 @@ const (
 // tagByDataset is for Spare.ByDataset.
 const tagByDataset tag = 70
 
+// tagRenewsSpan is for Delete.RenewsSpan.
+const tagRenewsSpan tag = 71
+
 // sections codes those that are present, each behind its tag. They must be listed
 // by rising tag, and nothing may follow them.
 func (c *codec) sections(all ...section) {

@@ -47,7 +47,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 		return nil, err
 	}
 	record.Call = shard.NewCall(date, id.Tenant, "delete", id.Name+" "+d.Where, "", "")
-	record.Call.Independent = d.Key != ""
+	record.Call.Independent, record.RenewsSpan = d.Key != "", d.Key == ""
 	if d.Key == "" {
 		rand.Read(record.Key[:]) // the log may order this one call twice
 	} else if first, known, err := c.recall(ctx, c.Layout.Home(id), &record); known || err != nil {
