@@ -1,10 +1,9 @@
 # TD1: A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice
 
-- Status: partly fixed
+- Status: fixed
 - Kind: wrong answer
-- Test: `TestANodeThatCannotHoldARequestLooksForOtherTries` in internal/api/elastic. `TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries` there is expected to fail
-- Cost: A node reads a `_bulk` to its end before it says that it has no memory for it, and writes a record for each index. It says 503 instead if it can't, or if a node with more memory has saved any of the request
-- Known issue: With ingest nodes of unequal memory, the repeat of a `_bulk` can get 413 from a small node although a larger one has saved it, or is about to. A shipper that then splits it counts its events twice. This is left only where the small node can't even decompress the body piece by piece: it is one block of snappy that does not fit, or so large when compressed that no room is left for the decompressor. Give all ingest nodes the same memory, or keep requests to a few MiB.
+- Test: `TestANodeThatCannotHoldARequestLooksForOtherTries`, `TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries` and `TestANodeThatCannotSkimARequestDoesNotCallItTooLarge` in internal/api/elastic. `TestABlockOfSnappyIsReadThroughAWindow` and `TestTheEdgeOfSnappysWindow` in internal/api/intake
+- Cost: A node reads a `_bulk` to its end before it says that it has no memory for it, and writes a record for each index. It says 503 instead if it can't, or if a node with more memory has saved any of the request. A request that it can't even skim gets 503 at every try, also where all nodes are alike, until its sender makes it smaller: a block of snappy that does not fit and refers back more than 64 KiB, or a body that leaves no room for the decompressor
 
 **How it showed.** It was left over from [SS4](bug-ss4-too-large-request-voided-no-other-try.md), and then shown on fake logs, both with a first try that was saved and with one that was held up.
 
@@ -12,7 +11,9 @@
 
 **Fix.** That node skims the body as a stream, for its hash and its indexes alone (`internal/api/elastic/unheld.go`). It voids the tries that are under way in each index, and says 413 only if none has been saved.
 
-**What is left.** A block of snappy may refer to any of its earlier bytes, so it can't be decoded in less than its size. To answer 503 there would stop a shipper for good in a cluster whose nodes are all alike, where 413 is true.
+**A body that can't be skimmed.** A block of snappy may refer to any of its earlier bytes. The reference encoder and its ports stay within 64 KiB, so a block is skimmed through a window of that size (`internal/api/intake/snappy.go`).
+Some encoders go further, such as klauspost/compress. And a node may have no room for a decompressor, which for zstd takes 8 MiB. Such a node has not looked for other tries, so it says 503, which claims nothing.
+That holds up a shipper which no node has room for, although 413 would be true there. But a node can't know what memory the others have, or had at the first try.
 
 **Other refusals of a batch** were reviewed with it, and left as they are. A 4xx says that *this* try changed nothing, and an earlier one whose outcome is unknown may still be saved.
 

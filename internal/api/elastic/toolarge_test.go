@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -22,7 +25,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // ingestFunc is a node whose Ingest is replaced.
@@ -69,6 +71,11 @@ func TestARequestThatIsTooLargeVoidsTheTryThatIsUnderWay(t *testing.T) {
 // wantHalvesToCountOnce sends a request to a node that can hold it, and to one that has only so many bytes
 // for it. The first try is saved before the repeat comes, or is held up until that has been answered.
 func wantHalvesToCountOnce(t *testing.T, requestBytes int64, encoding string) {
+	tryOnBothNodes(t, requestBytes, encoding, true)
+}
+
+// tryOnBothNodes is wantHalvesToCountOnce, but a node that can't skim the request must leave the first try alone, and say 503.
+func tryOnBothNodes(t *testing.T, requestBytes int64, encoding string, canSkim bool) {
 	body := strings.Repeat(`{"index":{"_index":"d"}}`+"\n"+`{"id":1}`+"\n", 15_000) +
 		"\n" + `{"delete":{}}` + "\r\n" + `{"index":{"_index":"d"}}` + "\n" + `{"id":1,"text":"` + strings.Repeat("x", 3*maxActionBytes) + `"}` + "\n" +
 		`{"create":{"_index":"e"}}` + "\n" + `{"id":2}`
@@ -87,11 +94,11 @@ func wantHalvesToCountOnce(t *testing.T, requestBytes int64, encoding string) {
 			}()
 			time.Sleep(3 * time.Second)
 			r := httptest.NewRequest("POST", "/_bulk", bytes.NewReader(encoded(body, encoding))).WithContext(clocktest.Arrive(t.Context(), ""))
-			r.Header.Set("Content-Encoding", encoding)
+			r.Header.Set("Content-Encoding", strings.TrimPrefix(encoding, "reference "))
 			_, answer := Bulk(intake.New(small, 64<<20, memory.NewCeiling(requestBytes), nil), r, ingest.Tenant{ID: 1}, quota.Limits{})
 			close(release)
 			err, saved := <-first, len(f.saved())
-			if held && (!apierr.Is(answer, apierr.TooLarge) || saved > 0) || !held && (!apierr.Is(answer, apierr.Unavailable) || saved != 2) {
+			if voids := held && canSkim; voids && (!apierr.Is(answer, apierr.TooLarge) || saved > 0) || !voids && (!apierr.Is(answer, apierr.Unavailable) || saved != 2) {
 				t.Errorf("%d bytes, %s, held: %v. The repeat got %v, the first try %v, and %d ids are saved", requestBytes, encoding, held, answer, err, saved)
 			}
 		})
@@ -104,6 +111,16 @@ func encoded(body, encoding string) []byte {
 	switch encoding {
 	case "snappy":
 		return snappy.Encode(nil, []byte(body))
+	case "reference snappy": // which encodes each 64 KiB on its own
+		block := binary.AppendUvarint(nil, uint64(len(body)))
+		for part := range slices.Chunk([]byte(body), 64<<10) {
+			elements := snappy.Encode(nil, part)
+			_, header := binary.Uvarint(elements)
+			block = append(block, elements[header:]...)
+		}
+		return block
+	case "zstd":
+		w, _ = zstd.NewWriter(&out, zstd.WithEncoderConcurrency(1)) // the option is valid
 	case "x-snappy-framed":
 		w = snappy.NewBufferedWriter(&out)
 	case "gzip":
@@ -127,7 +144,15 @@ func TestANodeThatCannotHoldARequestLooksForOtherTries(t *testing.T) {
 }
 
 func TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries(t *testing.T) {
-	isolate.ExpectFailure(t, "TD1", isolate.Limits{}, func(t *testing.T) { wantHalvesToCountOnce(t, 400<<10, "snappy") })
+	wantHalvesToCountOnce(t, 400<<10, "reference snappy")
+}
+
+// TD1. The block of snappy refers back beyond the window, or there is no room for the decompressor.
+func TestANodeThatCannotSkimARequestDoesNotCallItTooLarge(t *testing.T) {
+	tryOnBothNodes(t, 400<<10, "snappy", false)
+	tryOnBothNodes(t, 400<<10, "zstd", false)
+	tryOnBothNodes(t, 100<<10, "gzip", false)
+	tryOnBothNodes(t, 100<<10, "reference snappy", false)
 }
 
 // SS5. A large batch is saved, and the log's reply is lost. Meanwhile other requests take the memory that it had been lent.

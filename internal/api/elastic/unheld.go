@@ -36,7 +36,7 @@ func (b *request) refuseUnheld(ctx context.Context, indexes map[string][]*item, 
 func (b *request) skim(r *http.Request, sent io.Reader, encoding string) (map[string][]*item, error) {
 	body, done, err := b.memory.Stream(io.LimitReader(sent, event.MaxBodyBytes+1), encoding)
 	if err != nil {
-		return nil, err
+		return nil, unskimmed(err)
 	}
 	defer done()
 	hash, key := intake.StartKey(intake.Elasticsearch, r.PathValue("dataset"), r)
@@ -46,7 +46,16 @@ func (b *request) skim(r *http.Request, sent io.Reader, encoding string) (map[st
 		return nil, intake.ErrTooLarge
 	}
 	b.key = key()
-	return indexes, err
+	return indexes, unskimmed(err)
+}
+
+// unskimmed keeps a node that can't even skim a request from saying 413, since it has not looked for other tries.
+func unskimmed(err error) error {
+	if !isUnheld(err) {
+		return err
+	}
+	return apierr.New(apierr.Unavailable, "this node has no room to decompress the request, and so can't tell whether another has saved it: "+
+		"send it again unchanged, to a node with more memory. To avoid this, send smaller requests, or compress them with gzip")
 }
 
 // indexesIn follows parse, but may also return indexes of a request that parse refuses.

@@ -77,7 +77,7 @@ func (h *Reservation) decompress(sent []byte, encoding string) ([]byte, error) {
 func isSnappy(encoding string) bool { return encoding == "snappy" || encoding == "x-snappy-framed" }
 
 // Stream is Decompress for a body that is not kept. Call done once it has been read.
-// A block of snappy can't be read so, since any of its bytes may refer to any earlier one.
+// It, or a read, fails with apierr.TooLarge if this node has no room to decompress the body even so.
 func (h *Reservation) Stream(sent io.Reader, encoding string) (body io.Reader, done func(), err error) {
 	encoding = strings.ToLower(encoding)
 	if encoding == "" || encoding == "identity" {
@@ -85,9 +85,14 @@ func (h *Reservation) Stream(sent io.Reader, encoding string) (body io.Reader, d
 	}
 	buffered := bufio.NewReader(sent)
 	if start, _ := buffered.Peek(len(snappyStream)); isSnappy(encoding) && string(start) != snappyStream {
-		return nil, nil, apierr.New(apierr.TooLarge, "the request would take more than this node's memory budget allows: send smaller batches")
+		if err := h.Grow(stateBytes); err != nil {
+			return nil, nil, err
+		}
+		done = func() {}
+		body, err = newSnappyBlockReader(buffered)
+	} else {
+		body, done, err = h.decompressor(buffered, encoding)
 	}
-	body, done, err = h.decompressor(buffered, encoding)
 	if err != nil {
 		return nil, nil, blameSender(err)
 	}
