@@ -2,7 +2,7 @@
 
 - Status: partly fixed
 - Kind: lost data
-- Test: `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail
+- Test: `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestTheRepeatOfADropSparesABatchThatOvertakesIt` are expected to fail
 - Cost: New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes
 - Known issue: After a restore, the repeat of a delete that was under way during the backup, or of any lost delete whose key is not a UUIDv7, takes matching events that were saved since the restore. So does any repeat of a delete or a drop if their batch's UUIDv7 is older than its own. After `recover --accept-loss` such repeats are refused. After either, a repeat is taken for a new call if its key is a UUIDv7 from a clock so far ahead that it dates from after the recovery, and a drop's repeat may take a first batch that arrives while it runs. A call without a key is always a new one. Repeat deletes and drops before senders resume, or narrow the condition by time.
 
@@ -48,7 +48,12 @@ D is the delete, and B a batch that is acknowledged after the recovery and befor
    - D was lost, and its sender's clock was ahead by the time that has passed since.
 5. *A call without a key* is likewise either new or lost. It is also the way out that every refusal above points to.
 6. *A drop and a first batch that races it.* A drop is one record in the home, and takes what reaches each shard until that has its delete. A batch that is the dataset's first since the recovery, and arrives between the question
-   and that, goes like any batch that races a drop. **This one could be mended, and that has not been tried.** Narrowing the dataset first would stop batches in all shards but the home. The home would have to judge the drop's delete
-   as it does any other, and so whoever finishes a drop would need a stored mark of the doubt, and a record that calls the drop off. No drop can be called off at present, and recoveries and restores rely on that.
+   and that, goes like any batch that races a drop. The two calls overlap, but that is no excuse: if the batch counts as first the repeat is to be refused, and otherwise the batch begins the next dataset. **This one can be mended.**
+   - *To refuse every doubtful drop* was not tried. It would end the replay in the old order (SJ1), and send operators to drops without a key, which spare nothing.
+   - *To narrow the dataset to one partition, and then ask again,* needs no new format. It was tried, and failed: the batch then goes to the home, and is taken if it comes between the last question and the drop's delete.
+   - *To have the home judge as well* was tried on top of that. The record that begins the drop carries the doubt in a new section of the settings, and is void if the home has taken a batch since, as with `Delete.UnlessResumed`.
+     From then until the drop's delete the home answers batches with `Busy`, on which `Save` settles the dataset and has them routed again. So no drop is ever called off.
+     That passed this case's test, and the rest of internal/writer and internal/shard. It was left out because it changes the stored format, and came too late to be checked against a loss or a restore in the middle of such a drop.
+     A drop that is refused at the second question also leaves the dataset with one partition.
 
 Calls that an earlier build made left no keys outside the home, and recoveries that it made are not listed.
