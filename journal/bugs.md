@@ -8,26 +8,26 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
-| [CK2](bug-ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail | New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). A few datasets refuse UUIDv7 keys too, for 5 minutes |
+| [CK2](bug-ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestTheRepeatOfADropSparesABatchThatOvertakesIt` are expected to fail | New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes |
 | [K3](bug-k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | partly fixed | 696b331 | `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard; expected to fail: `TestStampsNeverFollowAMajorityThatStaysWrong` in internal/log/sim | After all log nodes' machines were restarted together, expiry can be late for as long as they were off or idle, and for 10 minutes at most |
-| [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard; `TestGivenUpBlocksOutlastADropOfAnotherDataset` in internal/retention is expected to fail | two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent |
-| [SV2](bug-sv2-try-strikes-after-a-429.md) | A try that is held up can strike after its repeat got 429 | lost data | open | 538e7e7 | `TestNoTryOfADeleteStrikesAfterAnotherWasOverARate` in internal/writer is expected to fail | None |
+| [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents`, `TestGivenUpBlocksOutlastErasuresInAnotherDataset`, `TestGivenUpBlocksGoWithErasuresInTheirOwnDataset`, `TestADropFromBeforeTheRecoveryTakesOnlyItsOwnGivenUpBlocks` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfSparingByDataset`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard, `TestACompactedBlocksNameTellsItsDataset` in internal/compactor; `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention is expected to fail | two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent; a blob's name has 28 fewer random bits (56 or more are left); a given-up blob that an earlier build named passes for a known dataset's with a chance of 1 in 268 million for each dataset, and may then outlast its own erasure by up to 3.5 days |
+| [TK1](bug-tk1-a-step-of-the-fronts-clock-hid-its-pause.md) | After `host`'s clock was set forward, a try that it held through a pause looked new again | lost data | partly fixed | a6deb93 | `TestAStepOfTheProxysClockMakesNoRequestYounger` in internal/api. `TestASleepOfTheNodesMachineMakesNoRequestYounger` there is expected to fail | When `host`'s wall clock steps forward, or its machine sleeps, its connections to ingest nodes on other machines are replaced after one more write. After a sleep that write counts as older by as much, and may get 503 |
 | [CK5](bug-ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | partly fixed | 68f199a | `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat`, `TestABackupFindsACutOrFails`, `TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut` and `TestARefusedRunLeavesNoStates` in internal/backup. `TestALostBatchThatTellsItsAgeStaysDeleted` and `TestAnOldKeyIsNotRefusedWithoutCause` in internal/writer. `TestALostBatchThatIsSentAgainStaysDeleted` there is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots four times and fails. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s. After an accepted loss, a lost batch whose UUIDv7 is older than a delete that outlived it is refused, even if that took none of its events, and must be sent under a new key. New sections in shard records (47 and 49) |
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
-| [RB1](bug-rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. |
-| [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | c208c6c | `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go and internal/shard/watch_test.go; `TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET` in test/alerts is expected to fail | Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`. |
-| [CM8](bug-cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | partly fixed | ae67e3c | `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure` there is expected to fail | an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute |
+| [RB1](bug-rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
+| [RP1](bug-rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | c208c6c | `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go, internal/alert/unlisted_test.go and internal/shard/watch_test.go; `TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET` in test/alerts is expected to fail | Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`. A target whose `GET` fails gets one more call every 15 s while there are ends that have left the history, of up to about 1 MiB. |
+| [CM8](bug-cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | partly fixed | ae67e3c | `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure` there is expected to fail | an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute, and a store of up to 500,000 blobs whole every 2 minutes, which is up to about ten times the listing of before (S3 charges for it) |
 | [RQ1](bug-rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there | Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open. |
-| [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | dcc761e | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestGreedyTenantsLeaveRoomForSmallOnes` in internal/shard. `TestALoneTenantCannotFillALogNode` in test/alerts is expected to fail | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward |
-| [CN2](bug-cn2-a-rewrite-outgrows-its-disk.md) | A rewrite that outgrows a full log disk never ends | hang | open | 6f7fe3a | `TestAFullLogTakesRemovalsAfterItsStateGrew` in internal/log/logserver is expected to fail | None |
+| [RE1](bug-re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | dcc761e | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there is expected to fail | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant's rules and dashboards get 429 once their text is about a tenth of a log node's budget |
 | [K9](bug-k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest; expected to fail: `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
 | [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
 | [RD2](bug-rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
-| [CN1](bug-cn1-late-put-brings-back-a-pruned-backup.md) | A PUT that S3 carries out late brings back the manifest of a pruned backup | false comfort | open | 2133930 | `TestALatePutBringsBackNoPrunedBackup` in internal/backup is expected to fail | None |
+| [TA1](bug-ta1-writes-in-flight-use-up-the-reserve.md) | Writes in flight used up a log node's reserve | hang | partly fixed | b7c047f | `TestWritesInFlightLeaveTheRoomForRemovals` and `TestAWriteThatFindsTheDiskFullStopsFurtherRecords` in internal/log/logserver, `TestARewriteStopsWhenOthersTakeItsRoom` in internal/log/core; `TestASuddenBurstLeavesTheRoomForRemovals` in internal/log/logserver is expected to fail | A log node holds up to 64 MiB more of its disk, if that leaves 256 MiB free. |
+| [TG4](bug-tg4-rare-patient-senders-are-forgotten.md) | Beside slow storage and hasty senders, a patient sender that writes rarely is refused | hang | open | 342d81a | `TestHastySendersDoNotGetRarePatientOnesRefused` in internal/ingest, an expected failure | None |
+| [TJ1](bug-tj1-a-large-state-stops-a-full-log-from-freeing.md) | A full log with a large state does not rewrite away the little that stops its removals | hang | open | c52d0a9 | `TestAFullLogWithALargeStateTakesRemovalsAfterSomeUpkeep` in internal/log/core is expected to fail | None |
+| [TJ2](bug-tj2-upkeep-takes-the-room-of-a-grown-state.md) | Upkeep takes the room that the rewrite of a grown state needs | hang | open | c52d0a9 | `TestUpkeepLeavesTheRoomToRewriteAStateThatHasGrown` in internal/log/core is expected to fail | None |
 | [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, `TestALimitHoldsAgainSoonAfterASilentShardAnswers`, `TestASilentShardStopsNoWriteThatMayBeUnderTheLimit`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | While a shard is silent, its tenants that write are surveyed every 10 s. Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
-| [SX2](bug-sx2-unknown-fields-beside-a-full-list.md) | Beside a full list of fields, an unknown name draws a warning and not an error | false comfort | open | 8b4c61a | `TestAnUnknownFieldIsRefusedBesideAFullList` in internal/query, an expected failure | None |
 | [K8](bug-k8-checker-under-race-on-four-cores.md) | `TestPromises` fails under `-race` on four cores | test | open | 6b1bd39 | `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on all its cores | none |
-| [ND5](bug-nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | partly fixed | 09fb5dd | `TestWritesWaitLongerThanReadsForASilentNode`, `TestAWriteWaitsForAStarvedNodeAndNotForAPausedOne`, `TestAScrapeWaitsForAStarvedNodeUnlessItsCallerCannot` and `TestPatienceLastsOnlyWhileANodeIsStarved` in internal/proxy, `TestAStarvedProcessIsToldFromAPausedOne` in internal/pressure | a write that waits on a paused ingest node gets its 503 after 8 s, not 3. Through `up`, a call or a scrape waits up to 30 s for a node that is starved of processors |
 
 ## Closed
 
@@ -47,6 +47,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CK7](bug-ck7-stale-retention-after-an-accepted-loss.md) | After an accepted loss, a retention that had been lengthened expired events that survived | lost data | fixed | 17da947 | `TestARetentionThatMayBeStaleIsHeldUntilSomeoneEndsTheHold` and `TestAHomeThatHasLostNothingVouchesForTheRetention` in internal/retention, `TestStoredHistoryOfAHeldRetention` in internal/shard | after an accepted loss nothing expires in the datasets whose home went back, until their retention is put again or confirmed; reconciling writes a record for each of them; sections 44 and 45 of the shard format, which earlier builds refuse |
 | [CM1](bug-cm1-short-block-in-s3-is-trusted.md) | A backup to S3 relied on a block that had been cut short | lost data | fixed | cc3b0ce | `TestABlockThatWasCutShortInABucketIsCopiedAgain` in internal/backup | none |
 | [CM2](bug-cm2-late-removal-takes-its-replacement.md) | A removal that S3 carried out late took a part of a finished backup | lost data | fixed | cc3b0ce | `TestALateRemovalTakesNoMendedBlock` and `TestAStateThatIsSupersededLeavesItsNameAlone` in internal/backup | A manifest may have the field `revisions`, and earlier builds refuse such a backup as of a newer format. Superseded states stay until the run prunes |
+| [CP1](bug-cp1-a-paused-front-sends-an-old-try.md) | A try that `host` held through a pause looked new to a node on another address | lost data | fixed | 00a4386 | `TestARequestKeepsItsDateThroughAPauseOfTheProxy` in internal/proxy | One more header from `host` to ingest nodes. Their connections are replaced every 10 minutes, or after one write if the handshake took over 250 ms. That write counts as older by the handshake, and may get 503 |
 | [E1, S4, A8, C2](bug-e1-s4-a8-c2-first-try-after-its-repeat.md) | The first try of a drop, a PUT or a delete struck after its repeat | lost data | fixed | 696b331 | `TestAFirstTryNeverStrikesAfterItsRepeat` in internal/writer, `TestALateFirstTryUndoesNoLaterCall` in internal/control, `TestALateDeleteSparesALaterDefinition` in internal/alert, `TestTimeAndLateTries` in test/contract | A call that changes nothing now writes a record. A call that a later one on the same thing overtakes gets 503. Commands that change things are refused on a machine whose clock is over an hour slow, as batches were. New fields in shard and control records |
 | [E2](bug-e2-drop-ignores-its-where.md) | A drop that was given a condition erased the whole dataset | lost data | fixed | 8f4d8b4 | `TestAPI/unasked` in test/contract | none |
 | [E3](bug-e3-revoking-dot-dot.md) | Revoking the token `..` dropped the tenant | lost data | fixed | 8f4d8b4 | `TestRedirectsAreNotFollowed` and `TestNamesCannotLeaveTheirPath` in client, `TestAPI/unasked` in test/contract | none |
@@ -98,6 +99,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SS1](bug-ss1-keyless-drop-answered-while-its-twin-had-begun.md) | A drop without a key was answered while its first try had begun, and that took later batches | lost data | fixed | d6b231d | `TestADropWithoutAKeyIsAnsweredOnlyOnceItsTwinIsFinished` in internal/writer | A drop without a key that finds no dataset reads its home once more |
 | [SS2](bug-ss2-drop-struck-after-its-repeat-was-refused.md) | After a recovery, a drop was refused with "Nothing was deleted", and an earlier try then dropped the dataset | lost data | fixed | d6b231d | `TestNoTryOfADropStrikesAfterAnotherWasRefused` in internal/writer | A drop that is refused with `key_expired` after a recovery or a restore writes to each of the dataset's shards, and gets 503 instead if it can't |
 | [SV1](bug-sv1-try-struck-after-a-quota-refused-its-repeat.md) | A delete or a PUT struck after a quota or a rehearsal had refused its repeat | lost data | fixed | 538e7e7 | `TestNoTryStrikesAfterAnotherWasAnswered` and `TestNoTryOfADeleteStrikesAfterAnotherFailedItsRehearsal` in internal/writer | A `PUT` of a dataset that gets `quota_exceeded` takes 2 s longer and writes a record. So does a delete that gets `quota_exceeded`, `query_too_large` or `numeric_overflow`, which also counts against `definition_changes_per_minute`. Without a key that delete gets 503 instead for up to 2 minutes after the same one was made |
+| [SV2](bug-sv2-try-strikes-after-a-429.md) | A try that was held up struck after its repeat got 429 | lost data | fixed | 890e24a | `TestNoTryOfADeleteStrikesAfterAnotherWasOverARate`, `TestNoTryStrikesAfterAnotherWasAnswered`, `TestA429VoidsTheCopiesForShardsThatHaveLeft` and `TestA429ThatCannotBeNotedIsAnUnknownOutcome` in internal/writer, `TestNoTryStrikesAfterAnotherWasOverTheRateOfDefinitions` in internal/ingest, `TestACallThatIsShedUnreadHasAnUnknownOutcome` in internal/api | A 429 takes 2 s for a delete, and 4 s for a drop or a `PUT` of a dataset, and writes a record. For a delete without a key that was also made in the last 2 minutes, it writes one to each of the dataset's shards. These calls get 503 in place of 429 if the node is too busy to read them, if the record can't be written, and past 16,384 such records for a tenant through one node in a minute. Log nodes answer a new question (221) |
+| [TG1](bug-tg1-new-fields-refuse-a-deletes-repeat.md) | A delete struck after new fields had got its repeat refused | lost data | fixed | 8655095 | `TestNoTryOfADeleteStrikesAfterNewFieldsGotItsRepeatRefused` in internal/writer | An error of SQL in a condition that has a name such as `dataset.field`, or a quoted literal that takes a field's type, takes 2 s, writes a record and counts against `definition_changes_per_minute`. Without a key such a delete gets 503 in place of 400 for up to 2 minutes after the same one was made |
+| [TH1](bug-th1-an-inherited-span-was-forgotten.md) | The home shard forgot how far a delete's copies had gone | lost data | fixed | 796ba4e | `TestARepeatReachesTheCopiesOfATryThatInheritedItsSpan` in internal/writer | A delete without a key that is made again at least every 2 minutes keeps going to shards that have left its dataset, and needs them to be up |
+| [TH2](bug-th2-a-second-check-gave-a-final-refusal.md) | A delete's copies struck after its repeat's second check was refused | lost data | fixed | 334f8d9 | `TestASecondCheckGivesNoRefusalThatCopiesOutlive` in internal/writer | Such a delete gets 503 in place of 429 or 400 |
+| [TJ3](bug-tj3-a-failed-search-takes-other-datasets-blocks.md) | A failed search for one dataset's delete took the given-up blocks of another | lost data | fixed | f7a2293 | `TestGivenUpBlocksOutlastAFailedSearchForAnotherDatasetsDelete` in internal/retention, `TestABlockStaysClearedJustIfEverySearchThatConcernsItClearedIt` in internal/shard | None |
+| [TM1](bug-tm1-fewer-random-bits-in-a-name.md) | With a dataset's hash in their names, two blocks were likelier to get the same one | lost data | fixed | 841bb62 | `TestOneWritersBlocksNeverShareAName` in internal/writer | None |
 | [W2, W3](bug-w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
 | [W6, M8, L2](bug-w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
 | [A15](bug-a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
@@ -171,6 +178,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SW1](bug-sw1-an-exports-condition-resolved-at-other-positions.md) | An export's condition was resolved at other positions than the file's | wrong answer | fixed | 6db24d8 | `TestAConditionMeansWhatItDoesAtTheExportsPositions` in internal/export | An export that races the first batch of a field that its condition depends on, or a drop that takes such a field away, is 503 before its first byte |
 | [SW2](bug-sw2-a-miscased-dotted-name-in-a-race.md) | A miscased dotted name was NULL, and not refused, just after its field's first batch | wrong answer | fixed | 6db24d8 | `TestAMiscasedDottedNameIsRefusedAtTheAnswersPositions` and `TestAMiscasedDottedNameIsRefusedThoughItsFieldIsDropped` in internal/query | A node looks through its shards' field names for each name that a decision rests on and that they lack, such as `requests.status` |
 | [SX1](bug-sx1-names-resolved-by-a-full-list-of-fields.md) | A field that a shard had no room to list was taken to be absent | wrong answer | fixed | 8b4c61a | `TestNothingIsDecidedByAFieldsAbsenceFromAFullList` and `TestOneFullShardLeavesNamesInDoubtForAll` in internal/query, and `TestAConditionIsNotResolvedByAFullList` in internal/export | Once a shard has more than 16,384 fields of a dataset, statements, deletes and exports whose meaning depends on the list are 400 until they are rewritten: `dataset.name` without an alias, a quoted literal that takes a field's type, and in joins and subqueries `*` and names that could be from several tables. Replies between query nodes say more, within `shardlog-rpc/6` |
+| [TD1](bug-td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | fixed | 8e4833c | `TestANodeThatCannotHoldARequestLooksForOtherTries`, `TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries` and `TestANodeThatCannotSkimARequestDoesNotCallItTooLarge` in internal/api/elastic. `TestABlockOfSnappyIsReadThroughAWindow` and `TestTheEdgeOfSnappysWindow` in internal/api/intake | A node reads a `_bulk` to its end before it says that it has no memory for it, and writes a record for each index. It says 503 instead if it can't, or if a node with more memory has saved any of the request. A request that it can't even skim gets 503 at every try, also where all nodes are alike, until its sender makes it smaller: a block of snappy that does not fit and refers back more than 64 KiB, or a body that leaves no room for the decompressor |
+| [TF1](bug-tf1-unchecked-threshold-in-the-cache.md) | A threshold from a subquery went unchecked, and its cached result was given to a statement that checks | wrong answer | fixed | 18e2f3e | `TestAgainstPostgreSQL/heartbeats` in test/reference | Cached results and saved views of scans that compare a rounded number, such as a subquery's mean, are computed again once |
+| [TF2](bug-tf2-near-ties-in-hashes-and-filters.md) | Times that were nanoseconds apart matched in a hash join, in `IN` and in an aggregate's `FILTER` | wrong answer | fixed | 18e2f3e | `TestAgainstPostgreSQL/heartbeats` in test/reference | Such statements are refused, as they already were where a scan computes the quotient |
+| [TG2](bug-tg2-literals-of-sets-beside-a-full-list.md) | A literal in a UNION or a lag was typed by a list of fields that was not whole | wrong answer | fixed | 3dc4731 | `TestNoLiteralOfASetOrAWindowIsTypedByAFullList` in internal/query | Once a shard has more than 16,384 fields of a dataset, such a statement is 400 until its literal has a type of its own |
+| [TG3](bug-tg3-a-stamped-build-within-another-repository.md) | Stamped builds within another repository shared saved slices | wrong answer | fixed | 3e6b0bf | `TestAStampedVersionDoesNotHideThatTheRevisionIsAnothers` in internal/base/version | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
 | [W1](bug-w1-long-values-in-deletes.md) | A delete's pattern gave up on long values | wrong answer | fixed | 9418ea5 | `TestADeleteIsExactHoweverLongTheValue` in internal/sql, `TestNoWrongZeros` in test/contract | none |
 | [W4, W5, E5, E6, Q8](bug-w4-w5-e5-e6-sql-differs.md) | SQL gave other rows than PostgreSQL, also in deletes | wrong answer | fixed | 18aeb36 | `TestAgainstPostgreSQL` (conditions, known cases, generated deletes) in test/reference, `TestPostgres/dates_as_parameters` in test/postgres, `TestStoredDeletesKeepTheirMeaning` in internal/sql | A new SQL dialect. Some statements that ran with a warning are 400. Saved slices are made again, since fingerprints now hold the dialect. `coalesce(field, '0')` asks every shard for the field's type, and `round(avg(x))` has a second aggregate. |
 | [W8](bug-w8-timestamp-fields.md) | Events with `@timestamp` got their time of arrival | wrong answer | fixed | 9418ea5 | `TestTimestampFieldsStandInForTime` and `TestArrowTimestampFieldsStandInForTime` in internal/event | none |
@@ -187,6 +199,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SD1](bug-sd1-delete-without-garbage-is-never-erased.md) | A delete's condition stayed in a shard that had nothing else to collect | security | fixed | f300d49 | `TestADeleteThatLeavesNoGarbageIsErased` in internal/retention | none |
 | [SJ2](bug-sj2-a-listing-filled-a-query-node.md) | A tenant's Alertmanager could fill a query node's memory with its list of alerts | security | fixed | eba7774 | `TestAListingTakesMemoryInProportionToItsBytes` and `TestATenantReadsOneLongListingAtATime` in internal/alert/notify | A node reads a tenant's listings of over 1 MiB one at a time |
 | [SO1](bug-so1-stand-bys-collect-orphans-late.md) | While the first retention worker was down, deleted events outlasted erase_within in an orphan | security | fixed | ae67e3c | `TestAStandByCollectsAnOrphanInTimeForTheShortestErasure` in internal/retention | up to three workers search for recent orphans every minute, where one did, and the others every 3 and 5 minutes |
+| [TG5](bug-tg5-many-tenants-listings-fill-a-query-node.md) | Several tenants' Alertmanagers can together fill a query node's memory | security | fixed | 4574ae3 | `TestManyTenantsLongListingsFitANode`, `TestManyTenantsShorterListingsFitANode` and `TestStraysAreEndedWhileOthersHaveEveryPlace` in internal/alert/notify | While hostile receivers have all of a node's places, stray alerts are ended 64 KiB at a time, and a reading stops at any one alert that is larger |
 | [A1](bug-a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted; a statement such as `SELECT n AS update, k AS set, (n+1)` is refused until those names are quoted |
 | [A4](bug-a4-http2-replies-that-nobody-takes.md) | A stranger killed any node with 2.5 MB of HTTP/2 | crash | fixed | 6db47e4 | `TestRepliesThatNobodyTakesAreBounded`, `TestABodyIsNotReadAheadWhileItsTokenIsChecked`, `TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api | one more frame for each reply over HTTP/2 |
 | [A12](bug-a12-patterns-with-many-groups.md) | One match of a pattern with many groups took 500 MB and could not be stopped | crash | fixed | 8fd5e1e | `TestPatternsAreBoundedInGroupsAndClasses` in internal/sql | a pattern whose steps times used groups pass 262,144, or with over 512 large classes, is refused |
@@ -224,6 +237,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [B15](bug-b15-large-drop-never-collected.md) | On a slow blob store a large drop was never collected, and blocked all later collection in its shard | hang | fixed | 12c858b | `TestALargeDropIsCollectedFromASlowStore` in internal/retention | blobs are deleted 1,000 at a time instead of 4,096 |
 | [B18](bug-b18-large-puts-took-the-reserve.md) | Large puts that arrived together took the whole reserve | hang | fixed | 09fb5dd | `TestLargePutsAtOnceLeaveTheReserve` and `TestALargePutYieldsToANeighbourThatTookTheRoom` in internal/blob/volume | one `fallocate` for each large object, under a lock (a file system without it has the object's size written twice); not measured |
 | [CK3](bug-ck3-no-removal-to-repeat.md) | Batches were refused for good, with advice that could not be followed | hang | fixed | 17da947 | `TestConfirmingTheMembersEndsTheRefusalsAfterTheControlLogWentBack` in internal/api | once every log serves, `recover` asks every shard two more questions; the flag `--confirm-members` |
+| [CN2](bug-cn2-a-rewrite-outgrows-its-disk.md) | A rewrite that outgrows a full log disk never ends | hang | fixed | b7c047f | `TestAFullLogTakesRemovalsAfterItsStateGrew` in internal/log/logserver; `TestRoomIsKeptForAStateAsItGrowsAndShrinks` and `TestAStateThatOutgrewItsDiskCanStillShrink` in internal/log/core; `TestTheEstimateOfASnapshotCountsDeletes` in internal/shard | A log node's reserve grows with its states, and a nearly full one refuses writes and deletes that much sooner. On a nearly full disk a rewrite encodes each small state twice. |
 | [K1](bug-k1-erasure-stops-merging.md) | Once erasure fell behind the deletes, small blocks were never merged again | hang | fixed | 868acd1 | `TestABacklogOfErasureDoesNotStopMerges` in internal/compactor/plan, and the checker's `recovers` | none |
 | [K4](bug-k4-replay-past-a-checkpoint.md) | A query node replayed two million records although a checkpoint past all of them had been written | hang | fixed | ef79934 | `TestAReaderThatIsFarBehindTakesALaterCheckpoint` and `TestACheckpointThatIsSlowToLoadIsLoadedInTheEnd` in internal/replay | one question a second while a query waits for a reader that is 100,000 positions behind |
 | [K6](bug-k6-heap-at-the-limit.md) | A query node with a small budget spent half its time collecting garbage | hang | fixed | 510b2b9 | `TestCachesMakeRoomForWhateverElseIsLive` in internal/pressure, `TestANodeThatIsShortOfMemoryKeepsOnlyViewsThatPay` in internal/query | a node that is short of memory keeps smaller caches and fewer views |
@@ -273,12 +287,16 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [T8](bug-t8-too-many-datasets.md) | 200,000 datasets kept the workers busy for ever | hang | fixed | 4ed0e53 | `TestDatasetsAreCountedOverAllNodes` in internal/ingest | none |
 | [T9](bug-t9-idle-bodies-of-strangers.md) | Strangers' idle bodies held up honest writes | hang | fixed | 4ed0e53 | `TestRequestsWithoutATokenHoldNothing` in internal/api | none |
 | [T10](bug-t10-unmergeable-blocks.md) | Blocks with too many field names to merge were rewritten for ever | hang | fixed | 4ed0e53 | `TestFullBlocksAreNotMergedAgain` in internal/compactor/plan | none |
+| [TB2](bug-tb2-a-plan-for-each-large-subquery.md) | A statement was planned again for each of its large subqueries | hang | fixed | 44f1838 | `TestManyLargeSubqueriesTakeFewAttempts` in internal/relational, and `TestOwnRules/hostile_texts` in test/composite | In a statement with eight or more `IN (SELECT …)` that are too large to be filters, the small ones are not filters either. Its scans may then send more rows, and be refused as too large |
+| [TK2](bug-tk2-each-node-waited-for-one-paused-gatherer.md) | A sender waited 8 s on each ingest node in turn for one paused gatherer | hang | fixed | 2aa29be | `TestNoBatchWaitsLongForAGathererThatWasSilentBeforeItCame` in internal/ingest | A batch whose key is no UUIDv7 takes one more round trip, if its gatherer has saved none for the node in the last 2 s |
+| [TN1](bug-tn1-old-deletes-replayed-to-another-span.md) | An earlier build's deletes replayed to other verdicts | hang | fixed | 2cdc0ef | `TestStoredHistoryOfAnInheritedSpan` and `TestStoredHistoryOfARenewedSpan` in internal/shard | A delete without a key has one more byte in the log, which earlier builds can't read |
 | [X3](bug-x3-lost-block-stops-erasure.md) | One unreadable block kept other blocks' deleted events on disk, and in the end had every delete refused | hang | fixed | a95d8ab | `TestLostBlocksHoldUpNoOthers` in internal/compactor | deletes by time may take a dataset to twice its limit of pending deletes |
 | [X4](bug-x4-large-checkpoint-retried-for-ever.md) | A checkpoint that was once too large was tried again for ever | hang | fixed | 09fb5dd | `TestAShardIsCollectedOnceItsStateHasShrunk` in internal/retention | none |
 | [A14](bug-a14-commands-do-not-fail-over.md) | `status` and other commands did not fail over from a silent node | false comfort | fixed | 9aef578 | `TestACallFailsOverFromASilentAddress` in client | a command may take 15 s for each silent address |
 | [B11](bug-b11-removed-cache-files-stay-open.md) | A query node kept removed cache files open, so deleted events stayed on its disk | false comfort | fixed | 20f4e29 | `TestARemovedFileIsClosedThoughItsFolderIsNeverSynced` in internal/disk | none |
 | [B13](bug-b13-files-skipped-at-start.md) | Files that could not be read at start were forgotten, with the deleted events in them | false comfort | fixed | 073efeb | `TestFilesSkippedAtStartAreReadLater` and `TestAFileThatStaysUnreadableIsRemovedOnceReplaced` in internal/blob/blobserver | one flag in the reply to a comparison |
 | [CM6](bug-cm6-status-green-while-deletes-fail.md) | Status was green while S3 refused deletes | false comfort | fixed | b38f703 | `TestAStoreThatRefusesDeletesIsAProblem` in internal/retention | none |
+| [CN1](bug-cn1-late-put-brings-back-a-pruned-backup.md) | A PUT that S3 carries out late brings back the manifest of a pruned backup | false comfort | fixed | 8ba9150 | `TestALatePutBringsBackNoPrunedBackup`, `TestPruningThatStopsAtAnyStepLeavesOnlySoundBackups` and `TestAMarkOfPruningHidesNoNewBackup` in internal/backup | a place has one more small object, `pruned/NUMBER`, which takes a few more requests in each run; a pruned backup that is put back by hand counts only once that object is removed |
 | [F1](bug-f1-status-green-with-a-broken-store.md) | `status` called every node ready with wrong S3 credentials, with full disks, and with blocks missing | false comfort | fixed | 00b3f82 | `TestStatusTellsTheTruthOfTheBlobStore` and `TestStatusShowsWrongCredentialsForARealS3Server` in test/contract, and `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | a probe of S3 every 15 s from each node, and a listing of each shard's blobs every 20 s |
 | [F2, F3](bug-f2-f3-metrics.md) | Counters of bad outcomes did not exist until they first counted, and `up`'s `/metrics` alternated between nodes | false comfort | fixed | 868acd1 | `TestMetricsAreWholeFromTheStart` in test/contract | none |
 | [M4](bug-m4-status-while-logs-are-short.md) | `status` succeeded while logs were a replica short | false comfort | fixed | c77b942 | `TestLogsAreUnsafeUntilARemovedVoterIsReplaced` and `TestTransfersOfLeadershipAreNotCalledUnsafe` in internal/log/sim, `TestStatusTakesAStorageNodesWordOnlyByTheCurrentList` in internal/api | operators wait for repair and for moves |
@@ -294,10 +312,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SK3](bug-sk3-one-fault-loses-spilled-deletes.md) | One failed read or damaged hash made a blob node forget many spilled deletes | false comfort | fixed | 4e6c167 | `TestARunsFaultCostsNoOtherDeletes` in internal/blob/volume | A file of spilled deletes is read twice when it is merged. One that is damaged stays as it is until the deletes are no longer held |
 | [SN3](bug-sn3-an-audit-blames-an-emptied-pane.md) | An audit reported a right view as wrong | false comfort | fixed | 9f30f6b | `TestAnAuditAcceptsAPaneThatDeletesHaveEmptied` in internal/query | none |
 | [SS5](bug-ss5-unknown-outcome-told-as-429.md) | A large `_bulk` whose outcome was unknown could get 429, which says that nothing was saved | false comfort | fixed | 6a0907e | `TestAnUnknownOutcomeIsNotToldAsALackOfMemory` in internal/api/elastic | None |
+| [SX2](bug-sx2-unknown-fields-beside-a-full-list.md) | Beside a full list of fields, an unknown name drew a warning and not an error | false comfort | fixed | 585d857 | `TestAnUnknownFieldIsRefusedBesideAFullList` in internal/query | Only once a shard has more than 16,384 fields of a dataset, which takes a `field_names` quota above the default. A statement with a name that no shard lists then fetches the lists. With `"unknown_fields": "error"`, as in alert rules, or if the name differs from a listed one only in case, it also searches the whole dataset for one event that has it. Such a field is refused as unknown as soon as its last event has gone, and not 30 days later |
 | [K2](bug-k2-readiness-flickered.md) | Log nodes were not ready for an instant during a routine handover | test | fixed | 09fb5dd | `TestReadinessOutlastsAnElectionAndNoMore` in internal/log/logserver | none |
 | [K5, F6](bug-k5-tests-took-each-others-ports.md) | One test could take the port of another's dead node | test | fixed | 09fb5dd | `TestClaimedAddressesAreKeptFromOtherClusters` in internal/launch | none |
 | [K7, the log's five](bug-k7-log-fixes-without-tests.md) | Fixed bugs could be put back, and the tests passed | test | fixed | c77b942 | `TestARetirementIsObeyedUnlessALaterAttemptHasBegun`, `TestANodeNoticesThatItsOldestFileIsGone` and `TestASnapshotGoesOverEntriesThatAFollowerWithGapsMatches` in internal/log/core, `TestASoleVoterNeverLeadsOneEpochTwice` in internal/log/sim | none |
 | [ND4](bug-nd4-hedges-failed-tests.md) | Tests that must know which query node serves a shard failed when it was hedged | test | fixed | 09fb5dd | `TestAStatementStartsAgainIfItsHolderDies`, `TestANextOwnerIsWarmWhenItTakesOver` and `TestAStandbyBuildsAllViewsOnceAQueryComesToIt` in internal/query | none |
+| [ND5](bug-nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | fixed | d44b80a | `TestWritesWaitLongerThanReadsForASilentNode`, `TestAWriteWaitsForAStarvedNodeAndNotForAPausedOne`, `TestAScrapeWaitsForAStarvedNodeUnlessItsCallerCannot` and `TestPatienceLastsOnlyWhileANodeIsStarved` in internal/proxy, `TestAStarvedProcessIsToldFromAPausedOne` in internal/pressure, `TestABatchThatCouldOnlyFailWaitsForAStalledGatherer` in internal/ingest | a write that waits on a paused ingest node gets its 503 after 8 s, not 3. Through `up`, a call or a scrape waits up to 30 s for a node that is starved of processors. A batch whose key is no UUIDv7 waits 8 s, not 4, for a paused node that it was forwarded to, and ingest nodes keep a second connection to each other for such batches |
 | [ND6](bug-nd6-stalled-node-taken-for-stopping.md) | A node that had just stalled was taken for one that is stopping | test | fixed | 0ea9633 | `TestANodeThatHangsUpAfterAStallIsDialedAgain` in internal/api | a node that really is stopping is given up on 0.6 s later at most |
 | [NP16](bug-np16-checker-misses-a-full-disk.md) | The checker could fail a sound run because it missed that a disk had been full | test | fixed | 6b1bd39 | `TestAFullDiskCountsIfANodeSaidSoAtAnyTime` in test/check/nemesis; `go run ./test/check --seed 107002 --also all --doom log-majority-silent-or-lost` | none |
 | [NU3](bug-nu3-demo-suggests-a-query-too-soon.md) | On a slow machine the demo suggested a query that had no rows yet | test | fixed | 4e3901a | `TestTheDemoHasRecentEventsBeforeItSuggestsAQuery` in internal/cli | none |
@@ -306,6 +326,13 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RU1](bug-ru1-tests-on-a-suspended-machine.md) | Two tests failed when their machine was suspended for 7 s | test | fixed | ad90881 | `TestTheRecordsClockCountsASuspensionAndNeverGoesBack` in test/check/history | none |
 | [RU2](bug-ru2-put-races-the-removal-of-its-folder.md) | On an S3 server that keeps files, a put beside a delete failed, and a healthy node was unready | test | fixed | 6f2f7cd | `TestAPutSucceedsWhileItsNeighboursAreDeleted` in test/s3 | none |
 | [SC4](bug-sc4-a-fault-that-no-client-need-notice.md) | A run of `restart-beside-dead-log` alone was invalid when the cluster did well | test | fixed | d758626 | `go run ./test/check --faults restart-beside-dead-log --seed 1 --duration 0s` | None |
+| [TA2](bug-ta2-damage-that-a-rewrite-replaced.md) | A test waited for damage that a routine rewrite had replaced | test | fixed | b7c047f | `TestDamageIsFoundWhileRunning` in internal/log/logserver | None |
+| [TB1](bug-tb1-a-test-that-measured-the-machine.md) | A test of exact answers measured the machine's speed, and could take minutes to check its record | test | fixed | 6e2d3e8 | `TestEveryAnswerIsExactFreshAndMonotonic` in internal/query | None |
+| [TB3](bug-tb3-a-refusal-that-raced-its-timeout.md) | Under the race detector, a test's refusal for size raced its timeout | test | fixed | aa9ff0b | `TestOwnRules/many_events` in test/composite | None |
+| [TC1](bug-tc1-status-called-a-slow-node-not-ready.md) | `status` failed for a healthy node that was slow for two seconds | test | fixed | 48dea76 | `TestStatusWaitsForASlowNodeAndNotForAPausedOne` in internal/api | while a node is paused, `status` and `GET /v1/cluster` take 8 s, not 2. So does each look at the members by `host --join` and `node remove`. A node that is dead or can't be dialled is reported as soon as before |
+| [TC2](bug-tc2-grafana-test-needed-a-quiet-node.md) | `TestPostgres/grafana` failed on a node that was short of processors | test | fixed | 9685552 | `TestPostgres/grafana` in test/postgres | none |
+| [TC3](bug-tc3-the-demo-took-minutes-to-start.md) | On a slow machine the demo took minutes to say where to look | test | fixed | e95a4cb | `TestOnlyASlowMachineLeavesAGapInTheDemosPast` in internal/cli | on a machine that can't make up the demo's 15 minutes of past in 15 s, its charts open with a gap |
+| [TC4](bug-tc4-a-cancel-during-the-check-of-a-token.md) | A PostgreSQL statement that was canceled while its token was checked said "try again" | test | fixed | a4e0e41 | `TestAStatementCanBeCanceledWhileItsTokenIsChecked` in internal/api/pgwire | none |
 | [W7](bug-w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
 | [A16](bug-a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
 | [F4, F5](bug-f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |
