@@ -2,7 +2,7 @@
 
 - Status: open
 - Kind: hang
-- Test: `TestHastySendersDoNotGetRarePatientOnesRefused` in internal/ingest, an expected failure
+- Test: `TestHastySendersDoNotGetRarePatientOnesRefused` in internal/ingest, which is expected to fail
 - Cost: None
 - Known issue: If storage takes over a second for a batch whatever the load, and most of a tenant's senders give up sooner, its patient senders can get 429 for most of their batches although those would have been saved. It takes patient batches that reach an ingest node more than about 5 s apart. Nothing that was acknowledged is lost. Give all of a tenant's senders long timeouts, and send a refused batch again.
 

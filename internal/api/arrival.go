@@ -104,6 +104,14 @@ func TellArrival(out *http.Request, sameMachine bool) *http.Request {
 // acceptedKey is for the time at which a request's connection was accepted.
 type acceptedKey struct{}
 
+func acceptedAt(r *http.Request) time.Time { return r.Context().Value(acceptedKey{}).(time.Time) }
+
+// connectionsAgeIsInDoubt reports whether r is dated by the age of its connection, and the two clocks differ on that.
+// If the wall clock was only set forward, every later request on it would look too old, so it must be closed.
+func connectionsAgeIsInDoubt(r *http.Request) bool {
+	return r.Header.Get(sinceOpenHeader) != "" && clock.Age(acceptedAt(r))-time.Since(acceptedAt(r)) > slowHandshake
+}
+
 // heldFor returns how long a proxy says that it has held a request.
 func heldFor(r *http.Request) time.Duration {
 	const longest = 24 * time.Hour
@@ -112,8 +120,8 @@ func heldFor(r *http.Request) time.Duration {
 		held = max(held, time.Now().UnixMilli()-arrived)
 	}
 	if sinceOpen, err := strconv.ParseInt(r.Header.Get(sinceOpenHeader), 10, 64); err == nil {
-		accepted := r.Context().Value(acceptedKey{}).(time.Time)
-		held = max(held, time.Since(accepted).Milliseconds()-sinceOpen)
+		// On this side too small an age would make the request younger, and the steady clock misses a sleep of the machine.
+		held = max(held, clock.Age(acceptedAt(r)).Milliseconds()-sinceOpen)
 	}
 	return time.Duration(min(max(held, 0), longest.Milliseconds())) * time.Millisecond
 }

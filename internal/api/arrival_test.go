@@ -2,6 +2,10 @@ package api
 
 import (
 	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
@@ -11,7 +15,6 @@ import (
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/clock"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // beforeAStep returns what time.Now would have returned if the wall clock had since been set forward.
@@ -48,13 +51,31 @@ func TestAStepOfTheProxysClockMakesNoRequestYounger(t *testing.T) {
 
 // TK1. To a process, its machine's sleep looks like a step of the wall clock.
 func TestASleepOfTheNodesMachineMakesNoRequestYounger(t *testing.T) {
-	isolate.ExpectFailure(t, "TK1", isolate.Limits{}, func(t *testing.T) {
-		const slept = time.Hour // far more than this test can be held up for
-		ctx := context.WithValue(t.Context(), acceptedKey{}, beforeAStep(t, slept))
-		r := httptest.NewRequestWithContext(ctx, http.MethodDelete, "/v1/datasets/d", nil)
-		r.Header.Set(sinceOpenHeader, "0")
-		if held := heldFor(r); held < slept {
-			t.Errorf("a request that came as the connection opened, before the sleep, is taken to have waited %v", held)
+	const slept = time.Hour // far more than this test can be held up for
+	accepted := beforeAStep(t, slept)
+	node := httptest.NewUnstartedServer(nil)
+	node.Config = NewHTTPServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		earliest, _ := clock.ArrivalOf(r.Context()).Between()
+		fmt.Fprint(w, clock.Age(earliest) >= slept)
+	}), 0, slog.New(slog.DiscardHandler))
+	connContext := node.Config.ConnContext
+	node.Config.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(connContext(ctx, conn), acceptedKey{}, accepted)
+	}
+	node.Start()
+	defer node.Close()
+	// Only a proxy's request is dated by its connection. This one came as that opened, before the sleep.
+	for sinceOpen, want := range map[string]bool{"0": true, "": false} {
+		r, _ := http.NewRequest(http.MethodDelete, node.URL+"/v1/datasets/d", nil)
+		r.Header.Set(sinceOpenHeader, sinceOpen)
+		reply, err := node.Client().Do(r)
+		if err != nil {
+			t.Fatal(err)
 		}
-	})
+		isOld, _ := io.ReadAll(reply.Body)
+		reply.Body.Close()
+		if string(isOld) != fmt.Sprint(want) || reply.Close != want {
+			t.Errorf("with %q: taken for old: %s, connection closed: %v", sinceOpen, isOld, reply.Close)
+		}
+	}
 }

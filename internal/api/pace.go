@@ -90,7 +90,7 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 			defer x.request.end()
 			// This is also a copy, since net/http needs its own request's Body as it was.
 			r = r.WithContext(context.WithValue(clock.WithArrival(r.Context(), arrival), exchangeKey{}, x))
-			if r.ProtoMajor == 1 && open.crowded() {
+			if r.ProtoMajor == 1 && (open.crowded() || connectionsAgeIsInDoubt(r)) {
 				w.Header().Set("Connection", "close")
 			}
 			if r.ContentLength != 0 {
