@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: lost data
-- Test: `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestTheRepeatOfADropSparesABatchThatOvertakesIt` are expected to fail
-- Cost: New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes
-- Known issue: After a restore, the repeat of a delete that was under way during the backup, or of any lost delete whose key is not a UUIDv7, takes matching events that were saved since the restore. So does any repeat of a delete or a drop if their batch's UUIDv7 is older than its own. After `recover --accept-loss` such repeats are refused. After either, a repeat is taken for a new call if its key is a UUIDv7 from a clock so far ahead that it dates from after the recovery, and a drop's repeat may take a first batch that arrives while it runs. A call without a key is always a new one. Repeat deletes and drops before senders resume, or narrow the condition by time.
+- Test: `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropSparesABatchThatOvertakesIt`, `TestBatchesGoOnIfTheRepeatOfADropDies`, `TestBatchesGoOnAfterASetbackInTheRepeatOfADrop`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail
+- Cost: New sections in shard records (34 to 37, 46 and 72), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes. A drop that may be the repeat of a lost one takes one more change of settings and one more round of questions. Batches that meet it are uploaded again, and may get 503 while one of the dataset's shards is down
+- Known issue: After a restore, the repeat of a delete that was under way during the backup, or of any lost delete whose key is not a UUIDv7, takes matching events that were saved since the restore. So does any repeat of a delete or a drop if their batch's UUIDv7 is older than its own. After `recover --accept-loss` such repeats are refused. After either, a repeat is taken for a new call if its key is a UUIDv7 from a clock so far ahead that it dates from after the recovery. A call without a key is always a new one. Repeat deletes and drops before senders resume, or narrow the condition by time.
 
 **How it showed.** In the check from outside. The home shard lost a drop, and later batches survived in other shards or came back by a salvage. The repeat under the old key dropped them, and their own repeats were called duplicates.
 
@@ -29,7 +29,17 @@ This page used to conclude that nothing could be done. But the shard does know t
 
 The writer asks first, and each shard judges a delete again in its log, so no batch can slip in between. A call without a key, or under a UUIDv7 from after the recovery, is new, and works at once.
 
-**What is left, and why.** In the first five cases there are two histories that leave the same state and lead to the same requests, byte for byte. The first forbids what the second needs, or a refusal.
+**A drop and a first batch that races it** (once case 6 of the list below). A drop is one record in the home, and can't be called off. It took any batch that came between its question and its delete, although that batch
+should either have had it refused, or have begun the next dataset. Now a drop that the home may have lost first bars batches in every shard (`Settings.BarsBatches`), and then asks again. Other drops are unchanged.
+
+- A barred batch gets `Busy`. If the drop has not begun, its writer lifts the bar. That raises the settings' version, so the record that would begin the drop is void, and the drop asks again.
+- If the drop has begun, the writer finishes it, and the batch begins the next dataset. The home's bar ends with the drop's delete, and the other shards take no batches until they have later settings.
+- So no batch depends on the drop's node. A bar that is left by a node that died, or is carried through a backup or a recovery, is lifted by the next batch. A refused drop lifts its own.
+- Batches that do not bar the repeat (see SJ1) still lift the bar, so a steady stream of them can hold the drop up until it times out.
+
+To narrow the dataset to one partition and have the home judge the drop was tried first. It spared the batch, but a drop that was refused, died or had been made already left the dataset narrowed.
+
+**What is left, and why.** In each case there are two histories that leave the same state and lead to the same requests, byte for byte. The first forbids what the second needs, or a refusal.
 D is the delete, and B a batch that is acknowledged after the recovery and before D comes.
 
 1. *After a restore, a delete whose key tells no age, or one from before the backup's cut.*
@@ -47,13 +57,5 @@ D is the delete, and B a batch that is acknowledged after the recovery and befor
    - D is new, from a sender with a right clock. It must take B, and to refuse it is to refuse every delete.
    - D was lost, and its sender's clock was ahead by the time that has passed since.
 5. *A call without a key* is likewise either new or lost. It is also the way out that every refusal above points to.
-6. *A drop and a first batch that races it.* A drop is one record in the home, and takes what reaches each shard until that has its delete. A batch that is the dataset's first since the recovery, and arrives between the question
-   and that, goes like any batch that races a drop. The two calls overlap, but that is no excuse: if the batch counts as first the repeat is to be refused, and otherwise the batch begins the next dataset. **This one can be mended.**
-   - *To refuse every doubtful drop* was not tried. It would end the replay in the old order (SJ1), and send operators to drops without a key, which spare nothing.
-   - *To narrow the dataset to one partition, and then ask again,* needs no new format. It was tried, and failed: the batch then goes to the home, and is taken if it comes between the last question and the drop's delete.
-   - *To have the home judge as well* was tried on top of that. The record that begins the drop carries the doubt in a new section of the settings, and is void if the home has taken a batch since, as with `Delete.UnlessResumed`.
-     From then until the drop's delete the home answers batches with `Busy`, on which `Save` settles the dataset and has them routed again. So no drop is ever called off.
-     That passed this case's test, and the rest of internal/writer and internal/shard. It was left out because it changes the stored format, and came too late to be checked against a loss or a restore in the middle of such a drop.
-     A drop that is refused at the second question also leaves the dataset with one partition.
 
 Calls that an earlier build made left no keys outside the home, and recoveries that it made are not listed.

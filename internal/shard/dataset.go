@@ -107,6 +107,11 @@ type Settings struct {
 	// DropKey is that drop's Call.Key. It and Doubts are for a home that has lost records: see drops.go.
 	DropKey Key
 	Doubts  Doubts
+	// BarsBatches has every shard answer new batches with Busy. It is for a drop that may be the repeat of a lost
+	// one, so that no batch comes between its last check (see setbacks.go) and its delete. Until that drop has
+	// begun, any writer that meets the bar lifts it. That raises Version, so the drop must check again.
+	// Once it has begun, the bar ends with its delete in the home, and AfterDrop clears it.
+	BarsBatches bool
 }
 
 // RetentionInForce is the retention by which events expire now, or zero if none do.

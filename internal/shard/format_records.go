@@ -385,7 +385,8 @@ func (s *Settings) sections() []section {
 	}}, {tagDoubts, s.Doubts.Deletes != 0 || s.Doubts.Drops != 0, func(c *codec) {
 		signed(c, &s.Doubts.Deletes)
 		signed(c, &s.Doubts.Drops)
-	}}, flagSection(tagRetentionHeld, &s.RetentionHeld), timeSection(tagDoubtedBatches, &s.Doubts.Batches)}
+	}}, flagSection(tagRetentionHeld, &s.RetentionHeld), timeSection(tagDoubtedBatches, &s.Doubts.Batches),
+		flagSection(tagBarsBatches, &s.BarsBatches)}
 }
 
 func reachedSection(t *logtypes.Time) section {

@@ -223,6 +223,9 @@ func (m *Machine) data(r *Data, record Record) Verdict {
 		if conflicts := m.refusedSince(r); conflicts != nil {
 			return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 		}
+		if c.lookup(r.Dataset).Settings.BarsBatches && !m.part(r.Dataset).Swept {
+			return void(Busy)
+		}
 	}
 	return m.saveBatches(r, record)
 }

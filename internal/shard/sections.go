@@ -95,6 +95,9 @@ const tagByDataset tag = 70
 // tagRenewsSpan is for Delete.RenewsSpan.
 const tagRenewsSpan tag = 71
 
+// tagBarsBatches is for Settings.BarsBatches.
+const tagBarsBatches tag = 72
+
 // sections codes those that are present, each behind its tag. They must be listed
 // by rising tag, and nothing may follow them.
 func (c *codec) sections(all ...section) {

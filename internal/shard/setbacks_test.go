@@ -74,3 +74,38 @@ func TestStoredHistoryOfASetback(t *testing.T) {
 	}
 	fixture.Lines(t, "setback.history", h.lines)
 }
+
+// CK2. One bar is lifted, and the next ends with its drop.
+func TestStoredHistoryOfABarOnBatches(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	var uploads byte
+	data := func(want Outcome, key byte) {
+		uploads++
+		h.add(home, want, &Data{Dataset: id, Batches: []Batch{{Key: Key{15: key}, Keyed: true}}, Block: h.upload(uploads, 0, 0), KeyWindow: window})
+	}
+	configure := func(s Settings) {
+		s.Requested = 1
+		h.add(home, Applied, &Configure{Dataset: id, Settings: s, Width: 1})
+		h.add(home, Applied, &Settle{Dataset: id, Version: s.Version})
+	}
+	data(Applied, 1)
+	configure(Settings{Version: 1, BarsBatches: true})
+	data(KeyConflict, 1)
+	data(Busy, 2)
+	configure(Settings{Version: 2})
+	data(Applied, 2)
+	configure(Settings{Version: 3, BarsBatches: true})
+	configure(Settings{Version: 4, BarsBatches: true, LastDrop: 4, Dropping: true})
+	data(Busy, 3)
+	h.pinState("barred", home)
+	all := DeleteOfDrop(id, 4)
+	all.KeyWindow = window
+	h.add(home, Applied, all)
+	data(Applied, 3)
+	h.add(home, Applied, &Drop{Dataset: id, Version: 4})
+	data(Applied, 4)
+	h.add(home, Applied, &Mark{})
+	fixture.Lines(t, "barred.history", h.lines)
+}

@@ -483,18 +483,31 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 		}
 		key := clock.ArrivalOf(ctx).Key
 		refused := c.refuseInDoubt("drop", key, clock.KeyTime(key), s.Settings.Doubts.Drops)
+		var doubt logtypes.Time
 		if refused == nil {
-			_, refused = c.refuseIfResumed(ctx, "drop", shard.AskSetbacks{Dataset: id}, c.Layout.ReadSet(id, s.Span), key, clock.KeyTime(key))
+			doubt, refused = c.refuseIfResumed(ctx, "drop", shard.AskSetbacks{Dataset: id}, c.Layout.ReadSet(id, s.Span), key, clock.KeyTime(key))
 		}
 		if refused != nil {
 			_, refused = c.unlessMade(ctx, id, call, refused)
 			if !apierr.Is(refused, apierr.KeyExpired) {
 				return refused
 			}
+			s.Settings.BarsBatches = false
 			err = c.fence(ctx, id, s)
 			if err == nil {
 				return refused
 			}
+			continue
+		}
+		if doubt != 0 && !s.Settings.BarsBatches {
+			// A batch could still come after the shards' answers, and be taken. So bar batches, and ask again.
+			// A drop that has been made already will take nothing, and would leave the bar behind.
+			_, err = c.unlessMade(ctx, id, call, errOvertaken)
+			if !errors.Is(err, errOvertaken) {
+				return err
+			}
+			s.Settings.BarsBatches = true
+			err = c.fence(ctx, id, s)
 			continue
 		}
 		// With one partition the home shard alone can tell whether anything is left.
@@ -513,7 +526,24 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	return err
 }
 
-// fence raises the version of the settled metadata s, and changes nothing else. A try that has
+// liftBar is for a batch that has met Settings.BarsBatches. It waits for nobody, since the drop's node may have died:
+// it lifts the bar if the drop has not begun, and otherwise finishes the drop.
+//
+// It settles the dataset only afterwards, so that one shard that is down does not keep the bar up in the others.
+func (c *Client) liftBar(ctx context.Context, id shard.DatasetID) error {
+	s, err := c.Metadata(ctx, id)
+	if err == nil && s.Settings.BarsBatches && !s.Settings.Dropping {
+		s.Settings.Version++
+		s.Settings.BarsBatches = false
+		err = c.step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To})
+	}
+	if err == nil || errors.Is(err, errOvertaken) {
+		_, err = c.Settle(ctx, id)
+	}
+	return err
+}
+
+// fence gives the dataset the settings of the settled metadata s, under the next version. A try that has
 // passed its checks by s, and is held up, must then make them again. It may return errOvertaken.
 func (c *Client) fence(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
 	s.Settings.Version++

@@ -1,46 +1,161 @@
 package writer
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
+
+// atEachStepOfARepeatedDrop loses the drop of a dataset with two partitions, and stops its repeat at each step in turn.
+// The test calls resume, with nil to let the repeat go on or with the error for all its further steps, and gets its result.
+func atEachStepOfARepeatedDrop(t *testing.T, test func(s *story, resume func(error) error)) {
+	for name, setback := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore} {
+		for step, stopped := 0, true; stopped; step++ {
+			simtime.Test(t, func(t *testing.T) {
+				s := newStory(t)
+				s.widen(2)
+				before := s.now()
+				n := s.do("drop", 1)
+				setback(s, before)
+				w, wake := &wide{t: t, logs: s.logs, first: New(s.Config)}, make(chan struct{})
+				var result chan error
+				var fate error
+				stopped, result = w.stopAt(step, fmt.Sprint(n), drop, func() error { <-wake; return fate })
+				test(s, func(err error) error {
+					fate = err
+					close(wake)
+					return <-result
+				})
+				if t.Failed() {
+					t.Fatalf("that was after a %s, from step %d", name, step)
+				}
+			})
+		}
+	}
+}
+
+// nextKeyOf makes the story's next key one that belongs to a partition, of two.
+func (s *story) nextKeyOf(partition uint32) {
+	for s.Layout.Owner(id, shard.KeyOf(fmt.Sprint(len(s.calls))), 2) != s.Layout.Partition(id, partition) {
+		s.calls = append(s.calls, "a key of the other partition")
+	}
+}
+
+// checkBatchesStay saves a batch under a key of each partition, and finishes whatever is unfinished.
+func (s *story) checkBatchesStay() {
+	var want []int
+	for partition := range uint32(2) {
+		s.nextKeyOf(1 - partition)
+		want = append(want, s.do("batch", 1))
+	}
+	if m := must(s.Settle(s.t.Context(), id)); m.Settings.BarsBatches || !slices.Equal(s.batches(), want) {
+		s.t.Errorf("of the batches %v, %v are left, under %+v", want, s.batches(), m.Settings)
+	}
+}
 
 // CK2, case 6. The first batch since a loss or a restore goes to one partition, at each step of a lost drop's repeat.
 // If the batch counts as first the repeat must be refused, and if not the batch begins the next dataset. Either way it stays.
 func TestTheRepeatOfADropSparesABatchThatOvertakesIt(t *testing.T) {
-	isolate.ExpectFailure(t, "CK2", isolate.Limits{}, func(t *testing.T) {
-		var taken []string
-		for name, setback := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore} {
-			for partition := range uint32(2) {
-				for step, stopped := 0, true; stopped; step++ {
-					simtime.Test(t, func(t *testing.T) {
-						s := newStory(t)
-						s.widen(2)
-						before := s.now()
-						n := s.do("drop", 1)
-						setback(s, before)
-						w, wake := &wide{t: t, logs: s.logs, first: New(s.Config)}, make(chan struct{})
-						var result chan error
-						stopped, result = w.stopAt(step, fmt.Sprint(n), drop, func() error { <-wake; return nil })
-						for s.Layout.Owner(id, shard.KeyOf(fmt.Sprint(len(s.calls))), 2) != s.Layout.Partition(id, partition) {
-							s.calls = append(s.calls, "a key of the other partition")
-						}
-						s.do("batch", 1)
-						close(wake)
-						if err := <-result; len(s.batches()) != 1 || err != nil && !apierr.Is(err, apierr.KeyExpired) {
-							taken = append(taken, fmt.Sprintf("\nafter a %s, in partition %d, from step %d the repeat got %v, and left %v", name, partition, step, err, s.batches()))
-						}
-					})
-				}
+	for partition := range uint32(2) {
+		atEachStepOfARepeatedDrop(t, func(s *story, resume func(error) error) {
+			s.nextKeyOf(partition)
+			s.do("batch", 1)
+			err := resume(nil)
+			if len(s.batches()) != 1 || err != nil && !apierr.Is(err, apierr.KeyExpired) {
+				s.t.Errorf("in partition %d the repeat got %v, and left %v", partition, err, s.batches())
 			}
+			if m := must(s.Metadata(s.t.Context(), id)); m.Settings.BarsBatches || err != nil && m.Route.To != 2 {
+				s.t.Errorf("in partition %d the repeat got %v, and left %+v", partition, err, m)
+			}
+		})
+	}
+}
+
+func TestBatchesGoOnIfTheRepeatOfADropDies(t *testing.T) {
+	for _, widens := range []bool{false, true} {
+		atEachStepOfARepeatedDrop(t, func(s *story, resume func(error) error) {
+			_ = resume(log.ErrUnavailable)
+			if widens {
+				s.widen(4)
+			}
+			s.checkBatchesStay()
+		})
+	}
+}
+
+// Each partition goes back to any record since the bar went up, after which it was lifted or its drop was made.
+// A story can go back only once, so the bar is put up by hand.
+func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
+	const records = 10 // more than either shard gets
+	for _, lifted := range []bool{false, true} {
+		for kept := range logtypes.Position(records * records) {
+			eachSetback(t, func(s *story, goBack func(cut)) {
+				ctx := s.t.Context()
+				s.widen(2)
+				before, m := s.now(), must(s.Metadata(ctx, id))
+				m.Settings.BarsBatches = true
+				must(0, s.fence(ctx, id, m))
+				if lifted {
+					must(0, s.liftBar(ctx, id))
+				} else {
+					s.do("drop", 1)
+				}
+				to := s.now()
+				for partition, n := range []logtypes.Position{kept / records, kept % records} {
+					at := s.Layout.Partition(id, uint32(partition))
+					if to[at] >= before[at]+records {
+						s.t.Fatalf("shard %d got %d records", at, to[at]-before[at])
+					}
+					to[at] = min(to[at], before[at]+n)
+				}
+				goBack(to)
+				s.checkBatchesStay()
+			})
 		}
-		if len(taken) > 0 {
-			t.Error(taken)
+	}
+}
+
+func TestAShardThatIsDownKeepsNoBarUpInTheOthers(t *testing.T) {
+	atEachStepOfARepeatedDrop(t, func(s *story, resume func(error) error) {
+		_ = resume(log.ErrUnavailable)
+		ctx := s.t.Context()
+		if m := must(s.Metadata(ctx, id)); !m.Settings.BarsBatches || m.Settings.Dropping {
+			return
+		}
+		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			if call.Shard == s.Layout.Partition(id, 1) {
+				return log.ErrUnavailable
+			}
+			return nil
+		})
+		if s.liftBar(ctx, id) == nil {
+			s.t.Error("the shard's failure went unreported")
+		}
+		s.nextKeyOf(0)
+		s.do("batch", 1)
+	})
+}
+
+func TestTheSecondRepeatOfADropLeavesTheNextDatasetAlone(t *testing.T) {
+	eachSetback(t, func(s *story, goBack func(cut)) {
+		s.widen(2)
+		before := s.now()
+		n := s.do("drop", 1)
+		goBack(before)
+		must(0, s.repeat(n))
+		s.widen(4)
+		want := must(s.Metadata(s.t.Context(), id))
+		must(0, s.repeat(n))
+		if got := must(s.Metadata(s.t.Context(), id)); got != want {
+			s.t.Errorf("%+v became %+v", want, got)
 		}
 	})
 }

@@ -86,6 +86,8 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		case shard.WrongShard:
 			k.route.Store(nil)
 			return Saved{}, nil
+		case shard.Busy:
+			return Saved{}, c.liftBar(ctx, id)
 		case shard.StaleFields:
 			k.noteListed(to, nil, 0)
 		case shard.OldList:
