@@ -68,3 +68,27 @@ func TestTheSnapshotForABackupFitsInOneBlob(t *testing.T) {
 		t.Errorf("it has %d MiB", size>>20)
 	}
 }
+
+// TQ1. The log found the batch's key new before it said Busy, and an abridged state can't tell that.
+func TestAnAbridgedStateFollowsABatchThatWasBarred(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	data := func(key byte) *Data {
+		return &Data{Dataset: id, Batches: []Batch{{Key: Key{15: key}, Keyed: true}}, Block: h.upload(key, 0, 0), KeyWindow: window}
+	}
+	h.add(home, Applied, data(1))
+	h.add(home, Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1, BarsBatches: true}, Width: 1})
+	copied := NewMachine(h.layout, home)
+	if err := copied.Restore(h.machines[home].Abridged(0)); err != nil {
+		t.Fatal(err)
+	}
+	barred := data(2)
+	verdict := h.add(home, Busy, barred)
+	if err := copied.Follow(logtypes.Entry{Position: h.last, Time: h.now, Record: Encode(barred), Verdict: verdict.encode()}); err != nil {
+		t.Error(err)
+	}
+	if got, want := len(copied.catalog.lookup(id).Blocks), 1; got != want {
+		t.Errorf("the copy has %d blocks, and not %d", got, want)
+	}
+}

@@ -58,9 +58,10 @@ func (m *Machine) Follow(e logtypes.Entry) error {
 		return err
 	}
 	verdict, err := m.applyBy(func(record Record) Verdict {
-		if r := keysOf(record); r != nil && (logged.Outcome == Applied || logged.Outcome == KeyConflict) {
+		// A batch gets Busy only once its key has been found new.
+		if r := keysOf(record); r != nil && (logged.Outcome == Applied || logged.Outcome == KeyConflict || logged.Outcome == Busy) {
 			m.memory(r.Dataset).forget(m.catalog.Time, r.KeyWindow, m.catalog.isHome(r.Dataset))
-			if logged.Outcome == KeyConflict {
+			if logged.Outcome != Applied {
 				return logged
 			}
 			return m.saveBatches(r, record)
