@@ -80,6 +80,8 @@ func (f *File) FixedSettings() string {
 type Backup struct {
 	Number int    `json:"number"`
 	Run    string `json:"run"`
+	// Planned is when the restore was. Calls from before it may have been answered by the old cluster, and lost.
+	Planned time.Time `json:"planned,omitzero"`
 }
 
 // Tuning decides when work is done, never what is true, so it may change at any time.

@@ -114,7 +114,7 @@ func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (err erro
 // The file names the backup, since hosts that restored different ones would have logs that disagree.
 func PlanRestore(file *cluster.File, m *backup.Manifest) {
 	file.Shards, file.KeyWindow, file.AdminToken = m.Shards, m.KeyWindow, m.AdminToken
-	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run}
+	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run, Planned: time.Now().UTC()}
 }
 
 // RestoreHost fills the empty folders of a host's founders from the backup that the cluster file

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,7 +25,7 @@ const concurrentRestores = 16
 // FormatFrom is Format for those of a new cluster's founders that are on this machine, and fills their
 // folders from a backup. They may not run meanwhile. copied is told of each block's bytes.
 //
-// What it writes depends only on the backup and the cluster file, so each host can do its own part.
+// If the file was planned for the restore, what this writes depends only on that and the backup, so each host can do its own part.
 func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, from *backup.Destination, m *backup.Manifest, copied func(int64), logger *slog.Logger) error {
 	machines := make([]*shard.Machine, m.Shards)
 	for s := range machines {
@@ -52,6 +53,15 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 		}
 	}
 	start := shard.StartHistory(machines)
+	restoredAt := time.Now()
+	if file.Restores != nil {
+		restoredAt = file.Restores.Planned
+	}
+	if !restoredAt.IsZero() { // as it is in a file that an earlier build planned
+		for _, machine := range machines {
+			machine.DateRestore(logtypes.TimeOf(restoredAt))
+		}
+	}
 	initial := func(s logtypes.Shard) log.Initial {
 		if s == logtypes.Control {
 			return log.Initial{Position: m.Control, Machine: tenants}

@@ -18,8 +18,8 @@ import (
 type Setback struct {
 	// Position is where the shard went on.
 	Position logtypes.Position
-	// At is when. That of a loss is the same in all shards. A restore must give every host
-	// the same state, so there it is zero until the shard's first record gives its stamp.
+	// At is when, and is the same in all shards. For a restore see DateRestore. If that
+	// has not dated it, it is zero until the shard's first record gives its stamp.
 	At logtypes.Time
 	// Lost is set if this shard went back in an accepted loss.
 	Lost bool
@@ -65,6 +65,15 @@ func (all Setbacks) FirstOwnLossFrom(from logtypes.Time) logtypes.Time {
 		}
 	}
 	return 0
+}
+
+// DateRestore follows StartHistory. It notes when the old history ended, which must be the same time on every host.
+// The first stamp would be too early for that: stamps go on from the backup's, and doubt the leap to the present.
+// A time that is not after the backup is from a wrong clock, and is ignored.
+func (m *Machine) DateRestore(at logtypes.Time) {
+	if s := &m.setbacks[len(m.setbacks)-1]; at > s.BackedUp {
+		s.At = at
+	}
 }
 
 // dateRestore follows every record's stamp.
