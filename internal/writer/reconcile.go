@@ -28,6 +28,12 @@ const (
 // settings that any shard has. It needs every shard, and the blob store. After an error, call it again: some shards may
 // refuse batches until a call has succeeded.
 func (c *Client) Reconcile(ctx context.Context) error {
+	// The loss is dated by LogTime, and keys from later pass for new calls. So that must not go by stamps, which may trail.
+	if c.Clock != nil {
+		if _, err := c.Clock.Now(ctx); err != nil {
+			return err
+		}
+	}
 	r := &reconciler{Client: c, suspended: map[logtypes.Shard]bool{}, unsalvaged: map[shard.DatasetID]map[logtypes.Shard]shard.Part{}}
 	datasets, err := r.suspend(ctx)
 	if err != nil {
