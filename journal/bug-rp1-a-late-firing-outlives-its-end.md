@@ -5,7 +5,7 @@
 - Test: `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go, internal/alert/unlisted_test.go and internal/shard/watch_test.go; `TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET` in test/alerts is expected to fail
 - Cost: Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`. A target whose `GET` fails gets one more call every 15 s while there are ends that have left the history, of up to about 1 MiB.
 - Known issue: If an Alertmanager can't be read, as behind a proxy that refuses `GET /api/v2/alerts`, a `firing` that was held up and arrives after its `resolved` can fire there for up to two hours. That takes an end which is no longer at hand to be repeated: it has left the history, since the rule was deleted or 100 later changes have pushed it out, and the sending node no longer has it in memory. That is so after a restart or a move to another node, after about 1,800 later ends, and always with `erase_labels`. Let the proxy pass `GET` and `generatorURL`; `shardlog_alert_deliveries_total{outcome="unchecked"}` grows while `GET` fails.
-- Upgrade: The protocol is `shardlog-rpc/6`, so this build can't run beside an earlier one: stop every host, and then start the new build. Earlier builds can't read its Watch records. Alerts now have a `generatorURL`, and nodes call `GET /api/v2/alerts`: let any proxy in front of an Alertmanager pass both.
+- Upgrade: Earlier builds can't read its Watch records. Alerts now have a `generatorURL`, and nodes call `GET /api/v2/alerts`: let any proxy in front of an Alertmanager pass both.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - Kind: wrong answer
 - Test: `TestAgainstPostgreSQL/heartbeats` in test/reference
 - Cost: Such statements are refused, as they already were where a scan computes the quotient
+- Upgrade: Some statements that compare quotients near a tie are now refused, such as `count(*) FILTER (WHERE gap > 3)` with `gap` as `ns/1e9 - lag(ns/1e9) OVER (…)`. Subtract first: `(ns - lag(ns) OVER (…))/1e9`.
 
 **How it showed.** By generated statements, against PostgreSQL. With `ns` from a subquery, `JOIN … ON ns / 1e9 = k` and `ns / 1e9 IN (SELECT …)` matched a time that was 30 ns off.
 `count(*) FILTER (WHERE x > 1799020800.5)` missed such a time, if `x` was computed above a window.

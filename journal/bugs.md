@@ -8,10 +8,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
-| [CK2](bug-ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestTheRepeatOfADropSparesABatchThatOvertakesIt` are expected to fail | New sections in shard records (34 to 37, and 46), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes |
+| [CK2](bug-ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropSparesABatchThatOvertakesIt`, `TestBatchesGoOnIfTheRepeatOfADropDies`, `TestBatchesGoOnAfterASetbackInTheRepeatOfADrop`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail | New sections in shard records (34 to 37, 46 and 72), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes. A drop that may be the repeat of a lost one takes one more change of settings and one more round of questions. Batches that meet it are uploaded again, and may get 503 while one of the dataset's shards is down |
 | [K3](bug-k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | partly fixed | 696b331 | `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard; expected to fail: `TestStampsNeverFollowAMajorityThatStaysWrong` in internal/log/sim | After all log nodes' machines were restarted together, expiry can be late for as long as they were off or idle, and for 10 minutes at most |
 | [NZ2](bug-nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents`, `TestGivenUpBlocksOutlastErasuresInAnotherDataset`, `TestGivenUpBlocksGoWithErasuresInTheirOwnDataset`, `TestADropFromBeforeTheRecoveryTakesOnlyItsOwnGivenUpBlocks` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfSparingByDataset`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard, `TestACompactedBlocksNameTellsItsDataset` in internal/compactor; `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention is expected to fail | two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent; a blob's name has 28 fewer random bits (56 or more are left); a given-up blob that an earlier build named passes for a known dataset's with a chance of 1 in 268 million for each dataset, and may then outlast its own erasure by up to 3.5 days |
-| [TK1](bug-tk1-a-step-of-the-fronts-clock-hid-its-pause.md) | After `host`'s clock was set forward, a try that it held through a pause looked new again | lost data | partly fixed | a6deb93 | `TestAStepOfTheProxysClockMakesNoRequestYounger` in internal/api. `TestASleepOfTheNodesMachineMakesNoRequestYounger` there is expected to fail | When `host`'s wall clock steps forward, or its machine sleeps, its connections to ingest nodes on other machines are replaced after one more write. After a sleep that write counts as older by as much, and may get 503 |
 | [CK5](bug-ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | partly fixed | 68f199a | `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat`, `TestABackupFindsACutOrFails`, `TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut` and `TestARefusedRunLeavesNoStates` in internal/backup. `TestALostBatchThatTellsItsAgeStaysDeleted` and `TestAnOldKeyIsNotRefusedWithoutCause` in internal/writer. `TestALostBatchThatIsSentAgainStaysDeleted` there is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots four times and fails. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s. After an accepted loss, a lost batch whose UUIDv7 is older than a delete that outlived it is refused, even if that took none of its events, and must be sent under a new key. New sections in shard records (47 and 49) |
 | [NT1](bug-nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
 | [RB1](bug-rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
@@ -23,7 +22,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NV5](bug-nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
 | [RD2](bug-rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
 | [TA1](bug-ta1-writes-in-flight-use-up-the-reserve.md) | Writes in flight used up a log node's reserve | hang | partly fixed | b7c047f | `TestWritesInFlightLeaveTheRoomForRemovals` and `TestAWriteThatFindsTheDiskFullStopsFurtherRecords` in internal/log/logserver, `TestARewriteStopsWhenOthersTakeItsRoom` in internal/log/core; `TestASuddenBurstLeavesTheRoomForRemovals` in internal/log/logserver is expected to fail | A log node holds up to 64 MiB more of its disk, if that leaves 256 MiB free. |
-| [TG4](bug-tg4-rare-patient-senders-are-forgotten.md) | Beside slow storage and hasty senders, a patient sender that writes rarely is refused | hang | open | 342d81a | `TestHastySendersDoNotGetRarePatientOnesRefused` in internal/ingest, an expected failure | None |
+| [TG4](bug-tg4-rare-patient-senders-are-forgotten.md) | Beside slow storage and hasty senders, a patient sender that writes rarely is refused | hang | open | 342d81a | `TestHastySendersDoNotGetRarePatientOnesRefused` in internal/ingest, which is expected to fail | None |
 | [TJ1](bug-tj1-a-large-state-stops-a-full-log-from-freeing.md) | A full log with a large state does not rewrite away the little that stops its removals | hang | open | c52d0a9 | `TestAFullLogWithALargeStateTakesRemovalsAfterSomeUpkeep` in internal/log/core is expected to fail | None |
 | [TJ2](bug-tj2-upkeep-takes-the-room-of-a-grown-state.md) | Upkeep takes the room that the rewrite of a grown state needs | hang | open | c52d0a9 | `TestUpkeepLeavesTheRoomToRewriteAStateThatHasGrown` in internal/log/core is expected to fail | None |
 | [NV4](bug-nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, `TestALimitHoldsAgainSoonAfterASilentShardAnswers`, `TestASilentShardStopsNoWriteThatMayBeUnderTheLimit`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | While a shard is silent, its tenants that write are surveyed every 10 s. Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
@@ -48,6 +47,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CM1](bug-cm1-short-block-in-s3-is-trusted.md) | A backup to S3 relied on a block that had been cut short | lost data | fixed | cc3b0ce | `TestABlockThatWasCutShortInABucketIsCopiedAgain` in internal/backup | none |
 | [CM2](bug-cm2-late-removal-takes-its-replacement.md) | A removal that S3 carried out late took a part of a finished backup | lost data | fixed | cc3b0ce | `TestALateRemovalTakesNoMendedBlock` and `TestAStateThatIsSupersededLeavesItsNameAlone` in internal/backup | A manifest may have the field `revisions`, and earlier builds refuse such a backup as of a newer format. Superseded states stay until the run prunes |
 | [CP1](bug-cp1-a-paused-front-sends-an-old-try.md) | A try that `host` held through a pause looked new to a node on another address | lost data | fixed | 00a4386 | `TestARequestKeepsItsDateThroughAPauseOfTheProxy` in internal/proxy | One more header from `host` to ingest nodes. Their connections are replaced every 10 minutes, or after one write if the handshake took over 250 ms. That write counts as older by the handshake, and may get 503 |
+| [CQ1](bug-cq1-a-restore-was-dated-by-trailing-stamps.md) | A restore was dated by stamps that trail, so the repeats of lost deletes and drops took later events | lost data | fixed | 9df9eba | `TestALostDeletesRepeatIsRefusedWhileStampsTrail` in test/backup, `TestALossIsDatedByTheAgreedTime` in internal/writer | A cluster file that is planned for a restore has `restores.planned`, which earlier builds refuse. If the clock of the machine that plans or restores is ahead, new deletes and drops under UUIDv7 keys are refused for that long, in datasets that have taken a batch since. Shards are reconciled after an accepted loss only once the log nodes agree on the time, which writes need too |
 | [E1, S4, A8, C2](bug-e1-s4-a8-c2-first-try-after-its-repeat.md) | The first try of a drop, a PUT or a delete struck after its repeat | lost data | fixed | 696b331 | `TestAFirstTryNeverStrikesAfterItsRepeat` in internal/writer, `TestALateFirstTryUndoesNoLaterCall` in internal/control, `TestALateDeleteSparesALaterDefinition` in internal/alert, `TestTimeAndLateTries` in test/contract | A call that changes nothing now writes a record. A call that a later one on the same thing overtakes gets 503. Commands that change things are refused on a machine whose clock is over an hour slow, as batches were. New fields in shard and control records |
 | [E2](bug-e2-drop-ignores-its-where.md) | A drop that was given a condition erased the whole dataset | lost data | fixed | 8f4d8b4 | `TestAPI/unasked` in test/contract | none |
 | [E3](bug-e3-revoking-dot-dot.md) | Revoking the token `..` dropped the tenant | lost data | fixed | 8f4d8b4 | `TestRedirectsAreNotFollowed` and `TestNamesCannotLeaveTheirPath` in client, `TestAPI/unasked` in test/contract | none |
@@ -104,6 +104,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TH1](bug-th1-an-inherited-span-was-forgotten.md) | The home shard forgot how far a delete's copies had gone | lost data | fixed | 796ba4e | `TestARepeatReachesTheCopiesOfATryThatInheritedItsSpan` in internal/writer | A delete without a key that is made again at least every 2 minutes keeps going to shards that have left its dataset, and needs them to be up |
 | [TH2](bug-th2-a-second-check-gave-a-final-refusal.md) | A delete's copies struck after its repeat's second check was refused | lost data | fixed | 334f8d9 | `TestASecondCheckGivesNoRefusalThatCopiesOutlive` in internal/writer | Such a delete gets 503 in place of 429 or 400 |
 | [TJ3](bug-tj3-a-failed-search-takes-other-datasets-blocks.md) | A failed search for one dataset's delete took the given-up blocks of another | lost data | fixed | f7a2293 | `TestGivenUpBlocksOutlastAFailedSearchForAnotherDatasetsDelete` in internal/retention, `TestABlockStaysClearedJustIfEverySearchThatConcernsItClearedIt` in internal/shard | None |
+| [TK1](bug-tk1-a-step-of-the-fronts-clock-hid-its-pause.md) | After `host`'s clock was set forward, a try that it held through a pause looked new again | lost data | fixed | 05bc8f5 | `TestAStepOfTheProxysClockMakesNoRequestYounger` and `TestASleepOfTheNodesMachineMakesNoRequestYounger` in internal/api | When `host`'s wall clock steps forward, or its machine sleeps, its connections to ingest nodes on other machines are replaced after one more write. After a sleep that write counts as older by as much, and may get 503. When an ingest node's wall clock steps forward, the next write on each open connection from a `host` counts as older by the step, and may get 503 |
 | [TM1](bug-tm1-fewer-random-bits-in-a-name.md) | With a dataset's hash in their names, two blocks were likelier to get the same one | lost data | fixed | 841bb62 | `TestOneWritersBlocksNeverShareAName` in internal/writer | None |
 | [W2, W3](bug-w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
 | [W6, M8, L2](bug-w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
@@ -290,6 +291,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TB2](bug-tb2-a-plan-for-each-large-subquery.md) | A statement was planned again for each of its large subqueries | hang | fixed | 44f1838 | `TestManyLargeSubqueriesTakeFewAttempts` in internal/relational, and `TestOwnRules/hostile_texts` in test/composite | In a statement with eight or more `IN (SELECT …)` that are too large to be filters, the small ones are not filters either. Its scans may then send more rows, and be refused as too large |
 | [TK2](bug-tk2-each-node-waited-for-one-paused-gatherer.md) | A sender waited 8 s on each ingest node in turn for one paused gatherer | hang | fixed | 2aa29be | `TestNoBatchWaitsLongForAGathererThatWasSilentBeforeItCame` in internal/ingest | A batch whose key is no UUIDv7 takes one more round trip, if its gatherer has saved none for the node in the last 2 s |
 | [TN1](bug-tn1-old-deletes-replayed-to-another-span.md) | An earlier build's deletes replayed to other verdicts | hang | fixed | 2cdc0ef | `TestStoredHistoryOfAnInheritedSpan` and `TestStoredHistoryOfARenewedSpan` in internal/shard | A delete without a key has one more byte in the log, which earlier builds can't read |
+| [TQ1](bug-tq1-a-barred-batch-failed-a-backup.md) | A batch that a drop had barred could fail a backup of a very large shard | hang | fixed | 0fad769 | `TestAnAbridgedStateFollowsABatchThatWasBarred` in internal/shard | None |
 | [X3](bug-x3-lost-block-stops-erasure.md) | One unreadable block kept other blocks' deleted events on disk, and in the end had every delete refused | hang | fixed | a95d8ab | `TestLostBlocksHoldUpNoOthers` in internal/compactor | deletes by time may take a dataset to twice its limit of pending deletes |
 | [X4](bug-x4-large-checkpoint-retried-for-ever.md) | A checkpoint that was once too large was tried again for ever | hang | fixed | 09fb5dd | `TestAShardIsCollectedOnceItsStateHasShrunk` in internal/retention | none |
 | [A14](bug-a14-commands-do-not-fail-over.md) | `status` and other commands did not fail over from a silent node | false comfort | fixed | 9aef578 | `TestACallFailsOverFromASilentAddress` in client | a command may take 15 s for each silent address |
