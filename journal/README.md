@@ -3,7 +3,7 @@
 One page for each design decision: the problem, the options with their figures, what failed, and the wrong guesses. A page tells of the code as it was then, and its figures are of the commits that it names.
 [The docs](../docs/README.md) say what is true now. Two commits recur: 2631253, "the baseline", and bc6673b, the last before views, alert rules and composite statements were begun.
 
-**[The bugs](bugs.md)** have an index of their own, and a page each. The commits between bc6673b and 8f3940e were folded into the latter, so their hashes name a run but can't be checked out.
+**[The bugs](bugs/README.md)** have an index of their own, and a page each. The commits between bc6673b and 8f3940e were folded into the latter, so their hashes name a run but can't be checked out.
 
 ## Repeating queries
 
@@ -88,7 +88,7 @@ These are one story, oldest first.
 | [The write-ahead log](log-storage.md) | One for all of a node's logs, rewritten in passes. | Stands. |
 | [Slow log nodes](log-slow-nodes.md) | Cold reads and large snapshots run beside the node. Sequencers and clients leave a node that is much slower than its peers. | Stands. |
 | [Old disks](log-old-disks.md) | Treat every start as a possible rollback. | Stands, extended by the next two pages. |
-| [Pledges](log-pledges.md) | A promise between two replicas lets one restart while the third is dead. | Stands. Since [NJ2](bug-nj2-ended-pledge-and-an-empty-disk.md), an empty or old disk takes one command. |
+| [Pledges](log-pledges.md) | A promise between two replicas lets one restart while the third is dead. | Stands. Since [NJ2](bugs/nj2-ended-pledge-and-an-empty-disk.md), an empty or old disk takes one command. |
 | [Recovery by an operator](log-operator-recovery.md) | `shardlog recover` parts vouching from accepting a loss. | Stands. It replaced `node vouch`. |
 | [The control log](control-log.md) | Check tokens against a local copy, and make late repeats harmless. | Stands, extended by the next page. |
 | [The control log down](control-log-down.md) | A starting node takes the latest control state from running ones. | Stands. |

@@ -14,7 +14,7 @@ over can remember a batch that came after its own shard's snapshot, and would te
 `TestEveryPairOfSnapshotsRestoresSoundly` restores every pair of moments of two shards, while a dataset is created, resized four times and dropped. The test on real processes is weak on this point, since its
 snapshots are only milliseconds apart.
 
-**Later,** that proved too little for callers who send lost calls again. The snapshots are now [brought forward to a consistent cut](bug-ck5-resent-batch-lands-above-its-delete.md), with the calls themselves as markers. The restore still takes any snapshots.
+**Later,** that proved too little for callers who send lost calls again. The snapshots are now [brought forward to a consistent cut](bugs/ck5-resent-batch-lands-above-its-delete.md), with the calls themselves as markers. The restore still takes any snapshots.
 
 **Restoring without a running cluster.** Replaying the state as records would need a record that sets a state, which is a way to ruin one. The logs and blob volumes are formatted with their contents instead,
 so a restore that fails has never served. The price is that it fills one machine's folders.
@@ -24,4 +24,4 @@ so a restore that fails has never served. The price is that it fills one machine
 **Onto several hosts,** each host works the same states out of the same backup, and keeps its own part. The other way, to restore on one machine and copy the folders out, needs one disk as large as all of them.
 The danger is two hosts that restore different backups, whose logs would then disagree from their first position, so the cluster file names the backup.
 
-**Not done.** A snapshot is one reply from a log node, so a very large one [leaves out its oldest keys](bug-nz1-large-shards-had-no-backup.md).
+**Not done.** A snapshot is one reply from a log node, so a very large one [leaves out its oldest keys](bugs/nz1-large-shards-had-no-backup.md).

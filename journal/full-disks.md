@@ -19,4 +19,4 @@ My first rule always allowed for four, and an existing test showed that a node a
 **Measured** twice, with all ten nodes on one 128 MiB tmpfs and a small producer retrying throughout (`TestAFullDiskIsFreedWithNoOtherHelp`): half of the disk was free and writes were taken 19 s and 15 s after retention was shortened,
 and 2.6 s and 2.7 s after a drop under `--hurry`.
 
-**Since then,** the log [holds a real reserve](bug-b10-others-took-the-logs-room.md) and blob nodes [free room in place](bug-b9-freeing-needed-room.md), so another program may take the last bytes. Compaction still gets no share of the reserve.
+**Since then,** the log [holds a real reserve](bugs/b10-others-took-the-logs-room.md) and blob nodes [free room in place](bugs/b9-freeing-needed-room.md), so another program may take the last bytes. Compaction still gets no share of the reserve.

@@ -5,7 +5,7 @@ forgot its own with its last block, or by leaving the read set.
 
 **Fields are kept until the dataset is dropped.** The contract would let them go 30 days after their last event, but nothing knows when that was: a block's record does not list its fields, and adding that would
 make every Data record longer. The price is that `field_names` can be freed only by dropping. A shard that leaves the read set hands its fields to the home shard, in the same record. It keeps its own copy, since a query
-that read the home shard just before may still be on its way. After a drop it loses that copy before it is read again: see [NP6](bug-s7-s12-s8-drops.md).
+that read the home shard just before may still be on its way. After a drop it loses that copy before it is read again: see [NP6](bugs/s7-s12-s8-drops.md).
 
 **Old logs must replay to their old digests,** so "keep the fields" could not simply become the rule. It is switched on, for each dataset, by the first record of this build that could remove a last block.
 A version for the whole log was the alternative. It would have had to be raised before the first write, by a step that every old node refuses.

@@ -50,7 +50,7 @@ To reach 0.4 with thin windows would take away nearly half of what is left: more
 - **Runs at 40M events/s, and with one tenant at 2M, were not repeated.** Whether their largest tenants now hold the limits is not known.
 - **A cold start of one large tenant can saturate a small node.** With 408,000 events/s and 160M rows on four cores, queries waited for seconds while views were built. In one run they had not recovered after three minutes, and 13% were refused. A build from before these changes did not recover either.
   Steps fail because the tenant's own scans hold the memory, and while steps fail, queries go on scanning. Having a failed step queue for its reservation for 5 s **lost**: in two runs it waited in vain, and alerts still took seconds after two minutes.
-  What is likely needed is memory set aside for steps, or refusing such scans as a node short of processors does. Steps [now have such memory](bug-nv5-scans-starve-views.md).
+  What is likely needed is memory set aside for steps, or refusing such scans as a node short of processors does. Steps [now have such memory](bugs/nv5-scans-starve-views.md).
 - A delete makes views build again the panes that it can't be subtracted from: sketches, extremes, and distinct counts of another field. One user's rows are in nearly every pane.
 - A first-time exact distinct count that is shared between nodes has no common dictionary, and costs about 30 ns a row.
 - **The query path did not shrink.** It was parted into packages, and the receiver's map of a sender's ids was deleted. But with saved slices and bulk builds, `query`, `engine` and `replay` grew from 24,700 lines to 28,400.

@@ -27,4 +27,4 @@ Those are mended. A scan's groups still go by the text, since the engine gives a
 the system catalog between tenants, scopes on the new routes, webhooks to the cluster's own ports, redirects, endless replies, targets that never answer, and 900 slow readers of `/metrics`.
 
 **Left.** A statement whose plan takes over a sixteenth of the working memory, and which then needs about its whole limit, waits for memory that its own plan holds.
-It ends with 504 or 429 where 422 would be right, and holds up no other tenant. That has since been [mended](bug-nv3-query-waits-for-its-own-plan.md).
+It ends with 504 or 429 where 422 would be right, and holds up no other tenant. That has since been [mended](bugs/nv3-query-waits-for-its-own-plan.md).

@@ -1,0 +1,343 @@
+# The bugs
+
+Every bug that was known at bc6673b or has been found since, by kind, worst first. Each has a page: how it showed, its cause, and the fix or what was tried. Ids that begin with N were found during the work on the others.
+The commit is the one that gave the page its status, which is the fix itself or follows it shortly. A page says so if the fix had already come with 8f3940e. Costs are from reading the code, unless the page gives a figure.
+O6 and O8 have no page: they are clear refusals under too much load, and break no promise.
+
+## Open
+
+| Id | Bug | Kind | Status | Commit | Test | Cost |
+| --- | --- | --- | --- | --- | --- | --- |
+| [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropSparesABatchThatOvertakesIt`, `TestBatchesGoOnIfTheRepeatOfADropDies`, `TestBatchesGoOnAfterASetbackInTheRepeatOfADrop`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail | New sections in shard records (34 to 37, 46 and 72), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes. A drop that may be the repeat of a lost one takes one more change of settings and one more round of questions. Batches that meet it are uploaded again, and may get 503 while one of the dataset's shards is down |
+| [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | partly fixed | 696b331 | `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard; expected to fail: `TestStampsNeverFollowAMajorityThatStaysWrong` in internal/log/sim | After all log nodes' machines were restarted together, expiry can be late for as long as they were off or idle, and for 10 minutes at most |
+| [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents`, `TestGivenUpBlocksOutlastErasuresInAnotherDataset`, `TestGivenUpBlocksGoWithErasuresInTheirOwnDataset`, `TestADropFromBeforeTheRecoveryTakesOnlyItsOwnGivenUpBlocks` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfSparingByDataset`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard, `TestACompactedBlocksNameTellsItsDataset` in internal/compactor; `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention is expected to fail | two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent; a blob's name has 28 fewer random bits (56 or more are left); a given-up blob that an earlier build named passes for a known dataset's with a chance of 1 in 268 million for each dataset, and may then outlast its own erasure by up to 3.5 days |
+| [CK5](ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | partly fixed | 68f199a | `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat`, `TestABackupFindsACutOrFails`, `TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut` and `TestARefusedRunLeavesNoStates` in internal/backup. `TestALostBatchThatTellsItsAgeStaysDeleted` and `TestAnOldKeyIsNotRefusedWithoutCause` in internal/writer. `TestALostBatchThatIsSentAgainStaysDeleted` there is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots four times and fails. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s. After an accepted loss, a lost batch whose UUIDv7 is older than a delete that outlived it is refused, even if that took none of its events, and must be sent under a new key. New sections in shard records (47 and 49) |
+| [NT1](nt1-held-up-outside.md) | A try that is held up outside the cluster looks new | wrong answer | open | 696b331 | expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest | none |
+| [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
+| [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | c208c6c | `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go, internal/alert/unlisted_test.go and internal/shard/watch_test.go; `TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET` in test/alerts is expected to fail | Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`. A target whose `GET` fails gets one more call every 15 s while there are ends that have left the history, of up to about 1 MiB. |
+| [CM8](cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | partly fixed | ae67e3c | `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure` there is expected to fail | an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute, and a store of up to 500,000 blobs whole every 2 minutes, which is up to about ten times the listing of before (S3 charges for it) |
+| [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there | Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open. |
+| [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | dcc761e | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there is expected to fail | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant's rules and dashboards get 429 once their text is about a tenth of a log node's budget |
+| [K9](k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest; expected to fail: `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
+| [NV5](nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
+| [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
+| [TA1](ta1-writes-in-flight-use-up-the-reserve.md) | Writes in flight used up a log node's reserve | hang | partly fixed | b7c047f | `TestWritesInFlightLeaveTheRoomForRemovals` and `TestAWriteThatFindsTheDiskFullStopsFurtherRecords` in internal/log/logserver, `TestARewriteStopsWhenOthersTakeItsRoom` in internal/log/core; `TestASuddenBurstLeavesTheRoomForRemovals` in internal/log/logserver is expected to fail | A log node holds up to 64 MiB more of its disk, if that leaves 256 MiB free. |
+| [TG4](tg4-rare-patient-senders-are-forgotten.md) | Beside slow storage and hasty senders, a patient sender that writes rarely is refused | hang | open | 342d81a | `TestHastySendersDoNotGetRarePatientOnesRefused` in internal/ingest, which is expected to fail | None |
+| [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md) | A full log with a large state does not rewrite away the little that stops its removals | hang | open | c52d0a9 | `TestAFullLogWithALargeStateTakesRemovalsAfterSomeUpkeep` in internal/log/core is expected to fail | None |
+| [TJ2](tj2-upkeep-takes-the-room-of-a-grown-state.md) | Upkeep takes the room that the rewrite of a grown state needs | hang | open | c52d0a9 | `TestUpkeepLeavesTheRoomToRewriteAStateThatHasGrown` in internal/log/core is expected to fail | None |
+| [NV4](nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, `TestALimitHoldsAgainSoonAfterASilentShardAnswers`, `TestASilentShardStopsNoWriteThatMayBeUnderTheLimit`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | While a shard is silent, its tenants that write are surveyed every 10 s. Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
+| [K8](k8-checker-under-race-on-four-cores.md) | `TestPromises` fails under `-race` on four cores | test | open | 6b1bd39 | `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on all its cores | none |
+
+## Closed
+
+| Id | Bug | Kind | Status | Commit | Test | Cost |
+| --- | --- | --- | --- | --- | --- | --- |
+| [A5](a5-one-node-counts-as-two.md) | One blob node counted as two copies when a dead host's address led to it | lost data | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestPeersAreDialledByName` in internal/node, `TestANodeDoesNotAnswerForAnother` in internal/api | the protocol is `shardlog-rpc/4` |
+| [A7, NR1](a7-copy-destroys-the-original.md) | `up` on a copy of a cluster's folder destroyed the original's blobs, and a copy's backup replaced the original's | lost data | fixed | 251f4a5 | `TestACopyOfAFolderCannotReachTheOriginalsBlobs` in internal/launch, `TestACopyOfAClusterDoesNotReplaceItsBackups` in internal/backup | one flag after a move; `DIR/folder.json`; the field `copy` in a copy's cluster file, which earlier builds refuse |
+| [A10](a10-wrong-cluster.md) | A command went to another cluster than its flags named | lost data | fixed | 8f4d8b4 | `TestAPI/which_cluster` and `TestUpRefusesWhatItWouldIgnore` in test/contract | none |
+| [A11](a11-up-deletes-a-cluster-file.md) | `up` deleted a cluster file that `plan` had written in its folder | lost data | fixed | 8f4d8b4 | `TestUpRefusesWhatItWouldIgnore` in test/contract | none |
+| [B1, M3, B4](b1-m3-b4-old-lists-of-blob-nodes.md) | Writers and blob nodes acted on old lists of members, and data ended on removed nodes alone | lost data | fixed | 5ea5f5b | `TestAWriterWithAnOldListSavesOnMembers`, `TestNodesThatHaveNotReadTheListTakeNothing`, `TestNothingIsHandedOffByTheFoundingList`, `TestNoCopyIsDroppedByAnOldList`, `TestTwoRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey`, `TestADrainedNodeStaysDrained` and `TestRemovedNodesHandOnWhatTheyTookBeforeTheyHeard` in internal/blob/blobserver | a blob node that starts while the control log is out takes no puts and repairs nothing until it is back; once that log has been out for 10 s, a put needs three nodes to answer instead of two; one more round trip for a writer that has not heard of a change of members; a version in every put, delete and offer |
+| [B2](b2-passing-read-errors.md) | Passing read errors made nodes delete every intact copy | lost data | fixed | 073efeb | `TestPassingReadErrorsCostNoCopy` in internal/blob/blobserver | a damaged copy of a deleted object stays until the search for orphans finds it; one verdict fewer on the wire |
+| [B3](b3-copies-on-stand-ins.md) | Copies on stand-ins were never rebuilt, and `status` did not wait for repair | lost data | fixed | 5ea5f5b | `TestCopiesOnStandInsAreRebuiltBeforeANodeIsReady` and `TestTheNextStepIsUnsafeUntilCopiesAreRebuilt` in internal/blob/blobserver | while a node is full, others hold the copies that it refuses, and a starting node is ready a second or two later; `status` fails until repair and hand-off are done, and a blob node with such news takes up to 0.75 s to report it |
+| [B5](b5-copies-that-cannot-be-opened.md) | A copy whose file could not be opened was never noticed or repaired | lost data | fixed | 073efeb | `TestCopiesThatCannotBeOpenedAreReplaced` in internal/blob/blobserver | none |
+| [B12](b12-survivor-names-collected-blocks.md) | After an accepted loss, events that the survivor did hold were unreadable, and their last copy was then collected | lost data | fixed | f2af2a1 | `TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint` in internal/writer, `TestOrphansAreKeptWhileAShardThatWentBackLacksABlock` in internal/retention, `TestStoredHistoryOfASalvage` in internal/shard | a new record (Salvage) and section, written only after a loss. Reconciling now needs the blob store, and lists each shard that lost records |
+| [B16](b16-scrub-starts-over.md) | The scrub started over at each restart | lost data | fixed | 073efeb | `TestTheScrubGetsThroughANodeThatRestarts` in internal/blob/blobserver | one small unsynced write every 10 s during a pass |
+| [CK4](ck4-backup-pruned-after-an-accepted-loss.md) | The next backup after an accepted loss pruned the only copy of what was given up | lost data | fixed | 3056e29 | `TestABackupOfRecordsThatWereGivenUpIsNotPruned` in internal/backup | after such a loss, backups fail until they are given a new place |
+| [CK7](ck7-stale-retention-after-an-accepted-loss.md) | After an accepted loss, a retention that had been lengthened expired events that survived | lost data | fixed | 17da947 | `TestARetentionThatMayBeStaleIsHeldUntilSomeoneEndsTheHold` and `TestAHomeThatHasLostNothingVouchesForTheRetention` in internal/retention, `TestStoredHistoryOfAHeldRetention` in internal/shard | after an accepted loss nothing expires in the datasets whose home went back, until their retention is put again or confirmed; reconciling writes a record for each of them; sections 44 and 45 of the shard format, which earlier builds refuse |
+| [CM1](cm1-short-block-in-s3-is-trusted.md) | A backup to S3 relied on a block that had been cut short | lost data | fixed | cc3b0ce | `TestABlockThatWasCutShortInABucketIsCopiedAgain` in internal/backup | none |
+| [CM2](cm2-late-removal-takes-its-replacement.md) | A removal that S3 carried out late took a part of a finished backup | lost data | fixed | cc3b0ce | `TestALateRemovalTakesNoMendedBlock` and `TestAStateThatIsSupersededLeavesItsNameAlone` in internal/backup | A manifest may have the field `revisions`, and earlier builds refuse such a backup as of a newer format. Superseded states stay until the run prunes |
+| [CP1](cp1-a-paused-front-sends-an-old-try.md) | A try that `host` held through a pause looked new to a node on another address | lost data | fixed | 00a4386 | `TestARequestKeepsItsDateThroughAPauseOfTheProxy` in internal/proxy | One more header from `host` to ingest nodes. Their connections are replaced every 10 minutes, or after one write if the handshake took over 250 ms. That write counts as older by the handshake, and may get 503 |
+| [CQ1](cq1-a-restore-was-dated-by-trailing-stamps.md) | A restore was dated by stamps that trail, so the repeats of lost deletes and drops took later events | lost data | fixed | 9df9eba | `TestALostDeletesRepeatIsRefusedWhileStampsTrail` in test/backup, `TestALossIsDatedByTheAgreedTime` in internal/writer | A cluster file that is planned for a restore has `restores.planned`, which earlier builds refuse. If the clock of the machine that plans or restores is ahead, new deletes and drops under UUIDv7 keys are refused for that long, in datasets that have taken a batch since. Shards are reconciled after an accepted loss only once the log nodes agree on the time, which writes need too |
+| [E1, S4, A8, C2](e1-s4-a8-c2-first-try-after-its-repeat.md) | The first try of a drop, a PUT or a delete struck after its repeat | lost data | fixed | 696b331 | `TestAFirstTryNeverStrikesAfterItsRepeat` in internal/writer, `TestALateFirstTryUndoesNoLaterCall` in internal/control, `TestALateDeleteSparesALaterDefinition` in internal/alert, `TestTimeAndLateTries` in test/contract | A call that changes nothing now writes a record. A call that a later one on the same thing overtakes gets 503. Commands that change things are refused on a machine whose clock is over an hour slow, as batches were. New fields in shard and control records |
+| [E2](e2-drop-ignores-its-where.md) | A drop that was given a condition erased the whole dataset | lost data | fixed | 8f4d8b4 | `TestAPI/unasked` in test/contract | none |
+| [E3](e3-revoking-dot-dot.md) | Revoking the token `..` dropped the tenant | lost data | fixed | 8f4d8b4 | `TestRedirectsAreNotFollowed` and `TestNamesCannotLeaveTheirPath` in client, `TestAPI/unasked` in test/contract | none |
+| [E4, NP2](e4-one-odd-record.md) | One odd record made a shipper throw away its whole request | lost data | fixed | 9e55f2b | `TestOneOddRecordCostsOnlyItself` and `TestNoAttributeIsDropped` in internal/api/otlp, `TestAPI/loki` in test/contract | none |
+| [E8](e8-close-hands-nothing-back.md) | `Writer.Close` that ran out of time handed back none of its batches | lost data | fixed | 8f4d8b4 | `TestCloseHandsBackWhatItGivesUpOn` in client | none |
+| [E10, E13](e10-e13-statuses-through-up.md) | Through `up`, a passing failure reached shippers as one that they do not retry | lost data | fixed | 9e55f2b | `TestABrokenBodyGetsAStatusThatShippersRetry` and `TestARefusalIsPassedOnWholeOrAsOneThatIsRetried` in internal/proxy | none |
+| [L1](l1-replaced-node-thaws.md) | A replaced log node that thawed voted with its old log | lost data | fixed | c77b942 | `TestAReplacedNodeThatThawsDoesNotVoteWithItsOldLog`, `TestTwoProcessesOfOneNameThatAreFrozenInTurnLoseNothing` and `TestSeedsWithChangingMembers` in internal/log/sim | one more round trip when a log node starts, and 9 bytes for each node in each frame. A node that missed the restarts of two others may have one of them recover once more |
+| [L3](l3-old-clock-readings.md) | An old reading of a wrong clock made a majority with the next one, and events expired | lost data | fixed | 696b331 | `TestAnOldReadingOfAWrongClockMakesNoMajority` and `TestSeedsAgreeOnTheRightTimeOrNone` in internal/log/sim | Three more numbers in the header of each frame between log nodes |
+| [L6](l6-zeroed-log-files.md) | Zeroed log files were removed without a word | lost data | fixed | c77b942 | `TestEmptiedNewestFilesAreDamageUnlessACrashCouldLeaveThem` in internal/log/wal | none |
+| [L8](l8-move-undone-by-a-power-cut.md) | A voter was removed before the sequencer had synced the move | lost data | fixed | c77b942 | `TestAMoveThatTheSequencerHasNotSyncedIsNotUndone` and `TestSeedsWithChangingMembers` in internal/log/sim | a removal waits for the sequencer's own fsync |
+| [L10](l10-scrub-reads-the-cache.md) | The log's scrubber reread the page cache | lost data | fixed | c77b942 | `TestScrubsAndStartsReadTheDeviceAndNotTheCache` in internal/log/wal | a scrub and a start read from the device |
+| [L12](l12-huge-checkpoint.md) | A checkpoint of 4 GiB was written without an error, and could not be read | lost data | fixed | c77b942 | `TestAHugeStateIsNeverOneRecord` in internal/log/core, `TestARecordTooLargeToReadBackFailsItsBatchAndDropsNothing` in internal/log/wal | none |
+| [M1](m1-majority-on-one-host.md) | While a host was down, logs put their majority on one other host | lost data | fixed | c77b942 | `TestNoLogHasAMajorityOnOneHost` in internal/log/sim, `TestReplicasNeverShareAHost` in internal/log/placement, and a check at every step of the simulator | with as many hosts as replicas, a dead host's replicas are not rebuilt until it is back or replaced, and a drain waits for that too |
+| [M5, L11, L7](m5-l11-l7-old-lists-of-log-nodes.md) | Log nodes acted on an old or assumed list of members | lost data | fixed | c77b942 | `TestAnOldListMovesNoLogToARemovedNode`, `TestLogsDoNotMoveBackToRemovedFounders`, `TestAJoinedNodeOnAnEmptyDiskIsNotReadyWithoutTheList` and `TestSeedsWithChangingMembers` in internal/log/sim | a log node that starts while the control log is out serves its logs, but is not ready and moves none; two more fields in each frame |
+| [M7, X1, NR2, NR3](m7-records-from-a-lost-history.md) | What was planned before an accepted loss took effect after it | lost data | fixed | f2af2a1 | `TestARecordMadeBeforeAnAcceptedLossIsRefusedAfterIt` in internal/log/logserver, `TestACopyOfALostDeleteRemovesNothing` in internal/writer, `TestAcceptedLoss` in test/scenario | an append carries a position; a trim costs one more round trip; one new section, written only after a loss |
+| [NB2](nb2-remove-of-a-silent-node.md) | `node remove` could take away the last copies, or a node whose drain had been cancelled | lost data | fixed | 5ea5f5b | `TestWhenAStorageNodeMayBeRemoved` in internal/api, and `TestARemovalIsVoidIfTheDrainWasCancelled` in internal/control | removing a silent node takes three missed probes, and needs `--force` while another host is silent |
+| [NB4](nb4-blob-scrub-reads-the-page-cache.md) | The scrub of blobs read only the page cache | lost data | fixed | 5a603e6 | `TestTheScrubReadsPastThePageCache` in internal/blob/blobserver | every 5 hours, a pass drops the copies that it checks from the page cache |
+| [NG1](ng1-thawed-process-released-from-a-pledge.md) | A replaced log node that thawed was released from its pledge with its old log | lost data | fixed | 5bea517 | `TestAThawedProcessIsNotReleasedFromAPledgeWithItsOldLog` in internal/log/sim | a replica that is released from a pledge while it lacks entries that the holder had at its start recovers again, which needs both other voters for a round trip |
+| [NJ1](nj1-thawed-process-holds-an-ended-pledge.md) | A log node recovered by a pledge that a thawed process still held, though it had ended | lost data | fixed | 8386118 | `TestAPledgeThatAThawedProcessStillHoldsRecoversNobody` and `TestAPledgeIsRefutedByAnEpochThatItsHolderNeverWon` in internal/log/sim | while one of three log nodes is dead, the restart of another always costs its logs an election |
+| [NJ2](nj2-ended-pledge-and-an-empty-disk.md) | A log node recovered by an ended pledge that a thawed process held | lost data | fixed | ff98336 | `TestAPledgeThatAThawedProcessStillHoldsRecoversNoEmptyDisk`, `TestAPledgeThatAThawedProcessStillHoldsRecoversNoDiskFromBeforeIt`, `TestAPledgeThatAThawedProcessStillHoldsDoesNotOutliveTheGiversReport` and `TestSeedsWithAReplacedHolder` in internal/log/sim | while one of three log nodes is dead, a second that starts on an empty or damaged disk, or on a copy from before the death, waits for `shardlog recover --vouch`, which loses nothing. It used to resume by itself. A restart on its own disk still does. Giving or ending a pledge takes one fsync, shared by all logs, and a vote record is 12 bytes longer meanwhile |
+| [NJ4](nj4-copy-at-the-root-of-a-volume.md) | A copy of a cluster's folder at the root of another volume passed for the original | lost data | fixed | a80f101 | `TestACopyAtTheRootOfAnotherVolumeIsACopy` in internal/launch | the field `born` in `DIR/folder.json` |
+| [NL4](nl4-copied-backup-place.md) | A backup in a copy of a place let a rolled-back cluster replace the original's | lost data | fixed | d0d43d2 | `TestABackupInACopyOfAPlaceStandsForNoneInTheOriginal`, `TestAPlaceAndItsCopyAreUsedInTurnUntilOneIsForgotten` and `TestABackupWithoutItsOwnNoteIsGuarded` in internal/backup, `TestStoredNotesOfRuns` in internal/control | 29 bytes of control state for each run, up to 30 KB for a place; a copy of a place is refused once 1,024 runs have been made in its other copies since its own last one; the field `noted_run` in manifests, which earlier builds refuse |
+| [NP1](np1-repeated-bulk-request.md) | A repeated bulk request reports items as saved that are not | lost data | fixed | cdc6b87 | `TestARepeatedBulkRequestSaysWhichItemsAreSaved` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` and `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | a request that leaves events out reads each alone, and may look its key up. Its receipt holds a selection in place of a hash, and so does the message that passes a batch between ingest nodes. |
+| [NP4](np4-bulk-items-and-their-neighbours.md) | Plain bulk items are refused for good because of other items' fields | lost data | fixed | cdc6b87 | `TestABulkItemIsNotRefusedForItsNeighboursFields` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` in internal/api/elastic | such an index's items are saved as several batches, with a key for each 32 items, so a query may see some before the others. They were all refused before. |
+| [NQ1](nq1-note-of-a-failed-run.md) | The note of a failed backup let a rolled-back cluster replace the next one | lost data | fixed | 61fe60b | `TestTheNoteOfAFailedRunStandsForNoLaterBackup` in internal/backup | none |
+| [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed | f2860ea | `TestInitRefusesAReplacedDiskThoughNoNodeAnswers` in internal/launch, `TestInitRefusesToReplaceLostDisks` and `TestInitWhileEveryLogNodeIsDownLosesNothing` in test/scenario | a small file beside the cluster file |
+| [NR9](nr9-two-backups-at-once.md) | With clocks that differ, two backups ran in one place at once, and one pruned what the other needed | lost data | fixed | 053a634 | `TestARunWhoseLeaseWasTakenDoesNotGoOn` in internal/backup | one small read at each renewal, and before each batch of removals |
+| [NR13](nr13-paused-run-replaces-a-manifest.md) | A backup that was paused could put its manifest over a later run's | lost data | fixed | c853645 | `TestARunThatWasPausedReplacesNoLaterBackup` in internal/backup | one more small read in each run |
+| [NR14](nr14-rolled-back-cluster-replaces-its-backups.md) | A cluster that was rolled back as a whole replaced its backups once it had run on past them | lost data | fixed | 2f77f41 | `TestARolledBackClusterNeverReplacesItsBackups` in internal/backup, `TestStoredNotesOfBackups` in internal/control | a new control record, `note_backup`, for each backup; 30 bytes of control state for each place ever backed up to; the fields `place` and `noted` in manifests, which earlier builds refuse |
+| [NU1](nu1-first-try-after-a-refused-repeat.md) | A first try struck after its repeat had been refused, or its dataset dropped | lost data | fixed | e64442a | `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestALateDeleteSparesTheNextDatasetOfItsName` in internal/writer | A delete that is refused for a missing dataset or field, and a `PUT` with `"create": false` that finds nothing, now write one small record, and count against `definition_changes_per_minute` |
+| [NW1](nw1-late-try-while-stamps-trail.md) | A first try that was held up for minutes struck after its repeat | lost data | fixed | 95a474a | `TestAFirstTryIsOvertakenHoweverFarStampsTrail` and `TestAnOldCallThatChangesNothingLetsNoFirstTryIn` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control | A try that is overtaken writes a second record before it gets 503. A new section in shard records, and a new field in the control state |
+| [NW2](nw2-half-done-delete-outlives-a-drop.md) | The repeat of a half-done delete took events of the next dataset of that name | lost data | fixed | 95a474a | `TestAHalfDoneDeleteSparesTheNextDatasetOfItsName` and `TestADeleteIsWholeBesideAHalfDoneDrop` in internal/writer | A delete from several shards reads the home shard once more, and up to three times if the name was ever dropped. A new section in shard records |
+| [NW3](nw3-repeat-misses-shards-that-left.md) | A delete's first try struck in shards that had left the dataset at its repeat | lost data | fixed | debac43 | `TestARepeatWithoutAKeyReachesEveryShardOfItsFirstTry` in internal/writer | One more entry in the home shard, for 2 minutes, for each condition that is deleted without a key |
+| [NX2](nx2-casts-in-mistyped-deletes.md) | A delete that cast a number to a date erased everything, or nothing | lost data | fixed | 6a7f2b9 | `TestKnownFields/mistaken_deletes` in test/contract | none |
+| [NY1](ny1-status-before-regained-copies-spread.md) | `status` succeeded the moment that the only copies became readable again | lost data | fixed | 8326f9e | `TestCopiesThatReadAgainAreNotSafeUntilPeersHaveThem` in internal/blob/blobserver | after read errors have passed, `status` waits for one more comparison with each peer |
+| [NY2](ny2-hole-kept-for-a-moved-record.md) | After a crash on a full disk, passing read errors could make a blob node keep a hole and erase the intact record | lost data | fixed | 8326f9e | `TestAHoleIsNotPreferredWhileNeitherRecordCanBeRead` in internal/blob/volume | none |
+| [NY3](ny3-three-silent-nodes-forced-out.md) | Three blob nodes that were all forced out while silent could acknowledge a writer as old as they were | lost data | fixed | c19f2ae | `TestThreeRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey` in internal/blob/blobserver, `TestABatchOutlivesTheForcedRemovalOfAllItsBlobNodes` in test/scenario, `TestACompactorWithAnOldListRetiresNoInput` in internal/compactor, `TestStoredHistoryOfLists` in internal/shard, and `TestABlockThatWasPutDuringAForcedRemovalIsPutAgain` and `TestAShardThatHasLostARequireListGetsItAgain` in internal/writer | a new kind of shard record, and a few bytes in each batch's, compaction's and checkpoint's record once the members have changed; forcing a blob node out appends a record to every shard, fails until all of their logs serve, and has the writes that are under way put again |
+| [RA1](ra1-loki-streams-with-one-sum.md) | A Loki request with other lines could pass as a resend | lost data | fixed | 073381a | `TestChosenStreamsDoNotPassAsARepeat` and `TestStoredKeysOfStreams` in internal/api/loki | a Loki request in protobuf is hashed twice, and takes two more reads of the log and 8 bytes for each stream |
+| [RN1](rn1-late-word-of-a-lost-drop.md) | Late word of a drop that had been given up made a later restore clear the dataset | lost data | fixed | 2e314e0 | `TestLateWordOfALostDropClearsNothing` in internal/writer | After an accepted loss, reconciling writes a record for every dataset whose home went back, 64 at a time. It used to skip those of one partition without a retention. Widening a dataset whose name was dropped before asks each new shard one more question |
+| [RS1](rs1-late-word-of-a-lost-drop-from-two-nodes.md) | Late word of a lost drop still cleared a restored dataset if two nodes had paused | lost data | fixed | c314ab0 | `TestLateWordOfALostDropFromTwoNodesClearsNothing` in internal/writer | Widening a dataset whose name was dropped before asks its home one more question for each new shard that has had the dataset |
+| [S9](s9-other-content-passes-as-a-repeat.md) | Other content under a used key could pass as a repeat | lost data | fixed | 073381a | `TestChosenContentDoesNotPassAsARepeat`, `TestSearchedContentDoesNotPassAsARepeat` and `TestAResendAcrossAnUpgradeIsADuplicate` in internal/ingest, `TestStoredHistoryOfWholeHashes` in internal/shard, `TestAKeysContentIsComparedByItsWholeHash` in internal/control; the stored clusters in test/stored show that old keys are still known | SHA-256 over each keyed body, about 0.5 ms a megabyte. `key_reused` takes one more read of the log. A remembered key takes 24 more bytes in memory and 28 in a snapshot, so the default of `remembered_keys` is 23% lower where memory bounds it, and a backup holds about 3 million keys for each shard in place of 5. A new section in shard records; the protocol is `shardlog-rpc/5` |
+| [SC1](sc1-late-settings-of-a-lost-dataset.md) | Late settings of a dataset that had been given up stayed in a shard of the next one | lost data | fixed | 0705008 | `TestLateSettingsOfALostDatasetDoNotReachTheNext` in internal/writer | Widening a dataset asks each new shard one more question, and writes one more record to each that has never had it. It does not begin until all of those answer. After an accepted loss, reconciling also writes a record for each name whose home has lost the dataset altogether |
+| [SG3](sg3-repeat-refused-by-a-drop.md) | A delete struck the next dataset after a drop had made its repeat 404 | lost data | fixed | 81261f1 | `TestAFirstTryNeverStrikesAfterADropRefusedItsRepeat` in internal/writer | A delete whose dataset is dropped while it is being checked takes 2 s more to get its 404, and counts against `definition_changes_per_minute`, as other such refusals do |
+| [SG4](sg4-delete-during-a-drop.md) | A delete without a key that came during a drop struck the next dataset | lost data | fixed | 395bd2f | `TestADeleteDuringADropSparesTheNextDataset` in internal/writer | A delete without a key gets 503, and must be sent again, if a drop of a dataset with several partitions ends just while it is being written |
+| [SJ3](sj3-writers-stopped-after-a-recovery.md) | Go writers that had only waited out a recovery stopped for good | lost data | fixed | ce656d8 | `TestABatchThatWaitedOutARecoveryGetsANewKey` in client, `TestOnlyAnOutdatedBatchIsCalledUnsaved` in internal/ingest, `TestAnErrorSaysIfItsBatchIsUnsaved` in internal/api | One more member in an error, `unsaved` |
+| [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | fixed | 695685d | `TestARequestForSeveralIndexesIsTooLargeAsAWhole` and `TestSmallDocumentsAreNotRefusedForErrorsThatTheyLack` in internal/api/elastic | Where one of several indexes has 1 MiB or more, the costliest is saved before the others begin. A shipper that does not split a request on 413 still loses one that can't fit, and now with its other indexes |
+| [SL1](sl1-drop-answered-before-it-was-finished.md) | A drop could be answered before it was finished, and then take later batches | lost data | fixed | 759cae8 | `TestADropIsAnsweredOnlyOnceItIsFinished` and `TestAChangeIsAnsweredOnlyOnceAllShardsHaveIt` in internal/writer | The repeat of a drop or a `PUT` under a key reads the dataset's home once more |
+| [SL2](sl2-delete-refused-while-another-try-had-begun.md) | A delete got 404 although another try had begun, and that took later events | lost data | fixed | f0b3da1 | `TestADeleteIsNotRefusedWhileAnotherTryMayHaveBegunIt` in internal/writer | A delete with a key gets 503 in place of its refusal if its home can't be read just then. One without a key does if what it lacked appears during its wait, and the same delete has lately been made |
+| [SS1](ss1-keyless-drop-answered-while-its-twin-had-begun.md) | A drop without a key was answered while its first try had begun, and that took later batches | lost data | fixed | d6b231d | `TestADropWithoutAKeyIsAnsweredOnlyOnceItsTwinIsFinished` in internal/writer | A drop without a key that finds no dataset reads its home once more |
+| [SS2](ss2-drop-struck-after-its-repeat-was-refused.md) | After a recovery, a drop was refused with "Nothing was deleted", and an earlier try then dropped the dataset | lost data | fixed | d6b231d | `TestNoTryOfADropStrikesAfterAnotherWasRefused` in internal/writer | A drop that is refused with `key_expired` after a recovery or a restore writes to each of the dataset's shards, and gets 503 instead if it can't |
+| [SV1](sv1-try-struck-after-a-quota-refused-its-repeat.md) | A delete or a PUT struck after a quota or a rehearsal had refused its repeat | lost data | fixed | 538e7e7 | `TestNoTryStrikesAfterAnotherWasAnswered` and `TestNoTryOfADeleteStrikesAfterAnotherFailedItsRehearsal` in internal/writer | A `PUT` of a dataset that gets `quota_exceeded` takes 2 s longer and writes a record. So does a delete that gets `quota_exceeded`, `query_too_large` or `numeric_overflow`, which also counts against `definition_changes_per_minute`. Without a key that delete gets 503 instead for up to 2 minutes after the same one was made |
+| [SV2](sv2-try-strikes-after-a-429.md) | A try that was held up struck after its repeat got 429 | lost data | fixed | 890e24a | `TestNoTryOfADeleteStrikesAfterAnotherWasOverARate`, `TestNoTryStrikesAfterAnotherWasAnswered`, `TestA429VoidsTheCopiesForShardsThatHaveLeft` and `TestA429ThatCannotBeNotedIsAnUnknownOutcome` in internal/writer, `TestNoTryStrikesAfterAnotherWasOverTheRateOfDefinitions` in internal/ingest, `TestACallThatIsShedUnreadHasAnUnknownOutcome` in internal/api | A 429 takes 2 s for a delete, and 4 s for a drop or a `PUT` of a dataset, and writes a record. For a delete without a key that was also made in the last 2 minutes, it writes one to each of the dataset's shards. These calls get 503 in place of 429 if the node is too busy to read them, if the record can't be written, and past 16,384 such records for a tenant through one node in a minute. Log nodes answer a new question (221) |
+| [TG1](tg1-new-fields-refuse-a-deletes-repeat.md) | A delete struck after new fields had got its repeat refused | lost data | fixed | 8655095 | `TestNoTryOfADeleteStrikesAfterNewFieldsGotItsRepeatRefused` in internal/writer | An error of SQL in a condition that has a name such as `dataset.field`, or a quoted literal that takes a field's type, takes 2 s, writes a record and counts against `definition_changes_per_minute`. Without a key such a delete gets 503 in place of 400 for up to 2 minutes after the same one was made |
+| [TH1](th1-an-inherited-span-was-forgotten.md) | The home shard forgot how far a delete's copies had gone | lost data | fixed | 796ba4e | `TestARepeatReachesTheCopiesOfATryThatInheritedItsSpan` in internal/writer | A delete without a key that is made again at least every 2 minutes keeps going to shards that have left its dataset, and needs them to be up |
+| [TH2](th2-a-second-check-gave-a-final-refusal.md) | A delete's copies struck after its repeat's second check was refused | lost data | fixed | 334f8d9 | `TestASecondCheckGivesNoRefusalThatCopiesOutlive` in internal/writer | Such a delete gets 503 in place of 429 or 400 |
+| [TJ3](tj3-a-failed-search-takes-other-datasets-blocks.md) | A failed search for one dataset's delete took the given-up blocks of another | lost data | fixed | f7a2293 | `TestGivenUpBlocksOutlastAFailedSearchForAnotherDatasetsDelete` in internal/retention, `TestABlockStaysClearedJustIfEverySearchThatConcernsItClearedIt` in internal/shard | None |
+| [TK1](tk1-a-step-of-the-fronts-clock-hid-its-pause.md) | After `host`'s clock was set forward, a try that it held through a pause looked new again | lost data | fixed | 05bc8f5 | `TestAStepOfTheProxysClockMakesNoRequestYounger` and `TestASleepOfTheNodesMachineMakesNoRequestYounger` in internal/api | When `host`'s wall clock steps forward, or its machine sleeps, its connections to ingest nodes on other machines are replaced after one more write. After a sleep that write counts as older by as much, and may get 503. When an ingest node's wall clock steps forward, the next write on each open connection from a `host` counts as older by the step, and may get 503 |
+| [TM1](tm1-fewer-random-bits-in-a-name.md) | With a dataset's hash in their names, two blocks were likelier to get the same one | lost data | fixed | 841bb62 | `TestOneWritersBlocksNeverShareAName` in internal/writer | None |
+| [W2, W3](w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
+| [W6, M8, L2](w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
+| [A15](a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
+| [CK1, CK6](ck1-ck6-drop-in-some-shards-only.md) | After an accepted loss or a restore, dropped events stayed in some shards for good | wrong answer | fixed | f12d92f | `TestADropReachesTheShardsThatLackIt` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer, `TestAShardThatIsBehindADropIsReadAgain` in internal/backup | New sections in shard records (34 and 36) |
+| [CK8](ck8-repeats-refused-without-cause.md) | After an accepted loss, the repeat of a delete was refused although no event could have come after it | wrong answer | fixed | 1ccf9d1 | `TestARepeatIsNotRefusedWithoutCause` in internal/writer | none |
+| [CM3](cm3-repeat-saves-refused-items.md) | Another try of a bulk request saved items that had been refused | wrong answer | fixed | 7cdfe7f | `TestARepeatSavesNoItemThatWasRefused`, `TestNoTrySavesAnItemThatAnotherWasRefused`, `TestARefusalOfAWholeRequestVoidsTheTryThatIsUnderWay`, `TestARepeatCreatesNoDatasetThatWasRefused`, `TestNoTrySavesARefusedIndexOnceItIsADataset` and `TestTriesThatRaceAreAllToldTheSame` in internal/api/elastic | A new shard record (Forgo, kind 41), which earlier builds can't read. One is written for each part or index that a quota refuses whole, and beside saved items it takes a key, even past `remembered_keys`. A resend within about a second of a whole refusal may get 503. A shard hashes each batch's key once more. A request with several indexes first reads from the log twice for each, and so needs the home and one more shard of each, until its node has known them all for a key window and 4 minutes. With one of two datasets' 4 shards down, about 55% of such requests were saved where 75% had been, and none if that was a home. It gets 503 if one is made and widened meanwhile |
+| [CM4](cm4-cut-export-over-http-1-0.md) | An export that was cut short ended cleanly over HTTP/1.0 | wrong answer | fixed | adaaccc | `TestAReplyOverHTTP10EndsInOrderOnlyIfItIsWhole` in internal/proxy | none |
+| [CM5](cm5-dropped-fields-stay-in-former-shards.md) | A dropped dataset's field names used up the quota for good | wrong answer | fixed | 305342b | `TestADropFreesTheFieldNamesOfShardsThatHadLeft` in internal/retention | Each retention worker that follows a shard which a dataset has left reads that dataset's home every 20 s, until it is dropped or grows back |
+| [E9](e9-login-settings.md) | A time zone or an isolation level given at login was neither refused nor honoured | wrong answer | fixed | 18aeb36 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire; `TestPostgres/session_zone` in test/postgres; `TestAgainstPostgreSQL/session_zones` in test/reference | a JDBC session outside UTC is refused some statements that would have been right, such as those with a `date` parameter, and keeps no plans. |
+| [E11](e11-prepared-numbers-as-text.md) | A statement prepared before a field's first event sent its numbers as text | wrong answer | fixed | 18aeb36 | `TestPostgres/text_for_want_of_a_type` in test/postgres | A prepared statement over a field of mixed types is planned twice when its rows are all of one type. |
+| [E12](e12-client-escapes-arrays.md) | The Go client's `Write` changed the strings inside arrays | wrong answer | fixed | 8f4d8b4 | `TestWriteAddsNoEscapes` in client | none |
+| [M2, X2, M6, S14, L5, NR6](m2-readers-keep-a-lost-history.md) | After an accepted loss, nodes went on from the history that was given up | wrong answer | fixed | 8b1ad55 | `TestAcceptedLoss`, `TestAcceptedLossOfAHomeShardAcrossAWidening` and `TestAcceptedLossKeepsWhatRunningNodesKnow` in test/scenario; `TestReplicasThatReturnAfterAnAcceptedLossAreKeptApart` and `TestSeedsWithAcceptedLosses` in internal/log/sim | cold caches after a loss, and calls get 503 for a moment while each node builds itself again. A node that stores nothing starts up to 0.5 s later if a peer is silent |
+| [NE1](ne1-decimals-in-deletes.md) | A delete does its arithmetic in float64, where PostgreSQL would keep every digit | wrong answer | fixed | f3d9d39 | `TestAgainstPostgreSQL/deletes_of_late_events` in test/reference; `TestKnownFields/lost_digits` in test/contract; `TestWhichDeletesMayLoseDigits` and `TestADeleteComputesWithAllDigits` in internal/sql | a new delete that divides, computes with fractions or casts to `numeric` is first run as a query. It needs a query node, and is 503 if that takes over 20 s. Its arithmetic is done a row at a time, and with `math/big` for events with an integer of 16 digits or more. New deletes are in SQL dialect 3. |
+| [NF1](nf1-integers-beside-floats.md) | An integer past 2^53 was not rounded where it met a double precision | wrong answer | fixed | f3d9d39 | `TestAgainstPostgreSQL/integers_beside_floats` in test/reference | one more call for each row where a float is compared with a field or is one of several alternatives. `float IN (SELECT an integer)` is tested row by row where a scan can't take it. New deletes are in SQL dialect 3. |
+| [NF2](nf2-digits-lost-in-queries.md) | A query's arithmetic could lose digits without being refused | wrong answer | fixed | 8a315d3 | `TestAgainstPostgreSQL/compositions`, `/dashboards`, `/integers_beside_floats` and `/rounding_errors` in test/reference; `TestAQueryKeepsOrRefusesDigitsThatCancel` and `TestAQueryKeepsOrRefusesDigitsThatCancelledEarlier` in internal/sql; `TestRoundingDecidesNothingAboveAnAggregate` in internal/relational | that of [NM1](nm1-rounding-decides.md). Arithmetic that rounds more than once, such as `n * 0.1` or `b / 1000.0 - a / 1000.0`, is done a row at a time where it is returned, grouped by, aggregated or cast to `float8`, and over whole values takes `math/big`, at 2 to 11 µs a row in place of 25 ns, unless it is only `+ - *` and division by powers of ten within 15 digits, or is a term of a total ([RM2](rm2-slow-terms-and-a-needless-refusal.md)). So is any quotient that becomes a `float8`. Otherwise `n / 1000.0`, `100.0 * a / b` and `sum(n * 0.1)` are as before. A join or `IN (SELECT …)` on arithmetic over aggregates of fractions compares every pair of rows. |
+| [NG2](ng2-first-time-from-a-slow-clock.md) | A new cluster took its first time from one slow clock | wrong answer | fixed | bfc88d2 | `TestANewClusterDoesNotTakeItsTimeFromOneSlowClock` in internal/log/sim | none |
+| [NH1](nh1-date-order-is-ignored.md) | `DateStyle = ISO, DMY` was accepted and ignored | wrong answer | fixed | f458521 | `TestALoginIsRefusedIfItsSettingsCannotBeMet` in internal/api/pgwire | a client that asks for DMY or YMD is refused |
+| [NJ3](nj3-until-now-misses-a-dataset.md) | `until_now` left a dataset unbounded if any WITH query had its name | wrong answer | fixed | 2d0cd85 | `TestNoDatasetEscapesTheBoundByHavingTheNameOfAWithQuery` in internal/sql | with `until_now`, and in a backtest, such a statement is refused until the WITH query is renamed |
+| [NL2](nl2-rounding-beside-a-double.md) | A rounding error decided a query's arithmetic with a double precision | wrong answer | fixed | 8a315d3 | `TestRoundingDecidesNoComparisonWithADouble` and `TestRoundingDecidesNoArithmeticWithADouble` in internal/sql; `TestAgainstPostgreSQL/compositions` in test/reference | that of [NF2](nf2-digits-lost-in-queries.md) |
+| [NL3](nl3-rounding-in-a-remainder.md) | A rounding error decided a remainder of a field and a fraction, in queries and deletes | wrong answer | fixed | a7e5e91 | `TestRoundingDecidesNoRemainder` in internal/sql | that of [NM1](nm1-rounding-decides.md), for such remainders too. Deletes of dialects 0 to 2 keep their meaning. |
+| [NM1](nm1-rounding-decides.md) | A rounding error decided comparisons of ordinary integers, in queries and deletes | wrong answer | fixed | af80366 | `TestAgainstPostgreSQL/rounding_errors` in test/reference; `TestQuotientsOfOtherTypesShareNoResults` in internal/sql | a comparison of arithmetic that is done a row at a time goes over it twice, and a near tie is computed with `math/big`. A chunk of rows with a near tie, or with a quotient and a number of 16 digits, is no longer done a column at a time. A delete uses `math/big` for every event where it casts such arithmetic to a float or to text. |
+| [NM3](nm3-label-without-a-name.md) | The mark of an ambiguous alert overwrote a label without a name | wrong answer | fixed | c8e5205 | `TestALabelWithoutANameIsNotTakenForTheMark` in internal/alert | none. The first form of the mark had not been released. |
+| [NM4](nm4-zones-in-series.md) | A series and a union could depend on a JDBC session's zone without being refused | wrong answer | fixed | d9d8d3d | `TestPostgres/session_zone` in test/postgres | outside UTC, a `date` or `timestamp` can't share a column of a `UNION` or `VALUES` with a field. |
+| [NP5](np5-alertmanager-merges-alerts.md) | Two alerts reach an Alertmanager as one, so resolving one silences the other | wrong answer | fixed | 2afa575 | `TestAlertsThatAnAlertmanagerWouldMergeStayApart` and `TestResolvingOneAlertLeavesAnotherFiringInAlertmanager` in test/alerts | recorded labels may have one more member, which clients don't see. |
+| [NP8](np8-mean-loses-its-warning.md) | An `avg` from a view lost a warning that a scan gives | wrong answer | fixed | 96abd1c | `TestAMeanWarnsAlikeAfterItsOnlyFractionIsSubtracted` in internal/engine | none |
+| [NQ3](nq3-until-now-bounds-a-renamed-column.md) | `until_now` bounded the wrong column if an alias renamed columns | wrong answer | fixed | d619ec7 | `TestTheBoundComesBeforeColumnsAreRenamed` in internal/sql | none |
+| [NR4](nr4-salvaged-batches-have-no-keys.md) | A batch that a checkpoint brought back after an accepted loss counted twice if it was sent again | wrong answer | fixed | e7b5767 | `TestASalvagedBatchThatIsSentAgainCountsOnce`, `TestASalvageKnowsThatACheckpointHasTooFewKeys`, `TestKeysThatASalvagedBatchMayHaveHadAreRefused` and `TestABackupKeepsTheRefusalOfSalvagedKeys` in internal/writer, `TestACheckpointEndsWithTheLatestKeys` in internal/retention | each checkpoint takes one more question, which reads through the shard's receipts, and is up to about 300 KB larger. A new section (27). A dataset that gets back more batches than the checkpoint has keys for refuses unknown keys for up to a key window and 5 minutes |
+| [NR8](nr8-evidence-from-another-cluster.md) | A restored cluster's nodes could take their control state from the original's | wrong answer | fixed | 8b1ad55 | `TestANodeTakesNoEvidenceFromAnotherClusters` in internal/api | one header on calls between nodes |
+| [NR12](nr12-old-history-confirms-a-reader.md) | A replica that had been given up told readers of the new history that nothing was new | wrong answer | fixed | 04dd8e7 | `TestReplicasThatWereGivenUpConfirmNoReaderOfTheNewHistory` in internal/log/sim | none |
+| [NT2](nt2-prompt-repeat-without-a-key.md) | Without a key, a first try can strike after a repeat that came within 2 s | wrong answer | fixed | 8a3610b | `TestAPromptRepeatWithoutAKeyIsNotUndone`, `TestAFirstTryNeverStrikesAfterItsRepeatWasRefused` and `TestADeleteWithoutAKeyIsRefusedOnlyWhileItsOrderMatters` in internal/writer, `TestADropOfATenantIsOvertakenByItsRepeatHoweverSoonOrLate` in internal/control; `TestAPromptRepeatDoesNotUndoLaterSettings` and `TestAPausedFirstTryUndoesNoSettings` in internal/writer, `TestAPromptRepeatWithoutAKeyUndoesNoLaterCall` in internal/control, `TestAPromptRepeatWithoutAKeySparesALaterDefinition` in internal/alert; `TestAFirstTryThatWasHardlyHeldUpDoesNotUndoLaterSettings` and `TestAChangeOutlastsTheFirstTryOfTheCallBeforeIt` in internal/writer, `TestAFirstTryThatWasHardlyHeldUpUndoesNoLaterCall` in internal/control, `TestAFirstTryThatWasHardlyHeldUpSparesALaterDefinition` in internal/alert | These take 2 s: a drop of a dataset or a tenant without a key, a `PUT` or drop that lengthens or ends a retention, and a delete's refusal for a missing dataset or field. A delete without a key gets 503 within a second of the same one, if events came in between. Any other change without a key gets 503 if the same change and then a different one were made while it was under way, or just before it if it was held up for a second. On a dataset, a rule or a dashboard it reads from the log once more. A change of a setting, a limit, a member, a rule or a dashboard waits until 2 s after the last call without a key that set the same one, so a script without keys changes one thing once a second. Each change reads from the log once more to learn that. Each call is remembered in up to three more entries, for 2 minutes. New fields in shard and control records |
+| [NX3](nx3-more-sql-differs.md) | More SQL that silently differed from PostgreSQL's | wrong answer | fixed | 6a7f2b9 | `TestAgainstPostgreSQL/conditions` in test/reference | four more forms are refused |
+| [Q5](q5-deleted-rows-stay-in-a-cached-result.md) | A refused charge of memory left deleted rows in a cached result | wrong answer | fixed | 4925200 | `TestARefusedChargeGivesAnErrorOrTheExactResult` in internal/engine, `TestWhicheverCallFailsAnswersAreExactOrRefused` in internal/query | none |
+| [Q6](q6-min-of-times-and-numbers.md) | `min` of times and numbers depended on the order of blocks | wrong answer | fixed | 4925200 | `TestAnExtremeOfMixedTypesIsTheSameInAnyOrder` in internal/engine | One more comparison for each value in `min` and `max`. |
+| [RG1](rg1-parameters-lose-their-types.md) | A parameter lost the type that its driver declared | wrong answer | fixed | c60c11f | `TestOnceWrong/RG1_parameters` in test/reference | a column that is only such a parameter is named after its type; a `char(n)` with spaces at its end is refused; outside `ANY` and `ALL`, a declared array may have only some 10,000 elements. |
+| [RG2](rg2-grouping-sets-over-merged-columns.md) | Grouping sets took a subquery's column for any equal expression | wrong answer | fixed | c60c11f | `TestOnceWrong/RG2_grouping_sets` in test/reference | none |
+| [RG3](rg3-range-frames.md) | Frames of RANGE had the wrong rows at midnight, over strings and with long offsets | wrong answer | fixed | c60c11f | `TestOnceWrong/RG3_frames` in test/reference | three kinds of frame are refused; docs/sql.md lists them. |
+| [RG4](rg4-equal-values-that-differ.md) | A lateral join reused its rows for an equal interval or JSON value | wrong answer | fixed | c60c11f | `TestOnceWrong/RG4_equal_values` in test/reference | none |
+| [RG5](rg5-names-and-ties.md) | Six rare clauses were bound otherwise than in PostgreSQL | wrong answer | fixed | c60c11f | `TestOnceWrong/RG5_clauses_and_names` in test/reference | two of them are refused. |
+| [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | fixed | c60c11f | `TestOnceWrong/RG6_NULL_for_want_of_a_result` in test/reference, `TestOnceWrong/RG6_deletes`, and `TestStoredDeletesKeepTheirGaps` in internal/sql | one such value refuses a query that used to count it as NULL. A new delete that casts a field to a time, reads one by a template, shifts or calls `to_hex` is first run as a query, so it needs a query node and must be counted within 20 s. Those functions check each value once more. |
+| [RG7](rg7-groups-sets-and-json-nulls.md) | Patterns' groups, sets in SIMILAR TO and arrays differed from PostgreSQL's | wrong answer | fixed | c60c11f | `TestOnceWrong/RG7_patterns_and_arrays` in test/reference | a pattern whose groups are used is matched twice more if it has alternatives, and twice more if it repeats a group. A new delete that uses a pattern's groups is first run as a query. The statements below are refused. |
+| [RG8](rg8-rare-forms.md) | Some rare forms differed from PostgreSQL | wrong answer | fixed | 8ed9953 | `TestOnceWrong/RG8_rare_forms` and `/RG1_parameters` in test/reference; `TestRareFormsAgreeWithPostgreSQL` and `TestStoredDeletesKeepTheirGaps` in internal/sql | one such value refuses a query that used to count it as NULL or to give another result. A new delete that casts a field to a boolean, an interval or an array, or scales an interval that may have months, is first run as a query. A pattern whose groups are used, and in which three alternatives may match at one place, is matched twice more for each of those between the first and the last. |
+| [RK1](rk1-grouping-keys-taken-for-values.md) | A rule's numeric grouping key became a value when an outer query passed it on | wrong answer | fixed | 4560abf | `TestGroupingKeysArePassedOnWhateverTheirNames` in internal/sql | none |
+| [RK2](rk2-handovers-hide-a-failing-rule.md) | Each change of evaluator gave a failing rule two more periods, so it might never become unknown | wrong answer | fixed | 593a70e | `TestRestartsDoNotHideThatARuleHasNoAnswer` in test/alerts | heartbeats and `alerts-evaluated.json` list the rules that have no current answer. An evaluator that dies within a second of a rule's recovery can have it called unknown once too often. |
+| [RK3](rk3-builds-without-a-revision-share-slices.md) | Builds without a revision took each other's saved slices for their own | wrong answer | fixed | fc20b09 | `TestBuildsWithoutARevisionShareNoSlices` in internal/query/views | such a build reads its own program once, as a query node starts. Its nodes share slices only if they run the same file. |
+| [RM1](rm1-floats-taken-for-decimals.md) | Aggregates of floats were taken for exact decimals | wrong answer | fixed | 4744b5a | `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a scan whose `avg(x)` or `sum(x * 1.5)` goes into further arithmetic has one more aggregate for each field in it, which reads only columns of floats. It no longer shares a cache or a view with the same scan without that arithmetic. A statement with such a subquery or window is planned twice on each run if the field has fractions. |
+| [RP2](rp2-grouping-keys-beside-unknown-columns.md) | A `*` over a dataset, a function or a `USING` join found a rule's keys by name only | wrong answer | fixed | 212a2bf | `TestGroupingKeysKeepTheirPlacesBesideUnknownColumns`, `TestGroupingKeysAmongUnknownColumns` and `TestGroupingKeysInDoubtAreRefused` in internal/sql, `TestAStoredRuleWhoseKeysAreInDoubtHasNoAlerts` in internal/alert, `TestARuleWhoseKeysAreInDoubtIsRefused` in test/alerts | a rule is 400 if its `*` leaves its keys in doubt (docs/alerts.md lists the forms), even if they are all strings and it used to work. |
+| [RP3](rp3-a-handover-put-off-unknown.md) | A rule that had not yet failed at a handover became unknown late | wrong answer | fixed | 97f55ab | `TestAHandoverDoesNotPutOffUnknown` in internal/alert | a rule whose last answer came later than it was due can be called unknown that much early after a handover, by less than a period. Heartbeats also list the rules that are being evaluated. |
+| [RP4](rp4-fields-that-sql-cannot-name.md) | One event with a field named "" made a `*` fail | wrong answer | fixed | 06da377 | `TestAStarReadsFieldsThatSQLCannotName` in test/alerts, `TestAScanCanNameAnyField` in internal/sql | none |
+| [RR1](rr1-grouping-keys-and-the-scope-of-names.md) | A rule's keys were matched by spelling, not by what their names meant | wrong answer | fixed | 212a2bf | `TestGroupingKeysFollowTheScopeOfNames` in internal/sql | none |
+| [RV1](rv1-distinct-over-distinct-on-lost-its-keys.md) | A rule's `SELECT DISTINCT` over `DISTINCT ON (id) *` lost its keys | wrong answer | fixed | f7e2364 | `TestGroupingKeysOfDistinctOverADatasetsFields` in internal/sql | none |
+| [S1](s1-keys-forgotten-early.md) | Keys that were a second old were forgotten when the stamp caught up | wrong answer | fixed | 696b331 | `TestKeysLastTheirWindowHoweverFarStampsTrail` in internal/ingest, `TestStoredHistoryOfLateTries` in internal/shard | Keys other than UUIDv7 are kept for 4 minutes longer, about 7% more memory. Each batch's record grows by about 24 bytes |
+| [S2, C3, C5](s2-c3-c5-late-tries.md) | A node that woke after the key window saved old tries again | wrong answer | fixed | 696b331 | `TestALateTryNeverCountsAgain` in internal/ingest, `TestWhatWaitedToBeAcceptedIsDatedBeforeTheStall` and `TestOnlyConnectionsWithARequestUnderWayStayOld` in internal/api, `TestAProxyPassesOnHowLongARequestHasWaited` in internal/proxy | A write that is held up for 2 minutes gets 503, as does an upload that goes on for that long after a stall. After a stall of a second, connections in use are closed. New sections in shard records |
+| [S3, C1](s3-c1-own-clock.md) | Times of arrival and now() came from the node's own clock | wrong answer | fixed | 696b331 | `TestEventsArriveAtTheAgreedTime` in internal/ingest, `TestTheTimeIsRightOrUnknownHoweverSlowTheLogIs` in internal/clock, `TestTimeAndLateTries` in test/contract | Each node asks the log for the time once a second. With one log clock wrong and another log node down, a node that restarts refuses, and the others do after an hour |
+| [S7, S12, S8, NP6, NP7](s7-s12-s8-drops.md) | A drop was left half done, was undone, or left its expiry and fields behind | wrong answer | fixed | 696b331 | `TestADropThatIsCutOffIsWholeOrNothing`, `TestAutoscalingDoesNotBringADroppedDatasetBack`, `TestAChangeThatMustNotCreateLosesToADrop`, `TestANewDatasetInheritsNoFields` and `TestANewDatasetInheritsNoExpiry` in internal/writer, `TestAWorkerFinishesADrop` in internal/retention | A new section in shard records |
+| [SC3](sc3-a-call-that-finds-its-job-done.md) | A first try without a key could undo a later call that had found its job done | wrong answer | fixed | fe4a4c6 | `TestACallThatFindsItsJobDoneIsNotUndone` in internal/writer and internal/control, `TestADefinitionThatIsFoundInPlaceIsNotUndone` in internal/alert | A call on a dataset, a rule or a dashboard that changes nothing reads from the log twice more. It waits for up to 2 s if two callers have just raced on the same thing, one without a key. A new section in `NoteCall` |
+| [SG1](sg1-narrowing-beside-a-drop.md) | A new dataset could inherit the fields of the one that was dropped under its name | wrong answer | fixed | 0207d48 | `TestANarrowingBesideADropLeavesNothingToTheNextDataset` in internal/writer | A Narrow record has a new section (tag 50), which earlier builds can't read. One that meets a change of settings is void, and empty shards leave the read set a round later |
+| [SG2](sg2-distinct-over-named-fields.md) | A rule's `SELECT DISTINCT` lost its keys where a subquery named the fields | wrong answer | fixed | f129575 | `TestGroupingKeysOfDistinctOverNamedFields` in internal/sql | none |
+| [SJ1](sj1-a-restore-could-not-be-replayed-in-order.md) | After a restore, calls that were sent again in their old order were refused | wrong answer | fixed | e5e68cc | `TestARestoreIsReplayedInItsOldOrder` in internal/writer | After a restore, the repeat of a delete or a drop takes the events of a batch whose UUIDv7 is older than its own, even if that was first sent later, as by a sender that makes its keys long before it uses them |
+| [SM1](sm1-ties-of-equal-operands-refused.md) | A top N by z-score, deviation or share was refused if two rows had the same value | wrong answer | fixed | 4c3befe | `TestATieOfEqualOperandsIsAnswered` and `TestATieOfDifferentOperandsIsRefused` in internal/relational; `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` in test/reference | 64 bytes of the query's memory for each different recurring decimal in such a key, and in each column that it is computed from. |
+| [SM2](sm2-rounding-at-the-edge-of-a-frame.md) | Rounding decided whether a row at the edge of a frame of `RANGE` was in it | wrong answer | fixed | e9daf41 | `TestRoundingDecidesNoEdgeOfAFrame` in internal/relational | two more rows are looked at for each edge |
+| [SN1](sn1-a-view-brings-back-expired-rows-after-a-drop.md) | After a drop, a view could count expired rows of the dropped dataset in the next one | wrong answer | fixed | 9f30f6b | `TestAViewKeepsNoExpiredRowsOfADroppedDataset` in internal/query | A drop has the dataset's views built again, and each node that had some logs one warning |
+| [SN2](sn2-a-pane-over-expired-times.md) | After a pause longer than retention, a view opened panes over expired times | wrong answer | fixed | 9f30f6b | `TestAnAdvanceOpensNoPaneOverExpiredTimes` in internal/query | none |
+| [SN4](sn4-a-pause-at-the-end-of-an-evaluation.md) | A pause at the end of an evaluation counted towards an alert's `for` | wrong answer | fixed | cd0dd87 | `TestAPauseAtTheEndOfAnEvaluationIsAGap` in internal/alert | A rule's two periods count from before its answer is recorded, so a slow log can make it unknown that much sooner |
+| [SN5](sn5-another-repositorys-revision.md) | Builds from archives within another repository shared saved slices | wrong answer | fixed | 8d3e8f4 | `TestAnotherRepositorysRevisionDoesNotNameABuild` in internal/query/views | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
+| [SQ1](sq1-heartbeat-thresholds-refused.md) | A threshold on epoch nanoseconds divided into seconds was refused, however far from a tie | wrong answer | fixed | 21a35d8 | `TestACoarseNumberIsRefusedOnlyNearATie` in internal/relational; `TestAgainstPostgreSQL/heartbeats` in test/reference | an aggregate of fractional arithmetic that is compared or rounded has another beside it, in place of a check of its terms. A statement with a join, a subquery or a window that meets such a long quotient is planned and run twice, and its plan is not kept. |
+| [SS4](ss4-too-large-request-voided-no-other-try.md) | A `_bulk` got 413 while another try went on to save it, so its halves would count twice | wrong answer | fixed | 6a0907e | `TestARequestThatIsTooLargeVoidsTheTryThatIsUnderWay` in internal/api/elastic | A 413 for a batch writes one record for each of the request's indexes, which count against the 16,384 of [SL3](sl3-refusals-took-unbounded-keys.md). A resend within about a second may get 503 |
+| [ST1](st1-names-resolved-at-other-positions.md) | Names and types were resolved at other positions than the answer's | wrong answer | fixed | 1b59f1c | `TestNamesAndTypesAreResolvedAtTheAnswersPositions`, `TestAMiscasedNameIsRefusedAtTheAnswersPositions` and `TestAPartialAnswerResolvesNamesOverAllShards` in internal/query | A statement that races the first batch of a field that it depends on, or a drop, runs again, and is 503 after 8 runs. A partial answer with such names reads the known fields twice. A node looks through its shards' field names when a query names one that they lack. Replies between query nodes say more, within `shardlog-rpc/6` |
+| [ST2](st2-a-padded-number-taken-for-a-time.md) | A padded number was taken for a time when a statement repeated | wrong answer | fixed | 1b59f1c | `TestAPaddedNumberIsNotTakenForATime` in internal/sql | none |
+| [ST3](st3-a-stamped-version-hides-changes.md) | A patched build with a release's version shared that release's saved slices | wrong answer | fixed | d1775a4 | `TestAStampedVersionDoesNotHideUncommittedChanges` in internal/query/views | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
+| [SU2](su2-tie-over-totals-that-seem-equal.md) | A tie was answered although its operands were totals of recurring decimals that only seemed equal | wrong answer | fixed | aeeadcc | `TestATieOverTotalsThatOnlySeemEqualIsRefused` in internal/relational | such a tie is refused again, also where PostgreSQL happens to see it too |
+| [SW1](sw1-an-exports-condition-resolved-at-other-positions.md) | An export's condition was resolved at other positions than the file's | wrong answer | fixed | 6db24d8 | `TestAConditionMeansWhatItDoesAtTheExportsPositions` in internal/export | An export that races the first batch of a field that its condition depends on, or a drop that takes such a field away, is 503 before its first byte |
+| [SW2](sw2-a-miscased-dotted-name-in-a-race.md) | A miscased dotted name was NULL, and not refused, just after its field's first batch | wrong answer | fixed | 6db24d8 | `TestAMiscasedDottedNameIsRefusedAtTheAnswersPositions` and `TestAMiscasedDottedNameIsRefusedThoughItsFieldIsDropped` in internal/query | A node looks through its shards' field names for each name that a decision rests on and that they lack, such as `requests.status` |
+| [SX1](sx1-names-resolved-by-a-full-list-of-fields.md) | A field that a shard had no room to list was taken to be absent | wrong answer | fixed | 8b4c61a | `TestNothingIsDecidedByAFieldsAbsenceFromAFullList` and `TestOneFullShardLeavesNamesInDoubtForAll` in internal/query, and `TestAConditionIsNotResolvedByAFullList` in internal/export | Once a shard has more than 16,384 fields of a dataset, statements, deletes and exports whose meaning depends on the list are 400 until they are rewritten: `dataset.name` without an alias, a quoted literal that takes a field's type, and in joins and subqueries `*` and names that could be from several tables. Replies between query nodes say more, within `shardlog-rpc/6` |
+| [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | fixed | 8e4833c | `TestANodeThatCannotHoldARequestLooksForOtherTries`, `TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries` and `TestANodeThatCannotSkimARequestDoesNotCallItTooLarge` in internal/api/elastic. `TestABlockOfSnappyIsReadThroughAWindow` and `TestTheEdgeOfSnappysWindow` in internal/api/intake | A node reads a `_bulk` to its end before it says that it has no memory for it, and writes a record for each index. It says 503 instead if it can't, or if a node with more memory has saved any of the request. A request that it can't even skim gets 503 at every try, also where all nodes are alike, until its sender makes it smaller: a block of snappy that does not fit and refers back more than 64 KiB, or a body that leaves no room for the decompressor |
+| [TF1](tf1-unchecked-threshold-in-the-cache.md) | A threshold from a subquery went unchecked, and its cached result was given to a statement that checks | wrong answer | fixed | 18e2f3e | `TestAgainstPostgreSQL/heartbeats` in test/reference | Cached results and saved views of scans that compare a rounded number, such as a subquery's mean, are computed again once |
+| [TF2](tf2-near-ties-in-hashes-and-filters.md) | Times that were nanoseconds apart matched in a hash join, in `IN` and in an aggregate's `FILTER` | wrong answer | fixed | 18e2f3e | `TestAgainstPostgreSQL/heartbeats` in test/reference | Such statements are refused, as they already were where a scan computes the quotient |
+| [TG2](tg2-literals-of-sets-beside-a-full-list.md) | A literal in a UNION or a lag was typed by a list of fields that was not whole | wrong answer | fixed | 3dc4731 | `TestNoLiteralOfASetOrAWindowIsTypedByAFullList` in internal/query | Once a shard has more than 16,384 fields of a dataset, such a statement is 400 until its literal has a type of its own |
+| [TG3](tg3-a-stamped-build-within-another-repository.md) | Stamped builds within another repository shared saved slices | wrong answer | fixed | 3e6b0bf | `TestAStampedVersionDoesNotHideThatTheRevisionIsAnothers` in internal/base/version | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
+| [W1](w1-long-values-in-deletes.md) | A delete's pattern gave up on long values | wrong answer | fixed | 9418ea5 | `TestADeleteIsExactHoweverLongTheValue` in internal/sql, `TestNoWrongZeros` in test/contract | none |
+| [W4, W5, E5, E6, Q8](w4-w5-e5-e6-sql-differs.md) | SQL gave other rows than PostgreSQL, also in deletes | wrong answer | fixed | 18aeb36 | `TestAgainstPostgreSQL` (conditions, known cases, generated deletes) in test/reference, `TestPostgres/dates_as_parameters` in test/postgres, `TestStoredDeletesKeepTheirMeaning` in internal/sql | A new SQL dialect. Some statements that ran with a warning are 400. Saved slices are made again, since fingerprints now hold the dialect. `coalesce(field, '0')` asks every shard for the field's type, and `round(avg(x))` has a second aggregate. |
+| [W8](w8-timestamp-fields.md) | Events with `@timestamp` got their time of arrival | wrong answer | fixed | 9418ea5 | `TestTimestampFieldsStandInForTime` and `TestArrowTimestampFieldsStandInForTime` in internal/event | none |
+| [A2, A3, NR5](a2-control-log-goes-back.md) | After an accepted loss, tenant ids were used again, running nodes ignored the control log, and revocations were undone | security | fixed | 8b1ad55 | `TestAcceptedLoss` and `TestAcceptedLossKeepsWhatRunningNodesKnow` in test/scenario, `TestTheListOfMembersIsNewerThanAnyThatWasLost` in internal/control | none |
+| [A9](a9-strangers-fill-the-log.md) | A stranger filled the data disk with log lines | security | fixed | 6db47e4 | `TestStrangersCannotFillTheLog` in internal/api, `TestALogIsRotatedWhileItsNodeWrites` in internal/launch | the HTTP server logs one complaint a second at most |
+| [A17, L13](a17-l13-stale-views.md) | A view of the control log could go stale for good, and keep a revoked token good | security | fixed | c77b942 | `TestARevocationReachesAViewWhoseSubscriptionIsSilent` in internal/control, `TestAnIdleSequencerFindsOutThatItsLogHasMoved` in internal/log/sim, `TestStatusDoesNotCallANodeWithAStaleViewReady` in internal/api | each node reads the control log's end once a second, and each idle sequencer confirms its epoch once a minute |
+| [A19](a19-token-checked-too-early.md) | A revoked token could act minutes later, through a request that it held open | security | fixed | 696b331 | `TestTimeAndLateTries` in test/contract | One more lookup for each request with a body |
+| [CM7](cm7-rule-calls-a-hosts-front.md) | An alert rule could call the port of `host --listen` | security | fixed | acd57bc | `TestARuleCannotNotifyAHostsFront` in test/contract, `TestAFrontRefusesItsOwnClustersNotifications` in internal/proxy | notifications have one more header, `Shardlog-Sender`; the port of `--listen` can't be notified on any of the cluster's hosts |
+| [E7](e7-not-found-taken-for-success.md) | A revocation or a drop that did nothing exited 0 | security | fixed | 696b331 | `TestNotFoundIsNeverSuccessAndEveryTryHasOneKey` in client, `TestARepeatIsToldWhatItsFirstTryDid` in internal/control | none |
+| [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | fixed | 728235c | `TestOnlyTheNodeThatWasMeantIsSentAToken` in internal/api | without TLS, one more round trip for each new HTTP connection between the parts of a cluster |
+| [NK1](nk1-given-up-blocks-outlast-their-erasure.md) | Given-up blocks outlasted an erasure that should have ended their sparing | security | fixed | d9dd9fd | `TestGivenUpBlocksOfADatasetThatWasDroppedBeforeTheRecoveryAreErased`, `TestAStandbyErasesGivenUpBlocksWithoutWaitingForItsTurn` and `TestDeadShardsHideNoErasureInALiveOne` in internal/retention | a dataset that was dropped since the earliest time that a shard may have lost, even before the recovery, ends the sparing of that shard's given-up blocks; a standby retention worker also asks every shard each 30 s while it spares any |
+| [RA2](ra2-field-names-with-one-hash.md) | Field names with the same hash counted as one against the quotas | security | fixed | 073381a | `TestChosenFieldNamesDoNotCountAsOne` in internal/shard | a SHA-256 for each name when a block's fields are admitted, and 16 bytes for each in the shard's answer in place of about 9 |
+| [S5](s5-conditions-on-log-disks.md) | A delete's condition stayed in the log nodes' files | security | fixed | c77b942 | `TestErasure` in test/contract, `TestARetiredReplicasRecordsLeaveTheFiles` in internal/log/core | a log node rewrites its files within the hour after a replica has moved away |
+| [SD1](sd1-delete-without-garbage-is-never-erased.md) | A delete's condition stayed in a shard that had nothing else to collect | security | fixed | f300d49 | `TestADeleteThatLeavesNoGarbageIsErased` in internal/retention | none |
+| [SJ2](sj2-a-listing-filled-a-query-node.md) | A tenant's Alertmanager could fill a query node's memory with its list of alerts | security | fixed | eba7774 | `TestAListingTakesMemoryInProportionToItsBytes` and `TestATenantReadsOneLongListingAtATime` in internal/alert/notify | A node reads a tenant's listings of over 1 MiB one at a time |
+| [SO1](so1-stand-bys-collect-orphans-late.md) | While the first retention worker was down, deleted events outlasted erase_within in an orphan | security | fixed | ae67e3c | `TestAStandByCollectsAnOrphanInTimeForTheShortestErasure` in internal/retention | up to three workers search for recent orphans every minute, where one did, and the others every 3 and 5 minutes |
+| [TG5](tg5-many-tenants-listings-fill-a-query-node.md) | Several tenants' Alertmanagers can together fill a query node's memory | security | fixed | 4574ae3 | `TestManyTenantsLongListingsFitANode`, `TestManyTenantsShorterListingsFitANode` and `TestStraysAreEndedWhileOthersHaveEveryPlace` in internal/alert/notify | While hostile receivers have all of a node's places, stray alerts are ended 64 KiB at a time, and a reading stops at any one alert that is larger |
+| [A1](a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted; a statement such as `SELECT n AS update, k AS set, (n+1)` is refused until those names are quoted |
+| [A4](a4-http2-replies-that-nobody-takes.md) | A stranger killed any node with 2.5 MB of HTTP/2 | crash | fixed | 6db47e4 | `TestRepliesThatNobodyTakesAreBounded`, `TestABodyIsNotReadAheadWhileItsTokenIsChecked`, `TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api | one more frame for each reply over HTTP/2 |
+| [A12](a12-patterns-with-many-groups.md) | One match of a pattern with many groups took 500 MB and could not be stopped | crash | fixed | 8fd5e1e | `TestPatternsAreBoundedInGroupsAndClasses` in internal/sql | a pattern whose steps times used groups pass 262,144, or with over 512 large classes, is refused |
+| [A13](a13-unfinished-query-bodies.md) | One tenant's unfinished query bodies killed a query node | crash | fixed | 700f8be | `TestUnfinishedBodiesCountAgainstTheirTenant` in internal/api | none |
+| [B14](b14-reads-pass-the-budget.md) | Ordinary queries took a blob node past twice its memory budget | crash | fixed | 0bf449f | `TestReadsKeepToTheMemoryBudget` in internal/blob/blobserver | on a small budget, reads above 64 KiB wait for each other |
+| [NA2](na2-stars-multiply-columns.md) | A select list of many * killed a query node | crash | fixed | ea93d33 | `TestManyStarsOverManyFieldsAreRefused` in internal/engine, `TestColumnsCannotRepeatALongName` in internal/query, `TestManyStarsAreNotDescribed` in internal/api/pgwire | with more than one *, a result may have 20,000 columns, whose names may take 4 MiB |
+| [NA3](na3-postgres-sessions-hold-uncounted-memory.md) | A tenant's PostgreSQL sessions held memory that nothing counted | crash | fixed | c68ec65 | `TestWhatASessionHoldsIsCounted` and `TestIdleSessionsKeepNoLongMessages` in internal/api/pgwire, `TestASmallAnswerKeepsNothingElseAlive` in internal/query | small answers are copied once; over the PostgreSQL port one row may take no more than the tenant's held bytes, a sixteenth of the budget up to 64 MiB |
+| [NA5](na5-shippers-requests-decode-uncounted.md) | One bulk or OTLP request took an ingest node past its memory | crash | fixed | feef114 | `TestALongActionIsNotDecoded` in internal/api/elastic, `TestStringsInListsAreCountedBeforeTheyAreDecoded` in internal/api/otlp | the action line of a bulk request may be 16 KiB |
+| [NA6](na6-largest-bodies-pass-the-budget.md) | The largest bodies passed a small budget, and OTLP and batches were counted apart | crash | fixed | 4ed0e53 | `TestLargestBodyOnSmallNode` in internal/ingest, `TestTwoBudgetsDoNotEachAdmitAHugeRequest` in internal/ingest/memory | a node with a small budget refuses a body that it has no room for |
+| [NA7](na7-scrapes-at-once.md) | A stranger's scrapes of /metrics took a quarter of a node's memory and all its processors | crash | fixed | 495a841 | `TestScrapesAtOnceShareAGatheringThatIsNoOlderThanThey` in internal/api | a node's /metrics is always in the text format |
+| [NA8](na8-broken-http2-connections-stay-in-memory.md) | A stranger's broken HTTP/2 connections stayed in memory for three minutes | crash | fixed | a2f6ef8 | `TestABrokenConnectionLeavesNoMemoryBehind` in internal/api | an idle HTTP/2 connection is closed without a GOAWAY |
+| [NA9](na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | fixed | 3af927c | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time |
+| [NA10](na10-alertmanager-bodies-multiply.md) | One rule's call to an Alertmanager could take gigabytes | crash | fixed | 120e7ff | `TestAnAlertmanagersBodyIsNeverHeldWholeAndItsNamesStayShort` in internal/alert/notify | such a body is encoded twice, the first time for its length |
+| [NP9](np9-calls-that-change-nothing.md) | A tenant can grow a shard's state without limit, by calls that change nothing | crash | fixed | 5c41dee | `TestCallsThatChangeNothingHaveALimit` in test/contract and internal/ingest, `TestACallThatChangesNothingIsCharged` in internal/alert, `TestNoFloodKeepsACallFromBeingRemembered` in internal/shard | Calls on datasets, rules and dashboards get 429 past `definition_changes_per_minute`, whether or not they change anything |
+| [NV1](nv1-unfinished-dashboards.md) | Unfinished dashboards filled an ingest node's memory | crash | fixed | e00c70e | `TestADashboardsBodyCountsAgainstItsTenant` in internal/api | none |
+| [NV2](nv2-short-values-multiply.md) | A rule's body grew many times over as it was decoded | crash | fixed | e00c70e | `TestShortValuesAreCountedBeforeTheyAreDecoded` in internal/api | A tenant's JSON body, other than events or a dashboard, may have 8,192 values |
+| [Q1](q1-results-built-before-they-are-charged.md) | One short query took a node to four times its memory | crash | fixed | 472e922 | `TestResultsAreChargedAsTheyAreBuilt` and `TestRememberedArgumentsAreCharged` in internal/engine | none |
+| [Q2](q2-answer-grows-sixfold-as-json.md) | An answer was encoded whole, at six times its size, outside any budget | crash | fixed | e6b2db7 | `TestALongAnswerIsNeverEncodedWhole` in internal/api | an answer over 256 KiB has no Content-Length |
+| [Q3](q3-one-query-fills-many-dictionaries.md) | One count(DISTINCT) over many fields filled a dictionary for each | crash | fixed | 472e922 | `TestDictionariesThatFillTogetherKeepToTheBudget` in internal/query/scan | none |
+| [Q4](q4-scratch-of-concurrent-scans.md) | Ordinary queries at once took a node to six times its memory, in scratch tables | crash | fixed | 472e922 | `TestAllScansShareOneBoundOnTheirTables` and `TestALongJunctionReusesItsBuffers` in internal/engine/vector | scans that find the shared room taken evaluate each row, which is slower |
+| [Q7](q7-remembered-plans.md) | Remembered queries kept their plans, charged as 4 KiB each | crash | fixed | 4ed0e53 | `TestViewsKeepOnlySoManyLargePlans` in internal/query | none |
+| [S10](s10-pending-deletes-outside-the-home-shard.md) | Only the home shard bounded its pending deletes | crash | fixed | 25abcf0 | `TestPendingDeletesAreCountedInEveryShard` in internal/ingest | none |
+| [S13](s13-dropped-datasets-stay-in-the-shards.md) | Dropped datasets stayed in every shard that they had touched, without bound | crash | fixed | 25abcf0 | `TestWhatDroppedDatasetsLeaveInTheShardsIsLimited` in internal/ingest | a new quota; where a tenant has enough names to reach it, widening a dataset first reads up to 256 shards |
+| [SL3](sl3-refusals-took-unbounded-keys.md) | Refused bulk items took keys and memory that no limit saw | crash | fixed | 7cdfe7f | `TestRefusalsCountAgainstTheKeysThatATenantMayHave` and `TestRequestsThatSaveNothingLeaveLittleInTheShards` in internal/api/elastic | Past 16,384 indexes in a minute that quotas refuse whole and that get no receipt, a tenant's bulk requests with another get 503 from that node |
+| [T3](t3-planning-outside-the-budget.md) | Costly constants were worked out outside the scheduler and the budget | crash | fixed | 4ed0e53 | `TestPlanningIsCharged` in internal/sql | none |
+| [T4](t4-blocks-that-decode-to-gigabytes.md) | A block that decoded to 3.6 GB killed query nodes and compactors | crash | fixed | 4ed0e53 | `TestTextIsChargedByItsDecodedSize` in internal/query, `TestRunsGoByDecodedTextAndByFields` in internal/compactor/plan | none |
+| [T6](t6-flipping-partitions.md) | Flipping partitions appended every remembered key again | crash | fixed | 4ed0e53 | `TestChangingBackAndForthWritesEachKeyOnce` and `TestChangesOfPartitionsAreLimited` in internal/ingest | none |
+| [T7](t7-long-deletes-on-many-partitions.md) | Ten long deletes on 64 partitions wrote 3.7 GB | crash | fixed | 25abcf0 | `TestLongConditionsAreLimitedByTheShardsThatKeepThem` in internal/ingest | none |
+| [A6](a6-addresses-of-joined-nodes.md) | Changing addresses stranded every node that had joined | hang | fixed | c77b942 | `TestTheFileDecidesTheAddressOfANodeThatJoined` in internal/control | none |
+| [B6](b6-paused-writer-blocks-puts.md) | One writer that was paused in mid-upload made every blob node refuse all others | hang | fixed | 2b3df14 | `TestAPausedWriterHoldsUpNoOther` and `TestAPausedReaderGivesItsRepliesUp` in internal/rpc | a caller that stalls for 10 s in mid-request or mid-reply loses its connection, and its calls fail; requests may hold an eighth more memory |
+| [B7](b7-full-log-was-never-trimmed.md) | Log disks that had filled with records were never trimmed again | hang | fixed | 09fb5dd | `TestALogIsFreedAfterAnotherProgramTookTheLastByte` in internal/log/logserver, `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | none |
+| [B8](b8-reserve-was-given-away.md) | A full blob node gave its reserve to new writes once its objects had died | hang | fixed | 09fb5dd | `TestTheReserveOutlastsTheObjects` in internal/blob/volume | none |
+| [B9](b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | fixed | 09fb5dd | `TestRoomIsFreedWithoutAnyRoom` and `TestACrashWhileFreeingWithoutRoomLosesNothing` in internal/blob/volume | segments may have holes; the format is otherwise the same |
+| [B10](b10-others-took-the-logs-room.md) | Whatever shared a log node's disk could take the room that freeing needs | hang | fixed | 09fb5dd | `TestALogIsFreedAfterAnotherProgramTookTheLastByte` in internal/log/logserver | each log node holds 5 MiB of its disk, plus the size of its state |
+| [B15](b15-large-drop-never-collected.md) | On a slow blob store a large drop was never collected, and blocked all later collection in its shard | hang | fixed | 12c858b | `TestALargeDropIsCollectedFromASlowStore` in internal/retention | blobs are deleted 1,000 at a time instead of 4,096 |
+| [B18](b18-large-puts-took-the-reserve.md) | Large puts that arrived together took the whole reserve | hang | fixed | 09fb5dd | `TestLargePutsAtOnceLeaveTheReserve` and `TestALargePutYieldsToANeighbourThatTookTheRoom` in internal/blob/volume | one `fallocate` for each large object, under a lock (a file system without it has the object's size written twice); not measured |
+| [CK3](ck3-no-removal-to-repeat.md) | Batches were refused for good, with advice that could not be followed | hang | fixed | 17da947 | `TestConfirmingTheMembersEndsTheRefusalsAfterTheControlLogWentBack` in internal/api | once every log serves, `recover` asks every shard two more questions; the flag `--confirm-members` |
+| [CN2](cn2-a-rewrite-outgrows-its-disk.md) | A rewrite that outgrows a full log disk never ends | hang | fixed | b7c047f | `TestAFullLogTakesRemovalsAfterItsStateGrew` in internal/log/logserver; `TestRoomIsKeptForAStateAsItGrowsAndShrinks` and `TestAStateThatOutgrewItsDiskCanStillShrink` in internal/log/core; `TestTheEstimateOfASnapshotCountsDeletes` in internal/shard | A log node's reserve grows with its states, and a nearly full one refuses writes and deletes that much sooner. On a nearly full disk a rewrite encodes each small state twice. |
+| [K1](k1-erasure-stops-merging.md) | Once erasure fell behind the deletes, small blocks were never merged again | hang | fixed | 868acd1 | `TestABacklogOfErasureDoesNotStopMerges` in internal/compactor/plan, and the checker's `recovers` | none |
+| [K4](k4-replay-past-a-checkpoint.md) | A query node replayed two million records although a checkpoint past all of them had been written | hang | fixed | ef79934 | `TestAReaderThatIsFarBehindTakesALaterCheckpoint` and `TestACheckpointThatIsSlowToLoadIsLoadedInTheEnd` in internal/replay | one question a second while a query waits for a reader that is 100,000 positions behind |
+| [K6](k6-heap-at-the-limit.md) | A query node with a small budget spent half its time collecting garbage | hang | fixed | 510b2b9 | `TestCachesMakeRoomForWhateverElseIsLive` in internal/pressure, `TestANodeThatIsShortOfMemoryKeepsOnlyViewsThatPay` in internal/query | a node that is short of memory keeps smaller caches and fewer views |
+| [L4](l4-follower-filled-its-disk.md) | A follower with a smaller disk filled it, and could never free it | hang | fixed | 09fb5dd | `TestAFollowerWithASmallDiskFreesItself` in internal/log/sim | a new message between log nodes; while one node is short of room its logs have one current replica fewer, and `status` fails |
+| [L9](l9-slow-snapshots.md) | A slow snapshot deposed each sequencer in turn | hang | fixed | c77b942 | `TestALargeStateIsEncodedForOthersWhileTheNodeGoesOn` in internal/log/core, `TestABackupsAnswerCanBeBuiltLater` in internal/shard, `TestALargeControlStateCanBeEncodedWhileItChanges` in internal/control | none |
+| [NA4](na4-until-now-is-quadratic.md) | A query with until_now went on for minutes after its timeout | hang | fixed | ea93d33 | `TestBoundingByNowGoesThroughAStatementOnce` in internal/sql | none |
+| [NB6](nb6-hung-peer-stops-a-refill.md) | A peer whose disk hung all but stopped a blob node's refill | hang | fixed | a613663 | `TestAPeerWhoseDiskHangsDoesNotHoldUpARefill` in internal/blob/blobserver | repair gives a fetch 15 s plus half a second for each MiB, instead of 2 minutes, and leaves a peer that served nothing in that time alone for a minute |
+| [ND1](nd1-quiet-shard-freed-slowly.md) | A quiet shard took up to three minutes to free a whole dataset | hang | fixed | 09fb5dd | `TestAQuietShardFreesItsBulkWithinAMinute` in internal/retention, `TestAMomentOfRoomDoesNotEndAFullDisk` in internal/blob/volume | up to three extra rounds of upkeep for each MiB that a quiet shard removes; a blob node stays degraded for 10 s after its disk was full |
+| [ND2](nd2-slow-merge-held-removed-blocks.md) | A slow merge kept a removed dataset on full disks | hang | fixed | 09fb5dd | `TestASlowJobHoldsUpNoCollection` in internal/compactor | none |
+| [ND3](nd3-refused-puts-left-copies.md) | Puts that a full store refused left copies that filled it again | hang | fixed | 09fb5dd | `TestRefusedPutsLeaveNoCopies` in internal/retention | one delete for each put that a full store refuses |
+| [NK3](nk3-batches-refused-after-the-control-log-went-back.md) | Every batch was refused for good once the control log had gone back behind a forced removal | hang | fixed | 718c3a8 | `TestRepeatingAForcedRemovalEndsTheRefusalsAfterTheControlLogWentBack` in internal/api, `TestStoredRenumbering` in internal/control | a new kind of control record, written only in this case; forcing a blob node out also asks every shard a question |
+| [NL1](nl1-half-the-voters-lost-in-a-move.md) | A log that lost two of four voters in the middle of a move waited for an operator | hang | fixed | c77b942 | `TestNoLogHasAMajorityOnOneHost` in internal/log/sim | none |
+| [NM2](nm2-cost-of-digits.md) | A delete's exact arithmetic could cost a fifth of a second for each event | hang | fixed | af80366 | `TestADeleteMayNotKeepDigitsAtAnyCost` in internal/sql | a new delete with some hundreds of operators over fractions, or dozens over very long numbers, is refused. |
+| [NP3](np3-bulk-request-never-passes-the-rate.md) | A bulk request for several datasets was 503 for ever, though all of it was saved | hang | fixed | feef114 | `TestARequestForManyIndexesPassesTheRatesAsAWhole` in internal/api/elastic | a flag in the message that passes a batch between ingest nodes |
+| [NP11](np11-no-sequencer-on-very-slow-disks.md) | Logs stay without a sequencer while every fsync takes seconds | hang | fixed | c4440ab | `TestLogsElectASequencerOnVerySlowDisks`, and those in internal/log/sim/pace_test.go | While a majority's fsyncs take over 200 ms, a split or lost vote is retried after four of them (2 minutes at most), and not within 3 s. From 1 s, sequencers are not spread evenly again until the disks are quick. When all disks hang, appends wait for up to 30 s before they are turned away, and not 2 s. No format changes. |
+| [NP12](np12-log-node-misses-the-replacement-of-its-peers.md) | A log node that was away while all its peers were replaced never became ready | hang | fixed | dcafecf | `TestANodeThatMissedTheReplacementOfAllItsPeersFindsItsLogs` and `TestAReplicaWhosePeersWereRemovedKeepsItsRecords` in internal/log/sim | A replica that has had no sequencer for a few seconds sends one small message to each live log node every 3 to 4.5 s. No format changes. |
+| [NP13](np13-slow-to-be-sound.md) | A replica did not count as durable while a rewrite copied its chunks | hang | fixed | ff98336 | `TestAReplicaStaysSoundWhileItsChunksAreCopied` and `TestReplicasAreSoundSoonAfterSwampedDisks` in internal/log/sim | none |
+| [NQ2](nq2-overtaken-while-it-waits.md) | A drop or a longer retention got 503 for as long as another caller kept sending PUTs | hang | fixed | b071429 | `TestACallWithAKeyIsNotOvertakenWhileItWaits`, `TestACallWithoutAKeyIsNotOvertakenWhileItWaits`, `TestAWaitingDropYieldsToItsRepeat` and `TestAWaitDoesNotHideARepeatThatCameBeforeIt` in internal/writer, `TestADropOfATenantIsNotOvertakenWhileItWaits` in internal/control | A call that waits 2 s counts as arriving at the end of that wait, so calls other than its repeat overtake it only from 2 s later than before |
+| [NR10](nr10-recover-fails-under-load.md) | Under load, `recover --accept-loss` failed halfway, and left the shards refusing | hang | fixed | 62e1f6f | `TestRecoverOutlastsTheRestartOfItsPlanner` in internal/cli | none |
+| [NU2](nu2-repeated-put-of-a-dropped-tenant.md) | A repeated PUT of a tenant that had been dropped since got 503 for an hour | hang | fixed | 9ce6972 | `TestARepeatedPutOfATenantSucceedsAfterItsDrop` in internal/control | none |
+| [NV3](nv3-query-waits-for-its-own-plan.md) | A statement with a large plan waited for memory that it held itself | hang | fixed | e00c70e | `TestAQueryDoesNotWaitForTheMemoryOfItsOwnPlan` in internal/query | none |
+| [NX1](nx1-sifted-request-never-passes-the-rate.md) | An OTLP or Loki request with one long value was 429 for ever | hang | fixed | cdc6b87 | `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | none |
+| [NZ1](nz1-large-shards-had-no-backup.md) | A cluster could not be backed up while one shard remembered over 6 million keys | hang | fixed | 3385d3d | `TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem` and `TestTheSnapshotForABackupFitsInOneBlob` in internal/shard | a backup has at most about 5 million keys for each shard. A dataset that lost some to that refuses unknown keys for the rest of their window, if it is restored so soon |
+| [O1](o1-full-disks-were-not-freed.md) | Dropping data did not free full disks | hang | fixed | 09fb5dd | `TestAStoreThatTakesNothingIsFreed` in internal/retention, `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | none beyond [the earlier work](../full-disks.md) |
+| [O2, O3, O4, O5, A18](o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed | 8b1ad55 | `TestALogNodeRestartsWhileAnotherIsDead`, `TestOneCommandResumesEveryLogAfterAPowerCut`, `TestNodesStartWhileTheControlLogIsDown` and `TestAcceptedLoss` in test/scenario; `TestStatusGoesByTheFileUntilTheControlLogIsRead` in internal/api | O3 still needs one command |
+| [O7](o7-growth-under-load.md) | Growing to 8,192 partitions under fifty times the load never finished, and answers missed the 5 s of freshness | hang | fixed | 868acd1 | `TestGrowthKeepsAnswersFresh` in test/scenario, with `SHARDLOG_FULL=1`, and `TestALongHandoverFinishes` in internal/writer | see S11 |
+| [P1](p1-sick-gatherer.md) | An ingest node that could not reach the storage nodes made its shards unwritable through every ingest node | hang | fixed | 05ab031 | `TestARetryPassesOverGatherersThatCannotSave` in internal/ingest | for 30 s after a failed forward, small batches share fewer blocks |
+| [P5](p5-sick-retention-worker.md) | A retention worker that could not reach the blob store kept its stand-bys from ever stepping in | hang | fixed | ce1c2e1 | `TestAStandbyStepsInForAWorkerThatCannotReachTheStore` in internal/retention | none. While the first worker is sick, rounds come every 30 s and not every 10 |
+| [P6](p6-sequencer-out-of-reach.md) | A log node that only its peers could reach kept logs that nobody could use | hang | fixed | c77b942 | `TestALogNodeThatOnlyItsPeersCanReachIsUsedThroughThem` in internal/log/logserver | one more service between clients and log nodes |
+| [RD1](rd1-idle-node-keeps-a-stale-pace.md) | An idle log node kept the pace of a disk that was fast again | hang | fixed | ff98336 | `TestAnIdleNodeDoesNotKeepThePaceOfADiskThatIsFastAgain` in internal/log/sim | a log node whose last fsync took over 200 ms writes a few bytes after each 5 s without a write, until one is quick. A record that comes meanwhile waits behind that fsync |
+| [RF1](rf1-starved-nodes-gave-healthy-peers-up.md) | Starved nodes gave healthy storage nodes up for silent | hang | fixed | 2290478 | `TestAStarvedCallerDoesNotTakeItsOwnDelayForSilence` in internal/rpc, `TestAStarvedClientIsSlowerToTakeANodeForSilent` in internal/log/logclient | An ingest node, query node or compactor whose threads wait over 20 times as long as they run takes up to four times as long to give up a peer that really is silent: 6 s for a log node, and 16 s for others. |
+| [RJ1](rj1-slow-shards-stop-new-datasets.md) | No dataset could be made while a tenant's directory took over a second to read | hang | fixed | c9a07d2 | `TestDatasetsAreMadeWhileShardsAreSlow` in internal/ingest | While a request waits for a silent shard, that tenant's other batches with new fields may wait behind it for 4 s in each round of its survey, where it was 1 s |
+| [RJ2](rj2-one-large-request-shuts-out-small-ones.md) | One tenant's large request had every other tenant's requests refused | hang | fixed | d4099bb | `TestAConvertedRequestLeavesRoomForOtherTenants` and `TestAMisjudgedRequestLeavesRoomForOtherTenants` in internal/ingest/memory | While one request holds an ingest node past its ceiling, tenants that hold little may add a sixteenth of the ceiling to that |
+| [RM2](rm2-slow-terms-and-a-needless-refusal.md) | Two fixes made an ordinary mean 900 times slower, and refused a replacement that uses no group | hang | fixed | 8ed9953 | `TestTheTermsOfATotalDoWithoutBigNumbers` in internal/sql; `TestOnceWrong/RM2_whole_matches` in test/reference | such a mean is still computed a row at a time, at about 30 times its cost before NF2. Under `min`, `max` or a percentile the same formula still takes `math/big`. |
+| [RV2](rv2-a-repeated-key-took-quadratic-time.md) | A rule that repeated a key's name took quadratic time and memory | hang | fixed | f7e2364 | `TestGroupingKeysReadAnOutputOnce` in internal/sql | none |
+| [S6, C4, B17](s6-c4-b17-workers-clocks.md) | Background work stopped, or orphans stayed, after a clock was wrong or stamps trailed | hang | fixed | 696b331 | `TestWorkGoesOnAfterTheClockIsSetBack` and `TestAWorkerRestsWhileStampsTrailAndThenCatchesUp` in internal/retention, `TestBlobsAreNotNamedByAWallClockThatJumps` in internal/writer | A shard with work ahead is looked at every 30 s |
+| [S11](s11-handover-starts-over.md) | A repartition could go on for ever, since every waiting ingest node began it again from the first page | hang | fixed | b9c0454 | `TestALongHandoverFinishes` in internal/writer | a new section in the Open record, and one more question for each shard that gives up keys. Whoever takes over a stalled handover first waits 1 to 2 s |
+| [SC2](sc2-creates-take-turns-at-slow-shards.md) | Many datasets that were made at once on slow shards got 503, though under every limit | hang | fixed | fa6a3b0 | `TestManyDatasetsAreMadeAtOnceWhileShardsAreSlow` in internal/ingest | A create beside a silent shard that has queued behind others may be refused one survey later than before |
+| [SK1](sk1-aged-keys-keep-batches-out.md) | Keys that had aged out kept a full log node refusing batches | hang | fixed | b088951 | `TestKeysThatHaveAgedOutKeepNoBatchOut` in internal/ingest | A log node no longer counts keys that have aged out but are not yet forgotten. It holds those on top of its bound until the shard's next batch or `Release` |
+| [SP1](sp1-a-window-refused-senders-that-were-being-served.md) | With slow storage, a congestion window refused the senders that were being served | hang | fixed | bcf0b7f | `TestHastySendersDoNotGetPatientOnesRefused` and `TestADeadShardDoesNotGetSlowBatchesForOthersRefused` in internal/ingest | In a true overload a window aims at the timeout of the most patient senders, so more of the hasty ones time out. With a third of them hasty, a simulated overload acknowledged about 65% of what fits, where it was 91%, and none without windows. |
+| [SS3](ss3-failed-rehearsal-told-as-503.md) | A delete without a key whose rehearsal failed got 503 again and again | hang | fixed | d6b231d | `TestADeleteThatFailsItsRehearsalIsToldSo` in internal/writer | It still gets 503 for up to 2 minutes after the same delete was made, since that may be a try of it which is still under way |
+| [SU1](su1-replanned-statement-unavailable-during-ingest.md) | A statement that was planned again for a long quotient was 503 while events arrived | hang | fixed | aefb582 | `TestAStatementThatIsPlannedAgainEndsWhileEventsArrive` in internal/query | during ingest such a statement may start again once, which makes four scans in all and counts in `shardlog_query_restarts_total` |
+| [SV3](sv3-bulk-repeat-voided-itself.md) | A bulk request that was partly saved and partly too large got 503 for ever | hang | fixed | f4eb10c | `TestARepeatThatIsPartlyTooLargeSavesTheRest` in internal/api/elastic | A request of several indexes that gets 413 reads each one's receipt twice |
+| [T1](t1-costly-rows-outlive-their-timeout.md) | Costly expressions over one value outlived their timeout and stopped all queries | hang | fixed | 4ed0e53 | `TestOneRowCanBeCancelled` and `TestOneRowCannotPileUpStrings` in internal/sql | none |
+| [T2](t2-costly-deletes-stop-compaction.md) | Costly deletes stopped all compaction | hang | fixed | 4ed0e53 | `TestWhichConditionsANewDeleteMayHave` in internal/sql, `TestACostlySearchStopsAndItsTenantGoesToTheSlowQueue` in internal/compactor | none |
+| [T5](t5-field-names-fill-a-shard.md) | One tenant's field names made a shard's state too large to checkpoint | hang | fixed | 4ed0e53 | `TestFieldNamesAreCountedOverAllShards` and `TestFieldBytesAreCountedOverAllDatasets` in internal/ingest | none |
+| [T8](t8-too-many-datasets.md) | 200,000 datasets kept the workers busy for ever | hang | fixed | 4ed0e53 | `TestDatasetsAreCountedOverAllNodes` in internal/ingest | none |
+| [T9](t9-idle-bodies-of-strangers.md) | Strangers' idle bodies held up honest writes | hang | fixed | 4ed0e53 | `TestRequestsWithoutATokenHoldNothing` in internal/api | none |
+| [T10](t10-unmergeable-blocks.md) | Blocks with too many field names to merge were rewritten for ever | hang | fixed | 4ed0e53 | `TestFullBlocksAreNotMergedAgain` in internal/compactor/plan | none |
+| [TB2](tb2-a-plan-for-each-large-subquery.md) | A statement was planned again for each of its large subqueries | hang | fixed | 44f1838 | `TestManyLargeSubqueriesTakeFewAttempts` in internal/relational, and `TestOwnRules/hostile_texts` in test/composite | In a statement with eight or more `IN (SELECT …)` that are too large to be filters, the small ones are not filters either. Its scans may then send more rows, and be refused as too large |
+| [TK2](tk2-each-node-waited-for-one-paused-gatherer.md) | A sender waited 8 s on each ingest node in turn for one paused gatherer | hang | fixed | 2aa29be | `TestNoBatchWaitsLongForAGathererThatWasSilentBeforeItCame` in internal/ingest | A batch whose key is no UUIDv7 takes one more round trip, if its gatherer has saved none for the node in the last 2 s |
+| [TN1](tn1-old-deletes-replayed-to-another-span.md) | An earlier build's deletes replayed to other verdicts | hang | fixed | 2cdc0ef | `TestStoredHistoryOfAnInheritedSpan` and `TestStoredHistoryOfARenewedSpan` in internal/shard | A delete without a key has one more byte in the log, which earlier builds can't read |
+| [TQ1](tq1-a-barred-batch-failed-a-backup.md) | A batch that a drop had barred could fail a backup of a very large shard | hang | fixed | 0fad769 | `TestAnAbridgedStateFollowsABatchThatWasBarred` in internal/shard | None |
+| [X3](x3-lost-block-stops-erasure.md) | One unreadable block kept other blocks' deleted events on disk, and in the end had every delete refused | hang | fixed | a95d8ab | `TestLostBlocksHoldUpNoOthers` in internal/compactor | deletes by time may take a dataset to twice its limit of pending deletes |
+| [X4](x4-large-checkpoint-retried-for-ever.md) | A checkpoint that was once too large was tried again for ever | hang | fixed | 09fb5dd | `TestAShardIsCollectedOnceItsStateHasShrunk` in internal/retention | none |
+| [A14](a14-commands-do-not-fail-over.md) | `status` and other commands did not fail over from a silent node | false comfort | fixed | 9aef578 | `TestACallFailsOverFromASilentAddress` in client | a command may take 15 s for each silent address |
+| [B11](b11-removed-cache-files-stay-open.md) | A query node kept removed cache files open, so deleted events stayed on its disk | false comfort | fixed | 20f4e29 | `TestARemovedFileIsClosedThoughItsFolderIsNeverSynced` in internal/disk | none |
+| [B13](b13-files-skipped-at-start.md) | Files that could not be read at start were forgotten, with the deleted events in them | false comfort | fixed | 073efeb | `TestFilesSkippedAtStartAreReadLater` and `TestAFileThatStaysUnreadableIsRemovedOnceReplaced` in internal/blob/blobserver | one flag in the reply to a comparison |
+| [CM6](cm6-status-green-while-deletes-fail.md) | Status was green while S3 refused deletes | false comfort | fixed | b38f703 | `TestAStoreThatRefusesDeletesIsAProblem` in internal/retention | none |
+| [CN1](cn1-late-put-brings-back-a-pruned-backup.md) | A PUT that S3 carries out late brings back the manifest of a pruned backup | false comfort | fixed | 8ba9150 | `TestALatePutBringsBackNoPrunedBackup`, `TestPruningThatStopsAtAnyStepLeavesOnlySoundBackups` and `TestAMarkOfPruningHidesNoNewBackup` in internal/backup | a place has one more small object, `pruned/NUMBER`, which takes a few more requests in each run; a pruned backup that is put back by hand counts only once that object is removed |
+| [F1](f1-status-green-with-a-broken-store.md) | `status` called every node ready with wrong S3 credentials, with full disks, and with blocks missing | false comfort | fixed | 00b3f82 | `TestStatusTellsTheTruthOfTheBlobStore` and `TestStatusShowsWrongCredentialsForARealS3Server` in test/contract, and `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | a probe of S3 every 15 s from each node, and a listing of each shard's blobs every 20 s |
+| [F2, F3](f2-f3-metrics.md) | Counters of bad outcomes did not exist until they first counted, and `up`'s `/metrics` alternated between nodes | false comfort | fixed | 868acd1 | `TestMetricsAreWholeFromTheStart` in test/contract | none |
+| [M4](m4-status-while-logs-are-short.md) | `status` succeeded while logs were a replica short | false comfort | fixed | c77b942 | `TestLogsAreUnsafeUntilARemovedVoterIsReplaced` and `TestTransfersOfLeadershipAreNotCalledUnsafe` in internal/log/sim, `TestStatusTakesAStorageNodesWordOnlyByTheCurrentList` in internal/api | operators wait for repair and for moves |
+| [NB1](nb1-erasure-counted-afresh.md) | A blob node that restarted every few minutes never erased deleted bytes | false comfort | fixed | 073efeb | `TestErasureIsNotPutOffByRestarts` in internal/blob/volume | after a crash, the segments that were open are rewritten at once |
+| [NB3](nb3-deleted-blob-comes-back.md) | A deleted blob came back when a node that had missed the delete returned | false comfort | fixed | a5ac222 | `TestADeleteOutlastsTheAbsenceOfANodeThatMissedIt` in internal/blob/blobserver, `TestHeldDeletesOutlastTimeAndRestarts`, `TestHeldDeletesHaveNoBound` and `TestStoredDeletesThatWereSpilled` in internal/blob/volume | While a peer is away, a blob node keeps 16 bytes on disk for each delete, in new files `DELETES` and `DELETES.N`. Past 524,288 of them, each put and each copy that repair compares takes about 20 small reads in each of a few files |
+| [NB5](nb5-cache-files-that-fail-to-go.md) | A query node forgot cache files that it had failed to remove | false comfort | fixed | 5a603e6 | `TestFilesThatCouldNotBeRemovedAreTriedAgain` in internal/query/blockcache | nothing is cached on disk until an earlier process's files are gone |
+| [NK2](nk2-shards-left-without-the-required-list.md) | A recovery or a removal could succeed although shards still took blobs by an old list | false comfort | fixed | 380081f | `TestANodeThatHasJustStartedRestoresALostRequireList` and `TestAPlainRemovalFinishesAForcedOneThatFailedHalfway` in internal/api | reconciling waits until its ingest node has read the control log, and appends a record to every shard if a blob node was ever removed; repeating the removal of a blob node does the latter too, and so needs every shard |
+| [NP14](np14-no-page-for-unverified-tokens.md) | No alert fired for queries that a node refused because it could not verify tokens | false comfort | fixed | 6b1bd39 | the case of `ShardlogCallsUnavailable` in deploy/prometheus/rules_test.yml, which test/deploy runs, and `TestAQueryWhoseTokenCannotBeVerifiedIsCounted` in internal/api | one more alerting rule |
+| [NP15](np15-status-lags-a-new-partition.md) | `status` succeeded for some seconds after a blob node had been cut off from its peers | false comfort | fixed | 4832b46 | `TestStatusSeesAPeerThatHasJustFallenSilent` in internal/blob/blobserver, `TestStatusWaitsForABlobNodesSlowPeer` in internal/api | For each `status`, every blob node makes one small call to each peer that shares its groups. While one is silent, `status` takes up to about 4.5 s longer |
+| [NR11](nr11-backup-over-a-short-block.md) | A backup succeeded over a block that had been cut short, and could not be restored | false comfort | fixed | b67438b | `TestABlockThatWasCutShortIsCopiedAgain` in internal/backup | one `stat` for each block in a folder |
+| [NY4](ny4-disk-cache-of-a-stopped-query-node.md) | A query node that was switched off kept deleted events in its disk cache | false comfort | fixed | 7a78ac8 | `TestTheFilesAreOfNoUseWithoutTheirProcess` in internal/query/blockcache | one pass of AES over each column that is written to the disk cache or read from it; a search of the files no longer shows whether the cache has dropped a column, so tests of that must go by the files' names |
+| [P2](p2-status-green-in-an-outage.md) | `status` and `/readyz` were green while no batch could be saved | false comfort | fixed | 868acd1 | `TestANodeThatReachesNoLogIsDegraded` in internal/node, and `TestStatusTellsTheTruthOfTheBlobStore` in test/contract | none while the control log answers. Otherwise eight small questions a second from each ingest and query node |
+| [SK3](sk3-one-fault-loses-spilled-deletes.md) | One failed read or damaged hash made a blob node forget many spilled deletes | false comfort | fixed | 4e6c167 | `TestARunsFaultCostsNoOtherDeletes` in internal/blob/volume | A file of spilled deletes is read twice when it is merged. One that is damaged stays as it is until the deletes are no longer held |
+| [SN3](sn3-an-audit-blames-an-emptied-pane.md) | An audit reported a right view as wrong | false comfort | fixed | 9f30f6b | `TestAnAuditAcceptsAPaneThatDeletesHaveEmptied` in internal/query | none |
+| [SS5](ss5-unknown-outcome-told-as-429.md) | A large `_bulk` whose outcome was unknown could get 429, which says that nothing was saved | false comfort | fixed | 6a0907e | `TestAnUnknownOutcomeIsNotToldAsALackOfMemory` in internal/api/elastic | None |
+| [SX2](sx2-unknown-fields-beside-a-full-list.md) | Beside a full list of fields, an unknown name drew a warning and not an error | false comfort | fixed | 585d857 | `TestAnUnknownFieldIsRefusedBesideAFullList` in internal/query | Only once a shard has more than 16,384 fields of a dataset, which takes a `field_names` quota above the default. A statement with a name that no shard lists then fetches the lists. With `"unknown_fields": "error"`, as in alert rules, or if the name differs from a listed one only in case, it also searches the whole dataset for one event that has it. Such a field is refused as unknown as soon as its last event has gone, and not 30 days later |
+| [K2](k2-readiness-flickered.md) | Log nodes were not ready for an instant during a routine handover | test | fixed | 09fb5dd | `TestReadinessOutlastsAnElectionAndNoMore` in internal/log/logserver | none |
+| [K5, F6](k5-tests-took-each-others-ports.md) | One test could take the port of another's dead node | test | fixed | 09fb5dd | `TestClaimedAddressesAreKeptFromOtherClusters` in internal/launch | none |
+| [K7, the log's five](k7-log-fixes-without-tests.md) | Fixed bugs could be put back, and the tests passed | test | fixed | c77b942 | `TestARetirementIsObeyedUnlessALaterAttemptHasBegun`, `TestANodeNoticesThatItsOldestFileIsGone` and `TestASnapshotGoesOverEntriesThatAFollowerWithGapsMatches` in internal/log/core, `TestASoleVoterNeverLeadsOneEpochTwice` in internal/log/sim | none |
+| [ND4](nd4-hedges-failed-tests.md) | Tests that must know which query node serves a shard failed when it was hedged | test | fixed | 09fb5dd | `TestAStatementStartsAgainIfItsHolderDies`, `TestANextOwnerIsWarmWhenItTakesOver` and `TestAStandbyBuildsAllViewsOnceAQueryComesToIt` in internal/query | none |
+| [ND5](nd5-writes-given-up-on-a-starved-node.md) | `up` gave up the writes of an ingest node that was only starved | test | fixed | d44b80a | `TestWritesWaitLongerThanReadsForASilentNode`, `TestAWriteWaitsForAStarvedNodeAndNotForAPausedOne`, `TestAScrapeWaitsForAStarvedNodeUnlessItsCallerCannot` and `TestPatienceLastsOnlyWhileANodeIsStarved` in internal/proxy, `TestAStarvedProcessIsToldFromAPausedOne` in internal/pressure, `TestABatchThatCouldOnlyFailWaitsForAStalledGatherer` in internal/ingest | a write that waits on a paused ingest node gets its 503 after 8 s, not 3. Through `up`, a call or a scrape waits up to 30 s for a node that is starved of processors. A batch whose key is no UUIDv7 waits 8 s, not 4, for a paused node that it was forwarded to, and ingest nodes keep a second connection to each other for such batches |
+| [ND6](nd6-stalled-node-taken-for-stopping.md) | A node that had just stalled was taken for one that is stopping | test | fixed | 0ea9633 | `TestANodeThatHangsUpAfterAStallIsDialedAgain` in internal/api | a node that really is stopping is given up on 0.6 s later at most |
+| [NP16](np16-checker-misses-a-full-disk.md) | The checker could fail a sound run because it missed that a disk had been full | test | fixed | 6b1bd39 | `TestAFullDiskCountsIfANodeSaidSoAtAnyTime` in test/check/nemesis; `go run ./test/check --seed 107002 --also all --doom log-majority-silent-or-lost` | none |
+| [NU3](nu3-demo-suggests-a-query-too-soon.md) | On a slow machine the demo suggested a query that had no rows yet | test | fixed | 4e3901a | `TestTheDemoHasRecentEventsBeforeItSuggestsAQuery` in internal/cli | none |
+| [RF2](rf2-a-test-of-paused-writers-raced.md) | A test of paused writers failed now and then on busy cores | test | fixed | 5df0b57 | `TestAPausedWriterHoldsUpNoOther` in internal/rpc | none |
+| [RH1](rh1-sparing-tests-skipped-the-survey.md) | The tests of sparing no longer needed another shard's retention or erase_within | test | fixed | c868924 | `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention | none |
+| [RU1](ru1-tests-on-a-suspended-machine.md) | Two tests failed when their machine was suspended for 7 s | test | fixed | ad90881 | `TestTheRecordsClockCountsASuspensionAndNeverGoesBack` in test/check/history | none |
+| [RU2](ru2-put-races-the-removal-of-its-folder.md) | On an S3 server that keeps files, a put beside a delete failed, and a healthy node was unready | test | fixed | 6f2f7cd | `TestAPutSucceedsWhileItsNeighboursAreDeleted` in test/s3 | none |
+| [SC4](sc4-a-fault-that-no-client-need-notice.md) | A run of `restart-beside-dead-log` alone was invalid when the cluster did well | test | fixed | d758626 | `go run ./test/check --faults restart-beside-dead-log --seed 1 --duration 0s` | None |
+| [TA2](ta2-damage-that-a-rewrite-replaced.md) | A test waited for damage that a routine rewrite had replaced | test | fixed | b7c047f | `TestDamageIsFoundWhileRunning` in internal/log/logserver | None |
+| [TB1](tb1-a-test-that-measured-the-machine.md) | A test of exact answers measured the machine's speed, and could take minutes to check its record | test | fixed | 6e2d3e8 | `TestEveryAnswerIsExactFreshAndMonotonic` in internal/query | None |
+| [TB3](tb3-a-refusal-that-raced-its-timeout.md) | Under the race detector, a test's refusal for size raced its timeout | test | fixed | aa9ff0b | `TestOwnRules/many_events` in test/composite | None |
+| [TC1](tc1-status-called-a-slow-node-not-ready.md) | `status` failed for a healthy node that was slow for two seconds | test | fixed | 48dea76 | `TestStatusWaitsForASlowNodeAndNotForAPausedOne` in internal/api | while a node is paused, `status` and `GET /v1/cluster` take 8 s, not 2. So does each look at the members by `host --join` and `node remove`. A node that is dead or can't be dialled is reported as soon as before |
+| [TC2](tc2-grafana-test-needed-a-quiet-node.md) | `TestPostgres/grafana` failed on a node that was short of processors | test | fixed | 9685552 | `TestPostgres/grafana` in test/postgres | none |
+| [TC3](tc3-the-demo-took-minutes-to-start.md) | On a slow machine the demo took minutes to say where to look | test | fixed | e95a4cb | `TestOnlyASlowMachineLeavesAGapInTheDemosPast` in internal/cli | on a machine that can't make up the demo's 15 minutes of past in 15 s, its charts open with a gap |
+| [TC4](tc4-a-cancel-during-the-check-of-a-token.md) | A PostgreSQL statement that was canceled while its token was checked said "try again" | test | fixed | a4e0e41 | `TestAStatementCanBeCanceledWhileItsTokenIsChecked` in internal/api/pgwire | none |
+| [W7](w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
+| [A16](a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
+| [F4, F5](f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |
+| [NP10](np10-repeated-put-of-a-rule.md) | A repeated PUT of a rule can be refused although its first try succeeded | docs | fixed | 5c41dee | `TestARepeatedPutOfARuleSucceedsAsItsFirstTryDid` in test/contract | none |
+| [NW4](nw4-repeated-put-meets-a-quota.md) | A repeated PUT could be refused although its first try had succeeded | docs | fixed | debac43 | `TestARepeatedPutIsNotRefusedByAQuota` in internal/writer, `TestARepeatedDefinitionIsNotRefusedByAQuota` in internal/alert | none |
+| [OTLP, admitted](otlp-same-bytes.md) | Requests with the same bytes count once, and records that are batched again count twice | docs | not a bug | 9e55f2b | `TestAKeyGoesByTheDecompressedBytes` in internal/api/otlp | none |

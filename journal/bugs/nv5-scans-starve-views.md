@@ -1,0 +1,25 @@
+# NV5: A tenant's scans held the memory that its views needed
+
+- Status: partly fixed
+- Kind: hang
+- Test: `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/query/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail
+- Cost: A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before
+- Known issue: A large tenant that starts cold on a small query node may still get slow or refused queries for minutes. Views have the quarter of the working memory that their largest step needs, unless a tenant's `query_memory_bytes` was raised to over half of it and is being used. They still compete for processors, and the run that showed it (160M rows on four cores) has not been repeated. Add query nodes or memory.
+
+## How it showed
+
+It was admitted in [query-cost.md](../query-cost.md): three minutes after a cold start, 13% of a tenant's queries were still refused.
+
+## Cause
+
+Views' steps counted against the tenant's share of the working memory, which its scans had taken. While steps failed, queries went on scanning.
+
+## Fix, and what is left
+
+All steps together may have a quarter of the pool, whatever their tenants hold, as long as an eighth is left. The test holds a tenant's whole share. Without the fix no view is built in 20 s, and with it one is at once.
+
+Several tenants' large scans and many small ones could still fill the pool. So that quarter is now kept free of queries. Large ones together get five eighths, which holds one at the usual limit of a half, and small ones the eighth that is left.
+
+A tenant whose limit was raised can still take three quarters, since its query could otherwise never run. Steps are then left an eighth until it ends, as the test that is expected to fail shows.
+
+The run at full size was not repeated. Steps also still compete for processors.

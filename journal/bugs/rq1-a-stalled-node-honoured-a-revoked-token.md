@@ -1,0 +1,43 @@
+# RQ1: A paused or starved node honoured a revoked token
+
+- Status: partly fixed
+- Kind: security
+- Test: `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there
+- Cost: Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open.
+- Known issue: When the control log's answers to a node suddenly take more than about 3.5 s, the node can't tell that from an outage until the first of them arrives. Until then it honours the tokens that it knows, so one that is revoked just then can be accepted for up to 1.25 s longer than that answer takes. A node that gets no answer within a minute counts as cut off. After revoking a token on an overloaded cluster, check that `status` calls every node ready 15 s later, and stop any that it does not.
+
+## How it showed
+
+In [K9](k9-collapse-of-a-starved-fleet.md)'s run of 300 processes on 8 cores, an ingest node took a token at least 5 s after its revocation, with no fault in force.
+The node was stalling for up to 2 s at a time, and had logged 12 s earlier that it could not read the control log.
+
+No starvation is needed. Pause a node, revoke a token, wait 5 s and resume it: a request that is served before the view has caught up is accepted.
+
+## Cause
+
+A token that the view held was accepted however old the view was. That is meant for a node that cannot reach the control log. It also covered one that could, and had not been running to hear from it.
+
+## Fix
+
+[A view vouches for a token](../../internal/control/trust.go) in two cases only:
+
+1. A majority confirmed it less than 4 s ago, counted from when the question was sent.
+2. The log is out of reach: the view is older than that, although the process has run for the last 3 s with no stall of over a second. Starvation stretches both times up to fourfold, as in [RF1](rf1-starved-nodes-gave-healthy-peers-up.md), and so the timeout of the periodic confirmation.
+   And no late answer has come lately.
+
+Otherwise the request asks the log, as for an unknown token. If no answer comes and the second case still does not hold, it gets 503.
+A node that runs unhindered passes from the first case straight to the second, so an outage of the control log delays none of its requests.
+
+A timeout once counted as silence, so a node whose every answer came late never saw one. Now a view that is overdue leaves one question open for up to a minute. A late answer is applied, and shows that the log is up.
+For twice its delay and 4 s more, or until a prompt answer, the second case does not hold. A request then waits for the answer to a question that was sent at most 4 s before it arrived.
+
+The run of 300 processes was not repeated with the fix.
+
+## What is left
+
+**The first late answer.** Take two runs that are alike until some moment. In one the log then goes down. In the other a token is revoked, and from then on everything takes 7 s to reach the node, from the log and from its peers.
+For those 7 s the node sees the same in both, so it does the same. Row 136 has it serve a request at the sixth second, and row 64 has it refuse. No rule keeps both.
+Holding requests back until the doubt is settled would stop all ingest and queries at the start of each outage, for as long as the latest answer that is allowed for.
+Nor can the revoking call wait for every node, since it could not tell a slow node from a dead one either.
+
+Stalls are measured by the monotonic clock. If a suspended machine's stands still, the node notices none, and is out of date until its next confirmation, which is due within a second. No test covers that.
