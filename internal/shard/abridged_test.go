@@ -64,7 +64,7 @@ func TestTheSnapshotForABackupFitsInOneBlob(t *testing.T) {
 	for tenant := range TenantID(70) {
 		m.memory(DatasetID{Tenant: tenant, Name: "d"}).batches.receipts = receipts
 	}
-	if size := len(m.InspectLater([]byte{formatVersion, byte(kindAskSnapshot)})()); size > blobBytes {
+	if size := len(m.InspectLater([]byte{formatVersion, byte(kindFor[AskSnapshot]())})()); size > blobBytes {
 		t.Errorf("it has %d MiB", size>>20)
 	}
 }

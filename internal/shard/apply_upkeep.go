@@ -3,12 +3,14 @@ package shard
 import (
 	"cmp"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 )
 
 // maxPins bounds the readers that one shard waits for.
 const maxPins = 4096
 
-func (*Mark) apply(c *Catalog) Verdict { return Verdict{Digest: digest(c.code)} }
+func (*Mark) apply(c *Catalog) Verdict { return Verdict{Digest: codec.Digest(c.code)} }
 
 func (r *Checkpoint) apply(c *Catalog) Verdict {
 	if n := len(c.Checkpoints); n > 0 && r.At <= c.Checkpoints[n-1].At {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -95,30 +96,30 @@ func (m *Machine) configure(r *Configure) Verdict {
 	return v
 }
 
-func callerSection(caller *string) section {
-	return section{tagCaller, *caller != "", func(c *codec) { c.text(caller) }}
+func callerSection(caller *string) codec.Section {
+	return codec.Optional(tagCaller, *caller != "", func(c *codec.Codec) { c.Text(caller) })
 }
 
-func codeAuditEntry(c *codec, e *AuditEntry) {
-	number(c, &e.Position)
-	signed(c, &e.Time)
-	number(c, &e.Action)
-	c.require(e.Action < auditActions)
-	c.text(&e.Caller)
+func codeAuditEntry(c *codec.Codec, e *AuditEntry) {
+	codec.Number(c, &e.Position)
+	codec.Signed(c, &e.Time)
+	codec.Number(c, &e.Action)
+	c.Require(e.Action < auditActions)
+	c.Text(&e.Caller)
 	if e.Action == AuditConfigure {
 		e.Settings.code(c)
 		e.Width.code(c)
-		c.innerSections(e.Settings.sections()...)
+		c.InnerSections(e.Settings.sections()...)
 	}
 }
 
-func (m *Machine) codeAudits(c *codec) {
-	table(c, &m.audits, DatasetID.compare, func(c *codec, id *DatasetID, p **auditTrail) {
+func (m *Machine) codeAudits(c *codec.Codec) {
+	codec.Table(c, &m.audits, DatasetID.compare, func(c *codec.Codec, id *DatasetID, p **auditTrail) {
 		id.code(c)
-		trail := pointee(c, p)
-		list(c, &trail.deletes, codeAuditEntry)
-		list(c, &trail.others, codeAuditEntry)
-		number(c, &trail.dropped)
+		trail := codec.Pointee(c, p)
+		codec.List(c, &trail.deletes, codeAuditEntry)
+		codec.List(c, &trail.others, codeAuditEntry)
+		codec.Number(c, &trail.dropped)
 	})
 }
 
@@ -141,12 +142,10 @@ type AskAudit struct {
 	Total uint64
 }
 
-func (*AskAudit) kind() kind { return kindAskAudit }
-
-func (q *AskAudit) ask(c *codec) {
-	number(c, &q.Tenant)
-	signed(c, &q.Since)
-	number(c, &q.Limit)
+func (q *AskAudit) ask(c *codec.Codec) {
+	codec.Number(c, &q.Tenant)
+	codec.Signed(c, &q.Since)
+	codec.Number(c, &q.Limit)
 }
 
 func (q *AskAudit) answer(m *Machine) {
@@ -168,12 +167,12 @@ func (q *AskAudit) answer(m *Machine) {
 	q.Entries = q.Entries[excess:]
 }
 
-func (q *AskAudit) reply(c *codec) {
-	list(c, &q.Entries, func(c *codec, e *DatasetAuditEntry) {
+func (q *AskAudit) reply(c *codec.Codec) {
+	codec.List(c, &q.Entries, func(c *codec.Codec, e *DatasetAuditEntry) {
 		e.Dataset.code(c)
 		codeAuditEntry(c, &e.AuditEntry)
 	})
-	number(c, &q.Total)
+	codec.Number(c, &q.Total)
 }
 
 // AskDeleteTimes asks a dataset's home shard when its events were deleted, or it was dropped.
@@ -187,8 +186,7 @@ type AskDeleteTimes struct {
 	EraseWithin time.Duration
 }
 
-func (*AskDeleteTimes) kind() kind     { return kindAskDeleteTimes }
-func (q *AskDeleteTimes) ask(c *codec) { q.Dataset.code(c) }
+func (q *AskDeleteTimes) ask(c *codec.Codec) { q.Dataset.code(c) }
 
 func (q *AskDeleteTimes) answer(m *Machine) {
 	q.EraseWithin = m.catalog.lookup(q.Dataset).Settings.ErasureBound()
@@ -206,8 +204,8 @@ func (q *AskDeleteTimes) answer(m *Machine) {
 	slices.Sort(q.Times)
 }
 
-func (q *AskDeleteTimes) reply(c *codec) {
-	list(c, &q.Times, signed)
-	c.flag(&q.Truncated)
-	signed(c, &q.EraseWithin)
+func (q *AskDeleteTimes) reply(c *codec.Codec) {
+	codec.List(c, &q.Times, codec.Signed)
+	c.Flag(&q.Truncated)
+	codec.Signed(c, &q.EraseWithin)
 }

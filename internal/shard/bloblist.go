@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/lanternwatch/shardlog/internal/base/logtypes"
+import (
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
 
 // A blob node that is forced out while it is paused or cut off does not know it. If that is true of
 // all the nodes that a writer puts a blob on, and the writer has not heard either, the put succeeds
@@ -20,17 +23,15 @@ import "github.com/lanternwatch/shardlog/internal/base/logtypes"
 // Outcomes: Applied.
 type RequireList struct{ Version logtypes.Position }
 
-func (*RequireList) kind() kind             { return kindRequireList }
-func (r *RequireList) code(c *codec)        { number(c, &r.Version) }
+func (r *RequireList) code(c *codec.Codec)  { codec.Number(c, &r.Version) }
 func (*RequireList) apply(*Catalog) Verdict { return Verdict{} }
 
 // AskRequiredList asks for the highest Version of any RequireList. An unreconciled shard answers it.
 type AskRequiredList struct{ Version logtypes.Position }
 
-func (*AskRequiredList) kind() kind          { return kindAskRequiredList }
-func (*AskRequiredList) ask(*codec)          {}
-func (q *AskRequiredList) answer(m *Machine) { q.Version = m.requiredList }
-func (q *AskRequiredList) reply(c *codec)    { number(c, &q.Version) }
+func (*AskRequiredList) ask(*codec.Codec)       {}
+func (q *AskRequiredList) answer(m *Machine)    { q.Version = m.requiredList }
+func (q *AskRequiredList) reply(c *codec.Codec) { codec.Number(c, &q.Version) }
 
 // wasPutByAnOldList reports whether a record's blobs may be on removed nodes alone.
 func (m *Machine) wasPutByAnOldList(record Record) bool {
@@ -45,6 +46,6 @@ func (m *Machine) wasPutByAnOldList(record Record) bool {
 	return false
 }
 
-func listSection(version *logtypes.Position) section {
-	return section{tagListVersion, *version != 0, func(c *codec) { number(c, version) }}
+func listSection(version *logtypes.Position) codec.Section {
+	return codec.Optional(tagListVersion, *version != 0, func(c *codec.Codec) { codec.Number(c, version) })
 }

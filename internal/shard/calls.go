@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -180,11 +181,8 @@ type AskReach struct {
 	Span uint32
 }
 
-const kindAskReach kind = 221
-
-func (*AskReach) kind() kind       { return kindAskReach }
-func (q *AskReach) ask(c *codec)   { c.raw(q.Target[:]) }
-func (q *AskReach) reply(c *codec) { number(c, &q.Span) }
+func (q *AskReach) ask(c *codec.Codec)   { c.Raw(q.Target[:]) }
+func (q *AskReach) reply(c *codec.Codec) { codec.Number(c, &q.Span) }
 
 func (q *AskReach) answer(m *Machine) {
 	if widest := m.calls[spanName(keylessName(q.Target))]; widest.until >= m.catalog.Time {
@@ -211,14 +209,13 @@ type NoteCall struct {
 	Confirms logtypes.Position
 }
 
-func (*NoteCall) kind() kind             { return kindNoteCall }
 func (*NoteCall) apply(*Catalog) Verdict { return Verdict{} }
 
-func (r *NoteCall) code(c *codec) {
+func (r *NoteCall) code(c *codec.Codec) {
 	r.Call.code(c)
-	c.flag(&r.Missing)
-	c.sections(r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection(),
-		section{tagConfirms, r.Confirms != 0, func(c *codec) { number(c, &r.Confirms) }})
+	c.Flag(&r.Missing)
+	c.Sections(r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection(),
+		codec.Optional(tagConfirms, r.Confirms != 0, func(c *codec.Codec) { codec.Number(c, &r.Confirms) }))
 }
 
 // AskCall asks whether an earlier try under a call's key has succeeded.
@@ -228,12 +225,11 @@ type AskCall struct {
 	Succeeded bool
 }
 
-func (*AskCall) kind() kind       { return kindAskCall }
-func (q *AskCall) reply(c *codec) { c.flag(&q.Succeeded) }
+func (q *AskCall) reply(c *codec.Codec) { c.Flag(&q.Succeeded) }
 
-func (q *AskCall) ask(c *codec) {
+func (q *AskCall) ask(c *codec.Codec) {
 	q.Call.code(c)
-	c.raw(q.Call.Hash[:])
+	c.Raw(q.Call.Hash[:])
 }
 
 func (q *AskCall) answer(m *Machine) {
@@ -250,17 +246,14 @@ type AskKeyless struct {
 	Last logtypes.Time
 }
 
-const kindAskKeyless kind = 220
+func (q *AskKeyless) ask(c *codec.Codec) { c.Raw(q.Target[:]) }
 
-func (*AskKeyless) kind() kind     { return kindAskKeyless }
-func (q *AskKeyless) ask(c *codec) { c.raw(q.Target[:]) }
-
-func (q *AskKeyless) reply(c *codec) {
-	signed(c, &q.Keyless.Arrived)
-	number(c, &q.Keyless.Sets)
-	signed(c, &q.Passed.Arrived)
-	number(c, &q.Passed.Sets)
-	signed(c, &q.Last)
+func (q *AskKeyless) reply(c *codec.Codec) {
+	codec.Signed(c, &q.Keyless.Arrived)
+	codec.Number(c, &q.Keyless.Sets)
+	codec.Signed(c, &q.Passed.Arrived)
+	codec.Number(c, &q.Passed.Sets)
+	codec.Signed(c, &q.Last)
 }
 
 func (q *AskKeyless) answer(m *Machine) {
@@ -436,78 +429,84 @@ func (m *Machine) forgetCalls() {
 	maps.DeleteFunc(m.calls, func(_ Key, call callMemory) bool { return call.until < m.catalog.Time })
 }
 
-func codeDate(c *codec, d *logtypes.Date) {
-	signed(c, &d.Earliest)
-	signed(c, &d.Latest)
-	signed(c, &d.Life)
+func codeDate(c *codec.Codec, d *logtypes.Date) {
+	codec.Signed(c, &d.Earliest)
+	codec.Signed(c, &d.Latest)
+	codec.Signed(c, &d.Life)
 }
 
-func (call *Call) code(c *codec) {
+func (call *Call) code(c *codec.Codec) {
 	codeDate(c, &call.Date)
-	c.raw(call.Target[:])
-	c.raw(call.Key[:])
-	number(c, &call.Content)
-	signed(c, &call.KeyWindow)
-	c.flag(&call.Independent)
+	c.Raw(call.Target[:])
+	c.Raw(call.Key[:])
+	codec.Number(c, &call.Content)
+	codec.Signed(c, &call.KeyWindow)
+	c.Flag(&call.Independent)
 }
 
-func (call *Call) section() section { return section{tagCall, call.Earliest != 0, call.code} }
-
-func (call *Call) seenSection() section {
-	return section{tagSeen, call.Seen != 0, func(c *codec) { number(c, &call.Seen) }}
+func (call *Call) section() codec.Section {
+	return codec.Optional(tagCall, call.Earliest != 0, call.code)
 }
 
-func (call *Call) twinsSection() section {
-	return section{tagTwins, call.Twins != Key{}, func(c *codec) {
-		c.raw(call.Twins[:])
-		number(c, &call.Outset.Reached)
-		signed(c, &call.Outset.Earliest)
-		c.flag(&call.Outset.HeldUp)
-	}}
+func (call *Call) seenSection() codec.Section {
+	return codec.Optional(tagSeen, call.Seen != 0, func(c *codec.Codec) { codec.Number(c, &call.Seen) })
 }
 
-func (call *Call) setsSection() section {
-	return section{tagSets, call.Sets != 0, func(c *codec) {
-		number(c, &call.Sets)
-		signed(c, &call.Waited)
-		c.require(call.Sets != 0)
-	}}
+func (call *Call) twinsSection() codec.Section {
+	return codec.Optional(tagTwins, call.Twins != Key{}, func(c *codec.Codec) {
+		c.Raw(call.Twins[:])
+		codec.Number(c, &call.Outset.Reached)
+		codec.Signed(c, &call.Outset.Earliest)
+		c.Flag(&call.Outset.HeldUp)
+	})
+
 }
 
-func (m *Machine) callsSection() section {
-	return section{tagCall, len(m.calls) > 0, func(c *codec) {
-		table(c, &m.calls, func(a, b Key) int { return bytes.Compare(a[:], b[:]) }, func(c *codec, key *Key, call *callMemory) {
-			c.raw(key[:])
-			signed(c, &call.until)
-			signed(c, &call.arrived)
-			number(c, &call.content)
-			number(c, &call.position)
+func (call *Call) setsSection() codec.Section {
+	return codec.Optional(tagSets, call.Sets != 0, func(c *codec.Codec) {
+		codec.Number(c, &call.Sets)
+		codec.Signed(c, &call.Waited)
+		c.Require(call.Sets != 0)
+	})
+
+}
+
+func (m *Machine) callsSection() codec.Section {
+	return codec.Optional(tagCall, len(m.calls) > 0, func(c *codec.Codec) {
+		codec.Table(c, &m.calls, func(a, b Key) int { return bytes.Compare(a[:], b[:]) }, func(c *codec.Codec, key *Key, call *callMemory) {
+			c.Raw(key[:])
+			codec.Signed(c, &call.until)
+			codec.Signed(c, &call.arrived)
+			codec.Number(c, &call.content)
+			codec.Number(c, &call.position)
 		})
-	}}
+	})
+
 }
 
-func (call *Call) hashSection() section {
-	return section{tagWholeHash, call.Hash != callHash{}, func(c *codec) { c.raw(call.Hash[:]) }}
+func (call *Call) hashSection() codec.Section {
+	return codec.Optional(tagWholeHash, call.Hash != callHash{}, func(c *codec.Codec) { c.Raw(call.Hash[:]) })
 }
 
 // callHashesSection completes the entries that callsSection, whose tag is lower, has.
-func (m *Machine) callHashesSection() section {
+func (m *Machine) callHashesSection() codec.Section {
 	var hashes map[Key]callHash
 	for key, call := range m.calls {
 		if call.hash != (callHash{}) {
 			put(&hashes, key, call.hash)
 		}
 	}
-	return section{tagWholeHash, len(hashes) > 0, func(c *codec) {
-		table(c, &hashes, func(a, b Key) int { return bytes.Compare(a[:], b[:]) }, func(c *codec, key *Key, hash *callHash) {
-			c.raw(key[:])
-			c.raw(hash[:])
+	return codec.Optional(tagWholeHash, len(hashes) > 0, func(c *codec.Codec) {
+		codec.Table(c, &hashes, func(a, b Key) int { return bytes.Compare(a[:], b[:]) }, func(c *codec.Codec, key *Key, hash *callHash) {
+			c.Raw(key[:])
+			c.Raw(hash[:])
 			call, known := m.calls[*key]
-			c.require(known)
-			if c.decoding && known {
+			c.Require(known)
+			if c.Decoding() && known {
 				call.hash = *hash
 				m.calls[*key] = call
 			}
 		})
-	}}
+	})
+
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -169,7 +170,7 @@ func (c *Catalog) Encode() ([]byte, Digest) {
 	for _, d := range c.datasets {
 		blocks += len(d.Blocks)
 	}
-	encoded := encode(make([]byte, 0, (blocks+len(c.Garbage))*bytesPerBlock), c.code)
+	encoded := codec.Encode(make([]byte, 0, (blocks+len(c.Garbage))*bytesPerBlock), c.code)
 	return encoded, digestOf(encoded)
 }
 
@@ -180,7 +181,7 @@ func LoadCatalog(layout Layout, shard logtypes.Shard, encoded []byte, digest Dig
 		return nil, errors.New("encoded catalog does not match its digest")
 	}
 	c := NewCatalog(layout, shard)
-	if err := decode(encoded, c.code); err != nil {
+	if err := codec.Decode(encoded, c.code); err != nil {
 		return nil, fmt.Errorf("encoded catalog: %w", err)
 	}
 	return c, nil

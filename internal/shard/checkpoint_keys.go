@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -30,9 +31,8 @@ type AskRecentKeys struct {
 	Trailer []byte
 }
 
-func (*AskRecentKeys) kind() kind       { return kindAskRecentKeys }
-func (q *AskRecentKeys) ask(c *codec)   { number(c, &q.Through) }
-func (q *AskRecentKeys) reply(c *codec) { c.bytes(&q.Trailer) }
+func (q *AskRecentKeys) ask(c *codec.Codec)   { codec.Number(c, &q.Through) }
+func (q *AskRecentKeys) reply(c *codec.Codec) { c.Bytes(&q.Trailer) }
 
 func (q *AskRecentKeys) answer(m *Machine) {
 	c := m.catalog
@@ -52,7 +52,7 @@ func (q *AskRecentKeys) answer(m *Machine) {
 		all[id] = m.memories[id].recentKeys(c.shard, q.Through, room/(len(ids)-i))
 		room -= len(all[id].receipts)
 	}
-	body := encode(nil, func(c *codec) { codeRecentKeys(c, &all) })
+	body := codec.Encode(nil, func(c *codec.Codec) { codeRecentKeys(c, &all) })
 	digest := digestOf(body)
 	q.Trailer = append(binary.LittleEndian.AppendUint32(body, uint32(len(body))), digest[:]...)
 }
@@ -73,12 +73,12 @@ func (m *memory) recentKeys(saver logtypes.Shard, through logtypes.Position, mos
 	return keys
 }
 
-func codeRecentKeys(c *codec, all *map[DatasetID]recentKeys) {
-	table(c, all, DatasetID.compare, func(c *codec, id *DatasetID, keys *recentKeys) {
+func codeRecentKeys(c *codec.Codec, all *map[DatasetID]recentKeys) {
+	codec.Table(c, all, DatasetID.compare, func(c *codec.Codec, id *DatasetID, keys *recentKeys) {
 		id.code(c)
-		number(c, &keys.after)
-		signed(c, &keys.horizon)
-		list(c, &keys.receipts, codeReceipt)
+		codec.Number(c, &keys.after)
+		codec.Signed(c, &keys.horizon)
+		codec.List(c, &keys.receipts, codeReceipt)
 	})
 }
 
@@ -101,7 +101,7 @@ func SplitCheckpoint(blob []byte) (image, trailer []byte) {
 // keysIn returns what a checkpoint's trailer has, or nil.
 func keysIn(blob []byte) (all map[DatasetID]recentKeys) {
 	_, trailer := SplitCheckpoint(blob)
-	if trailer == nil || decode(trailer[:len(trailer)-trailerEnd], func(c *codec) { codeRecentKeys(c, &all) }) != nil {
+	if trailer == nil || codec.Decode(trailer[:len(trailer)-trailerEnd], func(c *codec.Codec) { codeRecentKeys(c, &all) }) != nil {
 		return nil
 	}
 	return all

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -38,18 +39,15 @@ func NewCleared(deletes []Unsearched, blobs []BlobID) *Cleared {
 	return r
 }
 
-const kindCleared kind = 40
-
-func (*Cleared) kind() kind             { return kindCleared }
 func (*Cleared) apply(*Catalog) Verdict { return Verdict{} }
 
-func (r *Cleared) code(c *codec) {
-	table(c, &r.Through, DatasetID.compare, func(c *codec, id *DatasetID, through *logtypes.Position) {
+func (r *Cleared) code(c *codec.Codec) {
+	codec.Table(c, &r.Through, DatasetID.compare, func(c *codec.Codec, id *DatasetID, through *logtypes.Position) {
 		id.code(c)
-		number(c, through)
+		codec.Number(c, through)
 	})
-	list(c, &r.Blobs, codeBlob)
-	c.require(len(r.Blobs) <= MaxCleared && slices.IsSortedFunc(r.Blobs, compareBlobs))
+	codec.List(c, &r.Blobs, codeBlob)
+	c.Require(len(r.Blobs) <= MaxCleared && slices.IsSortedFunc(r.Blobs, compareBlobs))
 }
 
 // Compare orders blobs as their names are.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -105,7 +106,7 @@ func TestStoredHistoryOfWholeHashes(t *testing.T) {
 	wantReused(h.add(home, KeyConflict, &NoteCall{Call: call("new", otherAsked)}))
 	for content, want := range map[string]bool{asked: true, otherAsked: false} {
 		var q AskCall
-		if err := decode(encode(nil, (&AskCall{Call: call("new", content)}).ask), q.ask); err != nil {
+		if err := codec.Decode(codec.Encode(nil, (&AskCall{Call: call("new", content)}).ask), q.ask); err != nil {
 			t.Fatal(err)
 		}
 		q.answer(h.machines[home])

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -182,12 +183,12 @@ func (r *Delete) Question() *AskDelete {
 	return &AskDelete{Dataset: r.Dataset, Key: key, Content: content}
 }
 
-func (q *AskDelete) ask(c *codec) {
+func (q *AskDelete) ask(c *codec.Codec) {
 	q.Dataset.code(c)
-	c.raw(q.Key[:])
-	number(c, &q.Content.Hash)
-	c.raw(q.Content.Tail[:])
-	number(c, &q.Content.Earlier)
+	c.Raw(q.Key[:])
+	codec.Number(c, &q.Content.Hash)
+	c.Raw(q.Content.Tail[:])
+	codec.Number(c, &q.Content.Earlier)
 }
 
 func (q *AskDelete) answer(m *Machine) {
@@ -196,8 +197,8 @@ func (q *AskDelete) answer(m *Machine) {
 	}
 }
 
-func (q *AskDelete) reply(c *codec) {
-	c.flag(&q.Known)
+func (q *AskDelete) reply(c *codec.Codec) {
+	c.Flag(&q.Known)
 	q.Verdict.code(c)
 }
 
@@ -211,7 +212,7 @@ type AskUnerased struct {
 	Deletes []Predicate
 }
 
-func (q *AskUnerased) ask(c *codec) {
+func (q *AskUnerased) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	codeAscending(c, &q.Except)
 }
@@ -225,10 +226,10 @@ func (q *AskUnerased) answer(m *Machine) {
 	q.Deletes = slices.DeleteFunc(q.Deletes, func(p Predicate) bool { return contains(q.Except, p.Origin) })
 }
 
-func (q *AskUnerased) reply(c *codec) {
-	list(c, &q.Deletes, func(c *codec, p *Predicate) {
-		signed(c, &p.Time)
-		c.text(&p.Where)
-		number(c, &p.Origin)
+func (q *AskUnerased) reply(c *codec.Codec) {
+	codec.List(c, &q.Deletes, func(c *codec.Codec, p *Predicate) {
+		codec.Signed(c, &p.Time)
+		c.Text(&p.Where)
+		codec.Number(c, &p.Origin)
 	})
 }

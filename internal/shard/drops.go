@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -85,12 +86,13 @@ func (m *Machine) remembered(id DatasetID) (all Remembered) {
 	return all
 }
 
-func (r *Remembered) section() section {
-	return section{tagRemembered, *r != Remembered{}, func(c *codec) {
-		number(c, &r.Origin)
-		signed(c, &r.Kept)
-		number(c, &r.Span)
-	}}
+func (r *Remembered) section() codec.Section {
+	return codec.Optional(tagRemembered, *r != Remembered{}, func(c *codec.Codec) {
+		codec.Number(c, &r.Origin)
+		codec.Signed(c, &r.Kept)
+		codec.Number(c, &r.Span)
+	})
+
 }
 
 // Raise covers the calls up to now: deletes, and drops if the home has lost one of those.

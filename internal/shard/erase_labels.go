@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 )
 
 // erasedValues stands in the Values of a change whose labels were erased. It is not JSON.
@@ -42,16 +44,14 @@ func (r *Rule) TakenByAll() uint64 {
 	return taken
 }
 
-func (*EraseLabels) kind() kind { return kindEraseLabels }
-
-func (r *EraseLabels) code(c *codec) {
+func (r *EraseLabels) code(c *codec.Codec) {
 	r.Rule.code(c)
-	list(c, &r.Changes, func(c *codec, change *ErasedChange) {
-		number(c, &change.Seq)
-		c.text(&change.Labels)
+	codec.List(c, &r.Changes, func(c *codec.Codec, change *ErasedChange) {
+		codec.Number(c, &change.Seq)
+		c.Text(&change.Labels)
 	})
-	signed(c, &r.Within)
-	c.require(r.Within >= MinEraseWithin)
+	codec.Signed(c, &r.Within)
+	c.Require(r.Within >= MinEraseWithin)
 }
 
 func (r *EraseLabels) judge(m *Machine) Outcome {

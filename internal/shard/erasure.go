@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -30,11 +31,9 @@ type Hasten struct {
 	WholeTenant bool
 }
 
-func (*Hasten) kind() kind { return kindHasten }
-
-func (r *Hasten) code(c *codec) {
+func (r *Hasten) code(c *codec.Codec) {
 	r.Dataset.code(c)
-	c.flag(&r.WholeTenant)
+	c.Flag(&r.WholeTenant)
 }
 
 func (r *Hasten) apply(c *Catalog) Verdict {
@@ -135,9 +134,7 @@ type AskDeleteLoad struct {
 	Unblocks bool
 }
 
-func (*AskDeleteLoad) kind() kind { return kindAskDeleteLoad }
-
-func (q *AskDeleteLoad) ask(c *codec) {
+func (q *AskDeleteLoad) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	q.Covers.code(c)
 }
@@ -175,12 +172,12 @@ func (q *AskDeleteLoad) answer(m *Machine) {
 	}
 }
 
-func (q *AskDeleteLoad) reply(c *codec) {
+func (q *AskDeleteLoad) reply(c *codec.Codec) {
 	for _, load := range []*Load{&q.Unerased, &q.Waiting} {
-		number(c, &load.Count)
-		number(c, &load.Bytes)
+		codec.Number(c, &load.Count)
+		codec.Number(c, &load.Bytes)
 	}
-	number(c, &q.Rows)
-	signed(c, &q.Latest)
-	c.flag(&q.Unblocks)
+	codec.Number(c, &q.Rows)
+	codec.Signed(c, &q.Latest)
+	c.Flag(&q.Unblocks)
 }

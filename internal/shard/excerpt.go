@@ -1,6 +1,10 @@
 package shard
 
-import "math"
+import (
+	"math"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+)
 
 // Excerpt returns as much of the dataset as it takes to scan some of its blocks,
 // which must be in the order of their IDs.
@@ -13,15 +17,15 @@ func (d *Dataset) Excerpt(blocks []*Block) Dataset {
 }
 
 // AppendExcerpt encodes an Excerpt for another node, as a checkpoint would.
-func (d *Dataset) AppendExcerpt(dst []byte) []byte { return encode(dst, d.codeExcerpt) }
+func (d *Dataset) AppendExcerpt(dst []byte) []byte { return codec.Encode(dst, d.codeExcerpt) }
 
 // DecodeExcerpt reads what AppendExcerpt wrote.
 func DecodeExcerpt(b []byte) (d Dataset, err error) {
-	err = decode(b, d.codeExcerpt)
+	err = codec.Decode(b, d.codeExcerpt)
 	return d, err
 }
 
-func (d *Dataset) codeExcerpt(c *codec) {
+func (d *Dataset) codeExcerpt(c *codec.Codec) {
 	d.code(c)
-	c.sections(d.sections()...)
+	c.Sections(d.sections()...)
 }

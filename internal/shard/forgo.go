@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -23,18 +24,15 @@ type Forgo struct {
 	KeyWindow time.Duration
 }
 
-const kindForgo kind = 41
-
-func (*Forgo) kind() kind             { return kindForgo }
 func (*Forgo) apply(*Catalog) Verdict { return Verdict{} }
 
-func (r *Forgo) code(c *codec) {
+func (r *Forgo) code(c *codec.Codec) {
 	r.Dataset.code(c)
-	c.raw(r.Key[:])
-	number(c, &r.Selection)
+	c.Raw(r.Key[:])
+	codec.Number(c, &r.Selection)
 	codeDate(c, &r.Date)
-	signed(c, &r.KeyWindow)
-	c.require(r.KeyWindow > 0)
+	codec.Signed(c, &r.KeyWindow)
+	c.Require(r.KeyWindow > 0)
 }
 
 // keysOf returns a Data record that has the keys of one that leaves receipts, and otherwise nil.

@@ -3,112 +3,105 @@ package shard
 import (
 	"cmp"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 )
 
-func (*PutRule) kind() kind       { return kindPutRule }
-func (*Evaluation) kind() kind    { return kindEvaluation }
-func (*Delivered) kind() kind     { return kindDelivered }
-func (*PutDashboard) kind() kind  { return kindPutDashboard }
-func (*PurgeTenant) kind() kind   { return kindPurgeTenant }
-func (*AskRules) kind() kind      { return kindAskRules }
-func (*AskRule) kind() kind       { return kindAskRule }
-func (*AskDashboards) kind() kind { return kindAskDashboards }
-
-func (r *PutRule) code(c *codec) {
+func (r *PutRule) code(c *codec.Codec) {
 	r.Rule.code(c)
-	c.text(&r.TenantName)
-	number(c, &r.Seen)
-	c.text(&r.Definition)
-	list(c, &r.Addresses, codeAddress)
-	number(c, &r.Load)
-	c.require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
-	c.sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
+	c.Text(&r.TenantName)
+	codec.Number(c, &r.Seen)
+	c.Text(&r.Definition)
+	codec.List(c, &r.Addresses, codeAddress)
+	codec.Number(c, &r.Load)
+	c.Require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
+	c.Sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
 }
 
-func (r *Evaluation) code(c *codec) {
+func (r *Evaluation) code(c *codec.Codec) {
 	r.Rule.code(c)
-	number(c, &r.Version)
-	signed(c, &r.Now)
-	signed(c, &r.Deadline)
-	c.text(&r.Error)
+	codec.Number(c, &r.Version)
+	codec.Signed(c, &r.Now)
+	codec.Signed(c, &r.Deadline)
+	c.Text(&r.Error)
 	codePositions(c, &r.Positions)
 	codeAlerts(c, &r.Set)
-	list(c, &r.Gone, (*codec).text)
-	c.text(&r.Labels)
-	c.text(&r.Annotations)
-	number(c, &r.MaxBytes)
-	c.sections(flagSection(tagKeepUndelivered, &r.KeepUndelivered))
-	c.require(slices.IsSorted(r.Gone))
-	c.require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
+	codec.List(c, &r.Gone, (*codec.Codec).Text)
+	c.Text(&r.Labels)
+	c.Text(&r.Annotations)
+	codec.Number(c, &r.MaxBytes)
+	c.Sections(codec.FlagSection(tagKeepUndelivered, &r.KeepUndelivered))
+	c.Require(slices.IsSorted(r.Gone))
+	c.Require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
 }
 
-func (r *Delivered) code(c *codec) {
+func (r *Delivered) code(c *codec.Codec) {
 	r.Rule.code(c)
 	codeAddress(c, &r.Address)
-	number(c, &r.Seq)
+	codec.Number(c, &r.Seq)
 }
 
-func (r *PutDashboard) code(c *codec) {
-	number(c, &r.Tenant)
-	c.text(&r.Name)
-	number(c, &r.Seen)
-	c.text(&r.Document)
-	c.sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
+func (r *PutDashboard) code(c *codec.Codec) {
+	codec.Number(c, &r.Tenant)
+	c.Text(&r.Name)
+	codec.Number(c, &r.Seen)
+	c.Text(&r.Document)
+	c.Sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
 }
 
-func (r *PurgeTenant) code(c *codec) { number(c, &r.Tenant) }
+func (r *PurgeTenant) code(c *codec.Codec) { codec.Number(c, &r.Tenant) }
 
-func (id *RuleID) code(c *codec) {
-	number(c, &id.Tenant)
-	c.text(&id.Name)
+func (id *RuleID) code(c *codec.Codec) {
+	codec.Number(c, &id.Tenant)
+	c.Text(&id.Name)
 }
 
-func codeAddress(c *codec, a *Address) {
-	c.text(&a.Type)
-	c.text(&a.URL)
+func codeAddress(c *codec.Codec, a *Address) {
+	c.Text(&a.Type)
+	c.Text(&a.URL)
 }
 
-func codePositions(c *codec, positions *[]ShardPosition) {
-	list(c, positions, func(c *codec, p *ShardPosition) {
-		number(c, &p.Shard)
-		number(c, &p.Position)
+func codePositions(c *codec.Codec, positions *[]ShardPosition) {
+	codec.List(c, positions, func(c *codec.Codec, p *ShardPosition) {
+		codec.Number(c, &p.Shard)
+		codec.Number(c, &p.Position)
 	})
-	for i := 1; c.decoding && i < len(*positions); i++ {
-		c.require((*positions)[i-1].Shard < (*positions)[i].Shard)
+	for i := 1; c.Decoding() && i < len(*positions); i++ {
+		c.Require((*positions)[i-1].Shard < (*positions)[i].Shard)
 	}
 }
 
-func codeAlerts(c *codec, alerts *[]Alert) {
-	list(c, alerts, func(c *codec, a *Alert) {
-		c.text(&a.Labels)
-		c.text(&a.Values)
-		signed(c, &a.Since)
-		c.flag(&a.Firing)
+func codeAlerts(c *codec.Codec, alerts *[]Alert) {
+	codec.List(c, alerts, func(c *codec.Codec, a *Alert) {
+		c.Text(&a.Labels)
+		c.Text(&a.Values)
+		codec.Signed(c, &a.Since)
+		c.Flag(&a.Firing)
 	})
-	for i := 1; c.decoding && i < len(*alerts); i++ {
-		c.require((*alerts)[i-1].Labels < (*alerts)[i].Labels)
+	for i := 1; c.Decoding() && i < len(*alerts); i++ {
+		c.Require((*alerts)[i-1].Labels < (*alerts)[i].Labels)
 	}
 }
 
-func codeRule(c *codec, r *Rule) {
+func codeRule(c *codec.Codec, r *Rule) {
 	r.ID.code(c)
-	c.text(&r.TenantName)
-	c.text(&r.Definition)
-	number(c, &r.Load)
-	number(c, &r.Defined)
-	signed(c, &r.DefinedAt)
-	number(c, &r.Version)
-	number(c, &r.Touched)
-	c.text(&r.Error)
-	c.text(&r.UnknownLabels)
-	signed(c, &r.Now)
+	c.Text(&r.TenantName)
+	c.Text(&r.Definition)
+	codec.Number(c, &r.Load)
+	codec.Number(c, &r.Defined)
+	codec.Signed(c, &r.DefinedAt)
+	codec.Number(c, &r.Version)
+	codec.Number(c, &r.Touched)
+	c.Text(&r.Error)
+	c.Text(&r.UnknownLabels)
+	codec.Signed(c, &r.Now)
 	codePositions(c, &r.Positions)
 	codeAlerts(c, &r.Alerts)
-	number(c, &r.Seq)
-	number(c, &r.HistoryAfter)
-	list(c, &r.Targets, func(c *codec, t *Target) {
+	codec.Number(c, &r.Seq)
+	codec.Number(c, &r.HistoryAfter)
+	codec.List(c, &r.Targets, func(c *codec.Codec, t *Target) {
 		codeAddress(c, &t.Address)
-		number(c, &t.Delivered)
+		codec.Number(c, &t.Delivered)
 		// Earlier builds have only the first of these bits, and refuse the second.
 		const removed, watched = 1, 2
 		var flags uint8
@@ -118,48 +111,48 @@ func codeRule(c *codec, r *Rule) {
 		if t.WatchUntil != 0 {
 			flags |= watched
 		}
-		number(c, &flags)
-		c.require(flags <= removed|watched)
-		if c.decoding {
+		codec.Number(c, &flags)
+		c.Require(flags <= removed|watched)
+		if c.Decoding() {
 			t.Removed = flags&removed != 0
 		}
-		number(c, &t.Until)
+		codec.Number(c, &t.Until)
 		if flags&watched != 0 {
-			signed(c, &t.WatchUntil)
+			codec.Signed(c, &t.WatchUntil)
 		}
 	})
 }
 
-func codeChangeSet(c *codec, s *ChangeSet) {
-	number(c, &s.First)
-	signed(c, &s.Recorded)
-	signed(c, &s.Now)
+func codeChangeSet(c *codec.Codec, s *ChangeSet) {
+	codec.Number(c, &s.First)
+	codec.Signed(c, &s.Recorded)
+	codec.Signed(c, &s.Now)
 	codePositions(c, &s.Positions)
-	c.text(&s.Annotations)
-	c.text(&s.Error)
-	c.flag(&s.Deleted)
-	list(c, &s.Changes, func(c *codec, change *Change) {
-		number(c, &change.State)
-		c.require(change.State < changeStates)
-		c.text(&change.Labels)
-		c.text(&change.Values)
+	c.Text(&s.Annotations)
+	c.Text(&s.Error)
+	c.Flag(&s.Deleted)
+	codec.List(c, &s.Changes, func(c *codec.Codec, change *Change) {
+		codec.Number(c, &change.State)
+		c.Require(change.State < changeStates)
+		c.Text(&change.Labels)
+		c.Text(&change.Values)
 	})
-	c.require(len(s.Changes) > 0)
+	c.Require(len(s.Changes) > 0)
 }
 
-func (m *Machine) codeTenants(c *codec) {
-	table(c, &m.tenants, cmp.Compare, func(c *codec, id *TenantID, t **tenantState) {
-		number(c, id)
-		pointee(c, t).code(c)
+func (m *Machine) codeTenants(c *codec.Codec) {
+	codec.Table(c, &m.tenants, cmp.Compare, func(c *codec.Codec, id *TenantID, t **tenantState) {
+		codec.Number(c, id)
+		codec.Pointee(c, t).code(c)
 	})
 }
 
-func (t *tenantState) code(c *codec) {
-	table(c, &t.rules, cmp.Compare, func(c *codec, name *string, p **ruleState) {
-		rule := pointee(c, p)
+func (t *tenantState) code(c *codec.Codec) {
+	codec.Table(c, &t.rules, cmp.Compare, func(c *codec.Codec, name *string, p **ruleState) {
+		rule := codec.Pointee(c, p)
 		codeRule(c, &rule.Rule)
-		list(c, &rule.changes, codeChangeSet)
-		if c.decoding {
+		codec.List(c, &rule.changes, codeChangeSet)
+		if c.Decoding() {
 			*name = rule.ID.Name
 			for i := range rule.changes {
 				rule.changeBytes += rule.changes[i].size()
@@ -167,63 +160,63 @@ func (t *tenantState) code(c *codec) {
 			t.add(rule)
 		}
 	})
-	table(c, &t.dashboards, cmp.Compare, func(c *codec, name *string, d *Dashboard) {
-		c.text(name)
-		c.text(&d.Document)
-		number(c, &d.Defined)
-		signed(c, &d.DefinedAt)
+	codec.Table(c, &t.dashboards, cmp.Compare, func(c *codec.Codec, name *string, d *Dashboard) {
+		c.Text(name)
+		c.Text(&d.Document)
+		codec.Number(c, &d.Defined)
+		codec.Signed(c, &d.DefinedAt)
 	})
-	number(c, &t.touched)
-	number(c, &t.removed)
-	number(c, &t.removedSeq)
+	codec.Number(c, &t.touched)
+	codec.Number(c, &t.removed)
+	codec.Number(c, &t.removedSeq)
 }
 
-func (q *AskRules) ask(c *codec) {
-	number(c, &q.After)
-	number(c, &q.Tenant)
-	c.flag(&q.CountOnly)
+func (q *AskRules) ask(c *codec.Codec) {
+	codec.Number(c, &q.After)
+	codec.Number(c, &q.Tenant)
+	c.Flag(&q.CountOnly)
 }
 
-func (q *AskRules) reply(c *codec) {
-	list(c, &q.Tenants, number)
-	number(c, &q.Count)
-	list(c, &q.Rules, codeRule)
-	c.flag(&q.More)
-	table(c, &q.Remaining, cmp.Compare, func(c *codec, id *TenantID, names *[]string) {
-		number(c, id)
-		list(c, names, (*codec).text)
+func (q *AskRules) reply(c *codec.Codec) {
+	codec.List(c, &q.Tenants, codec.Number)
+	codec.Number(c, &q.Count)
+	codec.List(c, &q.Rules, codeRule)
+	c.Flag(&q.More)
+	codec.Table(c, &q.Remaining, cmp.Compare, func(c *codec.Codec, id *TenantID, names *[]string) {
+		codec.Number(c, id)
+		codec.List(c, names, (*codec.Codec).Text)
 	})
 }
 
-func (q *AskRule) ask(c *codec) {
+func (q *AskRule) ask(c *codec.Codec) {
 	q.ID.code(c)
-	number(c, &q.After)
-	number(c, &q.Limit)
+	codec.Number(c, &q.After)
+	codec.Number(c, &q.Limit)
 }
 
-func (q *AskRule) reply(c *codec) {
+func (q *AskRule) reply(c *codec.Codec) {
 	exists := q.Rule != nil
-	c.flag(&exists)
+	c.Flag(&exists)
 	if exists {
-		codeRule(c, pointee(c, &q.Rule))
+		codeRule(c, codec.Pointee(c, &q.Rule))
 	}
-	list(c, &q.Changes, codeChangeSet)
-	number(c, &q.Usage.Rules)
-	number(c, &q.Usage.Load)
-	number(c, &q.StateBytes)
+	codec.List(c, &q.Changes, codeChangeSet)
+	codec.Number(c, &q.Usage.Rules)
+	codec.Number(c, &q.Usage.Load)
+	codec.Number(c, &q.StateBytes)
 }
 
-func (q *AskDashboards) ask(c *codec) {
-	number(c, &q.Tenant)
-	c.text(&q.Name)
+func (q *AskDashboards) ask(c *codec.Codec) {
+	codec.Number(c, &q.Tenant)
+	c.Text(&q.Name)
 }
 
-func (q *AskDashboards) reply(c *codec) {
-	list(c, &q.Listed, func(c *codec, d *ListedDashboard) {
-		c.text(&d.Name)
-		number(c, &d.Bytes)
-		signed(c, &d.Updated)
+func (q *AskDashboards) reply(c *codec.Codec) {
+	codec.List(c, &q.Listed, func(c *codec.Codec, d *ListedDashboard) {
+		c.Text(&d.Name)
+		codec.Number(c, &d.Bytes)
+		codec.Signed(c, &d.Updated)
 	})
-	c.text(&q.Document)
-	number(c, &q.Count)
+	c.Text(&q.Document)
+	codec.Number(c, &q.Count)
 }

@@ -4,155 +4,158 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 )
 
-func (s *Metadata) code(c *codec) {
+func (s *Metadata) code(c *codec.Codec) {
 	s.Settings.code(c)
 	s.Route.code(c)
-	c.flag(&s.Exists)
-	number(c, &s.Span)
-	number(c, &s.Settled)
-	c.flag(&s.Listed)
+	c.Flag(&s.Exists)
+	codec.Number(c, &s.Span)
+	codec.Number(c, &s.Settled)
+	c.Flag(&s.Listed)
 }
 
-func (d *Dataset) code(c *codec) {
+func (d *Dataset) code(c *codec.Codec) {
 	d.Metadata.code(c)
-	immutableList(c, &d.Blocks, func(c *codec, p **Block) {
-		b := pointee(c, p)
+	codec.ImmutableList(c, &d.Blocks, func(c *codec.Codec, p **Block) {
+		b := codec.Pointee(c, p)
 		codeUpload(c, &b.Upload)
-		number(c, &b.ID)
-		number(c, &b.Stamp)
-		signed(c, &b.Added)
+		codec.Number(c, &b.ID)
+		codec.Number(c, &b.Stamp)
+		codec.Signed(c, &b.Added)
 	})
-	list(c, &d.Deletes, codePredicate)
-	number(c, &d.Expiry.Position)
-	signed(c, &d.Expiry.Before)
+	codec.List(c, &d.Deletes, codePredicate)
+	codec.Number(c, &d.Expiry.Position)
+	codec.Signed(c, &d.Expiry.Before)
 	codeFields(c, &d.Fields)
-	c.flag(&d.FieldsTruncated)
-	number(c, &d.RowsIngested)
-	number(c, &d.fieldsSince)
+	c.Flag(&d.FieldsTruncated)
+	codec.Number(c, &d.RowsIngested)
+	codec.Number(c, &d.fieldsSince)
 	codeAscending(c, &d.opened)
-	number(c, &d.forgotten)
-	list(c, &d.hidden, func(c *codec, h *hiddenBlock) {
-		number(c, &h.id)
-		number(c, &h.at)
+	codec.Number(c, &d.forgotten)
+	codec.List(c, &d.hidden, func(c *codec.Codec, h *hiddenBlock) {
+		codec.Number(c, &h.id)
+		codec.Number(c, &h.at)
 	})
-	if c.decoding && c.in.Err() == nil {
+	if c.Decoding() && !c.Failed() {
 		d.indexBlocks()
 	}
 }
 
 // sections has what was added to a dataset's state since the first format.
-func (d *Dataset) sections() []section {
+func (d *Dataset) sections() []codec.Section {
 	anyMeaning := slices.ContainsFunc(d.Deletes, func(p Predicate) bool { return p.Meaning.Dialect != 0 })
 	all := append(d.Settings.sections(),
-		flagSection(tagKeepFields, &d.keepsFields),
-		section{tagMeaning, anyMeaning, func(c *codec) {
+		codec.FlagSection(tagKeepFields, &d.keepsFields),
+		codec.Optional(tagMeaning, anyMeaning, func(c *codec.Codec) {
 			for i := range d.Deletes {
 				codePredicateMeaning(c, &d.Deletes[i])
 			}
-		}},
-		section{tagRetired, len(d.Retired) > 0, func(c *codec) {
-			list(c, &d.Retired, func(c *codec, r *Retired) {
+		}),
+		codec.Optional(tagRetired, len(d.Retired) > 0, func(c *codec.Codec) {
+			codec.List(c, &d.Retired, func(c *codec.Codec, r *Retired) {
 				codePredicate(c, &r.Predicate)
 				codePredicateMeaning(c, &r.Predicate)
-				number(c, &r.At)
+				codec.Number(c, &r.At)
 			})
-		}},
-		section{tagHastened, d.Hastened != 0, func(c *codec) { number(c, &d.Hastened) }},
+		}),
+		codec.Optional(tagHastened, d.Hastened != 0, func(c *codec.Codec) { codec.Number(c, &d.Hastened) }),
 	)
-	return byTag(append(append(all, d.vectorSections()...), d.sliceSection()))
+	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection()))
 }
 
-func codePredicate(c *codec, p *Predicate) {
-	number(c, &p.Position)
-	signed(c, &p.Time)
-	c.text(&p.Where)
+func codePredicate(c *codec.Codec, p *Predicate) {
+	codec.Number(c, &p.Position)
+	codec.Signed(c, &p.Time)
+	c.Text(&p.Where)
 	p.Covers.code(c)
 }
 
-func codePredicateMeaning(c *codec, p *Predicate) {
+func codePredicateMeaning(c *codec.Codec, p *Predicate) {
 	p.Meaning.code(c)
-	number(c, &p.Origin)
+	codec.Number(c, &p.Origin)
 }
 
 // perDataset is a section that holds the sections of each entry that has any.
-func perDataset[T any](t tag, entries map[DatasetID]*T, sectionsOf func(*T) []section) section {
+func perDataset[T any](t codec.Tag, entries map[DatasetID]*T, sectionsOf func(*T) []codec.Section) codec.Section {
 	var ids []DatasetID
 	for id, entry := range entries {
-		if anyPresent(sectionsOf(entry)) {
+		if codec.AnyPresent(sectionsOf(entry)) {
 			ids = append(ids, id)
 		}
 	}
 	slices.SortFunc(ids, DatasetID.compare)
-	return section{t, len(ids) > 0, func(c *codec) {
-		list(c, &ids, func(c *codec, id *DatasetID) {
+	return codec.Optional(t, len(ids) > 0, func(c *codec.Codec) {
+		codec.List(c, &ids, func(c *codec.Codec, id *DatasetID) {
 			id.code(c)
 			entry := entries[*id]
-			c.require(entry != nil)
+			c.Require(entry != nil)
 			if entry != nil {
-				c.innerSections(sectionsOf(entry)...)
+				c.InnerSections(sectionsOf(entry)...)
 			}
 		})
-	}}
+	})
+
 }
 
-func (u *Upkeep) code(c *codec) {
-	number(c, &u.Position)
-	signed(c, &u.Time)
-	number(c, &u.Changed)
-	signed(c, &u.ChangedAt)
-	number(c, &u.Records)
-	number(c, &u.Floor)
-	number(c, &u.OpenEra)
-	signed(c, &u.Released)
-	signed(c, &u.KeyWindow)
-	list(c, &u.Checkpoints, codeCheckpoint)
-	list(c, &u.Pins, func(c *codec, h *Hold) {
+func (u *Upkeep) code(c *codec.Codec) {
+	codec.Number(c, &u.Position)
+	codec.Signed(c, &u.Time)
+	codec.Number(c, &u.Changed)
+	codec.Signed(c, &u.ChangedAt)
+	codec.Number(c, &u.Records)
+	codec.Number(c, &u.Floor)
+	codec.Number(c, &u.OpenEra)
+	codec.Signed(c, &u.Released)
+	codec.Signed(c, &u.KeyWindow)
+	codec.List(c, &u.Checkpoints, codeCheckpoint)
+	codec.List(c, &u.Pins, func(c *codec.Codec, h *Hold) {
 		h.Pin.code(c)
-		number(c, &h.Renewed)
-		signed(c, &h.Time)
+		codec.Number(c, &h.Renewed)
+		codec.Signed(c, &h.Time)
 	})
-	list(c, &u.Garbage, func(c *codec, g *Garbage) {
+	codec.List(c, &u.Garbage, func(c *codec.Codec, g *Garbage) {
 		codeBlob(c, &g.Blob)
-		number(c, &g.Removed)
+		codec.Number(c, &g.Removed)
 	})
 }
 
-func (cat *Catalog) code(c *codec) {
+func (cat *Catalog) code(c *codec.Codec) {
 	cat.codeFixed(c)
-	c.sections(cat.sections()...)
+	c.Sections(cat.sections()...)
 }
 
 // sections has what was added to the catalog since the first format.
-func (cat *Catalog) sections() []section {
-	return []section{
+func (cat *Catalog) sections() []codec.Section {
+	return []codec.Section{
 		perDataset(tagDatasets, cat.datasets, (*Dataset).sections),
-		{tagTextDropped, cat.textDropped != 0, func(c *codec) {
-			number(c, &cat.textDropped)
-			signed(c, &cat.textBound)
-		}},
+		codec.Optional(tagTextDropped, cat.textDropped != 0, func(c *codec.Codec) {
+			codec.Number(c, &cat.textDropped)
+			codec.Signed(c, &cat.textBound)
+		}),
 	}
 }
 
-func (cat *Catalog) codeFixed(c *codec) {
+func (cat *Catalog) codeFixed(c *codec.Codec) {
 	version, shard, shards := uint8(formatVersion), cat.shard, cat.layout.Shards
-	number(c, &version)
-	number(c, &shard)
-	number(c, &shards)
-	c.require(version == formatVersion && shard == cat.shard && shards == cat.layout.Shards)
+	codec.Number(c, &version)
+	codec.Number(c, &shard)
+	codec.Number(c, &shards)
+	c.Require(version == formatVersion && shard == cat.shard && shards == cat.layout.Shards)
 	cat.Upkeep.code(c)
-	number(c, &cat.lastBlock)
-	table(c, &cat.datasets, DatasetID.compare, func(c *codec, id *DatasetID, d **Dataset) {
+	codec.Number(c, &cat.lastBlock)
+	codec.Table(c, &cat.datasets, DatasetID.compare, func(c *codec.Codec, id *DatasetID, d **Dataset) {
 		id.code(c)
-		pointee(c, d).code(c)
+		codec.Pointee(c, d).code(c)
 	})
 }
 
-func (t *keyTable) code(c *codec) {
-	number(c, &t.first)
-	immutableList(c, &t.receipts, codeReceipt)
-	if c.decoding && len(t.receipts) > 0 {
+func (t *keyTable) code(c *codec.Codec) {
+	codec.Number(c, &t.first)
+	codec.ImmutableList(c, &t.receipts, codeReceipt)
+	if c.Decoding() && len(t.receipts) > 0 {
 		t.index = make(map[Key]uint64, len(t.receipts))
 		for i, r := range t.receipts {
 			t.index[r.Key] = t.first + uint64(i)
@@ -161,43 +164,44 @@ func (t *keyTable) code(c *codec) {
 	}
 }
 
-func (m *memory) code(c *codec) { m.codeWith(c, (*keyTable).code) }
+func (m *memory) code(c *codec.Codec) { m.codeWith(c, (*keyTable).code) }
 
-func (m *memory) codeWith(c *codec, codeKeys func(*keyTable, *codec)) {
+func (m *memory) codeWith(c *codec.Codec, codeKeys func(*keyTable, *codec.Codec)) {
 	codeKeys(&m.batches, c)
-	signed(c, &m.horizon)
+	codec.Signed(c, &m.horizon)
 	codeKeys(&m.deletes, c)
-	signed(c, &m.deleteHorizon)
-	signed(c, &m.deleteWindow)
-	number(c, &m.lostOrigin)
+	codec.Signed(c, &m.deleteHorizon)
+	codec.Signed(c, &m.deleteWindow)
+	codec.Number(c, &m.lostOrigin)
 }
 
-func (m *Machine) code(c *codec) {
+func (m *Machine) code(c *codec.Codec) {
 	m.catalog.codeFixed(c)
-	table(c, &m.memories, DatasetID.compare, func(c *codec, id *DatasetID, mem **memory) {
+	codec.Table(c, &m.memories, DatasetID.compare, func(c *codec.Codec, id *DatasetID, mem **memory) {
 		id.code(c)
-		pointee(c, mem).code(c)
+		codec.Pointee(c, mem).code(c)
 	})
-	table(c, &m.uploads, compareBlobs, func(c *codec, name *BlobID, first *firstVerdict) {
+	codec.Table(c, &m.uploads, compareBlobs, func(c *codec.Codec, name *BlobID, first *firstVerdict) {
 		codeBlob(c, name)
-		number(c, &first.position)
-		c.bytes(&first.verdict)
+		codec.Number(c, &first.position)
+		c.Bytes(&first.verdict)
 	})
-	list(c, &m.marks, codeCheckpoint)
+	codec.List(c, &m.marks, codeCheckpoint)
 	all := append(m.catalog.sections(), perDataset(tagMemories, m.memories, (*memory).sections))
-	all = append(all, section{tagTenants, len(m.tenants) > 0, m.codeTenants}, section{tagAudits, len(m.audits) > 0, m.codeAudits})
+	all = append(all, codec.Optional(tagTenants, len(m.tenants) > 0, m.codeTenants), codec.Optional(tagAudits, len(m.audits) > 0, m.codeAudits))
 	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses), m.callsSection(), m.callHashesSection(), listSection(&m.requiredList), m.sparing.section())
-	all = append(all, section{tagSetbacks, len(m.setbacks) > 0, m.setbacks.code}, m.sparing.searchSection(), m.sparing.datasetSection())
-	c.sections(byTag(all)...)
+	all = append(all, codec.Optional(tagSetbacks, len(m.setbacks) > 0, m.setbacks.code), m.sparing.searchSection(), m.sparing.datasetSection())
+	c.Sections(codec.ByTag(all)...)
 }
 
-func (m *memory) sections() []section {
-	return []section{{tagMeaning, len(m.meanings) > 0, func(c *codec) {
-		table(c, &m.meanings, func(a, b Key) int { return bytes.Compare(a[:], b[:]) }, func(c *codec, key *Key, meaning *Meaning) {
-			c.raw(key[:])
+func (m *memory) sections() []codec.Section {
+	return []codec.Section{codec.Optional(tagMeaning, len(m.meanings) > 0, func(c *codec.Codec) {
+		codec.Table(c, &m.meanings, func(a, b Key) int { return bytes.Compare(a[:], b[:]) }, func(c *codec.Codec, key *Key, meaning *Meaning) {
+			c.Raw(key[:])
 			meaning.code(c)
 		})
-	}}, reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagSetbacks, &m.resumed)}
+	}),
+		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagSetbacks, &m.resumed)}
 }
 
 func compareBlobs(a, b BlobID) int {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 )
 
 func TestAFrozenStateIgnoresLaterRecords(t *testing.T) {
@@ -40,10 +42,10 @@ func TestAFrozenStateIgnoresLaterRecords(t *testing.T) {
 func TestABackupsAnswerCanBeBuiltLater(t *testing.T) {
 	w := newWorld(2)
 	w.append(w.home, w.data(Batch{Key: Key{15: 1}, Keyed: true}, row{w.now, "before"}))
-	m, question := w.logs[w.home], encode([]byte{formatVersion, byte(kindAskSnapshot)}, new(AskSnapshot).ask)
+	m, question := w.logs[w.home], codec.Encode([]byte{formatVersion, byte(kindFor[AskSnapshot]())}, new(AskSnapshot).ask)
 	want, err := m.Inspect(question)
 	later := m.inspectLater(question, 1)
-	if err != nil || later == nil || m.inspectLater([]byte{formatVersion, byte(kindAskCatalog)}, 1) != nil {
+	if err != nil || later == nil || m.inspectLater([]byte{formatVersion, byte(kindFor[AskCatalog]())}, 1) != nil {
 		t.Fatalf("the wrong questions are put off: %v", err)
 	}
 	w.append(w.home, w.data(Batch{Key: Key{15: 2}, Keyed: true}, row{w.now, "after"}))

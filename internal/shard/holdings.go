@@ -4,18 +4,11 @@ import (
 	"bytes"
 	"sort"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // The questions in this file serve quotas and usage. They change nothing that is stored.
-const (
-	kindAskHoldings kind = iota + 192
-	kindAskReceipt
-	kindAskLacking
-	kindAskProgress
-	kindAskFieldBytes
-	kindAskRoom
-)
 
 // fieldOverheadBytes is about what a listed field takes in memory besides its name.
 const fieldOverheadBytes = 24
@@ -60,13 +53,11 @@ type AskHoldings struct {
 	Fields   []FieldHash
 }
 
-func (*AskHoldings) kind() kind { return kindAskHoldings }
-
-func (q *AskHoldings) ask(c *codec) {
-	number(c, &q.Tenant)
-	c.text(&q.FieldsOf)
-	c.flag(&q.WithBlocks)
-	signed(c, &q.KeysSince)
+func (q *AskHoldings) ask(c *codec.Codec) {
+	codec.Number(c, &q.Tenant)
+	c.Text(&q.FieldsOf)
+	c.Flag(&q.WithBlocks)
+	codec.Signed(c, &q.KeysSince)
 }
 
 func (q *AskHoldings) answer(m *Machine) {
@@ -96,18 +87,18 @@ func (q *AskHoldings) answer(m *Machine) {
 	}
 }
 
-func (q *AskHoldings) reply(c *codec) {
-	list(c, &q.Holdings, func(c *codec, h *Holding) {
-		c.text(&h.Name)
-		c.flag(&h.Listed)
-		c.flag(&h.Exists)
-		number(c, &h.Span)
-		signed(c, &h.FieldBytes)
-		signed(c, &h.BlockBytes)
-		number(c, &h.RowsIngested)
-		signed(c, &h.Keys)
+func (q *AskHoldings) reply(c *codec.Codec) {
+	codec.List(c, &q.Holdings, func(c *codec.Codec, h *Holding) {
+		c.Text(&h.Name)
+		c.Flag(&h.Listed)
+		c.Flag(&h.Exists)
+		codec.Number(c, &h.Span)
+		codec.Signed(c, &h.FieldBytes)
+		codec.Signed(c, &h.BlockBytes)
+		codec.Number(c, &h.RowsIngested)
+		codec.Signed(c, &h.Keys)
 	})
-	list(c, &q.Fields, func(c *codec, f *FieldHash) { c.raw(f[:]) })
+	codec.List(c, &q.Fields, func(c *codec.Codec, f *FieldHash) { c.Raw(f[:]) })
 }
 
 // AskFieldBytes asks what the field names of all tenants take in a shard.
@@ -116,9 +107,7 @@ type AskFieldBytes struct {
 	Bytes int64
 }
 
-func (*AskFieldBytes) kind() kind { return kindAskFieldBytes }
-
-func (*AskFieldBytes) ask(*codec) {}
+func (*AskFieldBytes) ask(*codec.Codec) {}
 
 func (q *AskFieldBytes) answer(m *Machine) {
 	for _, d := range m.catalog.datasets {
@@ -128,7 +117,7 @@ func (q *AskFieldBytes) answer(m *Machine) {
 	}
 }
 
-func (q *AskFieldBytes) reply(c *codec) { signed(c, &q.Bytes) }
+func (q *AskFieldBytes) reply(c *codec.Codec) { codec.Signed(c, &q.Bytes) }
 
 // AskReceipt asks whether a shard remembers a batch's key.
 type AskReceipt struct {
@@ -141,11 +130,9 @@ type AskReceipt struct {
 	Receipt Receipt
 }
 
-func (*AskReceipt) kind() kind { return kindAskReceipt }
-
-func (q *AskReceipt) ask(c *codec) {
+func (q *AskReceipt) ask(c *codec.Codec) {
 	q.Dataset.code(c)
-	c.raw(q.Key[:])
+	c.Raw(q.Key[:])
 }
 
 func (q *AskReceipt) answer(m *Machine) {
@@ -155,9 +142,9 @@ func (q *AskReceipt) answer(m *Machine) {
 	}
 }
 
-func (q *AskReceipt) reply(c *codec) {
-	c.flag(&q.Accepts)
-	c.flag(&q.Known)
+func (q *AskReceipt) reply(c *codec.Codec) {
+	c.Flag(&q.Accepts)
+	c.Flag(&q.Known)
 	codeReceipt(c, &q.Receipt)
 }
 
@@ -175,11 +162,9 @@ type AskLacking struct {
 	Lacking []uint32
 }
 
-func (*AskLacking) kind() kind { return kindAskLacking }
-
-func (q *AskLacking) ask(c *codec) {
+func (q *AskLacking) ask(c *codec.Codec) {
 	q.Dataset.code(c)
-	list(c, &q.Receipts, codeReceipt)
+	codec.List(c, &q.Receipts, codeReceipt)
 }
 
 func (q *AskLacking) answer(m *Machine) {
@@ -196,9 +181,9 @@ func (q *AskLacking) answer(m *Machine) {
 	}
 }
 
-func (q *AskLacking) reply(c *codec) {
-	list(c, &q.Lacking, func(c *codec, i *uint32) {
-		number(c, i)
-		c.require(int(*i) < len(q.Receipts))
+func (q *AskLacking) reply(c *codec.Codec) {
+	codec.List(c, &q.Lacking, func(c *codec.Codec, i *uint32) {
+		codec.Number(c, i)
+		c.Require(int(*i) < len(q.Receipts))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -15,10 +16,9 @@ const handoverPage = 32768
 // Question is one of the types whose names begin with Ask. Writers ask the log's replicas
 // instead of replaying a shard. The answer is filled into the question.
 type Question interface {
-	kind() kind
-	ask(*codec)
+	ask(*codec.Codec)
 	answer(*Machine)
-	reply(*codec)
+	reply(*codec.Codec)
 }
 
 // AskMetadata asks for the metadata that one shard has of a dataset.
@@ -113,9 +113,9 @@ type Inspector interface {
 
 // Ask fills in q's answer, and returns the position at which it was true.
 func Ask(ctx context.Context, log Inspector, shard logtypes.Shard, q Question) (logtypes.Position, error) {
-	reply, pos, err := log.Inspect(ctx, shard, encode([]byte{formatVersion, byte(q.kind())}, q.ask))
+	reply, pos, err := log.Inspect(ctx, shard, codec.Encode([]byte{formatVersion, byte(kindOf(q))}, q.ask))
 	if err == nil {
-		err = decode(reply, q.reply)
+		err = codec.Decode(reply, q.reply)
 	}
 	if err != nil {
 		return 0, fmt.Errorf("asking shard %d: %w", shard, err)
@@ -127,21 +127,21 @@ func Ask(ctx context.Context, log Inspector, shard logtypes.Shard, q Question) (
 func (m *Machine) Inspect(question []byte) ([]byte, error) {
 	q, body, err := open[Question](question)
 	if err == nil {
-		err = decode(body, q.ask)
+		err = codec.Decode(body, q.ask)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if m.reconciliation.Unreconciled && !isPartOfARound(q) && q.kind() != kindAskRequiredList {
+	if m.reconciliation.Unreconciled && !isPartOfARound(q) && kindOf(q) != kindFor[AskRequiredList]() {
 		return nil, ErrUnreconciled
 	}
 	q.answer(m)
-	return encode(nil, q.reply), nil
+	return codec.Encode(nil, q.reply), nil
 }
 
-func (q *AskMetadata) ask(c *codec) {
+func (q *AskMetadata) ask(c *codec.Codec) {
 	q.Dataset.code(c)
-	c.raw(q.Key[:])
+	c.Raw(q.Key[:])
 }
 
 func (q *AskMetadata) answer(m *Machine) {
@@ -150,17 +150,17 @@ func (q *AskMetadata) answer(m *Machine) {
 	q.Accepts = m.catalog.accepts(q.Dataset, d, q.Key)
 }
 
-func (q *AskMetadata) reply(c *codec) {
+func (q *AskMetadata) reply(c *codec.Codec) {
 	q.Metadata.code(c)
-	number(c, &q.Blocks)
-	c.flag(&q.Accepts)
-	c.sections(q.Metadata.Settings.sections()...)
+	codec.Number(c, &q.Blocks)
+	c.Flag(&q.Accepts)
+	c.Sections(q.Metadata.Settings.sections()...)
 }
 
-func (q *AskFields) ask(c *codec) {
+func (q *AskFields) ask(c *codec.Codec) {
 	q.Dataset.code(c)
-	c.flag(&q.All)
-	list(c, &q.Names, (*codec).text)
+	c.Flag(&q.All)
+	codec.List(c, &q.Names, (*codec.Codec).Text)
 }
 
 func (q *AskFields) answer(m *Machine) {
@@ -177,16 +177,16 @@ func (q *AskFields) answer(m *Machine) {
 	}
 }
 
-func (q *AskFields) reply(c *codec) {
-	c.flag(&q.Exists)
-	number(c, &q.Span)
+func (q *AskFields) reply(c *codec.Codec) {
+	c.Flag(&q.Exists)
+	codec.Number(c, &q.Span)
 	codeFields(c, &q.Fields)
 }
 
-func (q *AskHandover) ask(c *codec) {
+func (q *AskHandover) ask(c *codec.Codec) {
 	q.Dataset.code(c)
-	number(c, &q.Change)
-	number(c, &q.Cursor)
+	codec.Number(c, &q.Change)
+	codec.Number(c, &q.Cursor)
 }
 
 func (q *AskHandover) answer(m *Machine) {
@@ -216,15 +216,15 @@ func (t *keyTable) page(cursor uint64, wanted func(Receipt) bool) (receipts []Re
 	return receipts, next
 }
 
-func (q *AskHandover) reply(c *codec) {
-	c.flag(&q.Fenced)
-	list(c, &q.Receipts, codeReceipt)
-	signed(c, &q.Horizon)
-	number(c, &q.Next)
-	c.sections(reachedSection(&q.Reached), keylessSection(&q.Keyless))
+func (q *AskHandover) reply(c *codec.Codec) {
+	c.Flag(&q.Fenced)
+	codec.List(c, &q.Receipts, codeReceipt)
+	codec.Signed(c, &q.Horizon)
+	codec.Number(c, &q.Next)
+	c.Sections(reachedSection(&q.Reached), keylessSection(&q.Keyless))
 }
 
-func (q *AskListed) ask(c *codec) { number(c, &q.Tenant) }
+func (q *AskListed) ask(c *codec.Codec) { codec.Number(c, &q.Tenant) }
 
 func (q *AskListed) answer(m *Machine) {
 	for _, id := range m.catalog.Datasets() {
@@ -234,40 +234,40 @@ func (q *AskListed) answer(m *Machine) {
 	}
 }
 
-func (q *AskListed) reply(c *codec) { list(c, &q.Names, (*codec).text) }
+func (q *AskListed) reply(c *codec.Codec) { codec.List(c, &q.Names, (*codec.Codec).Text) }
 
-func (*AskStart) ask(*codec) {}
+func (*AskStart) ask(*codec.Codec) {}
 
 func (q *AskStart) answer(m *Machine) {
 	q.Floor, q.Checkpoints, q.Untouched = m.catalog.Floor, m.catalog.Checkpoints, m.catalog.Changed == 0
 }
 
-func (q *AskStart) reply(c *codec) {
-	number(c, &q.Floor)
-	list(c, &q.Checkpoints, codeCheckpoint)
-	c.flag(&q.Untouched)
+func (q *AskStart) reply(c *codec.Codec) {
+	codec.Number(c, &q.Floor)
+	codec.List(c, &q.Checkpoints, codeCheckpoint)
+	c.Flag(&q.Untouched)
 }
 
-func (*AskCatalog) ask(*codec)          {}
+func (*AskCatalog) ask(*codec.Codec)    {}
 func (q *AskCatalog) answer(m *Machine) { q.Encoded, q.Digest = m.catalog.Encode() }
 
-func (q *AskCatalog) reply(c *codec) {
-	c.bytes(&q.Encoded)
-	c.raw(q.Digest[:])
+func (q *AskCatalog) reply(c *codec.Codec) {
+	c.Bytes(&q.Encoded)
+	c.Raw(q.Digest[:])
 }
 
-func (q *AskOrphans) ask(c *codec) { list(c, &q.Blobs, codeBlob) }
+func (q *AskOrphans) ask(c *codec.Codec) { codec.List(c, &q.Blobs, codeBlob) }
 
 func (q *AskOrphans) answer(m *Machine) {
 	q.Orphans, q.OpenEra = m.catalog.Orphans(q.Blobs), m.catalog.OpenEra
 }
 
-func (q *AskOrphans) reply(c *codec) {
-	list(c, &q.Orphans, codeBlob)
-	number(c, &q.OpenEra)
+func (q *AskOrphans) reply(c *codec.Codec) {
+	codec.List(c, &q.Orphans, codeBlob)
+	codec.Number(c, &q.OpenEra)
 }
 
-func (q *AskBacklog) ask(c *codec) { number(c, &q.Tenant) }
+func (q *AskBacklog) ask(c *codec.Codec) { codec.Number(c, &q.Tenant) }
 
 func (q *AskBacklog) answer(m *Machine) {
 	c := m.catalog
@@ -289,11 +289,11 @@ func (q *AskBacklog) answer(m *Machine) {
 	}
 }
 
-func (q *AskBacklog) reply(c *codec) {
-	signed(c, &q.FreshAge)
-	number(c, &q.FreshRows)
-	list(c, &q.Readers, func(c *codec, r *ReaderAge) {
-		c.text(&r.Name)
-		signed(c, &r.Silent)
+func (q *AskBacklog) reply(c *codec.Codec) {
+	codec.Signed(c, &q.FreshAge)
+	codec.Number(c, &q.FreshRows)
+	codec.List(c, &q.Readers, func(c *codec.Codec, r *ReaderAge) {
+		c.Text(&r.Name)
+		codec.Signed(c, &r.Silent)
 	})
 }

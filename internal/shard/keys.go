@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -46,14 +47,14 @@ func (r *Receipt) hash(n uint64) uint64 {
 }
 
 func keyDigest(memories map[DatasetID]*memory) KeyDigest {
-	d := digest(func(c *codec) {
-		table(c, &memories, DatasetID.compare, func(c *codec, id *DatasetID, m **memory) {
+	d := codec.Digest(func(c *codec.Codec) {
+		codec.Table(c, &memories, DatasetID.compare, func(c *codec.Codec, id *DatasetID, m **memory) {
 			id.code(c)
-			(*m).codeWith(c, func(t *keyTable, c *codec) {
+			(*m).codeWith(c, func(t *keyTable, c *codec.Codec) {
 				known := uint64(len(t.index))
-				number(c, &t.first)
-				number(c, &known)
-				number(c, &t.sum)
+				codec.Number(c, &t.first)
+				codec.Number(c, &known)
+				codec.Number(c, &t.sum)
 			})
 		})
 	})

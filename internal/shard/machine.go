@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -270,12 +271,12 @@ func (m *Machine) sweep() {
 }
 
 // Snapshot appends the whole state to dst.
-func (m *Machine) Snapshot(dst []byte) []byte { return encode(dst, m.code) }
+func (m *Machine) Snapshot(dst []byte) []byte { return codec.Encode(dst, m.code) }
 
 // Restore replaces the state with a snapshot.
 func (m *Machine) Restore(snapshot []byte) error {
 	fresh := NewMachine(m.catalog.layout, m.catalog.shard)
-	if err := decode(snapshot, fresh.code); err != nil {
+	if err := codec.Decode(snapshot, fresh.code); err != nil {
 		return fmt.Errorf("shard %d snapshot: %w", m.catalog.shard, err)
 	}
 	fresh.entry = m.entry

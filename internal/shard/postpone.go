@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -21,12 +22,10 @@ type Postpone struct {
 	Blobs       []BlobID
 }
 
-func (*Postpone) kind() kind { return kindPostpone }
-
-func (r *Postpone) code(c *codec) {
+func (r *Postpone) code(c *codec.Codec) {
 	r.Dataset.code(c)
-	number(c, &r.FirstDelete)
-	list(c, &r.Blobs, codeBlob)
+	codec.Number(c, &r.FirstDelete)
+	codec.List(c, &r.Blobs, codeBlob)
 }
 
 func (r *Postpone) apply(c *Catalog) Verdict {

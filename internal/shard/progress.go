@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/lanternwatch/shardlog/internal/base/logtypes"
+import (
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
 
 // HandoverProgress says how far a giver's keys have been copied, so that whoever goes on
 // with a long handover need not begin it again.
@@ -38,12 +41,10 @@ type AskProgress struct {
 	Awaited bool
 }
 
-func (*AskProgress) kind() kind { return kindAskProgress }
-
-func (q *AskProgress) ask(c *codec) {
+func (q *AskProgress) ask(c *codec.Codec) {
 	q.Dataset.code(c)
-	number(c, &q.Change)
-	number(c, &q.Giver)
+	codec.Number(c, &q.Change)
+	codec.Number(c, &q.Giver)
 }
 
 func (q *AskProgress) answer(m *Machine) {
@@ -54,9 +55,9 @@ func (q *AskProgress) answer(m *Machine) {
 	}
 }
 
-func (q *AskProgress) reply(c *codec) {
-	number(c, &q.Progress.Change)
-	number(c, &q.Progress.Cursor)
-	number(c, &q.Progress.At)
-	c.flag(&q.Awaited)
+func (q *AskProgress) reply(c *codec.Codec) {
+	codec.Number(c, &q.Progress.Change)
+	codec.Number(c, &q.Progress.Cursor)
+	codec.Number(c, &q.Progress.At)
+	c.Flag(&q.Awaited)
 }

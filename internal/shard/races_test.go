@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -267,13 +268,13 @@ func TestSnapshotsDoNotChange(t *testing.T) {
 	w, _ := scripted(t, threeBlocks())
 	w.delete("c", Interval{})
 	d := w.dataset(w.home)
-	before := encode(nil, d.code)
+	before := codec.Encode(nil, d.code)
 	w.append(w.home, w.restamp())
 	w.append(w.home, &Expire{Dataset: w.id})
 	w.append(w.home, w.compaction(all))
 	w.ingest(row{start, "d"})
 	w.collect()
-	if !bytes.Equal(before, encode(nil, d.code)) {
+	if !bytes.Equal(before, codec.Encode(nil, d.code)) {
 		t.Error("later records changed a snapshot")
 	}
 }
@@ -295,7 +296,7 @@ func TestFieldsStartAfreshWithTheLastBlock(t *testing.T) {
 }
 
 func TestUnknownRecordIsAnError(t *testing.T) {
-	for _, record := range [][]byte{{formatVersion + 1, byte(kindMark)}, {formatVersion, 100}} {
+	for _, record := range [][]byte{{formatVersion + 1, byte(kindFor[Mark]())}, {formatVersion, 100}} {
 		if _, err := NewMachine(Layout{1}, 0).Apply(1, start, record); !errors.Is(err, ErrTooNew) {
 			t.Errorf("%v: %v", record, err)
 		}

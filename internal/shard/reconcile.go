@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -228,7 +229,7 @@ type AskStrayReceipts struct {
 }
 
 func isPartOfARound(q Question) bool {
-	return q.kind() == kindAskRoutes || q.kind() == kindAskStrayReceipts || q.kind() == kindAskSurvivor
+	return kindOf(q) == kindFor[AskRoutes]() || kindOf(q) == kindFor[AskStrayReceipts]() || kindOf(q) == kindFor[AskSurvivor]()
 }
 
 func (q *AskRoutes) answer(m *Machine) {
@@ -252,77 +253,72 @@ func (q *AskStrayReceipts) answer(m *Machine) {
 	})
 }
 
-func (*Suspend) kind() kind          { return kindSuspend }
-func (*Resume) kind() kind           { return kindResume }
-func (*Reconcile) kind() kind        { return kindReconcile }
-func (*AskRoutes) kind() kind        { return kindAskRoutes }
-func (*AskStrayReceipts) kind() kind { return kindAskStrayReceipts }
+func (r *Suspend) code(c *codec.Codec) { codec.Number(c, &r.Round) }
+func (r *Resume) code(c *codec.Codec)  { codec.Number(c, &r.Round) }
 
-func (r *Suspend) code(c *codec) { number(c, &r.Round) }
-func (r *Resume) code(c *codec)  { number(c, &r.Round) }
-
-func (r *Reconcile) code(c *codec) {
-	number(c, &r.Round)
+func (r *Reconcile) code(c *codec.Codec) {
+	codec.Number(c, &r.Round)
 	r.Dataset.code(c)
 	r.Metadata.code(c)
-	list(c, &r.Forget, codeLoss)
-	list(c, &r.Receipts, codeReceipt)
-	signed(c, &r.Horizon)
-	c.require(!r.Metadata.Route.Changing())
-	mending := section{tagMend, r.Mending != Mending{}, func(c *codec) {
-		c.flag(&r.Clear)
-		c.flag(&r.RecallDrop)
-		number(c, &r.UnknownThrough)
-	}}
-	c.sections(byTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), mending))...)
+	codec.List(c, &r.Forget, codeLoss)
+	codec.List(c, &r.Receipts, codeReceipt)
+	codec.Signed(c, &r.Horizon)
+	c.Require(!r.Metadata.Route.Changing())
+	mending := codec.Optional(tagMend, r.Mending != Mending{}, func(c *codec.Codec) {
+		c.Flag(&r.Clear)
+		c.Flag(&r.RecallDrop)
+		codec.Number(c, &r.UnknownThrough)
+	})
+
+	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), mending))...)
 }
 
-func lossesSection(losses *[]Loss) section {
-	return section{tagHomeLosses, len(*losses) > 0, func(c *codec) { list(c, losses, codeLoss) }}
+func lossesSection(losses *[]Loss) codec.Section {
+	return codec.Optional(tagHomeLosses, len(*losses) > 0, func(c *codec.Codec) { codec.List(c, losses, codeLoss) })
 }
 
-func codeLoss(c *codec, l *Loss) {
-	number(c, &l.Shard)
-	number(c, &l.Kept)
-	number(c, &l.Resumed)
+func codeLoss(c *codec.Codec, l *Loss) {
+	codec.Number(c, &l.Shard)
+	codec.Number(c, &l.Kept)
+	codec.Number(c, &l.Resumed)
 }
 
-func (r *Reconciliation) section() section {
-	return section{tagReconciliation, r.Round > 0 || len(r.Losses) > 0, r.code}
+func (r *Reconciliation) section() codec.Section {
+	return codec.Optional(tagReconciliation, r.Round > 0 || len(r.Losses) > 0, r.code)
 }
 
-func (r *Reconciliation) code(c *codec) {
-	list(c, &r.Losses, codeLoss)
-	c.flag(&r.Unreconciled)
-	c.flag(&r.Suspended)
-	number(c, &r.Round)
+func (r *Reconciliation) code(c *codec.Codec) {
+	codec.List(c, &r.Losses, codeLoss)
+	c.Flag(&r.Unreconciled)
+	c.Flag(&r.Suspended)
+	codec.Number(c, &r.Round)
 }
 
-func (*AskRoutes) ask(*codec) {}
+func (*AskRoutes) ask(*codec.Codec) {}
 
-func (q *AskRoutes) reply(c *codec) {
+func (q *AskRoutes) reply(c *codec.Codec) {
 	q.Reconciliation.code(c)
-	list(c, &q.Salvaged, codeSalvaged)
-	list(c, &q.Parts, func(c *codec, p *Part) {
+	codec.List(c, &q.Salvaged, codeSalvaged)
+	codec.List(c, &q.Parts, func(c *codec.Codec, p *Part) {
 		p.Dataset.code(c)
 		p.Metadata.code(c)
-		c.flag(&p.HasBlocks)
-		number(c, &p.RowsIngested)
-		c.innerSections(byTag(append(p.Metadata.Settings.sections(), flagSection(tagMend, &p.Swept), p.Deletes.section()))...)
+		c.Flag(&p.HasBlocks)
+		codec.Number(c, &p.RowsIngested)
+		c.InnerSections(codec.ByTag(append(p.Metadata.Settings.sections(), codec.FlagSection(tagMend, &p.Swept), p.Deletes.section()))...)
 	})
 }
 
-func (q *AskStrayReceipts) ask(c *codec) {
+func (q *AskStrayReceipts) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	q.Width.code(c)
-	number(c, &q.Cursor)
+	codec.Number(c, &q.Cursor)
 }
 
-func (q *AskStrayReceipts) reply(c *codec) {
-	list(c, &q.Receipts, codeReceipt)
-	signed(c, &q.Horizon)
-	number(c, &q.Next)
-	c.sections(keylessSection(&q.Keyless))
+func (q *AskStrayReceipts) reply(c *codec.Codec) {
+	codec.List(c, &q.Receipts, codeReceipt)
+	codec.Signed(c, &q.Horizon)
+	codec.Number(c, &q.Next)
+	c.Sections(keylessSection(&q.Keyless))
 }
 
 // HeldRetentions counts the datasets whose home this is, and whose retention is held.

@@ -3,14 +3,14 @@ package shard
 import (
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // Record is one of the pointer types in this file. Each is safe to order any
 // number of times, however late.
 type Record interface {
-	kind() kind
-	code(*codec)
+	code(*codec.Codec)
 	// apply changes the catalog if, and only if, the outcome is Applied.
 	apply(*Catalog) Verdict
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -14,10 +15,9 @@ import (
 // answer is what [Machine.Restore] takes.
 type AskSnapshot struct{ Snapshot []byte }
 
-func (*AskSnapshot) kind() kind          { return kindAskSnapshot }
-func (*AskSnapshot) ask(*codec)          {}
-func (q *AskSnapshot) answer(m *Machine) { q.Snapshot = m.abridged(maxBackupBytes).Snapshot(nil) }
-func (q *AskSnapshot) reply(c *codec)    { c.bytes(&q.Snapshot) }
+func (*AskSnapshot) ask(*codec.Codec)       {}
+func (q *AskSnapshot) answer(m *Machine)    { q.Snapshot = m.abridged(maxBackupBytes).Snapshot(nil) }
+func (q *AskSnapshot) reply(c *codec.Codec) { c.Bytes(&q.Snapshot) }
 
 // maxBackupBytes leaves room, within one reply and one blob, for what listBytes does not count.
 const maxBackupBytes = 224 << 20

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -290,11 +291,11 @@ func (m *Machine) recount() {
 	e.countedAt, e.uncounted = now, 0
 }
 
-// unerasedBytes sums the deletes that await erasure. It splits a long text between so many shards, since a process keeps it once: see sharedText.
+// unerasedBytes sums the deletes that await erasure. It splits a long text between so many shards, since a process keeps it once.
 func (d *Dataset) unerasedBytes(sharers uint32) (bytes int64) {
 	add := func(p *Predicate) {
 		bytes += int64(p.Bytes())
-		if text := int64(len(p.Where)); text >= minSharedBytes {
+		if text := int64(len(p.Where)); text >= codec.MinSharedBytes {
 			bytes -= text - text/int64(sharers)
 		}
 	}
@@ -321,12 +322,10 @@ type AskRoom struct {
 	Fullest TenantID
 }
 
-func (*AskRoom) kind() kind { return kindAskRoom }
-
-func (q *AskRoom) ask(c *codec) {
-	number(c, &q.Tenant)
-	number(c, &q.Stock)
-	c.require(q.Stock < stockCount)
+func (q *AskRoom) ask(c *codec.Codec) {
+	codec.Number(c, &q.Tenant)
+	codec.Number(c, &q.Stock)
+	c.Require(q.Stock < stockCount)
 }
 
 func (q *AskRoom) answer(m *Machine) {
@@ -357,15 +356,15 @@ func (q *AskRoom) answer(m *Machine) {
 	}
 }
 
-func (q *AskRoom) reply(c *codec) {
+func (q *AskRoom) reply(c *codec.Codec) {
 	for _, s := range []*Share{&q.Node, &q.Deletes} {
-		signed(c, &s.All)
-		signed(c, &s.Others)
-		signed(c, &s.Largest)
-		signed(c, &s.Own)
+		codec.Signed(c, &s.All)
+		codec.Signed(c, &s.Others)
+		codec.Signed(c, &s.Largest)
+		codec.Signed(c, &s.Own)
 	}
-	signed(c, &q.NodeBound)
-	number(c, &q.Fullest)
+	codec.Signed(c, &q.NodeBound)
+	codec.Number(c, &q.Fullest)
 }
 
 // Room returns a shard's answer to AskRoom. Without one there counts as being

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -41,15 +42,13 @@ type Salvage struct {
 // AskSurvivor is AskCatalog for a round of reconciliation. An unreconciled shard answers it.
 type AskSurvivor struct{ AskCatalog }
 
-func (*Salvage) kind() kind             { return kindSalvage }
-func (*AskSurvivor) kind() kind         { return kindAskSurvivor }
 func (*Salvage) apply(*Catalog) Verdict { return Verdict{} }
 
-func (r *Salvage) code(c *codec) {
-	number(c, &r.Round)
-	number(c, &r.Offset)
-	c.bytes(&r.Part)
-	c.raw(r.Digest[:])
+func (r *Salvage) code(c *codec.Codec) {
+	codec.Number(c, &r.Round)
+	codec.Number(c, &r.Offset)
+	c.Bytes(&r.Part)
+	c.Raw(r.Digest[:])
 }
 
 // MayBeCheckpoint tells most other blobs from checkpoints by their first byte.
@@ -221,20 +220,21 @@ func (r *Reconciliation) keyless(data *Data) (out []Conflict) {
 	return out
 }
 
-func (m *Machine) salvageSection() section {
+func (m *Machine) salvageSection() codec.Section {
 	r := &m.reconciliation
-	return section{tagSalvage, len(r.Salvaged) > 0 || len(m.salvage) > 0, func(c *codec) {
-		list(c, &r.Salvaged, codeSalvaged)
-		c.bytes(&m.salvage)
-	}}
+	return codec.Optional(tagSalvage, len(r.Salvaged) > 0 || len(m.salvage) > 0, func(c *codec.Codec) {
+		codec.List(c, &r.Salvaged, codeSalvaged)
+		c.Bytes(&m.salvage)
+	})
+
 }
 
-func keylessSection(t *logtypes.Time) section {
-	return section{tagKeyless, *t != 0, func(c *codec) { signed(c, t) }}
+func keylessSection(t *logtypes.Time) codec.Section {
+	return codec.Optional(tagKeyless, *t != 0, func(c *codec.Codec) { codec.Signed(c, t) })
 }
 
-func codeSalvaged(c *codec, s *Salvaged) {
+func codeSalvaged(c *codec.Codec, s *Salvaged) {
 	s.Dataset.code(c)
-	number(c, &s.At)
-	signed(c, &s.KeylessUntil)
+	codec.Number(c, &s.At)
+	codec.Signed(c, &s.KeylessUntil)
 }

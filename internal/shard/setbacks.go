@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -129,13 +130,9 @@ func (r *Delete) AskSetbacks() AskSetbacks {
 	return AskSetbacks{Dataset: r.Dataset, callersKey: r.callersKey()}
 }
 
-const kindAskSetbacks kind = 170
-
-func (*AskSetbacks) kind() kind { return kindAskSetbacks }
-
-func (q *AskSetbacks) ask(c *codec) {
+func (q *AskSetbacks) ask(c *codec.Codec) {
 	q.Dataset.code(c)
-	c.raw(q.callersKey[:])
+	c.Raw(q.callersKey[:])
 }
 
 func (q *AskSetbacks) answer(m *Machine) {
@@ -148,20 +145,20 @@ func (q *AskSetbacks) answer(m *Machine) {
 	}
 }
 
-func (q *AskSetbacks) reply(c *codec) {
+func (q *AskSetbacks) reply(c *codec.Codec) {
 	q.Setbacks.code(c)
-	signed(c, &q.Resumed)
+	codec.Signed(c, &q.Resumed)
 }
 
-func (all *Setbacks) code(c *codec) {
-	list(c, (*[]Setback)(all), func(c *codec, s *Setback) {
-		number(c, &s.Position)
-		signed(c, &s.At)
-		c.flag(&s.Lost)
-		signed(c, &s.BackedUp)
+func (all *Setbacks) code(c *codec.Codec) {
+	codec.List(c, (*[]Setback)(all), func(c *codec.Codec, s *Setback) {
+		codec.Number(c, &s.Position)
+		codec.Signed(c, &s.At)
+		c.Flag(&s.Lost)
+		codec.Signed(c, &s.BackedUp)
 	})
 }
 
-func timeSection(t tag, at *logtypes.Time) section {
-	return section{t, *at != 0, func(c *codec) { signed(c, at) }}
+func timeSection(t codec.Tag, at *logtypes.Time) codec.Section {
+	return codec.Optional(t, *at != 0, func(c *codec.Codec) { codec.Signed(c, at) })
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -83,27 +84,25 @@ type SaveSlice struct {
 	Replaces []BlobID
 }
 
-func (*SaveSlice) kind() kind { return kindSaveSlice }
-
-func (r *SaveSlice) code(c *codec) {
+func (r *SaveSlice) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	r.Slice.code(c)
-	list(c, &r.Replaces, codeBlob)
+	codec.List(c, &r.Replaces, codeBlob)
 }
 
-func (s *Slice) code(c *codec) {
+func (s *Slice) code(c *codec.Codec) {
 	codeBlob(c, &s.Blob)
-	number(c, &s.Position)
+	codec.Number(c, &s.Position)
 	s.Times.code(c)
 	codeAscending(c, &s.Blocks)
-	signed(c, &s.Width)
-	list(c, &s.Results, func(c *codec, r *SavedResult) {
-		number(c, &r.Key)
-		number(c, &r.Length)
+	codec.Signed(c, &s.Width)
+	codec.List(c, &s.Results, func(c *codec.Codec, r *SavedResult) {
+		codec.Number(c, &r.Key)
+		codec.Number(c, &r.Length)
 	})
-	signed(c, &s.Until)
-	signed(c, &s.Added)
-	c.require(len(s.Blocks) > 0 && 0 <= s.Times.From && s.Times.From < s.Times.To && s.Width > 0)
+	codec.Signed(c, &s.Until)
+	codec.Signed(c, &s.Added)
+	c.Require(len(s.Blocks) > 0 && 0 <= s.Times.From && s.Times.From < s.Times.To && s.Width > 0)
 }
 
 func (r *SaveSlice) apply(c *Catalog) Verdict {
@@ -179,10 +178,11 @@ func (c *Catalog) dropOldSlices() {
 	}
 }
 
-func (d *Dataset) sliceSection() section {
-	return section{tagSlices, len(d.Slices) > 0, func(c *codec) {
-		list(c, &d.Slices, func(c *codec, s **Slice) { pointee(c, s).code(c) })
-	}}
+func (d *Dataset) sliceSection() codec.Section {
+	return codec.Optional(tagSlices, len(d.Slices) > 0, func(c *codec.Codec) {
+		codec.List(c, &d.Slices, func(c *codec.Codec, s **Slice) { codec.Pointee(c, s).code(c) })
+	})
+
 }
 
 // wasLost reports whether an operator gave up the record at a position. A slice that was made

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -206,68 +207,69 @@ func (t *auditTrail) lastDrop() (last logtypes.Time) {
 	return last
 }
 
-func (*Spare) kind() kind             { return kindSpare }
 func (*Spare) apply(*Catalog) Verdict { return Verdict{} }
-func (*AskSpared) kind() kind         { return kindAskSpared }
-func (*AskSpared) ask(*codec)         {}
+func (*AskSpared) ask(*codec.Codec)   {}
 
-func (r *Spare) code(c *codec) {
-	signed(c, &r.Now)
-	c.require(r.Now > 0)
-	c.sections(flagSection(tagSetbacks, &r.IsSetback), flagSection(tagByDataset, &r.ByDataset))
+func (r *Spare) code(c *codec.Codec) {
+	codec.Signed(c, &r.Now)
+	c.Require(r.Now > 0)
+	c.Sections(codec.FlagSection(tagSetbacks, &r.IsSetback), codec.FlagSection(tagByDataset, &r.ByDataset))
 }
 
-func (s *Spared) code(c *codec) {
-	signed(c, &s.Since)
-	number(c, &s.From)
-	number(c, &s.To)
+func (s *Spared) code(c *codec.Codec) {
+	codec.Signed(c, &s.Since)
+	codec.Number(c, &s.From)
+	codec.Number(c, &s.To)
 }
 
-func (s *sparing) section() section {
-	return section{tagSparing, s.Since != 0, func(c *codec) {
+func (s *sparing) section() codec.Section {
+	return codec.Optional(tagSparing, s.Since != 0, func(c *codec.Codec) {
 		s.Spared.code(c)
-		number(c, &s.retirements)
-		c.flag(&s.erased)
-	}}
+		codec.Number(c, &s.retirements)
+		c.Flag(&s.erased)
+	})
+
 }
 
-func (s *sparing) searchSection() section {
-	return section{tagCleared, s.bySearch, func(c *codec) {
-		c.flag(&s.bySearch)
+func (s *sparing) searchSection() codec.Section {
+	return codec.Optional(tagCleared, s.bySearch, func(c *codec.Codec) {
+		c.Flag(&s.bySearch)
 		s.cleared.code(c)
-	}}
+	})
+
 }
 
-func (s *sparing) datasetSection() section {
-	return section{tagByDataset, s.byDataset, func(c *codec) {
-		c.flag(&s.byDataset)
-		table(c, &s.ended, DatasetID.compare, func(c *codec, id *DatasetID, _ *struct{}) { id.code(c) })
-	}}
+func (s *sparing) datasetSection() codec.Section {
+	return codec.Optional(tagByDataset, s.byDataset, func(c *codec.Codec) {
+		c.Flag(&s.byDataset)
+		codec.Table(c, &s.ended, DatasetID.compare, func(c *codec.Codec, id *DatasetID, _ *struct{}) { id.code(c) })
+	})
+
 }
 
-func (e *Erasures) codeAllButCleared(c *codec) {
-	c.flag(&e.Begun)
-	signed(c, &e.EraseWithin)
-	signed(c, &e.Retention)
-	signed(c, &e.ExpiredBefore)
-	signed(c, &e.LastDrop)
-	c.flag(&e.Searched)
+func (e *Erasures) codeAllButCleared(c *codec.Codec) {
+	c.Flag(&e.Begun)
+	codec.Signed(c, &e.EraseWithin)
+	codec.Signed(c, &e.Retention)
+	codec.Signed(c, &e.ExpiredBefore)
+	codec.Signed(c, &e.LastDrop)
+	c.Flag(&e.Searched)
 }
 
-func (q *AskSpared) reply(c *codec) {
+func (q *AskSpared) reply(c *codec.Codec) {
 	q.Spared.code(c)
 	q.codeAllButCleared(c)
-	list(c, &q.Cleared, codeBlob)
-	list(c, &q.Unsearched, func(c *codec, d *Unsearched) {
+	codec.List(c, &q.Cleared, codeBlob)
+	codec.List(c, &q.Unsearched, func(c *codec.Codec, d *Unsearched) {
 		d.Dataset.code(c)
 		codePredicate(c, &d.Predicate)
 		codePredicateMeaning(c, &d.Predicate)
 	})
-	c.sections(section{tagByDataset, q.ByDataset, func(c *codec) {
-		c.flag(&q.ByDataset)
-		table(c, &q.Datasets, DatasetID.compare, func(c *codec, id *DatasetID, e *Erasures) {
+	c.Sections(codec.Optional(tagByDataset, q.ByDataset, func(c *codec.Codec) {
+		c.Flag(&q.ByDataset)
+		codec.Table(c, &q.Datasets, DatasetID.compare, func(c *codec.Codec, id *DatasetID, e *Erasures) {
 			id.code(c)
 			e.codeAllButCleared(c)
 		})
-	}})
+	}))
 }

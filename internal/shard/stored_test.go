@@ -58,7 +58,7 @@ func (h *storedHistory) add(s logtypes.Shard, want Outcome, r Record) Verdict {
 	return verdict
 }
 
-func kindName(r message) string { return reflect.TypeOf(r).Elem().Name() }
+func kindName(r any) string { return reflect.TypeOf(r).Elem().Name() }
 
 func (h *storedHistory) upload(n byte, from, to time.Duration) Upload {
 	return Upload{
@@ -173,7 +173,8 @@ func TestEveryKindOfRecordIsInAStoredHistory(t *testing.T) {
 			stored[words[0]] = true
 		}
 	}
-	for _, blank := range blanks {
+	for _, info := range kinds {
+		blank := info.blank
 		if blank == nil {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -73,11 +74,9 @@ type Announce struct {
 	Meaning Meaning
 }
 
-func (*Announce) kind() kind { return kindAnnounce }
-
-func (r *Announce) code(c *codec) {
+func (r *Announce) code(c *codec.Codec) {
 	r.Dataset.code(c)
-	c.text(&r.Where)
+	c.Text(&r.Where)
 	r.Meaning.code(c)
 }
 
@@ -136,21 +135,19 @@ type SearchedBlock struct {
 	Latest               logtypes.Position
 }
 
-func (*Searched) kind() kind { return kindSearched }
-
-func (r *Searched) code(c *codec) {
+func (r *Searched) code(c *codec.Codec) {
 	r.Dataset.code(c)
-	number(c, &r.Through)
+	codec.Number(c, &r.Through)
 	codeBlob(c, &r.Blob)
-	list(c, &r.Blocks, func(c *codec, b *SearchedBlock) {
-		number(c, &b.ID)
-		number(c, &b.From)
-		c.flag(&b.Changed)
-		number(c, &b.Rows)
-		number(c, &b.Offset)
-		number(c, &b.Length)
-		number(c, &b.Latest)
-		c.require(b.From < r.Through && (b.Rows == 0 || r.Blob != BlobID{}))
+	codec.List(c, &r.Blocks, func(c *codec.Codec, b *SearchedBlock) {
+		codec.Number(c, &b.ID)
+		codec.Number(c, &b.From)
+		c.Flag(&b.Changed)
+		codec.Number(c, &b.Rows)
+		codec.Number(c, &b.Offset)
+		codec.Number(c, &b.Length)
+		codec.Number(c, &b.Latest)
+		c.Require(b.From < r.Through && (b.Rows == 0 || r.Blob != BlobID{}))
 	})
 }
 
@@ -218,40 +215,40 @@ func (c *Catalog) releaseVectors(d *Dataset, former []*Block, also BlobID) {
 }
 
 // vectorSections has a dataset's state for searches.
-func (d *Dataset) vectorSections() []section {
+func (d *Dataset) vectorSections() []codec.Section {
 	anyVector := slices.ContainsFunc(d.Blocks, func(b *Block) bool { return b.Vector != nil })
 	anyAnnounced := slices.ContainsFunc(d.Deletes, func(p Predicate) bool { return p.Announced != 0 })
-	return []section{
-		{tagVectors, anyVector, func(c *codec) {
+	return []codec.Section{
+		codec.Optional(tagVectors, anyVector, func(c *codec.Codec) {
 			for _, b := range d.Blocks {
 				present := b.Vector != nil
-				c.flag(&present)
+				c.Flag(&present)
 				if present {
-					pointee(c, &b.Vector).code(c)
+					codec.Pointee(c, &b.Vector).code(c)
 				}
 			}
-		}},
-		{tagTickets, anyAnnounced, func(c *codec) {
+		}),
+		codec.Optional(tagTickets, anyAnnounced, func(c *codec.Codec) {
 			for i := range d.Deletes {
-				number(c, &d.Deletes[i].Announced)
+				codec.Number(c, &d.Deletes[i].Announced)
 			}
-		}},
-		{tagAnnouncement, d.Announcement != nil, func(c *codec) {
-			p := pointee(c, &d.Announcement)
+		}),
+		codec.Optional(tagAnnouncement, d.Announcement != nil, func(c *codec.Codec) {
+			p := codec.Pointee(c, &d.Announcement)
 			codePredicate(c, p)
 			p.Meaning.code(c)
-		}},
+		}),
 	}
 }
 
-func (v *Vector) code(c *codec) {
-	number(c, &v.Through)
-	number(c, &v.Rows)
+func (v *Vector) code(c *codec.Codec) {
+	codec.Number(c, &v.Through)
+	codec.Number(c, &v.Rows)
 	if v.Rows > 0 {
-		number(c, &v.Latest)
+		codec.Number(c, &v.Latest)
 		codeBlob(c, &v.Blob)
-		number(c, &v.Offset)
-		number(c, &v.Length)
+		codec.Number(c, &v.Offset)
+		codec.Number(c, &v.Length)
 	}
 }
 
@@ -263,9 +260,8 @@ type AskSearch struct {
 	Left uint64
 }
 
-func (*AskSearch) kind() kind       { return kindAskSearch }
-func (q *AskSearch) ask(c *codec)   { q.Dataset.code(c) }
-func (q *AskSearch) reply(c *codec) { number(c, &q.Left) }
+func (q *AskSearch) ask(c *codec.Codec)   { q.Dataset.code(c) }
+func (q *AskSearch) reply(c *codec.Codec) { codec.Number(c, &q.Left) }
 
 func (q *AskSearch) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -113,34 +114,34 @@ func void(o Outcome) Verdict { return Verdict{Outcome: o} }
 // DecodeVerdict reads the verdict that the log returned.
 func DecodeVerdict(b []byte) (Verdict, error) {
 	var v Verdict
-	c := decoder(b)
+	c := codec.Decoder(b)
 	v.code(&c)
-	if err := c.done(); err != nil {
+	if err := c.Done(); err != nil {
 		return Verdict{}, fmt.Errorf("verdict: %w", err)
 	}
 	return v, nil
 }
 
-func (v *Verdict) code(c *codec) {
-	number(c, &v.Outcome)
-	c.require(v.Outcome < outcomes)
-	number(c, &v.First)
-	list(c, &v.Conflicts, func(c *codec, k *Conflict) {
-		number(c, &k.Batch)
-		number(c, &k.Clash)
-		number(c, &k.Shard)
-		number(c, &k.Position)
+func (v *Verdict) code(c *codec.Codec) {
+	codec.Number(c, &v.Outcome)
+	c.Require(v.Outcome < outcomes)
+	codec.Number(c, &v.First)
+	codec.List(c, &v.Conflicts, func(c *codec.Codec, k *Conflict) {
+		codec.Number(c, &k.Batch)
+		codec.Number(c, &k.Clash)
+		codec.Number(c, &k.Shard)
+		codec.Number(c, &k.Position)
 	})
-	number(c, &v.FieldsSince)
-	number(c, &v.Span)
-	c.flag(&v.Raced)
+	codec.Number(c, &v.FieldsSince)
+	codec.Number(c, &v.Span)
+	c.Flag(&v.Raced)
 	hasDigest := v.Digest != Digest{}
-	c.flag(&hasDigest)
+	c.Flag(&hasDigest)
 	if hasDigest {
-		c.raw(v.Digest[:])
-		number(c, &v.Keys)
+		c.Raw(v.Digest[:])
+		codec.Number(c, &v.Keys)
 	}
-	if v.Meaning.Dialect != 0 || c.in.Len() > 0 { // spares nearly every verdict an allocation
-		c.sections(v.Meaning.section())
+	if v.Meaning.Dialect != 0 || c.More() { // spares nearly every verdict an allocation
+		c.Sections(v.Meaning.section())
 	}
 }

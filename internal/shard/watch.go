@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -28,15 +29,14 @@ type Watch struct {
 // OnlyWatched reports whether a target is owed nothing more, and stays only until its watch is released.
 func (t Target) OnlyWatched() bool { return t.Removed && t.Delivered >= t.Until && t.WatchUntil != 0 }
 
-func (*Watch) kind() kind               { return kindWatch }
 func (*Watch) apply(c *Catalog) Verdict { return c.noteChange() }
 
-func (r *Watch) code(c *codec) {
+func (r *Watch) code(c *codec.Codec) {
 	r.Rule.code(c)
 	codeAddress(c, &r.Address)
-	signed(c, &r.Until)
-	c.flag(&r.Release)
-	c.require(r.Until > 0)
+	codec.Signed(c, &r.Until)
+	c.Flag(&r.Release)
+	c.Require(r.Until > 0)
 }
 
 func (r *Watch) judge(m *Machine) Outcome {

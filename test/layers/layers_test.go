@@ -46,7 +46,7 @@ var innerLayers = map[string][][]string{
 	},
 	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
 	"base": {
-		{"apierr", "elastic"},
+		{"apierr", "codec", "elastic"},
 		{"beat", "crc32c", "duration", "grow", "intern", "login", "logtypes", "simtime", "value", "version", "wire", "words"},
 	},
 }

@@ -1,4 +1,4 @@
-package shard
+package codec
 
 import (
 	"sync"
@@ -11,7 +11,8 @@ import (
 // A delete's text is in every shard of its dataset, and a process may follow them all.
 // So long texts are shared. This changes no state, and the table keeps no text alive.
 
-const minSharedBytes = 256
+// MinSharedBytes is the length from which equal decoded texts share their memory.
+const MinSharedBytes = 256
 
 var sharedTexts struct {
 	sync.Mutex
@@ -23,7 +24,7 @@ var sharedTexts struct {
 
 // sharedText returns a string equal to s, which must be on the heap.
 func sharedText(s string) string {
-	if len(s) < minSharedBytes {
+	if len(s) < MinSharedBytes {
 		return s
 	}
 	slot := &sharedTexts.slots[xxh3.HashString(s)%uint64(len(sharedTexts.slots))]

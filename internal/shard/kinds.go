@@ -1,0 +1,130 @@
+package shard
+
+import (
+	"reflect"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// A kind is the second byte of a record or a question. Records have those below 128.
+type kind uint8
+
+// kinds lists every message. Records' numbers are stored, so one is never reused.
+var kinds = [256]kindInfo{
+	1:  record[Data](logtypes.Adds),
+	2:  record[Compaction](logtypes.Adds),
+	3:  record[Restamp](logtypes.Adds),
+	4:  record[Delete](logtypes.Removes),
+	5:  record[Expire](logtypes.Removes),
+	6:  record[Configure](logtypes.Removes), // with the next four and NoteCall, the steps of a change of retention
+	7:  record[Adopt](logtypes.Removes),
+	8:  record[Open](logtypes.Removes),
+	9:  record[Settle](logtypes.Removes),
+	10: record[Narrow](logtypes.Removes),
+	11: record[Drop](logtypes.Removes),
+	12: record[Enlist](logtypes.Removes),
+	13: record[Purge](logtypes.Removes),
+	14: record[Mark](logtypes.Reclaims),
+	15: record[Checkpoint](logtypes.Reclaims),
+	16: record[Pin](logtypes.Reclaims),
+	17: record[Evict](logtypes.Reclaims),
+	18: record[Release](logtypes.Reclaims),
+	19: record[Collected](logtypes.Reclaims),
+	20: record[Reexpire](logtypes.Removes),
+	21: record[Hasten](logtypes.Removes),
+	22: record[PutRule](logtypes.Adds),
+	23: record[Evaluation](logtypes.Adds),
+	24: record[Delivered](logtypes.Adds),
+	25: record[PutDashboard](logtypes.Adds),
+	26: record[PurgeTenant](logtypes.Removes),
+	27: record[Announce](logtypes.Adds),
+	28: record[Searched](logtypes.Adds),
+	29: record[EraseLabels](logtypes.Adds),
+	30: record[Suspend](logtypes.Reclaims),
+	31: record[Reconcile](logtypes.Reclaims),
+	32: record[Resume](logtypes.Reclaims),
+	33: record[Postpone](logtypes.Reclaims),
+	34: record[SaveSlice](logtypes.Adds),
+	35: record[Salvage](logtypes.Reclaims),
+	36: record[NoteCall](logtypes.Removes),
+	37: record[RequireList](logtypes.Reclaims), // a blob node must be replaceable on full disks too
+	38: record[Spare](logtypes.Reclaims),
+	39: record[Watch](logtypes.Adds),
+	40: record[Cleared](logtypes.Adds),
+	41: record[Forgo](logtypes.Adds),
+
+	128: question[AskMetadata](),
+	129: question[AskHandover](),
+	130: question[AskListed](),
+	131: question[AskStart](),
+	132: question[AskCatalog](),
+	133: question[AskOrphans](),
+	134: question[AskBacklog](),
+	135: question[AskFields](),
+	136: question[AskDelete](),
+	137: question[AskUnerased](),
+	138: question[AskDeleteLoad](),
+	139: question[AskRules](),
+	140: question[AskRule](),
+	141: question[AskDashboards](),
+	142: question[AskSearch](),
+	143: question[AskSnapshot](),
+	144: question[AskAudit](),
+	145: question[AskDeleteTimes](),
+	146: question[AskRoutes](),
+	147: question[AskStrayReceipts](),
+	148: question[AskSurvivor](),
+	149: question[AskCall](),
+	150: question[AskRecentKeys](),
+	151: question[AskSpared](),
+	152: question[AskRequiredList](),
+	170: question[AskSetbacks](),
+	192: question[AskHoldings](),
+	193: question[AskReceipt](),
+	194: question[AskLacking](),
+	195: question[AskProgress](),
+	196: question[AskFieldBytes](),
+	197: question[AskRoom](),
+	220: question[AskKeyless](),
+	221: question[AskReach](),
+}
+
+type kindInfo struct {
+	// blank makes an empty message. It is nil for a kind that this build lacks.
+	blank   func() any
+	purpose logtypes.Purpose
+}
+
+func record[T any](purpose logtypes.Purpose) kindInfo {
+	return kindInfo{func() any { return new(T) }, purpose}
+}
+
+func question[T any]() kindInfo { return kindInfo{blank: func() any { return new(T) }} }
+
+var kindByType = func() map[reflect.Type]kind {
+	byType := map[reflect.Type]kind{}
+	for k, info := range kinds {
+		if info.blank != nil {
+			byType[reflect.TypeOf(info.blank())] = kind(k)
+		}
+	}
+	return byType
+}()
+
+func kindOf(message any) kind {
+	k, ok := kindByType[reflect.TypeOf(message)]
+	if !ok {
+		panic("shard: " + reflect.TypeOf(message).String() + " is not in the table of kinds")
+	}
+	return k
+}
+
+func kindFor[T any]() kind { return kindOf((*T)(nil)) }
+
+// Purpose tells the log which records to go on taking as its disks fill.
+func (*Machine) Purpose(record []byte) logtypes.Purpose {
+	if len(record) < 2 {
+		return logtypes.Adds
+	}
+	return kinds[record[1]].purpose
+}

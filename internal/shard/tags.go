@@ -1,0 +1,57 @@
+package shard
+
+import "github.com/lanternwatch/shardlog/internal/base/codec"
+
+// The tags of all sections: see docs/formats/shard.md. They are stored, so a number is never reused.
+const (
+	tagDatasets           codec.Tag = 1
+	tagEraseWithin        codec.Tag = 2
+	tagKeepFields         codec.Tag = 3
+	tagForgetFields       codec.Tag = 4
+	tagFields             codec.Tag = 5
+	tagMeaning            codec.Tag = 6
+	tagRetired            codec.Tag = 7
+	tagMemories           codec.Tag = 8
+	tagHastened           codec.Tag = 9
+	tagTextDropped        codec.Tag = 10
+	tagTenants            codec.Tag = 11
+	tagVectors            codec.Tag = 12
+	tagTickets            codec.Tag = 13
+	tagAnnouncement       codec.Tag = 14
+	tagCaller             codec.Tag = 15
+	tagAudits             codec.Tag = 16
+	tagKeepUndelivered    codec.Tag = 17
+	tagReconciliation     codec.Tag = 18
+	tagSlices             codec.Tag = 19
+	tagCursor             codec.Tag = 20
+	tagSalvage            codec.Tag = 21
+	tagHomeLosses         codec.Tag = 22
+	tagCall               codec.Tag = 23
+	tagDates              codec.Tag = 24
+	tagDrop               codec.Tag = 25
+	tagReached            codec.Tag = 26
+	tagKeyless            codec.Tag = 27
+	tagListVersion        codec.Tag = 28
+	tagSparing            codec.Tag = 29
+	tagSeen               codec.Tag = 30
+	tagLastDrop           codec.Tag = 31
+	tagWholeHash          codec.Tag = 32
+	tagTwins              codec.Tag = 33
+	tagDropKey            codec.Tag = 34
+	tagDoubts             codec.Tag = 35
+	tagMend               codec.Tag = 36
+	tagByKey              codec.Tag = 37
+	tagUnlessAfter        codec.Tag = 39
+	tagRetentionHeld      codec.Tag = 44
+	tagUnlessUnreconciled codec.Tag = 45
+	tagSetbacks           codec.Tag = 46
+	tagDoubtedBatches     codec.Tag = 47
+	tagCleared            codec.Tag = 48
+	tagRemembered         codec.Tag = 49
+	tagSettingsVersion    codec.Tag = 50
+	tagSets               codec.Tag = 60
+	tagConfirms           codec.Tag = 61
+	tagByDataset          codec.Tag = 70
+	tagRenewsSpan         codec.Tag = 71
+	tagBarsBatches        codec.Tag = 72
+)
