@@ -3,7 +3,6 @@ package stored
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -14,23 +13,18 @@ import (
 
 func TestAStoredBackupRestores(t *testing.T) {
 	t.Parallel()
-	shardlog := func(args ...string) {
-		if out, err := exec.Command(harness.Binary(t), args...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", args, err, out)
-		}
-	}
 	stored := fixture.Dir(t, "backup-v1", func(dir string) {
 		c := harness.Start(t, "--shards=2", "--replicas=1", "--log=1", "--blob=1", "--query=1", keyWindow)
 		token := c.Tenant("acme")
 		must(c.Client(token).Send(t.Context(), "requests", batch(0)))
 		must(c.Client(token).Delete(t.Context(), "requests", "uid = 3", ""))
-		shardlog("backup", "--cluster", c.Dir, "--to", dir)
+		shardlog(t, "backup", "--cluster", c.Dir, "--to", dir)
 		if err := os.WriteFile(filepath.Join(dir, "token"), []byte(token), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	})
 	dir := t.TempDir()
-	shardlog("restore", "--from", stored, "--dir", dir)
+	shardlog(t, "restore", "--from", stored, "--dir", dir)
 	api := harness.StartIn(t, dir).Client(string(must(os.ReadFile(filepath.Join(stored, "token")))))
 	receipt := must(api.Send(t.Context(), "requests", batch(0)))
 	answer := must(api.Query(t.Context(), client.Query{SQL: "SELECT count(*), sum(n) FROM requests"}))
