@@ -243,7 +243,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putRule
-      parameters: [{$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}]
       summary: Run a rule's query once, and create or replace the rule (manage)
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
       responses: *rule
@@ -283,7 +283,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putDashboard
-      parameters: [{$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}]
       summary: Keep any JSON object as a dashboard (manage)
       requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
       responses: *done
@@ -476,6 +476,11 @@ components:
     dataset: {name: dataset, in: path, required: true, schema: {$ref: "#/components/schemas/DatasetName"}}
     tenant: {name: tenant, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     rule: {name: rule, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}
+    ifRevision:
+      name: Shardlog-If-Revision
+      in: header
+      description: The header Shardlog-Revision of an earlier GET, or "none" to create. The call is 409 if it would replace any other.
+      schema: {type: string}
     node: {name: node, in: path, required: true, schema: {type: string}}
     key: {name: Idempotency-Key, in: header, description: Makes a resend safe. An empty one is refused., schema: {type: string, minLength: 1, maxLength: 128}}
     encoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, identity]}}

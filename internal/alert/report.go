@@ -35,6 +35,9 @@ const (
 // Report is a rule and how it stands.
 type Report struct {
 	Definition
+	// Revision is set by [Store.Rule]. It is never later than the definition.
+	Revision Revision `json:"-"`
+
 	State string `json:"state"`
 	Error string `json:"error,omitempty"`
 	// EvaluatedAt and Positions are those of the last whole answer that is known.
@@ -95,7 +98,8 @@ type Backlog struct {
 // Rule reports on one rule.
 func (s *Store) Rule(ctx context.Context, tenant control.Tenant, name string) (Report, error) {
 	id := shard.RuleID{Tenant: tenant.ID, Name: name}
-	if err := s.readRule(ctx, &shard.AskRule{ID: id}); err != nil {
+	q := shard.AskRule{ID: id}
+	if err := s.readRule(ctx, &q); err != nil {
 		return Report{}, err
 	}
 	reports, err := s.reports(ctx, id)
@@ -106,6 +110,7 @@ func (s *Store) Rule(ctx context.Context, tenant control.Tenant, name string) (R
 	if i < 0 {
 		return Report{}, noRule(name)
 	}
+	reports[i].Revision = ruleRevision(q.Rule)
 	return reports[i], nil
 }
 

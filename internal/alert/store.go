@@ -130,7 +130,7 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 	if err == nil && (confirms != 0 || record == nil && call.Earliest != 0) {
 		record, err = next(ctx)
 	}
-	if apierr.Is(err, apierr.QuotaExceeded) || errors.Is(err, shard.ErrNoRoom) {
+	if apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.Conflict) || errors.Is(err, shard.ErrNoRoom) {
 		return s.unlessMade(ctx, tenant.ID, call, err)
 	}
 	if err != nil {
@@ -206,6 +206,9 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 		q := shard.AskRule{ID: id}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Rule != nil && q.Rule.Definition == stored {
+			return nil, err
+		}
+		if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
 			return nil, err
 		}
 		record := &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load(), Call: call}
@@ -347,6 +350,9 @@ func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, d
 		q := shard.AskDashboards{Tenant: tenant.ID, Name: name}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Document == document {
+			return nil, err
+		}
+		if err := checkRevision(ctx, "dashboard", DashboardRevision(q.Document)); err != nil {
 			return nil, err
 		}
 		if q.Document == "" {

@@ -19,7 +19,7 @@ func (s *server) routeAlertWrites() {
 		if err := readJSON(r, &definition); err != nil {
 			return nil, err
 		}
-		return s.Alerts.PutRule(r.Context(), t, r.PathValue("rule"), definition)
+		return s.Alerts.PutRule(ifRevision(r), t, r.PathValue("rule"), definition)
 	})
 	s.handleTenant("DELETE /v1/alerts/{rule}", control.ScopeManage, func(r *http.Request, t control.Tenant) (any, error) {
 		return done{}, s.Alerts.DeleteRule(r.Context(), t, r.PathValue("rule"))
@@ -35,7 +35,7 @@ func (s *server) putDashboard(r *http.Request, t control.Tenant) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return done{}, s.Alerts.PutDashboard(r.Context(), t, r.PathValue("name"), document)
+	return done{}, s.Alerts.PutDashboard(ifRevision(r), t, r.PathValue("name"), document)
 }
 
 func (s *server) routeAlertReads() {
@@ -45,7 +45,8 @@ func (s *server) routeAlertReads() {
 		return map[string]any{"rules": rules}, err
 	}))
 	s.handleTenant("GET /v1/alerts/{rule}", control.ScopeQuery, limiter.limit(1, func(r *http.Request, t control.Tenant) (any, error) {
-		return s.Alerts.Rule(r.Context(), t, r.PathValue("rule"))
+		report, err := s.Alerts.Rule(r.Context(), t, r.PathValue("rule"))
+		return revised{report, report.Revision}, err
 	}))
 	s.handleTenant("GET /v1/alerts/{rule}/history", control.ScopeQuery, limiter.limit(1, func(r *http.Request, t control.Tenant) (any, error) {
 		changes, err := s.Alerts.History(r.Context(), t, r.PathValue("rule"))
@@ -56,7 +57,8 @@ func (s *server) routeAlertReads() {
 		return map[string]any{"dashboards": dashboards}, err
 	})
 	s.handleTenant("GET /v1/dashboards/{name}", control.ScopeQuery, func(r *http.Request, t control.Tenant) (any, error) {
-		return s.Alerts.Dashboard(r.Context(), t, r.PathValue("name"))
+		document, err := s.Alerts.Dashboard(r.Context(), t, r.PathValue("name"))
+		return revised{document, alert.DashboardRevision(string(document))}, err
 	})
 }
 
