@@ -147,6 +147,9 @@ type Error struct {
 	MissingShards []int  `json:"missing_shards"`
 	// Unsaved goes with "key_expired". It says that the batch is not saved, and never will be under that key.
 	Unsaved bool `json:"unsaved"`
+	// First and Next go with "offset_mismatch": see OffsetMismatch.
+	First uint64 `json:"first"`
+	Next  uint64 `json:"next"`
 
 	retryAfter time.Duration
 }

@@ -82,10 +82,13 @@ func (c *Client) sendNew(ctx context.Context, dataset string, b *Batch) (Receipt
 }
 
 func (c *Client) send(ctx context.Context, dataset string, b Batch) (Receipt, error) {
-	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/events", body: b.Body, header: http.Header{
-		"Content-Type":    {cmp.Or(b.ContentType, NDJSON)},
-		"Idempotency-Key": {b.Key},
-	}}
+	return c.post(ctx, dataset, b, http.Header{"Idempotency-Key": {b.Key}})
+}
+
+// post sends b's events with the header that identifies them.
+func (c *Client) post(ctx context.Context, dataset string, b Batch, header http.Header) (Receipt, error) {
+	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/events", body: b.Body, header: header}
+	k.header.Set("Content-Type", cmp.Or(b.ContentType, NDJSON))
 	if b.Compressed {
 		k.header.Set("Content-Encoding", "zstd")
 	} else if len(b.Body) > compressAboveBytes {

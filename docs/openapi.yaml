@@ -14,7 +14,14 @@ paths:
     post:
       operationId: send
       summary: Save a batch, whole or not at all (ingest)
-      parameters: [{$ref: "#/components/parameters/dataset"}, {$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/encoding"}]
+      parameters:
+        - {$ref: "#/components/parameters/dataset"}
+        - {$ref: "#/components/parameters/key"}
+        - {$ref: "#/components/parameters/encoding"}
+        - {name: Shardlog-Source, in: header, description: The source that the batch is from, schema: {type: string, minLength: 1, maxLength: 512}}
+        - {name: Shardlog-Offsets, in: header, description: "FROM-TO, where TO is the first offset after the batch", schema: {type: string, pattern: "^[0-9]+-[0-9]+$"}}
+        - {name: Shardlog-Source-Metadata, in: header, description: Kept with the offset, schema: {type: string, maxLength: 256}}
+        - {name: Shardlog-Source-Follows, in: header, description: "The source must exist with this metadata, or with any for *", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -23,6 +30,28 @@ paths:
           application/json: {schema: {oneOf: [{type: object}, {type: array, items: {type: object}}]}}
       responses:
         "200": {description: Fsynced on a majority, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/sources/{source}:
+    parameters: [{$ref: "#/components/parameters/dataset"}, {name: source, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getSource
+      summary: Read which offsets of a source are saved (ingest or query)
+      responses:
+        "200":
+          description: Those from first up to but not including next
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [first, next]
+                properties: {first: {$ref: "#/components/schemas/Count"}, next: {$ref: "#/components/schemas/Count"}, metadata: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: forgetSource
+      summary: Forget a source's offsets, and keep its events (manage)
+      parameters: [{$ref: "#/components/parameters/key"}]
+      responses:
+        "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/deletes:
     get:
@@ -509,9 +538,11 @@ components:
             code:
               type: string
               enum: [bad_request, bad_event, bad_query, unauthorized, forbidden, not_found, request_timeout, conflict, too_large, unsupported_media_type,
-                key_reused, key_expired, quota_exceeded, cancelled, query_too_large, numeric_overflow, over_limit, unavailable, shards_unavailable, timeout, internal]
+                key_reused, key_expired, offset_mismatch, quota_exceeded, cancelled, query_too_large, numeric_overflow, over_limit, unavailable, shards_unavailable, timeout, internal]
             message: {type: string}
             missing_shards: {$ref: "#/components/schemas/Shards"}
+            first: {$ref: "#/components/schemas/Count"}
+            next: {$ref: "#/components/schemas/Count"}
     RecoveryPlan:
       type: object
       required: [disks, waiting, short_of_replicas]
@@ -689,6 +720,7 @@ components:
         stored_bytes: {$ref: "#/components/schemas/Count"}
         partitions_used: {$ref: "#/components/schemas/Count"}
         remembered_keys: {$ref: "#/components/schemas/Count"}
+        sources: {$ref: "#/components/schemas/Count"}
         dashboard_bytes: {$ref: "#/components/schemas/Count"}
         definition_changes_per_minute: {$ref: "#/components/schemas/Count"}
     Tenant:

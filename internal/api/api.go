@@ -128,6 +128,7 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 		return refuseMisdirected(cfg.Name, refuseUncleanPaths(s.mux))
 	}
 	s.routeLokiProbe()
+	s.routeSourceReads()
 	return refuseMisdirected(cfg.Name, refuseUncleanPaths(elastic.RouteProbes(s.mux)))
 }
 
@@ -147,12 +148,13 @@ func (s *server) handle(route string, call func(*http.Request) (any, error)) {
 }
 
 // handleWith sends a call's reply as JSON, unless that is an http.Handler and so sends itself.
-func (s *server) handleWith(route string, call func(*http.Request) (any, error), fail func(http.ResponseWriter, *http.Request, error)) {
+func (s *server) handleWith(pattern string, call func(*http.Request) (any, error), fail func(http.ResponseWriter, *http.Request, error)) {
+	route := strings.Replace(pattern, "...}", "}", 1)
 	durations, succeeded := s.durations.WithLabelValues(route), s.requests.WithLabelValues(route, "ok")
 	for _, code := range apierr.Codes {
 		s.requests.WithLabelValues(route, string(code))
 	}
-	s.mux.HandleFunc(route, func(w http.ResponseWriter, r *http.Request) {
+	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		if reply, err := s.survive(route, call, r); err != nil {
 			s.requests.WithLabelValues(route, string(apierr.From(err).Code)).Inc()
@@ -186,8 +188,13 @@ func (s *server) handleTenant(route string, scope control.Scope, call func(*http
 
 // handleGrant is handleTenant for a call that needs to know which token was used.
 func (s *server) handleGrant(route string, scope control.Scope, call func(*http.Request, control.Grant) (any, error)) {
+	s.handleGrantOfAny(route, []control.Scope{scope}, call)
+}
+
+// handleGrantOfAny is handleGrant for a call that each of several scopes allows.
+func (s *server) handleGrantOfAny(route string, scopes []control.Scope, call func(*http.Request, control.Grant) (any, error)) {
 	s.handle(route, func(r *http.Request) (any, error) {
-		grant, err := s.authorize(r, scope)
+		grant, err := s.authorize(r, scopes...)
 		if route == queryRoute && unverified(r.Context(), err) {
 			s.Reads.CountUnverified()
 		}
@@ -208,7 +215,7 @@ func (s *server) handleGrant(route string, scope control.Scope, call func(*http.
 	})
 }
 
-func (s *server) authorize(r *http.Request, scope control.Scope) (control.Grant, error) {
+func (s *server) authorize(r *http.Request, anyOf ...control.Scope) (control.Grant, error) {
 	token, err := bearer(r)
 	if err != nil {
 		return control.Grant{}, err
@@ -220,8 +227,8 @@ func (s *server) authorize(r *http.Request, scope control.Scope) (control.Grant,
 	if err == nil {
 		noteValidToken(r)
 	}
-	if err == nil && !slices.Contains(grant.Scopes, scope) {
-		err = apierr.New(apierr.Forbidden, "the token lacks the %s scope", scope)
+	if err == nil && !slices.ContainsFunc(anyOf, func(scope control.Scope) bool { return slices.Contains(grant.Scopes, scope) }) {
+		err = apierr.New(apierr.Forbidden, "the token lacks the %s scope", anyOf[0])
 	}
 	if err == nil {
 		err = countRequest(r, grant.Tenant.ID)

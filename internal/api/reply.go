@@ -36,6 +36,7 @@ var statusOf = map[apierr.Code]int{
 	apierr.QueryTooLarge:        http.StatusUnprocessableEntity,
 	apierr.NumericOverflow:      http.StatusUnprocessableEntity,
 	apierr.QuotaExceeded:        http.StatusUnprocessableEntity,
+	apierr.OffsetMismatch:       http.StatusConflict,
 	apierr.Cancelled:            http.StatusConflict,
 	apierr.OverLimit:            http.StatusTooManyRequests,
 	apierr.Unavailable:          http.StatusServiceUnavailable,
@@ -49,6 +50,7 @@ type errorReply struct {
 		Message       string           `json:"message"`
 		MissingShards []logtypes.Shard `json:"missing_shards,omitempty"`
 		Unsaved       bool             `json:"unsaved,omitempty"`
+		*apierr.Offsets
 	} `json:"error"`
 }
 
@@ -90,6 +92,7 @@ func writeFault(w http.ResponseWriter, f *apierr.Error) {
 	var reply errorReply
 	reply.Error.Code, reply.Error.Message, reply.Error.MissingShards = f.Code, f.Message, f.MissingShards
 	reply.Error.Unsaved = f.Unsaved
+	reply.Error.Offsets = f.Offsets
 	writeJSON(w, status, reply)
 }
 

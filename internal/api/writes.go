@@ -23,6 +23,7 @@ type Writes interface {
 	CheckDelete(context.Context, ingest.Tenant, ingest.Deletion) (shard.Meaning, error)
 	Configure(ctx context.Context, t ingest.Tenant, dataset string, change writer.Change) (shard.Metadata, error)
 	Drop(ctx context.Context, t ingest.Tenant, dataset string) error
+	ForgetSource(ctx context.Context, t ingest.Tenant, dataset, source string) error
 }
 
 // The calls that can remove events.
@@ -44,6 +45,7 @@ func shedUnread(err error) error {
 
 func (s *server) routeWrites() {
 	s.handleTenant("POST /v1/datasets/{dataset}/events", control.ScopeIngest, s.ingest)
+	s.handleTenant("DELETE "+sourcePath, control.ScopeManage, s.forgetSource)
 	s.handleGrant(deleteRoute, control.ScopeManage, s.delete)
 	s.handleGrant(configureRoute, control.ScopeManage, s.configure)
 	s.handleGrant(dropRoute, control.ScopeManage, func(r *http.Request, grant control.Grant) (any, error) {
@@ -86,6 +88,10 @@ func (s *server) ingest(r *http.Request, t control.Tenant) (any, error) {
 	}
 	req := ingest.Request{
 		Dataset: r.PathValue("dataset"), Key: key, Format: format, Encoding: encoding, Body: r.Body, Length: r.ContentLength,
+	}
+	req.Source, req.Offsets, err = sourceOf(r.Header)
+	if err != nil {
+		return nil, err
 	}
 	if body, ok := r.Body.(*pacedBody); ok {
 		req.Interrupt = body.interrupt

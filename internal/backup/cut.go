@@ -21,6 +21,7 @@ import (
 //   - if it was not yet committed in the round of reading after the one that found the call.
 //
 // Every other record of the dataset is taken in. That brings the records below it, and so perhaps more calls.
+// A shard that has taken a source over also brings the source's last batch in the shard that saved it, or its offsets would have a gap.
 // The cut only ever moves forward from the snapshots, and no clock has a say in it.
 
 const (
@@ -48,6 +49,8 @@ type step struct {
 	before, after heard
 	// isCall is set for a call's own record, in the home.
 	isCall bool
+	// needs has, by shard, the last position that the sources which this step takes over count on.
+	needs map[logtypes.Shard]logtypes.Position
 }
 
 // tail follows one shard from its snapshot.
@@ -85,6 +88,7 @@ func (r *run) cut(ctx context.Context) error {
 // extend takes in the steps that may have preceded those in the cut, and reports whether there were any.
 func extend(tails []*tail) (moved bool) {
 	known, lastCall := map[shard.DatasetID]heard{}, map[shard.DatasetID]step{}
+	needed := map[logtypes.Shard]logtypes.Position{}
 	for _, t := range tails {
 		for _, s := range t.steps[:t.held] {
 			k := known[s.dataset]
@@ -92,15 +96,19 @@ func extend(tails []*tail) (moved bool) {
 			if s.isCall {
 				lastCall[s.dataset] = s
 			}
+			for at, position := range s.needs {
+				needed[at] = max(needed[at], position)
+			}
 		}
 	}
-	for _, t := range tails {
+	for at, t := range tails {
 		for i := t.held; i < len(t.steps); i++ {
 			s := t.steps[i]
 			call, called := lastCall[s.dataset]
 			mayPrecede := called && s.round <= call.round+1 && s.after.within(call.before)
 			heardOfElsewhere := s.isCall && !known[s.dataset].within(s.before)
-			if mayPrecede || heardOfElsewhere {
+			through, isNeeded := needed[logtypes.Shard(at)]
+			if mayPrecede || heardOfElsewhere || isNeeded && s.position <= through {
 				t.held, moved = i+1, true
 			}
 		}
@@ -136,17 +144,36 @@ func (r *run) readTail(ctx context.Context, s logtypes.Shard, round int) error {
 			after.delete = max(after.delete, cmp.Or(d.Origin, e.Position))
 			t.deletes[id] = after.delete
 		}
-		t.steps = append(t.steps, step{id, e.Position, round, before, after, isHome && changes})
+		t.steps = append(t.steps, step{id, e.Position, round, before, after, isHome && changes, needsOf(record)})
 		return nil
 	})
 	t.through = max(t.through, committed)
 	return err
 }
 
+func needsOf(record shard.Record) map[logtypes.Shard]logtypes.Position {
+	take, ok := record.(*shard.TakeSources)
+	if !ok {
+		return nil
+	}
+	needs := map[logtypes.Shard]logtypes.Position{}
+	for _, source := range take.Sources {
+		last := source.Last()
+		needs[last.Shard] = max(needs[last.Shard], last.Position)
+	}
+	return needs
+}
+
 // datasetOf reports whether a record is a step, and whether it would be a call in the home.
 func datasetOf(record shard.Record) (id shard.DatasetID, isStep, changes bool) {
 	switch r := record.(type) {
 	case *shard.Data:
+		return r.Dataset, true, false
+	case *shard.Advance:
+		return r.Dataset, true, false
+	case *shard.TakeSources:
+		return r.Dataset, true, false
+	case *shard.ForgetSource:
 		return r.Dataset, true, false
 	case *shard.Adopt:
 		return r.Dataset, true, false

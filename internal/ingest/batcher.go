@@ -38,6 +38,8 @@ var errPartitionBusy = apierr.New(apierr.OverLimit, "this partition has too many
 type batcher struct {
 	maxWait time.Duration
 	save    func(logtypes.Shard, *group) (writer.Saved, error)
+	// entered is told of each batch that gets into a group, under mu.
+	entered func(*batch)
 
 	mu      sync.Mutex
 	streams map[shard.DatasetID]*stream
@@ -73,13 +75,15 @@ type group struct {
 	commit  *groupCommit // if it left with one
 	// closed is closed when no more may join, and done once there is an outcome.
 	closed, done chan struct{}
+	// stepAside makes room for other groups of the partition, before this one waits for any of them.
+	stepAside func()
 
 	saved writer.Saved
 	err   error
 }
 
 func newBatcher(maxWait time.Duration, save func(logtypes.Shard, *group) (writer.Saved, error)) *batcher {
-	return &batcher{maxWait: maxWait, save: save, streams: map[shard.DatasetID]*stream{}}
+	return &batcher{maxWait: maxWait, save: save, entered: func(*batch) {}, streams: map[shard.DatasetID]*stream{}}
 }
 
 // join returns a group that has its outcome, and the batch's place in it. It
@@ -92,6 +96,7 @@ func (j *batcher) join(to logtypes.Shard, b *batch, alone bool) (*group, int) {
 		return &group{err: errPartitionBusy}, 0
 	}
 	g, place := j.enter(s, p, b, alone, time.Now())
+	j.entered(b)
 	j.mu.Unlock()
 	if place == 0 {
 		j.lead(to, s, p, g)
@@ -137,9 +142,15 @@ func (j *batcher) enter(s *stream, p *partition, b *batch, alone bool, now time.
 	return g, len(g.batches) - 1
 }
 
-// admits keeps out a second try under one key, which a record cannot hold.
+// admits keeps out a second try under one key, which a record cannot hold. A source's batches share a key,
+// and may share a group if they are consecutive. If one between them were elsewhere, each group would wait for the other.
 func (g *group) admits(b *batch) bool {
-	return !slices.ContainsFunc(g.batches, func(other *batch) bool { return other.Key == b.Key })
+	for _, other := range slices.Backward(g.batches) {
+		if other.Key == b.Key {
+			return b.order.after != nil && b.order.after == other.order.turn
+		}
+	}
+	return true
 }
 
 func (p *partition) canSend() bool {
@@ -168,21 +179,36 @@ func (j *batcher) lead(to logtypes.Shard, s *stream, p *partition, g *group) {
 	}
 	// Even a panic must release the others, and not as "nothing was saved".
 	g.err = errors.New("saving the block failed")
+	isSaving, hasSlot := true, false
+	leave := func() {
+		if hasSlot {
+			<-p.slots
+		}
+		if isSaving {
+			p.saving, p.savingBatches = p.saving-1, p.savingBatches-len(g.batches)
+		}
+		isSaving, hasSlot = false, false
+		if p.canSend() {
+			p.close(p.open)
+		}
+	}
+	g.stepAside = func() {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		leave()
+	}
 	defer func() {
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		s.unanswered -= len(g.batches)
-		p.saving, p.savingBatches = p.saving-1, p.savingBatches-len(g.batches)
-		if p.canSend() {
-			p.close(p.open)
-		}
+		leave()
 		s.reviewCommit()
 		close(g.done)
 	}()
 	timer.Reset(g.batches[0].queueTimeout)
 	select {
 	case p.slots <- struct{}{}:
-		defer func() { <-p.slots }()
+		hasSlot = true
 		g.saved, g.err = j.save(to, g)
 	case <-timer.C:
 		g.err = errPartitionBusy

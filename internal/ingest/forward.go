@@ -54,10 +54,10 @@ func (n *Node) SetOverrides(o place.Overrides) {
 }
 
 // gatherer returns the address of the node that should save b, if that is another.
-// A batch without a key stays, since its sender could not make up for a second
+// A batch without a key or a source stays, since its sender could not make up for a second
 // node's failure by sending it again.
 func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
-	if n.cfg.Peers == nil || n.cfg.Linger < 0 || b.forwarded || !b.Keyed || b.own != nil || len(b.sent.data) > maxForwardBytes {
+	if n.cfg.Peers == nil || n.cfg.Linger < 0 || b.forwarded || !b.Keyed && b.Source == nil || b.own != nil || len(b.sent.data) > maxForwardBytes {
 		return "", false
 	}
 	for _, m := range n.gatherers.Load().Rank(to) {
@@ -71,10 +71,13 @@ func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
 	return "", false
 }
 
-// peersFor returns the pool to forward b through. If its gatherer falls silent, a batch whose key tells its age is saved
+// countsOnceForGood reports whether a second try of b is void however late it comes.
+func (b *batch) countsOnceForGood() bool { return b.KeyTime != 0 || b.Source != nil }
+
+// peersFor returns the pool to forward b through. If its gatherer falls silent, a batch that counts once for good is saved
 // here instead. Any other can only get 503, so it waits longer for a gatherer that may just be short of processors.
 func (n *Node) peersFor(b *batch) *rpc.Pool {
-	if b.KeyTime != 0 {
+	if b.countsOnceForGood() {
 		return n.cfg.Peers
 	}
 	return cmp.Or(n.cfg.PatientPeers, n.cfg.Peers)
@@ -128,9 +131,8 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	if ctx.Err() == nil || time.Since(began) > n.cfg.Linger+slowForward { // a sender that hangs up at once proves nothing
 		n.shun(addr)
 	}
-	// The gatherer may yet wake and save it, after any length of time. Only a key
-	// that tells its age is sure to count once all the same.
-	if b.KeyTime != 0 {
+	// The gatherer may yet wake and save it, after any length of time.
+	if b.countsOnceForGood() {
 		// A duplicate may be of the gatherer's copy, and then no earlier try saved it.
 		if receipt, err := n.save(ctx, b); err == nil && !receipt.Duplicate {
 			return receipt, nil
@@ -145,7 +147,11 @@ func (b *batch) appendHead(dst []byte) []byte {
 	dst = wire.AppendUvarint(dst, b.selection)
 	dst = wire.AppendVarint(wire.AppendVarint(dst, b.KeyTime), b.arrival)
 	dst = wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(dst, b.Date.Earliest), b.Date.Latest), b.Date.Life)
-	return append(dst, byte(b.format), byte(b.encoding))
+	dst = wire.AppendBool(append(dst, byte(b.format), byte(b.encoding)), b.Source != nil)
+	if b.Source != nil {
+		dst = wire.AppendBytes(wire.AppendVarint(dst, b.order.opened), b.Source.Append(nil))
+	}
+	return dst
 }
 
 func readHead(r *wire.Reader) *batch {
@@ -158,6 +164,14 @@ func readHead(r *wire.Reader) *batch {
 	b.Keyed, b.KeyTime, b.arrival = true, logtypes.Time(r.Varint()), r.Varint()
 	b.Date = logtypes.Date{Earliest: logtypes.Time(r.Varint()), Latest: logtypes.Time(r.Varint()), Life: time.Duration(r.Varint())}
 	b.format, b.encoding = event.Format(r.Byte()), Encoding(r.Byte())
+	if hasSource := r.Bool(); hasSource {
+		var err error
+		b.Keyed, b.order.opened = false, logtypes.Time(r.Varint())
+		b.Source, err = shard.DecodeOffsets(r.Bytes())
+		if err != nil {
+			r.Fail()
+		}
+	}
 	return b
 }
 
@@ -171,7 +185,7 @@ func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error)
 	receipt, err := n.gather(ctx, b, sent)
 	if err != nil {
 		switch f := apierr.From(err); f.Code {
-		case apierr.OverLimit, apierr.BadEvent, apierr.BadRequest, apierr.TooLarge, apierr.KeyReused, apierr.KeyExpired, apierr.QuotaExceeded:
+		case apierr.OverLimit, apierr.BadEvent, apierr.BadRequest, apierr.TooLarge, apierr.KeyReused, apierr.KeyExpired, apierr.QuotaExceeded, apierr.OffsetMismatch:
 			return rpc.Reply{}, rpc.Errorf(codeDeclined, "%v", f)
 		}
 		return rpc.Reply{}, err

@@ -67,6 +67,8 @@ type batch struct {
 	homeOnly  bool
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
+	// order is for a batch of a source.
+	order order
 }
 
 // abandoned does not believe a sender that left at once: it may only have closed its half of the connection.
@@ -113,19 +115,27 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	defer b.sent.free()
 	// The whole body comes before a processor, so that a slow sender holds
 	// nothing but the bytes that it has sent.
+	opened := time.Now()
 	if err := receive(&b.sent, r); err != nil {
 		return Receipt{}, err
 	}
+	receiving := clock.Age(opened)
 	b.Date, err = n.datasets.Date(ctx)
 	if err != nil {
 		return Receipt{}, err
 	}
 	b.arrival = int64(cmp.Or(b.Date.Latest, logtypes.TimeOf(n.cfg.Now())))
 	b.textBytes = estimateText(b.sent.data, b.encoding)
-	b.Keyed = r.Key != ""
-	if b.Keyed {
-		b.Key, b.KeyTime = shard.KeyOf(r.Key), clock.KeyTime(r.Key)
-	} else {
+	switch {
+	case r.Offsets != nil:
+		b.Key, b.Source = shard.SourceKey(r.Source), new(*r.Offsets)
+		b.order.opened = max(b.Date.Earliest.Add(-receiving), 0)
+		if r.Offsets.From == r.Offsets.To && !b.hasNoEvents() {
+			return Receipt{}, apierr.New(apierr.BadRequest, "a batch with events must cover an offset: TO is the first offset after it")
+		}
+	case r.Key != "":
+		b.Keyed, b.Key, b.KeyTime = true, shard.KeyOf(r.Key), clock.KeyTime(r.Key)
+	default:
 		rand.Read(b.Key[:])
 	}
 	leave, err := n.congestion.enter(ctx, t.ID, n.cfg.SaveTimeout)
@@ -140,9 +150,10 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 }
 
 // admit saves a batch that has just arrived whole.
-func (n *Node) admit(ctx context.Context, b *batch) (Receipt, error) {
+func (n *Node) admit(ctx context.Context, b *batch) (receipt Receipt, err error) {
 	b.queueTimeout, b.received, b.hungUp = n.overload.queueTimeout(b.tenant.ID), time.Now(), ctx.Done()
-	receipt, err := n.save(ctx, b)
+	defer func() { n.sequencer.end(b, receipt.Position != 0) }()
+	receipt, err = n.save(ctx, b)
 	if b.Keyed && writer.IsRefusal(err) || b.rows > 0 && apierr.Is(err, apierr.KeyReused) {
 		return n.answerIfRepeat(ctx, b, err)
 	}
@@ -183,7 +194,7 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 	// Routing adds a new dataset to the tenant's directory, which a malformed batch must
 	// not do, so it is parsed first. A large batch gets a block of its own in any case.
-	if b.textBytes >= fullBytes || !n.datasets.Knows(b.dataset) {
+	if (b.textBytes >= fullBytes || !n.datasets.Knows(b.dataset)) && !b.hasNoEvents() {
 		if _, err := n.build(ctx, []*batch{b}); err != nil {
 			return Receipt{}, err
 		}
@@ -203,7 +214,7 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 		}
 		// Going alone the second time, a batch cannot be held up by others' repeats
 		// and mistakes again and again.
-		g, place := n.batcher.join(to, b, try > 0 || b.own != nil)
+		g, place := n.join(ctx, to, b, try > 0 || b.own != nil)
 		if g.err != nil {
 			return Receipt{}, g.err
 		}
@@ -211,12 +222,19 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 			return Receipt{Events: b.rows, Shard: to, Position: g.saved.Position}, nil
 		}
 		for _, c := range g.saved.Conflicts {
-			if int(c.Batch) == place {
+			if int(c.Batch) == place && c.Clash != shard.Misplaced { // the next try finds out where its source is
 				return answerConflict(c, b)
 			}
 		}
 	}
 	return Receipt{}, apierr.New(apierr.Unavailable, "the dataset's partitions keep changing: send the batch again")
+}
+
+func (n *Node) join(ctx context.Context, to logtypes.Shard, b *batch, alone bool) (*group, int) {
+	if b.Source != nil {
+		return n.joinInTurn(ctx, to, b, alone)
+	}
+	return n.batcher.join(to, b, alone)
 }
 
 func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
@@ -256,8 +274,10 @@ func (n *Node) saveGroup(to logtypes.Shard, g *group) (writer.Saved, error) {
 	} else if g.commit != nil {
 		ctx = blob.LeaveBy(ctx, g.commit.leaveBy(time.Now()))
 	}
-	saved, err := n.datasets.Save(ctx, id, to, *b)
-	if writer.IsRefusal(err) {
+	block := *b
+	block.BeforeAppend = func(ctx context.Context) error { return n.awaitPredecessors(ctx, to, g) }
+	saved, err := n.datasets.Save(ctx, id, to, block)
+	if writer.IsRefusal(err) || apierr.Is(err, apierr.OffsetMismatch) {
 		if len(g.batches) > 1 {
 			err = nil // each goes again alone, since some may fit
 		}

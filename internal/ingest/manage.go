@@ -117,5 +117,8 @@ func (n *Node) Drop(ctx context.Context, t Tenant, name string) error {
 	if err != nil {
 		return err
 	}
-	return classify(n.datasets.Drop(ctx, id, t.TokenID))
+	if err := n.datasets.Drop(ctx, id, t.TokenID); err != nil {
+		return classify(err)
+	}
+	return classify(n.datasets.AwaitSourcesRestart(ctx, id))
 }

@@ -109,7 +109,10 @@ const (
 type Request struct {
 	Dataset string
 	// Key is the idempotency key, or empty.
-	Key      string
+	Key string
+	// Offsets, if set, is the batch's place in the source of that name. It takes the place of Key.
+	Source   string
+	Offsets  *shard.Offsets
 	Format   event.Format
 	Encoding Encoding
 	Body     io.Reader
@@ -151,6 +154,7 @@ type Node struct {
 	congestion    congestion
 	backlog       backlog
 	batcher       *batcher
+	sequencer     sequencer
 	metrics       *metrics
 	gatherers     atomic.Pointer[place.Table]
 	slowGatherers *outlier.Detector
@@ -208,6 +212,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		processors: fairqueue.New(cfg.Processors),
 	}
 	n.batcher = newBatcher(cfg.Linger, n.saveGroup)
+	n.batcher.entered = n.entered
 	n.metrics = newMetrics(reg, n.memory)
 	n.SetMembers(cfg.Members)
 	if cfg.Server != nil {
@@ -247,6 +252,7 @@ func (n *Node) Run(ctx context.Context) error {
 		case now := <-tick.C:
 			n.memory.InterruptStalled(now)
 			n.batcher.sweep(now)
+			n.sequencer.sweep(now)
 			n.congestion.sweep(now, n.cfg.CoreWait())
 			limited, cancel := context.WithTimeout(ctx, period)
 			n.backlog.sample(limited, n.cfg.Log)

@@ -48,6 +48,7 @@ const (
 	StoredBytes
 	RememberedKeys
 	PartitionsUsed
+	Sources
 
 	limitCount
 )
@@ -88,6 +89,7 @@ var table = [limitCount]struct {
 	AlertStateBytes:            {"alert_state_bytes", 256 << 20, "bytes of alert rules with their alerts, history and undelivered changes"},
 	StoredBytes:                {"stored_bytes", 1 << 50, "bytes in one copy of the stored blocks"},
 	RememberedKeys:             {"remembered_keys", 400_000_000, "idempotency keys of batches within the key window"},
+	Sources:                    {"sources", 100_000, "sources"},
 }
 
 // All yields every limit, in the table's order.

@@ -30,6 +30,7 @@ func (r *Data) apply(c *Catalog) Verdict {
 	d.addFields(r.Fields)
 	d.fieldsSince = cmp.Or(d.fieldsSince, c.Position)
 	c.addBlock(d, r.Block, c.Position)
+	c.advanceSources(d, r.Batches)
 	c.KeyWindow = r.KeyWindow
 	c.commit(r.Dataset, d)
 	return Verdict{FieldsSince: d.fieldsSince}

@@ -55,6 +55,10 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 			d.Expiry = Expiry{}
 			d.forgetFields()
 		}
+		// During a drop they are still to be handed over, and its delete takes them.
+		if r.Settings.LastDrop > d.Settings.Version && !r.Settings.Dropping {
+			d.sources = sourceTable{}
+		}
 		d.Settings = r.Settings
 	}
 	return c.commit(r.Dataset, d)

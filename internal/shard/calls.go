@@ -71,6 +71,8 @@ func CallOf(record Record) *Call {
 		return &r.Call
 	case *PutDashboard:
 		return &r.Call
+	case *ForgetSource:
+		return &r.Call
 	}
 	return nil
 }

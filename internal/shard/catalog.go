@@ -92,7 +92,11 @@ func NewCatalog(layout Layout, shard logtypes.Shard) *Catalog {
 
 // Dataset returns a snapshot. A dataset that the shard has not heard of has no
 // blocks, and does not exist.
-func (c *Catalog) Dataset(id DatasetID) Dataset { return *c.lookup(id) }
+func (c *Catalog) Dataset(id DatasetID) Dataset {
+	d := *c.lookup(id)
+	d.sources = sourceTable{}
+	return d
+}
 
 // Has reports whether the shard has heard of a dataset.
 func (c *Catalog) Has(id DatasetID) bool { return c.datasets[id] != nil }

@@ -189,7 +189,8 @@ type Dataset struct {
 	// that a compaction which read them can still commit.
 	hidden []hiddenBlock // by ID
 	// zones index Blocks by time. Whoever changes Blocks in a copy may only leave some out.
-	zones []zone
+	zones   []zone
+	sources sourceTable
 }
 
 type hiddenBlock struct {

@@ -80,6 +80,9 @@ func (r *Delete) apply(c *Catalog) Verdict {
 	if r.DropVersion != 0 && len(d.Blocks) == 0 {
 		d.Expiry = Expiry{}
 	}
+	if r.DropVersion != 0 {
+		d.sources.drop(max(c.Time, r.Call.Latest))
+	}
 	c.commit(r.Dataset, d)
 	return Verdict{Span: d.Span}
 }

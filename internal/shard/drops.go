@@ -144,6 +144,7 @@ func (c *Catalog) clear(d *Dataset) {
 	c.removeHidden(d, func(*Block) bool { return true })
 	d.forgetFields()
 	d.Expiry = Expiry{}
+	d.sources.drop(c.Time)
 }
 
 // noteCarriedDrop gives the home what the delete of the settings' last drop would have left there, had that been

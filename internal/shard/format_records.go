@@ -62,7 +62,7 @@ func (r *Data) code(c *codec.Codec) {
 	codec.Signed(c, &r.KeyWindow)
 	codeFields(c, &r.Fields)
 	codec.Number(c, &r.FieldsSince)
-	c.Require(len(r.Batches) > 0 && r.KeyWindow > 0 && distinctKeys(r.Batches))
+	c.Require(len(r.Batches) > 0 && r.KeyWindow > 0)
 	dated := slices.ContainsFunc(r.Batches, func(b Batch) bool { return b.Date.Earliest != 0 })
 	tailed := slices.ContainsFunc(r.Batches, func(b Batch) bool { return !b.Tail.IsZero() })
 	c.Sections(codec.Optional(tagDates, dated, func(c *codec.Codec) {
@@ -75,7 +75,9 @@ func (r *Data) code(c *codec.Codec) {
 				c.Raw(r.Batches[i].Tail[:])
 			}
 		}),
+		codec.Optional(tagSources, slices.ContainsFunc(r.Batches, hasOffsets), r.codeOffsets),
 	)
+	c.Require(distinctKeys(r.Batches))
 }
 
 func distinctKeys(batches []Batch) bool {
@@ -84,9 +86,12 @@ func distinctKeys(batches []Batch) bool {
 	}
 	seen := make(map[Key]bool, len(batches))
 	for _, b := range batches {
+		if seen[b.Key] && b.Source == nil {
+			return false
+		}
 		seen[b.Key] = true
 	}
-	return len(seen) == len(batches)
+	return true
 }
 
 func (r *Compaction) code(c *codec.Codec) {

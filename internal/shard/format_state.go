@@ -63,7 +63,7 @@ func (d *Dataset) sections() []codec.Section {
 		}),
 		codec.Optional(tagHastened, d.Hastened != 0, func(c *codec.Codec) { codec.Number(c, &d.Hastened) }),
 	)
-	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection()))
+	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section()))
 }
 
 func codePredicate(c *codec.Codec, p *Predicate) {

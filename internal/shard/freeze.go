@@ -14,7 +14,7 @@ const perReceipt, perBlock, perField = 72, 56, 16
 func (m *Machine) SnapshotBytes() int {
 	bytes := m.listBytes()
 	for _, d := range m.catalog.datasets {
-		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields)
+		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields) + sourceBytes*len(d.sources.byKey)
 	}
 	for _, t := range m.tenants {
 		bytes += int(t.ruleBytes)

@@ -37,6 +37,9 @@ type Holding struct {
 	RowsIngested           uint64
 	// Keys is about how many batches' keys are remembered from AskHoldings.KeysSince on.
 	Keys int64
+	// Sources counts those that the shard owns. HasIdleSources says that ExpireSources would take some.
+	Sources        int64
+	HasIdleSources bool
 }
 
 // AskHoldings asks what a shard keeps for a tenant.
@@ -44,7 +47,7 @@ type AskHoldings struct {
 	Tenant TenantID
 	// FieldsOf, if set, names a dataset whose fields are wanted.
 	FieldsOf string
-	// WithBlocks asks for BlockBytes, which takes a pass over the blocks.
+	// WithBlocks asks for BlockBytes and Sources, which take a pass over the blocks and the sources.
 	WithBlocks bool
 	// KeysSince is the start of the key window. Earlier keys go with the dataset's next batch.
 	KeysSince logtypes.Time
@@ -70,6 +73,7 @@ func (q *AskHoldings) answer(m *Machine) {
 			h.FieldBytes += f.Bytes()
 		}
 		if q.WithBlocks {
+			h.Sources, h.HasIdleSources = m.catalog.countSources(id, d, q.KeysSince)
 			for _, b := range d.Blocks {
 				h.BlockBytes += int64(b.Bytes)
 			}
@@ -97,6 +101,8 @@ func (q *AskHoldings) reply(c *codec.Codec) {
 		codec.Signed(c, &h.BlockBytes)
 		codec.Number(c, &h.RowsIngested)
 		codec.Signed(c, &h.Keys)
+		codec.Signed(c, &h.Sources)
+		c.Flag(&h.HasIdleSources)
 	})
 	codec.List(c, &q.Fields, func(c *codec.Codec, f *FieldHash) { c.Raw(f[:]) })
 }

@@ -52,6 +52,11 @@ var kinds = [256]kindInfo{
 	39: record[Watch](logtypes.Adds),
 	40: record[Cleared](logtypes.Adds),
 	41: record[Forgo](logtypes.Adds),
+	58: record[Advance](logtypes.Adds),
+	59: record[TakeSources](logtypes.Removes), // a step of a drop
+	60: record[ForgetSource](logtypes.Removes),
+	61: record[ExpireSources](logtypes.Removes),
+	62: record[ReconcileSources](logtypes.Reclaims),
 
 	128: question[AskMetadata](),
 	129: question[AskHandover](),
@@ -79,6 +84,8 @@ var kinds = [256]kindInfo{
 	151: question[AskSpared](),
 	152: question[AskRequiredList](),
 	170: question[AskSetbacks](),
+	182: question[AskSource](),
+	183: question[AskSources](),
 	192: question[AskHoldings](),
 	193: question[AskReceipt](),
 	194: question[AskLacking](),

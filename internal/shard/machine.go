@@ -125,6 +125,10 @@ func (m *Machine) judge(record Record) Verdict {
 		return m.data(r, r)
 	case *Forgo:
 		return m.forgo(r)
+	case *Advance:
+		return m.advance(r)
+	case *ForgetSource:
+		return m.judgeCall(&r.Call, func() Verdict { return r.apply(c) })
 	case *Delete:
 		if m.originWasLost(r.Dataset, r.Origin) {
 			return void(Stale)
@@ -221,6 +225,9 @@ func (m *Machine) data(r *Data, record Record) Verdict {
 		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 	}
 	if _, hasEvents := record.(*Data); hasEvents {
+		if conflicts := m.sourceConflicts(r.Dataset, r.Batches); conflicts != nil {
+			return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
+		}
 		if conflicts := m.refusedSince(r); conflicts != nil {
 			return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 		}

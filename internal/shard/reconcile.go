@@ -72,7 +72,7 @@ func (m *Machine) AwaitsReconciliation() bool {
 // are among them because the home shard's span decides where they are copied to.
 func changesWhatARoundReads(record Record) bool {
 	switch record.(type) {
-	case *Data, *Forgo, *Delete, *Configure, *Adopt, *Open, *Settle, *Narrow, *Drop:
+	case *Data, *Forgo, *Delete, *Configure, *Adopt, *Open, *Settle, *Narrow, *Drop, *Advance, *TakeSources, *ForgetSource, *ExpireSources:
 		return true
 	}
 	return false
@@ -229,7 +229,11 @@ type AskStrayReceipts struct {
 }
 
 func isPartOfARound(q Question) bool {
-	return kindOf(q) == kindFor[AskRoutes]() || kindOf(q) == kindFor[AskStrayReceipts]() || kindOf(q) == kindFor[AskSurvivor]()
+	switch q.(type) {
+	case *AskRoutes, *AskStrayReceipts, *AskSurvivor, *AskSources:
+		return true
+	}
+	return false
 }
 
 func (q *AskRoutes) answer(m *Machine) {

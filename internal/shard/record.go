@@ -27,10 +27,12 @@ type Batch struct {
 	Content uint64
 	Tail    Tail
 	Date    logtypes.Date
+	// Source is set if the batch is one of a source: see sources.go.
+	Source *Offsets
 }
 
 // Data adds one fresh block, which holds all the events of its batches. No two
-// of them may share a key. It counts for all of them or for none.
+// of them may share a key, but for a source's, in order. It counts for all of them or for none.
 //
 // Outcomes: Applied, WrongShard, StaleFields, KeyConflict, EraClosed, OldList.
 type Data struct {

@@ -189,6 +189,7 @@ func reconcile(machines []*Machine, id DatasetID, holders []*Machine, start logt
 	for _, r := range receipts {
 		machines[layout.Owner(id, r.Key, metadata.Route.To)].memory(id).batches.add(r)
 	}
+	restoreSources(machines, id, holders, metadata.Route.To)
 	if metadata.Exists {
 		directory := machines[layout.Directory(id.Tenant)].catalog
 		(&Enlist{Dataset: id}).apply(directory)
@@ -316,6 +317,7 @@ func (m *Machine) Rewind(now logtypes.Time) {
 	for _, d := range c.datasets {
 		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), 0))
 		d.Announcement = nil
+		back(&d.sources.dropped)
 		back(&d.Settings.Doubts.Deletes, &d.Settings.Doubts.Drops, &d.Settings.Doubts.Batches)
 		for i, b := range d.Blocks {
 			rewound := *b

@@ -54,4 +54,5 @@ const (
 	tagByDataset          codec.Tag = 70
 	tagRenewsSpan         codec.Tag = 71
 	tagBarsBatches        codec.Tag = 72
+	tagSources            codec.Tag = 110
 )

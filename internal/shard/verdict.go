@@ -73,6 +73,8 @@ const (
 	Keyless
 	// Outdated: the batch may be a lost one, from before a delete or a drop that has survived: see Doubts.Batches.
 	Outdated
+	// Misplaced: the batch is not the next of its source.
+	Misplaced
 )
 
 // Conflict is the verdict on one batch's key.

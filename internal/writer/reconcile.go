@@ -326,7 +326,7 @@ func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 			}
 		}
 	}
-	return forEach(shards, func(_ int, s logtypes.Shard) error {
+	err = forEach(shards, func(_ int, s logtypes.Shard) error {
 		record := shard.Reconcile{Round: r.round, Dataset: d.id, Metadata: metadata, Forget: forget[s], Horizon: horizon, Keyless: keyless}
 		record.HomeLosses, record.Mending = r.shards[shards[0]].Losses, r.mending(d, s)
 		for rest := arriving[s]; ; record.Forget = nil {
@@ -337,6 +337,10 @@ func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 			}
 		}
 	})
+	if err != nil {
+		return err
+	}
+	return r.reconcileSources(ctx, d.id, shards, metadata.Route.To)
 }
 
 // strayReceipts returns all the pages as one.

@@ -22,8 +22,10 @@ type Block struct {
 	Upload shard.Upload
 	// Fields are all of its fields but time, sorted by name.
 	Fields []shard.Field
-	// Batches must have distinct keys, which Route sent to the same shard.
+	// Batches have keys that Route sent to the same shard. Only a source's may share one.
 	Batches []shard.Batch
+	// BeforeAppend, if set, is called once the block is stored. Save returns its error, and appends no record then.
+	BeforeAppend func(context.Context) error
 }
 
 // Saved is a definite outcome. If Position is zero nothing was saved, and
@@ -37,14 +39,11 @@ type Saved struct {
 // the outcome is unknown, so it must not be tried again without keys. The exception
 // is an error for which IsRefusal holds, after which nothing was saved.
 func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard, b Block) (Saved, error) {
-	end, err := c.admitVolume(ctx, id.Tenant, volumeOf(&b))
+	end, err := c.admitBlock(ctx, id.Tenant, to, &b)
 	if err != nil {
 		return Saved{}, err
 	}
 	defer end()
-	if err := c.admitKeys(ctx, id.Tenant, to, volumeOf(&b).keys); err != nil {
-		return Saved{}, err
-	}
 	k := c.knowledge(id)
 	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow}
 	record.Block.Bytes = uint32(len(b.Bytes))
@@ -68,6 +67,12 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		if err := c.Blobs.Put(ctx, record.Block.Blob.Name(to), b.Bytes); err != nil {
 			c.DiscardRefused(ctx, to, err, record.Block.Blob)
 			return Saved{}, fmt.Errorf("storing a block: %w", err)
+		}
+		if b.BeforeAppend != nil {
+			if err := b.BeforeAppend(ctx); err != nil {
+				c.Discard(ctx, to, record.Block.Blob)
+				return Saved{}, err
+			}
 		}
 		result, err := c.Append(ctx, to, &record)
 		if err != nil {
@@ -104,6 +109,23 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		return Saved{}, ErrOldList
 	}
 	return Saved{}, errors.New("uploads are too slow to be committed")
+}
+
+// admitBlock checks a block against the quotas and the log node's memory. Call end once its record has a verdict or is given up.
+func (c *Client) admitBlock(ctx context.Context, tenant shard.TenantID, to logtypes.Shard, b *Block) (end func(), err error) {
+	adding := volumeOf(b)
+	end, err = c.admitVolume(ctx, tenant, adding)
+	if adding.sources > 0 && apierr.Is(err, apierr.QuotaExceeded) && c.expireSources(ctx, tenant) {
+		end, err = c.admitVolume(ctx, tenant, adding)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := c.admitKeys(ctx, tenant, to, adding.keys+adding.sources); err != nil {
+		end()
+		return nil, err
+	}
+	return end, nil
 }
 
 // Forgo appends a shard.Forgo, and reports whether that has left a receipt. A name that has never been a

@@ -34,7 +34,7 @@ type survey struct {
 	listed map[string]bool
 	spans  map[string]uint32
 
-	fieldBytes, blockBytes, keys, events int64
+	fieldBytes, blockBytes, keys, sources, events int64
 
 	// held is what each shard of a survey for quotas was taken to hold.
 	held holdings
@@ -81,7 +81,7 @@ func newSurvey() *survey {
 
 // add counts answers, each of which stands for weight shards.
 func (s *survey) add(answers []shard.AskHoldings, weight float64) {
-	var fieldBytes, blockBytes, keys int64
+	var fieldBytes, blockBytes, keys, sources int64
 	for _, q := range answers {
 		for _, h := range q.Holdings {
 			if h.Listed {
@@ -93,6 +93,7 @@ func (s *survey) add(answers []shard.AskHoldings, weight float64) {
 			fieldBytes += h.FieldBytes
 			blockBytes += h.BlockBytes
 			keys += h.Keys
+			sources += h.Sources
 			s.events += int64(h.RowsIngested)
 		}
 	}
@@ -100,6 +101,7 @@ func (s *survey) add(answers []shard.AskHoldings, weight float64) {
 	s.fieldBytes += scaled(fieldBytes)
 	s.blockBytes += scaled(blockBytes)
 	s.keys += scaled(keys)
+	s.sources += scaled(sources)
 }
 
 // askHoldings puts one question to each shard. The answer of one that fails is empty, and names no tenant.

@@ -36,10 +36,10 @@ const (
 )
 
 // volume is an amount of what blocks add.
-type volume struct{ bytes, keys int64 }
+type volume struct{ bytes, keys, sources int64 }
 
 func (v volume) plus(other volume, times int64) volume {
-	return volume{v.bytes + times*other.bytes, v.keys + times*other.keys}
+	return volume{v.bytes + times*other.bytes, v.keys + times*other.keys, v.sources + times*other.sources}
 }
 
 func volumeOf(b *Block) volume {
@@ -48,12 +48,15 @@ func volumeOf(b *Block) volume {
 		if batch.Keyed {
 			v.keys++
 		}
+		if batch.Source != nil && batch.Source.Starts {
+			v.sources++
+		}
 	}
 	return v
 }
 
 func volumeLimits(limits quota.Limits) volume {
-	return volume{limits.Get(quota.StoredBytes), limits.Get(quota.RememberedKeys)}
+	return volume{limits.Get(quota.StoredBytes), limits.Get(quota.RememberedKeys), limits.Get(quota.Sources)}
 }
 
 // checkVolume checks only the limits that are added to, so batches without keys pass that on keys.
@@ -61,7 +64,10 @@ func checkVolume(limits quota.Limits, total, adding volume) error {
 	if adding.keys == 0 {
 		total.keys = 0
 	}
-	return cmp.Or(limits.Check(quota.StoredBytes, total.bytes), limits.Check(quota.RememberedKeys, total.keys))
+	if adding.sources == 0 {
+		total.sources = 0
+	}
+	return cmp.Or(limits.Check(quota.StoredBytes, total.bytes), limits.Check(quota.RememberedKeys, total.keys), limits.Check(quota.Sources, total.sources))
 }
 
 // volumeAccount is what this node knows of one tenant's volume.
@@ -144,11 +150,11 @@ func (a *volumeAccount) admitIfFar(limits quota.Limits, adding volume) bool {
 	defer a.mu.Unlock()
 	most, unseen := volumeLimits(limits), a.saving.plus(a.saved, 1).plus(adding, 1)
 	known, age := a.surveyed.plus(unseen, 1), time.Since(a.began.time)
-	near := known.bytes > most.bytes/nearShare || known.keys > most.keys/nearShare
+	near := known.bytes > most.bytes/nearShare || known.keys > most.keys/nearShare || adding.sources > 0 && known.sources > most.sources/nearShare
 	usable := a.limits == most && (!near || age < oldestNearSurvey)
 	if a.began == (moment{}) {
-		// A tenant's first block need not wait, unless the admin has had reason to limit it.
-		usable = limits[quota.StoredBytes] == 0 && !near
+		// A tenant's first block need not wait, unless the admin has had reason to limit it, or it starts a source.
+		usable = limits[quota.StoredBytes] == 0 && !near && adding.sources == 0
 	}
 	if !usable || checkVolume(limits, a.surveyed.plus(unseen, unseenNodes), adding) != nil {
 		return false
@@ -199,7 +205,7 @@ func (c *Client) surveyVolume(ctx context.Context, tenant shard.TenantID, a *vol
 	limits := volumeLimits(c.Limits(tenant))
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.surveyed, a.limits, a.began = volume{s.blockBytes, s.keys}, limits, s.began
+	a.surveyed, a.limits, a.began = volume{s.blockBytes, s.keys, s.sources}, limits, s.began
 	a.saved, a.due, a.partial = a.saved.plus(shown, -1), false, s.partial
 	return nil
 }

@@ -120,6 +120,10 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "n = 3"}`).ok()
 	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "m = 3", "force": true, "dry_run": true, "timeout": "1m"}`).ok()
 	s.try(me, "GET /v1/datasets/{dataset}/deletes", "").ok()
+	s.params["source"] = "s"
+	me.send("d", "{}", "Shardlog-Source", "s", "Shardlog-Offsets", "0-1", "Shardlog-Source-Metadata", "m").ok()
+	s.try(me, "GET /v1/datasets/{dataset}/sources/{source}", "").ok()
+	s.try(me, "DELETE /v1/datasets/{dataset}/sources/{source}", "").ok()
 	s.try(me, "POST /v1/query", `{"sql": "SELECT time, n, s, nosuch FROM d", "allow_partial": true, "timeout": "1m", "result_cache": false, "unknown_fields": "null"}`).ok()
 	s.try(me, "POST /v1/query", `{"sql": "SELEC"}`).refused(http.StatusBadRequest, "bad_query")
 	s.try(me, "POST /v1/logs", `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"severityText": "INFO"}]}]}]}`).ok()

@@ -34,6 +34,7 @@ const (
 	RequestTimeout       Code = "request_timeout"
 	QuotaExceeded        Code = "quota_exceeded"
 	Cancelled            Code = "cancelled"
+	OffsetMismatch       Code = "offset_mismatch"
 )
 
 // Codes after which the outcome is unknown: the client sends the same request again.
@@ -48,7 +49,7 @@ const (
 // Prometheus's increase() misses the first burst of a series that did not exist.
 var Codes = []Code{
 	BadRequest, BadEvent, BadQuery, Unauthorized, Forbidden, NotFound, Conflict, TooLarge, UnsupportedMediaType,
-	KeyReused, KeyExpired, QueryTooLarge, NumericOverflow, OverLimit, RequestTimeout, QuotaExceeded, Cancelled,
+	KeyReused, KeyExpired, QueryTooLarge, NumericOverflow, OverLimit, RequestTimeout, QuotaExceeded, Cancelled, OffsetMismatch,
 	Unavailable, ShardsUnavailable, Timeout, Internal,
 }
 
@@ -60,10 +61,18 @@ type Error struct {
 	MissingShards []logtypes.Shard
 	// Unsaved goes with KeyExpired. It says that the batch is not saved, and never will be under that key.
 	Unsaved bool
+	// Offsets goes with OffsetMismatch.
+	Offsets *Offsets
 	// RetryAfter is a hint for codes worth retrying. Zero means soon.
 	RetryAfter time.Duration
 
 	cause error
+}
+
+// Offsets are those of a source that are saved: from First up to but not including Next. Both are zero if there is no such source.
+type Offsets struct {
+	First uint64 `json:"first"`
+	Next  uint64 `json:"next"`
 }
 
 // New formats a message as fmt.Errorf does, %w included.

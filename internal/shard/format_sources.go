@@ -1,0 +1,131 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+)
+
+func (o *Offsets) code(c *codec.Codec) {
+	codec.Number(c, &o.From)
+	codec.Number(c, &o.To)
+	c.Text(&o.Metadata)
+	c.Flag(&o.Continues)
+	codec.Number(c, &o.Follows)
+	c.Flag(&o.Expires)
+	c.Flag(&o.Starts)
+	codec.Number(c, &o.LastDrop)
+	c.Require(o.From <= o.To && len(o.Metadata) <= MaxSourceMetadata)
+}
+
+// Append encodes the offsets for another node.
+func (o *Offsets) Append(dst []byte) []byte { return codec.Encode(dst, o.code) }
+
+// DecodeOffsets reads what Append wrote.
+func DecodeOffsets(b []byte) (*Offsets, error) {
+	o := new(Offsets)
+	return o, codec.Decode(b, o.code)
+}
+
+// nullable codes a pointer that may be nil.
+func nullable[T any](c *codec.Codec, p **T, code func(*T, *codec.Codec)) {
+	present := *p != nil
+	c.Flag(&present)
+	if present {
+		code(codec.Pointee(c, p), c)
+	}
+}
+
+func hasOffsets(b Batch) bool { return b.Source != nil }
+
+func (r *Data) codeOffsets(c *codec.Codec) {
+	for i := range r.Batches {
+		b := &r.Batches[i]
+		nullable(c, &b.Source, (*Offsets).code)
+		c.Require(b.Source == nil || !b.Keyed && b.Source.From < b.Source.To)
+	}
+}
+
+func (s *Source) code(c *codec.Codec) {
+	c.Raw(s.Key[:])
+	codec.Number(c, &s.First)
+	codec.List(c, &s.Segments, func(c *codec.Codec, segment *Segment) {
+		codec.Number(c, &segment.Change)
+		codec.Number(c, &segment.Shard)
+		codec.Number(c, &segment.Position)
+		codec.Number(c, &segment.Next)
+		c.Text(&segment.Metadata)
+	})
+	codec.Signed(c, &s.Started)
+	codec.Signed(c, &s.Active)
+	c.Flag(&s.Expires)
+	c.Require(len(s.Segments) > 0)
+}
+
+func codeSources(c *codec.Codec, sources *[]*Source) {
+	codec.List(c, sources, func(c *codec.Codec, s **Source) { codec.Pointee(c, s).code(c) })
+}
+
+func (t *sourceTable) section() codec.Section {
+	return codec.Optional(tagSources, len(t.byKey) > 0 || t.dropped != 0, func(c *codec.Codec) {
+		codeSources(c, &t.byKey)
+		codec.Signed(c, &t.dropped)
+		c.Require(!c.Decoding() || slices.IsSortedFunc(t.byKey, func(a, b *Source) int { return bytes.Compare(a.Key[:], b.Key[:]) }))
+	})
+}
+
+func (r *Advance) code(c *codec.Codec) {
+	r.Dataset.code(c)
+	c.Raw(r.Batch.Key[:])
+	codeDate(c, &r.Batch.Date)
+	codec.Pointee(c, &r.Batch.Source).code(c)
+}
+
+func (r *TakeSources) code(c *codec.Codec) {
+	r.codeFixed(c)
+	codec.Number(c, &r.Giver)
+	codeSources(c, &r.Sources)
+	c.Require(r.Route.Changing())
+	c.Sections(r.Settings.sections()...)
+}
+
+func (r *ForgetSource) code(c *codec.Codec) {
+	r.Dataset.code(c)
+	c.Raw(r.Key[:])
+	codec.Number(c, &r.Change)
+	c.Sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection())
+}
+
+func (r *ExpireSources) code(c *codec.Codec) { r.Dataset.code(c) }
+
+func (r *ReconcileSources) code(c *codec.Codec) {
+	codec.Number(c, &r.Round)
+	r.Dataset.code(c)
+	codeSources(c, &r.Put)
+	codec.List(c, &r.Remove, func(c *codec.Codec, key *Key) { c.Raw(key[:]) })
+}
+
+func (q *AskSource) ask(c *codec.Codec) {
+	q.Dataset.code(c)
+	c.Raw(q.Key[:])
+}
+
+func (q *AskSource) reply(c *codec.Codec) {
+	c.Flag(&q.Accepts)
+	nullable(c, &q.Source, (*Source).code)
+	codec.Signed(c, &q.Ended)
+	q.Metadata.code(c)
+	c.Sections(q.Metadata.Settings.sections()...)
+}
+
+func (q *AskSources) ask(c *codec.Codec) {
+	q.Dataset.code(c)
+	c.Raw(q.Cursor[:])
+}
+
+func (q *AskSources) reply(c *codec.Codec) {
+	q.Route.code(c)
+	codeSources(c, &q.Sources)
+	c.Raw(q.Next[:])
+}

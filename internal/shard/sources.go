@@ -1,0 +1,356 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// A source is a numbered stream, such as a Kafka partition. The record that adds a batch's events also
+// moves its source's next offset, so no state has the one without the other. For the same reason sources are
+// in the catalog, beside the blocks: a checkpoint has both.
+//
+// A source has a Key, which picks its shard as a batch's does. When the key moves, the source is copied to
+// the taker. The giver keeps its copy, which is what a recovery falls back on if the taker loses its own.
+// Only the copy in the shard that accepts the key counts.
+
+const (
+	// MaxSourceMetadata bounds the bytes that a sender keeps with an offset.
+	MaxSourceMetadata = 256
+	// SourceIdleLimit is how long a source that expires must have had no batch before it may be forgotten.
+	SourceIdleLimit = 30 * 24 * time.Hour
+	// maxSegments is above the number of shards that one key can lie on, which is one for each width.
+	maxSegments = 16
+	// sourceBytes is about what a source takes in memory, and more than it takes in a snapshot.
+	sourceBytes = 384
+)
+
+// SourceKey returns the key of the source of that name. No idempotency key has it, since no header can hold a zero byte.
+func SourceKey(name string) Key { return KeyOf("\x00source " + name) }
+
+// Source is one shard's copy of a source. It never changes: a batch replaces it.
+type Source struct {
+	Key Key
+	// First is the lowest offset that is known to be saved. All from there up to Next are.
+	First uint64
+	// Segments has the latest last, and is never empty.
+	Segments []Segment
+	// Started is when its first batch arrived, and Active the stamp of its last.
+	Started, Active logtypes.Time
+	// Expires lets ExpireSources take it.
+	Expires bool
+}
+
+// A Segment is the batches of a source that one shard saved under one route. It describes the last of them.
+type Segment struct {
+	Change   uint64 // as in Route
+	Shard    logtypes.Shard
+	Position logtypes.Position
+	Next     uint64
+	// Metadata is kept only in the last two segments.
+	Metadata string
+}
+
+// Last returns the segment with the source's next offset and its metadata.
+func (s *Source) Last() Segment { return s.Segments[len(s.Segments)-1] }
+
+// Offsets is a batch's place in its source. Its Batch.Key is the source's, and is not remembered as a batch's.
+type Offsets struct {
+	From, To uint64
+	Metadata string
+	// Continues keeps the batch from starting its source. Follows, unless it is
+	// zero, also asks that the source's metadata has that MetadataHash.
+	Continues bool
+	Follows   uint64
+	// Expires is for a source that the batch starts.
+	Expires bool
+
+	// Starts lets the batch start its source, unless the dataset has had a drop since LastDrop.
+	// The writer sets them, once it has found that the batch arrived after that drop.
+	Starts   bool
+	LastDrop uint64
+}
+
+// MetadataHash is never zero. It is stored, so it must not change.
+func MetadataHash(metadata string) uint64 { return max(xxh3.HashString(metadata), 1) }
+
+// Extend reports whether the offsets are the next ones of a source that exists.
+func (o *Offsets) Extend(s *Source) bool {
+	last := s.Last()
+	return o.From == last.Next && (o.Follows == 0 || o.Follows == MetadataHash(last.Metadata))
+}
+
+// sourceTable is a dataset's sources in one shard. Unlike the rest of a Dataset it changes in place, so snapshots leave it out.
+type sourceTable struct {
+	byKey []*Source
+	// dropped is when a drop last took sources. It means something only in the home shard, which has them all by then.
+	dropped logtypes.Time
+}
+
+func (t *sourceTable) search(key Key) (int, bool) {
+	return slices.BinarySearchFunc(t.byKey, key, func(s *Source, key Key) int { return bytes.Compare(s.Key[:], key[:]) })
+}
+
+func (t *sourceTable) find(key Key) *Source {
+	if i, ok := t.search(key); ok {
+		return t.byKey[i]
+	}
+	return nil
+}
+
+func (t *sourceTable) put(s *Source) {
+	if i, ok := t.search(s.Key); ok {
+		t.byKey[i] = s
+	} else {
+		t.byKey = slices.Insert(t.byKey, i, s)
+	}
+}
+
+func (t *sourceTable) remove(key Key) {
+	if i, ok := t.search(key); ok {
+		t.byKey = slices.Delete(t.byKey, i, i+1)
+	}
+}
+
+// drop leaves an empty table as it is, so that the records of earlier builds replay as they did.
+func (t *sourceTable) drop(now logtypes.Time) {
+	if len(t.byKey) > 0 {
+		*t = sourceTable{dropped: now}
+	}
+}
+
+// sourceConflicts returns the batches that are not their sources' next.
+func (m *Machine) sourceConflicts(id DatasetID, batches []Batch) (out []Conflict) {
+	var ahead sourceTable // what the record's earlier batches would leave
+	for i := range batches {
+		b := &batches[i]
+		if b.Source == nil {
+			continue
+		}
+		d := m.catalog.lookup(id)
+		s := ahead.find(b.Key)
+		if s == nil {
+			s = d.sources.find(b.Key)
+		}
+		if s != nil && b.Source.Extend(s) || s == nil && m.mayStart(id, d, b) {
+			ahead.put(m.catalog.extended(d, s, b))
+		} else {
+			out = append(out, Conflict{Batch: uint32(i), Clash: Misplaced})
+		}
+	}
+	return out
+}
+
+func (m *Machine) mayStart(id DatasetID, d *Dataset, b *Batch) bool {
+	return b.Source.Starts && b.Source.LastDrop == d.Settings.LastDrop && !d.Settings.Dropping &&
+		!MayPredate(b.Date, m.sourceForgotten(id, b.Key))
+}
+
+// MayPredate reports whether a try may have arrived before a time, which may be zero.
+// A time beyond the try's life is from clocks that were wrong, and must not keep all tries out until it comes.
+func MayPredate(try logtypes.Date, t logtypes.Time) bool {
+	return try.Earliest != 0 && try.Earliest <= t && !try.Precedes(t)
+}
+
+// advanceSources follows the verdict, so it checks nothing.
+func (c *Catalog) advanceSources(d *Dataset, batches []Batch) {
+	for i := range batches {
+		if b := &batches[i]; b.Source != nil {
+			d.sources.put(c.extended(d, d.sources.find(b.Key), b))
+		}
+	}
+}
+
+// extended returns what a batch makes of a source, which is nil if it is new.
+func (c *Catalog) extended(d *Dataset, old *Source, b *Batch) *Source {
+	s := Source{Key: b.Key, First: b.Source.From, Started: b.Date.Latest, Expires: b.Source.Expires}
+	if old != nil {
+		s = *old
+	}
+	last, kept := Segment{d.Route.Change, c.shard, c.Position, b.Source.To, b.Source.Metadata}, s.Segments
+	if old != nil && old.Last().Shard == c.shard {
+		kept = kept[:len(kept)-1]
+	}
+	s.Active, s.Segments = c.Time, append(slices.Clip(kept), last)
+	if n := len(s.Segments); n > 2 {
+		s.Segments[n-3].Metadata = ""
+	}
+	// The oldest segment of a shard that has a later one can go. A loss that takes it takes that one too.
+	for i := 0; len(s.Segments) > maxSegments && i < len(s.Segments); i++ {
+		if slices.ContainsFunc(s.Segments[i+1:], func(later Segment) bool { return later.Shard == s.Segments[i].Shard }) {
+			s.Segments = slices.Delete(s.Segments, i, i+1)
+		}
+	}
+	return &s
+}
+
+// Advance is a source's batch that has no events. Like any batch, it creates its dataset.
+//
+// Outcomes: Applied, WrongShard, KeyConflict.
+type Advance struct {
+	Dataset DatasetID
+	// Batch has only a Key, a Date and a Source.
+	Batch Batch
+}
+
+func (m *Machine) advance(r *Advance) Verdict {
+	c := m.catalog
+	if !c.accepts(r.Dataset, c.lookup(r.Dataset), r.Batch.Key) {
+		return void(WrongShard)
+	}
+	conflicts := m.sourceConflicts(r.Dataset, []Batch{r.Batch})
+	if r.Batch.Date.IsLate(c.Time) {
+		conflicts = []Conflict{{Clash: Outlived}}
+	}
+	if conflicts != nil {
+		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
+	}
+	return r.apply(c)
+}
+
+func (r *Advance) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	d.Exists = c.isHome(r.Dataset)
+	c.advanceSources(d, []Batch{r.Batch})
+	return c.commit(r.Dataset, d)
+}
+
+// TakeSources hands some of a fenced giver's sources to the shard that takes their
+// keys. All must be applied before that giver's last Open is sent.
+//
+// Outcomes: Applied, Stale.
+type TakeSources struct {
+	Adopt
+	Giver   logtypes.Shard
+	Sources []*Source
+}
+
+func (r *TakeSources) apply(c *Catalog) Verdict {
+	awaited := (&Open{Adopt: r.Adopt, Giver: r.Giver}).awaited(c.lookup(r.Dataset))
+	v := r.Adopt.apply(c)
+	if awaited {
+		for _, s := range r.Sources {
+			c.datasets[r.Dataset].sources.put(s)
+		}
+	}
+	return v
+}
+
+// ForgetSource removes one shard's copy of a source. It goes last to the shard that accepts the key, and only
+// there has a Call. So once that has applied it, no copy is left that a recovery or a change of width could bring back.
+//
+// Outcomes: Applied, Stale, NoDataset (if there is no copy), Late, KeyConflict.
+type ForgetSource struct {
+	Dataset DatasetID
+	Key     Key
+	// Change is that of the dataset's route, which must have been settled. A later one may have made new copies.
+	Change uint64
+	Call   Call
+}
+
+// ForgetSourceCall returns the Call of a ForgetSource. idempotencyKey may be empty.
+func ForgetSourceCall(date logtypes.Date, id DatasetID, key Key, idempotencyKey string) Call {
+	return NewCall(date, id.Tenant, "source", string(key[:])+id.Name, idempotencyKey, "")
+}
+
+// sourceForgotten returns when the call that last forgot a source here arrived, or zero once all earlier tries are late.
+func (m *Machine) sourceForgotten(id DatasetID, key Key) logtypes.Time {
+	return m.calls[ForgetSourceCall(logtypes.Date{Earliest: 1}, id, key, "").Target].arrived
+}
+
+func (r *ForgetSource) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	switch s := d.sources.find(r.Key); {
+	case d.Route.Change > r.Change:
+		return void(Stale)
+	case s == nil:
+		return void(NoDataset)
+	case r.Call.IsOvertaken(s.Started) && !r.Call.Precedes(s.Started):
+		return void(Late) // it was meant for an earlier source of that name
+	}
+	d.sources.remove(r.Key)
+	return c.commit(r.Dataset, d)
+}
+
+// ExpireSources forgets the sources of a dataset that expire, and have been idle for SourceIdleLimit.
+//
+// Outcomes: Applied, Stale.
+type ExpireSources struct{ Dataset DatasetID }
+
+func (s *Source) isIdleAt(now logtypes.Time) bool {
+	return s.Expires && s.Active < now.Add(-SourceIdleLimit)
+}
+
+func (r *ExpireSources) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	isIdle := func(s *Source) bool { return s.isIdleAt(c.Time) }
+	if !slices.ContainsFunc(d.sources.byKey, isIdle) {
+		return void(Stale)
+	}
+	d.sources.byKey = slices.DeleteFunc(d.sources.byKey, isIdle)
+	return c.commit(r.Dataset, d)
+}
+
+// countSources returns how many of a dataset's sources belong to this shard, and whether any copy here is
+// idle. The asker gives a recent time, since a quiet shard's own stands still.
+func (c *Catalog) countSources(id DatasetID, d *Dataset, lately logtypes.Time) (owned int64, anyIdle bool) {
+	for _, s := range d.sources.byKey {
+		if c.layout.Owner(id, s.Key, d.Route.To) == c.shard {
+			owned++
+		}
+		anyIdle = anyIdle || s.isIdleAt(max(c.Time, lately))
+	}
+	return owned, anyIdle
+}
+
+// AskSource asks a shard for one source.
+type AskSource struct {
+	Dataset DatasetID
+	Key     Key
+
+	// Accepts is as in AskMetadata. Without it, Source may be out of date or missing.
+	Accepts bool
+	// Source is nil if the shard has none of that key.
+	Source *Source
+	// Ended is the last time at which the shard knows the source to have been forgotten or dropped, or zero.
+	Ended    logtypes.Time
+	Metadata Metadata
+}
+
+func (q *AskSource) answer(m *Machine) {
+	d := m.catalog.lookup(q.Dataset)
+	// A round of reconciliation sets the route first, and moves the sources afterwards.
+	q.Accepts = m.catalog.accepts(q.Dataset, d, q.Key) && !m.AwaitsReconciliation()
+	q.Source, q.Ended, q.Metadata = d.sources.find(q.Key), m.sourceForgotten(q.Dataset, q.Key), d.Metadata
+	if m.catalog.isHome(q.Dataset) {
+		q.Ended = max(q.Ended, d.sources.dropped)
+	}
+}
+
+// SourcesPerPage keeps an answer, and a record with as many sources, well below the log's limit.
+const SourcesPerPage = 2048
+
+// AskSources asks for a page of all the copies that a shard has of a dataset's sources. An unreconciled shard answers it.
+type AskSources struct {
+	Dataset DatasetID
+	Cursor  Key
+
+	Route   Route
+	Sources []*Source // by key
+	// Next is the Cursor of the following page, or zero after the last.
+	Next Key
+}
+
+func (q *AskSources) answer(m *Machine) {
+	d := m.catalog.lookup(q.Dataset)
+	from, _ := d.sources.search(q.Cursor)
+	rest := d.sources.byKey[from:]
+	if len(rest) > SourcesPerPage {
+		q.Next, rest = rest[SourcesPerPage].Key, rest[:SourcesPerPage]
+	}
+	q.Route, q.Sources = d.Route, slices.Clone(rest)
+}

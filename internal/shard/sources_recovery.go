@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+)
+
+// After a restore or an accepted loss, a dataset's shards are from different moments, and a copy of a source may
+// count batches that another shard has lost. So each copy is cut back to the batches that are left, and the shard
+// that accepts the key gets the copy that then goes furthest.
+
+// Surviving returns s without the segments whose last batch is lost: s itself if there are none, and nil if all are.
+// The shard that saved such a segment has its own copy, for as much of it as is left.
+//
+// If a later segment is left, going back would save that twice. Then First rises past
+// the gap instead, so that no sender takes the lost offsets for saved.
+func (s *Source) Surviving(isLost func(Segment) bool) *Source {
+	if !slices.ContainsFunc(s.Segments, isLost) {
+		return s
+	}
+	left, gapEnd := *s, s.First
+	left.Segments = nil
+	for _, segment := range s.Segments {
+		if isLost(segment) {
+			gapEnd = max(gapEnd, segment.Next)
+		} else {
+			left.First, left.Segments = gapEnd, append(left.Segments, segment)
+		}
+	}
+	if left.Segments == nil {
+		return nil
+	}
+	return &left
+}
+
+// LatestSources gathers, by key, the copy that goes furthest.
+type LatestSources map[Key]*Source
+
+// Add offers a copy. Of two that go equally far it prefers one that knows of a gap, and then one that has its metadata.
+func (all LatestSources) Add(s *Source) {
+	other := all[s.Key]
+	if other == nil || cmp.Or(
+		cmp.Compare(s.Last().Change, other.Last().Change), cmp.Compare(s.Started, other.Started), cmp.Compare(s.Last().Next, other.Last().Next),
+		cmp.Compare(s.First, other.First), cmp.Compare(s.Last().Position, other.Last().Position),
+		cmp.Compare(s.Last().Metadata, other.Last().Metadata), cmp.Compare(s.Active, other.Active),
+	) > 0 {
+		all[s.Key] = s
+	}
+}
+
+// ReconcileSources replaces and removes some of a suspended shard's copies.
+//
+// Outcomes: Applied, Stale.
+type ReconcileSources struct {
+	Round   uint64
+	Dataset DatasetID
+	Put     []*Source
+	Remove  []Key
+}
+
+func (r *ReconcileSources) judgeRound(m *Machine) Outcome {
+	if !m.reconciliation.inRound(r.Round) {
+		return Stale
+	}
+	return Applied
+}
+
+func (r *ReconcileSources) apply(c *Catalog) Verdict {
+	d := c.lookup(r.Dataset)
+	for _, key := range r.Remove {
+		d.sources.remove(key)
+	}
+	for _, s := range r.Put {
+		d.sources.put(s)
+	}
+	return c.commit(r.Dataset, d)
+}
+
+// restoreSources is for a dataset whose read set has its settled route.
+func restoreSources(machines []*Machine, id DatasetID, holders []*Machine, w Width) {
+	isLost := func(s Segment) bool {
+		return int(s.Shard) >= len(machines) || s.Position > machines[s.Shard].catalog.Position
+	}
+	latest := LatestSources{}
+	for _, m := range holders {
+		table := &m.catalog.lookup(id).sources
+		var kept []*Source
+		for _, s := range table.byKey {
+			if left := s.Surviving(isLost); left != nil {
+				kept = append(kept, left)
+				latest.Add(left)
+			}
+		}
+		table.byKey = kept
+	}
+	for key, s := range latest {
+		machines[machines[0].catalog.layout.Owner(id, key, w)].catalog.lookup(id).sources.put(s)
+	}
+}

@@ -1,0 +1,273 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// restartDelay is how long after a source's end a new batch is sure to be dated after that.
+// Every date allows for a stall, and the rest allows for the difference between two nodes' agreed times.
+const restartDelay = clock.UnnoticedStall + 250*time.Millisecond
+
+// ErrNoSource says that a dataset has no source of some name.
+var ErrNoSource = apierr.New(apierr.NotFound, "the dataset has no such source")
+
+// ReadSource returns a source as the shard that accepts it has it, or ErrNoSource. While the source is moving, it waits.
+func ReadSource(ctx context.Context, log shard.Inspector, layout shard.Layout, id shard.DatasetID, key shard.Key) (*shard.Source, error) {
+	for {
+		q, err := askSource(ctx, log, layout.Home(id), id, key)
+		if err == nil && !q.Accepts {
+			q, err = askSource(ctx, log, layout.Owner(id, key, q.Metadata.Route.To), id, key)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case q.Accepts && q.Source == nil:
+			return nil, ErrNoSource
+		case q.Accepts:
+			return q.Source, nil
+		case !beat.Sleep(ctx, movePoll):
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func askSource(ctx context.Context, log shard.Inspector, at logtypes.Shard, id shard.DatasetID, key shard.Key) (*shard.AskSource, error) {
+	q := &shard.AskSource{Dataset: id, Key: key}
+	_, err := shard.Ask(ctx, log, at, q)
+	return q, err
+}
+
+// AskSource reads a source in the shard that Route gave. If that does not accept it, route it again.
+func (c *Client) AskSource(ctx context.Context, id shard.DatasetID, at logtypes.Shard, key shard.Key) (*shard.AskSource, error) {
+	q, err := askSource(ctx, c.Log, at, id, key)
+	if err == nil && !q.Accepts {
+		c.knowledge(id).route.Store(nil)
+	}
+	return q, err
+}
+
+// AllowStart lets a batch start its source, which its shard has just said it lacks, and reports whether it
+// did. It does not if the try, which has that date, may have been on its way when the source was dropped or forgotten.
+func (c *Client) AllowStart(ctx context.Context, lacking *shard.AskSource, o *shard.Offsets, try logtypes.Date) (bool, error) {
+	id, at := lacking.Dataset, c.Layout.Home(lacking.Dataset)
+	for !o.Continues && o.From < o.To && !shard.MayPredate(try, lacking.Ended) {
+		home, err := askSource(ctx, c.Log, at, id, lacking.Key)
+		if err != nil || shard.MayPredate(try, home.Ended) {
+			return false, err
+		}
+		if settings := home.Metadata.Settings; !settings.Dropping {
+			o.Starts, o.LastDrop = true, settings.LastDrop
+			return true, nil
+		}
+		if _, err := c.Settle(ctx, id); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// Advance is Save for a source's batch that has no events.
+func (c *Client) Advance(ctx context.Context, id shard.DatasetID, to logtypes.Shard, b shard.Batch) (Saved, error) {
+	end, err := c.admitBlock(ctx, id.Tenant, to, &Block{Batches: []shard.Batch{b}})
+	if err != nil {
+		return Saved{}, err
+	}
+	defer end()
+	result, err := c.Append(ctx, to, &shard.Advance{Dataset: id, Batch: b})
+	switch {
+	case err != nil:
+		return Saved{}, err
+	case result.Outcome == shard.Applied:
+		return Saved{Position: result.Position}, nil
+	case result.Resent: // It names no blob, by which the shard would have known a second copy.
+		return Saved{}, errors.New("the log did not say whether the batch was saved")
+	case result.Outcome == shard.WrongShard:
+		c.knowledge(id).route.Store(nil)
+	}
+	return Saved{Conflicts: result.Conflicts}, nil
+}
+
+// ForgetSource removes every copy of a source, or returns ErrNoSource. A batch that is sent after it has returned can start the source again.
+func (c *Client) ForgetSource(ctx context.Context, id shard.DatasetID, key shard.Key) error {
+	date, err := c.Clock.DateOfCall(ctx, clock.LifeFor(c.KeyWindow))
+	if err != nil {
+		return err
+	}
+	call := shard.ForgetSourceCall(date, id, key, clock.ArrivalOf(ctx).Key)
+	for {
+		switch err := c.forgetCopies(ctx, id, key, call); {
+		case err == nil:
+			return c.awaitRestart(ctx, date.Latest)
+		case !errors.Is(err, errOvertaken):
+			return err
+		}
+	}
+}
+
+func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard.Key, call shard.Call) error {
+	s, err := c.Settle(ctx, id)
+	if err != nil {
+		return err
+	}
+	owner, record := c.Layout.Owner(id, key, s.Route.To), shard.ForgetSource{Dataset: id, Key: key, Change: s.Route.Change}
+	var others []logtypes.Shard
+	for w := shard.Width(1); w <= shard.MaxWidth && s.Route.Change > 0; w *= 2 {
+		if at := c.Layout.Owner(id, key, w); at != owner && !slices.Contains(others, at) {
+			others = append(others, at)
+		}
+	}
+	err = forEach(others, func(_ int, at logtypes.Shard) error {
+		q, err := askSource(ctx, c.Log, at, id, key)
+		if err != nil || q.Source == nil {
+			return err
+		}
+		return c.step(ctx, at, &record)
+	})
+	if err != nil {
+		return err
+	}
+	record.Call = call
+	result, err := c.appendCall(ctx, owner, &record)
+	switch {
+	case err != nil || result.Outcome == shard.Applied || result.Outcome == shard.NoDataset && result.Resent:
+		return err
+	case result.Outcome == shard.NoDataset:
+		return ErrNoSource
+	case result.Outcome == shard.Stale:
+		return errOvertaken
+	}
+	return clock.ErrLate
+}
+
+// AwaitSourcesRestart follows a drop. If that took any sources, it returns once a new batch could start them again.
+func (c *Client) AwaitSourcesRestart(ctx context.Context, id shard.DatasetID) error {
+	home, err := askSource(ctx, c.Log, c.Layout.Home(id), id, shard.Key{})
+	if err != nil {
+		return err
+	}
+	return c.awaitRestart(ctx, home.Ended)
+}
+
+// awaitRestart holds back the answer to a call that ended sources. That is what lets
+// AllowStart refuse every try that arrived before the end, and none that was sent after the answer.
+func (c *Client) awaitRestart(ctx context.Context, ended logtypes.Time) error {
+	wait := min(time.Duration(ended.Add(restartDelay)-c.LogTime()), restartDelay)
+	if c.Clock != nil && wait > 0 && !beat.Sleep(ctx, wait) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// handOverSources copies a fenced giver's sources to their takers.
+func (c *Client) handOverSources(ctx context.Context, adopt shard.Adopt, giver logtypes.Shard) error {
+	id, route := adopt.Dataset, adopt.Route
+	return c.eachSourcePage(ctx, id, giver, func(page *shard.AskSources) error {
+		if page.Route != route {
+			return errOvertaken
+		}
+		leaving := map[logtypes.Shard][]*shard.Source{}
+		for _, s := range page.Sources {
+			if taker := c.Layout.Owner(id, s.Key, route.To); taker != giver && c.Layout.Owner(id, s.Key, route.From) == giver {
+				leaving[taker] = append(leaving[taker], s)
+			}
+		}
+		return forEach(slices.Sorted(maps.Keys(leaving)), func(_ int, taker logtypes.Shard) error {
+			return c.step(ctx, taker, &shard.TakeSources{Adopt: adopt, Giver: giver, Sources: leaving[taker]})
+		})
+	})
+}
+
+func (c *Client) eachSourcePage(ctx context.Context, id shard.DatasetID, at logtypes.Shard, visit func(*shard.AskSources) error) error {
+	for cursor := (shard.Key{}); ; {
+		page := shard.AskSources{Dataset: id, Cursor: cursor}
+		if _, err := shard.Ask(ctx, c.Log, at, &page); err != nil {
+			return err
+		}
+		if err := visit(&page); err != nil || page.Next == (shard.Key{}) {
+			return err
+		}
+		cursor = page.Next
+	}
+}
+
+// expireSources forgets the idle sources that the tenant's last survey found, and reports whether there were any.
+// Nothing else does, since a file whose source is forgotten would be saved again.
+func (c *Client) expireSources(ctx context.Context, tenant shard.TenantID) (found bool) {
+	a := &c.account(tenant).volume
+	select {
+	case a.surveying <- struct{}{}:
+		defer func() { <-a.surveying }()
+	case <-ctx.Done():
+		return false
+	}
+	for at, holdings := range a.held {
+		for _, h := range holdings {
+			if h.HasIdleSources {
+				// If this fails, the batch is refused after all, and the next one tries again.
+				_, _ = c.Append(ctx, at, &shard.ExpireSources{Dataset: shard.DatasetID{Tenant: tenant, Name: h.Name}})
+				found = true
+			}
+		}
+	}
+	return found
+}
+
+// reconcileSources follows a dataset's Reconcile records: see shard/sources_recovery.go. A copy is only ever
+// replaced by one that has all of its surviving batches, so a round that is cut short leaves enough for the next.
+func (r *reconciler) reconcileSources(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, w shard.Width) error {
+	copies := make([][]*shard.Source, len(shards))
+	err := forEach(shards, func(i int, at logtypes.Shard) error {
+		return r.eachSourcePage(ctx, id, at, func(page *shard.AskSources) error {
+			copies[i] = append(copies[i], page.Sources...)
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	isLost := func(s shard.Segment) bool {
+		_, lost := r.lossOf(id, shard.Receipt{Shard: s.Shard, Position: s.Position})
+		return lost
+	}
+	latest, put, remove := shard.LatestSources{}, map[logtypes.Shard][]*shard.Source{}, map[logtypes.Shard][]shard.Key{}
+	for i, holder := range shards {
+		for _, s := range copies[i] {
+			left := s.Surviving(isLost)
+			if left == nil {
+				remove[holder] = append(remove[holder], s.Key)
+				continue
+			}
+			latest.Add(left)
+			if left != s {
+				put[holder] = append(put[holder], left)
+			}
+		}
+	}
+	for key, s := range latest {
+		owner := r.Layout.Owner(id, key, w)
+		put[owner] = append(put[owner], s)
+	}
+	return forEach(shards, func(_ int, at logtypes.Shard) error {
+		for keys := range slices.Chunk(remove[at], shard.SourcesPerPage) {
+			if err := r.step(ctx, at, &shard.ReconcileSources{Round: r.round, Dataset: id, Remove: keys}); err != nil {
+				return err
+			}
+		}
+		for sources := range slices.Chunk(put[at], shard.SourcesPerPage) {
+			if err := r.step(ctx, at, &shard.ReconcileSources{Round: r.round, Dataset: id, Put: sources}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
