@@ -593,7 +593,7 @@ components:
         erase_labels: {type: boolean, default: false, description: Erase the labels of deleted events from the history}
         labels: {$ref: "#/components/schemas/Labels"}
         annotations: {$ref: "#/components/schemas/Labels"}
-        notify: {type: array, maxItems: 16, items: {type: object, required: [type, url], properties: {type: {type: string, enum: [webhook, alertmanager]}, url: {type: string}}}}
+        notify: {type: array, maxItems: 16, items: {type: object, required: [type, url], properties: {type: {type: string, enum: [webhook, alertmanager]}, url: {type: string, description: Replies have placeholders for its secrets. Sent back unchanged it keeps them}}}}
         state: {type: string, readOnly: true, enum: [ok, pending, firing, unknown]}
         error: {type: string, readOnly: true, description: Why the rule is unknown}
         evaluated_at: {type: string, format: date-time, nullable: true, readOnly: true}

@@ -125,9 +125,21 @@ func (s *Store) Rules(ctx context.Context, tenant control.Tenant) ([]Report, err
 	return reports, err
 }
 
-// reports asks the evaluator, since only that knows of evaluations that changed nothing.
-// If none answers, the log still has the rules and their alerts, and their state is unknown.
 func (s *Store) reports(ctx context.Context, wanted shard.RuleID) ([]Report, error) {
+	reports, err := s.reportsWithSecrets(ctx, wanted)
+	for i, report := range reports {
+		id := shard.RuleID{Tenant: wanted.Tenant, Name: report.Name}
+		reports[i].Definition = s.redacted(id, report.Definition)
+		for j, backlog := range report.Undelivered {
+			report.Undelivered[j].Target = s.redactedTarget(id, backlog.Target)
+		}
+	}
+	return reports, err
+}
+
+// reportsWithSecrets asks the evaluator, since only that knows of evaluations that changed nothing.
+// If none answers, the log still has the rules and their alerts, and their state is unknown.
+func (s *Store) reportsWithSecrets(ctx context.Context, wanted shard.RuleID) ([]Report, error) {
 	searching, cancel := context.WithTimeout(ctx, reportWait)
 	defer cancel()
 	for pause := 10 * time.Millisecond; searching.Err() == nil; pause = min(2*pause, reportStagger) {

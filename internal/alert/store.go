@@ -30,6 +30,8 @@ type Store struct {
 	Layout shard.Layout
 	Policy *notify.Policy
 	Peers  *Peers
+	// Redactor keeps targets' secrets out of all that the store returns.
+	Redactor notify.Redactor
 	// Clock, if set, dates changes, so that one which was held up can't undo a later one.
 	Clock *agreed.Clock
 	// Charge counts a call against the tenant's rate, or refuses it. Only writes need it.
@@ -175,12 +177,16 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 	}
 }
 
-// PutRule creates or replaces a rule, and returns it with its defaults filled in.
+// PutRule creates or replaces a rule, and returns it with its defaults filled in and its secrets redacted.
 func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string, d Definition) (Definition, error) {
 	if err := checkName("rule", name); err != nil {
 		return Definition{}, err
 	}
-	d, err := d.normalized(name)
+	id := shard.RuleID{Tenant: tenant.ID, Name: name}
+	d, err := s.withSecrets(ctx, id, d)
+	if err == nil {
+		d, err = d.normalized(name)
+	}
 	if err != nil {
 		return Definition{}, err
 	}
@@ -197,11 +203,10 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 	if err != nil {
 		return Definition{}, err
 	}
+	reply := s.redacted(id, d)
 	if err := s.Peers.try(ctx, directory, tryRequest{tenant, stored}); err != nil {
-		d.Name = name
-		return d, s.unlessMade(ctx, tenant.ID, call, err) // an earlier try may have been saved while the query still ran
+		return reply, s.unlessMade(ctx, tenant.ID, call, err) // an earlier try may have been saved while the query still ran
 	}
-	id := shard.RuleID{Tenant: tenant.ID, Name: name}
 	err = s.write(ctx, tenant, call, nil, func(ctx context.Context) (shard.Record, error) {
 		q := shard.AskRule{ID: id}
 		seen, err := s.ask(ctx, tenant.ID, &q)
@@ -222,8 +227,7 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 		return record, s.checkRoom(ctx, tenant.ID, shard.StockRules, adding)
 	})
 	s.Peers.announce(ctx, directory)
-	d.Name = name
-	return d, err
+	return reply, err
 }
 
 // checkUsage refuses a definition that would raise the tenant's usage past a limit.

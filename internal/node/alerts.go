@@ -42,7 +42,7 @@ func onEveryMachine(fronts, addresses []string) (all []string) {
 func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
 	peers := alert.NewPeers(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, peers.SetMembers)
-	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Clock: n.clock}
+	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Redactor: notify.Redactor{Key: n.file.Secret}, Clock: n.clock}
 }
 
 func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNodes *rpc.Pool) {

@@ -126,7 +126,7 @@ func (c *Client) do(request *http.Request) (*http.Response, error) {
 	}
 	reply, err := c.http.Do(request)
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
-		return nil, withURL.Err
+		return nil, errors.New(withoutQuotes(withURL.Err))
 	}
 	return reply, err
 }
