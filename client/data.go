@@ -107,6 +107,8 @@ type Query struct {
 	AllowPartial bool
 	// RefuseUnknownFields makes a field that no event has had an error, and not NULL with a warning.
 	RefuseUnknownFields bool
+	// AllowMisspeltFields makes such a field NULL even if it is one edit from a known one.
+	AllowMisspeltFields bool
 	// Timeout is 30 s by default.
 	Timeout time.Duration
 	// Now, if set, is the value of now().
@@ -160,6 +162,8 @@ func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
 	}
 	if q.RefuseUnknownFields {
 		request["unknown_fields"] = "error"
+	} else if q.AllowMisspeltFields {
+		request["unknown_fields"] = "null"
 	}
 	var a Answer
 	if err := c.callJSON(ctx, k, request, &a); err != nil {

@@ -637,7 +637,7 @@ components:
         allow_partial: {type: boolean}
         timeout: {type: string, example: 30s}
         result_cache: {type: boolean, default: true}
-        unknown_fields: {type: string, enum: ["null", error], default: "null"}
+        unknown_fields: {type: string, enum: ["null", error], description: "If absent, only a name that is one edit or swap from a known field is an error"}
         now: {$ref: "#/components/schemas/Time"}
         until_now: {type: boolean, default: false, description: Leaves out events whose time is after now()}
     Answer:

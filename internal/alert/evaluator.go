@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -269,7 +270,7 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	answer, err := e.query(ctx, request.Tenant, s, now, query.DefaultTimeout)
 	answer.Release()
 	if err == nil {
-		if doubt := sql.FindGroupingKeys(s.sql).Err(); doubt != nil {
+		if doubt := cmp.Or(sql.FindGroupingKeys(s.sql).Err(), sql.RuleRefusal(answer.Warnings)); doubt != nil {
 			err = apierr.New(apierr.BadQuery, "%v", doubt)
 		}
 	}

@@ -315,6 +315,7 @@ func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
 	}
 	answer := &wholeAnswer{now: now, positions: sortedPositions(result.Positions), warnings: result.Warnings}
 	columns, err := r.columns(s, result)
+	err = cmp.Or(err, sql.RuleRefusal(result.Warnings))
 	if err == nil {
 		answer.alerts, err = Observe(columns, result.Rows, s.labels, int(tenant.Limits.Get(quota.AlertsPerRule)))
 	}

@@ -32,6 +32,10 @@ func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 		return nil, apierr.New(apierr.BadRequest, `a delete needs a "where"; to delete every event, say "true"`)
 	}
 	d := ingest.Deletion{Dataset: r.PathValue("dataset"), Where: body.Where, Force: body.Force}
+	d.Count = func(ctx context.Context, where string, meaning shard.Meaning) (int64, error) {
+		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant.Tenant), Dataset: d.Dataset, Where: where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout})
+		return matches.Matched, err
+	}
 	if body.DryRun {
 		return s.dryRun(r.Context(), grant.Tenant, d, body.Timeout)
 	}
@@ -44,7 +48,7 @@ func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 		return nil, err
 	}
 	d.Rehearse = func(ctx context.Context, meaning shard.Meaning) error {
-		return s.rehearse(ctx, grant.Tenant, d, meaning)
+		return rehearse(ctx, d, meaning)
 	}
 	positions, err := s.Writes.Delete(r.Context(), auditedTenant(grant), d)
 	return map[string]any{"positions": positions}, err
@@ -54,8 +58,8 @@ func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 const rehearsalTimeout = 20 * time.Second
 
 // rehearse refuses a delete whose dry run is refused.
-func (s *server) rehearse(ctx context.Context, t control.Tenant, d ingest.Deletion, meaning shard.Meaning) error {
-	_, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(t), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout})
+func rehearse(ctx context.Context, d ingest.Deletion, meaning shard.Meaning) error {
+	_, err := d.Count(ctx, d.Where, meaning)
 	if err == nil {
 		return nil
 	}

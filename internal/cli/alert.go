@@ -177,6 +177,9 @@ func (c *alertList) Run(ctx context.Context) error {
 		if rule.AlertsOmitted > 0 {
 			table = append(table, []string{"", "  not listed", "", "", fmt.Sprintf("%d alerts, too many for this list", rule.AlertsOmitted)})
 		}
+		for _, warning := range rule.Warnings {
+			table = append(table, []string{"", "  warning", "", "", warning})
+		}
 		for _, b := range rule.Undelivered {
 			table = append(table, []string{"", "  undelivered", "", "", fmt.Sprintf("%d to %s %s", b.Changes, b.Type, b.Error)})
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/big"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,9 +62,10 @@ func (c *alertTest) Run(ctx context.Context) error {
 
 // pastAnswer is the alerts that a rule would have seen at one time, or why it would have been unknown.
 type pastAnswer struct {
-	now     time.Time
-	alerts  []shard.Alert
-	unknown error
+	now      time.Time
+	alerts   []shard.Alert
+	unknown  error
+	warnings []string
 }
 
 func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule client.Rule, over time.Duration) error {
@@ -82,8 +84,9 @@ func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule clien
 		past := &answers[i]
 		past.now = end.Add(-time.Duration(len(answers)-1-i) * step)
 		queries.Go(func() error {
-			answer, err := api.Query(ctx, client.Query{SQL: text, Now: past.now, RefuseUnknownFields: rule.UnknownFields != "null"})
+			answer, err := api.Query(ctx, client.Query{SQL: text, Now: past.now, RefuseUnknownFields: rule.UnknownFields != "null", AllowMisspeltFields: true})
 			if err == nil {
+				past.warnings = answer.Warnings
 				past.alerts, past.unknown = observe(answer, keys, rule.Labels)
 			}
 			return err
@@ -100,11 +103,24 @@ func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule clien
 	if len(changes) > 0 {
 		writeChanges(changes)
 	}
+	warnings := sql.UntilNowWarnings(rule.SQL)
+	for _, past := range answers {
+		if past.unknown == nil {
+			warnings = append(warnings, past.warnings...)
+		}
+	}
+	slices.Sort(warnings)
+	for _, warning := range slices.Compact(warnings) {
+		fmt.Println("warning:", warning)
+	}
 	fmt.Println()
 	return nil
 }
 
 func observe(answer *client.Answer, keys *sql.GroupingKeys, labels map[string]string) ([]shard.Alert, error) {
+	if err := sql.RuleRefusal(answer.Warnings); err != nil {
+		return nil, err
+	}
 	columns := make([]alert.Column, len(answer.Columns))
 	for i, c := range answer.Columns {
 		columns[i] = alert.Column{Name: c.Name, Key: keys.Has(i, len(columns), c.Name)}

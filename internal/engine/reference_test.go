@@ -137,11 +137,16 @@ func (r *reference) aggregate(agg *sql.Agg, values []value.Value) value.Value {
 	}
 	anyType := agg.Func == sql.AggMin || agg.Func == sql.AggMax ||
 		agg.Func == sql.AggPercentileDisc && !slices.ContainsFunc(values, value.Value.IsNumber)
-	if before := len(values); !anyType {
-		values = slices.DeleteFunc(values, func(v value.Value) bool { return !v.IsNumber() })
-		if len(values) < before {
+	for _, v := range values {
+		r.warnings |= agg.RankWarning(v)
+		if !anyType && !v.IsNumber() {
+			r.warnings |= agg.WrongType(v)
+		} else if v.Type() != values[0].Type() {
 			r.warnings |= agg.Warn
 		}
+	}
+	if !anyType {
+		values = slices.DeleteFunc(values, func(v value.Value) bool { return !v.IsNumber() })
 	}
 	if agg.Desc || agg.Func == sql.AggMax {
 		slices.Reverse(values)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -18,9 +19,11 @@ import (
 type UnknownFields uint8
 
 const (
+	// MisspeltIsError is UnknownIsError for a name that is one slip from a known one, and otherwise UnknownIsNull.
+	MisspeltIsError UnknownFields = iota
 	// UnknownIsNull reads the field as NULL, with a warning. A name that differs from
 	// a known one only in case is refused all the same.
-	UnknownIsNull UnknownFields = iota
+	UnknownIsNull
 	// UnknownIsError refuses the query, with a fault that wraps writer.ErrUnknownField.
 	UnknownIsError
 )
@@ -169,8 +172,12 @@ func (n *Node) refuseUnknown(ctx context.Context, tenant Tenant, req Request, da
 	if req.UnknownFields == UnknownIsError && len(a.unknown) > 0 {
 		return fields.Unknown(a.unknown[0], "")
 	}
+	isMisspelt := func(name string) bool { return req.UnknownFields == MisspeltIsError && fields.Misspelt(name) }
+	if i := slices.IndexFunc(a.unknown, isMisspelt); i >= 0 {
+		return fields.Unknown(a.unknown[i], `If the name is right, "unknown_fields": "null" reads it as NULL`)
+	}
 	for _, u := range a.unlisted {
-		if req.UnknownFields != UnknownIsError && fields.Miscased([]string{u.name}) == "" {
+		if req.UnknownFields != UnknownIsError && !isMisspelt(u.name) && fields.Miscased([]string{u.name}) == "" {
 			continue
 		}
 		found, err := n.anyEventHas(ctx, tenant, req, dataset, u, readTimeout)

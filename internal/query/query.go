@@ -46,13 +46,17 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 		} else if n.gate.IsCutOff(sched.Tenant(tenant.ID)) {
 			return sched.ErrBusy
 		}
+		var lookups []string
 		if req.UntilNow {
-			req.SQL, err = n.boundByNow(ctx, tenant.ID, req.SQL)
+			req.SQL, lookups, err = n.boundByNow(ctx, tenant.ID, req.SQL)
 			if err != nil {
 				return err
 			}
 		}
 		answer, err = n.query(ctx, tenant, req, readTimeout)
+		if err == nil {
+			answer.Warnings = append(slices.Clip(answer.Warnings), lookups...)
+		}
 		return err
 	})
 	elapsed := time.Since(start)

@@ -36,12 +36,13 @@ func (n *Node) parse(ctx context.Context, tenant TenantID, text string) (stateme
 }
 
 // boundByNow is sql.UntilNow, at the tenant's cost.
-func (n *Node) boundByNow(ctx context.Context, tenant TenantID, text string) (bounded string, err error) {
+func (n *Node) boundByNow(ctx context.Context, tenant TenantID, text string) (bounded string, warnings []string, err error) {
 	err = n.metered(ctx, tenant, text, func(*sql.Meter) error {
 		bounded, err = sql.UntilNow(text)
+		warnings = sql.UntilNowWarnings(text)
 		return err
 	})
-	return bounded, err
+	return bounded, warnings, err
 }
 
 func (n *Node) parseOrRecall(tenant TenantID, text string) (*sql.Statement, error) {

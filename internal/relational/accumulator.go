@@ -60,11 +60,12 @@ type argument struct {
 func (a argument) value() value.Value {
 	v := a.x.eval(a.agg.Arg)
 	a.x.work(rowWork + len(v.Str())/4) // for comparing or hashing it
+	a.x.warnings |= a.agg.RankWarning(v)
 	return v
 }
 
 // skip warns that a value of the wrong type was left out.
-func (a argument) skip() { a.x.warnings |= a.agg.Warn }
+func (a argument) skip(v value.Value) { a.x.warnings |= a.agg.WrongType(v) }
 
 type counter struct {
 	argument
@@ -95,7 +96,7 @@ func (s *summer) add(count int64) {
 	v := s.value()
 	if !v.IsNumber() {
 		if !v.IsNull() {
-			s.skip()
+			s.skip(v)
 		}
 		return
 	}
@@ -189,6 +190,9 @@ func (e *extreme) add(count int64) {
 			e.queue = e.queue[1:]
 		}
 	default:
+		if len(e.queue) > 0 && e.queue[0].Type() != v.Type() {
+			e.x.warnings |= e.agg.Warn
+		}
 		for len(e.queue) > 0 && value.Order(v, e.queue[len(e.queue)-1]) == better {
 			e.drop(len(e.queue) - 1)
 			e.queue = e.queue[:len(e.queue)-1]
@@ -225,7 +229,7 @@ func (b *bag) add(count int64) {
 	case v.IsNull():
 		return
 	case !v.IsNumber() && (b.agg.Func == sql.AggPercentileCont || b.agg.Func == sql.AggApproxPercentile):
-		b.skip()
+		b.skip(v)
 		return
 	}
 	if f := b.agg.Func; f == sql.AggCountDistinct || f == sql.AggApproxCountDistinct || f == sql.AggMode {
@@ -273,14 +277,14 @@ func (b *bag) percentile() value.Value {
 		b.x.countRow()
 		return value.Order(v, w)
 	})
-	if slices.ContainsFunc(values, value.Value.IsNumber) {
-		values = slices.DeleteFunc(values, func(v value.Value) bool { return !v.IsNumber() })
-		if len(values) < len(b.counts) {
-			b.skip()
-		}
-	}
 	if len(values) == 0 {
 		return value.Null
+	}
+	if values[0].Type() != values[len(values)-1].Type() {
+		b.x.warnings |= b.agg.Warn
+	}
+	if slices.ContainsFunc(values, value.Value.IsNumber) {
+		values = slices.DeleteFunc(values, func(v value.Value) bool { return !v.IsNumber() })
 	}
 	if b.agg.Desc {
 		slices.Reverse(values)

@@ -44,7 +44,7 @@ func (m *moments) add(count int64) {
 	}
 	if !first.IsNumber() {
 		if !first.IsNull() {
-			m.skip()
+			m.skip(first)
 		}
 		return
 	}

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -54,6 +55,8 @@ type builder struct {
 	inDelete bool // a delete's condition is being built
 	uses     []FieldUse
 	seenUses map[FieldUse]bool
+	// comparedQuotient is the first of quotients that a delete compares.
+	comparedQuotient *Expr
 
 	quotients map[*Expr]bool // those by an integer literal, which do not truncate
 	// needsDigits is set once a number that may have been rounded is compared, cut to a whole one, or written as text.
@@ -397,6 +400,8 @@ func (b *builder) compare(op Op, left, right *Expr) *Expr {
 	if op == OpEq || op == OpNe {
 		b.refuseQuotients(left)
 		b.refuseQuotients(right)
+	} else if b.inDelete && b.comparedQuotient == nil {
+		b.comparedQuotient = cmp.Or(b.quotientIn(left), b.quotientIn(right))
 	}
 	return b.compareAsWritten(op, left, right)
 }

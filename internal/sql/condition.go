@@ -23,6 +23,8 @@ type Condition struct {
 	Named []string
 	// Uses says which types the text expects of those fields.
 	Uses []FieldUse
+	// ComparedQuotient, if set, is a quotient by an integer literal that is compared, and that its writer may have expected to truncate.
+	ComparedQuotient *Expr
 	// MayLoseDigits is set if some values would make it depend on more digits than a float64 has, or on
 	// a result that is not computed here (withQueryCaveat). A query with the same condition is refused when it meets one.
 	MayLoseDigits bool
@@ -106,7 +108,7 @@ func (d Dialect) parseCondition(text string, resolved map[string]string, m *Mete
 	}
 	var scan layout
 	scan.place(filter)
-	return &Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.fields),
+	return &Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.fields), ComparedQuotient: t.comparedQuotient,
 		Bytes: t.spent, Dialect: d, Named: t.namedFields(), Uses: t.uses, MayLoseDigits: mayLoseDigits || t.hasGaps && filter != nil}, nil
 }
 

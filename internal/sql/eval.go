@@ -137,6 +137,9 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 			if e.Op > OpNe && a.Kind() == value.KindString && timesCompareOtherwise(e.Op, a.Str(), b.Str(), holds) {
 				*w |= timesAsStrings
 			}
+			if e.Op > OpNe && a.Kind() == value.KindString && e.numbersCompareOtherwise(a, b, holds) {
+				*w |= numberAsText
+			}
 			return value.Bool(holds)
 		}
 	case e.Op >= OpDiv && b == value.Int(0) && (a.IsNumber() || a.Kind() == value.KindInterval):
@@ -147,7 +150,7 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 			return v
 		}
 	}
-	*w |= e.Warn
+	*w |= e.mismatch(a, b)
 	return value.Null
 }
 
@@ -214,7 +217,7 @@ func (e *Expr) in(v value.Value, w *Warnings) value.Value {
 		return value.Bool(false)
 	}
 	if others != 1<<value.TypeAny {
-		*w |= e.Warn
+		*w |= e.Warn | numberAsText.when(others&(1<<tNumber) != 0 && isNumberText(v))
 	}
 	return value.Null
 }

@@ -98,7 +98,7 @@ func (e *Expr) call(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 			wrong = wrong || want != value.TypeAny && types[i] != want
 		}
 		if wrong {
-			*w |= e.Warn
+			*w |= e.wrongArguments([3]value.Value{a, b, c})
 			return value.Null
 		}
 	}
@@ -136,6 +136,9 @@ func (e *Expr) call(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 	if f.evalChecked != nil {
 		v, found := f.evalChecked(a, b, c)
 		*w |= [...]Warnings{noProblem: 0, unsuitableValue: e.Warn, pastLimit: TooLarge}[found]
+		if found == unsuitableValue && f == notDistinct {
+			*w |= e.mismatch(a, b)
+		}
 		return f.checked(a, b, e.fit(v), w)
 	}
 	v := f.checked(a, b, e.fit(f.eval(a, b, c)), w)

@@ -124,9 +124,7 @@ func (e *Expr) compareByType(operand value.Value, w *Warnings) value.Value {
 	} else {
 		result = reading.apply(operand, reading.Args[1].Value, value.Null, &raised, nil)
 	}
-	if raised != 0 {
-		*w |= e.Warn
-	}
+	*w |= e.Warn.when(raised&^numberAsText != 0) | raised&numberAsText
 	return result
 }
 

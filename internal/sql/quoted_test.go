@@ -32,7 +32,7 @@ func TestAQuotedLiteralTakesTheTypeBesideIt(t *testing.T) {
 	const null = "null ! wrong type"
 	checkExpressions(t, map[string]string{
 		"n = '200'": "true", "s = '200'": "true", "'200' = n": "true", "n <> '200'": "false", "n = '2e2'": "true", "s = '2e2'": "false",
-		"n >= '30'": "true", "s >= '30'": "false", "half < '2.75'": "true", "missing = '200'": "null",
+		"n >= '30'": "true", "s >= '30'": "false ! written as text", "half < '2.75'": "true", "missing = '200'": "null",
 		"odd = '9007199254740993'": "true", "odd = '9007199254740992'": "false", "odd = '9007199254740993.0'": "true",
 		"n < '99999999999999999999'": "true",
 		"b = 'TRUE'":                 "true", "b = 't'": "true", "b <> 'F'": "true", "(n > 1) = 'true'": "true",

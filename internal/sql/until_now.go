@@ -2,6 +2,8 @@ package sql
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -11,6 +13,7 @@ import (
 // UntilNow rewrites a statement so that it reads no event whose time is after now(). Run
 // with an earlier now(), it then gives what it would have given at that time, had every
 // event arrived at once. A rule's own text seldom has that bound, since it needs none.
+// Lookup tables are read whole: see UntilNowWarnings.
 func UntilNow(text string) (string, error) {
 	s, parsed, err := parseTree(text)
 	if err != nil {
@@ -25,7 +28,12 @@ func UntilNow(text string) (string, error) {
 	if readsDatasetAmong(withNames, parsed.ProtoReflect(), map[string]int{}) {
 		return "", errorf("a WITH query has the name of a dataset that the statement reads: give it another")
 	}
-	isDataset := func(node *pg.Node) bool { return node.GetRangeVar() != nil && !withNames[node.GetRangeVar().Relname] }
+	lookups := lookupTables(parsed.ProtoReflect())
+	isDataset := func(node *pg.Node) bool {
+		name := node.GetRangeVar().GetRelname()
+		_, isLookup := slices.BinarySearch(lookups, name)
+		return name != "" && !withNames[name] && !isLookup
+	}
 	// Beside other relations a dataset becomes a subquery, since a bound in WHERE would turn an outer join into an inner one.
 	// So does one whose alias renames its columns, since the time may then have another name.
 	wrap := func(node *pg.Node) *pg.Node {
@@ -59,7 +67,24 @@ func UntilNow(text string) (string, error) {
 			}
 		}
 	})
-	bounded, err := pg.Deparse(parsed)
+	return s.deparse(parsed)
+}
+
+// UntilNowWarnings names the datasets that UntilNow takes for lookup tables.
+func UntilNowWarnings(text string) (warnings []string) {
+	_, parsed, err := parseTree(text)
+	if err != nil {
+		return nil
+	}
+	for _, name := range lookupTables(parsed.ProtoReflect()) {
+		warnings = append(warnings, fmt.Sprintf("the statement does not read the time of %q, so that is taken for a lookup table, and read as it is today", name))
+	}
+	return warnings
+}
+
+// deparse returns the text of the statement's tree, which may have been changed.
+func (s *Statement) deparse(parsed *pg.ParseResult) (string, error) {
+	text, err := pg.Deparse(parsed)
 	if err != nil {
 		return "", parserError(err)
 	}
@@ -68,7 +93,7 @@ func UntilNow(text string) (string, error) {
 		quoted := QuoteName(name)
 		pairs = append(pairs, `"`+standIn+`"`, quoted, standIn, quoted)
 	}
-	return strings.NewReplacer(pairs...).Replace(bounded), nil
+	return strings.NewReplacer(pairs...).Replace(text), nil
 }
 
 // readsDatasetAmong reports whether one of the names is used as a table where it means no WITH query: with a

@@ -28,14 +28,18 @@ const roundedDecimal Warnings = 1 << 60
 // arrayAsString is raised when an event's array was written out or sorted as a string.
 const arrayAsString Warnings = 1 << 59
 
+// numberAsText is raised when a string that holds a number was skipped for its type, or compared as text.
+const numberAsText Warnings = 1 << 58
+
 // maxSites is the number of bits left for places. Any further places share the last.
-const maxSites = 59
+const maxSites = 58
 
 // generalWarnings are those that belong to no place.
 var generalWarnings = []struct {
 	bit      Warnings
 	sentence string
 }{
+	{numberAsText, numberAsTextWarning},
 	{timesAsStrings, "strings that hold times were compared as strings, which put some in another order: cast one side with ::timestamptz"},
 	{roundedMean, "an avg past 2^53 was rounded to float64, where PostgreSQL keeps every digit for an integer column: " +
 		"cast its argument to float8, or use div(sum(x), count(x))"},
@@ -81,6 +85,10 @@ func (p *Plan) Explain(w Warnings) []string {
 		where := abbreviate(s.String())
 		if i == maxSites-1 {
 			where = "this query"
+		}
+		if agg, ok := s.(*Agg); ok && (agg.Func == AggMin || agg.Func == AggMax) {
+			sentences = append(sentences, fmt.Sprintf("values of the wrong type may decide %s, where every string ranks above every number: cast the field", where))
+			continue
 		}
 		sentences = append(sentences, fmt.Sprintf("values of the wrong type or out of range counted as NULL in %s", where))
 	}

@@ -72,6 +72,9 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	if err == nil && !d.Force {
 		err = c.checkFields(ctx, id, shards, condition)
 	}
+	if err == nil && !d.Force {
+		err = c.checkNumbers(ctx, id, shards, d, meaning, condition)
+	}
 	if len(qualified) > 0 && apierr.Is(err, apierr.BadQuery) {
 		err = meaningFault{err}
 	}
@@ -86,8 +89,8 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	return checked, nil
 }
 
-// meaningFault refuses a condition whose meaning depends on the dataset's fields. Before
-// the last of those came, an earlier try may have read the same text otherwise, and passed.
+// meaningFault refuses a condition for fields or events that the dataset has. Before
+// the last of those came, an earlier try may have passed.
 type meaningFault struct{ error }
 
 func (f meaningFault) Unwrap() error { return f.error }
@@ -165,6 +168,52 @@ func (c *Client) checkFields(ctx context.Context, id shard.DatasetID, shards []l
 	// The nearest field is only advice, so some shards will do, and so will none.
 	_ = c.askFields(ctx, shards[:min(len(shards), 4*maxListings)], shard.AskFields{Dataset: id, All: true}, known)
 	return known.Unknown(unknown, forceAdvice)
+}
+
+// checkNumbers refuses a condition that compares a quotient which looks as if it truncated,
+// and one that would leave events behind because they have its numbers as text.
+func (c *Client) checkNumbers(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, d Deletion, meaning shard.Meaning, condition *sql.Condition) error {
+	if condition.ComparedQuotient != nil {
+		return apierr.New(apierr.BadQuery, "/ does not truncate in %.200s, so that 404 / 100 is more than 4: for whole quotients use div(x, y), "+
+			"and to keep the fraction write the divisor with a decimal point. %s", condition.ComparedQuotient, forceAdvice)
+	}
+	question := shard.AskFields{Dataset: id}
+	for _, use := range condition.Uses {
+		if use.Types == sql.TypesOf(value.TypeNumber) {
+			question.Names = append(question.Names, use.Field)
+		}
+	}
+	if len(question.Names) == 0 || d.Count == nil {
+		return nil
+	}
+	slices.Sort(question.Names)
+	known := Fields{}
+	if err := c.askFields(ctx, shards, question, known); err != nil {
+		return err
+	}
+	mixed := slices.DeleteFunc(question.Names, func(name string) bool { return known[name]&(shard.String|shard.Unlisted) == 0 })
+	if len(mixed) == 0 {
+		return nil
+	}
+	var probe string
+	err := c.planning(ctx, id.Tenant, func() (err error) {
+		probe, err = sql.MissedAsText(d.Where)
+		return err
+	})
+	if err != nil {
+		return meaningFault{err}
+	}
+	missed, err := d.Count(ctx, probe, meaning)
+	if err != nil {
+		failure := apierr.From(err)
+		return meaningFault{apierr.New(failure.Code, "the field %q has strings too, and the search for numbers among them failed (quoting the condition's numbers avoids it): %s",
+			mixed[0], failure.Message).After(failure.RetryAfter)}
+	}
+	if missed > 0 {
+		return meaningFault{apierr.New(apierr.BadQuery, "%q has numbers written as text too, so the condition would miss %d events: "+
+			"quote the number, as in user_id = '7', or cast the field. %s", mixed, missed, forceAdvice)}
+	}
+	return nil
 }
 
 func (f Fields) checkTypes(uses []sql.FieldUse) error {

@@ -34,6 +34,8 @@ type Deletion struct {
 	// Rehearse, if set, runs the condition of a new delete as a query, and may refuse it. It is called
 	// only for one whose result is inexact for some values, since a delete can't be refused once it meets them.
 	Rehearse func(context.Context, shard.Meaning) error
+	// Count, if set, counts the events that match some other condition.
+	Count func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
 }
 
 // Positions are where a delete is in each shard.

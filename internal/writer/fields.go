@@ -126,8 +126,47 @@ func (f Fields) Unknown(name, advice string) error {
 	return apierr.New(apierr.BadQuery, "%w %.300q: %s", ErrUnknownField, name, hint)
 }
 
+// Misspelt reports whether a name of four letters or more is one edit or swap from a known field.
+func (f Fields) Misspelt(name string) bool {
+	return utf8.RuneCountInString(name) >= 4 && f.oneSlipFrom(name) != ""
+}
+
+// oneSlipFrom returns the first known field that is one edit or swap from name, or "".
+func (f Fields) oneSlipFrom(name string) (first string) {
+	if isOneSlip(name, sql.TimeField) {
+		first = sql.TimeField
+	}
+	for known := range f {
+		if isOneSlip(name, known) && f.Has(known) && (first == "" || known < first) {
+			first = known
+		}
+	}
+	return first
+}
+
+// isOneSlip reports whether adding, dropping or changing one letter of a, or swapping two neighbours, gives b.
+func isOneSlip(a, b string) bool {
+	cut := func(s string) (letter, rest string) {
+		_, size := utf8.DecodeRuneInString(s)
+		return s[:size], s[size:]
+	}
+	for a != b {
+		x, restOfA := cut(a)
+		y, restOfB := cut(b)
+		if x != y {
+			afterSwap, swapped := strings.CutPrefix(restOfA, y)
+			return restOfA == restOfB || restOfA == b || a == restOfB || swapped && restOfB == x+afterSwap
+		}
+		a, b = restOfA, restOfB
+	}
+	return false
+}
+
 // nearest returns the known field that the fewest edits turn name into.
 func (f Fields) nearest(name string) (best string) {
+	if known := f.oneSlipFrom(name); known != "" {
+		return known
+	}
 	const longest = 64 // runes compared, which bounds the work for each field
 	prefix := func(s string) []rune { return []rune(foldCase(s))[:min(utf8.RuneCountInString(s), longest)] }
 	from, least := prefix(name), longest+1

@@ -114,13 +114,13 @@ func testForcedDeletes(t *testing.T, me caller) {
 
 func testDeletesThatWouldLoseDigits(_ *testing.T, me caller) {
 	me.send("d", `{"n": 1}`+"\n"+`{"n": 7000}`).ok()
-	first := me.remove("n / 1000 > 5", "Idempotency-Key", "k").ok()
+	first := me.remove("n / 1000.0 > 5", "Idempotency-Key", "k").ok()
 	me.send("d", `{"n": 1152921504606846977, "s": "0.10000000000000000001"}`).ok()
 	for _, where := range []string{"n + 0.5 <= n", "n / 2.0 > 5", "s::numeric = 0.1", "floor(n / 10) > 5", "n::numeric * n - 1 < n::numeric * n"} {
 		me.post("/v1/datasets/d/deletes", object{"where": where, "force": true}).refusedNaming("digits")
 	}
 	me.wantCount(2)
-	if again := me.remove("n / 1000 > 5", "Idempotency-Key", "k").ok(); !bytes.Equal(again.body, first.body) {
+	if again := me.remove("n / 1000.0 > 5", "Idempotency-Key", "k").ok(); !bytes.Equal(again.body, first.body) {
 		me.t.Errorf("a repeat got %s after %s", again.body, first.body)
 	}
 	me.remove("div(n, 10) > 5").ok()
@@ -153,7 +153,7 @@ func testUnknownFields(t *testing.T, me caller) {
 	ask := func(sql, mode string) reply { return me.post("/v1/query", object{"sql": sql, "unknown_fields": mode}) }
 	const typo = "SELECT count(*) FROM d WHERE user_idd >= 5"
 	ask(typo, "error").refusedNaming("the nearest is user_id")
-	for _, r := range []reply{ask(typo, "null"), me.query(typo)} {
+	for _, r := range []reply{ask(typo, "null"), me.query(strings.Replace(typo, "user_idd", "user_iddd", 1))} {
 		if warnings := r.answer().Warnings; r.rows() != "[[0]]" || len(warnings) != 1 || !strings.Contains(warnings[0], "user_idd") {
 			t.Errorf("got %s", r.body)
 		}

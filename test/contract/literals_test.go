@@ -14,6 +14,8 @@ func TestNoWrongZeros(t *testing.T) {
 	c := harness.Start(t, "--shards", "4", "--log", "1", "--blob", "1", "--replicas", "1", "--hurry")
 	for name, test := range map[string]func(*testing.T, caller){
 		"queries": testOrdinaryPostgreSQL, "quoted_deletes": testQuotedDeletes, "long_values": testDeletesOverLongValues,
+		"numbers_as_text": testNumbersAsText, "doubtful_deletes": testDoubtfulDeletes, "misspelt_fields": testMisspeltFields,
+		"rules_over_text": testRulesOverNumbersAsText, "lookups": testBacktestsReadLookupTablesWhole,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -40,7 +42,7 @@ func testOrdinaryPostgreSQL(t *testing.T, me caller) {
 		{count + "started BETWEEN time - interval '10 s' AND time", "[[2]]", ""},
 		{count + "started BETWEEN '2027-01-04T09:00:00Z' AND '2027-01-04T09:01:00Z'", "[[1]]", "::timestamptz"},
 		{"SELECT (extract(epoch FROM time)::int / 60) * 60, count(*) FROM d GROUP BY 1 ORDER BY 1", "[[1799053200,2],[1799053260,1]]", ""},
-		{"SELECT max(status) FROM d HAVING min(status) = '404'", `[["503"]]`, ""},
+		{"SELECT max(status) FROM d HAVING min(status) = '404'", `[["503"]]`, "written as text"},
 	} {
 		got := me.query(c.sql)
 		warnings := strings.Join(got.answer().Warnings, "\n")

@@ -67,13 +67,13 @@ func newAggregator(env *Env, agg *sql.Agg) Aggregator {
 	case sql.AggSum, sql.AggAvg:
 		c = &summer{agg: agg, mean: agg.Func == sql.AggAvg}
 	case sql.AggMin:
-		c = &extreme{side: -1}
+		c = &extreme{side: -1, warn: agg.Warn}
 		time, sign := agg.FirstByTime()
 		if time != nil {
 			return &firstByTime{feeder: newFeeder(c, agg), timeSlot: time.Slots, sign: sign}
 		}
 	case sql.AggMax:
-		c = &extreme{side: 1}
+		c = &extreme{side: 1, warn: agg.Warn}
 	case sql.AggPercentileDisc, sql.AggPercentileCont:
 		c = newPercentile(env, agg)
 	case sql.AggApproxPercentile:
@@ -258,10 +258,13 @@ type extreme struct {
 	// threshold is a float such that no number or time can be better than best unless
 	// its own nearest float, times side, is above it. That holds only for a value of best's type.
 	threshold []float64
+	// mixed is set for a group that has had values of several types. Its result raises warn.
+	mixed []bool
+	warn  sql.Warnings
 }
 
 func (a *extreme) Grow(n int) {
-	a.best = Extend(a.best, n)
+	a.best, a.mixed = Extend(a.best, n), Extend(a.mixed, n)
 	for len(a.threshold) < n {
 		a.threshold = append(a.threshold, math.Inf(-1))
 	}
@@ -269,13 +272,16 @@ func (a *extreme) Grow(n int) {
 
 func (a *extreme) Reset() {
 	clear(a.best)
-	a.best, a.threshold, a.textBytes = a.best[:0], a.threshold[:0], 0
+	a.best, a.threshold, a.mixed, a.textBytes = a.best[:0], a.threshold[:0], a.mixed[:0], 0
 }
 
-func (a *extreme) Size() int { return len(a.best)*(value.Null.Size()+8) + a.textBytes }
+func (a *extreme) Size() int { return len(a.best)*(value.Null.Size()+9) + a.textBytes }
 
 func (a *extreme) addValue(g uint32, v value.Value) bool {
 	best := &a.best[g]
+	if !best.IsNull() && v.Type() != best.Type() {
+		a.mixed[g] = true
+	}
 	if !best.IsNull() && value.Order(v, *best) != a.side {
 		return true
 	}
@@ -308,7 +314,7 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 
 func (a *extreme) Append(dst []byte, how Encoding) []byte {
 	for g := range how.Groups(len(a.best)) {
-		dst = value.AppendBinary(dst, a.best[g])
+		dst = wire.AppendBool(value.AppendBinary(dst, a.best[g]), a.mixed[g])
 	}
 	return dst
 }
@@ -318,10 +324,16 @@ func (a *extreme) Merge(in *Input, ids []uint32) {
 		if v := in.value(); !v.IsNull() {
 			a.addValue(g, v)
 		}
+		a.mixed[g] = in.Bool() || a.mixed[g]
 	}
 }
 
-func (a *extreme) Result(g uint32, _ *sql.Warnings) (value.Value, error) { return a.best[g], nil }
+func (a *extreme) Result(g uint32, w *sql.Warnings) (value.Value, error) {
+	if a.mixed[g] {
+		*w |= a.warn
+	}
+	return a.best[g], nil
+}
 
 // ScoreOf returns the scores of a count's or a sum's groups, for a top N. A group with a
 // lower score comes later, if the higher is above zero. It returns nil for other aggregates.

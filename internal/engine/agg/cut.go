@@ -108,10 +108,10 @@ func (a *summer) SubtractFrom(c *Cut) bool {
 }
 
 func (a *extreme) SubtractFrom(c *Cut) bool {
-	return c.States(func(*wire.Reader) { c.value() }, func(g uint32) bool {
-		best := c.value()
-		c.Out = value.AppendBinary(c.Out, best)
-		return a.best[g].IsNull() || value.Order(best, a.best[g]) == a.side
+	return c.States(func(*wire.Reader) { c.value(); c.Bool() }, func(g uint32) bool {
+		best, mixed := c.value(), c.Bool()
+		c.Out = wire.AppendBool(value.AppendBinary(c.Out, best), mixed)
+		return a.best[g].IsNull() || !mixed && value.Order(best, a.best[g]) == a.side
 	})
 }
 

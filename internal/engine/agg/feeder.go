@@ -83,7 +83,9 @@ func (f *feeder) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.P
 
 func (f *feeder) give(s *vector.Scanner, g uint32, v value.Value) {
 	if !v.IsNull() && !f.addValue(g, v) {
-		s.Warnings |= f.agg.Warn
+		s.Warnings |= f.agg.WrongType(v)
+	} else if v.Kind() == value.KindString {
+		s.Warnings |= f.agg.RankWarning(v)
 	}
 }
 

@@ -204,7 +204,13 @@ func (a *percentile) Result(g uint32, w *sql.Warnings) (value.Value, error) {
 	n := a.numbers.Count(g)
 	switch {
 	case n == 0:
-		return a.rankOthers(a.others[g]), nil
+		ranked := a.rankOthers(a.others[g])
+		for v := range a.others[g] {
+			if v.Type() != ranked.Type() {
+				*w |= a.agg.Warn
+			}
+		}
+		return ranked, nil
 	case a.agg.Func == sql.AggPercentileCont:
 		ranks := ranksOf(a.agg, n)
 		return ranks.interpolate(a.at(g, ranks.from), a.at(g, ranks.to)), nil

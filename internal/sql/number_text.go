@@ -1,0 +1,88 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+)
+
+// Shippers often send numbers as strings, such as "503". That is not the number 503, so a
+// comparison with one skips it, and a ranking puts it by its characters. A query warns of
+// that. Nobody reads a rule's warnings, so a rule has no answer then.
+
+const numberAsTextWarning = `numbers written as text, such as "503", were skipped or compared as text: ` +
+	"cast the field, as in status::numeric, or quote the number, as in status = '503'. If text is meant, cast the field to text"
+
+// RuleRefusal returns an error if an answer with these warnings must not decide a rule.
+func RuleRefusal(warnings []string) error {
+	if !slices.Contains(warnings, numberAsTextWarning) {
+		return nil
+	}
+	return errorf("%s", strings.Join(warnings, "; "))
+}
+
+// WrongType returns the warnings for a value that the aggregate skips.
+func (a *Agg) WrongType(v value.Value) Warnings {
+	return a.Warn | numberAsText.when(isNumberText(v))
+}
+
+// RankWarning returns the warnings for a value that the aggregate takes.
+func (a *Agg) RankWarning(v value.Value) Warnings {
+	ranks := a.Func == AggMin || a.Func == AggMax || a.Func == AggPercentileDisc
+	return (a.Warn | numberAsText).when(ranks && a.Arg.Type == tAny && isNumberText(v))
+}
+
+// mismatch returns the warnings for two values that e can't compare or compute with.
+func (e *Expr) mismatch(a, b value.Value) Warnings {
+	wantsNumbers := a.IsNumber() || b.IsNumber() || e.Type == tNumber
+	return e.Warn | numberAsText.when(wantsNumbers && (isNumberText(a) || isNumberText(b)))
+}
+
+// wrongArguments returns the warnings for a call that has an argument of the wrong type.
+func (e *Expr) wrongArguments(args [3]value.Value) Warnings {
+	w := e.Warn
+	for i, want := range e.fn.params {
+		w |= numberAsText.when(want == tNumber && isNumberText(args[i]))
+	}
+	return w
+}
+
+// numbersCompareOtherwise reports whether two strings, which nobody cast to text, hold numbers that would give the opposite result.
+func (e *Expr) numbersCompareOtherwise(a, b value.Value, holds bool) bool {
+	if e.Args[0].Type != tAny || !isNumberText(b) || !isNumberText(a) {
+		return false
+	}
+	order, ok := value.Compare(parseNumber(a.Str()), parseNumber(b.Str()))
+	return ok && e.Op.holds(order) != holds
+}
+
+// isNumberText reports whether v is a string of digits, with any sign, fraction and exponent.
+func isNumberText(v value.Value) bool {
+	if v.Kind() != value.KindString {
+		return false
+	}
+	rest := v.Str()
+	skip := func(a, b byte) bool {
+		found := rest != "" && (rest[0] == a || rest[0] == b)
+		if found {
+			rest = rest[1:]
+		}
+		return found
+	}
+	digits := func() (found bool) {
+		for ; rest != "" && rest[0]-'0' <= 9; rest = rest[1:] {
+			found = true
+		}
+		return found
+	}
+	skip('-', '+')
+	if !digits() || skip('.', '.') && !digits() {
+		return false
+	}
+	if skip('e', 'E') {
+		skip('-', '+')
+		return len(rest) <= 3 && digits() && rest == "" // With a longer exponent it is an id in hexadecimal.
+	}
+	return rest == ""
+}
