@@ -126,6 +126,7 @@ func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
 	finding := regexp.MustCompile(`(SHARDLOG_SIM_SEED=\d+ fails|seed \d+: at) .*`)
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
 			cmd := exec.Command("go", "test", "-overlay", bug.overlay(t), "-vet=off", "-count=1", "-timeout=0", "-failfast", "-run="+tests, ".")
 			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000", "SHARDLOG_SIM_MEMBER_SEEDS=10000")
 			output, _ := cmd.CombinedOutput()

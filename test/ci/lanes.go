@@ -1,0 +1,134 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// A lane is steps that run in turn, on cores that no other lane uses meanwhile.
+type lane struct {
+	name, about string
+	// cores is how many the lane waits for. On a machine with fewer, it waits for all.
+	cores int
+	needs []program
+	steps func(setting) []step
+}
+
+// lanes start in this order, as cores come free.
+var lanes = []lane{
+	{"faults", "the promises under every kind of fault", 4, []program{shardlog}, checkFaults},
+	{"race-cluster", "the packages under test/, with the race detector", 12, []program{shardlogRace, versitygw}, raceClusters},
+	{"race-faults", "the fault checker's own tests, with the race detector", 8, []program{shardlogRace, versitygw}, raceChecker},
+	{"race", "the other packages, with the race detector", 8, nil, raceOthers},
+	{"test", "go test ./...", 8, []program{shardlog, versitygw}, testAll},
+	{"sim", "the log's simulator on more seeds, and its planted bugs", 8, nil, simulate},
+	{"modules", "the tests in nested modules", 4, []program{shardlog, versitygw}, testModules},
+	{"lint", "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files", 4, []program{staticcheck}, lint},
+}
+
+// A program is built once, into the scratch folder, before the lanes start.
+type program string
+
+const (
+	shardlog     program = "shardlog"
+	shardlogRace program = "race/shardlog"
+	staticcheck  program = "honnef.co/go/tools/cmd/staticcheck@v0.8.2"
+	versitygw    program = "github.com/versity/versitygw/cmd/versitygw@v1.8.0" // a real S3 server
+)
+
+func (p program) build(s setting) step {
+	if p == shardlog || p == shardlogRace {
+		return command("go", "build", fmt.Sprint("-race=", p == shardlogRace), "-o", p.path(s), "./cmd/shardlog")
+	}
+	return command("go", "install", string(p)).with("GOBIN=" + s.scratch)
+}
+
+func (p program) path(s setting) string { return filepath.Join(s.scratch, "built", string(p)) }
+
+// forHarness is the variable that has test/harness use this build.
+func (p program) forHarness(s setting) string { return "SHARDLOG_BINARY=" + p.path(s) }
+
+const (
+	checker = "./test/check"
+	// The simulator runs each seed on one goroutine, so the race detector has nothing to find there.
+	simulator = "./internal/log/sim"
+)
+
+// slowest start first, so that no lane ends with one long package. The summary of a run names them.
+var slowest = []string{"./test/scenario", "./test/alerts", "./test/contract", "./internal/query", "./internal/writer"}
+
+func checkFaults(s setting) []step {
+	return []step{command("go", "run", checker, "--seed", "2", "--duration", "0s", "--hold", "2s", "--rate", "1000", "--doom", "blobs-lost",
+		"--binary", shardlog.path(s))}
+}
+
+// The checker's promise of fresh answers is for nodes that have the cores they need, so it shares them with no other package.
+func raceChecker(s setting) []step {
+	return []step{s.goTest(1, "-race", checker).with(shardlogRace.forHarness(s))}
+}
+
+// Each package's tests use every core, and many wait for a cluster to do something
+// in time. With go test's default of one package for each core, they starve each other.
+func raceClusters(s setting) []step {
+	clusters, _ := racePackages(s.tree)
+	return []step{s.goTest(len(s.cores)/4, append([]string{"-race"}, clusters...)...).with(shardlogRace.forHarness(s))}
+}
+
+func raceOthers(s setting) []step {
+	_, others := racePackages(s.tree)
+	return []step{s.goTest(len(s.cores), append([]string{"-race"}, others...)...)}
+}
+
+func racePackages(t tree) (clusters, others []string) {
+	rank := func(pkg string) int { return slices.Index(append(slices.Clone(slowest), pkg), pkg) }
+	for _, pkg := range slices.SortedStableFunc(slices.Values(t.tested), func(a, b string) int { return rank(a) - rank(b) }) {
+		switch {
+		case pkg == checker || pkg == simulator:
+		case strings.HasPrefix(pkg, "./test/"):
+			clusters = append(clusters, pkg)
+		default:
+			others = append(others, pkg)
+		}
+	}
+	return clusters, others
+}
+
+func simulate(s setting) []step {
+	return []step{s.goTest(len(s.cores), simulator).with("SHARDLOG_SIM_SEEDS=3000", "SHARDLOG_SIM_BUGS=1")}
+}
+
+func testAll(s setting) []step {
+	return []step{s.goTest(len(s.cores)/2, "./...").with(shardlog.forHarness(s))}
+}
+
+func testModules(s setting) (steps []step) {
+	for _, module := range s.tree.modules {
+		steps = append(steps, testAll(s)[0].in(module))
+	}
+	return steps
+}
+
+func lint(s setting) []step {
+	steps := []step{
+		command("sh", "-c", `unformatted=$(gofmt -l .) && echo "$unformatted" && [ -z "$unformatted" ]`),
+		command("sh", "-c", `git grep -lE '^#!.*\b(ba)?sh$' -- ':!*.go' ':!*.md' | xargs shellcheck`),
+		command("npm", "run", "--silent", "check").in("internal/web/ui"),
+	}
+	for _, module := range append([]string{"."}, s.tree.modules...) {
+		steps = append(steps, command("go", "vet", "./...").in(module), command("staticcheck", "./...").in(module))
+	}
+	return steps
+}
+
+// goTest tests up to atOnce packages at a time.
+func (s setting) goTest(atOnce int, args ...string) step {
+	flags := []string{"-count=1", "-timeout=45m", fmt.Sprint("-p=", max(1, atOnce)), fmt.Sprintf("-exec='%s' %s '%s'", s.self, measureVerb, s.costs)}
+	if s.verbose {
+		flags = append(flags, "-v")
+	}
+	return command(slices.Concat([]string{"go", "test"}, args, flags)...)
+}
