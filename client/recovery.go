@@ -38,6 +38,15 @@ type RecoveryPlan struct {
 	Held []HeldRetention `json:"held,omitempty"`
 	// MembersBehind means that batches are refused because the control log has gone back, and may have forgotten a forced removal.
 	MembersBehind bool `json:"members_behind,omitempty"`
+	// Unwitnessed is set by Review if events expire late.
+	Unwitnessed *UnwitnessedTime `json:"unwitnessed,omitempty"`
+}
+
+// UnwitnessedTime is time that retention does not count: all log nodes' machines were off, or their clocks have leapt.
+type UnwitnessedTime struct {
+	Seconds int64 `json:"seconds"`
+	// Now is what those clocks show.
+	Now time.Time `json:"now"`
 }
 
 // HeldRetention is that of a dataset in which nothing expires, because an accepted loss may have taken a later change of it.
@@ -102,6 +111,8 @@ type Review struct {
 	ConfirmRetention bool `json:"confirm_retention,omitempty"`
 	// ConfirmMembers says that no blob node among the members was ever forced out.
 	ConfirmMembers bool `json:"confirm_members,omitempty"`
+	// ConfirmTime says that the log nodes' clocks are right. Events that are past their retention by them are deleted for good.
+	ConfirmTime bool `json:"confirm_time,omitempty"`
 }
 
 // Recover makes a plan for the logs that do not serve, carries out as much of it

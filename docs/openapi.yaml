@@ -342,7 +342,7 @@ paths:
                       properties:
                         position: {type: integer}
                         time: {type: string, format: date-time}
-                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, put_dataset, delete_events, drop_dataset]}
+                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, confirm_time, put_dataset, delete_events, drop_dataset]}
                         shard: {type: integer, description: "The log that position is in, unless that is the control log"}
                         subject: {type: string, description: The tenant or the node}
                         detail: {type: string}
@@ -429,6 +429,13 @@ paths:
                 vouch: {type: boolean, description: Your word that no log node that answers was restored from an old copy}
                 accept_loss: {type: string, description: The loss of a plan that you have read}
                 reconcile: {type: boolean, description: "Finish an accepted loss, if that is all that any log needs"}
+                review:
+                  type: object
+                  description: Asks what is left to the operator once every log serves, and gives your word on it
+                  properties:
+                    confirm_retention: {type: boolean}
+                    confirm_members: {type: boolean}
+                    confirm_time: {type: boolean, description: "The log nodes' clocks are right, so retention may go by them"}
       responses:
         "200": {description: The plan as it stood before, content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryPlan"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -547,6 +554,10 @@ components:
       type: object
       required: [disks, waiting, short_of_replicas]
       properties:
+        unwitnessed:
+          type: object
+          description: How late events expire, and what the log nodes' clocks show
+          properties: {seconds: {type: integer}, now: {type: string, format: date-time}}
         disks:
           type: array
           items:

@@ -63,16 +63,17 @@ func (s *Store) checkRoom(ctx context.Context, tenant shard.TenantID, of shard.S
 // callOn describes ctx's request, which gives a rule or a dashboard some content, or deletes it.
 func (s *Store) callOn(ctx context.Context, tenant control.Tenant, kind, name, content string) (shard.Call, error) {
 	date, err := s.Clock.DateOfCall(ctx, agreed.MaxLife)
-	if err != nil {
-		return shard.Call{}, err
-	}
+	call := shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content)
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
+	if err := shard.UnlessRemembered(ctx, s.Log, s.Layout.Directory(tenant.ID), call, err); err != nil {
+		return shard.Call{}, err
+	}
 	outset, err := agreed.OutsetOf(ctx, date, func() (logtypes.Position, error) { return s.Log.Committed(ctx, s.Layout.Directory(tenant.ID)) })
 	if err != nil {
 		return shard.Call{}, unreadable(err)
 	}
-	return shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content).WithTwins(content, outset).Setting(logtypes.AllAspects), nil
+	return call.WithTwins(content, outset).Setting(logtypes.AllAspects), nil
 }
 
 // unlessMade returns a call's refusal, unless an earlier try under its key has succeeded.

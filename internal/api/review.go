@@ -20,6 +20,14 @@ type review struct {
 	Held []heldRetention `json:"held,omitempty"`
 	// MembersBehind means that some shard requires a later list of members than the control log has, and so refuses every batch.
 	MembersBehind bool `json:"members_behind,omitempty"`
+	// Unwitnessed is how late events expire, because no steady clock has seen that much time pass.
+	Unwitnessed *unwitnessedTime `json:"unwitnessed,omitempty"`
+}
+
+type unwitnessedTime struct {
+	Seconds int64 `json:"seconds"`
+	// Now is what the log nodes' clocks agree on.
+	Now time.Time `json:"now"`
 }
 
 type heldRetention struct {
@@ -32,6 +40,7 @@ type heldRetention struct {
 type confirmations struct {
 	Retention bool `json:"confirm_retention"`
 	Members   bool `json:"confirm_members"`
+	Time      bool `json:"confirm_time"`
 }
 
 // reviewRecovery acts on the confirmations, and returns what is left.
@@ -58,6 +67,10 @@ func (s *server) reviewRecovery(ctx context.Context, confirmed confirmations) (l
 		}
 		left.MembersBehind = false
 	}
+	left.Unwitnessed, err = s.reviewTime(ctx, confirmed.Time)
+	if err != nil {
+		return left, err
+	}
 
 	held, err := s.Reconciler.HeldRetentions(ctx)
 	if err != nil {
@@ -83,6 +96,16 @@ func (s *server) reviewRecovery(ctx context.Context, confirmed confirmations) (l
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Dataset, b.Dataset))
 	})
 	return left, nil
+}
+
+func (s *server) reviewTime(ctx context.Context, confirmed bool) (*unwitnessedTime, error) {
+	if confirmed {
+		return nil, s.admin.ConfirmTime(ctx)
+	}
+	if gap := s.View.Clock.Unwitnessed(); gap > 0 {
+		return &unwitnessedTime{int64(gap / time.Second), s.View.Clock.Estimate().Truncate(time.Second)}, nil
+	}
+	return nil, nil
 }
 
 // renumberMembers gives the list a version above one that the control log has forgotten: see fence.

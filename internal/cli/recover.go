@@ -30,6 +30,7 @@ type Recover struct {
 
 	ConfirmRetention bool `help:"After an accepted loss, put every held retention in force as it is listed. Events that are past it are deleted for good."`
 	ConfirmMembers   bool `help:"After the control log came back on old disks, give your word that no blob node that 'status' lists was ever forced out."`
+	ConfirmTime      bool `help:"After all log nodes' machines were off, or their clocks were set ahead, give your word that those clocks are right. Events that are past their retention by them are deleted for good."`
 }
 
 // Run says what the cluster knows, and then does what the flags allow. It fails unless every log serves in the end.
@@ -67,11 +68,15 @@ func (c *Recover) Run(ctx context.Context) error {
 		fmt.Printf("%d logs have fewer replicas than they should. They regain them by themselves on log nodes that start on empty folders.\n", plan.ShortOfReplicas)
 	}
 	if len(plan.Waiting) == 0 {
-		plan, err = review(ctx, api, client.Review{ConfirmRetention: c.ConfirmRetention, ConfirmMembers: c.ConfirmMembers})
+		plan, err = review(ctx, api, client.Review{ConfirmRetention: c.ConfirmRetention, ConfirmMembers: c.ConfirmMembers, ConfirmTime: c.ConfirmTime})
 		if err != nil {
 			return err
 		}
 		writeHeld(os.Stdout, plan.Held)
+		if u := plan.Unwitnessed; u != nil {
+			fmt.Printf("Events expire %v late: the log nodes' machines were off for that long, or their clocks have leapt.\n"+
+				"  Those clocks show %s. If that is right, run this with --confirm-time.\n", time.Duration(u.Seconds)*time.Second, u.Now.Format(time.RFC3339))
+		}
 	}
 	if len(plan.Waiting) == 0 {
 		fmt.Println("Every log serves.")

@@ -81,10 +81,11 @@ func (c *Clock) Date(ctx context.Context, life time.Duration) (logtypes.Date, er
 
 // DateOfCall is Date for a call whose key is remembered for CallKeyWindow. A key that
 // tells its age is refused once it may have been forgotten, wherever the call was held up.
+// The date is then Lapsed, and the caller may go on with it if the log still has the key.
 func (c *Clock) DateOfCall(ctx context.Context, life time.Duration) (logtypes.Date, error) {
 	date, err := c.Date(ctx, life)
 	if made := KeyTime(ArrivalOf(ctx).Key); made != 0 && made < date.Latest.Add(-CallKeyWindow) {
-		return date, apierr.New(apierr.KeyExpired, "this key was made over an hour ago, so a repeat could not be told from a new call: use a new key, and check the sender's clock")
+		return date.Lapsed(), apierr.New(apierr.KeyExpired, "this key was made over an hour ago, so a repeat could not be told from a new call: use a new key, and check the sender's clock")
 	}
 	return date, err
 }

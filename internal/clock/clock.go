@@ -34,6 +34,9 @@ const (
 
 // Clock follows the time that a majority of the log nodes agree on. It is safe for concurrent use.
 type Clock struct {
+	// Witness is kept up by the node's view of the control log.
+	Witness Witness
+
 	local func() time.Time
 	ask   func(context.Context) (logtypes.Time, error)
 	last  atomic.Pointer[answer]
@@ -100,6 +103,31 @@ func (c *Clock) refresh(ctx context.Context) error {
 	close(c.learnt)
 	c.learnt = make(chan struct{})
 	return nil
+}
+
+// Ask asks the log for the agreed time. It is for a node that does not Run its clock.
+func (c *Clock) Ask(ctx context.Context) (logtypes.Time, error) { return c.ask(ctx) }
+
+// Witnessed returns the witnessed time for a record: 1 while that is unknown. A nil Clock gives zero, as earlier builds did.
+func (c *Clock) Witnessed() logtypes.Time {
+	if c == nil {
+		return 0
+	}
+	return max(c.Witness.Now(), 1)
+}
+
+// Unwitnessed returns how far the agreed time is past the witnessed time, and so how late
+// events expire. It is zero if either is unknown, or if the gap is too small to matter.
+func (c *Clock) Unwitnessed() time.Duration {
+	if c == nil {
+		return 0
+	}
+	now, known := c.Known()
+	witnessed := c.Witness.Now()
+	if gap := time.Duration(now - witnessed); known && witnessed != 0 && gap >= time.Minute {
+		return gap.Round(time.Second)
+	}
+	return 0
 }
 
 // Known returns the agreed time, if the node knows it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -59,6 +60,8 @@ func noteOf(r record) auditNote {
 		return auditNote{"create_token", detail}
 	case opRevokeToken:
 		return auditNote{"revoke_token", "id=" + r.TokenID}
+	case opConfirmTime:
+		return auditNote{"confirm_time", r.Time.Std().Format(time.RFC3339)}
 	case opSetMember:
 		return auditNote{"set_node", fmt.Sprintf("status=%s role=%s host=%.255s", r.Member.Status, r.Member.Role, r.Member.Host)}
 	}

@@ -76,9 +76,10 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	m.Members, m.MembersVersion = map[string]Member{}, 0
 	m.Loads, m.Overrides, m.Busy, m.MovesVersion = nil, nil, nil, 0
 	m.Backups, m.BackupRuns = nil, nil
-	m.CallsForgotten = 0 // the new log's stamps start afresh
+	m.CallsForgotten = 0                    // the new log's stamps start afresh
+	m.Witnessed, m.Service.Witnessed = 0, 0 // and the new cluster takes its own first time
 	for name, c := range m.Calls {
-		c.Position, c.Change.Position = 0, 0 // and so may its positions
+		c.Position, c.Change.Position = 0, 0 // its positions may start afresh too
 		m.Calls[name] = c
 	}
 	return m, nil

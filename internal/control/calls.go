@@ -109,7 +109,23 @@ func (a *Admin) date(ctx context.Context, r *record) (err error) {
 	if key := clock.ArrivalOf(ctx).Key; key != "" && r.Op != opAddToken {
 		r.Call.Key, r.Call.Content = hashToken(r.target() + r.TokenID + " " + key)[:32], hashToken(asked)
 	}
+	if apierr.Is(err, apierr.KeyExpired) {
+		return a.view.unlessRemembered(ctx, r.Call.Key, err)
+	}
 	return err
+}
+
+// unlessRemembered returns the refusal of a key for its age, unless the log still has that key.
+func (v *View) unlessRemembered(ctx context.Context, key string, refusal error) error {
+	if err := v.Sync(ctx); err != nil {
+		return err
+	}
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if _, known := v.machine.Calls[key]; known {
+		return nil
+	}
+	return refusal
 }
 
 // outwait makes a dated call without a key overtake all tries that arrived before it: see clock.Outwait.
@@ -184,6 +200,14 @@ func (m *Machine) wouldChange(r *record) bool {
 	return !r.Call.Unchanged
 }
 
+func (c callMemory) isKey() bool { return c.Content != "" }
+
+func (m *Machine) forgetCalls(at logtypes.Time) {
+	m.CallsForgotten = at
+	served := m.Service.Horizon(at, clock.CallKeyWindow).Add(clock.CallKeyWindow)
+	maps.DeleteFunc(m.Calls, func(_ string, c callMemory) bool { return c.Until < served || c.Until < at && !c.isKey() })
+}
+
 // judgeCall makes and audits a change, unless its call is a repeat or comes too late.
 func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (v verdict) {
 	c, target := r.Call, r.target()
@@ -221,8 +245,7 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 		return v
 	}
 	if at > m.CallsForgotten.Add(forgetCallsEvery) {
-		m.CallsForgotten = at
-		maps.DeleteFunc(m.Calls, func(_ string, c callMemory) bool { return c.Until < at })
+		m.forgetCalls(at)
 	}
 	if m.Calls == nil {
 		m.Calls = map[string]callMemory{}

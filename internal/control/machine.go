@@ -51,11 +51,12 @@ func (m *Machine) Check(data []byte) error {
 	return err
 }
 
-// Purpose implements log.Triager. With full disks an operator can still drop a tenant, end a token or add a node.
+// Purpose implements log.Triager. With full disks an operator can still drop a tenant, end a token or add a node,
+// and retention goes on.
 func (m *Machine) Purpose(data []byte) logtypes.Purpose {
 	r, _ := decodeRecord(data) // it has passed Check
 	switch r.Op {
-	case opDropTenant, opRevokeToken, opSetMember, opRenumber:
+	case opDropTenant, opRevokeToken, opSetMember, opRenumber, opFirstTime, opWitness, opConfirmTime:
 		return logtypes.Removes
 	}
 	return logtypes.Adds
@@ -68,6 +69,10 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, data []byte) ([
 	if err != nil {
 		return nil, err
 	}
+	m.packed, m.packLater = nil, nil
+	if m.keepTime(at, r) {
+		return encode(verdict{}), nil
+	}
 	if i := slices.IndexFunc(m.Recent, func(q request) bool { return q.ID == r.Request }); i >= 0 {
 		return encode(m.Recent[i].Verdict), nil
 	}
@@ -75,7 +80,6 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, data []byte) ([
 		return encode(refuse(apierr.Unavailable, "the request took so long that its outcome is unknown: send it again")), nil
 	}
 	v := m.judgeCall(pos, at, r)
-	m.packed, m.packLater = nil, nil
 	m.Recent = append(m.Recent, request{ID: r.Request, Position: pos, Verdict: v})
 	if len(m.Recent) > rememberedRequests {
 		m.Forgotten, m.Recent = m.Recent[0].Position, m.Recent[1:]
@@ -90,6 +94,9 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		return verdict{}
 	case opSetBusy:
 		m.setBusy(r.Host, Busy{r.Percent, at})
+		return verdict{}
+	case opConfirmTime:
+		m.Witnessed = max(m.Witnessed, r.Time)
 		return verdict{}
 	case opNoteBackup:
 		m.noteBackup(r)

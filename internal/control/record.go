@@ -29,6 +29,10 @@ const (
 	opMoveShards  op = "move_shards"
 	opNoteBackup  op = "note_backup"
 	opRenumber    op = "renumber_members"
+	opFirstTime   op = "first_time"
+	opWitness     op = "witness"
+	opConfirmTime op = "confirm_time"
+	opHeartbeat   op = "heartbeat"
 )
 
 type record struct {
@@ -64,6 +68,9 @@ type record struct {
 	Run     string `json:"run,omitempty"`
 	Follows string `json:"follows,omitempty"`
 
+	// Time has been reached: see time.go.
+	Time logtypes.Time `json:"time,omitempty"`
+
 	Call call `json:"call,omitzero"`
 
 	// Audit is absent from the records of builds that kept no audit log, which so keep their effect.
@@ -92,7 +99,8 @@ func decodeRecord(data []byte) (record, error) {
 		return r, errors.New("control record has no request id")
 	}
 	switch r.Op {
-	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber:
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber,
+		opFirstTime, opWitness, opConfirmTime, opHeartbeat:
 		return r, nil
 	}
 	return r, fmt.Errorf("control record has unknown op %q: upgrade this node", r.Op)

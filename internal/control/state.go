@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/rpc"
@@ -118,6 +119,10 @@ type state struct {
 	// Calls is by target, and by the hash of an idempotency key: see calls.go. CallsForgotten is when it was last pruned.
 	Calls          map[string]callMemory `json:"calls,omitempty"`
 	CallsForgotten logtypes.Time         `json:"calls_forgotten,omitempty"`
+	// Service is what the keys in Calls age by.
+	Service idempotency.Service `json:"service,omitzero"`
+	// Witnessed is the highest witnessed time that has been recorded. It only rises.
+	Witnessed logtypes.Time `json:"witnessed,omitempty"`
 	// Audit holds the admin's latest changes, oldest first. AuditDropped counts those that have left it.
 	Audit        []AuditEntry `json:"audit,omitempty"`
 	AuditDropped int64        `json:"audit_dropped,omitempty"`

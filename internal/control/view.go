@@ -34,6 +34,8 @@ const (
 type View struct {
 	// Clock, if set before any use, gives the time by which tokens expire and calls are dated.
 	Clock *clock.Clock
+	// Witness is told of each witnessed time that the view reads. It may be replaced before any use.
+	Witness *clock.Witness
 	// Stretch, if set before any use, lengthens the patience with the log while this process is starved, as rpc.Config.Stretch does.
 	Stretch func(time.Duration) time.Duration
 
@@ -64,7 +66,7 @@ type View struct {
 
 // NewView returns a view that knows only the founders until Run has loaded more.
 func NewView(l log.Log, founders []cluster.Member, logger *slog.Logger) *View {
-	return &View{log: l, founders: founders, logger: logger, machine: NewMachine(), advanced: make(chan struct{}), confirmed: time.Now()}
+	return &View{Witness: new(clock.Witness), log: l, founders: founders, logger: logger, machine: NewMachine(), advanced: make(chan struct{}), confirmed: time.Now()}
 }
 
 // Watchers hear of changes, one call at a time.
@@ -187,6 +189,7 @@ func (v *View) install(c Copy) error {
 
 func (v *View) advance(pos logtypes.Position) {
 	v.position = pos
+	v.Witness.Note(v.machine.Witnessed)
 	close(v.advanced)
 	v.advanced = make(chan struct{})
 }

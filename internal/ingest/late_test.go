@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 const shortWindow = time.Minute
@@ -110,17 +109,15 @@ func TestEventsArriveAtTheAgreedTime(t *testing.T) {
 	})
 }
 
-// The second try was sent at once, and has waited in a balancer. It looks like a new batch under a key that is free again.
+// NT1. The node is not running in between, so the shard has no service.
 func TestATryHeldUpOutsideTheClusterCountsOnce(t *testing.T) {
-	isolate.ExpectFailure(t, "NT1", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			c := newCluster(t)
-			n := c.datingNode(0)
-			c.send(n, one("k"))
-			time.Sleep(10 * shortWindow)
-			_, _ = n.Ingest(t.Context(), acme, one("k"))
-			c.wantOnce("k")
-		})
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.datingNode(0)
+		c.send(n, one("k"))
+		time.Sleep(10 * shortWindow)
+		_, _ = n.Ingest(t.Context(), acme, one("k"))
+		c.wantOnce("k")
 	})
 }
 

@@ -238,6 +238,9 @@ func (n *Node) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { n.reportUse(ctx) })
+	if n.cfg.Clock != nil {
+		background.Go(func() { n.sendHeartbeats(ctx) })
+	}
 	background.Go(func() {
 		for beat.Sleep(ctx, period) {
 			n.datasets.RenewSurveys(ctx)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"path/filepath"
@@ -91,6 +92,10 @@ func (n *node) beIngest() error {
 	compactorNames.watch(n, role.SetCompactors)
 	n.checks = append(n.checks, n.view.Ready, n.clock.Ready) // without them no token can be checked, and no request dated
 	n.watchContact()
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		control.NewAdmin(n.view, n.file.Replicas).SendHeartbeats(ctx)
+		return nil
+	})
 	queryNodes := rpc.NewPool(n.rpc())
 	n.closers = append(n.closers, queryNodes.Close)
 	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
@@ -205,7 +210,7 @@ func (n *node) beRetention() error {
 	}, n.logger, n.metrics)
 	n.add(role)
 	n.problems = append(n.problems, role.Problem)
-	n.api.Warning = role.Warning
+	n.api.Warning = func() string { return cmp.Or(role.Warning(), n.timeWarning()) }
 	retentionMembers.watch(n, role.SetMembers)
 	n.watchers.Drops = append(n.watchers.Drops, role.TenantsChanged)
 	n.balance(role)

@@ -115,7 +115,7 @@ func (n *node) connectLog() {
 	if !n.self.Role.Stores() {
 		n.view.Clock = n.clock
 	}
-	n.view.Stretch = cfg.RPC.Stretch
+	n.view.Witness, n.view.Stretch = &n.clock.Witness, cfg.RPC.Stretch
 	n.view.TakeAddressesFrom(func() []cluster.Member { return membersOf(n.rereadFile()) })
 	// The control log may have moved to nodes that were added while this one was away.
 	n.watchers.OutOfTouch = append(n.watchers.OutOfTouch, func() {
@@ -241,23 +241,52 @@ func (n *node) beLog() error {
 	n.add(server)
 	n.problems = append(n.problems, server.Problem)
 	n.watchDisk()
-	n.carryTime(server)
+	n.carryTime(stampsAttribute, server.Reached, server.NoteReached)
+	n.witnessTime()
 	n.api.Warning = func() string { return cmp.Or(server.Warning(), n.diskWarning()) }
 	logMembers.watchVersions(n, server.SetMembers)
 	n.api.LogNode, n.api.Detail = server, func() any { return server.Status() }
 	return nil
 }
 
-// carryTime carries the log's time over a restart of the process, or a sleep of the machine: see uptime_linux.go.
-func (n *node) carryTime(server *logserver.Server) {
-	server.NoteReached(recallReached(n.self.Dir, n.file.ID))
+// These attributes of a log node's folder say when its machine booted, by the stamps and by the witnessed time.
+const (
+	stampsAttribute    = "user.shardlog.booted"
+	witnessedAttribute = "user.shardlog.witnessed"
+)
+
+// witnessTime has a log node keep the time by which events expire: see control/time.go.
+func (n *node) witnessTime() {
+	period := control.WitnessEvery
+	if n.file.Hurry {
+		period = time.Second
+	}
+	n.carryTime(witnessedAttribute, n.clock.Witness.Now, n.clock.Witness.Note)
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		control.NewAdmin(n.view, n.file.Replicas).RecordTime(ctx, period, n.clock.Ask)
+		return nil
+	})
+}
+
+func (n *node) timeWarning() string {
+	gap := n.clock.Unwitnessed()
+	if gap == 0 {
+		return ""
+	}
+	return fmt.Sprintf("events expire %v late: the log nodes' machines were off for that long, or their clocks have leapt. "+
+		"If it is now %s, run 'shardlog recover --confirm-time'", gap, n.clock.Estimate().Format(time.RFC3339))
+}
+
+// carryTime carries a time over a restart of the process, or a sleep of the machine: see uptime_linux.go.
+func (n *node) carryTime(attribute string, now func() logtypes.Time, note func(logtypes.Time)) {
+	note(recallReached(n.self.Dir, attribute, n.file.ID))
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		for beat.Sleep(ctx, time.Second) {
-			recalled, reached := recallReached(n.self.Dir, n.file.ID), server.Reached()
+			recalled, reached := recallReached(n.self.Dir, attribute, n.file.ID), now()
 			if recalled > reached.Add(time.Second) {
-				server.NoteReached(recalled)
+				note(recalled)
 			} else if reached > recalled.Add(time.Second) {
-				noteReached(n.self.Dir, n.file.ID, reached)
+				noteReached(n.self.Dir, attribute, n.file.ID, reached)
 			}
 		}
 		return nil

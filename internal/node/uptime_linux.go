@@ -15,10 +15,8 @@ import (
 // A log node doubts a leap of the clocks past its last stamp, and a stop of the whole cluster looks
 // like one. Unless the machine has restarted too, the time since it booted tells the two apart. So
 // the node notes at what time, by the log's reckoning, the machine booted. That is only a hint: it
-// holds for one boot, and without it expiry is late for some minutes. So it is an attribute of
+// holds for one boot, and without it expiry is late. So it is an attribute of
 // the node's folder, which needs no room or fsync, and may be refused.
-
-const bootedAttribute = "user.shardlog.booted"
 
 // uptime goes on while the machine sleeps, which Go's monotonic clock does not.
 func uptime() (_ time.Duration, known bool) {
@@ -46,16 +44,16 @@ func thisBoot(cluster string) string {
 }
 
 // noteReached records that a time has been reached.
-func noteReached(dir, cluster string, reached logtypes.Time) {
+func noteReached(dir, attribute, cluster string, reached logtypes.Time) {
 	if up, known := uptime(); known && reached != 0 && thisBoot(cluster) != "" {
-		_ = unix.Setxattr(dir, bootedAttribute, fmt.Append([]byte(thisBoot(cluster)), int64(reached.Add(-up))), 0)
+		_ = unix.Setxattr(dir, attribute, fmt.Append([]byte(thisBoot(cluster)), int64(reached.Add(-up))), 0)
 	}
 }
 
 // recallReached returns the time that was last noted, plus what has passed since. It is zero if that is unknown.
-func recallReached(dir, cluster string) logtypes.Time {
+func recallReached(dir, attribute, cluster string) logtypes.Time {
 	note := make([]byte, 512)
-	n, err := unix.Getxattr(dir, bootedAttribute, note)
+	n, err := unix.Getxattr(dir, attribute, note)
 	text, ours := strings.CutPrefix(string(note[:max(n, 0)]), thisBoot(cluster))
 	up, known := uptime()
 	var booted logtypes.Time

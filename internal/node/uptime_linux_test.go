@@ -14,14 +14,14 @@ func TestAReachedTimeIsCarriedOverARestart(t *testing.T) {
 	if err := unix.Setxattr(dir, "user.test", []byte("1"), 0); err != nil || thisBoot("a") == "" {
 		t.Skipf("this system has no extended attributes, or no boot id: %v", err)
 	}
-	if got := recallReached(dir, "a"); got != 0 {
+	if got := recallReached(dir, stampsAttribute, "a"); got != 0 {
 		t.Errorf("an empty folder has %v", got)
 	}
-	noteReached(dir, "a", reached)
-	if got := recallReached(dir, "a"); got < reached || got > reached.Add(time.Since(began)+time.Second) {
+	noteReached(dir, stampsAttribute, "a", reached)
+	if got := recallReached(dir, stampsAttribute, "a"); got < reached || got > reached.Add(time.Since(began)+time.Second) {
 		t.Errorf("%v came back as %v", reached, got)
 	}
-	if got := recallReached(dir, "b"); got != 0 {
+	if got := recallReached(dir, stampsAttribute, "b"); got != 0 {
 		t.Errorf("another cluster has %v", got)
 	}
 }

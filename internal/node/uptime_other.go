@@ -8,6 +8,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
-func uptime() (_ time.Duration, known bool)    { return 0, false }
-func noteReached(_, _ string, _ logtypes.Time) {}
-func recallReached(_, _ string) logtypes.Time  { return 0 }
+func uptime() (_ time.Duration, known bool)       { return 0, false }
+func noteReached(_, _, _ string, _ logtypes.Time) {}
+func recallReached(_, _, _ string) logtypes.Time  { return 0 }

@@ -145,3 +145,35 @@ func TestADropIsFinishedAfterTheAgreedTimeGoesBack(t *testing.T) {
 		s.wantEmptyAfter(time.Minute)
 	})
 }
+
+// K3. The stamps and the agreed time have followed clocks that stay a year ahead.
+func TestNothingExpiresEarlyUnderAMajorityThatStaysWrong(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newTimedShard(t)
+		if _, err := s.Configure(t.Context(), s.id, writer.Change{Retention: new(time.Hour)}); err != nil {
+			t.Fatal(err)
+		}
+		s.write()
+		wrong := func() time.Time { return time.Now().Add(365 * 24 * time.Hour) }
+		agreed := clock.New(wrong, func(context.Context) (logtypes.Time, error) { return logtypes.TimeOf(wrong()), nil })
+		agreed.Witness.Note(logtypes.TimeOf(time.Now()))
+		s.logs.SetClock(wrong)
+		go agreed.Run(t.Context())
+		s.startWorker(Config{Clock: agreed})
+		wantKeptFor := func(wait time.Duration) {
+			t.Helper()
+			time.Sleep(wait)
+			q := shard.AskMetadata{Dataset: s.id}
+			if at, err := shard.Ask(t.Context(), s.logs, 0, &q); err != nil || q.Blocks != 1 || at > 1000 {
+				t.Fatalf("%d blocks are left at position %d: %v", q.Blocks, at, err)
+			}
+		}
+		wantKeptFor(time.Hour - time.Second)
+		s.wantEmptyAfter(time.Minute) // retention has not stopped
+
+		s.write()
+		wantKeptFor(30 * time.Minute)
+		agreed.Witness.Note(logtypes.TimeOf(wrong())) // an operator confirms the time
+		s.wantEmptyAfter(15 * time.Second)
+	})
+}

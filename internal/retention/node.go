@@ -283,6 +283,15 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 		}
 		return wait <= 0
 	}
+	// Expiry goes by the witnessed time, which an operator may bring forward at any moment.
+	unwitnessed := max(0, time.Duration(now-cmp.Or(n.cfg.Clock.Witnessed(), now)))
+	expiryDue := func(at logtypes.Time) bool {
+		if at >= never.Add(-unwitnessed) || !due(at) {
+			return false
+		}
+		n.worker.LookAgain(v.Shard, n.timing.round)
+		return due(at.Add(unwitnessed))
+	}
 	for _, d := range v.Datasets {
 		if n.cfg.Dropped != nil && n.cfg.Dropped(d.ID.Tenant) {
 			delete(n.homes, d.ID)
@@ -292,10 +301,10 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 			})
 			continue
 		}
-		if due(n.timing.nextExpiry(&d.Dataset)) {
+		if expiryDue(n.timing.nextExpiry(&d.Dataset)) {
 			n.start(ctx, chore{"expire", v.Shard, d.ID}, func(ctx context.Context) error { return n.expire(ctx, v.Shard, d.ID) })
 		}
-		n.lookForStragglers(ctx, v.Shard, d, now, due)
+		n.lookForStragglers(ctx, v.Shard, d, now, unwitnessed, expiryDue)
 		n.lookAtLeftover(ctx, v.Shard, d, now)
 		if d.Exists {
 			n.lookAtHome(ctx, v, d, now, turn, due)
@@ -415,7 +424,7 @@ func (n *Node) append(ctx context.Context, s logtypes.Shard, r shard.Record) (ap
 }
 
 func (n *Node) expire(ctx context.Context, s logtypes.Shard, id shard.DatasetID) error {
-	applied, err := n.append(ctx, s, &shard.Expire{Dataset: id, KeepFields: true, UnlessUnreconciled: true})
+	applied, err := n.append(ctx, s, &shard.Expire{Dataset: id, Witnessed: n.cfg.Clock.Witnessed(), KeepFields: true, UnlessUnreconciled: true})
 	if applied {
 		n.expiries.Inc()
 	}

@@ -116,7 +116,7 @@ func (n *Node) collectRecentOrphans(ctx context.Context, s logtypes.Shard, blobs
 	}
 	if slices.ContainsFunc(blobs, func(b shard.BlobID) bool { return b.Era >= q.OpenEra }) {
 		// The shard is idle. Close the era and ask again, since the next search would be too late.
-		if _, err := n.client.Append(ctx, s, &shard.Release{Grace: n.timing.grace}); err != nil {
+		if _, err := n.client.Append(ctx, s, n.release()); err != nil {
 			return err
 		}
 		q = shard.AskOrphans{Blobs: blobs}

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -42,10 +43,10 @@ func nextRepeat(d *shard.Dataset) logtypes.Time {
 	return oldest.Add(retention).Add(2 * clockSlack)
 }
 
-func (n *Node) lookForStragglers(ctx context.Context, s logtypes.Shard, d worker.Dataset, now logtypes.Time, due func(logtypes.Time) bool) {
+func (n *Node) lookForStragglers(ctx context.Context, s logtypes.Shard, d worker.Dataset, now logtypes.Time, unwitnessed time.Duration, due func(logtypes.Time) bool) {
 	c := chore{"repeat an expiry", s, d.ID}
-	lengthened := now.Add(-d.Settings.Retention) <= d.Expiry.Before
-	if lengthened && due(max(nextRepeat(&d.Dataset), n.resting[c])) {
+	lengthened := now.Add(-unwitnessed).Add(-d.Settings.Retention) <= d.Expiry.Before
+	if lengthened && due(max(nextRepeat(&d.Dataset), n.resting[c].Add(-unwitnessed))) {
 		n.resting[c] = now.Add(n.timing.expiryPeriod(d.Settings.Retention))
 		n.start(ctx, c, func(ctx context.Context) error { return n.repeatExpiry(ctx, s, d.ID) })
 	}
@@ -57,12 +58,14 @@ func (n *Node) repeatExpiry(ctx context.Context, s logtypes.Shard, id shard.Data
 		if !n.worker.Reader.Peek(s, func(c *shard.Catalog) { d = c.Dataset(id) }) {
 			return nil
 		}
-		kept := shard.Interval{From: n.client.StampTime().Add(-d.Settings.Retention).Add(-clockSlack), To: d.Expiry.Before}
+		witnessed := n.cfg.Clock.Witnessed()
+		now := min(n.client.StampTime(), cmp.Or(witnessed, never))
+		kept := shard.Interval{From: now.Add(-d.Settings.Retention).Add(-clockSlack), To: d.Expiry.Before}
 		suspects := d.Stragglers(kept)
 		if slices.ContainsFunc(suspects, func(b *shard.Block) bool { return kept.Has(b.MinTime) || kept.Has(b.MaxTime) }) {
 			return nil
 		}
-		record := shard.Reexpire{Dataset: id, Kept: kept, KeepFields: true, UnlessUnreconciled: true}
+		record := shard.Reexpire{Dataset: id, Kept: kept, Witnessed: witnessed, KeepFields: true, UnlessUnreconciled: true}
 		for _, b := range suspects {
 			if holds, err := n.holdsAny(ctx, s, b, kept); holds || err != nil {
 				return err

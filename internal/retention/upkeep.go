@@ -52,11 +52,15 @@ func (n *Node) round(ctx context.Context, v worker.View) error {
 			}
 		}
 	}
-	_, err := n.append(ctx, v.Shard, &shard.Release{Grace: n.timing.grace})
+	_, err := n.append(ctx, v.Shard, n.release())
 	if now, ok := n.worker.View(v.Shard); ok && now.Floor > 0 && err == nil {
 		err = n.cfg.Log.Trim(ctx, v.Shard, now.Floor)
 	}
 	return errors.Join(failure, err)
+}
+
+func (n *Node) release() *shard.Release {
+	return &shard.Release{Grace: n.timing.grace, Witnessed: n.cfg.Clock.Witnessed()}
 }
 
 // withRoomFor waits until there is memory for a shard's image. Hundreds of shards may be due at once.
@@ -295,7 +299,7 @@ func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []sha
 	n.orphans.Add(float64(len(q.Orphans)))
 	if slices.ContainsFunc(blobs, func(b shard.BlobID) bool { return b.Era >= q.OpenEra }) {
 		// The shard is idle. Close the era, and the next search can tell.
-		_, err := n.client.Append(ctx, s, &shard.Release{Grace: n.timing.grace})
+		_, err := n.client.Append(ctx, s, n.release())
 		return errors.Join(undecided, err)
 	}
 	return undecided

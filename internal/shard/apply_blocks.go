@@ -156,9 +156,14 @@ func (r *Restamp) apply(c *Catalog) Verdict {
 	return c.commit(r.Dataset, d)
 }
 
+// expiryTime is a time that has surely been reached. Stamps follow clocks that stay wrong, and the witnessed time does not.
+func (c *Catalog) expiryTime(witnessed logtypes.Time) logtypes.Time {
+	return min(c.Time, cmp.Or(witnessed, c.Time))
+}
+
 func (r *Expire) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
-	before := c.Time.Add(-d.Settings.Retention)
+	before := c.expiryTime(r.Witnessed).Add(-d.Settings.Retention)
 	// After retention is lengthened, Before may not fall, and repeating the old
 	// one could hide late events that the user now wants: see Reexpire.
 	// During a drop, an expiry would be left to the next dataset of that name.
@@ -173,7 +178,7 @@ func (r *Expire) apply(c *Catalog) Verdict {
 
 func (r *Reexpire) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
-	kept := Interval{c.Time.Add(-d.Settings.Retention), d.Expiry.Before}
+	kept := Interval{c.expiryTime(r.Witnessed).Add(-d.Settings.Retention), d.Expiry.Before}
 	unread := func(b *Block) bool { return !contains(r.Clear, b.ID) }
 	if d.Settings.RetentionInForce() == 0 || d.Expiry.Position == 0 || r.Kept.From > kept.From || r.Kept.To < kept.To ||
 		slices.ContainsFunc(d.Stragglers(kept), unread) {

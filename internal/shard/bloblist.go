@@ -38,6 +38,8 @@ func (m *Machine) wasPutByAnOldList(record Record) bool {
 	switch r := record.(type) {
 	case *Data:
 		return r.ListVersion < m.requiredList
+	case *Heartbeat:
+		return r.ListVersion < m.requiredList
 	case *Compaction:
 		return len(r.Outputs) > 0 && r.ListVersion < m.requiredList
 	case *Checkpoint:

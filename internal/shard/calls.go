@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // A call that changes settings, drops, or defines a rule or a dashboard says nothing of the state
@@ -24,8 +27,7 @@ import (
 // fill it, and so leave the others' calls unremembered.
 
 const (
-	// callKeyWindow must be at least clock.CallKeyWindow.
-	callKeyWindow = time.Hour
+	callKeyWindow = idempotency.CallKeyWindow
 	// forgetCallsEvery is for shards that have no datasets, and so no Release.
 	forgetCallsEvery = 1024
 )
@@ -220,14 +222,18 @@ func (r *NoteCall) code(c *codec.Codec) {
 		codec.Optional(tagConfirms, r.Confirms != 0, func(c *codec.Codec) { codec.Number(c, &r.Confirms) }))
 }
 
-// AskCall asks whether an earlier try under a call's key has succeeded.
+// AskCall asks what became of an earlier try under a call's key.
 type AskCall struct {
 	Call Call
 
-	Succeeded bool
+	// Known is set if the key is remembered.
+	Known, Succeeded bool
 }
 
-func (q *AskCall) reply(c *codec.Codec) { c.Flag(&q.Succeeded) }
+func (q *AskCall) reply(c *codec.Codec) {
+	c.Flag(&q.Known)
+	c.Flag(&q.Succeeded)
+}
 
 func (q *AskCall) ask(c *codec.Codec) {
 	q.Call.code(c)
@@ -236,7 +242,22 @@ func (q *AskCall) ask(c *codec.Codec) {
 
 func (q *AskCall) answer(m *Machine) {
 	v, known := m.recallCall(&q.Call)
-	q.Succeeded = known && v.Outcome == Applied
+	q.Known, q.Succeeded = known, known && v.Outcome == Applied
+}
+
+// UnlessRemembered returns a call's refusal, unless that is for the age of a key which the shard still has.
+func UnlessRemembered(ctx context.Context, log Inspector, at logtypes.Shard, call Call, refusal error) error {
+	if !apierr.Is(refusal, apierr.KeyExpired) {
+		return refusal
+	}
+	q := AskCall{Call: call}
+	if _, err := Ask(ctx, log, at, &q); err != nil {
+		return apierr.New(apierr.Unavailable, "cannot tell whether the key is remembered: %v", err)
+	}
+	if q.Known {
+		return nil
+	}
+	return refusal
 }
 
 // AskKeyless asks what a change of some target must wait for: see logtypes.Keyless.
@@ -428,7 +449,11 @@ func (m *Machine) putCall(key Key, call callMemory) {
 }
 
 func (m *Machine) forgetCalls() {
-	maps.DeleteFunc(m.calls, func(_ Key, call callMemory) bool { return call.until < m.catalog.Time })
+	served := m.horizon(callKeyWindow).Add(callKeyWindow)
+	maps.DeleteFunc(m.calls, func(_ Key, call callMemory) bool {
+		// An arrival is needed only while the tries that it overtakes are alive, which goes by the stamp.
+		return call.until < served || call.until < m.catalog.Time && call.arrived != 0
+	})
 }
 
 func codeDate(c *codec.Codec, d *logtypes.Date) {

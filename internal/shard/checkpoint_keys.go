@@ -38,7 +38,7 @@ func (q *AskRecentKeys) answer(m *Machine) {
 	c := m.catalog
 	ids := slices.DeleteFunc(c.Datasets(), func(id DatasetID) bool {
 		mem := m.memories[id]
-		return len(c.datasets[id].Blocks) == 0 || mem == nil || mem.mayLackReceipt(0)
+		return len(c.datasets[id].Blocks) == 0 || mem == nil || m.mayLackReceipt(mem, 0, c.KeyWindow)
 	})
 	if len(ids) == 0 || q.Through.History() != c.Position.History() {
 		return

@@ -22,6 +22,7 @@ type Forgo struct {
 	Selection uint64
 	Date      logtypes.Date
 	KeyWindow time.Duration
+	Witnessed logtypes.Time
 }
 
 func (*Forgo) apply(*Catalog) Verdict { return Verdict{} }
@@ -33,6 +34,7 @@ func (r *Forgo) code(c *codec.Codec) {
 	codeDate(c, &r.Date)
 	codec.Signed(c, &r.KeyWindow)
 	c.Require(r.KeyWindow > 0)
+	c.Sections(witnessedSection(&r.Witnessed))
 }
 
 // keysOf returns a Data record that has the keys of one that leaves receipts, and otherwise nil.

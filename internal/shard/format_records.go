@@ -75,6 +75,7 @@ func (r *Data) code(c *codec.Codec) {
 				c.Raw(r.Batches[i].Tail[:])
 			}
 		}),
+		witnessedSection(&r.Witnessed),
 		codec.Optional(tagSources, slices.ContainsFunc(r.Batches, hasOffsets), r.codeOffsets),
 	)
 	c.Require(distinctKeys(r.Batches))
@@ -183,7 +184,7 @@ func (r *Drop) code(c *codec.Codec) {
 
 func (r *Expire) code(c *codec.Codec) {
 	r.Dataset.code(c)
-	c.Sections(codec.FlagSection(tagKeepFields, &r.KeepFields), codec.FlagSection(tagUnlessUnreconciled, &r.UnlessUnreconciled))
+	c.Sections(codec.FlagSection(tagKeepFields, &r.KeepFields), codec.FlagSection(tagUnlessUnreconciled, &r.UnlessUnreconciled), witnessedSection(&r.Witnessed))
 }
 
 func (r *Enlist) code(c *codec.Codec)    { r.Dataset.code(c) }
@@ -195,7 +196,7 @@ func (r *Reexpire) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	r.Kept.code(c)
 	codeAscending(c, &r.Clear)
-	c.Sections(codec.FlagSection(tagKeepFields, &r.KeepFields), codec.FlagSection(tagUnlessUnreconciled, &r.UnlessUnreconciled))
+	c.Sections(codec.FlagSection(tagKeepFields, &r.KeepFields), codec.FlagSection(tagUnlessUnreconciled, &r.UnlessUnreconciled), witnessedSection(&r.Witnessed))
 }
 
 func (r *Checkpoint) code(c *codec.Codec) {
@@ -216,6 +217,7 @@ func (r *Evict) code(c *codec.Codec) {
 func (r *Release) code(c *codec.Codec) {
 	codec.Signed(c, &r.Grace)
 	c.Require(r.Grace >= 0)
+	c.Sections(witnessedSection(&r.Witnessed))
 }
 
 func (d *DatasetID) code(c *codec.Codec) {

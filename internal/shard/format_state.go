@@ -191,6 +191,7 @@ func (m *Machine) code(c *codec.Codec) {
 	all = append(all, codec.Optional(tagTenants, len(m.tenants) > 0, m.codeTenants), codec.Optional(tagAudits, len(m.audits) > 0, m.codeAudits))
 	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses), m.callsSection(), m.callHashesSection(), listSection(&m.requiredList), m.sparing.section())
 	all = append(all, codec.Optional(tagSetbacks, len(m.setbacks) > 0, m.setbacks.code), m.sparing.searchSection(), m.sparing.datasetSection())
+	all = append(all, m.serviceSection())
 	c.Sections(codec.ByTag(all)...)
 }
 

@@ -163,6 +163,8 @@ func (q *AskReceipt) reply(c *codec.Codec) {
 type AskLacking struct {
 	Dataset  DatasetID
 	Receipts []Receipt
+	// ServingSince is when the giver's last outage ended. A copy from before that may have aged more than the giver's.
+	ServingSince logtypes.Time
 
 	// Lacking has the indexes in Receipts of those that the shard does not have.
 	Lacking []uint32
@@ -171,6 +173,7 @@ type AskLacking struct {
 func (q *AskLacking) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	codec.List(c, &q.Receipts, codeReceipt)
+	codec.Signed(c, &q.ServingSince)
 }
 
 func (q *AskLacking) answer(m *Machine) {
@@ -180,6 +183,7 @@ func (q *AskLacking) answer(m *Machine) {
 	}
 	for i, offered := range q.Receipts {
 		own, known := table.find(offered.Key)
+		known = known && own.Kept >= q.ServingSince
 		own.Kept = offered.Kept
 		if !known || own != offered {
 			q.Lacking = append(q.Lacking, uint32(i))

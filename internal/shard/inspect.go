@@ -57,6 +57,8 @@ type AskHandover struct {
 	Reached, Keyless logtypes.Time
 	// Next is the Cursor of the following page, or zero after the last.
 	Next uint64
+	// ServingSince is as in AskLacking.
+	ServingSince logtypes.Time
 }
 
 // AskListed asks a directory shard for the datasets that a tenant has named.
@@ -197,6 +199,7 @@ func (q *AskHandover) answer(m *Machine) {
 		return
 	}
 	q.Horizon, q.Reached, q.Keyless = mem.horizon, max(c.Time, mem.reached), mem.keyless
+	q.ServingSince = m.service.UnbrokenSince(c.Time, c.KeyWindow)
 	q.Receipts, q.Next = mem.batches.page(q.Cursor, func(r Receipt) bool {
 		return c.layout.Owner(q.Dataset, r.Key, route.From) == c.shard && c.layout.Owner(q.Dataset, r.Key, route.To) != c.shard
 	})
@@ -221,6 +224,7 @@ func (q *AskHandover) reply(c *codec.Codec) {
 	codec.List(c, &q.Receipts, codeReceipt)
 	codec.Signed(c, &q.Horizon)
 	codec.Number(c, &q.Next)
+	codec.Signed(c, &q.ServingSince)
 	c.Sections(reachedSection(&q.Reached), keylessSection(&q.Keyless))
 }
 

@@ -152,22 +152,31 @@ type memory struct {
 	handovers map[logtypes.Shard]HandoverProgress
 }
 
-func (m *memory) forget(now logtypes.Time, window time.Duration, home bool) {
+// aged returns the time before which a dataset's keys have had their window in this
+// shard. Its horizon may be later, if that came from a shard which has served for longer.
+func (m *Machine) aged(mem *memory, window time.Duration) logtypes.Time {
+	if !m.service.Started() {
+		return mem.horizon
+	}
+	return min(mem.horizon, m.horizon(window))
+}
+
+func (m *Machine) forgetKeys(id DatasetID, mem *memory, window time.Duration) {
 	// A shard that has only been handed keys does not know the window yet.
 	if window > 0 {
-		m.horizon = max(m.horizon, now.Add(-window))
-		m.batches.forget(m.horizon)
+		mem.horizon = max(mem.horizon, m.horizon(window))
+		mem.batches.forget(m.aged(mem, window))
 	}
-	if m.deleteWindow == 0 {
+	if mem.deleteWindow == 0 {
 		return
 	}
-	if home {
-		m.deleteHorizon = max(m.deleteHorizon, now.Add(-m.deleteWindow))
-		m.deletes.forget(m.deleteHorizon)
+	if m.catalog.isHome(id) {
+		mem.deleteHorizon = max(mem.deleteHorizon, m.horizon(mem.deleteWindow))
+		mem.deletes.forget(mem.deleteHorizon)
 		return
 	}
 	// Twice as long, so that a repeat which the home shard knows is known here.
-	m.lostOrigin = max(m.lostOrigin, logtypes.Position(m.deletes.forget(now.Add(-2*m.deleteWindow))))
+	mem.lostOrigin = max(mem.lostOrigin, logtypes.Position(mem.deletes.forget(m.horizon(2*mem.deleteWindow))))
 }
 
 // outOfWindow judges a key from the future by its request's date too, since the stamp may trail.
@@ -183,19 +192,20 @@ func (b *Batch) windowStart(stamp logtypes.Time) logtypes.Time {
 	return b.Date.WindowStart(stamp)
 }
 
-func (m *memory) conflicts(batches []Batch, now logtypes.Time) (out []Conflict) {
-	for i, b := range batches {
-		r, known := m.batches.find(b.Key)
+func (m *Machine) keyConflicts(mem *memory, data *Data) (out []Conflict) {
+	now := m.catalog.Time
+	for i, b := range data.Batches {
+		r, known := mem.batches.find(b.Key)
 		switch known := known && b.Keyed; {
 		case known && r.Content == b.Content && r.Tail == b.Tail:
 			out = append(out, Conflict{uint32(i), Duplicate, r.Shard, r.Position})
 		case known:
 			out = append(out, Conflict{Batch: uint32(i), Clash: Reused})
-		case b.Date.IsLate(max(now, m.reached)):
+		case b.Date.IsLate(max(now, mem.reached)):
 			out = append(out, Conflict{Batch: uint32(i), Clash: Outlived})
-		case b.Keyed && outOfWindow(b.KeyTime, m.horizon, now, b.Date):
+		case b.Keyed && outOfWindow(b.KeyTime, max(mem.horizon, now.Add(-data.KeyWindow)), now, b.Date):
 			out = append(out, Conflict{Batch: uint32(i), Clash: Expired})
-		case b.Keyed && m.mayLackReceipt(b.KeyTime):
+		case b.Keyed && m.mayLackReceipt(mem, b.KeyTime, data.KeyWindow):
 			out = append(out, Conflict{Batch: uint32(i), Clash: Keyless})
 		}
 	}

@@ -52,6 +52,7 @@ var kinds = [256]kindInfo{
 	39: record[Watch](logtypes.Adds),
 	40: record[Cleared](logtypes.Adds),
 	41: record[Forgo](logtypes.Adds),
+	48: record[Heartbeat](logtypes.Adds),
 	58: record[Advance](logtypes.Adds),
 	59: record[TakeSources](logtypes.Removes), // a step of a drop
 	60: record[ForgetSource](logtypes.Removes),
@@ -84,6 +85,7 @@ var kinds = [256]kindInfo{
 	151: question[AskSpared](),
 	152: question[AskRequiredList](),
 	170: question[AskSetbacks](),
+	175: question[AskService](),
 	182: question[AskSource](),
 	183: question[AskSources](),
 	192: question[AskHoldings](),

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // maxMarks is how many recent marks can still become checkpoints.
@@ -26,6 +28,8 @@ type Machine struct {
 	audits map[DatasetID]*auditTrail
 	// calls is by the hash of a target or of an idempotency key: see calls.go.
 	calls map[Key]callMemory
+	// service is what all keys age by.
+	service idempotency.Service
 	// requiredList is the highest Version of any RequireList.
 	requiredList logtypes.Position
 
@@ -67,6 +71,7 @@ func (m *Machine) applyBy(judge func(Record) Verdict, pos logtypes.Position, at 
 	}
 	m.catalog.advance(pos, at)
 	m.dateRestore()
+	m.countService(record)
 	defer m.noteApplied(record, len(encoded))
 
 	name, uploads := uploadOf(record)
@@ -194,6 +199,8 @@ func (m *Machine) judge(record Record) Verdict {
 		if outcome := r.judgeRound(m); outcome != Applied {
 			return void(outcome)
 		}
+	case *Heartbeat:
+		m.sweepKeys(r.KeyWindow)
 	case *Release:
 		defer m.sweep()
 	}
@@ -214,8 +221,8 @@ func (m *Machine) data(r *Data, record Record) Verdict {
 		return void(o)
 	}
 	mem := m.memory(r.Dataset)
-	mem.forget(c.Time, r.KeyWindow, c.isHome(r.Dataset))
-	if conflicts := mem.conflicts(r.Batches, c.Time); conflicts != nil {
+	m.forgetKeys(r.Dataset, mem, r.KeyWindow)
+	if conflicts := m.keyConflicts(mem, r); conflicts != nil {
 		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 	}
 	if conflicts := m.reconciliation.keyless(r); conflicts != nil {
@@ -269,9 +276,13 @@ func (m *Machine) sweep() {
 	if len(m.uploads) == 0 {
 		m.uploads = nil
 	}
+	m.sweepKeys(c.KeyWindow)
+}
+
+func (m *Machine) sweepKeys(window time.Duration) {
 	for id, mem := range m.memories {
-		mem.forget(c.Time, c.KeyWindow, c.isHome(id))
-		mem.batches.forgetBehindTheFuture(mem.horizon, c.Time)
+		m.forgetKeys(id, mem, window)
+		mem.batches.forgetBehindTheFuture(m.aged(mem, window), m.catalog.Time)
 		mem.forgetMeanings()
 	}
 	m.forgetCalls()

@@ -166,7 +166,7 @@ func TestPausedWorkerCannotApplyOldRetention(t *testing.T) {
 func TestRepeatedExpiryTakesNothingThatIsKept(t *testing.T) {
 	w, expect := scripted(t, threeBlocks())
 	repeat := func(kept Interval, clear ...BlockID) Verdict {
-		return w.append(w.home, &Reexpire{w.id, kept, clear, true, true})
+		return w.append(w.home, &Reexpire{w.id, kept, clear, true, true, 0})
 	}
 	newest := func() BlockID { d := w.dataset(w.home); return d.Blocks[len(d.Blocks)-1].ID }
 	expect(repeat(Always), Stale) // there is nothing to repeat
@@ -312,7 +312,7 @@ func FuzzRecords(f *testing.F) {
 		w.data(Batch{Keyed: true}, row{start, "a"}), w.compaction(all), w.restamp(), &Delete{Dataset: w.id, Covers: Always},
 		&Expire{Dataset: w.id}, &Configure{w.id, Settings{Version: 2, Retention: 1, Autoscale: true, Requested: 2, EraseWithin: time.Hour}, 2, "caller", Call{}}, &a, &Open{Adopt: a, Receipts: []Receipt{{}}, Last: true},
 		&Settle{w.id, 1}, &Narrow{w.id, 1, 1, []Field{{"a", Number}}, 1}, &Drop{w.id, 1}, &Enlist{w.id}, &Purge{w.id}, &Mark{},
-		&Reexpire{w.id, Always, []BlockID{1}, true, true}, &Checkpoint{At: 5}, &Pin{"r", 1}, &Evict{"r", 9}, &Release{}, &Collected{},
+		&Reexpire{w.id, Always, []BlockID{1}, true, true, 1}, &Checkpoint{At: 5}, &Pin{"r", 1}, &Evict{"r", 9}, &Release{}, &Collected{},
 		&Postpone{w.id, 1, []BlobID{{}}},
 	}
 	for i, r := range seeds {

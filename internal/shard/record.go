@@ -47,6 +47,8 @@ type Data struct {
 	FieldsSince logtypes.Position
 	// ListVersion is at most that of the list of blob nodes by which the block was put: see bloblist.go.
 	ListVersion logtypes.Position
+	// Witnessed is the sender's witnessed time: see clock.Witness. It is zero in the records of earlier builds.
+	Witnessed logtypes.Time
 }
 
 // Compaction swaps blocks for others that hold the same visible rows.
@@ -112,12 +114,14 @@ type Delete struct {
 	RenewsSpan bool
 }
 
-// Expire applies retention. It carries neither a time nor a period: both come
+// Expire applies retention, as of the earlier of its stamp and Witnessed. The period comes
 // from the log, so a worker with a wrong clock or old settings does no harm.
 //
 // Outcomes: Applied, Stale.
 type Expire struct {
 	Dataset DatasetID
+	// Witnessed is as in Data.
+	Witnessed logtypes.Time
 	// KeepFields keeps fields known after their last block. Only earlier builds left it out.
 	KeepFields bool
 	// UnlessUnreconciled voids it between an accepted loss and the end of the round that follows,
@@ -135,8 +139,9 @@ type Reexpire struct {
 	// Clear lists blocks that were read, and have no event within Kept.
 	Kept  Interval
 	Clear []BlockID // ascending
-	// KeepFields and UnlessUnreconciled are as in Expire.
+	// The rest are as in Expire.
 	KeepFields, UnlessUnreconciled bool
+	Witnessed                      logtypes.Time
 }
 
 // Configure changes settings and width in the home shard, creating the dataset
@@ -254,7 +259,11 @@ type Evict struct {
 
 // Release raises the floor as far as checkpoints and pins allow, and closes the
 // eras that lie more than Grace in the past.
-type Release struct{ Grace time.Duration }
+type Release struct {
+	Grace time.Duration
+	// Witnessed is as in Data.
+	Witnessed logtypes.Time
+}
 
 // Collected says that garbage removed at or below Through has been deleted.
 type Collected struct{ Through logtypes.Position }

@@ -60,7 +60,7 @@ func (m *Machine) Follow(e logtypes.Entry) error {
 	verdict, err := m.applyBy(func(record Record) Verdict {
 		// A batch gets Busy only once its key has been found new.
 		if r := keysOf(record); r != nil && (logged.Outcome == Applied || logged.Outcome == KeyConflict || logged.Outcome == Busy) {
-			m.memory(r.Dataset).forget(m.catalog.Time, r.KeyWindow, m.catalog.isHome(r.Dataset))
+			m.forgetKeys(r.Dataset, m.memory(r.Dataset), r.KeyWindow)
 			if logged.Outcome != Applied {
 				return logged
 			}
@@ -187,7 +187,11 @@ func reconcile(machines []*Machine, id DatasetID, holders []*Machine, start logt
 		mem.batches, mem.horizon, mem.keyless = keyTable{}, horizon, keyless
 	}
 	for _, r := range receipts {
-		machines[layout.Owner(id, r.Key, metadata.Route.To)].memory(id).batches.add(r)
+		owner := machines[layout.Owner(id, r.Key, metadata.Route.To)]
+		if owner.catalog.shard != r.Shard && owner.service.Started() {
+			r.Kept = max(r.Kept, now) // as in a handover: the owner's service has not aged it
+		}
+		owner.memory(id).batches.add(r)
 	}
 	restoreSources(machines, id, holders, metadata.Route.To)
 	if metadata.Exists {
@@ -313,6 +317,7 @@ func (m *Machine) Rewind(now logtypes.Time) {
 		}
 	}
 	back(&c.Time, &c.ChangedAt, &c.Released)
+	m.service.Rewind(now)
 	c.OpenEra = min(c.OpenEra, EraOf(now))
 	for _, d := range c.datasets {
 		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), 0))

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -204,8 +205,8 @@ func (m *Machine) keyless(id DatasetID) (kept logtypes.Time) {
 }
 
 // mayLackReceipt reports whether an unknown key, within the window, may be that of a batch that is here.
-func (m *memory) mayLackReceipt(keyTime logtypes.Time) bool {
-	return m.keyless != 0 && max(keyTime, m.horizon) <= m.keyless
+func (m *Machine) mayLackReceipt(mem *memory, keyTime logtypes.Time, window time.Duration) bool {
+	return mem.keyless != 0 && max(keyTime, m.aged(mem, window)) <= mem.keyless
 }
 
 // keyless is the part of that rule which a Salvage record brings by itself, without a Reconcile

@@ -54,5 +54,7 @@ const (
 	tagByDataset          codec.Tag = 70
 	tagRenewsSpan         codec.Tag = 71
 	tagBarsBatches        codec.Tag = 72
+	tagService            codec.Tag = 90
+	tagWitnessed          codec.Tag = 91
 	tagSources            codec.Tag = 110
 )

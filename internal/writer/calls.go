@@ -18,11 +18,12 @@ func (c *Client) Date(ctx context.Context) (logtypes.Date, error) {
 // callOn describes ctx's request, which changes a dataset's settings or drops it.
 func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string, sets logtypes.Aspects) (shard.Call, error) {
 	date, err := c.Clock.DateOfCall(ctx, clock.LifeFor(c.KeyWindow))
-	if err != nil {
+	call := shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content)
+	if err := shard.UnlessRemembered(ctx, c.Log, c.Layout.Home(id), call, err); err != nil {
 		return shard.Call{}, err
 	}
 	outset, err := clock.OutsetOf(ctx, date, func() (logtypes.Position, error) { return c.Log.Committed(ctx, c.Layout.Home(id)) })
-	return shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content).WithTwins(content, outset).Setting(sets), err
+	return call.WithTwins(content, outset).Setting(sets), err
 }
 
 // outwait makes a call overtake all tries that arrived before it: see clock.Outwait.

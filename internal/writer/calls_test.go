@@ -357,7 +357,10 @@ func TestACallIsRefusedOnceItsAgedKeyMayBeForgotten(t *testing.T) {
 		must(0, drop(clocktest.Arrive(t.Context(), key), w.Client))
 		w.fill(0)
 		for _, want := range []bool{false, true} {
-			time.Sleep(59 * time.Minute)
+			for range 59 {
+				time.Sleep(time.Minute)
+				w.SendHeartbeats(t.Context(), []logtypes.Shard{w.Layout.Home(id)})
+			}
 			must(w.Append(t.Context(), w.Layout.Home(id), &shard.Release{}))
 			if err := drop(clocktest.Arrive(t.Context(), key), w.Client); apierr.Is(err, apierr.KeyExpired) != want || w.blocks() != 24 {
 				t.Errorf("%d blocks are left: %v", w.blocks(), err)

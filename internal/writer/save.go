@@ -74,6 +74,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 				return Saved{}, err
 			}
 		}
+		record.Witnessed = c.Clock.Witnessed()
 		result, err := c.Append(ctx, to, &record)
 		if err != nil {
 			return Saved{}, err
@@ -137,7 +138,7 @@ func (c *Client) Forgo(ctx context.Context, id shard.DatasetID, key shard.Key, s
 	}
 	s, err := c.Metadata(ctx, id)
 	for ; err == nil; s, err = c.Settle(ctx, id) {
-		record := shard.Forgo{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow}
+		record := shard.Forgo{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow, Witnessed: c.Clock.Witnessed()}
 		if isUnborn(s) {
 			record.Selection = 0
 		}

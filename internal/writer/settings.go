@@ -319,7 +319,7 @@ func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes
 			receipts[taker] = append(receipts[taker], r)
 		}
 		err := forEach(takers, func(i int, taker logtypes.Shard) error {
-			needed, err := c.lacking(ctx, adopt.Dataset, taker, receipts[taker])
+			needed, err := c.lacking(ctx, adopt.Dataset, taker, receipts[taker], q.ServingSince)
 			if err != nil || !last && len(needed) == 0 && i > 0 {
 				return err
 			}
@@ -377,12 +377,12 @@ func (t *handoverTurn) await(ctx context.Context, log shard.Inspector, own logty
 
 // lacking returns the receipts that a taker does not have. Without this, each change
 // of width back and forth would write every key to the logs, and keep it, once more.
-func (c *Client) lacking(ctx context.Context, id shard.DatasetID, taker logtypes.Shard, receipts []shard.Receipt) ([]shard.Receipt, error) {
+func (c *Client) lacking(ctx context.Context, id shard.DatasetID, taker logtypes.Shard, receipts []shard.Receipt, servingSince logtypes.Time) ([]shard.Receipt, error) {
 	const worthAsking = 16
 	if len(receipts) < worthAsking {
 		return receipts, nil
 	}
-	q := shard.AskLacking{Dataset: id, Receipts: receipts}
+	q := shard.AskLacking{Dataset: id, Receipts: receipts, ServingSince: servingSince}
 	_, err := shard.Ask(ctx, c.Log, taker, &q)
 	if err != nil {
 		return nil, err

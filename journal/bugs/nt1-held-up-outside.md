@@ -1,22 +1,14 @@
-# NT1: A try that is held up outside the cluster looks new
+# NT1: A retry after a long outage counted again
 
-- Status: open
+- Status: fixed
 - Kind: wrong answer
-- Test: expected to fail: `TestATryHeldUpOutsideTheClusterCountsOnce` in internal/ingest
-- Cost: none
-- Known issue: A try that a balancer, the network or a frozen sender holds for longer than the key window counts again, and one without a key takes effect whenever it arrives. Use UUIDv7 keys, as the Go client and the commands do.
+- Test: `TestAnOutageAgesNoKeyOfABatchOrADelete`, `TestAnOutageAgesNoKeyOfADrop`, `TestATryHeldUpOutsideTheClusterCountsOnceForTheWindow` in internal/ingest, `TestRetriesCountOnceAfterAStopThatOutlastsTheKeyWindow` in test/contract
+- Cost: an idle shard that holds keys gets a heartbeat twice a minute
 
-## How it showed
+**How it showed.** A cluster was killed for longer than its key window, and senders then retried as the API says. Batches under opaque keys and OTLP requests counted twice, and deleted events returned.
 
-By reasoning, as a limit of the fix of S2, and then in the test.
+**Cause.** Keys aged by the stamps, also while no retry could get through.
 
-## Cause
+**Fix.** [Keys age by service](../service-and-witnessed-time.md).
 
-A node can date a request only from when it can have reached its own machine.
-
-## What was tried
-
-In one history a try under key `k` is sent at once, and waits for two hours in a balancer, a frozen sender or the network. In the other a sender uses `k` again after two hours for a new batch with the same bytes, as the API allows and as OTLP exporters do.
-The cluster gets the same bytes at the same time in both, and must count the first once and the second twice. The same holds inside a machine that is frozen so that none of its clocks shows it.
-
-Only the sender can tell them apart. A UUIDv7 key does, on batches, deletes and now all other calls. A balancer can send `Shardlog-Waited`, as `up` does.
+The case that was first listed here, a try held up for longer than the window while the cluster serves, is [a limit of the design](../../docs/time.md#what-no-node-can-tell).

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"log", "blob"},
 	{"relational"},
 	{"shard", "engine", "event"},
-	{"sql", "block", "exact", "sketch", "quota"},
+	{"sql", "block", "exact", "sketch", "quota", "idempotency"},
 	{"clock", "flight", "pressure", "rpc", "certs", "disk", "cluster", "place"},
 	{"base"},
 }
@@ -62,7 +62,7 @@ func innerLayerOf(pkg string) (layer int, listed bool) {
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "exact", "sketch", "base/value", "log/core", "compactor/plan"}
+var pure = []string{"shard", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")

@@ -24,6 +24,12 @@ const (
 // IsLate reports whether a record with that stamp comes after the request's life.
 func (d Date) IsLate(stamp Time) bool { return d.Earliest != 0 && stamp > d.Earliest.Add(d.Life) }
 
+// Lapsed returns a date that is late at any stamp. Its try can get an earlier try's verdict, and do nothing else.
+func (d Date) Lapsed() Date {
+	d.Earliest = 1
+	return d
+}
+
 // WindowStart returns when the window of a key starts, if this try is the first to be saved.
 //
 // The try arrived within one Life of Earliest, so every other that is within the window is dated

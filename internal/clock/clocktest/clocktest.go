@@ -15,6 +15,7 @@ import (
 func Run(t testing.TB, skew time.Duration) *clock.Clock {
 	c := clock.New(func() time.Time { return time.Now().Add(skew) },
 		func(context.Context) (logtypes.Time, error) { return logtypes.TimeOf(time.Now()), nil })
+	c.Witness.Note(logtypes.TimeOf(time.Now()))
 	var running sync.WaitGroup
 	running.Go(func() { _ = c.Run(t.Context()) })
 	t.Cleanup(running.Wait)

@@ -8,8 +8,8 @@ import (
 
 // The log gives two times, and docs/time.md says what each may decide.
 //
-// A stamp is never ahead and never falls. It decides what can't be undone, and may trail
-// by any amount without harm. The agreed time is right to within a couple of seconds,
+// A stamp is never ahead of most clocks, and never falls. It may trail by any amount without harm. Most clocks that stay
+// wrong do take it ahead, so events and keys also go by clock.Witness. The agreed time is right to within a couple of seconds,
 // or else unknown.
 //
 // Both rest only on fresh readings of the voters' clocks. An old reading may be of a clock
@@ -128,7 +128,7 @@ func (n *Node) tickClocks() {
 	leap := time.Duration(reached - c.believed)
 	if (leap - c.leap).Abs() > maxStep {
 		c.leap, c.stood = leap, 0
-		n.cfg.Logger.Warn("the log nodes' clocks are ahead of the last stamp; if they are wrong, set them before expiry follows them",
+		n.cfg.Logger.Warn("the log nodes' clocks are ahead of the last stamp; if they are wrong, set them before stamps follow them",
 			"ahead", leap.Round(time.Second), "believed_in", min(leap, longestDoubt).Round(time.Second))
 	}
 	c.stood += TickInterval

@@ -336,7 +336,7 @@ func (s *Server) Warning() string {
 		return ""
 	}
 	return fmt.Sprintf("most log nodes' clocks are %v ahead of the last stamp. That is normal after the cluster was switched off. "+
-		"If they are wrong, set them or stop the nodes within %v, or events will expire early", leap.Round(time.Second), believedIn.Round(time.Second))
+		"If they are wrong, set them or stop the nodes within %v, or writes will be refused once they are set right", leap.Round(time.Second), believedIn.Round(time.Second))
 }
 
 // Reached returns a time that has been reached, or zero.

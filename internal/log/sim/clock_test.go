@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // In all of these the oracle fails at a stamp that is ahead of the true time.
@@ -130,21 +129,5 @@ func TestNoTimeIsAgreedBelowTheStamps(t *testing.T) {
 		if s.askTime() {
 			s.failf("a time is agreed")
 		}
-	})
-}
-
-// To the nodes this is the history of TestStampsCatchUpAfterTheClusterWasSwitchedOff.
-func TestStampsNeverFollowAMajorityThatStaysWrong(t *testing.T) {
-	isolate.ExpectFailure(t, "K3", isolate.Limits{}, func(t *testing.T) {
-		playScript(t, 1, 3, 3, func(s script) {
-			s.expectService(true, 3*time.Second)
-			s.stopAll(s.hosts...)
-			for _, h := range s.hosts {
-				h.skew = time.Hour
-				s.start(h)
-			}
-			s.runFor(11 * time.Minute)
-			s.expectService(true, 3*time.Second)
-		})
 	})
 }

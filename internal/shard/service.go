@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
+)
+
+// Keys age only while the shard serves: see idempotency.Service. Batches show that it does.
+// Upkeep's records don't, since they go on while the ingest nodes or the blob store are down.
+
+// Heartbeat stands in for a batch in an idle shard. It is from an ingest node that has just put a blob.
+//
+// Outcomes: Applied, OldList.
+type Heartbeat struct {
+	// All are as in Data.
+	Witnessed   logtypes.Time
+	KeyWindow   time.Duration
+	ListVersion logtypes.Position
+}
+
+func (*Heartbeat) apply(*Catalog) Verdict { return Verdict{} }
+
+func (r *Heartbeat) code(c *codec.Codec) {
+	codec.Signed(c, &r.Witnessed)
+	codec.Signed(c, &r.KeyWindow)
+	codec.Number(c, &r.ListVersion)
+	c.Require(r.KeyWindow > 0)
+}
+
+// countService comes before any record is judged.
+func (m *Machine) countService(record Record) {
+	var witnessed logtypes.Time
+	var window time.Duration
+	switch r := record.(type) {
+	case *Data:
+		witnessed, window = r.Witnessed, r.KeyWindow
+	case *Heartbeat:
+		witnessed, window = r.Witnessed, r.KeyWindow
+	case *Forgo:
+		witnessed = r.Witnessed
+	case *Release:
+		witnessed = r.Witnessed
+	}
+	if witnessed == 0 {
+		return
+	}
+	// Whichever of them comes first after an upgrade must not forget keys by the stop that it took.
+	m.service.Start(m.catalog.Released)
+	if window > 0 && !m.AwaitsReconciliation() && !m.wasPutByAnOldList(record) {
+		m.service.Note(m.catalog.Time, witnessed, window)
+	}
+}
+
+// horizon returns the stamp since which the shard has served for a window.
+func (m *Machine) horizon(window time.Duration) logtypes.Time {
+	return m.service.Horizon(m.catalog.Time, window)
+}
+
+// awaitsService reports whether anything in the state ends only after more service.
+func (m *Machine) awaitsService() bool {
+	for _, mem := range m.memories {
+		if len(mem.batches.receipts) > 0 || len(mem.deletes.receipts) > 0 && mem.deleteWindow > 0 || m.mayLackReceipt(mem, 0, m.catalog.KeyWindow) {
+			return true
+		}
+	}
+	return len(m.calls) > 0
+}
+
+// AskService asks whether a shard needs heartbeats.
+type AskService struct {
+	Awaited bool
+	// LastTick is a stamp.
+	LastTick logtypes.Time
+}
+
+func (*AskService) ask(*codec.Codec)    {}
+func (q *AskService) answer(m *Machine) { q.Awaited, q.LastTick = m.awaitsService(), m.service.Stamp }
+
+func (q *AskService) reply(c *codec.Codec) {
+	c.Flag(&q.Awaited)
+	codec.Signed(c, &q.LastTick)
+}
+
+func witnessedSection(t *logtypes.Time) codec.Section {
+	return codec.Optional(tagWitnessed, *t != 0, func(c *codec.Codec) { codec.Signed(c, t) })
+}
+
+func (m *Machine) serviceSection() codec.Section {
+	s := &m.service
+	return codec.Optional(tagService, s.Started(), func(c *codec.Codec) {
+		codec.Signed(c, &s.Total)
+		codec.Signed(c, &s.Stamp)
+		codec.Signed(c, &s.Witnessed)
+		codec.List(c, &s.Periods, func(c *codec.Codec, p *idempotency.Period) {
+			codec.Signed(c, &p.From)
+			codec.Signed(c, &p.To)
+		})
+	})
+}

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/test/fixture"
+)
+
+// NT1 and K3. An earlier build's key outlives the upgrade, a leap of a year, small steps and a restore.
+func TestStoredHistoryOfServiceAndWitnessedTime(t *testing.T) {
+	const window = 10 * time.Second
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	var unwitnessed time.Duration
+	leap := func(by time.Duration) { h.now, unwitnessed = h.now.Add(by), unwitnessed+by }
+	witnessed := func() logtypes.Time { return h.now.Add(-unwitnessed) }
+	send := func(want Outcome, witnessed logtypes.Time) {
+		t.Helper()
+		h.add(home, want, &Data{Dataset: id, Batches: []Batch{{Keyed: true}}, Block: h.upload(byte(h.last), 0, 0), KeyWindow: window, Witnessed: witnessed})
+	}
+	beat := func() { h.add(home, Applied, &Heartbeat{Witnessed: witnessed(), KeyWindow: window}) }
+
+	h.add(home, Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Retention: 24 * time.Hour, Requested: 1}, Width: 1})
+	send(Applied, 0)
+	h.now = h.now.Add(time.Hour)
+	h.add(home, Applied, &Release{Witnessed: witnessed()})
+	send(KeyConflict, witnessed())
+	leap(365 * 24 * time.Hour)
+	for range 7 {
+		leap(1500 * time.Millisecond)
+		beat()
+	}
+	send(KeyConflict, witnessed())
+	h.add(home, Applied, &Expire{Dataset: id, Witnessed: witnessed()})
+	h.add(home, Applied, &Reexpire{Dataset: id, Kept: Always, Witnessed: witnessed()})
+	h.add(home, Applied, &Forgo{Dataset: id, Key: Key{1}, KeyWindow: window, Witnessed: witnessed()})
+	if len(h.machines[home].LiveBlocks()) != 1 {
+		t.Error("a leap has expired a block")
+	}
+	h.pinState("service", home)
+	fixture.Lines(t, "service.history", h.lines)
+
+	machines := make([]*Machine, h.layout.Shards)
+	for s := range machines {
+		machines[s] = NewMachine(h.layout, logtypes.Shard(s))
+	}
+	machines[home] = h.machines[home]
+	h.last, h.now = StartHistory(machines), h.now.Add(time.Hour)
+	send(KeyConflict, witnessed())
+	if len(machines[home].memories[id].batches.receipts) != 1 {
+		t.Error("the key went in a restore")
+	}
+	for range 5 {
+		beat()
+	}
+	if len(machines[home].memories[id].batches.receipts) != 0 {
+		t.Error("the key is left after a window of service")
+	}
+}
