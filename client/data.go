@@ -180,6 +180,8 @@ type Settings struct {
 	Autoscale *bool  `json:"autoscale,omitempty"`
 	// EraseWithin is how long deleted events may stay on the disks, such as "168h".
 	EraseWithin string `json:"erase_within,omitempty"`
+	// EqualRequests is "refuse" or "keep", for a shipper's request that may or may not be the retry of one with the same bytes.
+	EqualRequests string `json:"equal_requests,omitempty"`
 }
 
 // Dataset describes a dataset.

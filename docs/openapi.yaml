@@ -686,6 +686,7 @@ components:
         retention: {type: string, description: A duration such as 336h or "forever"}
         autoscale: {type: boolean}
         erase_within: {type: string, description: "How long deleted events may stay on the disks: 168h at first, and 10m at least"}
+        equal_requests: {type: string, enum: [refuse, keep], description: "What becomes of a shipper's request that has the bytes of an earlier one, and no key, id or time finer than a second: refuse at first"}
         create: {type: boolean, default: true, description: "If false, a dataset that does not exist is 404"}
     Dataset:
       type: object
@@ -697,6 +698,7 @@ components:
         retention: {type: string}
         autoscale: {type: boolean}
         erase_within: {type: string}
+        equal_requests: {type: string, enum: [keep], description: Absent if they are refused}
         shards: {$ref: "#/components/schemas/Shards"}
         fields: {type: array, items: {type: object, properties: {name: {type: string}, types: {$ref: "#/components/schemas/Strings"}}}}
         blocks: {$ref: "#/components/schemas/Count"}

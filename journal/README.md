@@ -46,6 +46,7 @@ These are one story, oldest first.
 | [Held snapshots](held-snapshots.md) | A statement's hold is a lease that its coordinator renews. A long read holds only its own blobs. | Stands. |
 | [JSON and ordered aggregates](json-and-ordered-aggregates.md) | Rebuild flattened objects in the scan. Three new states serve the new aggregates. | Stands. |
 | [Word search](word-search.md) | A Bloom filter of words in each kept block. | Stands. |
+| [Equal requests](equal-requests.md) | Tell a shipper when a repeat that may be meant as new was not saved, or keep it if the dataset says so. | Stands. |
 | [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, and its catalog by real tables. |
 | [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
 | [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |

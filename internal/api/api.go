@@ -309,11 +309,12 @@ const forever = "forever"
 
 // settingsReply is a dataset's settings as the API writes them.
 type settingsReply struct {
-	Name        string `json:"name"`
-	Partitions  int    `json:"partitions"`
-	Retention   string `json:"retention"`
-	Autoscale   bool   `json:"autoscale"`
-	EraseWithin string `json:"erase_within"`
+	Name          string `json:"name"`
+	Partitions    int    `json:"partitions"`
+	Retention     string `json:"retention"`
+	Autoscale     bool   `json:"autoscale"`
+	EraseWithin   string `json:"erase_within"`
+	EqualRequests string `json:"equal_requests,omitempty"`
 }
 
 func formatRetention(d time.Duration) string {

@@ -125,6 +125,10 @@ func describeAuditEntry(e shard.DatasetAuditEntry) (action, detail string) {
 	case shard.AuditDrop:
 		return "drop_dataset", detail
 	}
-	return "put_dataset", fmt.Sprintf("%s partitions=%d autoscale=%t retention=%s erase_within=%s", detail,
+	detail = fmt.Sprintf("%s partitions=%d autoscale=%t retention=%s erase_within=%s", detail,
 		e.Width, e.Settings.Autoscale, formatRetention(e.Settings.Retention), formatRetention(e.Settings.ErasureBound()))
+	if e.Settings.KeepsEqual {
+		detail += " equal_requests=keep"
+	}
+	return "put_dataset", detail
 }

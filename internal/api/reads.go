@@ -150,7 +150,7 @@ func (s *server) describe(r *http.Request, t control.Tenant) (any, error) {
 		Blocks int64            `json:"blocks"`
 		Bytes  int64            `json:"bytes"`
 	}{
-		settingsReply{name, d.Partitions, formatRetention(d.Retention), d.Autoscale, formatRetention(d.EraseWithin)},
+		settingsReply{name, d.Partitions, formatRetention(d.Retention), d.Autoscale, formatRetention(d.EraseWithin), equalRequests[d.KeepsEqual]},
 		orEmpty(d.Shards), orEmpty(d.Fields), d.Blocks, d.Bytes,
 	}, nil
 }

@@ -113,11 +113,12 @@ func idempotencyKey(r *http.Request) (string, error) {
 
 func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 	var body struct {
-		Partitions  *shard.Width `json:"partitions"`
-		Retention   *string      `json:"retention"`
-		Autoscale   *bool        `json:"autoscale"`
-		EraseWithin *string      `json:"erase_within"`
-		Create      *bool        `json:"create"`
+		Partitions    *shard.Width `json:"partitions"`
+		Retention     *string      `json:"retention"`
+		Autoscale     *bool        `json:"autoscale"`
+		EraseWithin   *string      `json:"erase_within"`
+		EqualRequests *string      `json:"equal_requests"`
+		Create        *bool        `json:"create"`
 	}
 	if err := readJSON(r, &body); err != nil {
 		return nil, shedUnread(err)
@@ -130,6 +131,12 @@ func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 		}
 		change.EraseWithin = &bound
 	}
+	if word := body.EqualRequests; word != nil {
+		change.KeepsEqual = new(*word == "keep")
+		if *word != "keep" && *word != "refuse" {
+			return nil, apierr.New(apierr.BadRequest, `equal_requests must be "refuse" or "keep"`)
+		}
+	}
 	if body.Retention != nil {
 		retention, err := parseRetention(*body.Retention)
 		if err != nil {
@@ -140,8 +147,11 @@ func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 	name := r.PathValue("dataset")
 	now, err := s.Writes.Configure(r.Context(), auditedTenant(grant), name, change)
 	return settingsReply{name, int(now.Route.To), formatRetention(now.Settings.Retention), now.Settings.Autoscale,
-		formatRetention(now.Settings.ErasureBound())}, err
+		formatRetention(now.Settings.ErasureBound()), equalRequests[now.Settings.KeepsEqual]}, err
 }
+
+// equalRequests is shard.Settings.KeepsEqual in a reply, which leaves the default out.
+var equalRequests = map[bool]string{true: "keep"}
 
 // parseRetention refuses zero, which some would mean as "nothing" and others as "everything".
 func parseRetention(text string) (time.Duration, error) {

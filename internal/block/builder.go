@@ -44,6 +44,9 @@ type Field struct {
 // Rows counts the rows ended so far, and so is the number of the next.
 func (b *Builder) Rows() int { return len(b.times) }
 
+// Time returns a row's time.
+func (b *Builder) Time(row int) int64 { return b.times[row] }
+
 // Fields counts the names that Field was given.
 func (b *Builder) Fields() int { return b.names.Len() }
 

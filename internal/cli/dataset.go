@@ -35,14 +35,15 @@ type Dataset struct {
 
 type datasetSettings struct {
 	named
-	Partitions  int    `placeholder:"N" help:"A power of two, up to 8192."`
-	Retention   string `placeholder:"DURATION" help:"How long events are kept, such as 336h, or forever. Older ones are deleted for good."`
-	EraseWithin string `placeholder:"DURATION" help:"How long deleted events may stay on the disks: 10m at least."`
-	Autoscale   *bool  `negatable:"" help:"Whether partitions follow the load."`
+	Partitions    int    `placeholder:"N" help:"A power of two, up to 8192."`
+	Retention     string `placeholder:"DURATION" help:"How long events are kept, such as 336h, or forever. Older ones are deleted for good."`
+	EraseWithin   string `placeholder:"DURATION" help:"How long deleted events may stay on the disks: 10m at least."`
+	Autoscale     *bool  `negatable:"" help:"Whether partitions follow the load."`
+	EqualRequests string `placeholder:"refuse|keep" help:"What becomes of a shipper's request that has the same bytes as an earlier one, and no key, id or time finer than a second. With keep, its retries count twice."`
 }
 
 func (s datasetSettings) change() client.Settings {
-	return client.Settings{Partitions: s.Partitions, Retention: s.Retention, Autoscale: s.Autoscale, EraseWithin: s.EraseWithin}
+	return client.Settings{Partitions: s.Partitions, Retention: s.Retention, Autoscale: s.Autoscale, EraseWithin: s.EraseWithin, EqualRequests: s.EqualRequests}
 }
 
 // Run runs the subcommand.
@@ -81,6 +82,9 @@ func printSettings(s client.Settings, err error) error {
 	if err == nil {
 		fmt.Printf("partitions    %d\nautoscale     %t\nretention     %s\nerase within  %s\n",
 			s.Partitions, s.Autoscale != nil && *s.Autoscale, s.Retention, s.EraseWithin)
+	}
+	if s.EqualRequests != "" {
+		fmt.Println("equal requests", s.EqualRequests)
 	}
 	return err
 }

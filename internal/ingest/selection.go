@@ -73,6 +73,14 @@ func (n *Node) Age(ctx context.Context, t Tenant, dataset string) (writer.Age, e
 	return age, classify(err)
 }
 
+// KeepsEqualRequests reads a dataset's shard.Settings.KeepsEqual.
+func (n *Node) KeepsEqualRequests(ctx context.Context, t Tenant, dataset string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	s, err := n.datasets.Metadata(ctx, shard.DatasetID{Tenant: t.ID, Name: dataset})
+	return s.Settings.KeepsEqual, classify(err)
+}
+
 // FieldNames returns the names that count against a dataset's quota.FieldNames.
 func (n *Node) FieldNames(ctx context.Context, t Tenant, dataset string) (map[shard.FieldHash]bool, error) {
 	id, err := identify(t, dataset, "")

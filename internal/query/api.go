@@ -136,6 +136,7 @@ type Description struct {
 	// Retention is zero if events are kept forever.
 	Retention   time.Duration
 	EraseWithin time.Duration
+	KeepsEqual  bool
 	// Shards is sorted, and is what an answer's positions list.
 	Shards []logtypes.Shard
 	// Fields is time, if there are events, and then the others by name.

@@ -98,6 +98,9 @@ type Settings struct {
 	Requested     Width // what the user last asked for; autoscaling stays at or above it
 	// EraseWithin is how long deleted events may stay on the disks. Zero stands for the default.
 	EraseWithin time.Duration
+	// KeepsEqual has a shipper's request saved each time that it comes, unless it is sure to be a retry. It is off because
+	// retries then count twice. Turn it on for messages that repeat within a second: see journal/equal-requests.md.
+	KeepsEqual bool
 
 	// LastDrop is the Version at which the latest drop began, or zero. Dropping is set until
 	// that is finished, which any node may do. DroppedBy is its caller meanwhile.

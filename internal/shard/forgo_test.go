@@ -37,3 +37,10 @@ func TestStoredHistoryOfForgoneKeys(t *testing.T) {
 	fixture.Lines(t, "forgo.history", h.lines)
 	h.pinState("forgo", home)
 }
+
+func TestStoredSettingForEqualRequests(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	h.add(h.layout.Home(id), Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1, KeepsEqual: true}, Width: 1})
+	h.pinState("equal-requests", h.layout.Home(id))
+	fixture.Lines(t, "equal-requests.history", h.lines)
+}

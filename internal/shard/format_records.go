@@ -262,7 +262,8 @@ func (s *Settings) sections() []codec.Section {
 			codec.Signed(c, &s.Doubts.Drops)
 		}),
 		codec.FlagSection(tagRetentionHeld, &s.RetentionHeld), timeSection(tagDoubtedBatches, &s.Doubts.Batches),
-		codec.FlagSection(tagBarsBatches, &s.BarsBatches)}
+		codec.FlagSection(tagBarsBatches, &s.BarsBatches),
+		codec.FlagSection(tagKeepsEqual, &s.KeepsEqual)}
 }
 
 func reachedSection(t *logtypes.Time) codec.Section {

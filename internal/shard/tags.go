@@ -56,5 +56,6 @@ const (
 	tagBarsBatches        codec.Tag = 72
 	tagService            codec.Tag = 90
 	tagWitnessed          codec.Tag = 91
+	tagKeepsEqual         codec.Tag = 92
 	tagSources            codec.Tag = 110
 )

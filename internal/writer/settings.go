@@ -31,6 +31,8 @@ type Change struct {
 	Retention   *time.Duration // zero keeps events for ever
 	Autoscale   *bool
 	EraseWithin *time.Duration // zero is the default
+	// A change's JSON is the content under its key, so a later setting must not show in it unless it is named.
+	KeepsEqual *bool `json:",omitempty"`
 	// MustExist refuses to create the dataset.
 	MustExist bool
 	// Caller, if set, is put in the dataset's audit trail.
@@ -39,7 +41,7 @@ type Change struct {
 
 // sets returns the settings that the change names. Their bits are stored, and so must keep their places.
 func (ch Change) sets() (named logtypes.Aspects) {
-	for i, isNamed := range []bool{ch.Partitions != nil, ch.Retention != nil, ch.Autoscale != nil, ch.EraseWithin != nil} {
+	for i, isNamed := range []bool{ch.Partitions != nil, ch.Retention != nil, ch.Autoscale != nil, ch.EraseWithin != nil, ch.KeepsEqual != nil} {
 		if isNamed {
 			named |= logtypes.Existence << (1 + i)
 		}
@@ -60,6 +62,9 @@ func (ch Change) recordFor(id shard.DatasetID, s shard.Metadata) *shard.Configur
 	}
 	if ch.EraseWithin != nil {
 		r.Settings.EraseWithin = *ch.EraseWithin
+	}
+	if ch.KeepsEqual != nil {
+		r.Settings.KeepsEqual = *ch.KeepsEqual
 	}
 	return r
 }

@@ -39,7 +39,7 @@ func TestARepeatedBulkRequestSaysWhichItemsAreSaved(t *testing.T) {
 			items = me.bulk("/"+dataset+"/_bulk", body)
 		}
 		saved := me.query("SELECT n FROM " + dataset + " ORDER BY 1").rows()
-		if want := map[string]string{"false, index 201, index 201": "[[1],[2]]", "true, index 422, index 201": "[[2]]"}[items]; saved != want {
+		if want := map[string]string{"true, index 409, index 409": "[[1],[2]]", "true, index 422, index 409": "[[2]]"}[items]; saved != want {
 			t.Errorf("with the limit %s, the items are %q, but the events are %s", dataset, items, saved)
 		}
 	}

@@ -120,8 +120,8 @@ func testLokiPush(t *testing.T, c *harness.Cluster, me caller) {
 
 	// A retry may have its streams in another order. One that repeats a stream is another request.
 	const streamA, streamB = "\n\x12\n\x07{s=\"a\"}\x12\x07\n\x02\x08\x01\x12\x01x", "\n\x12\n\x07{s=\"b\"}\x12\x07\n\x02\x08\x01\x12\x01x"
-	for _, request := range []string{streamA + streamB, streamB + streamA, streamA + streamB + streamB} {
-		push(204, "application/x-protobuf", string(snappy.Encode(nil, []byte(request))), "Shardlog-Dataset", "retried")
+	for i, request := range []string{streamA + streamB, streamB + streamA, streamA + streamB + streamB} {
+		push([]int{204, 400, 204}[i], "application/x-protobuf", string(snappy.Encode(nil, []byte(request))), "Shardlog-Dataset", "retried")
 	}
 	me.wantRows("SELECT s, count(*) FROM retried GROUP BY 1 ORDER BY 1", `[["a",2],["b",3]]`)
 

@@ -66,6 +66,7 @@ func TestRetriesCountOnceAfterAStopThatOutlastsTheKeyWindow(t *testing.T) {
 	c.Kill()
 	time.Sleep(36 * time.Second) // the window, and the two lives and 4 s after which it starts
 	c.Up()
+	me.url = c.URL
 	sendAll()
 	me.wantRows("SELECT count(*) FROM logs", "[[2]]")
 }

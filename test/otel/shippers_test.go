@@ -19,8 +19,14 @@ import (
 // bulkIndex sends numbered documents to two indexes with Elastic's own client, and a bad one with each batch.
 func bulkIndex(ctx context.Context, t *testing.T, es *elasticsearch.Client, from int) {
 	indexer := must(esutil.NewBulkIndexer(esutil.BulkIndexerConfig{Client: es, NumWorkers: 1, OnError: func(_ context.Context, err error) { t.Error(err) }}))
+	var savedBefore uint64 // by a try whose reply was lost: these documents have no id or time
+	onFailure := func(_ context.Context, _ esutil.BulkIndexerItem, reply esutil.BulkIndexerResponseItem, _ error) {
+		if reply.Status == http.StatusConflict {
+			savedBefore++
+		}
+	}
 	add := func(index, document string) {
-		if err := indexer.Add(ctx, esutil.BulkIndexerItem{Action: "create", Index: index, Body: strings.NewReader(document)}); err != nil {
+		if err := indexer.Add(ctx, esutil.BulkIndexerItem{Action: "create", Index: index, Body: strings.NewReader(document), OnFailure: onFailure}); err != nil {
 			t.Error(err)
 		}
 	}
@@ -30,7 +36,7 @@ func bulkIndex(ctx context.Context, t *testing.T, es *elasticsearch.Client, from
 		add("es-b", fmt.Sprintf(`{"n": %d}`, n))
 	}
 	err := indexer.Close(ctx)
-	if stats := indexer.Stats(); err != nil || stats.NumFailed != 1 || stats.NumFlushed != 2*batchSize {
+	if stats := indexer.Stats(); err != nil || stats.NumFailed-savedBefore != 1 || stats.NumFlushed+savedBefore != 2*batchSize {
 		t.Errorf("%+v, %v", stats, err)
 	}
 }

@@ -55,6 +55,8 @@ type item struct {
 	// tooLong is set if the document was refused on being read for its length. That depends
 	// on the present limit, so it stays among its index's items, which an earlier try may have saved.
 	tooLong bool
+	// savedNow is set if this try has saved it, and not an earlier one. ambiguous is as in intake.Saved.
+	savedNow, ambiguous bool
 	// refusal says why it was not saved.
 	refusal *apierr.Error
 }
@@ -150,6 +152,9 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 	outcome.receipt, err = b.saveAll(r.Context(), batches)
 	if err == nil {
 		err = b.forgoRefused(r.Context(), batches)
+	}
+	if err == nil {
+		err = partlySaved(b.answerRepeats(r.Context(), outcome, intake.HasKey(r)))
 	}
 	return outcome, err
 }

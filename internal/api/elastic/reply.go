@@ -60,7 +60,7 @@ func (o *Outcome) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	out := bufio.NewWriter(w)
 	defer out.Flush()
 	// Some shippers look for "errors":false as text, and only near the start.
-	fmt.Fprintf(out, `{"took":0,"errors":%t,"items":[`, slices.ContainsFunc(o.items, func(it item) bool { return it.refusal != nil }))
+	fmt.Fprintf(out, `{"took":0,"errors":%t,"items":[`, slices.ContainsFunc(o.items, func(it item) bool { return it.refusal != nil || it.ambiguous }))
 	for i, it := range o.items {
 		reply := struct {
 			Index  string          `json:"_index"`
@@ -72,6 +72,9 @@ func (o *Outcome) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 		if it.refusal != nil {
 			reply.Status, _ = intake.Status(it.refusal)
 			reply.Result, reply.Error = "", &failure{Type: typeOf(it.refusal.Code), Reason: it.refusal.Message}
+		}
+		if it.ambiguous {
+			reply.Status, reply.Result, reply.Error = http.StatusConflict, "", &failure{Type: "version_conflict_engine_exception", Reason: intake.ErrRepeat.Message}
 		}
 		if i > 0 {
 			out.WriteByte(',')

@@ -214,7 +214,13 @@ func (x *index) send(ctx context.Context, key string, items []*item, selection i
 	if len(batch.Lines) == 0 {
 		return ingest.Receipt{}, nil
 	}
-	return x.in.Save(ctx, batch)
+	receipt, err := x.in.Save(ctx, batch)
+	if receipt.Position != 0 && !receipt.Duplicate {
+		for _, it := range items {
+			it.savedNow = it.saved()
+		}
+	}
+	return receipt, err
 }
 
 // recall is for items that send gave no receipt.

@@ -47,6 +47,7 @@ type Ingester interface {
 	Forgo(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) (first bool, err error)
 	Age(ctx context.Context, tenant ingest.Tenant, dataset string) (writer.Age, error)
 	FieldNames(ctx context.Context, tenant ingest.Tenant, dataset string) (map[shard.FieldHash]bool, error)
+	KeepsEqualRequests(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)
 }
 
 // Intake shares memory and processors among requests while they are converted, which is
@@ -127,9 +128,6 @@ func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 		if reused && b.Selection == 0 && first.IsOf(b.Lines) {
 			receipt, err, reused = first.Receipt, nil, false
 		}
-	}
-	if reused || receipt.Duplicate {
-		in.duplicates.WithLabelValues(string(b.Protocol)).Inc()
 	}
 	if reused {
 		return ingest.Receipt{}, nil

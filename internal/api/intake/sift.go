@@ -86,27 +86,56 @@ type Batch struct {
 	HomeOnly bool
 	// EarlierKey, if set, is the key that earlier builds gave the request. SaveSifted looks it up, and saves nothing under it.
 	EarlierKey string
+	// Identified is set if the request has a key or an id: see equal.go. SaveSifted looks for times in Lines itself.
+	Identified bool
+}
+
+// Saved is what came of SaveSifted.
+type Saved struct {
+	ingest.Receipt
+	// Ambiguous is set if the sender must be told ErrRepeat.
+	Ambiguous bool
 }
 
 // SaveSifted is Save for senders that throw a whole request away if it is refused. If only some of its
 // events are at fault, it saves the others, and for each of those the line that replace gives, if any.
 // A resend is sifted by the limits of the try that was saved.
-func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []byte, fault *apierr.Error) []byte) (ingest.Receipt, error) {
+func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []byte, fault *apierr.Error) []byte) (Saved, error) {
+	receipt, err := in.saveOnce(ctx, &b, replace)
+	if err != nil || receipt.Position != 0 && !receipt.Duplicate {
+		return Saved{Receipt: receipt}, err
+	}
+	err = in.Convert(ctx, b.Tenant, func() error {
+		b.Identified = b.Identified || HasFineTime(b.Lines, new(block.Builder))
+		return nil
+	})
+	if err == nil {
+		b.Key, err = in.JudgeRepeat(ctx, b, b.Identified)
+	}
+	if err != nil || b.Key == "" {
+		return Saved{receipt, !b.Identified}, err
+	}
+	b.EarlierKey, b.Prepaid = "", true
+	receipt, err = in.saveOnce(ctx, &b, replace)
+	return Saved{Receipt: receipt}, err
+}
+
+// saveOnce leaves the sifted lines in b, so that no line is replaced twice.
+func (in *Intake) saveOnce(ctx context.Context, b *Batch, replace func(line []byte, fault *apierr.Error) []byte) (ingest.Receipt, error) {
 	if b.EarlierKey != "" {
 		first, err := in.to.Recall(ctx, b.Tenant, b.Dataset, b.EarlierKey)
 		if err != nil {
 			return ingest.Receipt{}, err
 		}
 		if first.Known() {
-			in.duplicates.WithLabelValues(string(b.Protocol)).Inc()
 			return first.Receipt, nil
 		}
 	}
-	receipt, refusal := in.Save(ctx, b)
+	receipt, refusal := in.Save(ctx, *b)
 	if receipt.Position != 0 || refusal != nil && !apierr.Is(refusal, apierr.BadEvent) && !apierr.Is(refusal, apierr.QuotaExceeded) {
 		return receipt, refusal
 	}
-	first, err := in.Recall(ctx, b)
+	first, err := in.Recall(ctx, *b)
 	if err != nil {
 		return ingest.Receipt{}, err
 	}
@@ -140,21 +169,19 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []b
 		}
 		return nil
 	})
+	b.Lines = sifted
 	switch {
 	case err != nil:
 		return ingest.Receipt{}, err
 	case first.Known():
-		if refusal != nil { // Save has counted any other
-			in.duplicates.WithLabelValues(string(b.Protocol)).Inc()
-		}
 		return first.Receipt, nil
 	case good == 0 || bad == 0:
 		return ingest.Receipt{}, refusal
 	}
 	// A batch that a quota refused has been charged to the rates. If what it used up
 	// could refuse it now, the same would happen to every resend.
-	b.Lines, b.Selection, b.Prepaid = sifted, Within(b.Limits), Exceeds(refusal, quota.ValueBytes)
-	receipt, err = in.Save(ctx, b)
+	b.Selection, b.Prepaid = Within(b.Limits), Exceeds(refusal, quota.ValueBytes)
+	receipt, err = in.Save(ctx, *b)
 	if err == nil && receipt.Position == 0 { // another try has just saved another selection
 		return receipt, ErrRaced
 	}

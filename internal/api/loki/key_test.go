@@ -39,6 +39,10 @@ func (l *keyLog) Recall(_ context.Context, _ ingest.Tenant, _, key string) (r in
 	return r, nil
 }
 
+func (*keyLog) KeepsEqualRequests(context.Context, ingest.Tenant, string) (bool, error) {
+	return false, nil
+}
+
 // push reports whether the request was taken for a duplicate.
 func (l *keyLog) push(t *testing.T, streams ...[]byte) bool {
 	t.Helper()

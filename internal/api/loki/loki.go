@@ -56,17 +56,21 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 		return nil, err
 	}
 	memory.ShrinkTo(cap(events.out))
-	var receipt ingest.Receipt
+	var saved intake.Saved
 	if len(events.out) > 0 {
-		receipt, err = in.SaveSifted(r.Context(), intake.Batch{
+		saved, err = in.SaveSifted(r.Context(), intake.Batch{
 			Protocol: intake.Loki, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), "logs"),
-			Key: key, EarlierKey: earlierKey, Lines: events.out, Memory: memory,
+			Key: key, EarlierKey: earlierKey, Lines: events.out, Memory: memory, Identified: intake.HasKey(r),
 		}, func(line []byte, fault *apierr.Error) []byte {
 			return salvage(line, fault, int(limits.Get(quota.ValueBytes)))
 		})
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		intake.SetReceipt(w.Header(), receipt)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		intake.SetReceipt(w.Header(), saved.Receipt)
+		if saved.Ambiguous {
+			WriteError(w, r, intake.ErrRepeat)
+			return
+		}
 		w.WriteHeader(http.StatusNoContent)
 	}), err
 }

@@ -45,6 +45,8 @@ type flattener struct {
 
 	rejected    int
 	firstReason string
+	// identified is set by a span id, or by a time finer than a second that the lines may not show.
+	identified bool
 
 	// Of the record being written.
 	start    int
@@ -84,6 +86,7 @@ var severities = [...]string{"TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL"}
 
 func (f *flattener) addLog(r *logs.LogRecord) {
 	f.begin(logNames, cmp.Or(r.TimeUnixNano, r.ObservedTimeUnixNano))
+	f.noteIdentity(r.SpanId, r.ObservedTimeUnixNano)
 	severity := r.SeverityText
 	if n := int(r.SeverityNumber); n > 0 {
 		f.scalar("severity_number", value.Int(int64(n)))
@@ -105,6 +108,7 @@ var (
 
 func (f *flattener) addSpan(s *traces.Span) {
 	f.begin(spanNames, s.StartTimeUnixNano)
+	f.noteIdentity(s.SpanId, s.EndTimeUnixNano)
 	f.text("name", s.Name)
 	f.text("kind", spanKinds[s.Kind])
 	if s.StartTimeUnixNano != 0 && s.EndTimeUnixNano >= s.StartTimeUnixNano {
@@ -128,6 +132,10 @@ func (f *flattener) addSpan(s *traces.Span) {
 			f.part("trace_id", idText(l.TraceId), "span_id", idText(l.SpanId), l.Attributes)
 		})
 	}
+}
+
+func (f *flattener) noteIdentity(spanID []byte, nanos uint64) {
+	f.identified = f.identified || idText(spanID) != "" || nanos >= 1e17 && nanos%1e9 != 0
 }
 
 // part writes a span's event or link.

@@ -3,6 +3,7 @@
 package otlp
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"net/http"
@@ -72,17 +73,21 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 		return nil, err
 	}
 	held.ShrinkTo(cap(events.out))
-	var receipt ingest.Receipt
+	var saved intake.Saved
+	unconverted := events.rejected
 	if len(events.out) > 0 {
-		receipt, err = in.SaveSifted(r.Context(), intake.Batch{
+		saved, err = in.SaveSifted(r.Context(), intake.Batch{
 			Protocol: intake.OTLP, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), signal.dataset),
-			Key: key, Lines: events.out, Memory: held,
+			Key: key, Lines: events.out, Memory: held, Identified: events.identified || intake.HasKey(r),
 		}, func(_ []byte, fault *apierr.Error) []byte {
 			events.noteRejected(1, fault.Message)
 			return nil
 		})
 	}
-	return &Outcome{signal: signal, receipt: receipt, rejected: events.rejected, reason: events.firstReason}, err
+	if saved.Ambiguous {
+		events.rejected, events.firstReason = unconverted+bytes.Count(events.out, []byte("\n")), intake.ErrRepeat.Message
+	}
+	return &Outcome{signal: signal, receipt: saved.Receipt, rejected: events.rejected, reason: events.firstReason}, err
 }
 
 func (o *Outcome) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -114,6 +114,7 @@ type Home struct {
 	Autoscale   bool
 	Retention   time.Duration
 	EraseWithin time.Duration
+	KeepsEqual  bool
 }
 
 // Contents sums up live blocks.

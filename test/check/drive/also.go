@@ -42,7 +42,8 @@ func (d *Driver) writeInBulk(rng *rand.Rand, l *lane) {
 
 func (d *Driver) sendBulk(rng *rand.Rand, l *lane, op *history.Op) {
 	var body []byte
-	for line := range bytes.Lines(model.NDJSON(model.Events(op.ID, op.Batch))) {
+	events := model.Events(op.ID, op.Batch)
+	for line := range bytes.Lines(model.NDJSON(events)) {
 		body = fmt.Appendf(body, "{\"create\":{}}\n%s", line)
 	}
 	r := d.toIngest(rng, l, "POST", "", body, anyTimeout(rng))
@@ -52,7 +53,10 @@ func (d *Driver) sendBulk(rng *rand.Rand, l *lane, op *history.Op) {
 		Items  []json.RawMessage
 	}
 	d.call(op, r, &reply)
-	if op.OK() && (reply.Errors || len(reply.Items) != op.Batch.Rows) {
+	// The repeat of a batch whose times all happen to be whole seconds is told that it was saved before.
+	savedBefore := !slices.ContainsFunc(events, func(e model.Event) bool { return e.Time%1000 != 0 }) &&
+		!slices.ContainsFunc(reply.Items, func(item json.RawMessage) bool { return !bytes.Contains(item, []byte(`"status":409`)) })
+	if op.OK() && (reply.Errors && !savedBefore || len(reply.Items) != op.Batch.Rows) {
 		// A failure that may pass is never an item's.
 		op.Status, op.Message = http.StatusInternalServerError, fmt.Sprintf("the items are %.300s", fmt.Sprintf("%s", reply.Items))
 	}

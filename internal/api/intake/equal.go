@@ -1,0 +1,51 @@
+package intake
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"net/http"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event"
+)
+
+// A request with the bytes of an earlier one is its retry, or else says the same thing again, as a heartbeat does.
+// No node can tell which, unless it is identified: it has a key, an id or a time that no other request would have.
+// None of this is looked at until a request has proved to be a repeat.
+
+// ErrRepeat is what the sender of a repeat that is not identified is told, in a way that it does not retry.
+var ErrRepeat = apierr.New(apierr.BadRequest, "not saved again: a request with the same bytes was saved within the key window, and nothing tells this one from a retry of that. "+
+	`If it is meant as new, give events ids or times finer than a second, send an Idempotency-Key, or set the dataset's "equal_requests" to "keep"`)
+
+// HasKey reports whether a request is identified by its header.
+func HasKey(r *http.Request) bool { return r.Header.Get("Idempotency-Key") != "" }
+
+// HasFineTime reports whether any line of JSON is an event whose own time is not a whole second.
+func HasFineTime(lines []byte, scratch *block.Builder) bool {
+	for line := range bytes.Lines(lines) {
+		scratch.Reset()
+		if event.Parse(scratch, event.Body{Format: event.NDJSON, Data: line}) == nil && scratch.Rows() > 0 && scratch.Time(0)%value.Second != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// JudgeRepeat is for a batch whose key had been used. It returns a new key if the batch
+// must be saved again, under that. Its first try has been charged to the rates already.
+func (in *Intake) JudgeRepeat(ctx context.Context, b Batch, identified bool) (newKey string, err error) {
+	if !identified {
+		keep, err := in.to.KeepsEqualRequests(ctx, b.Tenant, b.Dataset)
+		if err != nil {
+			return "", err
+		}
+		if keep {
+			return string(b.Protocol) + "-" + rand.Text(), nil
+		}
+	}
+	in.duplicates.WithLabelValues(string(b.Protocol)).Inc()
+	return "", nil
+}
