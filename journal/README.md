@@ -49,6 +49,7 @@ These are one story, oldest first.
 | [Equal requests](equal-requests.md) | Tell a shipper when a repeat that may be meant as new was not saved, or keep it if the dataset says so. | Stands. |
 | [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, and its catalog by real tables. |
 | [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
+| [Owed ends](owed-ends.md) | An alert's end stays in the log until every late call has lapsed. | Stands. |
 | [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |
 | [The web page](the-page.md) | Libraries under the same content policy. Series are cut on the server. | Stands. |
 

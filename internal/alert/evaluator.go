@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -74,8 +73,6 @@ type Evaluator struct {
 	stop context.CancelFunc
 	// decideNow asks for a round of heartbeats before its time.
 	decideNow chan struct{}
-	// remembered is the sum of the senders' saidBytes.
-	remembered atomic.Int64
 
 	mu          sync.Mutex
 	directories map[logtypes.Shard]*directory

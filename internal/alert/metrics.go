@@ -50,7 +50,7 @@ func newMetrics(e *Evaluator, registry prometheus.Registerer) *metrics {
 		evaluations: counters("shardlog_alert_evaluations_total", "Evaluations of alert rules: whole, failed or superseded.", "outcome"),
 		failures:    counters("shardlog_alert_failures_total", "Evaluations that failed, by the error code that the query would have had.", "code"),
 		records:     counters("shardlog_alert_records_total", "Evaluations appended to the log, by their verdict.", "outcome"),
-		deliveries:  counters("shardlog_alert_deliveries_total", "Calls to the targets of alert rules: taken or failed, or unchecked if an Alertmanager could not be compared with its rule.", "type", "outcome"),
+		deliveries:  counters("shardlog_alert_deliveries_total", "Calls to the targets of alert rules: taken or failed.", "type", "outcome"),
 		lost: factory.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_alert_changes_lost_total", Help: "Changes that a target never took, and that are no longer tried."}),
 		unrecorded: factory.NewGauge(prometheus.GaugeOpts{

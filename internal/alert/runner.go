@@ -407,7 +407,7 @@ func (r *runner) columns(s *schedule, result *query.Answer) ([]Column, error) {
 func (r *runner) newRecord(rule *shard.Rule, s *schedule, now logtypes.Time, queryTime time.Duration) *shard.Evaluation {
 	return &shard.Evaluation{
 		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
-		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true,
+		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true, WithStarts: true,
 	}
 }
 

@@ -3,11 +3,11 @@ package alert
 import (
 	"context"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -25,8 +25,8 @@ const (
 	// A try's timeout grows, so that a hung receiver is soon tried again and a slow one still served.
 	minTryTimeout = 10 * time.Second
 	maxTryTimeout = 25 * time.Second
-	// repeatEvery is how often an Alertmanager is told again of what fires, and asked what it holds. At most 20 s are promised.
-	repeatEvery = 15 * time.Second
+	// readingLasts is how long a change is tried on one reading of the log, which dates an Alertmanager's lease.
+	readingLasts = 30 * time.Minute
 )
 
 // sender delivers one rule's changes to one address, in order. It exists only while there
@@ -37,12 +37,8 @@ type sender struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	wake    chan struct{}
-	// turn is held during each call that tells the address something.
-	turn chan struct{}
-	// onlyWatched is whether the target was, in the runner's last reading. The runner's lock guards it.
-	onlyWatched bool
 	// readAt is when the last reading of the backlog began.
-	readAt time.Time
+	readAt logtypes.Time
 
 	// taken is the last change that the address has taken, and noted the last that the log knows of.
 	taken, noted uint64
@@ -54,43 +50,23 @@ type sender struct {
 	slow bool
 	// problem is why the last try failed. The runner's lock guards it.
 	problem string
-	// said has the latest ends that an Alertmanager was sent, if mayRemember allows: see watch.go. The runner's lock guards these.
-	said        []notify.Message
-	saidBytes   int64
-	mayRemember bool
-	// lists is whether an Alertmanager listed its alerts when it was last asked.
-	lists atomic.Bool
+
+	// repeatAt is when the next round of repeats is due. While one has ends left, repeatingEnds
+	// is set, and endsAfter is the last that it has covered.
+	repeatAt      time.Time
+	repeatingEnds bool
+	endsAfter     uint64
 }
 
 // hasWork reports whether a target needs a sender.
-func (r *runner) hasWork(rule *shard.Rule, target shard.Target) bool {
-	return target.Delivered < rule.Owed(target) || target.WatchUntil != 0 || r.needsRepeats(rule, target)
-}
-
-// needsRepeats is true while an Alertmanager would otherwise let one of the rule's alerts lapse,
-// or may have been told late of one that has ended: see notify.RecentEnds.
-func (r *runner) needsRepeats(rule *shard.Rule, target shard.Target) bool {
-	if target.Type != notify.Alertmanager || target.Removed {
-		return false
-	}
-	for _, a := range rule.Alerts {
-		if a.Firing {
-			return true
-		}
-	}
-	return rule.Error != "" || r.changedLately(rule)
-}
-
-func (r *runner) changedLately(rule *shard.Rule) bool {
-	return !rule.Deleted() && rule.Seq > rule.HistoryAfter && r.directory.evaluator.clock.now() < rule.Now.Add(notify.Lease)
+func hasWork(rule *shard.Rule, target shard.Target) bool {
+	return target.Delivered < rule.Owed(target) || target.RepeatUntil != 0 || holdsLeases(rule, target)
 }
 
 // updateSenders starts, wakes and stops senders to match the rule. It needs r.mu.
 func (r *runner) updateSenders() {
 	for address, s := range r.senders {
-		// A target that returns starts with the next change, and not where its sender had got to.
-		if target, listed := findTarget(r.rule, address); listed && (!s.onlyWatched || target.OnlyWatched()) {
-			s.onlyWatched = target.OnlyWatched()
+		if _, listed := findTarget(r.rule, address); listed {
 			signal(s.wake)
 		} else {
 			s.stop()
@@ -98,11 +74,10 @@ func (r *runner) updateSenders() {
 		}
 	}
 	for _, target := range r.rule.Targets {
-		if r.senders[target.Address] != nil || !r.hasWork(r.rule, target) {
+		if r.senders[target.Address] != nil || !hasWork(r.rule, target) {
 			continue
 		}
 		s := &sender{runner: r, address: target.Address, wake: make(chan struct{}, 1), taken: target.Delivered, noted: target.Delivered, lastNoted: time.Now()}
-		s.turn, s.onlyWatched = make(chan struct{}, 1), target.OnlyWatched()
 		s.ctx, s.stop = context.WithCancel(r.ctx)
 		if r.senders == nil {
 			r.senders = map[shard.Address]*sender{}
@@ -125,31 +100,20 @@ func findTarget(rule *shard.Rule, address shard.Address) (shard.Target, bool) {
 
 func (s *sender) run() {
 	defer s.stop()
-	if s.address.Type == notify.Alertmanager {
-		go s.watch()
-	}
-	repeatAt := time.Now()
 	for s.ctx.Err() == nil {
-		rule, sent, err := s.sendBacklog()
-		target, _ := findTarget(rule, s.address)
+		rule, advanced, err := s.sendBacklog()
 		switch {
-		case sent:
+		case advanced:
 			continue
 		case err == nil && s.retire():
 			return
 		case err != nil && s.runner.directory.peerStatus().unreadableToAll:
 			// No node can record a change meanwhile, so the last reading still holds.
 			rule = s.runner.recorded()
-			target, _ = findTarget(rule, s.address)
 		}
 		wait := pollEvery
-		if rule != nil && s.runner.needsRepeats(rule, target) && s.taken >= rule.Seq {
-			if !time.Now().Before(repeatAt) {
-				repeatAt = time.Now().Add(s.repeat(rule))
-			}
-			wait = time.Until(repeatAt)
-		} else if err == nil && target.WatchUntil != 0 && s.taken >= rule.Owed(target) {
-			wait = repeatEvery // only the watch has work, and a change wakes the sender
+		if target, listed := findTarget(rule, s.address); listed && s.taken >= rule.Owed(target) {
+			wait = s.repeat(rule, target)
 		}
 		select {
 		case <-s.ctx.Done():
@@ -170,7 +134,7 @@ func (s *sender) retire() bool {
 	r := s.runner
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if target, listed := findTarget(r.rule, s.address); listed && r.hasWork(r.rule, target) {
+	if target, listed := findTarget(r.rule, s.address); listed && hasWork(r.rule, target) {
 		return false
 	}
 	if r.senders[s.address] == s {
@@ -180,12 +144,12 @@ func (s *sender) retire() bool {
 }
 
 // sendBacklog reads the rule, and sends some of the changes that the address is owed.
-func (s *sender) sendBacklog() (rule *shard.Rule, sent bool, err error) {
+func (s *sender) sendBacklog() (rule *shard.Rule, advanced bool, err error) {
 	if err := s.note(); err != nil {
 		return nil, false, err
 	}
 	q := shard.AskRule{ID: s.runner.id, After: s.taken, Limit: changesPerRead}
-	began := time.Now()
+	began := s.runner.directory.evaluator.clock.now()
 	if err := s.runner.read(s.ctx, &q); err != nil {
 		return nil, false, err
 	}
@@ -194,27 +158,22 @@ func (s *sender) sendBacklog() (rule *shard.Rule, sent bool, err error) {
 	if !listed {
 		return q.Rule, false, nil
 	}
-	// Another node may have sent some. A webhook is spared those. An Alertmanager gets them
-	// again, because this node's last call may have reached it after them and undone them.
 	s.noted = max(s.noted, target.Delivered)
-	if s.address.Type == notify.Webhook {
-		s.taken = max(s.taken, target.Delivered)
+	if target.Delivered > s.taken {
+		// Another node has sent some. This node's last call may have undone them, which a repeat puts right.
+		s.taken, s.repeatAt = target.Delivered, time.Time{}
 	}
 	owed := q.Rule.Owed(target)
 	if len(q.Changes) > 0 && q.Changes[0].First > s.taken+1 {
 		dropped := min(q.Changes[0].First-1, owed)
-		s.lose(dropped-min(dropped, max(s.taken, target.Delivered)), "an earlier build gave them up to stay within alert_state_bytes")
+		s.lose(dropped-min(dropped, s.taken), "an earlier build gave them up to stay within alert_state_bytes")
 		s.taken = max(s.taken, dropped)
 	}
 	var messages []notify.Message
 	for _, m := range notify.Messages(q.Rule, q.Changes) {
-		// A change is erased only once every target has taken it. To repeat it would announce another alert.
-		if m.Seq > s.taken && m.Seq <= owed && !m.Erased() {
+		if m.Seq > s.taken && m.Seq <= owed {
 			messages = append(messages, m)
 		}
-	}
-	if len(messages) == 0 && len(q.Changes) > 0 {
-		s.taken = max(s.taken, min(owed, q.Changes[len(q.Changes)-1].Last()))
 	}
 	for len(messages) > 0 && s.ctx.Err() == nil {
 		batch := notify.NextBatch(s.address.Type, messages)
@@ -223,7 +182,6 @@ func (s *sender) sendBacklog() (rule *shard.Rule, sent bool, err error) {
 		if s.address.Type == notify.Alertmanager && !target.Removed {
 			news = notify.WithoutSharedEnds(q.Rule, batch)
 		}
-		s.remember(news, false)
 		if len(news) > 0 && !s.deliver(news) {
 			break
 		}
@@ -231,11 +189,10 @@ func (s *sender) sendBacklog() (rule *shard.Rule, sent bool, err error) {
 		if time.Since(s.lastNoted) > noteEvery {
 			_ = s.note() // the next call tries again
 		}
-		sent = true
 	}
 	s.lose(s.expired, "their receiver has not taken them for 24 hours")
 	s.expired = 0
-	return q.Rule, sent || s.taken > s.noted, nil
+	return q.Rule, s.taken > q.After, nil
 }
 
 // note records how far the address has got.
@@ -244,7 +201,11 @@ func (s *sender) note() error {
 		return nil
 	}
 	d := s.runner.directory
-	_, err := d.evaluator.append(s.ctx, d.shard, &shard.Delivered{Rule: s.runner.id, Address: s.address, Seq: s.taken})
+	record := &shard.Delivered{Rule: s.runner.id, Address: s.address, Seq: s.taken}
+	if s.address.Type == notify.Alertmanager {
+		record.RepeatFor, record.Now = endsOwedFor, d.evaluator.clock.now()
+	}
+	_, err := d.evaluator.append(s.ctx, d.shard, record)
 	s.lastNoted = time.Now()
 	if err == nil {
 		s.noted = s.taken
@@ -263,8 +224,7 @@ func (s *sender) deliver(batch []notify.Message) bool {
 		return true
 	}
 	for backoff := minBackoff; s.ctx.Err() == nil; backoff = min(2*backoff, maxBackoff) {
-		now := e.clock.now()
-		if !s.cover(now) {
+		if s.address.Type == notify.Alertmanager && e.clock.now() > s.readAt.Add(readingLasts) {
 			return false
 		}
 		began, timeout := time.Now(), minTryTimeout
@@ -272,7 +232,7 @@ func (s *sender) deliver(batch []notify.Message) bool {
 			timeout = maxTryTimeout
 		}
 		err := s.try(timeout, func(ctx context.Context) error {
-			return e.cfg.Notifier.Send(ctx, s.address, batch, now.Std())
+			return e.cfg.Notifier.Send(ctx, s.address, batch, s.readAt.Std())
 		})
 		if err == nil {
 			s.failedAt = time.Time{}
@@ -295,10 +255,6 @@ func (s *sender) deliver(batch []notify.Message) bool {
 
 func (s *sender) try(timeout time.Duration, send func(context.Context) error) error {
 	r := s.runner
-	if err := s.takeTurn(s.ctx); err != nil {
-		return err
-	}
-	defer s.endTurn()
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	outcome, problem := "taken", ""
@@ -319,43 +275,4 @@ func (s *sender) lose(changes uint64, why string) {
 		e.metrics.lost.Add(float64(changes))
 		e.logger.Warn("giving up on a rule's changes", "tenant", id.Tenant, "rule", id.Name, "changes", changes, "because", why)
 	}
-}
-
-// repeat tells an Alertmanager of everything that fires or has lately ended, and returns when to do so next.
-func (s *sender) repeat(rule *shard.Rule) time.Duration {
-	r := s.runner
-	e := r.directory.evaluator
-	r.mu.Lock()
-	alerts := withLatestValues(rule.Alerts, r.latest)
-	r.mu.Unlock()
-	schedule, err := parseSchedule(rule.Definition)
-	if err != nil {
-		return repeatEvery
-	}
-	messages := notify.Active(rule, alerts, schedule.annotationsJSON)
-	now := e.clock.now()
-	if len(messages) > 0 && !s.cover(now) {
-		return minBackoff
-	}
-	if r.changedLately(rule) {
-		q := shard.AskRule{ID: r.id, After: beforeRepeats(rule), Limit: shard.HistoryLength}
-		if r.read(s.ctx, &q) == nil && q.Rule != nil {
-			if q.Rule.Seq != rule.Seq {
-				return 0 // The new changes go first.
-			}
-			history := notify.Messages(rule, q.Changes)
-			messages = append(messages, notify.RecentEnds(rule, history, e.clock.now())...)
-			s.rememberHistory(rule, history, e.clock.now())
-		}
-	}
-	if len(messages) == 0 {
-		return repeatEvery
-	}
-	err = s.try(maxBackoff, func(ctx context.Context) error {
-		return e.cfg.Notifier.Send(ctx, s.address, messages, now.Std())
-	})
-	if err != nil {
-		return 3 * minBackoff
-	}
-	return repeatEvery
 }

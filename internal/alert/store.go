@@ -269,7 +269,7 @@ func (s *Store) DeleteRule(ctx context.Context, tenant control.Tenant, name stri
 		if err != nil || q.Rule == nil || q.Rule.Deleted() {
 			return nil, err
 		}
-		return &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Call: call}, nil
+		return &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Call: call, WithStarts: true}, nil
 	})
 	if apierr.Is(err, apierr.NotFound) {
 		return err

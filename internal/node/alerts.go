@@ -48,7 +48,7 @@ func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
 func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNodes *rpc.Pool) {
 	n.api.Alerts = n.alertStore(queryNodes)
 	notifier := notify.NewClient(n.notifyPolicy)
-	notifier.Muted, notifier.Cluster = n.file.MuteAlerts, n.file.Lineage()
+	notifier.Muted = n.file.MuteAlerts
 	notifier.Sender = notify.SenderOf(n.file.ID)
 	if notifier.Muted {
 		n.logger.Warn("alerts are muted: rules are evaluated, and nobody is notified")

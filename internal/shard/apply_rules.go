@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// maxTargets bounds a rule's targets, with the removed ones that are still owed changes or watched.
+// maxTargets bounds a rule's targets, with the removed ones that are still owed changes or repeats.
 const maxTargets = 64
 
 // tenant returns a tenant's state, or a blank one that is not yet in the machine.
@@ -33,12 +33,15 @@ func (m *Machine) update(t *tenantState, rule *ruleState, change func()) {
 	put(&m.tenants, rule.ID.Tenant, t)
 
 	rule.Targets = slices.DeleteFunc(rule.Targets, func(target Target) bool {
-		return target.Removed && target.Delivered >= target.Until && target.WatchUntil == 0
+		return target.Removed && target.Delivered >= target.Until && target.RepeatUntil == 0
 	})
 	if rule.Deleted() && len(rule.Targets) == 0 {
 		delete(t.rules, rule.ID.Name)
 		t.removed, t.removedSeq = m.catalog.Position, max(t.removedSeq, rule.Seq)
 		return
+	}
+	if !rule.owesEnds() {
+		rule.ends, rule.endBytes = nil, 0
 	}
 	rule.forget(min(rule.beforeHistory(), rule.TakenByAll()))
 	put(&t.rules, rule.ID.Name, rule)
@@ -119,7 +122,7 @@ func (r *PutRule) judge(m *Machine) Outcome {
 		rule.TenantName, rule.Definition, rule.Load = r.TenantName, r.Definition, r.Load
 		rule.Defined, rule.DefinedAt, rule.Version = c.Position, c.Time, c.Position
 		if rule.Deleted() {
-			rule.resolveAll(c)
+			rule.resolveAll(c, r.WithStarts)
 		}
 		rule.retarget(r.Addresses)
 	})
@@ -127,7 +130,7 @@ func (r *PutRule) judge(m *Machine) Outcome {
 }
 
 // resolveAll ends what a deleted rule has told its targets, and its history.
-func (r *ruleState) resolveAll(c *Catalog) {
+func (r *ruleState) resolveAll(c *Catalog, withStarts bool) {
 	set := ChangeSet{Recorded: c.Time, Now: c.Time, Deleted: true}
 	for _, a := range r.Alerts {
 		if a.Firing {
@@ -136,6 +139,9 @@ func (r *ruleState) resolveAll(c *Catalog) {
 	}
 	if r.Error != "" {
 		set.Changes = append(set.Changes, Change{State: Withdrawn, Labels: r.UnknownLabels})
+	}
+	if withStarts {
+		r.addStarts(set.Changes)
 	}
 	r.record(set)
 	r.HistoryAfter = r.Seq
@@ -148,7 +154,7 @@ func (r *Rule) retarget(addresses []Address) {
 	for i := range r.Targets {
 		target := &r.Targets[i]
 		listed := slices.Contains(addresses, target.Address)
-		if listed && target.OnlyWatched() {
+		if listed && target.OnlyOwedRepeats() {
 			target.Delivered = r.Seq // it is as new
 		}
 		target.Until, target.Removed = r.Owed(*target), !listed
@@ -158,7 +164,7 @@ func (r *Rule) retarget(addresses []Address) {
 			r.Targets = append(r.Targets, Target{Address: address, Delivered: r.Seq})
 		}
 	}
-	r.dropExcess(Target.OnlyWatched)
+	r.dropExcess(Target.OnlyOwedRepeats)
 	r.dropExcess(func(t Target) bool { return t.Removed })
 }
 
@@ -207,6 +213,9 @@ func (r *Evaluation) judge(m *Machine) Outcome {
 		return Stale
 	}
 	set.Changes = append(set.Changes, changes...)
+	if r.WithStarts {
+		rule.addStarts(set.Changes)
+	}
 	grow := set.size()
 	for _, a := range r.Set {
 		grow += a.size()
@@ -260,7 +269,7 @@ func (r *Evaluation) ApplyTo(before []Alert) (after []Alert, changes []Change, o
 	for _, a := range r.Set {
 		after = append(after, a)
 		if a.Firing {
-			changes = append(changes, Change{Firing, a.Labels, a.Values})
+			changes = append(changes, Change{State: Firing, Labels: a.Labels, Values: a.Values})
 		}
 	}
 	slices.SortFunc(after, func(a, b Alert) int { return cmp.Compare(a.Labels, b.Labels) })
@@ -273,11 +282,16 @@ func (r *Delivered) judge(m *Machine) Outcome {
 	if rule == nil {
 		return Stale
 	}
-	i := slices.IndexFunc(rule.Targets, func(t Target) bool { return t.Address == r.Address })
-	if i < 0 || r.Seq <= rule.Targets[i].Delivered || r.Seq > rule.Seq {
+	target := rule.target(r.Address)
+	if target == nil || r.Seq <= target.Delivered || r.Seq > rule.Seq {
 		return Stale
 	}
-	m.update(t, rule, func() { rule.Targets[i].Delivered = r.Seq })
+	m.update(t, rule, func() {
+		if r.RepeatFor > 0 {
+			rule.oweEnds(target, r.Seq, max(r.Now, m.catalog.Time).Add(r.RepeatFor))
+		}
+		target.Delivered = r.Seq
+	})
 	return Applied
 }
 

@@ -65,11 +65,11 @@ func TestStoredHistoryOfErasedLabels(t *testing.T) {
 		e.KeepUndelivered = true
 		h.add(h.shard, Applied, e)
 	}
-	h.add(h.shard, Applied, &Delivered{h.id, hook, 2})
+	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: 2})
 	erase := &EraseLabels{Rule: h.id, Changes: []ErasedChange{{0, "x"}, {2, "x"}, {3, "x"}, {4, "x"}}, Within: time.Hour}
 	h.add(h.shard, Applied, erase)
 	h.wantChanges("1 firing kept, 2 firing x, 3 resolved secret")
-	h.add(h.shard, Applied, &Delivered{h.id, hook, 3})
+	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: 3})
 	h.add(h.shard, Applied, erase)
 	h.wantChanges("1 firing kept, 2 firing x, 3 resolved x")
 	machine := h.machines[h.shard]
@@ -120,7 +120,7 @@ func TestUndeliveredChangesAreBoundedAndKept(t *testing.T) {
 		t.Error("a dead receiver has silenced another rule")
 	}
 	h.id = full.Rule.ID
-	h.add(h.shard, Applied, &Delivered{h.id, hook, full.Rule.Seq})
+	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: full.Rule.Seq})
 	if evaluate("a", "") != Applied {
 		t.Error("the rule stays refused after its backlog was taken")
 	}

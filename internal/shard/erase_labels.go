@@ -37,7 +37,7 @@ type ErasedChange struct {
 func (r *Rule) TakenByAll() uint64 {
 	taken := r.Seq
 	for _, target := range r.Targets {
-		if !target.OnlyWatched() {
+		if !target.OnlyOwedRepeats() {
 			taken = min(taken, target.Delivered)
 		}
 	}

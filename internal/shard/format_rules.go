@@ -15,7 +15,8 @@ func (r *PutRule) code(c *codec.Codec) {
 	codec.List(c, &r.Addresses, codeAddress)
 	codec.Number(c, &r.Load)
 	c.Require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
-	c.Sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
+	c.Sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection(),
+		codec.FlagSection(tagWithStarts, &r.WithStarts))
 }
 
 func (r *Evaluation) code(c *codec.Codec) {
@@ -30,7 +31,7 @@ func (r *Evaluation) code(c *codec.Codec) {
 	c.Text(&r.Labels)
 	c.Text(&r.Annotations)
 	codec.Number(c, &r.MaxBytes)
-	c.Sections(codec.FlagSection(tagKeepUndelivered, &r.KeepUndelivered))
+	c.Sections(codec.FlagSection(tagKeepUndelivered, &r.KeepUndelivered), codec.FlagSection(tagWithStarts, &r.WithStarts))
 	c.Require(slices.IsSorted(r.Gone))
 	c.Require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
 }
@@ -39,6 +40,10 @@ func (r *Delivered) code(c *codec.Codec) {
 	r.Rule.code(c)
 	codeAddress(c, &r.Address)
 	codec.Number(c, &r.Seq)
+	c.Sections(codec.Optional(tagRepeatFor, r.RepeatFor != 0, func(c *codec.Codec) {
+		codec.Signed(c, &r.RepeatFor)
+		codec.Signed(c, &r.Now)
+	}))
 }
 
 func (r *PutDashboard) code(c *codec.Codec) {
@@ -99,28 +104,57 @@ func codeRule(c *codec.Codec, r *Rule) {
 	codeAlerts(c, &r.Alerts)
 	codec.Number(c, &r.Seq)
 	codec.Number(c, &r.HistoryAfter)
-	codec.List(c, &r.Targets, func(c *codec.Codec, t *Target) {
-		codeAddress(c, &t.Address)
-		codec.Number(c, &t.Delivered)
-		// Earlier builds have only the first of these bits, and refuse the second.
-		const removed, watched = 1, 2
-		var flags uint8
-		if t.Removed {
-			flags |= removed
+	codec.List(c, &r.Targets, codeTarget)
+}
+
+func codeOptionalRule(c *codec.Codec, p **Rule) {
+	exists := *p != nil
+	c.Flag(&exists)
+	if exists {
+		codeRule(c, codec.Pointee(c, p))
+	}
+}
+
+func codeTarget(c *codec.Codec, t *Target) {
+	codeAddress(c, &t.Address)
+	codec.Number(c, &t.Delivered)
+	const removed, hasRepeatUntil, hasFirstEnd = 1, 2, 4
+	var flags uint8
+	for i, set := range [...]bool{t.Removed, t.RepeatUntil != 0, t.FirstEnd != 0} {
+		if set {
+			flags |= 1 << i
 		}
-		if t.WatchUntil != 0 {
-			flags |= watched
-		}
-		codec.Number(c, &flags)
-		c.Require(flags <= removed|watched)
-		if c.Decoding() {
-			t.Removed = flags&removed != 0
-		}
-		codec.Number(c, &t.Until)
-		if flags&watched != 0 {
-			codec.Signed(c, &t.WatchUntil)
-		}
-	})
+	}
+	codec.Number(c, &flags)
+	c.Require(flags <= removed|hasRepeatUntil|hasFirstEnd)
+	if c.Decoding() {
+		t.Removed = flags&removed != 0
+	}
+	codec.Number(c, &t.Until)
+	if flags&hasRepeatUntil != 0 {
+		codec.Signed(c, &t.RepeatUntil)
+	}
+	if flags&hasFirstEnd != 0 {
+		codec.Number(c, &t.FirstEnd)
+	}
+}
+
+func codeChange(c *codec.Codec, change *Change) {
+	const hasStart = 64
+	state := change.State
+	if change.Start != 0 {
+		state |= hasStart
+	}
+	codec.Number(c, &state)
+	if c.Decoding() {
+		change.State = state &^ hasStart
+	}
+	c.Require(change.State < changeStates)
+	c.Text(&change.Labels)
+	c.Text(&change.Values)
+	if state&hasStart != 0 {
+		codec.Signed(c, &change.Start)
+	}
 }
 
 func codeChangeSet(c *codec.Codec, s *ChangeSet) {
@@ -131,12 +165,7 @@ func codeChangeSet(c *codec.Codec, s *ChangeSet) {
 	c.Text(&s.Annotations)
 	c.Text(&s.Error)
 	c.Flag(&s.Deleted)
-	codec.List(c, &s.Changes, func(c *codec.Codec, change *Change) {
-		codec.Number(c, &change.State)
-		c.Require(change.State < changeStates)
-		c.Text(&change.Labels)
-		c.Text(&change.Values)
-	})
+	codec.List(c, &s.Changes, codeChange)
 	c.Require(len(s.Changes) > 0)
 }
 
@@ -152,10 +181,16 @@ func (t *tenantState) code(c *codec.Codec) {
 		rule := codec.Pointee(c, p)
 		codeRule(c, &rule.Rule)
 		codec.List(c, &rule.changes, codeChangeSet)
+		if rule.owesEnds() {
+			codec.List(c, &rule.ends, codeEnd)
+		}
 		if c.Decoding() {
 			*name = rule.ID.Name
 			for i := range rule.changes {
 				rule.changeBytes += rule.changes[i].size()
+			}
+			for i := range rule.ends {
+				rule.endBytes += rule.ends[i].size()
 			}
 			t.add(rule)
 		}
@@ -195,11 +230,7 @@ func (q *AskRule) ask(c *codec.Codec) {
 }
 
 func (q *AskRule) reply(c *codec.Codec) {
-	exists := q.Rule != nil
-	c.Flag(&exists)
-	if exists {
-		codeRule(c, codec.Pointee(c, &q.Rule))
-	}
+	codeOptionalRule(c, &q.Rule)
 	codec.List(c, &q.Changes, codeChangeSet)
 	codec.Number(c, &q.Usage.Rules)
 	codec.Number(c, &q.Usage.Load)

@@ -93,7 +93,7 @@ func (q *AskRules) answer(m *Machine) {
 			return
 		}
 		q.Rules = append(q.Rules, rule.Rule)
-		bytes += rule.size() - rule.changeBytes
+		bytes += rule.size() - rule.changeBytes - rule.endBytes
 	}
 }
 

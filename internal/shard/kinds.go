@@ -59,6 +59,8 @@ var kinds = [256]kindInfo{
 	61: record[ExpireSources](logtypes.Removes),
 	62: record[ReconcileSources](logtypes.Reclaims),
 
+	52: record[ForgetEnds](logtypes.Removes),
+
 	128: question[AskMetadata](),
 	129: question[AskHandover](),
 	130: question[AskListed](),
@@ -88,6 +90,7 @@ var kinds = [256]kindInfo{
 	175: question[AskService](),
 	182: question[AskSource](),
 	183: question[AskSources](),
+	178: question[AskEnds](),
 	192: question[AskHoldings](),
 	193: question[AskReceipt](),
 	194: question[AskLacking](),

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
@@ -24,7 +25,7 @@ type Rule struct {
 	ID         RuleID
 	TenantName string
 	// Definition is opaque to the shard. It is empty in a deleted rule, which stays
-	// until its targets have taken all of its changes and are no longer watched.
+	// until its targets have taken all of its changes and are owed no repeats.
 	Definition string
 	// Load is how many evaluations an hour the definition asks for.
 	Load uint64
@@ -52,7 +53,7 @@ type Rule struct {
 	Targets      []Target
 }
 
-// Deleted reports whether the rule stays only for its deliveries and watches.
+// Deleted reports whether the rule stays only for its deliveries and repeats.
 func (r *Rule) Deleted() bool { return r.Definition == "" }
 
 // ShardPosition is an item of an answer's positions. Lists are ordered by Shard.
@@ -82,8 +83,19 @@ type Target struct {
 	// A target that is Removed from its rule is still owed the changes up to Until.
 	Removed bool
 	Until   uint64
-	// WatchUntil is zero unless the target is watched: see [Watch].
-	WatchUntil logtypes.Time
+	// Until RepeatUntil the target is owed repeats of the ends that it has taken, from number
+	// FirstEnd on: see ends.go. FirstEnd is at most Delivered, and is zero if RepeatUntil is.
+	RepeatUntil logtypes.Time
+	FirstEnd    uint64
+}
+
+// target returns nil if the rule has none at that address.
+func (r *Rule) target(address Address) *Target {
+	i := slices.IndexFunc(r.Targets, func(t Target) bool { return t.Address == address })
+	if i < 0 {
+		return nil
+	}
+	return &r.Targets[i]
 }
 
 // Owed returns the last change that a target is to get.
@@ -112,10 +124,15 @@ func (s ChangeState) String() string {
 	return [changeStates]string{"firing", "resolved", "unknown", "known", "withdrawn"}[s]
 }
 
+// IsEnd reports whether the state ends an alert, or a rule's being unknown.
+func (s ChangeState) IsEnd() bool { return s != Firing && s != Unknown }
+
 // Change is one notification. Labels are the alert's, or else the rule's own.
 type Change struct {
 	State          ChangeState
 	Labels, Values string
+	// Start is, in an end, the now() at which what it ends began. It is zero without WithStarts.
+	Start logtypes.Time
 }
 
 // ChangeSet is the changes that one record made, with what they have in common.
@@ -166,6 +183,8 @@ type PutRule struct {
 	Addresses  []Address
 	Load       uint64
 	Call       Call
+	// WithStarts is as in Evaluation.
+	WithStarts bool
 }
 
 // Evaluation records an answer that changes a rule's alerts, or that the rule is unknown.
@@ -194,6 +213,8 @@ type Evaluation struct {
 	// KeepUndelivered has the record refused when there is no room for it. Without it, which
 	// only earlier builds wrote, undelivered changes are given up to make room.
 	KeepUndelivered bool
+	// WithStarts has ends carry their starts. Only earlier builds leave it out.
+	WithStarts bool
 }
 
 // Delivered says that an address has taken a rule's changes up to Seq. Numbers are
@@ -204,6 +225,10 @@ type Delivered struct {
 	Rule    RuleID
 	Address Address
 	Seq     uint64
+	// RepeatFor, if set, has the ends among those changes stay owed for so long: see ends.go.
+	// That counts from Now or from the record's stamp, whichever is later, since either may trail.
+	RepeatFor time.Duration
+	Now       logtypes.Time
 }
 
 // PutDashboard creates or replaces a dashboard, or deletes it if Document is empty.
@@ -282,9 +307,11 @@ type ruleState struct {
 	Rule
 	// changes ends at Seq, and has no gaps.
 	changes []ChangeSet
+	// ends is ordered by Seq, and has at most one for each alert. It is empty unless some target has a FirstEnd.
+	ends []End
 
-	// changeBytes is the sum of the sets' sizes. It is not stored.
-	changeBytes uint64
+	// These are the sums of the sets' and the ends' sizes. They are not stored.
+	changeBytes, endBytes uint64
 }
 
 // Sizes are estimates of memory. Verdicts depend on them, so they must never change.
@@ -304,7 +331,7 @@ func (s *ChangeSet) size() uint64 {
 }
 
 func (r *ruleState) size() uint64 {
-	size := uint64(4*itemBytes+len(r.Definition)+len(r.Positions)*positionBytes) + r.changeBytes
+	size := uint64(4*itemBytes+len(r.Definition)+len(r.Positions)*positionBytes) + r.changeBytes + r.endBytes
 	for _, a := range r.Alerts {
 		size += a.size()
 	}
@@ -312,6 +339,19 @@ func (r *ruleState) size() uint64 {
 		size += uint64(itemBytes + len(t.URL))
 	}
 	return size
+}
+
+// addStarts dates the starts of the ends among some changes, which the rule's state must not reflect yet.
+func (r *ruleState) addStarts(changes []Change) {
+	for i, change := range changes {
+		switch {
+		case change.State == Resolved:
+			j, _ := FindAlert(r.Alerts, change.Labels)
+			changes[i].Start = r.Alerts[j].Since
+		case change.State.IsEnd() && len(r.changes) > 0:
+			changes[i].Start = r.changes[len(r.changes)-1].Now // no change follows Unknown but its end
+		}
+	}
 }
 
 // record numbers a set of changes and keeps it.

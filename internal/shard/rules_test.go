@@ -109,11 +109,11 @@ func TestStoredHistoryOfRules(t *testing.T) {
 
 	// A deleted rule stays until it is delivered, and its namesake counts on from it.
 	h.put(Applied, "")
-	h.add(h.shard, Applied, &Delivered{h.id, hook, 2})
-	h.add(h.shard, Applied, &Delivered{h.id, otherHook, 5})
-	h.add(h.shard, Stale, &Delivered{h.id, otherHook, 4})
+	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: 2})
+	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: otherHook, Seq: 5})
+	h.add(h.shard, Stale, &Delivered{Rule: h.id, Address: otherHook, Seq: 4})
 	h.wantChanges("6 resolved b")
-	h.add(h.shard, Applied, &Delivered{h.id, otherHook, 6})
+	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: otherHook, Seq: 6})
 	if q := h.read(); q.Rule != nil || q.Usage != (RuleUsage{}) || h.machines[h.shard].tenants[7].ruleBytes != 0 {
 		t.Errorf("the rule has left %+v behind", q)
 	}
@@ -139,12 +139,12 @@ func TestADeadTargetCannotFillTheShard(t *testing.T) {
 		}
 		e.MaxBytes = limit
 		h.add(h.shard, Applied, e)
-		h.add(h.shard, Applied, &Delivered{h.id, hook, uint64(i + 1)})
+		h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: uint64(i + 1)})
 	}
 	if bytes, kept := h.machines[h.shard].tenants[7].ruleBytes, len(h.read().Changes); bytes > limit || kept <= 2*HistoryLength {
 		t.Errorf("%d changes are kept in %d bytes", kept, bytes)
 	}
-	h.add(h.shard, Applied, &Delivered{h.id, otherHook, 2000})
+	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: otherHook, Seq: 2000})
 	if changes := h.read().Changes; len(changes) != HistoryLength || changes[0].First != 1901 {
 		t.Errorf("%d changes are kept, from %d", len(changes), changes[0].First)
 	}

@@ -58,4 +58,7 @@ const (
 	tagWitnessed          codec.Tag = 91
 	tagKeepsEqual         codec.Tag = 92
 	tagSources            codec.Tag = 110
+
+	tagWithStarts codec.Tag = 100
+	tagRepeatFor  codec.Tag = 101
 )

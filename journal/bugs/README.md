@@ -12,7 +12,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents`, `TestGivenUpBlocksOutlastErasuresInAnotherDataset`, `TestGivenUpBlocksGoWithErasuresInTheirOwnDataset`, `TestADropFromBeforeTheRecoveryTakesOnlyItsOwnGivenUpBlocks` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfSparingByDataset`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard, `TestACompactedBlocksNameTellsItsDataset` in internal/compactor; `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention is expected to fail | two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent; a blob's name has 28 fewer random bits (56 or more are left); a given-up blob that an earlier build named passes for a known dataset's with a chance of 1 in 268 million for each dataset, and may then outlast its own erasure by up to 3.5 days |
 | [CK5](ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | partly fixed | 68f199a | `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat`, `TestABackupFindsACutOrFails`, `TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut` and `TestARefusedRunLeavesNoStates` in internal/backup. `TestALostBatchThatTellsItsAgeStaysDeleted` and `TestAnOldKeyIsNotRefusedWithoutCause` in internal/writer. `TestALostBatchThatIsSentAgainStaysDeleted` there is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots four times and fails. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s. After an accepted loss, a lost batch whose UUIDv7 is older than a delete that outlived it is refused, even if that took none of its events, and must be sent under a new key. New sections in shard records (47 and 49) |
 | [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
-| [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed | c208c6c | `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go, internal/alert/unlisted_test.go and internal/shard/watch_test.go; `TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET` in test/alerts is expected to fail | Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`. A target whose `GET` fails gets one more call every 15 s while there are ends that have left the history, of up to about 1 MiB. |
 | [CM8](cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | partly fixed | ae67e3c | `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure` there is expected to fail | an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute, and a store of up to 500,000 blobs whole every 2 minutes, which is up to about ten times the listing of before (S3 charges for it) |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there | Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open. |
 | [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | dcc761e | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there is expected to fail | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant's rules and dashboards get 429 once their text is about a tenth of a log node's budget |
@@ -108,6 +107,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TM1](tm1-fewer-random-bits-in-a-name.md) | With a dataset's hash in their names, two blocks were likelier to get the same one | lost data | fixed | 841bb62 | `TestOneWritersBlocksNeverShareAName` in internal/writer | None |
 | [W2, W3](w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
 | [W6, M8, L2](w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
+| [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | fixed |  | `TestAHeldCallHasLapsedOrIsAnswered` in internal/alert | An end stays in the log for 2 h 10 min |
 | [A15](a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
 | [CK1, CK6](ck1-ck6-drop-in-some-shards-only.md) | After an accepted loss or a restore, dropped events stayed in some shards for good | wrong answer | fixed | f12d92f | `TestADropReachesTheShardsThatLackIt` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer, `TestAShardThatIsBehindADropIsReadAgain` in internal/backup | New sections in shard records (34 and 36) |
 | [CK8](ck8-repeats-refused-without-cause.md) | After an accepted loss, the repeat of a delete was refused although no event could have come after it | wrong answer | fixed | 1ccf9d1 | `TestARepeatIsNotRefusedWithoutCause` in internal/writer | none |
@@ -198,7 +198,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RA2](ra2-field-names-with-one-hash.md) | Field names with the same hash counted as one against the quotas | security | fixed | 073381a | `TestChosenFieldNamesDoNotCountAsOne` in internal/shard | a SHA-256 for each name when a block's fields are admitted, and 16 bytes for each in the shard's answer in place of about 9 |
 | [S5](s5-conditions-on-log-disks.md) | A delete's condition stayed in the log nodes' files | security | fixed | c77b942 | `TestErasure` in test/contract, `TestARetiredReplicasRecordsLeaveTheFiles` in internal/log/core | a log node rewrites its files within the hour after a replica has moved away |
 | [SD1](sd1-delete-without-garbage-is-never-erased.md) | A delete's condition stayed in a shard that had nothing else to collect | security | fixed | f300d49 | `TestADeleteThatLeavesNoGarbageIsErased` in internal/retention | none |
-| [SJ2](sj2-a-listing-filled-a-query-node.md) | A tenant's Alertmanager could fill a query node's memory with its list of alerts | security | fixed | eba7774 | `TestAListingTakesMemoryInProportionToItsBytes` and `TestATenantReadsOneLongListingAtATime` in internal/alert/notify | A node reads a tenant's listings of over 1 MiB one at a time |
+| [SJ2](sj2-a-listing-filled-a-query-node.md) | A tenant's Alertmanager could fill a query node's memory with its list of alerts | security | fixed | eba7774 | none: nodes no longer read such lists | A node reads a tenant's listings of over 1 MiB one at a time |
 | [SO1](so1-stand-bys-collect-orphans-late.md) | While the first retention worker was down, deleted events outlasted erase_within in an orphan | security | fixed | ae67e3c | `TestAStandByCollectsAnOrphanInTimeForTheShortestErasure` in internal/retention | up to three workers search for recent orphans every minute, where one did, and the others every 3 and 5 minutes |
 | [TG5](tg5-many-tenants-listings-fill-a-query-node.md) | Several tenants' Alertmanagers can together fill a query node's memory | security | fixed | 4574ae3 | `TestManyTenantsLongListingsFitANode`, `TestManyTenantsShorterListingsFitANode` and `TestStraysAreEndedWhileOthersHaveEveryPlace` in internal/alert/notify | While hostile receivers have all of a node's places, stray alerts are ended 64 KiB at a time, and a reading stops at any one alert that is larger |
 | [A1](a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted; a statement such as `SELECT n AS update, k AS set, (n+1)` is refused until those names are quoted |

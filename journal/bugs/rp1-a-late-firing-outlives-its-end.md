@@ -1,11 +1,9 @@
 # RP1: A `firing` that reached an Alertmanager after its `resolved` stayed for two hours
 
-- Status: partly fixed
+- Status: fixed
 - Kind: wrong answer
-- Test: `TestLateFiringsAreEndedInARealAlertmanager`, `TestALateFiringOfADeletedRuleIsEndedAfterARestart`, `TestALateFiringIsEndedAgain`, `TestALateFiringOfADeletedRuleIsEndedAgain` and `TestTheEndsOfADeletedRuleSpareItsNamesake` in test/alerts; `TestOnlyARulesOwnStraysAreEnded` in internal/alert/notify; those in internal/alert/watch_test.go, internal/alert/unlisted_test.go and internal/shard/watch_test.go; `TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET` in test/alerts is expected to fail
-- Cost: Alerts are repeated every 15 s in place of 20 s. While a rule's alerts fire, and for up to 2 h 40 min after, each of its Alertmanager targets costs a `GET` every 15 s, a record every 30 minutes, and a repeat of its recent ends. The first call waits for that record. A deleted rule keeps its name and those URLs in the log for as long, about 400 bytes of `alert_state_bytes`. A target whose `GET` fails gets one more call every 15 s while there are ends that have left the history, of up to about 1 MiB.
-- Known issue: If an Alertmanager can't be read, as behind a proxy that refuses `GET /api/v2/alerts`, a `firing` that was held up and arrives after its `resolved` can fire there for up to two hours. That takes an end which is no longer at hand to be repeated: it has left the history, since the rule was deleted or 100 later changes have pushed it out, and the sending node no longer has it in memory. That is so after a restart or a move to another node, after about 1,800 later ends, and always with `erase_labels`. Let the proxy pass `GET` and `generatorURL`; `shardlog_alert_deliveries_total{outcome="unchecked"}` grows while `GET` fails.
-- Upgrade: Earlier builds can't read its Watch records. Alerts now have a `generatorURL`, and nodes call `GET /api/v2/alerts`: let any proxy in front of an Alertmanager pass both.
+- Test: those in internal/alert/repeat_test.go, test/alerts/late_test.go and test/alerts/strays_test.go
+- Cost: Each alert's latest end stays in the log, and is sent every 15 s, for 2 h 10 min.
 
 ## How it showed
 
@@ -21,10 +19,14 @@ after a restart that followed a deletion, once labels were erased, or when later
 
 ## Fix
 
-Nothing needs to remember the ends. The Alertmanager lists what it holds, and the rule says what fires. [The difference is ended](../../internal/alert/notify/strays.go), every 15 s.
+[An end stays owed in the log](../owed-ends.md). The rest of this page describes ab18a17, whose fix that has replaced.
+
+## The earlier fix
+
+Nothing needs to remember the ends. The Alertmanager lists what it holds, and the rule says what fires. The difference is ended, every 15 s.
 Each alert's `generatorURL` says whose it is, so another cluster's alerts under the same names are left alone.
 
-What must be remembered is whom to ask. Before it calls, a sender records that [the target is watched](../../internal/alert/watch.go) until the call's `endsAt` at least. The log keeps a watched target
+What must be remembered is whom to ask. Before it calls, a sender records that the target is watched until the call's `endsAt` at least. The log keeps a watched target
 through its removal and its rule's deletion, without any labels. A call that is held for longer than the watch carries an `endsAt` that has passed, and fires nothing.
 A sender that is cut off from the log stops calling when its watch runs short. It used to try an old `firing` for 24 hours, each time with a new `endsAt`.
 
@@ -40,7 +42,7 @@ A removed target is sent the ends from before its removal that the history still
 - **Keeping the ends in the log.** Erased labels must not be kept, and a deleted rule's history is promised to go.
 - **A silence.** It needs only some of the labels, but it ends nothing, it would hide a namesake's alerts too, and it is another call that such a proxy may refuse.
 
-## Why the rest can't be closed
+## Why that left a gap
 
 With `POST` alone, the only way to end an alert is to send all of its labels. Take a healthy run in which every call is answered, the rule is deleted or the labels are erased, and the node restarts.
 Promise 111 says that the labels are then on no disk, and the restart has cleared them from memory. Now let a proxy deliver a `firing` once more, as the expected failure does.

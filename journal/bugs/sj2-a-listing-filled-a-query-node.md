@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: security
-- Test: `TestAListingTakesMemoryInProportionToItsBytes` and `TestATenantReadsOneLongListingAtATime` in internal/alert/notify
+- Test: none. Nodes [no longer read](../owed-ends.md) an Alertmanager's list
 - Cost: A node reads a tenant's listings of over 1 MiB one at a time
 
 **How it showed.** On real processes. Eight rules had four targets each, at a receiver that answered [RP1](rp1-a-late-firing-outlives-its-end.md)'s `GET` with endless alerts of 900,000 labels. Within 40 s a query node that was given 768 MiB had used 1,039 MiB.

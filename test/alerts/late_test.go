@@ -12,7 +12,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // lastWord is an Alertmanager that believes the last call to reach it, as real ones do.
@@ -119,7 +118,7 @@ func TestTheEndsOfADeletedRuleSpareItsNamesake(t *testing.T) {
 	status := me.awaitState("r", "firing")
 	me.must(me.DeleteRule(t.Context(), "r"))
 	manager.await(t, "a", false)
-	time.Sleep(3 * time.Second) // The log forgets the rule, and its sender stops.
+	time.Sleep(3 * time.Second) // The delivery is recorded.
 	me.put(status.Rule)
 	manager.await(t, "a", true)
 	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
@@ -134,10 +133,10 @@ func TestALateFiringOfADeletedRuleIsEndedAfterARestart(t *testing.T) {
 	fireLateAfterARestart(t, true)
 }
 
-// RP1. The labels are gone from the log and from the node, and the Alertmanager does not tell them.
+// RP1. The labels are gone from the history and from the node, and the Alertmanager does not tell them.
 func TestALateFiringOfADeletedRuleIsEndedAfterARestartWithoutGET(t *testing.T) {
 	t.Parallel()
-	isolate.ExpectFailure(t, "RP1", isolate.Limits{}, func(t *testing.T) { fireLateAfterARestart(t, false) })
+	fireLateAfterARestart(t, false)
 }
 
 func fireLateAfterARestart(t *testing.T, lists bool) {

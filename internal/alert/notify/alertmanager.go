@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -31,15 +30,12 @@ type postableAlert struct {
 	Annotations map[string]string `json:"annotations"`
 	StartsAt    time.Time         `json:"startsAt,omitzero"`
 	EndsAt      time.Time         `json:"endsAt"`
-	// GeneratorURL says whose alert it is: see strays.go.
-	GeneratorURL string `json:"generatorURL"`
 }
 
 // alertmanagerBody is the JSON array of some alerts, which it encodes one at a time as it is read. Each
 // repeats the rule's annotations, so the whole can be many megabytes for each target of each rule.
 type alertmanagerBody struct {
 	ctx      context.Context
-	cluster  string
 	messages []Message
 	now      time.Time
 	encoded  int // how many of the messages
@@ -55,9 +51,7 @@ func (b *alertmanagerBody) Read(p []byte) (int, error) {
 		b.unread.WriteByte(separator)
 		encoder := json.NewEncoder(&b.unread)
 		encoder.SetEscapeHTML(false)
-		a := b.messages[b.encoded].postable(b.now)
-		a.GeneratorURL = b.messages[b.encoded].generatorURL(b.cluster)
-		if err := cmp.Or(b.ctx.Err(), encoder.Encode(a)); err != nil {
+		if err := cmp.Or(b.ctx.Err(), encoder.Encode(b.messages[b.encoded].postable(b.now))); err != nil {
 			return 0, err
 		}
 		b.encoded++
@@ -90,12 +84,15 @@ func (m Message) postable(now time.Time) postableAlert {
 
 	// A time that is ahead of the Alertmanager's clock would leave a resolved alert firing.
 	changed := now
-	if m.set.Now != 0 && m.set.Now.Std().Before(now) {
-		changed = m.set.Now.Std()
+	if at := max(m.set.Now, m.change.Start); at != 0 && at.Std().Before(now) {
+		changed = at.Std()
 	}
-	if m.change.State == shard.Firing || m.change.State == shard.Unknown {
+	switch start := m.change.Start; {
+	case !m.change.State.IsEnd():
 		a.StartsAt, a.EndsAt = changed, now.Add(Lease)
-	} else {
+	case start != 0 && !start.Std().After(changed):
+		a.StartsAt, a.EndsAt = start.Std(), changed // without it, a repeat would start at its end
+	default:
 		a.EndsAt = changed
 	}
 	return a
@@ -118,43 +115,20 @@ func WithoutSharedEnds(rule *shard.Rule, batch []Message) []Message {
 	})
 }
 
-// RecentEnds returns the last end of each alert that ended less than a lease ago, and does not fire now.
-// An Alertmanager believes the last call to reach it, and a call that says "firing" can be overtaken by the end: its node
-// was paused, or a proxy held it past its timeout. Nobody may be left to know of that call, so ends are repeated regardless.
-func RecentEnds(rule *shard.Rule, changes []Message, now logtypes.Time) (ends []Message) {
-	settled := map[string]bool{}
+// Ends describes those of some ends whose alerts do not fire now, as an Alertmanager tells them apart.
+func Ends(rule *shard.Rule, ends []shard.End, annotations string) []Message {
+	firing := map[string]bool{}
 	for _, m := range Active(rule, rule.Alerts, "") {
-		settled[m.identity()] = true
+		firing[m.identity()] = true
 	}
-	for _, m := range slices.Backward(changes) {
-		if m.change.State == shard.Firing || m.change.State == shard.Unknown || m.Erased() || now >= m.Happened().Add(Lease) {
-			continue
-		}
-		if id := m.identity(); !settled[id] {
-			settled[id], ends = true, append(ends, m)
+	var messages []Message
+	for _, end := range ends {
+		m := Message{Seq: end.Seq, rule: rule, set: &shard.ChangeSet{Now: end.Now, Annotations: annotations}, change: end.Change}
+		if len(firing) == 0 || !firing[m.identity()] {
+			messages = append(messages, m)
 		}
 	}
-	return ends
-}
-
-// LatestEnds returns as many of the last ends among some changes as fit in some bytes, and their size.
-// They are copies, which keep neither their rule's alerts nor the other changes of their record in memory.
-func LatestEnds(changes []Message, maxBytes int64) (ends []Message, size int64) {
-	const overhead = 512
-	for _, m := range slices.Backward(changes) {
-		if m.change.State == shard.Firing || m.change.State == shard.Unknown {
-			continue
-		}
-		more := int64(overhead + len(m.change.Labels) + len(m.change.Values) + len(m.set.Annotations) + len(m.set.Error))
-		if size+more > maxBytes {
-			break
-		}
-		m.rule = &shard.Rule{ID: m.rule.ID, TenantName: m.rule.TenantName}
-		m.set = &shard.ChangeSet{Now: m.set.Now, Annotations: m.set.Annotations, Error: m.set.Error}
-		ends, size = append(ends, m), size+more
-	}
-	slices.Reverse(ends)
-	return ends, size
+	return messages
 }
 
 // identity is what an Alertmanager tells alerts apart by.

@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -39,14 +38,10 @@ func SenderOf(clusterID string) string {
 type Client struct {
 	// Muted has every change count as taken, and sends none.
 	Muted bool
-	// Cluster tells this cluster's alerts from another's in an Alertmanager that both call.
-	Cluster string
 	// Sender, if set, goes in each call's SenderHeader.
 	Sender string
 
 	http *http.Client
-	// holders counts the places that are taken in each of the holdings.
-	holders [len(holdings)]atomic.Int64
 
 	mu    sync.Mutex
 	slots map[slotKey]*slots
@@ -56,8 +51,6 @@ type Client struct {
 type slotKey struct {
 	tenant shard.TenantID
 	url    string
-	// reads, which hold more memory than other calls, are counted apart. So are the long ones among them.
-	reads, long bool
 }
 
 type slots struct {
@@ -85,9 +78,12 @@ func NewClient(policy *Policy) *Client {
 // Close drops the connections that are kept for later calls.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// Send makes one call with a batch from NextBatch or Active, and returns nil if the
+// Send makes one call with a batch from NextBatch, Active or Ends, and returns nil if the
 // address took it. Errors hold neither the URL, which may be a secret, nor the reply.
-func (c *Client) Send(ctx context.Context, to shard.Address, batch []Message, now time.Time) error {
+//
+// readAt is when the reading of the log that gave the batch began. A Lease counts from
+// then, and not from the call, so that no pause in between can make it last longer.
+func (c *Client) Send(ctx context.Context, to shard.Address, batch []Message, readAt time.Time) error {
 	if c.Muted {
 		return nil
 	}
@@ -98,24 +94,20 @@ func (c *Client) Send(ctx context.Context, to shard.Address, batch []Message, no
 	var body func() io.Reader
 	switch {
 	case to.Type == Alertmanager:
-		addAlertsPath(target)
-		body = func() io.Reader { return &alertmanagerBody{ctx: ctx, cluster: c.Cluster, messages: batch, now: now} }
+		target.Path, target.RawPath = strings.TrimSuffix(target.Path, "/")+"/api/v2/alerts", ""
+		body = func() io.Reader { return &alertmanagerBody{ctx: ctx, messages: batch, now: readAt} }
 	case batch[0].change.State == shard.Withdrawn:
 		return nil // Webhooks hear "known" only with an answer.
 	default:
 		body = func() io.Reader { return bytes.NewReader(batch[0].JSON()) }
 	}
 
-	release, err := c.acquireBoth(ctx, slotKey{tenant: batch[0].rule.ID.Tenant, url: to.URL}, maxCallsPerURL, maxCallsPerTenant)
+	release, err := c.acquireBoth(ctx, slotKey{tenant: batch[0].rule.ID.Tenant, url: to.URL})
 	if err != nil {
 		return err
 	}
 	defer release()
 	return c.post(ctx, target, body)
-}
-
-func addAlertsPath(base *url.URL) {
-	base.Path, base.RawPath = strings.TrimSuffix(base.Path, "/")+"/api/v2/alerts", ""
 }
 
 // do keeps the URL out of its errors.
@@ -160,13 +152,13 @@ func (c *Client) post(ctx context.Context, target *url.URL, body func() io.Reade
 }
 
 // acquireBoth takes a slot of a URL, and one of its tenant.
-func (c *Client) acquireBoth(ctx context.Context, key slotKey, perURL, perTenant int) (release func(), err error) {
-	releaseURL, err := c.acquire(ctx, key, perURL)
+func (c *Client) acquireBoth(ctx context.Context, key slotKey) (release func(), err error) {
+	releaseURL, err := c.acquire(ctx, key, maxCallsPerURL)
 	if err != nil {
 		return nil, err
 	}
 	key.url = ""
-	releaseTenant, err := c.acquire(ctx, key, perTenant)
+	releaseTenant, err := c.acquire(ctx, key, maxCallsPerTenant)
 	if err != nil {
 		releaseURL()
 		return nil, err

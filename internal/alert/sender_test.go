@@ -3,7 +3,6 @@ package alert
 import (
 	"context"
 	"log/slog"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -64,12 +63,12 @@ func (r sendingRule) settled() *shard.Rule {
 }
 
 func (r sendingRule) put(definition string, addresses ...shard.Address) *shard.Rule {
-	return r.add(&shard.PutRule{Rule: r.id, Seen: 1 << 40, Definition: definition, Addresses: addresses})
+	return r.add(&shard.PutRule{Rule: r.id, Seen: 1 << 40, Definition: definition, Addresses: addresses, WithStarts: true})
 }
 
 func (r sendingRule) evaluate(fire []shard.Alert, gone ...string) *shard.Rule {
 	now := logtypes.TimeOf(time.Now())
-	return r.add(&shard.Evaluation{Rule: r.id, Version: r.recorded().Version, Now: now, Deadline: now.Add(time.Second), Set: fire, Gone: gone, MaxBytes: 1 << 30})
+	return r.add(&shard.Evaluation{Rule: r.id, Version: r.recorded().Version, Now: now, Deadline: now.Add(time.Second), Set: fire, Gone: gone, MaxBytes: 1 << 30, WithStarts: true})
 }
 
 func (r sendingRule) calls(outcome string) float64 {
@@ -80,29 +79,7 @@ func (r sendingRule) calls(outcome string) float64 {
 
 var oneAlert = []shard.Alert{{Labels: "{}", Firing: true}}
 
-func TestATargetIsWatchedUntilItsLastCallHasLapsed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newSendingRule(t, true)
-		r.evaluate(oneAlert)
-		for range 3 * 60 {
-			if left := time.Until(r.settled().Targets[0].WatchUntil.Std()); left < notify.Lease-repeatEvery {
-				t.Fatalf("the alert fires, and the watch has only %v left", left)
-			}
-			time.Sleep(time.Minute)
-		}
-		r.put("")
-		time.Sleep(notify.Lease)
-		if r.settled() == nil {
-			t.Fatal("the rule was forgotten too soon")
-		}
-		time.Sleep(watchAhead + watchLonger + repeatEvery)
-		if rule := r.settled(); rule != nil {
-			t.Fatalf("the log still has %+v", rule)
-		}
-	})
-}
-
-func TestASenderThatIsCutOffFromTheLogMakesNoCallThatOutlastsItsWatch(t *testing.T) {
+func TestASenderThatIsCutOffFromTheLogStopsCalling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newSendingRule(t, false)
 		r.evaluate(oneAlert)
@@ -114,11 +91,11 @@ func TestASenderThatIsCutOffFromTheLogMakesNoCallThatOutlastsItsWatch(t *testing
 			}
 			return nil
 		})
-		time.Sleep(watchAhead + time.Second)
+		time.Sleep(readingLasts + time.Second)
 		before := r.calls("failed")
 		time.Sleep(time.Hour)
 		if after := r.calls("failed"); before == 0 || after != before {
-			t.Fatalf("it made %v calls under its watch, and %v more", before, after-before)
+			t.Fatalf("it made %v calls on its reading, and %v more", before, after-before)
 		}
 		cutOff.Store(false)
 		time.Sleep(2 * pollEvery)
@@ -128,7 +105,7 @@ func TestASenderThatIsCutOffFromTheLogMakesNoCallThatOutlastsItsWatch(t *testing
 	})
 }
 
-func TestAlertsAreRepeatedWhileTheLogTakesNoWatch(t *testing.T) {
+func TestAlertsAreRepeatedWhileTheLogTakesNoRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newSendingRule(t, true)
 		r.evaluate(oneAlert)
@@ -149,7 +126,7 @@ func TestAlertsAreRepeatedWhileTheLogTakesNoWatch(t *testing.T) {
 	})
 }
 
-func TestAWatchedTargetThatReturnsStartsWithTheNextChange(t *testing.T) {
+func TestATargetThatReturnsStartsWithTheNextChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newSendingRule(t, true)
 		r.evaluate(oneAlert)
@@ -162,26 +139,6 @@ func TestAWatchedTargetThatReturnsStartsWithTheNextChange(t *testing.T) {
 		r.put(`{"sql": "SELECT 3", "every": "1s", "for": "0s"}`, manager)
 		if calls := r.calls("taken") - before; calls != 1 {
 			t.Fatalf("it got %v calls, want only one of what fires", calls)
-		}
-	})
-}
-
-func TestRememberedEndsAreBoundedInBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newSendingRule(t, true)
-		remembered := &r.directory.evaluator.remembered
-		labels := `{"a":"` + strings.Repeat("x", 100<<10) + `"}`
-		for range 20 {
-			r.evaluate([]shard.Alert{{Labels: labels, Firing: true}})
-			r.evaluate(nil, labels)
-		}
-		if bytes := remembered.Load(); bytes < int64(len(labels)) || bytes > maxRememberedBytes {
-			t.Errorf("%d bytes are remembered", bytes)
-		}
-		r.stop()
-		synctest.Wait()
-		if bytes := remembered.Load(); bytes != 0 {
-			t.Errorf("a sender that has stopped has left %d bytes", bytes)
 		}
 	})
 }
