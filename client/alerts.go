@@ -20,8 +20,8 @@ type Rule struct {
 	Labels        map[string]string `json:"labels,omitempty"`
 	Annotations   map[string]string `json:"annotations,omitempty"`
 	Notify        []Target          `json:"notify,omitempty"`
-	// EraseLabels has the labels of deleted events erased from the rule's history.
-	EraseLabels bool `json:"erase_labels,omitempty" yaml:"erase_labels"`
+	// EraseLabels, if false, keeps the labels of deleted events in the rule's history.
+	EraseLabels *bool `json:"erase_labels,omitempty" yaml:"erase_labels"`
 }
 
 // Target has the type "webhook" or "alertmanager".

@@ -601,7 +601,7 @@ components:
         every: {type: string, default: 1m}
         for: {type: string, default: 0s}
         unknown_fields: {type: string, enum: ["null", error], default: error}
-        erase_labels: {type: boolean, default: false, description: Erase the labels of deleted events from the history}
+        erase_labels: {type: boolean, default: true, description: Erase the labels of deleted events from the history}
         labels: {$ref: "#/components/schemas/Labels"}
         annotations: {$ref: "#/components/schemas/Labels"}
         notify: {type: array, maxItems: 16, items: {type: object, required: [type, url], properties: {type: {type: string, enum: [webhook, alertmanager]}, url: {type: string, description: Replies have placeholders for its secrets. Sent back unchanged it keeps them}}}}

@@ -48,6 +48,8 @@ the log's files have the labels of alerts that were only ever pending, so a reco
 This was first on for every rule. A review objected: the API promises each change "as it was sent", and whoever reconciles a history with a webhook's record would find differences that they never asked for.
 It also erased computed labels after any delete. So a rule now asks for it, with `erase_labels`. The price is that a careless owner keeps up to a history's worth of deleted values.
 
+That was reversed: a leak under default settings is worse than a history that says `[erased]`. Erasure is on unless a rule has `erase_labels: false`.
+
 ## Measurements
 
 `go run ./bench/alerts` makes rules of the standard load's alerts, or with `--poll` asks the same queries over HTTP at the same pace. Twenty more rules run every second, each with a timed receiver and one that never answers.

@@ -47,8 +47,8 @@ type Definition struct {
 	Labels        map[string]string `json:"labels"`
 	Annotations   map[string]string `json:"annotations"`
 	Notify        []Target          `json:"notify"`
-	// EraseLabels lets a delete change the rule's history, which is otherwise as it was sent.
-	EraseLabels bool `json:"erase_labels,omitempty"`
+	// EraseLabels, if false, keeps deletes from changing the rule's history.
+	EraseLabels *bool `json:"erase_labels,omitempty"`
 }
 
 // Target is where a rule's changes go.
@@ -170,7 +170,7 @@ func parseSchedule(stored string) (*schedule, error) {
 	}
 	every, everyErr := duration.Parse(d.Every)
 	hold, holdErr := duration.Parse(d.For)
-	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels}
+	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels == nil || *d.EraseLabels}
 	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)
 	if len(d.Labels) > 0 {
 		s.labels, s.labelsJSON = d.Labels, encodeObject(d.Labels)

@@ -17,7 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// A label is a copy of some event's value, so a rule may ask that deletes reach its history too. But which
+// A label is a copy of some event's value, so deletes reach a rule's history too, unless it opts out. But which
 // events made a label is not recorded, and a delete's condition may be on another field. So the
 // question is turned round. Halfway through the dataset's erase_within, each label that was
 // observed before the delete is looked for in the events that remain, and erased if none has it.
@@ -52,6 +52,8 @@ type erasure struct {
 	// checked is the last change that has been examined since then.
 	checked    uint64
 	unfinished bool
+	// onlyEnds says that all that is unfinished is a rewrite of the log's files, for ends that were still owed at the last.
+	onlyEnds bool
 }
 
 // eraseLabels works until a term ends. Each tenant's work runs apart, since a search may be long.
@@ -75,7 +77,7 @@ func (d *directory) eraseLabels(t *term) {
 	}
 }
 
-// runnersWithHistory returns, by tenant, the rules that ask for erasure and have ever recorded an answer.
+// runnersWithHistory returns, by tenant, the rules that allow erasure and have ever recorded an answer.
 func (d *directory) runnersWithHistory(t *term) map[shard.TenantID][]*runner {
 	d.mu.Lock()
 	all := slices.Collect(maps.Values(t.runners))
@@ -209,8 +211,11 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 	if due {
 		r.erasure = next
 	}
-	if !r.erasure.unfinished {
-		return false, nil
+	if len(r.endsGoAt) > 0 && e.clock.now() > r.endsGoAt[0] {
+		r.endsGoAt, r.erasure.unfinished, r.erasure.onlyEnds = r.endsGoAt[1:], true, !r.erasure.unfinished
+	}
+	if !r.erasure.unfinished || r.erasure.onlyEnds {
+		return r.erasure.unfinished, nil
 	}
 
 	observedBy := r.erasure.deletes.Add(e.erasureTiming.spread)
@@ -225,7 +230,15 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		}
 		r.erasure.checked = taken
 	}
-	return answered > observedBy && taken == rule.Seq, nil
+	finished = answered > observedBy && taken == rule.Seq
+	var owedUntil logtypes.Time
+	for _, target := range rule.Targets {
+		owedUntil = max(owedUntil, target.RepeatUntil)
+	}
+	if finished && owedUntil != 0 {
+		r.endsGoAt = slices.Compact(append(r.endsGoAt, owedUntil.Add(time.Minute)))
+	}
+	return finished, nil
 }
 
 func (r *runner) evaluateNow() {

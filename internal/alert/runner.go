@@ -71,6 +71,8 @@ type runner struct {
 	// These belong to eraseHistory, and not to mu. historySince is a definition that no change in the history predates.
 	erasure      erasure
 	historySince logtypes.Position
+	// endsGoAt has, for each finished erasure, when the log will have forgotten the ends that it then owed.
+	endsGoAt []logtypes.Time
 }
 
 // wholeAnswer is an evaluation that succeeded, whether or not it changed anything.

@@ -61,12 +61,12 @@ func TestADeleteReachesTheLabelsOfAlerts(t *testing.T) {
 	down.status.Store(http.StatusServiceUnavailable)
 	me.send(`{"id": 1, "email": "`+secret+`", "service": "cart", "n": 1}`, `{"id": 2, "email": "bob@example.org", "service": "cart", "n": 1}`)
 	const byUser = "SELECT email AS who, service, sum(n) AS n FROM d GROUP BY 1, 2 HAVING sum(n) > 0"
-	me.put(client.Rule{Name: "sent", SQL: byUser, EraseLabels: true, Every: "1s", Labels: map[string]string{"team": "ops"}, Notify: []client.Target{hook.target()}})
-	me.put(client.Rule{Name: "owed", SQL: byUser, EraseLabels: true, Every: "1s", Labels: map[string]string{"team": "ops"}, Notify: []client.Target{down.target()}})
+	me.put(client.Rule{Name: "sent", SQL: byUser, EraseLabels: new(true), Every: "1s", Labels: map[string]string{"team": "ops"}, Notify: []client.Target{hook.target()}})
+	me.put(client.Rule{Name: "owed", SQL: byUser, Every: "1s", Labels: map[string]string{"team": "ops"}, Notify: []client.Target{down.target()}})
 	// This one's label is in no history, and its period is longer than erasure may take.
-	me.put(client.Rule{Name: "pending", SQL: byUser, EraseLabels: true, Every: "1d", For: "1d"})
-	// This one has not asked for erasure. Its label is another value of the deleted event.
-	me.put(client.Rule{Name: "kept", SQL: "SELECT id, count(*) AS n FROM d WHERE id = 1 GROUP BY 1", Every: "1s"})
+	me.put(client.Rule{Name: "pending", SQL: byUser, Every: "1d", For: "1d"})
+	// This one has opted out. Its label is another value of the deleted event.
+	me.put(client.Rule{Name: "kept", SQL: "SELECT id, count(*) AS n FROM d WHERE id = 1 GROUP BY 1", EraseLabels: new(false), Every: "1s"})
 	me.awaitHistory("kept", "firing id=1")
 	const changes = "firing service=cart team=ops who=ADA, firing service=cart team=ops who=bob@example.org, " +
 		"resolved service=cart team=ops who=bob@example.org, resolved service=cart team=ops who=ADA"

@@ -57,7 +57,7 @@ func TestLateFiringsAreEndedInARealAlertmanager(t *testing.T) {
 	me.add("a", 1)
 	var firing []string
 	for _, rule := range rules {
-		me.put(client.Rule{Name: rule, SQL: positiveSums, Every: "1s", EraseLabels: rule == "erasing", Notify: []client.Target{{Type: "alertmanager", URL: proxy.URL}}})
+		me.put(client.Rule{Name: rule, SQL: positiveSums, Every: "1s", EraseLabels: new(rule == "erasing"), Notify: []client.Target{{Type: "alertmanager", URL: proxy.URL}}})
 		firing = append(firing, "alertname="+rule+" service=a tenant=acme")
 	}
 	awaitActive(t, address, firing...)
