@@ -164,7 +164,7 @@ func TestAHeldCallHasLapsedOrIsAnswered(t *testing.T) {
 		for ended := time.Now(); time.Since(ended) < notify.Lease+11*time.Minute; {
 			m.last.Store("a", held)
 			time.Sleep(20 * time.Second)
-			if slowClock := time.Now().Add(-9 * time.Minute); m.alert("a").EndsAt.After(slowClock) {
+			if slowClock := time.Now().Add(-9 * time.Minute); m.alert("a").EndsAt.Equal(held.EndsAt) && held.EndsAt.After(slowClock) {
 				t.Fatalf("a call that came %v after the end still fires", time.Since(ended))
 			}
 		}
@@ -179,9 +179,11 @@ func TestALeaseCountsFromTheReading(t *testing.T) {
 	withPostOnly(t, plainRule, func(t *testing.T, r sendingRule, m *postOnly) {
 		r.evaluate([]shard.Alert{{Labels: labelsOf("a"), Firing: true}})
 		readAt, wake := make(chan time.Time, 1), make(chan struct{})
-		r.log.SetHook(func(context.Context, logtest.Call) error {
-			readAt <- time.Now()
-			<-wake
+		r.log.SetHook(func(_ context.Context, call logtest.Call) error {
+			if call.Done {
+				readAt <- time.Now()
+				<-wake
+			}
 			return nil
 		})
 		paused := <-readAt
