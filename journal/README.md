@@ -52,6 +52,7 @@ These are one story, oldest first.
 | [Owed ends](owed-ends.md) | An alert's end stays in the log until every late call has lapsed. | Stands. |
 | [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |
 | [The web page](the-page.md) | Libraries under the same content policy. Series are cut on the server. | Stands. |
+| [Right figures on the page](right-figures-on-the-page.md) | A grammar for searches, one copy of each question, an age on every live value, and revisions for edits. | Stands. |
 
 ## Writing and blocks
 

@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"regexp"
+
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/words"
 )
@@ -21,6 +23,8 @@ const SearchEvent = "search_event"
 
 var errSearchAboveScan = errorf("search(words) reads whole events, so it must be in a query over the dataset itself; elsewhere write search(text, words)")
 
+var operatorOutsideQuotes = regexp.MustCompile(`^(([^"]|"[^"]*")*\s)?(AND|OR|NOT)\s`)
+
 // search is search(words) over all of an event's strings, or search(text, words).
 func (t *translator) search(args []*Expr) *Expr {
 	t.refuseInDelete("search(), which follows Unicode's latest idea of a letter,")
@@ -34,6 +38,9 @@ func (t *translator) search(args []*Expr) *Expr {
 	terms, err := words.Parse(wanted.Value.Str())
 	if err != nil {
 		t.fail("bad search %s: %v", abbreviate(wanted.String()), err)
+	}
+	if operatorOutsideQuotes.MatchString(wanted.Value.Str()) {
+		t.warnOfText("search " + abbreviate(wanted.String()) + ` looks for AND, OR and NOT as words. Write search('a') OR search('b'), or put the word in double quotes`)
 	}
 	tests := make([]*Expr, len(terms))
 	for i, term := range terms {

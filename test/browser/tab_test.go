@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"github.com/lanternwatch/shardlog/test/harness"
 )
@@ -186,4 +187,25 @@ func (p tab) photograph(name string) {
 	png, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
 	p.must(err)
 	p.must(os.WriteFile(filepath.Join(dir, name+".png"), png, 0o644))
+}
+
+// seeOnly is see for all of the elements' text.
+func (p tab) seeOnly(selector, want string) {
+	p.t.Helper()
+	p.await(fmt.Sprintf("'«' + text(%s) + '»'", literal(selector)), "«"+want+"»")
+}
+
+// answer has the user agree to the next questions or decline them. They are noted in window.asked.
+func (p tab) answer(agrees bool) {
+	p.t.Helper()
+	p.eval(fmt.Sprintf(`{ window.asked = []; window.confirm = question => (asked.push(question), %t); }`, agrees))
+}
+
+// typeSQL types at the end of the editor's statement.
+func (p tab) typeSQL(text string) {
+	p.t.Helper()
+	const content = `$('#editor')?.shadowRoot?.querySelector('.cm-content')`
+	p.await(`{ const e = `+content+`; e?.focus(); return !!e; }`, "true")
+	p.press(kb.End + text)
+	p.await(content+".textContent.endsWith("+literal(text)+")", "true")
 }

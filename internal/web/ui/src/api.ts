@@ -48,6 +48,9 @@ interface Call {
   body?: unknown;
   role?: Role;
   signal?: AbortSignal;
+  headers?: Record<string, string>;
+  /** Sees the last reply before its body is read. */
+  onReply?(reply: Response): void;
 }
 
 const timeoutMs = 45_000;
@@ -56,7 +59,10 @@ const timeoutMs = 45_000;
  * call makes a request, and repeats it while the cluster says that it is too busy.
  * If the token is refused, it is dropped and the window gets a "refused" event.
  */
-export async function call<T>(path: string, {method = 'GET', body, role = 'tenant', signal}: Call = {}): Promise<T> {
+export async function call<T>(
+  path: string,
+  {method = 'GET', body, role = 'tenant', signal, headers, onReply}: Call = {},
+): Promise<T> {
   const token = tokens.get(role);
   const giveUpAt = performance.now() + timeoutMs;
   const send = async () => {
@@ -66,7 +72,7 @@ export async function call<T>(path: string, {method = 'GET', body, role = 'tenan
       const reply = await fetch(`v1/${path}`, {
         method,
         body: body === undefined ? undefined : toJSON(body),
-        headers: {Authorization: `Bearer ${token}`},
+        headers: {...headers, Authorization: `Bearer ${token}`},
         signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
       });
       adjustClock(reply, sentAt);
@@ -82,6 +88,7 @@ export async function call<T>(path: string, {method = 'GET', body, role = 'tenan
     await new Promise((resolve) => setTimeout(resolve, waitMs));
     reply = await send();
   }
+  onReply?.(reply);
   const isJSON = reply.headers.get('Content-Type')?.startsWith('application/json');
   const content = isJSON ? parseJSON(await reply.text()) : undefined;
   if (reply.ok && isJSON) return content;
@@ -93,16 +100,6 @@ export async function call<T>(path: string, {method = 'GET', body, role = 'tenan
     dispatchEvent(new CustomEvent('refused', {detail: message}));
   }
   throw new APIError(message, reply.status);
-}
-
-/** find gets something that may not exist. */
-export async function find<T>(path: string, signal?: AbortSignal): Promise<T | undefined> {
-  try {
-    return await call<T>(path, {signal});
-  } catch (error) {
-    if (error instanceof APIError && error.status === 404) return undefined;
-    throw error;
-  }
 }
 
 /** pathOf refuses what is not a name, since one from a link could be "..", and lead to another call. */
@@ -127,6 +124,16 @@ export interface Answer {
   warnings: string[];
   stats: {elapsed_ms: number};
 }
+
+interface Query {
+  sql: string;
+  allow_partial?: boolean;
+  unknown_fields?: string;
+  now?: string;
+  until_now?: boolean;
+}
+
+export const query = (body: Query, signal?: AbortSignal) => call<Answer>('query', {method: 'POST', body, signal});
 
 export interface Field {
   name: string;

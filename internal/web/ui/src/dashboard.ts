@@ -1,17 +1,36 @@
 // The document that the page saves as a dashboard. docs/page.md describes it.
-import {call, find, pathOf} from './api';
-import {listOf, readSearch, textOf, type Search} from './search';
+import {call} from './api';
+import {loadRevised, saveOver, type Revised} from './saved';
+import {describeMeasure, listOf, readSearch, textOf, type Search} from './search';
+import {messageOf} from './values';
+import type {Variable} from './variables';
 
 export const searchKinds = ['chart', 'number', 'top', 'events'] as const;
+export const sqlKinds = ['sql', 'table'] as const;
 
-export type Panel = {title: string; width: number} & (
-  {kind: (typeof searchKinds)[number]; search: Search} | {kind: 'sql'; sql: string}
-);
+export type SearchKind = (typeof searchKinds)[number];
 
-/** A Variable lets the viewer choose a field's value for all the panels over a dataset. */
-export interface Variable {
-  dataset: string;
-  field: string;
+export type Content = {kind: SearchKind; search: Search} | {kind: (typeof sqlKinds)[number]; sql: string};
+
+/** A panel that can't be read harms no other, and is saved again as it was. */
+interface Unreadable {
+  kind: 'unreadable';
+  error: string;
+  raw: unknown;
+}
+
+export type Panel = {title: string; width: number} & (Content | Unreadable);
+
+/** shownBy leaves out of a search what a kind of panel can't show. */
+export function shownBy(kind: SearchKind, search: Search): Search {
+  const isHeatMap = search.measure === 'heatmap';
+  const by = kind === 'top' || (kind === 'chart' && !isHeatMap) ? search.by : '';
+  return kind === 'events' || (isHeatMap && kind !== 'chart') ? {...search, measure: 'count', of: '', by} : {...search, by};
+}
+
+export function titleOf(kind: SearchKind, search: Search): string {
+  const shown = shownBy(kind, search);
+  return kind === 'events' ? 'Latest events' : describeMeasure(shown) + (shown.by && ` by ${shown.by}`);
 }
 
 export interface Dashboard {
@@ -27,9 +46,25 @@ const maxVariables = 12;
 
 function readPanel(raw: any): Panel {
   const common = {title: textOf(raw?.title), width: [3, 4, 6, 8, 12].includes(raw?.width) ? raw.width : 6};
-  if (raw?.kind === 'sql') return {...common, kind: 'sql', sql: textOf(raw.sql)};
-  if (!searchKinds.includes(raw?.kind)) throw new Error(`A panel’s kind must be sql or one of ${searchKinds.join(', ')}.`);
-  return {...common, kind: raw.kind, search: readSearch(raw.search)};
+  if (sqlKinds.includes(raw?.kind)) return {...common, kind: raw.kind, sql: textOf(raw.sql)};
+  try {
+    if (!searchKinds.includes(raw?.kind)) throw new Error(`Its kind must be one of ${[...searchKinds, ...sqlKinds].join(', ')}.`);
+    return {...common, kind: raw.kind, search: readSearch(raw.search)};
+  } catch (error) {
+    return {
+      ...common,
+      kind: 'unreadable',
+      error: `The panel ${common.title && `“${common.title}” `}can’t be read. ${messageOf(error)}`,
+      raw,
+    };
+  }
+}
+
+/** documentOf is the reverse of readDashboard. */
+export function documentOf(dashboard: Dashboard) {
+  const written = (panel: Panel) =>
+    panel.kind === 'unreadable' ? Object.assign({}, panel.raw, {title: panel.title, width: panel.width}) : panel;
+  return {...dashboard, panels: dashboard.panels.map(written)};
 }
 
 /** readDashboard checks a document, since the API keeps any JSON object. */
@@ -47,11 +82,11 @@ export async function listDashboards(signal?: AbortSignal) {
   return (await call<{dashboards: {name: string; updated: string}[]}>('dashboards', {signal})).dashboards;
 }
 
-export async function loadDashboard(name: string, signal?: AbortSignal): Promise<Dashboard | undefined> {
-  const raw = await find(pathOf('dashboards', name), signal);
-  return raw === undefined ? undefined : readDashboard(raw);
+export async function loadDashboard(name: string, signal?: AbortSignal): Promise<Revised<Dashboard>> {
+  const {content, revision} = await loadRevised('dashboard', name, signal);
+  return {content: readDashboard(content), revision};
 }
 
-export async function saveDashboard(name: string, dashboard: Dashboard) {
-  await call(pathOf('dashboards', name), {method: 'PUT', body: readDashboard(dashboard)});
+export async function saveDashboard(name: string, {content, revision}: Revised<Dashboard>) {
+  await saveOver('dashboard', name, {content: documentOf(readDashboard(documentOf(content))), revision});
 }

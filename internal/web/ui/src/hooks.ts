@@ -1,6 +1,6 @@
 // Loading and refreshing.
 import {useEffect, useMemo, useRef, useState} from 'preact/hooks';
-import {call, now, type Answer} from './api';
+import {now, query, type Answer} from './api';
 import {resolve, type Period, type Range} from './time';
 import {messageOf, toJSON} from './values';
 
@@ -10,17 +10,29 @@ export interface Loaded<T> {
   error?: string;
   /** The value or error is that of other inputs, and those now wanted are loading. */
   outdated: boolean;
+  /** When the value was asked for, in the cluster's time. */
+  asOf: number;
+  /** The tick that should keep it fresh. */
+  tick?: Tick;
   reload(): void;
 }
 
-/**
- * useLoad runs load whenever inputs change, and again when tick does. A tick is skipped while a load is under way,
- * and for three times as long afterwards, so that a slow query can't occupy the cluster.
- */
-export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promise<T>, tick?: unknown): Loaded<T> {
+/** A Tick tells when to load again. */
+export interface Tick {
+  count: number;
+  /** How often it counts, if it is on. */
+  everyMs?: number;
+  /** It is on, but waits for the user. */
+  paused?: boolean;
+  /** After a load, counts are skipped for this many times as long as it took. */
+  rest?: number;
+}
+
+/** useLoad runs load whenever inputs change, and again when tick counts, unless a load is under way. */
+export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promise<T>, tick?: Tick): Loaded<T> {
   const [reloads, setReloads] = useState(0);
   const key = toJSON([inputs, reloads]);
-  const [result, setResult] = useState<{key?: string; value?: T; error?: string}>({});
+  const [result, setResult] = useState<{key?: string; value?: T; error?: string; asOf: number}>({asOf: 0});
   const latest = useRef({key: '', restUntil: 0, controller: new AbortController()});
 
   useEffect(() => {
@@ -30,8 +42,9 @@ export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promi
     latest.current = attempt;
     const began = performance.now();
     const finish = (outcome: {value: T} | {error: string}) => {
-      attempt.restUntil = performance.now() + 3 * (performance.now() - began);
-      if (!attempt.controller.signal.aborted) setResult({key, ...outcome});
+      const tookMs = performance.now() - began;
+      attempt.restUntil = performance.now() + (tick?.rest ?? 0) * tookMs;
+      if (!attempt.controller.signal.aborted) setResult({key, asOf: now() - tookMs, ...outcome});
     };
     Promise.resolve(attempt.controller.signal)
       .then(load)
@@ -39,45 +52,53 @@ export function useLoad<T>(inputs: unknown, load: (signal: AbortSignal) => Promi
         (value) => finish({value}),
         (error) => finish({error: messageOf(error)}),
       );
-  }, [key, tick]);
+  }, [key, tick?.count]);
   useEffect(() => () => latest.current.controller.abort(), []);
 
-  return {value: result.value, error: result.error, outdated: result.key !== key, reload: () => setReloads((n) => n + 1)};
+  const {value, error, asOf} = result;
+  return {value, error, asOf, tick, outdated: result.key !== key, reload: () => setReloads((n) => n + 1)};
 }
 
-/** useTick counts up while the tab is seen, and the user is not selecting text or reading something that would move. */
-export function useTick(everyMs: number, enabled = true): number {
-  const [tick, setTick] = useState(0);
+/** useTick counts up while the tab is seen, unless it must wait. */
+export function useTick(everyMs: number, enabled = true, mustWait = () => false): Tick {
+  const [count, setCount] = useState(0);
+  const [paused, setPaused] = useState(false);
   useEffect(() => {
     if (!enabled) return;
     const advance = () => {
-      const isReading = getSelection()?.toString() || document.querySelector('[data-pauses-refresh], .u-over:active');
-      if (!document.hidden && !isReading) setTick((n) => n + 1);
+      setPaused(mustWait());
+      if (!document.hidden && !mustWait()) setCount((n) => n + 1);
     };
     const timer = setInterval(advance, everyMs);
     document.addEventListener('visibilitychange', advance);
     return () => {
       clearInterval(timer);
       document.removeEventListener('visibilitychange', advance);
+      setPaused(false);
     };
   }, [everyMs, enabled]);
-  return tick;
+  return enabled ? {count, everyMs, paused} : {count};
 }
+
+/** isReading reports whether the user is selecting text, or looking at something that a refresh would move. */
+const isReading = () => !!(getSelection()?.toString() || document.querySelector('[data-pauses-refresh], .u-over:active'));
 
 /** A Clock is the range that a view's panels share. */
 export interface Clock {
   range: Range;
   period: Period;
+  tick: Tick;
   /** How often the user has asked for a refresh. */
   refreshes: number;
   refresh(): void;
 }
 
 export function useClock(range: Range, live: boolean): Clock {
-  const tick = useTick(5000, live && 'last' in range);
+  // The rest keeps a slow query from occupying the cluster.
+  const tick = {...useTick(5000, live && 'last' in range, isReading), rest: 3};
   const [refreshes, setRefreshes] = useState(0);
-  const period = useMemo(() => resolve(range, now()), [toJSON(range), tick, refreshes]);
-  return {range, period, refreshes, refresh: () => setRefreshes((n) => n + 1)};
+  const period = useMemo(() => resolve(range, now()), [toJSON(range), tick.count, refreshes]);
+  return {range, period, tick, refreshes, refresh: () => setRefreshes((n) => n + 1)};
 }
 
 /** Coverage sums up what all the answers behind one panel were computed from. */
@@ -103,18 +124,23 @@ export type Ask = (sql: string) => Promise<Answer>;
  * useAnswers loads a panel's data. Every answer that passes through ask is added to the coverage,
  * which <Answered> shows, so no panel can forget to say that it is partial.
  */
-export function useAnswers<T>(inputs: unknown, clock: Clock, load: (ask: Ask, period: Period) => Promise<T>): Loaded<Covered<T>> {
+export function useAnswers<T>(
+  inputs: unknown,
+  clock: Clock,
+  load: (ask: Ask, period: Period) => Promise<T>,
+  unknown_fields?: 'null',
+): Loaded<Covered<T>> {
   const {period} = clock;
   const loadCovered = async (signal: AbortSignal) => {
     const answers: Answer[] = [];
     const data = await load(async (sql) => {
-      const answer = await call<Answer>('query', {method: 'POST', body: {sql, allow_partial: true}, signal});
+      const answer = await query({sql, allow_partial: true, unknown_fields}, signal);
       answers.push(answer);
       return answer;
     }, period);
     return {data, coverage: coverageOf(answers, period)};
   };
-  return useLoad([inputs, clock.range, clock.refreshes], loadCovered, period);
+  return useLoad([inputs, clock.range, clock.refreshes], loadCovered, clock.tick);
 }
 
 function coverageOf(answers: Answer[], period: Period): Coverage {

@@ -59,6 +59,6 @@ export function searchOf(link: Link): Search {
   });
 }
 
-export function searchChanges({filters, columns, measure, ...texts}: Search): Changes {
+export function searchChanges({filters, columns, measure, fields: _, ...texts}: Search): Changes {
   return {...texts, measure: measure === 'count' ? '' : measure, filter: filters.map((f) => toJSON(f)), column: columns};
 }

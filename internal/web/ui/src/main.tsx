@@ -4,6 +4,7 @@ import {tokens, type Role} from './api';
 import {Failure} from './components/Answered';
 import {submitting} from './components/controls';
 import {currentLink, href, type Link} from './link';
+import {mayLeave} from './unsaved';
 import {messageOf} from './values';
 import {Alerts} from './views/Alerts';
 import {Cluster} from './views/Cluster';
@@ -56,8 +57,12 @@ function switchTheme() {
 function SignIn({role, refusal, onDone}: {role: Role; refusal: string; onDone(): void}) {
   const input = useRef<HTMLInputElement>(null);
   useEffect(() => input.current?.focus(), []);
+  const [mistake, setMistake] = useState('');
   const submit = () => {
-    tokens.set(role, input.current!.value.trim());
+    const token = input.current!.value.replace(/^[\s\p{Quotation_Mark}`]+|[\s\p{Quotation_Mark}`]+$/gu, '');
+    // The browser would refuse to send it, which looks like a cluster that is down.
+    if (!/^[ -~]+$/.test(token)) return setMistake('That is not a token: it is empty, or has a character that no token has.');
+    tokens.set(role, token);
     onDone();
   };
   return (
@@ -66,11 +71,11 @@ function SignIn({role, refusal, onDone}: {role: Role; refusal: string; onDone():
       <p class="muted">
         {role === 'admin'
           ? 'It is admin_token in the cluster file. It is kept only in this tab.'
-          : 'It needs the query scope, and manage to save dashboards and rules. “shardlog token create TENANT” makes one. This browser keeps it until you sign out.'}
+          : 'It needs the query scope, and manage to save dashboards and rules. The cluster’s admin makes one with “shardlog token create TENANT --scopes query,manage --cluster DIR”. This browser keeps it until you sign out.'}
       </p>
       <input ref={input} name="token" type="password" autocomplete="off" aria-label="Token" required />
       <button class="primary">Sign in</button>
-      <Failure error={refusal} />
+      <Failure error={mistake || refusal} />
     </form>
   );
 }
@@ -91,7 +96,8 @@ function App() {
   const [{refusal}, setState] = useState({refusal: ''});
   const redraw = (refusal = '') => setState({refusal});
   useLayoutEffect(() => {
-    addEventListener('hashchange', () => {
+    addEventListener('hashchange', (event) => {
+      if (!mayLeave(event)) return;
       takeToken();
       redraw();
     });

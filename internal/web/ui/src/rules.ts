@@ -1,9 +1,7 @@
 // Alert rules, as docs/alerts.md describes them.
-import {call, now, pathOf} from './api';
-import {linkWith, rangeChanges, searchChanges, searchOf, type Changes} from './link';
-import {readSearch, withFilters, type Search} from './search';
+import {saveOver, type Revised} from './saved';
+import type {Search} from './search';
 import {intervalSQL, measureSQL, name, sourceSQL} from './sql';
-import {floorTo, minute, second} from './time';
 import type {Value} from './values';
 
 export type Labels = Record<string, string>;
@@ -49,12 +47,10 @@ export interface RuleChange {
   erased?: boolean;
 }
 
-export async function saveRule(rule: Rule) {
+export async function saveRule({content: rule, revision}: Revised<Rule>) {
   const {sql, every, unknown_fields, erase_labels, labels, annotations, notify} = rule;
-  await call(pathOf('alerts', rule.name), {
-    method: 'PUT',
-    body: {sql, every, for: rule.for, unknown_fields, erase_labels, labels, annotations, notify},
-  });
+  const content = {sql, every, for: rule.for, unknown_fields, erase_labels, labels, annotations, notify};
+  await saveOver('rule', rule.name, {content, revision});
 }
 
 /** A Condition turns a search into a rule: its measure over the last windowMs is compared with a threshold. */
@@ -69,24 +65,4 @@ export function ruleSQL(search: Search, {windowMs, comparison, threshold}: Condi
   const source = sourceSQL(search, `time > now() - ${intervalSQL(windowMs)}`);
   const [key, grouping] = search.by ? [`${name(search.by)}, `, 'GROUP BY 1 '] : ['', ''];
   return `SELECT ${key}${measure} AS value\n${source}\n${grouping}HAVING ${measure} ${comparison} ${threshold}`;
-}
-
-/** The annotation "explore" holds the fragment of a link to the events behind a rule. */
-export const exploreAnnotation = (search: Search): Labels => ({explore: String(linkWith(searchChanges(search)))});
-
-/** searchBehind falls back on all the events of the first dataset that the rule seems to read. */
-export function searchBehind(rule: Rule, datasets: string[]): Search | undefined {
-  if (rule.annotations.explore) return searchOf(new URLSearchParams(rule.annotations.explore));
-  const named = [...rule.sql.matchAll(/\bfrom\s+(?:"([^"]+)"|(\w+))/gi)].map(([, quoted, bare]) => quoted ?? bare.toLowerCase());
-  const dataset = named.find((candidate) => datasets.includes(candidate));
-  return dataset ? readSearch({dataset}) : undefined;
-}
-
-/** investigation is the link to an alert's events around a time. Its labels become filters where they are fields. */
-export function investigation(search: Search, fields: string[], labels: Labels, time: number): Changes {
-  const filters = Object.entries(labels)
-    .filter(([field]) => fields.includes(field))
-    .map(([field, value]) => ({field, op: ':' as const, value}));
-  const range = {from: floorTo(time - 12 * minute, minute), to: floorTo(Math.min(time + 3 * minute, now()), second)};
-  return {...searchChanges(withFilters(search, filters)), ...rangeChanges(range)};
 }

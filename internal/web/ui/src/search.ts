@@ -1,6 +1,6 @@
 // A search says which events to look at, and what to measure. Links, panels and new rules all hold one.
-import type {Field} from './api';
-import {isValue, label, tryParseJSON, type Value} from './values';
+import {readWords, type Term} from './grammar';
+import {isSame, isValue, label, type Value} from './values';
 
 /** "=" matches a value of one type. ":" matches text as any type that it reads as, so 200 as well as "200". */
 const operators = ['=', ':', '>', '>=', '<', '<='] as const;
@@ -11,14 +11,18 @@ export interface Filter {
   value: Value;
   /** Keeps all the events that the filter would leave out, also those that lack the field. */
   not?: boolean;
+  /** Marks the viewer's choice for a dashboard's variable, and names that variable's dataset. */
+  variableOf?: string;
 }
 
 export const measures = ['count', 'avg', 'p50', 'p90', 'p99', 'min', 'max', 'sum', 'distinct', 'heatmap'] as const;
 
 export interface Search {
   dataset: string;
-  /** Terms for SQL's search(). One after a minus must not be found. */
+  /** What the search box holds: see grammar.ts. */
   words: string;
+  /** The fields that the words may name. useChecked finds them, and they are never saved. */
+  fields?: string[];
   /** A condition in SQL. */
   where: string;
   filters: Filter[];
@@ -29,6 +33,8 @@ export interface Search {
   by: string;
   /** The columns of the list of events. */
   columns: string[];
+  /** As in a query: a name that is nearly a field's is NULL, and not taken for a misspelling. */
+  unknown_fields?: 'null';
 }
 
 export const textOf = (value: unknown) => (typeof value === 'string' ? value : '');
@@ -38,13 +44,19 @@ function readFilter(raw: any): Filter {
   if (typeof raw?.field !== 'string' || !operators.includes(raw.op) || !isValue(raw.value)) {
     throw new Error('A filter is damaged. Leaving it out would show the wrong events.');
   }
-  return {field: raw.field, op: raw.op, value: raw.value, not: raw.not === true || undefined};
+  return {
+    field: raw.field,
+    op: raw.op,
+    value: raw.value,
+    not: raw.not === true || undefined,
+    variableOf: textOf(raw.variableOf) || undefined,
+  };
 }
 
 /** readSearch checks a search that came from a link or a dashboard. */
 export function readSearch(raw: any): Search {
   const measure = raw?.measure || 'count';
-  if (!measures.includes(measure)) throw new Error(`The measure must be one of ${measures.join(', ')}.`);
+  if (!measures.includes(measure)) throw new Error(`The measure must be one of ${measures.join(', ')}, and not “${measure}”.`);
   return {
     dataset: textOf(raw?.dataset),
     words: textOf(raw?.words),
@@ -54,46 +66,33 @@ export function readSearch(raw: any): Search {
     of: textOf(raw?.of),
     by: textOf(raw?.by),
     columns: listOf(raw?.columns).map(textOf),
+    unknown_fields: raw?.unknown_fields === 'null' ? 'null' : undefined,
   };
 }
 
 /** withFilters adds filters. One that the search has already, or has the opposite of, takes that one's place. */
 export function withFilters(search: Search, added: Filter[]): Search {
-  const isReplaced = (old: Filter) => added.some((f) => f.field === old.field && f.op === old.op && f.value === old.value);
+  const isReplaced = (old: Filter) => added.some((f) => f.field === old.field && f.op === old.op && isSame(f.value, old.value));
   return {...search, filters: [...search.filters.filter((old) => !isReplaced(old)), ...added]};
 }
 
-/** withTyped reads the search box. A term like status>=500 or -region:eu becomes a filter if its field is known. */
-export function withTyped(search: Search, typed: string, fields: Field[]): Search {
-  const words: string[] = [];
-  const filters: Filter[] = [];
-  const terms = /(-?)([^\s":=!<>]+)(?::?\s*(>=|<=|!=|=|>|<)\s*|:)("[^"]*"|[^\s"]+)|"[^"]*"?|\S+/g;
-  for (const [term, minus, field, operator = ':', operand] of typed.matchAll(terms)) {
-    if (!fields.some((known) => known.name === field)) {
-      words.push(term);
-      continue;
-    }
-    const text = operand.replace(/^"(.*)"$/s, '$1');
-    const not = (minus === '-') !== (operator === '!=') || undefined;
-    if ([':', '=', '!='].includes(operator)) {
-      filters.push({field, op: ':', value: text, not});
-    } else {
-      const parsed = tryParseJSON(operand);
-      filters.push({field, op: operator as Filter['op'], value: isValue(parsed) ? parsed : text, not});
-    }
+function filterOf(term: Term): Filter | undefined {
+  if (term.kind !== 'not') return term.kind === 'filter' ? term.filter : undefined;
+  const filter = filterOf(term.term);
+  return filter && {...filter, not: !filter.not || undefined};
+}
+
+/** withTyped takes what the search box holds. A comparison that all events must meet, such as status>=500, becomes a filter. */
+export function withTyped(search: Search, typed: string, fields: string[]): Search {
+  const asTyped = {...search, words: typed.trim()};
+  try {
+    const {clauses} = readWords(typed, fields);
+    const filters = clauses.flatMap(({term}) => filterOf(term) ?? []);
+    const others = clauses.filter(({term}) => !filterOf(term)).map((clause) => clause.typed);
+    return filters.length > 0 ? withFilters({...search, words: others.join(' ')}, filters) : asTyped;
+  } catch {
+    return asTyped; // useChecked says what is wrong with it, and no earlier answer stays on the screen.
   }
-  return withFilters({...search, words: words.join(' ')}, filters);
-}
-
-export function splitWords(words: string): {wanted: string[]; unwanted: string[]} {
-  const terms: string[] = words.match(/-?"[^"]*"|\S+/g) ?? [];
-  const isUnwanted = (term: string) => /^-[^-]/.test(term);
-  return {wanted: terms.filter((term) => !isUnwanted(term)), unwanted: terms.filter(isUnwanted).map((term) => term.slice(1))};
-}
-
-/** seemingFilter finds a term among the words that was probably meant as a filter. */
-export function seemingFilter(words: string): string | undefined {
-  return /(?:^|\s)(-?[a-z_][\w.]*(?::(?!\/)|\s*[!<>=]+\s*)\S+)/i.exec(words.replace(/"[^"]*"/g, '"…"'))?.[1];
 }
 
 export function describeFilter({field, op, value, not}: Filter): string {
@@ -105,4 +104,9 @@ export function describeFilter({field, op, value, not}: Filter): string {
 export function describeMeasure({measure, of}: Search): string {
   if (measure === 'count') return 'Events';
   return `${measure === 'heatmap' ? 'Heat map' : measure} of ${of}`;
+}
+
+/** describeEvents says which events a search is over. */
+export function describeEvents({dataset, filters, words, where}: Search): string {
+  return [dataset, ...filters.map(describeFilter), words, where].filter(Boolean).join(' · ');
 }

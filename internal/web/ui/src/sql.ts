@@ -1,7 +1,8 @@
 // Writing SQL. Names and values come from events, which anyone may have written,
 // so they enter a statement only through name() and literal().
-import {splitWords, type Filter, type Search} from './search';
-import {iso, type Interval, type Period} from './time';
+import {readWords, type Term} from './grammar';
+import type {Filter, Search} from './search';
+import {iso, type Interval} from './time';
 import type {Value} from './values';
 
 /** SQL has no way to write an empty name, or one with a NUL. */
@@ -13,7 +14,7 @@ export function name(field: string): string {
 }
 
 /** quoted writes a literal that takes its type from what it meets. */
-function quoted(text: string): string {
+export function quoted(text: string): string {
   if (text.includes('\0')) return `(${quoted(JSON.stringify(text))}::jsonb #>> '{}')`;
   return `'${text.replaceAll("'", "''")}'`;
 }
@@ -22,11 +23,28 @@ export function literal(value: Value): string {
   return typeof value === 'string' ? `${quoted(value)}::text` : String(value);
 }
 
-export function filterSQL({field, op, value, not}: Filter): string {
-  if (value === null) return `${name(field)} IS ${not ? 'NOT ' : ''}NULL`;
+export function filterSQL({field, op, value, not}: Filter, table?: string): string {
+  const column = table === undefined ? name(field) : `${name(table)}.${name(field)}`;
+  if (value === null) return `${column} IS ${not ? 'NOT ' : ''}NULL`;
   const isUntyped = op === ':' || field === 'time';
-  const comparison = `${name(field)} ${op === ':' ? '=' : op} ${isUntyped ? quoted(String(value)) : literal(value)}`;
+  const comparison = `${column} ${op === ':' ? '=' : op} ${isUntyped ? quoted(String(value)) : literal(value)}`;
   return not ? `(${comparison}) IS NOT TRUE` : comparison;
+}
+
+function termSQL(term: Term): string {
+  switch (term.kind) {
+    case 'text':
+      return `search(${quoted(term.text)})`;
+    case 'filter':
+      return filterSQL(term.filter);
+    case 'pattern':
+      // Only a pattern such as 5* needs the cast, which draws a warning on a field that holds arrays.
+      return `${name(term.field)}${/^[\d*.-]+$/.test(term.pattern) ? '::text' : ''} LIKE ${quoted(term.pattern.replace(/[\\%_]/g, '\\$&').replaceAll('*', '%'))}`;
+    case 'not':
+      return `(${termSQL(term.term)}) IS NOT TRUE`;
+    default:
+      return `(${term.terms.map(termSQL).join(` ${term.kind.toUpperCase()} `)})`;
+  }
 }
 
 export const rangeSQL = ({from, to}: Interval) => `time >= '${iso(from)}' AND time < '${iso(to)}'`;
@@ -37,15 +55,14 @@ export const bucketSQL = (step: string) => `date_bin(${step}, time, '1970-01-01'
 
 /** sourceSQL writes FROM and WHERE for the events of a search that also meet some conditions. */
 export function sourceSQL(search: Search, ...conditions: string[]): string {
-  const all = [...conditions, ...search.filters.map(filterSQL)];
-  const {wanted, unwanted} = splitWords(search.words);
-  if (wanted.length > 0) all.push(`search(${quoted(wanted.join(' '))})`);
-  all.push(...unwanted.map((term) => `search(${quoted(term)}) IS NOT TRUE`));
+  if (search.words && !search.fields) throw new Error('The search has not been checked against the dataset’s fields.');
+  const {clauses} = readWords(search.words, search.fields ?? []);
+  const all = [...conditions, ...search.filters.map((filter) => filterSQL(filter)), ...clauses.map(({term}) => termSQL(term))];
   if (search.where.trim()) all.push(`(${search.where}${search.where.includes('--') ? '\n' : ''})`);
   return `FROM ${name(search.dataset)}\nWHERE ${all.join('\n  AND ')}`;
 }
 
-export function measureSQL({measure, of}: Search): string {
+export function measureSQL({measure, of}: Pick<Search, 'measure' | 'of'>): string {
   switch (measure) {
     case 'count':
     case 'heatmap':
@@ -61,51 +78,24 @@ export function measureSQL({measure, of}: Search): string {
   }
 }
 
-/** topSQL ranks the values of search.by by the search's measure. */
+/** topSQL ranks the values of search.by by the search's measure. The cluster settles ties by the values. */
 export function topSQL(search: Search, interval: Interval, limit: number): string {
   const source = sourceSQL(search, rangeSQL(interval));
-  return `SELECT ${name(search.by)}, ${measureSQL(search)}\n${source}\nGROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT ${limit}`;
+  return `SELECT ${name(search.by)}, ${measureSQL(search)}\n${source}\nGROUP BY 1 ORDER BY 2 DESC NULLS LAST LIMIT ${limit}`;
 }
+
+/** A heat map's rows are logarithmic. */
+export const rowsPerDecade = 12;
+
+/** rowSQL gives an event's row in a heat map, or NULL if its value is not above zero. */
+export const rowSQL = (field: string) => `CASE WHEN ${name(field)} > 0 THEN floor(log10(${name(field)}) * ${rowsPerDecade}) END`;
 
 /** editableSQL is a search's chart as a statement for the editor. */
 export function editableSQL(search: Search): string {
-  const keys = [`${bucketSQL('$step')} AS t`, ...(search.by ? [`${name(search.by)}::text`] : [])];
-  const source = sourceSQL(search, '$range', '$variables');
-  return `SELECT ${keys.join(', ')}, ${measureSQL(search)} AS value\n${source}\nGROUP BY ${search.by ? '1, 2' : '1'} ORDER BY 1`;
-}
-
-// A value's quotes protect it only where the macro itself is outside all quotes and comments.
-const tokenPattern = new RegExp(
-  [
-    /--[^\n\r]*/,
-    /\/\*[^]*?(?:\*\/|$)/,
-    /[eE]'(?:[^'\\]|\\[^]|''|'\s*[\n\r]\s*')*'?/,
-    /'[^']*'?/,
-    /"[^"]*"?/,
-    /(\$[\w\u0080-\uffff]*\$)[^]*?(?:\1|$)/,
-    /[\w$\u0080-\uffff]+/,
-  ]
-    .map((pattern) => pattern.source)
-    .join('|'),
-  'g',
-);
-
-/** expand replaces $range, $from, $to, $step and $variables, and says whether the result depends on the period. */
-export function expand(sql: string, period: Period, variables: Filter[]): {sql: string; followsRange: boolean} {
-  const macros = new Map([
-    ['$range', `(${rangeSQL(period)})`],
-    ['$from', `'${iso(period.from)}'::timestamptz`],
-    ['$to', `'${iso(period.to)}'::timestamptz`],
-    ['$step', intervalSQL(period.step)],
-    ['$variables', `(${variables.map(filterSQL).join(' AND ') || 'true'})`],
-  ]);
-  let followsRange = false;
-  const expanded = sql.replace(tokenPattern, (token) => {
-    if (variables.length > 0 && token.startsWith('/*') && token.includes('/*', 2)) {
-      throw new Error('A statement with variables may not have nested comments.');
-    }
-    followsRange ||= ['$range', '$from', '$to'].includes(token);
-    return macros.get(token) ?? token;
-  });
-  return {sql: expanded, followsRange};
+  const keys = [`${bucketSQL('$step')} AS t`];
+  if (search.measure === 'heatmap') keys.push(`power(10, ${rowSQL(search.of)} / ${rowsPerDecade}.0) AS at_least`);
+  else if (search.by) keys.push(`${name(search.by)}::text`);
+  const source = sourceSQL({...search, filters: search.filters.filter((filter) => !filter.variableOf)}, '$range', '$variables');
+  const places = keys.map((_, i) => i + 1).join(', ');
+  return `SELECT ${keys.join(', ')}, ${measureSQL(search)} AS value\n${source}\nGROUP BY ${places} ORDER BY ${places}`;
 }

@@ -73,5 +73,7 @@ export function formatInterval({from, to}: Interval): string {
 /** parseTime reads a date with an optional time, in UTC unless it has an offset. It gives NaN for anything else. */
 export function parseTime(text: string): number {
   const match = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d(?::\d\d(?:\.\d+)?)?) ?(Z|[+-]\d\d:\d\d)?)?$/.exec(text.trim());
-  return match ? Date.parse(`${match[1]}T${match[2] ?? '00:00'}${match[3] ?? 'Z'}`) : NaN;
+  // Date.parse would take November 31 for December 1.
+  if (!match || new Date(match[1]).getUTCDate() !== Number(match[1].slice(8))) return NaN;
+  return Date.parse(`${match[1]}T${match[2] ?? '00:00'}${match[3] ?? 'Z'}`);
 }

@@ -1,4 +1,6 @@
 import type {ComponentChildren} from 'preact';
+import {useEffect, useState} from 'preact/hooks';
+import {now} from '../api';
 import type {Coverage, Covered, Loaded} from '../hooks';
 import {formatSecond, formatStamp} from '../time';
 import {clip, figure} from '../values';
@@ -12,13 +14,31 @@ export function Failure({error}: {error?: string}) {
   );
 }
 
+/** Age marks a value that should have been refreshed by now, whatever has kept it from that. */
+function Age({asOf, everyMs, paused}: {asOf: number; everyMs: number; paused?: boolean}) {
+  const freshForMs = asOf + 2 * everyMs + 1000 - now();
+  const [, redraw] = useState({});
+  useEffect(() => {
+    if (freshForMs <= 0) return;
+    const timer = setTimeout(() => redraw({}), freshForMs);
+    return () => clearTimeout(timer);
+  });
+  if (freshForMs > 0 && !paused) return null;
+  return (
+    <span class="badge warn age" role="status">
+      {paused ? 'paused' : 'not current'}: as of {formatSecond(asOf).slice(11)} UTC
+    </span>
+  );
+}
+
 /** Await shows a value, or else why there is none. */
 export function Await<T>({loaded, children}: {loaded: Loaded<T>; children: (value: T) => ComponentChildren}) {
-  const {value, error, outdated} = loaded;
+  const {value, error, outdated, asOf, tick} = loaded;
   if (error !== undefined && !outdated) return <Failure error={`No answer: ${error}`} />;
   return (
     <div class="awaited" aria-busy={outdated}>
       {value === undefined ? <p class="empty">Loading…</p> : children(value)}
+      {value !== undefined && !outdated && tick?.everyMs && <Age asOf={asOf} everyMs={tick.everyMs} paused={tick.paused} />}
     </div>
   );
 }
@@ -61,6 +81,11 @@ function Footnote({coverage}: {coverage: Coverage}) {
       {hasExpired && ` · events before ${formatSecond(coverage.expiredBefore)} have expired`}
     </p>
   );
+}
+
+/** Unfiltered names the variables whose choices a panel does not follow. */
+export function Unfiltered({fields}: {fields: string[]}) {
+  return fields.length > 0 ? <p class="summary unfiltered">Not filtered by {fields.join(' or ')}.</p> : null;
 }
 
 /** Nothing stands in for an empty result, which proves nothing if the answer is partial. */

@@ -11,6 +11,7 @@ export const isLive = (link: Link) => link.get('live') !== 'off';
 
 export function RangePicker({link, clock, canBeLive = true}: {link: Link; clock: Clock; canBeLive?: boolean}) {
   const {range, period} = clock;
+  const {paused} = clock.tick;
   const [editing, setEditing] = useState(false);
   const isRelative = 'last' in range;
   const length = period.to - period.from;
@@ -33,8 +34,13 @@ export function RangePicker({link, clock, canBeLive = true}: {link: Link; clock:
       />
       <button onClick={zoomOut}>Zoom out</button>
       {isRelative && canBeLive && (
-        <button class="live" aria-pressed={isLive(link)} onClick={() => change({live: isLive(link) ? 'off' : ''})}>
-          Live
+        <button
+          class={paused ? 'live paused' : 'live'}
+          title={paused ? 'It goes on once no text is selected, and no event is open' : undefined}
+          aria-pressed={isLive(link)}
+          onClick={() => change({live: isLive(link) ? 'off' : ''})}
+        >
+          {paused ? 'Paused' : 'Live'}
         </button>
       )}
       <button onClick={clock.refresh}>Refresh</button>
@@ -67,8 +73,10 @@ function IntervalDialog({clock: {period}, onClose}: {clock: Clock; onClose(): vo
   const [from, setFrom] = useState(formatTime(period.from));
   const [to, setTo] = useState(formatTime(Math.ceil(period.to / second) * second));
   const apply = async () => {
+    const wrong = [from, to].find((text) => Number.isNaN(parseTime(text)));
+    if (wrong !== undefined) throw new Error(`There is no such time as “${wrong}”. Write one such as 2027-01-04 09:30.`);
     const interval = {from: parseTime(from), to: parseTime(to)};
-    if (!(interval.from < interval.to)) throw new Error('Write two times such as 2027-01-04 09:30, the earlier one first.');
+    if (interval.from >= interval.to) throw new Error('Write the earlier time first.');
     setRange(interval);
   };
   return (

@@ -150,6 +150,19 @@ export function Table({heads, children}: {heads: string[]; children: ComponentCh
   );
 }
 
+/** Cell shows all of a long value once it is clicked. */
+function Cell({value}: {value: Value}) {
+  const [open, setOpen] = useState(false);
+  if (value === null) return <td class="mono muted">NULL</td>;
+  if (!/.{60}|\n/.test(String(value))) return <td class="mono">{label(value)}</td>;
+  const toggle = () => setOpen(getSelection()?.toString() ? open : !open);
+  return (
+    <td class="mono long" tabIndex={0} aria-expanded={open} onClick={toggle} onKeyDown={(e) => e.key === 'Enter' && toggle()}>
+      {open ? String(value) : label(value)}
+    </td>
+  );
+}
+
 const maxRows = 500;
 
 export function RowsTable({columns, rows}: {columns: Column[]; rows: Value[][]}) {
@@ -159,7 +172,7 @@ export function RowsTable({columns, rows}: {columns: Column[]; rows: Value[][]})
         {rows.slice(0, maxRows).map((row) => (
           <tr>
             {row.map((value) => (
-              <td class={value === null ? 'mono muted' : 'mono'}>{value === null ? 'NULL' : label(value)}</td>
+              <Cell value={value} />
             ))}
           </tr>
         ))}

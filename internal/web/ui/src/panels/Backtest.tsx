@@ -1,6 +1,6 @@
 // What a rule's query would have answered at earlier times.
 import {useState} from 'preact/hooks';
-import {call, inTurn, now, type Answer} from '../api';
+import {inTurn, now, query} from '../api';
 import {Await} from '../components/Answered';
 import {useLoad} from '../hooks';
 import type {Rule} from '../rules';
@@ -22,7 +22,7 @@ function evaluate(rule: Rule, lengthMs: number, signal: AbortSignal): Promise<Ev
     signal.throwIfAborted();
     try {
       const body = {sql: rule.sql, now: iso(time), until_now: true, unknown_fields: rule.unknown_fields ?? 'error'};
-      const {rows} = await call<Answer>('query', {method: 'POST', body, signal});
+      const {rows} = await query(body, signal);
       const first = rows.slice(0, 5).map((row) => row.map(label).join(', '));
       return {time, state: rows.length > 0 ? 'firing' : 'ok', detail: [several(rows.length, 'row'), ...first].join('\n')};
     } catch (error) {
@@ -32,9 +32,9 @@ function evaluate(rule: Rule, lengthMs: number, signal: AbortSignal): Promise<Ev
 }
 
 export function Backtest({rule}: {rule: Rule}) {
-  const [asked, setAsked] = useState<{sql: string; lengthMs: number}>();
+  const [asked, setAsked] = useState<{sql: string; lengthMs: number; run: number}>();
   const button = (lengthMs: number, text: string) => (
-    <button type="button" onClick={() => setAsked({sql: rule.sql, lengthMs})}>
+    <button type="button" onClick={() => setAsked({sql: rule.sql, lengthMs, run: (asked?.run ?? 0) + 1})}>
       {text}
     </button>
   );
@@ -43,7 +43,7 @@ export function Backtest({rule}: {rule: Rule}) {
       <div class="row">
         Run its query over {button(hour, 'the last hour')} {button(day, 'the last day')}
       </div>
-      {asked?.sql === rule.sql && <Timeline key={asked.lengthMs} rule={rule} lengthMs={asked.lengthMs} />}
+      {asked?.sql === rule.sql && <Timeline key={asked.run} rule={rule} lengthMs={asked.lengthMs} />}
     </div>
   );
 }

@@ -7,7 +7,7 @@ import {useAnswers, type Ask, type Clock} from '../hooks';
 import {describeMeasure, type Filter, type Search} from '../search';
 import {bucketSQL, intervalSQL, literal, measureSQL, name, rangeSQL, sourceSQL, topSQL} from '../sql';
 import {bucketsOf, formatDuration, type Period} from '../time';
-import {label, several, toJSON} from '../values';
+import {isSame, label, several, toJSON} from '../values';
 
 export interface ChartProps {
   search: Search;
@@ -56,28 +56,41 @@ async function loadSeries(ask: Ask, search: Search, period: Period) {
   for (const [value, time, key = null, isNull] of answer.rows) {
     if (typeof value === 'string' || typeof value === 'boolean')
       throw new Error(`${search.of} holds values that are not numbers.`);
-    const owner = series.find((s) => s.filter?.value === key && (key !== null || isNull)) ?? rest;
+    const owner = series.find((s) => isSame(s.filter?.value, key) && (key !== null || isNull)) ?? rest;
     owner.values[(Date.parse(time as string) - times[0]) / period.step] = value === null ? null : Number(value);
     if (!series.includes(owner)) series.push(owner);
     total += Number(value);
   }
-  return {times, series, total, isCount, isEmpty: answer.rows.length === 0};
+  return {times, series, total, isCount, measure: describeMeasure(search), isEmpty: answer.rows.length === 0};
 }
 
 export function Chart({search, clock, ...rest}: ChartProps & {threshold?: number}) {
-  const loaded = useAnswers({...search, columns: []}, clock, (ask, period) => loadSeries(ask, search, period));
+  const loaded = useAnswers(
+    {...search, columns: []},
+    clock,
+    (ask, period) => loadSeries(ask, search, period),
+    search.unknown_fields,
+  );
   return (
     <Answered loaded={loaded}>
-      {({times, series, total, isCount, isEmpty}, coverage) => {
+      {({times, series, total, isCount, measure, isEmpty}, coverage) => {
         const {period, partial} = coverage;
         if (isEmpty) return <Nothing coverage={coverage} />;
+        // A rule compares each value with its threshold, and never the rest taken together.
+        const drawn = series.filter((s) => s.filter || !search.by || rest.threshold === undefined);
         return (
           <>
             <p class="summary">
-              {isCount && <b>{`${partial ? 'at least ' : ''}${several(total, 'event')}`}</b>} in buckets of{' '}
+              {isCount ? <b>{`${partial ? 'at least ' : ''}${several(total, 'event')}`}</b> : measure} in buckets of{' '}
               {formatDuration(period.step)}
+              {drawn.length < series.length && `. Only the top ${drawn.length} values are drawn.`}
             </p>
-            <TimeChart {...{times, series, period, coverage}} stacked={isCount && rest.threshold === undefined} {...rest} />
+            <TimeChart
+              {...{times, period, coverage}}
+              series={drawn}
+              stacked={isCount && rest.threshold === undefined}
+              {...rest}
+            />
           </>
         );
       }}

@@ -46,7 +46,7 @@ async function compare(ask: Ask, source: string, selected: string, fields: Field
   const compareField = async (field: Field): Promise<Difference[]> => {
     const [a, b] = counts();
     const {rows} = await ask(
-      `SELECT ${name(field.name)}, ${a}, ${b}\n${source}\nGROUP BY 1 ORDER BY ${a} / ${inside}.0 - ${b} / ${outside}.0 DESC, 1 LIMIT ${valuesPerField}`,
+      `SELECT ${name(field.name)}, ${a}, ${b}\n${source}\nGROUP BY 1 ORDER BY ${a} / ${inside}.0 - ${b} / ${outside}.0 DESC LIMIT ${valuesPerField}`,
     );
     const found = rows.map(([value, ...amounts]) => differenceOf({field: field.name, op: '=', value}, amounts));
     // A measurement seldom repeats, so it is also compared by how often it is unusually high.
@@ -80,9 +80,12 @@ interface Props {
 export function Compare({search, clock, fields, selected, onFilter}: Props) {
   const chosen = fields.slice(0, maxFields);
   const source = (period = clock.period) => sourceSQL(search, rangeSQL(period));
-  const {dataset, words, where, filters} = search;
-  const loaded = useAnswers([dataset, words, where, filters, selected, chosen], clock, (ask, period) =>
-    compare(ask, source(period), selected, chosen),
+  const {dataset, words, fields: named, where, filters} = search;
+  const loaded = useAnswers(
+    [dataset, words, named, where, filters, selected, chosen],
+    clock,
+    (ask, period) => compare(ask, source(period), selected, chosen),
+    search.unknown_fields,
   );
   return (
     <Answered loaded={loaded}>

@@ -18,7 +18,8 @@ export function eventsOf({columns, rows}: Answer): LogEvent[] {
 
 export const timeOf = (event: LogEvent) => event.get('time') as string;
 
-const messageFields = ['message', 'body', 'msg'];
+export const messageFieldOf = (event: LogEvent) => ['message', 'body', 'msg'].find((field) => event.has(field));
+
 const maxEvents = 1000;
 
 interface Props {
@@ -32,12 +33,17 @@ interface Props {
 
 export function Events({search, clock, within, pageSize = 100, onFilter}: Props) {
   const [limit, setLimit] = useState(pageSize);
-  const {dataset, words, where, filters, columns} = search;
-  const loaded = useAnswers([dataset, words, where, filters, within, limit], clock, async (ask, period) => {
-    const source = sourceSQL(search, rangeSQL(period), ...(within ? [within] : []));
-    const events = eventsOf(await ask(`SELECT *\n${source}\nORDER BY time DESC LIMIT ${limit + 1}`));
-    return {events: events.slice(0, limit), hasMore: events.length > limit};
-  });
+  const {dataset, words, fields, where, filters, columns} = search;
+  const loaded = useAnswers(
+    [dataset, words, fields, where, filters, within, limit],
+    clock,
+    async (ask, period) => {
+      const source = sourceSQL(search, rangeSQL(period), ...(within ? [within] : []));
+      const events = eventsOf(await ask(`SELECT *\n${source}\nORDER BY time DESC LIMIT ${limit + 1}`));
+      return {events: events.slice(0, limit), hasMore: events.length > limit};
+    },
+    search.unknown_fields,
+  );
   return (
     <Answered loaded={loaded}>
       {({events, hasMore}, coverage) => {
@@ -111,7 +117,7 @@ function traceLink(event: LogEvent, dataset: string): string {
 }
 
 function Summary({event}: {event: LogEvent}) {
-  const message = messageFields.find((field) => event.has(field));
+  const message = messageFieldOf(event);
   const others = [...event].filter(([field]) => field !== 'time' && field !== message);
   return (
     <td class="mono summary-cell">

@@ -4,18 +4,13 @@ import {Answered, Nothing} from '../components/Answered';
 import {fillBox, Plot, type Box} from '../components/Plot';
 import {useAnswers, type Ask} from '../hooks';
 import type {Search} from '../search';
-import {bucketSQL, intervalSQL, name, rangeSQL, sourceSQL} from '../sql';
+import {bucketSQL, intervalSQL, rangeSQL, rowsPerDecade, rowSQL, sourceSQL} from '../sql';
 import {floorTo, formatTime, type Period} from '../time';
 import {compact, figure, several} from '../values';
 import type {ChartProps} from './Chart';
 
-const rowsPerDecade = 12;
-
 /** boundOf is the least value in a row. */
 export const boundOf = (row: number) => 10 ** (row / rowsPerDecade);
-
-/** rowSQL gives an event's row, or NULL if its value is not above zero. */
-export const rowSQL = (field: string) => `CASE WHEN ${name(field)} > 0 THEN floor(log10(${name(field)}) * ${rowsPerDecade}) END`;
 
 async function loadCells(ask: Ask, search: Search, period: Period) {
   const source = sourceSQL(search, rangeSQL(period));
@@ -37,7 +32,12 @@ async function loadCells(ask: Ask, search: Search, period: Period) {
 }
 
 export function HeatMap({search, clock, ...rest}: ChartProps) {
-  const loaded = useAnswers({...search, columns: [], by: ''}, clock, (ask, period) => loadCells(ask, search, period));
+  const loaded = useAnswers(
+    {...search, columns: [], by: ''},
+    clock,
+    (ask, period) => loadCells(ask, search, period),
+    search.unknown_fields,
+  );
   return (
     <Answered loaded={loaded}>
       {({cells, low, high, most, leftOut}, coverage) => {

@@ -1,14 +1,15 @@
 // The answer to a statement that the user wrote, as a chart where it has that shape.
 import type {Answer} from '../api';
-import {Answered, Nothing} from '../components/Answered';
+import {Answered, Nothing, Unfiltered} from '../components/Answered';
 import {RowsTable} from '../components/controls';
 import {palette, TimeChart, type Series} from '../components/TimeChart';
 import {useAnswers, type Clock} from '../hooks';
 import {setRange} from '../link';
+import {expand} from '../macros';
 import type {Filter} from '../search';
-import {expand} from '../sql';
 import {bucketsOf, type Period} from '../time';
 import {label, several, toJSON} from '../values';
+import {ignoredFields} from '../variables';
 
 const maxPoints = 5000;
 
@@ -52,30 +53,28 @@ interface Props {
   sql: string;
   clock: Clock;
   variables?: Filter[];
-  /** Leaves out the table where there is a chart. */
-  brief?: boolean;
+  /** Shows only one of the two. An answer that can't be drawn is always a table. */
+  only?: 'chart' | 'table';
 }
 
-export function Statement({sql, clock, variables = [], brief}: Props) {
-  const loaded = useAnswers([sql, variables], clock, async (ask, period) => {
-    const expanded = expand(sql, period, variables);
-    const answer = await ask(expanded.sql);
-    const ignored = [
-      !expanded.followsRange && 'the range',
-      variables.length > 0 && !sql.includes('$variables') && 'the variables',
-    ];
-    return {answer, chart: chartOf(answer, expanded.followsRange ? period : undefined), ignored: ignored.filter(Boolean)};
+export function Statement({sql, clock, variables = [], only}: Props) {
+  const loaded = useAnswers([sql, variables, only], clock, async (ask, period) => {
+    const {sql: expanded, followsRange, applied} = expand(sql, period, variables);
+    const answer = await ask(expanded);
+    const chart = only === 'table' ? undefined : chartOf(answer, followsRange ? period : undefined);
+    return {answer, chart, followsRange, ignored: ignoredFields(variables, applied)};
   });
   return (
     <Answered loaded={loaded}>
-      {({answer, chart, ignored}, coverage) => (
+      {({answer, chart, followsRange, ignored}, coverage) => (
         <>
+          <Unfiltered fields={ignored} />
           <p class="summary">
             <b>{several(answer.rows.length, 'row')}</b>
-            {ignored.length > 0 && ` · this statement does not follow ${ignored.join(' or ')}`}
+            {!followsRange && ' · this statement does not follow the range'}
           </p>
           {chart && <TimeChart {...chart} height={180} coverage={coverage} onDrag={setRange} />}
-          {answer.rows.length === 0 ? <Nothing coverage={coverage} /> : !(chart && brief) && <RowsTable {...answer} />}
+          {answer.rows.length === 0 ? <Nothing coverage={coverage} /> : !(chart && only) && <RowsTable {...answer} />}
         </>
       )}
     </Answered>

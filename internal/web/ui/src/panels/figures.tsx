@@ -4,13 +4,16 @@ import {FilterButtons, type OnFilter} from '../components/controls';
 import {useAnswers, type Clock} from '../hooks';
 import type {Search} from '../search';
 import {measureSQL, rangeSQL, sourceSQL, topSQL} from '../sql';
-import {figure, label, type Value} from '../values';
+import {figure, isNumber, label, type Value} from '../values';
 
-const format = (value: Value) => (typeof value === 'number' || typeof value === 'bigint' ? figure(value) : label(value));
+const format = (value: Value) => (isNumber(value) ? figure(value) : label(value));
 
 export function Total({search, clock}: {search: Search; clock: Clock}) {
-  const loaded = useAnswers(search, clock, (ask, period) =>
-    ask(`SELECT ${measureSQL(search)}\n${sourceSQL(search, rangeSQL(period))}`),
+  const loaded = useAnswers(
+    search,
+    clock,
+    (ask, period) => ask(`SELECT ${measureSQL(search)}\n${sourceSQL(search, rangeSQL(period))}`),
+    search.unknown_fields,
   );
   return (
     <Answered loaded={loaded}>
@@ -34,10 +37,15 @@ export function TopValues({
   quiet?: boolean;
   onFilter?: OnFilter;
 }) {
-  const loaded = useAnswers(search, clock, async (ask, period) => {
-    const {rows} = await ask(topSQL(search, period, maxValues + 1));
-    return {rows, field: search.by};
-  });
+  const loaded = useAnswers(
+    search,
+    clock,
+    async (ask, period) => {
+      const {rows} = await ask(topSQL(search, period, maxValues + 1));
+      return {rows, field: search.by};
+    },
+    search.unknown_fields,
+  );
   return (
     <Answered loaded={loaded} quiet={quiet}>
       {({rows, field}, coverage) => (

@@ -1,26 +1,56 @@
 import {useState} from 'preact/hooks';
 import {Dialog, Input, Labelled, Select} from '../components/controls';
-import {emptyDashboard, listDashboards, loadDashboard, saveDashboard, searchKinds, type Panel} from '../dashboard';
+import {
+  emptyDashboard,
+  listDashboards,
+  loadDashboard,
+  saveDashboard,
+  searchKinds,
+  shownBy,
+  sqlKinds,
+  titleOf,
+  type Content,
+  type Panel,
+} from '../dashboard';
 import {useLoad} from '../hooks';
-import {go, rangeChanges, rangeOf, type Link} from '../link';
+import {go, rangeChanges, rangeOf, searchOf, type Link} from '../link';
+import {noRevision, unlessMissing} from '../saved';
+import type {Search} from '../search';
+import {choiceChanges, follows} from '../variables';
 
-export function AddToDashboard({link, panel, onClose}: {link: Link; panel: Panel; onClose(): void}) {
+/** contentsOf lists the ways in which a search or a statement can be shown. */
+function contentsOf(source: Search | string): Content[] {
+  if (typeof source === 'string') return sqlKinds.map((kind) => ({kind, sql: source}));
+  const kinds = searchKinds.filter((kind) => kind !== 'top' || shownBy('chart', source).by);
+  return kinds.map((kind) => ({kind, search: shownBy(kind, source)}));
+}
+
+export function AddToDashboard({link, source, onClose}: {link: Link; source: Search | string; onClose(): void}) {
   const existing = useLoad([], listDashboards);
   const [name, setName] = useState(link.get('dashboard') ?? '');
-  const [draft, setDraft] = useState(panel);
+  const [kind, setKind] = useState(link.get('kind'));
+  const contents = contentsOf(source);
+  const content = contents.find((other) => other.kind === kind) ?? contents[0];
+  // A title that the page made up follows what is shown.
+  const madeUp = 'search' in content ? titleOf(content.kind, content.search) : '';
+  const [ownTitle, setOwnTitle] = useState(link.get('panel') === madeUp ? null : link.get('panel'));
+  const title = ownTitle ?? madeUp;
+
   const save = async () => {
-    const dashboard = (await loadDashboard(name)) ?? emptyDashboard;
-    const panels = [...dashboard.panels];
-    const same = panels.findIndex((other) => other.title === draft.title);
-    if (same < 0) {
-      panels.push(draft);
-    } else if (confirm(`Replace the panel “${draft.title}”?`)) {
-      panels[same] = {...draft, width: panels[same].width};
-    } else {
-      throw new Error('Choose another title.');
+    const found = await loadDashboard(name).catch(unlessMissing);
+    const {content: dashboard, revision} = found ?? {content: emptyDashboard, revision: noRevision};
+    const same = dashboard.panels.findIndex((other) => other.title === title);
+    if (same >= 0 && !confirm(`Replace the panel “${title}”?`)) throw new Error('Choose another title.');
+    const panel: Panel = {title, width: dashboard.panels[same]?.width ?? 6, ...content};
+    // A choice goes back to its variable. On a dashboard without that variable it stays a filter, or the figures would change.
+    if ('search' in panel) {
+      const filters = panel.search.filters.filter((filter) => !follows(filter, dashboard.variables));
+      panel.search = {...panel.search, filters: filters.map((filter) => ({...filter, variableOf: undefined}))};
     }
-    await saveDashboard(name, {...dashboard, panels});
-    go({view: 'dashboards', dashboard: name, ...rangeChanges(rangeOf(link))});
+    const panels = same < 0 ? [...dashboard.panels, panel] : dashboard.panels.with(same, panel);
+    await saveDashboard(name, {content: {...dashboard, panels}, revision});
+    const choices = searchOf(link).filters.filter((filter) => follows(filter, dashboard.variables));
+    go({view: 'dashboards', dashboard: name, ...rangeChanges(rangeOf(link)), ...choiceChanges(choices)});
   };
   return (
     <Dialog title="Add to a dashboard" action="Save" onSubmit={save} onClose={onClose}>
@@ -32,19 +62,17 @@ export function AddToDashboard({link, panel, onClose}: {link: Link; panel: Panel
           <option value={name} />
         ))}
       </datalist>
-      <Labelled text="Title">
-        <Input name="title" value={draft.title} onInput={(title) => setDraft({...draft, title})} required />
+      <Labelled text="Show as">
+        <Select
+          name="kind"
+          value={content.kind}
+          options={contents.map(({kind}): [string, string] => [kind, kind === 'sql' ? 'chart, if it has that shape' : kind])}
+          onChange={setKind}
+        />
       </Labelled>
-      {draft.kind !== 'sql' && (
-        <Labelled text="Show as">
-          <Select
-            name="kind"
-            value={draft.kind}
-            options={searchKinds.filter((kind) => kind !== 'top' || draft.search.by)}
-            onChange={(kind) => setDraft({...draft, kind: kind as typeof draft.kind})}
-          />
-        </Labelled>
-      )}
+      <Labelled text="Title">
+        <Input name="title" value={title} onInput={setOwnTitle} required />
+      </Labelled>
     </Dialog>
   );
 }

@@ -1,16 +1,20 @@
 import {useState} from 'preact/hooks';
-import {call, listDatasets, listFields, pathOf} from '../api';
+import {call, pathOf} from '../api';
 import {Await, Failure} from '../components/Answered';
-import {Dialog, Table} from '../components/controls';
+import {WithChecked} from '../components/Checked';
+import {Table} from '../components/controls';
+import {loadFieldNames} from '../fields';
 import {useAction, useClock, useLoad, useTick} from '../hooks';
+import {datasetOf, investigation, originOf} from '../investigate';
 import {go, href, rangeChanges, searchChanges, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
-import {investigation, saveRule, searchBehind, type Labels, type Rule, type RuleChange, type RuleStatus} from '../rules';
-import {describeMeasure, type Search} from '../search';
+import type {Labels, Rule, RuleChange, RuleStatus} from '../rules';
+import {loadRevised, type Revised} from '../saved';
+import {describeEvents, describeMeasure, type Search} from '../search';
 import {formatStamp} from '../time';
 import {clip, label, several, toJSON, type Value} from '../values';
-import {RuleSettings} from './RuleForm';
+import {EditRule} from './RuleForm';
 
 const refreshMs = 3000;
 const maxListed = 200;
@@ -76,31 +80,37 @@ function RuleList() {
 function OneRule({name}: {name: string}) {
   const load = async (signal: AbortSignal) => {
     const path = pathOf('alerts', name);
-    const [rule, history] = await Promise.all([
-      call<RuleStatus>(path, {signal}),
+    const [saved, {changes}] = await Promise.all([
+      loadRevised<RuleStatus>('rule', name, signal),
       call<{changes: RuleChange[]}>(`${path}/history`, {signal}),
     ]);
-    return {rule, changes: history.changes};
+    return {saved, changes};
   };
   const loaded = useLoad(name, load, useTick(refreshMs));
+  // The form has the revision that it began with, and outlasts a failed refresh.
+  const [editing, setEditing] = useState<Revised<Rule>>();
   return (
     <main class="narrow">
-      <Await loaded={loaded}>{(value) => <RuleDetail {...value} onSaved={loaded.reload} />}</Await>
+      <Await loaded={loaded}>
+        {({saved, changes}) => <RuleDetail rule={saved.content} changes={changes} onEdit={() => setEditing(saved)} />}
+      </Await>
+      {editing && <EditRule saved={editing} onSaved={loaded.reload} onClose={() => setEditing(undefined)} />}
     </main>
   );
 }
 
-async function loadSource(rule: Rule, signal: AbortSignal) {
-  const search = searchBehind(rule, await listDatasets(signal));
-  if (!search) return undefined;
-  const fields = (await listFields(search.dataset, signal)).map((field) => field.name);
-  // The rule's own labels describe the rule, and not its events.
-  return {search, fields: fields.filter((field) => !Object.hasOwn(rule.labels, field))};
+async function loadOrigin(rule: Rule, signal: AbortSignal) {
+  const dataset = datasetOf(rule);
+  return dataset ? originOf(rule, await loadFieldNames(dataset, signal)) : undefined;
 }
 
-function RuleDetail({rule, changes, onSaved}: {rule: RuleStatus; changes: RuleChange[]; onSaved(): void}) {
-  const source = useLoad([rule.sql, rule.annotations, rule.labels], (signal) => loadSource(rule, signal));
-  const [draft, setDraft] = useState<Rule>();
+function RuleDetail({rule, changes, onEdit}: {rule: RuleStatus; changes: RuleChange[]; onEdit(): void}) {
+  const source = useLoad(
+    [rule.sql, rule.annotations, rule.unknown_fields],
+    (signal) => loadOrigin(rule, signal),
+    useTick(30_000),
+  );
+  const origin = source.outdated ? undefined : source.value;
   const {error, run} = useAction();
   const remove = async () => {
     if (!confirm(`Delete the rule “${rule.name}”? Its alerts will resolve.`)) return;
@@ -108,8 +118,8 @@ function RuleDetail({rule, changes, onSaved}: {rule: RuleStatus; changes: RuleCh
     go({view: 'alerts'});
   };
   const investigate = (labels: Labels, time: number) =>
-    source.value && (
-      <a class="investigate" href={href(investigation(source.value.search, source.value.fields, labels, time))}>
+    origin && (
+      <a class="investigate" href={href(investigation(rule, origin, labels, time))}>
         Investigate
       </a>
     );
@@ -123,7 +133,7 @@ function RuleDetail({rule, changes, onSaved}: {rule: RuleStatus; changes: RuleCh
           every {rule.every}, for {rule.for}
           {rule.evaluated_at && ` · last whole answer at ${formatStamp(rule.evaluated_at)} UTC`}
         </span>
-        <button onClick={() => setDraft(rule)}>Edit</button>
+        <button onClick={onEdit}>Edit</button>
         <button class="danger" onClick={() => run(remove)}>
           Delete
         </button>
@@ -164,7 +174,7 @@ function RuleDetail({rule, changes, onSaved}: {rule: RuleStatus; changes: RuleCh
           {rule.alerts.length > maxListed && <p class="notice">and {several(rule.alerts.length - maxListed, 'other alert')}</p>}
         </section>
       )}
-      {explore && source.value && <RecentChart search={source.value.search} />}
+      {origin?.leftOut.length === 0 && <RecentChart search={origin.search} isAnnotated={!!explore} />}
       <section class="card stack">
         <pre>{rule.sql}</pre>
         <p>
@@ -199,35 +209,31 @@ function RuleDetail({rule, changes, onSaved}: {rule: RuleStatus; changes: RuleCh
           ))}
         </Table>
       </section>
-      {draft && (
-        <Dialog
-          title={`Edit ${rule.name}`}
-          action="Save"
-          onSubmit={() => saveRule(draft).then(onSaved)}
-          onClose={() => setDraft(undefined)}
-        >
-          <textarea
-            name="sql"
-            aria-label="SQL"
-            rows={8}
-            value={draft.sql}
-            onInput={(e) => setDraft({...draft, sql: e.currentTarget.value})}
-          />
-          <RuleSettings rule={draft} onChange={setDraft} />
-        </Dialog>
-      )}
     </div>
   );
 }
 
-function RecentChart({search}: {search: Search}) {
+function RecentChart({search, isAnnotated}: {search: Search; isAnnotated: boolean}) {
   const clock = useClock({last: '15m'}, true);
   return (
-    <section class="card">
+    <section class="card" id="recent">
       <h2>
         <a href={href(searchChanges(search))}>{describeMeasure(search)} in the last 15 minutes</a>
       </h2>
-      <Chart search={search} clock={clock} height={150} onDrag={(box) => go({...searchChanges(search), ...rangeChanges(box)})} />
+      <p class="muted">
+        {clip(describeEvents(search), 300)}
+        {isAnnotated && ' (from the annotation “explore”)'}
+      </p>
+      <WithChecked search={search}>
+        {(checked) => (
+          <Chart
+            search={checked}
+            clock={clock}
+            height={150}
+            onDrag={(box) => go({...searchChanges(search), ...rangeChanges(box)})}
+          />
+        )}
+      </WithChecked>
     </section>
   );
 }

@@ -1,28 +1,20 @@
-import {useState} from 'preact/hooks';
-import {call, find, pathOf} from '../api';
+import {useRef, useState} from 'preact/hooks';
+import {APIError, call, pathOf} from '../api';
 import {Await, Failure} from '../components/Answered';
-import {Dialog, Input, Labelled, Select, Table, type OnFilter} from '../components/controls';
+import {Dialog, Input, Labelled, Select, Table} from '../components/controls';
 import {isLive, RangePicker} from '../components/RangePicker';
-import {
-  listDashboards,
-  loadDashboard,
-  readDashboard,
-  saveDashboard,
-  type Dashboard,
-  type Panel,
-  type Variable,
-} from '../dashboard';
+import {documentOf, listDashboards, loadDashboard, readDashboard, saveDashboard, type Dashboard, type Panel} from '../dashboard';
+import {checkNames} from '../fields';
 import {useAction, useAnswers, useClock, useLoad, type Clock} from '../hooks';
-import {change, go, href, rangeChanges, rangeOf, searchChanges, setRange, type Link} from '../link';
-import {Chart} from '../panels/Chart';
-import {Events} from '../panels/Events';
-import {TopValues, Total} from '../panels/figures';
-import {HeatMap} from '../panels/HeatMap';
-import {Statement} from '../panels/Statement';
-import {readSearch, withFilters, type Filter} from '../search';
+import {change, go, href, rangeOf, type Link} from '../link';
+import {noRevision, type Revised} from '../saved';
+import {readSearch} from '../search';
 import {topSQL} from '../sql';
 import {formatStamp} from '../time';
-import {isValue, label, parseJSON, toJSON, tryParseJSON} from '../values';
+import {useUnsaved} from '../unsaved';
+import {clip, label, messageOf, parseJSON, toJSON} from '../values';
+import {chosenFilters, parameterOf, type Variable} from '../variables';
+import {PanelView} from './PanelView';
 
 export function Dashboards({link}: {link: Link}) {
   const name = link.get('dashboard');
@@ -73,9 +65,9 @@ function ImportDialog({onClose}: {onClose(): void}) {
   };
   const save = async () => {
     const dashboard = readDashboard(parseJSON(text));
-    const existing = await find(pathOf('dashboards', name));
-    if (existing && !confirm(`Replace the dashboard “${name}”?`)) throw new Error('Choose another name.');
-    await saveDashboard(name, dashboard);
+    const unreadable = dashboard.panels.find((panel) => panel.kind === 'unreadable');
+    if (unreadable) throw new Error(unreadable.error);
+    await saveDashboard(name, {content: dashboard, revision: noRevision});
     go({view: 'dashboards', dashboard: name});
   };
   return (
@@ -98,35 +90,32 @@ function ImportDialog({onClose}: {onClose(): void}) {
 
 function download(name: string, dashboard: Dashboard) {
   const anchor = document.createElement('a');
-  anchor.href = URL.createObjectURL(new Blob([`${toJSON(dashboard, 2)}\n`], {type: 'application/json'}));
+  anchor.href = URL.createObjectURL(new Blob([`${toJSON(documentOf(dashboard), 2)}\n`], {type: 'application/json'}));
   anchor.download = `${name}.json`;
   anchor.click();
   URL.revokeObjectURL(anchor.href);
 }
 
-const parameterOf = ({field}: Variable) => `var.${field}`;
-
-function chosenFilters(variables: Variable[], link: Link): Filter[] {
-  return variables.flatMap((variable): Filter[] => {
-    const text = link.get(parameterOf(variable));
-    if (text === null) return [];
-    const value = tryParseJSON(text);
-    return [isValue(value) ? {field: variable.field, op: '=', value} : {field: variable.field, op: ':', value: text}];
-  });
-}
-
 function OneDashboard({name, link}: {name: string; link: Link}) {
   const clock = useClock(rangeOf(link), isLive(link));
-  const loaded = useLoad(name, async (signal) => {
-    const dashboard = await loadDashboard(name, signal);
-    if (!dashboard) throw new Error(`There is no dashboard “${name}”.`);
-    return dashboard;
-  });
-  const [draft, setDraft] = useState<Dashboard>();
+  // In an outage the panels may still have answers, so they stay if only their layout can't be read again.
+  const lastRead = useRef<Revised<Dashboard>>(undefined);
+  const load = async (signal: AbortSignal): Promise<Revised<Dashboard> & {problem?: string}> => {
+    try {
+      return (lastRead.current = await loadDashboard(name, signal));
+    } catch (error) {
+      if (!lastRead.current || (error instanceof APIError && error.status === 404)) throw error;
+      return {...lastRead.current, problem: `This dashboard may have changed, and can’t be read again: ${messageOf(error)}`};
+    }
+  };
+  const loaded = useLoad(name, load, {count: clock.refreshes});
+  const [draft, setDraft] = useState<Revised<Dashboard>>();
   const {error, busy, run} = useAction();
+  useUnsaved((next) => {
+    const stays = next.get('view') === 'dashboards' && next.get('dashboard') === name;
+    return !stays && !!draft && toJSON(draft.content) !== toJSON(loaded.value?.content);
+  });
   const save = async () => {
-    const isUnchanged = toJSON(await loadDashboard(name)) === toJSON(loaded.value);
-    if (!isUnchanged && !confirm('Someone has changed this dashboard since you opened it. Replace their version?')) return;
     await saveDashboard(name, draft!);
     setDraft(undefined);
     loaded.reload();
@@ -134,6 +123,7 @@ function OneDashboard({name, link}: {name: string; link: Link}) {
   const remove = async () => {
     if (!confirm(`Delete the dashboard “${name}”?`)) return;
     await call(pathOf('dashboards', name), {method: 'DELETE'});
+    setDraft(undefined);
     go({view: 'dashboards'});
   };
   return (
@@ -147,28 +137,37 @@ function OneDashboard({name, link}: {name: string; link: Link}) {
                 Save
               </button>
               <button onClick={() => setDraft(undefined)}>Discard</button>
-              <button class="danger" onClick={() => run(remove)}>
-                Delete
-              </button>
             </>
           ) : (
-            loaded.value && (
+            loaded.value &&
+            !loaded.outdated && (
               <>
                 <button class="quiet" onClick={() => setDraft(loaded.value)}>
                   Edit
                 </button>
-                <button class="quiet" onClick={() => download(name, loaded.value!)}>
+                <button class="quiet" onClick={() => download(name, loaded.value!.content)}>
                   Export
                 </button>
               </>
             )
           )}
+          {(draft || loaded.error) && (
+            <button class="danger" onClick={() => run(remove)}>
+              Delete
+            </button>
+          )}
         </div>
         <RangePicker link={link} clock={clock} />
       </div>
-      <Failure error={error} />
+      <Failure error={error || loaded.value?.problem} />
       <Await loaded={loaded}>
-        {(saved) => <Board dashboard={draft ?? saved} onEdit={draft && setDraft} {...{link, clock}} />}
+        {(saved) => (
+          <Board
+            dashboard={(draft ?? saved).content}
+            onEdit={draft && ((content) => setDraft({...draft, content}))}
+            {...{link, clock}}
+          />
+        )}
       </Await>
     </main>
   );
@@ -189,10 +188,15 @@ function Board({dashboard, link, clock, onEdit}: BoardProps) {
   return (
     <div class="stack">
       <div class="row">
-        {variables.map((variable, i) => (
-          <div class="row" key={toJSON(variable)}>
-            <VariablePicker {...{variable, link, clock}} />
-            {onEdit && <button onClick={() => onEdit({...dashboard, variables: variables.toSpliced(i, 1)})}>×</button>}
+        {[...Map.groupBy(variables, (variable) => variable.field)].map(([field, sharing]) => (
+          <div class="row" key={field}>
+            <VariablePicker {...{field, link, clock}} datasets={sharing.map((variable) => variable.dataset)} />
+            {onEdit &&
+              sharing.map((variable) => (
+                <button onClick={() => onEdit({...dashboard, variables: variables.filter((other) => other !== variable)})}>
+                  {variable.dataset} ×
+                </button>
+              ))}
           </div>
         ))}
         {onEdit && <button onClick={() => setAddingVariable(true)}>Add a variable</button>}
@@ -201,13 +205,13 @@ function Board({dashboard, link, clock, onEdit}: BoardProps) {
         {panels.map((panel, i) => (
           <section key={`${i} ${panel.title}`} class={`card panel width-${panel.width}`}>
             {onEdit && <PanelEditor panels={panels} index={i} onChange={setPanels} />}
-            <PanelView {...{panel, variables, link, clock}} />
+            <PanelView {...{panel, link, clock}} chosen={chosenFilters(variables, link)} />
           </section>
         ))}
       </div>
       {addingVariable && (
         <VariableDialog
-          dataset={panels.find((panel) => panel.kind !== 'sql')?.search.dataset ?? ''}
+          dataset={panels.find((panel) => 'search' in panel)?.search.dataset ?? ''}
           onAdd={(variable) => onEdit?.({...dashboard, variables: [...variables, variable]})}
           onClose={() => setAddingVariable(false)}
         />
@@ -218,8 +222,9 @@ function Board({dashboard, link, clock, onEdit}: BoardProps) {
 
 function VariableDialog({dataset, onAdd, onClose}: {dataset: string; onAdd(variable: Variable): void; onClose(): void}) {
   const [variable, setVariable] = useState({dataset, field: ''});
+  const add = () => checkNames(readSearch({dataset: variable.dataset}), [variable.field]).then(() => onAdd(variable));
   return (
-    <Dialog title="Add a variable" action="Add" onSubmit={async () => onAdd(variable)} onClose={onClose}>
+    <Dialog title="Add a variable" action="Add" onSubmit={add} onClose={onClose}>
       <Labelled text="Dataset">
         <Input name="dataset" value={variable.dataset} onInput={(dataset) => setVariable({...variable, dataset})} required />
       </Labelled>
@@ -232,27 +237,27 @@ function VariableDialog({dataset, onAdd, onClose}: {dataset: string; onAdd(varia
 
 const maxChoices = 200;
 
-function VariablePicker({variable, link, clock}: {variable: Variable; link: Link; clock: Clock}) {
-  const search = readSearch({dataset: variable.dataset, by: variable.field});
-  const {value: found, error} = useAnswers(search, clock, (ask, period) => ask(topSQL(search, period, maxChoices)));
-  const values = found?.data.rows.map(([value]) => value) ?? [];
-  const options = values
-    .map((value): [string, string] => [toJSON(value), label(value)])
-    .sort(([, a], [, b]) => a.localeCompare(b));
-  const parameter = parameterOf(variable);
+function VariablePicker({field, datasets, link, clock}: {field: string; datasets: string[]; link: Link; clock: Clock}) {
+  const searches = datasets.map((dataset) => readSearch({dataset, by: field}));
+  const {value: found, error} = useAnswers(searches, clock, (ask, period) =>
+    Promise.all(searches.map((search) => ask(topSQL(search, period, maxChoices)))),
+  );
+  const values = found?.data.flatMap(({rows}) => rows.map(([value]) => value)) ?? [];
+  const options = [...new Map(values.map((value) => [toJSON(value), label(value)]))].sort(([, a], [, b]) => a.localeCompare(b));
+  const parameter = parameterOf(field);
   return (
-    <label class="row variable">
-      {variable.field}
+    <label class="row variable" title={`It filters the panels over ${datasets.join(' and ')}`}>
+      {field}
       <Select
         name={parameter}
         value={link.get(parameter) ?? ''}
         options={[['', 'All'], ...options]}
         onChange={(v) => change({[parameter]: v})}
       />
-      {values.length === maxChoices && <span>top {maxChoices}</span>}
+      {found?.data.some(({rows}) => rows.length === maxChoices) && <span>top {maxChoices}</span>}
       {(error || found?.coverage.partial) && (
         <span class="badge warn" title={error}>
-          choices are missing
+          choices are missing{error && `: ${clip(error, 120)}`}
         </span>
       )}
     </label>
@@ -289,38 +294,5 @@ function PanelEditor({panels, index, onChange}: {panels: Panel[]; index: number;
         ×
       </button>
     </div>
-  );
-}
-
-function PanelView({panel, variables, link, clock}: {panel: Panel; variables: Variable[]; link: Link; clock: Clock}) {
-  const origin = {dashboard: link.get('dashboard')!, panel: panel.title, ...rangeChanges(clock.range)};
-  const heading = (address: string) => (
-    <h2>
-      <a href={address}>{panel.title}</a>
-    </h2>
-  );
-  if (panel.kind === 'sql') {
-    return (
-      <>
-        {heading(href({view: 'sql', sql: panel.sql, filter: chosenFilters(variables, link).map((f) => toJSON(f)), ...origin}))}
-        <Statement sql={panel.sql} clock={clock} variables={chosenFilters(variables, link)} brief />
-      </>
-    );
-  }
-  const applying = variables.filter((variable) => variable.dataset === panel.search.dataset);
-  const search = withFilters(panel.search, chosenFilters(applying, link));
-  const onFilter: OnFilter = (filter) => go({...searchChanges(withFilters(search, [filter])), ...rangeChanges(clock.range)});
-  const Drawing = search.measure === 'heatmap' ? HeatMap : Chart;
-  return (
-    <>
-      {heading(href({...searchChanges(search), ...origin}))}
-      {chosenFilters(variables, link).length > chosenFilters(applying, link).length && (
-        <p class="summary">Variables of other datasets do not apply here.</p>
-      )}
-      {panel.kind === 'chart' && <Drawing {...{search, clock, onFilter}} height={170} onDrag={setRange} />}
-      {panel.kind === 'number' && <Total {...{search, clock}} />}
-      {panel.kind === 'top' && <TopValues {...{search, clock, onFilter}} />}
-      {panel.kind === 'events' && <Events {...{search, clock, onFilter}} pageSize={20} />}
-    </>
   );
 }

@@ -1,27 +1,20 @@
 import {useEffect, useState} from 'preact/hooks';
-import {APIError, call, listDatasets, listFields, type Answer, type Field} from '../api';
+import {listDatasets, type Field} from '../api';
 import {Await, Failure} from '../components/Answered';
+import {NotRun, Remarks} from '../components/Checked';
 import {Input, Select, submitting, Tabs, useDraft, type OnFilter} from '../components/controls';
 import type {Box} from '../components/Plot';
 import {isLive, RangePicker} from '../components/RangePicker';
+import {checkNames, loadFields, useChecked, type Checked} from '../fields';
 import {useClock, useLoad, useTick, type Clock} from '../hooks';
 import {change, currentLink, go, href, rangeChanges, rangeOf, searchChanges, searchOf, setRange, type Link} from '../link';
 import {Chart} from '../panels/Chart';
 import {Compare} from '../panels/Compare';
 import {Events} from '../panels/Events';
 import {TopValues} from '../panels/figures';
-import {boundOf, HeatMap, rowSQL} from '../panels/HeatMap';
-import {
-  describeFilter,
-  describeMeasure,
-  measures,
-  readSearch,
-  seemingFilter,
-  withFilters,
-  withTyped,
-  type Search,
-} from '../search';
-import {editableSQL, isNameable, name, rangeSQL} from '../sql';
+import {boundOf, HeatMap} from '../panels/HeatMap';
+import {describeFilter, measures, readSearch, withFilters, withTyped, type Search} from '../search';
+import {editableSQL, isNameable, rangeSQL, rowSQL} from '../sql';
 import {formatInterval} from '../time';
 import {clip, figure, toJSON} from '../values';
 import {AddToDashboard} from './AddToDashboard';
@@ -29,14 +22,18 @@ import {AddToDashboard} from './AddToDashboard';
 const setSearch = (search: Search) => change(searchChanges(search));
 
 export function Explore({link}: {link: Link}) {
-  const datasets = useLoad([], listDatasets);
   const dataset = link.get('dataset');
+  return dataset ? <Dataset key={dataset} link={link} /> : <FirstDataset link={link} />;
+}
+
+/** FirstDataset leads to a dataset as soon as there is one. */
+function FirstDataset({link}: {link: Link}) {
+  const datasets = useLoad([], listDatasets, useTick(5000));
   useEffect(() => {
     // Effects run late, and by now the user may have gone elsewhere.
     const isCurrent = String(link) === String(currentLink());
-    if (isCurrent && !dataset && datasets.value?.length) location.replace(href({dataset: datasets.value[0]}, link));
+    if (isCurrent && datasets.value?.length) location.replace(href({dataset: datasets.value[0]}, link));
   }, [String(link), datasets.value]);
-  if (dataset) return <Dataset key={dataset} link={link} datasets={datasets.value ?? []} />;
   return (
     <main>
       <Await loaded={datasets}>
@@ -60,21 +57,12 @@ function selectionSQL(box: Box, search: Search): string {
     : `${rangeSQL(box)} AND ${rowSQL(search.of)} BETWEEN ${box.low} AND ${box.high - 1}`;
 }
 
-/** loadFields falls back on a sample, since the list needs every shard, and an outage is when the page is needed. */
-async function loadFields(dataset: string, signal: AbortSignal): Promise<{fields: Field[]; isSample: boolean}> {
-  try {
-    return {fields: await listFields(dataset, signal), isSample: false};
-  } catch (error) {
-    if (!(error instanceof APIError && error.status === 503)) throw error;
-    const body = {sql: `SELECT * FROM ${name(dataset)} ORDER BY time DESC LIMIT 200`, allow_partial: true};
-    const {columns} = await call<Answer>('query', {method: 'POST', body, signal});
-    return {fields: columns.map((column) => ({name: column.name, types: [column.type]})), isSample: true};
-  }
-}
-
-function Dataset({link, datasets}: {link: Link; datasets: string[]}) {
-  const search = searchOf(link);
+function Dataset({link}: {link: Link}) {
   const clock = useClock(rangeOf(link), isLive(link));
+  const checked = useChecked(searchOf(link), clock.refreshes);
+  const search = checked.search ?? searchOf(link);
+  const datasets = useLoad(clock.refreshes, listDatasets).value ?? [];
+  const leftOut = link.getAll('without');
   const described = useLoad([search.dataset, clock.refreshes], (signal) => loadFields(search.dataset, signal), useTick(30_000));
   const fields = (described.value?.fields ?? []).filter((field) => field.name !== 'time' && isNameable(field.name));
   const [fieldText, setFieldText] = useState('');
@@ -109,7 +97,12 @@ function Dataset({link, datasets}: {link: Link; datasets: string[]}) {
         </div>
         <RangePicker link={link} clock={clock} />
       </div>
-      <SearchBar search={search} fields={fields} onUnchanged={clock.refresh} />
+      <SearchBar {...{search, checked}} fields={described.value?.fields} onUnchanged={clock.refresh} />
+      {leftOut.length > 0 && (
+        <p class="notice warn">
+          These may not be just the alert’s events. Left out of its rule: {clip(leftOut.join('; '), 500)}.
+        </p>
+      )}
       <aside class="card" id="fields">
         <Input name="field" placeholder="Find a field" value={fieldText} onInput={setFieldText} />
         <Failure error={described.error} />
@@ -124,7 +117,11 @@ function Dataset({link, datasets}: {link: Link; datasets: string[]}) {
       <div class="stack">
         <section class="card" id="chart">
           <ChartControls {...{link, search, fields, clock}} />
-          <Drawing {...{search, clock, selection, onDrag, onFilter}} height={isHeatMap ? 240 : 180} />
+          {checked.search ? (
+            <Drawing {...{search, clock, selection, onDrag, onFilter}} height={isHeatMap ? 240 : 180} />
+          ) : (
+            <NotRun checked={checked} />
+          )}
         </section>
         <section class="card" id="below">
           <div class="row spread">
@@ -142,9 +139,10 @@ function Dataset({link, datasets}: {link: Link; datasets: string[]}) {
               <span class="muted">Drag on the chart to {tab === 'events' && !isHeatMap ? 'zoom' : 'select'}</span>
             )}
           </div>
-          {tab === 'events' && <Events {...{search, clock, onFilter}} within={selected} />}
+          {!checked.search && <NotRun checked={checked} />}
+          {tab === 'events' && checked.search && <Events {...{search, clock, onFilter}} within={selected} />}
           {tab === 'compare' && !selected && <p class="empty">Drag across a spike to see which values set its events apart.</p>}
-          {tab === 'compare' && selected && (
+          {tab === 'compare' && checked.search && selected && (
             <Await loaded={described}>{() => <Compare {...{search, clock, selected, onFilter}} fields={comparable} />}</Await>
           )}
         </section>
@@ -155,12 +153,27 @@ function Dataset({link, datasets}: {link: Link; datasets: string[]}) {
 
 const maxFieldsListed = 200;
 
-function SearchBar({search, fields, onUnchanged}: {search: Search; fields: Field[]; onUnchanged(): void}) {
+interface SearchBarProps {
+  search: Search;
+  checked: Checked;
+  fields?: Field[];
+  onUnchanged(): void;
+}
+
+function SearchBar({search, checked, fields = [], onUnchanged}: SearchBarProps) {
   const [typed, setTyped] = useDraft(search.words);
   const [where, setWhere] = useDraft(search.where);
-  const mistaken = seemingFilter(search.words);
+  const condition = useLoad(
+    [search.where, search.unknown_fields],
+    async (signal) => search.where && checkNames(search, [], signal),
+  );
   const submit = () => {
-    const next = withTyped({...search, where}, typed, fields);
+    if (condition.error) condition.reload();
+    const next = withTyped(
+      {...search, where},
+      typed,
+      fields.map((field) => field.name),
+    );
     if (toJSON(next) === toJSON(search)) onUnchanged();
     setTyped(next.words);
     setSearch(next);
@@ -169,13 +182,14 @@ function SearchBar({search, fields, onUnchanged}: {search: Search; fields: Field
     <form class="search-bar" onSubmit={submitting(submit)}>
       <Input
         name="words"
-        placeholder={'Search for words, "a phrase", field:value or field>=5'}
+        placeholder={'Search for words, "a phrase", pre*, field:value or field>=5, with AND, OR, NOT and ( )'}
         value={typed}
         onInput={setTyped}
       />
       <Input name="where" placeholder="and a condition in SQL" value={where} onInput={setWhere} />
       <button class="primary">Search</button>
-      {mistaken && <p class="notice warn">{mistaken} is searched for as text, since it does not start with a known field.</p>}
+      <Remarks checked={checked} />
+      {!condition.outdated && <Failure error={condition.error} />}
     </form>
   );
 }
@@ -183,7 +197,11 @@ function SearchBar({search, fields, onUnchanged}: {search: Search; fields: Field
 function Chips({search}: {search: Search}) {
   return search.filters.map((filter) => (
     <span class={filter.not ? 'chip not' : 'chip'}>
-      <button title="Invert" onClick={() => setSearch(withFilters(search, [{...filter, not: !filter.not || undefined}]))}>
+      <button
+        title="Invert"
+        onClick={() => setSearch(withFilters(search, [{...filter, not: !filter.not || undefined, variableOf: undefined}]))}
+      >
+        {filter.variableOf && <i>variable </i>}
         {clip(describeFilter(filter), 80)}
       </button>
       <button title="Remove" onClick={() => setSearch({...search, filters: search.filters.filter((other) => other !== filter)})}>
@@ -219,7 +237,10 @@ function ChartControls({link, search, fields, clock}: {link: Link; search: Searc
       : (choices.find((choice) => /duration|latency/.test(choice)) ?? choices[0]);
     setSearch(readSearch({...search, measure, of: measure === 'count' ? '' : of}));
   };
-  const title = link.get('panel') ?? describeMeasure(search) + (search.by && ` by ${search.by}`);
+  const openAsSQL = () => {
+    const filter = search.filters.filter((filter) => filter.variableOf).map((choice) => toJSON(choice));
+    go({view: 'sql', sql: editableSQL(search), filter, ...rangeChanges(clock.range)});
+  };
   return (
     <div class="row spread">
       <div class="row">
@@ -242,10 +263,10 @@ function ChartControls({link, search, fields, clock}: {link: Link; search: Searc
         )}
       </div>
       <div class="row">
-        <button class="quiet" onClick={() => go({view: 'sql', sql: editableSQL(search), ...rangeChanges(clock.range)})}>
+        <button class="quiet" disabled={!search.fields} onClick={openAsSQL}>
           Open as SQL
         </button>
-        <button class="quiet" onClick={() => setAdding(true)}>
+        <button class="quiet" disabled={!search.fields} onClick={() => setAdding(true)}>
           Add to dashboard
         </button>
         {search.measure !== 'heatmap' && (
@@ -254,7 +275,7 @@ function ChartControls({link, search, fields, clock}: {link: Link; search: Searc
           </a>
         )}
       </div>
-      {adding && <AddToDashboard link={link} panel={{title, kind: 'chart', width: 6, search}} onClose={() => setAdding(false)} />}
+      {adding && <AddToDashboard link={link} source={search} onClose={() => setAdding(false)} />}
     </div>
   );
 }
@@ -272,7 +293,9 @@ function FieldEntry({field, search, clock, onFilter}: {field: Field; search: Sea
       </button>
       {open && (
         <>
-          <TopValues search={{...search, measure: 'count', of: '', by: field.name, columns: []}} {...{clock, onFilter}} quiet />
+          {search.fields && (
+            <TopValues search={{...search, measure: 'count', of: '', by: field.name, columns: []}} {...{clock, onFilter}} quiet />
+          )}
           <div class="row">
             <button class="quiet" onClick={() => change({by: field.name})}>
               Chart by this

@@ -1,17 +1,21 @@
 // Making a rule from a chart, and changing one.
 import {useState} from 'preact/hooks';
-import {find, pathOf} from '../api';
 import {Failure} from '../components/Answered';
-import {Input, Labelled, Select, submitting} from '../components/controls';
+import {NotRun, Remarks} from '../components/Checked';
+import {Dialog, Input, Labelled, Select, submitting} from '../components/controls';
+import {useChecked} from '../fields';
 import {useAction, useClock} from '../hooks';
+import {originOf} from '../investigate';
 import {go, searchOf, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
-import {exploreAnnotation, ruleSQL, saveRule, type Rule} from '../rules';
-import {describeFilter, describeMeasure} from '../search';
+import {ruleSQL, saveRule, type Rule} from '../rules';
+import {noRevision, type Revised} from '../saved';
+import {describeEvents, describeMeasure} from '../search';
 import {floorTo, parseDuration} from '../time';
+import {toJSON} from '../values';
 
-export function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}) {
+function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}) {
   const {notify} = rule;
   return (
     <>
@@ -53,8 +57,32 @@ export function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule)
   );
 }
 
+export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSaved(): void; onClose(): void}) {
+  const [draft, setDraft] = useState(saved.content);
+  const {explore, ...annotations} = draft.annotations;
+  const questionOf = (rule: Rule) => toJSON(originOf({...rule, annotations}, [])?.search);
+  const outgrowsLink = !!explore && questionOf(draft) !== questionOf(saved.content);
+  const save = () => saveRule({...saved, content: outgrowsLink ? {...draft, annotations} : draft}).then(onSaved);
+  return (
+    <Dialog title={`Edit ${draft.name}`} action="Save" onSubmit={save} onClose={onClose}>
+      <textarea
+        name="sql"
+        aria-label="SQL"
+        rows={8}
+        value={draft.sql}
+        onInput={(e) => setDraft({...draft, sql: e.currentTarget.value})}
+      />
+      {outgrowsLink && (
+        <p class="notice">Saving removes the annotation “explore”, so that the chart and Investigate follow the new statement.</p>
+      )}
+      <RuleSettings rule={draft} onChange={setDraft} />
+    </Dialog>
+  );
+}
+
 export function NewRule({link}: {link: Link}) {
   const search = searchOf(link);
+  const checked = useChecked(search, 0);
   const [window, setWindow] = useState('5m');
   const [comparison, setComparison] = useState('>');
   const [thresholdText, setThresholdText] = useState('');
@@ -71,24 +99,22 @@ export function NewRule({link}: {link: Link}) {
 
   const windowMs = parseDuration(window);
   const threshold = thresholdText.trim() === '' ? NaN : Number(thresholdText);
-  const sql = Number.isFinite(threshold) ? ruleSQL(search, {windowMs, comparison, threshold}) : '';
-  const rule = {...settings, sql, annotations: exploreAnnotation(search)};
+  const sql = checked.search && Number.isFinite(threshold) ? ruleSQL(checked.search, {windowMs, comparison, threshold}) : '';
+  const rule = {...settings, sql, unknown_fields: search.unknown_fields};
   const lastDay = useClock({last: '24h'}, false);
   const period = {from: floorTo(lastDay.period.from, windowMs), to: lastDay.period.to, step: windowMs};
 
   const save = async () => {
     if (!sql) throw new Error('The threshold must be a number.');
-    const existing = await find(pathOf('alerts', rule.name));
-    if (existing && !confirm(`Replace the rule “${rule.name}”?`)) return;
-    await saveRule(rule);
+    await saveRule({content: rule, revision: noRevision});
     go({view: 'alerts', rule: rule.name});
   };
-  const scope = [search.dataset, ...search.filters.map(describeFilter), search.words, search.where].filter(Boolean).join(' · ');
   return (
     <main class="stack narrow">
       <h1>New alert</h1>
       <form class="card stack" onSubmit={submitting(() => run(save))}>
-        <p class="muted">{scope}</p>
+        <p class="muted">{describeEvents(search)}</p>
+        <Remarks checked={checked} />
         <div class="row">
           Fire {search.by && `for each ${search.by}`} when <b>{describeMeasure(search)}</b> over the last
           <Select name="window" value={window} options={['1m', '5m', '15m', '1h']} onChange={setWindow} /> is
@@ -99,7 +125,11 @@ export function NewRule({link}: {link: Link}) {
           <p class="notice warn">Where there are no events at all there is no value, and this rule does not fire.</p>
         )}
         <h2>The last day</h2>
-        <Chart search={search} clock={{...lastDay, range: period, period}} threshold={sql ? threshold : 0} />
+        {checked.search ? (
+          <Chart search={checked.search} clock={{...lastDay, range: period, period}} threshold={sql ? threshold : 0} />
+        ) : (
+          <NotRun checked={checked} />
+        )}
         {sql && <pre>{sql}</pre>}
         {sql && <Backtest rule={rule} />}
         <RuleSettings rule={settings} onChange={setSettings} />
@@ -112,7 +142,7 @@ export function NewRule({link}: {link: Link}) {
             onInput={(name) => setSettings({...settings, name})}
             required
           />
-          <button class="primary" disabled={busy}>
+          <button class="primary" disabled={busy || !checked.search}>
             Create
           </button>
         </div>

@@ -1,4 +1,4 @@
-import {useEffect, useMemo, useRef, useState} from 'preact/hooks';
+import {useEffect, useLayoutEffect, useMemo, useRef, useState} from 'preact/hooks';
 import {historyKey, listDatasets, listFields, type Field} from '../api';
 import {Failure} from '../components/Answered';
 import {Tabs} from '../components/controls';
@@ -10,6 +10,7 @@ import {RunningQueries} from '../panels/RunningQueries';
 import {Statement} from '../panels/Statement';
 import {describeFilter, listOf, textOf} from '../search';
 import {isNameable, name} from '../sql';
+import {useUnsaved} from '../unsaved';
 import {clip, messageOf, tryParseJSON} from '../values';
 import {AddToDashboard} from './AddToDashboard';
 
@@ -56,7 +57,7 @@ export function Sql({link}: {link: Link}) {
   const variables = searchOf(link).filters;
   const tab = link.get('tab') ?? 'answer';
   const clock = useClock(rangeOf(link), false);
-  const [adding, setAdding] = useState(false);
+  const [adding, setAdding] = useState('');
   const [editorError, setEditorError] = useState('');
   const host = useRef<HTMLDivElement>(null);
   const editor = useRef<Editor | null>(null);
@@ -69,6 +70,16 @@ export function Sql({link}: {link: Link}) {
     change({sql: draft.current, tab: ''});
   };
 
+  // What is added is what the editor holds, and it is run, so that the answer behind the dialog is its own.
+  const add = () => {
+    if (draft.current !== sql) run.current();
+    setAdding(draft.current.trim() && draft.current);
+  };
+  useUnsaved((next) => {
+    const keepsDraft = next.get('view') === 'sql' && [sql, draft.current].includes(next.get('sql') ?? '');
+    return !keepsDraft && ![sql.replaceAll('\r\n', '\n').trim(), sql.trim(), ''].includes(draft.current.trim());
+  });
+
   const names = useMemo(nameCompleter, []);
   useEffect(() => {
     const onChange = (text: string) => (draft.current = text);
@@ -80,7 +91,7 @@ export function Sql({link}: {link: Link}) {
       .catch((error) => setEditorError(`The editor did not load: ${messageOf(error)}`));
     return () => editor.current?.destroy();
   }, []);
-  useEffect(() => {
+  useLayoutEffect(() => {
     draft.current = sql;
     editor.current?.setText(sql);
   }, [sql]);
@@ -93,7 +104,7 @@ export function Sql({link}: {link: Link}) {
           {variables.length > 0 && (
             <span class="chip">
               <button title="Remove" onClick={() => change({filter: []})}>
-                $variables: {clip(variables.map(describeFilter).join(', '), 200)} ×
+                $variables: {clip([...new Set(variables.map(describeFilter))].join(', '), 200)} ×
               </button>
             </span>
           )}
@@ -110,7 +121,7 @@ export function Sql({link}: {link: Link}) {
           <span class="muted grow">
             Ctrl+Enter runs it. Write <code>WHERE $range</code> to follow the range, and <code>$step</code> for a bucket’s width.
           </span>
-          <button class="quiet" disabled={!sql} onClick={() => setAdding(true)}>
+          <button class="quiet" onClick={add}>
             Add to dashboard
           </button>
         </div>
@@ -125,7 +136,8 @@ export function Sql({link}: {link: Link}) {
           value={tab}
           onChange={(tab) => change({tab})}
         />
-        {tab === 'answer' && sql && <Statement sql={sql} clock={clock} variables={variables} />}
+        {/* It stays while hidden, or looking for a running query would end it. */}
+        <div hidden={tab !== 'answer'}>{sql && <Statement sql={sql} clock={clock} variables={variables} />}</div>
         {tab === 'history' &&
           readHistory().map((old) => (
             <a class="past mono clip" href={href({sql: old, tab: ''}, link)}>
@@ -134,13 +146,7 @@ export function Sql({link}: {link: Link}) {
           ))}
         {tab === 'running' && <RunningQueries />}
       </section>
-      {adding && (
-        <AddToDashboard
-          link={link}
-          panel={{title: link.get('panel') ?? '', kind: 'sql', width: 6, sql}}
-          onClose={() => setAdding(false)}
-        />
-      )}
+      {adding && <AddToDashboard link={link} source={adding} onClose={() => setAdding('')} />}
     </main>
   );
 }

@@ -1,0 +1,217 @@
+// The events behind a rule. They are read from its SQL each time, so they can't fall behind it.
+import {now} from './api';
+import {rangeChanges, searchChanges, searchOf, type Changes} from './link';
+import {conjunctsOf, flattened, is, itemsOf, nameOf, selectsOf, tokenize, written, type Select, type Token} from './outline';
+import type {Labels, Rule} from './rules';
+import {measures, readSearch, withFilters, type Filter, type Search} from './search';
+import {isNameable, measureSQL, name, quoted} from './sql';
+import {floorTo, minute, second} from './time';
+import {isValue, tryParseJSON} from './values';
+
+/** An Origin says which events a rule reads, and how its alerts' labels come from them. */
+export interface Origin {
+  search: Search;
+  /** The expression behind each label that is known. An alert lacks a key's label only if it is NULL. */
+  labels: Map<string, {expression: Token[]; isKey: boolean}>;
+  /** What narrows the rule's events, and can't be put in a search. */
+  leftOut: string[];
+}
+
+/** pathOf leads from the outermost SELECT to the first that reads a dataset. */
+function pathOf(sql: string): {path: Select[]; readers: number} {
+  const selects = selectsOf(tokenize(sql));
+  const isReader = (select: Select) => select.tables.some((table) => table.dataset);
+  const paths = new Map<Select, Select[]>();
+  for (const select of selects) {
+    const inner = select.tables.flatMap((table) => table.selects).find((other) => paths.has(other));
+    if (isReader(select) || inner) paths.set(select, [select, ...(isReader(select) ? [] : paths.get(inner!)!)]);
+  }
+  return {path: [...paths.values()].at(-1) ?? [], readers: selects.filter(isReader).length};
+}
+
+const tableOf = (select?: Select) => select?.tables.find((table) => table.dataset);
+
+const annotated = (rule: Rule) =>
+  rule.annotations.explore ? searchOf(new URLSearchParams(rule.annotations.explore)) : undefined;
+
+export const datasetOf = (rule: Rule) => annotated(rule)?.dataset ?? tableOf(pathOf(rule.sql).path.at(-1))?.dataset;
+
+const fieldOf = (tokens: Token[]) =>
+  tokens.length === 1 && !is(tokens[0], 'true', 'false', 'null') ? nameOf(tokens[0]) : undefined;
+
+/** shapeOf is the same for expressions that differ only in spaces, case and needless quotes. */
+const shapeOf = (tokens: Token[]): string =>
+  tokens.map((t) => (t.inner ? `(${shapeOf(t.inner)})` : (nameOf(t) ?? t.text))).join(' ');
+
+interface Column {
+  name?: string;
+  expression: Token[];
+  isKey: boolean;
+}
+
+const operatorWords = 'and or not is in like ilike between case when then else distinct from at zone interval'.split(' ');
+const closingWords = ['end', 'null', 'true', 'false'];
+
+/** defaultName is the name that PostgreSQL gives a column without AS: its field's or its function's. */
+function defaultName(expression: Token[]): string | undefined {
+  const cast = expression.findIndex((token) => is(token, '::'));
+  const tokens = expression.slice(is(expression[1], '.') ? 2 : 0, cast < 0 ? undefined : cast);
+  const isNamed = tokens.length === 1 || is(tokens[0], 'case') || (tokens.length === 2 && tokens[1].inner);
+  return (isNamed && nameOf(tokens[0])) || '?column?';
+}
+
+function columnsOf({clauses}: Select): Column[] {
+  const list = clauses.get('select') ?? [];
+  const isDistinctOn = is(list[0], 'distinct') && is(list[1], 'on');
+  const isDistinct = is(list[0], 'distinct') && !isDistinctOn;
+  const keys = [...itemsOf(clauses.get('group')), ...itemsOf(isDistinctOn ? list[2]?.inner : [])].map(shapeOf);
+  return itemsOf(list.slice(isDistinctOn ? 3 : Number(isDistinct))).map((item, i) => {
+    const [before, last] = [item.at(-2), item.at(-1)];
+    const endsOperand = before && /[\w"')\]]$/.test(before.text) && !is(before, ...operatorWords);
+    const alias = endsOperand && !is(last, ...closingWords) ? nameOf(last) : undefined;
+    const expression = alias === undefined ? item : item.slice(0, is(before, 'as') ? -2 : -1);
+    const isKey = isDistinct || [String(i + 1), alias, shapeOf(expression)].some((way) => way && keys.includes(way));
+    return {name: alias ?? defaultName(expression), expression, isKey};
+  });
+}
+
+/** filterOf gives the filter that means just what a condition does, if there is one. */
+function filterOf(tokens: Token[]): Filter | undefined {
+  const rest = shapeOf(tokens.slice(1));
+  if (tokens[0].inner?.length && rest === 'is not true') {
+    const filter = filterOf(tokens[0].inner);
+    return filter && {...filter, not: !filter.not || undefined};
+  }
+  const field = fieldOf(tokens.slice(0, 1));
+  if (field === undefined) return undefined;
+  if (/^is (not )?null$/.test(rest)) return {field, op: '=', value: null, not: rest.includes('not') || undefined};
+  const op = (['=', '>', '>=', '<', '<='] as const).find((sign) => is(tokens[1], sign));
+  const operand = written(tokens.slice(2));
+  const [, text, cast] = /^'((?:[^']|'')*)'(::text)?$/.exec(operand) ?? [];
+  if (op && text !== undefined && (cast || op === '=')) return {field, op: cast ? op : ':', value: text.replaceAll("''", "'")};
+  const value = tryParseJSON(operand);
+  return op && isValue(value) && value !== null && typeof value !== 'string' ? {field, op, value} : undefined;
+}
+
+function narrowed(search: Search, conditions: Token[][]): Search {
+  const others = [search.where, ...conditions.filter((condition) => !filterOf(condition)).map(written)].filter(Boolean);
+  const where = others
+    .map((sql) => (others.length > 1 && tokenize(sql).some((t) => is(t, 'or')) ? `(${sql})` : sql))
+    .join(' AND ');
+  return withFilters(
+    {...search, where},
+    conditions.flatMap((condition) => filterOf(condition) ?? []),
+  );
+}
+
+/** measureOf finds the first aggregate that a chart can draw. */
+function measureOf(tokens: Token[]): Partial<Search> {
+  for (const [i, token] of tokens.entries()) {
+    if (!tokens[i + 1]?.inner) continue;
+    const hasOrder = is(tokens[i + 2], 'within');
+    const call = tokens.slice(i, i + (hasOrder ? 5 : 2));
+    const of = call.at(-1)!.inner?.map(nameOf).findLast(Boolean) ?? '';
+    const shape = shapeOf(call).replace(/^approx_percentile \((.+) , (.+)\)$/, 'percentile_disc ($2) within group (order by $1)');
+    const isShape = (sql: string) => [sql, sql.replace('0)', ')')].some((way) => shapeOf(tokenize(way)) === shape);
+    if (is(token, 'count') && !isNameable(of)) return {};
+    const measure = measures.find((measure) => isNameable(of) && isShape(measureSQL({measure, of})));
+    if (measure) return {measure, of};
+  }
+  return {};
+}
+
+/** originOf needs the fields of datasetOf(rule). */
+export function originOf(rule: Rule, fields: string[]): Origin | undefined {
+  const {path, readers} = pathOf(rule.sql);
+  const [reader, chosen] = [path.at(-1), annotated(rule)];
+  const table = tableOf(reader);
+  const asField = (field: string) => ({expression: tokenize(name(field)), isKey: false});
+  if (!reader || !table || (chosen && chosen.dataset !== table.dataset)) {
+    return chosen && {search: chosen, labels: new Map(fields.filter(isNameable).map((f) => [f, asField(f)])), leftOut: []};
+  }
+
+  const unqualified = (tokens: Token[]): Token[] =>
+    tokens.flatMap((token, i) => {
+      const isQualifier = (at: number) =>
+        nameOf(tokens[at]) === table.alias && is(tokens[at + 1], '.') && !is(tokens[at - 1], '.');
+      if (isQualifier(i) || isQualifier(i - 1)) return [];
+      return {
+        ...token,
+        isSpaced: tokens[isQualifier(i - 2) ? i - 2 : i].isSpaced,
+        inner: token.inner && unqualified(token.inner),
+      };
+    });
+  // In a join, a name that is not surely this dataset's may be another table's.
+  const isOwn = (tokens: Token[]): boolean =>
+    reader.tables.length === 1 ||
+    tokens.every((token, i) => {
+      if (token.inner) return isOwn(token.inner);
+      const isSyntax = is(token, ...operatorWords, ...closingWords) || tokens[i + 1]?.inner || is(tokens[i - 1], '::');
+      return nameOf(token) === undefined ? !is(token, '.') : isSyntax || fields.includes(nameOf(token)!);
+    });
+
+  // A label is followed inwards for as long as each SELECT only passes it on.
+  const trace = (label: string | undefined, [select, ...inner]: Select[]): Omit<Column, 'name'> | undefined => {
+    const columns = columnsOf(select);
+    const hasStar = columns.some(({expression}) => is(expression.at(-1), '*'));
+    const column = columns.find((c) => c.name === label) ?? (label && hasStar ? asField(label) : undefined);
+    if (!column) return undefined;
+    if (inner.length === 0) return {...column, expression: unqualified(column.expression)};
+    const source = trace(fieldOf(column.expression.slice(is(column.expression[1], '.') ? 2 : 0)), inner);
+    return source && {...source, isKey: source.isKey || (column.isKey && !reader.clauses.has('group'))};
+  };
+  const labels: Origin['labels'] = new Map();
+  for (const label of new Set(
+    [...[...path.flatMap(columnsOf)].map((column) => column.name ?? ''), ...fields].filter(isNameable),
+  )) {
+    const source = trace(label, path);
+    // Any other column is an aggregate, or may be one.
+    if (source && (source.isKey || fieldOf(source.expression)) && isOwn(source.expression)) labels.set(label, source);
+  }
+  if (chosen) return {search: chosen, labels, leftOut: []};
+
+  // The range takes the place of the rule's window.
+  const isWindow = (condition: Token[]) => flattened(condition).some((t) => is(t, 'now', 'current_timestamp', 'current_date'));
+  const isOnlyWindow = (condition: Token[]) =>
+    isWindow(condition) && flattened(condition).every((t) => is(t, 'time', 'interval') || !fields.includes(nameOf(t) ?? '\0'));
+  const conditionsOf = (tokens?: Token[]) => conjunctsOf(unqualified(tokens ?? [])).filter((c) => !isOnlyWindow(c));
+
+  // A rate of errors counts them with FILTER, and it is they that rise in an incident.
+  const computed = unqualified([...(reader.clauses.get('having') ?? []), ...(reader.clauses.get('select') ?? [])]);
+  const picks = flattened(computed)
+    .filter((token) => is(token.inner?.[0], 'where'))
+    .map((token) => conditionsOf(token.inner!.slice(1)))
+    .filter((pick) => pick.length > 0);
+  const isOnePick = new Set(picks.map((pick) => shapeOf(pick.flat()))).size === 1;
+  const conditions = [...conditionsOf(reader.clauses.get('where')), ...(isOnePick ? picks[0] : [])];
+  const usable = conditions.filter((condition) => isOwn(condition) && !isWindow(condition));
+
+  // Above a GROUP BY, a condition chooses among alerts, as HAVING does. Below one it chooses events.
+  const grouping = path.findLastIndex((select) => select.clauses.has('group'));
+  const outer = path.slice(Math.max(grouping, 0), -1).flatMap((select) => conditionsOf(select.clauses.get('where')));
+  const leftOut = [...conditions.filter((condition) => !usable.includes(condition)), ...outer].map(written);
+  if (readers > 1 || path.some((select) => select.tables.length > 1)) leftOut.push('its other tables and subqueries');
+
+  const by = [...labels.values()].map(({expression, isKey}) => isKey && fieldOf(expression)).find(Boolean);
+  const search = readSearch({dataset: table.dataset, by, unknown_fields: rule.unknown_fields, ...measureOf(computed)});
+  return {search: narrowed(search, usable), labels, leftOut};
+}
+
+/** investigation is the link to an alert's events around a time. */
+export function investigation(rule: Rule, origin: Origin, labels: Labels, time: number): Changes {
+  // The rule's own labels describe the rule, and not its events.
+  const isOfEvents = (label: string) => !Object.hasOwn(rule.labels, label);
+  const conditions = [...origin.labels].flatMap(([label, {expression, isKey}]) => {
+    const isPresent = Object.hasOwn(labels, label);
+    if (!isOfEvents(label) || !(isPresent || isKey)) return [];
+    const operand = expression.length > 2 ? `(${written(expression)})` : written(expression);
+    return [tokenize(isPresent ? `${operand} = ${quoted(labels[label])}` : `${operand} IS NULL`)];
+  });
+  const unplaced = Object.keys(labels).filter((label) => isOfEvents(label) && !origin.labels.has(label));
+  const range = {from: floorTo(time - 12 * minute, minute), to: floorTo(Math.min(time + 3 * minute, now() + second), second)};
+  return {
+    ...searchChanges(narrowed(origin.search, conditions)),
+    ...rangeChanges(range),
+    without: [...origin.leftOut, ...unplaced.map((label) => `the label ${label}`)],
+  };
+}
