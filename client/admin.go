@@ -60,7 +60,8 @@ type NodeStatus struct {
 	// Warning says what will become a problem unless an operator acts.
 	Warning string `json:"warning,omitempty"`
 	// Unsafe is set while a storage node knows of data that is short of copies or still moving.
-	Unsafe string `json:"unsafe,omitempty"`
+	Unsafe   string   `json:"unsafe,omitempty"`
+	Versions Versions `json:"versions,omitzero"`
 	// Detail is a storage node's own account of itself.
 	Detail map[string]any `json:"detail,omitempty"`
 	// Vitals are a few of its metrics, such as "replay_lag_seconds".
@@ -71,6 +72,8 @@ type NodeStatus struct {
 type ClusterStatus struct {
 	Shards   int `json:"shards"`
 	Replicas int `json:"replicas"`
+	// ClusterVersion is the active one: see FinalizeUpgrade.
+	ClusterVersion int `json:"cluster_version"`
 	// ControlProblem is set if the list of nodes could not be confirmed as current.
 	ControlProblem string       `json:"control_problem,omitempty"`
 	Nodes          []NodeStatus `json:"nodes"`

@@ -342,7 +342,7 @@ paths:
                       properties:
                         position: {type: integer}
                         time: {type: string, format: date-time}
-                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, confirm_time, put_dataset, delete_events, drop_dataset]}
+                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, finalize_upgrade, confirm_time, put_dataset, delete_events, drop_dataset]}
                         shard: {type: integer, description: "The log that position is in, unless that is the control log"}
                         subject: {type: string, description: The tenant or the node}
                         detail: {type: string}
@@ -415,6 +415,13 @@ paths:
   /v1/cluster/nodes/{node}/drain:
     parameters: [{$ref: "#/components/parameters/node"}]
     post: {operationId: drainNode, parameters: [{$ref: "#/components/parameters/key"}], summary: Have a node hand over its work and data (admin), responses: *done}
+  /v1/cluster/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Make the cluster version of the build that every node runs active (admin)
+      responses:
+        "200": {description: The active version, content: {application/json: {schema: {type: object, required: [cluster_version], properties: {cluster_version: {type: integer}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/cluster/recovery:
     post:
       operationId: recoverLogs
@@ -476,6 +483,12 @@ paths:
       operationId: recoverLogNode
       summary: A recovery plan's orders to one log node; 409 if it has restarted since its survey (admin)
       requestBody: {required: true, content: {application/json: {schema: {type: object, required: [incarnation]}}}}
+      responses: *done
+  /v1/node/version:
+    put:
+      operationId: raiseNodeVersion
+      summary: Keep older builds out of any node's folder, as a step of finalizing an upgrade (admin)
+      requestBody: {content: {application/json: {schema: {type: object, properties: {floor: {type: integer}}}}}}
       responses: *done
   /v1/node/listed:
     put:
@@ -761,6 +774,7 @@ components:
         ready: {type: boolean}
         problem: {type: string}
         warning: {type: string}
+        versions: {type: object, description: The cluster versions that the node speaks, properties: {oldest: {type: integer}, latest: {type: integer}, floor: {type: integer}}}
         view_age_seconds: {type: number, description: How long ago the control log last confirmed the node's view of it}
         detail: {type: object, description: A storage node's account of itself}
         vitals: {type: object, additionalProperties: {type: number}}
@@ -770,5 +784,6 @@ components:
       properties:
         shards: {type: integer}
         replicas: {type: integer}
+        cluster_version: {type: integer}
         control_problem: {type: string}
         nodes: {type: array, items: {type: object, properties: {<<: [*member, *status], status: {type: string, enum: [active, draining]}, unsafe: {type: string, description: Why no storage node should be taken away yet}}}}

@@ -41,6 +41,7 @@ These are one story, oldest first.
 | [The front end](sql-front-end.md) | PostgreSQL's own parser, behind a guard. | Stands. Metering made evaluation interruptible. |
 | [Quoted literals and dialects](quoted-literals-and-dialects.md) | A quoted literal takes the type of what it meets. A stored delete keeps its dialect. | Stands. |
 | [Known fields](known-fields.md) | Remember fields until the dataset is dropped, and refuse unknown ones. | Stands. |
+| [Skipped rows](skipped-rows.md) | A rule or a delete that would pass over numbers written as text is refused. | Stands. |
 | [Differences from PostgreSQL](postgresql-differences.md) | Test against a real PostgreSQL, and give expressions declared types. | Stands. |
 | [The relational layer](relational-layer.md) | Our own joins and windows above the engine, and not DuckDB. Hold snapshots between scans, make independent ones together, and keep plans while only times change. | Stands. |
 | [Held snapshots](held-snapshots.md) | A statement's hold is a lease that its coordinator renews. A long read holds only its own blobs. | Stands. |
@@ -81,7 +82,8 @@ These are one story, oldest first.
 | [Two weeks of one tenant](two-weeks.md) | Share the building of long views, and the search for a delete's rows, between query nodes. | Stands. A delete's cost still grows with history. |
 | [Full disks](full-disks.md) | Record a checkpoint without its blob, and keep room for the records that free space. | Stands. |
 | [Backup](backup.md) | Take any snapshots, and work out what spans shards at the restore. | Stands. |
-| [Upgrades](upgrades.md) | One protocol number says whether two builds may run together. | Stands. |
+| [Upgrades](upgrades.md) | One protocol number says whether two builds may run together. | **Replaced** by the cluster version. |
+| [The cluster version](cluster-version.md) | One active version, in the control log and on each disk, says which formats may be written. | Stands. |
 
 ## The log and the blob service
 

@@ -44,6 +44,7 @@ type commands struct {
 	Recover cli.Recover `cmd:"" group:"Look after it" help:"Show why logs wait and what could be lost, and resume them."`
 	Backup  cli.Backup  `cmd:"" group:"Look after it" help:"Copy the running cluster to a folder or to S3."`
 	Restore cli.Restore `cmd:"" group:"Look after it" help:"Make a cluster from a backup."`
+	Upgrade cli.Upgrade `cmd:"" group:"Look after it" help:"Finish an upgrade."`
 	Version cli.Version `cmd:"" group:"Look after it" help:"Show which build this is."`
 
 	Log       roleCommand `cmd:"" group:"Run one node" help:"Keep replicas of the shards' ordered logs."`

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -47,6 +48,7 @@ func (s *server) routeAdminWrites() {
 		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Draining)
 	})
 	s.handleAdmin("DELETE /v1/cluster/nodes/{node}", s.removeNode)
+	s.handleAdmin(finalizeRoute, s.finalizeUpgrade)
 	s.handleAdmin("POST /v1/cluster/recovery", s.recoverLogs)
 }
 
@@ -183,14 +185,16 @@ func (n *memberStatus) ask(ctx context.Context, version logtypes.Position, get f
 // clusterStatus answers even while the control log is down, when it is needed most.
 func (s *server) clusterStatus(r *http.Request) (any, error) {
 	reply := struct {
-		Shards         int            `json:"shards"`
-		Replicas       int            `json:"replicas"`
-		ControlProblem string         `json:"control_problem,omitempty"`
-		Nodes          []memberStatus `json:"nodes"`
+		Shards         int             `json:"shards"`
+		Replicas       int             `json:"replicas"`
+		ClusterVersion version.Cluster `json:"cluster_version"`
+		ControlProblem string          `json:"control_problem,omitempty"`
+		Nodes          []memberStatus  `json:"nodes"`
 	}{Shards: s.Cluster.Shards, Replicas: s.Cluster.Replicas}
 	if err := s.View.Sync(r.Context()); err != nil {
 		reply.ControlProblem = apierr.From(err).Message
 	}
+	reply.ClusterVersion = s.View.ClusterVersion()
 	list := s.View.MemberList()
 	if !list.Read { // the founders may be long gone, and the nodes that the control log waits on have joined since
 		list.Members = s.withListedNodes(list.Members)

@@ -33,7 +33,8 @@ import (
 
 // Config is one node, as its HTTP port shows it.
 type Config struct {
-	Cluster *cluster.File
+	Versions Versions
+	Cluster  *cluster.File
 	// ClusterPath is where Cluster was read from.
 	ClusterPath string
 	Name        string

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
@@ -26,9 +27,10 @@ const (
 )
 
 type nodeStatus struct {
-	Ready   bool   `json:"ready"`
-	Problem string `json:"problem,omitempty"`
-	Warning string `json:"warning,omitempty"`
+	Ready    bool          `json:"ready"`
+	Problem  string        `json:"problem,omitempty"`
+	Warning  string        `json:"warning,omitempty"`
+	Versions version.Range `json:"versions,omitzero"`
 	// ViewAgeSeconds is how long ago the control log last confirmed the node's view.
 	ViewAgeSeconds float64            `json:"view_age_seconds,omitempty"`
 	Detail         any                `json:"detail,omitempty"`
@@ -58,9 +60,13 @@ func (s *server) routeNode() {
 			status.Detail = s.Detail()
 		}
 		status.ViewAgeSeconds = s.View.Age().Truncate(time.Second).Seconds()
+		if s.Versions != nil {
+			status.Versions = s.Versions.Spoken()
+		}
 		status.Vitals = s.vitals()
 		return status, nil
 	})
+	s.handleAdmin("PUT /v1/node/version", s.raiseFloor)
 	s.handleAdmin("PUT /v1/node/listed", s.listNodes)
 	s.handleAdmin("GET /v1/node/control", s.lendControl)
 	if s.Witness != nil {

@@ -25,7 +25,7 @@ var parametersOf = map[string][]string{
 
 // takesBody reports whether a call's handler reads the body, and so checks it.
 func takesBody(r *http.Request) bool {
-	return (r.Method == http.MethodPost || r.Method == http.MethodPut) && r.Pattern != drainRoute
+	return (r.Method == http.MethodPost || r.Method == http.MethodPut) && r.Pattern != drainRoute && r.Pattern != finalizeRoute
 }
 
 // refuseUnasked fails if the request has a parameter or a body that its route does not read.

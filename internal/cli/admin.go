@@ -54,6 +54,7 @@ func (c *Status) Run(ctx context.Context) error {
 	} else {
 		writeTable(os.Stdout, rows, nil)
 		fmt.Printf("\n%d shards, %d replicas, %d of %d nodes ready\n", status.Shards, status.Replicas, len(status.Nodes)-unready, len(status.Nodes))
+		fmt.Println(describeVersion(status))
 		for _, n := range status.Nodes {
 			if n.Warning != "" {
 				fmt.Printf("WARNING: %s: %s\n", n.Name, n.Warning)

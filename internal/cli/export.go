@@ -13,7 +13,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
 // exportRetry outlasts the restart of a node, and other exports of some size.
@@ -78,6 +77,6 @@ type Version struct{}
 // Run prints one line.
 func (*Version) Run() error {
 	build := version.Current()
-	fmt.Printf("shardlog %s (revision %s, %s, protocol %s)\n", build.Version, build.Revision, build.GoVersion, rpc.Protocol())
+	fmt.Printf("shardlog %s (revision %s, %s, cluster versions %d to %d)\n", build.Version, build.Revision, build.GoVersion, version.Spoken(0).Oldest, version.Latest())
 	return nil
 }

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
 // Version is the format of the file that this build reads and writes.
@@ -57,6 +59,8 @@ type File struct {
 	Shards     int      `json:"shards"`
 	Replicas   int      `json:"replicas"`
 	KeyWindow  Duration `json:"key_window"`
+	// ClusterVersion is the one that the cluster began with. Upgrades are recorded in the control log.
+	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 	Tuning
 	Network
 	// BlobStore is an s3:// URL that stands in for blob nodes.

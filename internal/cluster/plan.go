@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
 // Shape is what an operator chooses about a new cluster.
@@ -24,16 +26,17 @@ type Shape struct {
 // dir. Each is its own failure domain, and none has an address yet.
 func New(shape Shape, dir string) *File {
 	f := &File{
-		Version:    Version,
-		ID:         rand.Text(),
-		Secret:     NewSecret(),
-		AdminToken: "sla_" + rand.Text(),
-		Shards:     shape.Shards,
-		Replicas:   shape.Replicas,
-		KeyWindow:  Duration(shape.KeyWindow),
-		Tuning:     shape.Tuning,
-		Network:    shape.Network,
-		BlobStore:  shape.BlobStore,
+		Version:        Version,
+		ClusterVersion: version.Latest(),
+		ID:             rand.Text(),
+		Secret:         NewSecret(),
+		AdminToken:     "sla_" + rand.Text(),
+		Shards:         shape.Shards,
+		Replicas:       shape.Replicas,
+		KeyWindow:      Duration(shape.KeyWindow),
+		Tuning:         shape.Tuning,
+		Network:        shape.Network,
+		BlobStore:      shape.BlobStore,
 	}
 	for _, role := range Roles {
 		if role == Blob && shape.BlobStore != "" {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/log"
 )
 
@@ -71,6 +72,9 @@ func NotedBackups(snapshot []byte, place string) (number int, runs []string, err
 func ForNewCluster(snapshot []byte) (*Machine, error) {
 	m := NewMachine()
 	if err := m.Restore(snapshot); err != nil {
+		return nil, err
+	}
+	if err := version.CheckRunnable("the backup", m.ClusterVersion); err != nil {
 		return nil, err
 	}
 	m.Members, m.MembersVersion = map[string]Member{}, 0

@@ -89,6 +89,9 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, data []byte) ([
 
 func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verdict {
 	switch r.Op {
+	case opRaiseVersion:
+		m.ClusterVersion = max(m.ClusterVersion, r.ClusterVersion)
+		return verdict{}
 	case opSetLoads:
 		m.Loads = overlay(m.Loads, r.Loads)
 		return verdict{}

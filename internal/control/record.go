@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
@@ -19,20 +20,21 @@ const formatVersion = 1
 type op string
 
 const (
-	opPutTenant   op = "put_tenant"
-	opDropTenant  op = "drop_tenant"
-	opAddToken    op = "add_token"
-	opRevokeToken op = "revoke_token"
-	opSetMember   op = "set_member"
-	opSetLoads    op = "set_loads"
-	opSetBusy     op = "set_busy"
-	opMoveShards  op = "move_shards"
-	opNoteBackup  op = "note_backup"
-	opRenumber    op = "renumber_members"
-	opFirstTime   op = "first_time"
-	opWitness     op = "witness"
-	opConfirmTime op = "confirm_time"
-	opHeartbeat   op = "heartbeat"
+	opPutTenant    op = "put_tenant"
+	opDropTenant   op = "drop_tenant"
+	opAddToken     op = "add_token"
+	opRevokeToken  op = "revoke_token"
+	opSetMember    op = "set_member"
+	opSetLoads     op = "set_loads"
+	opSetBusy      op = "set_busy"
+	opMoveShards   op = "move_shards"
+	opNoteBackup   op = "note_backup"
+	opRenumber     op = "renumber_members"
+	opFirstTime    op = "first_time"
+	opWitness      op = "witness"
+	opConfirmTime  op = "confirm_time"
+	opHeartbeat    op = "heartbeat"
+	opRaiseVersion op = "raise_version"
 )
 
 type record struct {
@@ -69,7 +71,8 @@ type record struct {
 	Follows string `json:"follows,omitempty"`
 
 	// Time has been reached: see time.go.
-	Time logtypes.Time `json:"time,omitempty"`
+	Time           logtypes.Time   `json:"time,omitempty"`
+	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 
 	Call call `json:"call,omitzero"`
 
@@ -100,7 +103,7 @@ func decodeRecord(data []byte) (record, error) {
 	}
 	switch r.Op {
 	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber,
-		opFirstTime, opWitness, opConfirmTime, opHeartbeat:
+		opFirstTime, opWitness, opConfirmTime, opHeartbeat, opRaiseVersion:
 		return r, nil
 	}
 	return r, fmt.Errorf("control record has unknown op %q: upgrade this node", r.Op)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/place"
@@ -91,6 +92,8 @@ func (m Member) PeerAddress() string {
 // state is what the control log's records add up to.
 type state struct {
 	Version int `json:"version"`
+	// ClusterVersion is that of the last upgrade to be finalized, or zero. It only rises.
+	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 	// Members holds the changes to the founding list, by name.
 	Members map[string]Member `json:"members"`
 	// MembersVersion is the position of the last such change, or higher after Admin.Renumber. It only rises.

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -36,6 +37,8 @@ type View struct {
 	Clock *clock.Clock
 	// Witness is told of each witnessed time that the view reads. It may be replaced before any use.
 	Witness *clock.Witness
+	// FoundedAt, if set before any use, is the cluster version that the cluster began with.
+	FoundedAt version.Cluster
 	// Stretch, if set before any use, lengthens the patience with the log while this process is starved, as rpc.Config.Stretch does.
 	Stretch func(time.Duration) time.Duration
 
@@ -83,6 +86,8 @@ type Watchers struct {
 	OutOfTouch []func()
 	// Drops are called once View.Dropped is true of more tenants.
 	Drops []func()
+	// Version are given the cluster version once it is read from the log, and then each later one.
+	Version []func(version.Cluster)
 }
 
 // Run follows the control log until ctx ends.
@@ -94,7 +99,14 @@ func (v *View) Run(ctx context.Context, watchers Watchers) {
 	var toldMembers, toldMoves logtypes.Position
 	var toldDrops int
 	var toldList MemberList
+	var toldVersion version.Cluster
 	tell := func() {
+		if active := v.ClusterVersion(); active > toldVersion {
+			toldVersion = active
+			for _, watch := range watchers.Version {
+				watch(active)
+			}
+		}
 		v.mu.RLock()
 		version, moves, drops := v.machine.MembersVersion, v.machine.MovesVersion, len(v.machine.Dropped)
 		v.mu.RUnlock()

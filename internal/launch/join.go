@@ -43,7 +43,7 @@ func (j *joiner) run(ctx context.Context) error {
 }
 
 func (j *joiner) try(ctx context.Context) error {
-	admin, err := j.admin()
+	admin, err := adminOf(j.file, j.path)
 	if err != nil {
 		return err
 	}
@@ -99,13 +99,13 @@ func (j *joiner) try(ctx context.Context) error {
 	return nil
 }
 
-func (j *joiner) admin() (*client.Client, error) {
-	cfg := client.Config{Token: j.file.AdminToken, RetryFor: joinRetry, HTTPClient: api.ClientOf(j.file)}
-	dir := j.file.CertsDir(j.path)
+func adminOf(file *cluster.File, path string) (*client.Client, error) {
+	cfg := client.Config{Token: file.AdminToken, RetryFor: joinRetry, HTTPClient: api.ClientOf(file)}
+	dir := file.CertsDir(path)
 	if dir != "" {
 		cfg.CAFile = certs.CAPath(dir)
 	}
-	cfg.URLs, cfg.QueryURLs = j.file.URLsOf(cluster.Ingest), j.file.URLsOf(cluster.Query)
+	cfg.URLs, cfg.QueryURLs = file.URLsOf(cluster.Ingest), file.URLsOf(cluster.Query)
 	return client.New(cfg)
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/node"
 	"github.com/lanternwatch/shardlog/internal/pressure"
 )
 
@@ -58,6 +59,11 @@ type supervisor struct {
 
 // supervise starts the nodes. Their output goes to files in logDir.
 func supervise(nodes []cluster.Node, clusterPath, logDir string, extraArgs []string, restart bool, log *slog.Logger) (*supervisor, error) {
+	for _, n := range nodes {
+		if err := node.CheckVersion(n); err != nil {
+			return nil, err
+		}
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return nil, err

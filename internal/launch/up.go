@@ -146,6 +146,7 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	if err := cluster.WriteJSON(manifestPath, manifest()); err != nil {
 		return err
 	}
+	go finalize(ctx, file, filepath.Join(dir, TopologyName), log)
 	if cfg.Serving != nil {
 		go cfg.Serving(ctx, manifest())
 	}

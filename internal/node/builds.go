@@ -18,10 +18,6 @@ type otherBuilds struct {
 	met time.Time
 }
 
-func (o *otherBuilds) note(addr string) {
-	o.noteMismatch(fmt.Errorf("the node at %s runs a build that can't work with this one: run one build on every node", addr))
-}
-
 func (o *otherBuilds) noteMismatch(err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -105,6 +105,9 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 		err := runOnce(run, stop, cfg, logger)
 		stop(nil)
 		cause := context.Cause(run)
+		if errors.Is(cause, errOutdated) {
+			return cause
+		}
 		if err != nil || ctx.Err() != nil || !errors.Is(cause, errHistoryChanged) {
 			return err
 		}

@@ -67,7 +67,7 @@ func EmptyDir(n cluster.Node) (disk.Dir, error) {
 func (n *node) rpc() rpc.Config {
 	return rpc.Config{
 		Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer(), CoreWait: n.gauge.CoreWait,
-		Name: n.self.Name, Settings: n.file.FixedSettings(), OtherVersion: n.otherBuilds.note, Mismatch: n.otherBuilds.noteMismatch,
+		Name: n.self.Name, Settings: n.file.FixedSettings(), Versions: n.versions, Mismatch: n.otherBuilds.noteMismatch,
 	}
 }
 
@@ -115,6 +115,7 @@ func (n *node) connectLog() {
 	if !n.self.Role.Stores() {
 		n.view.Clock = n.clock
 	}
+	n.view.FoundedAt = n.file.ClusterVersion
 	n.view.Witness, n.view.Stretch = &n.clock.Witness, cfg.RPC.Stretch
 	n.view.TakeAddressesFrom(func() []cluster.Member { return membersOf(n.rereadFile()) })
 	// The control log may have moved to nodes that were added while this one was away.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
@@ -19,7 +19,7 @@ func TestAStorageNodeKeepsToTheSettingsOfItsData(t *testing.T) {
 		n.self.Role = cluster.Blob
 		err := n.checkSettings()
 		if err == nil && admitted {
-			n.watchers.Lists[0](control.MemberList{Read: true})
+			n.watchers.Version[0](version.Baseline)
 			n.closers[0]()
 		}
 		dir = dir.Crash()

@@ -11,6 +11,8 @@ import (
 	"net"
 	"strings"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
 // The handshake is three frames:
@@ -19,7 +21,7 @@ import (
 //	client: client nonce, proof, request
 //	server: 1, proof   or   0, reason
 //
-// The request is three lines: the service, the node that the caller wants, and
+// The request is four lines: the service, the node that the caller wants, Config.Versions and
 // Config.Settings. Each proof covers the side that gives it, the cluster, the request
 // and both nonces, so it can't be replayed or reflected. The server proves nothing
 // to a caller that has not proved itself.
@@ -31,16 +33,13 @@ const (
 	callService = ""
 )
 
-// protocol's version covers everything that nodes say to each other, and all that they store for
-// each other to read. Raise it whenever a node of the build before could misread a message, a record
-// or a block, or read a query or a delete otherwise: the two builds then make no connection at all.
-// It is a variable only so that test/upgrade can link a build that has another.
-var protocol = "shardlog-rpc/7"
+// protocol's version covers only the handshake and the frames. The cluster version covers what they carry.
+const protocol = protocolFamily + "8"
 
-// Protocol is the same in any two builds that can run together.
-func Protocol() string { return protocol }
+// versionsFormat has a version.Range's Oldest, Floor and Latest.
+const versionsFormat = "%d %d %d"
 
-var errOtherVersion = errors.New("run one build on every node")
+var errOtherVersion = errors.New("the two builds can't work together")
 
 // errMismatch is a refusal by a node of this cluster, which only an operator can end.
 var errMismatch = errors.New("correct the cluster file, or what the address leads to")
@@ -50,6 +49,7 @@ const (
 	verdictRefused byte = iota
 	verdictAdmitted
 	verdictMismatch
+	verdictOtherVersion
 )
 
 // Address names a node together with its host:port. A connection to it is made only if that very
@@ -98,14 +98,12 @@ func Dial(ctx context.Context, cfg Config, addr, service string) (*Conn, error) 
 	}
 	c := newConn(nc)
 	stop := context.AfterFunc(ctx, func() { nc.Close() })
-	err = c.greet(cfg, service+"\n"+name+"\n"+cfg.Settings)
+	spoken := cfg.Versions()
+	err = c.greet(cfg, strings.Join([]string{service, name, fmt.Sprintf(versionsFormat, spoken.Oldest, spoken.Floor, spoken.Latest), cfg.Settings}, "\n"))
 	if !stop() {
 		err = errors.New("no handshake in time")
 	}
-	if errors.Is(err, errOtherVersion) && cfg.OtherVersion != nil {
-		cfg.OtherVersion(hostPort)
-	}
-	if errors.Is(err, errMismatch) && cfg.Mismatch != nil {
+	if (errors.Is(err, errMismatch) || errors.Is(err, errOtherVersion)) && cfg.Mismatch != nil {
 		cfg.Mismatch(fmt.Errorf("%s: %w", addr, err))
 	}
 	if err != nil {
@@ -145,6 +143,8 @@ func (c *Conn) greet(cfg Config, request string) error {
 		return fmt.Errorf("%w: %q", ErrRefused, verdict[1:])
 	case len(verdict) > 0 && verdict[0] == verdictMismatch:
 		return fmt.Errorf("%w: %q: %w", ErrRefused, verdict[1:], errMismatch)
+	case len(verdict) > 0 && verdict[0] == verdictOtherVersion:
+		return fmt.Errorf("%w: %w: %q", ErrRefused, errOtherVersion, verdict[1:])
 	case len(verdict) == 0 || !hmac.Equal(verdict[1:], cfg.proof("server", request, theirs, ours)):
 		return fmt.Errorf("%w: the server is not of this cluster", ErrRefused)
 	}
@@ -159,7 +159,7 @@ func readChallenge(challenge []byte) (nonce []byte, err error) {
 	case spoken == protocol:
 		return challenge[split:], nil
 	case strings.HasPrefix(spoken, protocolFamily):
-		return nil, fmt.Errorf("%w: the peer's build speaks %q and this one %q: %w", ErrRefused, spoken, protocol, errOtherVersion)
+		return nil, fmt.Errorf("%w: %w: the peer speaks %q and this node %q: run one build on every node", ErrRefused, errOtherVersion, spoken, protocol)
 	default:
 		return nil, fmt.Errorf("%w: the peer does not speak %s", ErrRefused, protocol)
 	}
@@ -187,7 +187,11 @@ func (c *Conn) admit(cfg Config, offers func(service string) bool) (string, erro
 	theirs, proof := hello[:nonceBytes], hello[nonceBytes:nonceBytes+sha256.Size]
 	request := string(hello[nonceBytes+sha256.Size:])
 	service, rest, _ := strings.Cut(request, "\n")
-	name, settings, _ := strings.Cut(rest, "\n")
+	name, rest, _ := strings.Cut(rest, "\n")
+	versions, settings, _ := strings.Cut(rest, "\n")
+	var spoken version.Range
+	_, _ = fmt.Sscanf(versions, versionsFormat, &spoken.Oldest, &spoken.Floor, &spoken.Latest) // what is left zero is refused
+	otherVersion := cfg.Versions().CheckPeer(spoken)
 	switch {
 	case !hmac.Equal(proof, cfg.proof("client", request, ours, theirs)):
 		return refuse(verdictRefused, "wrong cluster or secret")
@@ -195,6 +199,8 @@ func (c *Conn) admit(cfg Config, offers func(service string) bool) (string, erro
 		return refuse(verdictMismatch, fmt.Sprintf("the address of %s leads to %s", name, cfg.Name))
 	case settings != cfg.Settings:
 		return refuse(verdictMismatch, fmt.Sprintf("%s has %s, and the caller %s", cfg.Name, cfg.Settings, settings))
+	case otherVersion != nil:
+		return refuse(verdictOtherVersion, otherVersion.Error())
 	case !offers(service):
 		return refuse(verdictRefused, "no such service")
 	}

@@ -18,6 +18,8 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
 // MaxMessageBytes bounds a request, a reply, and a frame sent on a Conn.
@@ -38,9 +40,9 @@ type Config struct {
 	TLS *tls.Config
 	// Dial defaults to plain TCP.
 	Dial DialFunc
-	// OtherVersion, if set, is told of each dialled peer that speaks another version of the protocol.
-	OtherVersion func(addr string)
-	// Mismatch, if set, is told of each dialled peer that is another node than was wanted, or has other Settings.
+	// Versions returns the cluster versions that this end speaks. By default those are its build's.
+	Versions func() version.Range
+	// Mismatch, if set, is told of each dialled peer that is another node than was wanted, or has other Settings or Versions.
 	Mismatch func(error)
 	// DeadAfter is how long a peer may take over a handshake, or stay silent
 	// to pings while calls wait on it. The default is 4s.
@@ -70,6 +72,9 @@ func (c Config) Stretch(period time.Duration) time.Duration {
 }
 
 func (c Config) withDefaults() Config {
+	if c.Versions == nil {
+		c.Versions = func() version.Range { return version.Spoken(0) }
+	}
 	c.DeadAfter = cmp.Or(c.DeadAfter, 4*time.Second)
 	c.StallAfter = cmp.Or(c.StallAfter, 10*time.Second)
 	c.IdleAfter = cmp.Or(c.IdleAfter, 2*time.Minute)

@@ -168,6 +168,8 @@ func TestOpenAPIIsTrue(t *testing.T) {
 
 	s.try(admin, "PUT /v1/tenants/{tenant}", `{"events_per_second": 1000, "concurrent_queries": 4, "query_memory_bytes": 100000000}`).ok()
 	s.params["id"] = decode[struct{ ID string }](s.try(admin, "POST /v1/tenants/{tenant}/tokens", `{"scopes": ["query"]}`)).ID
+	s.try(admin, "POST /v1/cluster/upgrade/finalize", "").ok()
+	s.try(admin, "PUT /v1/node/version", `{"floor": 2}`).ok()
 	s.params["node"] = "compactor-2"
 	s.try(admin, "PUT /v1/cluster/nodes/{node}", `{"role": "compactor", "host": "h", "http": "127.0.0.1:1"}`).ok()
 	for _, operation := range []string{

@@ -1,12 +1,13 @@
 // Package upgrade follows "Upgrade" in docs/operations.md on three hosts under load.
 //
-// Its builds are of this tree, and differ in what the linker sets: the version, and for the third
-// the protocol. SHARDLOG_UPGRADE_FROM names an older binary to start from, which must speak
-// this tree's protocol. With SHARDLOG_UPGRADE_STOPS=1 it must not.
+// Its builds are of this tree, and differ in what the linker sets: their names and cluster versions.
+// SHARDLOG_UPGRADE_FROM names an older binary to start from, which must be able to run beside
+// this tree's. With SHARDLOG_UPGRADE_STOPS=1 it must not.
 package upgrade
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +21,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
@@ -35,10 +37,10 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// link builds shardlog with a version, and with any further linker flags.
-func link(t *testing.T, version string, flags ...string) string {
+// link builds shardlog with a release's name and its latest cluster version.
+func link(t *testing.T, release string, latest version.Cluster) string {
 	path := filepath.Join(t.TempDir(), "shardlog")
-	flags = append(flags, "-s", "-X", module+"/internal/base/version.release="+version)
+	flags := []string{"-s", "-X", module + "/internal/base/version.release=" + release, "-X", fmt.Sprint(module, "/internal/base/version.latest=", latest)}
 	out, err := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", harness.Race()),
 		"-ldflags", strings.Join(flags, " "), "-o", path, module+"/cmd/shardlog").CombinedOutput()
 	if err != nil {
@@ -137,23 +139,22 @@ func (f *fleet) awaitNodes(host, path, want string) {
 }
 
 // roll upgrades one host at a time, and has the load go on at each step.
-func (f *fleet) roll(l *load, binary, version string) {
-	for _, host := range f.hosts {
+func (f *fleet) roll(l *load, binary string, latest version.Cluster, hosts ...string) {
+	for _, host := range hosts {
 		f.stops[host]()
 		l.awaitProgress()
 		f.start(binary, host)
-		f.awaitNodes(host, "/metrics", `version="`+version+`"`)
+		f.awaitNodes(host, "/v1/node", fmt.Sprintf(`"latest":%d,`, latest))
 		f.awaitWhole()
 		l.awaitProgress()
 	}
 }
 
 // stopAndUpgrade is for builds that can't work together. It first tries one host, as a careless operator would.
-func (f *fleet) stopAndUpgrade(l *load, binary, version string) {
+func (f *fleet) stopAndUpgrade(l *load, binary string) {
 	last := f.hosts[len(f.hosts)-1]
 	f.restart(binary, last)
-	f.awaitNodes(last, "/metrics", `version="`+version+`"`)
-	f.awaitNodes(last, "/v1/node", "run one build on every node")
+	f.awaitNodes(last, "/v1/node", "the two builds can't work together")
 	l.awaitProgress() // on the other two
 	f.restart(binary, f.hosts...)
 	f.awaitWhole()
@@ -161,21 +162,79 @@ func (f *fleet) stopAndUpgrade(l *load, binary, version string) {
 }
 
 func TestUpgradesUnderLoad(t *testing.T) {
+	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("needs all of 127.0.0.0/8")
 	}
-	first := cmp.Or(os.Getenv("SHARDLOG_UPGRADE_FROM"), harness.Binary(t))
-	second := link(t, "v1.1.0")
-	third := link(t, "v2.0.0", "-X", module+"/internal/rpc.protocol=shardlog-rpc/999")
+	first := harness.Binary(t)
+	second, third := link(t, "v1.1.0", version.Latest()+1), link(t, "v2.0.0", version.Latest()+3)
+	earlier := os.Getenv("SHARDLOG_UPGRADE_FROM")
 
-	f := found(t, first)
+	f := found(t, cmp.Or(earlier, first))
 	l := startLoad(t, f.admin)
 	l.awaitProgress()
-	if os.Getenv("SHARDLOG_UPGRADE_STOPS") == "" {
-		f.roll(l, second, "v1.1.0")
-	} else {
-		f.stopAndUpgrade(l, second, "v1.1.0")
+	if os.Getenv("SHARDLOG_UPGRADE_STOPS") != "" {
+		f.stopAndUpgrade(l, first)
+	} else if earlier != "" {
+		f.roll(l, first, version.Latest(), f.hosts...)
 	}
-	f.stopAndUpgrade(l, third, "v2.0.0")
+
+	f.roll(l, second, version.Latest()+1, f.hosts[0])
+	if _, err := f.admin.FinalizeUpgrade(t.Context()); !strings.Contains(fmt.Sprint(err), "still run an older build") {
+		t.Fatalf("finalizing with one host upgraded: %v", err)
+	}
+	f.roll(l, first, version.Latest(), f.hosts[0])
+	f.roll(l, second, version.Latest()+1, f.hosts...)
+	f.finalize(second, version.Latest(), version.Latest()+1)
+
+	f.stops[f.hosts[0]]()
+	f.wantNoStart(first, "host", "--host", f.hosts[0])
+	f.wantNoStart(first, "log", "--node", "log-1")
+	f.start(second, f.hosts[0])
+	f.awaitWhole()
+
+	f.stopAndUpgrade(l, third)
+	f.finalize(third, version.Latest()+2, version.Latest()+3)
+	f.awaitNodes(f.hosts[0], "/metrics", `version="v2.0.0"`)
 	l.finish()
+}
+
+func (f *fleet) finalize(binary string, from, to version.Cluster) {
+	f.t.Helper()
+	want := func(active version.Cluster) {
+		f.t.Helper()
+		if status, err := f.admin.Status(f.t.Context()); err != nil || status.ClusterVersion != int(active) {
+			f.t.Fatalf("the cluster is at version %d, want %d: %v", status.ClusterVersion, active, err)
+		}
+	}
+	want(from)
+	if out, err := exec.Command(binary, "upgrade", "finalize", "--cluster", f.path()).CombinedOutput(); err != nil {
+		f.t.Fatalf("%v\n%s", err, out)
+	}
+	want(to)
+}
+
+func (f *fleet) wantNoStart(binary string, args ...string) {
+	f.t.Helper()
+	ctx, cancel := context.WithTimeout(f.t.Context(), harness.Patience)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, binary, append(args, "--cluster", f.path())...).CombinedOutput()
+	if err == nil || ctx.Err() != nil || !strings.Contains(string(out), "no way back from a finalized upgrade") {
+		f.t.Fatalf("%v with the older build: %v\n%s", args, err, out)
+	}
+}
+
+func TestUpFinalizesByItself(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards=2", "--replicas=1", "--log=1", "--blob=1", "--query=1")
+	c.Stop()
+	next := version.Latest() + 1
+	harness.BackgroundProgram(t, c.LogPath("next"), link(t, "v1.1.0", next), "up", "--dir", c.Dir, "--listen", "127.0.0.1:0")
+	harness.Eventually(t, "the new version is active", func() error {
+		out, err := exec.Command(harness.Binary(t), "status", "--cluster", c.Dir).CombinedOutput()
+		if !strings.Contains(string(out), fmt.Sprintln("Cluster version", next)) {
+			return fmt.Errorf("%v\n%s", err, out)
+		}
+		return nil
+	})
 }

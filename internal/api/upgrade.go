@@ -1,0 +1,103 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
+)
+
+const finalizeRoute = "POST /v1/cluster/upgrade/finalize"
+
+// Versions is what a node keeps of the cluster's version.
+type Versions interface {
+	Spoken() version.Range
+	// RaiseFloor returns once no build that lacks the version can start in the node's folder.
+	RaiseFloor(version.Cluster) error
+}
+
+func (s *server) raiseFloor(r *http.Request) (any, error) {
+	var body struct {
+		Floor version.Cluster `json:"floor"`
+	}
+	if err := readJSON(r, &body); err != nil {
+		return nil, err
+	}
+	if err := s.Versions.RaiseFloor(body.Floor); err != nil {
+		return nil, apierr.New(apierr.Conflict, "%w", err)
+	}
+	return done{}, nil
+}
+
+// finalizeUpgrade makes the nodes' latest version active. Each disk gets it before the control log
+// does, so a host that goes back at the same moment either fails this call or does not start.
+func (s *server) finalizeUpgrade(r *http.Request) (any, error) {
+	ctx := r.Context()
+	if err := s.View.Sync(ctx); err != nil {
+		return nil, err
+	}
+	var members []cluster.Member
+	for _, m := range s.View.Members() {
+		if m.Status != control.Removed {
+			members = append(members, m.Member)
+		}
+	}
+	target, err := s.commonVersion(ctx, members)
+	if err != nil {
+		return nil, err
+	}
+	reply := map[string]version.Cluster{"cluster_version": target}
+	if target <= s.View.ClusterVersion() {
+		return reply, nil
+	}
+	if _, err := s.callEvery(ctx, members, http.MethodPut, "/v1/node/version", fmt.Sprintf(`{"floor": %d}`, target)); err != nil {
+		return nil, err
+	}
+	return reply, s.admin.RaiseClusterVersion(ctx, target)
+}
+
+// commonVersion returns the latest version of the members' builds, if all have the same.
+func (s *server) commonVersion(ctx context.Context, members []cluster.Member) (target version.Cluster, err error) {
+	replies, err := s.callEvery(ctx, members, http.MethodGet, "/v1/node", "")
+	if err != nil {
+		return 0, err
+	}
+	statuses := make([]nodeStatus, len(members))
+	for i, reply := range replies {
+		if err := json.Unmarshal(reply, &statuses[i]); err != nil {
+			return 0, err
+		}
+		target = max(target, statuses[i].Versions.Latest)
+	}
+	var behind []string
+	for i, status := range statuses {
+		if status.Versions.Latest < target {
+			behind = append(behind, members[i].Name)
+		}
+	}
+	if len(behind) > 0 {
+		return 0, apierr.New(apierr.Conflict, "%d nodes still run an older build: %.1000s", len(behind), strings.Join(behind, ", "))
+	}
+	return target, nil
+}
+
+// callEvery returns each member's reply to one call, or fails.
+func (s *server) callEvery(ctx context.Context, members []cluster.Member, method, path, body string) ([][]byte, error) {
+	replies, errs := make([][]byte, len(members)), make([]error, len(members))
+	forEachNodeUntil(ctx, time.Now().Add(statusPatience), len(members), func(ctx context.Context, i int) {
+		replies[i], errs[i] = s.Nodes.send(ctx, method, members[i], path, s.Cluster.AdminToken, strings.NewReader(body))
+	})
+	for i, err := range errs {
+		if err != nil {
+			return nil, apierr.New(apierr.Unavailable, "every node must take part, so start or remove %s: %v", members[i].Name, err)
+		}
+	}
+	return replies, nil
+}
