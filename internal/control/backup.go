@@ -80,8 +80,9 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	m.Members, m.MembersVersion = map[string]Member{}, 0
 	m.Loads, m.Overrides, m.Busy, m.MovesVersion = nil, nil, nil, 0
 	m.Backups, m.BackupRuns = nil, nil
-	m.CallsForgotten = 0                    // the new log's stamps start afresh
-	m.Witnessed, m.Service.Witnessed = 0, 0 // and the new cluster takes its own first time
+	m.CallsForgotten = 0 // the new log's stamps start afresh
+	m.Service.Rewind(1)  // so its keys get a whole window, even if the old stamps had run ahead
+	m.Witnessed = 0
 	for name, c := range m.Calls {
 		c.Position, c.Change.Position = 0, 0 // its positions may start afresh too
 		m.Calls[name] = c

@@ -94,4 +94,16 @@ func TestStoredTime(t *testing.T) {
 		}
 	}
 	fixture.Lines(t, "time.snapshot", []string{string(m.Snapshot(nil))})
+
+	// A cluster that is restored from it takes its own first time, and counts service from there, also if that is earlier.
+	m, err := ForNewCluster(m.Snapshot(nil))
+	wantCode(t, err, "")
+	at, served := logtypes.Time(1.7e18), m.Service.Total
+	for _, op := range []op{opFirstTime, opHeartbeat, opHeartbeat} {
+		at = at.Add(time.Minute)
+		m.keepTime(at, record{Op: op, Time: at})
+	}
+	if m.Witnessed != at || m.Service.Total != served+time.Minute {
+		t.Errorf("the restored cluster has the time %d, and the service %+v", m.Witnessed, m.Service)
+	}
 }
