@@ -1,11 +1,15 @@
 package event
 
 import (
+	"bytes"
 	"encoding/hex"
+	"errors"
 	"io"
 	"math"
+	"math/big"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -28,6 +32,12 @@ type arrowWalk struct {
 	*parser
 	// columnKeys has the key of each column that is a struct's, once it is known.
 	columnKeys []columnKey
+	// timeValues and timeIndex locate the last value of `time`.
+	timeValues *ipc.Array
+	timeIndex  int
+	// openLists counts the lists that are being written as text.
+	openLists        int
+	mostDecompressed int
 
 	reserve                                     func(int) error
 	held, reserved, decompressed, visits, texts int
@@ -37,29 +47,51 @@ type arrowWalk struct {
 // columnKey records its parent since a column under a map has many.
 type columnKey struct{ parent, id keyID }
 
-func (p *parser) parseArrow(data []byte, reserve func(int) error) (err error) {
-	w := &arrowWalk{parser: p, reserve: reserve}
+func (p *parser) parseArrow(data []byte, reserve func(int) error) error {
+	if bytes.HasPrefix(data, []byte(ArrowFileMagic)) {
+		return &Error{1, "this is an Arrow file (Feather), not an Arrow stream: write it as a stream, or use `shardlog send`"}
+	}
+	w := &arrowWalk{parser: p, reserve: reserve, mostDecompressed: MaxBodyBytes}
+	return w.step(func() {
+		r := ipc.NewReader(data, w)
+		for batch := w.next(r); batch != nil; batch = w.next(r) {
+			w.batch(batch, r.Columns())
+		}
+	})
+}
+
+// ArrowFileMagic begins an Arrow file. A stream follows it, and then an index.
+const ArrowFileMagic = "ARROW1\x00\x00"
+
+// step returns how a part of the walk has failed, if it has.
+func (w *arrowWalk) step(walk func()) (err error) {
 	defer func() {
 		if r := recover(); ipc.Malformed(r) {
-			err = &Error{int(p.row-p.firstRow) + 1, "invalid Arrow stream: it is cut short, or points outside itself"}
+			err = &Error{int(w.row-w.firstRow) + 1, "invalid Arrow stream: it is cut short, or points outside itself"}
 		} else if r != nil {
 			panic(r)
 		}
 	}()
-	for r := ipc.NewReader(data, w); p.reason == "" && w.stop == nil; {
-		switch batch, err := r.Next(); {
-		case err == io.EOF:
-			return nil
-		case err != nil:
-			p.fail("invalid Arrow stream: %v", err)
-		default:
-			w.batch(batch, r.Columns())
-		}
+	walk()
+	if w.stop == nil && w.reason != "" {
+		return &Error{int(w.row-w.firstRow) + 1, w.reason}
 	}
-	if w.stop != nil {
-		return w.stop
+	return w.stop
+}
+
+// next returns nil at the stream's end, and once the walk has failed.
+func (w *arrowWalk) next(r *ipc.Reader) *ipc.Array {
+	if w.reason != "" || w.stop != nil {
+		return nil
 	}
-	return &Error{int(p.row-p.firstRow) + 1, p.reason}
+	batch, err := r.Next()
+	if err == nil {
+		return batch
+	}
+	if err != io.EOF {
+		w.fail("invalid Arrow stream: %v", err)
+	}
+	return nil
 }
 
 func (w *arrowWalk) batch(batch *ipc.Array, columns int) {
@@ -71,7 +103,7 @@ func (w *arrowWalk) batch(batch *ipc.Array, columns int) {
 		return
 	}
 	for i := range batch.Len {
-		if w.Hold(valueBytes) != nil || !w.members(batch, i, 0, 1) || !w.endEvent() {
+		if w.Hold(valueBytes) != nil || !w.members(batch, i, 0, 1) || w.doubtful.given && !w.settleTimeMember() || !w.endEvent() {
 			return
 		}
 	}
@@ -80,7 +112,7 @@ func (w *arrowWalk) batch(batch *ipc.Array, columns int) {
 // Decompress implements ipc.Budget.
 func (w *arrowWalk) Decompress(bytes int) error {
 	w.decompressed += bytes
-	if w.decompressed > MaxBodyBytes {
+	if w.decompressed > w.mostDecompressed {
 		w.stop = ErrTooLarge
 		return w.stop
 	}
@@ -194,7 +226,9 @@ func (w *arrowWalk) member(a *ipc.Array, i int, id keyID, depth int) bool {
 	case a == nil:
 		return true
 	case k.timeSource == fromTime:
-		return w.timeMember(a, i)
+		w.timeValues, w.timeIndex = a, i
+		w.takeTime(w.timeOf(a, i))
+		return w.reason == "" && w.stop == nil
 	case a.Type == ipc.Struct || a.Type == ipc.Map:
 		return w.members(a, i, id, depth+1)
 	}
@@ -202,12 +236,11 @@ func (w *arrowWalk) member(a *ipc.Array, i int, id keyID, depth int) bool {
 	if f == nil || w.Hold(valueBytes) != nil || !w.add(f, a, i, depth) {
 		return false
 	}
-	if k.timeSource != fromArrival {
-		least := int64(year2000)
-		if a.Type == ipc.Text || a.Type == ipc.Timestamp || a.Type == ipc.Date {
-			least = 0
+	if k.timeSource != fromArrival && w.timeSource != fromTime {
+		dated := a.Type == ipc.Text || a.Type == ipc.Timestamp || a.Type == ipc.Date
+		if nanos, err := w.timeOf(a, i); err == nil && (dated || nanos >= Year2000) {
+			w.offerTime(k.timeSource, nanos)
 		}
-		w.offerTime(k.timeSource, least, func() bool { return w.timeMember(a, i) })
 	}
 	return w.stop == nil
 }
@@ -223,7 +256,7 @@ func (w *arrowWalk) add(f *block.Field, a *ipc.Array, i, depth int) bool {
 		if n := a.Uint(i); n <= math.MaxInt64 {
 			f.AddInt(w.row, int64(n))
 		} else {
-			f.AddFloat(w.row, float64(n))
+			return w.appendJSON(a, i, depth) && w.addLiteral(f, w.text)
 		}
 	case ipc.Float:
 		v := a.Float(i)
@@ -276,20 +309,37 @@ func (w *arrowWalk) textOf(a *ipc.Array, i int) ([]byte, bool) {
 	return w.scratch, w.holdText(len(w.scratch))
 }
 
-func (w *arrowWalk) timeMember(a *ipc.Array, i int) bool {
-	switch a.Type {
-	case ipc.Timestamp, ipc.Date:
-		return w.setTime(a.Int(i), a.Unit)
-	case ipc.Int:
-		return w.setTimeInt(a.Int(i))
-	case ipc.Text:
-		return w.visit(len(a.Text(i))/8) && w.setTimeText(a.Text(i))
-	case ipc.Uint, ipc.Float, ipc.Decimal:
-		w.text = w.text[:0]
-		return w.appendJSON(a, i, 1) && w.setTimeNumber(w.text)
+var (
+	errTimeOfDay = errors.New("time is a time of day, with no date")
+	errDuration  = errors.New("time is a duration, not a date and time")
+)
+
+func (w *arrowWalk) timeOf(a *ipc.Array, i int) (int64, error) {
+	switch {
+	case a.Span == ipc.TimeOfDay:
+		return 0, errTimeOfDay
+	case a.Span == ipc.Duration:
+		return 0, errDuration
+	case a.Type == ipc.Timestamp || a.Type == ipc.Date:
+		return scaleTime(a.Int(i), a.Unit)
+	case a.Type == ipc.Int:
+		return UnixNanos(a.Int(i))
+	case a.Type == ipc.Text && w.visit(len(a.Text(i))/8):
+		return w.textTime(a.Text(i))
+	case a.Type == ipc.Uint || a.Type == ipc.Float || a.Type == ipc.Decimal:
+		if w.text = w.text[:0]; w.appendJSON(a, i, 1) {
+			return w.numberTime(w.text)
+		}
 	}
-	w.badTimeType()
-	return false
+	return 0, errTimeType
+}
+
+func (w *arrowWalk) settleTimeMember() bool {
+	var text []byte
+	if w.timeValues.Type == ipc.Text {
+		text = w.timeValues.Text(w.timeIndex)
+	}
+	return w.settleTime(text, func(id keyID) bool { return w.member(w.timeValues, w.timeIndex, id, 1) })
 }
 
 // appendJSON appends to w.text a value that lies inside depth levels.
@@ -313,12 +363,13 @@ func (w *arrowWalk) appendJSON(a *ipc.Array, i, depth int) bool {
 			w.notFinite()
 			return false
 		}
-		if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {
+		// Outside a list the digits are read again, and must not pass for an exact integer.
+		if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21 || size > 1<<53 && w.openLists == 0) {
 			format = 'e'
 		}
 		w.text = strconv.AppendFloat(w.text, v, format, -1, 64)
 	case ipc.Decimal:
-		w.text = appendDecimal(w.text, a, i)
+		w.text = AppendDecimal(w.text, a.Unscaled(i), a.Scale)
 	case ipc.List, ipc.Struct, ipc.Map:
 		return w.Hold(valueBytes) == nil && w.appendNested(a, i, depth+1)
 	default:
@@ -350,9 +401,11 @@ func (w *arrowWalk) appendNested(a *ipc.Array, i, depth int) bool {
 	w.text = append(w.text, brackets[0])
 	switch a.Type {
 	case ipc.List:
+		w.openLists++
 		for from, to := a.Items(i); ok && from < to; from++ {
 			ok = item(a.Children[0], from)
 		}
+		w.openLists--
 	case ipc.Map:
 		ok = w.eachEntry(a, i, named)
 	default:
@@ -391,9 +444,11 @@ func (w *arrowWalk) appendQuoted(text []byte) bool {
 	return true
 }
 
-// appendDecimal leaves out trailing zeros, so that a whole number stays exact.
-func appendDecimal(dst []byte, a *ipc.Array, i int) []byte {
-	n, scale, start := a.Unscaled(i), a.Scale, len(dst)
+// AppendDecimal writes n with so many decimal places as a JSON number. It leaves out
+// the zeros that end a fraction, so that a whole number stays exact.
+func AppendDecimal(dst []byte, n *big.Int, scale int) []byte {
+	const mostZeros = 76 // the widest decimal's digits
+	start := len(dst)
 	dst = n.Append(dst, 10)
 	if n.Sign() == 0 {
 		return dst
@@ -405,8 +460,8 @@ func appendDecimal(dst []byte, a *ipc.Array, i int) []byte {
 		start++
 	}
 	switch point := len(dst) - scale; {
-	case scale == 0:
-		return dst
+	case scale <= 0 && scale >= -mostZeros:
+		return append(dst, strings.Repeat("0", -scale)...)
 	case scale > 0 && point > start:
 		return slices.Insert(dst, point, '.')
 	}

@@ -74,7 +74,7 @@ var arrowCases = []struct {
 	{"x", numeric.Uint64, `[18446744073709551615,9223372036854775807]`, ""},
 	{"x", arrow.FixedWidthTypes.Float16, `[-1.5,65504,0]`, ""},
 	{"x", numeric.Float32, `[0.1,2]`, `[0.10000000149011612,2]`},
-	{"x", numeric.Float64, `[27.738,1e300,-0.0,0.30000000000000004,3]`, ""},
+	{"x", numeric.Float64, `[27.738,1e300,-0.0,0.30000000000000004,3,1.2345678901234567e18,1.2345678901234567e19]`, ""},
 	{"x", &arrow.Decimal128Type{Precision: 30, Scale: 3}, `["-12.345","0.001","9007199254740993.000","0"]`, `[-12.345,0.001,9007199254740993,0]`},
 	{"x", &arrow.Decimal64Type{Precision: 9, Scale: 2}, `["-0.50"]`, `[-0.5]`},
 	{"x", text, `["é",null,""]`, ""},
@@ -119,6 +119,14 @@ func TestArrowMeansWhatJSONDoes(t *testing.T) {
 			got, err := parseRows(t, Arrow, stream(t, c.name, []arrow.Array{a, a}, codec...))
 			if err != nil || !reflect.DeepEqual(got, want) {
 				t.Errorf("%v: got %v, %v; want %v", c.typ, got, err, want)
+			}
+			var spelt []byte
+			err = ArrowToJSON(bytes.NewReader(stream(t, c.name, []arrow.Array{a, a}, codec...)), func(row []byte) error {
+				spelt = append(append(spelt, row...), '\n')
+				return nil
+			})
+			if got, _ := parseRows(t, NDJSON, spelt); err != nil || !reflect.DeepEqual(got, want) {
+				t.Errorf("%v as JSON: got %s, %v; want %v", c.typ, spelt, err, want)
 			}
 		}
 	}

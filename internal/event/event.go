@@ -90,7 +90,7 @@ func (p *parser) add(body Body) (err error) {
 		return ErrTooLarge
 	}
 	p.arrival, p.time, p.firstRow = body.Arrival, body.Arrival, p.row
-	p.timeSource = fromArrival
+	p.timeSource, p.doubtful = fromArrival, doubtfulTime{}
 	switch body.Format {
 	case NDJSON:
 		err = p.parseLines(body.Data)

@@ -19,6 +19,8 @@ type jsonState struct {
 	spellings []byte
 	// text holds the last string that had escapes.
 	text []byte
+	// timeStart is where the last value of `time` began that the hot loop left.
+	timeStart int
 	// stagedKeys have the first of the stages, which are kept for reuse.
 	stagedKeys []keyID
 	stages     []*stage
@@ -137,7 +139,7 @@ func (p *parser) event(i int) int {
 		return p.expected("an object", i)
 	}
 	i = p.object(i, 0, 1)
-	if i < 0 || !p.endEvent() {
+	if i < 0 || p.doubtful.given && !p.settleTimeValue() || !p.endEvent() {
 		return -1
 	}
 	return p.skipSpace(i)
@@ -270,8 +272,10 @@ func (p *parser) value(i int, id keyID, k *key, depth int) int {
 		} else {
 			p.expect(id, anyTexts)
 		}
-		if end >= 0 && k.timeSource != fromArrival {
-			p.offerTime(k.timeSource, 0, func() bool { return p.setTimeText(text) })
+		if end >= 0 && k.timeSource != fromArrival && p.timeSource != fromTime {
+			if nanos, err := p.textTime(text); err == nil {
+				p.offerTime(k.timeSource, nanos)
+			}
 		}
 		return end
 	case 't':
@@ -287,8 +291,10 @@ func (p *parser) value(i int, id keyID, k *key, depth int) int {
 	}
 	end := p.number(i, f)
 	p.expect(id, decimals)
-	if end >= 0 && k.timeSource != fromArrival {
-		p.offerTime(k.timeSource, year2000, func() bool { return p.setTimeNumber(p.data[i:end]) })
+	if end >= 0 && k.timeSource != fromArrival && p.timeSource != fromTime {
+		if nanos, err := p.numberTime(p.data[i:end]); err == nil && nanos >= Year2000 {
+			p.offerTime(k.timeSource, nanos)
+		}
 	}
 	return end
 }
@@ -360,27 +366,40 @@ func (p *parser) skipMembers(i, depth int, closer byte) int {
 }
 
 func (p *parser) timeValue(i int) int {
-	var end int
-	var ok bool
+	if p.at(i) == '{' && p.at(p.skipSpace(i+1)) == '}' {
+		return p.skipSpace(i+1) + 1
+	}
+	nanos, end, err := p.timeAt(i)
+	p.timeStart = i
+	p.takeTime(nanos, err)
+	return end
+}
+
+// timeAt reads any value. err says why it is no time, and end is negative if it is not JSON.
+func (p *parser) timeAt(i int) (nanos int64, end int, err error) {
 	switch c := p.at(i); {
 	case c == '"':
-		var text []byte
-		text, end = p.string(i)
-		if end >= 0 {
-			ok = p.setTimeText(text)
-		}
+		text, end := p.string(i)
+		nanos, err = p.textTime(text)
+		return nanos, end, err
 	case c == '-' || isDigit(c):
-		end = p.skipNumber(i)
-		if end >= 0 {
-			ok = p.setTimeNumber(p.data[i:end])
+		if end = p.skipNumber(i); end >= 0 {
+			nanos, err = p.numberTime(p.data[i:end])
 		}
-	case c == '{' && p.at(p.skipSpace(i+1)) == '}':
-		return p.skipSpace(i+1) + 1
-	default:
-		p.badTimeType()
+		return nanos, end, err
 	}
-	if !ok {
-		return -1
+	return 0, p.skipValue(i, 1), errTimeType
+}
+
+func (p *parser) settleTimeValue() bool {
+	var text []byte
+	if p.at(p.timeStart) == '"' {
+		text, _ = p.string(p.timeStart)
 	}
-	return end
+	return p.settleTime(text, func(id keyID) bool {
+		if p.keys[id].seen == p.row+1 {
+			return p.givenTwice(id) >= 0
+		}
+		return p.value(p.timeStart, id, &p.keys[id], 1) >= 0
+	})
 }

@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -85,6 +86,10 @@ func TestValues(t *testing.T) {
 		`{"a":9223372036854775807,"b":-9223372036854775808,"c":9223372036854775808}`: {
 			"a": int64(math.MaxInt64), "b": int64(math.MinInt64), "c": float64(1 << 63),
 		},
+		`{"a":12345678901234567890,"b":-9223372036854775809,"c":10000000000000000000,"d":12345678901234567890.0}`: {
+			"a": "12345678901234567890", "b": "-9223372036854775809", "c": 1e19, "d": 12345678901234567890.0,
+		},
+		`{"a":` + strings.Repeat("9", 900) + `}`:                       {"a": strings.Repeat("9", 900)},
 		`{"a":9007199254740993,"b":9007199254740993.0,"c":0.1}`:        {"a": int64(1<<53 + 1), "b": int64(1 << 53), "c": 0.1},
 		`{"a":9007199254740993` + strings.Repeat("0", 900) + `1e-901}`: {"a": int64(1<<53 + 2)},
 		`{"a":0.` + strings.Repeat("0", 200_000) + `5e200000}`:         {"a": 0.5},
@@ -116,6 +121,16 @@ func TestTimes(t *testing.T) {
 		`"1969-12-31T23:00:00-01:00"`:       "1970-01-01T00:00:00Z",
 		`"2016-12-31T23:59:60Z"`:            "2017-01-01T00:00:00Z",
 		`"2261-12-31T23:59:59.999999999Z"`:  "2261-12-31T23:59:59.999999999Z",
+		`"1799000000"`:                      "2027-01-03T18:13:20Z",
+		`"1799000000123.5"`:                 "2027-01-03T18:13:20.1235Z",
+		`"2027-01-04"`:                      "2027-01-04T00:00:00Z",
+		`"2027-01-04T09:00:00"`:             "2027-01-04T09:00:00Z",
+		`"2027/01/04 09:00"`:                "2027-01-04T09:00:00Z",
+		`"2027-01-04T09:00:00+0100"`:        "2027-01-04T08:00:00Z",
+		`"2027-01-04 09:00:00.25+02"`:       "2027-01-04T07:00:00.25Z",
+		`"2027-01-04 09:00:00,123"`:         "2027-01-04T09:00:00.123Z",
+		`"2027-01-04 09:00:00 UTC"`:         "2027-01-04T09:00:00Z",
+		`"2027-01-04 09:00:00 -0330 NST"`:   "2027-01-04T12:30:00Z",
 		`"2027-01-04T09:00:00\u002b00:00"`:  "2027-01-04T09:00:00Z",
 	} {
 		rows, err := parseRows(t, NDJSON, []byte(`{"time":`+text+`}`))
@@ -126,8 +141,8 @@ func TestTimes(t *testing.T) {
 	for reason, texts := range map[string][]string{
 		"1970 to 2261": {`-1`, `-1e-20`, `9214646400`, `99999999999`, `99999999999.5`, `9999999999999999999`, `18446744073709551617`,
 			`1e30`, `"1969-12-31T23:59:59.9Z"`, `"2262-01-01T00:00:00Z"`, `"9999-01-01T00:00:00Z"`},
-		"RFC 3339": {`true`, `[1]`, `{"a":1}`, `""`, `"1799000000"`, `"2027-01-04"`, `"2027-01-04T09:00:00"`, `"2027-02-29T00:00:00Z"`,
-			`"2027-01-04T24:00:00Z"`, `"2027-01-04T09:00:00.Z"`, `"2027-01-04T09:00:00+0100"`, `"2027-13-01T09:00:00Z"`},
+		"RFC 3339": {`true`, `[1]`, `{"a":1}`, `""`, `"20270104"`, `"01/04/2027"`, `"2027-01-04T09:00:00 CST"`, `"2027-02-29T00:00:00Z"`,
+			`"2027-01-04T24:00:00Z"`, `"2027-01-04T09:00:00.Z"`, `"2027-01-04T09:00:00+010"`, `"2027-01-04 09:00:00 PM"`, `"2027-01-04T09"`, `"2027-13-01T09:00:00Z"`},
 	} {
 		for _, text := range texts {
 			wantBad(t, NDJSON, `{"time":`+text+`}`, 1, reason)
@@ -193,7 +208,8 @@ var (
 	// errUnsure is for what the library reads otherwise, which other tests cover.
 	errUnsure = errors.New("no opinion")
 	unsure    = regexp.MustCompile(`(?i)\\ud[89a-f]|\de[+-]?\d{4}|\d{300}|\x{feff}`)
-	rfc3339   = regexp.MustCompile(`^\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d(\.\d+)?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)$`)
+	dateTime  = regexp.MustCompile(`^(\d{4}-\d\d-\d\d|\d{4}/\d\d/\d\d)(?:[Tt ](\d\d:\d\d)(:\d\d(?:[.,]\d+)?)? ?(?:[Zz]|UTC|GMT|([+-](?:[01]\d|2[0-3]))(?::?([0-5]\d))?(?: [A-Z]+)?)?)?$`)
+	unixText  = regexp.MustCompile(`^\d+(\.\d*)?$`)
 )
 
 func referenceRows(body []byte) (rows []block.Row, badLine int, err error) {
@@ -269,6 +285,8 @@ func (r *reference) value(name string, depth int) error {
 	if number, ok := v.(json.Number); ok {
 		if n, err := number.Int64(); err == nil {
 			v = n
+		} else if wouldRound(number) {
+			v = string(number)
 		} else if f, err := number.Float64(); err != nil {
 			return errRefused
 		} else {
@@ -283,6 +301,15 @@ func (r *reference) value(name string, depth int) error {
 	}
 	r.row.Fields[name] = v
 	return nil
+}
+
+func wouldRound(number json.Number) bool {
+	n, isInteger := new(big.Int).SetString(string(number), 10)
+	if !isInteger {
+		return false
+	}
+	_, accuracy := n.Float64()
+	return accuracy != big.Exact
 }
 
 func (r *reference) time(v any) error {
@@ -301,13 +328,18 @@ func (r *reference) time(v any) error {
 		}
 		t = time.Unix(0, ns.Int64())
 	case string:
-		if !rfc3339.MatchString(v) {
+		v = strings.TrimSpace(v)
+		if unixText.MatchString(v) && r.time(json.Number(v)) == nil && r.row.Time >= Year2000 {
+			return nil
+		}
+		m := dateTime.FindStringSubmatch(v)
+		if m == nil {
 			return errRefused
 		}
-		if v[17:19] == "60" {
+		if strings.HasPrefix(m[3], ":60") {
 			return errUnsure
 		}
-		t, _ = time.Parse(time.RFC3339Nano, strings.ToUpper(v[:10]+"T"+v[11:]))
+		t, _ = time.Parse(time.RFC3339Nano, strings.ReplaceAll(m[1], "/", "-")+"T"+cmp.Or(m[2], "00:00")+cmp.Or(m[3], ":00")+cmp.Or(m[4], "+00")+":"+cmp.Or(m[5], "00"))
 	}
 	if year := t.UTC().Year(); year < 1970 || year > 2261 {
 		return errRefused

@@ -82,26 +82,42 @@ func (p *parser) skipNumber(start int) int {
 
 func (p *parser) notFinite() int { return p.fail("NaN and infinities are not allowed") }
 
-// addLiteral adds any valid JSON number.
+// addLiteral adds any valid JSON number. An integer is never rounded: one that neither
+// an int64 nor a float64 can hold is kept as the string of its digits.
 func (p *parser) addLiteral(f *block.Field, literal []byte) bool {
-	const intChars = 20
+	if isInteger(literal) {
+		p.addInteger(f, literal)
+		return true
+	}
 	if len(literal) > maxDigits {
 		literal = p.split(literal).append(nil)
 	}
-	text := unsafe.String(&literal[0], len(literal))
-	if len(text) <= intChars && isInteger(literal) {
-		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
-			f.AddInt(p.row, n)
-			return true
-		}
-	}
-	v, err := strconv.ParseFloat(text, 64)
+	v, err := strconv.ParseFloat(unsafe.String(&literal[0], len(literal)), 64)
 	if err != nil {
 		p.fail("a number is too large for float64, and infinities are not allowed")
 		return false
 	}
 	f.AddFloat(p.row, v)
 	return true
+}
+
+func (p *parser) addInteger(f *block.Field, digits []byte) {
+	const intChars, floatChars = 20, 310
+	text := unsafe.String(&digits[0], len(digits))
+	if len(text) <= intChars {
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+			f.AddInt(p.row, n)
+			return
+		}
+	}
+	if len(text) <= floatChars {
+		var exact [floatChars]byte
+		if v, err := strconv.ParseFloat(text, 64); err == nil && string(strconv.AppendFloat(exact[:0], v, 'f', 0, 64)) == text {
+			f.AddFloat(p.row, v)
+			return
+		}
+	}
+	f.AddText(p.row, digits)
 }
 
 func isInteger(literal []byte) bool {

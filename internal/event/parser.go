@@ -54,6 +54,7 @@ type parser struct {
 	time   int64
 	// timeSource says where time came from.
 	timeSource timeSource
+	doubtful   doubtfulTime
 
 	jsonState
 	clock   clock

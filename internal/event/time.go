@@ -1,55 +1,88 @@
 package event
 
-import "time"
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+)
 
-// endOfTime is the start of 2262, in seconds. Times must lie below it.
-const endOfTime = 9214646400
+// This file is the one reader of events' times, whichever way they come in. All are nanoseconds since 1970.
 
-func (p *parser) badTimeType() { p.fail("time must be an RFC 3339 string or a Unix number") }
+const (
+	// endOfTime is the start of 2262, in seconds. Times must lie below it.
+	endOfTime = 9214646400
+	// Year2000 divides times from look-alikes: a smaller number is more likely a duration, an uptime or a counter.
+	Year2000 = 946684800e9
+)
 
-func (p *parser) timeOutOfRange() bool {
-	p.fail("time is outside the years 1970 to 2261")
-	return false
-}
+var (
+	errTimeType  = errors.New("time must be an RFC 3339 string or a Unix number")
+	errTimeRange = errors.New("time is outside the years 1970 to 2261")
+	// errTimeForm costs nothing to return. explainTime makes a message of it.
+	errTimeForm = errors.New("time is not in RFC 3339 form")
+)
 
-// setTime takes n units, each of so many nanoseconds.
-func (p *parser) setTime(n, unit int64) bool {
-	if n < 0 || n >= endOfTime*1e9/unit {
-		return p.timeOutOfRange()
+// ParseTime reads a JSON value as an event's `time` is read.
+func ParseTime(value []byte) (int64, error) {
+	p := scannerOf(value)
+	defer p.release()
+	nanos, end, err := p.timeAt(0)
+	if end != len(value) {
+		return 0, errTimeType
 	}
-	p.values++
-	p.time, p.timeSource = n*unit, fromTime
-	return true
+	return nanos, explainTime(err, bytes.Trim(value, `"`))
 }
 
-// setTimeInt tells a Unix time's unit by its size.
-func (p *parser) setTimeInt(n int64) bool {
+var timeOfDay = regexp.MustCompile(`^\d\d?:\d\d(:[\d.,]+)?( ?[AaPp][Mm])?$`)
+
+func explainTime(err error, text []byte) error {
+	switch {
+	case err != errTimeForm:
+		return err
+	case timeOfDay.Match(text):
+		return fmt.Errorf("time %.64q is a time of day, with no date", text)
+	}
+	return fmt.Errorf("time %.64q is not in RFC 3339 form, such as 2027-01-06T09:00:00Z, nor a Unix time from 2000 on", text)
+}
+
+// scaleTime takes n units, each of so many nanoseconds.
+func scaleTime(n, unit int64) (int64, error) {
+	if n < 0 || n >= endOfTime*1e9/unit {
+		return 0, errTimeRange
+	}
+	return n * unit, nil
+}
+
+// UnixNanos reads a Unix time in seconds, ms, µs or ns, which it tells apart by size.
+func UnixNanos(n int64) (int64, error) {
 	switch {
 	case n < 1e11:
-		return p.setTime(n, 1e9)
+		return scaleTime(n, 1e9)
 	case n < 1e14:
-		return p.setTime(n, 1e6)
+		return scaleTime(n, 1e6)
 	case n < 1e17:
-		return p.setTime(n, 1e3)
+		return scaleTime(n, 1e3)
 	}
-	return p.setTime(n, 1)
+	return scaleTime(n, 1)
 }
 
-// setTimeNumber reads a valid JSON number digit by digit, since a float64 would
+// numberTime reads a valid JSON number digit by digit, since a float64 would
 // lose the nanoseconds. What is finer than those is cut off.
-func (p *parser) setTimeNumber(literal []byte) bool {
+func (p *parser) numberTime(literal []byte) (int64, error) {
 	const nanoDigits = 19
 	if n, end := digitRun(literal, 0, 0); end == len(literal) && end <= nanoDigits {
 		// Nineteen digits can wrap only to a negative number, which is refused.
-		return p.setTimeInt(n)
+		return UnixNanos(n)
 	}
 	d := p.split(literal)
 	places := d.point
 	switch {
 	case len(d.digits) == 0:
-		return p.setTime(0, 1)
+		return 0, nil
 	case d.negative || d.point > nanoDigits:
-		return p.timeOutOfRange()
+		return 0, errTimeRange
 	case d.point <= 11:
 		places += 9
 	case d.point <= 14:
@@ -58,7 +91,7 @@ func (p *parser) setTimeNumber(literal []byte) bool {
 		places += 3
 	}
 	if places > nanoDigits {
-		return p.timeOutOfRange()
+		return 0, errTimeRange
 	}
 	var n int64
 	for i := range max(places, 0) {
@@ -67,92 +100,133 @@ func (p *parser) setTimeNumber(literal []byte) bool {
 			n += int64(d.digits[i] - '0')
 		}
 	}
-	return p.setTime(n, 1)
+	return scaleTime(n, 1)
 }
 
-func (p *parser) setTimeText(text []byte) bool {
-	seconds, nanos, ok := p.clock.parse(text)
-	if !ok {
-		p.fail("time %.64q is not in RFC 3339 form", text)
-		return false
+// textTime reads a date and time, or a Unix time from 2000 on.
+func (p *parser) textTime(text []byte) (int64, error) {
+	text = bytes.TrimSpace(text)
+	if seconds, nanos, ok := p.clock.parse(text); ok {
+		whole, err := scaleTime(seconds, 1e9)
+		return whole + nanos, err
 	}
-	if seconds < 0 || seconds >= endOfTime {
-		return p.timeOutOfRange()
+	_, end := digitRun(text, 0, 0)
+	if end > 0 && end < len(text) && text[end] == '.' {
+		_, end = digitRun(text, end+1, 0)
 	}
-	p.values++
-	p.time, p.timeSource = seconds*1e9+nanos, fromTime
-	return true
+	if end > 0 && end == len(text) {
+		if nanos, err := p.numberTime(text); err == nil && nanos >= Year2000 {
+			return nanos, nil
+		}
+	}
+	return 0, errTimeForm
 }
 
-// clock reads RFC 3339, remembering the last date since most events share it.
+// clock reads RFC 3339 and its near relatives, remembering the last date since most events share it.
 type clock struct {
-	date     [10]byte
+	date     [dateBytes]byte
 	midnight int64
 	known    bool
 	// minute is how the last valid time began, and minuteStart what that comes to in UTC.
-	// minuteInRange is set if every time in that minute is allowed.
-	minute        [minuteBytes]byte
-	minuteStart   int64
-	minuteInRange bool
+	// minuteUsual is set if every time in that minute is allowed, and from 2000 on.
+	minute      [minuteBytes]byte
+	minuteStart int64
+	minuteUsual bool
 }
 
-const minuteBytes = len("2006-01-02T15:04")
+const dateBytes, minuteBytes = len("2006-01-02"), len("2006-01-02T15:04")
 
 // nanosPerUnit is the worth of a fraction's last digit, by the number of its digits.
 var nanosPerUnit = [...]int64{1e9, 1e8, 1e7, 1e6, 1e5, 1e4, 1e3, 1e2, 10, 1}
 
 // twoDigits returns a number above any limit if they are not digits.
 func twoDigits(s []byte) int64 {
-	if !isDigit(s[0]) || !isDigit(s[1]) {
+	if len(s) < 2 || !isDigit(s[0]) || !isDigit(s[1]) {
 		return 10000
 	}
 	return int64(s[0]-'0')*10 + int64(s[1]-'0')
 }
 
-// parse counts a leap second as the next minute's first, as PostgreSQL does.
+// parse takes the year first, so that no day can pass for a month. The zone, the seconds and the
+// time of day may be left out. It counts a leap second as the next minute's first, as PostgreSQL does.
 func (c *clock) parse(s []byte) (seconds, nanos int64, ok bool) {
-	if len(s) < len("2006-01-02T15:04:05Z") || s[10] != 'T' && s[10] != 't' && s[10] != ' ' || s[13] != ':' || s[16] != ':' {
+	if len(s) < dateBytes || !c.setDate([dateBytes]byte(s)) {
 		return 0, 0, false
 	}
-	if date := [10]byte(s); !c.known || date != c.date {
-		year, month, day := 100*twoDigits(s)+twoDigits(s[2:]), twoDigits(s[5:]), twoDigits(s[8:])
-		t := time.Date(int(year), time.Month(month), int(day), 0, 0, 0, 0, time.UTC)
-		if s[4] != '-' || s[7] != '-' || year > 9999 || month < 1 || month > 12 || int64(t.Day()) != day {
-			return 0, 0, false
-		}
-		c.date, c.midnight, c.known = date, t.Unix(), true
+	if len(s) == dateBytes {
+		return c.midnight, 0, true
 	}
-	hour, minute, second := twoDigits(s[11:]), twoDigits(s[14:]), twoDigits(s[17:])
-	i := 19
-	if s[i] == '.' {
-		places := 0
-		for i++; i < len(s) && isDigit(s[i]); i++ {
-			if places < 9 {
-				nanos, places = nanos*10+int64(s[i]-'0'), places+1
-			}
-		}
-		if places == 0 {
-			return 0, 0, false
-		}
-		nanos *= nanosPerUnit[places]
+	if len(s) < minuteBytes || s[10] != 'T' && s[10] != 't' && s[10] != ' ' || s[13] != ':' {
+		return 0, 0, false
 	}
-	offset, ok := zoneOffset(s[i:])
+	hour, minute, second, rest := twoDigits(s[11:]), twoDigits(s[14:]), int64(0), s[minuteBytes:]
+	if len(rest) >= len(":05") && rest[0] == ':' {
+		second = twoDigits(rest[1:])
+		nanos, rest = cutFraction(rest[3:])
+	}
+	offset, ok := zoneOffset(rest)
 	if !ok || hour >= 24 || minute >= 60 || second > 60 {
 		return 0, 0, false
 	}
 	start := c.midnight + hour*3600 + minute*60
-	c.minute, c.minuteStart, c.minuteInRange = [minuteBytes]byte(s), start, start >= 0 && start+60 <= endOfTime
+	c.minute, c.minuteStart, c.minuteUsual = [minuteBytes]byte(s), start, start >= Year2000/1e9 && start+60 <= endOfTime
 	return start + second - offset, nanos, true
 }
 
-func zoneOffset(s []byte) (seconds int64, ok bool) {
-	if len(s) == 1 {
-		return 0, s[0] == 'Z' || s[0] == 'z'
+func (c *clock) setDate(s [dateBytes]byte) bool {
+	if c.known && s == c.date {
+		return true
 	}
-	if len(s) != len("+07:00") || s[0] != '+' && s[0] != '-' || s[3] != ':' {
+	year, month, day := 100*twoDigits(s[:])+twoDigits(s[2:]), twoDigits(s[5:]), twoDigits(s[8:])
+	if s[4] != '-' && s[4] != '/' || s[7] != s[4] || year > 9999 || month < 1 || month > 12 {
+		return false
+	}
+	t := time.Date(int(year), time.Month(month), int(day), 0, 0, 0, 0, time.UTC)
+	if int64(t.Day()) != day {
+		return false
+	}
+	c.date, c.midnight, c.known = s, t.Unix(), true
+	return true
+}
+
+// cutFraction reads a fraction of a second, if s begins with one. ISO 8601 allows a comma, which log4j and Python write.
+func cutFraction(s []byte) (nanos int64, rest []byte) {
+	if len(s) < 2 || s[0] != '.' && s[0] != ',' || !isDigit(s[1]) {
+		return 0, s
+	}
+	i, places := 1, 0
+	for ; i < len(s) && isDigit(s[i]); i++ {
+		if places < 9 {
+			nanos, places = nanos*10+int64(s[i]-'0'), places+1
+		}
+	}
+	return nanos * nanosPerUnit[places], s[i:]
+}
+
+// zoneOffset takes no zone for UTC. It refuses names such as CST, which several zones share,
+// except after an offset, where Go prints one.
+func zoneOffset(s []byte) (seconds int64, ok bool) {
+	s = bytes.TrimPrefix(s, []byte(" "))
+	switch string(s) {
+	case "", "Z", "z", "UTC", "GMT":
+		return 0, true
+	}
+	if s[0] != '+' && s[0] != '-' {
 		return 0, false
 	}
-	hours, minutes := twoDigits(s[1:]), twoDigits(s[4:])
+	if !isDigit(s[len(s)-1]) {
+		if s, ok = bytes.CutSuffix(bytes.TrimRight(s, "ABCDEFGHIJKLMNOPQRSTUVWXYZ"), []byte(" ")); !ok {
+			return 0, false
+		}
+	}
+	hours, minutes := twoDigits(s[1:]), int64(0)
+	switch {
+	case len(s) == len("+07"):
+	case len(s) == len("+0700") || len(s) == len("+07:00") && s[3] == ':':
+		minutes = twoDigits(s[len(s)-2:])
+	default:
+		return 0, false
+	}
 	seconds = hours*3600 + minutes*60
 	if s[0] == '-' {
 		seconds = -seconds

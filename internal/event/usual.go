@@ -49,7 +49,7 @@ var portably bool
 // usualTime takes a time in UTC within the same minute as the last one, and returns its length
 // up to the closing quote. For any other it returns zero.
 func (p *parser) usualTime(s *[32]byte) int {
-	if [minuteBytes]byte(s[:]) != p.clock.minute || !p.clock.minuteInRange || s[16] != ':' || s[17]-'0' > 5 || !isDigit(s[18]) {
+	if [minuteBytes]byte(s[:]) != p.clock.minute || !p.clock.minuteUsual || s[16] != ':' || s[17]-'0' > 5 || !isDigit(s[18]) {
 		return 0
 	}
 	nanos, n := int64(0), len("2006-01-02T15:04:05")

@@ -71,11 +71,19 @@ func (a *Array) Float(i int) float64 {
 	case 4:
 		return float64(math.Float32frombits(uint32(bits)))
 	}
+	return Float16(uint16(bits))
+}
+
+// Float16 reads IEEE 754's half precision.
+func Float16(bits uint16) float64 {
 	sign, exponent, fraction := 1-2*float64(bits>>15), int(bits>>10&31), float64(bits&1023)
 	switch exponent {
 	case 0:
 		return sign * math.Ldexp(fraction, -24)
 	case 31:
+		if fraction != 0 {
+			return math.NaN()
+		}
 		return sign * math.Inf(1)
 	}
 	return sign * math.Ldexp(1024+fraction, exponent-25)

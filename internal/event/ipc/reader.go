@@ -8,6 +8,7 @@ package ipc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -37,7 +38,9 @@ type Budget interface {
 
 // Reader reads one stream.
 type Reader struct {
-	data   []byte
+	data []byte
+	// stream, if set, is read in place of data.
+	stream io.Reader
 	budget Budget
 
 	schema       *Column
@@ -48,6 +51,11 @@ type Reader struct {
 // NewReader keeps data, and so do the arrays that it returns.
 func NewReader(data []byte, budget Budget) *Reader {
 	return &Reader{data: cut(data, 0, len(data)), budget: budget, dictionaries: map[int64]*dictionary{}}
+}
+
+// NewStreamReader holds one message at a time, apart from dictionaries. It reads nothing past the end marker.
+func NewStreamReader(stream io.Reader, budget Budget) *Reader {
+	return &Reader{stream: stream, budget: budget, dictionaries: map[int64]*dictionary{}}
 }
 
 // Columns is one more than the largest Column.ID.
@@ -92,24 +100,44 @@ func (r *Reader) Next() (*Array, error) {
 
 func (r *Reader) message() (message table, body []byte, err error) {
 	const continuation = 0xffffffff
-	if len(r.data) == 0 {
-		return table{}, nil, io.EOF
+	prefix, err := r.take(4)
+	if len(prefix) == 0 {
+		return table{}, nil, cmp.Or(err, io.EOF)
 	}
-	if le.Uint32(r.data) == continuation {
-		r.data = r.data[4:]
+	if err == nil && le.Uint32(prefix) == continuation {
+		prefix, err = r.take(4)
 	}
-	n := int(le.Uint32(r.data))
-	r.data = r.data[4:]
+	if err != nil {
+		return table{}, nil, err
+	}
+	n := int(le.Uint32(prefix))
 	if n == 0 {
 		if len(r.data) > 0 {
 			return table{}, nil, errors.New("there are bytes after the end of the stream")
 		}
 		return table{}, nil, io.EOF
 	}
-	message = rootTable(cut(r.data, 0, n))
-	body = cut(r.data, n, length(message.int(3, 8, 0)))
-	r.data = r.data[n+len(body):]
-	return message, body, nil
+	header, err := r.take(n)
+	if err != nil {
+		return table{}, nil, err
+	}
+	message = rootTable(cut(header, 0, n))
+	n = length(message.int(3, 8, 0))
+	if body, err = r.take(n); err != nil {
+		return table{}, nil, err
+	}
+	return message, cut(body, 0, n), nil
+}
+
+// take returns the next n bytes, or as many as there are.
+func (r *Reader) take(n int) ([]byte, error) {
+	if r.stream != nil {
+		b, err := io.ReadAll(io.LimitReader(r.stream, int64(n)))
+		return cut(b, 0, len(b)), err
+	}
+	b := cut(r.data, 0, min(n, len(r.data)))
+	r.data = r.data[len(b):]
+	return b, nil
 }
 
 // length keeps sizes small enough that their sums and products cannot wrap.

@@ -26,14 +26,25 @@ const (
 	Map // a list of structs of key and value
 )
 
+// Span marks an Int that is a length of time.
+type Span uint8
+
+// The kinds of Span.
+const (
+	NoSpan Span = iota
+	TimeOfDay
+	Duration
+)
+
 // Column is a part of the schema.
 type Column struct {
 	// ID numbers the stream's columns, nested ones too, from zero.
 	ID       int
 	Name     []byte
 	Type     Type
+	Span     Span
 	Children []*Column
-	// Unit is the nanoseconds in a step of a Timestamp or Date.
+	// Unit is the nanoseconds in a step of a Timestamp, a Date or a Span.
 	Unit int64
 	// Scale is the decimal places of a Decimal.
 	Scale int
@@ -115,6 +126,9 @@ const (
 	tagUTF8View
 )
 
+// timeUnits has the nanoseconds in each member of the format's TimeUnit.
+var timeUnits = [...]int64{1e9, 1e6, 1e3, 1}
+
 func (c *Column) setType(tag int64, t table) bool {
 	set := func(typ Type, width int64, allowed ...int64) bool {
 		c.Type, c.width = typ, int(width)
@@ -136,11 +150,13 @@ func (c *Column) setType(tag int64, t table) bool {
 		c.Scale = int(t.int(1, 4, 0))
 		return set(Decimal, t.int(2, 4, 128)/8, 4, 8, 16, 32)
 	case tagTime:
+		c.Span, c.Unit = TimeOfDay, timeUnits[t.int(0, 2, 1)]
 		return set(Int, t.int(1, 4, 32)/8, 4, 8)
 	case tagDuration:
+		c.Span, c.Unit = Duration, timeUnits[t.int(0, 2, 1)]
 		return set(Int, 8)
 	case tagTimestamp:
-		c.Unit = [...]int64{1e9, 1e6, 1e3, 1}[t.int(0, 2, 0)]
+		c.Unit = timeUnits[t.int(0, 2, 0)]
 		return set(Timestamp, 8)
 	case tagDate:
 		unit := t.int(0, 2, 1)
