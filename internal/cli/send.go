@@ -1,39 +1,28 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/zstd"
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/eventfile"
 )
-
-// maxBodyBytes is the API's limit on one batch.
-const maxBodyBytes = 64 << 20
 
 // Send is `shardlog send`.
 type Send struct {
 	Connection
 	Dataset string   `arg:"" help:"Dataset to add to. The first batch creates it."`
-	Files   []string `arg:"" optional:"" help:"NDJSON, JSON, CSV or Arrow stream files, plain, gzip or zstd, or Parquet files. Standard input by default."`
-	Format  string   `short:"f" enum:"auto,csv,parquet,lines" default:"auto" help:"One of csv, parquet and lines, where each line is an event's body. By default, names with .csv and .parquet are taken for those."`
-	Text    []string `placeholder:"COLUMN" help:"CSV columns that stay text even where they look like numbers."`
+	Files   []string `arg:"" optional:"" help:"NDJSON, JSON, CSV or Arrow files, plain, gzip or zstd, or Parquet files. Standard input by default."`
+	eventfile.Options
 }
 
 // Run sends the files one after another, and stops at the first failure.
@@ -49,8 +38,8 @@ func (c *Send) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &sender{api: api, dataset: c.Dataset, format: c.Format, asText: c.Text}
-	if len(c.Text) > 0 && !slices.ContainsFunc(c.Files, func(name string) bool { return s.formatOf(name) == "csv" }) {
+	s := &sender{api: api, dataset: c.Dataset, options: c.Options}
+	if len(c.Text) > 0 && !slices.ContainsFunc(c.Files, c.IsCSV) {
 		return errors.New("--text is for CSV: give --format csv, or a file whose name ends in .csv")
 	}
 	began := time.Now()
@@ -111,8 +100,7 @@ func (p progress) Write(b []byte) (int, error) {
 type sender struct {
 	api     *client.Client
 	dataset string
-	format  string
-	asText  []string
+	options eventfile.Options
 	saved   atomic.Int64
 }
 
@@ -128,15 +116,15 @@ func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.Pro
 		}
 		defer file.Close()
 	}
+	events, err := eventfile.Open(file, s.options)
+	if err != nil {
+		return err
+	}
+	events.Progress = progress{bar}
+	events.Warn = func(warning string) { fmt.Fprintf(os.Stderr, "warning: %s: %s\n", name, warning) }
 	// A read from a pipe or a terminal cannot be interrupted, so don't wait for one.
 	result := make(chan error, 1)
-	go func() {
-		if format := s.formatOf(name); format == "parquet" {
-			result <- s.sendEvents(ctx, func(emit func([]byte) error) error { return eachParquetRow(file, emit) })
-		} else {
-			result <- s.send(ctx, format, io.TeeReader(file, progress{bar}))
-		}
-	}()
+	go func() { result <- s.send(ctx, events) }()
 	select {
 	case err := <-result:
 		return err
@@ -145,142 +133,11 @@ func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.Pro
 	}
 }
 
-func (s *sender) formatOf(name string) string {
-	extension := filepath.Ext(strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(name), ".gz"), ".zst"))
-	if s.format == "auto" && (extension == ".csv" || extension == ".parquet") {
-		return extension[1:]
-	}
-	return s.format
-}
-
-func (s *sender) send(ctx context.Context, format string, src io.Reader) error {
-	in := bufio.NewReaderSize(src, 256<<10)
-	magic, _ := in.Peek(2) // a failure comes again at the next read
-	switch string(magic) {
-	case "\x1f\x8b":
-		plain, err := gzip.NewReader(in)
-		if err != nil {
-			return err
-		}
-		return s.send(ctx, format, plain)
-	case "\x28\xb5":
-		plain, err := zstd.NewReader(in)
-		if err != nil {
-			return err
-		}
-		defer plain.Close()
-		return s.send(ctx, format, plain)
-	case "\xff\xff":
-		return s.sendArrow(ctx, in)
-	}
-	return s.sendEvents(ctx, func(emit func([]byte) error) error {
-		switch format {
-		case "csv":
-			return eachCSVRow(in, s.asText, emit)
-		case "lines":
-			return eachLine(in, emit)
-		}
-		return eachEvent(in, emit)
-	})
-}
-
-func (s *sender) sendEvents(ctx context.Context, each func(emit func([]byte) error) error) error {
+func (s *sender) send(ctx context.Context, events *eventfile.File) error {
 	w := s.api.NewWriter(s.dataset, client.WriterConfig{OnReceipt: s.count})
-	err := each(func(event []byte) error { return w.WriteJSON(ctx, event) })
+	err := events.Each(func(e eventfile.Event) error { return w.WriteJSON(ctx, e.JSON) })
 	if closeErr := w.Close(ctx); closeErr != nil {
 		return closeErr
 	}
 	return err
-}
-
-func (s *sender) sendArrow(ctx context.Context, in io.Reader) error {
-	body, err := io.ReadAll(io.LimitReader(in, maxBodyBytes+1))
-	if err != nil {
-		return err
-	}
-	if len(body) > maxBodyBytes {
-		return errors.New("an Arrow stream goes as one batch, of 64 MiB at most: split it")
-	}
-	receipt, err := s.api.Send(ctx, s.dataset, client.Batch{Body: body, ContentType: client.Arrow})
-	s.count(receipt)
-	return err
-}
-
-// eachEvent reads NDJSON, or else JSON objects and arrays of them laid out in
-// any way. The first line tells which.
-func eachEvent(in *bufio.Reader, emit func([]byte) error) error {
-	for {
-		b, err := in.Peek(1)
-		if err == io.EOF {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if b[0] == '[' {
-			return eachElement(json.NewDecoder(in), emit)
-		}
-		if len(bytes.TrimSpace(b)) > 0 {
-			break
-		}
-		_, _ = in.Discard(1) // it was peeked
-	}
-	first, err := in.ReadBytes('\n')
-	if err != nil && err != io.EOF {
-		return err
-	}
-	all := io.MultiReader(bytes.NewReader(first), in)
-	if !json.Valid(first) {
-		return eachValue(json.NewDecoder(all), emit)
-	}
-	lines := bufio.NewScanner(all)
-	lines.Buffer(make([]byte, 256<<10), maxBodyBytes)
-	for n := 1; lines.Scan(); n++ {
-		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
-			continue
-		}
-		if err := emit(lines.Bytes()); err != nil {
-			return fmt.Errorf("line %d: %w", n, err)
-		}
-	}
-	return lines.Err()
-}
-
-func eachElement(dec *json.Decoder, emit func([]byte) error) error {
-	for {
-		open, err := dec.Token()
-		if err == io.EOF {
-			return nil
-		}
-		if err != nil || open != json.Delim('[') {
-			return errors.Join(errors.New("only another array may follow an array of events"), err)
-		}
-		for err == nil && dec.More() {
-			err = emitNext(dec, emit)
-		}
-		if err == nil {
-			_, err = dec.Token()
-		}
-		if err != nil {
-			return fmt.Errorf("in an array, at byte %d: %w", dec.InputOffset(), err)
-		}
-	}
-}
-
-func eachValue(dec *json.Decoder, emit func([]byte) error) error {
-	for {
-		if err := emitNext(dec, emit); err == io.EOF {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("at byte %d: %w", dec.InputOffset(), err)
-		}
-	}
-}
-
-func emitNext(dec *json.Decoder, emit func([]byte) error) error {
-	var event json.RawMessage
-	if err := dec.Decode(&event); err != nil {
-		return err
-	}
-	return emit(event)
 }

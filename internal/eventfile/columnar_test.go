@@ -1,0 +1,95 @@
+package eventfile
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
+)
+
+func parquetOf[T any](rows ...T) string {
+	var file bytes.Buffer
+	must(0, parquet.Write(&file, rows))
+	return file.String()
+}
+
+// parquetColumn is a file of one value.
+func parquetColumn(name string, node parquet.Node, v parquet.Value) string {
+	var file bytes.Buffer
+	w := parquet.NewWriter(&file, parquet.NewSchema("events", parquet.Group{name: node}))
+	must(w.WriteRows([]parquet.Row{{v.Level(0, 0, 0)}}))
+	must(0, w.Close())
+	return file.String()
+}
+
+func TestParquet(t *testing.T) {
+	type item struct {
+		K *string `parquet:"k"`
+		N []int32 `parquet:"n,list"`
+	}
+	type nested struct {
+		Tags  []string          `parquet:"tags,list"`
+		Bare  []float64         `parquet:"bare"`
+		Attrs map[string]string `parquet:"attrs"`
+		Codes map[int32]bool    `parquet:"codes"`
+		Items []item            `parquet:"items,list"`
+		One   *item             `parquet:"one"`
+	}
+	const nine = 9 * 3600 * 1_000_000_000
+	clock := parquet.Time(parquet.Microsecond)
+	try(t, "part-0", map[string]sample{
+		"nested": {
+			content: parquetOf(nested{[]string{"a", "b"}, []float64{1, 2.5}, map[string]string{"x": "y"}, map[int32]bool{7: true},
+				[]item{{new("p"), []int32{1, 2}}, {}, {nil, []int32{3}}}, &item{}}, nested{}),
+			events: `{"tags":["a","b"],"bare":[1,2.5],"attrs":{"x":"y"},"codes":{"7":true},"items":[{"k":"p","n":[1,2]},{"k":null,"n":[]},{"k":null,"n":[3]}],"one":{"n":[]}} ` +
+				`{"tags":[],"bare":[],"attrs":{},"codes":{},"items":[]}`,
+		},
+		"INT96":           {content: parquetColumn("time", parquet.Leaf(parquet.Int96Type), parquet.Int96Value(deprecated.Int96{nine & math.MaxUint32, nine >> 32, 2461047})), events: `{"time":"2026-01-06T09:00:00Z"}`},
+		"a whole decimal": {content: parquetColumn("n", parquet.Decimal(2, 18, parquet.Int64Type), parquet.Int64Value(900719925474099300)), events: `{"n":9007199254740993}`},
+		"fixed bytes":     {content: parquetColumn("id", parquet.Leaf(parquet.FixedLenByteArrayType(2)), parquet.FixedLenByteArrayValue([]byte{1, 255})), events: `{"id":"01ff"}`},
+		"a time of day":   {content: parquetColumn("opens", clock, parquet.Int64Value(nine/1e3)), events: `{"opens":32400000000}`},
+		"no date":         {content: parquetColumn("time", clock, parquet.Int64Value(nine/1e3)), refusal: `"09:00:00" is a time of day`},
+		"a large double":  {content: parquetColumn("x", parquet.Leaf(parquet.DoubleType), parquet.DoubleValue(1.2345678901234567e19)), events: `{"x":1.2345678901234567e+19}`},
+		"NaN":             {content: parquetColumn("x", parquet.Leaf(parquet.DoubleType), parquet.DoubleValue(math.NaN())), events: `{"x":null}`, warning: `"x" has NaN`},
+		"infinity":        {content: parquetColumn("x", parquet.Leaf(parquet.DoubleType), parquet.DoubleValue(math.Inf(1))), refusal: "row 1: column x"},
+	})
+}
+
+func arrowOf(isFile bool, name string, typ arrow.DataType, rows string) string {
+	schema := arrow.NewSchema([]arrow.Field{{Name: name, Type: typ, Nullable: true}}, nil)
+	batch, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(rows))
+	must(0, err)
+	var out bytes.Buffer
+	var w interface {
+		Write(arrow.RecordBatch) error
+		io.Closer
+	} = ipc.NewWriter(&out, ipc.WithSchema(schema))
+	if isFile {
+		w = must(ipc.NewFileWriter(&out, ipc.WithSchema(schema), ipc.WithLZ4()))
+	}
+	must(0, w.Write(batch))
+	must(0, w.Close())
+	return out.String()
+}
+
+func TestArrow(t *testing.T) {
+	const rows, events = `[{"n":1},{},{"n":2}]`, `{"n":1} {} {"n":2}`
+	stream, file := arrowOf(false, "n", arrow.PrimitiveTypes.Int64, rows), arrowOf(true, "n", arrow.PrimitiveTypes.Int64, rows)
+	try(t, "in.arrow", map[string]sample{
+		"a stream":     {content: stream, events: events},
+		"a file":       {content: file, events: events},
+		"gzip":         {content: gzipped(stream), events: events},
+		"a cut stream": {content: stream[:len(stream)-12], refusal: "cut short"},
+		"a cut file":   {content: file[:len(file)-12], refusal: "cut short"},
+		"two streams":  {content: stream + stream, refusal: "after the end"},
+		"no date":      {content: arrowOf(false, "time", arrow.FixedWidthTypes.Time32s, `[{"time":34200}]`), refusal: `row 1: field "time": time "09:30:00" is a time of day`},
+	})
+}

@@ -1,0 +1,176 @@
+package eventfile
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+)
+
+const allRows = -1
+
+// readCSV reads a regular file twice, since a column's type depends on all of its cells.
+func (f *File) readCSV(text io.Reader, emit func(Event) error) error {
+	t, err := openTable(text, f.options)
+	if err != nil {
+		return err
+	}
+	if !f.regular {
+		return f.streamCSV(t, emit)
+	}
+	if f.columns == nil {
+		s, err := f.survey(allRows)
+		if err != nil {
+			return err
+		}
+		if err := s.checkLayout(); err != nil {
+			return err
+		}
+		columns, err := s.decide(f.warn)
+		if err != nil {
+			return err
+		}
+		f.columns = columns
+	}
+	w := rowWriter{columns: f.columns, emit: emit}
+	return t.each(allRows, w.write)
+}
+
+func (f *File) survey(rows int64) (*survey, error) {
+	in, err := f.open(nil)
+	if err != nil {
+		return nil, err
+	}
+	text, err := decode(in, f.options.Encoding)
+	if err != nil {
+		return nil, err
+	}
+	t, err := openTable(text, f.options)
+	if err != nil {
+		return nil, err
+	}
+	s := newSurvey(t, f.options)
+	return s, t.each(rows, func(r row) error { s.add(r); return nil })
+}
+
+// Retyped is for a file that Each has read whole. It has a sentence for each CSV column
+// that would have had another type if the file had ended after so many events.
+func (f *File) Retyped(events int64) (changes []string, err error) {
+	if f.columns == nil {
+		return nil, nil
+	}
+	s, err := f.survey(events)
+	if err != nil {
+		return nil, err
+	}
+	before, _ := s.decide(func(string, string, ...any) {}) // if that part alone is refused, it was never sent alone
+	for i, was := range before {
+		if now := f.columns[i]; s.retyped(i, was, now) {
+			changes = append(changes, fmt.Sprintf("column %q is read as %s, but its first %d rows alone as %s: "+
+				"if they were sent before the file grew, they are stored that way", now.name, now.kind, events, was.kind))
+		}
+	}
+	return changes, nil
+}
+
+// A pipe's rows are held for this long, or up to this size, so that types rest on many and a live stream still flows.
+const windowWait, windowBytes = time.Second, 16 << 20
+
+// streamCSV types each window of rows by all the rows so far.
+func (f *File) streamCSV(t *table, emit func(Event) error) error {
+	s, w := newSurvey(t, f.options), rowWriter{emit: emit}
+	rows, stop := make(chan row, 1024), make(chan struct{})
+	defer close(stop)
+	var readErr error
+	go func() {
+		defer close(rows)
+		readErr = t.each(allRows, func(r row) error {
+			r.cells = slices.Clone(r.cells)
+			select {
+			case rows <- r:
+				return nil
+			case <-stop:
+				return io.ErrClosedPipe
+			}
+		})
+	}()
+	for {
+		window, ended := nextWindow(rows)
+		if ended && readErr != nil && s.rows == 0 {
+			return readErr
+		}
+		if err := f.sendWindow(s, &w, window, ended && s.rows == 0); err != nil {
+			return err
+		}
+		if ended {
+			return readErr
+		}
+	}
+}
+
+func nextWindow(rows <-chan row) (window []row, ended bool) {
+	const cellBytes = 24
+	var due <-chan time.Time
+	for size := 0; size < windowBytes; {
+		select {
+		case r, ok := <-rows:
+			if !ok {
+				return window, true
+			}
+			if due == nil {
+				due = time.After(windowWait)
+			}
+			window, size = append(window, r), size+len(r.raw)+cellBytes*len(r.cells)
+		case <-due:
+			return window, false
+		}
+	}
+	return window, false
+}
+
+func (f *File) sendWindow(s *survey, w *rowWriter, window []row, isWhole bool) error {
+	earlier := survey{profiles: slices.Clone(s.profiles)}
+	for _, r := range window {
+		s.add(r)
+	}
+	if isWhole {
+		if err := s.checkLayout(); err != nil {
+			return err
+		}
+	}
+	columns, err := s.decide(f.warn)
+	if err != nil {
+		return err
+	}
+	for i, was := range w.columns {
+		if now := columns[i]; earlier.retyped(i, was, now) {
+			f.warn("retyped "+now.name, "column %q was sent as %s, and is %s from line %d on: --text keeps a column text from the start", now.name, was.kind, now.kind, window[0].line)
+		}
+	}
+	w.columns = columns
+	for _, r := range window {
+		if err := w.write(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rowWriter makes events of rows.
+type rowWriter struct {
+	columns []column
+	emit    func(Event) error
+	event   Event
+}
+
+func (w *rowWriter) write(r row) error {
+	json := append(w.event.JSON[:0], '{')
+	for i, c := range r.cells {
+		json = w.columns[i].appendMember(json, c)
+	}
+	w.event = Event{append(json, '}'), append(w.event.Raw[:0], r.raw...)}
+	if err := w.emit(w.event); err != nil {
+		return atLine(r.line, err)
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package eventfile
+
+import (
+	"encoding/csv"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func TestCSVLayouts(t *testing.T) {
+	const clean = "time,service,status\n2026-01-06T09:00:00Z,cart,200\n2026-01-06T09:00:01Z,päy,503\n"
+	const events = `{"time":"2026-01-06T09:00:00Z","service":"cart","status":200} {"time":"2026-01-06T09:00:01Z","service":"päy","status":503}`
+	with := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(clean) }
+	allQuoted := `"` + strings.TrimSuffix(with(",", `","`, "\n", "\"\r\n\""), `"`)
+	try(t, "in.CSV", map[string]sample{
+		"clean":              {content: clean, events: events},
+		"semicolons":         {content: with(",", ";"), events: events},
+		"tabs":               {content: with(",", "\t"), events: events},
+		"Excel's hint":       {content: "sep=^\n" + with(",", "^"), events: events},
+		"a named separator":  {content: with(",", " "), options: Options{Separator: " "}, events: events},
+		"CR":                 {content: with("\n", "\r"), events: events},
+		"spaces":             {content: with(",", ", "), events: events},
+		"empty rows":         {content: with("\n", "\n,,\n  \n\n"), events: events},
+		"an empty column":    {content: with("\n", ",\n"), events: events},
+		"a mark and quotes":  {content: "\uFEFF" + allQuoted, events: events},
+		"spaces and quotes":  {content: strings.ReplaceAll(allQuoted, ",", " , "), events: events},
+		"two files joined":   {content: with("200\n", "200\n\uFEFFtime,service,status\n"), events: events},
+		"UTF-16":             {content: utf16(clean, unicode.UseBOM), events: events},
+		"Windows-1252 named": {content: with("ä", "\xe4"), options: Options{Encoding: "windows-1252"}, events: events},
+		"Windows-1252":       {content: with("ä", "\xe4"), refusal: "line 3: the text is not UTF-8: name its encoding"},
+		"bare UTF-16":        {content: utf16(clean, unicode.IgnoreBOM), refusal: "UTF-16"},
+		"quotes":             {content: "a,b\n\"x,\r\n\"\"y\"\"\",5\" disk\n", events: `{"a":"x,\n\"y\"","b":"5\" disk"}`},
+		"an index":           {content: ",a\n0,x\n", events: `{"column_1":0,"a":"x"}`},
+		"no header":          {content: "0.5,200\n1.5,200\n", refusal: "the first row looks like data"},
+		"names given":        {content: "0.5,200\n", options: Options{Columns: []string{"ms", "status"}}, events: `{"ms":0.5,"status":200}`},
+		"years for names":    {content: "land,2026\nx,1\n", options: Options{Header: true}, events: `{"land":"x","2026":1}`},
+		"empty":              {refusal: "the file is empty"},
+		"a title":            {content: "Report\n\n" + clean, refusal: "no title stands above the header"},
+		"a padded title":     {content: "Report,,\n,,\n" + clean, refusal: "line 3: the row looks like units or a second header"},
+		"title, semicolons":  {content: "Report\n" + with(",", ";"), refusal: `the separator ";"`},
+		"totals":             {content: "a,n\nx,1\ny,2.5\nTotal,3.5\n", refusal: "line 4: the last row has the totals"},
+		"a short row":        {content: "a,b\n\"1\n\",2\n\n3\n", refusal: "line 5: the row has 1 cells"},
+		"an open quote":      {content: "a,b\n1,\"x\n2,y\n", refusal: "line 2: a quote is never closed"},
+		"a stray quote":      {content: "a,b\n1,\"x\"y\"\n", refusal: "line 2: \"y\\\"\" follows the quote"},
+		"one name twice":     {content: "a,a\n1,\n", refusal: `two columns are called "a"`},
+		"a bad time":         {content: "time,n\n2026-01-06T09:00:00Z,1\n\nsoon,2\n", refusal: `line 4: field "time": time "soon"`},
+	})
+}
+
+func TestCSVTypesGoByColumn(t *testing.T) {
+	try(t, "in.csv", map[string]sample{
+		"three parts":       {content: "v\n1.10\n1.1\n1.10.2", events: `{"v":"1.10"} {"v":"1.1"} {"v":"1.10.2"}`, warning: `"1.10.2" on line 4`},
+		"quoted versions":   {content: "v\n\"1.10\"\n\"1.1\"", events: `{"v":"1.10"} {"v":"1.1"}`, warning: `"v" is sent as text`},
+		"quoted on purpose": {content: "v,n\n\"3.10\",1", events: `{"v":"3.10","n":1}`, warning: `"v" is sent as text`},
+		"called version":    {content: "app_version\n3.10\n3.9", events: `{"app_version":"3.10"} {"app_version":"3.9"}`, warning: "versions"},
+		"two spellings":     {content: "v\n1.10\n1.1", events: `{"v":1.10} {"v":1.1}`, warning: "--text keeps them apart"},
+		"prices":            {content: "\"conversion\"\n\"1.50\"\n\"2.25\"", events: `{"conversion":1.50} {"conversion":2.25}`},
+		"exponents":         {content: "p\n.5\n1e-08\n1E5\n+2", events: `{"p":0.5} {"p":1e-08} {"p":1E5} {"p":2}`},
+		"hex":               {content: "id\n12e4\n1234", events: `{"id":"12e4"} {"id":"1234"}`, warning: `"12e4" on line 2`},
+		"phones":            {content: "tel\n+4930123", events: `{"tel":"+4930123"}`},
+		"zip codes":         {content: "zip\n10115\n01067", events: `{"zip":"10115"} {"zip":"01067"}`, warning: `"01067" on line 3`},
+		"long ids":          {content: "id\n9223372036854775807\n12345678901234567890", events: `{"id":9223372036854775807} {"id":"12345678901234567890"}`},
+		"addresses":         {content: "ip;n\n192.168.100.200;1,5", events: `{"ip":"192.168.100.200","n":1.5}`},
+		"booleans":          {content: "a,b,c\nTrue,t,f\nFALSE,f,f", events: `{"a":true,"b":true,"c":"f"} {"a":false,"b":false,"c":"f"}`},
+		"NULL":              {content: "s,n\n\"\\N\",1\n\\N,\\N", events: `{"s":"\\N","n":1} {}`},
+		"no value":          {content: "land,n\nNA,1\nDE,NA", events: `{"land":"NA","n":1} {"land":"DE"}`, warning: `"NA" on line 3 is taken for no value`},
+		"padding":           {content: "a,b\n x ,\" y \"", events: `{"a":"x","b":" y "}`, warning: "loses the spaces"},
+		"--text":            {content: "a,b\n 1,2", options: Options{Text: []string{"a"}}, events: `{"a":" 1","b":2}`},
+		"--text of nothing": {content: "a\n1", options: Options{Text: []string{"b"}}, refusal: `no column "b"`},
+		"decimal commas":    {content: "a;b\n1.234,5;1.234\n-0,25;1\u00a0000", events: `{"a":1234.5,"b":1234} {"a":-0.25,"b":1000}`},
+		"thousands":         {content: "a\n\"1,234.5\"\n−7", events: `{"a":1234.5} {"a":-7}`, warning: "grouped thousands"},
+		"either":            {content: "a\n7\n\"1,234\"", refusal: `"1,234" on line 3, which may have a decimal comma`},
+		"--decimal point":   {content: "a\n\"1,234\"", options: Options{Decimal: "point"}, events: `{"a":1234}`, warning: "grouped thousands"},
+		"--decimal comma":   {content: "a\n\"1,234\"", options: Options{Decimal: "comma"}, events: `{"a":1.234}`},
+		"brackets":          {content: "a\n1.5\n(0.25)", refusal: `column "a" has numbers, but "(0.25)" on line 3`},
+		"infinity":          {content: "a\n1.5\ninf", refusal: `"inf" on line 3 is not a finite number`},
+		"percentages":       {content: "a\n5%", events: `{"a":"5%"}`},
+	})
+}
+
+func TestAGrownFileSaysWhichColumnsChanged(t *testing.T) {
+	f := open(t, "in.csv", "a,b,c\n1,1,\n2,2,\nx,3,4\n", Options{})
+	must(eventsOf(f))
+	if changes := must(f.Retyped(2)); len(changes) != 1 || !strings.Contains(changes[0], `"a" is read as text, but its first 2 rows alone as numbers`) {
+		t.Errorf("got %q", changes)
+	}
+	if changes := must(f.Retyped(3)); changes != nil {
+		t.Errorf("got %q", changes)
+	}
+}
+
+func TestALivePipeOfCSVFlows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, out := io.Pipe()
+		events, done := make(chan string, 9), make(chan error)
+		f := &File{warned: map[string]bool{}, Warn: func(w string) {
+			if strings.Contains(w, "was sent as numbers, and is text from line 4 on") {
+				events <- "warning"
+			}
+		}}
+		go func() { done <- f.readCSV(in, func(e Event) error { events <- string(e.JSON); return nil }) }()
+		must(io.WriteString(out, "a,b\n1,1\n2,y\n"))
+		time.Sleep(2 * windowWait)
+		if len(events) != 2 {
+			t.Errorf("%d events have come while the pipe is open", len(events))
+		}
+		must(io.WriteString(out, "x,3\n"))
+		out.Close()
+		must(0, <-done)
+		for _, want := range []string{`{"a":1,"b":"1"}`, `{"a":2,"b":"y"}`, "warning", `{"a":"x","b":"3"}`} {
+			if got := <-events; got != want {
+				t.Errorf("got %s, want %s", got, want)
+			}
+		}
+	})
+}
+
+// FuzzCSV checks that what encoding/csv can split is split alike, and that every row becomes valid JSON.
+func FuzzCSV(f *testing.F) {
+	for _, seed := range []string{"a,b\n1,\"x\"\"\r\n\"\n", "a;b\n1.234,5;-.5e+3\n−1;NA\n", "a\n\"1,234.5\"\n+1\n"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if _, err := eventsOf(open(t, "in.csv", text, Options{})); err != nil && strings.Contains(err.Error(), "invalid JSON") {
+			t.Fatal(err)
+		}
+		want, err := csv.NewReader(strings.NewReader(text)).ReadAll()
+		if err != nil || !utf8.ValidString(text) || strings.ContainsAny(strings.ReplaceAll(text, "\r\n", ""), "\r\x00\uFEFF") {
+			return
+		}
+		s := must(newRowScanner(strings.NewReader(text), ","))
+		for _, cells := range want {
+			if strings.TrimSpace(strings.Join(cells, "")) == "" {
+				continue
+			}
+			if r, err := s.next(); err != nil || !slices.EqualFunc(r.cells, cells, func(c cell, text string) bool { return c.text == text }) {
+				t.Fatalf("got %v, %v; want %q", r.cells, err, cells)
+			}
+		}
+	})
+}

@@ -1,0 +1,267 @@
+package eventfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ncruces/go-strftime"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event"
+)
+
+// timeNames are the fields that give an event its time, best first.
+var timeNames = [...]string{block.TimeField, "@timestamp", "timestamp"}
+
+// timeReader finds each event's time where an ingest node would not look, and stops a file whose
+// times would be lost. Unlike a shipper's batch, a file can be sent again with an option.
+type timeReader struct {
+	fields []string
+	// none is set if the events are to have the time of arrival.
+	none   bool
+	format string
+	warn   func(topic, format string, args ...any)
+	// onePass is set if events are sent as they are read, so that a refusal at the end would come too late.
+	onePass bool
+	// horizon is later than any event is likely to be.
+	horizon int64
+
+	// rewrote is set once any event has been changed.
+	rewrote        bool
+	dated, undated int
+	out            []byte
+}
+
+func newTimeReader(o Options, onePass bool, warn func(topic, format string, args ...any)) *timeReader {
+	return &timeReader{fields: o.TimeField, none: slices.Equal(o.TimeField, []string{"none"}), format: o.TimeFormat,
+		onePass: onePass, warn: warn, horizon: time.Now().AddDate(1, 0, 0).UnixNano()}
+}
+
+// candidate is a member that may hold an event's time.
+type candidate struct {
+	name  string
+	value []byte
+}
+
+// settle returns the event, changed if an ingest node would not give it the right time as it is.
+func (t *timeReader) settle(object []byte) ([]byte, error) {
+	switch {
+	case t.none:
+		return t.rewrite(object, nil, "")
+	case len(t.fields) > 0:
+		return t.fromFields(object)
+	}
+	var found [len(timeNames)]candidate
+	err := event.Members(object, func(name, value []byte) {
+		for i, known := range timeNames {
+			switch {
+			case len(name) != len(known) || isAbsent(value):
+			case string(name) == known:
+				found[i] = candidate{known, value}
+			case found[i].value == nil && bytes.EqualFold(name, []byte(known)):
+				found[i] = candidate{string(name), value}
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	best, nanos, err := t.choose(found[:])
+	switch {
+	case err != nil:
+		return nil, err
+	case best.value == nil:
+		return object, t.withoutTime(object)
+	case nanos < event.Year2000 && best.value[0] != '"' && t.format == "":
+		t.warn("1970", "time %s is taken for a Unix time, in %d: if it is none, give --time-field FIELD, or --time-field none", best.value, time.Unix(0, nanos).UTC().Year())
+	}
+	t.dated++
+	if slices.Contains(timeNames[:], best.name) && t.format == "" {
+		return object, nil
+	}
+	return t.rewrite(object, &nanos, best.name)
+}
+
+func isAbsent(value []byte) bool { return string(value) == "null" || string(value) == "{}" }
+
+var looksDated = regexp.MustCompile(`\b(19|20)\d\d\b.*\d|\d.*\b(19|20)\d\d\b|\b\d\d?[-/.]\d\d?[-/.]\d\d\b|\d:\d\d|^"?(19|20)\d\d[01]\d[0-3]\d`)
+
+// choose follows the rule of package event: the first time from 2000 on, or else the first time.
+func (t *timeReader) choose(found []candidate) (best candidate, nanos int64, fault error) {
+	for _, c := range found {
+		if c.value == nil {
+			continue
+		}
+		n, err := t.parse(c.value)
+		_, ambiguous := err.(digitsError)
+		switch {
+		case err == nil && n >= event.Year2000:
+			return c, n, nil
+		case ambiguous && n >= event.Year2000: // a node would take it
+			return c, 0, adviseOn(c.name, err)
+		case best.value != nil || fault != nil:
+		case err == nil && (c.name == block.TimeField || c.value[0] == '"' || t.format != ""):
+			best, nanos = c, n
+		case err != nil && (c.name == block.TimeField || ambiguous || t.format != "" || looksDated.Match(c.value)):
+			fault = adviseOn(c.name, err)
+		}
+	}
+	return best, nanos, fault
+}
+
+func adviseOn(field string, err error) error {
+	return fmt.Errorf("field %q: %w. Say how it is written with --time-format, or name another field, or none, with --time-field", field, err)
+}
+
+// digitsError is for digits that spell a date, and make no likely Unix time.
+type digitsError struct{ digits, format string }
+
+func (e digitsError) Error() string {
+	return fmt.Sprintf("time %s may be a date (--time-format %s) or a Unix time (--time-format unix)", e.digits, e.format)
+}
+
+func (t *timeReader) parse(value []byte) (int64, error) {
+	switch t.format {
+	case "":
+	case "unix":
+		return event.ParseTime([]byte(textOf(value)))
+	default:
+		at, err := strftime.Parse(t.format, textOf(value))
+		if err != nil {
+			return 0, err
+		}
+		if zone, _ := at.Zone(); strings.Contains(t.format, "%Z") && zone != "UTC" && zone != "GMT" {
+			return 0, fmt.Errorf("the zone %s may stand for several offsets", zone)
+		}
+		return event.ParseTime(appendTime(nil, at))
+	}
+	nanos, err := event.ParseTime(value)
+	if err == nil && nanos >= event.Year2000 && nanos < t.horizon {
+		return nanos, nil
+	}
+	const layout, format = "20060102150405", "%Y%m%d%H%M%S"
+	if digits := textOf(value); len(digits) >= 8 && len(digits) <= len(layout) && len(digits)%2 == 0 {
+		if at, err := time.Parse(layout[:len(digits)], digits); err == nil && at.Year() >= 1970 && at.Unix() < t.horizon/1e9 {
+			return nanos, digitsError{digits, format[:len(digits)-2]}
+		}
+	}
+	return nanos, err
+}
+
+// textOf undoes the quoting of a JSON string, and returns any other value as it is.
+func textOf(value []byte) (text string) {
+	if value[0] != '"' || bytes.IndexByte(value, '\\') < 0 {
+		return string(bytes.Trim(value, `"`))
+	}
+	_ = json.Unmarshal(value, &text) // it has been scanned
+	return text
+}
+
+func appendTime(dst []byte, at time.Time) []byte {
+	return append(at.UTC().AppendFormat(append(dst, '"'), time.RFC3339Nano), '"')
+}
+
+func (t *timeReader) fromFields(object []byte) ([]byte, error) {
+	var value []byte
+	for _, field := range t.fields {
+		part, err := lookUp(object, field)
+		switch {
+		case err != nil:
+			return nil, err
+		case part == nil && t.onePass && t.dated == 0:
+			return nil, fmt.Errorf("the first event has no field %q, which --time-field names", field)
+		case part == nil:
+			t.undated++
+			return t.rewrite(object, nil, "")
+		case value != nil:
+			part = appendString(nil, textOf(value)+" "+textOf(part))
+		}
+		value = part
+	}
+	name := strings.Join(t.fields, ",")
+	nanos, err := t.parse(value)
+	if err != nil {
+		return nil, adviseOn(name, err)
+	}
+	t.dated++
+	return t.rewrite(object, &nanos, name)
+}
+
+// lookUp returns the value with a dotted name, or nil. The name's case matters only between two that match.
+func lookUp(object []byte, field string) (found []byte, err error) {
+	err = event.Members(object, func(name, value []byte) {
+		switch n := len(name); {
+		case n > len(field) || !bytes.EqualFold(name, []byte(field[:n])) || isAbsent(value):
+		case n == len(field) && (found == nil || string(name) == field):
+			found = value
+		case found == nil && field[n] == '.' && value[0] == '{':
+			found, _ = lookUp(value, field[n+1:]) // it has been scanned
+		}
+	})
+	return found, err
+}
+
+// rewrite gives an event a time, unless that is nil. It keeps every value, but for the one that
+// the time was read from if that is called time too.
+func (t *timeReader) rewrite(object []byte, nanos *int64, from string) ([]byte, error) {
+	t.rewrote, t.out = true, append(t.out[:0], '{')
+	if nanos != nil {
+		t.out = appendTime(append(t.out, `"time":`...), time.Unix(0, *nanos))
+	}
+	var consumed []byte
+	if strings.EqualFold(from, block.TimeField) {
+		consumed, _ = lookUp(object, from) // it has been scanned
+	}
+	err := event.Members(object, func(name, value []byte) {
+		if consumed != nil && &value[0] == &consumed[0] {
+			return
+		}
+		kept := string(name)
+		if kept == block.TimeField {
+			kept = event.DisplacedTimeField
+		}
+		t.out = append(append(appendString(appendComma(t.out), kept), ':'), value...)
+	})
+	t.out = append(t.out, '}')
+	return t.out, err
+}
+
+var namesTheTime = regexp.MustCompile(`(?i)^[_@]?((event|log)[-_ ]?)?(date|time|date[-_/ ]?time|time[-_ ]?stamp|ts)([-_ ]?\(?utc\)?)?$`)
+
+// withoutTime looks through the first events that have no time, for one under another name.
+func (t *timeReader) withoutTime(object []byte) (refusal error) {
+	const sample = 100
+	if t.undated++; t.undated > sample || t.dated > 0 {
+		return nil
+	}
+	_ = event.Members(object, func(name, value []byte) { // it has been scanned
+		nanos, err := t.parse(value)
+		isTime := err == nil && nanos >= event.Year2000 && nanos < t.horizon
+		switch {
+		case namesTheTime.Match(name) && (isTime || looksDated.Match(value)):
+			refusal = fmt.Errorf("no field is called time, but %q has %.40s: give --time-field %[1]q, or --time-field none for the time of arrival", name, value)
+		case isTime && value[0] == '"':
+			t.warn("arrival", "events get the time of arrival, though %q has times: --time-field %[1]q takes those", name)
+		case slices.Contains(timeNames[:], strings.ToLower(string(name))):
+			t.warn("arrival", "events get the time of arrival, since %q has %.40s, which is not a time", name, value)
+		}
+	})
+	return refusal
+}
+
+// finish comes after the last event.
+func (t *timeReader) finish() error {
+	switch {
+	case t.undated == 0:
+	case t.dated > 0:
+		t.warn("undated", "%d of the events have no time, and get the time of arrival", t.undated)
+	case len(t.fields) > 0:
+		return fmt.Errorf("there is no field %q, which --time-field names", strings.Join(t.fields, ","))
+	}
+	return nil
+}

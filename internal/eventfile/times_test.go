@@ -1,0 +1,45 @@
+package eventfile
+
+import "testing"
+
+func TestTimesInFiles(t *testing.T) {
+	const at = `"time":"2026-01-06T09:00:00Z"`
+	field := func(names ...string) Options { return Options{TimeField: names} }
+	try(t, "in.csv", map[string]sample{
+		"psql's":              {content: "time\n2026-01-06 09:00:00+00", events: `{"time":"2026-01-06 09:00:00+00"}`},
+		"TIME":                {content: "n,TIME\n1,2026-01-06 09:00", events: `{` + at + `,"n":1}`},
+		"Timestamp":           {content: "Timestamp\n1767690000", events: `{` + at + `,"Timestamp":1767690000}`},
+		"time is a duration":  {content: "time,Timestamp\n0.042,1767690000", events: `{` + at + `,"shardlog.time":0.042,"Timestamp":1767690000}`},
+		"Time is a duration":  {content: "Time\n0.042", events: `{"Time":0.042}`, warning: "the time of arrival"},
+		"only a duration":     {content: "time\n0.042", events: `{"time":0.042}`, warning: "in 1970"},
+		"Date":                {content: "Date\n2026-01-06 09:00:00", refusal: `give --time-field "Date"`},
+		"Date, named":         {content: "Date,time\n2026-01-06 09:00,3", options: field("date"), events: `{` + at + `,"Date":"2026-01-06 09:00","shardlog.time":3}`},
+		"Date, not wanted":    {content: "Date,time\n2026-01-06,x", options: field("none"), events: `{"Date":"2026-01-06","shardlog.time":"x"}`},
+		"Date and Time":       {content: "Date,Time\n2026-01-06,09:00:00", refusal: "a time of day"},
+		"Date and Time named": {content: "Date,Time\n2026-01-06,09:00:00", options: field("Date", "Time"), events: `{` + at + `,"Date":"2026-01-06","Time":"09:00:00"}`},
+		"no such field":       {content: "a\n1", options: field("b"), refusal: `there is no field "b"`},
+		"a lookup table":      {content: "plan,since\nfree,2026-01-06", events: `{"plan":"free","since":"2026-01-06"}`, warning: `--time-field "since"`},
+		"a gap":               {content: "time,n\n1767690000,1\n,2", events: `{"time":1767690000,"n":1} {"n":2}`, warning: "1 of the events have no time"},
+		"day or month first":  {content: "timestamp\n06/01/2026 09:00", refusal: "--time-format"},
+		"day first":           {content: "time\n06/01/2026 10:00 +0100", options: Options{TimeFormat: "%d/%m/%Y %H:%M %z"}, events: `{` + at + `}`},
+		"Excel's":             {content: "time\n1/6/2026 9:00 AM", options: Options{TimeFormat: "%m/%d/%Y %I:%M %p"}, events: `{` + at + `}`},
+		"a zone's name":       {content: "time\n2026-01-06 CST", options: Options{TimeFormat: "%F %Z"}, refusal: "several offsets"},
+		"no such day":         {content: "time\n31/02/2026", options: Options{TimeFormat: "%d/%m/%Y"}, refusal: "line 2"},
+	})
+	try(t, "in.json", map[string]sample{
+		"a date in digits":   {content: `{"time":20260106}`, refusal: "20260106 may be a date (--time-format %Y%m%d)"},
+		"minutes in digits":  {content: `{"timestamp":"202601060900"}`, refusal: "may be a date (--time-format %Y%m%d%H%M)"},
+		"digits, as a date":  {content: `{"time":2026010609}`, options: Options{TimeFormat: "%Y%m%d%H"}, events: `{` + at + `}`},
+		"digits, as seconds": {content: `{"time":20260106}`, options: Options{TimeFormat: "unix"}, events: `{"time":"1970-08-23T11:48:26Z"}`},
+		"a node's to settle": {content: `{"time":"09:00","@timestamp":"1767690000000"}`, events: `{"time":"09:00","@timestamp":"1767690000000"}`},
+		"nested":             {content: `{"a":{"ts":1767690000}}`, options: field("a.ts"), events: `{` + at + `,"a":{"ts":1767690000}}`},
+	})
+}
+
+func TestDigitsOfAnHourAreNotTakenForAFarFutureTime(t *testing.T) {
+	f := open(t, "in.json", `{"time":2026010609}`, Options{})
+	f.times.horizon = 1800000000e9 // as in 2026, whenever this runs
+	if got, err := eventsOf(f); err == nil {
+		t.Errorf("got %s", got)
+	}
+}
