@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/blobs3"
 )
 
 const (
@@ -19,11 +20,15 @@ const (
 
 // retry repeats a call on a blob store while the store says that it is worth it.
 func retry(ctx context.Context, call func(context.Context) error) error {
-	for giveUp := time.Now().Add(retryFor); ; {
+	for began := time.Now(); ; {
 		limited, cancel := context.WithTimeout(ctx, transferTimeout)
 		err := call(limited)
 		cancel()
-		if !errors.Is(err, blob.ErrUnavailable) || time.Now().After(giveUp) || !beat.Sleep(ctx, retryPause) {
+		patience := retryFor
+		if errors.Is(err, blobs3.ErrDenied) {
+			patience = 2 * time.Second // enough to renew credentials that have just expired
+		}
+		if !errors.Is(err, blob.ErrUnavailable) || time.Since(began) > patience || !beat.Sleep(ctx, retryPause) {
 			return err
 		}
 	}

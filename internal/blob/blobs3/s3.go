@@ -13,13 +13,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
@@ -44,44 +42,6 @@ type Store struct {
 }
 
 var _ blob.Store = (*Store)(nil)
-
-// Open takes s3://BUCKET/PREFIX, with ?region=NAME and, for a server other than
-// Amazon's, ?endpoint=https://HOST:PORT. The bucket must exist, and nothing else
-// may write under the prefix. Credentials come from the usual AWS environment
-// variables, credentials file or instance role. Open makes no request.
-func Open(address string) (*Store, error) {
-	return open(address, credentials.NewChainCredentials([]credentials.Provider{
-		&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
-	}))
-}
-
-func open(address string, creds *credentials.Credentials) (*Store, error) {
-	u, err := url.Parse(address)
-	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil {
-		return nil, errors.New("the blob store must be s3://BUCKET/PREFIX, without credentials")
-	}
-	query := u.Query()
-	for option := range query {
-		if option != "endpoint" && option != "region" {
-			return nil, fmt.Errorf("blob store option %q is neither endpoint nor region", option)
-		}
-	}
-	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), "https://s3.amazonaws.com"))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
-		return nil, fmt.Errorf("blob store endpoint %q is not an http or https URL", query.Get("endpoint"))
-	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: creds, Secure: endpoint.Scheme == "https", Region: query.Get("region"), MaxRetries: maxTries,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("blob store: %w", err)
-	}
-	s := &Store{client: minio.Core{Client: client}, bucket: u.Host}
-	if prefix := strings.Trim(u.Path, "/"); prefix != "" {
-		s.prefix = prefix + "/"
-	}
-	return s, nil
-}
 
 // Put implements blob.Store.
 func (s *Store) Put(ctx context.Context, name string, data []byte) error {
@@ -189,6 +149,12 @@ func (s *Store) Get(ctx context.Context, name string, offset, length int64) ([]b
 // checkEmptyRange handles a read for which S3 has no bytes to give.
 func (s *Store) checkEmptyRange(ctx context.Context, name string, offset, length int64) error {
 	info, err := s.client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound { // only the reply to a GET says what is missing
+		var body io.ReadCloser
+		if body, _, info.Metadata, err = s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{}); err == nil {
+			body.Close()
+		}
+	}
 	if err != nil {
 		return classify(ctx, name, err)
 	}
@@ -268,18 +234,28 @@ func (s *Store) Delete(ctx context.Context, names []string) error {
 	return cmp.Or(ctx.Err(), err)
 }
 
-// classify takes only "no such key" for absence: a missing bucket or a refused
-// request says nothing about the object.
+// ErrDenied is blob.ErrUnavailable because credentials are missing or refused, which seldom passes by itself.
+var ErrDenied = fmt.Errorf("%w: check the credentials", blob.ErrUnavailable)
+
+// classify takes only the store's own "no such key" for absence: a missing bucket, a refused
+// request or a proxy's 404 says nothing about the object.
 func classify(ctx context.Context, name string, err error) error {
+	reply := minio.ToErrorResponse(err)
 	switch {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+	case reply.StatusCode == http.StatusNotFound && reply.XMLName.Local == "": // the library has made its code up
+		return fmt.Errorf("%w: %s: the endpoint answered 404 without an S3 error: check its address, and any proxy", blob.ErrUnavailable, name)
+	case reply.Code == minio.NoSuchKey:
 		return fmt.Errorf("%w: %s", blob.ErrNotFound, name)
-	case minio.ToErrorResponse(err).StatusCode == http.StatusInsufficientStorage:
+	case reply.StatusCode == http.StatusInsufficientStorage:
 		return fmt.Errorf("%w: %s: %v", blob.ErrFull, name, err)
+	case reply.StatusCode == http.StatusForbidden || reply.StatusCode == http.StatusUnauthorized || reply.Code == "ExpiredToken" || reply.Code == "InvalidToken":
+		return fmt.Errorf("%w: %s: %v (%s)", ErrDenied, name, err, reply.Code)
+	case errors.Is(err, errNoCredentials):
+		return fmt.Errorf("%w: %v", ErrDenied, err)
 	}
 	return fmt.Errorf("%w: %s: %v", blob.ErrUnavailable, name, err)
 }
