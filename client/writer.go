@@ -218,6 +218,16 @@ func (w *Writer) Flush(ctx context.Context) error {
 	return w.failure()
 }
 
+// Discard drops the events that wait for their batch to fill. Batches that are under way go on.
+func (w *Writer) Discard(ctx context.Context) error {
+	return w.withTurn(ctx, func() error {
+		if w.events > 0 {
+			w.seal()
+		}
+		return nil
+	})
+}
+
 // Close flushes, and gives up on what is still unsent when ctx ends. Every event that is
 // not known to be saved is then in a *BatchError, under the key to send it again with.
 func (w *Writer) Close(ctx context.Context) error {

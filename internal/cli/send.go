@@ -136,6 +136,9 @@ func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.Pro
 func (s *sender) send(ctx context.Context, events *eventfile.File) error {
 	w := s.api.NewWriter(s.dataset, client.WriterConfig{OnReceipt: s.count})
 	err := events.Each(func(e eventfile.Event) error { return w.WriteJSON(ctx, e.JSON) })
+	if err != nil {
+		_ = w.Discard(ctx) // so that a short input is saved whole or not at all. If ctx has ended, Close says so
+	}
 	if closeErr := w.Close(ctx); closeErr != nil {
 		return closeErr
 	}
