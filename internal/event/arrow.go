@@ -327,7 +327,8 @@ func (w *arrowWalk) timeOf(a *ipc.Array, i int) (int64, error) {
 	case a.Type == ipc.Text && w.visit(len(a.Text(i))/8):
 		return w.textTime(a.Text(i))
 	case a.Type == ipc.Uint || a.Type == ipc.Float || a.Type == ipc.Decimal:
-		if w.text = w.text[:0]; w.appendJSON(a, i, 1) {
+		w.text = w.text[:0]
+		if w.appendJSON(a, i, 1) {
 			return w.numberTime(w.text)
 		}
 	}

@@ -383,7 +383,8 @@ func (p *parser) timeAt(i int) (nanos int64, end int, err error) {
 		nanos, err = p.textTime(text)
 		return nanos, end, err
 	case c == '-' || isDigit(c):
-		if end = p.skipNumber(i); end >= 0 {
+		end = p.skipNumber(i)
+		if end >= 0 {
 			nanos, err = p.numberTime(p.data[i:end])
 		}
 		return nanos, end, err

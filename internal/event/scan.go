@@ -39,7 +39,8 @@ func (p *parser) visitMembers(i int, visit func(name, value []byte)) int {
 			return end
 		}
 		visit(p.scratch, p.data[start:end])
-		switch i = p.skipSpace(end); p.at(i) {
+		i = p.skipSpace(end)
+		switch p.at(i) {
 		case ',':
 		case '}':
 			return i

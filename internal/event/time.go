@@ -215,7 +215,8 @@ func zoneOffset(s []byte) (seconds int64, ok bool) {
 		return 0, false
 	}
 	if !isDigit(s[len(s)-1]) {
-		if s, ok = bytes.CutSuffix(bytes.TrimRight(s, "ABCDEFGHIJKLMNOPQRSTUVWXYZ"), []byte(" ")); !ok {
+		s, ok = bytes.CutSuffix(bytes.TrimRight(s, "ABCDEFGHIJKLMNOPQRSTUVWXYZ"), []byte(" "))
+		if !ok {
 			return 0, false
 		}
 	}

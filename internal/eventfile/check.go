@@ -26,7 +26,8 @@ func (c *checker) event(json []byte) error {
 	const mostHeld = 256 << 10
 	err := c.parser.Add(event.Body{Data: json})
 	alone := c.held == 0
-	if c.held += len(json); err != nil || c.held > mostHeld {
+	c.held += len(json)
+	if err != nil || c.held > mostHeld {
 		c.parser.Close()
 		c.scratch.Reset()
 		c.parser, c.held = event.NewParser(&c.scratch), 0

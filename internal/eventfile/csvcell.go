@@ -184,7 +184,8 @@ func (c *column) appendMember(object []byte, from cell) []byte {
 		}
 		return appendString(appendKey(object, c.key), text)
 	}
-	switch text = strings.TrimSpace(text); {
+	text = strings.TrimSpace(text)
+	switch {
 	case text == "" || text[len(text)-1]-'0' > 9 && missingWords[strings.ToLower(text)]:
 		return object
 	case c.kind == booleans:

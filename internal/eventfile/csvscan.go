@@ -72,7 +72,8 @@ func (s *rowScanner) next() (row, error) {
 		if err != nil {
 			return row{}, err
 		}
-		if line = bytes.TrimPrefix(line, []byte(byteOrderMark)); len(bytes.TrimSpace(line)) == 0 {
+		line = bytes.TrimPrefix(line, []byte(byteOrderMark))
+		if len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
 		if s.separator == 0 {
@@ -106,7 +107,8 @@ func commonestSeparator(line []byte) byte {
 	var counts [256]int
 	quoted := false
 	for _, c := range line {
-		if quoted = quoted != (c == '"'); !quoted {
+		quoted = quoted != (c == '"')
+		if !quoted {
 			counts[c]++
 		}
 	}
@@ -126,12 +128,14 @@ func (s *rowScanner) split(rest []byte) (r row, err error) {
 	for more := true; more; {
 		inside, quoted := bytes.CutPrefix(s.skipPadding(rest), []byte(`"`))
 		if quoted {
-			if rest, err = s.unquote(inside); err != nil {
+			rest, err = s.unquote(inside)
+			if err != nil {
 				return r, err
 			}
 		}
 		var bare []byte
-		if bare, rest, more = bytes.Cut(rest, []byte{s.separator}); !more {
+		bare, rest, more = bytes.Cut(rest, []byte{s.separator})
+		if !more {
 			bare = trimLineEnd(bare)
 		}
 		if quoted && len(bare) > 0 {
@@ -161,7 +165,8 @@ func (s *rowScanner) unquote(rest []byte) ([]byte, error) {
 		case !found:
 			s.text = append(s.text, '\n') // whichever system saved the file
 			var err error
-			if rest, err = s.nextLine(); err == io.EOF || len(s.text) > event.MaxBodyBytes {
+			rest, err = s.nextLine()
+			if err == io.EOF || len(s.text) > event.MaxBodyBytes {
 				return nil, atLine(opened, errors.New("a quote is never closed"))
 			} else if err != nil {
 				return nil, err

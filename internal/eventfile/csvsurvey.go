@@ -110,7 +110,8 @@ func newSurvey(t *table, o Options) *survey {
 }
 
 func (s *survey) add(r row) {
-	if s.rows++; s.rows == 1 {
+	s.rows++
+	if s.rows == 1 {
 		s.firstLine, s.firstHasDigits = r.line, strings.ContainsAny(r.raw, "0123456789")
 	}
 	s.last.line, s.last.cells = r.line, append(s.last.cells[:0], r.cells...)

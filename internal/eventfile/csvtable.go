@@ -45,7 +45,8 @@ func openTable(text io.Reader, o Options) (*table, error) {
 }
 
 func (t *table) readNames(trusted bool) (err error) {
-	if t.header, err = t.rows.next(); err == io.EOF {
+	t.header, err = t.rows.next()
+	if err == io.EOF {
 		return errors.New("the file is empty, and its first row must name the fields")
 	} else if err != nil {
 		return err

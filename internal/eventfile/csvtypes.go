@@ -22,7 +22,8 @@ func (s *survey) decide(warn func(topic, format string, args ...any)) ([]column,
 			continue
 		}
 		var ok bool
-		if c.kind, ok = p.kind(name, mark, quotesText); !ok {
+		c.kind, ok = p.kind(name, mark, quotesText)
+		if !ok {
 			return nil, p.ambiguity(name)
 		}
 		if doubt := s.doubt(p, c); doubt != "" {

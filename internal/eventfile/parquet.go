@@ -108,7 +108,8 @@ func (a *assembler) plan(c *parquet.Column) (*node, error) {
 	n := &node{Column: c, path: strings.Join(c.Path(), "."), key: keyOf(c.Name()), first: len(a.pending)}
 	if c.Leaf() {
 		a.pending = append(a.pending, nil)
-		if n.convert = converterFor(n.path, c.Type()); slices.Contains(a.asJSON, n.path) {
+		n.convert = converterFor(n.path, c.Type())
+		if slices.Contains(a.asJSON, n.path) {
 			n.convert = appendRaw
 		} else if n.convert == nil {
 			return nil, fmt.Errorf("column %s has the type %v, which events lack: cast it to text", n.path, c.Type())

@@ -30,7 +30,8 @@ func decode(in io.Reader, name string) (*bufio.Reader, error) {
 	named := encoding.Nop
 	if name != "" {
 		var err error
-		if named, err = htmlindex.Get(name); err != nil {
+		named, err = htmlindex.Get(name)
+		if err != nil {
 			return nil, fmt.Errorf("--encoding %q is not known: try windows-1252, latin1, utf-16le, shift_jis or gbk", name)
 		}
 	}

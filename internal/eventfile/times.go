@@ -236,7 +236,8 @@ var namesTheTime = regexp.MustCompile(`(?i)^[_@]?((event|log)[-_ ]?)?(date|time|
 // withoutTime looks through the first events that have no time, for one under another name.
 func (t *timeReader) withoutTime(object []byte) (refusal error) {
 	const sample = 100
-	if t.undated++; t.undated > sample || t.dated > 0 {
+	t.undated++
+	if t.undated > sample || t.dated > 0 {
 		return nil
 	}
 	_ = event.Members(object, func(name, value []byte) { // it has been scanned

@@ -151,7 +151,8 @@ func (s *Store) checkEmptyRange(ctx context.Context, name string, offset, length
 	info, err := s.client.StatObject(ctx, s.bucket, s.prefix+name, minio.StatObjectOptions{})
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound { // only the reply to a GET says what is missing
 		var body io.ReadCloser
-		if body, _, info.Metadata, err = s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{}); err == nil {
+		body, _, info.Metadata, err = s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+		if err == nil {
 			body.Close()
 		}
 	}

@@ -123,7 +123,8 @@ func (r *Reader) message() (message table, body []byte, err error) {
 	}
 	message = rootTable(cut(header, 0, n))
 	n = length(message.int(3, 8, 0))
-	if body, err = r.take(n); err != nil {
+	body, err = r.take(n)
+	if err != nil {
 		return table{}, nil, err
 	}
 	return message, cut(body, 0, n), nil
