@@ -47,4 +47,5 @@ One panel that could not be read failed them all. Each is now read alone, and on
 ## Wrong guesses
 
 - `or` in lower case can be neither always a word nor always an operator: `status:500 or status:503` needs one, and `found or gone` the other. Its neighbours decide.
+- Making filters of some terms seemed to leave the others as they were. In 104 of 300,000 random searches the rest then read otherwise, as in `level status:503 =error`. Such a search now stays as typed.
 - The warning about arrays in "What differs" seemed to need a cast. It came from `ORDER BY …, 1`, which the engine's own rule for ties makes needless.

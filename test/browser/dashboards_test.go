@@ -18,6 +18,23 @@ func testSavingPanels(s shop) {
 	s.click("dialog button", "Save")
 	s.seeOnly(".panel td", "37")
 
+	// The same goes for a search that has been typed, and not yet run.
+	typeAndClick := func(control string) {
+		s.visit("dataset=requests")
+		s.see("#fields", "service")
+		s.enter("words", "status>=500")
+		s.enter("where", "service IS NOT NULL")
+		s.click("#chart .quiet", control)
+	}
+	typeAndClick("Add to dashboard")
+	s.enter("dashboard", "typed")
+	s.click("dialog button", "Save")
+	s.seeOnly(".panel .summary b", "5 events")
+	typeAndClick("Open as SQL")
+	s.seeOnly("#below td:last-child", "5")
+	typeAndClick("Create alert")
+	s.seeOnly("form .summary b", "5 events")
+
 	for i, added := range []struct{ search, kind, title, selector, figures string }{
 		{"measure=p99&of=duration_ms&by=service", "number", "p99 of duration_ms", ".total", "900"},
 		{"measure=heatmap&of=duration_ms&by=service", "number", "Events", ".total", "63"},

@@ -90,6 +90,7 @@ func testInvestigate(s shop) {
 			AND (r.status BETWEEN 200 AND 299 OR r.status = 503) GROUP BY r.level`, "info", 2, ""},
 		{`SELECT upper(level) AS l, status > 500 AS bad, count(*) AS n FROM requests WHERE status = 500 OR status = 503 GROUP BY l, 2`, `bad "true"`, 5, ""},
 		{`SELECT service, count(*) FILTER (WHERE status >= 500) / count(*) AS rate FROM requests WHERE ` + lastHour + ` GROUP BY 1`, "checkout", 1, ""},
+		{`SELECT service::text, max(time), sum(CASE WHEN status >= 500 THEN 1 ELSE 0 END) FROM requests GROUP BY service`, "checkout", 1, ""},
 		{`WITH e AS (SELECT service AS s, count(*) AS n FROM requests WHERE level <> 'error' AND ` + lastHour + ` GROUP BY 1)
 			SELECT s AS name, n FROM e WHERE n > 0`, "checkout", 2, ""},
 		{`SELECT team, level, count(*) AS n FROM requests r JOIN owners o USING (service) WHERE status = 503 AND team <> 'x' GROUP BY 1, 2`,

@@ -18,7 +18,7 @@ func (s shop) search(box, typed string) {
 
 func testSearch(s shop) {
 	for count, searches := range map[int][]string{
-		0:  {`service:"pay*"`, `checkout AND payments`, `service:pa_*`},
+		0:  {`service:"pay*"`, `checkout AND payments`, `service:pa_*`, `level status:503 =error`},
 		1:  {`"pool exhausted"`, `'pool exhausted'`, `‘pool exhausted’`, `“pool exhausted”`, `"pool exh"*`, `service:checkout AND level:error`, `service='checkout' and status = 503`, `checkout && exhausted`},
 		3:  {`service='checkout'`, `service=="checkout"`, `service:“checkout”`, `"service":"checkout"`},
 		4:  {`can't`, `'can't reach'`, `http://bank/pay`, `status:503 -service:check*`},
@@ -30,7 +30,7 @@ func testSearch(s shop) {
 		24: {`status:(404 OR 429)`, `status:404 or status:429`, `status:404 || status:429`, `status:4*`, `status:(>400 AND <500)`},
 		30: {`-exhausted`, `NOT(pool)`},
 		32: {`--verbose`, `"my field":1`, `-service:*`},
-		33: {`pool AND exhausted`, `pool exhausted`, `exhaust*`},
+		33: {`pool AND exhausted`, `pool exhausted`, `exhaust*`, `message:*exhausted*`},
 		44: {`NOT (service:checkout OR service:cart)`, `-(checkout OR cart)`, `service!=checkout !service:cart`},
 		47: {`-host:"web 1"`, `not service:cart`, `status<>404`},
 		61: {`-"retry level:warn seen"`},
@@ -63,6 +63,9 @@ func testSearch(s shop) {
 		s.search("words", typed)
 		s.see(".search-bar .warn", note)
 	}
+
+	s.search("words", "message:exhausted")
+	s.see("#chart", "Nothing matches.field:value must match all of a value")
 
 	s.search("words", `level:error (service:pay* OR "pool exhausted")`)
 	s.seeOnly(".chip", "level = error×")

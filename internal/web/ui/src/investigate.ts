@@ -70,7 +70,11 @@ function columnsOf({clauses}: Select): Column[] {
     const endsOperand = before && /[\w"')\]]$/.test(before.text) && !is(before, ...operatorWords);
     const alias = endsOperand && !is(last, ...closingWords) ? nameOf(last) : undefined;
     const expression = alias === undefined ? item : item.slice(0, is(before, 'as') ? -2 : -1);
-    const isKey = isDistinct || [String(i + 1), alias, shapeOf(expression)].some((way) => way && keys.includes(way));
+    const isKey =
+      isDistinct ||
+      [String(i + 1), alias, shapeOf(expression), shapeOf(expression).replace(/ :: \w+$/, '')].some(
+        (way) => way && keys.includes(way),
+      );
     return {name: alias ?? defaultName(expression), expression, isKey};
   });
 }
@@ -105,7 +109,7 @@ function narrowed(search: Search, conditions: Token[][]): Search {
 }
 
 /** measureOf finds the first aggregate that a chart can draw. */
-function measureOf(tokens: Token[]): Partial<Search> {
+function measureOf(tokens: Token[], isOwn: (field: Token[]) => boolean): Partial<Search> {
   for (const [i, token] of tokens.entries()) {
     if (!tokens[i + 1]?.inner) continue;
     const hasOrder = is(tokens[i + 2], 'within');
@@ -115,9 +119,18 @@ function measureOf(tokens: Token[]): Partial<Search> {
     const isShape = (sql: string) => [sql, sql.replace('0)', ')')].some((way) => shapeOf(tokenize(way)) === shape);
     if (is(token, 'count') && !isNameable(of)) return {};
     const measure = measures.find((measure) => isNameable(of) && isShape(measureSQL({measure, of})));
-    if (measure) return {measure, of};
+    if (measure && of !== 'time' && isOwn(tokenize(name(of)))) return {measure, of};
   }
   return {};
+}
+
+/** pickOf gives the condition in the brackets of FILTER (WHERE …) or sum(CASE WHEN … THEN 1 END). */
+function pickOf(inner: Token[] = []): Token[] {
+  if (is(inner[0], 'where')) return inner.slice(1);
+  const then = inner.findIndex((token) => is(token, 'then'));
+  return is(inner[1], 'when') && /^then 1(\.0)? (else 0(\.0)? )?end$/.test(shapeOf(inner.slice(then)))
+    ? inner.slice(2, then)
+    : [];
 }
 
 /** originOf needs the fields of datasetOf(rule). */
@@ -176,11 +189,10 @@ export function originOf(rule: Rule, fields: string[]): Origin | undefined {
     isWindow(condition) && flattened(condition).every((t) => is(t, 'time', 'interval') || !fields.includes(nameOf(t) ?? '\0'));
   const conditionsOf = (tokens?: Token[]) => conjunctsOf(unqualified(tokens ?? [])).filter((c) => !isOnlyWindow(c));
 
-  // A rate of errors counts them with FILTER, and it is they that rise in an incident.
+  // A rate of errors picks them out in an aggregate, and it is they that rise in an incident.
   const computed = unqualified([...(reader.clauses.get('having') ?? []), ...(reader.clauses.get('select') ?? [])]);
   const picks = flattened(computed)
-    .filter((token) => is(token.inner?.[0], 'where'))
-    .map((token) => conditionsOf(token.inner!.slice(1)))
+    .map((token) => conditionsOf(pickOf(token.inner)))
     .filter((pick) => pick.length > 0);
   const isOnePick = new Set(picks.map((pick) => shapeOf(pick.flat()))).size === 1;
   const conditions = [...conditionsOf(reader.clauses.get('where')), ...(isOnePick ? picks[0] : [])];
@@ -193,7 +205,7 @@ export function originOf(rule: Rule, fields: string[]): Origin | undefined {
   if (readers > 1 || path.some((select) => select.tables.length > 1)) leftOut.push('its other tables and subqueries');
 
   const by = [...labels.values()].map(({expression, isKey}) => isKey && fieldOf(expression)).find(Boolean);
-  const search = readSearch({dataset: table.dataset, by, unknown_fields: rule.unknown_fields, ...measureOf(computed)});
+  const search = readSearch({dataset: table.dataset, by, unknown_fields: rule.unknown_fields, ...measureOf(computed, isOwn)});
   return {search: narrowed(search, usable), labels, leftOut};
 }
 

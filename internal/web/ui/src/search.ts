@@ -1,6 +1,6 @@
 // A search says which events to look at, and what to measure. Links, panels and new rules all hold one.
 import {readWords, type Term} from './grammar';
-import {isSame, isValue, label, type Value} from './values';
+import {isSame, isValue, label, toJSON, type Value} from './values';
 
 /** "=" matches a value of one type. ":" matches text as any type that it reads as, so 200 as well as "200". */
 const operators = ['=', ':', '>', '>=', '<', '<='] as const;
@@ -88,8 +88,11 @@ export function withTyped(search: Search, typed: string, fields: string[]): Sear
   try {
     const {clauses} = readWords(typed, fields);
     const filters = clauses.flatMap(({term}) => filterOf(term) ?? []);
-    const others = clauses.filter(({term}) => !filterOf(term)).map((clause) => clause.typed);
-    return filters.length > 0 ? withFilters({...search, words: others.join(' ')}, filters) : asTyped;
+    const others = clauses.filter(({term}) => !filterOf(term));
+    const words = others.map((clause) => clause.typed).join(' ');
+    // Terms that become neighbours may read as one.
+    const meansTheSame = toJSON(readWords(words, fields).clauses) === toJSON(others);
+    return filters.length > 0 && meansTheSame ? withFilters({...search, words}, filters) : asTyped;
   } catch {
     return asTyped; // useChecked says what is wrong with it, and no earlier answer stays on the screen.
   }

@@ -75,7 +75,17 @@ export function Chart({search, clock, ...rest}: ChartProps & {threshold?: number
     <Answered loaded={loaded}>
       {({times, series, total, isCount, measure, isEmpty}, coverage) => {
         const {period, partial} = coverage;
-        if (isEmpty) return <Nothing coverage={coverage} />;
+        if (isEmpty) {
+          const namesValue = search.words.includes(':') || search.filters.some((filter) => filter.op === ':' && !filter.not);
+          return (
+            <>
+              <Nothing coverage={coverage} />
+              {namesValue && (
+                <p class="notice">field:value must match all of a value, in its case. For a part, write field:*part*.</p>
+              )}
+            </>
+          );
+        }
         // A rule compares each value with its threshold, and never the rest taken together.
         const drawn = series.filter((s) => s.filter || !search.by || rest.threshold === undefined);
         return (

@@ -1,4 +1,5 @@
-import {useEffect, useState} from 'preact/hooks';
+import type {RefObject} from 'preact';
+import {useEffect, useLayoutEffect, useRef, useState} from 'preact/hooks';
 import {listDatasets, type Field} from '../api';
 import {Await, Failure} from '../components/Answered';
 import {NotRun, Remarks} from '../components/Checked';
@@ -62,6 +63,7 @@ function Dataset({link}: {link: Link}) {
   const checked = useChecked(searchOf(link), clock.refreshes);
   const search = checked.search ?? searchOf(link);
   const datasets = useLoad(clock.refreshes, listDatasets).value ?? [];
+  const applyTyped = useRef(() => {});
   const leftOut = link.getAll('without');
   const described = useLoad([search.dataset, clock.refreshes], (signal) => loadFields(search.dataset, signal), useTick(30_000));
   const fields = (described.value?.fields ?? []).filter((field) => field.name !== 'time' && isNameable(field.name));
@@ -97,7 +99,7 @@ function Dataset({link}: {link: Link}) {
         </div>
         <RangePicker link={link} clock={clock} />
       </div>
-      <SearchBar {...{search, checked}} fields={described.value?.fields} onUnchanged={clock.refresh} />
+      <SearchBar {...{search, checked, applyTyped}} fields={described.value?.fields} onUnchanged={clock.refresh} />
       {leftOut.length > 0 && (
         <p class="notice warn">
           These may not be just the alert’s events. Left out of its rule: {clip(leftOut.join('; '), 500)}.
@@ -116,7 +118,7 @@ function Dataset({link}: {link: Link}) {
       </aside>
       <div class="stack">
         <section class="card" id="chart">
-          <ChartControls {...{link, search, fields, clock}} />
+          <ChartControls {...{link, search, checked, fields, clock, applyTyped}} />
           {checked.search ? (
             <Drawing {...{search, clock, selection, onDrag, onFilter}} height={isHeatMap ? 240 : 180} />
           ) : (
@@ -157,10 +159,12 @@ interface SearchBarProps {
   search: Search;
   checked: Checked;
   fields?: Field[];
+  /** Is set to what runs the text in the boxes, if that has not been run. */
+  applyTyped: RefObject<() => void>;
   onUnchanged(): void;
 }
 
-function SearchBar({search, checked, fields = [], onUnchanged}: SearchBarProps) {
+function SearchBar({search, checked, fields = [], applyTyped, onUnchanged}: SearchBarProps) {
   const [typed, setTyped] = useDraft(search.words);
   const [where, setWhere] = useDraft(search.where);
   const condition = useLoad(
@@ -178,6 +182,7 @@ function SearchBar({search, checked, fields = [], onUnchanged}: SearchBarProps) 
     setTyped(next.words);
     setSearch(next);
   };
+  applyTyped.current = () => (typed !== search.words || where !== search.where) && submit();
   return (
     <form class="search-bar" onSubmit={submitting(submit)}>
       <Input
@@ -225,8 +230,18 @@ function SelectionChip({box}: {box: Box}) {
   );
 }
 
-function ChartControls({link, search, fields, clock}: {link: Link; search: Search; fields: Field[]; clock: Clock}) {
-  const [adding, setAdding] = useState(false);
+interface ChartControlsProps {
+  link: Link;
+  search: Search;
+  checked: Checked;
+  fields: Field[];
+  clock: Clock;
+  applyTyped: RefObject<() => void>;
+}
+
+type Destination = 'sql' | 'dashboard' | 'alert';
+
+function ChartControls({link, search, checked, fields, clock, applyTyped}: ChartControlsProps) {
   const names = fields.map((field) => field.name);
   const numbers = fields.filter((field) => field.types.includes('number')).map((field) => field.name);
   const measurable = (measure: string) => (measure === 'distinct' ? names : numbers);
@@ -237,10 +252,24 @@ function ChartControls({link, search, fields, clock}: {link: Link; search: Searc
       : (choices.find((choice) => /duration|latency/.test(choice)) ?? choices[0]);
     setSearch(readSearch({...search, measure, of: measure === 'count' ? '' : of}));
   };
-  const openAsSQL = () => {
-    const filter = search.filters.filter((filter) => filter.variableOf).map((choice) => toJSON(choice));
-    go({view: 'sql', sql: editableSQL(search), filter, ...rangeChanges(clock.range)});
+
+  // What is taken elsewhere is what the boxes hold, so that is first run and checked.
+  const [wanted, setWanted] = useState<Destination>();
+  const takeTo = (destination: Destination) => (event: MouseEvent) => {
+    if (event.ctrlKey || event.metaKey) return;
+    event.preventDefault();
+    applyTyped.current();
+    setWanted(destination);
   };
+  const isCurrent = String(link) === String(currentLink());
+  const destination = isCurrent && checked.search ? wanted : undefined;
+  const newAlert = {view: 'new-alert', ...searchChanges(search)};
+  useLayoutEffect(() => {
+    const filter = search.filters.filter((filter) => filter.variableOf).map((choice) => toJSON(choice));
+    if (destination === 'sql') go({view: 'sql', sql: editableSQL(search), filter, ...rangeChanges(clock.range)});
+    if (destination === 'alert') go(newAlert);
+    if (isCurrent && checked.error) setWanted(undefined);
+  });
   return (
     <div class="row spread">
       <div class="row">
@@ -263,19 +292,19 @@ function ChartControls({link, search, fields, clock}: {link: Link; search: Searc
         )}
       </div>
       <div class="row">
-        <button class="quiet" disabled={!search.fields} onClick={openAsSQL}>
+        <button class="quiet" onClick={takeTo('sql')}>
           Open as SQL
         </button>
-        <button class="quiet" disabled={!search.fields} onClick={() => setAdding(true)}>
+        <button class="quiet" onClick={takeTo('dashboard')}>
           Add to dashboard
         </button>
         {search.measure !== 'heatmap' && (
-          <a class="button quiet" href={href({view: 'new-alert', ...searchChanges(search)})}>
+          <a class="button quiet" href={href(newAlert)} onClick={takeTo('alert')}>
             Create alert
           </a>
         )}
       </div>
-      {adding && <AddToDashboard link={link} source={search} onClose={() => setAdding(false)} />}
+      {destination === 'dashboard' && <AddToDashboard link={link} source={search} onClose={() => setWanted(undefined)} />}
     </div>
   );
 }

@@ -45,13 +45,13 @@ export function PanelView({panel, chosen, link, clock}: {panel: Panel; chosen: F
   const isBare = panel.kind === 'top' || (panel.kind === 'number' && (search.measure !== 'count' || search.by !== ''));
   return (
     <>
-      {heading(searchChanges(search), describeEvents(search))}
       {isBare && caption !== panel.title && (
         <small class="caption">
           {caption}
           {panel.kind === 'number' && search.by && `, not split by ${search.by}`}
         </small>
       )}
+      {heading(searchChanges(search), describeEvents(search))}
       <Unfiltered fields={ignoredFields(chosen, applied)} />
       <WithChecked search={search} refreshes={clock.refreshes}>
         {(checked) => <Drawn kind={panel.kind} search={checked} clock={clock} />}
